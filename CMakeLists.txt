@@ -1,0 +1,31 @@
+cmake_minimum_required(VERSION 3.25)
+project(coblob VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+
+include(CTest)
+include(cmake/testing.cmake)
+find_package(Threads REQUIRED)
+find_package(PkgConfig REQUIRED)
+
+foreach(directory
+    src/base src/platform src/mirror src/ipc src/client src/protocol src/transport src/etcd src/worker_server
+    src/daemon src/simulator tools/cluster tools/bench tools/cli tools/peers)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
+    add_subdirectory(${directory})
+  endif()
+endforeach()
+
+if(BUILD_TESTING)
+  file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
+  foreach(test_list ${test_lists})
+    cmake_path(GET test_list PARENT_PATH directory)
+    add_subdirectory(${directory})
+  endforeach()
+endif()

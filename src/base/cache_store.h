@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/value.h"
+
+namespace coblob {
+
+struct CacheEntry {
+  Version version = 0;
+  Value value;              // Null for a cached absence.
+  bool is_settled = false;  // A linearizable read may return the entry.
+};
+
+// The copies and lease deadlines that workers read: the mirror in the daemon, a map in the simulator.
+// Control thread only. Each change is visible to all workers when the call returns. The store may evict any entry.
+class CacheStore {
+ public:
+  virtual ~CacheStore() = default;
+
+  virtual std::optional<CacheEntry> find_entry(std::string_view key) = 0;
+
+  // Inserts the entry or replaces it atomically. Returns false if it does not fit; key then has no entry.
+  virtual bool store_entry(std::string_view key, const CacheEntry& entry) = 0;
+
+  virtual void erase_entry(std::string_view key) = 0;
+
+  // Erases all entries of shard, in time proportional to their count, and returns their non-null values.
+  virtual std::vector<Value> erase_shard(ShardId shard) = 0;
+
+  // Called once before each refill of the existing entry of key. Returns false when workers have stopped reading it.
+  virtual bool should_refill(std::string_view key) = 0;
+
+  // A worker may use an entry while its clock is before the highest deadline given for the entry's shard by either
+  // call. In a healthy cluster only extend_all_leases is called, a few dozen times a second.
+  virtual void extend_all_leases(Time deadline) = 0;
+  virtual void extend_shard_lease(ShardId shard, Time deadline) = 0;
+};
+
+}  // namespace coblob

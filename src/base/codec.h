@@ -1,0 +1,163 @@
+// Binary encoding of aggregates: fields in declaration order, little-endian integers, 32-bit lengths.
+//
+// Supports integers, durations, strings, vectors, optionals, variants, Values and aggregates of those. An enum needs
+// a get_last_enumerator overload. Another class provides encode(Encoder&) const and decode(Decoder&).
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <boost/pfr/core.hpp>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/value.h"
+
+namespace coblob {
+
+static_assert(std::endian::native == std::endian::little);
+
+inline ByteSpan as_byte_span(std::string_view text) { return std::as_bytes(std::span(text)); }
+
+class Encoder {
+ public:
+  // Appends to output.
+  explicit Encoder(std::string& output) : output_(output) {}
+
+  template <typename T>
+  void write(const T& object) {
+    if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+      output_.append(reinterpret_cast<const char*>(&object), sizeof(T));
+    } else if constexpr (requires { object.encode(*this); }) {
+      object.encode(*this);
+    } else {
+      boost::pfr::for_each_field(object, [this](const auto& field) { this->write(field); });
+    }
+  }
+  void write(Duration duration) { write(duration.count()); }
+  void write(const std::string& text) { write_sized_bytes(as_byte_span(text)); }
+  void write(const Value& value) {
+    write(value != nullptr);
+    if (value) write_sized_bytes(value->get_bytes());
+  }
+  template <typename T>
+  void write(const std::vector<T>& elements) {
+    write(static_cast<uint32_t>(elements.size()));
+    for (const T& element : elements) write(element);
+  }
+  template <typename T>
+  void write(const std::optional<T>& optional) {
+    write(optional.has_value());
+    if (optional) write(*optional);
+  }
+  template <typename... Alternatives>
+  void write(const std::variant<Alternatives...>& variant) {
+    write(static_cast<uint8_t>(variant.index()));
+    std::visit([this](const auto& alternative) { this->write(alternative); }, variant);
+  }
+
+ private:
+  void write_sized_bytes(ByteSpan bytes) {
+    write(static_cast<uint32_t>(bytes.size()));
+    output_.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  }
+
+  std::string& output_;
+};
+
+// Accepts untrusted input: memory use is proportional to the input size, and a failure is sticky.
+class Decoder {
+ public:
+  Decoder(ByteSpan input, ValueAllocator& allocator) : input_(input), allocator_(allocator) {}
+
+  bool has_failed() const { return has_failed_; }
+  bool is_complete() const { return !has_failed_ && input_.empty(); }
+  void require(bool condition) { has_failed_ = has_failed_ || !condition; }
+
+  template <typename T>
+  T read() {
+    T object{};
+    read(object);
+    return object;
+  }
+
+  template <typename T>
+  void read(T& object) {
+    if constexpr (std::is_integral_v<T>) {
+      std::ranges::copy(take_bytes(sizeof(T)), reinterpret_cast<std::byte*>(&object));
+    } else if constexpr (std::is_enum_v<T>) {
+      object = static_cast<T>(read<std::underlying_type_t<T>>());
+      require(object <= get_last_enumerator(T{}));
+    } else if constexpr (requires { object.decode(*this); }) {
+      object.decode(*this);
+    } else {
+      boost::pfr::for_each_field(object, [this](auto& field) { this->read(field); });
+    }
+  }
+  void read(bool& flag) { flag = read<uint8_t>() != 0; }
+  void read(Duration& duration) { duration = Duration(read<Duration::rep>()); }
+  void read(std::string& text) {
+    const ByteSpan bytes = take_bytes(read<uint32_t>());
+    text.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  }
+  void read(Value& value) {
+    if (!read<bool>()) return;
+    const ByteSpan bytes = take_bytes(read<uint32_t>());
+    require(bytes.size() <= kMaxValueSize);
+    if (has_failed_) return;
+    MutableValue buffer = allocator_.allocate_value(bytes.size());
+    std::copy_n(bytes.data(), bytes.size(), buffer->data());
+    value = std::move(buffer);
+  }
+  template <typename T>
+  void read(std::vector<T>& elements) {
+    for (auto count = read<uint32_t>(); count > 0 && !has_failed_; --count) read(elements.emplace_back());
+  }
+  template <typename T>
+  void read(std::optional<T>& optional) {
+    if (read<bool>()) optional = read<T>();
+  }
+  template <typename... Alternatives>
+  void read(std::variant<Alternatives...>& variant) {
+    const size_t selected_index = read<uint8_t>();
+    size_t index = 0;
+    require(((index++ == selected_index && (read(variant.template emplace<Alternatives>()), true)) || ...));
+  }
+
+ private:
+  ByteSpan take_bytes(size_t size) {
+    require(size <= input_.size());
+    const ByteSpan bytes = input_.first(has_failed_ ? 0 : size);
+    input_ = input_.subspan(bytes.size());
+    return bytes;
+  }
+
+  ByteSpan input_;
+  ValueAllocator& allocator_;
+  bool has_failed_ = false;
+};
+
+template <typename T>
+std::string encode_object(const T& object) {
+  std::string output;
+  Encoder(output).write(object);
+  return output;
+}
+
+// Returns nullopt if input is malformed, truncated or longer than one T.
+template <typename T>
+std::optional<T> decode_object(ByteSpan input, ValueAllocator& allocator) {
+  Decoder decoder(input, allocator);
+  auto object = decoder.read<T>();
+  if (!decoder.is_complete()) return std::nullopt;
+  return object;
+}
+
+template <typename T>
+std::optional<T> decode_object(ByteSpan input) {
+  HeapAllocator allocator;
+  return decode_object<T>(input, allocator);
+}
+
+}  // namespace coblob

@@ -1,0 +1,24 @@
+// The view of etcd that the protocol needs. Keys are relative to the cluster's prefix and are never deleted.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace coblob {
+
+using Revision = uint64_t;
+
+struct MetadataItem {
+  std::string key;
+  std::string value;      // Binary.
+  Revision revision = 0;  // etcd's mod_revision; 0 if the key does not exist.
+};
+
+// Every item that was modified after the requested revision, as of `revision`.
+struct MetadataChanges {
+  Revision revision = 0;
+  std::vector<MetadataItem> items;
+};
+
+}  // namespace coblob

@@ -1,0 +1,82 @@
+// The operations that a node performs for its workers.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/value.h"
+#include "coblob/status.h"
+
+namespace coblob {
+
+constexpr Status get_last_enumerator(Status /*tag*/) { return Status::kDataLost; }
+
+struct ReadOperation {
+  std::string key;
+  bool is_linearizable = false;
+  Version min_version = 0;
+  Duration timeout{};
+};
+
+struct ReadOutcome {
+  Status status = Status::kOk;
+  Version version = 0;  // Set for kOk and kNotFound. Two reads with equal versions saw no write between them.
+  Value value;          // Set for kOk. It answers this read even if it is not in the cache.
+};
+
+enum class WriteCondition : uint8_t { kNone, kIfVersion, kIfAbsent };
+constexpr WriteCondition get_last_enumerator(WriteCondition /*tag*/) { return WriteCondition::kIfAbsent; }
+
+struct WriteOperation {
+  std::string key;
+  Value value;  // Null deletes the key.
+  WriteCondition condition = WriteCondition::kNone;
+  Version expected_version = 0;  // For kIfVersion, which fails on an absent key.
+  Duration time_to_live{};       // Zero means unlimited.
+  Duration timeout{};
+};
+
+// A delete of an absent key gives kNotFound; a failed condition gives kVersionMismatch.
+struct WriteOutcome {
+  Status status = Status::kOk;
+  Version version = 0;  // kOk: the version of the write. kVersionMismatch: the current version, or 0 if absent.
+};
+
+inline constexpr uint32_t kMaxListLimit = 10'000;
+
+struct ListOperation {
+  std::string prefix;
+  std::string start_after;  // Only keys above this one, in byte order.
+  uint32_t limit = 0;       // 1 to kMaxListLimit.
+  Duration timeout{};
+};
+
+struct ListedKey {
+  std::string key;
+  Version version = 0;
+  uint64_t size = 0;
+};
+
+struct ListOutcome {
+  Status status = Status::kOk;
+  std::vector<ListedKey> keys;  // In byte order. May be shorter than the limit, but is not empty if has_more is set.
+  bool has_more = false;
+};
+
+// Control thread only. Each callback runs exactly once, soon after the timeout at the latest, possibly before the
+// call returns. A callback must not start another operation synchronously.
+class OperationService {
+ public:
+  using ReadCallback = std::function<void(const ReadOutcome&)>;
+  using WriteCallback = std::function<void(const WriteOutcome&)>;
+  using ListCallback = std::function<void(const ListOutcome&)>;
+
+  virtual ~OperationService() = default;
+  // now is read after the worker's request was received.
+  virtual void start_read(ReadOperation operation, Time now, ReadCallback callback) = 0;
+  virtual void start_write(WriteOperation operation, Time now, WriteCallback callback) = 0;
+  virtual void start_list(ListOperation operation, Time now, ListCallback callback) = 0;
+};
+
+}  // namespace coblob

@@ -1,0 +1,86 @@
+// Reference-counted blob bytes. A replica and a cached copy of the same value share one ValueBuffer.
+#pragma once
+
+#include <atomic>
+#include <compare>
+#include <memory>
+
+#include "base/types.h"
+
+namespace coblob {
+
+// The last reference may be released on any thread. To compact memory, the allocator may move the bytes between two
+// events of the control thread, so code that keeps data() longer, or uses it on another thread, holds an AddressLock.
+class ValueBuffer {
+ public:
+  ValueBuffer(const ValueBuffer&) = delete;
+  ValueBuffer& operator=(const ValueBuffer&) = delete;
+  virtual ~ValueBuffer() = default;
+
+  std::byte* data() { return data_; }
+  const std::byte* data() const { return data_; }
+  size_t size() const { return size_; }
+  ByteSpan get_bytes() const { return {data_, size_}; }
+  bool is_address_locked() const { return address_lock_count_.load(std::memory_order_acquire) != 0; }
+
+ protected:
+  ValueBuffer(std::byte* data, size_t size) : data_(data), size_(static_cast<uint32_t>(size)) {}
+  void set_data(std::byte* data) { data_ = data; }
+
+ private:
+  friend class AddressLock;
+  std::byte* data_;
+  uint32_t size_;
+  mutable std::atomic<uint32_t> address_lock_count_{0};
+};
+
+// Immutable bytes. A null Value stands for an absent blob; an empty blob is a buffer of size 0.
+using Value = std::shared_ptr<const ValueBuffer>;
+using MutableValue = std::shared_ptr<ValueBuffer>;
+
+// Keeps a value alive at a fixed address. Construct it on the control thread; destroy it on any thread.
+class AddressLock {
+ public:
+  explicit AddressLock(Value value) : value_(std::move(value)) {
+    value_->address_lock_count_.fetch_add(1, std::memory_order_relaxed);
+  }
+  AddressLock(AddressLock&&) noexcept = default;
+  AddressLock& operator=(AddressLock&&) = delete;
+  ~AddressLock() {
+    if (value_) value_->address_lock_count_.fetch_sub(1, std::memory_order_release);
+  }
+  const Value& get_value() const { return value_; }
+
+ private:
+  Value value_;
+};
+
+// A value in private memory.
+class HeapBuffer final : public ValueBuffer {
+ public:
+  explicit HeapBuffer(size_t size) : ValueBuffer(new std::byte[size], size) {}
+  ~HeapBuffer() override { delete[] data(); }
+};
+
+class ValueAllocator {
+ public:
+  virtual ~ValueAllocator() = default;
+  // Returns size uninitialized bytes; size is at most kMaxValueSize. Control thread only. Never fails: when shared
+  // memory has no room, the result is a HeapBuffer. Callers bound their use by the replica and staging budgets.
+  virtual MutableValue allocate_value(size_t size) = 0;
+};
+
+class HeapAllocator final : public ValueAllocator {
+ public:
+  MutableValue allocate_value(size_t size) override { return std::make_shared<HeapBuffer>(size); }
+};
+
+// Names the bytes of one large value in the whole cluster, so that any node that holds them can serve them.
+struct ValueId {
+  NodeId origin = kNoNode;
+  uint64_t sequence = 0;
+
+  friend auto operator<=>(const ValueId&, const ValueId&) = default;
+};
+
+}  // namespace coblob

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <string>
+
+#include "base/types.h"
+
+namespace coblob::protocol {
+
+using namespace std::chrono_literals;
+
+// Settings that all nodes must share. They are stored when the cluster is created; a node that differs fails to join.
+struct ClusterSettings {
+  uint32_t shard_count = 64;
+  Duration cache_lease = 500ms;
+  Duration ownership_lease = 350ms;
+
+  friend bool operator==(const ClusterSettings&, const ClusterSettings&) = default;
+};
+
+struct NodeConfig {
+  NodeId id = kNoNode;
+  std::string name;     // Unique in the cluster and stable across restarts.
+  std::string address;  // Opaque to the protocol; peers pass it to Environment::add_peer.
+  std::string failure_domain;
+  uint64_t random_seed = 0;
+
+  ClusterSettings cluster;
+  uint32_t expected_node_count = 3;  // The cluster is created when this many nodes, at least 3, have registered.
+
+  Duration suspicion_timeout = 250ms;
+  Duration drain_timeout = 10s;   // A drain that makes no progress for this long ends, and the replicas are saved.
+  Duration rebalance_delay = 3s;  // How long a node must be responsive before the balancer moves shards to it.
+  Duration backfill_delay = 30s;  // How long the backfill of a large shard waits for a silent replica to return.
+  uint64_t backfill_delay_min_bytes = 64 << 20;  // Smaller shards are copied without that delay.
+  uint64_t backfill_bytes_per_second = 256 << 20;
+  uint64_t backfill_page_bytes = 256 << 10;
+
+  uint64_t replica_bytes = 1 << 30;    // Writes that would exceed this on any replica get out_of_memory.
+  uint64_t staging_bytes = 512 << 20;  // Unfinished writes of this node's workers; one write is always admitted.
+  uint32_t max_pending_operations = 65'536;
+  uint32_t max_directory_entries = 1 << 18;    // Per owned shard.
+  uint32_t max_inline_value_size = 128 << 10;  // Larger values travel through Environment::pull_value.
+
+  bool refill = false;                           // Invalidations carry the new value.
+  uint64_t refill_bytes_per_second = 512 << 20;  // Per receiving node.
+  uint32_t relay_depth = 0;                      // Relay levels of a wide invalidation: 0 is direct, 1 is a grid.
+  uint32_t relay_min_sharers = 32;               // Rounds with fewer targets are sent directly.
+};
+
+// Leases are safe while the rates of any two clocks differ by less than one part in kClockDriftDivisor.
+inline constexpr int kClockDriftDivisor = 100;
+
+}  // namespace coblob::protocol

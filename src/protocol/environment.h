@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/metadata.h"
+#include "base/value.h"
+
+namespace coblob::protocol {
+
+// Version of the peer message encoding.
+inline constexpr uint32_t kWireVersion = 1;
+inline constexpr size_t kMaxFrameSize = size_t{16} << 20;
+
+enum class LogLevel : uint8_t { kDebug, kInfo, kWarning };
+
+// All I/O of a Node. The daemon implements it with sockets and etcd, the simulator with a seeded model.
+// No method calls back into the Node synchronously. Each callback runs exactly once, as a later event of the control
+// thread, with the time read after the result arrived; it does not run after the Node is destroyed.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  // Reports the address of a peer before the first frame to it. A peer that has sent a frame is reachable without it.
+  virtual void add_peer(NodeId peer, const std::string& address) = 0;
+  // Reports that an incarnation has ended, so that its connections and queues can be freed.
+  virtual void remove_peer(NodeId peer) = 0;
+
+  // Copies frame and delivers it to that incarnation or to nobody. Frames may be lost, duplicated or reordered.
+  virtual void send_frame(NodeId peer, ByteSpan frame) = 0;
+
+  // Lets peers pull value for as long as something else on this node references it (a weak reference).
+  virtual void share_value(ValueId id, const Value& value) = 0;
+  // Returns a complete value that was shared or pulled and is still referenced, or null.
+  virtual Value find_shared_value(ValueId id) = 0;
+  // Copies a large value from source, which holds it, is receiving it, or starts to receive it within about 200 ms.
+  // The value is shared from the start of the call. The callback gets null if source lacks the value or the transfer
+  // stalls. The Node has at most one pull per id in flight.
+  virtual void pull_value(ValueId id, size_t size, NodeId source, std::function<void(Value, Time)> callback) = 0;
+
+  // Reads the items modified after since_revision. The result may be a stale snapshot; it is nullopt on failure.
+  virtual void read_metadata(Revision since_revision,
+                             std::function<void(std::optional<MetadataChanges>, Time)> callback) = 0;
+  // Stores item.value if the key's revision equals item.revision. The result is the key's state after the
+  // transaction, whether or not the comparison held, or nullopt if the outcome is unknown.
+  virtual void swap_metadata(MetadataItem item, std::function<void(std::optional<MetadataItem>, Time)> callback) = 0;
+
+  virtual void write_log(LogLevel level, std::string_view text) = 0;
+  // Reports the time from the start of an invalidation round until it settled.
+  virtual void record_invalidation_latency(Duration latency) = 0;
+};
+
+}  // namespace coblob::protocol

@@ -1,0 +1,82 @@
+// What a Node reports to operators.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace coblob::protocol {
+
+enum class NodePhase : uint8_t {
+  kStarting,  // Registering, or waiting for the cluster to be created. Operations wait.
+  kServing,
+  kDraining,
+  kStopped,  // The drain has ended. The Node ignores all further input; save its replicas and exit.
+  kFailed,   // See Node::get_failure_reason.
+};
+
+// Totals since the start of the Node. All fields are uint64_t.
+struct NodeCounters {
+  uint64_t messages_sent = 0;
+  uint64_t message_bytes_sent = 0;
+  uint64_t lease_messages_sent = 0;         // Lease cycles and heartbeats.
+  uint64_t invalidation_messages_sent = 0;  // Invalidations and their answers.
+  uint64_t fetches = 0;
+  uint64_t refills = 0;
+  uint64_t refill_bytes = 0;
+  uint64_t copies_dropped = 0;
+  uint64_t writes_committed = 0;
+  uint64_t writes_refused = 0;
+  uint64_t invalidation_rounds = 0;
+  uint64_t invalidation_resends = 0;
+  uint64_t sharer_lease_expirations = 0;
+  uint64_t takeovers = 0;
+  uint64_t backup_replacements = 0;
+  uint64_t handovers = 0;
+  uint64_t backfill_bytes = 0;
+};
+
+struct PeerStatus {
+  NodeId id = kNoNode;
+  std::string name;
+  std::string address;
+  std::string failure_domain;
+  bool is_responsive = false;
+  bool is_draining = false;
+  uint32_t owned_shard_count = 0;
+  uint32_t replica_count = 0;
+  Duration write_delay{};  // How long writes owned by the reporting node recently waited for this late peer.
+};
+
+struct ShardStatus {
+  Epoch epoch = 0;
+  std::vector<NodeId> members;  // The owner is first.
+  bool is_under_replicated = false;
+  bool is_lost = false;
+};
+
+struct HotKey {
+  std::string key;
+  uint64_t invalidation_count = 0;  // Copies invalidated recently.
+};
+
+struct NodeStatus {
+  NodePhase phase = NodePhase::kStarting;
+  uint64_t cluster_id = 0;
+  uint32_t under_replicated_shard_count = 0;  // In the cluster.
+  uint32_t lost_shard_count = 0;              // In the cluster.
+  uint32_t leased_shard_count = 0;            // Shards for which this node holds a cache lease.
+  bool is_safe_to_stop = false;               // Every shard with data on this node has three complete replicas.
+  uint64_t replica_bytes = 0;
+  uint64_t replica_blob_count = 0;
+  uint64_t staging_bytes = 0;
+  uint64_t directory_entry_count = 0;
+  uint64_t pending_operation_count = 0;
+  NodeCounters counters;
+  std::vector<PeerStatus> nodes;  // Includes the reporting node.
+  std::vector<ShardStatus> shards;
+  std::vector<HotKey> hot_keys;  // Among the keys that this node owns, hottest first.
+};
+
+}  // namespace coblob::protocol
