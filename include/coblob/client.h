@@ -1,0 +1,239 @@
+// The C++ client of coblob. Keys are 1 to 1,024 arbitrary bytes; values are 0 bytes to 256 MiB.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "coblob/export.h"
+#include "coblob/result.h"
+
+namespace coblob {
+
+namespace client {
+class Core;
+class StagingExtent;
+struct ViewAccess;
+}  // namespace client
+
+// nullopt selects ClientOptions::timeout. A timeout is not negative; nanoseconds::max() means unlimited.
+using Timeout = std::optional<std::chrono::nanoseconds>;
+
+struct ClientOptions {
+  // Limits connect and is the default of every other call.
+  std::chrono::nanoseconds timeout = std::chrono::seconds(10);
+  // Called on a blocked calling thread at least every 50 ms, with no lock held. If it returns true, the call ends
+  // as if its timeout had expired.
+  std::function<bool()> should_interrupt;
+  // Limits on unfinished asynchronous calls, above which they fail with kResourceExhausted. One is always admitted.
+  size_t max_async_count = 65'536;
+  size_t max_async_bytes = size_t{1} << 30;
+};
+
+struct ReadOptions {
+  // Returns a version only once no node can return an older one.
+  bool linearizable = false;
+  // Waits until the value or the absence has at least this version.
+  uint64_t min_version = 0;
+  Timeout timeout;
+};
+
+// A failed condition gives kVersionMismatch. if_version and if_absent exclude each other.
+struct WriteOptions {
+  std::optional<uint64_t> if_version;  // The key must be present with this version.
+  bool if_absent = false;              // Not valid for a delete.
+  std::chrono::nanoseconds ttl{};      // Deletes this version after that time; zero means never. Not for a delete.
+  Timeout timeout;
+};
+
+struct ListOptions {
+  std::string start_after;  // The last key of the previous page.
+  uint32_t limit = 1000;    // 1 to 10,000.
+  Timeout timeout;
+};
+
+struct ListEntry {
+  std::string key;
+  uint64_t version = 0;
+  uint64_t size = 0;
+};
+
+struct ListPage {
+  std::vector<ListEntry> entries;  // In byte order. May be shorter than the limit, but is not empty if has_more is set.
+  bool has_more = false;
+};
+
+// The bytes of one version of a blob. They stay valid and unchanged until the View is destroyed, whatever happens to
+// the key, the Client or the daemon, also in a forked child. Any thread may destroy a View.
+class View {
+ public:
+  View() = default;
+  View(View&& other) noexcept : fields_(std::exchange(other.fields_, {})) {}
+  View& operator=(View&& other) noexcept {
+    View previous(std::move(other));
+    std::swap(fields_, previous.fields_);
+    return *this;
+  }
+  ~View() {
+    if (fields_.owner != 0) release_bytes(fields_.owner);
+  }
+
+  // Aligned to 64 bytes.
+  const std::byte* data() const { return fields_.data; }
+  size_t size() const { return fields_.size; }
+  uint64_t version() const { return fields_.version; }
+  std::span<const std::byte> get_bytes() const { return {data(), size()}; }
+  std::string_view get_text() const { return {reinterpret_cast<const char*>(data()), size()}; }
+
+ private:
+  friend struct client::ViewAccess;
+  struct Fields {
+    const std::byte* data;
+    size_t size;
+    uint64_t version;
+    uintptr_t owner;
+  };
+  COBLOB_API static void release_bytes(uintptr_t owner) noexcept;
+
+  Fields fields_{};
+};
+
+// A key with its precomputed hash, in one cache line if the key is short. Immutable, and valid with any Client.
+class alignas(64) KeyHandle {
+ public:
+  COBLOB_API explicit KeyHandle(std::string_view key);
+
+  std::string_view get_key() const {
+    return long_key_ ? std::string_view(*long_key_) : std::string_view(short_key_.data(), short_key_size_);
+  }
+  uint64_t get_hash() const { return hash_; }
+
+ private:
+  uint64_t hash_;
+  std::shared_ptr<const std::string> long_key_;
+  std::array<char, 39> short_key_{};
+  uint8_t short_key_size_ = 0;
+};
+
+// Writable memory for one value, with unspecified initial contents. Destroying it unpublished has no effect on the
+// store. A forked child must not access the bytes of an inherited Buffer.
+class Buffer {
+ public:
+  Buffer() = default;
+  Buffer(Buffer&&) noexcept = default;
+  Buffer& operator=(Buffer&&) noexcept = default;
+  ~Buffer() = default;
+
+  std::byte* data() const { return extent_ ? bytes_.data() : nullptr; }
+  size_t size() const { return extent_ ? bytes_.size() : 0; }
+
+ private:
+  friend class Client;
+  std::shared_ptr<client::StagingExtent> extent_;
+  std::span<std::byte> bytes_;
+};
+
+// A connection to the daemon of this node. All methods are thread-safe, and a forked child may keep using the Client.
+// Calls retry through a failover and through a restart of the daemon until their timeout.
+//
+// For a write, every status but kOk and kOutcomeUnknown means that it never takes effect.
+class Client {
+ public:
+  // Runs on the Client's background thread as soon as the reply arrives. It must not throw or call blocking methods.
+  using WriteCallback = std::function<void(const Outcome&)>;
+
+  // An empty socket_path selects the environment variable COBLOB_SOCKET. Fails at once if no daemon listens.
+  COBLOB_API static Result<Client> connect(std::string_view socket_path = {}, ClientOptions options = {});
+
+  // A default-constructed or moved-from Client can only be assigned to, closed or destroyed.
+  Client() = default;
+  Client(Client&&) noexcept = default;
+  Client& operator=(Client&& other) noexcept {
+    Client previous(std::move(other));
+    core_.swap(previous.core_);
+    return *this;
+  }
+  ~Client() { close(); }
+
+  // Ends unfinished calls, also those of other threads, and runs their callbacks; call flush first to complete them.
+  // Later calls fail with kUnavailable. Views and Buffers stay valid.
+  COBLOB_API void close() noexcept;
+
+  // Returns the value without copying it, or kNotFound. A cached read makes no system call.
+  COBLOB_API Result<View> get(std::string_view key) const;
+  COBLOB_API Result<View> get(std::string_view key, const ReadOptions& options) const;
+  COBLOB_API Result<View> get(const KeyHandle& key) const;
+  COBLOB_API Result<View> get(const KeyHandle& key, const ReadOptions& options) const;
+
+  // Copies the value to destination and returns its size. Fails with kInvalidArgument if destination is too small.
+  // The bytes of destination beyond that size, and all of them after a failure, are unspecified.
+  COBLOB_API Result<size_t> get_into(std::string_view key, std::span<std::byte> destination,
+                                     const ReadOptions& options = {}) const;
+  COBLOB_API Result<size_t> get_into(const KeyHandle& key, std::span<std::byte> destination,
+                                     const ReadOptions& options = {}) const;
+
+  // Returns one result per key. Overlaps the memory accesses of the hits and the round trips of the misses.
+  COBLOB_API std::vector<Result<View>> get_many(std::span<const std::string_view> keys,
+                                                const ReadOptions& options = {}) const;
+
+  // Returns one result per key, each kOk or kNotFound, that were all current at one instant during the call.
+  COBLOB_API Result<std::vector<Result<View>>> get_snapshot(std::span<const std::string_view> keys,
+                                                            Timeout timeout = {}) const;
+
+  // Starts to load the keys into this node's cache and returns without waiting.
+  COBLOB_API Outcome prefetch(std::span<const std::string_view> keys) const;
+
+  // Waits until the value with known_version is replaced (returns the new one) or deleted (kNotFound).
+  // With known_version 0, waits until the key is present. Returns kTimeout if neither happens.
+  COBLOB_API Result<View> wait_for_change(std::string_view key, uint64_t known_version, Timeout timeout = {}) const;
+
+  // Returns once three nodes hold the value and no node can return an older one.
+  COBLOB_API Outcome put(std::string_view key, std::span<const std::byte> value,
+                         const WriteOptions& options = {}) const;
+  Outcome put(std::string_view key, std::string_view value, const WriteOptions& options = {}) const {
+    return put(key, std::as_bytes(std::span(value)), options);
+  }
+
+  // Deletes the key. Returns kNotFound if it was absent.
+  COBLOB_API Outcome remove(std::string_view key, const WriteOptions& options = {}) const;
+
+  // These copy their arguments and never wait for the daemon. If they return kOk, callback (which may be empty) runs
+  // exactly once; otherwise it never runs. Writes that are unfinished at the same time take effect in any order.
+  COBLOB_API Outcome put_async(std::string_view key, std::span<const std::byte> value, WriteCallback callback,
+                               const WriteOptions& options = {}) const;
+  COBLOB_API Outcome remove_async(std::string_view key, WriteCallback callback, const WriteOptions& options = {}) const;
+
+  // Waits until no asynchronous call is unfinished and all callbacks have returned.
+  COBLOB_API Outcome flush(Timeout timeout = {}) const;
+
+  // Filling a Buffer in place and publishing it is a put with one copy less.
+  COBLOB_API Result<Buffer> create_buffer(size_t size) const;
+  COBLOB_API Outcome publish(std::string_view key, Buffer buffer, const WriteOptions& options = {}) const;
+
+  // Returns one page of the keys that start with prefix, which may be empty. A listing is not a snapshot.
+  COBLOB_API Result<ListPage> list(std::string_view prefix, const ListOptions& options = {}) const;
+
+  // Lists and deletes the keys that start with prefix, which must not be empty, and returns their count.
+  // Not atomic: after a failure, some keys may be deleted. timeout applies to each page of 1,000 keys.
+  COBLOB_API Result<uint64_t> remove_prefix(std::string_view prefix, Timeout timeout = {}) const;
+
+  // Sends an operator command such as "status" or "accept_data_loss" to the daemon and returns its JSON reply.
+  COBLOB_API Result<std::string> run_admin_command(std::string_view command, Timeout timeout = {}) const;
+
+  // Returns how many reads of this Client shared memory could not answer.
+  COBLOB_API uint64_t get_miss_count() const;
+
+ private:
+  std::shared_ptr<client::Core> core_;
+};
+
+}  // namespace coblob

@@ -1,0 +1,170 @@
+/* The C client of coblob: a thin layer over coblob::Client. coblob/client.h states the contract of each call.
+ *
+ * Options may be NULL, and zero-initialized options select the defaults. Output parameters named version and
+ * deleted_count may be NULL. A timeout_ns of 0 selects the client's timeout; UINT64_MAX means unlimited. */
+#pragma once
+
+/* NOLINTBEGIN(modernize-*,readability-identifier-naming) */
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#include "coblob/export.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* For a write, every status but COBLOB_OK and COBLOB_OUTCOME_UNKNOWN means that it never takes effect. */
+typedef enum {
+  COBLOB_OK = 0,
+  COBLOB_NOT_FOUND,
+  COBLOB_VERSION_MISMATCH,
+  COBLOB_UNAVAILABLE,
+  COBLOB_TIMEOUT,
+  COBLOB_OUTCOME_UNKNOWN,
+  COBLOB_OUT_OF_MEMORY,
+  COBLOB_RESOURCE_EXHAUSTED,
+  COBLOB_INVALID_ARGUMENT,
+  COBLOB_PERMISSION_DENIED,
+  COBLOB_DATA_LOST
+} coblob_status;
+
+typedef struct coblob_client coblob_client;
+typedef struct coblob_key_handle coblob_key_handle;
+
+typedef struct {
+  const char* data;
+  size_t size;
+} coblob_key;
+
+/* Valid until coblob_release_view. After COBLOB_NOT_FOUND, version is that of the absence. */
+typedef struct {
+  const void* data;
+  size_t size;
+  uint64_t version;
+  uint64_t opaque[3];
+} coblob_view;
+
+/* Valid until coblob_publish or coblob_release_buffer. */
+typedef struct {
+  void* data;
+  size_t size;
+  void* opaque;
+} coblob_buffer;
+
+typedef struct {
+  coblob_key key;
+  uint64_t version;
+  uint64_t size;
+} coblob_list_entry;
+
+/* Valid until coblob_release_list_page. */
+typedef struct {
+  const coblob_list_entry* entries;
+  size_t entry_count;
+  bool has_more;
+  void* opaque;
+} coblob_list_page;
+
+typedef struct {
+  uint64_t timeout_ns; /* 0 selects 10 s. */
+  bool (*should_interrupt)(void* context);
+  void* context;
+} coblob_client_options;
+
+typedef struct {
+  bool linearizable;
+  uint64_t min_version;
+  uint64_t timeout_ns;
+} coblob_read_options;
+
+typedef struct {
+  uint64_t if_version; /* 0 means no condition; no value has version 0. */
+  bool if_absent;
+  uint64_t ttl_ns;
+  uint64_t timeout_ns;
+} coblob_write_options;
+
+typedef struct {
+  coblob_key start_after;
+  uint32_t limit; /* 0 selects 1,000. */
+  uint64_t timeout_ns;
+} coblob_list_options;
+
+/* Runs on the client's background thread, where coblob_get_last_error_message describes a failure. */
+typedef void (*coblob_write_callback)(void* context, coblob_status status, uint64_t version);
+
+/* Returns a static string such as "not_found". */
+COBLOB_API const char* coblob_get_status_name(coblob_status status);
+/* Names the cause of this thread's last failure other than COBLOB_NOT_FOUND. Valid until this thread's next call. */
+COBLOB_API const char* coblob_get_last_error_message(void);
+
+/* A NULL or empty socket_path selects the environment variable COBLOB_SOCKET. */
+COBLOB_API coblob_status coblob_connect(const char* socket_path, coblob_client** client);
+COBLOB_API coblob_status coblob_connect_with_options(const char* socket_path, const coblob_client_options* options,
+                                                     coblob_client** client);
+/* Frees client, which may be NULL and which no other thread may be using. Views and buffers stay valid. */
+COBLOB_API void coblob_close(coblob_client* client);
+
+COBLOB_API coblob_status coblob_get(coblob_client* client, const char* key, size_t key_size,
+                                    const coblob_read_options* options, coblob_view* view);
+/* Has no effect on NULL, on a released view or on the view of a failed call. */
+COBLOB_API void coblob_release_view(coblob_view* view);
+COBLOB_API coblob_status coblob_get_into(coblob_client* client, const char* key, size_t key_size, void* destination,
+                                         size_t capacity, const coblob_read_options* options, size_t* size,
+                                         uint64_t* version);
+
+COBLOB_API coblob_status coblob_create_key_handle(const char* key, size_t key_size, coblob_key_handle** handle);
+COBLOB_API void coblob_release_key_handle(coblob_key_handle* handle);
+COBLOB_API coblob_status coblob_get_by_handle(coblob_client* client, const coblob_key_handle* handle,
+                                              const coblob_read_options* options, coblob_view* view);
+
+/* These fill key_count views and statuses. They return the first status other than COBLOB_OK and COBLOB_NOT_FOUND, or
+ * COBLOB_OK. Release every view, also after a failure. */
+COBLOB_API coblob_status coblob_get_many(coblob_client* client, const coblob_key* keys, size_t key_count,
+                                         const coblob_read_options* options, coblob_view* views,
+                                         coblob_status* statuses);
+COBLOB_API coblob_status coblob_get_snapshot(coblob_client* client, const coblob_key* keys, size_t key_count,
+                                             uint64_t timeout_ns, coblob_view* views, coblob_status* statuses);
+
+COBLOB_API coblob_status coblob_prefetch(coblob_client* client, const coblob_key* keys, size_t key_count);
+COBLOB_API coblob_status coblob_wait_for_change(coblob_client* client, const char* key, size_t key_size,
+                                                uint64_t known_version, uint64_t timeout_ns, coblob_view* view);
+
+/* After COBLOB_VERSION_MISMATCH, version is the current version, or 0 if the key is absent. */
+COBLOB_API coblob_status coblob_put(coblob_client* client, const char* key, size_t key_size, const void* data,
+                                    size_t size, const coblob_write_options* options, uint64_t* version);
+COBLOB_API coblob_status coblob_delete(coblob_client* client, const char* key, size_t key_size,
+                                       const coblob_write_options* options);
+
+/* callback may be NULL. It runs exactly once if the call returns COBLOB_OK, and otherwise never. */
+COBLOB_API coblob_status coblob_put_async(coblob_client* client, const char* key, size_t key_size, const void* data,
+                                          size_t size, const coblob_write_options* options,
+                                          coblob_write_callback callback, void* context);
+COBLOB_API coblob_status coblob_delete_async(coblob_client* client, const char* key, size_t key_size,
+                                             const coblob_write_options* options, coblob_write_callback callback,
+                                             void* context);
+COBLOB_API coblob_status coblob_flush(coblob_client* client, uint64_t timeout_ns);
+
+COBLOB_API coblob_status coblob_create_buffer(coblob_client* client, size_t size, coblob_buffer* buffer);
+/* Releases buffer, whatever the status. */
+COBLOB_API coblob_status coblob_publish(coblob_client* client, const char* key, size_t key_size, coblob_buffer* buffer,
+                                        const coblob_write_options* options, uint64_t* version);
+COBLOB_API void coblob_release_buffer(coblob_buffer* buffer);
+
+COBLOB_API coblob_status coblob_list(coblob_client* client, const char* prefix, size_t prefix_size,
+                                     const coblob_list_options* options, coblob_list_page* page);
+COBLOB_API void coblob_release_list_page(coblob_list_page* page);
+COBLOB_API coblob_status coblob_delete_prefix(coblob_client* client, const char* prefix, size_t prefix_size,
+                                              uint64_t timeout_ns, uint64_t* deleted_count);
+
+/* reply receives a NUL-terminated JSON document. Release it with free. */
+COBLOB_API coblob_status coblob_run_admin_command(coblob_client* client, const char* command, uint64_t timeout_ns,
+                                                  char** reply);
+COBLOB_API uint64_t coblob_get_miss_count(const coblob_client* client);
+
+#ifdef __cplusplus
+}
+#endif
+/* NOLINTEND(modernize-*,readability-identifier-naming) */

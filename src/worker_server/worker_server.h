@@ -1,0 +1,67 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <asio/io_context.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/operations.h"
+#include "coblob/result.h"
+
+namespace coblob::mirror {
+class Writer;
+}
+
+namespace coblob::worker_server {
+
+struct ServerOptions {
+  std::string socket_path;
+  mode_t socket_mode = 0600;
+  std::string socket_group;  // A group name or number. Empty keeps the daemon's group.
+  // Answers Client::run_admin_command on the control thread with a JSON document or a failure.
+  std::function<Result<std::string>(std::string_view command)> handle_admin_command;
+  // Optional. Called with the time from the receipt of each write until its reply.
+  std::function<void(Status, Duration)> record_write_latency;
+};
+
+// All but worker_count are totals since the start.
+struct ServerCounters {
+  uint64_t worker_count = 0;
+  uint64_t workers_refused = 0;
+  uint64_t malformed_frames = 0;
+  uint64_t read_requests = 0;  // Cache misses and prefetches.
+  uint64_t write_requests = 0;
+};
+
+// The daemon's side of the worker socket. All methods belong to the thread that runs io_context.
+// io_context and mirror outlive the server. Callbacks that service runs after the server is destroyed are harmless.
+class WorkerServer {
+ public:
+  // Listens on options.socket_path and replaces a stale socket file. Throws std::runtime_error naming the cause,
+  // for example that another daemon listens there.
+  WorkerServer(asio::io_context& io_context, ServerOptions options, OperationService& service, mirror::Writer& mirror);
+  // Closes all connections. Workers may still hold views, so the mirror must not be changed afterwards.
+  ~WorkerServer();
+
+  // Sends the queued replies, one system call per worker. Call it after Node::advance and before blocking.
+  void flush();
+
+  // Stops listening and starts no more operations. Workers send what was not started to the next daemon, so a restart
+  // fails no write. Call it just before service stops answering, and run the loop until is_idle() if possible: a
+  // write that was started and is not answered ends as outcome_unknown.
+  void start_shutdown();
+  // True if every started operation is answered.
+  bool is_idle() const;
+
+  ServerCounters get_counters() const;
+
+ private:
+  class Listener;
+  std::shared_ptr<Listener> listener_;
+};
+
+}  // namespace coblob::worker_server
