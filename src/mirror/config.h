@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+namespace coblob::mirror {
+
+struct MirrorConfig {
+  uint32_t shard_count = 64;
+  // Limit of the index and all values together, so at least the sum of the replica, staging, cache and pin budgets.
+  // Memory is committed as the contents grow.
+  uint64_t memory_bytes = 256 << 20;
+  uint64_t cache_bytes = 64 << 20;  // Cached copies, with their keys and index slots.
+  uint64_t pin_bytes = 32 << 20;    // Above this many retained bytes, the workers that retain most get no new pins.
+  bool use_huge_pages = true;
+  // For tests: overwrites freed values with kPoisonByte and reuses them at once. It costs a pin scan per allocation.
+  bool poison_freed_values = false;
+};
+
+inline constexpr uint8_t kPoisonByte = 0xdd;
+
+}  // namespace coblob::mirror

@@ -1,0 +1,138 @@
+// The memory that a daemon shares with its workers. docs/mirror.md describes the protocols on it.
+//
+// The mirror file, which only the daemon writes: MirrorHeader, the shard lease table, the index, the arena.
+// One region file per worker, which both write and the daemon never trusts: WorkerRegion.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <bit>
+
+#include "base/types.h"
+
+namespace coblob::mirror {
+
+// Increment it with every change to this file that changes the meaning of a byte.
+inline constexpr uint32_t kLayoutVersion = 1;
+
+// Throws std::runtime_error, naming both versions, unless the file starts with kLayoutVersion.
+void check_layout_version(int descriptor);
+
+inline constexpr size_t kCacheLineSize = 64;
+inline constexpr size_t kChangeBucketCount = 4096;
+
+// The file offset and the size of a value in one word. The offset is a positive multiple of kCacheLineSize.
+enum class Location : uint64_t { kNone = 0 };
+inline constexpr int kLocationSizeBits = std::bit_width(kMaxValueSize);
+inline constexpr uint64_t kMaxFileSize = kCacheLineSize << (64 - kLocationSizeBits);
+
+constexpr Location make_location(uint64_t offset, uint64_t size) {
+  return Location{(offset / kCacheLineSize) << kLocationSizeBits | size};
+}
+constexpr uint64_t get_offset(Location location) {
+  return (static_cast<uint64_t>(location) >> kLocationSizeBits) * kCacheLineSize;
+}
+constexpr uint64_t get_size(Location location) {
+  return static_cast<uint64_t>(location) & ((uint64_t{1} << kLocationSizeBits) - 1);
+}
+// Occupies a pin without protecting any bytes.
+inline constexpr Location kEmptyLocation = make_location(kCacheLineSize, 0);
+
+struct MirrorHeader {
+  uint32_t layout_version;
+  uint32_t shard_count;
+  uint64_t index_offset;
+  uint64_t arena_offset;
+  std::atomic<uint64_t> bucket_count;
+  // The pages of [0, committed_index_end) and [arena_offset, committed_arena_end) exist.
+  std::atomic<uint64_t> committed_index_end;
+  std::atomic<uint64_t> committed_arena_end;
+  std::atomic<Time> common_lease_deadline;  // Valid for all shards.
+  std::atomic<bool> is_pin_budget_exceeded;
+  // Futex words. Each counts the changes to the entries whose key hash selects it.
+  alignas(kCacheLineSize) std::array<std::atomic<uint32_t>, kChangeBucketCount> change_counts;
+};
+static_assert(sizeof(MirrorHeader) == kCacheLineSize + 4 * kChangeBucketCount);
+static_assert(std::atomic<Time>::is_always_lock_free);
+
+// The lease table, one std::atomic<Time> per shard, follows the header.
+inline constexpr size_t kLeaseTableOffset = sizeof(MirrorHeader);
+
+// The fields of IndexSlot::state.
+namespace slot_state {
+inline constexpr uint64_t kKeySizeMask = 0x7ff;  // 0 while the slot is free or is being written.
+inline constexpr uint64_t kAbsent = 1 << 11;
+inline constexpr uint64_t kSettled = 1 << 12;
+// The highest distance from this slot to an entry whose home slot it is.
+inline constexpr int kProbeDistanceShift = 13;
+inline constexpr uint64_t kMaxProbeDistance = 0xff;
+inline constexpr uint64_t kSequenceIncrement = 1 << 21;
+static_assert(kMaxKeySize <= kKeySizeMask);
+
+constexpr uint64_t get_probe_distance(uint64_t state) { return (state >> kProbeDistanceShift) & kMaxProbeDistance; }
+}  // namespace slot_state
+
+inline constexpr size_t kMaxInlineKeySize = 40;
+
+// Takes the place of a key that is longer than kMaxInlineKeySize.
+struct LongKeyReference {
+  uint64_t key_hash;
+  Location location;
+};
+
+// One entry in one cache line. The other fields are consistent if state is equal before and after they are read.
+struct alignas(kCacheLineSize) IndexSlot {
+  std::atomic<uint64_t> state;
+  std::atomic<Location> location;
+  std::atomic<Version> version;
+  std::array<char, kMaxInlineKeySize> key;
+};
+static_assert(sizeof(IndexSlot) == kCacheLineSize);
+
+// Linear hashing: raising bucket_count by one changes the home slot of the keys of only one bucket.
+constexpr uint64_t get_home_slot(uint64_t key_hash, uint64_t bucket_count) {
+  const uint64_t mask = ~uint64_t{0} >> std::countl_zero((bucket_count - 1) | 1);
+  const uint64_t slot = key_hash & mask;
+  return slot < bucket_count ? slot : slot & (mask >> 1);
+}
+
+// A hazard pointer: the daemon does not reuse the bytes at the location that it holds. Location::kNone is free.
+using Pin = std::atomic<Location>;
+
+inline constexpr uint32_t kMaxPinCount = 65'536;
+inline constexpr uint32_t kMaxReadLogCount = 64;
+inline constexpr uint32_t kReadLogLength = 4096;
+
+// A thread normally uses the pin and the read log of the same index, so it writes to one PinLine of its own.
+struct alignas(kCacheLineSize) PinLine {
+  Pin pin;
+  std::atomic<uint64_t> read_count;  // The hits appended to the read log of this index.
+};
+
+// A ring of the index slots of the latest hits.
+using ReadLog = std::array<std::atomic<uint32_t>, kReadLogLength>;
+
+// The file is sparse: only the pins and read logs in use occupy memory.
+struct WorkerRegion {
+  uint32_t layout_version;
+  std::atomic<uint32_t> pin_count;       // Pins from this index on are free. It never decreases.
+  std::atomic<uint32_t> waiter_count;    // The sum of bucket_waiter_counts.
+  std::atomic<uint32_t> is_pin_refused;  // Set by the daemon on the workers that exceed the pin budget.
+  alignas(kCacheLineSize) std::array<std::atomic<uint32_t>, kChangeBucketCount> bucket_waiter_counts;
+  std::array<ReadLog, kMaxReadLogCount> read_logs;
+  std::array<PinLine, kMaxPinCount> pin_lines;
+};
+static_assert(sizeof(WorkerRegion) ==
+              kCacheLineSize * (1 + kMaxPinCount) + 4 * kChangeBucketCount + sizeof(ReadLog) * kMaxReadLogCount);
+
+// Calls visit(index, location) for each occupied pin.
+template <typename Visitor>
+void visit_pins(const WorkerRegion& region, Visitor visit) {
+  const uint32_t pin_count = std::min(region.pin_count.load(), kMaxPinCount);
+  for (uint32_t index = 0; index < pin_count; ++index) {
+    const Location location = region.pin_lines[index].pin.load();
+    if (location != Location::kNone) visit(index, location);
+  }
+}
+
+}  // namespace coblob::mirror

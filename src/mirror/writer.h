@@ -1,0 +1,57 @@
+// The daemon's side of the mirror.
+#pragma once
+
+#include <memory>
+
+#include "base/cache_store.h"
+#include "mirror/config.h"
+#include "mirror/statistics.h"
+
+namespace coblob::mirror {
+
+using WorkerId = uint64_t;
+
+// Control thread only. Values from allocate_value may outlive the writer.
+class MirrorWriter final : public CacheStore, public ValueAllocator {
+ public:
+  // Throws std::runtime_error if config is invalid or memory_bytes exceeds the available memory.
+  explicit MirrorWriter(const MirrorConfig& config);
+  ~MirrorWriter() override;
+
+  MutableValue allocate_value(size_t size) override;
+
+  std::optional<CacheEntry> find_entry(std::string_view key) override;
+  // A value that is not in the arena is copied there. Workers miss on a large one until run_maintenance has done so.
+  bool store_entry(std::string_view key, const CacheEntry& entry) override;
+  void erase_entry(std::string_view key) override;
+  std::vector<Value> erase_shard(ShardId shard) override;
+  bool should_refill(std::string_view key) override;
+  void extend_all_leases(Time deadline) override;
+  void extend_shard_lease(ShardId shard, Time deadline) override;
+
+  // Does about a millisecond at most of reclamation, eviction and compaction. Call it once per iteration of the event
+  // loop, between events. Returns true if the loop should call it again without blocking. It needs no timer.
+  bool run_maintenance(Time now);
+
+  // The mirror file, sealed against writes, for MirrorReader.
+  int get_descriptor() const;
+
+  // Maps a file from create_worker_region; the caller may then close it. process_id is only for statistics.
+  // Throws std::runtime_error if the file is not a worker region of this layout version.
+  WorkerId attach_worker(int region_descriptor, int process_id);
+  // Drops the worker's pins. Call it only after the worker has hung up.
+  void detach_worker(WorkerId worker);
+
+  // Hands a non-null value, cached or not, to a worker by writing the pin that it reserved. Returns false if the value
+  // is not in the arena, the worker exceeds the pin budget or pin_index is not reserved; send a copy instead.
+  bool pin_value(WorkerId worker, uint32_t pin_index, const Value& value);
+
+  // Takes time proportional to the number of workers and pins.
+  MirrorStatistics collect_statistics();
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace coblob::mirror

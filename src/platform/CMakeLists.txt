@@ -1,0 +1,2 @@
+add_library(coblob_platform STATIC available_memory.cpp shared_memory.cpp)
+target_link_libraries(coblob_platform PUBLIC coblob_base)

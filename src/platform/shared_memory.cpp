@@ -1,0 +1,81 @@
+#include "platform/shared_memory.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <cstdint>
+
+#include "platform/system_error.h"
+
+namespace coblob {
+namespace {
+
+std::byte* map_pages(void* address, size_t size, int protection, int flags, int descriptor) {
+  void* result = mmap(address, size, protection, flags, descriptor, 0);
+  if (result == MAP_FAILED) throw_errno("mmap of " + std::to_string(size) + " bytes");
+  return static_cast<std::byte*>(result);
+}
+
+std::byte* reserve_aligned_range(size_t size) {
+  size = round_up(size, getpagesize());
+  std::byte* start = map_pages(nullptr, size + kHugePageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+  const auto address = reinterpret_cast<uintptr_t>(start);
+  const size_t padding = round_up(address, kHugePageSize) - address;
+  if (padding != 0) munmap(start, padding);
+  munmap(start + padding + size, kHugePageSize - padding);
+  return start + padding;
+}
+
+}  // namespace
+
+FileDescriptor create_memory_file(const char* name, size_t size) {
+  FileDescriptor file(check_system_call(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create"));
+  check_system_call(ftruncate(file.get(), static_cast<off_t>(size)), "ftruncate of a memory file");
+  check_system_call(fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW), "sealing the size of a memory file");
+  return file;
+}
+
+void seal_future_writes(int descriptor) {
+  check_system_call(fcntl(descriptor, F_ADD_SEALS, F_SEAL_FUTURE_WRITE | F_SEAL_SEAL), "sealing a memory file");
+}
+
+size_t get_sealed_file_size(int descriptor) {
+  const int seals = check_system_call(fcntl(descriptor, F_GET_SEALS), "reading the seals of a memory file");
+  struct statfs file_system {};
+  check_system_call(fstatfs(descriptor, &file_system), "fstatfs of a memory file");
+  if ((seals & F_SEAL_SHRINK) == 0 || file_system.f_type != TMPFS_MAGIC) {
+    throw std::system_error(EINVAL, std::generic_category(), "the descriptor is not a memfd with F_SEAL_SHRINK");
+  }
+  struct stat attributes {};
+  check_system_call(fstat(descriptor, &attributes), "fstat of a memory file");
+  return attributes.st_size;
+}
+
+Mapping::Mapping(int descriptor, size_t size, int protection, int flags) : address_(nullptr, Unmapper{size}) {
+  if (size >= kHugePageSize) {
+    address_.reset(reserve_aligned_range(size));
+    map_pages(data(), size, protection, flags | MAP_FIXED, descriptor);
+  } else if (size != 0) {
+    address_.reset(map_pages(nullptr, size, protection, flags, descriptor));
+  }
+}
+
+Mapping Mapping::map_file(int descriptor, size_t size, Access access) {
+  return {descriptor, size, access == Access::kReadWrite ? PROT_READ | PROT_WRITE : PROT_READ, MAP_SHARED};
+}
+
+Mapping Mapping::map_anonymous(size_t size) {
+  return {-1, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE};
+}
+
+void Mapping::move_over(std::byte* destination) && {
+  if (mremap(data(), size(), size(), MREMAP_MAYMOVE | MREMAP_FIXED, destination) == MAP_FAILED) throw_errno("mremap");
+  std::ignore = address_.release();
+}
+
+void Mapping::Unmapper::operator()(std::byte* address) const { munmap(address, size); }
+
+}  // namespace coblob

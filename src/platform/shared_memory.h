@@ -1,0 +1,54 @@
+// Memory files (memfd) and mappings. Every function throws std::system_error on failure.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "platform/file_descriptor.h"
+
+namespace coblob {
+
+inline constexpr size_t kHugePageSize = size_t{2} << 20;
+
+constexpr size_t round_down(size_t size, size_t alignment) { return size / alignment * alignment; }
+constexpr size_t round_up(size_t size, size_t alignment) { return round_down(size + alignment - 1, alignment); }
+
+// Creates a sparse, close-on-exec memory file whose size is sealed.
+FileDescriptor create_memory_file(const char* name, size_t size);
+
+// Forbids all writes to the file, except through the writable mappings that already exist.
+void seal_future_writes(int descriptor);
+
+// Returns the size of a file from an untrusted process. Throws unless it is a memory file that cannot shrink, because
+// access to a mapping of any other file can raise SIGBUS.
+size_t get_sealed_file_size(int descriptor);
+
+// Owns a range of the address space. A mapping of at least kHugePageSize is aligned to kHugePageSize.
+class Mapping {
+ public:
+  enum class Access : bool { kReadOnly, kReadWrite };
+
+  Mapping() = default;
+  // Maps the first size bytes of a file, shared. size may be 0.
+  static Mapping map_file(int descriptor, size_t size, Access access);
+  // Maps private zero pages, which use memory only after they are written.
+  static Mapping map_anonymous(size_t size);
+
+  std::byte* data() const { return address_.get(); }
+  size_t size() const { return address_ ? address_.get_deleter().size : 0; }
+
+  // Atomically replaces the pages at destination, which another Mapping owns, with this mapping.
+  void move_over(std::byte* destination) &&;
+
+ private:
+  struct Unmapper {
+    size_t size;
+    void operator()(std::byte* address) const;
+  };
+
+  Mapping(int descriptor, size_t size, int protection, int flags);
+
+  std::unique_ptr<std::byte, Unmapper> address_;
+};
+
+}  // namespace coblob
