@@ -1,0 +1,109 @@
+// A cluster of coblobd and etcd processes on this machine.
+//
+// All state is in DIRECTORY/cluster.json, so any process can open a running cluster. Methods may be called from
+// several threads and processes at once. Failures throw std::runtime_error; if a process fails to start, the message
+// ends with the tail of its log.
+#pragma once
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace coblob::cluster {
+
+inline constexpr uint32_t kMinNodeCount = 3;
+inline constexpr uint32_t kMaxNodeCount = 1000;
+inline constexpr uint32_t kMaxEtcdMemberCount = 7;
+
+struct ClusterOptions {
+  std::filesystem::path directory;  // Created if missing. It must not hold a running cluster.
+  uint32_t node_count = 5;
+  uint32_t etcd_member_count = 1;
+  uint64_t memory_bytes = uint64_t{256} << 20;  // Per node.
+  // Each is "SECTION.KEY=VALUE" for a key of docs/configuration.md. VALUE is TOML, or else a bare string.
+  std::vector<std::string> config_overrides;
+  bool use_tls = false;
+  // Runs each node in its own network namespace, which the network faults need. Requires root.
+  bool use_network_namespaces = false;
+  // If not 0, the cluster is destroyed when this process exits, even by SIGKILL.
+  pid_t owner_pid = 0;
+  std::filesystem::path binary_directory;  // Holds coblobd and coblob. Empty means the directory of this executable.
+};
+
+struct ProcessId {
+  pid_t pid = 0;
+  uint64_t start_time = 0;  // From /proc/PID/stat. It distinguishes the process from a later one with the same pid.
+};
+
+struct NodeRecord {
+  uint32_t index = 0;
+  ProcessId process;  // The latest one, which may have exited. Everything else is the same after a restart.
+  std::string socket;
+  std::string peer_address;
+  std::string admin_url;  // Without a path. With network namespaces, only fetch_admin_page reaches it.
+  std::string config_path;
+  std::string log_path;
+};
+
+struct EtcdRecord {
+  ProcessId process;
+  std::string url;
+  std::string peer_url;
+  std::string log_path;
+};
+
+using NodeIndices = std::vector<uint32_t>;
+
+// A copyable handle. Destroying the handle leaves the cluster running.
+class LocalCluster {
+ public:
+  // Starts etcd and all nodes, and returns when wait_until_ready does. A failure leaves no process running.
+  static LocalCluster start(const ClusterOptions& options);
+  static LocalCluster open(const std::filesystem::path& directory);
+
+  // Kills all processes and removes the network namespaces and the stored data. Logs and configs stay. Idempotent.
+  void destroy() const;
+
+  std::vector<NodeRecord> get_nodes() const;
+  std::vector<EtcdRecord> get_etcd_members() const;
+  bool is_node_running(uint32_t index) const;  // True also while it is paused.
+  // Returns the body of an HTTP GET of path, such as "/metrics", from the admin port of a node.
+  std::string fetch_admin_page(uint32_t index, const std::string& path) const;
+  // Waits until every running node reports that it is ready.
+  void wait_until_ready(std::chrono::seconds timeout = std::chrono::seconds(180)) const;
+
+  // Sends signal_number, such as SIGSTOP or SIGCONT, to those of the nodes that are running.
+  void signal_nodes(const NodeIndices& indices, int signal_number) const;
+  // Sends signal_number (SIGKILL, or SIGTERM to drain) to all the nodes, then waits until they have exited.
+  void stop_nodes(const NodeIndices& indices, int signal_number) const;
+  // Starts nodes that have exited, and returns when their sockets accept connections.
+  void restart_nodes(const NodeIndices& indices) const;
+  // Starts node_count more nodes, and returns their indices when their sockets accept connections.
+  NodeIndices add_nodes(uint32_t node_count) const;
+
+  void signal_etcd_member(uint32_t index, int signal_number) const;
+  // Starts a member that has exited, with its data, and returns when its port accepts connections.
+  void restart_etcd_member(uint32_t index) const;
+
+  // Network faults drop packets without notice. They accumulate until heal_network.
+  void isolate_nodes(const NodeIndices& indices) const;  // Each from all other nodes and from etcd.
+  void isolate_nodes_from_peers(const NodeIndices& indices) const;
+  void isolate_nodes_from_etcd(const NodeIndices& indices) const;
+  void cut_link(uint32_t first_index, uint32_t second_index) const;
+  void cut_link_one_way(uint32_t source_index, uint32_t destination_index) const;
+  void heal_network() const;
+  // These two end one fault each and leave the others in effect.
+  void end_isolation(const NodeIndices& indices) const;
+  void restore_link(uint32_t first_index, uint32_t second_index) const;
+
+ private:
+  explicit LocalCluster(std::filesystem::path directory);
+
+  std::filesystem::path directory_;
+};
+
+}  // namespace coblob::cluster
