@@ -1,0 +1,39 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/metadata.h"
+#include "etcd/options.h"
+
+namespace coblob::etcd {
+
+// The metadata of one cluster, through etcd's v3 JSON gateway. Requests run on their own threads.
+//
+// Control thread only, which is the only thread that runs io_context. Each callback runs exactly once, as a later
+// event of that thread, and not after the destructor. It gets nullopt on failure; get_last_error then names the cause.
+class MetadataClient {
+ public:
+  template <typename Result>
+  using Callback = std::function<void(std::optional<Result>)>;
+
+  // Does not connect. Throws std::runtime_error, naming the cause, for a malformed endpoint or unusable TLS files.
+  MetadataClient(asio::io_context& io_context, EtcdOptions options);
+  ~MetadataClient();
+
+  // Takes the next number from the cluster's counter, which starts at 1. A failed request may skip a number.
+  void allocate_node_id(Callback<NodeId> callback);
+  // These two follow the contracts of the same methods of protocol::Environment.
+  void read_metadata(Revision since_revision, Callback<MetadataChanges> callback);
+  void swap_metadata(MetadataItem item, Callback<MetadataItem> callback);
+
+  const std::string& get_last_error() const;
+
+ private:
+  class Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace coblob::etcd

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/types.h"
+#include "platform/tls_files.h"
+
+namespace coblob::transport {
+
+struct TransportOptions {
+  std::string listen_address = "127.0.0.1:0";  // HOST:PORT or [IPV6]:PORT. Port 0 selects a free port.
+  std::string advertised_address;              // What peers connect to. Empty means the bound address.
+  std::string cluster_name;                    // A peer with another name is refused.
+  uint32_t wire_version = 0;                   // A peer with another version is refused.
+  std::optional<TlsFiles> tls;                 // Admits any certificate that the CA signed; names are not compared.
+
+  size_t max_frame_size = size_t{16} << 20;
+  size_t max_peer_queue_bytes = size_t{16} << 20;
+  size_t max_total_queue_bytes = size_t{256} << 20;
+  size_t max_bulk_thread_count = 4;
+
+  Duration connect_timeout = std::chrono::milliseconds(300);
+  Duration handshake_timeout = std::chrono::seconds(5);
+  Duration acknowledgement_timeout = std::chrono::seconds(1);    // TCP_USER_TIMEOUT of control connections.
+  Duration stall_timeout = std::chrono::milliseconds(500);       // A pull fails after this long without progress.
+  Duration share_wait_timeout = std::chrono::milliseconds(200);  // How long a source waits for an unknown ValueId.
+  Duration bulk_idle_timeout = std::chrono::seconds(30);
+};
+
+// All handlers run on the control thread, never inside a call to the Transport, and may call the Transport.
+struct TransportHandlers {
+  // frame is valid during the call. Returning false (a malformed frame) closes the connection.
+  std::function<bool(NodeId sender, ByteSpan frame)> receive_frame;
+  // The address of peer refused a connection or answered as another incarnation.
+  std::function<void(NodeId peer)> report_peer_refused;
+  // Rate-limited. text is printable ASCII.
+  std::function<void(std::string_view text)> log_warning;
+};
+
+struct TransportStatistics {
+  uint64_t sent_frame_count = 0;
+  uint64_t sent_frame_bytes = 0;
+  uint64_t received_frame_count = 0;
+  uint64_t received_frame_bytes = 0;
+  uint64_t dropped_frame_count = 0;        // The queue was full, the peer unknown or the frame above max_frame_size.
+  uint64_t rejected_connection_count = 0;  // Bad credentials, another cluster or version, or malformed input.
+  uint64_t pulled_value_bytes = 0;
+  uint64_t served_value_bytes = 0;
+  uint64_t failed_pull_count = 0;
+  uint64_t control_connection_count = 0;  // Gauge.
+  uint64_t queued_bytes = 0;              // Gauge.
+};
+
+}  // namespace coblob::transport

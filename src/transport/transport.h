@@ -1,0 +1,46 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <memory>
+
+#include "base/value.h"
+#include "transport/options.h"
+
+namespace coblob::transport {
+
+// The connections of one node to its peers: control frames on the control thread, which is the only thread that runs
+// io_context, and large values on separate connections and threads. The methods that protocol::Environment also has
+// follow its contract. Control thread only. No handler or callback runs after the destructor.
+class Transport {
+ public:
+  // Binds listen_address and loads the TLS files. Throws std::runtime_error, naming the cause, if either fails.
+  // io_context and allocator must outlive the Transport.
+  Transport(asio::io_context& io_context, TransportOptions options, ValueAllocator& allocator);
+  ~Transport();
+
+  // The address that peers pass to add_peer.
+  const std::string& get_address() const;
+
+  // Starts to accept connections. Call it once, before any method below.
+  void start(NodeId local_id, TransportHandlers handlers);
+
+  void add_peer(NodeId peer, const std::string& address);
+  void remove_peer(NodeId peer);
+
+  // Queues a copy of frame until the next flush.
+  void send_frame(NodeId peer, ByteSpan frame);
+  // Makes one write for each peer that has new frames. Never blocks.
+  void flush();
+
+  void share_value(ValueId id, const Value& value);
+  Value find_shared_value(ValueId id) const;
+  void pull_value(ValueId id, size_t size, NodeId source, std::function<void(Value)> callback);
+
+  const TransportStatistics& get_statistics() const;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace coblob::transport
