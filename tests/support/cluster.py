@@ -1,0 +1,151 @@
+import json
+import os
+import signal
+from pathlib import Path
+
+from support.commands import run_coblob
+from support.polling import wait_until
+
+
+def format_node_options(indices):
+    return [f"--node={index}" for index in indices]
+
+
+def get_process_state(stat_path):
+    """Return the state letter in a stat file of /proc, or "X" if the process or thread does not exist."""
+    try:
+        return Path(stat_path).read_text().rpartition(")")[2].split()[0]
+    except (FileNotFoundError, ProcessLookupError):
+        return "X"
+
+
+def pause_process(pid):
+    """Send SIGSTOP and return when no thread of the process runs."""
+    os.kill(pid, signal.SIGSTOP)
+    wait_until(
+        lambda: all(get_process_state(path) in "TX" for path in Path(f"/proc/{pid}/task").glob("*/stat")),
+        f"process {pid} to stop",
+        interval=0.001,
+    )
+
+
+class Cluster:
+    """A cluster of real processes, controlled through `coblob dev`. Methods identify nodes by index."""
+
+    def __init__(self, directory):
+        self.directory = Path(directory)
+        self._clients = []
+
+    def start(self, node_count=5, memory="128MiB", settings=None, etcd_member_count=1, tls=False, namespaces=False):
+        """Return when all nodes are ready. settings maps "SECTION.KEY" to a value; network faults need namespaces."""
+        options = [f"--nodes={node_count}", f"--memory={memory}", f"--etcd-members={etcd_member_count}"]
+        options += [f"--set={key}={json.dumps(value)}" for key, value in (settings or {}).items()]
+        if tls:
+            options.append("--tls")
+        if namespaces:
+            options.append("--network-namespaces")
+        self.run_dev("up", "--detach", f"--owner-pid={os.getpid()}", *options)
+
+    def destroy(self):
+        for client in self._clients:
+            client.close()
+        if (self.directory / "cluster.json").exists():
+            self.run_dev("down")
+
+    def run_dev(self, command, *arguments, **options):
+        return run_coblob("dev", command, f"--dir={self.directory}", *arguments, text=True, **options)
+
+    def run_cli(self, index, *arguments, **options):
+        """Run a client command, such as ("get", "key"), on a node. options are those of run_command."""
+        return run_coblob(*arguments, env=self.make_environment(index), **options)
+
+    def make_environment(self, index):
+        return {**os.environ, "COBLOB_SOCKET": self.get_socket(index)}
+
+    def connect(self, index=0, **options):
+        """Return a coblob.Client of a node. destroy closes it."""
+        import coblob  # Tests that use only the command line run without the Python package.
+
+        client = coblob.connect(self.get_socket(index), **options)
+        self._clients.append(client)
+        return client
+
+    def read_description(self):
+        return json.loads((self.directory / "cluster.json").read_text())
+
+    def get_node(self, index):
+        return self.read_description()["nodes"][index]
+
+    def get_socket(self, index):
+        return self.get_node(index)["socket"]
+
+    def get_running_indices(self):
+        """Return the indices of the nodes that have not exited, paused nodes included."""
+        nodes = self.read_description()["nodes"]
+        return [node["index"] for node in nodes if get_process_state(f"/proc/{node['pid']}/stat") not in "XZ"]
+
+    def get_status(self, index=0):
+        return json.loads(self.run_cli(index, "status", "--json").stdout)
+
+    def fetch_page(self, index, path):
+        return self.run_dev("fetch", f"--node={index}", path).stdout
+
+    def read_log(self, index):
+        return Path(self.get_node(index)["log"]).read_text(errors="replace")
+
+    def kill_nodes(self, *indices):
+        """Send SIGKILL and wait until the nodes have exited."""
+        self.run_dev("stop", "--kill", *format_node_options(indices))
+
+    def terminate_nodes(self, *indices):
+        """Send SIGTERM and wait until the nodes have drained and exited."""
+        self.run_dev("stop", *format_node_options(indices))
+
+    def restart_nodes(self, *indices):
+        """Start nodes that have exited and wait until their sockets accept connections."""
+        self.run_dev("restart", *format_node_options(indices))
+
+    def add_nodes(self, node_count=1):
+        return [int(index) for index in self.run_dev("add", f"--nodes={node_count}").stdout.split()]
+
+    def pause_nodes(self, *indices):
+        for index in indices:
+            pause_process(self.get_node(index)["pid"])
+
+    def resume_nodes(self, *indices):
+        for index in indices:
+            os.kill(self.get_node(index)["pid"], signal.SIGCONT)
+
+    def signal_etcd(self, signal_number, index=0):
+        os.kill(self.read_description()["etcd"][index]["pid"], signal_number)
+
+    def restart_etcd(self, index=0):
+        self.run_dev("restart", f"--etcd={index}")
+
+    def isolate_nodes(self, *indices, target="all"):
+        """Drop the packets between the nodes and target, which is "all", "peers" or "etcd"."""
+        self.run_dev("isolate", f"--from={target}", *format_node_options(indices))
+
+    def cut_link(self, source_index, destination_index, one_way=False):
+        self.run_dev("cut", source_index, destination_index, *(["--one-way"] if one_way else []))
+
+    def heal_network(self):
+        self.run_dev("heal")
+
+    def wait_until_ready(self):
+        self.run_dev("wait")
+
+    def wait_until_replicated(self, index=0, timeout=60.0):
+        """Wait until the node reports three copies of every shard, which it also does before it detects a fault."""
+
+        def is_replicated():
+            status = self.get_status(index)
+            return status["under_replicated_shard_count"] == 0 and status["lost_shard_count"] == 0
+
+        wait_until(is_replicated, f"node {index} to report full replication", timeout)
+
+    def format_log_tails(self, line_count=30):
+        lines = []
+        for path in sorted(self.directory.glob("*/*.log")):
+            lines += [f"==> {path} <==", *path.read_text(errors="replace").splitlines()[-line_count:]]
+        return "\n".join(lines)

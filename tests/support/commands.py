@@ -1,0 +1,22 @@
+import os
+import shlex
+import subprocess
+from pathlib import Path
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = Path(os.environ.get("COBLOB_BUILD_DIR", SOURCE_DIRECTORY / "build")).resolve()
+BINARY_DIRECTORY = BUILD_DIRECTORY / "bin"
+
+
+def run_command(*arguments, check=True, timeout=300, **options):
+    """Call subprocess.run with captured output. With check, a non-zero exit code fails the test and shows the output."""
+    command = [argument if isinstance(argument, bytes) else str(argument) for argument in arguments]
+    result = subprocess.run(command, capture_output=True, timeout=timeout, **options)
+    if check and result.returncode != 0:
+        output = os.fsdecode(result.stdout[-4000:] + result.stderr[-4000:])
+        raise AssertionError(f"{shlex.join(map(os.fsdecode, command))} exited with {result.returncode}:\n{output}")
+    return result
+
+
+def run_coblob(*arguments, **options):
+    return run_command(BINARY_DIRECTORY / "coblob", *arguments, **options)
