@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -19,9 +20,14 @@
 
 namespace coblob {
 
+namespace mirror {
+class MirrorReader;
+}
+
 namespace client {
 class Core;
 class StagingExtent;
+class ReadPath;
 struct ViewAccess;
 }  // namespace client
 
@@ -125,7 +131,8 @@ class alignas(64) KeyHandle {
 };
 
 // Writable memory for one value, with unspecified initial contents. Destroying it unpublished has no effect on the
-// store. A forked child must not access the bytes of an inherited Buffer.
+// store. A forked child shares the bytes of an inherited Buffer with its parent, and must not access them after the
+// parent has destroyed that Buffer.
 class Buffer {
  public:
   Buffer() = default;
@@ -156,9 +163,10 @@ class Client {
 
   // A default-constructed or moved-from Client can only be assigned to, closed or destroyed.
   Client() = default;
-  Client(Client&&) noexcept = default;
+  Client(Client&& other) noexcept : reader_(other.reader_.load()), core_(std::move(other.core_)) {}
   Client& operator=(Client&& other) noexcept {
     Client previous(std::move(other));
+    reader_ = previous.reader_.load();
     core_.swap(previous.core_);
     return *this;
   }
@@ -173,6 +181,9 @@ class Client {
   COBLOB_API Result<View> get(std::string_view key, const ReadOptions& options) const;
   COBLOB_API Result<View> get(const KeyHandle& key) const;
   COBLOB_API Result<View> get(const KeyHandle& key, const ReadOptions& options) const;
+
+  // Like get, but never blocks: returns kUnavailable if shared memory cannot answer.
+  COBLOB_API Result<View> get_cached(std::string_view key, const ReadOptions& options = {}) const;
 
   // Copies the value to destination and returns its size. Fails with kInvalidArgument if destination is too small.
   // The bytes of destination beyond that size, and all of them after a failure, are unspecified.
@@ -215,9 +226,10 @@ class Client {
   // Waits until no asynchronous call is unfinished and all callbacks have returned.
   COBLOB_API Outcome flush(Timeout timeout = {}) const;
 
-  // Filling a Buffer in place and publishing it is a put with one copy less.
+  // Filling a Buffer in place and publishing it is a put with one copy less. The bytes must not change during publish.
+  // Afterwards the Buffer may be reused; changes never reach the published value, whatever publish returned.
   COBLOB_API Result<Buffer> create_buffer(size_t size) const;
-  COBLOB_API Outcome publish(std::string_view key, Buffer buffer, const WriteOptions& options = {}) const;
+  COBLOB_API Outcome publish(std::string_view key, const Buffer& buffer, const WriteOptions& options = {}) const;
 
   // Returns one page of the keys that start with prefix, which may be empty. A listing is not a snapshot.
   COBLOB_API Result<ListPage> list(std::string_view prefix, const ListOptions& options = {}) const;
@@ -233,6 +245,9 @@ class Client {
   COBLOB_API uint64_t get_miss_count() const;
 
  private:
+  friend class client::ReadPath;
+  // The reader that the last miss used. A reader of an earlier daemon stays valid and always misses.
+  mutable std::atomic<mirror::MirrorReader*> reader_{nullptr};
   std::shared_ptr<client::Core> core_;
 };
 

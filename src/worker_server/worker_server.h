@@ -13,7 +13,7 @@
 #include "coblob/result.h"
 
 namespace coblob::mirror {
-class Writer;
+class MirrorWriter;
 }
 
 namespace coblob::worker_server {
@@ -43,7 +43,8 @@ class WorkerServer {
  public:
   // Listens on options.socket_path and replaces a stale socket file. Throws std::runtime_error naming the cause,
   // for example that another daemon listens there.
-  WorkerServer(asio::io_context& io_context, ServerOptions options, OperationService& service, mirror::Writer& mirror);
+  WorkerServer(asio::io_context& io_context, ServerOptions options, OperationService& service,
+               mirror::MirrorWriter& mirror);
   // Closes all connections. Workers may still hold views, so the mirror must not be changed afterwards.
   ~WorkerServer();
 
