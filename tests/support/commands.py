@@ -9,7 +9,7 @@ BINARY_DIRECTORY = BUILD_DIRECTORY / "bin"
 
 
 def run_command(*arguments, check=True, timeout=300, **options):
-    """Call subprocess.run with captured output. With check, a non-zero exit code fails the test and shows the output."""
+    """Call subprocess.run with captured output. With check, a non-zero exit code fails the test."""
     command = [argument if isinstance(argument, bytes) else str(argument) for argument in arguments]
     result = subprocess.run(command, capture_output=True, timeout=timeout, **options)
     if check and result.returncode != 0:
