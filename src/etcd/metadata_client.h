@@ -32,7 +32,7 @@ class MetadataClient {
   const std::string& get_last_error() const;
 
  private:
-  class Components;
+  struct Components;
   std::unique_ptr<Components> components_;
 };
 

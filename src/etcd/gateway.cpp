@@ -1,0 +1,90 @@
+#include "etcd/gateway.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+#include <csignal>
+
+namespace coblob::etcd {
+
+struct Gateway::Request {
+  explicit Request(asio::io_context& io_context) : hedge_timer(io_context) {}
+
+  std::function<std::any(Endpoint&)> operation;
+  std::function<void(std::any)> callback;  // Null once it has run.
+  Duration hedge_delay{};
+  asio::steady_timer hedge_timer;
+  size_t first_endpoint_index = 0;
+  size_t attempt_count = 0;
+  std::vector<std::string> errors;
+};
+
+Gateway::Gateway(asio::io_context& io_context, const EtcdOptions& options) : io_context_(io_context) {
+  if (options.endpoints.empty()) throw std::runtime_error("the list of etcd endpoints is empty");
+  for (const std::string& url : options.endpoints) endpoints_.emplace_back(url, options.tls);
+  std::signal(SIGPIPE, SIG_IGN);  // cpp-httplib writes without MSG_NOSIGNAL.
+}
+
+Gateway::~Gateway() {
+  for (const Attempt& attempt : attempts_) {
+    while (!attempt.is_finished) {
+      endpoints_[attempt.endpoint_index].interrupt_requests();
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+  }
+}
+
+void Gateway::start_request(std::function<std::any(Endpoint&)> operation, Duration hedge_delay,
+                            std::function<void(std::any)> callback) {
+  const auto request = std::make_shared<Request>(io_context_);
+  request->operation = std::move(operation);
+  request->callback = std::move(callback);
+  request->hedge_delay = hedge_delay;
+  request->first_endpoint_index = preferred_index_;
+  start_next_attempt(request);
+}
+
+void Gateway::start_next_attempt(const std::shared_ptr<Request>& request) {
+  if (!request->callback || request->attempt_count == endpoints_.size()) return;
+  const auto attempt = attempts_.emplace(attempts_.end());
+  attempt->request = request;
+  attempt->endpoint_index = (request->first_endpoint_index + request->attempt_count++) % endpoints_.size();
+  attempt->thread = std::jthread([this, attempt] {
+    try {
+      attempt->result = attempt->request->operation(endpoints_[attempt->endpoint_index]);
+    } catch (const std::exception& error) {
+      attempt->error = error.what();
+    }
+    attempt->is_finished = true;
+    asio::post(io_context_, lifetime_.guard([this, attempt] { finish_attempt(attempt); }));
+  });
+  if (request->attempt_count == endpoints_.size()) return;
+
+  // Each delay is longer, so that an overloaded etcd cluster does not get every request on every member.
+  request->hedge_timer.expires_after(request->hedge_delay * request->attempt_count * request->attempt_count);
+  request->hedge_timer.async_wait(
+      lifetime_.guard([this, weak_request = std::weak_ptr(request)](asio::error_code error) {
+        if (const auto pending_request = weak_request.lock(); pending_request && !error)
+          start_next_attempt(pending_request);
+      }));
+}
+
+void Gateway::finish_attempt(std::list<Attempt>::iterator attempt) {
+  finished_attempts_.clear();
+  finished_attempts_.splice(finished_attempts_.end(), attempts_, attempt);
+  const std::shared_ptr<Request> request = std::move(attempt->request);
+  if (!request->callback) return;
+  if (attempt->result.has_value()) {
+    preferred_index_ = attempt->endpoint_index;
+  } else {
+    request->errors.push_back(
+        fmt::format("{}: {}", endpoints_[attempt->endpoint_index].get_url(), absl::CHexEscape(attempt->error)));
+    if (request->errors.size() < endpoints_.size()) return start_next_attempt(request);
+    last_error_ = fmt::format("{}", fmt::join(request->errors, "; "));
+  }
+  std::exchange(request->callback, nullptr)(std::move(attempt->result));
+}
+
+}  // namespace coblob::etcd

@@ -1,0 +1,43 @@
+#include "etcd/metadata_client.h"
+
+#include "etcd/operations.h"
+#include "etcd/swap_batcher.h"
+
+namespace coblob::etcd {
+
+struct MetadataClient::Components {
+  Components(asio::io_context& io_context, EtcdOptions etcd_options)
+      : options(std::move(etcd_options)), gateway(io_context, options), batcher(io_context, options, gateway) {}
+
+  const EtcdOptions options;
+  Gateway gateway;
+  SwapBatcher batcher;
+};
+
+MetadataClient::MetadataClient(asio::io_context& io_context, EtcdOptions options)
+    : components_(std::make_unique<Components>(io_context, std::move(options))) {}
+
+MetadataClient::~MetadataClient() = default;
+
+void MetadataClient::allocate_node_id(Callback<NodeId> callback) {
+  const EtcdOptions& options = components_->options;
+  // A duplicate request would skip a number, so the next endpoint is tried only after a timeout.
+  components_->gateway.run_operation<NodeId>(
+      [&options](Endpoint& endpoint) { return increment_node_counter(endpoint, options); }, options.write_timeout,
+      std::move(callback));
+}
+
+void MetadataClient::read_metadata(Revision since_revision, Callback<MetadataChanges> callback) {
+  const EtcdOptions& options = components_->options;
+  components_->gateway.run_operation<MetadataChanges>(
+      [&options, since_revision](Endpoint& endpoint) { return read_changes(endpoint, options, since_revision); },
+      options.read_hedge_delay, std::move(callback));
+}
+
+void MetadataClient::swap_metadata(MetadataItem item, Callback<MetadataItem> callback) {
+  components_->batcher.queue_swap(std::move(item), std::move(callback));
+}
+
+const std::string& MetadataClient::get_last_error() const { return components_->gateway.get_last_error(); }
+
+}  // namespace coblob::etcd

@@ -1,0 +1,12 @@
+find_package(absl REQUIRED)
+find_package(fmt REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
+
+add_library(coblob_transport STATIC
+  address.cpp async_stream.cpp connector.cpp context.cpp frame_connection.cpp frame_router.cpp hello.cpp listener.cpp
+  shared_values.cpp stream.cpp task_pool.cpp tls_context.cpp transport.cpp value_puller.cpp value_server.cpp)
+target_link_libraries(coblob_transport
+  PUBLIC coblob_platform Threads::Threads
+  PRIVATE absl::flat_hash_map absl::strings fmt::fmt OpenSSL::SSL)
+# Asio 1.22 does not detect standard coroutines under Clang.
+target_compile_definitions(coblob_transport PRIVATE ASIO_HAS_CO_AWAIT=1 ASIO_HAS_STD_COROUTINE=1)

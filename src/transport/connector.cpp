@@ -1,0 +1,123 @@
+#include "transport/connector.h"
+
+#include <asio/use_awaitable.hpp>
+
+#include "base/codec.h"
+#include "transport/address.h"
+#include "transport/async_stream.h"
+
+namespace coblob::transport {
+namespace {
+
+using asio::ip::tcp;
+
+constexpr size_t kMaxTlsThreadCount = 2;
+
+// A copy of what one handshake needs, because it can run on another thread or outlive the Connector.
+struct HandshakeParameters {
+  Role role;
+  Hello hello;
+  uint32_t wire_version;
+  TlsContext tls_context;
+  Duration timeout;
+};
+
+HandshakeParameters make_parameters(const TransportContext& context, const TlsContext& tls_context, Role role) {
+  const TransportOptions& options = context.options;
+  return {role, Hello{options.cluster_name, context.local_id, options.advertised_address}, options.wire_version,
+          tls_context, options.handshake_timeout};
+}
+
+// Like the Listener, uses the first endpoint of a host name.
+asio::awaitable<tcp::endpoint> resolve_address(std::string address) {
+  const HostAndPort parts = parse_address(address);
+  asio::error_code error;
+  const auto ip_address = asio::ip::make_address(parts.host, error);
+  if (!error) co_return tcp::endpoint(ip_address, parts.port);
+  tcp::resolver resolver(co_await asio::this_coro::executor);
+  const std::string service = std::to_string(parts.port);
+  const auto results = co_await resolver.async_resolve(parts.host, service, asio::use_awaitable);
+  co_return results.begin()->endpoint();
+}
+
+StreamPointer start_connection(const tcp::endpoint& endpoint, const std::string& address) {
+  FileDescriptor descriptor(socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (!descriptor) throw_socket_error(errno);
+  auto stream = std::make_unique<Stream>(std::move(descriptor), address);
+  // The ephemeral port may be the listening port of a stopped node on this host, which must be able to restart.
+  stream->set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  if (connect(stream->get_descriptor(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
+    throw_socket_error(errno);
+  }
+  return stream;
+}
+
+asio::awaitable<PeerStream> exchange_hellos(StreamPointer stream, HandshakeParameters local) {
+  AsyncStream async_stream(co_await asio::this_coro::executor, *stream, local.timeout);
+  if (local.tls_context) {
+    stream->start_tls(*local.tls_context, local.role);
+    co_await async_stream.complete_tls_handshake();
+  }
+  const bool is_initiator = local.role == Role::kInitiator;
+  const std::string local_bytes = encode_hello(local.wire_version, local.hello);
+  if (is_initiator) co_await async_stream.write_all(as_byte_span(local_bytes));
+  const std::string prefix_bytes = co_await async_stream.read_exactly(sizeof(HelloPrefix));
+  const HelloPrefix prefix = decode_hello_prefix(as_byte_span(prefix_bytes));
+  const std::string hello_bytes = co_await async_stream.read_exactly(prefix.hello_size);
+  // The acceptor responds before it validates, so that the initiator also learns the cause of a mismatch.
+  if (!is_initiator) co_await async_stream.write_all(as_byte_span(local_bytes));
+
+  PeerStream peer;
+  peer.hello = decode_hello(prefix, as_byte_span(hello_bytes), local.wire_version);
+  check_hello_pair(is_initiator ? local.hello : peer.hello, is_initiator ? peer.hello : local.hello);
+  peer.stream = std::move(stream);
+  co_return peer;
+}
+
+asio::awaitable<PeerStream> initiate_connection(std::string address, Duration connect_timeout,
+                                                HandshakeParameters local) {
+  const tcp::endpoint endpoint = co_await resolve_address(address);
+  StreamPointer stream = start_connection(endpoint, address);
+  {
+    AsyncStream async_stream(co_await asio::this_coro::executor, *stream, connect_timeout);
+    co_await async_stream.wait_until_connected();
+  }
+  co_return co_await exchange_hellos(std::move(stream), std::move(local));
+}
+
+asio::awaitable<PeerStream> accept_connection(FileDescriptor socket, std::string address, HandshakeParameters local) {
+  auto stream = std::make_unique<Stream>(std::move(socket), std::move(address));
+  co_return co_await exchange_hellos(std::move(stream), std::move(local));
+}
+
+}  // namespace
+
+Connector::Connector(TransportContext& context)
+    : context_(context),
+      tls_context_(context.options.tls ? create_tls_context(*context.options.tls) : nullptr),
+      pool_(context.io_context, "tls-handshake", tls_context_ ? kMaxTlsThreadCount : 0) {}
+
+void Connector::connect_to_peer(NodeId peer, const std::string& address, Channel channel, Callback callback) {
+  HandshakeParameters local = make_parameters(context_, tls_context_, Role::kInitiator);
+  local.hello.receiver = peer;
+  local.hello.channel = channel;
+  if (channel == Channel::kBulk) local.timeout = context_.options.stall_timeout;
+  run_handshake(initiate_connection(address, context_.options.connect_timeout, std::move(local)), address,
+                std::move(callback));
+}
+
+void Connector::accept_peer(FileDescriptor socket, const std::string& remote_address, Callback callback) {
+  run_handshake(
+      accept_connection(std::move(socket), remote_address, make_parameters(context_, tls_context_, Role::kAcceptor)),
+      remote_address, std::move(callback));
+}
+
+void Connector::run_handshake(asio::awaitable<PeerStream> task, const std::string& remote_address, Callback callback) {
+  pool_.run_task(std::move(task),
+                 [this, remote_address, callback = std::move(callback)](TaskResult<PeerStream> result) {
+                   if (result.error) context_.report_failure(remote_address, *result.error);
+                   callback(std::move(result));
+                 });
+}
+
+}  // namespace coblob::transport

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+
+#include "transport/context.h"
+#include "transport/hello.h"
+#include "transport/stream.h"
+#include "transport/task_pool.h"
+#include "transport/tls_context.h"
+
+namespace coblob::transport {
+
+// A connection whose handshake has succeeded.
+struct PeerStream {
+  StreamPointer stream;
+  Hello hello;  // From the peer.
+};
+
+// Establishes connections. TLS handshakes cost about a millisecond of CPU time each, so they run on other threads.
+class Connector {
+ public:
+  using Callback = std::function<void(TaskResult<PeerStream>)>;
+
+  explicit Connector(TransportContext& context);
+
+  void connect_to_peer(NodeId peer, const std::string& address, Channel channel, Callback callback);
+  void accept_peer(FileDescriptor socket, const std::string& remote_address, Callback callback);
+
+ private:
+  void run_handshake(asio::awaitable<PeerStream> task, const std::string& remote_address, Callback callback);
+
+  TransportContext& context_;
+  TlsContext tls_context_;  // Null without TLS.
+  TaskPool pool_;
+};
+
+}  // namespace coblob::transport

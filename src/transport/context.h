@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+#include <asio/io_context.hpp>
+#include <memory>
+
+#include "transport/connection_error.h"
+#include "transport/options.h"
+
+namespace coblob::transport {
+
+// The most bytes that one event of the control thread reads from or writes to a connection.
+inline constexpr size_t kMaxControlReadSize = size_t{64} << 10;
+inline constexpr size_t kMaxControlWriteSize = size_t{256} << 10;
+
+// What the components of one Transport share. Control thread only.
+struct TransportContext {
+  using ReadBuffer = std::array<std::byte, kMaxControlReadSize>;
+
+  // Escapes text, and discards it if a warning was logged within the last second.
+  void log_warning(const std::string& text);
+  // Counts and logs error if it is a rejection. Other failures are routine.
+  void report_failure(std::string_view remote_address, const ConnectionError& error);
+
+  asio::io_context& io_context;
+  TransportOptions options;
+  NodeId local_id = kNoNode;
+  TransportHandlers handlers;
+  TransportStatistics statistics;
+  Time next_warning_time{};
+  std::unique_ptr<ReadBuffer> read_buffer = std::make_unique_for_overwrite<ReadBuffer>();  // For all connections.
+};
+
+}  // namespace coblob::transport

@@ -1,0 +1,90 @@
+#include "transport/frame_connection.h"
+
+#include <linux/pkt_sched.h>
+#include <netinet/tcp.h>
+
+#include <asio/post.hpp>
+
+namespace coblob::transport {
+
+FrameConnection::FrameConnection(TransportContext& context, Owner& owner, NodeId peer, StreamPointer stream)
+    : context_(context),
+      owner_(owner),
+      peer_(peer),
+      stream_(std::move(stream)),
+      parser_(context.options.max_frame_size) {
+  ++context_.statistics.control_connection_count;
+}
+
+void FrameConnection::start() { bind_step (&FrameConnection::configure_socket)(); }
+
+void FrameConnection::flush() {
+  if (!stream_ || !batch_.empty()) return;
+  batch_ = owner_.take_batch(*this);
+  if (!batch_.empty()) bind_step (&FrameConnection::write_batch)();
+}
+
+void FrameConnection::close() {
+  if (!stream_) return;
+  --context_.statistics.control_connection_count;
+  watcher_.reset();
+  stream_.reset();
+}
+
+void FrameConnection::run_step(Step step) {
+  if (!stream_) return;
+  try {
+    return (this->*step)();
+  } catch (const ConnectionError& error) {
+    if (!stream_) return;
+    context_.report_failure(stream_->get_remote_address(), error);
+  }
+  close();
+  owner_.remove_connection(*this);
+}
+
+void FrameConnection::configure_socket() {
+  // A connection that a partition has stalled fails and is replaced, instead of waiting in exponential backoff.
+  stream_->set_option(IPPROTO_TCP, TCP_USER_TIMEOUT,
+                      context_.options.acknowledgement_timeout / std::chrono::milliseconds(1));
+  stream_->set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  // Queueing disciplines with priority bands send control frames before bulk bytes.
+  stream_->set_option(SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
+  watcher_.emplace(context_.io_context, stream_->get_descriptor());
+  asio::post(context_.io_context, bind_step(&FrameConnection::read_frames));
+}
+
+void FrameConnection::read_frames() {
+  const std::span<std::byte> buffer = *context_.read_buffer;
+  parser_.parse_input(buffer.first(stream_->read_some(buffer)), [this](ByteSpan frame) {
+    if (!stream_) return;  // The handler of an earlier frame closed the connection.
+    ++context_.statistics.received_frame_count;
+    context_.statistics.received_frame_bytes += frame.size();
+    if (!context_.handlers.receive_frame(peer_, frame)) {
+      throw ConnectionError(FailureCause::kRejected, "malformed frame from node " + std::to_string(peer_));
+    }
+  });
+  if (!stream_) return;
+  if (stream_->is_input_drained()) {
+    watcher_->wait_for_input(bind_step(&FrameConnection::read_frames));
+  } else {
+    asio::post(context_.io_context, bind_step(&FrameConnection::read_frames));
+  }
+}
+
+void FrameConnection::write_batch() {
+  const ByteSpan remainder = as_byte_span(batch_).subspan(written_size_);
+  const ByteSpan slice = remainder.first(std::min(remainder.size(), kMaxControlWriteSize));
+  const size_t size = stream_->write_some(slice);
+  written_size_ += size;
+  if (size < slice.size() || stream_->has_pending_output()) {
+    return watcher_->wait_for_output_space(bind_step(&FrameConnection::write_batch));
+  }
+  if (written_size_ == batch_.size()) {
+    owner_.take_batch(*this).swap(batch_);  // Unlike an assignment, frees the buffer.
+    written_size_ = 0;
+  }
+  if (!batch_.empty()) asio::post(context_.io_context, bind_step(&FrameConnection::write_batch));
+}
+
+}  // namespace coblob::transport

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "transport/context.h"
+#include "transport/edge_watcher.h"
+#include "transport/framing.h"
+#include "transport/stream.h"
+
+namespace coblob::transport {
+
+// One established control connection. Each event makes at most one read or one write, of bounded size, so that a busy
+// connection takes turns with the others.
+class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
+ public:
+  class Owner {
+   public:
+    // Returns the next whole frames to write, or an empty string.
+    virtual std::string take_batch(const FrameConnection& connection) = 0;
+    // Reports that connection has failed and is closed.
+    virtual void remove_connection(const FrameConnection& connection) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  FrameConnection(TransportContext& context, Owner& owner, NodeId peer, StreamPointer stream);
+
+  NodeId get_peer() const { return peer_; }
+  void start();
+  // Writes the owner's batches, unless a write is already pending.
+  void flush();
+  // After this call, the connection uses neither its context nor its owner.
+  void close();
+
+ private:
+  using Step = void (FrameConnection::*)();
+
+  void run_step(Step step);
+  auto bind_step(Step step) {
+    return [self = shared_from_this(), step] { self->run_step(step); };
+  }
+  void configure_socket();
+  void read_frames();
+  void write_batch();
+
+  TransportContext& context_;
+  Owner& owner_;
+  NodeId peer_;
+  StreamPointer stream_;  // Null once closed.
+  std::optional<EdgeWatcher> watcher_;
+  FrameParser parser_;
+  std::string batch_;  // Not empty while a write is pending.
+  size_t written_size_ = 0;
+};
+
+}  // namespace coblob::transport

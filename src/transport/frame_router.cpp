@@ -1,0 +1,193 @@
+#include "transport/frame_router.h"
+
+#include <asio/steady_timer.hpp>
+#include <list>
+
+namespace coblob::transport {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// Least time between the starts of two connection attempts to a peer: in general, and once it is known to be down.
+constexpr std::chrono::milliseconds kProbeInterval{5};
+constexpr std::chrono::milliseconds kRetryInterval{100};
+// Attempts that follow the loss of a connection even if no frame is queued. One is not enough, because an exiting
+// process can close its listening socket after its connections.
+constexpr int kProbeCount = 3;
+// A peer may queue this much even when others have used up max_total_queue_bytes.
+constexpr size_t kReservedQueueBytes = size_t{64} << 10;
+
+}  // namespace
+
+struct FrameRouter::Peer {
+  Peer(asio::io_context& io_context, NodeId id) : id(id), connect_timer(io_context) {}
+  ~Peer() {
+    if (initiated_connection) initiated_connection->close();
+    if (accepted_connection) accepted_connection->close();
+  }
+
+  NodeId id;
+  std::string address;
+  bool is_added = false;  // Through add_peer, and not only through a connection that it initiated.
+
+  // Both exist if the two nodes connected at the same time, or if the peer has replaced one that failed on its side.
+  std::shared_ptr<FrameConnection> initiated_connection;
+  std::shared_ptr<FrameConnection> accepted_connection;
+  FrameConnection* sending_connection = nullptr;  // The newer one.
+
+  std::list<std::string> batches;  // Each holds whole frames, so it can go to any connection.
+  size_t queued_bytes = 0;
+  bool is_unflushed = false;
+
+  bool is_connecting = false;
+  int remaining_probe_count = 0;
+  Clock::time_point next_connect_time;
+  asio::steady_timer connect_timer;
+  Lifetime lifetime;
+};
+
+FrameRouter::FrameRouter(TransportContext& context, Connector& connector) : context_(context), connector_(connector) {}
+
+FrameRouter::~FrameRouter() = default;
+
+void FrameRouter::add_peer(NodeId id, const std::string& address) {
+  Peer& peer = find_or_create_peer(id);
+  peer.address = address;
+  peer.is_added = true;
+}
+
+void FrameRouter::remove_peer(NodeId id) {
+  if (Peer* peer = find_peer(id)) clear_queue(*peer);
+  peers_.erase(id);
+}
+
+const std::string* FrameRouter::find_address(NodeId id) const {
+  const Peer* peer = find_peer(id);
+  return peer != nullptr ? &peer->address : nullptr;
+}
+
+void FrameRouter::accept_stream(PeerStream accepted) {
+  Peer& peer = find_or_create_peer(accepted.hello.sender);
+  if (!peer.is_added) peer.address = std::move(accepted.hello.sender_address);
+  attach_stream(peer, std::move(accepted.stream), Role::kAcceptor);
+}
+
+void FrameRouter::send_frame(NodeId id, ByteSpan frame) {
+  TransportStatistics& statistics = context_.statistics;
+  Peer* peer = find_peer(id);
+  if (peer == nullptr || frame.size() > context_.options.max_frame_size || !has_queue_space(*peer)) {
+    ++statistics.dropped_frame_count;
+    return;
+  }
+  const size_t size = kFrameHeaderSize + frame.size();
+  if (peer->batches.empty() || peer->batches.back().size() + size > kMaxControlWriteSize) peer->batches.emplace_back();
+  append_frame(peer->batches.back(), frame);
+  peer->queued_bytes += size;
+  statistics.queued_bytes += size;
+  ++statistics.sent_frame_count;
+  statistics.sent_frame_bytes += frame.size();
+  if (!std::exchange(peer->is_unflushed, true)) unflushed_peers_.push_back(id);
+}
+
+void FrameRouter::flush() {
+  for (const NodeId id : unflushed_peers_) {
+    Peer* peer = find_peer(id);
+    if (peer == nullptr) continue;
+    peer->is_unflushed = false;
+    if (peer->sending_connection != nullptr) {
+      peer->sending_connection->flush();
+    } else {
+      schedule_connect(*peer);
+    }
+  }
+  unflushed_peers_.clear();
+}
+
+std::string FrameRouter::take_batch(const FrameConnection& connection) {
+  Peer& peer = *peers_.at(connection.get_peer());
+  if (peer.batches.empty() || peer.sending_connection != &connection) return {};
+  std::string batch = std::move(peer.batches.front());
+  peer.batches.pop_front();
+  peer.queued_bytes -= batch.size();
+  context_.statistics.queued_bytes -= batch.size();
+  return batch;
+}
+
+void FrameRouter::remove_connection(const FrameConnection& connection) {
+  Peer& peer = *peers_.at(connection.get_peer());
+  const bool is_initiated = peer.initiated_connection.get() == &connection;
+  (is_initiated ? peer.initiated_connection : peer.accepted_connection).reset();
+  peer.sending_connection = (is_initiated ? peer.accepted_connection : peer.initiated_connection).get();
+  if (peer.sending_connection != nullptr) return peer.sending_connection->flush();
+  peer.remaining_probe_count = kProbeCount;
+  schedule_connect(peer);
+}
+
+FrameRouter::Peer* FrameRouter::find_peer(NodeId id) const {
+  const auto entry = peers_.find(id);
+  return entry != peers_.end() ? entry->second.get() : nullptr;
+}
+
+FrameRouter::Peer& FrameRouter::find_or_create_peer(NodeId id) {
+  std::unique_ptr<Peer>& peer = peers_[id];
+  if (!peer) peer = std::make_unique<Peer>(context_.io_context, id);
+  return *peer;
+}
+
+bool FrameRouter::has_queue_space(const Peer& peer) const {
+  const bool is_total_exceeded = context_.statistics.queued_bytes >= context_.options.max_total_queue_bytes;
+  return peer.queued_bytes < (is_total_exceeded ? kReservedQueueBytes : context_.options.max_peer_queue_bytes);
+}
+
+void FrameRouter::clear_queue(Peer& peer) {
+  peer.batches.clear();
+  context_.statistics.queued_bytes -= std::exchange(peer.queued_bytes, 0);
+}
+
+void FrameRouter::attach_stream(Peer& peer, StreamPointer stream, Role role) {
+  const auto connection =
+      std::make_shared<FrameConnection>(context_, static_cast<Owner&>(*this), peer.id, std::move(stream));
+  auto& slot = role == Role::kInitiator ? peer.initiated_connection : peer.accepted_connection;
+  if (slot) slot->close();
+  slot = connection;
+  peer.sending_connection = connection.get();
+  peer.remaining_probe_count = 0;
+  connection->start();
+  connection->flush();
+}
+
+void FrameRouter::schedule_connect(Peer& peer) {
+  if (std::exchange(peer.is_connecting, true)) return;
+  if (Clock::now() >= peer.next_connect_time) return start_connect(peer);
+  peer.connect_timer.expires_at(peer.next_connect_time);
+  peer.connect_timer.async_wait(peer.lifetime.guard([this, &peer](asio::error_code) {
+    peer.is_connecting = peer.sending_connection == nullptr;
+    if (peer.is_connecting) start_connect(peer);
+  }));
+}
+
+void FrameRouter::start_connect(Peer& peer) {
+  peer.next_connect_time = Clock::now() + kProbeInterval;
+  connector_.connect_to_peer(peer.id, peer.address, Channel::kControl,
+                             peer.lifetime.guard([this, &peer](TaskResult<PeerStream> result) {
+                               peer.is_connecting = false;
+                               if (!result.error) {
+                                 attach_stream(peer, std::move(result.value.stream), Role::kInitiator);
+                               } else if (peer.sending_connection == nullptr) {
+                                 handle_connect_failure(peer, result.error->get_cause());
+                               }
+                             }));
+}
+
+void FrameRouter::handle_connect_failure(Peer& peer, FailureCause cause) {
+  if (cause == FailureCause::kClosed && --peer.remaining_probe_count > 0) return schedule_connect(peer);
+  peer.remaining_probe_count = 0;
+  peer.next_connect_time += kRetryInterval - kProbeInterval;
+  clear_queue(peer);
+  if (cause != FailureCause::kRefused) return;
+  const NodeId id = peer.id;
+  if (!peer.is_added) remove_peer(id);
+  context_.handlers.report_peer_refused(id);
+}
+
+}  // namespace coblob::transport

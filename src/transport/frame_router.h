@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "transport/connector.h"
+#include "transport/frame_connection.h"
+
+namespace coblob::transport {
+
+// The table of peers: the address, frame queue and control connections of each.
+class FrameRouter final : FrameConnection::Owner {
+ public:
+  FrameRouter(TransportContext& context, Connector& connector);
+  ~FrameRouter();
+
+  void add_peer(NodeId id, const std::string& address);
+  void remove_peer(NodeId id);
+  // Returns null for an unknown peer.
+  const std::string* find_address(NodeId id) const;
+
+  void accept_stream(PeerStream accepted);
+  void send_frame(NodeId id, ByteSpan frame);
+  void flush();
+
+ private:
+  struct Peer;
+
+  std::string take_batch(const FrameConnection& connection) override;
+  void remove_connection(const FrameConnection& connection) override;
+
+  Peer* find_peer(NodeId id) const;
+  Peer& find_or_create_peer(NodeId id);
+  bool has_queue_space(const Peer& peer) const;
+  void clear_queue(Peer& peer);
+  void attach_stream(Peer& peer, StreamPointer stream, Role role);
+  void schedule_connect(Peer& peer);
+  void start_connect(Peer& peer);
+  void handle_connect_failure(Peer& peer, FailureCause cause);
+
+  TransportContext& context_;
+  Connector& connector_;
+  absl::flat_hash_map<NodeId, std::unique_ptr<Peer>> peers_;
+  std::vector<NodeId> unflushed_peers_;
+};
+
+}  // namespace coblob::transport

@@ -1,0 +1,64 @@
+#include "transport/listener.h"
+
+#include <fmt/format.h>
+
+#include "transport/address.h"
+
+namespace coblob::transport {
+namespace {
+
+using asio::ip::tcp;
+
+constexpr size_t kMaxHandshakeCount = 1024;
+constexpr std::chrono::milliseconds kAcceptPause{20};
+
+}  // namespace
+
+Listener::Listener(TransportContext& context, Connector& connector)
+    : context_(context), connector_(connector), acceptor_(context.io_context), pause_timer_(context.io_context) {
+  try {
+    const HostAndPort parts = parse_address(context.options.listen_address);
+    const tcp::endpoint endpoint =
+        *tcp::resolver(context.io_context).resolve(parts.host, std::to_string(parts.port)).begin();
+    acceptor_.open(endpoint.protocol());
+    acceptor_.set_option(tcp::acceptor::reuse_address(true));
+    acceptor_.bind(endpoint);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("cannot listen on '{}': {}", context.options.listen_address, error.what()));
+  }
+}
+
+std::string Listener::get_bound_address() const { return format_endpoint(acceptor_.local_endpoint()); }
+
+void Listener::start(std::function<void(PeerStream)> receive_stream) {
+  receive_stream_ = std::move(receive_stream);
+  acceptor_.listen();
+  accept_next_connection();
+}
+
+void Listener::accept_next_connection() {
+  if (handshake_count_ >= kMaxHandshakeCount) return pause_accepting();
+  acceptor_.async_accept(remote_endpoint_, lifetime_.guard([this](asio::error_code error, auto socket) {
+    if (error) {
+      context_.log_warning("cannot accept a peer connection: " + error.message());
+      return pause_accepting();
+    }
+    start_handshake(FileDescriptor(socket.release()));
+    accept_next_connection();
+  }));
+}
+
+void Listener::pause_accepting() {
+  pause_timer_.expires_after(kAcceptPause);
+  pause_timer_.async_wait(lifetime_.guard([this](asio::error_code) { accept_next_connection(); }));
+}
+
+void Listener::start_handshake(FileDescriptor socket) {
+  ++handshake_count_;
+  connector_.accept_peer(std::move(socket), format_endpoint(remote_endpoint_), [this](TaskResult<PeerStream> result) {
+    --handshake_count_;
+    if (!result.error) receive_stream_(std::move(result.value));
+  });
+}
+
+}  // namespace coblob::transport

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <openssl/bio.h>
+
+#include <memory>
+#include <string>
+
+#include "base/types.h"
+#include "platform/file_descriptor.h"
+
+namespace coblob::transport {
+
+enum class Role : bool { kInitiator, kAcceptor };
+
+// A non-blocking TCP socket with optional TLS. It belongs to no event loop, so it can move between threads.
+// Methods throw ConnectionError on failure and at the end of input.
+class Stream {
+ public:
+  Stream(FileDescriptor socket, std::string remote_address);
+  Stream(const Stream&) = delete;
+  Stream& operator=(const Stream&) = delete;
+  ~Stream();
+
+  int get_descriptor() const { return socket_.get(); }
+  const std::string& get_remote_address() const { return remote_address_; }
+  void set_option(int level, int name, int value);
+
+  void start_tls(SSL_CTX& context, Role role);
+  // Returns false if the handshake needs more input.
+  bool advance_tls_handshake();
+  // Lets one system call read several TLS records.
+  void set_tls_read_buffer_size(size_t size);
+
+  // Returns 0 if no input is available. buffer is not empty.
+  size_t read_some(std::span<std::byte> buffer);
+  // True if the last read_some consumed all input, so that another call can wait for the next readiness event.
+  bool is_input_drained() const { return is_input_drained_; }
+
+  // Returns the count of accepted bytes. The socket is full if the count is short or has_pending_output is true.
+  size_t write_some(ByteSpan bytes);
+  // True while encrypted bytes wait for another write_some, which may be empty.
+  bool has_pending_output() const { return !pending_ciphertext_.empty(); }
+
+ private:
+  static const BIO_METHOD* create_bio_method();
+
+  size_t receive_bytes(std::span<std::byte> buffer) noexcept;
+  void check_receive_error() const;
+  size_t send_bytes(ByteSpan bytes);
+  size_t decrypt_input(std::span<std::byte> buffer);
+  bool finish_tls_call(int result);
+  void send_new_ciphertext();
+
+  FileDescriptor socket_;
+  std::string remote_address_;
+  SSL* tls_ = nullptr;
+  std::string pending_ciphertext_;
+  uint64_t bytes_since_key_update_ = 0;
+  int receive_errno_ = 0;  // ECONNRESET also stands for the end of input.
+  bool is_socket_drained_ = false;
+  bool is_input_drained_ = false;
+};
+
+using StreamPointer = std::unique_ptr<Stream>;
+
+// Throws the ConnectionError that corresponds to the errno of a socket call.
+[[noreturn]] void throw_socket_error(int error_number);
+
+}  // namespace coblob::transport

@@ -1,0 +1,62 @@
+#include "transport/task_pool.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <asio/executor_work_guard.hpp>
+#include <thread>
+
+namespace coblob::transport {
+
+struct TaskPool::Worker {
+  explicit Worker(const char* thread_name)
+      : thread([this, thread_name] {
+          pthread_setname_np(pthread_self(), thread_name);
+          const auto work_guard = asio::make_work_guard(context);
+          context.run();
+        }) {}
+
+  asio::io_context context{1};
+  size_t task_count = 0;
+  std::jthread thread;
+};
+
+TaskPool::TaskPool(asio::io_context& control_context, const char* thread_name, size_t max_thread_count)
+    : control_context_(control_context), thread_name_(thread_name), max_thread_count_(max_thread_count) {}
+
+// Tasks post to each other's contexts, so all threads end before any context is destroyed.
+TaskPool::~TaskPool() {
+  for (const auto& worker : workers_) worker->context.stop();
+  for (const auto& worker : workers_) worker->thread.join();
+}
+
+TaskPool::Worker* TaskPool::acquire_worker() {
+  if (max_thread_count_ == 0) return nullptr;
+  auto worker = std::ranges::min_element(workers_, {}, &Worker::task_count);
+  if (workers_.size() < max_thread_count_ && (worker == workers_.end() || (*worker)->task_count > 0)) {
+    worker = workers_.insert(workers_.end(), std::make_unique<Worker>(thread_name_));
+  }
+  ++(*worker)->task_count;
+  return worker->get();
+}
+
+void TaskPool::release_worker(Worker* worker) {
+  if (worker != nullptr) --worker->task_count;
+}
+
+asio::io_context& TaskPool::get_context(Worker* worker) {
+  return worker != nullptr ? worker->context : control_context_;
+}
+
+std::optional<ConnectionError> TaskPool::convert_exception(const std::exception_ptr& exception) {
+  if (!exception) return std::nullopt;
+  try {
+    std::rethrow_exception(exception);
+  } catch (const ConnectionError& error) {
+    return ConnectionError(error.get_cause(), error.what());
+  } catch (const std::system_error& error) {
+    return ConnectionError(FailureCause::kUnreachable, error.what());
+  }
+}
+
+}  // namespace coblob::transport

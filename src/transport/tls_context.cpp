@@ -1,0 +1,52 @@
+#include "transport/tls_context.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <system_error>
+
+namespace coblob::transport {
+namespace {
+
+void check_loaded(int result, std::string_view parameter, const std::string& path) {
+  if (result != 1)
+    throw std::runtime_error(fmt::format("cannot use TLS {} '{}': {}", parameter, path, take_tls_error()));
+}
+
+}  // namespace
+
+TlsContext create_tls_context(const TlsFiles& files) {
+  TlsContext owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = owner.get();
+  if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1) {
+    throw std::runtime_error("cannot create a TLS 1.3 context: " + take_tls_error());
+  }
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // Idle connections keep no buffers, and the CA certificate, which each peer has, is not sent.
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_read_ahead(context, 1);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+  // An encrypted key fails to load instead of prompting on the terminal.
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
+
+  check_loaded(SSL_CTX_load_verify_file(context, files.ca_file.c_str()), "ca_file", files.ca_file);
+  check_loaded(SSL_CTX_use_certificate_chain_file(context, files.certificate_file.c_str()), "certificate_file",
+               files.certificate_file);
+  check_loaded(SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM), "key_file",
+               files.key_file);
+  check_loaded(SSL_CTX_check_private_key(context), "key_file", files.key_file);
+  return owner;
+}
+
+std::string take_tls_error() {
+  const auto code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
+  const char* reason = ERR_reason_error_string(code);
+  return reason != nullptr ? reason : fmt::format("OpenSSL error {:#x}", code);
+}
+
+}  // namespace coblob::transport

@@ -1,0 +1,66 @@
+#include "transport/transport.h"
+
+#include "transport/listener.h"
+#include "transport/value_puller.h"
+
+namespace coblob::transport {
+
+struct Transport::Components {
+  Components(asio::io_context& io_context, TransportOptions options, ValueAllocator& allocator)
+      : context{io_context, std::move(options)},
+        puller(context, {allocator, connector, router, table, server, bulk_pool}) {}
+
+  TransportContext context;
+  Connector connector{context};
+  Listener listener{context, connector};
+  FrameRouter router{context, connector};
+  SharedValueTable table;
+  TaskPool bulk_pool{context.io_context, "bulk-transfer", context.options.max_bulk_thread_count};
+  ValueServer server{context, table, bulk_pool};
+  ValuePuller puller;
+};
+
+Transport::Transport(asio::io_context& io_context, TransportOptions options, ValueAllocator& allocator)
+    : components_(std::make_unique<Components>(io_context, std::move(options), allocator)) {
+  std::string& address = components_->context.options.advertised_address;
+  if (address.empty()) address = components_->listener.get_bound_address();
+}
+
+Transport::~Transport() = default;
+
+const std::string& Transport::get_address() const { return components_->context.options.advertised_address; }
+
+void Transport::start(NodeId local_id, TransportHandlers handlers) {
+  components_->context.local_id = local_id;
+  components_->context.handlers = std::move(handlers);
+  components_->listener.start([this](PeerStream accepted) {
+    if (accepted.hello.channel == Channel::kControl) {
+      components_->router.accept_stream(std::move(accepted));
+    } else {
+      components_->server.serve_stream(std::move(accepted.stream));
+    }
+  });
+}
+
+void Transport::add_peer(NodeId peer, const std::string& address) { components_->router.add_peer(peer, address); }
+
+void Transport::remove_peer(NodeId peer) {
+  components_->router.remove_peer(peer);
+  components_->puller.close_idle_streams(peer);
+}
+
+void Transport::send_frame(NodeId peer, ByteSpan frame) { components_->router.send_frame(peer, frame); }
+
+void Transport::flush() { components_->router.flush(); }
+
+void Transport::share_value(ValueId id, const Value& value) { components_->server.share_value(id, {value}); }
+
+Value Transport::find_shared_value(ValueId id) const { return components_->table.find_complete_value(id); }
+
+void Transport::pull_value(ValueId id, size_t size, NodeId source, std::function<void(Value)> callback) {
+  components_->puller.pull_value(id, size, source, std::move(callback));
+}
+
+const TransportStatistics& Transport::get_statistics() const { return components_->context.statistics; }
+
+}  // namespace coblob::transport

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "transport/context.h"
+#include "transport/pull_messages.h"
+#include "transport/shared_values.h"
+#include "transport/stream.h"
+#include "transport/task_pool.h"
+
+namespace coblob::transport {
+
+// Serves pull requests. A connection waits for a request on the control thread, which alone may lock the address of
+// a value, and moves to a bulk thread for the response.
+class ValueServer {
+ public:
+  ValueServer(TransportContext& context, SharedValueTable& table, TaskPool& bulk_pool);
+  ~ValueServer();
+
+  void serve_stream(StreamPointer stream);
+  // Stores the value in the table and responds to the requests that wait for it.
+  void share_value(ValueId id, const SharedValue& shared);
+
+ private:
+  struct ReceivedRequest {
+    StreamPointer stream;
+    PullRequest request;
+  };
+  struct WaitingRequest;
+
+  static asio::awaitable<ReceivedRequest> read_request(StreamPointer stream, Duration timeout);
+  void wait_for_value(ReceivedRequest received);
+  void start_response(ReceivedRequest received, SharedValue shared);
+
+  TransportContext& context_;
+  SharedValueTable& table_;
+  TaskPool& bulk_pool_;
+  TaskPool control_pool_;
+  std::multimap<ValueId, std::unique_ptr<WaitingRequest>> waiting_requests_;
+};
+
+}  // namespace coblob::transport
