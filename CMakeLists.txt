@@ -9,20 +9,40 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+
+function(add_existing_subdirectories)
+  foreach(directory ${ARGN})
+    if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
+      add_subdirectory(${directory})
+    endif()
+  endforeach()
+endfunction()
+
 include(CTest)
+include(GNUInstallDirs)
 include(cmake/testing.cmake)
 find_package(Threads REQUIRED)
-find_package(PkgConfig REQUIRED)
 
-foreach(directory
-    src/base src/platform src/mirror src/ipc src/client src/protocol src/transport src/etcd src/worker_server
-    src/daemon src/simulator tools/cluster tools/bench tools/cli tools/peers)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
-endforeach()
+add_existing_subdirectories(src/base src/platform src/mirror src/ipc src/client)
+
+# pip builds only the client, so that it needs none of the daemon's libraries.
+if(SKBUILD)
+  add_subdirectory(python)
+  return()
+endif()
+
+find_package(PkgConfig REQUIRED)
+add_existing_subdirectories(
+  src/protocol src/transport src/etcd src/worker_server src/daemon src/simulator tools/cluster tools/bench)
+if(TARGET coblob_static)
+  add_subdirectory(tools/cli)
+endif()
 
 if(BUILD_TESTING)
+  add_existing_subdirectories(tools/peers)
   file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
   foreach(test_list ${test_lists})
     cmake_path(GET test_list PARENT_PATH directory)

@@ -18,6 +18,7 @@ namespace coblob::cluster {
 inline constexpr uint32_t kMinNodeCount = 3;
 inline constexpr uint32_t kMaxNodeCount = 1000;
 inline constexpr uint32_t kMaxEtcdMemberCount = 7;
+inline constexpr std::chrono::seconds kDefaultReadyTimeout(180);
 
 struct ClusterOptions {
   std::filesystem::path directory;  // Created if missing. It must not hold a running cluster.
@@ -67,14 +68,17 @@ class LocalCluster {
 
   // Kills all processes and removes the network namespaces and the stored data. Logs and configs stay. Idempotent.
   void destroy() const;
+  // Blocks until the process exits or the directory is deleted, then destroys the cluster.
+  void destroy_after_exit(pid_t pid) const;
 
+  bool is_owned_by(pid_t pid) const;  // False once the cluster is destroyed.
   std::vector<NodeRecord> get_nodes() const;
   std::vector<EtcdRecord> get_etcd_members() const;
   bool is_node_running(uint32_t index) const;  // True also while it is paused.
   // Returns the body of an HTTP GET of path, such as "/metrics", from the admin port of a node.
   std::string fetch_admin_page(uint32_t index, const std::string& path) const;
   // Waits until every running node reports that it is ready.
-  void wait_until_ready(std::chrono::seconds timeout = std::chrono::seconds(180)) const;
+  void wait_until_ready(std::chrono::seconds timeout = kDefaultReadyTimeout) const;
 
   // Sends signal_number, such as SIGSTOP or SIGCONT, to those of the nodes that are running.
   void signal_nodes(const NodeIndices& indices, int signal_number) const;

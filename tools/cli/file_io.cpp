@@ -1,0 +1,64 @@
+#include "cli/file_io.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <cstdio>
+#include <memory>
+
+#include "base/types.h"
+#include "cli/connection.h"
+#include "platform/system_error.h"
+
+namespace coblob::cli {
+namespace {
+
+using Stream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+Stream open_stream(const std::string& path, const char* mode, std::FILE* standard_stream) {
+  if (path == "-") return {standard_stream, std::fflush};
+  Stream stream(std::fopen(path.c_str(), mode), std::fclose);
+  if (!stream) throw_errno("cannot open " + path);
+  return stream;
+}
+
+void check_value_size(const std::string& name, size_t size) {
+  if (size <= kMaxValueSize) return;
+  throw StatusError(Status::kInvalidArgument, fmt::format("{} exceeds the maximum value size of {} bytes ({} MiB)",
+                                                          name, kMaxValueSize, kMaxValueSize >> 20));
+}
+
+}  // namespace
+
+std::string read_value(const std::string& path) {
+  const Stream stream = open_stream(path, "rb", stdin);
+  const std::string name = path == "-" ? "standard input" : path;
+  std::string value;
+  struct stat attributes {};
+  if (fstat(fileno(stream.get()), &attributes) == 0 && S_ISREG(attributes.st_mode)) {
+    check_value_size(name, attributes.st_size);
+    value.reserve(attributes.st_size);
+  }
+  std::array<char, 1 << 16> chunk;
+  while (const size_t size = std::fread(chunk.data(), 1, chunk.size(), stream.get())) {
+    check_value_size(name, value.size() + size);
+    value.append(chunk.data(), size);
+  }
+  if (std::ferror(stream.get()) != 0) throw_errno("cannot read " + name);
+  return value;
+}
+
+void write_value(const std::string& path, std::string_view value) {
+  Stream stream = open_stream(path, "wb", stdout);
+  const bool is_written = value.empty() || std::fwrite(value.data(), value.size(), 1, stream.get()) == 1;
+  if (!is_written || stream.get_deleter()(stream.release()) != 0) {
+    throw_errno("cannot write " + (path == "-" ? "standard output" : path));
+  }
+}
+
+void flush_standard_output() {
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) throw_errno("cannot write standard output");
+}
+
+}  // namespace coblob::cli

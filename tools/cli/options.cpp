@@ -1,0 +1,56 @@
+#include "cli/options.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/time/time.h>
+
+namespace coblob::cli {
+
+void add_duration_option(CLI::App& command, const std::string& name, std::chrono::nanoseconds& duration,
+                         const std::string& description) {
+  const auto parse_duration = [name, &duration](const std::string& text) {
+    absl::Duration parsed;
+    const bool is_valid = absl::ParseDuration(text, &parsed) || absl::ParseDuration(text + "s", &parsed);
+    if (!is_valid || parsed < absl::Nanoseconds(1)) {
+      throw CLI::ValidationError(name, "'" + text + "' is not a positive duration such as 10, 250ms or 1h30m");
+    }
+    duration = absl::ToChronoNanoseconds(parsed);
+  };
+  command.add_option_function<std::string>(name, parse_duration, description)->type_name("DURATION");
+}
+
+CLI::Validator make_decimal_transformer() {
+  const auto normalize_number = [](std::string& text) -> std::string {
+    uint64_t number = 0;
+    if (!absl::SimpleAtoi(text, &number)) return "'" + text + "' is not an unsigned 64-bit decimal number";
+    text = std::to_string(number);
+    return {};
+  };
+  return {normalize_number, ""};
+}
+
+void add_connection_options(CLI::App& command, ConnectionOptions& connection) {
+  command.add_option("--socket", connection.socket_path, "Socket of the local node [default: $COBLOB_SOCKET]")
+      ->type_name("PATH");
+  add_duration_option(command, "--timeout", connection.client.timeout, "Timeout of each call [default: 10s]");
+}
+
+CLI::App& add_client_command(CLI::App& app, const std::string& name, const std::string& description,
+                             ConnectionOptions& connection) {
+  CLI::App& command = *app.add_subcommand(name, description);
+  add_connection_options(command, connection);
+  return command;
+}
+
+CLI::Option* add_memory_option(CLI::App& command, uint64_t& memory_bytes) {
+  return command.add_option("--memory", memory_bytes, "Memory for blobs on each node, such as 512MiB or 16GiB")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+      ->type_name("SIZE");
+}
+
+void add_override_option(CLI::App& command, std::vector<std::string>& config_overrides) {
+  command.add_option("--set", config_overrides, "Set a key in the config of every node; repeatable")
+      ->type_name("SECTION.KEY=VALUE")
+      ->allow_extra_args(false);
+}
+
+}  // namespace coblob::cli

@@ -1,0 +1,26 @@
+// Options that several subcommands have.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "cli/connection.h"
+
+namespace coblob::cli {
+
+// Accepts a positive number of seconds, or a duration such as "250ms" or "1h30m".
+void add_duration_option(CLI::App& command, const std::string& name, std::chrono::nanoseconds& duration,
+                         const std::string& description);
+// CLI11 alone would wrap a negative number around, saturate an overflow, and read a leading zero as octal.
+CLI::Validator make_decimal_transformer();
+
+void add_connection_options(CLI::App& command, ConnectionOptions& connection);
+CLI::App& add_client_command(CLI::App& app, const std::string& name, const std::string& description,
+                             ConnectionOptions& connection);
+
+CLI::Option* add_memory_option(CLI::App& command, uint64_t& memory_bytes);
+void add_override_option(CLI::App& command, std::vector<std::string>& config_overrides);
+
+}  // namespace coblob::cli

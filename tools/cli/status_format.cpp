@@ -1,0 +1,120 @@
+#include "cli/status_format.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <tuple>
+#include <vector>
+
+namespace coblob::cli {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxNodeRowCount = 20;
+constexpr size_t kMaxRankingRowCount = 5;
+
+std::string format_number(const json& value) { return fmt::format("{:.0f}", value.get<double>()); }
+std::string format_name(const json& value) { return absl::CHexEscape(value.get<std::string>()); }
+// The daemon has escaped the key.
+std::string format_key(const json& value) { return value.get<std::string>(); }
+
+std::string format_bytes(const json& value) {
+  constexpr std::array kUnits = {"B", "KiB", "MiB", "GiB", "TiB"};
+  double amount = value.get<double>();
+  size_t unit_index = 0;
+  for (; amount >= 1024 && unit_index + 1 < kUnits.size(); ++unit_index) amount /= 1024;
+  return fmt::format("{:.{}f} {}", amount, unit_index == 0 ? 0 : 1, kUnits[unit_index]);
+}
+
+struct Column {
+  const char* heading;
+  const char* field;
+  std::string (*format_cell)(const json&) = format_number;
+};
+
+std::string format_table(const json& rows, size_t max_row_count, const std::vector<Column>& columns) {
+  if (rows.empty()) return "";
+  const size_t row_count = std::min(rows.size(), max_row_count);
+  std::vector<std::string> lines(row_count + 1);
+  size_t width = 0;
+  for (const Column& column : columns) {
+    const size_t offset = width == 0 ? 0 : width + 2;
+    for (size_t index = 0; index <= row_count; ++index) {
+      lines[index].resize(offset, ' ');
+      lines[index] += index == 0 ? column.heading : column.format_cell(rows[index - 1].at(column.field));
+      width = std::max(width, lines[index].size());
+    }
+  }
+  if (rows.size() > row_count) lines.push_back(fmt::format("({} more with --json)", rows.size() - row_count));
+  return fmt::format("\n{}\n", fmt::join(lines, "\n"));
+}
+
+std::string format_summary(const json& status) {
+  const auto get_count = [&](const char* field) { return format_number(status.at(field)); };
+  return fmt::format("Node          {} (pid {}): {}, {}, up {} s\n", format_name(status.at("name")), get_count("pid"),
+                     format_name(status.at("phase")), status.at("is_ready") ? "ready" : "not ready",
+                     get_count("uptime_seconds")) +
+         fmt::format("Cluster       {}: {} of {} nodes responsive\n", format_name(status.at("cluster_name")),
+                     get_count("responsive_node_count"), get_count("node_count")) +
+         fmt::format("Shards        {} in total, {} under-replicated, {} lost\n", get_count("shard_count"),
+                     get_count("under_replicated_shard_count"), get_count("lost_shard_count")) +
+         fmt::format("Stored here   {} blobs in {} shards\n", get_count("replica_blob_count"),
+                     get_count("replica_count")) +
+         fmt::format("Safe to stop  {}\n",
+                     status.at("is_safe_to_stop") ? "yes" : "no: it holds data that has fewer than three replicas");
+}
+
+std::string format_memory(const json& memory) {
+  json rows = json::array();
+  for (const char* name : {"replicas", "cache", "staging", "pins", "total"}) {
+    rows.push_back(memory.at(name));
+    rows.back()["name"] = name;
+  }
+  return format_table(
+      rows, rows.size(),
+      {{"MEMORY", "name", format_name}, {"USED", "used_bytes", format_bytes}, {"LIMIT", "limit_bytes", format_bytes}});
+}
+
+// The table may be truncated, so unresponsive and slow nodes are first.
+std::string format_nodes(json nodes) {
+  for (json& node : nodes) {
+    node["state"] = node.at("is_draining") ? "draining" : "responsive";
+    if (!node.at("is_responsive")) node["state"] = "UNRESPONSIVE";
+  }
+  const auto get_sort_key = [](const json& node) {
+    const std::string name = node.at("name");
+    return std::tuple(node.at("is_responsive").get<bool>(), -node.at("write_delay_ms").get<int64_t>(),
+                      !node.at("is_draining"), name.size(), name);
+  };
+  std::sort(nodes.begin(), nodes.end(),
+            [&](const json& left, const json& right) { return get_sort_key(left) < get_sort_key(right); });
+  return format_table(nodes, kMaxNodeRowCount,
+                      {{"NODE", "name", format_name},
+                       {"ADDRESS", "address", format_name},
+                       {"STATE", "state", format_name},
+                       {"OWNED SHARDS", "owned_shard_count"},
+                       {"REPLICAS", "replica_count"},
+                       {"DELAYS WRITES (ms)", "write_delay_ms"}});
+}
+
+}  // namespace
+
+std::string format_status(const json& status) {
+  std::vector<json> pinning_workers = status.at("workers");
+  std::erase_if(pinning_workers, [](const json& worker) { return worker.at("pin_count") == 0; });
+  return format_summary(status) + format_memory(status.at("memory")) + format_nodes(status.at("nodes")) +
+         format_table(status.at("most_read_keys"), kMaxRankingRowCount,
+                      {{"READS/S", "reads_per_second"}, {"KEY", "key", format_key}}) +
+         format_table(status.at("most_invalidated_keys"), kMaxRankingRowCount,
+                      {{"INVALIDATIONS", "invalidation_count"}, {"KEY", "key", format_key}}) +
+         format_table(pinning_workers, kMaxRankingRowCount,
+                      {{"WORKER PID", "pid"},
+                       {"VIEWS", "pin_count"},
+                       {"PINNED", "pinned_bytes", format_bytes},
+                       {"RETAINED", "retained_bytes", format_bytes}});
+}
+
+}  // namespace coblob::cli

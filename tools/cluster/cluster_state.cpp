@@ -1,0 +1,116 @@
+#include "cluster/cluster_state.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/un.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "cluster/text_file.h"
+#include "platform/system_error.h"
+
+namespace coblob::cluster {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessId, pid, start_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Network, base_address, base_port, has_namespaces)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterOptions, node_count, etcd_member_count, memory_bytes, config_overrides,
+                                   use_tls, use_network_namespaces, owner_pid, binary_directory)
+
+constexpr const char* kStateFileName = "cluster.json";
+
+bool ClusterState::is_stored_in(const std::filesystem::path& directory) {
+  return std::filesystem::exists(directory / kStateFileName);
+}
+
+ClusterState ClusterState::load(const std::filesystem::path& directory) {
+  const std::string path = directory / kStateFileName;
+  std::ifstream stream(path);
+  if (!stream) throw_errno("cannot open " + path);
+  try {
+    const nlohmann::json document = nlohmann::json::parse(stream);
+    ClusterState state{.options = document.at("options"),
+                       .network = document.at("network"),
+                       .watchdog = document.at("watchdog"),
+                       .nodes = document.at("nodes"),
+                       .etcd_members = document.at("etcd")};
+    state.options.directory = directory;
+    return state;
+  } catch (const nlohmann::json::exception& error) {
+    throw std::runtime_error(fmt::format("{} does not describe a local cluster: {}", path, error.what()));
+  }
+}
+
+void ClusterState::save() const {
+  nlohmann::json document = {
+      {"options", options}, {"network", network}, {"watchdog", watchdog}, {"nodes", nodes}, {"etcd", etcd_members}};
+  for (uint32_t index = 0; index < nodes.size(); ++index) {
+    const NodeRecord node = get_node(index);
+    document["nodes"][index].update({{"index", index},
+                                     {"socket", node.socket},
+                                     {"peer_address", node.peer_address},
+                                     {"admin_url", node.admin_url},
+                                     {"metrics_url", node.admin_url + "/metrics"},
+                                     {"config", node.config_path},
+                                     {"log", node.log_path}});
+  }
+  for (uint32_t index = 0; index < etcd_members.size(); ++index) {
+    const EtcdRecord member = get_etcd_member(index);
+    document["etcd"][index].update({{"index", index}, {"url", member.url}, {"log", member.log_path}});
+  }
+  write_text_file(options.directory / kStateFileName, document.dump(2) + "\n");
+}
+
+NodeRecord ClusterState::get_node(uint32_t index) const {
+  if (index >= nodes.size()) {
+    throw std::runtime_error(fmt::format("node index {} is not below the node count {}", index, nodes.size()));
+  }
+  return {.index = index,
+          .process = nodes[index],
+          .socket = get_socket_directory() / fmt::format("node{}.sock", index),
+          .peer_address = network.get_peer_endpoint(index).to_string(),
+          .admin_url = "http://" + network.get_admin_endpoint(index).to_string(),
+          .config_path = get_node_directory(index) / "coblobd.toml",
+          .log_path = get_node_directory(index) / "coblobd.log"};
+}
+
+EtcdRecord ClusterState::get_etcd_member(uint32_t index) const {
+  if (index >= etcd_members.size()) {
+    throw std::runtime_error(fmt::format("etcd index {} is not below the member count {}", index, etcd_members.size()));
+  }
+  const std::string scheme = options.use_tls ? "https://" : "http://";
+  // Members connect from 127.0.0.1, which etcd would reject as an address that is not in their certificates.
+  return {.process = etcd_members[index],
+          .url = scheme + network.get_etcd_client_endpoint(index).to_string(),
+          .peer_url = "http://" + network.get_etcd_peer_endpoint(index).to_string(),
+          .log_path = get_etcd_directory(index) / "etcd.log"};
+}
+
+std::filesystem::path ClusterState::get_node_directory(uint32_t index) const {
+  return options.directory / fmt::format("node{}", index);
+}
+
+std::filesystem::path ClusterState::get_etcd_directory(uint32_t index) const {
+  return options.directory / fmt::format("etcd{}", index);
+}
+
+std::filesystem::path ClusterState::get_data_directory() const {
+  return options.directory / fmt::format("data-{:x}", network.base_address);
+}
+
+std::filesystem::path ClusterState::get_socket_directory() const {
+  constexpr size_t kMaxDirectorySize = sizeof(sockaddr_un::sun_path) - sizeof("/node999.sock");
+  if (options.directory.native().size() <= kMaxDirectorySize) return options.directory;
+  return fmt::format("/tmp/coblob-{:x}-{}", network.base_address, network.base_port);
+}
+
+FileDescriptor lock_directory(const std::filesystem::path& directory) {
+  FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor || TEMP_FAILURE_RETRY(flock(descriptor.get(), LOCK_EX)) < 0) {
+    throw_errno("cannot lock " + directory.string());
+  }
+  return descriptor;
+}
+
+}  // namespace coblob::cluster
