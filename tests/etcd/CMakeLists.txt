@@ -1,0 +1,3 @@
+find_package(fmt REQUIRED)
+
+coblob_add_test(etcd_test SOURCES metadata_client_test.cpp LIBRARIES coblob_etcd coblob_test_credentials fmt::fmt)

@@ -1,0 +1,216 @@
+#include "etcd/metadata_client.h"
+
+#include <gmock/gmock.h>
+
+#include <asio/executor_work_guard.hpp>
+#include <thread>
+
+#include "platform/clock.h"
+#include "test_etcd.h"
+
+namespace coblob::etcd {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Optional;
+using testing::ThrowsMessage;
+
+// A MetadataClient whose calls wait for their results.
+class BlockingClient {
+ public:
+  explicit BlockingClient(EtcdOptions options, Duration timeout = 60s) {
+    options.read_timeout = options.write_timeout = timeout;
+    client.emplace(io_context, std::move(options));
+  }
+
+  std::optional<MetadataChanges> read_changes(Revision since_revision) {
+    return collect_results<MetadataChanges>(
+        1, [&](size_t, auto callback) { client->read_metadata(since_revision, callback); })[0];
+  }
+
+  std::vector<std::optional<MetadataItem>> swap_items(const std::vector<MetadataItem>& items) {
+    return collect_results<MetadataItem>(
+        items.size(), [&](size_t index, auto callback) { client->swap_metadata(items[index], callback); });
+  }
+
+  std::optional<MetadataItem> swap_item(const MetadataItem& item) { return swap_items({item})[0]; }
+
+  std::vector<std::optional<NodeId>> allocate_node_ids(size_t count) {
+    return collect_results<NodeId>(count, [&](size_t, auto callback) { client->allocate_node_id(callback); });
+  }
+
+  // Repeats a read until it succeeds or, if expected_error is given, fails with it. Returns false on timeout.
+  [[nodiscard]] bool wait_for_response(const std::string& expected_error = {}) {
+    for (const Time deadline = read_clock() + 60s; read_clock() < deadline; std::this_thread::sleep_for(20ms)) {
+      if (read_changes(0)) return expected_error.empty();
+      if (!expected_error.empty() && client->get_last_error().find(expected_error) != std::string::npos) return true;
+    }
+    ADD_FAILURE() << client->get_last_error();
+    return false;
+  }
+
+  asio::io_context io_context;
+  std::optional<MetadataClient> client;
+
+ private:
+  template <typename Result, typename Starter>
+  std::vector<std::optional<Result>> collect_results(size_t count, const Starter& start_call) {
+    std::vector<std::optional<Result>> results(count);
+    size_t finished_count = 0;
+    for (size_t index = 0; index < count; ++index) {
+      start_call(index, [&, index](std::optional<Result> result) {
+        results[index] = std::move(result);
+        ++finished_count;
+      });
+    }
+    EXPECT_EQ(finished_count, 0) << "a callback ran synchronously";
+    while (finished_count < count) io_context.run_one();
+    return results;
+  }
+
+  asio::executor_work_guard<asio::io_context::executor_type> work_guard_{io_context.get_executor()};
+};
+
+class MetadataClientTest : public testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override { ASSERT_TRUE(client_.wait_for_response()); }
+
+  TestEtcd etcd_{1, /*use_tls=*/GetParam()};
+  BlockingClient client_{etcd_.get_options()};
+};
+INSTANTIATE_TEST_SUITE_P(UseTls, MetadataClientTest, testing::Bool());
+
+TEST_P(MetadataClientTest, SwapReturnsTheStateAfterTheTransaction) {
+  const std::string key("k\0\xff", 3);
+  const std::string value("\0\xfe\xff\"", 4);
+  EXPECT_THAT(client_.swap_item({key, value, 5}), Optional(FieldsAre(key, "", 0)));
+  const MetadataItem created = client_.swap_item({key, value, 0}).value();
+  EXPECT_THAT(created, FieldsAre(key, value, testing::Gt(0)));
+  EXPECT_THAT(client_.swap_item({key, "other", 0}), Optional(FieldsAre(key, value, created.revision)));
+  EXPECT_THAT(client_.swap_item({key, "", created.revision}), Optional(FieldsAre(key, "", created.revision + 1)));
+
+  const auto states = client_.swap_items({{"contended", "a"}, {key, "stale"}, {"contended", "b"}, {"contended", "c"}});
+  const auto is_winner = Optional(FieldsAre("contended", states[0].value().value, created.revision + 2));
+  EXPECT_THAT(states, ElementsAre(is_winner, Optional(FieldsAre(key, "", created.revision + 1)), is_winner, is_winner));
+}
+
+TEST_P(MetadataClientTest, ReadsOnlyLaterChangesOfItsOwnCluster) {
+  EtcdOptions other_options = etcd_.get_options();
+  other_options.key_prefix = "/test2/";
+  BlockingClient other_client(other_options);
+  ASSERT_TRUE(other_client.swap_item({"foreign", "x"}));
+  EXPECT_THAT(other_client.allocate_node_ids(1), ElementsAre(1));
+  EXPECT_THAT(client_.allocate_node_ids(5), testing::UnorderedElementsAre(1, 2, 3, 4, 5));
+
+  const Revision first = client_.swap_item({"a", "1"}).value().revision;
+  const Revision second = client_.swap_item({"b", "2"}).value().revision;
+  EXPECT_THAT(client_.read_changes(0),
+              Optional(FieldsAre(second, ElementsAre(FieldsAre("a", "1", first), FieldsAre("b", "2", second)))));
+  EXPECT_THAT(client_.read_changes(first), Optional(FieldsAre(second, ElementsAre(FieldsAre("b", "2", second)))));
+  EXPECT_THAT(client_.read_changes(second), Optional(FieldsAre(second, IsEmpty())));
+}
+
+TEST_P(MetadataClientTest, BatchesSwapsWithinTheLimitsOfEtcd) {
+  std::vector<MetadataItem> items(2000);
+  for (size_t index = 0; index < items.size(); ++index)
+    items[index] = {std::to_string(index), std::string(index < 30 ? 100'000 : index % 100, 'x')};
+  const auto states = client_.swap_items(items);
+  for (size_t index = 0; index < items.size(); ++index) {
+    ASSERT_THAT(states[index], Optional(FieldsAre(items[index].key, items[index].value, testing::Gt(0))))
+        << client_.client->get_last_error();
+  }
+  const MetadataChanges changes = client_.read_changes(0).value();
+  EXPECT_EQ(changes.items.size(), items.size());
+  EXPECT_LT(changes.revision, 50);
+}
+
+TEST_P(MetadataClientTest, FailsWhileEtcdIsPausedOrKilledAndRecovers) {
+  const MetadataItem item = client_.swap_item({"key", "1"}).value();
+  BlockingClient short_timeout_client(etcd_.get_options(), 100ms);
+  etcd_.signal_member(0, SIGSTOP);
+  EXPECT_TRUE(short_timeout_client.wait_for_response(etcd_.get_options().endpoints[0]));
+  EXPECT_THAT(short_timeout_client.swap_items(std::vector<MetadataItem>(100, {"key", "2"})),
+              testing::Each(testing::IsFalse()));
+
+  etcd_.kill_member(0);
+  EXPECT_THAT(short_timeout_client.allocate_node_ids(1), ElementsAre(std::nullopt));
+  EXPECT_THAT(short_timeout_client.client->get_last_error(), HasSubstr("cannot connect"));
+
+  etcd_.start_member(0);
+  ASSERT_TRUE(short_timeout_client.wait_for_response());
+  EXPECT_THAT(client_.swap_item({"key", "3", item.revision}), Optional(FieldsAre("key", "3", item.revision + 1)));
+}
+
+TEST_P(MetadataClientTest, DestructorInterruptsRequestsAndDiscardsCallbacks) {
+  BlockingClient client(etcd_.get_options(), 1h);
+  ASSERT_TRUE(client.read_changes(0));
+  etcd_.signal_member(0, SIGSTOP);
+  client.client->read_metadata(0, [](const auto&) { FAIL() << "the callback ran after the destructor"; });
+  std::this_thread::sleep_for(20ms);
+  client.client.reset();
+  EXPECT_GT(client.io_context.poll(), 0);
+}
+
+TEST(EtcdFailoverTest, ContinuesWhileAnyOneMemberIsPausedOrKilled) {
+  TestEtcd etcd(3, /*use_tls=*/false);
+  BlockingClient client(etcd.get_options(), 1s);
+  ASSERT_TRUE(client.wait_for_response());
+  MetadataItem item{"key"};
+  const auto expect_swap_and_read = [&] {
+    item.value += "x";
+    std::optional<MetadataItem> state;
+    for (int attempt = 0; attempt < 30 && !state; ++attempt) state = client.swap_item(item);  // Spans an election.
+    ASSERT_THAT(state, Optional(FieldsAre("key", item.value, item.value.size() + 1))) << "each swap applies once";
+    item = *state;
+    EXPECT_TRUE(client.wait_for_response());
+  };
+  for (uint32_t index = 0; index < 3; ++index) {
+    etcd.signal_member(index, SIGSTOP);
+    expect_swap_and_read();
+    // A client that starts at the paused member does not wait for its timeout.
+    EtcdOptions options = etcd.get_options();
+    std::swap(options.endpoints[0], options.endpoints[index]);
+    EXPECT_TRUE(BlockingClient(options, 1h).swap_item({"key", "stale"}));
+    etcd.signal_member(index, SIGCONT);
+  }
+  etcd.kill_member(0);
+  expect_swap_and_read();
+}
+
+TEST(EtcdCredentialTest, RejectsCertificateOfAnotherAuthorityOrHost) {
+  TestEtcd etcd(1, /*use_tls=*/true);
+  ASSERT_TRUE(BlockingClient(etcd.get_options()).wait_for_response());
+  const TestCredentials foreign_credentials;
+  const TlsFiles foreign_files = foreign_credentials.get_files("other-host");
+  EtcdOptions options = etcd.get_options();
+  options.tls->ca_file = foreign_files.ca_file;
+  EXPECT_TRUE(BlockingClient(options).wait_for_response("the server certificate is invalid"));
+
+  options.tls = {etcd.get_options().tls->ca_file, foreign_files.certificate_file, foreign_files.key_file};
+  EXPECT_FALSE(BlockingClient(options).read_changes(0));
+
+  etcd.kill_member(0);
+  options.tls = etcd.server_tls = foreign_files;
+  etcd.start_member(0);
+  EXPECT_TRUE(BlockingClient(options).wait_for_response("hostname mismatch"));
+}
+
+TEST(EtcdOptionsTest, ConstructorNamesTheInvalidOption) {
+  const auto expect_error = [](const EtcdOptions& options, const std::string& expected) {
+    EXPECT_THAT([&] { BlockingClient client(options); }, ThrowsMessage<std::runtime_error>(HasSubstr(expected)));
+  };
+  expect_error({}, "endpoints is empty");
+  for (const char* url : {"127.0.0.1:1", "http://127.0.0.1", "http://127.0.0.1:70000", "https://127.0.0.1:1"}) {
+    expect_error({.endpoints = {url}}, url);
+  }
+  const TlsFiles missing_files{"missing.crt", "missing.crt", "missing.key"};
+  expect_error({.endpoints = {"http://127.0.0.1:1"}, .tls = missing_files}, "is not https://HOST:PORT");
+  expect_error({.endpoints = {"https://127.0.0.1:1"}, .tls = missing_files}, "missing.key");
+}
+
+}  // namespace
+}  // namespace coblob::etcd

@@ -1,0 +1,12 @@
+find_package(benchmark REQUIRED)
+
+add_library(coblob_test_credentials INTERFACE)
+target_include_directories(coblob_test_credentials INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(coblob_test_credentials INTERFACE coblob_cluster)
+
+coblob_add_test(transport_test
+  SOURCES frame_test.cpp handshake_test.cpp pull_test.cpp
+  LIBRARIES coblob_transport coblob_test_credentials)
+
+add_executable(transport_benchmark transport_benchmark.cpp)
+target_link_libraries(transport_benchmark PRIVATE coblob_transport coblob_test_credentials benchmark::benchmark_main)

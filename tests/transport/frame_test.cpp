@@ -1,0 +1,196 @@
+#include "test_network.h"
+#include "transport/framing.h"
+
+namespace coblob::transport {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class FrameTest : public NetworkTest {};
+INSTANTIATE_TEST_SUITE_P(, FrameTest, testing::Bool(), get_security_name);
+
+TEST(FrameParserTest, ResultDoesNotDependOnInputBoundaries) {
+  const std::vector<std::string> expected = {"", "a", "", "", "abcd", make_random_bytes(300), ""};
+  std::string input;
+  for (const std::string& frame : expected) append_frame(input, as_byte_span(frame));
+  for (size_t part_size = 1; part_size <= input.size(); ++part_size) {
+    FrameParser parser(300);
+    std::vector<std::string> frames;
+    for (size_t offset = 0; offset < input.size(); offset += part_size) {
+      parser.parse_input(as_byte_span(input.substr(offset, part_size)),
+                         [&](ByteSpan frame) { frames.push_back(to_string(frame)); });
+    }
+    ASSERT_EQ(frames, expected) << "part_size " << part_size;
+  }
+}
+
+TEST_P(FrameTest, DeliversFramesOfAllSizes) {
+  TestNode& sender = add_node();
+  TestNode& receiver = add_node();
+  decltype(receiver.frames) expected;
+  for (const size_t size : {0, 1, 16'380, 65'532, 65'536, 300'000, 5, 16 << 20}) {
+    sender.send_frame(receiver.id, expected.emplace_back(sender.id, make_random_bytes(size, size)).second);
+  }
+  ASSERT_TRUE(run_until([&] { return receiver.frames.size() == expected.size(); }));
+  EXPECT_TRUE(receiver.frames == expected);
+  EXPECT_EQ(sender.get_statistics().queued_bytes, 0);
+}
+
+TEST_P(FrameTest, DeliversTheLastFrameAtEachBufferBoundary) {
+  TestNode& sender = add_node();
+  TestNode& receiver = add_node();
+  for (const size_t boundary : {16 << 10, 64 << 10, 256 << 10}) {
+    for (size_t size = boundary - 8; size <= boundary; ++size) {
+      receiver.frames.clear();
+      sender.send_frame(receiver.id, std::string(size, 'x'));
+      ASSERT_TRUE(run_until([&] { return !receiver.frames.empty(); })) << "size " << size;
+    }
+  }
+}
+
+TEST_P(FrameTest, ReplyNeedsNoAddressAndUsesTheSameConnection) {
+  TestNode& sender = add_unknown_node();
+  TestNode& receiver = add_unknown_node();
+  sender.add_peer(receiver);
+  expect_delivery(sender, receiver);
+  expect_delivery(receiver, sender);
+  EXPECT_EQ(sender.get_statistics().control_connection_count, 1);
+}
+
+TEST_P(FrameTest, SimultaneousConnectionsLoseNoFrame) {
+  constexpr size_t kNodeCount = 6;
+  constexpr size_t kRoundCount = 20;
+  for (size_t index = 0; index < kNodeCount; ++index) add_node();
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    for (TestNode& sender : nodes_) {
+      for (const TestNode& receiver : nodes_) sender.send_frame(receiver.id, "ping");
+    }
+    run_for(200us);
+  }
+  for (const TestNode& node : nodes_)
+    EXPECT_TRUE(run_until([&] { return node.frames.size() == kNodeCount * kRoundCount; }));
+}
+
+TEST_P(FrameTest, ResolvesHostNames) {
+  TransportOptions options = make_options();
+  options.listen_address = "localhost:0";
+  TestNode& receiver = add_unknown_node(options);
+  TestNode& sender = add_unknown_node();
+  sender.transport->add_peer(receiver.id, "localhost" + receiver.address.substr(receiver.address.rfind(':')));
+  expect_delivery(sender, receiver);
+}
+
+TEST_P(FrameTest, ReportsKilledPeerWithoutAnotherFrame) {
+  TestNode& sender = add_node();
+  TestNode& receiver = add_node();
+  expect_delivery(sender, receiver);
+  sender.send_frame(receiver.id, "arrives with the FIN");
+  sender.transport->flush();
+  sender.transport.reset();
+  ASSERT_TRUE(run_until([&] { return !receiver.refused_peers.empty(); }));
+  EXPECT_THAT(receiver.refused_peers, ElementsAre(sender.id));
+  EXPECT_EQ(receiver.frames.size(), 2);
+}
+
+TEST_P(FrameTest, NextIncarnationGetsNoFrameOfThePreviousOne) {
+  TestNode& sender = add_node();
+  TestNode& previous = add_node();
+  previous.transport.reset();
+  TransportOptions options = make_options();
+  options.listen_address = previous.address;
+  TestNode& next = add_node(options);
+  sender.send_frame(previous.id, "ping");
+  ASSERT_TRUE(run_until([&] { return !sender.refused_peers.empty(); }));
+  EXPECT_THAT(sender.refused_peers, ElementsAre(previous.id));
+  EXPECT_THAT(next.frames, IsEmpty());
+  expect_delivery(sender, next);
+}
+
+TEST_P(FrameTest, MalformedFrameClosesOnlyItsConnection) {
+  TestNode& receiver = add_node();
+  TestNode& faulty = add_node();
+  TestNode& healthy = add_node();
+  faulty.send_frame(receiver.id, kMalformedFrame);
+  faulty.send_frame(receiver.id, "discarded");
+  ASSERT_TRUE(run_until([&] { return !receiver.warnings.empty(); }));
+  EXPECT_THAT(receiver.warnings, HasSubstr("malformed frame from node 2"));
+  EXPECT_EQ(receiver.frames.size(), 1);
+  expect_delivery(healthy, receiver);
+}
+
+TEST_P(FrameTest, HandlerMayRemoveTheSender) {
+  TestNode& sender = add_node();
+  TestNode& receiver = add_node();
+  receiver.frame_hook = [&] { receiver.transport->remove_peer(sender.id); };
+  sender.send_frame(receiver.id, "first");
+  sender.send_frame(receiver.id, "second");
+  ASSERT_TRUE(run_until([&] { return !receiver.frames.empty(); }));
+  EXPECT_EQ(receiver.frames.size(), 1);
+  EXPECT_EQ(receiver.get_statistics().control_connection_count, 0);
+}
+
+TEST_P(FrameTest, QueueOfPausedPeerIsBoundedAndDoesNotBlockOthers) {
+  for (const auto limit : {&TransportOptions::max_peer_queue_bytes, &TransportOptions::max_total_queue_bytes}) {
+    TransportOptions options = make_options();
+    options.*limit = 1 << 20;
+    TestNode& sender = add_node(options);
+    TestNode& paused = add_node();
+    expect_delivery(sender, paused);
+    paused.is_paused = true;
+    const std::string frame = make_random_bytes(100'000);
+    ASSERT_TRUE(run_until([&] {
+      sender.send_frame(paused.id, frame);
+      return sender.get_statistics().dropped_frame_count > 10;
+    }));
+    EXPECT_LE(sender.get_statistics().queued_bytes, options.*limit + kFrameHeaderSize + frame.size());
+    const uint64_t accepted_count = sender.get_statistics().sent_frame_count;
+    expect_delivery(sender, add_node());
+
+    paused.is_paused = false;
+    ASSERT_TRUE(run_until([&] { return paused.frames.size() == accepted_count; }));
+    EXPECT_TRUE(paused.frames.back().second == frame);
+  }
+}
+
+TEST_P(FrameTest, StalledConnectionIsReplacedWithoutTornFrames) {
+  TransportOptions options = make_options();
+  options.acknowledgement_timeout = 300ms;
+  options.max_peer_queue_bytes = 1 << 20;
+  TestNode& sender = add_node(options);
+  TestNode& receiver = add_node();
+  expect_delivery(sender, receiver);
+  receiver.is_paused = true;
+  receiver.frames.clear();
+  const std::string frame = make_random_bytes(100'001);
+  ASSERT_TRUE(run_until([&] {
+    sender.send_frame(receiver.id, frame);
+    return sender.get_statistics().control_connection_count == 0;
+  }));
+
+  receiver.is_paused = false;
+  ASSERT_TRUE(run_until([&] {
+    sender.send_frame(receiver.id, "resumed");
+    return !receiver.frames.empty() && receiver.frames.back().second == "resumed";
+  }));
+  for (const auto& [id, received] : receiver.frames) ASSERT_TRUE(received == frame || received == "resumed");
+  EXPECT_THAT(sender.refused_peers, IsEmpty());
+}
+
+TEST_P(FrameTest, BusyPeerDoesNotDelayAnother) {
+  TestNode& receiver = add_node();
+  TestNode& busy = add_node();
+  TestNode& idle = add_node();
+  expect_delivery(busy, receiver);
+  expect_delivery(idle, receiver);
+  receiver.frames.clear();
+  for (int index = 0; index < 10'000; ++index) busy.send_frame(receiver.id, std::string(1000, 'x'));
+  ASSERT_TRUE(run_until([&] { return !receiver.frames.empty(); }));
+  idle.send_frame(receiver.id, "heartbeat");
+  ASSERT_TRUE(run_until([&] { return receiver.frames.back().first == idle.id; }));
+  EXPECT_LT(receiver.frames.size(), 1000);
+}
+
+}  // namespace
+}  // namespace coblob::transport
