@@ -17,7 +17,10 @@ class ValueBuffer {
   ValueBuffer& operator=(const ValueBuffer&) = delete;
   virtual ~ValueBuffer() = default;
 
-  std::byte* data() { return data_; }
+  std::byte* data() {
+    is_dirty_.store(true, std::memory_order_relaxed);
+    return data_;
+  }
   const std::byte* data() const { return data_; }
   size_t size() const { return size_; }
   ByteSpan get_bytes() const { return {data_, size_}; }
@@ -26,12 +29,15 @@ class ValueBuffer {
  protected:
   ValueBuffer(std::byte* data, size_t size) : data_(data), size_(static_cast<uint32_t>(size)) {}
   void set_data(std::byte* data) { data_ = data; }
+  // Returns whether the bytes may have been written since the last call, which invalidates a move in progress.
+  bool clear_dirty_flag() { return is_dirty_.exchange(false, std::memory_order_relaxed); }
 
  private:
   friend class AddressLock;
   std::byte* data_;
   uint32_t size_;
   mutable std::atomic<uint32_t> address_lock_count_{0};
+  std::atomic<bool> is_dirty_{false};
 };
 
 // Immutable bytes. A null Value stands for an absent blob; an empty blob is a buffer of size 0.

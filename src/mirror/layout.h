@@ -4,6 +4,7 @@
 // One region file per worker, which both write and the daemon never trusts: WorkerRegion.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <bit>
@@ -60,13 +61,14 @@ inline constexpr size_t kLeaseTableOffset = sizeof(MirrorHeader);
 
 // The fields of IndexSlot::state.
 namespace slot_state {
-inline constexpr uint64_t kKeySizeMask = 0x7ff;  // 0 while the slot is free or is being written.
+inline constexpr uint64_t kKeySizeMask = 0x7ff;  // 0 if readers have no entry here.
 inline constexpr uint64_t kAbsent = 1 << 11;
 inline constexpr uint64_t kSettled = 1 << 12;
+inline constexpr uint64_t kWriting = 1 << 13;
 // The highest distance from this slot to an entry whose home slot it is.
-inline constexpr int kProbeDistanceShift = 13;
+inline constexpr int kProbeDistanceShift = 14;
 inline constexpr uint64_t kMaxProbeDistance = 0xff;
-inline constexpr uint64_t kSequenceIncrement = 1 << 21;
+inline constexpr uint64_t kSequenceIncrement = 1 << 22;
 static_assert(kMaxKeySize <= kKeySizeMask);
 
 constexpr uint64_t get_probe_distance(uint64_t state) { return (state >> kProbeDistanceShift) & kMaxProbeDistance; }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstring>
-#include <mutex>
 #include <optional>
 #include <string_view>
 
@@ -39,13 +38,19 @@ struct PinnedValue {
   Pin* pin = nullptr;
 };
 
+inline bool try_acquire_pin(Pin& pin, Location location) noexcept {
+  Location expected = Location::kNone;
+  return pin.compare_exchange_strong(expected, location);
+}
+
 // Any thread may release a pin, as long as its MirrorReader exists.
 inline void release_pin(Pin* pin) noexcept { pin->store(Location::kNone, std::memory_order_release); }
 
 // Creates the file of an empty WorkerRegion, for MirrorWriter::attach_worker and MirrorReader.
 FileDescriptor create_worker_region();
 
-// Thread-safe. Destroy it only when has_pins() is false and no thread is in one of its methods.
+// Thread-safe, but the caller serializes the fork methods and release_mirror.
+// Destroy it only when has_pins() is false and no thread is in one of its methods.
 class alignas(kCacheLineSize) MirrorReader {
  public:
   // Maps both files and populates the page tables; the caller may then close the descriptors. The daemon must attach
@@ -81,12 +86,175 @@ class alignas(kCacheLineSize) MirrorReader {
   // must attach before the parent releases a pin that the child inherits.
   FileDescriptor prepare_fork();
   void resume_in_parent() noexcept;
-  // Replaces the region at the same address, so inherited Pin pointers stay valid, and populates the page tables.
+  // Replaces the region at the same address, so inherited Pin pointers stay valid.
   void resume_in_child(int region_descriptor);
 
   // Call it after the daemon has exited. Makes all lookups miss and unmaps the mirror file. Pinned values keep their
   // addresses, as private copies. Returns false, and keeps the arena mapped, while they exceed max_copied_bytes.
   bool release_mirror(size_t max_copied_bytes = size_t{64} << 20);
+
+ private:
+  // The first four enumerators equal those of LookupResult.
+  enum class Attempt : uint8_t { kFound, kAbsent, kMiss, kPinRefused, kNotIndexed, kContended };
+
+  enum SuspensionFlag : uint32_t { kForking = 1, kReleased = 2 };
+
+  struct ProbeResult {
+    const IndexSlot* slot = nullptr;  // Null if the key was not found.
+    uint64_t state = 0;               // Without a slot: the union of the states of the probed slots.
+  };
+
+  static uint32_t get_thread_index() noexcept;
+  static uint32_t assign_thread_index() noexcept;
+
+  const IndexSlot* get_home(uint64_t key_hash) const noexcept;
+  ProbeResult probe_index(const IndexSlot* home, HashedKey key) const noexcept;
+  bool matches_long_key(const IndexSlot& slot, uint64_t state, HashedKey key) const noexcept;
+  Pin* acquire_spare_pin(Location location) noexcept;
+  void log_read(uint32_t thread_index, const IndexSlot* slot) noexcept;
+  Attempt attempt_lookup(HashedKey key, LookupOptions options, PinnedValue& value) noexcept;
+  [[gnu::cold]] LookupResult retry_lookup(HashedKey key, LookupOptions options, PinnedValue& value) noexcept;
+  void populate_region() noexcept;
+
+  // The thread's index plus one, or 0 before its first lookup.
+  [[gnu::tls_model("initial-exec")]] static inline thread_local constinit uint32_t thread_number_ = 0;
+
+  // A hit reads only this first cache line of the object.
+  const MirrorHeader* header_ = nullptr;
+  const IndexSlot* slots_ = nullptr;
+  WorkerRegion* region_ = nullptr;
+  std::atomic<uint64_t> bucket_count_{0};  // May lag behind the header's, which can only cause kNotIndexed.
+  Duration clock_offset_;
+  std::atomic<uint32_t> suspension_flags_{0};  // While one is set, no lookup keeps a new pin.
+  uint32_t shard_count_ = 0;
+
+  Mapping mirror_mapping_;
+  Mapping region_mapping_;
+  uint64_t arena_offset_ = 0;
+  std::atomic<uint64_t> populated_index_end_{0};
+  std::atomic<uint64_t> populated_arena_end_{0};
+  bool is_file_unmapped_ = false;
 };
+
+// Unlike memcmp, this is inline: a call into libc costs a cold worker further instruction cache and TLB misses.
+inline bool matches_inline_key(const IndexSlot& slot, std::string_view key) noexcept {
+  const auto compare_word = [&](size_t offset) {
+    uint64_t left = 0;
+    uint64_t right = 0;
+    std::memcpy(&left, slot.key.data() + offset, sizeof(left));
+    std::memcpy(&right, key.data() + offset, sizeof(right));
+    return left ^ right;
+  };
+  uint64_t difference = 0;
+  if (key.size() >= sizeof(uint64_t)) [[likely]] {
+    // The words overlap, so that no branch depends on the key size.
+    const size_t last_offset = key.size() - sizeof(uint64_t);
+    for (size_t offset = 0; offset < kMaxInlineKeySize; offset += sizeof(uint64_t)) {
+      difference |= compare_word(std::min(offset, last_offset));
+    }
+  } else {
+    for (size_t index = 0; index < key.size(); ++index) difference |= slot.key[index] ^ key[index];
+  }
+  return difference == 0;
+}
+
+inline uint32_t MirrorReader::get_thread_index() noexcept {
+  if (thread_number_ == 0) [[unlikely]]
+    thread_number_ = assign_thread_index() + 1;
+  return thread_number_ - 1;
+}
+
+inline const IndexSlot* MirrorReader::get_home(uint64_t key_hash) const noexcept {
+  return slots_ + get_home_slot(key_hash, bucket_count_.load(std::memory_order_relaxed));
+}
+
+[[gnu::always_inline]] inline MirrorReader::ProbeResult MirrorReader::probe_index(const IndexSlot* home,
+                                                                                  HashedKey key) const noexcept {
+  uint64_t state = home->state.load(std::memory_order_acquire);
+  const IndexSlot* last = home + slot_state::get_probe_distance(state);
+  uint64_t all_states = 0;
+  for (const IndexSlot* slot = home;; state = (++slot)->state.load(std::memory_order_acquire)) {
+    if ((state & (slot_state::kKeySizeMask | slot_state::kWriting)) == key.text.size()) [[likely]] {
+      const bool is_inline = key.text.size() - 1 < kMaxInlineKeySize;  // False for an empty key.
+      if (is_inline ? matches_inline_key(*slot, key.text) : matches_long_key(*slot, state, key)) [[likely]] {
+        return {slot, state};
+      }
+    }
+    all_states |= state;
+    if (slot == last) return {nullptr, all_states};
+  }
+}
+
+// Threads that share a log can lose records, which only affects statistics and eviction.
+inline void MirrorReader::log_read(uint32_t thread_index, const IndexSlot* slot) noexcept {
+  std::atomic<uint64_t>& read_count = region_->pin_lines[thread_index].read_count;
+  const uint64_t position = read_count.load(std::memory_order_relaxed);
+  region_->read_logs[thread_index][position % kReadLogLength].store(slot - slots_, std::memory_order_relaxed);
+  read_count.store(position + 1, std::memory_order_release);
+}
+
+[[gnu::always_inline]] inline MirrorReader::Attempt MirrorReader::attempt_lookup(HashedKey key, LookupOptions options,
+                                                                                 PinnedValue& value) noexcept {
+  const IndexSlot* home = get_home(key.hash);
+  __builtin_prefetch(home);
+  __builtin_prefetch(home + 1);
+  const uint32_t thread_index = get_thread_index();
+  Pin* pin = &region_->pin_lines[thread_index].pin;
+  __builtin_prefetch(pin, 1);
+
+  // The lease precedes the entry: acquiring a deadline makes the invalidations that came with its grant visible.
+  const Time common_deadline = header_->common_lease_deadline.load(std::memory_order_acquire);
+  const Time now = read_clock();
+  if (now + clock_offset_ >= common_deadline) [[unlikely]] {
+    if (now >= get_lease_deadline(key.hash)) return Attempt::kMiss;
+  }
+
+  const auto [slot, state] = probe_index(home, key);
+  if (slot == nullptr) [[unlikely]]
+    return (state & slot_state::kWriting) != 0 ? Attempt::kContended : Attempt::kNotIndexed;
+  const Location location = slot->location.load(std::memory_order_relaxed);
+  const std::byte* data = reinterpret_cast<const std::byte*>(header_) + get_offset(location);
+  __builtin_prefetch(data);
+  const Version version = slot->version.load(std::memory_order_relaxed);
+
+  // The pin and the loads after it are sequentially consistent. So either the daemon's scan, which follows its change
+  // of the slot and a fence, sees the pin, or the state check sees the change. prepare_fork relies on the same order.
+  if (!try_acquire_pin(*pin, location)) [[unlikely]] {
+    pin = acquire_spare_pin(location);
+    if (pin == nullptr) return Attempt::kMiss;
+  }
+  std::atomic_thread_fence(std::memory_order_acquire);  // Orders the loads of the fields before the state check.
+  const auto fail = [pin](Attempt attempt) {
+    release_pin(pin);
+    return attempt;
+  };
+  if (slot->state.load() != state) [[unlikely]]
+    return fail(Attempt::kContended);
+  if (suspension_flags_.load() != 0 || version < options.min_version ||
+      (options.is_linearizable && (state & slot_state::kSettled) == 0)) [[unlikely]] {
+    return fail(Attempt::kMiss);
+  }
+  value.version = version;
+  if ((state & slot_state::kAbsent) != 0) [[unlikely]] {
+    log_read(thread_index, slot);
+    return fail(Attempt::kAbsent);
+  }
+  if (header_->is_pin_budget_exceeded.load(std::memory_order_relaxed)) [[unlikely]] {
+    if (!options.is_transient && region_->is_pin_refused.load() != 0) return fail(Attempt::kPinRefused);
+  }
+  log_read(thread_index, slot);
+  value.data = data;
+  value.size = get_size(location);
+  value.pin = pin;
+  return Attempt::kFound;
+}
+
+[[gnu::always_inline]] inline LookupResult MirrorReader::find_value(HashedKey key, LookupOptions options,
+                                                                    PinnedValue& value) noexcept {
+  const Attempt attempt = attempt_lookup(key, options, value);
+  if (attempt < Attempt::kNotIndexed) [[likely]]
+    return static_cast<LookupResult>(attempt);
+  return retry_lookup(key, options, value);
+}
 
 }  // namespace coblob::mirror

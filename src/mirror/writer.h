@@ -35,6 +35,8 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
 
   // The mirror file, sealed against writes, for MirrorReader.
   int get_descriptor() const;
+  // When it has grown, workers should call MirrorReader::populate_page_tables.
+  uint64_t get_committed_bytes() const;
 
   // Maps a file from create_worker_region; the caller may then close it. process_id is only for statistics.
   // Throws std::runtime_error if the file is not a worker region of this layout version.

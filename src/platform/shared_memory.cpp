@@ -76,6 +76,10 @@ void Mapping::move_over(std::byte* destination) && {
   std::ignore = address_.release();
 }
 
+void Mapping::replace_with_zero_pages(size_t offset, size_t size) const {
+  if (size != 0) map_pages(data() + offset, size, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1);
+}
+
 void Mapping::Unmapper::operator()(std::byte* address) const { munmap(address, size); }
 
 }  // namespace coblob

@@ -39,6 +39,8 @@ class Mapping {
 
   // Atomically replaces the pages at destination, which another Mapping owns, with this mapping.
   void move_over(std::byte* destination) &&;
+  // Atomically replaces a page-aligned range with read-only zero pages.
+  void replace_with_zero_pages(size_t offset, size_t size) const;
 
  private:
   struct Unmapper {

@@ -1,0 +1,204 @@
+#include "mirror/cache.h"
+
+#include "base/key_hash.h"
+
+namespace coblob::mirror {
+namespace {
+
+// Two index slots, and the Entry, the Block and their container nodes in private memory.
+constexpr uint32_t kEntryOverheadBytes = 448;
+constexpr int kMaxEvictionsPerCall = 256;
+constexpr size_t kSharedReviewCount = 256;
+constexpr size_t kRateSamplesPerLog = 16;
+constexpr size_t kReportedKeyCount = 10;
+
+// Refills without a read stop when together they have cost about as much as a few misses. A miss of a small value
+// costs many refills, because it blocks a worker for two round trips; a miss of a large value costs about one.
+uint8_t get_max_unread_refill_count(uint64_t value_bytes) {
+  constexpr uint64_t kUnreadRefillBytes = 4 << 20;
+  return std::clamp<uint64_t>(kUnreadRefillBytes / (value_bytes + 1), 2, 8);
+}
+
+uint32_t get_value_bytes(const Entry& entry) { return entry.value ? get_extent_size(entry.value->size()) : 0; }
+
+// Returns the previous block.
+std::shared_ptr<Block> link_block(Entry& entry, std::shared_ptr<Block>& field, std::shared_ptr<Block> block) {
+  if (field) field->entry = nullptr;
+  if (block) block->entry = &entry;
+  return std::exchange(field, std::move(block));
+}
+
+}  // namespace
+
+Cache::Cache(const MirrorConfig& config, MirrorFile& file, Arena& arena, WorkerRegistry& workers)
+    : budget_(config.cache_bytes),
+      arena_(arena),
+      workers_(workers),
+      index_(file),
+      policy_(config.cache_bytes, file.get_max_bucket_count()),
+      entries_by_shard_(config.shard_count) {}
+
+std::optional<CacheEntry> Cache::find_entry(std::string_view key) const {
+  const Entry* entry = index_.find_entry(key, hash_key(key));
+  if (entry == nullptr) return std::nullopt;
+  return CacheEntry{entry->version, entry->value, entry->is_settled};
+}
+
+bool Cache::store_entry(std::string_view key, const CacheEntry& contents) {
+  if (key.empty() || key.size() > kMaxKeySize) return false;
+  const uint64_t key_hash = hash_key(key);
+  Entry* entry = index_.find_entry(key, key_hash);
+  std::unique_ptr<Entry> new_entry;
+  if (entry == nullptr) {
+    new_entry = std::make_unique<Entry>();
+    entry = new_entry.get();
+    entry->key = key;
+    entry->key_hash = key_hash;
+  }
+  // The previous value must stay referenced for as long as the index contains it.
+  std::shared_ptr<Block> previous_value = link_block(*entry, entry->value, import_value(contents.value, entry));
+  entry->version = contents.version;
+  entry->is_settled = contents.is_settled;
+  if (new_entry) {
+    if (!insert_entry(std::move(new_entry))) return false;
+  } else {
+    index_.publish_entry(*entry);
+    if (entry->value != previous_value) policy_.set_value_bytes(*entry, get_value_bytes(*entry));
+  }
+  previous_value.reset();
+
+  // A block that is stored a second time has outlived its entry, so it has another owner.
+  if (entry->value && !std::exchange(entry->value->was_cached, true)) incoming_block_ = entry->value.get();
+  const uint32_t slot_index = entry->slot_index;
+  if (entry->metadata_bytes + (is_value_shared(*entry) ? 0 : entry->value_bytes) > budget_) remove_entry(*entry);
+  evict_entries();
+  incoming_block_ = nullptr;
+  if (index_.get_entry_at(slot_index) == nullptr) return false;
+  entry->is_announced = true;
+  workers_.notify_change(key_hash);
+  return true;
+}
+
+// Returns a block with the bytes of value that no other entry than `entry` uses.
+std::shared_ptr<Block> Cache::import_value(const Value& value, const Entry* entry) {
+  constexpr size_t kMaxImmediateCopySize = 1 << 20;
+  if (!value) return nullptr;
+  std::shared_ptr<Block> block = arena_.find_block(value);
+  if (block && (block->entry == nullptr || block->entry == entry)) return block;
+  block = value->size() <= kMaxImmediateCopySize ? arena_.copy_bytes(value->get_bytes()) : nullptr;
+  return block ? block : arena_.wrap_value(value);
+}
+
+bool Cache::insert_entry(std::unique_ptr<Entry> entry) {
+  entry->value_bytes = get_value_bytes(*entry);
+  entry->metadata_bytes = kEntryOverheadBytes + entry->key.size();
+  const bool is_long_key = entry->key.size() > kMaxInlineKeySize;
+  if (is_long_key) {
+    link_block(*entry, entry->key_block, arena_.copy_bytes(std::as_bytes(std::span(entry->key))));
+    entry->metadata_bytes += sizeof(Block) + get_extent_size(entry->key.size());
+  }
+  if ((is_long_key && !entry->key_block) || !index_.insert_entry(*entry)) return false;
+  policy_.insert_item(*entry);
+  inserted_bytes_since_drain_ += entry->metadata_bytes + entry->value_bytes;
+  auto& shard_entries = get_shard_entries(*entry);
+  entry->index_in_shard = shard_entries.size();
+  shard_entries.push_back(std::move(entry));
+  return true;
+}
+
+void Cache::remove_entry(Entry& entry) {
+  index_.erase_entry(entry);
+  policy_.erase_item(entry);
+  if (entry.is_announced) workers_.notify_change(entry.key_hash);
+  auto& shard_entries = get_shard_entries(entry);
+  shard_entries.back()->index_in_shard = entry.index_in_shard;
+  std::swap(shard_entries[entry.index_in_shard], shard_entries.back());
+  shard_entries.pop_back();
+}
+
+std::vector<std::unique_ptr<Entry>>& Cache::get_shard_entries(const Entry& entry) {
+  return entries_by_shard_[get_shard_of_hash(entry.key_hash, entries_by_shard_.size())];
+}
+
+void Cache::erase_entry(std::string_view key) {
+  if (Entry* entry = index_.find_entry(key, hash_key(key))) remove_entry(*entry);
+}
+
+std::vector<Value> Cache::erase_shard(ShardId shard) {
+  std::vector<Value> values;
+  for (auto& entries = entries_by_shard_.at(shard); !entries.empty();) {
+    if (entries.back()->value) values.push_back(entries.back()->value);
+    remove_entry(*entries.back());
+  }
+  return values;
+}
+
+bool Cache::should_refill(std::string_view key) {
+  Entry* entry = index_.find_entry(key, hash_key(key));
+  if (entry == nullptr) return false;
+  const uint8_t limit = get_max_unread_refill_count(entry->value_bytes);
+  if (entry->unread_refill_count >= limit) drain_read_logs();
+  if (entry->unread_refill_count >= limit) return false;
+  ++entry->unread_refill_count;
+  return true;
+}
+
+void Cache::republish_block(const Block& block) {
+  if (block.entry != nullptr) index_.publish_entry(*block.entry);
+}
+
+bool Cache::is_value_shared(const EvictionItem& item) const {
+  const std::shared_ptr<Block>& value = static_cast<const Entry&>(item).value;
+  return value.use_count() > 1 && value.get() != incoming_block_;
+}
+
+bool Cache::evict_entries() {
+  for (int count = 0; count < kMaxEvictionsPerCall; ++count) {
+    arena_.collect_released_blocks();
+    if (!policy_.is_over_budget() && !index_.is_overloaded() && !arena_.is_overcommitted()) return false;
+    // The policy must know the reads of an entry before the entry leaves its queue of new items.
+    if (inserted_bytes_since_drain_ > budget_ / 64) drain_read_logs();
+    EvictionItem* victim = policy_.select_victim([this](const EvictionItem& item) { return is_value_shared(item); });
+    if (victim == nullptr) return false;
+    // Evicting a shared value frees only its metadata, which is not in the arena.
+    if (!policy_.is_over_budget() && !index_.is_overloaded() && is_value_shared(*victim)) return false;
+    remove_entry(static_cast<Entry&>(*victim));
+    ++eviction_count_;
+  }
+  return true;
+}
+
+void Cache::run_periodic_work(Time now) {
+  read_rates_.advance_time(now);
+  drain_read_logs();
+  policy_.review_shared_items(kSharedReviewCount, [this](const EvictionItem& item) { return is_value_shared(item); });
+}
+
+void Cache::drain_read_logs() {
+  inserted_bytes_since_drain_ = 0;
+  workers_.drain_read_logs([this](std::span<const uint32_t> slots, float weight) {
+    for (const uint32_t slot_index : slots) {
+      if (Entry* entry = index_.get_entry_at(slot_index)) {
+        entry->unread_refill_count = 0;
+        policy_.record_reads(*entry, weight);
+      }
+    }
+    const auto samples = slots.first(std::min(slots.size(), kRateSamplesPerLog));
+    for (const uint32_t slot_index : samples) {
+      if (const Entry* entry = index_.get_entry_at(slot_index)) {
+        read_rates_.add_sample(entry->key, weight * slots.size() / samples.size());
+      }
+    }
+  });
+}
+
+void Cache::collect_statistics(MirrorStatistics& statistics) {
+  drain_read_logs();
+  statistics.entry_count = index_.get_entry_count();
+  statistics.eviction_count = eviction_count_;
+  statistics.index_bytes = index_.get_slot_count() * sizeof(IndexSlot);
+  statistics.cache_bytes = policy_.get_charged_bytes();
+  statistics.most_read_keys = read_rates_.find_most_read_keys(kReportedKeyCount);
+}
+
+}  // namespace coblob::mirror

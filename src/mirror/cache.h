@@ -1,0 +1,48 @@
+#pragma once
+
+#include "base/cache_store.h"
+#include "mirror/index_writer.h"
+#include "mirror/read_rate_estimator.h"
+
+namespace coblob::mirror {
+
+// Owns the entries, and keeps the index and the eviction policy consistent with them. See CacheStore for the methods
+// of the same names.
+class Cache {
+ public:
+  Cache(const MirrorConfig& config, MirrorFile& file, Arena& arena, WorkerRegistry& workers);
+
+  std::optional<CacheEntry> find_entry(std::string_view key) const;
+  bool store_entry(std::string_view key, const CacheEntry& contents);
+  void erase_entry(std::string_view key);
+  std::vector<Value> erase_shard(ShardId shard);
+  bool should_refill(std::string_view key);
+
+  void republish_block(const Block& block);
+  // Evicts a bounded number of entries. Returns true if more must follow.
+  bool evict_entries();
+  // Collects the reads of the workers. Call it often enough that their read logs rarely wrap around.
+  void run_periodic_work(Time now);
+  void drain_read_logs();
+  void collect_statistics(MirrorStatistics& statistics);
+
+ private:
+  std::shared_ptr<Block> import_value(const Value& value, const Entry* entry);
+  bool insert_entry(std::unique_ptr<Entry> entry);
+  void remove_entry(Entry& entry);
+  std::vector<std::unique_ptr<Entry>>& get_shard_entries(const Entry& entry);
+  bool is_value_shared(const EvictionItem& item) const;
+
+  uint64_t budget_;
+  Arena& arena_;
+  WorkerRegistry& workers_;
+  IndexWriter index_;
+  EvictionPolicy policy_;
+  ReadRateEstimator read_rates_;
+  std::vector<std::vector<std::unique_ptr<Entry>>> entries_by_shard_;
+  const Block* incoming_block_ = nullptr;  // During store_entry: a block whose other references prove nothing.
+  uint64_t inserted_bytes_since_drain_ = 0;
+  uint64_t eviction_count_ = 0;
+};
+
+}  // namespace coblob::mirror

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+
+#include "mirror/arena.h"
+
+namespace coblob::mirror {
+
+// Makes overflowed blocks resident, in small steps.
+//
+// If the arena has enough free bytes but no large enough extent, the compactor sweeps it: it takes a free extent, the
+// *gap*, and moves the block that follows it, either to another free extent or to the start of the gap. The gap absorbs
+// the free extents that it meets. At a pinned or locked block, the sweep continues with a new gap behind that block.
+class Compactor {
+ public:
+  // on_block_moved must remove the block's previous location from the index.
+  Compactor(Arena& arena, std::function<void(Block&)> on_block_moved)
+      : arena_(arena), on_block_moved_(std::move(on_block_moved)) {}
+
+  // Returns false if there is nothing to do at this time.
+  bool run_step(Time now);
+
+  uint64_t get_moved_bytes() const { return moved_bytes_; }
+
+ private:
+  struct Move {
+    std::weak_ptr<Block> block;
+    Extent extent;  // The destination, unless private_bytes is set.
+    MutableValue private_bytes;
+    size_t copied_bytes = 0;
+  };
+
+  void place_block(const std::shared_ptr<Block>& block, Time now);
+  bool start_move(const std::shared_ptr<Block>& block);
+  void continue_move();
+  bool continue_sweep();
+  bool move_block_after_gap();
+  void release_gap(uint64_t next_offset);
+
+  Arena& arena_;
+  std::function<void(Block&)> on_block_moved_;
+  std::optional<Move> move_;
+  Extent gap_;  // While its size is 0, its offset is where the sweep looks for the next gap.
+  std::deque<std::weak_ptr<Block>> deferred_blocks_;
+  Time next_retry_time_;
+  Time next_sweep_time_;
+  uint64_t moved_bytes_ = 0;
+};
+
+}  // namespace coblob::mirror

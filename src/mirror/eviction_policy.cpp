@@ -1,0 +1,153 @@
+#include "mirror/eviction_policy.h"
+
+#include <bit>
+#include <cmath>
+
+namespace coblob::mirror {
+namespace {
+
+// journal/eviction.md has the measurements behind these values.
+constexpr uint64_t kNewQueueDivisor = 32;
+constexpr float kInitialReadCount = 0.125;
+constexpr uint64_t kGhostsPerItem = 4;
+// An epoch lasts for this many evictions, or this many reads, per item.
+constexpr double kEvictionsPerEpoch = 4;
+constexpr double kReadsPerEpoch = 256;
+// The value size whose transfer takes as long as the round trips of a miss.
+constexpr double kBytesPerRoundTrip = 256 << 10;
+
+constexpr uint64_t kMinGhostCount = 4096;
+constexpr uint64_t kMinItemsPerEpoch = 256;
+constexpr int kMaxCandidateCount = 256;
+
+// The base-2 logarithm of the benefit per byte. Adding the epoch makes ranks of different epochs comparable.
+double compute_rank(const EvictionItem& item) {
+  const double miss_cost = 1 + item.value_bytes / kBytesPerRoundTrip;
+  return std::log2(item.frequency.count * miss_cost / (item.metadata_bytes + item.value_bytes)) + item.frequency.epoch;
+}
+
+uint32_t get_fingerprint(uint64_t key_hash) { return (key_hash >> 32) | 1; }
+
+}  // namespace
+
+EvictionPolicy::EvictionPolicy(uint64_t budget, uint64_t max_item_count)
+    : budget_(budget),
+      ghost_mapping_(Mapping::map_anonymous(std::bit_ceil(std::max(kMinGhostCount, max_item_count * kGhostsPerItem)) *
+                                            sizeof(Ghost))),
+      ghost_count_(kMinGhostCount) {}
+
+void EvictionPolicy::insert_item(EvictionItem& item) {
+  if (ghost_count_ < get_item_count() * kGhostsPerItem && ghost_count_ * sizeof(Ghost) < ghost_mapping_.size()) {
+    ghost_count_ *= 2;  // Loses half of the ghosts.
+  }
+  const Ghost& ghost = get_ghost(item.key_hash);
+  const bool is_known = ghost.fingerprint == get_fingerprint(item.key_hash);
+  item.frequency = is_known ? ghost.frequency : Frequency{};
+  add_reads(item.frequency, is_known ? 1 : kInitialReadCount);
+
+  const uint64_t new_queue_budget = budget_ / kNewQueueDivisor;
+  enqueue_item(item, item.value_bytes < new_queue_budget ? kNew : kMain);
+  for (int count = 0; count < kMaxCandidateCount && queues_[kNew].charged_bytes > new_queue_budget; ++count) {
+    requeue_item(*get_first_item(kNew), kMain);
+  }
+}
+
+void EvictionPolicy::erase_item(EvictionItem& item) {
+  dequeue_item(item);
+  get_ghost(item.key_hash) = {get_fingerprint(item.key_hash), item.frequency};
+}
+
+void EvictionPolicy::set_value_bytes(EvictionItem& item, uint32_t value_bytes) {
+  const bool has_grown = value_bytes > item.value_bytes;
+  queues_[item.queue_index].charged_bytes -= get_charge(item);
+  item.value_bytes = value_bytes;
+  queues_[item.queue_index].charged_bytes += get_charge(item);
+  if (has_grown || item.queue_index == kShared) requeue_item(item, kMain);
+}
+
+// The item keeps its old, lower rank until select_victim examines it.
+void EvictionPolicy::record_reads(EvictionItem& item, float read_count) {
+  add_reads(item.frequency, read_count);
+  advance_age(read_count / kReadsPerEpoch);
+}
+
+EvictionItem* EvictionPolicy::select_victim(SharingTest is_shared) {
+  advance_age(1 / kEvictionsPerEpoch);
+  if (queues_[kShared].charged_bytes > budget_ / 2) return get_first_item(kShared);
+  EvictionItem* victim = nullptr;
+  for (int count = 0; count < kMaxCandidateCount && !queues_[kMain].items.empty(); ++count) {
+    EvictionItem& item = *get_first_item(kMain);
+    if (item.value_bytes > item.metadata_bytes && is_shared(item)) {
+      requeue_item(item, kShared);
+      continue;
+    }
+    if (compute_rank(item) <= item.rank) return &item;
+    requeue_item(item, kMain);
+    if (victim == nullptr || item.rank < victim->rank) victim = &item;
+  }
+  for (const QueueIndex queue_index : {kMain, kNew, kShared}) {
+    if (victim == nullptr) victim = get_first_item(queue_index);
+  }
+  return victim;
+}
+
+void EvictionPolicy::review_shared_items(size_t max_count, SharingTest is_shared) {
+  for (size_t count = std::min<size_t>(max_count, queues_[kShared].items.size()); count > 0; --count) {
+    EvictionItem& item = *get_first_item(kShared);
+    requeue_item(item, is_shared(item) ? kShared : kMain);
+  }
+}
+
+uint64_t EvictionPolicy::get_charged_bytes() const {
+  return queues_[kNew].charged_bytes + queues_[kMain].charged_bytes + queues_[kShared].charged_bytes;
+}
+
+uint64_t EvictionPolicy::get_item_count() const {
+  return queues_[kNew].items.size() + queues_[kMain].items.size() + queues_[kShared].items.size();
+}
+
+uint64_t EvictionPolicy::get_charge(const EvictionItem& item) {
+  return item.metadata_bytes + (item.queue_index == kShared ? 0 : item.value_bytes);
+}
+
+void EvictionPolicy::enqueue_item(EvictionItem& item, QueueIndex queue_index) {
+  item.queue_index = queue_index;
+  item.rank = queue_index == kMain ? compute_rank(item) : static_cast<double>(++enqueue_count_);
+  queues_[queue_index].items.emplace(item.rank, &item);
+  queues_[queue_index].charged_bytes += get_charge(item);
+}
+
+void EvictionPolicy::dequeue_item(EvictionItem& item) {
+  queues_[item.queue_index].items.erase({item.rank, &item});
+  queues_[item.queue_index].charged_bytes -= get_charge(item);
+}
+
+void EvictionPolicy::requeue_item(EvictionItem& item, QueueIndex queue_index) {
+  dequeue_item(item);
+  enqueue_item(item, queue_index);
+}
+
+EvictionItem* EvictionPolicy::get_first_item(QueueIndex queue_index) const {
+  const auto& items = queues_[queue_index].items;
+  return items.empty() ? nullptr : items.begin()->second;
+}
+
+EvictionPolicy::Ghost& EvictionPolicy::get_ghost(uint64_t key_hash) const {
+  return reinterpret_cast<Ghost*>(ghost_mapping_.data())[key_hash & (ghost_count_ - 1)];
+}
+
+void EvictionPolicy::add_reads(Frequency& frequency, float read_count) const {
+  if (frequency.epoch != epoch_) {
+    frequency = {std::ldexp(frequency.count, -static_cast<int>(std::min(epoch_ - frequency.epoch, 100U))), epoch_};
+  }
+  frequency.count += read_count;
+}
+
+void EvictionPolicy::advance_age(double amount) {
+  age_in_epoch_ += amount;
+  if (age_in_epoch_ < std::max(get_item_count(), kMinItemsPerEpoch)) return;
+  age_in_epoch_ = 0;
+  ++epoch_;
+}
+
+}  // namespace coblob::mirror

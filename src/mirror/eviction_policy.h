@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <cstdint>
+
+#include "platform/shared_memory.h"
+
+namespace coblob::mirror {
+
+// A read count that halves with each epoch.
+struct Frequency {
+  float count = 0;
+  uint32_t epoch = 0;
+};
+
+struct EvictionItem {
+  uint64_t key_hash = 0;
+  uint32_t metadata_bytes = 0;
+  uint32_t value_bytes = 0;
+
+  // The state of the EvictionPolicy.
+  Frequency frequency;
+  double rank = 0;
+  uint8_t queue_index = 0;
+};
+
+// Evicts the item whose hits save the least miss time per byte: frequency x miss cost / size.
+//
+// A new item first collects reads in a small FIFO queue. The frequency of a key survives its eviction or invalidation
+// in a table of ghosts. An item that was never read again has a fraction of one read, so a scan evicts only itself.
+// A value that has another owner, usually a replica, is not charged, because its eviction would free nothing.
+class EvictionPolicy {
+ public:
+  using SharingTest = absl::FunctionRef<bool(const EvictionItem&)>;
+
+  EvictionPolicy(uint64_t budget, uint64_t max_item_count);
+
+  void insert_item(EvictionItem& item);
+  void erase_item(EvictionItem& item);
+  void set_value_bytes(EvictionItem& item, uint32_t value_bytes);
+  void record_reads(EvictionItem& item, float read_count);
+
+  // Returns the item to evict next, or null if there is none. The caller erases it.
+  EvictionItem* select_victim(SharingTest is_shared);
+  // Tests up to max_count uncharged values, and charges those that have lost their other owners.
+  void review_shared_items(size_t max_count, SharingTest is_shared);
+
+  uint64_t get_charged_bytes() const;
+  bool is_over_budget() const { return get_charged_bytes() > budget_; }
+
+ private:
+  enum QueueIndex : uint8_t { kNew, kMain, kShared, kQueueCount };
+
+  struct Queue {
+    absl::btree_set<std::pair<double, EvictionItem*>> items;  // By ascending rank.
+    uint64_t charged_bytes = 0;
+  };
+
+  struct Ghost {
+    uint32_t fingerprint;
+    Frequency frequency;
+  };
+
+  void enqueue_item(EvictionItem& item, QueueIndex queue_index);
+  void dequeue_item(EvictionItem& item);
+  void requeue_item(EvictionItem& item, QueueIndex queue_index);
+  EvictionItem* get_first_item(QueueIndex queue_index) const;
+  uint64_t get_item_count() const;
+  static uint64_t get_charge(const EvictionItem& item);
+  Ghost& get_ghost(uint64_t key_hash) const;
+  void add_reads(Frequency& frequency, float read_count) const;
+  void advance_age(double amount);
+
+  uint64_t budget_;
+  std::array<Queue, kQueueCount> queues_;
+  uint64_t enqueue_count_ = 0;
+  uint32_t epoch_ = 0;
+  double age_in_epoch_ = 0;
+  Mapping ghost_mapping_;
+  uint64_t ghost_count_;
+};
+
+}  // namespace coblob::mirror

@@ -1,0 +1,88 @@
+#include "mirror/mirror_file.h"
+
+#include <fcntl.h>
+
+#include "platform/available_memory.h"
+#include "platform/system_error.h"
+
+namespace coblob::mirror {
+namespace {
+
+constexpr uint64_t kMinFileSize = 16 << 20;
+constexpr uint32_t kMaxShardCount = 1 << 20;
+constexpr uint64_t kMinBucketCount = 1024;
+constexpr uint64_t kMaxHeadroom = 64 << 20;
+
+void check_range(const char* name, uint64_t value, uint64_t min, uint64_t max) {
+  if (value >= min && value <= max) return;
+  throw std::runtime_error(std::string(name) + " is " + std::to_string(value) + " but must be between " +
+                           std::to_string(min) + " and " + std::to_string(max));
+}
+
+FileDescriptor create_mirror_file(const MirrorConfig& config) {
+  check_range("the shard count", config.shard_count, 1, kMaxShardCount);
+  check_range("the memory limit in bytes", config.memory_bytes, kMinFileSize, kMaxFileSize);
+  const uint64_t available_bytes = read_available_memory();
+  const std::string shortage = "not enough memory: " + std::to_string(config.memory_bytes) + " bytes requested, " +
+                               std::to_string(available_bytes) + " bytes available";
+  if (config.memory_bytes > available_bytes) throw std::runtime_error(shortage);
+
+  const uint64_t size = round_down(config.memory_bytes, kHugePageSize);
+  FileDescriptor file = create_memory_file("coblob-mirror", size);
+  if (is_overcommit_disabled()) {
+    check_system_call(fallocate(file.get(), 0, 0, size), shortage + ", and vm.overcommit_memory is 2");
+  }
+  return file;
+}
+
+uint64_t compute_max_bucket_count(const MirrorConfig& config) {
+  const uint64_t index_bytes = std::min(config.memory_bytes / 8, config.cache_bytes / 3);
+  return std::max(kMinBucketCount, std::bit_floor(index_bytes / sizeof(IndexSlot)));
+}
+
+}  // namespace
+
+MirrorFile::MirrorFile(const MirrorConfig& config)
+    : file_(create_mirror_file(config)),
+      mapping_(Mapping::map_file(file_.get(), get_sealed_file_size(file_.get()), Mapping::Access::kReadWrite)),
+      max_bucket_count_(compute_max_bucket_count(config)),
+      committer_(mapping_.data(), config.use_huge_pages) {
+  seal_future_writes(file_.get());
+  MirrorHeader& header = get_header();
+  header.layout_version = kLayoutVersion;
+  header.shard_count = config.shard_count;
+  header.index_offset = round_up(kLeaseTableOffset + config.shard_count * sizeof(Time), kCacheLineSize);
+  header.arena_offset = get_index_end(max_bucket_count_);
+  header.bucket_count = kMinBucketCount;
+  header.committed_arena_end = header.arena_offset;
+  commit_index(kMinBucketCount);
+  commit_arena(header.arena_offset);
+  committer_.wait_until_idle();
+}
+
+uint64_t MirrorFile::get_committed_bytes() const {
+  const MirrorHeader& header = get_header();
+  return header.committed_index_end + header.committed_arena_end - header.arena_offset;
+}
+
+uint64_t MirrorFile::get_index_end(uint64_t bucket_count) const {
+  const uint64_t slot_count = bucket_count + slot_state::kMaxProbeDistance;
+  return round_up(get_header().index_offset + slot_count * sizeof(IndexSlot), kHugePageSize);
+}
+
+void MirrorFile::commit_index(uint64_t bucket_count) {
+  const uint64_t end = get_index_end(bucket_count);
+  if (end <= requested_index_end_) return;
+  requested_index_end_ = end;
+  committer_.request_commit(get_header().committed_index_end, end, /*is_urgent=*/true);
+}
+
+// Keeps between one and two headrooms committed beyond used_end, so workers can map pages before they hold values.
+void MirrorFile::commit_arena(uint64_t used_end) {
+  const uint64_t headroom = std::clamp((used_end - get_header().arena_offset) / 64, kHugePageSize / 2, kMaxHeadroom);
+  if (std::min(used_end + headroom, get_size()) <= requested_arena_end_) return;
+  requested_arena_end_ = std::min(round_up(used_end + 2 * headroom, kHugePageSize), get_size());
+  committer_.request_commit(get_header().committed_arena_end, requested_arena_end_, /*is_urgent=*/false);
+}
+
+}  // namespace coblob::mirror

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "mirror/config.h"
+#include "mirror/layout.h"
+#include "mirror/page_committer.h"
+#include "platform/shared_memory.h"
+
+namespace coblob::mirror {
+
+// The mirror file and the daemon's writable mapping: divides the file into its parts and commits them as they grow.
+class MirrorFile {
+ public:
+  explicit MirrorFile(const MirrorConfig& config);
+
+  int get_descriptor() const { return file_.get(); }
+  uint64_t get_size() const { return mapping_.size(); }
+  std::byte* get_address(uint64_t offset) const { return mapping_.data() + offset; }
+  MirrorHeader& get_header() const { return *reinterpret_cast<MirrorHeader*>(mapping_.data()); }
+  uint64_t get_max_bucket_count() const { return max_bucket_count_; }
+  uint64_t get_committed_bytes() const;
+  uint64_t get_huge_page_bytes() const { return committer_.get_huge_page_bytes(); }
+
+  // Both return at once. The daemon may write to the memory before it is committed, at the cost of page faults.
+  void commit_index(uint64_t bucket_count);
+  void commit_arena(uint64_t used_end);
+
+ private:
+  uint64_t get_index_end(uint64_t bucket_count) const;
+
+  FileDescriptor file_;
+  Mapping mapping_;
+  uint64_t max_bucket_count_;
+  uint64_t requested_index_end_ = 0;
+  uint64_t requested_arena_end_ = 0;
+  PageCommitter committer_;
+};
+
+}  // namespace coblob::mirror

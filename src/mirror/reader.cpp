@@ -1,0 +1,245 @@
+#include "mirror/reader.h"
+
+#include <sys/mman.h>
+
+#include <vector>
+
+#include "platform/futex.h"
+#include "platform/system_error.h"
+
+namespace coblob::mirror {
+namespace {
+
+// Pins below this index belong to one thread each. A thread that holds its own pin takes a spare one.
+constexpr uint32_t kFirstSparePin = kMaxReadLogCount;
+constexpr uint32_t kInitialPinCount = 2 * kFirstSparePin;
+constexpr uint32_t kSequentialPinProbeCount = 4;
+constexpr uint32_t kPinProbeCount = 64;
+constexpr uint32_t kPinProbeStride = 40'507;  // A prime, so the probes are distinct and leave runs of occupied pins.
+
+// About 10 microseconds. A daemon that is stopped or dead in the middle of an update costs each lookup that much.
+constexpr int kMaxAttemptCount = 256;
+
+struct PageRange {
+  uint64_t begin;
+  uint64_t end;
+
+  friend auto operator<=>(const PageRange&, const PageRange&) = default;
+};
+
+// Returns disjoint ranges in ascending order.
+std::vector<PageRange> find_pinned_pages(const WorkerRegion& region) {
+  const size_t page_size = getpagesize();
+  std::vector<PageRange> ranges;
+  visit_pins(region, [&](uint32_t /*index*/, Location location) {
+    if (get_size(location) == 0) return;
+    const uint64_t offset = get_offset(location);
+    ranges.push_back({round_down(offset, page_size), round_up(offset + get_size(location), page_size)});
+  });
+  std::sort(ranges.begin(), ranges.end());
+  std::vector<PageRange> merged;
+  for (const PageRange& range : ranges) {
+    if (merged.empty() || merged.back().end < range.begin) merged.push_back(range);
+    merged.back().end = std::max(merged.back().end, range.end);
+  }
+  return merged;
+}
+
+Mapping map_region(int descriptor) {
+  return Mapping::map_file(descriptor, sizeof(WorkerRegion), Mapping::Access::kReadWrite);
+}
+
+// A failure only means that the first access takes a page fault.
+void populate_pages(const void* address, size_t size, int advice) {
+  const auto begin = reinterpret_cast<uintptr_t>(address);
+  const uintptr_t page = round_down(begin, getpagesize());
+  madvise(reinterpret_cast<void*>(page), begin + size - page, advice);
+}
+
+}  // namespace
+
+FileDescriptor create_worker_region() {
+  FileDescriptor file = create_memory_file("coblob-worker", sizeof(WorkerRegion));
+  const Mapping mapping = map_region(file.get());
+  auto& region = *reinterpret_cast<WorkerRegion*>(mapping.data());
+  region.layout_version = kLayoutVersion;
+  region.pin_count = kInitialPinCount;
+  return file;
+}
+
+MirrorReader::MirrorReader(int mirror_descriptor, int region_descriptor, Duration clock_offset)
+    : clock_offset_(clock_offset) {
+  check_layout_version(mirror_descriptor);
+  check_layout_version(region_descriptor);
+  mirror_mapping_ =
+      Mapping::map_file(mirror_descriptor, get_sealed_file_size(mirror_descriptor), Mapping::Access::kReadOnly);
+  region_mapping_ = map_region(region_descriptor);
+  header_ = reinterpret_cast<const MirrorHeader*>(mirror_mapping_.data());
+  slots_ = reinterpret_cast<const IndexSlot*>(mirror_mapping_.data() + header_->index_offset);
+  region_ = reinterpret_cast<WorkerRegion*>(region_mapping_.data());
+  bucket_count_ = header_->bucket_count.load();
+  shard_count_ = header_->shard_count;
+  arena_offset_ = header_->arena_offset;
+  populate_region();
+  populate_page_tables();
+}
+
+uint32_t MirrorReader::assign_thread_index() noexcept {
+  static std::atomic<uint32_t> thread_count{0};
+  return thread_count.fetch_add(1, std::memory_order_relaxed) % kMaxReadLogCount;
+}
+
+bool MirrorReader::matches_long_key(const IndexSlot& slot, uint64_t state, HashedKey key) const noexcept {
+  LongKeyReference reference{};
+  std::memcpy(&reference, slot.key.data(), sizeof(reference));
+  // The state check proves that reference.location is in bounds. The caller's own check validates the key bytes.
+  std::atomic_thread_fence(std::memory_order_acquire);
+  return !key.text.empty() && reference.key_hash == key.hash && slot.state.load(std::memory_order_relaxed) == state &&
+         std::memcmp(mirror_mapping_.data() + get_offset(reference.location), key.text.data(), key.text.size()) == 0;
+}
+
+Pin* MirrorReader::acquire_spare_pin(Location location) noexcept {
+  [[gnu::tls_model("initial-exec")]] static thread_local uint32_t cursor = get_thread_index();
+  while (true) {
+    uint32_t pin_count = region_->pin_count.load();
+    for (uint32_t probe = 0; probe < kPinProbeCount; ++probe) {
+      cursor %= pin_count - kFirstSparePin;
+      Pin& pin = region_->pin_lines[kFirstSparePin + cursor].pin;
+      if (pin.load(std::memory_order_relaxed) == Location::kNone && try_acquire_pin(pin, location)) return &pin;
+      cursor += probe < kSequentialPinProbeCount ? 1 : kPinProbeStride;
+    }
+    if (pin_count >= kMaxPinCount) return nullptr;
+    cursor = pin_count - kFirstSparePin;
+    region_->pin_count.compare_exchange_strong(pin_count, pin_count * 2);
+  }
+}
+
+LookupResult MirrorReader::retry_lookup(HashedKey key, LookupOptions options, PinnedValue& value) noexcept {
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    const uint64_t bucket_count = header_->bucket_count.load(std::memory_order_acquire);
+    if (bucket_count > bucket_count_.load(std::memory_order_relaxed)) bucket_count_ = bucket_count;
+    const Attempt attempt = attempt_lookup(key, options, value);
+    if (attempt < Attempt::kNotIndexed) return static_cast<LookupResult>(attempt);
+    if (attempt == Attempt::kNotIndexed && header_->bucket_count.load() == bucket_count) break;
+  }
+  return LookupResult::kMiss;
+}
+
+void MirrorReader::prefetch_values(std::span<const HashedKey> keys) const noexcept {
+  for (const HashedKey& key : keys) {
+    const IndexSlot* home = get_home(key.hash);
+    __builtin_prefetch(home);
+    __builtin_prefetch(home + 1);
+  }
+  for (const HashedKey& key : keys) {
+    if (const IndexSlot* slot = probe_index(get_home(key.hash), key).slot) {
+      __builtin_prefetch(mirror_mapping_.data() + get_offset(slot->location.load(std::memory_order_relaxed)));
+    }
+  }
+}
+
+std::optional<uint32_t> MirrorReader::reserve_pin() noexcept {
+  const Pin* pin = acquire_spare_pin(kEmptyLocation);
+  if (pin == nullptr) return std::nullopt;
+  return reinterpret_cast<const PinLine*>(pin) - region_->pin_lines.data();
+}
+
+PinnedValue MirrorReader::get_pinned_value(uint32_t pin_index) const noexcept {
+  Pin& pin = region_->pin_lines[pin_index].pin;
+  const Location location = pin.load(std::memory_order_acquire);
+  return {.data = mirror_mapping_.data() + get_offset(location), .size = get_size(location), .pin = &pin};
+}
+
+bool MirrorReader::has_pins() const noexcept {
+  bool is_found = false;
+  visit_pins(*region_, [&](uint32_t /*index*/, Location /*location*/) { is_found = true; });
+  return is_found;
+}
+
+uint32_t MirrorReader::get_change_count(uint64_t key_hash) const noexcept {
+  return header_->change_counts[key_hash % kChangeBucketCount].load(std::memory_order_acquire);
+}
+
+void MirrorReader::wait_for_change(uint64_t key_hash, uint32_t change_count, Duration timeout) noexcept {
+  const size_t bucket = key_hash % kChangeBucketCount;
+  // Sequentially consistent: either the daemon sees the waiter, or the kernel sees the daemon's new change count.
+  ++region_->bucket_waiter_counts[bucket];
+  ++region_->waiter_count;
+  wait_on_futex(header_->change_counts[bucket], change_count, timeout);
+  --region_->waiter_count;
+  --region_->bucket_waiter_counts[bucket];
+}
+
+Time MirrorReader::get_lease_deadline(uint64_t key_hash) const noexcept {
+  const auto* deadlines = reinterpret_cast<const std::atomic<Time>*>(mirror_mapping_.data() + kLeaseTableOffset);
+  return std::max(header_->common_lease_deadline.load(std::memory_order_acquire),
+                  deadlines[get_shard_of_hash(key_hash, shard_count_)].load(std::memory_order_acquire)) -
+         clock_offset_;
+}
+
+void MirrorReader::populate_region() noexcept {
+  populate_pages(&region_->pin_lines, kInitialPinCount * sizeof(PinLine), MADV_POPULATE_WRITE);
+  populate_pages(&region_->read_logs[get_thread_index()], sizeof(ReadLog), MADV_POPULATE_WRITE);
+}
+
+void MirrorReader::populate_page_tables() noexcept {
+  const auto populate_range = [this](std::atomic<uint64_t>& populated_end, uint64_t begin, uint64_t end) {
+    begin = std::max(begin, populated_end.load());
+    if (begin >= end) return;
+    populate_pages(mirror_mapping_.data() + begin, end - begin, MADV_POPULATE_READ);
+    populated_end = end;
+  };
+  populate_range(populated_index_end_, 0, header_->committed_index_end);
+  populate_range(populated_arena_end_, arena_offset_, header_->committed_arena_end);
+}
+
+FileDescriptor MirrorReader::prepare_fork() {
+  FileDescriptor file = create_worker_region();
+  const Mapping mapping = map_region(file.get());
+  auto& copy = *reinterpret_cast<WorkerRegion*>(mapping.data());
+  suspension_flags_ |= kForking;
+  visit_pins(*region_, [&](uint32_t index, Location location) { copy.pin_lines[index].pin = location; });
+  copy.pin_count = region_->pin_count.load();
+  return file;
+}
+
+void MirrorReader::resume_in_parent() noexcept { suspension_flags_ &= ~kForking; }
+
+void MirrorReader::resume_in_child(int region_descriptor) {
+  map_region(region_descriptor).move_over(region_mapping_.data());
+  // fork does not copy the page tables of shared mappings.
+  populated_index_end_ = 0;
+  populated_arena_end_ = 0;
+  suspension_flags_ &= ~kForking;
+}
+
+bool MirrorReader::release_mirror(size_t max_copied_bytes) {
+  if ((suspension_flags_.fetch_or(kReleased) & kReleased) == 0) {
+    for (size_t bucket = 0; bucket < kChangeBucketCount && region_->waiter_count != 0; ++bucket) {
+      if (region_->bucket_waiter_counts[bucket] != 0) wake_futex_waiters(header_->change_counts[bucket]);
+    }
+    mirror_mapping_.replace_with_zero_pages(0, arena_offset_);
+  }
+
+  // A mapping of one page keeps the whole file in memory, so pinned pages become private copies.
+  const std::vector<PageRange> pinned_ranges = find_pinned_pages(*region_);
+  uint64_t unpinned_begin = arena_offset_;
+  uint64_t pinned_bytes = 0;
+  for (const PageRange& range : pinned_ranges) {
+    mirror_mapping_.replace_with_zero_pages(unpinned_begin, range.begin - unpinned_begin);
+    unpinned_begin = range.end;
+    pinned_bytes += range.end - range.begin;
+  }
+  mirror_mapping_.replace_with_zero_pages(unpinned_begin, mirror_mapping_.size() - unpinned_begin);
+  if (is_file_unmapped_ || pinned_bytes > max_copied_bytes) return is_file_unmapped_;
+
+  for (const PageRange& range : pinned_ranges) {
+    Mapping copy = Mapping::map_anonymous(range.end - range.begin);
+    std::memcpy(copy.data(), mirror_mapping_.data() + range.begin, copy.size());
+    std::move(copy).move_over(mirror_mapping_.data() + range.begin);
+  }
+  is_file_unmapped_ = true;
+  return true;
+}
+
+}  // namespace coblob::mirror
