@@ -1,0 +1,244 @@
+#include "daemon/config.h"
+
+#include <fmt/format.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <array>
+#include <asio/ip/host_name.hpp>
+#include <regex>
+
+#include "daemon/config_file.h"
+#include "protocol/environment.h"
+#include "transport/address.h"
+
+namespace coblob::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kShardsPerNode = 8;
+constexpr uint32_t kMinNodeCount = 3;
+constexpr uint32_t kMaxShardCount = 65'536;
+constexpr uint64_t kDefaultMemoryBytes = uint64_t{1} << 30;
+constexpr uint64_t kMinMemoryBytes = 8 << 20;
+constexpr Duration kMinTimeout = 10ms;
+
+void read_node_section(ConfigFile& file, DaemonConfig& config) {
+  config.node.name = config.node.failure_domain = asio::ip::host_name();
+  file.read_string("node.name", config.node.name);
+  file.read_string("node.failure_domain", config.node.failure_domain);
+  file.read_path("node.socket", config.socket_path);
+  file.read_string("node.socket_group", config.socket_group);
+  file.read_path("node.state_directory", config.state_directory);
+
+  std::string mode = fmt::format("{:o}", config.socket_mode);
+  file.read_string("node.socket_mode", mode);
+  if (!std::regex_match(mode, std::regex("0?[0-7]{3}"))) {
+    file.reject_value("node.socket_mode", R"(expected octal permissions such as "0660")");
+  }
+  config.socket_mode = std::stoi(mode, nullptr, 8);
+}
+
+void read_cluster_section(ConfigFile& file, DaemonConfig& config) {
+  protocol::ClusterSettings& cluster = config.node.cluster;
+  file.read_string("cluster.name", config.transport.cluster_name);
+  file.read_integer("cluster.expected_node_count", config.node.expected_node_count, kMinNodeCount,
+                    kMaxShardCount / kShardsPerNode);
+  cluster.shard_count = kShardsPerNode * config.node.expected_node_count;
+  file.read_integer("cluster.shard_count", cluster.shard_count, 1, kMaxShardCount);
+  file.read_duration("cluster.cache_lease", cluster.cache_lease, kMinTimeout);
+  file.read_duration("cluster.ownership_lease", cluster.ownership_lease, kMinTimeout);
+  config.mirror.shard_count = cluster.shard_count;
+  config.etcd.key_prefix = fmt::format("/coblob/{}/", config.transport.cluster_name);
+}
+
+void read_protocol_section(ConfigFile& file, protocol::NodeConfig& node) {
+  constexpr uint64_t kMaxMessageSize = protocol::kMaxFrameSize / 4;
+  file.read_duration("protocol.suspicion_timeout", node.suspicion_timeout, kMinTimeout);
+  file.read_duration("protocol.drain_timeout", node.drain_timeout, kMinTimeout);
+  file.read_duration("protocol.rebalance_delay", node.rebalance_delay, 0s);
+  file.read_duration("protocol.backfill_delay", node.backfill_delay, 0s);
+  file.read_size("protocol.backfill_delay_min_bytes", node.backfill_delay_min_bytes, 0);
+  file.read_size("protocol.backfill_bytes_per_second", node.backfill_bytes_per_second, 1);
+  file.read_size("protocol.backfill_page_bytes", node.backfill_page_bytes, 1, kMaxMessageSize);
+  file.read_integer("protocol.max_pending_operations", node.max_pending_operations, 1, UINT32_MAX);
+  file.read_integer("protocol.max_directory_entries", node.max_directory_entries, 1, UINT32_MAX);
+  file.read_size("protocol.max_inline_value_size", node.max_inline_value_size, 0, kMaxMessageSize);
+  file.read_boolean("protocol.refill", node.refill);
+  file.read_size("protocol.refill_bytes_per_second", node.refill_bytes_per_second, 1);
+  file.read_integer("protocol.relay_depth", node.relay_depth, 0, 4);
+  file.read_integer("protocol.relay_min_sharers", node.relay_min_sharers, 1, UINT32_MAX);
+}
+
+void read_memory_section(ConfigFile& file, DaemonConfig& config) {
+  struct Budget {
+    const char* key;
+    uint64_t percentage;
+    uint64_t& bytes;
+  };
+  const std::array<Budget, 4> budgets = {{{"memory.replicas", 55, config.node.replica_bytes},
+                                          {"memory.cache", 30, config.mirror.cache_bytes},
+                                          {"memory.staging", 10, config.node.staging_bytes},
+                                          {"memory.pins", 5, config.mirror.pin_bytes}}};
+  uint64_t given_bytes = 0;
+  uint64_t unset_percentage = 0;
+  for (const Budget& budget : budgets) {
+    budget.bytes = 0;
+    file.read_size(budget.key, budget.bytes, 1);
+    given_bytes += budget.bytes;
+    if (budget.bytes == 0) unset_percentage += budget.percentage;
+  }
+  uint64_t& total_bytes = config.mirror.memory_bytes;
+  total_bytes = unset_percentage == 0 ? std::max(given_bytes, kMinMemoryBytes) : kDefaultMemoryBytes;
+  file.read_size("memory.total", total_bytes, kMinMemoryBytes);
+  if (given_bytes + unset_percentage > total_bytes) {
+    file.reject_value("memory.total",
+                      fmt::format("{} bytes are too few for the given budgets, which sum to {} bytes{}", total_bytes,
+                                  given_bytes, unset_percentage ? ", and the others" : ""));
+  }
+  for (const Budget& budget : budgets) {
+    if (budget.bytes == 0) budget.bytes = (total_bytes - given_bytes) * budget.percentage / unset_percentage;
+  }
+}
+
+void read_tuning_sections(ConfigFile& file, DaemonConfig& config) {
+  file.read_boolean("mirror.use_huge_pages", config.mirror.use_huge_pages);
+  file.read_boolean("mirror.poison_freed_values", config.mirror.poison_freed_values);
+  file.read_choice(
+      "scheduling.policy", config.scheduling.policy,
+      {{"inherit", SchedulingPolicy::kInherit}, {"nice", SchedulingPolicy::kNice}, {"fifo", SchedulingPolicy::kFifo}});
+  file.read_integer("scheduling.nice", config.scheduling.nice_increment, -20, 19);
+  file.read_choice("log.level", config.log_level,
+                   {{"debug", spdlog::level::debug},
+                    {"info", spdlog::level::info},
+                    {"warning", spdlog::level::warn},
+                    {"error", spdlog::level::err}});
+}
+
+struct SecuritySettings {
+  TlsFiles tls;
+  bool allows_plain_peers = false;
+  bool allows_plain_etcd = false;
+};
+
+constexpr std::array kTlsKeys = {std::pair("tls.ca_file", &TlsFiles::ca_file),
+                                 std::pair("tls.certificate_file", &TlsFiles::certificate_file),
+                                 std::pair("tls.key_file", &TlsFiles::key_file)};
+
+SecuritySettings read_network_sections(ConfigFile& file, DaemonConfig& config) {
+  SecuritySettings security;
+  file.read_string("peer.listen", config.transport.listen_address);
+  file.read_string("peer.advertise", config.transport.advertised_address);
+  file.read_boolean("peer.allow_plain_tcp", security.allows_plain_peers);
+  file.read_strings("etcd.endpoints", config.etcd.endpoints);
+  file.read_boolean("etcd.allow_plain_tcp", security.allows_plain_etcd);
+  file.read_string("admin.listen", config.admin_address);
+  for (const auto& [key, member] : kTlsKeys) file.read_path(key, security.tls.*member);
+  config.transport.wire_version = protocol::kWireVersion;
+  config.transport.max_frame_size = protocol::kMaxFrameSize;
+  return security;
+}
+
+std::optional<TlsFiles> check_tls_files(const ConfigFile& file, const TlsFiles& tls) {
+  if (tls.ca_file.empty() && tls.certificate_file.empty() && tls.key_file.empty()) return std::nullopt;
+  for (const auto& [key, member] : kTlsKeys) {
+    if ((tls.*member).empty()) file.reject_value(key, "[tls] needs ca_file, certificate_file and key_file");
+  }
+  return tls;
+}
+
+struct AddressKind {
+  bool is_loopback = false;
+  bool is_wildcard = false;
+};
+
+AddressKind classify_address(const ConfigFile& file, const std::string& key, const std::string& address) {
+  std::string host;
+  try {
+    host = transport::parse_address(address).host;
+  } catch (const std::runtime_error&) {
+    file.reject_value(key, "expected HOST:PORT with a port from 0 to 65535");
+  }
+  asio::error_code error;
+  const asio::ip::address ip_address = asio::ip::make_address(host, error);
+  if (error) return {.is_loopback = host == "localhost"};
+  return {ip_address.is_loopback(), ip_address.is_unspecified()};
+}
+
+void check_peer_addresses(const ConfigFile& file, const transport::TransportOptions& options, bool allows_plain_tcp) {
+  const auto check_address = [&](const std::string& key, const std::string& address) {
+    const AddressKind kind = classify_address(file, key, address);
+    if (!kind.is_loopback && !options.tls && !allows_plain_tcp) {
+      file.reject_value(
+          key, "an address outside loopback needs [tls], which `coblob init` writes, or peer.allow_plain_tcp = true");
+    }
+    return kind;
+  };
+  AddressKind kind = check_address("peer.listen", options.listen_address);
+  if (!options.advertised_address.empty()) kind = check_address("peer.advertise", options.advertised_address);
+  if (kind.is_wildcard) file.reject_value("peer.advertise", "other nodes cannot connect to a wildcard address");
+}
+
+// Returns true if the endpoints use https.
+bool check_etcd_endpoints(const ConfigFile& file, const DaemonConfig& config, bool allows_plain_tcp) {
+  const std::string key = "etcd.endpoints";
+  const bool uses_https = config.etcd.endpoints.front().starts_with("https://");
+  const std::regex pattern(fmt::format(R"({}://([^/]{{1,255}}:\d{{1,5}})/?)", uses_https ? "https" : "http"));
+  for (const std::string& endpoint : config.etcd.endpoints) {
+    std::smatch match;
+    if (!std::regex_match(endpoint, match, pattern)) {
+      file.reject_value(key, "expected either http://HOST:PORT or https://HOST:PORT for all endpoints");
+    }
+    if (!classify_address(file, key, match[1]).is_loopback && !uses_https && !allows_plain_tcp) {
+      file.reject_value(key, "an endpoint outside loopback needs https or etcd.allow_plain_tcp = true");
+    }
+  }
+  if (uses_https && !config.transport.tls) file.reject_value(key, "https needs [tls], which `coblob init` writes");
+  return uses_https;
+}
+
+void check_name(const ConfigFile& file, const std::string& key, const std::string& name) {
+  if (!std::regex_match(name, std::regex(R"([\w.-]{1,255})"))) {
+    file.reject_value(key, "expected 1 to 255 letters, digits, '.', '_' or '-'");
+  }
+}
+
+void check_node_settings(const ConfigFile& file, const DaemonConfig& config) {
+  check_name(file, "cluster.name", config.transport.cluster_name);
+  check_name(file, "node.name", config.node.name);
+  check_name(file, "node.failure_domain", config.node.failure_domain);
+  if (config.socket_path.size() >= sizeof(sockaddr_un::sun_path)) {
+    file.reject_value("node.socket", fmt::format("the absolute path has {} bytes, but a Unix socket allows {}",
+                                                 config.socket_path.size(), sizeof(sockaddr_un::sun_path) - 1));
+  }
+  if (config.node.suspicion_timeout >= config.node.cluster.ownership_lease) {
+    file.reject_value("protocol.suspicion_timeout",
+                      fmt::format("{} ms is not below cluster.ownership_lease, which is {} ms",
+                                  config.node.suspicion_timeout / 1ms, config.node.cluster.ownership_lease / 1ms));
+  }
+  if (!config.admin_address.empty()) classify_address(file, "admin.listen", config.admin_address);
+}
+
+}  // namespace
+
+DaemonConfig load_config(const std::filesystem::path& path) {
+  ConfigFile file(path);
+  DaemonConfig config;
+  read_node_section(file, config);
+  read_cluster_section(file, config);
+  read_protocol_section(file, config.node);
+  read_memory_section(file, config);
+  read_tuning_sections(file, config);
+  const SecuritySettings security = read_network_sections(file, config);
+  // A misspelled key is reported before the inconsistencies that it causes.
+  file.reject_unknown_keys();
+
+  check_node_settings(file, config);
+  config.transport.tls = check_tls_files(file, security.tls);
+  check_peer_addresses(file, config.transport, security.allows_plain_peers);
+  if (check_etcd_endpoints(file, config, security.allows_plain_etcd)) config.etcd.tls = config.transport.tls;
+  return config;
+}
+
+}  // namespace coblob::daemon

@@ -1,0 +1,167 @@
+#include "daemon/config_file.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <CLI/Error.hpp>
+#include <CLI/Validators.hpp>
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "platform/system_error.h"
+
+namespace coblob::daemon {
+namespace {
+
+constexpr size_t kMaxFileSize = 64 << 10;
+constexpr absl::Duration kMaxDuration = absl::Hours(24);
+
+std::string read_text_file(const std::filesystem::path& path) {
+  std::ifstream stream(path, std::ios::binary);
+  std::string text(kMaxFileSize + 1, '\0');
+  stream.read(text.data(), static_cast<std::streamsize>(text.size()));
+  if (stream)
+    throw std::runtime_error(fmt::format("{}: a config file has at most {} bytes", path.string(), kMaxFileSize));
+  if (!stream.eof()) throw_errno("cannot read the config file " + path.string());
+  text.resize(stream.gcount());
+  return text;
+}
+
+std::optional<uint64_t> parse_size(const toml::node& node) {
+  if (node.is_integer()) return node.value<uint64_t>();
+  std::string text = node.value_or("");
+  try {
+    if (!absl::ascii_isdigit(text[0]) || !CLI::AsSizeValue(/*kb_is_1000=*/true)(text).empty()) return std::nullopt;
+    return std::stoull(text, nullptr, 0);
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+ConfigFile::ConfigFile(std::filesystem::path path) : path_(std::move(path)) {
+  try {
+    document_ = toml::parse(read_text_file(path_));
+  } catch (const toml::parse_error& error) {
+    throw std::runtime_error(
+        fmt::format("{}:{}: invalid TOML: {}", path_.string(), error.source().begin.line, error.description()));
+  }
+}
+
+void ConfigFile::read_boolean(const std::string& key, bool& value) {
+  const toml::node* node = find_node(key);
+  if (!node) return;
+  if (!node->is_boolean()) reject_value(key, "expected true or false");
+  value = node->as_boolean()->get();
+}
+
+void ConfigFile::read_string(const std::string& key, std::string& value) {
+  const toml::node* node = find_node(key);
+  if (!node) return;
+  if (!node->is_string()) reject_value(key, "expected a quoted string");
+  value = node->as_string()->get();
+  if (std::ranges::any_of(value, absl::ascii_iscntrl)) reject_value(key, "expected no control characters");
+}
+
+void ConfigFile::read_strings(const std::string& key, std::vector<std::string>& values) {
+  const toml::node* node = find_node(key);
+  if (!node) return;
+  if (!node->is_array() || !node->is_homogeneous(toml::node_type::string)) {
+    reject_value(key, "expected a non-empty array of strings");
+  }
+  values.clear();
+  for (const toml::node& element : *node->as_array()) values.push_back(element.as_string()->get());
+}
+
+void ConfigFile::read_path(const std::string& key, std::string& value) {
+  if (!find_node(key)) return;
+  read_string(key, value);
+  if (value.empty()) reject_value(key, "expected a path");
+  value = std::filesystem::absolute(path_).parent_path() / value;
+}
+
+void ConfigFile::read_duration(const std::string& key, Duration& value, Duration min_value) {
+  const toml::node* node = find_node(key);
+  if (!node) return;
+  absl::Duration duration;
+  if (!absl::ParseDuration(node->value_or(""), &duration)) {
+    reject_value(key, R"(expected a duration with a unit, such as "350ms" or "10s")");
+  }
+  if (duration < absl::FromChrono(min_value) || duration > kMaxDuration) {
+    reject_value(key,
+                 fmt::format("expected a duration from {} to {}", absl::FormatDuration(absl::FromChrono(min_value)),
+                             absl::FormatDuration(kMaxDuration)));
+  }
+  value = absl::ToChronoNanoseconds(duration);
+}
+
+void ConfigFile::reject_unknown_keys() const {
+  std::vector<std::string> section_names;
+  for (const auto& section : known_names_by_section_) section_names.push_back(section.first);
+  for (const auto& [section_name, section] : document_) {
+    const auto known_names = known_names_by_section_.find(std::string(section_name));
+    if (!section.is_table() || known_names == known_names_by_section_.end()) {
+      reject_node(section_name, section,
+                  fmt::format("expected one of the sections [{}]", fmt::join(section_names, "], [")));
+    }
+    for (const auto& [name, node] : *section.as_table()) {
+      if (known_names->second.contains(std::string(name))) continue;
+      reject_node(fmt::format("{}.{}", section_name.str(), name.str()), node,
+                  fmt::format("unknown key; [{}] has {}", section_name.str(), fmt::join(known_names->second, ", ")));
+    }
+  }
+}
+
+void ConfigFile::reject_value(const std::string& key, std::string_view reason) const {
+  if (const toml::node* node = document_.at_path(key).node()) reject_node(key, *node, reason);
+  throw std::runtime_error(fmt::format("{}: {} is not set: {}", path_.string(), key, reason));
+}
+
+const toml::node* ConfigFile::find_node(const std::string& key) {
+  const size_t dot_index = key.find('.');
+  known_names_by_section_[key.substr(0, dot_index)].insert(key.substr(dot_index + 1));
+  return document_.at_path(key).node();
+}
+
+std::optional<int64_t> ConfigFile::find_integer(const std::string& key, int64_t min_value, int64_t max_value) {
+  const toml::node* node = find_node(key);
+  if (!node) return std::nullopt;
+  const std::optional<int64_t> value = node->value_exact<int64_t>();
+  if (!value || *value < min_value || *value > max_value) {
+    reject_value(key, fmt::format("expected an integer from {} to {}", min_value, max_value));
+  }
+  return value;
+}
+
+std::optional<uint64_t> ConfigFile::find_size(const std::string& key, uint64_t min_value, uint64_t max_value) {
+  const toml::node* node = find_node(key);
+  if (!node) return std::nullopt;
+  const std::optional<uint64_t> size = parse_size(*node);
+  if (!size) reject_value(key, R"(expected a byte count, or an integer with a unit such as "256MiB")");
+  if (*size < min_value || *size > max_value) {
+    reject_value(key, fmt::format("expected a size from {} to {} bytes", min_value, max_value));
+  }
+  return size;
+}
+
+std::optional<std::string> ConfigFile::find_choice(const std::string& key, const std::set<std::string>& names) {
+  const toml::node* node = find_node(key);
+  if (!node) return std::nullopt;
+  std::string name = node->value_or("");
+  if (!names.contains(name)) reject_value(key, fmt::format(R"(expected one of "{}")", fmt::join(names, R"(", ")")));
+  return name;
+}
+
+void ConfigFile::reject_node(std::string_view key, const toml::node& node, std::string_view reason) const {
+  std::ostringstream value;
+  value << toml::toml_formatter(node, toml::format_flags::none);
+  throw std::runtime_error(fmt::format("{}:{}: {} = {}: {}", path_.string(), node.source().begin.line,
+                                       absl::CHexEscape(std::string(key)), node.is_table() ? "{...}" : value.str(),
+                                       reason));
+}
+
+}  // namespace coblob::daemon

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <toml++/toml.h>
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace coblob::daemon {
+
+// Typed access to a TOML file whose keys have the form "SECTION.NAME".
+//
+// Each read method leaves value unchanged if the key is absent. Every failure throws std::runtime_error with the
+// file, the line, the key and its value.
+class ConfigFile {
+ public:
+  static constexpr uint64_t kMaxSize = uint64_t{1} << 48;
+
+  explicit ConfigFile(std::filesystem::path path);
+
+  void read_boolean(const std::string& key, bool& value);
+  void read_string(const std::string& key, std::string& value);
+  void read_strings(const std::string& key, std::vector<std::string>& values);
+  // Makes a relative path absolute, starting at the directory of the file.
+  void read_path(const std::string& key, std::string& value);
+  void read_duration(const std::string& key, Duration& value, Duration min_value);
+
+  template <typename Integer>
+  void read_integer(const std::string& key, Integer& value, int64_t min_value, int64_t max_value) {
+    value = static_cast<Integer>(find_integer(key, min_value, max_value).value_or(value));
+  }
+
+  template <typename Integer>
+  void read_size(const std::string& key, Integer& value, uint64_t min_value, uint64_t max_value = kMaxSize) {
+    value = static_cast<Integer>(find_size(key, min_value, max_value).value_or(value));
+  }
+
+  template <typename Enum>
+  void read_choice(const std::string& key, Enum& value, const std::map<std::string, Enum>& choices) {
+    std::set<std::string> names;
+    for (const auto& choice : choices) names.insert(choice.first);
+    if (const std::optional<std::string> name = find_choice(key, names)) value = choices.at(*name);
+  }
+
+  // Fails if the file has a key that no read method has asked for.
+  void reject_unknown_keys() const;
+  [[noreturn]] void reject_value(const std::string& key, std::string_view reason) const;
+
+ private:
+  const toml::node* find_node(const std::string& key);
+  std::optional<int64_t> find_integer(const std::string& key, int64_t min_value, int64_t max_value);
+  std::optional<uint64_t> find_size(const std::string& key, uint64_t min_value, uint64_t max_value);
+  std::optional<std::string> find_choice(const std::string& key, const std::set<std::string>& names);
+  [[noreturn]] void reject_node(std::string_view key, const toml::node& node, std::string_view reason) const;
+
+  std::filesystem::path path_;
+  toml::table document_;
+  std::map<std::string, std::set<std::string>> known_names_by_section_;
+};
+
+}  // namespace coblob::daemon

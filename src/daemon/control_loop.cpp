@@ -1,0 +1,54 @@
+#include "daemon/control_loop.h"
+
+#include <asio/executor_work_guard.hpp>
+
+#include "platform/clock.h"
+
+namespace coblob::daemon {
+namespace {
+
+// A busy connection always has a ready handler, so without this limit no timer would run and nothing would be sent.
+constexpr Duration kMaxBatchTime = std::chrono::milliseconds(1);
+constexpr Duration kMaxWaitTime = std::chrono::hours(1);
+
+}  // namespace
+
+void ControlLoop::run_batches(const SchedulingConfig& scheduling, const FinishBatch& finish_batch) {
+  const auto work_guard = asio::make_work_guard(io_context_);
+  ThreadPriority priority(scheduling);
+  Time batch_start = read_clock();
+  Time wake_time = batch_start;
+  while (true) {
+    const bool has_backlog = run_ready_handlers(batch_start);
+    const std::optional<Time> deadline = finish_batch(read_clock());
+    if (!deadline) return;
+    const Time now = read_clock();
+    batch_durations_.record_duration(now - batch_start);
+    priority.report_run_time(now - wake_time, now);
+    batch_start = now;
+    if (has_backlog || *deadline <= now) continue;
+    wait_for_event(*deadline);
+    batch_start = wake_time = read_clock();
+  }
+}
+
+void ControlLoop::wait_for_event(Time deadline) {
+  // Setting the timer is a system call, so it only moves to an earlier time. An early wake-up is harmless.
+  if (!timer_deadline_ || deadline < *timer_deadline_) {
+    timer_deadline_ = deadline;
+    timer_.expires_after(std::min(deadline - read_clock(), kMaxWaitTime));
+    timer_.async_wait(lifetime_.guard([this, deadline](asio::error_code error) {
+      if (!error && timer_deadline_ == deadline) timer_deadline_.reset();
+    }));
+  }
+  io_context_.run_one();
+}
+
+bool ControlLoop::run_ready_handlers(Time batch_start) {
+  while (io_context_.poll_one() != 0) {
+    if (read_clock() - batch_start >= kMaxBatchTime) return true;
+  }
+  return false;
+}
+
+}  // namespace coblob::daemon

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "daemon/config.h"
+#include "daemon/control_loop.h"
+#include "daemon/http_server.h"
+#include "daemon/network_environment.h"
+#include "daemon/snapshot.h"
+#include "daemon/state_directory.h"
+#include "daemon/stop_signals.h"
+#include "mirror/writer.h"
+#include "protocol/node.h"
+
+namespace coblob::daemon {
+
+// One node: connects the protocol to its peers, etcd, the mirror and the workers, and runs its life cycle.
+class Daemon {
+ public:
+  // Acquires the locks, memory and ports, and loads the saved file. Throws std::runtime_error naming the cause.
+  explicit Daemon(DaemonConfig config);
+
+  // Serves on the calling thread until a stop signal, then drains and saves the replicas that remain.
+  // Throws std::runtime_error if the node fails or the save is abandoned.
+  void run_until_stopped();
+
+ private:
+  void request_node_id();
+  void start_node(NodeId id);
+  void start_worker_server();
+  std::optional<Time> finish_batch(Time now);
+
+  void handle_stop_signal();
+  // Returns the time at which to call it again.
+  Time advance_shutdown(Time now);
+  void save_replicas();
+
+  Snapshot take_snapshot();
+  Result<std::string> handle_admin_command(std::string_view command);
+  HttpResponse handle_http_request(std::string_view path);
+
+  DaemonConfig config_;
+  Time start_time_;
+  FileDescriptor socket_lock_;
+  StateDirectory state_directory_;
+  ControlLoop loop_;
+  StopSignals stop_signals_;
+  mirror::MirrorWriter mirror_;
+  transport::Transport transport_;
+  etcd::MetadataClient metadata_;
+  NetworkEnvironment environment_;
+  std::optional<HttpServer> http_server_;
+  asio::steady_timer node_id_retry_timer_;
+  SavedFile loaded_file_;  // Until the node starts.
+  WriteStatistics write_statistics_;
+  // These two exist once etcd has assigned the node's ID.
+  std::optional<protocol::Node> node_;
+  std::optional<worker_server::WorkerServer> worker_server_;
+
+  int stop_signal_count_ = 0;
+  std::optional<Time> operation_deadline_;  // Set once the worker server admits no more operations.
+};
+
+}  // namespace coblob::daemon

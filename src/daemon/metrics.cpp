@@ -1,0 +1,94 @@
+#include "daemon/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <limits>
+
+namespace coblob::daemon {
+namespace {
+
+using prometheus::ClientMetric;
+using prometheus::MetricFamily;
+using prometheus::MetricType;
+using Families = std::vector<MetricFamily>;
+
+double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+// The result is valid until the next call.
+MetricFamily& add_family(Families& families, std::string_view name, const char* description) {
+  const MetricType type = name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge;
+  return families.emplace_back(MetricFamily{"coblob_" + std::string(name), description, type});
+}
+
+void add_sample(MetricFamily& family, double value, std::vector<ClientMetric::Label> labels = {}) {
+  ClientMetric& sample = family.metric.emplace_back();
+  sample.label = std::move(labels);
+  sample.counter.value = sample.gauge.value = value;
+}
+
+void add_histogram(Families& families, std::string_view name, const char* description, const LatencyHistogram& source) {
+  MetricFamily& family = add_family(families, name, description);
+  family.type = MetricType::Histogram;
+  ClientMetric::Histogram& histogram = family.metric.emplace_back().histogram;
+  histogram.sample_sum = convert_to_seconds(source.sum);
+  for (size_t index = 0; index < source.bucket_counts.size(); ++index) {
+    histogram.sample_count += source.bucket_counts[index];
+    histogram.bucket.push_back({histogram.sample_count, convert_to_seconds(LatencyHistogram::get_upper_bound(index))});
+  }
+  histogram.bucket.back().upper_bound = std::numeric_limits<double>::infinity();
+}
+
+void add_node_families(Families& families, const Snapshot& snapshot) {
+  const DaemonConfig& config = snapshot.config;
+  add_sample(add_family(families, "node_info", "Identity of this node."), 1,
+             {{"node", config.node.name}, {"cluster", config.transport.cluster_name}, {"version", COBLOB_VERSION}});
+  add_sample(add_family(families, "ready", "1 if this node is serving and holds its cache leases."),
+             !find_readiness_failure(snapshot.node, config.node));
+  add_sample(add_family(families, "safe_to_stop", "1 if every shard on this node has three complete replicas."),
+             snapshot.node.is_safe_to_stop);
+  add_sample(add_family(families, "uptime_seconds", "Time since this daemon started."),
+             convert_to_seconds(snapshot.uptime));
+}
+
+void add_memory_families(Families& families, const std::vector<MemoryBudget>& budgets) {
+  MetricFamily& usage = add_family(families, "memory_used_bytes", "Memory charged to each budget.");
+  for (const MemoryBudget& budget : budgets) add_sample(usage, budget.used_bytes, {{"budget", budget.name}});
+  MetricFamily& limits = add_family(families, "memory_limit_bytes", "Size of each memory budget.");
+  for (const MemoryBudget& budget : budgets) add_sample(limits, budget.limit_bytes, {{"budget", budget.name}});
+}
+
+void add_write_families(Families& families, const Snapshot& snapshot) {
+  MetricFamily& counts = add_family(families, "writes_total", "Writes of this node's workers, by outcome.");
+  for (size_t index = 0; index < snapshot.writes.counts_by_status.size(); ++index) {
+    add_sample(counts, snapshot.writes.counts_by_status[index],
+               {{"status", get_status_name(static_cast<Status>(index))}});
+  }
+  add_histogram(families, "write_duration_seconds", "Time from the receipt of a write until its reply.",
+                snapshot.writes.latencies);
+  add_histogram(families, "invalidation_duration_seconds", "Time until an invalidation round settles.",
+                snapshot.invalidation_latencies);
+
+  const auto slowest = std::ranges::max_element(snapshot.node.nodes, {}, &protocol::PeerStatus::write_delay);
+  if (slowest == snapshot.node.nodes.end() || slowest->write_delay == Duration::zero()) return;
+  add_sample(
+      add_family(families, "slowest_peer_write_delay_seconds", "Recent wait of owned writes for the latest peer."),
+      convert_to_seconds(slowest->write_delay), {{"peer", slowest->name}});
+}
+
+}  // namespace
+
+std::string format_metrics(const Snapshot& snapshot) {
+  Families families;
+  add_node_families(families, snapshot);
+  add_memory_families(families, list_memory_budgets(snapshot));
+  add_write_families(families, snapshot);
+  add_histogram(families, "control_batch_duration_seconds",
+                "Time that the control thread spends on one batch of events.", snapshot.batch_durations);
+  for (const Measurement& measurement : list_measurements(snapshot)) {
+    add_sample(add_family(families, measurement.metric_name, measurement.description), measurement.value);
+  }
+  return prometheus::TextSerializer().Serialize(families);
+}
+
+}  // namespace coblob::daemon

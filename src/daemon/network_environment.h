@@ -1,0 +1,46 @@
+#pragma once
+
+#include "daemon/latency_histogram.h"
+#include "etcd/metadata_client.h"
+#include "protocol/environment.h"
+#include "transport/transport.h"
+
+namespace coblob::daemon {
+
+// The I/O of a Node over TCP and etcd.
+class NetworkEnvironment final : public protocol::Environment {
+ public:
+  NetworkEnvironment(transport::Transport& transport, etcd::MetadataClient& metadata)
+      : transport_(transport), metadata_(metadata) {}
+
+  void add_peer(NodeId peer, const std::string& address) override { transport_.add_peer(peer, address); }
+  void remove_peer(NodeId peer) override { transport_.remove_peer(peer); }
+  void send_frame(NodeId peer, ByteSpan frame) override { transport_.send_frame(peer, frame); }
+  void share_value(ValueId id, const Value& value) override { transport_.share_value(id, value); }
+  Value find_shared_value(ValueId id) override { return transport_.find_shared_value(id); }
+  void pull_value(ValueId id, size_t size, NodeId source, std::function<void(Value, Time)> callback) override;
+  void read_metadata(Revision since_revision,
+                     std::function<void(std::optional<MetadataChanges>, Time)> callback) override;
+  void swap_metadata(MetadataItem item, std::function<void(std::optional<MetadataItem>, Time)> callback) override;
+  void write_log(protocol::LogLevel level, std::string_view text) override;
+  void record_invalidation_latency(Duration latency) override { invalidation_latencies_.record_duration(latency); }
+
+  // The callback gets nullopt if the request fails.
+  void allocate_node_id(std::function<void(std::optional<NodeId>, Time)> callback);
+
+  const LatencyHistogram& get_invalidation_latencies() const { return invalidation_latencies_; }
+  uint64_t get_etcd_failure_count() const { return etcd_failure_count_; }
+
+ private:
+  template <typename Result>
+  etcd::MetadataClient::Callback<Result> adapt_etcd_callback(std::function<void(std::optional<Result>, Time)> callback);
+  void report_etcd_failure();
+
+  transport::Transport& transport_;
+  etcd::MetadataClient& metadata_;
+  LatencyHistogram invalidation_latencies_;
+  uint64_t etcd_failure_count_ = 0;
+  Time next_etcd_warning_time_{};
+};
+
+}  // namespace coblob::daemon

@@ -1,0 +1,160 @@
+#include "daemon/snapshot.h"
+
+#include <fmt/format.h>
+
+namespace coblob::daemon {
+namespace {
+
+using protocol::NodePhase;
+using protocol::NodeStatus;
+using protocol::PeerStatus;
+
+std::vector<Measurement> measure_node_state(const NodeStatus& status, const protocol::NodeConfig& config) {
+  const auto position = std::ranges::find(status.nodes, config.id, &PeerStatus::id);
+  const PeerStatus local = position == status.nodes.end() ? PeerStatus() : *position;
+  const uint64_t responsive_count = std::ranges::count_if(status.nodes, &PeerStatus::is_responsive);
+  return {
+      {"/shard_count", "shards", config.cluster.shard_count, "Shards in the cluster."},
+      {"/node_count", "nodes", status.nodes.size(), "Nodes in the cluster."},
+      {"/responsive_node_count", "responsive_nodes", responsive_count, "Nodes that respond."},
+      {"/under_replicated_shard_count", "under_replicated_shards", status.under_replicated_shard_count,
+       "Shards in the cluster with fewer than three complete replicas."},
+      {"/lost_shard_count", "lost_shards", status.lost_shard_count, "Shards in the cluster that answer data_lost."},
+      {"/leased_shard_count", "leased_shards", status.leased_shard_count, "Shards with a valid cache lease here."},
+      {"/owned_shard_count", "owned_shards", local.owned_shard_count, "Shards that this node owns."},
+      {"/replica_count", "replicas", local.replica_count, "Shard replicas on this node."},
+      {"/replica_blob_count", "replica_blobs", status.replica_blob_count, "Blobs in this node's replicas."},
+      {"/directory_entry_count", "directory_entries", status.directory_entry_count, "Owned keys that nodes cache."},
+      {"/pending_operation_count", "pending_operations", status.pending_operation_count, "Unfinished operations."},
+  };
+}
+
+std::vector<Measurement> measure_protocol(const protocol::NodeCounters& counters) {
+  return {
+      {"/counters/messages_sent", "sent_messages_total", counters.messages_sent, "Protocol messages sent."},
+      {"/counters/message_bytes_sent", "sent_message_bytes_total", counters.message_bytes_sent,
+       "Size of the protocol messages sent."},
+      {"/counters/lease_messages_sent", "sent_lease_messages_total", counters.lease_messages_sent,
+       "Lease renewals and heartbeats sent."},
+      {"/counters/invalidation_messages_sent", "sent_invalidation_messages_total", counters.invalidation_messages_sent,
+       "Invalidations and their answers sent."},
+      {"/counters/fetches", "fetches_total", counters.fetches, "Reads sent to an owner."},
+      {"/counters/refills", "refills_total", counters.refills, "Cached copies that an invalidation replaced."},
+      {"/counters/refill_bytes", "refill_bytes_total", counters.refill_bytes, "Size of the refilled values."},
+      {"/counters/copies_dropped", "dropped_copies_total", counters.copies_dropped,
+       "Cached copies that an invalidation removed."},
+      {"/counters/writes_committed", "committed_writes_total", counters.writes_committed, "Writes committed as owner."},
+      {"/counters/writes_refused", "refused_writes_total", counters.writes_refused, "Writes that this node refused."},
+      {"/counters/invalidation_rounds", "invalidation_rounds_total", counters.invalidation_rounds,
+       "Invalidation rounds started."},
+      {"/counters/invalidation_resends", "invalidation_resends_total", counters.invalidation_resends,
+       "Invalidations sent again to a late sharer."},
+      {"/counters/sharer_lease_expirations", "sharer_lease_expirations_total", counters.sharer_lease_expirations,
+       "Sharers whose cache lease expired before they answered an invalidation."},
+      {"/counters/takeovers", "takeovers_total", counters.takeovers, "Shards taken over from a suspected owner."},
+      {"/counters/backup_replacements", "backup_replacements_total", counters.backup_replacements,
+       "Backups that this node replaced."},
+      {"/counters/handovers", "handovers_total", counters.handovers, "Planned transfers of shard ownership."},
+      {"/counters/backfill_bytes", "backfill_bytes_total", counters.backfill_bytes, "Data copied for new replicas."},
+  };
+}
+
+std::vector<Measurement> measure_mirror(const mirror::MirrorStatistics& mirror) {
+  return {
+      {"/mirror/hit_count", "cache_hits_total", mirror.hit_count, "Reads answered from shared memory."},
+      {"/mirror/entry_count", "cache_entries", mirror.entry_count, "Cached copies and absences."},
+      {"/mirror/eviction_count", "cache_evictions_total", mirror.eviction_count, "Cache entries evicted."},
+      {"/mirror/huge_page_bytes", "mirror_huge_page_bytes", mirror.huge_page_bytes, "Shared memory in huge pages."},
+      {"/mirror/index_bytes", "mirror_index_bytes", mirror.index_bytes, "Shared memory of the index."},
+      {"/mirror/value_bytes", "mirror_value_bytes", mirror.value_bytes, "Shared memory of referenced values."},
+      {"/mirror/overflow_bytes", "mirror_overflow_bytes", mirror.overflow_bytes,
+       "Values in private memory that wait for shared memory."},
+      {"/mirror/moved_bytes", "mirror_moved_bytes_total", mirror.moved_bytes, "Values copied by compaction."},
+  };
+}
+
+std::vector<Measurement> measure_transport(const transport::TransportStatistics& transport) {
+  return {
+      {"/transport/sent_frame_count", "peer_sent_frames_total", transport.sent_frame_count, "Frames sent."},
+      {"/transport/sent_frame_bytes", "peer_sent_bytes_total", transport.sent_frame_bytes, "Size of the frames sent."},
+      {"/transport/received_frame_count", "peer_received_frames_total", transport.received_frame_count,
+       "Frames received."},
+      {"/transport/received_frame_bytes", "peer_received_bytes_total", transport.received_frame_bytes,
+       "Size of the frames received."},
+      {"/transport/dropped_frame_count", "peer_dropped_frames_total", transport.dropped_frame_count,
+       "Frames dropped before they were sent."},
+      {"/transport/rejected_connection_count", "peer_rejected_connections_total", transport.rejected_connection_count,
+       "Peer connections closed for bad credentials, another cluster or version, or malformed input."},
+      {"/transport/pulled_value_bytes", "pulled_bytes_total", transport.pulled_value_bytes, "Large values received."},
+      {"/transport/served_value_bytes", "served_bytes_total", transport.served_value_bytes, "Large values sent."},
+      {"/transport/failed_pull_count", "failed_pulls_total", transport.failed_pull_count,
+       "Transfers of large values that failed."},
+      {"/transport/control_connection_count", "peer_connections", transport.control_connection_count,
+       "Open control connections."},
+      {"/transport/queued_bytes", "peer_queued_bytes", transport.queued_bytes, "Frames that wait to be sent."},
+  };
+}
+
+std::vector<Measurement> measure_worker_server(const worker_server::ServerCounters& server) {
+  return {
+      {"/worker_count", "workers", server.worker_count, "Connected workers."},
+      {"/worker_server/workers_refused", "refused_workers_total", server.workers_refused,
+       "Worker connections refused."},
+      {"/worker_server/malformed_frames", "worker_malformed_frames_total", server.malformed_frames,
+       "Malformed frames from workers."},
+      {"/worker_server/read_requests", "cache_misses_total", server.read_requests,
+       "Reads and prefetches that workers sent to the daemon."},
+      {"/worker_server/write_requests", "write_requests_total", server.write_requests, "Writes received from workers."},
+  };
+}
+
+}  // namespace
+
+std::vector<Measurement> list_measurements(const Snapshot& snapshot) {
+  std::vector<Measurement> measurements = {
+      {"/etcd_failure_count", "etcd_failures_total", snapshot.etcd_failure_count, "Requests to etcd that failed."}};
+  for (const auto& group : {measure_node_state(snapshot.node, snapshot.config.node),
+                            measure_protocol(snapshot.node.counters), measure_mirror(snapshot.mirror),
+                            measure_transport(snapshot.transport), measure_worker_server(snapshot.worker_server)}) {
+    measurements.insert(measurements.end(), group.begin(), group.end());
+  }
+  return measurements;
+}
+
+std::vector<MemoryBudget> list_memory_budgets(const Snapshot& snapshot) {
+  const DaemonConfig& config = snapshot.config;
+  return {{"total", snapshot.mirror.committed_bytes, config.mirror.memory_bytes},
+          {"replicas", snapshot.node.replica_bytes, config.node.replica_bytes},
+          {"cache", snapshot.mirror.cache_bytes, config.mirror.cache_bytes},
+          {"staging", snapshot.node.staging_bytes, config.node.staging_bytes},
+          {"pins", snapshot.mirror.retained_bytes, config.mirror.pin_bytes}};
+}
+
+const char* get_phase_name(NodePhase phase) {
+  switch (phase) {
+    case NodePhase::kStarting:
+      return "starting";
+    case NodePhase::kServing:
+      return "serving";
+    case NodePhase::kDraining:
+      return "draining";
+    case NodePhase::kStopped:
+      return "stopped";
+    case NodePhase::kFailed:
+      break;
+  }
+  return "failed";
+}
+
+std::optional<std::string> find_readiness_failure(const NodeStatus& status, const protocol::NodeConfig& config) {
+  if (status.phase == NodePhase::kStarting) {
+    return fmt::format("starting: {} of {} expected nodes are registered", status.nodes.size(),
+                       config.expected_node_count);
+  }
+  if (status.phase != NodePhase::kServing) return get_phase_name(status.phase);
+  if (status.leased_shard_count + status.lost_shard_count >= config.cluster.shard_count) return std::nullopt;
+  return fmt::format("this node has cache leases on {} of {} shards", status.leased_shard_count,
+                     config.cluster.shard_count);
+}
+
+}  // namespace coblob::daemon

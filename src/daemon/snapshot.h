@@ -1,0 +1,54 @@
+// The state of a daemon at one instant, from which the status document and the metrics are formatted.
+#pragma once
+
+#include <string_view>
+
+#include "daemon/config.h"
+#include "daemon/latency_histogram.h"
+#include "mirror/statistics.h"
+#include "protocol/node_status.h"
+#include "worker_server/worker_server.h"
+
+namespace coblob::daemon {
+
+struct WriteStatistics {
+  LatencyHistogram latencies;
+  std::array<uint64_t, static_cast<size_t>(get_last_enumerator(Status{})) + 1> counts_by_status{};
+};
+
+struct Snapshot {
+  const DaemonConfig& config;
+  protocol::NodeStatus node;
+  mirror::MirrorStatistics mirror;
+  transport::TransportStatistics transport;
+  worker_server::ServerCounters worker_server;
+  WriteStatistics writes;
+  LatencyHistogram invalidation_latencies;
+  LatencyHistogram batch_durations;
+  uint64_t etcd_failure_count = 0;
+  Duration uptime{};
+};
+
+// An integer that is both a field of the status document and a metric.
+struct Measurement {
+  const char* json_pointer;
+  std::string_view metric_name;  // Without the prefix. It is a counter if it ends in "_total", otherwise a gauge.
+  uint64_t value;
+  const char* description;
+};
+
+struct MemoryBudget {
+  const char* name;
+  uint64_t used_bytes;
+  uint64_t limit_bytes;
+};
+
+std::vector<Measurement> list_measurements(const Snapshot& snapshot);
+std::vector<MemoryBudget> list_memory_budgets(const Snapshot& snapshot);
+
+const char* get_phase_name(protocol::NodePhase phase);
+// Returns nullopt if the node is ready.
+std::optional<std::string> find_readiness_failure(const protocol::NodeStatus& status,
+                                                  const protocol::NodeConfig& config);
+
+}  // namespace coblob::daemon

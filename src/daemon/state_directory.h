@@ -1,0 +1,48 @@
+#pragma once
+
+#include <filesystem>
+#include <future>
+
+#include "daemon/saved_file.h"
+#include "platform/file_descriptor.h"
+
+namespace coblob::daemon {
+
+// Exclusive use of the directory that holds a node's saved file.
+class StateDirectory {
+ public:
+  // Creates and locks the directory, or throws std::runtime_error.
+  StateDirectory(std::filesystem::path directory, std::string cluster_name, std::string node_name);
+
+  const std::filesystem::path& get_file_path() const { return file_path_; }
+  // True from a successful load until start_removal.
+  bool has_loaded_file() const { return has_loaded_file_; }
+  // Logs a warning if a file with replica_bytes of values would not fit.
+  void warn_about_free_space(uint64_t replica_bytes) const;
+
+  // The result is empty if there is no file, or if the file is damaged; it is then renamed and kept.
+  // Throws std::runtime_error if the file is unreadable, or belongs to another cluster, node or format version.
+  SavedFile load_file(ValueAllocator& allocator);
+
+  // Replaces the file atomically and durably, or throws std::system_error and leaves no partial file.
+  void save_file(const SavedFile& file);
+
+  // Removes the loaded file on another thread, because unlinking gigabytes blocks. The destructor waits for that.
+  void start_removal();
+
+ private:
+  void check_file_owner(const SavedFile& file) const;
+  void quarantine_file(std::string_view damage) const;
+  void write_temporary_file(const SavedFile& file) const;
+
+  std::filesystem::path directory_;
+  std::filesystem::path file_path_;
+  std::filesystem::path temporary_path_;
+  std::string cluster_name_;
+  std::string node_name_;
+  FileDescriptor lock_;
+  bool has_loaded_file_ = false;
+  std::future<void> removal_;
+};
+
+}  // namespace coblob::daemon

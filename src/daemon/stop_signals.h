@@ -1,0 +1,29 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
+#include <functional>
+
+#include "platform/lifetime.h"
+
+namespace coblob::daemon {
+
+// Blocks SIGTERM and SIGINT, so that only StopSignals receives them. Call it before the process starts a thread.
+void block_stop_signals();
+
+// Receives SIGTERM and SIGINT through a signalfd. Unlike a signal handler, that interrupts no system call.
+class StopSignals {
+ public:
+  explicit StopSignals(asio::io_context& io_context);
+
+  // Calls handler from the event loop once for each signal.
+  void watch_signals(std::function<void()> handler);
+  // For use outside the event loop. Consumes one signal, or returns false after timeout.
+  bool wait_for_signal(std::chrono::milliseconds timeout);
+
+ private:
+  asio::posix::stream_descriptor descriptor_;
+  Lifetime lifetime_;
+};
+
+}  // namespace coblob::daemon

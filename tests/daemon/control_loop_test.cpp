@@ -1,0 +1,68 @@
+#include "daemon/control_loop.h"
+
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <asio/post.hpp>
+#include <thread>
+
+#include "platform/clock.h"
+
+namespace coblob::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr SchedulingConfig kInheritedScheduling{SchedulingPolicy::kInherit};
+
+int get_scheduling_policy() { return sched_getscheduler(0) & ~SCHED_RESET_ON_FORK; }
+
+TEST(ControlLoopTest, SleepsUntilADeadlineThatMovedEarlier) {
+  ControlLoop loop;
+  std::optional<Time> deadline;
+  int batch_count = 0;
+  loop.run_batches(kInheritedScheduling, [&](Time now) -> std::optional<Time> {
+    if (++batch_count == 1) {
+      asio::post(loop.get_io_context(), [&] { deadline = read_clock() + 20ms; });
+      return Time::max();
+    }
+    return now < deadline.value() ? deadline : std::nullopt;
+  });
+  EXPECT_LE(batch_count, 5);
+}
+
+TEST(ControlLoopTest, FinishesBatchesWhileAHandlerIsAlwaysReady) {
+  ControlLoop loop;
+  int handler_count = 0;
+  const std::function<void()> repost_handler = [&] {
+    ++handler_count;
+    asio::post(loop.get_io_context(), repost_handler);
+  };
+  repost_handler();
+  int batch_count = 0;
+  loop.run_batches(kInheritedScheduling,
+                   [&](Time /*now*/) { return ++batch_count < 3 ? std::optional(Time::max()) : std::nullopt; });
+  EXPECT_GT(handler_count, batch_count);
+}
+
+TEST(ThreadPriorityTest, LeavesFifoUnderOverloadAndIsNotInherited) {
+  std::thread([] {
+    ThreadPriority priority({.policy = SchedulingPolicy::kFifo, .nice_increment = -20});
+    if (get_scheduling_policy() != SCHED_FIFO) GTEST_SKIP() << "SCHED_FIFO is not permitted";
+    std::thread([] {
+      EXPECT_EQ(get_scheduling_policy(), SCHED_OTHER);
+      EXPECT_GE(getpriority(PRIO_PROCESS, 0), 0);
+    }).join();
+
+    const Time now = read_clock();
+    priority.report_run_time(2 * ThreadPriority::kMaxFifoRunTime, now);
+    EXPECT_EQ(get_scheduling_policy(), SCHED_OTHER);
+    priority.report_run_time(0s, now + ThreadPriority::kDemotionTime / 2);
+    EXPECT_EQ(get_scheduling_policy(), SCHED_OTHER);
+    priority.report_run_time(0s, now + ThreadPriority::kDemotionTime);
+    EXPECT_EQ(get_scheduling_policy(), SCHED_FIFO);
+  }).join();
+}
+
+}  // namespace
+}  // namespace coblob::daemon

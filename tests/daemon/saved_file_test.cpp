@@ -1,0 +1,144 @@
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "base/codec.h"
+#include "daemon/state_directory.h"
+#include "directory_fixture.h"
+
+namespace coblob::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kVersionOffset = 8;
+
+Value make_value(size_t size) {
+  MutableValue value = HeapAllocator().allocate_value(size);
+  for (size_t index = 0; index < size; ++index) value->data()[index] = static_cast<std::byte>(index % 251);
+  return value;
+}
+
+SavedFile make_saved_file(size_t value_size) {
+  const protocol::SavedReplica replica{
+      "header", {{"a", 1, {2, 3}, make_value(value_size), 10s}, {"empty", 4, {}, make_value(0), 1s}, {"null", 5}}};
+  return {"cluster", "node", std::chrono::system_clock::time_point(100s), {77, {8, 9}, {replica, {"no blobs"}}}};
+}
+
+class SavedFileTest : public DirectoryFixture {
+ protected:
+  StateDirectory open_directory() const { return {directory_, "cluster", "node"}; }
+  std::filesystem::path get_file_path() const { return directory_ / "replicas.bin"; }
+
+  std::string save_sample_file() const {
+    open_directory().save_file(make_saved_file(40));
+    return read_file(get_file_path());
+  }
+
+  void parse_bytes(std::string bytes) {
+    const std::shared_ptr<std::FILE> stream(fmemopen(bytes.data(), bytes.size(), "r"), std::fclose);
+    read_saved_file(stream.get(), bytes.size(), allocator_);
+  }
+
+  std::vector<std::string> list_file_names() const {
+    std::vector<std::string> names;
+    for (const auto& entry : std::filesystem::directory_iterator(directory_)) names.push_back(entry.path().filename());
+    std::ranges::sort(names);
+    return names;
+  }
+
+  HeapAllocator allocator_;
+};
+
+TEST_F(SavedFileTest, LoadsWhatWasSaved) {
+  const SavedFile expected = make_saved_file(3 << 20);
+  open_directory().save_file(expected);
+  const SavedFile actual = open_directory().load_file(allocator_);
+  EXPECT_TRUE(encode_object(actual.state) == encode_object(expected.state));
+  EXPECT_EQ(actual.save_time, expected.save_time);
+  EXPECT_EQ(std::filesystem::status(get_file_path()).permissions(), std::filesystem::perms(0600));
+}
+
+TEST_F(SavedFileTest, EncodingChangesOnlyWithTheFormatVersion) {
+  const std::string bytes = save_sample_file();
+  const std::optional<uint64_t> checksum = decode_object<uint64_t>(as_byte_span(bytes).last(sizeof(uint64_t)));
+  EXPECT_EQ(std::pair(kSavedFileVersion, checksum.value()), std::pair(1U, uint64_t{16101637250240583772U}));
+}
+
+TEST_F(SavedFileTest, DetectsEveryFlippedBitAndTruncation) {
+  const std::string bytes = save_sample_file();
+  EXPECT_NO_THROW(parse_bytes(bytes));
+  EXPECT_THROW(parse_bytes(bytes + '\0'), DamagedFileError);
+  for (size_t offset = 0; offset < bytes.size(); ++offset) {
+    EXPECT_THROW(parse_bytes(bytes.substr(0, offset)), DamagedFileError) << offset;
+    for (int bit = 0; bit < 8; ++bit) {
+      std::string damaged_bytes = bytes;
+      damaged_bytes[offset] ^= static_cast<char>(1 << bit);
+      EXPECT_THROW(parse_bytes(damaged_bytes), std::runtime_error) << offset;
+    }
+  }
+}
+
+TEST_F(SavedFileTest, KeepsADamagedFileUnderAnotherName) {
+  std::string bytes = save_sample_file();
+  bytes.pop_back();
+  write_file(get_file_path(), bytes);
+  StateDirectory directory = open_directory();
+  EXPECT_TRUE(directory.load_file(allocator_).state.replicas.empty());
+  EXPECT_FALSE(directory.has_loaded_file());
+  ASSERT_THAT(list_file_names(), testing::ElementsAre("lock", testing::StartsWith("replicas.bin.damaged-")));
+  EXPECT_EQ(read_file(directory_ / list_file_names().back()), bytes);
+}
+
+TEST_F(SavedFileTest, RefusesAndKeepsForeignFiles) {
+  std::string bytes = save_sample_file();
+  EXPECT_THAT([&] { StateDirectory(directory_, "other", "node").load_file(allocator_); },
+              throws_error_with(R"(of cluster "cluster", but this is node "node" of cluster "other")"));
+  EXPECT_THAT([&] { StateDirectory(directory_, "cluster", "other").load_file(allocator_); },
+              throws_error_with(R"(but this is node "other")"));
+  bytes[kVersionOffset] = 99;
+  write_file(get_file_path(), bytes);
+  EXPECT_THAT(
+      [&] { open_directory().load_file(allocator_); },
+      throws_error_with("format version 99, but this coblobd reads version " + std::to_string(kSavedFileVersion)));
+  EXPECT_EQ(read_file(get_file_path()), bytes);
+}
+
+TEST_F(SavedFileTest, FailedSaveKeepsThePreviousFile) {
+  const std::string bytes = save_sample_file();
+  rlimit original_limit{};
+  getrlimit(RLIMIT_FSIZE, &original_limit);
+  const rlimit small_limit{1 << 20, original_limit.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &small_limit);
+  EXPECT_THAT([&] { open_directory().save_file(make_saved_file(1 << 20)); }, throws_error_with("File too large"));
+  setrlimit(RLIMIT_FSIZE, &original_limit);
+  EXPECT_THAT(list_file_names(), testing::ElementsAre("lock", "replicas.bin"));
+  EXPECT_EQ(read_file(get_file_path()), bytes);
+}
+
+TEST_F(SavedFileTest, RemovalDoesNotDeleteALaterSave) {
+  save_sample_file();
+  {
+    StateDirectory directory = open_directory();
+    directory.start_removal();
+    directory.save_file(make_saved_file(1));
+  }
+  EXPECT_TRUE(std::filesystem::exists(get_file_path()));
+  open_directory().start_removal();
+  EXPECT_FALSE(std::filesystem::exists(get_file_path()));
+}
+
+TEST(DowntimeTest, ShortensEachTimeToLiveButKeepsItPositive) {
+  SavedFile file = make_saved_file(1);
+  const std::vector<protocol::SavedBlob>& blobs = file.state.replicas[0].blobs;
+  subtract_downtime(file, file.save_time - 5s);
+  EXPECT_EQ(blobs[0].time_to_live, 10s);
+  subtract_downtime(file, file.save_time + 1s);
+  EXPECT_EQ(blobs[0].time_to_live, 9s);
+  EXPECT_EQ(blobs[1].time_to_live, 1ns);
+  EXPECT_EQ(blobs[2].time_to_live, 0s);
+}
+
+}  // namespace
+}  // namespace coblob::daemon

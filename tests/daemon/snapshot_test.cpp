@@ -1,0 +1,67 @@
+#include <gmock/gmock.h>
+
+#include <boost/pfr/core.hpp>
+#include <nlohmann/json.hpp>
+
+#include "daemon/metrics.h"
+#include "daemon/status_document.h"
+
+namespace coblob::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class SnapshotTest : public testing::Test {
+ protected:
+  DaemonConfig config_;
+  Snapshot snapshot_{config_};
+};
+
+TEST_F(SnapshotTest, EveryCounterIsOneMeasurement) {
+  constexpr uint64_t kFirstValue = 1000;
+  uint64_t end_value = kFirstValue;
+  const auto assign_value = [&](uint64_t& field) { field = end_value++; };
+  boost::pfr::for_each_field(snapshot_.node.counters, assign_value);
+  boost::pfr::for_each_field(snapshot_.transport, assign_value);
+  boost::pfr::for_each_field(snapshot_.worker_server, assign_value);
+  const std::vector<Measurement> measurements = list_measurements(snapshot_);
+  for (uint64_t value = kFirstValue; value < end_value; ++value) {
+    EXPECT_EQ(std::ranges::count(measurements, value, &Measurement::value), 1) << "field " << value - kFirstValue;
+  }
+}
+
+TEST_F(SnapshotTest, DocumentEscapesKeysAndSortsWorkers) {
+  snapshot_.node.hot_keys = {{"a\xff\x1b\n", 7}};
+  snapshot_.node.shards = {{.epoch = 2, .members = {3, 4}, .is_lost = true}, {}};
+  snapshot_.node.nodes = {{.id = 3, .name = "\"", .write_delay = 1500us}};
+  snapshot_.mirror.workers = {{.process_id = 1, .pinned_bytes = 5}, {.process_id = 2, .pinned_bytes = 9}};
+  const auto document = nlohmann::json::parse(format_status_document(snapshot_));
+  EXPECT_EQ(document["most_invalidated_keys"][0]["key"], R"(a\xff\x1b\n)");
+  EXPECT_EQ(document["shards"][0], R"({"epoch":2, "members":[3,4], "is_under_replicated":false, "is_lost":true})"_json);
+  EXPECT_EQ(document["nodes"][0]["name"], "\"");
+  EXPECT_EQ(document["nodes"][0]["write_delay_ms"], 1.5);
+  EXPECT_EQ(document["workers"][0]["pid"], 2);
+  EXPECT_FALSE(nlohmann::json::parse(format_status_summary(snapshot_)).contains("shards"));
+}
+
+TEST_F(SnapshotTest, HistogramBucketsAreCumulativeAndIncludeTheirBound) {
+  for (const Duration latency : {0us, 32us, 33us, 60'000'000us}) snapshot_.writes.latencies.record_duration(latency);
+  const std::string metrics = format_metrics(snapshot_);
+  EXPECT_THAT(metrics, HasSubstr("coblob_write_duration_seconds_bucket{le=\"3.2e-05\"} 2\n"));
+  EXPECT_THAT(metrics, HasSubstr("coblob_write_duration_seconds_bucket{le=\"6.4e-05\"} 3\n"));
+  EXPECT_THAT(metrics, HasSubstr("coblob_write_duration_seconds_bucket{le=\"+Inf\"} 4\n"));
+}
+
+TEST_F(SnapshotTest, ReadinessNeedsALeaseOnEveryShardThatIsNotLost) {
+  protocol::NodeStatus status{.phase = protocol::NodePhase::kServing,
+                              .leased_shard_count = config_.node.cluster.shard_count - 1};
+  EXPECT_TRUE(find_readiness_failure(status, config_.node));
+  status.lost_shard_count = 1;
+  EXPECT_FALSE(find_readiness_failure(status, config_.node));
+  status.phase = protocol::NodePhase::kDraining;
+  EXPECT_EQ(find_readiness_failure(status, config_.node), "draining");
+}
+
+}  // namespace
+}  // namespace coblob::daemon
