@@ -57,7 +57,7 @@ void Daemon::run_until_stopped() {
 
 void Daemon::request_node_id() {
   environment_.allocate_node_id([this](std::optional<NodeId> id, Time /*now*/) {
-    if (stop_signal_count_ > 0) return;
+    if (stage_ != ShutdownStage::kNone) return;
     if (id) return start_node(*id);
     node_id_retry_timer_.expires_after(Duration(draw_random_number() % kMaxNodeIdRetryDelay.count()));
     node_id_retry_timer_.async_wait([this](asio::error_code /*error*/) { request_node_id(); });
@@ -100,7 +100,7 @@ void Daemon::start_worker_server() {
 }
 
 std::optional<Time> Daemon::finish_batch(Time now) {
-  if (!node_) return stop_signal_count_ > 0 ? std::nullopt : std::optional(Time::max());
+  if (!node_) return stage_ != ShutdownStage::kNone ? std::nullopt : std::optional(Time::max());
   Time deadline = node_->advance(now);
   if (node_->get_phase() == NodePhase::kFailed) {
     const std::string note = fmt::format(" (the saved file {} is kept)", state_directory_.get_file_path().string());
@@ -110,25 +110,37 @@ std::optional<Time> Daemon::finish_batch(Time now) {
   worker_server_->flush();
   if (state_directory_.has_loaded_file() && !node_->is_saved_state_needed()) state_directory_.start_removal();
   if (node_->get_phase() == NodePhase::kStopped) return std::nullopt;
-  if (stop_signal_count_ > 0) deadline = std::min(deadline, advance_shutdown(now));
+  deadline = std::min(deadline, advance_shutdown(now));
   return mirror_.run_maintenance(now) ? now : deadline;
 }
 
 void Daemon::handle_stop_signal() {
-  if (++stop_signal_count_ > 1) return;
-  sd_notify(0, "STOPPING=1");
-  if (!node_) return;
-  spdlog::info("received a stop signal: draining");
+  if (stage_ == ShutdownStage::kNone) {
+    spdlog::info("received a stop signal: draining");
+    sd_notify(0, "STOPPING=1");
+    stage_ = ShutdownStage::kDraining;
+    if (node_) node_->start_drain(read_clock());
+  } else if (stage_ == ShutdownStage::kDraining && worker_server_) {
+    spdlog::warn("received another stop signal: ending the drain early");
+    stop_admitting_operations(read_clock());
+  }
+}
+
+void Daemon::stop_admitting_operations(Time now) {
+  worker_server_->start_shutdown();
+  operation_deadline_ = now + kFinalOperationTimeout;
+  stage_ = ShutdownStage::kFinishingOperations;
 }
 
 Time Daemon::advance_shutdown(Time now) {
-  if (!operation_deadline_) {
-    worker_server_->start_shutdown();
-    operation_deadline_ = now + kFinalOperationTimeout;
+  if (stage_ == ShutdownStage::kDraining && node_->is_drain_finished()) {
+    stop_admitting_operations(now);
+    return now;
   }
-  if (node_->get_phase() == NodePhase::kDraining) return Time::max();
-  if (!worker_server_->is_idle() && now < *operation_deadline_) return *operation_deadline_;
-  node_->start_drain(now);
+  if (stage_ != ShutdownStage::kFinishingOperations) return Time::max();
+  if (!worker_server_->is_idle() && now < operation_deadline_) return operation_deadline_;
+  node_->stop(now);
+  stage_ = ShutdownStage::kStoppingNode;
   return now;
 }
 

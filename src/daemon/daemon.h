@@ -23,12 +23,15 @@ class Daemon {
   void run_until_stopped();
 
  private:
+  enum class ShutdownStage : uint8_t { kNone, kDraining, kFinishingOperations, kStoppingNode };
+
   void request_node_id();
   void start_node(NodeId id);
   void start_worker_server();
   std::optional<Time> finish_batch(Time now);
 
   void handle_stop_signal();
+  void stop_admitting_operations(Time now);
   // Returns the time at which to call it again.
   Time advance_shutdown(Time now);
   void save_replicas();
@@ -55,8 +58,8 @@ class Daemon {
   std::optional<protocol::Node> node_;
   std::optional<worker_server::WorkerServer> worker_server_;
 
-  int stop_signal_count_ = 0;
-  std::optional<Time> operation_deadline_;  // Set once the worker server admits no more operations.
+  ShutdownStage stage_ = ShutdownStage::kNone;
+  Time operation_deadline_{};  // Ends kFinishingOperations.
 };
 
 }  // namespace coblob::daemon
