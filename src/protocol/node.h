@@ -34,8 +34,11 @@ class Node final : public OperationService {
   void start_write(WriteOperation operation, Time now, WriteCallback callback) override;
   void start_list(ListOperation operation, Time now, ListCallback callback) override;
 
-  // Moves this node's shards to other nodes, as far as they can take them. The phase then becomes kStopped.
+  // Moves this node's shards to other nodes, as far as they can take them. Operations continue meanwhile.
   void start_drain(Time now);
+  bool is_drain_finished() const;
+  // Fails all pending and later operations and ignores all later frames. The phase becomes kStopped within a second.
+  void stop(Time now);
   // In kStopped: the replicas that the cluster still needs. There are none after a complete drain.
   SavedState export_state(Time now);
   // False once the cluster no longer needs the saved_state given to the constructor, so that its file can be deleted.

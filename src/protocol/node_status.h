@@ -12,7 +12,7 @@ enum class NodePhase : uint8_t {
   kStarting,  // Registering, or waiting for the cluster to be created. Operations wait.
   kServing,
   kDraining,
-  kStopped,  // The drain has ended. The Node ignores all further input; save its replicas and exit.
+  kStopped,  // After Node::stop. Save the replicas and exit.
   kFailed,   // See Node::get_failure_reason.
 };
 

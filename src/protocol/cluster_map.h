@@ -1,0 +1,84 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <unordered_map>
+
+#include "protocol/node_set.h"
+#include "protocol/records.h"
+
+namespace coblob::protocol {
+
+struct NodeLoad {
+  int owned_shard_count = 0;
+  int replica_count = 0;
+};
+
+// This node's view of the records. Each record only moves forward.
+class ClusterMap {
+ public:
+  // Called synchronously after a shard record changed, so that no message of an older epoch is handled after it.
+  using ShardListener = std::function<void(ShardId shard, const ShardRecord& previous)>;
+
+  void set_shard_listener(ShardListener listener) { shard_listener_ = std::move(listener); }
+
+  void apply_cluster(const ClusterRecord& cluster);
+  void apply_nodes(const std::vector<NodeRecord>& records);
+  // Ignores an update that is invalid or not newer.
+  void apply_shard(const ShardUpdate& update);
+  // Declares that every change up to revision has been applied.
+  void set_revision(Revision revision);
+
+  // 0 until the cluster record is known. Shards may be accessed only after that.
+  uint64_t get_cluster_id() const { return cluster_id_; }
+  // The map includes every change up to this revision.
+  Revision get_revision() const { return revision_; }
+
+  const std::vector<ShardUpdate>& get_shards() const { return shards_; }
+  const ShardUpdate& get_update(ShardId shard) const { return shards_[shard]; }
+  const ShardRecord& get_record(ShardId shard) const { return shards_[shard].record; }
+  const NodeSet& get_owners() const { return owners_; }
+  NodeLoad get_load(NodeId node) const;
+
+  // The incarnations that have neither stopped nor been replaced by a restart.
+  const NodeSet& get_roster() const { return roster_; }
+  const std::vector<NodeId>& get_sorted_roster() const { return sorted_roster_; }
+  // The roster in a pseudo-random order that all nodes agree on.
+  const std::vector<NodeId>& get_ranked_roster() const { return ranked_roster_; }
+  // The incarnations that are known to have left the roster.
+  const NodeSet& get_ended_nodes() const { return ended_nodes_; }
+  const NodeSet& get_draining_nodes() const { return draining_nodes_; }
+  // The ended incarnations whose replicas are on disk or loaded by a successor.
+  const NodeSet& get_saved_nodes() const { return saved_nodes_; }
+  // Returns the incarnation that has loaded the saved replicas of node, or else node.
+  NodeId get_successor(NodeId node) const;
+  // Returns the running or silent nodes that may have data of shard, in the order of ShardRecord::get_data_holders.
+  std::vector<NodeId> get_data_sources(ShardId shard) const;
+  // Returns null if node is unknown or has been replaced.
+  const NodeRecord* find_node(NodeId node) const;
+
+ private:
+  void add_load(const ShardRecord& record, int increment);
+  void rebuild_roster();
+
+  ShardListener shard_listener_;
+  uint64_t cluster_id_ = 0;
+  Revision revision_ = 0;
+  std::vector<ShardUpdate> shards_;
+  std::unordered_map<NodeId, NodeLoad> loads_;
+  NodeSet owners_;
+  std::unordered_map<NodeId, NodeRecord> nodes_;
+  std::map<std::string, NodeId> ids_by_name_;
+  std::map<NodeId, NodeId> successors_;
+  NodeSet roster_;
+  std::vector<NodeId> sorted_roster_;
+  std::vector<NodeId> ranked_roster_;
+  NodeSet ended_nodes_;
+  NodeSet draining_nodes_;
+  NodeSet saved_nodes_;
+};
+
+// A pseudo-random number that all nodes agree on.
+uint64_t hash_node(NodeId node, uint64_t seed);
+
+}  // namespace coblob::protocol

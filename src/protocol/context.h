@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/strings/str_cat.h>
+
+#include <random>
+#include <utility>
+
+#include "base/key_hash.h"
+#include "protocol/cluster_map.h"
+#include "protocol/config.h"
+#include "protocol/environment.h"
+#include "protocol/failure_detector.h"
+#include "protocol/node_status.h"
+
+namespace coblob::protocol {
+
+inline constexpr Time kDistantPast{Duration::min() / 2};
+inline constexpr Time kDistantFuture{Duration::max() / 2};
+
+// The holder of a lease counts it short and the grantor counts it long.
+constexpr Duration subtract_drift(Duration duration) { return duration - duration / kClockDriftDivisor; }
+constexpr Duration add_drift(Duration duration) { return duration + duration / kClockDriftDivisor; }
+
+// The state that all components of one Node share.
+struct Context {
+  Context(NodeConfig node_config, Environment& node_environment, Time start_time)
+      : config(std::move(node_config)), environment(node_environment), now(start_time), random(config.random_seed) {}
+
+  // Returns a number that is higher than all earlier ones of this incarnation.
+  uint64_t allocate_id() { return ++last_id; }
+
+  ShardId get_shard(std::string_view key) const { return get_shard_of_hash(hash_key(key), config.cluster.shard_count); }
+
+  Time get_deadline(Duration timeout) const { return now + std::clamp(timeout, Duration::zero(), Duration::max() / 4); }
+
+  // Returns how long to wait for an answer to a message that was sent retry_count times before.
+  Duration get_retry_timeout(uint32_t retry_count) const {
+    return config.suspicion_timeout / 2 * (1 << std::min(retry_count, 3U));
+  }
+
+  // Returns how long to wait before a request that was refused refusal_count times is sent again.
+  static Duration get_backoff(uint32_t refusal_count) { return 2ms * (1 << std::min(refusal_count, 5U)); }
+
+  uint64_t get_free_replica_bytes() const {
+    return config.replica_bytes - std::min(config.replica_bytes, replica_bytes);
+  }
+
+  template <typename... Parts>
+  void write_log(LogLevel level, const Parts&... parts) {
+    environment.write_log(level, absl::StrCat(parts...));
+  }
+
+  const NodeConfig config;
+  Environment& environment;
+  Time now;  // Read after the current event was received.
+  std::mt19937_64 random;
+  ClusterMap map;
+  FailureDetector detector{config, map, now};
+  // Set once the map includes the cluster record and is no older than this node's registration. Until then the node
+  // exchanges only records, because an older map can name a deposed owner.
+  bool has_joined = false;
+  NodeSet incarnations;        // This node and the predecessors whose replicas it has loaded.
+  uint64_t replica_bytes = 0;  // Active replicas and reservations.
+  uint64_t last_id = 0;
+  NodeCounters counters;
+  std::string failure_reason;  // Not empty if this node cannot be part of the cluster.
+};
+
+}  // namespace coblob::protocol

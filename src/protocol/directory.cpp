@@ -1,0 +1,241 @@
+#include "protocol/directory.h"
+
+namespace coblob::protocol {
+namespace {
+
+// After this long without a fetch, the nodes of a pull tree may have evicted the value.
+constexpr Duration kPullTreeLifetime = 2s;
+
+}  // namespace
+
+Directory::Directory(const OwnerServices& services, ShardId shard, Time previous_lease_expiry)
+    : services_(services),
+      context_(services.context),
+      shard_(shard),
+      term_(context_.map.get_record(shard).term),
+      previous_lease_expiry_(previous_lease_expiry),
+      barrier_(previous_lease_expiry) {}
+
+void Directory::serve_fetch(NodeId sender, const FetchRequest& request, const Replica& replica) {
+  FetchReply reply{
+      .id = request.id, .key = request.key, .version = replica.get_commit().version, .source = context_.config.id};
+  // Evicted entries stay until their rounds end, so the hard limit is above the one at which eviction starts.
+  if (entries_.size() >= context_.config.max_directory_entries && !entries_.contains(request.key)) evict_entry();
+  reply.is_cacheable =
+      services_.grantor.may_cache(sender) && entries_.size() <= 2 * size_t{context_.config.max_directory_entries};
+  const auto position =
+      reply.is_cacheable ? register_sharer(sender, request.key, reply.version) : entries_.find(request.key);
+  Entry* entry = position == entries_.end() ? nullptr : &position->second;
+
+  if (const Replica::Blob* blob = replica.find_blob(request.key)) {
+    reply.version = blob->version;
+    reply.payload = blob->payload;
+  } else if (entry != nullptr) {
+    reply.version = entry->absence_version;
+  }
+  if (reply.payload.is_large()) {
+    services_.resolver.retain_value(reply.payload.value, context_.get_retry_timeout(1));
+    if (entry != nullptr) reply.source = choose_pull_source(*entry, reply.payload.id, sender);
+  }
+
+  reply.is_settled = context_.now >= barrier_ && (entry == nullptr || entry->rounds.empty());
+  if (request.is_linearizable && !reply.is_settled) {
+    FetchReply settled_reply = reply;
+    settled_reply.is_settled = true;
+    send_when_settled(request.key, sender, std::move(settled_reply));
+  }
+  services_.router.send_message(sender, std::move(reply));
+}
+
+Directory::Entries::iterator Directory::register_sharer(NodeId sharer, const std::string& key, Version commit_version) {
+  const auto [position, is_new] = entries_.try_emplace(key);
+  Entry& entry = position->second;
+  if (is_new) entry.absence_version = commit_version;
+  // A node that has left the roster gets no further lease.
+  const NodeSet ended_sharers = entry.sharers - context_.map.get_roster();
+  if (!ended_sharers.empty() && context_.now >= previous_lease_expiry_) {
+    entry.sharers -= ended_sharers - services_.grantor.get_lease_holders();
+  }
+  entry.sharers.insert(sharer);
+  all_sharers_.insert(sharer);
+  return position;
+}
+
+void Directory::evict_entry() {
+  auto position = entries_.upper_bound(last_evicted_key_);
+  if (position == entries_.end()) position = entries_.begin();
+  if (position == entries_.end()) return;
+  last_evicted_key_ = position->first;
+  if (position->second.rounds.empty()) prepare_round(position, std::numeric_limits<Version>::max(), std::nullopt);
+}
+
+NodeId Directory::choose_pull_source(Entry& entry, ValueId id, NodeId sharer) {
+  std::unique_ptr<PullTree>& tree = entry.pull_tree;
+  if (!tree || tree->id != id || context_.now - tree->last_pull_time > kPullTreeLifetime) {
+    tree = std::make_unique<PullTree>(PullTree{.id = id, .nodes = {context_.config.id}});
+  }
+  if (std::ranges::count(tree->nodes, sharer) != 0) return context_.config.id;
+  tree->last_pull_time = context_.now;
+  const NodeId parent = tree->nodes[(tree->nodes.size() - 1) / 2];
+  tree->nodes.push_back(sharer);
+  return context_.detector.is_responsive(parent) ? parent : context_.config.id;
+}
+
+void Directory::invalidate_key(const std::string& key, Version version, const Payload& successor) {
+  const auto position = entries_.find(key);
+  if (position == entries_.end()) return;
+  position->second.absence_version = version;
+  prepare_round(position, version, context_.config.refill ? std::optional(successor) : std::nullopt);
+}
+
+void Directory::prepare_round(Entries::iterator position, Version version, std::optional<Payload> successor) {
+  Entry& entry = position->second;
+  if (entry.rounds.empty() || entry.rounds.back().id <= last_sent_round_) {
+    Round round{.id = context_.allocate_id(), .start_time = context_.now, .last_send_time = context_.now};
+    if (!entry.rounds.empty()) round.awaited_nodes = entry.rounds.back().awaited_nodes;
+    open_rounds_.emplace(round.id, position);
+    entry.rounds.push_back(std::move(round));
+  }
+  entry.rounds.back().version = version;
+  entry.rounds.back().awaited_nodes |= std::exchange(entry.sharers, {});
+  entry.successor = std::move(successor);
+}
+
+Invalidation Directory::make_invalidation(Entries::const_iterator position) const {
+  const auto& [key, entry] = *position;
+  return {context_.config.id, shard_, term_, entry.rounds.back().id, key, entry.rounds.back().version, entry.successor};
+}
+
+void Directory::send_new_rounds() {
+  for (auto open = open_rounds_.upper_bound(last_sent_round_); open != open_rounds_.end(); ++open) {
+    last_sent_round_ = open->first;
+    Invalidation invalidation = make_invalidation(open->second);
+    const NodeSet& targets = open->second->second.rounds.back().awaited_nodes;
+    services_.monitor.record_round(invalidation.key, targets.size());
+    if (targets.size() >= context_.config.relay_min_sharers) {
+      invalidation.relay_depth = context_.config.relay_depth;
+      invalidation.relay_timeout = services_.monitor.get_resend_timeout() * 2 / 3;
+    }
+    services_.relay.send_invalidation(std::move(invalidation), targets);
+  }
+}
+
+void Directory::handle_answer(const InvalidationAnswer& answer) {
+  const auto open = open_rounds_.find(answer.round);
+  if (open == open_rounds_.end()) return;
+  Entry& entry = open->second->second;
+  entry.sharers |= answer.kept;
+  for (Round& round : entry.rounds) {
+    if (round.id > answer.round) break;
+    round.awaited_nodes -= answer.answered;
+  }
+  settle_rounds(open->second);
+}
+
+void Directory::settle_rounds(Entries::iterator position) {
+  Entry& entry = position->second;
+  auto round = entry.rounds.begin();
+  for (; round != entry.rounds.end() && round->awaited_nodes.empty(); ++round) {
+    open_rounds_.erase(round->id);
+    services_.monitor.record_latency(context_.now - round->start_time);
+    for (Reply& reply : round->replies) send_after_barrier(std::move(reply));
+  }
+  entry.rounds.erase(entry.rounds.begin(), round);
+  if (entry.rounds.empty()) entry.successor.reset();
+  if (entry.rounds.empty() && entry.sharers.empty()) entries_.erase(position);
+  send_shard_replies();
+}
+
+void Directory::run_timers() {
+  if (context_.now >= barrier_) {
+    for (Reply& reply : std::exchange(barrier_replies_, {})) send_after_barrier(std::move(reply));
+  }
+  if (open_rounds_.empty()) return;
+  send_new_rounds();
+  if (context_.now >= previous_lease_expiry_) drop_expired_sharers();
+  resend_late_rounds();
+}
+
+void Directory::drop_expired_sharers() {
+  const NodeSet lease_holders = services_.grantor.get_lease_holders();
+  std::vector<Entries::iterator> changed_entries;
+  for (const auto& [id, position] : open_rounds_) {
+    auto& [key, entry] = *position;
+    if (id != entry.rounds.back().id) continue;
+    const NodeSet expired_sharers = entry.rounds.back().awaited_nodes - lease_holders;
+    if (expired_sharers.empty()) continue;
+    for (const NodeId sharer : expired_sharers.to_vector())
+      services_.grantor.record_missed_invalidation(sharer, shard_, key);
+    for (Round& round : entry.rounds) round.awaited_nodes -= expired_sharers;
+    changed_entries.push_back(position);
+  }
+  for (const auto position : changed_entries) settle_rounds(position);
+}
+
+// Resends the key's newest round, because an answer to it also covers the earlier ones.
+void Directory::resend_late_rounds() {
+  const Duration timeout = services_.monitor.get_resend_timeout();
+  for (const auto& [id, position] : open_rounds_) {
+    std::vector<Round>& rounds = position->second.rounds;
+    const Duration delay = context_.now - rounds.front().last_send_time;
+    if (delay < timeout) continue;
+    const std::vector<NodeId> late_sharers = rounds.front().awaited_nodes.to_vector();
+    if (!services_.monitor.admit_resends(late_sharers.size())) return;
+    services_.router.multicast_message(late_sharers, make_invalidation(position));
+    for (Round& round : rounds) round.last_send_time = context_.now;
+    for (const NodeId sharer : late_sharers) {
+      services_.router.probe_link(sharer);
+      services_.monitor.record_late_sharer(sharer, delay);
+    }
+  }
+}
+
+void Directory::send_when_settled(const std::string& key, NodeId destination, Message message) {
+  const auto position = entries_.find(key);
+  if (position == entries_.end() || position->second.rounds.empty()) {
+    return send_after_barrier({destination, std::move(message)});
+  }
+  position->second.rounds.back().replies.push_back({destination, std::move(message)});
+}
+
+void Directory::send_when_all_settled(NodeId destination, Message message) {
+  shard_replies_.emplace_back(context_.allocate_id(), Reply{destination, std::move(message)});
+  send_shard_replies();
+}
+
+void Directory::send_shard_replies() {
+  while (!shard_replies_.empty() &&
+         (open_rounds_.empty() || shard_replies_.front().first < open_rounds_.begin()->first)) {
+    send_after_barrier(std::move(shard_replies_.front().second));
+    shard_replies_.pop_front();
+  }
+}
+
+void Directory::send_after_barrier(Reply reply) {
+  if (context_.now < barrier_) return barrier_replies_.push_back(std::move(reply));
+  services_.router.send_message(reply.destination, std::move(reply.message));
+}
+
+std::optional<NodeSet> Directory::get_possible_readers() const {
+  if (context_.now < barrier_) return std::nullopt;
+  return context_.now < previous_lease_expiry_ ? all_sharers_ : all_sharers_ & services_.grantor.get_lease_holders();
+}
+
+NodeSet Directory::get_sharers(const std::string& key) const {
+  const auto position = entries_.find(key);
+  if (position == entries_.end()) return {};
+  const Entry& entry = position->second;
+  return entry.rounds.empty() ? entry.sharers : entry.sharers | entry.rounds.back().awaited_nodes;
+}
+
+NodeSet Directory::get_late_sharers() const {
+  NodeSet late_sharers;
+  for (const auto& [id, position] : open_rounds_) {
+    const Round& round = *std::ranges::lower_bound(position->second.rounds, id, {}, &Round::id);
+    if (context_.now - round.start_time < context_.config.cluster.cache_lease / 2) break;
+    late_sharers |= round.awaited_nodes;
+  }
+  return late_sharers;
+}
+
+}  // namespace coblob::protocol

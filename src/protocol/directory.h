@@ -1,0 +1,106 @@
+#pragma once
+
+#include "protocol/invalidation_relay.h"
+#include "protocol/lease_grantor.h"
+#include "protocol/replica.h"
+#include "protocol/round_monitor.h"
+#include "protocol/value_resolver.h"
+
+namespace coblob::protocol {
+
+// The node-wide components that the owner of each shard uses.
+struct OwnerServices {
+  Context& context;
+  Router& router;
+  LeaseGrantor& grantor;
+  InvalidationRelay& relay;
+  RoundMonitor& monitor;
+  ValueResolver& resolver;
+};
+
+// Tracks the cached copies of one shard for one term, invalidates them, and holds back replies until the state that
+// they reveal is settled.
+//
+// Invariant: a node with a usable copy from this term is among the key's sharers or awaited by its newest round.
+class Directory {
+ public:
+  // Leases from earlier terms expire by previous_lease_expiry.
+  Directory(const OwnerServices& services, ShardId shard, Time previous_lease_expiry);
+
+  void serve_fetch(NodeId sender, const FetchRequest& request, const Replica& replica);
+  // Prepares a round for a committed write. Writes to one key before the next send_new_rounds share a round.
+  void invalidate_key(const std::string& key, Version version, const Payload& successor);
+  void send_new_rounds();
+  void handle_answer(const InvalidationAnswer& answer);
+  void run_timers();
+
+  // Sends message once all writes that have been committed to key are settled.
+  void send_when_settled(const std::string& key, NodeId destination, Message message);
+  // The same for all keys of the shard.
+  void send_when_all_settled(NodeId destination, Message message);
+
+  // Reports that no node has a copy from an earlier term.
+  void release_previous_terms() { barrier_ = kDistantPast; }
+  // Returns the nodes that may be able to read a copy of this or an earlier term, or nullopt if that is not known.
+  std::optional<NodeSet> get_possible_readers() const;
+  NodeSet get_sharers(const std::string& key) const;
+  // Returns the sharers that must get no further lease, so that the rounds which wait for them end.
+  NodeSet get_late_sharers() const;
+  size_t get_entry_count() const { return entries_.size(); }
+
+ private:
+  struct Reply {
+    NodeId destination = kNoNode;
+    Message message;
+  };
+  struct Round {
+    uint64_t id = 0;
+    Version version = 0;
+    NodeSet awaited_nodes;  // A superset of those of the key's earlier rounds.
+    Time start_time;
+    Time last_send_time;
+    std::vector<Reply> replies;
+  };
+  // The nodes that hold or receive one large value; each pulls from its parent in this binary heap.
+  struct PullTree {
+    ValueId id;
+    Time last_pull_time;
+    std::vector<NodeId> nodes;
+  };
+  struct Entry {
+    NodeSet sharers;
+    Version absence_version = 0;  // Constant while the key stays absent, so that readers can compare versions.
+    std::vector<Round> rounds;
+    std::optional<Payload> successor;  // Of the newest round.
+    std::unique_ptr<PullTree> pull_tree;
+  };
+  using Entries = std::map<std::string, Entry>;
+
+  Entries::iterator register_sharer(NodeId sharer, const std::string& key, Version commit_version);
+  void evict_entry();
+  NodeId choose_pull_source(Entry& entry, ValueId id, NodeId sharer);
+  void prepare_round(Entries::iterator position, Version version, std::optional<Payload> successor);
+  Invalidation make_invalidation(Entries::const_iterator position) const;
+  void settle_rounds(Entries::iterator position);
+  void drop_expired_sharers();
+  void resend_late_rounds();
+  void send_after_barrier(Reply reply);
+  void send_shard_replies();
+
+  const OwnerServices services_;
+  Context& context_;
+  const ShardId shard_;
+  const Epoch term_;
+  // Until then a sharer can read this term's copies under a lease of an earlier term, which this node cannot see.
+  const Time previous_lease_expiry_;
+  Time barrier_;  // Until then a sharer can read a copy from an earlier term.
+  Entries entries_;
+  NodeSet all_sharers_;
+  std::string last_evicted_key_;
+  absl::btree_map<uint64_t, Entries::iterator> open_rounds_;
+  uint64_t last_sent_round_ = 0;
+  std::vector<Reply> barrier_replies_;
+  std::deque<std::pair<uint64_t, Reply>> shard_replies_;  // Each waits for the rounds with lower IDs.
+};
+
+}  // namespace coblob::protocol

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "protocol/router.h"
+
+namespace coblob::protocol {
+
+// Spreads wide invalidations through relays and merges the answers on the way back. With depth 1 the roster is a grid:
+// the owner sends to one target in each row, which sends to the other targets of that row. A relay is only an
+// optimization: it passes on partial answers after a timeout, and the owner resends directly to whoever is late.
+class InvalidationRelay {
+ public:
+  InvalidationRelay(Context& context, Router& router) : context_(context), router_(router) {}
+
+  // Sends invalidation to targets through up to invalidation.relay_depth levels of relays.
+  void send_invalidation(Invalidation invalidation, const NodeSet& targets);
+  // Sends invalidation on to its subtree, and own_answer to sender together with the subtree's answers.
+  void relay_invalidation(NodeId sender, Invalidation invalidation, InvalidationAnswer own_answer);
+  // Handles an answer to another owner.
+  void handle_answer(const InvalidationAnswer& answer);
+  void run_timers();
+
+ private:
+  struct RelayedRound {
+    NodeId parent = kNoNode;
+    NodeSet awaited_nodes;
+    InvalidationAnswer answer;
+    Time deadline;
+  };
+
+  std::vector<std::vector<NodeId>> split_targets(const NodeSet& targets, uint32_t relay_depth) const;
+  NodeId choose_relay(const std::vector<NodeId>& group, NodeId owner) const;
+
+  Context& context_;
+  Router& router_;
+  std::map<std::pair<NodeId, uint64_t>, RelayedRound> rounds_;
+};
+
+}  // namespace coblob::protocol

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "base/codec.h"
+#include "base/operations.h"
+
+namespace coblob::protocol {
+
+// A value, or its absence, in a message. A small value travels inline; a large one travels as its ID, and the
+// receiver pulls the bytes.
+struct Payload {
+  Value value;
+  ValueId id;  // Set for a large value.
+  uint32_t size = 0;
+
+  bool is_large() const { return id.origin != kNoNode; }
+  bool is_present() const { return value || is_large(); }
+
+  void encode(Encoder& encoder) const {
+    encoder.write(is_large());
+    if (is_large()) {
+      encoder.write(id);
+      encoder.write(size);
+    } else {
+      encoder.write(value);
+    }
+  }
+
+  void decode(Decoder& decoder) {
+    if (decoder.read<bool>()) {
+      decoder.read(id);
+      decoder.read(size);
+      decoder.require(is_large() && size <= kMaxValueSize);
+    } else {
+      decoder.read(value);
+      size = value ? value->size() : 0;
+    }
+  }
+};
+
+inline Payload make_payload(const Value& value, ValueId id = {}) {
+  return {value, id, static_cast<uint32_t>(value ? value->size() : 0)};
+}
+
+// Identifies a write across all of its attempts.
+struct RequestId {
+  NodeId origin = kNoNode;  // kNoNode for the delete of an expired blob.
+  uint64_t sequence = 0;
+  uint64_t oldest_pending_sequence = 0;  // The origin no longer waits for the result of any earlier write.
+};
+
+struct LogEntry {
+  Version version = 0;
+  RequestId request;
+  WriteOutcome outcome;  // The entry changes the blob only if the status is kOk.
+  std::string key;
+  Payload payload;
+  Duration time_to_live{};
+};
+
+// Entries are numbered from 1. Two logs with the same version at one index are equal up to that index.
+struct LogPosition {
+  uint64_t index = 0;
+  Version version = 0;
+};
+
+// One key of a replica. An absent payload is a tombstone.
+struct BlobState {
+  std::string key;
+  Version version = 0;
+  Payload payload;
+  Duration time_to_live{};
+};
+
+struct WriteResult {
+  uint64_t sequence = 0;
+  WriteOutcome outcome;
+};
+
+// The committed writes of one origin that it may still retry.
+struct OriginResults {
+  NodeId origin = kNoNode;
+  uint64_t oldest_pending_sequence = 0;
+  std::vector<WriteResult> results;
+};
+
+}  // namespace coblob::protocol

@@ -1,0 +1,76 @@
+#include "protocol/log_recovery.h"
+
+namespace coblob::protocol {
+namespace {
+
+// The log of the newest epoch wins, and then the longest.
+void keep_newer_tail(LogTail& newest, LogTail candidate) {
+  const auto get_rank = [](const LogTail& tail) {
+    return std::pair(tail.log_epoch, tail.commit.index + tail.entries.size());
+  };
+  if (get_rank(candidate) > get_rank(newest)) newest = std::move(candidate);
+}
+
+}  // namespace
+
+void LogRecovery::handle_request(NodeId sender, const LogRequest& request) {
+  // After this, the node takes no entry and grants no lease in an earlier epoch.
+  context_.map.apply_shard(request.update);
+  const ShardId id = request.update.shard;
+  if (request.update.record.epoch != context_.map.get_record(id).epoch) {
+    table_.redirect_request(sender, id);
+    return;
+  }
+  LogReply reply{id, request.update.record.epoch, context_.incarnations};
+  if (const LocalShard* shard = table_.find_shard(id)) {
+    for (const Replica* replica : shard->get_replicas()) keep_newer_tail(reply.tail, replica->get_tail());
+  }
+  router_.send_message(sender, std::move(reply));
+}
+
+void LogRecovery::handle_reply(LogReply reply) {
+  const ShardRecord& record = context_.map.get_record(reply.shard);
+  const auto found = recoveries_.find(reply.shard);
+  if (found == recoveries_.end() || reply.epoch != found->second.epoch || reply.epoch != record.epoch) return;
+  Recovery& recovery = found->second;
+  recovery.respondents |= reply.incarnations;
+  keep_newer_tail(recovery.newest_tail, std::move(reply.tail));
+  if (!has_all_commits(recovery, record)) return;
+  table_.install_log(reply.shard, std::move(recovery.newest_tail));
+  recoveries_.erase(found);
+}
+
+// A commit needs every member. So one member of a membership either has all of its commits, or proves there were none.
+bool LogRecovery::has_all_commits(const Recovery& recovery, const ShardRecord& record) const {
+  const NodeSet silent_holders = NodeSet(record.get_data_holders()) - recovery.respondents;
+  Epoch next_first_epoch = record.membership_epoch;
+  for (auto membership = record.history.rbegin(); membership != record.history.rend(); ++membership) {
+    if (recovery.newest_tail.log_epoch >= std::exchange(next_first_epoch, membership->first_epoch)) return true;
+    const NodeSet members(membership->nodes);
+    if (!(members & recovery.respondents).empty()) continue;
+    // Two members commit only entries that a third node has, so all other holders together have those entries.
+    const bool is_covered = members.size() < kReplicaCount && (members - context_.map.get_ended_nodes()).empty() &&
+                            (silent_holders - members).empty();
+    if (!is_covered) return false;
+  }
+  return true;
+}
+
+void LogRecovery::run_timers() {
+  std::erase_if(recoveries_,
+                [this](const auto& entry) { return entry.second.epoch != context_.map.get_record(entry.first).epoch; });
+  for (const auto& [id, shard] : table_.get_shards()) {
+    if (shard.owner || !table_.is_owner(id)) continue;
+    Recovery& recovery = recoveries_[id];
+    if (context_.now < recovery.resend_time) continue;
+    const std::vector<NodeId> targets = (NodeSet(context_.map.get_data_sources(id)) - recovery.respondents).to_vector();
+    if (recovery.epoch != 0) {
+      for (const NodeId target : targets) router_.probe_link(target);
+    }
+    recovery.epoch = context_.map.get_record(id).epoch;
+    recovery.resend_time = context_.now + context_.get_retry_timeout(0);
+    router_.multicast_message(targets, LogRequest{context_.map.get_update(id)});
+  }
+}
+
+}  // namespace coblob::protocol

@@ -1,0 +1,340 @@
+#include "protocol/node.h"
+
+#include "protocol/backfill.h"
+#include "protocol/balancer.h"
+#include "protocol/drain.h"
+#include "protocol/list_gateway.h"
+#include "protocol/log_recovery.h"
+#include "protocol/reconfigurator.h"
+#include "protocol/sharer.h"
+#include "protocol/status_report.h"
+#include "protocol/write_admission.h"
+#include "protocol/write_gateway.h"
+
+namespace coblob::protocol {
+namespace {
+
+// How long a stopping node tries to record its state in etcd.
+constexpr Duration kStopRecordTimeout = 1s;
+
+bool is_valid_key(const std::string& key) { return !key.empty() && key.size() <= kMaxKeySize; }
+
+}  // namespace
+
+// Constructs the components and passes each message and timer tick to the one that handles it.
+class Node::Components {
+ public:
+  Components(NodeConfig config, Environment& environment, CacheStore& cache_store, ValueAllocator& allocator,
+             const SavedState& saved_state, Time now)
+      : context(std::move(config), environment, now),
+        cache(cache_store),
+        router(context, allocator),
+        metadata(context, router, saved_state.cluster_id, saved_state.incarnations),
+        last_tick_time_(now) {
+    context.map.set_shard_listener([this](ShardId shard, const ShardRecord& previous) {
+      if (previous.epoch != 0 && previous.term != context.map.get_record(shard).term) sharer.drop_shard(shard);
+      table.apply_record(shard, previous);
+    });
+    context.incarnations = NodeSet(saved_state.incarnations);
+    context.incarnations.insert(context.config.id);
+    for (const SavedReplica& replica : saved_state.replicas) {
+      if (!table.load_replica(replica))
+        context.failure_reason = "a saved replica is malformed or its shard does not exist";
+    }
+  }
+
+  bool is_running() const { return !stop_time && context.failure_reason.empty(); }
+
+  void handle_local_messages() {
+    while (std::optional<Envelope> envelope = router.take_local_message()) {
+      const NodeId sender = envelope->sender;
+      if (context.map.get_ended_nodes().contains(sender)) continue;
+      std::visit([&](auto& message) { dispatch_message(sender, message); }, envelope->message);
+    }
+  }
+
+  // Returns the time of the next call.
+  Time advance() {
+    // Timers run with other events if they can. An idle node wakes twice per heartbeat interval.
+    const Duration idle_interval = context.config.suspicion_timeout / 8;
+    const Duration elapsed = context.now - last_tick_time_;
+    if (elapsed > 3 * idle_interval) {
+      heartbeats.reset_timeouts();
+      lease_tree.reset_timeouts();
+    }
+    if (elapsed >= idle_interval / 4 || context.now >= lease_tree.get_next_cycle_time()) run_timers();
+    metadata.run_timers();
+    do {
+      handle_local_messages();
+      if (!context.has_joined) break;
+      table.send_batches();
+      heartbeats.send_due_heartbeats();
+    } while (router.has_local_messages());
+
+    if (!context.has_joined) return context.now + idle_interval;
+    const Time heartbeat_time = heartbeats.get_next_send_time();
+    const Time tick_time =
+        heartbeat_time - idle_interval > context.now ? heartbeat_time - idle_interval : heartbeat_time;
+    return std::min(tick_time, lease_tree.get_next_cycle_time());
+  }
+
+  Context context;
+  CacheStore& cache;
+  Router router;
+  MetadataSync metadata;
+  ValueResolver resolver{context, router};
+  LeaseGrantor grantor{context, router};
+  LeaseHolder holder{context, cache};
+  InvalidationRelay relay{context, router};
+  RoundMonitor monitor{context};
+  Handover handover{context, router};
+  ShardTable table{{context, router, grantor, relay, monitor, resolver}, handover};
+  LeaseTree lease_tree{context, router, grantor, holder,
+                       [this](uint64_t cycle) { return table.grant_cache_leases(cycle); }};
+  Heartbeats heartbeats{context, router, table};
+  StagedValues staged_values{context, router, resolver};
+  WriteAdmission admission{context, router, table, staged_values};
+  LogRecovery recovery{context, router, table};
+  Backfill backfill{context, router, table, resolver};
+  Reconfigurator reconfigurator{context, router, table, heartbeats, metadata};
+  Balancer balancer{context, router};
+  Sharer sharer{context, router, cache, holder, resolver};
+  WriteGateway write_gateway{context, router};
+  ListGateway list_gateway{context, router};
+  std::optional<Drain> drain;
+  std::optional<Time> stop_time;
+
+ private:
+  void run_timers() {
+    last_tick_time_ = context.now;
+    handle_local_messages();
+    router.run_timers();
+    resolver.run_timers();
+    sharer.run_timers();
+    write_gateway.run_timers();
+    list_gateway.run_timers();
+    if (drain) drain->run_timers();
+    if (!context.has_joined) return;
+    grantor.run_timers();
+    lease_tree.run_timers();
+    relay.run_timers();
+    monitor.run_timers();
+    table.run_timers();
+    staged_values.run_timers();
+    admission.run_timers();
+    recovery.run_timers();
+    backfill.run_timers();
+    reconfigurator.run_timers();
+    balancer.run_timers(lease_tree.is_first_root());
+  }
+
+  template <typename MessageType>
+  void dispatch_message(NodeId sender, MessageType& message) {
+    if constexpr (requires { message.sender_revision; }) metadata.record_peer_revision(sender, message.sender_revision);
+    if constexpr (std::is_same_v<MessageType, MetadataRequest>) {
+      metadata.handle_request(sender, message);
+    } else if constexpr (std::is_same_v<MessageType, MetadataReply>) {
+      metadata.handle_reply(std::move(message));
+    } else if (context.has_joined) {
+      handle_message(sender, message);
+    }
+  }
+
+  // The router consumes the first two, and dispatch_message the third.
+  void handle_message(NodeId /*sender*/, Forwarded& /*message*/) {}
+  void handle_message(NodeId /*sender*/, LinkProbe& /*message*/) {}
+  void handle_message(NodeId /*sender*/, RevisionNotice& /*message*/) {}
+  void handle_message(NodeId /*sender*/, ShardUpdate& message) { context.map.apply_shard(message); }
+  void handle_message(NodeId sender, LeaseAnnouncement& message) {
+    lease_tree.handle_announcement(sender, std::move(message));
+  }
+  void handle_message(NodeId /*sender*/, LeaseReport& message) { lease_tree.handle_report(message); }
+  void handle_message(NodeId sender, Revocation& message) { sharer.handle_revocation(sender, message); }
+  void handle_message(NodeId sender, RevocationAnswer& message) { grantor.handle_answer(sender, message); }
+  void handle_message(NodeId sender, Heartbeat& message) { heartbeats.handle_heartbeat(sender, message); }
+  void handle_message(NodeId sender, FetchReply& message) { sharer.handle_fetch_reply(sender, std::move(message)); }
+  void handle_message(NodeId /*sender*/, ListReply& message) { list_gateway.handle_reply(std::move(message)); }
+  void handle_message(NodeId /*sender*/, WriteRequest& message) { admission.handle_request(std::move(message)); }
+  void handle_message(NodeId /*sender*/, WriteReply& message) { write_gateway.handle_reply(message); }
+  void handle_message(NodeId /*sender*/, WriteRefusal& message) { write_gateway.handle_refusal(message); }
+  void handle_message(NodeId sender, StageRequest& message) {
+    staged_values.handle_request(sender, std::move(message));
+  }
+  void handle_message(NodeId sender, PreloadRequest& message) { sharer.handle_preload(sender, std::move(message)); }
+  void handle_message(NodeId /*sender*/, PullRelayRequest& message) { resolver.relay_pull(std::move(message)); }
+  void handle_message(NodeId sender, StageReply& message) { admission.handle_stage_reply(sender, message); }
+  void handle_message(NodeId /*sender*/, StageCancellation& message) { staged_values.release_value(message.id); }
+  void handle_message(NodeId sender, SpareRequest& message) { reconfigurator.handle_spare_request(sender, message); }
+  void handle_message(NodeId sender, SpareReply& message) { reconfigurator.handle_spare_reply(sender, message); }
+  void handle_message(NodeId /*sender*/, MoveProposal& message) { reconfigurator.handle_move(message); }
+  void handle_message(NodeId sender, TermNotice& message) { handover.handle_notice(sender, message); }
+  void handle_message(NodeId sender, TermNoticeAnswer& message) { handover.handle_answer(sender, message); }
+  void handle_message(NodeId sender, LogRequest& message) { recovery.handle_request(sender, message); }
+  void handle_message(NodeId sender, BackfillRequest& message) { backfill.handle_request(sender, message); }
+  void handle_message(NodeId sender, BackfillPage& message) { backfill.handle_page(sender, std::move(message)); }
+
+  void handle_message(NodeId sender, FetchRequest& message) {
+    ShardOwner* owner = table.find_owner(message.shard, message.term);
+    if (owner != nullptr && owner->can_serve_reads()) return owner->serve_fetch(sender, message);
+    const Status status = table.redirect_request(sender, message.shard);
+    router.send_message(sender, FetchReply{message.id, std::move(message.key), status});
+  }
+
+  void handle_message(NodeId sender, ListRequest& message) {
+    ShardOwner* owner = table.find_owner(message.shard, message.term);
+    if (owner != nullptr && owner->can_serve_reads()) return owner->serve_list(sender, message);
+    const Status status = table.redirect_request(sender, message.shard);
+    router.send_message(sender, ListReply{message.shard, message.id, {status}});
+  }
+
+  void handle_message(NodeId sender, Invalidation& message) {
+    InvalidationAnswer answer = sharer.apply_invalidation(message);
+    relay.relay_invalidation(sender, std::move(message), std::move(answer));
+  }
+
+  void handle_message(NodeId /*sender*/, InvalidationAnswer& message) {
+    if (message.owner != context.config.id) return relay.handle_answer(message);
+    if (ShardOwner* owner = table.find_owner(message.shard)) owner->get_directory().handle_answer(message);
+  }
+
+  void handle_message(NodeId sender, Append& message) {
+    if (message.synchronization) context.map.apply_shard(*message.synchronization);
+    if (!resolver.resolve_or_redeliver(sender, message, message.entries)) return;
+    for (const LogEntry& entry : message.entries) staged_values.release_value(entry.payload.id);
+    table.handle_append(sender, std::move(message));
+  }
+
+  void handle_message(NodeId sender, AppendReply& message) {
+    if (ShardOwner* owner = table.find_owner(message.shard)) owner->handle_append_reply(sender, message);
+  }
+
+  void handle_message(NodeId /*sender*/, TermRelease& message) {
+    if (ShardOwner* owner = table.find_owner(message.shard, message.term))
+      owner->get_directory().release_previous_terms();
+  }
+
+  void handle_message(NodeId sender, LogReply& message) {
+    if (resolver.resolve_or_redeliver(sender, message, message.tail.entries)) recovery.handle_reply(std::move(message));
+  }
+
+  Time last_tick_time_;
+};
+
+Node::Node(NodeConfig config, Environment& environment, CacheStore& cache, ValueAllocator& allocator,
+           const SavedState& saved_state, Time now)
+    : components_(std::make_unique<Components>(std::move(config), environment, cache, allocator, saved_state, now)) {}
+
+Node::~Node() = default;
+
+Time Node::advance(Time now) {
+  components_->context.now = now;
+  if (components_->is_running()) return components_->advance();
+  if (get_phase() == NodePhase::kDraining) components_->metadata.run_timers();
+  return now + kStopRecordTimeout / 20;
+}
+
+bool Node::receive_frame(NodeId sender, ByteSpan frame, Time now) {
+  components_->context.now = now;
+  if (!components_->is_running()) return true;
+  if (!components_->router.receive_frame(sender, frame)) return false;
+  components_->handle_local_messages();
+  return true;
+}
+
+void Node::report_peer_refused(NodeId peer, Time now) {
+  components_->context.now = now;
+  if (peer != components_->context.config.id) components_->context.detector.record_refusal(peer);
+}
+
+void Node::start_read(ReadOperation operation, Time now, ReadCallback callback) {
+  components_->context.now = now;
+  if (!is_valid_key(operation.key)) return callback({Status::kInvalidArgument});
+  if (!components_->is_running()) return callback({Status::kUnavailable});
+  components_->sharer.start_read(std::move(operation), std::move(callback));
+}
+
+void Node::start_write(WriteOperation operation, Time now, WriteCallback callback) {
+  components_->context.now = now;
+  if (!is_valid_key(operation.key) || (operation.value && operation.value->size() > kMaxValueSize) ||
+      operation.time_to_live < Duration::zero()) {
+    return callback({Status::kInvalidArgument});
+  }
+  if (!components_->is_running()) return callback({Status::kUnavailable});
+  components_->write_gateway.start_write(std::move(operation), std::move(callback));
+}
+
+void Node::start_list(ListOperation operation, Time now, ListCallback callback) {
+  components_->context.now = now;
+  if (operation.limit == 0 || operation.limit > kMaxListLimit || operation.prefix.size() > kMaxKeySize ||
+      operation.start_after.size() > kMaxKeySize) {
+    return callback({Status::kInvalidArgument});
+  }
+  if (!components_->is_running()) return callback({Status::kUnavailable});
+  components_->list_gateway.start_list(std::move(operation), std::move(callback));
+}
+
+void Node::start_drain(Time now) {
+  Components& components = *components_;
+  components.context.now = now;
+  if (components.drain || components.stop_time) return;
+  components.drain.emplace(components.context, components.table, components.lease_tree);
+  components.reconfigurator.start_drain();
+  components.metadata.set_node_state(NodeState::kDraining);
+}
+
+bool Node::is_drain_finished() const { return components_->drain && components_->drain->is_finished(); }
+
+void Node::stop(Time now) {
+  Components& components = *components_;
+  components.context.now = now;
+  if (components.stop_time) return;
+  components.stop_time = now;
+  components.metadata.set_node_state(components.table.get_shards().empty() ? NodeState::kStopped
+                                                                           : NodeState::kStoppedWithSavedState);
+  components.sharer.abort_reads();
+  components.write_gateway.abort_writes();
+  components.list_gateway.abort_lists();
+}
+
+SavedState Node::export_state(Time now) {
+  components_->context.now = now;
+  SavedState state = components_->table.save_replicas();
+  state.cluster_id = components_->metadata.get_cluster_id();
+  return state;
+}
+
+bool Node::is_saved_state_needed() const {
+  NodeSet predecessors = components_->table.get_needed_incarnations();
+  predecessors.erase(components_->context.config.id);
+  return !predecessors.empty();
+}
+
+uint32_t Node::accept_data_loss(Time now) {
+  components_->context.now = now;
+  return components_->context.has_joined ? components_->reconfigurator.reset_lost_shards() : 0;
+}
+
+NodePhase Node::get_phase() const {
+  const Components& components = *components_;
+  if (!get_failure_reason().empty()) return NodePhase::kFailed;
+  if (components.stop_time && (components.metadata.is_node_state_stored() ||
+                               components.context.now >= *components.stop_time + kStopRecordTimeout)) {
+    return NodePhase::kStopped;
+  }
+  if (components.drain || components.stop_time) return NodePhase::kDraining;
+  return components.context.has_joined ? NodePhase::kServing : NodePhase::kStarting;
+}
+
+const std::string& Node::get_failure_reason() const { return components_->context.failure_reason; }
+
+NodeStatus Node::get_status(Time now) {
+  Components& components = *components_;
+  components.context.now = now;
+  NodeStatus status = build_status_report(components.context, components.table, components.holder, components.monitor);
+  status.phase = get_phase();
+  status.staging_bytes = components.write_gateway.get_pending_bytes();
+  status.pending_operation_count = components.write_gateway.get_pending_count() + components.sharer.get_pending_count();
+  return status;
+}
+
+}  // namespace coblob::protocol

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "protocol/heartbeats.h"
+#include "protocol/metadata_sync.h"
+
+namespace coblob::protocol {
+
+// Proposes the next record of each local shard: takes over from a suspected owner, replaces suspected and draining
+// backups, follows the balancer, and records that replication is complete or that data is lost.
+// Any valid successor record is safe, so a wrong suspicion costs only time.
+class Reconfigurator {
+ public:
+  Reconfigurator(Context& context, Router& router, ShardTable& table, const Heartbeats& heartbeats,
+                 MetadataSync& metadata)
+      : context_(context), router_(router), table_(table), heartbeats_(heartbeats), metadata_(metadata) {}
+
+  void handle_spare_request(NodeId sender, const SpareRequest& request);
+  void handle_spare_reply(NodeId sender, const SpareReply& reply);
+  void handle_move(const MoveProposal& move);
+  void start_drain() { is_draining_ = true; }
+  // Proposes a reset of each lost shard and returns their count.
+  uint32_t reset_lost_shards();
+  void run_timers();
+
+ private:
+  // The work on the successor of one epoch.
+  struct Attempt {
+    Epoch epoch = 0;
+    Time start_time;
+    Time next_request_time = kDistantPast;
+    NodeSet asked_spares;
+    NodeSet answered_spares;
+    NodeSet accepted_spares;
+    std::optional<MoveProposal> move;
+  };
+  // A removed backup of a large shard that may only be paused.
+  struct AwaitedReplica {
+    NodeId node = kNoNode;
+    Time removal_time;
+  };
+
+  // Each of these returns false if the shard needs no change of its kind.
+  bool reconfigure_as_owner(ShardId id, LocalShard& shard);
+  bool replace_suspected_backups(ShardId id, const LocalShard& shard);
+  bool record_replication_state(ShardId id, const LocalShard& shard);
+  bool restore_awaited_replica(ShardId id, LocalShard& shard);
+  bool move_voluntarily(ShardId id);
+  bool take_over(ShardId id, const LocalShard& shard);
+
+  void reconfigure_shard(ShardId id, LocalShard& shard);
+  std::optional<Duration> get_takeover_delay(const ShardRecord& record, const LocalShard& shard) const;
+  std::vector<NodeId> get_surviving_members(const ShardRecord& record) const;
+  Attempt& get_attempt(ShardId id);
+  // Adds spares from candidates to nodes and proposes the result. Returns the nodes found if there are too few.
+  std::optional<std::vector<NodeId>> fill_membership(ShardId id, std::vector<NodeId> nodes, NodeSet candidates);
+  void replace_failed_members(ShardId id, const std::vector<NodeId>& survivors);
+  void propose_members(ShardId id, const std::vector<NodeId>& nodes);
+  void propose_record(ShardId id, const ShardRecord& record, uint64_t* success_counter = nullptr);
+
+  Context& context_;
+  Router& router_;
+  ShardTable& table_;
+  const Heartbeats& heartbeats_;
+  MetadataSync& metadata_;
+  bool is_draining_ = false;
+  std::map<ShardId, Attempt> attempts_;
+  std::map<ShardId, Time> next_proposal_times_;  // kDistantFuture while a proposal is in flight.
+  std::map<ShardId, AwaitedReplica> awaited_replicas_;
+};
+
+}  // namespace coblob::protocol

@@ -1,0 +1,80 @@
+// The records in etcd. They are a stored format: a change needs a new kRecordFormatVersion.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/metadata.h"
+#include "protocol/config.h"
+
+namespace coblob::protocol {
+
+inline constexpr uint8_t kRecordFormatVersion = 1;
+inline constexpr size_t kReplicaCount = 3;
+
+// Written once. A shard without a record of its own is in epoch 1 with its initial members.
+struct ClusterRecord {
+  uint64_t cluster_id = 0;
+  ClusterSettings settings;
+  std::vector<NodeId> initial_members;  // kReplicaCount for each shard.
+};
+
+enum class NodeState : uint8_t { kActive, kDraining, kStopped, kStoppedWithSavedState };
+constexpr NodeState get_last_enumerator(NodeState /*tag*/) { return NodeState::kStoppedWithSavedState; }
+
+// The newest incarnation with this name.
+struct NodeRecord {
+  NodeId id = kNoNode;
+  std::string name;
+  std::string address;
+  std::string failure_domain;
+  NodeState state = NodeState::kActive;
+  std::vector<NodeId> predecessors;  // Incarnations whose saved replicas this one has loaded.
+};
+
+struct ShardMember {
+  NodeId node = kNoNode;
+  Epoch join_epoch = 0;  // The node has been a member in every epoch from this one.
+};
+
+// A set of members that lasted from first_epoch until the next Membership began.
+struct Membership {
+  Epoch first_epoch = 0;
+  std::vector<NodeId> nodes;
+};
+
+struct ShardRecord {
+  Epoch epoch = 0;
+  Epoch term = 0;                    // The epoch in which the owner took over.
+  Epoch membership_epoch = 0;        // The first epoch of the current set of members.
+  Epoch reset_epoch = 0;             // The epoch in which the shard was created or a data loss was accepted.
+  std::vector<ShardMember> members;  // The owner is first. With two members the shard is read-only.
+  // Earlier memberships since the shard last had three complete replicas, oldest first. Their nodes keep their data.
+  std::vector<Membership> history;
+  bool is_lost = false;  // The owner cannot find all of the data.
+
+  NodeId get_owner() const { return members.front().node; }
+  std::vector<NodeId> get_nodes() const;
+  // Returns 0 if node is not a member.
+  Epoch get_join_epoch(NodeId node) const;
+  bool has_member(NodeId node) const { return get_join_epoch(node) != 0; }
+  // Returns the members, then the nodes of the history from newest to oldest, each once.
+  std::vector<NodeId> get_data_holders() const;
+  // A replica whose log is from an earlier epoch is obsolete.
+  Epoch get_oldest_needed_epoch() const { return history.empty() ? membership_epoch : history.front().first_epoch; }
+  bool is_fully_replicated() const { return members.size() == kReplicaCount && history.empty(); }
+  bool is_valid() const;
+
+  // Returns the record of the next epoch; nodes.front() is its owner.
+  ShardRecord make_successor(const std::vector<NodeId>& nodes) const;
+  // Like make_successor, but all replicas except the owner's become obsolete.
+  ShardRecord make_reset(const std::vector<NodeId>& nodes) const;
+};
+
+struct ShardUpdate {
+  ShardId shard = 0;
+  Revision revision = 0;
+  ShardRecord record;
+};
+
+}  // namespace coblob::protocol

@@ -1,0 +1,248 @@
+#include "protocol/replica.h"
+
+namespace coblob::protocol {
+namespace {
+
+// Index node, reference count and alignment of one blob; also an upper bound for the fixed fields of an entry.
+constexpr uint64_t kBlobOverheadBytes = 192;
+
+// A stored format. The values of the log entries are the last blobs of the SavedReplica.
+struct SavedHeader {
+  ShardId shard = 0;
+  LogPosition base;
+  LogTail tail;
+  std::vector<OriginResults> results;
+};
+
+uint64_t get_message_bytes(const LogEntry& entry) {
+  return kBlobOverheadBytes + entry.key.size() + (entry.payload.is_large() ? 0 : entry.payload.size);
+}
+
+}  // namespace
+
+uint64_t Replica::get_footprint(const std::string& key, const Payload& payload) {
+  return payload.is_present() ? kBlobOverheadBytes + key.size() + payload.size : 0;
+}
+
+void Replica::release_budget() {
+  if (std::exchange(uses_budget_, false)) context_.replica_bytes -= byte_count_;
+}
+
+void Replica::adjust_byte_count(uint64_t added, uint64_t removed) {
+  byte_count_ += added - removed;
+  if (uses_budget_) context_.replica_bytes += added - removed;
+}
+
+bool Replica::has_reached(LogPosition position) const {
+  if (position.index <= commit_.index) return true;
+  return position.index <= get_last_index() && log_[position.index - commit_.index - 1].version == position.version;
+}
+
+void Replica::append_entry(LogEntry entry) {
+  adjust_byte_count(get_footprint(entry.key, entry.payload), 0);
+  log_message_bytes_ += get_message_bytes(entry);
+  log_.push_back(std::move(entry));
+}
+
+LogEntry Replica::pop_entry() {
+  LogEntry entry = std::move(log_.front());
+  log_.pop_front();
+  adjust_byte_count(0, get_footprint(entry.key, entry.payload));
+  log_message_bytes_ -= get_message_bytes(entry);
+  return entry;
+}
+
+void Replica::discard_log() {
+  while (!log_.empty()) pop_entry();
+}
+
+LogEntry Replica::commit_next_entry() {
+  LogEntry entry = pop_entry();
+  commit_ = {commit_.index + 1, entry.version};
+  if (entry.outcome.status == Status::kOk) {
+    store_blob(entry.key, {entry.version, entry.payload, get_expiry(entry.time_to_live)});
+  }
+  if (const RequestId& request = entry.request; request.origin != kNoNode) {
+    advance_results(request.origin, request.oldest_pending_sequence).outcomes[request.sequence] = entry.outcome;
+  }
+  return entry;
+}
+
+void Replica::commit_through(uint64_t index) {
+  while (commit_.index < index && !log_.empty()) commit_next_entry();
+}
+
+void Replica::store_blob(const std::string& key, Blob blob) {
+  const auto stored = blobs_.try_emplace(key).first;
+  const Blob& previous = stored->second;
+  if (previous.version >= blob.version) return;
+  if (previous.expiry != kDistantFuture) expiries_.erase({previous.expiry, key});
+  if (blob.expiry != kDistantFuture) expiries_.emplace(blob.expiry, key);
+  adjust_byte_count(get_footprint(key, blob.payload), get_footprint(key, previous.payload));
+  if (!blob.payload.is_present() && is_complete()) {
+    blobs_.erase(stored);
+  } else {
+    stored->second = std::move(blob);
+  }
+}
+
+const Replica::Blob* Replica::find_blob(const std::string& key) const {
+  const auto found = blobs_.find(key);
+  return found != blobs_.end() && found->second.payload.is_present() ? &found->second : nullptr;
+}
+
+Version Replica::get_latest_version(const std::string& key) const {
+  const auto entry = std::find_if(log_.rbegin(), log_.rend(), [&](const LogEntry& candidate) {
+    return candidate.outcome.status == Status::kOk && candidate.key == key;
+  });
+  if (entry != log_.rend()) return entry->payload.is_present() ? entry->version : 0;
+  const Blob* blob = find_blob(key);
+  return blob != nullptr ? blob->version : 0;
+}
+
+ListOutcome Replica::list_keys(const ListRequest& request) const {
+  ListOutcome outcome;
+  auto blob = request.start_after < request.prefix ? blobs_.lower_bound(request.prefix)
+                                                   : blobs_.upper_bound(request.start_after);
+  for (; blob != blobs_.end() && blob->first.starts_with(request.prefix); ++blob) {
+    outcome.has_more = outcome.keys.size() >= std::min(request.limit, kMaxListLimit);
+    if (outcome.has_more) break;
+    outcome.keys.push_back({blob->first, blob->second.version, blob->second.payload.size});
+  }
+  return outcome;
+}
+
+std::vector<std::string> Replica::get_expired_keys(size_t limit) const {
+  std::vector<std::string> keys;
+  for (const auto& [expiry, key] : expiries_) {
+    if (expiry > context_.now || keys.size() == limit) break;
+    keys.push_back(key);
+  }
+  return keys;
+}
+
+Time Replica::get_expiry(Duration time_to_live) const {
+  return time_to_live == Duration::zero() ? kDistantFuture : context_.get_deadline(time_to_live);
+}
+
+Duration Replica::get_time_to_live(const Blob& blob) const {
+  return blob.expiry == kDistantFuture ? Duration::zero() : std::max(blob.expiry - context_.now, Duration(1));
+}
+
+std::optional<WriteOutcome> Replica::find_result(const RequestId& request) const {
+  const auto results = results_.find(request.origin);
+  if (results == results_.end()) return std::nullopt;
+  const auto outcome = results->second.outcomes.find(request.sequence);
+  if (outcome == results->second.outcomes.end()) return std::nullopt;
+  return outcome->second;
+}
+
+bool Replica::is_abandoned(const RequestId& request) const {
+  const auto results = results_.find(request.origin);
+  return results != results_.end() && request.sequence < results->second.oldest_pending_sequence;
+}
+
+void Replica::erase_results(const NodeSet& origins) {
+  std::erase_if(results_, [&](const auto& entry) { return origins.contains(entry.first); });
+}
+
+Replica::Results& Replica::advance_results(NodeId origin, uint64_t oldest_pending_sequence) {
+  Results& results = results_[origin];
+  results.oldest_pending_sequence = std::max(results.oldest_pending_sequence, oldest_pending_sequence);
+  results.outcomes.erase(results.outcomes.begin(), results.outcomes.lower_bound(results.oldest_pending_sequence));
+  return results;
+}
+
+std::vector<OriginResults> Replica::export_results() const {
+  std::vector<OriginResults> all_results;
+  for (const auto& [origin, results] : results_) {
+    all_results.push_back({origin, results.oldest_pending_sequence});
+    for (const auto& [sequence, outcome] : results.outcomes) all_results.back().results.push_back({sequence, outcome});
+  }
+  return all_results;
+}
+
+void Replica::merge_results(const std::vector<OriginResults>& all_results) {
+  for (const OriginResults& source : all_results) {
+    Results& results = advance_results(source.origin, source.oldest_pending_sequence);
+    for (const WriteResult& result : source.results) results.outcomes[result.sequence] = result.outcome;
+  }
+}
+
+BackfillPage Replica::read_page(const BackfillRequest& request) const {
+  BackfillPage page{.shard = request.shard, .id = request.id, .is_available = true, .source_base = base_};
+  auto next = blobs_.upper_bound(request.start_after);
+  for (uint64_t page_bytes = 0; next != blobs_.end() && page_bytes <= context_.config.backfill_page_bytes; ++next) {
+    const auto& [key, blob] = *next;
+    const Payload payload = blob.version > request.known_version ? blob.payload : Payload();
+    page.blobs.push_back({key, blob.version, payload, get_time_to_live(blob)});
+    page_bytes += kBlobOverheadBytes + key.size() + payload.size;
+  }
+  page.is_last = next == blobs_.end();
+  if (page.is_last) page.results = export_results();
+  return page;
+}
+
+void Replica::merge_page(const BackfillPage& page, const Replica* known_replica, Version known_version) {
+  for (const BlobState& state : page.blobs) {
+    Blob blob{state.version, state.payload, get_expiry(state.time_to_live)};
+    if (known_replica != nullptr && state.version <= known_version) {
+      const Blob* known_blob = known_replica->find_blob(state.key);
+      blob = known_blob != nullptr ? *known_blob : Blob{state.version};
+    }
+    store_blob(state.key, std::move(blob));
+  }
+  merge_results(page.results);
+}
+
+void Replica::set_base(LogPosition base) {
+  base_ = base;
+  if (is_complete()) absl::erase_if(blobs_, [](const auto& entry) { return !entry.second.payload.is_present(); });
+}
+
+void Replica::accept_loss(Epoch reset_epoch) {
+  set_base({});
+  log_epoch_ = std::max(log_epoch_, reset_epoch);
+}
+
+SavedReplica Replica::save_state(ShardId shard) const {
+  SavedReplica saved;
+  for (const auto& [key, blob] : blobs_) {
+    saved.blobs.push_back({key, blob.version, blob.payload.id, blob.payload.value, get_time_to_live(blob)});
+  }
+  SavedHeader header{shard, base_, get_tail(), export_results()};
+  for (LogEntry& entry : header.tail.entries) {
+    const Payload payload = std::exchange(entry.payload, {});
+    saved.blobs.push_back({entry.key, entry.version, payload.id, payload.value, entry.time_to_live});
+  }
+  saved.header = encode_object(header);
+  return saved;
+}
+
+std::unique_ptr<Replica> Replica::load_state(Context& context, const SavedReplica& saved, ShardId& shard) {
+  std::optional<SavedHeader> header = decode_object<SavedHeader>(as_byte_span(saved.header));
+  if (!header || header->tail.entries.size() > saved.blobs.size()) return nullptr;
+  shard = header->shard;
+  auto replica = std::make_unique<Replica>(context, header->base);
+  replica->log_epoch_ = header->tail.log_epoch;
+  replica->commit_ = header->tail.commit;
+  replica->merge_results(header->results);
+
+  const size_t committed_count = saved.blobs.size() - header->tail.entries.size();
+  for (size_t index = 0; index < saved.blobs.size(); ++index) {
+    const SavedBlob& blob = saved.blobs[index];
+    const Payload payload = make_payload(blob.value, blob.value_id);
+    if (payload.is_large()) context.environment.share_value(payload.id, payload.value);
+    if (index < committed_count) {
+      replica->store_blob(blob.key, {blob.version, payload, replica->get_expiry(blob.time_to_live)});
+    } else {
+      LogEntry& entry = header->tail.entries[index - committed_count];
+      entry.payload = payload;
+      entry.time_to_live = blob.time_to_live;
+      replica->append_entry(std::move(entry));
+    }
+  }
+  return replica;
+}
+
+}  // namespace coblob::protocol

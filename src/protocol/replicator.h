@@ -1,0 +1,56 @@
+#pragma once
+
+#include "protocol/replica.h"
+#include "protocol/router.h"
+
+namespace coblob::protocol {
+
+// The owner's view of its backups for one term: sends them the log and tracks their ownership leases.
+class Replicator {
+ public:
+  // log_source is another node that has held the uncommitted entries of replica, or kNoNode.
+  Replicator(Context& context, Router& router, ShardId shard, Replica& replica, NodeId log_source);
+
+  // Adopts the members of the current record.
+  void start_epoch();
+  void send_new_entries();
+  void handle_reply(NodeId sender, const AppendReply& reply);
+  void run_timers();
+
+  // Returns the highest index that all members hold and that three nodes have held.
+  uint64_t get_committable_index() const;
+  // The entries that the owner started with may have been acknowledged in an earlier term.
+  bool has_committed_inherited_entries() const { return replica_.get_commit().index >= last_inherited_index_; }
+
+  void record_ownership_grant(NodeId backup, Time expiry, uint64_t free_bytes);
+  bool has_ownership_lease() const;
+
+  // Returns the smallest free replica budget among the members.
+  uint64_t get_free_bytes() const;
+  // Returns the members that are known to have a complete replica in this epoch.
+  NodeSet get_complete_members() const;
+
+ private:
+  struct Backup {
+    NodeId node = kNoNode;
+    Time lease_expiry = kDistantPast;
+    uint64_t free_bytes = 0;
+    std::optional<uint64_t> sent_index;          // Unset until the synchronizing Append is sent.
+    std::optional<uint64_t> acknowledged_index;  // Unset until it is answered.
+    bool is_complete = false;
+    Time resend_time = kDistantFuture;
+    uint32_t resend_count = 0;
+  };
+
+  void send_entries(Backup& backup);
+
+  Context& context_;
+  Router& router_;
+  const ShardId shard_;
+  Replica& replica_;
+  const NodeId log_source_;
+  const uint64_t last_inherited_index_;
+  std::vector<Backup> backups_;
+};
+
+}  // namespace coblob::protocol

@@ -1,0 +1,110 @@
+#include "protocol/shard_owner.h"
+
+namespace coblob::protocol {
+namespace {
+
+// Bounds of the uncommitted log, which must fit in one frame.
+constexpr size_t kMaxLogEntries = 1024;
+constexpr uint64_t kMaxLogMessageBytes = 2 << 20;
+constexpr size_t kMaxExpirationsPerTick = 256;
+
+}  // namespace
+
+ShardOwner::ShardOwner(const OwnerServices& services, ShardId shard, Replica& replica, NodeId log_source,
+                       Time previous_lease_expiry)
+    : context_(services.context),
+      shard_(shard),
+      replica_(replica),
+      replicator_(services.context, services.router, shard, replica, log_source),
+      directory_(services, shard, previous_lease_expiry) {
+  for (const LogEntry& entry : replica.get_log())
+    uncommitted_requests_.emplace(entry.request.origin, entry.request.sequence);
+  replicator_.start_epoch();
+}
+
+bool ShardOwner::can_serve_reads() const {
+  return has_all_data() && replicator_.has_committed_inherited_entries() && replicator_.has_ownership_lease();
+}
+
+void ShardOwner::serve_list(NodeId sender, const ListRequest& request) {
+  directory_.send_when_all_settled(sender, ListReply{shard_, request.id, replica_.list_keys(request)});
+}
+
+bool ShardOwner::handle_retry(const WriteRequest& request) {
+  const RequestId& id = request.request;
+  if (uncommitted_requests_.contains({id.origin, id.sequence}) || replica_.is_abandoned(id)) return true;
+  const std::optional<WriteOutcome> outcome = replica_.find_result(id);
+  if (outcome) directory_.send_when_settled(request.key, id.origin, WriteReply{id.sequence, *outcome});
+  return outcome.has_value();
+}
+
+Status ShardOwner::get_write_status() const {
+  const ShardRecord& record = context_.map.get_record(shard_);
+  if (record.is_lost) return Status::kDataLost;
+  if (!has_all_data() || record.members.size() < kReplicaCount) return Status::kUnavailable;
+  if (replica_.get_log().size() >= kMaxLogEntries || replica_.get_log_message_bytes() >= kMaxLogMessageBytes) {
+    return Status::kResourceExhausted;
+  }
+  return Status::kOk;
+}
+
+uint64_t ShardOwner::get_growth_bytes(const WriteRequest& request) const {
+  const Replica::Blob* blob = replica_.find_blob(request.key);
+  const uint64_t new_bytes = Replica::get_footprint(request.key, request.payload);
+  return new_bytes - std::min(new_bytes, blob != nullptr ? Replica::get_footprint(request.key, blob->payload) : 0);
+}
+
+void ShardOwner::order_write(WriteRequest request) {
+  const Version version = get_next_version();
+  const WriteOutcome outcome = decide_outcome(request, version);
+  if (outcome.status != Status::kOk) request.payload = {};
+  uncommitted_requests_.emplace(request.request.origin, request.request.sequence);
+  replica_.append_entry(
+      {version, request.request, outcome, std::move(request.key), std::move(request.payload), request.time_to_live});
+}
+
+Version ShardOwner::get_next_version() const {
+  const Version last_version =
+      replica_.get_log().empty() ? replica_.get_commit().version : replica_.get_log().back().version;
+  return std::max(last_version, make_version(replica_.get_log_epoch(), 0)) + 1;
+}
+
+WriteOutcome ShardOwner::decide_outcome(const WriteRequest& request, Version version) const {
+  if (request.condition == WriteCondition::kNone && request.payload.is_present()) return {Status::kOk, version};
+  const Version current_version = replica_.get_latest_version(request.key);
+  const bool is_absent = current_version == 0;
+  if ((request.condition == WriteCondition::kIfAbsent && !is_absent) ||
+      (request.condition == WriteCondition::kIfVersion && (is_absent || current_version != request.expected_version))) {
+    return {Status::kVersionMismatch, current_version};
+  }
+  if (is_absent && !request.payload.is_present()) return {Status::kNotFound, 0};
+  return {Status::kOk, version};
+}
+
+void ShardOwner::handle_append_reply(NodeId sender, const AppendReply& reply) {
+  replicator_.handle_reply(sender, reply);
+  for (const uint64_t index = replicator_.get_committable_index(); replica_.get_commit().index < index;) {
+    const LogEntry entry = replica_.commit_next_entry();
+    ++context_.counters.writes_committed;
+    uncommitted_requests_.erase({entry.request.origin, entry.request.sequence});
+    if (entry.outcome.status == Status::kOk) directory_.invalidate_key(entry.key, entry.version, entry.payload);
+    if (entry.request.origin == kNoNode) continue;
+    directory_.send_when_settled(entry.key, entry.request.origin, WriteReply{entry.request.sequence, entry.outcome});
+  }
+}
+
+void ShardOwner::send_batches() {
+  replicator_.send_new_entries();
+  directory_.send_new_rounds();
+}
+
+void ShardOwner::run_timers() {
+  replicator_.run_timers();
+  directory_.run_timers();
+  for (std::string& key : replica_.get_expired_keys(kMaxExpirationsPerTick)) {
+    if (get_write_status() != Status::kOk) break;
+    if (replica_.get_latest_version(key) == replica_.find_blob(key)->version) order_write({.key = std::move(key)});
+  }
+}
+
+}  // namespace coblob::protocol

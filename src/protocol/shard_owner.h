@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "protocol/directory.h"
+#include "protocol/replicator.h"
+
+namespace coblob::protocol {
+
+// The owner of one shard for one term: orders writes, commits them, and passes them to the directory.
+class ShardOwner {
+ public:
+  ShardOwner(const OwnerServices& services, ShardId shard, Replica& replica, NodeId log_source,
+             Time previous_lease_expiry);
+
+  Replicator& get_replicator() { return replicator_; }
+  Directory& get_directory() { return directory_; }
+
+  // True if the replica holds every committed write and no other node can be serving the shard.
+  bool can_serve_reads() const;
+  void serve_fetch(NodeId sender, const FetchRequest& request) { directory_.serve_fetch(sender, request, replica_); }
+  void serve_list(NodeId sender, const ListRequest& request);
+
+  // Returns true if request was ordered before. Its reply is then sent when it is settled.
+  bool handle_retry(const WriteRequest& request);
+  // Returns kOk if a write can be ordered now, apart from memory.
+  Status get_write_status() const;
+  // Returns by how much request would increase the size of each replica.
+  uint64_t get_growth_bytes(const WriteRequest& request) const;
+  void order_write(WriteRequest request);
+
+  void handle_append_reply(NodeId sender, const AppendReply& reply);
+  void send_batches();
+  void run_timers();
+
+ private:
+  bool has_all_data() const { return replica_.is_complete() && !context_.map.get_record(shard_).is_lost; }
+  Version get_next_version() const;
+  WriteOutcome decide_outcome(const WriteRequest& request, Version version) const;
+
+  Context& context_;
+  const ShardId shard_;
+  Replica& replica_;
+  Replicator replicator_;
+  Directory directory_;
+  absl::flat_hash_set<std::pair<NodeId, uint64_t>> uncommitted_requests_;
+};
+
+}  // namespace coblob::protocol

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "protocol/handover.h"
+#include "protocol/shard_owner.h"
+
+namespace coblob::protocol {
+
+// This node's part in one shard.
+struct LocalShard {
+  std::unique_ptr<Replica> replica;               // Of the current membership; null until a log has arrived.
+  std::vector<std::unique_ptr<Replica>> retired;  // Of earlier memberships and incarnations. They take no entries.
+  std::unique_ptr<ShardOwner> owner;              // Set if the record names this node as owner and replica is set.
+  NodeId log_source = kNoNode;                    // The owner whose log the replica has.
+  // No other owner up to the known epoch can grant a cache lease or serve a fetch after this time.
+  Time ownership_horizon = kDistantPast;
+  Time recovery_progress_time;
+
+  // Set by the owner and copied to the backups.
+  bool is_backfill_delayed = true;
+  uint8_t complete_replica_count = 0;
+
+  bool is_complete() const { return replica && replica->is_complete(); }
+  // Returns the retired replicas, oldest first, and then the active one.
+  std::vector<Replica*> get_replicas() const;
+};
+
+// The shards of which this node is a member or has data. Roles change only in apply_record, so a node acts in an epoch
+// until it learns of the next, whoever proposed that.
+class ShardTable {
+ public:
+  ShardTable(const OwnerServices& services, Handover& handover)
+      : services_(services), context_(services.context), handover_(handover) {}
+
+  // Returns false if saved is malformed.
+  bool load_replica(const SavedReplica& saved);
+  SavedState save_replicas() const;
+  // Returns those of Context::incarnations that a recovery may have to ask.
+  NodeSet get_needed_incarnations() const;
+  void apply_record(ShardId id, const ShardRecord& previous);
+  // Starts to own a shard of which this node had no log.
+  void install_log(ShardId id, LogTail tail);
+
+  // The payloads of append must be resolved.
+  void handle_append(NodeId sender, Append append);
+  void send_append_reply(ShardId id);
+
+  std::map<ShardId, LocalShard>& get_shards() { return shards_; }
+  LocalShard* find_shard(ShardId id);
+  ShardOwner* find_owner(ShardId id);
+  // Returns null unless this node owns the shard in term.
+  ShardOwner* find_owner(ShardId id, Epoch term);
+  bool is_owner(ShardId id) const { return context_.map.get_record(id).get_owner() == context_.config.id; }
+  // Sends the shard's record to a node whose request this one cannot serve, and returns the status for the refusal.
+  Status redirect_request(NodeId sender, ShardId id);
+  // Increases whenever the record of a local shard changes.
+  uint64_t get_change_count() const { return change_count_; }
+
+  // Returns this node's report for a lease cycle.
+  LeaseSummary grant_cache_leases(uint64_t cycle);
+  void send_batches();
+  void run_timers();
+
+ private:
+  void start_term(ShardId id, LocalShard& shard);
+  void end_term(ShardId id, LocalShard& shard, const ShardRecord& previous);
+  void synchronize_replica(LocalShard& shard, NodeId owner, const Append& append);
+  void create_replica(LocalShard& shard, LogPosition base);
+
+  const OwnerServices services_;
+  Context& context_;
+  Handover& handover_;
+  std::map<ShardId, LocalShard> shards_;
+  uint64_t change_count_ = 0;
+  NodeSet long_ended_nodes_;
+  Time next_result_cleanup_time_ = kDistantPast;
+};
+
+}  // namespace coblob::protocol

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "protocol/lease_holder.h"
+#include "protocol/shard_table.h"
+
+namespace coblob::protocol {
+
+// Returns the parts of NodeStatus that describe nodes, shards and replicas.
+NodeStatus build_status_report(const Context& context, ShardTable& table, const LeaseHolder& leases,
+                               const RoundMonitor& monitor);
+
+}  // namespace coblob::protocol
