@@ -8,3 +8,5 @@ add_library(coblob_protocol STATIC
   staged_values.cpp write_admission.cpp write_gateway.cpp)
 target_link_libraries(coblob_protocol PUBLIC
   coblob_base absl::btree absl::flat_hash_map absl::flat_hash_set absl::inlined_vector absl::strings)
+# GCC 12 reports the unused storage of an empty absl::InlinedVector as uninitialized.
+target_compile_options(coblob_protocol PUBLIC $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized -Wno-uninitialized>)
