@@ -103,6 +103,8 @@ bool Cache::insert_entry(std::unique_ptr<Entry> entry) {
   auto& shard_entries = get_shard_entries(*entry);
   entry->index_in_shard = shard_entries.size();
   shard_entries.push_back(std::move(entry));
+  // The policy must know the reads of an entry before the entry leaves its queue of new items.
+  if (inserted_bytes_since_drain_ > budget_ / 64) drain_read_logs();
   return true;
 }
 
@@ -149,17 +151,17 @@ void Cache::republish_block(const Block& block) {
 
 bool Cache::is_value_shared(const EvictionItem& item) const {
   const std::shared_ptr<Block>& value = static_cast<const Entry&>(item).value;
-  return value.use_count() > 1 && value.get() != incoming_block_;
+  return item.value_bytes > item.metadata_bytes && value.use_count() > 1 && value.get() != incoming_block_;
 }
 
 bool Cache::evict_entries() {
   for (int count = 0; count < kMaxEvictionsPerCall; ++count) {
     arena_.collect_released_blocks();
+    if (index_.get_entry_count() == 0) return false;
     if (!policy_.is_over_budget() && !index_.is_overloaded() && !arena_.is_overcommitted()) return false;
-    // The policy must know the reads of an entry before the entry leaves its queue of new items.
-    if (inserted_bytes_since_drain_ > budget_ / 64) drain_read_logs();
+
     EvictionItem* victim = policy_.select_victim([this](const EvictionItem& item) { return is_value_shared(item); });
-    if (victim == nullptr) return false;
+    if (victim == nullptr) continue;
     // Evicting a shared value frees only its metadata, which is not in the arena.
     if (!policy_.is_over_budget() && !index_.is_overloaded() && is_value_shared(*victim)) return false;
     remove_entry(static_cast<Entry&>(*victim));
@@ -171,7 +173,7 @@ bool Cache::evict_entries() {
 void Cache::run_periodic_work(Time now) {
   read_rates_.advance_time(now);
   drain_read_logs();
-  policy_.review_shared_items(kSharedReviewCount, [this](const EvictionItem& item) { return is_value_shared(item); });
+  policy_.review_sharing(kSharedReviewCount, [this](const EvictionItem& item) { return is_value_shared(item); });
 }
 
 void Cache::drain_read_logs() {

@@ -10,15 +10,16 @@ namespace {
 constexpr uint64_t kNewQueueDivisor = 32;
 constexpr float kInitialReadCount = 0.125;
 constexpr uint64_t kGhostsPerItem = 4;
-// An epoch lasts for this many evictions, or this many reads, per item.
-constexpr double kEvictionsPerEpoch = 4;
+// An epoch lasts for this many misses of known keys, or this many hits, per item. A scan of new keys ages nothing.
+constexpr double kRepeatedMissesPerEpoch = 4;
 constexpr double kReadsPerEpoch = 256;
 // The value size whose transfer takes as long as the round trips of a miss.
 constexpr double kBytesPerRoundTrip = 256 << 10;
 
 constexpr uint64_t kMinGhostCount = 4096;
 constexpr uint64_t kMinItemsPerEpoch = 256;
-constexpr int kMaxCandidateCount = 256;
+constexpr int kMaxCandidateCount = 8;
+constexpr int kMaxPromotionCount = 256;
 
 // The base-2 logarithm of the benefit per byte. Adding the epoch makes ranks of different epochs comparable.
 double compute_rank(const EvictionItem& item) {
@@ -44,10 +45,11 @@ void EvictionPolicy::insert_item(EvictionItem& item) {
   const bool is_known = ghost.fingerprint == get_fingerprint(item.key_hash);
   item.frequency = is_known ? ghost.frequency : Frequency{};
   add_reads(item.frequency, is_known ? 1 : kInitialReadCount);
+  if (is_known) advance_age(1 / kRepeatedMissesPerEpoch);
 
   const uint64_t new_queue_budget = budget_ / kNewQueueDivisor;
   enqueue_item(item, item.value_bytes < new_queue_budget ? kNew : kMain);
-  for (int count = 0; count < kMaxCandidateCount && queues_[kNew].charged_bytes > new_queue_budget; ++count) {
+  for (int count = 0; count < kMaxPromotionCount && queues_[kNew].charged_bytes > new_queue_budget; ++count) {
     requeue_item(*get_first_item(kNew), kMain);
   }
 }
@@ -72,29 +74,35 @@ void EvictionPolicy::record_reads(EvictionItem& item, float read_count) {
 }
 
 EvictionItem* EvictionPolicy::select_victim(SharingTest is_shared) {
-  advance_age(1 / kEvictionsPerEpoch);
   if (queues_[kShared].charged_bytes > budget_ / 2) return get_first_item(kShared);
-  EvictionItem* victim = nullptr;
-  for (int count = 0; count < kMaxCandidateCount && !queues_[kMain].items.empty(); ++count) {
-    EvictionItem& item = *get_first_item(kMain);
-    if (item.value_bytes > item.metadata_bytes && is_shared(item)) {
-      requeue_item(item, kShared);
-      continue;
+  for (int count = 0; count < kMaxCandidateCount; ++count) {
+    EvictionItem* item = get_first_item(kMain);
+    if (item == nullptr) return get_first_item(queues_[kNew].items.empty() ? kShared : kNew);
+    if (is_shared(*item)) {
+      requeue_item(*item, kShared);
+    } else if (compute_rank(*item) > item->rank) {
+      requeue_item(*item, kMain);
+    } else {
+      return item;
     }
-    if (compute_rank(item) <= item.rank) return &item;
-    requeue_item(item, kMain);
-    if (victim == nullptr || item.rank < victim->rank) victim = &item;
   }
-  for (const QueueIndex queue_index : {kMain, kNew, kShared}) {
-    if (victim == nullptr) victim = get_first_item(queue_index);
-  }
-  return victim;
+  return nullptr;
 }
 
-void EvictionPolicy::review_shared_items(size_t max_count, SharingTest is_shared) {
+void EvictionPolicy::review_sharing(size_t max_count, SharingTest is_shared) {
   for (size_t count = std::min<size_t>(max_count, queues_[kShared].items.size()); count > 0; --count) {
     EvictionItem& item = *get_first_item(kShared);
     requeue_item(item, is_shared(item) ? kShared : kMain);
+  }
+  if (get_charged_bytes() < budget_ / 2) return;
+  for (size_t count = 0; count < max_count; ++count) {
+    const auto position = queues_[kMain].items.upper_bound(review_cursor_);
+    if (position == queues_[kMain].items.end()) {
+      review_cursor_.first = -HUGE_VAL;
+      return;
+    }
+    review_cursor_ = *position;
+    if (is_shared(*review_cursor_.second)) requeue_item(*review_cursor_.second, kShared);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 
 #include "platform/shared_memory.h"
@@ -43,10 +44,10 @@ class EvictionPolicy {
   void set_value_bytes(EvictionItem& item, uint32_t value_bytes);
   void record_reads(EvictionItem& item, float read_count);
 
-  // Returns the item to evict next, or null if there is none. The caller erases it.
+  // Returns the item to evict next, which the caller erases, or null if a bounded search has not found it yet.
   EvictionItem* select_victim(SharingTest is_shared);
-  // Tests up to max_count uncharged values, and charges those that have lost their other owners.
-  void review_shared_items(size_t max_count, SharingTest is_shared);
+  // Tests the next max_count charged and uncharged values for other owners.
+  void review_sharing(size_t max_count, SharingTest is_shared);
 
   uint64_t get_charged_bytes() const;
   bool is_over_budget() const { return get_charged_bytes() > budget_; }
@@ -76,6 +77,7 @@ class EvictionPolicy {
 
   uint64_t budget_;
   std::array<Queue, kQueueCount> queues_;
+  std::pair<double, EvictionItem*> review_cursor_{-HUGE_VAL, nullptr};
   uint64_t enqueue_count_ = 0;
   uint32_t epoch_ = 0;
   double age_in_epoch_ = 0;

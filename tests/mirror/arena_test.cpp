@@ -1,0 +1,141 @@
+#include <gtest/gtest.h>
+
+#include <random>
+#include <thread>
+
+#include "test_mirror.h"
+
+namespace coblob::mirror {
+namespace {
+
+constexpr MirrorConfig kSmallConfig{.memory_bytes = 32 * kMiB, .cache_bytes = 4 * kMiB, .poison_freed_values = true};
+
+MutableValue make_filled_value(MirrorWriter& writer, size_t size, size_t seed) {
+  MutableValue value = writer.allocate_value(size);
+  std::memset(value->data(), static_cast<int>(seed % kPoisonByte), size);
+  return value;
+}
+
+bool has_fill(const Value& value, size_t seed) {
+  const std::byte* data = value->data();
+  return data[0] == static_cast<std::byte>(seed % kPoisonByte) && std::memcmp(data, data + 1, value->size() - 1) == 0;
+}
+
+// Fills 28 MiB and releases every second value.
+std::vector<Value> fragment_arena(MirrorWriter& writer, size_t value_size, size_t hole_size) {
+  std::vector<Value> values;
+  std::vector<Value> released_values;
+  while ((values.size() + 1) * (value_size + hole_size) <= 28 * kMiB) {
+    released_values.push_back(writer.allocate_value(hole_size));
+    values.push_back(make_filled_value(writer, value_size, values.size()));
+  }
+  return values;
+}
+
+void expect_resident_and_intact(MirrorWriter& writer, const std::vector<Value>& values) {
+  EXPECT_EQ(writer.collect_statistics().overflow_bytes, 0U);
+  for (size_t index = 0; index < values.size(); ++index) ASSERT_TRUE(has_fill(values[index], index)) << index;
+}
+
+TEST(Compaction, MakesRoomForALargeValue) {
+  // The values of 3 MiB fit in no hole, so they move through private memory.
+  for (const auto& [value_size, hole_size] : {std::pair{4 * kKiB, 4 * kKiB}, std::pair{3 * kMiB, 2 * kMiB}}) {
+    TestMirror mirror(kSmallConfig);
+    std::vector<Value> values = fragment_arena(mirror.writer, value_size, hole_size);
+    values.push_back(make_filled_value(mirror.writer, 14 * kMiB, values.size()));
+    EXPECT_EQ(mirror.writer.collect_statistics().overflow_bytes, 14 * kMiB);
+    mirror.finish_maintenance();
+    expect_resident_and_intact(mirror.writer, values);
+  }
+}
+
+TEST(Compaction, RepublishesMovedEntriesAndRespectsPinsAndLocks) {
+  TestMirror mirror(kSmallConfig);
+  Value first_value = mirror.writer.allocate_value(4 * kKiB);
+  const std::string long_key(100, 'k');
+  mirror.store_text(long_key, "moved");
+  mirror.store_text("pinned", "pinned");
+  const std::byte* old_address = mirror.writer.find_entry(long_key)->value->data();
+  const PinnedValue pinned = mirror.worker.pin_value("pinned");
+  std::vector<Value> values = fragment_arena(mirror.writer, 4 * kKiB, 4 * kKiB);
+  const AddressLock lock(values[10]);
+  const std::byte* locked_address = values[10]->data();
+  first_value.reset();
+
+  values.push_back(make_filled_value(mirror.writer, 10 * kMiB, values.size()));
+  mirror.finish_maintenance();
+  expect_resident_and_intact(mirror.writer, values);
+  EXPECT_NE(mirror.writer.find_entry(long_key)->value->data(), old_address);
+  EXPECT_EQ(mirror.worker.read_text(long_key), "moved");
+  EXPECT_EQ(get_text(pinned), "pinned");
+  EXPECT_EQ(values[10]->data(), locked_address);
+}
+
+TEST(Compaction, KeepsAWriteMadeDuringAMove) {
+  TestMirror mirror({.memory_bytes = 256 * kMiB});
+  Value first_value = mirror.writer.allocate_value(128 * kMiB);
+  const MutableValue value = make_filled_value(mirror.writer, 128 * kMiB, 0);
+  first_value.reset();
+  while (mirror.writer.collect_statistics().moved_bytes == 0) mirror.writer.run_maintenance(mirror.now);
+  ASSERT_NE(mirror.writer.collect_statistics().overflow_bytes, 0U);
+  value->data()[0] = std::byte{1};
+  mirror.finish_maintenance();
+  EXPECT_EQ(mirror.writer.collect_statistics().overflow_bytes, 0U);
+  EXPECT_EQ(value->data()[0], std::byte{1});
+}
+
+TEST(Compaction, KeepsANearlyFullArenaUsableUnderChurn) {
+  TestMirror mirror(kSmallConfig);
+  std::mt19937_64 random(1);
+  std::vector<Value> values;
+  for (size_t index = 0; index < 200; ++index) values.push_back(make_filled_value(mirror.writer, 1, index));
+  size_t total_size = values.size();
+  for (int step = 0; step < 3000; ++step) {
+    const size_t index = random() % values.size();
+    const size_t size = draw_log_uniform(random, 1, 8 * kMiB);
+    if (total_size + size - values[index]->size() > 29 * kMiB) continue;
+    total_size += size - values[index]->size();
+    values[index] = make_filled_value(mirror.writer, size, index);
+    mirror.now += std::chrono::milliseconds(10);
+    mirror.writer.run_maintenance(mirror.now);
+  }
+  mirror.finish_maintenance();
+  mirror.finish_maintenance();  // The sweep in progress may have started behind the free extents.
+  EXPECT_GT(mirror.writer.collect_statistics().moved_bytes, 0U);
+  expect_resident_and_intact(mirror.writer, values);
+}
+
+TEST(Arena, CopiesHeapValuesIn) {
+  TestMirror mirror;
+  HeapAllocator heap;
+  const std::string large_text(8 * kMiB, 'v');
+  ASSERT_TRUE(mirror.writer.store_entry("key", {1, make_value(heap, "small")}));
+  EXPECT_EQ(mirror.worker.read_text("key"), "small");
+  ASSERT_TRUE(mirror.writer.store_entry("key", {2, make_value(heap, large_text)}));
+  EXPECT_EQ(mirror.worker.look_up("key"), LookupResult::kMiss);
+  mirror.finish_maintenance();
+  EXPECT_TRUE(mirror.worker.read_text("key") == large_text);
+}
+
+TEST(Arena, OneValueCanBeStoredUnderTwoKeys) {
+  TestMirror mirror;
+  mirror.store_text("first", "value");
+  ASSERT_TRUE(mirror.writer.store_entry("second", *mirror.writer.find_entry("first")));
+  mirror.writer.erase_entry("first");
+  mirror.finish_maintenance();
+  EXPECT_EQ(mirror.worker.read_text("second"), "value");
+}
+
+TEST(Arena, ValuesAreReleasedOnAnyThreadAndOutliveTheWriter) {
+  Value survivor;
+  {
+    MirrorWriter writer(kSmallConfig);
+    std::thread([value = writer.allocate_value(kMiB)]() mutable { value.reset(); }).join();
+    EXPECT_EQ(writer.collect_statistics().value_bytes, 0U);
+    survivor = make_filled_value(writer, kMiB, 1);
+  }
+  EXPECT_TRUE(has_fill(survivor, 1));
+}
+
+}  // namespace
+}  // namespace coblob::mirror

@@ -1,0 +1,219 @@
+#include <gmock/gmock.h>
+#include <sys/mman.h>
+
+#include <future>
+#include <map>
+#include <random>
+
+#include "mirror/mirror_file.h"
+#include "test_mirror.h"
+
+namespace coblob::mirror {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+TEST(Lookup, ReturnsAlignedValuesOfEverySize) {
+  TestMirror mirror({.memory_bytes = 512 * kMiB, .cache_bytes = 300 * kMiB});
+  for (const size_t size : {size_t{0}, size_t{1}, size_t{64}, size_t{65}, 3 * kMiB, kMaxValueSize}) {
+    const std::string text(size, 'v');
+    ASSERT_TRUE(mirror.store_text("key", text));
+    const PinnedValue value = mirror.worker.pin_value("key");
+    ASSERT_NE(value.pin, nullptr);
+    EXPECT_TRUE(get_text(value) == text);
+    EXPECT_EQ(value.version, mirror.last_version);
+    EXPECT_EQ(reinterpret_cast<uintptr_t>(value.data) % 64, 0U);
+    release_pin(value.pin);
+  }
+}
+
+TEST(Lookup, ComparesEveryKeyByteWhenHashesCollide) {
+  TestMirror mirror;
+  for (const size_t size : {1, 7, 8, 9, 31, 39, 40, 41, 1024}) {
+    const std::string key(size, '\0');
+    ASSERT_TRUE(mirror.store_text(key, "value"));
+    EXPECT_EQ(mirror.worker.read_text(key), "value");
+    for (size_t index = 0; index < size; ++index) {
+      std::string other_key = key;
+      other_key[index] = 1;
+      PinnedValue value;
+      EXPECT_EQ(mirror.worker.reader.find_value({other_key, hash_key(key)}, {}, value), LookupResult::kMiss);
+    }
+  }
+}
+
+TEST(Lookup, MissesOnInvalidKeys) {
+  TestMirror mirror;
+  for (const std::string& key : {std::string(), std::string(kMaxKeySize + 1, 'k')}) {
+    EXPECT_FALSE(mirror.store_text(key, "value"));
+    EXPECT_EQ(mirror.worker.look_up(key), LookupResult::kMiss);
+  }
+}
+
+TEST(Lookup, ReportsCachedAbsenceWithItsVersion) {
+  TestMirror mirror;
+  mirror.store_text("key", "value");
+  mirror.writer.store_entry("key", {.version = 7});
+  PinnedValue value;
+  EXPECT_EQ(mirror.worker.reader.find_value(make_hashed_key("key"), {}, value), LookupResult::kAbsent);
+  EXPECT_EQ(value.version, 7U);
+  EXPECT_FALSE(mirror.worker.reader.has_pins());
+}
+
+TEST(Lookup, AppliesMinVersionAndSettledState) {
+  TestMirror mirror;
+  for (const Value& value : {Value(), Value(make_value(mirror.writer, "value"))}) {
+    const LookupResult hit = value ? LookupResult::kFound : LookupResult::kAbsent;
+    mirror.writer.store_entry("key", {5, value});
+    EXPECT_EQ(mirror.worker.look_up("key", {.min_version = 5}), hit);
+    EXPECT_EQ(mirror.worker.look_up("key", {.min_version = 6}), LookupResult::kMiss);
+    EXPECT_EQ(mirror.worker.look_up("key", {.is_linearizable = true}), LookupResult::kMiss);
+    mirror.writer.store_entry("key", {5, value, true});
+    EXPECT_EQ(mirror.worker.look_up("key", {.is_linearizable = true}), hit);
+  }
+}
+
+TEST(Lookup, NeedsTheCommonLeaseOrThatOfTheShard) {
+  MirrorWriter writer({.shard_count = 2});
+  TestWorker worker(writer);
+  writer.store_entry("key", {1, make_value(writer, "value")});
+  const ShardId shard = get_shard_of_hash(hash_key("key"), 2);
+  writer.extend_all_leases(read_clock());
+  writer.extend_shard_lease(1 - shard, Time::max());
+  EXPECT_EQ(worker.look_up("key"), LookupResult::kMiss);
+
+  const Time deadline = read_clock() + 1h;
+  writer.extend_shard_lease(shard, deadline);
+  writer.extend_shard_lease(shard, Time());
+  EXPECT_EQ(worker.look_up("key"), LookupResult::kFound);
+  EXPECT_EQ(worker.reader.get_lease_deadline(hash_key("key")), deadline);
+
+  writer.extend_all_leases(deadline);
+  EXPECT_EQ(TestWorker(writer, 2, 2h).look_up("key"), LookupResult::kMiss);
+}
+
+TEST(Lookup, EndsWhenTheDaemonDiedDuringAnUpdate) {
+  const MirrorFile file({});
+  file.get_header().common_lease_deadline = Time::max();
+  auto* slots = reinterpret_cast<IndexSlot*>(file.get_address(file.get_header().index_offset));
+  IndexSlot& slot = slots[get_home_slot(hash_key("k"), file.get_header().bucket_count)];
+  slot.key[0] = 'k';
+  slot.state = slot_state::kWriting | 1;
+  MirrorReader reader(file.get_descriptor(), create_worker_region().get());
+  PinnedValue value;
+  EXPECT_EQ(reader.find_value(make_hashed_key("k"), {}, value), LookupResult::kMiss);
+}
+
+TEST(Lookup, AgreesWithAMapWhileTheIndexGrows) {
+  TestMirror mirror;
+  std::map<std::string, std::optional<std::string>> expected;
+  std::mt19937 random(1);
+  for (int step = 0; step < 100'000; ++step) {
+    const uint32_t index = random() % 40'000;
+    const std::string key = make_key(index) + std::string(index % 50, '.');
+    ASSERT_EQ(mirror.worker.read_text(key), expected[key]);
+    ASSERT_EQ(mirror.writer.find_entry(key).has_value(), expected[key].has_value());
+    if (random() % 4 == 0) {
+      mirror.writer.erase_entry(key);
+      expected[key].reset();
+    } else {
+      ASSERT_TRUE(mirror.store_text(key, expected[key].emplace(std::to_string(step))));
+    }
+  }
+  for (const auto& [key, text] : expected) {
+    mirror.worker.reader.prefetch_values(std::array{make_hashed_key(key)});
+    ASSERT_EQ(mirror.worker.read_text(key), text);
+  }
+}
+
+TEST(Lookup, MissesOnlyOnTheKeysOfAnErasedShard) {
+  TestMirror mirror({.shard_count = 4});
+  for (int index = 0; index < 200; ++index) mirror.store_text(make_key(index), "value");
+  const size_t value_count = mirror.writer.erase_shard(2).size();
+  size_t erased_count = 0;
+  for (int index = 0; index < 200; ++index) {
+    const bool is_erased = get_shard_of_hash(hash_key(make_key(index)), 4) == 2;
+    EXPECT_EQ(mirror.worker.look_up(make_key(index)) == LookupResult::kMiss, is_erased);
+    erased_count += is_erased;
+  }
+  EXPECT_EQ(value_count, erased_count);
+}
+
+TEST(ChangeNotification, WakesAWaiterOnStoreAndOnErase) {
+  TestMirror mirror;
+  MirrorReader& reader = mirror.worker.reader;
+  const uint64_t key_hash = hash_key("key");
+  for (const bool is_store : {true, false}) {
+    const uint32_t change_count = reader.get_change_count(key_hash);
+    auto waiter = std::async(std::launch::async, [&] { reader.wait_for_change(key_hash, change_count, 60s); });
+    EXPECT_EQ(waiter.wait_for(50ms), std::future_status::timeout);
+    if (is_store) {
+      mirror.store_text("key", "value");
+    } else {
+      mirror.writer.erase_entry("key");
+    }
+    EXPECT_EQ(waiter.wait_for(30s), std::future_status::ready);
+  }
+}
+
+TEST(ChangeNotification, IgnoresAStoreThatFails) {
+  TestMirror mirror({.cache_bytes = kMiB});
+  EXPECT_FALSE(mirror.store_uninitialized("key", 2 * kMiB));
+  EXPECT_EQ(mirror.worker.reader.get_change_count(hash_key("key")), 0U);
+}
+
+TEST(Attach, WorkersCannotChangeTheMirrorFile) {
+  const MirrorWriter writer({});
+  const int descriptor = writer.get_descriptor();
+  EXPECT_THROW(Mapping::map_file(descriptor, 4096, Mapping::Access::kReadWrite), std::system_error);
+  const Mapping mapping = Mapping::map_file(descriptor, 4096, Mapping::Access::kReadOnly);
+  EXPECT_NE(mprotect(mapping.data(), 4096, PROT_READ | PROT_WRITE), 0);
+  EXPECT_LT(pwrite(descriptor, "x", 1, 0), 0);
+  EXPECT_NE(ftruncate(descriptor, 0), 0);
+}
+
+TEST(Attach, RefusesAnotherLayoutVersionAndNamesBoth) {
+  MirrorWriter writer({});
+  const FileDescriptor file = create_worker_region();
+  const uint32_t version = 99;
+  ASSERT_EQ(pwrite(file.get(), &version, sizeof(version), 0), 4);
+  const auto names_both = ThrowsMessage<std::runtime_error>(
+      AllOf(HasSubstr("version 99"), HasSubstr("version " + std::to_string(kLayoutVersion))));
+  EXPECT_THAT([&] { writer.attach_worker(file.get(), 1); }, names_both);
+  EXPECT_THAT([&] { const MirrorReader reader(file.get(), create_worker_region().get()); }, names_both);
+}
+
+TEST(Attach, RefusesATruncatedRegion) {
+  MirrorWriter writer({});
+  const FileDescriptor file = create_memory_file("truncated", 4096);
+  ASSERT_EQ(pwrite(file.get(), &kLayoutVersion, sizeof(kLayoutVersion), 0), 4);
+  EXPECT_THAT([&] { writer.attach_worker(file.get(), 1); }, ThrowsMessage<std::runtime_error>(HasSubstr("4096 bytes")));
+}
+
+TEST(Attach, ARegionOfRandomBytesDoesNotDisturbOtherWorkers) {
+  TestMirror mirror;
+  const TestWorker corrupt_worker(mirror.writer);
+  const Mapping region =
+      Mapping::map_file(corrupt_worker.region.get(), sizeof(WorkerRegion), Mapping::Access::kReadWrite);
+  std::generate_n(reinterpret_cast<uint64_t*>(region.data()), region.size() / 8, std::mt19937_64(1));
+  for (int step = 0; step < 10; ++step) {
+    ASSERT_TRUE(mirror.store_text("key", std::to_string(step)));
+    mirror.finish_maintenance();
+    EXPECT_EQ(mirror.writer.collect_statistics().workers.size(), 2U);
+    EXPECT_EQ(mirror.worker.read_text("key"), std::to_string(step));
+  }
+}
+
+TEST(Start, NamesTheRequestedAndAvailableBytes) {
+  EXPECT_THAT([] { const MirrorWriter writer({.memory_bytes = kMaxFileSize}); },
+              ThrowsMessage<std::runtime_error>(
+                  testing::ContainsRegex("2199023255552 bytes requested, [0-9]+ bytes available")));
+}
+
+TEST(Start, AnEmptyMirrorCommitsTwoHugePages) { EXPECT_EQ(MirrorWriter({}).get_committed_bytes(), 2 * kHugePageSize); }
+
+}  // namespace
+}  // namespace coblob::mirror

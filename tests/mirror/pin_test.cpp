@@ -1,0 +1,138 @@
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+
+#include <fstream>
+#include <thread>
+
+#include "test_mirror.h"
+
+namespace coblob::mirror {
+namespace {
+
+bool is_mirror_file_mapped() {
+  std::ifstream mappings("/proc/self/maps");
+  return std::string(std::istreambuf_iterator<char>(mappings), {}).find("coblob-mirror") != std::string::npos;
+}
+
+TEST(Pin, KeepsBytesUntilAnyThreadReleasesIt) {
+  TestMirror mirror;
+  mirror.store_text("key", "old");
+  const PinnedValue value = mirror.worker.pin_value("key");
+  mirror.store_text("key", "new");
+  mirror.finish_maintenance();
+  EXPECT_EQ(get_text(value), "old");
+  EXPECT_EQ(mirror.worker.read_text("key"), "new");
+
+  std::thread(release_pin, value.pin).join();
+  mirror.finish_maintenance();
+  EXPECT_EQ(value.data[0], std::byte{kPoisonByte});
+}
+
+TEST(Pin, IsDroppedWhenItsWorkerDetaches) {
+  TestMirror mirror;
+  mirror.store_uninitialized("key", kMiB);
+  mirror.worker.pin_value("key");
+  mirror.writer.erase_entry("key");
+  EXPECT_EQ(mirror.writer.collect_statistics().retained_bytes, kMiB);
+  mirror.writer.detach_worker(mirror.worker.id);
+  const MirrorStatistics statistics = mirror.writer.collect_statistics();
+  EXPECT_EQ(statistics.retained_bytes, 0U);
+  EXPECT_EQ(statistics.hit_count, 1U);
+}
+
+TEST(Pin, TableGrowsToItsLimitAndThenLookupsMiss) {
+  TestMirror mirror(MirrorConfig{});
+  std::vector<PinnedValue> values;
+  do {
+    mirror.store_text("key", std::to_string(values.size()));
+  } while (values.emplace_back(mirror.worker.pin_value("key")).pin != nullptr);
+  values.pop_back();
+  EXPECT_GT(values.size(), kMaxPinCount * 9 / 10);
+  for (size_t index = 0; index < values.size(); ++index) {
+    ASSERT_EQ(get_text(values[index]), std::to_string(index));
+    release_pin(values[index].pin);
+  }
+  EXPECT_EQ(mirror.worker.look_up("key"), LookupResult::kFound);
+}
+
+TEST(Pin, BudgetRefusesOnlyViewsOfTheWorkerThatExceedsIt) {
+  TestMirror mirror({.pin_bytes = kMiB});
+  TestWorker retaining_worker(mirror.writer, 42);
+  mirror.store_uninitialized("key", 2 * kMiB);
+  const PinnedValue value = retaining_worker.pin_value("key");
+  mirror.store_text("key", "new");
+  mirror.finish_maintenance();
+  EXPECT_EQ(retaining_worker.look_up("key"), LookupResult::kPinRefused);
+  EXPECT_EQ(retaining_worker.look_up("key", {.is_transient = true}), LookupResult::kFound);
+  EXPECT_EQ(mirror.worker.look_up("key"), LookupResult::kFound);
+  const WorkerStatistics statistics = mirror.writer.collect_statistics().workers.at(1);
+  EXPECT_EQ(statistics.process_id, 42);
+  EXPECT_EQ(statistics.pinned_bytes, 2 * kMiB);
+  EXPECT_EQ(statistics.retained_bytes, 2 * kMiB);
+
+  release_pin(value.pin);
+  mirror.finish_maintenance();
+  EXPECT_EQ(retaining_worker.look_up("key"), LookupResult::kFound);
+}
+
+TEST(Pin, HandsOverAValueThatIsNotCached) {
+  TestMirror mirror;
+  const uint32_t pin_index = mirror.worker.reader.reserve_pin().value();
+  HeapAllocator heap;
+  EXPECT_FALSE(mirror.writer.pin_value(mirror.worker.id, pin_index, make_value(heap, "private")));
+  EXPECT_FALSE(mirror.writer.pin_value(mirror.worker.id, pin_index + 1, make_value(mirror.writer, "unreserved")));
+  EXPECT_FALSE(mirror.writer.pin_value(mirror.worker.id, kMaxPinCount, make_value(mirror.writer, "out of range")));
+  ASSERT_TRUE(mirror.writer.pin_value(mirror.worker.id, pin_index, make_value(mirror.writer, "value")));
+  mirror.finish_maintenance();
+  EXPECT_EQ(get_text(mirror.worker.reader.get_pinned_value(pin_index)), "value");
+}
+
+TEST(Pin, ProtectsAForkedChildAfterTheParentReleasesIt) {
+  TestMirror mirror;
+  mirror.store_text("key", "inherited");
+  const PinnedValue value = mirror.worker.pin_value("key");
+  const FileDescriptor child_region = mirror.worker.reader.prepare_fork();
+  EXPECT_EQ(mirror.worker.look_up("key"), LookupResult::kMiss);
+  mirror.writer.attach_worker(child_region.get(), 2);
+  const pid_t child = fork();
+  if (child == 0) {
+    mirror.worker.reader.resume_in_child(child_region.get());
+    raise(SIGSTOP);
+    const bool is_correct = get_text(value) == "inherited" && mirror.worker.read_text("key") == "new";
+    release_pin(value.pin);
+    _exit(is_correct ? 0 : 1);
+  }
+  mirror.worker.reader.resume_in_parent();
+  release_pin(value.pin);
+  int status = 0;
+  ASSERT_EQ(waitpid(child, &status, WUNTRACED), child);
+  mirror.store_text("key", "new");
+  mirror.finish_maintenance();
+  kill(child, SIGCONT);
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+  EXPECT_EQ(mirror.worker.read_text("key"), "new");
+  EXPECT_EQ(mirror.writer.collect_statistics().retained_bytes, 0U);
+}
+
+TEST(Pin, OutlivesTheMirrorFileAsAPrivateCopy) {
+  auto mirror = std::make_unique<TestMirror>();
+  TestWorker worker(mirror->writer);
+  const std::string large_text(100'000, 'v');
+  mirror->store_text("small", "value");
+  mirror->store_text("large", large_text);
+  const PinnedValue small_value = worker.pin_value("small");
+  const PinnedValue large_value = worker.pin_value("large");
+  mirror.reset();
+
+  for (const size_t max_copied_bytes : {size_t{0}, kMiB}) {
+    EXPECT_EQ(worker.reader.release_mirror(max_copied_bytes), max_copied_bytes != 0);
+    EXPECT_EQ(is_mirror_file_mapped(), max_copied_bytes == 0);
+    EXPECT_EQ(get_text(small_value), "value");
+    EXPECT_EQ(get_text(large_value), large_text);
+    EXPECT_EQ(worker.look_up("small"), LookupResult::kMiss);
+  }
+}
+
+}  // namespace
+}  // namespace coblob::mirror

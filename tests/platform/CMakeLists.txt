@@ -1,0 +1,1 @@
+coblob_add_test(platform_test SOURCES platform_test.cpp LIBRARIES coblob_platform)

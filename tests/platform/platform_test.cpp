@@ -1,0 +1,46 @@
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include <fstream>
+
+#include "platform/available_memory.h"
+#include "platform/shared_memory.h"
+
+namespace coblob {
+namespace {
+
+TEST(SharedMemory, LargeMappingsAreAlignedAndShareTheirBytes) {
+  const size_t size = kHugePageSize + 1;
+  const FileDescriptor file = create_memory_file("test", size);
+  EXPECT_EQ(get_sealed_file_size(file.get()), size);
+  const Mapping writable = Mapping::map_file(file.get(), size, Mapping::Access::kReadWrite);
+  const Mapping readable = Mapping::map_file(file.get(), size, Mapping::Access::kReadOnly);
+  writable.data()[size - 1] = std::byte{7};
+  EXPECT_EQ(readable.data()[size - 1], std::byte{7});
+  EXPECT_EQ(reinterpret_cast<uintptr_t>(readable.data()) % kHugePageSize, 0U);
+}
+
+TEST(SharedMemory, RefusesAFileThatCanShrink) {
+  const FileDescriptor file(memfd_create("test", MFD_ALLOW_SEALING));
+  EXPECT_THROW(get_sealed_file_size(file.get()), std::system_error);
+}
+
+TEST(AvailableMemory, IsTheLowestOfTheHostAndTheCgroupLimits) {
+  const auto root = std::filesystem::path(testing::TempDir()) / ("coblob-memory-" + std::to_string(getpid()));
+  const auto write_file = [&](const char* path, const char* text) {
+    create_directories((root / path).parent_path());
+    std::ofstream(root / path) << text;
+  };
+  write_file("proc/meminfo", "MemTotal:  9000 kB\nMemAvailable:  8000 kB\n");
+  write_file("proc/self/cgroup", "4:memory:/legacy\n0::/parent/child\n");
+  write_file("sys/fs/cgroup/parent/child/memory.max", "max\n");
+  EXPECT_EQ(read_available_memory(root), 8000U * 1024);
+  write_file("sys/fs/cgroup/parent/memory.max", "5000\n");
+  EXPECT_EQ(read_available_memory(root), 5000U);
+  write_file("sys/fs/cgroup/memory/legacy/memory.limit_in_bytes", "4000\n");
+  EXPECT_EQ(read_available_memory(root), 4000U);
+  remove_all(root);
+}
+
+}  // namespace
+}  // namespace coblob
