@@ -24,4 +24,10 @@ std::string format_endpoint(const asio::ip::tcp::endpoint& endpoint) {
   return fmt::format("{}", fmt::streamed(endpoint));
 }
 
+void disable_loopback_pacing(int descriptor, const asio::ip::tcp::endpoint& endpoint) {
+  constexpr std::string_view kAlgorithm = "reno";  // Built into every kernel. A failure only costs throughput.
+  if (endpoint.address().is_loopback())
+    setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
+}
+
 }  // namespace coblob::transport

@@ -16,4 +16,8 @@ HostAndPort parse_address(std::string_view address);
 
 std::string format_endpoint(const asio::ip::tcp::endpoint& endpoint);
 
+// Call before connect or listen. If endpoint is a loopback address, replaces the host's congestion control, because
+// BBR's pacing halves the throughput of a path that has no queue to protect. See journal/transport.md.
+void disable_loopback_pacing(int descriptor, const asio::ip::tcp::endpoint& endpoint);
+
 }  // namespace coblob::transport

@@ -46,6 +46,7 @@ StreamPointer start_connection(const tcp::endpoint& endpoint, const std::string&
   auto stream = std::make_unique<Stream>(std::move(descriptor), address);
   // The ephemeral port may be the listening port of a stopped node on this host, which must be able to restart.
   stream->set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  disable_loopback_pacing(stream->get_descriptor(), endpoint);
   if (connect(stream->get_descriptor(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
     throw_socket_error(errno);
   }

@@ -22,6 +22,7 @@ Listener::Listener(TransportContext& context, Connector& connector)
         *tcp::resolver(context.io_context).resolve(parts.host, std::to_string(parts.port)).begin();
     acceptor_.open(endpoint.protocol());
     acceptor_.set_option(tcp::acceptor::reuse_address(true));
+    disable_loopback_pacing(acceptor_.native_handle(), endpoint);
     acceptor_.bind(endpoint);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("cannot listen on '{}': {}", context.options.listen_address, error.what()));
