@@ -1,0 +1,69 @@
+#include <gmock/gmock.h>
+
+#include "bench/report_table.h"
+#include "test_workload.h"
+
+namespace coblob::bench {
+namespace {
+
+MachineOutcome make_machine(uint32_t first_node, ReadCounts reads, Nanoseconds write_stall) {
+  MachineResult result{.first_node = first_node};
+  GroupStatistics& group = result.statistics.groups.emplace_back();
+  group.reads.on_healthy_nodes = reads;
+  group.writes.on_healthy_nodes = {.scheduled = 1, .stall = {write_stall}};
+  return {.result = decode_object<MachineResult>(as_byte_span(encode_object(result)))};
+}
+
+TEST(Histogram, QuantilesAreUpperBoundsWithinTwoPercent) {
+  EXPECT_EQ(Histogram().get_quantile(0.99), 0);
+  for (const Nanoseconds scale : {Nanoseconds{1}, kMicrosecond, kMillisecond}) {
+    Histogram histogram;
+    for (Nanoseconds sample = 1; sample <= 1000; ++sample) histogram.add_sample(sample * scale);
+    for (const Nanoseconds rank : {125, 500, 875, 1000}) {
+      const Nanoseconds quantile = histogram.get_quantile(static_cast<double>(rank) / 1000);
+      EXPECT_GE(quantile, rank * scale);
+      EXPECT_LE(quantile, rank * scale * 102 / 100);
+    }
+  }
+}
+
+TEST(Report, RefusedAndSkippedReadsCountAsSlow) {
+  const MachineOutcome machine =
+      make_machine(0, {.scheduled = 100, .fast = 50, .hits = 60, .refused = 20, .skipped = 20}, 0);
+  const Json report = build_report(make_workload(), {}, {machine}, {});
+  const Json& reads = report["groups"]["first"]["reads"];
+  EXPECT_EQ(reads["count"], 60);
+  EXPECT_EQ(reads["fraction_within_1us"], 0.5);
+  EXPECT_EQ(reads["hit_ratio"], 0.75);
+  EXPECT_EQ(reads["offered_per_second"], 10);
+  EXPECT_THAT(format_report(report), testing::ContainsRegex("Reads within 1 us +50.00%"));
+}
+
+TEST(Report, PausedMachineCountsInTheTotalsButNotAsHealthy) {
+  MachineOutcome paused = make_machine(1, {.scheduled = 100, .skipped = 100}, 10 * kSecond);
+  paused.longest_heartbeat_gap = 10 * kSecond;
+  const MachineOutcome healthy = make_machine(0, {.scheduled = 100, .fast = 100}, 600 * kMillisecond);
+  const Json report = build_report(make_workload(), {}, {healthy, paused, {.loss_reason = "connection closed"}}, {});
+  EXPECT_EQ(report["reads"]["fraction_within_1us"], 0.5);
+  EXPECT_EQ(report["healthy_nodes"]["reads"]["fraction_within_1us"], 1);
+  EXPECT_EQ(report["longest_write_stall_ms"], 600);
+  EXPECT_EQ(report["writes"]["longest_stall_ms"], 10'000);
+  EXPECT_THAT(format_report(report), testing::HasSubstr("machine 2 lost; machine 1 paused or partitioned"));
+}
+
+TEST(Report, MeasuresTheTimeUntilFullReplication) {
+  MachineOutcome machine = make_machine(0, {}, 0);
+  std::vector<DaemonSample>& samples = machine.result->samples_by_node.emplace_back();
+  for (const uint32_t shard_count : {0, 0, 0, 9, 4, 0, 0, 0, 3}) {
+    samples.push_back({.time = std::ssize(samples) * kSecond, .under_replicated_shard_count = shard_count});
+  }
+  const std::vector<FaultOutcome> faults = {{{FaultKind::kKill, 2 * kSecond, 3 * kSecond, {1}}},
+                                            {{FaultKind::kKill, 7 * kSecond, 8 * kSecond, {2}}}};
+  const Json report = build_report(make_workload(), {}, {machine}, faults);
+  EXPECT_EQ(report["faults"][0]["full_replication_after_seconds"], 3);
+  EXPECT_TRUE(report["faults"][1]["full_replication_after_seconds"].is_null());
+  EXPECT_EQ(report["replication"]["under_replicated_shard_count"], 3);
+}
+
+}  // namespace
+}  // namespace coblob::bench

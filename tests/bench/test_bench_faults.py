@@ -1,0 +1,64 @@
+"""Small versions of workloads/faults."""
+
+import json
+import os
+import signal
+
+import pytest
+
+from support.cluster import get_process_state
+from support.polling import wait_until
+
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces require root")
+
+
+def format_fault_options(faults, duration_seconds=2):
+    tables = [
+        f"{{kind='{kind}', nodes={nodes}, at_seconds={at_seconds}, duration_seconds={duration_seconds}}}"
+        for kind, nodes, at_seconds in faults
+    ]
+    return [f"--set=fault=[{', '.join(tables)}]", f"--set=duration_seconds={faults[-1][2] + duration_seconds + 1}"]
+
+
+@pytest.mark.parametrize(
+    ("faults", "cuts_off_readers"),
+    [
+        pytest.param([("kill", [1, 2], 0.2)], True, id="kill_two"),
+        pytest.param([("kill", [1], 0.2), ("kill", [4], 0.5)], True, id="kill_during_recovery"),
+        pytest.param([("pause", [1], 0.2), ("pause_daemon", [3], 0.2)], True, id="pause"),
+        pytest.param([("terminate", [1], 0.2), ("kill_worker", [0, 2], 0.2)], False, id="restart"),
+        pytest.param([("pause_etcd", [], 0), ("kill_etcd", [], 2.2)], False, id="etcd"),
+        pytest.param([("isolate", [1], 0), ("isolate_from_peers", [3], 0)], True, id="isolate", marks=requires_root),
+        pytest.param([("cut_link", [0, 1], 0), ("cut_link_one_way", [2, 3], 0)], False, id="link", marks=requires_root),
+    ],
+)
+def test_promises_hold_and_replication_returns(start_bench, faults, cuts_off_readers):
+    report = start_bench("--verify-all-bytes", *format_fault_options(faults)).wait_for_report()
+
+    assert report["violation_count"] == 0
+    assert sorted(fault["kind"] for fault in report["faults"]) == sorted(kind for kind, _, _ in faults)
+    assert report["healthy_nodes"]["writes"]["count"] > 0
+    assert report["healthy_nodes"]["writes"]["error_count"] == 0
+    assert report["healthy_nodes"]["reads"]["error_count"] == 0
+    assert report["replication"]["under_replicated_shard_count"] == 0
+    if cuts_off_readers:
+        assert report["checks"]["cut_off_read_count"] > 0
+
+
+@requires_root
+def test_random_faults(start_bench):
+    random_faults = "random_faults={mean_gap_seconds=2, duration_seconds={min=0.2, max=1.5}}"
+    report = start_bench("--set=duration_seconds=8", f"--set={random_faults}", "--tls").wait_for_report()
+
+    assert report["violation_count"] == 0
+    assert not all(fault["is_skipped"] for fault in report["faults"])
+
+
+def test_finds_reads_served_during_a_fault(start_bench, tmp_path):
+    run = start_bench(f"--dir={tmp_path}", *format_fault_options([("pause_daemon", [1], 0)], duration_seconds=3))
+    run.wait_until_measuring()
+    pid = json.loads((tmp_path / "cluster.json").read_text())["nodes"][1]["pid"]
+    wait_until(lambda: get_process_state(f"/proc/{pid}/stat") == "T", "the daemon to stop")
+    os.kill(pid, signal.SIGCONT)
+
+    assert set(run.wait_for_report(1)["violations_by_kind"]) == {"served_while_cut_off"}

@@ -1,0 +1,89 @@
+import csv
+import json
+import signal
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from support.cluster import get_process_state
+from support.polling import wait_until
+
+
+def test_report_and_history_cover_every_operation(start_bench, tmp_path):
+    run = start_bench("--set=cache_bytes_per_node=300000", "--daemon-set=log.level=warning", f"--history={tmp_path}")
+    report = run.wait_for_report()
+
+    assert report["violation_count"] == 0
+    assert report["overrides"]["workload"] == ["cache_bytes_per_node=300000"]
+    assert report["overrides"]["daemon"] == ["log.level=warning"]
+    assert report["reads"]["offered_per_second"] == pytest.approx(6 * 1500, rel=0.01)
+    assert report["writes"]["offered_per_second"] == pytest.approx(130, rel=0.25)
+    assert report["deletes"]["count"] == report["groups"]["created"]["writes"]["count"]
+    assert report["checks"]["held_view_count"] > 0
+    assert report["checks"]["read_back_count"] >= 105 + report["deletes"]["count"]
+    assert report["daemons"]["totals"]["messages_sent"] > 0
+    for group in report["groups"].values():
+        assert 0 < group["reads"]["p50_ns"] <= group["reads"]["p99_ns"] <= group["reads"]["max_ns"]
+        assert group["writes"]["count"] > 0
+        assert group["writes"]["error_count"] == 0
+    assert 0 < report["groups"]["created"]["reads"]["hit_ratio"] < 1
+
+    rows = [row for path in tmp_path.glob("*.csv") for row in csv.DictReader(path.read_text().splitlines())]
+    values = {"get": set(), "put": set(), "delete": set()}
+    for row in rows:
+        assert int(row["start_ns"]) <= int(row["end_ns"])
+        if row["status"] == "ok":
+            values[row["operation"]].add((row["key"], row["version"], row["tag"]))
+    assert values["get"] <= values["put"]
+    assert len(rows) > report["reads"]["count"] + report["writes"]["count"]
+
+
+@pytest.mark.parametrize(("signal_number", "exit_code"), [(signal.SIGINT, 130), (signal.SIGKILL, -9)])
+def test_interrupted_run_leaves_no_process(start_bench, tmp_path, signal_number, exit_code):
+    fault = "fault=[{kind='pause', nodes=[1], at_seconds=0, duration_seconds=100}]"
+    run = start_bench("--set=duration_seconds=100", f"--set={fault}", f"--dir={tmp_path}")
+    run.wait_until_measuring()
+    description = json.loads((tmp_path / "cluster.json").read_text())
+    pids = [process["pid"] for process in description["nodes"] + description["etcd"]]
+    pids += Path(f"/proc/{run.process.pid}/task/{run.process.pid}/children").read_text().split()
+    assert len(pids) >= 6 + 1 + 12
+
+    run.process.send_signal(signal_number)
+    run.wait_for_exit(exit_code)
+    wait_until(lambda: all(get_process_state(f"/proc/{pid}/stat") in "XZ" for pid in pids), "all processes to exit")
+    assert not run.report_path.exists()
+
+
+def test_print_memory_gives_a_config_section(start_bench):
+    output = start_bench("--print-memory", "--set=cache_bytes_per_node=5000000").wait_for_exit()
+    assert tomllib.loads(output)["memory"]["cache"] == 5_000_000
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        (["--set=group.shared.reader_nodes=6"], "reader_nodes must be"),
+        (["--set=group.copied.blob_count=1e8"], "of memory, but"),
+        (["--socket=first.sock"], "use --set nodes=1"),
+        (["--coordinator=127.0.0.1", "--machine-index=0", "--machine-count=2"], "is not HOST:PORT"),
+        (["--coordinator=127.0.0.1:0", "--machine-index=0", "--machine-count=2", "--join-timeout=1"], "1 did not join"),
+    ],
+)
+def test_invalid_run_names_the_cause(start_bench, arguments, expected_message):
+    assert expected_message in start_bench(*arguments).wait_for_exit(1)
+
+
+def test_finds_values_that_another_client_damaged(start_bench, start_cluster):
+    cluster = start_cluster(node_count=3)
+    sockets = [f"--socket={cluster.get_socket(index)}" for index in range(3)]
+    run = start_bench("--set=nodes=3", "--set=group.copied.writes_per_second=0", *sockets)
+    run.wait_until_measuring()
+    run.send_group_signal(signal.SIGSTOP)
+    values = [cluster.run_cli(0, "get", f"b1/{index}").stdout for index in range(2)]
+    cluster.run_cli(0, "put", "b1/0", "-", input=values[0])
+    cluster.run_cli(0, "put", "b1/1", "-", input=values[1][:500] + bytes(8) + values[1][508:])
+    cluster.run_cli(0, "delete", "b1/2")
+    run.send_group_signal(signal.SIGCONT)
+
+    assert set(run.wait_for_report(1)["violations_by_kind"]) == {"duplicate_write", "torn", "lost"}

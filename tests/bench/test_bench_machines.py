@@ -1,0 +1,80 @@
+"""Multi-machine runs, with one process group on loopback for each machine."""
+
+import signal
+import socket
+import time
+
+import pytest
+
+
+@pytest.fixture
+def start_machines(start_bench):
+    # The bound socket reserves the port; the coordinator can bind it as well because this one does not listen.
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+
+        def start_runs(arguments_by_machine, *common_arguments):
+            return [
+                start_bench(
+                    f"--coordinator=127.0.0.1:{reservation.getsockname()[1]}",
+                    f"--machine-index={index}",
+                    f"--machine-count={len(arguments_by_machine)}",
+                    *common_arguments,
+                    *arguments,
+                )
+                for index, arguments in enumerate(arguments_by_machine)
+            ]
+
+        yield start_runs
+
+
+def format_socket_options(cluster, *indices):
+    return [f"--socket={cluster.get_socket(index)}" for index in indices]
+
+
+def test_merges_the_reports_of_all_machines(start_machines, start_cluster):
+    cluster = start_cluster(node_count=6)
+    runs = start_machines([format_socket_options(cluster, *indices) for indices in [(), (0,), (1, 2), (3, 4, 5)]])
+    report = runs[0].wait_for_report()
+    for run in runs:
+        run.wait_for_exit()
+
+    assert report["violation_count"] == 0
+    assert report["reads"]["offered_per_second"] == pytest.approx(6 * 1500, rel=0.01)
+    assert report["checks"]["notified_read_count"] > 0
+    assert [node["index"] for node in report["nodes"]] == list(range(6))
+    assert [machine["incomplete_peer_count"] for machine in report["machines"]] == [0] * 4
+
+
+def test_finds_stale_reads_across_machines(start_machines, start_cluster):
+    """The machines use separate clusters, so neither sees the other's writes."""
+    clusters = [start_cluster(node_count=3) for _ in range(2)]
+    runs = start_machines([format_socket_options(cluster, 0, 1, 2) for cluster in clusters])
+
+    assert {"stale", "stale_after_notification"} <= set(runs[0].wait_for_report(1)["violations_by_kind"])
+    assert "violations" in runs[1].wait_for_exit(1)
+
+
+def test_continues_when_machines_pause_exit_or_stop_answering(start_machines, start_cluster):
+    cluster = start_cluster(node_count=6)
+    sockets = [format_socket_options(cluster, index) for index in range(6)]
+    runs = start_machines(sockets, "--set=duration_seconds=6", "--machine-timeout=8")
+    runs[0].wait_until_measuring()
+    runs[1].send_group_signal(signal.SIGSTOP)
+    runs[2].send_group_signal(signal.SIGSTOP)
+    runs[3].send_group_signal(signal.SIGKILL)
+    cluster.kill_nodes(3)
+    time.sleep(4.5)
+    runs[1].send_group_signal(signal.SIGCONT)
+    report = runs[0].wait_for_report()
+
+    assert report["violation_count"] == 0
+    assert [machine["index"] for machine in report["machines"] if machine["is_lost"]] == [2, 3]
+    assert [machine["index"] for machine in report["machines"] if machine["is_healthy"]] == [0, 4, 5]
+    assert report["groups"]["shared"]["checks"]["read_back_count"] == 20
+
+
+def test_refuses_machines_with_different_workloads(start_machines):
+    for run in start_machines([["--set=seed=1"], ["--set=seed=2"]]):
+        assert "machine 1 has another workload" in run.wait_for_exit(1)

@@ -1,0 +1,131 @@
+#include "bench/collector.h"
+
+#include "bench/value_pattern.h"
+
+namespace coblob::bench {
+
+Collector::Collector(Machine& machine) : machine_(machine) {
+  const Workload& workload = machine.get_workload();
+  result_.first_node = machine.get_first_node();
+  result_.samples_by_node.resize(machine.get_end_node() - machine.get_first_node());
+  result_.statistics.groups.resize(workload.groups.size());
+  result_.statistics.seconds.resize((workload.duration + kSecond - 1) / kSecond);
+}
+
+void Collector::drain_queues(const std::function<void(const WriteRecord&)>& forward_write) {
+  for (uint32_t worker = machine_.get_first_worker(); worker < machine_.get_end_worker(); ++worker) {
+    WorkerState& state = machine_.get_worker_state(worker);
+    state.write_records.consume_all([&](const WriteRecord& record) {
+      count_write(record, machine_.get_node_of_worker(worker));
+      if (record.kind == WriteKind::kSkippedPut) return;
+      forward_write(record);
+      add_write(record, std::nullopt);
+    });
+    state.observations.consume_all(
+        [&](const Observation& observation) { checker_.add_observation(observation, worker); });
+  }
+  for (uint32_t node = machine_.get_first_node(); node < machine_.get_end_node(); ++node) {
+    machine_.get_node_state(node).daemon_samples.consume_all(
+        [&](const DaemonSample& sample) { add_daemon_sample(sample, node); });
+  }
+  if (&get_second(read_time()) != &get_second(read_count_time_)) count_recent_reads();
+}
+
+void Collector::add_write(const WriteRecord& record, std::optional<uint32_t> notified_node) {
+  checker_.add_write(record);
+  const GroupLayout& layout = machine_.get_layout(record.blob);
+  const bool is_new_key = layout.get_group().creates_keys;
+  if (record.kind != WriteKind::kPut || record.status != Status::kOk || (!is_new_key && !notified_node)) return;
+  for (uint32_t reader_index = 0; reader_index < layout.get_reader_count(); ++reader_index) {
+    const uint32_t node = layout.get_reader_node(record.blob, reader_index);
+    if (!machine_.has_node(node)) continue;
+    ReadSet& read_set = machine_.get_access(node, get_group_index(record.blob)).read_set;
+    if (read_set.get_size() == 0) continue;
+    const uint32_t slot = is_new_key ? read_set.push_blob(record.blob) : read_set.find_slot(record.blob);
+    if (node != notified_node) continue;
+    const uint32_t worker_count = machine_.get_workload().workers_per_node;
+    machine_.get_worker_state(node * worker_count + mix_bits(record.tag) % worker_count)
+        .notifications.push({record.blob, record.version, slot});
+  }
+}
+
+void Collector::count_write(const WriteRecord& record, uint32_t node) {
+  if (record.kind == WriteKind::kLoad || record.kind == WriteKind::kDeleteStart) return;
+  if (record.due < machine_.get_measurement_start()) return;
+  const bool is_delete = record.kind == WriteKind::kDelete;
+  const bool is_error = record.status != Status::kOk && !(is_delete && record.status == Status::kNotFound);
+  const bool is_faulted = record.due < machine_.get_node_state(node).faulted_until;
+  const Nanoseconds latency = record.end - record.due;
+
+  GroupStatistics& group = result_.statistics.groups[get_group_index(record.blob)];
+  WriteStatistics& statistics = is_delete ? group.deletes : group.writes;
+  WriteCounts counts{.scheduled = 1, .errors = is_error ? 1U : 0U, .stall = {latency}};
+  merge_statistics(is_faulted ? statistics.on_faulted_nodes : statistics.on_healthy_nodes, counts);
+  if (record.kind == WriteKind::kSkippedPut) {
+    ++statistics.skipped_count;
+  } else if (is_error) {
+    ++statistics.error_statuses[record.status];
+  } else {
+    statistics.latency.add_sample(latency);
+  }
+  if (is_delete) return;
+  if (is_faulted) counts.stall = {};
+  merge_statistics(totals_.writes, counts);
+  merge_statistics(get_second(record.end).writes, counts);
+}
+
+void Collector::add_daemon_sample(const DaemonSample& sample, uint32_t node) {
+  result_.samples_by_node[node - result_.first_node].push_back(sample);
+  // A lost shard does not recover, so nothing waits for it.
+  if (sample.is_node_healthy && sample.under_replicated_shard_count > 0 && sample.lost_shard_count == 0) {
+    machine_.get_state().last_under_replication_time = machine_.get_measurement_start() + sample.time;
+  }
+}
+
+IntervalStatistics& Collector::get_second(Nanoseconds time) {
+  auto& seconds = result_.statistics.seconds;
+  return seconds[std::clamp<int64_t>((time - machine_.get_measurement_start()) / kSecond, 0, std::ssize(seconds) - 1)];
+}
+
+void Collector::visit_read_statistics(const std::function<void(uint32_t, const ReadStatistics&)>& visit) {
+  for (uint32_t node = machine_.get_first_node(); node < machine_.get_end_node(); ++node) {
+    for (uint32_t group_index = 0; group_index < machine_.get_layouts().size(); ++group_index) {
+      for (const auto& statistics : machine_.get_access(node, group_index).statistics) visit(group_index, statistics);
+    }
+  }
+}
+
+// Adds the reads since the previous call to the second in which that call was made.
+void Collector::count_recent_reads() {
+  const ReadCounts previous = std::exchange(totals_.reads, {});
+  visit_read_statistics([&](uint32_t, const ReadStatistics& statistics) {
+    merge_statistics(totals_.reads, get_all_node_counts(statistics));
+  });
+  const ReadCounts& current = totals_.reads;
+  merge_statistics(get_second(std::exchange(read_count_time_, read_time())).reads,
+                   {current.scheduled - previous.scheduled, current.fast - previous.fast, current.hits - previous.hits,
+                    current.refused - previous.refused, current.skipped - previous.skipped});
+}
+
+Progress Collector::get_progress() {
+  Progress progress{.violation_count = checker_.get_violation_count(), .totals = totals_};
+  for (const WorkerState& state : machine_.get_worker_states())
+    progress.processed_blob_count += state.processed_blob_count;
+  return progress;
+}
+
+MachineResult Collector::finish_checks(const std::function<bool(uint32_t)>& has_all_records) {
+  count_recent_reads();
+  visit_read_statistics([&](uint32_t group_index, const ReadStatistics& statistics) {
+    merge_statistics(result_.statistics.groups[group_index].reads, statistics);
+  });
+  result_.statistics.violations = checker_.finish_checks([&](BlobId blob) {
+    const GroupLayout& layout = machine_.get_layout(blob);
+    return Checker::BlobTraits{
+        .has_unique_tags = layout.get_size(blob) >= kWordSize,
+        .has_all_delete_records = !layout.get_group().creates_keys || has_all_records(layout.get_writer_node(blob))};
+  });
+  return result_;
+}
+
+}  // namespace coblob::bench

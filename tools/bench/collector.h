@@ -1,0 +1,36 @@
+#pragma once
+
+#include "bench/machine.h"
+#include "bench/messages.h"
+
+namespace coblob::bench {
+
+// Receives the records of one machine's workers and of the remote writers, checks them and keeps the statistics.
+class Collector {
+ public:
+  explicit Collector(Machine& machine);
+
+  // Empties the workers' queues, and passes each write record to forward_write as well.
+  void drain_queues(const std::function<void(const WriteRecord&)>& forward_write);
+  // Takes a write whose times are on the local clock. If notified_node is set, one of its workers reads the blob.
+  void add_write(const WriteRecord& record, std::optional<uint32_t> notified_node);
+
+  Progress get_progress();
+  // Call it once, when all records have arrived. has_all_records tells whether those of a writer node are complete.
+  MachineResult finish_checks(const std::function<bool(uint32_t node)>& has_all_records);
+
+ private:
+  void count_write(const WriteRecord& record, uint32_t node);
+  void add_daemon_sample(const DaemonSample& sample, uint32_t node);
+  void count_recent_reads();
+  IntervalStatistics& get_second(Nanoseconds time);
+  void visit_read_statistics(const std::function<void(uint32_t group_index, const ReadStatistics&)>& visit);
+
+  Machine& machine_;
+  Checker checker_;
+  MachineResult result_;
+  IntervalStatistics totals_;
+  Nanoseconds read_count_time_ = 0;
+};
+
+}  // namespace coblob::bench

@@ -1,0 +1,143 @@
+#include "bench/daemon_report.h"
+
+namespace coblob::bench {
+namespace {
+
+using DaemonCounters = decltype(DaemonSample::counters);
+
+// The increase of the counters between successive samples of one node.
+struct CounterIncrease {
+  Nanoseconds duration = 0;
+  Nanoseconds cpu_time = 0;
+  DaemonCounters counters;
+
+  void add_interval(const DaemonSample& earlier, const DaemonSample& later) {
+    const DaemonSample base = earlier.pid == later.pid ? earlier : DaemonSample();  // A restarted daemon counts from 0.
+    duration += later.time - earlier.time;
+    cpu_time += later.cpu_time - base.cpu_time;
+    for (size_t index = 0; index < kDaemonCounterNames.size(); ++index) {
+      counters[index] += later.counters[index] - base.counters[index];
+    }
+  }
+};
+
+// Rates cover the measurement; totals also cover the recovery after it.
+Json describe_node(const std::vector<DaemonSample>& samples, Nanoseconds duration, CounterIncrease& totals) {
+  CounterIncrease measured;
+  for (size_t index = 1; index < samples.size(); ++index) {
+    const DaemonSample& earlier = samples[index - 1];
+    totals.add_interval(earlier, samples[index]);
+    if (earlier.time >= 0 && samples[index].time <= duration) measured.add_interval(earlier, samples[index]);
+  }
+  const double seconds = to_seconds(std::max<Nanoseconds>(measured.duration, 1));
+  Json node = {{"cpu_cores", to_seconds(measured.cpu_time) / seconds},
+               {"peak_resident_bytes", std::ranges::max(samples, {}, &DaemonSample::resident_bytes).resident_bytes},
+               {"peak_private_bytes", std::ranges::max(samples, {}, &DaemonSample::private_bytes).private_bytes}};
+  for (size_t index = 0; index < kTrafficCounterCount; ++index) {
+    node[std::string(kDaemonCounterNames[index]) + "_per_second"] =
+        static_cast<double>(measured.counters[index]) / seconds;
+  }
+  return node;
+}
+
+std::vector<DaemonSample> list_healthy_samples(const SamplesByNode& samples) {
+  std::vector<DaemonSample> healthy_samples;
+  for (const auto& [node, node_samples] : samples) {
+    std::ranges::copy_if(node_samples, std::back_inserter(healthy_samples), &DaemonSample::is_node_healthy);
+  }
+  std::ranges::sort(healthy_samples, {}, &DaemonSample::time);
+  return healthy_samples;
+}
+
+// Returns the time from start until the samples before limit show no more under-replication, or null if they always do.
+Json measure_recovery_seconds(const std::vector<DaemonSample>& samples, Nanoseconds start, Nanoseconds limit) {
+  Nanoseconds recovery_time = start;
+  for (auto sample = std::ranges::lower_bound(samples, start, {}, &DaemonSample::time);
+       sample != samples.end() && (sample->time < limit || recovery_time == kInfiniteFuture); ++sample) {
+    const bool is_complete = sample->under_replicated_shard_count + sample->lost_shard_count == 0;
+    recovery_time = is_complete ? std::min(recovery_time, sample->time) : kInfiniteFuture;
+  }
+  return recovery_time != kInfiniteFuture ? Json(to_seconds(*recovery_time - start)) : Json();
+}
+
+}  // namespace
+
+Json describe_daemons(const SamplesByNode& samples, Nanoseconds duration) {
+  CounterIncrease totals;
+  Json nodes = Json::array();
+  for (const auto& [node, node_samples] : samples) {
+    if (node_samples.empty()) continue;
+    nodes.push_back({{"index", node}});
+    nodes.back().update(describe_node(node_samples, duration, totals));
+  }
+  Json mean = Json::object();
+  Json maximum = Json::object();
+  for (const Json& node : nodes) {
+    for (const auto& [name, value] : node.items()) {
+      if (name == "index") continue;
+      mean[name] = mean.value(name, 0.0) + value.get<double>() / static_cast<double>(nodes.size());
+      maximum[name] = std::max(maximum.value(name, value), value);
+    }
+  }
+  Json counters;
+  for (size_t index = 0; index < kDaemonCounterNames.size(); ++index) {
+    counters[std::string(kDaemonCounterNames[index])] = totals.counters[index];
+  }
+  return {{"daemons", {{"mean", mean}, {"max", maximum}, {"totals", counters}}}, {"nodes", nodes}};
+}
+
+Json describe_replication(const SamplesByNode& samples, const std::vector<FaultOutcome>& faults) {
+  const std::vector<DaemonSample> healthy_samples = list_healthy_samples(samples);
+  Json descriptions = Json::array();
+  for (const FaultOutcome& outcome : faults) {
+    const Fault& fault = outcome.fault;
+    const auto next = std::ranges::find_if(
+        faults, [&](const FaultOutcome& other) { return !other.is_skipped && other.fault.start > fault.end; });
+    const Nanoseconds limit = next == faults.end() ? kInfiniteFuture : next->fault.start;
+    descriptions.push_back(
+        {{"kind", get_fault_kind_name(fault.kind)},
+         {"nodes", fault.nodes},
+         {"at_seconds", to_seconds(fault.start)},
+         {"duration_seconds", to_seconds(fault.end - fault.start)},
+         {"is_skipped", outcome.is_skipped},
+         {"full_replication_after_seconds", measure_recovery_seconds(healthy_samples, fault.start, limit)}});
+  }
+
+  Maximum longest_interval;
+  Nanoseconds interval_start = kInfiniteFuture;
+  for (const DaemonSample& sample : healthy_samples) {
+    if (interval_start != kInfiniteFuture) longest_interval.add_sample(sample.time - interval_start);
+    interval_start = sample.under_replicated_shard_count > 0 ? std::min(interval_start, sample.time) : kInfiniteFuture;
+  }
+  const DaemonSample last = healthy_samples.empty() ? DaemonSample() : healthy_samples.back();
+  return {{"replication",
+           {{"longest_under_replication_seconds", to_seconds(longest_interval.value)},
+            {"under_replicated_shard_count", last.under_replicated_shard_count},
+            {"lost_shard_count", last.lost_shard_count}}},
+          {"faults", descriptions}};
+}
+
+Json describe_daemon_timeline(const SamplesByNode& samples, size_t second_count) {
+  Json timeline = Json::array();
+  for (size_t second = 0; second < second_count; ++second) {
+    const Nanoseconds end = static_cast<Nanoseconds>(second + 1) * kSecond;
+    DaemonSample total;
+    for (const auto& [node, node_samples] : samples) {
+      const auto next = std::ranges::lower_bound(node_samples, end, {}, &DaemonSample::time);
+      if (next == node_samples.begin()) continue;
+      const DaemonSample& latest = *std::prev(next);
+      total.resident_bytes += latest.resident_bytes;
+      total.private_bytes += latest.private_bytes;
+      if (!latest.is_node_healthy || latest.time < end - kSecond) continue;
+      total.under_replicated_shard_count =
+          std::max(total.under_replicated_shard_count, latest.under_replicated_shard_count);
+    }
+    timeline.push_back({{"second", second},
+                        {"resident_bytes", total.resident_bytes},
+                        {"private_bytes", total.private_bytes},
+                        {"under_replicated_shard_count", total.under_replicated_shard_count}});
+  }
+  return timeline;
+}
+
+}  // namespace coblob::bench

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "bench/statistics.h"
+#include "coblob/client.h"
+
+namespace coblob::bench {
+
+// The members of "counters" in the daemon's status that the report includes.
+inline constexpr std::array<std::string_view, 13> kDaemonCounterNames = {"messages_sent",
+                                                                         "message_bytes_sent",
+                                                                         "lease_messages_sent",
+                                                                         "invalidation_messages_sent",
+                                                                         "invalidation_resends",
+                                                                         "fetches",
+                                                                         "refills",
+                                                                         "writes_refused",
+                                                                         "sharer_lease_expirations",
+                                                                         "takeovers",
+                                                                         "backup_replacements",
+                                                                         "handovers",
+                                                                         "backfill_bytes"};
+
+inline constexpr size_t kTrafficCounterCount = 7;  // The first ones, which are also reported as rates per node.
+
+// The state of one daemon at one time.
+struct DaemonSample {
+  Nanoseconds time = 0;  // From the end of warm-up.
+  bool is_node_healthy = true;
+  int32_t pid = 0;
+  Nanoseconds cpu_time = 0;
+  uint64_t resident_bytes = 0;
+  uint64_t private_bytes = 0;
+  uint32_t under_replicated_shard_count = 0;
+  uint32_t lost_shard_count = 0;
+  Nanoseconds cache_lease = 0;
+  Nanoseconds ownership_lease = 0;
+  Counters<kDaemonCounterNames.size()> counters;
+};
+
+// Sets all fields but time and is_node_healthy. Returns nullopt if the daemon does not answer within timeout.
+std::optional<DaemonSample> sample_daemon(const Client& client, Nanoseconds timeout);
+
+}  // namespace coblob::bench

@@ -1,0 +1,159 @@
+#include "bench/fault_injector.h"
+
+#include <csignal>
+
+namespace coblob::bench {
+namespace {
+
+constexpr Nanoseconds kThreadLeadTime = 100 * kMillisecond;
+constexpr Nanoseconds kRecoveryTime = 2 * kSecond;       // How long a node still counts as faulted after its fault.
+constexpr Nanoseconds kLeaseMargin = 25 * kMillisecond;  // For the delivery of a signal and for packets in flight.
+constexpr Nanoseconds kReplicationSampleAge = 1500 * kMillisecond;
+
+// Both ends of a cut link still reach every owner through a third node.
+bool cuts_off_nodes(FaultKind kind) { return !is_link_fault(kind) && kind != FaultKind::kKillWorker; }
+
+}  // namespace
+
+bool is_fully_replicated(const MachineState& state, Nanoseconds now) {
+  return state.last_under_replication_time < now - kReplicationSampleAge;
+}
+
+FaultInjector::FaultInjector(Machine& machine, WorkerPool& workers, cluster::LocalCluster cluster)
+    : machine_(machine),
+      workers_(workers),
+      cluster_(std::move(cluster)),
+      fault_counts_(machine.get_workload().node_count) {}
+
+FaultInjector::~FaultInjector() {
+  const std::lock_guard lock(mutex_);
+  is_cancelled_ = true;
+  cancellation_.notify_all();
+}
+
+void FaultInjector::poll_faults(Nanoseconds now) {
+  const std::vector<Fault>& faults = machine_.get_workload().faults;
+  const Nanoseconds offset = now - machine_.get_measurement_start();
+  while (next_fault_index_ < faults.size() && faults[next_fault_index_].start <= offset + kThreadLeadTime) {
+    const Fault& fault = faults[next_fault_index_++];
+    if (fault.episode_start && std::exchange(episode_start_, fault.episode_start) != fault.episode_start) {
+      is_episode_skipped_ = !active_faults_.empty() || !is_fully_replicated(machine_.get_state(), now);
+    }
+    if (fault.episode_start && is_episode_skipped_) {
+      outcomes_.push_back({fault, true});
+    } else {
+      active_faults_.push_back(std::async(std::launch::async, &FaultInjector::run_fault, this, fault));
+    }
+  }
+  active_faults_.remove_if([this](std::future<FaultOutcome>& future) {
+    if (future.wait_for(Duration(0)) != std::future_status::ready) return false;
+    outcomes_.push_back(future.get());
+    return true;
+  });
+}
+
+std::vector<FaultOutcome> FaultInjector::get_outcomes() const {
+  std::vector<FaultOutcome> outcomes = outcomes_;
+  std::ranges::sort(outcomes, {}, [](const FaultOutcome& outcome) { return outcome.fault.start; });
+  return outcomes;
+}
+
+FaultOutcome FaultInjector::run_fault(Fault fault) {
+  if (!sleep_until_offset(fault.start)) return {fault, true};
+  fault.start = read_time() - machine_.get_measurement_start();
+  add_fault_counts(fault, 1);
+  apply_fault(fault);
+  // A running daemon that is isolated renews the cache leases of its own shards until its ownership leases expire.
+  const MachineState& state = machine_.get_state();
+  const Nanoseconds renewal_time = is_isolation_fault(fault.kind) ? state.ownership_lease.load() : 0;
+  set_lease_expiries(fault, read_time() + renewal_time + state.cache_lease + kLeaseMargin);
+
+  if (!sleep_until_offset(fault.end)) return {fault, false};
+  set_lease_expiries(fault, kInfiniteFuture);
+  revert_fault(fault);
+  add_fault_counts(fault, -1);
+  fault.end = read_time() - machine_.get_measurement_start();
+  return {fault, false};
+}
+
+void FaultInjector::apply_fault(const Fault& fault) {
+  switch (fault.kind) {
+    case FaultKind::kPause:
+      for (const uint32_t node : fault.nodes) workers_.signal_workers(node, SIGSTOP);
+      [[fallthrough]];
+    case FaultKind::kPauseDaemon:
+      return cluster_.signal_nodes(fault.nodes, SIGSTOP);
+    case FaultKind::kKill:
+      return cluster_.stop_nodes(fault.nodes, SIGKILL);
+    case FaultKind::kTerminate:
+      return cluster_.stop_nodes(fault.nodes, SIGTERM);
+    case FaultKind::kKillWorker:
+      for (const uint32_t node : fault.nodes) workers_.kill_worker(node);
+      return;
+    case FaultKind::kIsolate:
+      return cluster_.isolate_nodes(fault.nodes);
+    case FaultKind::kIsolateFromPeers:
+      return cluster_.isolate_nodes_from_peers(fault.nodes);
+    case FaultKind::kCutLink:
+      return cluster_.cut_link(fault.nodes[0], fault.nodes[1]);
+    case FaultKind::kCutLinkOneWay:
+      return cluster_.cut_link_one_way(fault.nodes[0], fault.nodes[1]);
+    case FaultKind::kKillEtcd:
+      return cluster_.signal_etcd_member(0, SIGKILL);
+    case FaultKind::kPauseEtcd:
+      return cluster_.signal_etcd_member(0, SIGSTOP);
+  }
+}
+
+void FaultInjector::revert_fault(const Fault& fault) {
+  switch (fault.kind) {
+    case FaultKind::kPause:
+      // The workers resume first, so that they read the mirror before the daemon can update it.
+      for (const uint32_t node : fault.nodes) workers_.signal_workers(node, SIGCONT);
+      [[fallthrough]];
+    case FaultKind::kPauseDaemon:
+      return cluster_.signal_nodes(fault.nodes, SIGCONT);
+    case FaultKind::kKill:
+    case FaultKind::kTerminate: {
+      cluster::NodeIndices nodes = fault.nodes;
+      std::erase_if(nodes, [this](uint32_t node) { return cluster_.is_node_running(node); });
+      return cluster_.restart_nodes(nodes);
+    }
+    case FaultKind::kKillWorker:
+      for (const uint32_t node : fault.nodes) workers_.replace_worker(node);
+      return;
+    case FaultKind::kIsolate:
+    case FaultKind::kIsolateFromPeers:
+      return cluster_.end_isolation(fault.nodes);
+    case FaultKind::kCutLink:
+    case FaultKind::kCutLinkOneWay:
+      return cluster_.restore_link(fault.nodes[0], fault.nodes[1]);
+    case FaultKind::kKillEtcd:
+      return cluster_.restart_etcd_member(0);
+    case FaultKind::kPauseEtcd:
+      return cluster_.signal_etcd_member(0, SIGCONT);
+  }
+}
+
+void FaultInjector::add_fault_counts(const Fault& fault, int difference) {
+  if (is_link_fault(fault.kind)) return;
+  const std::lock_guard lock(mutex_);
+  for (const uint32_t node : fault.nodes) {
+    fault_counts_[node] += difference;
+    machine_.get_node_state(node).faulted_until =
+        fault_counts_[node] > 0 ? kInfiniteFuture : read_time() + kRecoveryTime;
+  }
+}
+
+void FaultInjector::set_lease_expiries(const Fault& fault, Nanoseconds expiry) {
+  if (!cuts_off_nodes(fault.kind)) return;
+  for (const uint32_t node : fault.nodes) machine_.get_node_state(node).lease_expiry = expiry;
+}
+
+bool FaultInjector::sleep_until_offset(Nanoseconds offset) {
+  std::unique_lock lock(mutex_);
+  const Duration duration(machine_.get_measurement_start() + offset - read_time());
+  return !cancellation_.wait_for(lock, duration, [this] { return is_cancelled_; });
+}
+
+}  // namespace coblob::bench

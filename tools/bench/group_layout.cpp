@@ -1,0 +1,64 @@
+#include "bench/group_layout.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "bench/random.h"
+
+namespace coblob::bench {
+
+GroupLayout::GroupLayout(const Workload& workload, uint32_t group_index)
+    : group_(workload.groups[group_index]),
+      group_index_(group_index),
+      node_count_(workload.node_count),
+      seed_(hash_pair(workload.seed, group_index)),
+      first_writer_node_(seed_ % node_count_),
+      reader_offsets_(node_count_ - 1) {
+  std::iota(reader_offsets_.begin(), reader_offsets_.end(), 1);
+  std::ranges::sort(reader_offsets_, {}, [this](uint32_t offset) { return hash_pair(seed_ + 1, offset); });
+}
+
+uint64_t GroupLayout::get_size(BlobId blob) const {
+  // Log-uniform in size + 1, so that min_size may be 0.
+  const auto low = static_cast<double>(group_.min_size + 1);
+  const auto high = static_cast<double>(group_.max_size + 1);
+  return std::llround(low * std::pow(high / low, to_unit_interval(hash_pair(seed_ + 2, blob)))) - 1;
+}
+
+uint32_t GroupLayout::get_reader_offset(uint64_t row, uint32_t reader_index) const {
+  if (!group_.reader_node_count) return reader_index;
+  return reader_offsets_[(hash_pair(seed_, row) / 2 + reader_index) % reader_offsets_.size()];
+}
+
+uint32_t GroupLayout::get_reader_node(BlobId blob, uint32_t reader_index) const {
+  return (get_writer_node(blob) + get_reader_offset(get_blob_index(blob) / node_count_, reader_index)) % node_count_;
+}
+
+BlobId GroupLayout::get_blob(uint32_t writer_node, uint64_t row) const {
+  return make_blob_id(group_index_, row * node_count_ + (writer_node + node_count_ - first_writer_node_) % node_count_);
+}
+
+uint64_t GroupLayout::get_initial_row_count(uint32_t writer_node) const {
+  return (group_.blob_count + node_count_ - 1 - get_blob_index(get_blob(writer_node, 0))) / node_count_;
+}
+
+std::vector<BlobId> GroupLayout::list_readable_blobs(uint32_t reader_node) const {
+  std::vector<BlobId> blobs;
+  if (!group_.reader_node_count) {
+    blobs.resize(group_.blob_count);
+    std::iota(blobs.begin(), blobs.end(), make_blob_id(group_index_, 0));
+    return blobs;
+  }
+  for (uint64_t row = 0; row * node_count_ < group_.blob_count; ++row) {
+    for (uint32_t reader_index = 0; reader_index < get_reader_count(); ++reader_index) {
+      const BlobId blob =
+          get_blob((reader_node + node_count_ - get_reader_offset(row, reader_index)) % node_count_, row);
+      if (get_blob_index(blob) < group_.blob_count) blobs.push_back(blob);
+    }
+  }
+  std::ranges::sort(blobs);
+  return blobs;
+}
+
+}  // namespace coblob::bench

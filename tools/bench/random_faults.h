@@ -1,0 +1,18 @@
+#pragma once
+
+#include "bench/workload.h"
+
+namespace coblob::bench {
+
+struct RandomFaultOptions {
+  Nanoseconds mean_gap = 0;
+  Nanoseconds min_duration = 0;
+  Nanoseconds max_duration = 0;
+  std::vector<FaultKind> kinds;
+};
+
+// Returns episodes of one or two overlapping faults on distinct nodes, determined by workload.seed. Episodes do not
+// overlap, so at most two nodes are down at any time.
+std::vector<Fault> generate_random_faults(const Workload& workload, const RandomFaultOptions& options);
+
+}  // namespace coblob::bench

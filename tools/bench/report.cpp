@@ -1,0 +1,190 @@
+#include "bench/report.h"
+
+#include "bench/daemon_report.h"
+
+namespace coblob::bench {
+namespace {
+
+// A machine whose heartbeats stop for longer was paused or partitioned.
+constexpr Nanoseconds kMaxHealthyHeartbeatGap = 3 * kSecond;
+
+double divide_counts(uint64_t numerator, uint64_t denominator) {
+  return denominator == 0 ? 0 : static_cast<double>(numerator) / static_cast<double>(denominator);
+}
+
+Json describe_statuses(const Counters<kStatusCount>& counts) {
+  Json statuses = Json::object();
+  for (size_t index = 0; index < kStatusCount; ++index) {
+    if (counts[index] > 0) statuses[get_status_name(static_cast<Status>(index))] = counts[index];
+  }
+  return statuses;
+}
+
+Json describe_operations(uint64_t scheduled_count, const Histogram& latency, Nanoseconds duration) {
+  const uint64_t count = latency.buckets.get_total();
+  return {{"scheduled_count", scheduled_count},
+          {"count", count},
+          {"offered_per_second", static_cast<double>(scheduled_count) / to_seconds(duration)},
+          {"achieved_per_second", static_cast<double>(count) / to_seconds(duration)},
+          {"mean_ns", std::llround(divide_counts(latency.sum, count))},
+          {"p50_ns", latency.get_quantile(0.5)},
+          {"p99_ns", latency.get_quantile(0.99)},
+          {"p999_ns", latency.get_quantile(0.999)},
+          {"max_ns", latency.maximum.value}};
+}
+
+Json describe_read_counts(const ReadCounts& counts) {
+  const uint64_t answered_count = counts.scheduled - std::min(counts.scheduled, counts.refused + counts.skipped);
+  return {{"scheduled_count", counts.scheduled},
+          {"count", answered_count},
+          {"fraction_within_1us", divide_counts(counts.fast, counts.scheduled)},
+          {"hit_ratio", divide_counts(counts.hits, answered_count + counts.refused)},
+          {"error_count", counts.refused},
+          {"skipped_count", counts.skipped}};
+}
+
+Json describe_write_counts(const WriteCounts& counts) {
+  return {{"scheduled_count", counts.scheduled},
+          {"count", counts.scheduled - counts.errors},
+          {"error_count", counts.errors},
+          {"longest_stall_ms", to_milliseconds(counts.stall.value)}};
+}
+
+Json describe_reads(const ReadStatistics& statistics, Nanoseconds duration) {
+  const ReadCounts counts = get_all_node_counts(statistics);
+  Json reads = describe_operations(counts.scheduled, statistics.latency, duration);
+  reads.update(describe_read_counts(counts));
+  Counters<kStatusCount> errors = statistics.statuses;
+  reads["not_found_count"] = std::exchange(errors[Status::kNotFound], 0);
+  reads["errors_by_status"] = describe_statuses(errors);
+  return reads;
+}
+
+Json describe_writes(const WriteStatistics& statistics, Nanoseconds duration) {
+  const WriteCounts counts = get_all_node_counts(statistics);
+  Json writes = describe_operations(counts.scheduled, statistics.latency, duration);
+  writes.update(describe_write_counts(counts));
+  writes["skipped_count"] = statistics.skipped_count;
+  writes["errors_by_status"] = describe_statuses(statistics.error_statuses);
+  return writes;
+}
+
+Json describe_healthy_nodes(const GroupStatistics& group) {
+  return {{"reads", describe_read_counts(group.reads.on_healthy_nodes)},
+          {"writes", describe_write_counts(group.writes.on_healthy_nodes)},
+          {"deletes", describe_write_counts(group.deletes.on_healthy_nodes)}};
+}
+
+Json describe_group(const GroupStatistics& group, Nanoseconds duration) {
+  const Nanoseconds stall =
+      std::max(group.writes.on_healthy_nodes.stall.value, group.deletes.on_healthy_nodes.stall.value);
+  return {{"longest_write_stall_ms", to_milliseconds(stall)},
+          {"reads", describe_reads(group.reads, duration)},
+          {"writes", describe_writes(group.writes, duration)},
+          {"deletes", describe_writes(group.deletes, duration)},
+          {"healthy_nodes", describe_healthy_nodes(group)},
+          {"checks",
+           {{"read_back_count", group.reads.read_back_count},
+            {"held_view_count", group.reads.held_view_check_count},
+            {"cut_off_read_count", group.reads.cut_off_check_count},
+            {"notified_read_count", group.reads.notified_check_count}}}};
+}
+
+Json describe_overrides(const Options& options) {
+  return {{"workload", options.workload_overrides},
+          {"daemon", options.daemon_overrides},
+          {"tls", options.use_tls},
+          {"key_handles", options.use_key_handles},
+          {"verify_all_bytes", options.verify_all_bytes},
+          {"history", !options.history_directory.empty()},
+          {"read_timeout_ms", options.read_timeout_ms}};
+}
+
+Json describe_violations(const Violations& violations) {
+  Json counts = Json::object();
+  for (size_t index = 0; index < kViolationKindNames.size(); ++index) {
+    if (violations.counts[index] > 0) counts[std::string(kViolationKindNames[index])] = violations.counts[index];
+  }
+  return {{"violation_count", violations.counts.get_total()},
+          {"violations_by_kind", counts},
+          {"violation_examples", violations.examples}};
+}
+
+GroupStatistics merge_groups(const RunStatistics& statistics) {
+  GroupStatistics total;
+  for (const GroupStatistics& group : statistics.groups) merge_statistics(total, group);
+  return total;
+}
+
+Json describe_machine(const MachineOutcome& machine, size_t index, bool is_healthy) {
+  Json description = {{"index", index},
+                      {"is_lost", !machine.result},
+                      {"is_healthy", is_healthy},
+                      {"longest_heartbeat_gap_ms", to_milliseconds(machine.longest_heartbeat_gap)}};
+  if (!machine.result) {
+    description["loss_reason"] = machine.loss_reason;
+    return description;
+  }
+  description["clock_error_ms"] = to_milliseconds(machine.result->max_clock_error);
+  description["incomplete_peer_count"] = machine.result->incomplete_peer_count;
+  description.update(describe_healthy_nodes(merge_groups(machine.result->statistics)));
+  return description;
+}
+
+void mark_nodes_faulted(MachineResult& result) {
+  const auto move_counts = [](auto& statistics) {
+    merge_statistics(statistics.on_faulted_nodes, std::exchange(statistics.on_healthy_nodes, {}));
+  };
+  for (GroupStatistics& group : result.statistics.groups) {
+    move_counts(group.reads);
+    move_counts(group.writes);
+    move_counts(group.deletes);
+  }
+  for (IntervalStatistics& second : result.statistics.seconds) second.writes.stall = {};
+  for (std::vector<DaemonSample>& samples : result.samples_by_node) {
+    for (DaemonSample& sample : samples) sample.is_node_healthy = false;
+  }
+}
+
+}  // namespace
+
+Json build_report(const Workload& workload, const Options& options, std::vector<MachineOutcome> machines,
+                  const std::vector<FaultOutcome>& faults) {
+  RunStatistics statistics{.groups = std::vector<GroupStatistics>(workload.groups.size())};
+  SamplesByNode samples;
+  Json machine_descriptions = Json::array();
+  for (MachineOutcome& machine : machines) {
+    const bool is_healthy = machine.result && machine.longest_heartbeat_gap <= kMaxHealthyHeartbeatGap;
+    machine_descriptions.push_back(describe_machine(machine, machine_descriptions.size(), is_healthy));
+    if (!machine.result) continue;
+    if (!is_healthy) mark_nodes_faulted(*machine.result);
+    merge_statistics(statistics, machine.result->statistics);
+    uint32_t node = machine.result->first_node;
+    for (auto& node_samples : machine.result->samples_by_node) samples[node++] = std::move(node_samples);
+  }
+
+  Json report = {{"name", workload.name},
+                 {"node_count", workload.node_count},
+                 {"workers_per_node", workload.workers_per_node},
+                 {"duration_seconds", to_seconds(workload.duration)},
+                 {"seed", static_cast<int64_t>(workload.seed)},
+                 {"overrides", describe_overrides(options)}};
+  report.update(describe_violations(statistics.violations));
+  report.update(describe_group(merge_groups(statistics), workload.duration));
+  for (size_t index = 0; index < workload.groups.size(); ++index) {
+    report["groups"][workload.groups[index].name] = describe_group(statistics.groups[index], workload.duration);
+  }
+  report.update(describe_replication(samples, faults));
+  report.update(describe_daemons(samples, workload.duration));
+  report["machines"] = std::move(machine_descriptions);
+
+  Json timeline = describe_daemon_timeline(samples, statistics.seconds.size());
+  for (size_t second = 0; second < statistics.seconds.size(); ++second) {
+    timeline[second]["reads"] = describe_read_counts(statistics.seconds[second].reads);
+    timeline[second]["writes"] = describe_write_counts(statistics.seconds[second].writes);
+  }
+  report["timeline"] = std::move(timeline);
+  return report;
+}
+
+}  // namespace coblob::bench

@@ -1,0 +1,124 @@
+#include "bench/worker.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "bench/reader.h"
+#include "bench/writer.h"
+
+namespace coblob::bench {
+namespace {
+
+constexpr Nanoseconds kPollInterval = 50 * kMillisecond;
+constexpr Nanoseconds kConnectTimeout = 10 * kSecond;
+// Only this many nodes are sampled every second, so that sampling does not load a large local cluster.
+constexpr uint32_t kFrequentlySampledNodeCount = 32;
+
+void wait_until(const std::function<bool()>& condition) {
+  while (!condition()) sleep_for(kPollInterval);
+}
+
+Client connect_client(const WorkerContext& context) {
+  const Options& options = context.machine.get_options();
+  const std::string& socket = options.sockets[context.node - context.machine.get_first_node()];
+  Nanoseconds deadline = read_time() + kConnectTimeout;
+  while (true) {
+    Result<Client> client = Client::connect(socket, {.timeout = std::chrono::milliseconds(options.read_timeout_ms)});
+    if (client) return *std::move(client);
+    const Nanoseconds now = read_time();
+    if (now < context.node_state.faulted_until) deadline = now + kConnectTimeout;
+    if (now > deadline) throw std::runtime_error(client.get_message());
+    sleep_for(kPollInterval);
+  }
+}
+
+void publish_lease_durations(const WorkerContext& context) {
+  const std::optional<DaemonSample> sample = sample_daemon(context.client, kConnectTimeout);
+  if (!sample) throw std::runtime_error("the daemon does not report its status");
+  context.machine.get_state().cache_lease = sample->cache_lease;
+  context.machine.get_state().ownership_lease = sample->ownership_lease;
+}
+
+void monitor_daemon(const WorkerContext& context) {
+  const Machine& machine = context.machine;
+  const Workload& workload = machine.get_workload();
+  const bool is_frequent = context.node < kFrequentlySampledNodeCount;
+  const Nanoseconds period = std::min(is_frequent ? kSecond : 10 * kSecond, workload.duration / 4);
+  const uint32_t stagger_count =
+      is_frequent ? std::min(workload.node_count, kFrequentlySampledNodeCount) : workload.node_count;
+  Nanoseconds due = machine.get_measurement_start() - period + period * context.node / stagger_count;
+  for (; machine.get_state().phase == Phase::kRun; due += period) {
+    while (read_time() < due && machine.get_state().phase == Phase::kRun)
+      sleep_until(std::min(due, read_time() + kSecond / 2));
+    if (read_time() > due + period) continue;
+    std::optional<DaemonSample> sample = sample_daemon(context.client, kSecond);
+    if (!sample) continue;
+    sample->time = read_time() - machine.get_measurement_start();
+    sample->is_node_healthy = due >= context.node_state.faulted_until;
+    push_record(context.node_state.daemon_samples, *sample);
+  }
+}
+
+void run_phases(WorkerContext& context) {
+  Reader reader(context);
+  Writer writer(context);
+  std::jthread monitor_thread;
+  const auto run_phase = [&](Phase phase, const std::function<void()>& function) {
+    if (context.state.completed_phase >= phase) return;
+    wait_until([&] { return context.machine.get_state().phase >= phase; });
+    context.run_or_exit([&] {
+      function();
+      if (context.history) context.history->flush_rows();
+    });
+    context.state.completed_phase = phase;
+  };
+  run_phase(Phase::kConnect, [&] {
+    if (context.index == 0 && !context.machine.get_workload().faults.empty()) publish_lease_durations(context);
+  });
+  run_phase(Phase::kLoad, [&] { writer.load_blobs(); });
+  run_phase(Phase::kPreload, [&] { reader.preload_cache(); });
+  run_phase(Phase::kRun, [&] {
+    if (context.index_in_node == 0) {
+      monitor_thread = std::jthread([&] { context.run_or_exit([&] { monitor_daemon(context); }); });
+    }
+    const std::jthread writer_thread([&] { context.run_or_exit([&] { writer.run_schedule(); }); });
+    context.run_or_exit([&] { reader.run_schedule(); });
+  });
+  run_phase(Phase::kReadBack, [&] { reader.read_back_blobs(); });
+  while (true) pause();
+}
+
+}  // namespace
+
+void WorkerContext::run_or_exit(const std::function<void()>& function) const {
+  try {
+    function();
+  } catch (const std::exception& error) {
+    std::string_view(error.what()).copy(state.failure_message.data(), state.failure_message.size() - 1);
+    _exit(EXIT_FAILURE);
+  }
+}
+
+void run_worker_process(Machine& machine, uint32_t worker_index, uint32_t generation) {
+  const uint32_t node = machine.get_node_of_worker(worker_index);
+  WorkerContext context{machine,
+                        worker_index,
+                        node,
+                        worker_index % machine.get_workload().workers_per_node,
+                        machine.get_worker_state(worker_index),
+                        machine.get_node_state(node)};
+  context.run_or_exit([&] {
+    wait_until([&] { return context.state.generation == generation; });
+    const std::string& history_directory = machine.get_options().history_directory;
+    if (!history_directory.empty()) {
+      context.history = std::make_unique<HistoryFile>(history_directory, worker_index, generation, node);
+    }
+    context.client = connect_client(context);
+    run_phases(context);
+  });
+  _exit(EXIT_SUCCESS);
+}
+
+}  // namespace coblob::bench

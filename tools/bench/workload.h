@@ -1,0 +1,88 @@
+// The contents of a workload file. docs/benchmark.md describes the fields.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "bench/timing.h"
+
+namespace coblob::bench {
+
+struct Group {
+  std::string name;
+  uint64_t blob_count = 0;   // In the cluster.
+  bool is_per_node = false;  // The file gave blob_count_per_node.
+  uint64_t min_size = 0;
+  uint64_t max_size = 0;
+  double zipf_exponent = 0;
+  double write_zipf_exponent = 0;
+  std::optional<uint32_t> reader_node_count;  // nullopt means all nodes.
+  double reads_per_second_per_node = 0;
+  double writes_per_second = 0;  // In the cluster.
+  bool creates_keys = false;
+  Nanoseconds burst_period = 0;
+  bool copies_values = false;
+  Nanoseconds view_hold_time = 0;
+  bool preload_cache = false;
+};
+
+enum class FaultKind : uint8_t {
+  kPause,
+  kPauseDaemon,
+  kKill,
+  kTerminate,
+  kKillWorker,
+  kIsolate,
+  kIsolateFromPeers,
+  kCutLink,
+  kCutLinkOneWay,
+  kKillEtcd,
+  kPauseEtcd,
+};
+
+inline constexpr std::array<std::string_view, 11> kFaultKindNames = {
+    "pause",    "pause_daemon",     "kill",      "terminate", "kill_worker", "isolate", "isolate_from_peers",
+    "cut_link", "cut_link_one_way", "kill_etcd", "pause_etcd"};
+
+constexpr std::string_view get_fault_kind_name(FaultKind kind) { return kFaultKindNames[static_cast<size_t>(kind)]; }
+constexpr bool is_link_fault(FaultKind kind) {
+  return kind == FaultKind::kCutLink || kind == FaultKind::kCutLinkOneWay;
+}
+constexpr bool is_etcd_fault(FaultKind kind) { return kind == FaultKind::kKillEtcd || kind == FaultKind::kPauseEtcd; }
+constexpr bool is_isolation_fault(FaultKind kind) {
+  return kind == FaultKind::kIsolate || kind == FaultKind::kIsolateFromPeers;
+}
+
+struct Fault {
+  FaultKind kind = FaultKind::kPause;
+  Nanoseconds start = 0;  // From the end of warm-up.
+  Nanoseconds end = 0;    // At most Workload::duration.
+  std::vector<uint32_t> nodes;
+  // For a random fault, when its episode starts. The episode is skipped unless replication is complete at that time.
+  std::optional<Nanoseconds> episode_start;
+
+  friend bool operator==(const Fault&, const Fault&) = default;
+};
+
+struct Workload {
+  std::string name;
+  uint32_t node_count = 0;
+  uint32_t workers_per_node = 0;
+  Nanoseconds warmup = 0;
+  Nanoseconds duration = 0;
+  uint64_t seed = 0;
+  Nanoseconds tick = kMillisecond;
+  std::optional<uint64_t> cache_bytes_per_node;
+  std::vector<Group> groups;
+  std::vector<Fault> faults;   // In order of start.
+  std::string canonical_text;  // The TOML with the overrides applied and without comments.
+};
+
+// Each override is "PATH=VALUE". Throws std::runtime_error with a message that names file_name, the line and the field.
+Workload parse_workload(std::string_view text, const std::string& file_name, const std::vector<std::string>& overrides);
+Workload read_workload(const std::string& path, const std::vector<std::string>& overrides);
+
+}  // namespace coblob::bench
