@@ -1,13 +1,23 @@
+import contextlib
 import csv
 import json
+import os
 import signal
-import tomllib
 from pathlib import Path
 
 import pytest
 
 from support.cluster import get_process_state
 from support.polling import wait_until
+
+
+def list_session_pids(session_id):
+    pids = []
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(ProcessLookupError):
+            if os.getsid(int(path.name)) == session_id:
+                pids.append(int(path.name))
+    return pids
 
 
 def test_report_and_history_cover_every_operation(start_bench, tmp_path):
@@ -46,7 +56,7 @@ def test_interrupted_run_leaves_no_process(start_bench, tmp_path, signal_number,
     run.wait_until_measuring()
     description = json.loads((tmp_path / "cluster.json").read_text())
     pids = [process["pid"] for process in description["nodes"] + description["etcd"]]
-    pids += Path(f"/proc/{run.process.pid}/task/{run.process.pid}/children").read_text().split()
+    pids += list_session_pids(run.process.pid)
     assert len(pids) >= 6 + 1 + 12
 
     run.process.send_signal(signal_number)
@@ -57,7 +67,7 @@ def test_interrupted_run_leaves_no_process(start_bench, tmp_path, signal_number,
 
 def test_print_memory_gives_a_config_section(start_bench):
     output = start_bench("--print-memory", "--set=cache_bytes_per_node=5000000").wait_for_exit()
-    assert tomllib.loads(output)["memory"]["cache"] == 5_000_000
+    assert {"[memory]", "cache = 5000000"} <= set(output.splitlines())
 
 
 @pytest.mark.parametrize(

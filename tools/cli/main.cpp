@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "bench/command.h"
 #include "cli/commands.h"
 #include "cli/file_io.h"
 #include "cli/options.h"
@@ -20,6 +21,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_admin_commands(app, connection);
   add_init_command(app);
   add_dev_command(app);
+  bench::add_bench_command(app, exit_code);
   app.require_subcommand(1);
   try {
     app.parse(argument_count, arguments);
