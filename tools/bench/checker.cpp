@@ -68,7 +68,8 @@ Violations Checker::finish_checks(const std::function<BlobTraits(BlobId)>& get_t
 // P2, and P1 and P5 for a read-back: no read of a version starts after the acknowledgement of a higher one.
 void Checker::check_freshness(BlobId blob, const VersionEntries& entries) {
   VersionEntry first_acknowledged;
-  for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
+  for (size_t index = entries.size(); index-- > 0;) {
+    const VersionEntry* entry = &entries[index];
     if (entry->last_read_start > first_acknowledged.acknowledgement_time) {
       add_violation(
           entry->is_read_back ? ViolationKind::kLost : ViolationKind::kStale, blob, *entry,

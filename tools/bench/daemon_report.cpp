@@ -57,7 +57,7 @@ Json measure_recovery_seconds(const std::vector<DaemonSample>& samples, Nanoseco
     const bool is_complete = sample->under_replicated_shard_count + sample->lost_shard_count == 0;
     recovery_time = is_complete ? std::min(recovery_time, sample->time) : kInfiniteFuture;
   }
-  return recovery_time != kInfiniteFuture ? Json(to_seconds(*recovery_time - start)) : Json();
+  return recovery_time != kInfiniteFuture ? Json(to_seconds(recovery_time - start)) : Json();
 }
 
 }  // namespace
