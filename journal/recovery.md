@@ -1,0 +1,38 @@
+# Failover and recovery
+
+## Problem
+
+The starting design had five mechanisms that move a shard's data or role: takeover, backfill, incremental rejoin, rebuild
+from partial replicas, and restart from sealed files. Each has its own races, and the rare ones would be tested least.
+
+## Decisions
+
+**Roles change only when a record is learned.** The starting design had a backup stop granting leases before its
+compare-and-swap. If etcd then times out, the outcome is unknown, and the backup can neither resume nor take over: a false
+suspicion during an etcd outage stops the shard. But the old owner cannot commit or renew without this backup, and the
+backup does nothing as owner until it knows. So it can keep serving the old epoch, and count P + L from its last grant when
+it learns the result.
+
+**One copy mechanism.** Each replica records the log position after which it has everything. Backfill lowers that base from
+any source that reaches it. A rebuild is an owner's backfill from removed members. Incremental rejoin is a backfill that
+omits the values up to a known version. A restart from disk is a rebuild whose source is local.
+
+**No seal.** The starting design sealed saved replicas in the shard record, which needs etcd at the moment when all
+machines are shutting down. A stopped incarnation's state is final, as if it were paused forever, and the record already
+says which incarnations matter. So a file is valid exactly while the record names its incarnation.
+
+**Never one member.** With one member, nobody grants an ownership lease, so a rebuild could not fence the owner. And it
+would publish an inherited entry that only two nodes ever had. Two members publish inherited entries only if a third node
+is known to have held them.
+
+**Handover without the directory.** Sharers drop a shard's copies on a new term in any case. The old owner only has to
+confirm that they have heard, which replaces the transfer of directory, open rounds and lease state. The cost is one miss
+per cached key of a moved shard; large values are kept by ID and not copied again.
+
+**Polling and gossip instead of watches.** Watches are hints with known defects, and 1,000 of them deliver each change
+1,000 times through etcd's JSON gateway. Lease messages already reach every node several times a second, so they carry the
+revision. The initial placement is one record, so creating 8,000 shards is one transaction.
+
+**A greedy balancer.** A placement function that every owner evaluates needs no election. Rendezvous hashing at 8 shards
+per node gives the fullest node about twice the mean. Hashing with bounded loads moves many unrelated shards when the bound
+changes from 8 to 9, which is expensive at 1.5 TB. Neither was built.
