@@ -17,8 +17,12 @@ Directory::Directory(const OwnerServices& services, ShardId shard, Time previous
       barrier_(previous_lease_expiry) {}
 
 void Directory::serve_fetch(NodeId sender, const FetchRequest& request, const Replica& replica) {
-  FetchReply reply{
-      .id = request.id, .key = request.key, .version = replica.get_commit().version, .source = context_.config.id};
+  // An accepted loss removes blobs without a log entry, and their absence must be newer than their versions.
+  const Version reset_version = make_version(context_.map.get_record(shard_).reset_epoch, 0);
+  FetchReply reply{.id = request.id,
+                   .key = request.key,
+                   .version = std::max(replica.get_commit().version, reset_version),
+                   .source = context_.config.id};
   // Evicted entries stay until their rounds end, so the hard limit is above the one at which eviction starts.
   if (entries_.size() >= context_.config.max_directory_entries && !entries_.contains(request.key)) evict_entry();
   reply.is_cacheable =

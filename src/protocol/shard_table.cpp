@@ -54,10 +54,9 @@ void ShardTable::apply_record(ShardId id, const ShardRecord& previous) {
   LocalShard& shard = shards_[id];
   ++change_count_;
 
-  if (record.term != previous.term) {
+  if (record.term != previous.term || (previous.is_lost && !record.is_lost))
     shard.recovery_progress_time = context_.now;
-    if (shard.owner) end_term(id, shard, previous);
-  }
+  if (record.term != previous.term && shard.owner) end_term(id, shard, previous);
   if (record.get_join_epoch(self) != previous.get_join_epoch(self)) {
     retire_replica(shard, std::move(shard.replica));
     shard.is_backfill_delayed = true;
