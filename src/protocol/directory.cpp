@@ -24,9 +24,11 @@ void Directory::serve_fetch(NodeId sender, const FetchRequest& request, const Re
                    .version = std::max(replica.get_commit().version, reset_version),
                    .source = context_.config.id};
   // Evicted entries stay until their rounds end, so the hard limit is above the one at which eviction starts.
-  if (entries_.size() >= context_.config.max_directory_entries && !entries_.contains(request.key)) evict_entry();
+  const size_t max_entry_count = context_.config.max_directory_entries;
+  const bool needs_eviction = entries_.size() >= max_entry_count && !entries_.contains(request.key);
+  if (needs_eviction) evict_entry();
   reply.is_cacheable =
-      services_.grantor.may_cache(sender) && entries_.size() <= 2 * size_t{context_.config.max_directory_entries};
+      services_.grantor.may_cache(sender) && (!needs_eviction || entries_.size() <= 2 * max_entry_count);
   const auto position =
       reply.is_cacheable ? register_sharer(sender, request.key, reply.version) : entries_.find(request.key);
   Entry* entry = position == entries_.end() ? nullptr : &position->second;
