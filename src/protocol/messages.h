@@ -238,6 +238,7 @@ struct SpareRequest {
   ShardId shard = 0;
   Epoch epoch = 0;
   uint64_t shard_bytes = 0;
+  bool is_repair = false;  // The shard has lost a member, as opposed to moving one.
 };
 
 struct SpareReply {

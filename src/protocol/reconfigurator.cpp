@@ -9,11 +9,17 @@ namespace {
 
 // An owner whose recovery makes no progress for this many cache leases reports the shard as lost.
 constexpr int kLeasesUntilLost = 4;
+// Concurrent writes can overdraw a budget slightly. Without headroom, a full shard that loses a member would find no
+// spare and stay read-only, which also refuses the deletes that would make it fit.
+constexpr int kRepairHeadroomDivisor = 8;
 
 }  // namespace
 
 void Reconfigurator::handle_spare_request(NodeId sender, const SpareRequest& request) {
-  const bool is_accepted = !is_draining_ && request.shard_bytes <= context_.get_free_replica_bytes();
+  const uint64_t budget = context_.config.replica_bytes;
+  const uint64_t limit = budget + (request.is_repair ? budget / kRepairHeadroomDivisor : 0);
+  const bool is_accepted =
+      !is_draining_ && (request.shard_bytes == 0 || table_.get_blob_bytes() + request.shard_bytes <= limit);
   router_.send_message(sender, SpareReply{request.shard, request.epoch, is_accepted});
 }
 
@@ -234,12 +240,13 @@ std::optional<std::vector<NodeId>> Reconfigurator::fill_membership(ShardId id, s
     return have_all_answered ? std::optional(nodes) : std::nullopt;
   }
   const Replica* replica = table_.find_shard(id)->replica.get();
+  const SpareRequest request{id, attempt.epoch, replica != nullptr ? replica->get_blob_bytes() : 0,
+                             get_surviving_members(context_.map.get_record(id)).size() < kReplicaCount};
   for (; nodes.size() < kReplicaCount && !unasked_spares.empty(); unasked_spares.erase(nodes.back())) {
     nodes.push_back(choose_spare(context_.map, id, nodes, unasked_spares));
     attempt.asked_spares.insert(nodes.back());
     router_.probe_link(nodes.back());
-    router_.send_message(nodes.back(),
-                         SpareRequest{id, attempt.epoch, replica != nullptr ? replica->get_byte_count() : 0});
+    router_.send_message(nodes.back(), request);
   }
   return std::nullopt;
 }

@@ -78,7 +78,10 @@ void Replica::store_blob(const std::string& key, Blob blob) {
   if (previous.version >= blob.version) return;
   if (previous.expiry != kDistantFuture) expiries_.erase({previous.expiry, key});
   if (blob.expiry != kDistantFuture) expiries_.emplace(blob.expiry, key);
-  adjust_byte_count(get_footprint(key, blob.payload), get_footprint(key, previous.payload));
+  const uint64_t added_bytes = get_footprint(key, blob.payload);
+  const uint64_t removed_bytes = get_footprint(key, previous.payload);
+  adjust_byte_count(added_bytes, removed_bytes);
+  blob_bytes_ += added_bytes - removed_bytes;
   if (!blob.payload.is_present() && is_complete()) {
     blobs_.erase(stored);
   } else {

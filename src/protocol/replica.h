@@ -31,6 +31,8 @@ class Replica {
   // Returns the bytes of the replica budget that a blob takes.
   static uint64_t get_footprint(const std::string& key, const Payload& payload);
   uint64_t get_byte_count() const { return byte_count_; }
+  // Excludes the uncommitted entries.
+  uint64_t get_blob_bytes() const { return blob_bytes_; }
   size_t get_blob_count() const { return blobs_.size(); }
   // Stops counting this replica in Context::replica_bytes.
   void release_budget();
@@ -102,6 +104,7 @@ class Replica {
   absl::btree_set<std::pair<Time, std::string>> expiries_;
   std::map<NodeId, Results> results_;
   uint64_t byte_count_ = 0;
+  uint64_t blob_bytes_ = 0;
   uint64_t log_message_bytes_ = 0;
   bool uses_budget_ = true;
 };

@@ -52,6 +52,8 @@ class ShardTable {
   bool is_owner(ShardId id) const { return context_.map.get_record(id).get_owner() == context_.config.id; }
   // Sends the shard's record to a node whose request this one cannot serve, and returns the status for the refusal.
   Status redirect_request(NodeId sender, ShardId id);
+  // Returns the size of the committed blobs in all active replicas.
+  uint64_t get_blob_bytes() const;
   // Increases whenever the record of a local shard changes.
   uint64_t get_change_count() const { return change_count_; }
 
