@@ -49,9 +49,9 @@ bool LogRecovery::has_all_commits(const Recovery& recovery, const ShardRecord& r
     const NodeSet members(membership->nodes);
     if (!(members & recovery.respondents).empty()) continue;
     // Two members commit only entries that a third node has, so all other holders together have those entries.
-    const bool is_covered = members.size() < kReplicaCount && (members - context_.map.get_ended_nodes()).empty() &&
-                            (silent_holders - members).empty();
-    if (!is_covered) return false;
+    // The two must have ended, because they can serve reads for as long as they reach each other.
+    const bool have_ended = membership->is_fenced || (members - context_.map.get_ended_nodes()).empty();
+    if (members.size() == kReplicaCount || !have_ended || !(silent_holders - members).empty()) return false;
   }
   return true;
 }

@@ -58,9 +58,23 @@ uint32_t Reconfigurator::reset_lost_shards() {
         nodes.push_back(choose_spare(context_.map, id, nodes, candidates));
       }
     }
-    if (nodes.size() >= kReplicaCount - 1) propose_record(id, record.make_reset(nodes));
+    if (nodes.size() < kReplicaCount - 1) continue;
+    ShardRecord successor = record.make_successor(nodes);
+    successor.is_lost = false;
+    propose_record(id, fence_read_only_memberships(successor) ? successor : record.make_reset(nodes));
   }
   return lost_count;
+}
+
+// Other nodes may have all the data of a read-only membership, so a recovery is tried before anything is discarded.
+bool Reconfigurator::fence_read_only_memberships(ShardRecord& record) const {
+  const auto is_dead = [this](NodeId node) { return context_.detector.is_presumed_dead(node); };
+  bool has_changed = false;
+  for (Membership& membership : record.history) {
+    if (membership.nodes.size() == kReplicaCount || !std::ranges::all_of(membership.nodes, is_dead)) continue;
+    if (!std::exchange(membership.is_fenced, true)) has_changed = true;
+  }
+  return has_changed;
 }
 
 void Reconfigurator::run_timers() {

@@ -47,6 +47,8 @@ class Reconfigurator {
   bool move_voluntarily(ShardId id);
   bool take_over(ShardId id, const LocalShard& shard);
 
+  // Returns false if record is unchanged.
+  bool fence_read_only_memberships(ShardRecord& record) const;
   void reconfigure_shard(ShardId id, LocalShard& shard);
   std::optional<Duration> get_takeover_delay(const ShardRecord& record, const LocalShard& shard) const;
   std::vector<NodeId> get_surviving_members(const ShardRecord& record) const;

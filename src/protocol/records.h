@@ -41,6 +41,7 @@ struct ShardMember {
 struct Membership {
   Epoch first_epoch = 0;
   std::vector<NodeId> nodes;
+  bool is_fenced = false;  // An operator has confirmed that none of the nodes is running.
 };
 
 struct ShardRecord {
