@@ -289,8 +289,8 @@ void Node::stop(Time now) {
   components.context.now = now;
   if (components.stop_time) return;
   components.stop_time = now;
-  components.metadata.set_node_state(components.table.get_shards().empty() ? NodeState::kStopped
-                                                                           : NodeState::kStoppedWithSavedState);
+  const bool has_state = !components.table.get_needed_incarnations().empty();
+  components.metadata.set_node_state(has_state ? NodeState::kStoppedWithSavedState : NodeState::kStopped);
   components.sharer.abort_reads();
   components.write_gateway.abort_writes();
   components.list_gateway.abort_lists();

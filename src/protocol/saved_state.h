@@ -22,6 +22,7 @@ struct SavedReplica {
 };
 
 // A replica is used only while its shard record still names one of `incarnations`, so old state is never served.
+// The state must be saved unless `incarnations` is empty: even without replicas, it proves that no log was lost.
 struct SavedState {
   uint64_t cluster_id = 0;
   std::vector<NodeId> incarnations;

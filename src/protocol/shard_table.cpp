@@ -40,17 +40,16 @@ SavedState ShardTable::save_replicas() const {
 NodeSet ShardTable::get_needed_incarnations() const {
   if (!context_.has_joined) return context_.incarnations;
   NodeSet holders;
-  holders.insert(context_.config.id);
-  for (const auto& [id, shard] : shards_) {
-    if (!shard.retired.empty()) holders |= NodeSet(context_.map.get_record(id).get_data_holders());
-  }
+  for (const auto& [id, shard] : shards_) holders |= NodeSet(context_.map.get_record(id).get_data_holders());
   return holders & context_.incarnations;
 }
 
 void ShardTable::apply_record(ShardId id, const ShardRecord& previous) {
   const NodeId self = context_.config.id;
   const ShardRecord& record = context_.map.get_record(id);
-  if (!record.has_member(self) && !shards_.contains(id)) return;
+  // A holder without a replica still matters: a recovery needs its answer that it has no log.
+  const bool is_holder = !(NodeSet(record.get_data_holders()) & context_.incarnations).empty();
+  if (!is_holder && !shards_.contains(id)) return;
   LocalShard& shard = shards_[id];
   ++change_count_;
 
@@ -76,7 +75,7 @@ void ShardTable::apply_record(ShardId id, const ShardRecord& previous) {
     if (record.epoch != previous.epoch + 1 || shard.replica->get_log_epoch() < previous.term)
       shard.log_source = kNoNode;
     start_term(id, shard);
-  } else if (!record.has_member(self) && shard.retired.empty()) {
+  } else if (!is_holder && shard.retired.empty()) {
     shards_.erase(id);
   }
 }
