@@ -1,0 +1,253 @@
+#include "simulator/checker.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace coblob::simulator {
+namespace {
+
+constexpr uint32_t kIdSize = sizeof(WriteRecord::id);
+
+// A value starts with the ID of its write. All later bytes depend on the ID too.
+std::byte get_value_byte(uint32_t id, size_t offset) {
+  return static_cast<std::byte>((id >> (8 * (offset % kIdSize))) + offset / kIdSize);
+}
+
+std::string describe_state(Version version, bool is_present) {
+  return fmt::format("{} {}", is_present ? "version" : "absence at", format_version(version));
+}
+
+std::string describe_floor(VersionFloor floor) {
+  return describe_state(floor.is_present() ? floor.value : floor.value - 1, floor.is_present());
+}
+
+bool is_in_range(const ListOperation& operation, const std::string& key) {
+  return key.starts_with(operation.prefix) && key > operation.start_after;
+}
+
+bool is_well_formed(const ListOperation& operation, const ListOutcome& outcome) {
+  const std::vector<ListedKey>& keys = outcome.keys;
+  return keys.size() <= operation.limit && !(outcome.has_more && keys.empty()) &&
+         std::ranges::adjacent_find(keys, std::greater_equal<>(), &ListedKey::key) == keys.end() &&
+         std::ranges::all_of(keys, [&](const ListedKey& listed) { return is_in_range(operation, listed.key); });
+}
+
+}  // namespace
+
+Checker::Checker(Context& context) : context_(context) {
+  for (KeyIndex key = 0; key < context.get_key_count(); ++key) keys_.push_back({KeyHistory(context, key)});
+  nodes_.push_back({nullptr, std::vector<VersionFloor>(keys_.size())});
+}
+
+void Checker::add_node(NodeId node, NodeId predecessor, const SimulatedCache& cache) {
+  nodes_.resize(node + 1);
+  nodes_[node] = {&cache, nodes_[predecessor].seen};
+}
+
+OperationStart Checker::get_operation_start(NodeId node, KeyIndex key) const {
+  return {keys_[key].settled, nodes_[node].seen[key], keys_[key].highest_version};
+}
+
+void Checker::check_cache_entry(NodeId node, KeyIndex key, const CacheEntry& entry) {
+  check_read(node, {.key = key, .is_linearizable = entry.is_settled}, get_operation_start(node, key),
+             to_read_outcome(entry));
+}
+
+void Checker::check_read(NodeId node, const ClientRead& request, const OperationStart& start,
+                         const ReadOutcome& outcome) {
+  if (!is_answered(outcome.status)) return;
+  ++context_.coverage.answered_reads;
+  const KeyIndex key = request.key;
+  const bool is_present = outcome.status == Status::kOk;
+  const auto report_read = [&](std::string_view kind, const std::string& reason) {
+    context_.report_violation(kind, "n{} serves {} of key={:?} {}", node, describe_state(outcome.version, is_present),
+                              get_key_name(key), reason);
+  };
+
+  if (!is_present) {
+    record_state(key, outcome.version, false, nullptr);
+  } else if (WriteRecord* write = outcome.value ? find_write(key, *outcome.value) : nullptr) {
+    record_write_version(*write, outcome.version);
+  } else {
+    report_read("corrupt_value", "with bytes that no write to it had");
+  }
+  if (!start.settled.admits_state(outcome.version, is_present)) {
+    report_read("stale_read", fmt::format("after {} settled", describe_floor(start.settled)));
+  }
+  if (!start.seen.admits_state(outcome.version, is_present)) {
+    report_read("read_regression", fmt::format("after its host saw {}", describe_floor(start.seen)));
+  }
+  if (outcome.version < request.min_version) {
+    report_read("below_min_version", fmt::format("for min_version {}", format_version(request.min_version)));
+  }
+
+  VersionFloor& seen = nodes_[node].seen[key];
+  seen.include_state(outcome.version, is_present);
+  const CacheEntry* entry = nodes_[node].cache->find_readable_entry(key);
+  if (entry != nullptr && !seen.admits_state(entry->version, entry->value != nullptr)) {
+    report_read("read_regression", fmt::format("while its cache serves {}", format_version(entry->version)));
+  }
+  if (request.is_linearizable) raise_settled_floor(key, outcome.version, is_present);
+}
+
+void Checker::check_list(const ListOperation& operation, const std::vector<OperationStart>& starts,
+                         const ListOutcome& outcome) {
+  if (outcome.status != Status::kOk) return;
+  if (!is_well_formed(operation, outcome)) {
+    context_.report_violation("malformed_list", "{} keys violate the order, prefix {:?}, start_after {:?} or limit {}",
+                              outcome.keys.size(), operation.prefix, operation.start_after, operation.limit);
+    return;
+  }
+  for (KeyIndex key = 0; key < keys_.size(); ++key) {
+    const std::string& name = get_key_name(key);
+    if (!is_in_range(operation, name) || (outcome.has_more && name > outcome.keys.back().key)) continue;
+    const auto listed = std::ranges::find(outcome.keys, name, &ListedKey::key);
+    if (listed == outcome.keys.end()) {
+      keys_[key].history.add_unversioned_absence(starts[key].settled);
+    } else {
+      check_listed_key(*listed, starts[key]);
+    }
+  }
+}
+
+void Checker::check_listed_key(const ListedKey& listed, const OperationStart& start) {
+  const KeyIndex key = context_.get_key_index(listed.key);
+  check_freshness("a list", key, start.settled, listed.version);
+  record_state(key, listed.version, true, nullptr);
+  const auto id = write_ids_.find({context_.get_shard(key), listed.version});
+  if (id != write_ids_.end() && writes_[id->second].request.value_size != listed.size) {
+    context_.report_violation("malformed_list", "size {} of key={:?} is not that of version {}", listed.size,
+                              listed.key, format_version(listed.version));
+  }
+}
+
+WriteRecord& Checker::add_write(NodeId node, ClientWrite request) {
+  KeyState& key = keys_[request.key];
+  WriteRecord& write = writes_.emplace_back();
+  if (request.value_size == 0U && key.empty_write == nullptr) {
+    key.empty_write = &write;
+  } else if (request.value_size) {
+    request.value_size = std::max(*request.value_size, kIdSize);
+  }
+  write = {static_cast<uint32_t>(writes_.size() - 1), request, context_.get_time(),
+           get_operation_start(node, request.key)};
+  key.history.add_write(write);
+  return write;
+}
+
+Value Checker::make_value(const WriteRecord& write) {
+  if (!write.request.value_size) return nullptr;
+  MutableValue value = HeapAllocator().allocate_value(*write.request.value_size);
+  for (size_t offset = 0; offset < value->size(); ++offset) value->data()[offset] = get_value_byte(write.id, offset);
+  return value;
+}
+
+WriteRecord* Checker::find_write(KeyIndex key, const ValueBuffer& value) {
+  if (value.size() < kIdSize) return value.size() == 0 ? keys_[key].empty_write : nullptr;
+  uint32_t id = 0;
+  std::memcpy(&id, value.data(), kIdSize);
+  if (id >= writes_.size() || writes_[id].request.key != key || writes_[id].request.value_size != value.size()) {
+    return nullptr;
+  }
+  for (size_t offset = 0; offset < value.size(); ++offset) {
+    if (value.data()[offset] != get_value_byte(id, offset)) return nullptr;
+  }
+  return &writes_[id];
+}
+
+void Checker::check_write(WriteRecord& write, const WriteOutcome& outcome) {
+  write.status = outcome.status;
+  if (outcome.status == Status::kOutcomeUnknown) ++context_.coverage.unknown_writes;
+  check_failed_write(write);
+  if (outcome.status == Status::kOk) check_acknowledgement(write, outcome.version);
+  if (outcome.status == Status::kNotFound || outcome.status == Status::kVersionMismatch)
+    check_rejection(write, outcome);
+}
+
+void Checker::check_failed_write(const WriteRecord& write) {
+  if (write.version == 0 || write.status == Status::kOk || write.status == Status::kOutcomeUnknown) return;
+  context_.report_violation("failed_write_applied", "write w{} of key={:?} ended as {} but was read as version {}",
+                            write.id, get_key_name(write.request.key), get_status_name(write.status),
+                            format_version(write.version));
+}
+
+void Checker::check_acknowledgement(WriteRecord& write, Version version) {
+  ++context_.coverage.acknowledged_writes;
+  const KeyIndex key = write.request.key;
+  if (version <= write.start.highest_version) {
+    context_.report_violation("write_order", "write w{} of key={:?} got version {} but started after {} was visible",
+                              write.id, get_key_name(key), format_version(version),
+                              format_version(write.start.highest_version));
+  }
+  record_write_version(write, version);
+  const bool is_present = write.request.value_size.has_value();
+  if (!is_present) keys_[key].settled.absence = std::max(keys_[key].settled.absence, version);
+  raise_settled_floor(key, version, is_present);
+}
+
+// A failed condition and a delete of an absent key are linearizable reads.
+void Checker::check_rejection(const WriteRecord& write, const WriteOutcome& outcome) {
+  const ClientWrite& request = write.request;
+  const bool is_present = outcome.status == Status::kVersionMismatch && outcome.version != 0;
+  const bool has_failed_condition =
+      (request.condition == WriteCondition::kIfAbsent && is_present) ||
+      (request.condition == WriteCondition::kIfVersion && (!is_present || outcome.version != request.expected_version));
+  if (outcome.status == Status::kNotFound ? request.value_size.has_value() : !has_failed_condition) {
+    context_.report_violation("wrong_rejection", "write w{} of key={:?} ended as {} with version {}", write.id,
+                              get_key_name(request.key), get_status_name(outcome.status),
+                              format_version(outcome.version));
+  }
+  if (is_present) {
+    check_freshness("a failed condition", request.key, write.start.settled, outcome.version);
+    record_state(request.key, outcome.version, true, nullptr);
+  } else {
+    keys_[request.key].history.add_unversioned_absence(write.start.settled);
+  }
+  raise_settled_floor(request.key, is_present ? outcome.version : write.start.highest_version, is_present);
+}
+
+void Checker::record_state(KeyIndex key, Version version, bool is_present, const WriteRecord* write) {
+  keys_[key].highest_version = std::max(keys_[key].highest_version, version);
+  keys_[key].history.add_state(version, is_present, write);
+}
+
+void Checker::record_write_version(WriteRecord& write, Version version) {
+  if (write.version == version) return;
+  const KeyIndex key = write.request.key;
+  if (write.version != 0) {
+    context_.report_violation("write_applied_twice", "write w{} of key={:?} has versions {} and {}", write.id,
+                              get_key_name(key), format_version(write.version), format_version(version));
+  }
+  const uint32_t id = write_ids_.try_emplace({context_.get_shard(key), version}, write.id).first->second;
+  if (id != write.id) {
+    context_.report_violation("duplicate_version", "writes w{} and w{} of shard={} both have version {}", id, write.id,
+                              context_.get_shard(key), format_version(version));
+  }
+  write.version = version;
+  check_failed_write(write);
+  record_state(key, version, write.request.value_size.has_value(), &write);
+}
+
+void Checker::check_freshness(std::string_view source, KeyIndex key, VersionFloor floor, Version version) {
+  if (floor.admits_state(version, true)) return;
+  context_.report_violation("stale_read", "{} reports version {} of key={:?} after {} settled", source,
+                            format_version(version), get_key_name(key), describe_floor(floor));
+}
+
+void Checker::raise_settled_floor(KeyIndex key, Version version, bool is_present) {
+  VersionFloor& floor = keys_[key].settled;
+  floor.include_state(version, is_present);
+  for (NodeId node = 1; node < nodes_.size(); ++node) {
+    const CacheEntry* entry = nodes_[node].cache->find_readable_entry(key);
+    if (entry == nullptr || floor.admits_state(entry->version, entry->value != nullptr)) continue;
+    context_.report_violation("stale_cache", "the cache of n{} still serves {} of key={:?} when {} settles", node,
+                              describe_state(entry->version, entry->value != nullptr), get_key_name(key),
+                              describe_floor(floor));
+  }
+}
+
+void Checker::check_histories() const {
+  for (const KeyState& key : keys_) key.history.check_consistency();
+}
+
+}  // namespace coblob::simulator

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+
+#include "simulator/key_history.h"
+#include "simulator/simulated_cache.h"
+
+namespace coblob::simulator {
+
+struct ClientRead {
+  KeyIndex key = 0;
+  bool is_linearizable = false;
+  Version min_version = 0;
+  Duration timeout = kDefaultTimeout;
+};
+
+inline ReadOutcome to_read_outcome(const CacheEntry& entry) {
+  return {entry.value ? Status::kOk : Status::kNotFound, entry.version, entry.value};
+}
+
+// True if a read with this status returned the state of its key.
+inline bool is_answered(Status status) { return status == Status::kOk || status == Status::kNotFound; }
+
+// Checks what clients receive against the promises, using only what a client can observe.
+//
+// It also acts as a worker that reads every cache at every instant, so a stale entry is a violation as soon as it is
+// readable, whether or not a simulated worker happens to read it.
+class Checker {
+ public:
+  explicit Checker(Context& context);
+
+  // The clients of predecessor, the previous daemon on the same host or kNoNode, continue on node.
+  void add_node(NodeId node, NodeId predecessor, const SimulatedCache& cache);
+  OperationStart get_operation_start(NodeId node, KeyIndex key) const;
+  Version get_highest_version(KeyIndex key) const { return keys_[key].highest_version; }
+
+  void check_cache_entry(NodeId node, KeyIndex key, const CacheEntry& entry);
+  void check_read(NodeId node, const ClientRead& request, const OperationStart& start, const ReadOutcome& outcome);
+  // starts has one element for each key.
+  void check_list(const ListOperation& operation, const std::vector<OperationStart>& starts,
+                  const ListOutcome& outcome);
+
+  // The record stays valid. Its value size may be larger than requested, because each value identifies its write.
+  WriteRecord& add_write(NodeId node, ClientWrite request);
+  void check_write(WriteRecord& write, const WriteOutcome& outcome);
+  static Value make_value(const WriteRecord& write);
+  // Returns the write to key that has exactly these bytes, or null.
+  WriteRecord* find_write(KeyIndex key, const ValueBuffer& value);
+
+  // Records that an operator accepted the loss of the shard of key.
+  void allow_loss(KeyIndex key) { keys_[key].history.allow_loss(); }
+  // The checks that need the whole history.
+  void check_histories() const;
+
+ private:
+  struct KeyState {
+    KeyHistory history;
+    VersionFloor settled;
+    Version highest_version = 0;
+    WriteRecord* empty_write = nullptr;  // The only write of an empty value.
+  };
+  struct NodeView {
+    const SimulatedCache* cache = nullptr;
+    std::vector<VersionFloor> seen;
+  };
+
+  void record_state(KeyIndex key, Version version, bool is_present, const WriteRecord* write);
+  void record_write_version(WriteRecord& write, Version version);
+  void check_failed_write(const WriteRecord& write);
+  void check_acknowledgement(WriteRecord& write, Version version);
+  void check_rejection(const WriteRecord& write, const WriteOutcome& outcome);
+  void check_listed_key(const ListedKey& listed, const OperationStart& start);
+  void check_freshness(std::string_view source, KeyIndex key, VersionFloor floor, Version version);
+  void raise_settled_floor(KeyIndex key, Version version, bool is_present);
+  const std::string& get_key_name(KeyIndex key) const { return context_.config.keys[key]; }
+
+  Context& context_;
+  std::vector<KeyState> keys_;
+  std::vector<NodeView> nodes_;  // Indexed by NodeId.
+  std::deque<WriteRecord> writes_;
+  std::map<std::pair<ShardId, Version>, uint32_t> write_ids_;
+};
+
+}  // namespace coblob::simulator

@@ -1,0 +1,92 @@
+#include "simulator/client.h"
+
+#include "simulator/object_format.h"
+
+namespace coblob::simulator {
+
+template <typename Outcome>
+bool Client::attach_or_fail(const Callback<Outcome>& callback) {
+  Daemon* daemon = cluster_.find_running_daemon(host_);
+  if (daemon == nullptr) {
+    schedule_callback(callback, Outcome{.status = Status::kUnavailable});
+    return false;
+  }
+  daemon_ = daemon;
+  return true;
+}
+
+template <typename Outcome>
+void Client::schedule_callback(const Callback<Outcome>& callback, const Outcome& outcome) {
+  context_.scheduler.schedule_action(1us, [callback, outcome] { callback(outcome); });
+}
+
+void Client::read_key(const ClientRead& request, Callback<ReadOutcome> callback) {
+  const CacheEntry* entry = daemon_ != nullptr ? daemon_->get_cache().find_readable_entry(request.key) : nullptr;
+  if (entry == nullptr || entry->version < request.min_version || (request.is_linearizable && !entry->is_settled)) {
+    read_from_daemon(request, std::move(callback));
+    return;
+  }
+  const NodeId node = daemon_->get_id();
+  const ReadOutcome outcome = to_read_outcome(*entry);
+  if (context_.is_tracing()) trace_read(node, request, "hits " + format_object(outcome));
+  cluster_.checker.check_read(node, request, cluster_.checker.get_operation_start(node, request.key), outcome);
+  schedule_callback(callback, outcome);
+}
+
+void Client::read_from_daemon(const ClientRead& request, Callback<ReadOutcome> callback) {
+  if (!attach_or_fail(callback)) return;
+  const NodeId node = daemon_->get_id();
+  const OperationStart start = cluster_.checker.get_operation_start(node, request.key);
+  trace_read(node, request, "starts");
+  daemon_->submit_read(
+      {context_.config.keys[request.key], request.is_linearizable, request.min_version, request.timeout},
+      [this, node, request, start, callback = std::move(callback)](const ReadOutcome& outcome) {
+        if (context_.is_tracing()) trace_read(node, request, format_object(outcome));
+        cluster_.checker.check_read(node, request, start, outcome);
+        schedule_callback(callback, outcome);
+      });
+}
+
+void Client::write_key(const ClientWrite& request, Callback<WriteOutcome> callback) {
+  if (!attach_or_fail(callback)) return;
+  const NodeId node = daemon_->get_id();
+  WriteRecord& write = cluster_.checker.add_write(node, request);
+  const std::string& key = context_.config.keys[request.key];
+  WriteOperation operation{.key = key,
+                           .value = Checker::make_value(write),
+                           .condition = request.condition,
+                           .expected_version = request.expected_version,
+                           .time_to_live = request.time_to_live,
+                           .timeout = request.timeout};
+  if (context_.is_tracing()) context_.write_trace("n{} client: w{} {}", node, write.id, format_object(operation));
+  daemon_->submit_write(
+      std::move(operation), [this, node, &key, &write, callback = std::move(callback)](const WriteOutcome& outcome) {
+        if (context_.is_tracing())
+          context_.write_trace("n{} client: w{} key={:?} {}", node, write.id, key, format_object(outcome));
+        cluster_.checker.check_write(write, outcome);
+        schedule_callback(callback, outcome);
+      });
+}
+
+void Client::list_keys(const ListOperation& operation, Callback<ListOutcome> callback) {
+  if (!attach_or_fail(callback)) return;
+  const NodeId node = daemon_->get_id();
+  std::vector<OperationStart> starts(context_.get_key_count());
+  for (KeyIndex key = 0; key < starts.size(); ++key) starts[key] = cluster_.checker.get_operation_start(node, key);
+  if (context_.is_tracing()) context_.write_trace("n{} client: {}", node, format_object(operation));
+  daemon_->submit_list(operation, [this, node, operation, starts = std::move(starts),
+                                   callback = std::move(callback)](const ListOutcome& outcome) {
+    if (context_.is_tracing()) context_.write_trace("n{} client: {}", node, format_object(outcome));
+    cluster_.checker.check_list(operation, starts, outcome);
+    schedule_callback(callback, outcome);
+  });
+}
+
+void Client::trace_read(NodeId node, const ClientRead& request, std::string_view result) const {
+  if (!context_.is_tracing()) return;
+  context_.write_trace("n{} client: read key={:?} is_linearizable={} min_version={} {}", node,
+                       context_.config.keys[request.key], request.is_linearizable, format_version(request.min_version),
+                       result);
+}
+
+}  // namespace coblob::simulator

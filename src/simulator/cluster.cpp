@@ -1,0 +1,143 @@
+#include "simulator/cluster.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "simulator/protocol_inspection.h"
+
+namespace coblob::simulator {
+
+std::string get_host_name(HostIndex host) { return fmt::format("h{}", host); }
+
+Cluster::Cluster(SimulationConfig config, TraceSink trace_sink)
+    : context(std::move(config), std::move(trace_sink)),
+      network(context),
+      metadata(context, [this](const MetadataItem& item) { observe_metadata(item); }),
+      checker(context),
+      hosts_(context.config.max_host_count),
+      assignments_(context.config.node.cluster.shard_count) {
+  for (Host& host : hosts_) {
+    host.clock.offset = context.random.draw_duration(10s, context.random.draw_element<Duration>({11s, 1000h}));
+    host.clock.drift_ppm = context.config.max_drift_ppm * context.random.draw_element({-1, -1, 0, 1, 1});
+  }
+}
+
+Daemon& Cluster::start_daemon(HostIndex host) {
+  Host& state = hosts_[host];
+  protocol::NodeConfig config = context.config.node;
+  config.id = static_cast<NodeId>(daemons_.size() + 1);
+  config.name = config.address = get_host_name(host);
+  config.failure_domain = fmt::format("d{}", host % context.config.failure_domain_count);
+  config.random_seed = context.random.draw_bits();
+  context.write_trace("cluster: n{} starts on h{} with {} saved replicas, drift_ppm={}", config.id, host,
+                      state.saved_file.replicas.size(), state.clock.drift_ppm);
+
+  Daemon& daemon = *daemons_.emplace_back(std::make_unique<Daemon>(*this, host, state.clock, config.id));
+  checker.add_node(config.id, state.latest_node, daemon.get_cache());
+  state.latest_node = config.id;
+  state.is_silent = false;
+  daemon.start_node(std::move(config), state.saved_file);
+  return daemon;
+}
+
+void Cluster::crash_daemon(Daemon& daemon, CrashKind kind) {
+  context.write_trace("cluster: n{} crashes{}", daemon.get_id(), kind == CrashKind::kHost ? " with its host" : "");
+  hosts_[daemon.get_host()].is_silent = kind == CrashKind::kHost;
+  ++context.coverage.crashes;
+  daemon.end_process();
+}
+
+void Cluster::drain_daemon(Daemon& daemon) {
+  context.write_trace("cluster: n{} drains", daemon.get_id());
+  daemon.get_loop().post_handler([&daemon](Time now) { daemon.get_node().start_drain(now); });
+}
+
+void Cluster::restore_old_saved_file(HostIndex host) {
+  Host& state = hosts_[host];
+  if (!state.old_saved_files.empty()) state.saved_file = context.random.draw_element(state.old_saved_files);
+}
+
+void Cluster::update_saved_file(Daemon& daemon) {
+  Host& host = hosts_[daemon.get_host()];
+  protocol::Node& node = daemon.get_node();
+  if (node.get_phase() == protocol::NodePhase::kStopped) {
+    host.saved_file = node.export_state(daemon.read_clock());
+    context.write_trace("cluster: n{} exits with {} saved replicas", daemon.get_id(), host.saved_file.replicas.size());
+    if (!has_saved_file(daemon.get_host())) return;
+    host.old_saved_files.push_back(host.saved_file);
+    ++context.coverage.saved_files;
+  } else if (has_saved_file(daemon.get_host()) && !node.is_saved_state_needed()) {
+    context.write_trace("cluster: n{} deletes its saved file", daemon.get_id());
+    delete_saved_file(daemon.get_host());
+  }
+}
+
+Daemon* Cluster::find_latest_daemon(HostIndex host) {
+  const NodeId node = hosts_[host].latest_node;
+  return node != kNoNode ? &get_daemon(node) : nullptr;
+}
+
+Daemon* Cluster::find_running_daemon(HostIndex host) {
+  Daemon* daemon = find_latest_daemon(host);
+  return daemon != nullptr && daemon->is_running() ? daemon : nullptr;
+}
+
+std::vector<Daemon*> Cluster::get_running_daemons() {
+  std::vector<Daemon*> daemons;
+  for (const std::unique_ptr<Daemon>& daemon : daemons_) {
+    if (daemon->is_running()) daemons.push_back(daemon.get());
+  }
+  return daemons;
+}
+
+bool Cluster::reports_full_replication(Daemon& daemon) {
+  if (daemon.get_loop().is_paused()) return false;
+  for (const ShardAssignment& assignment : assignments_) {
+    if (!std::ranges::all_of(assignment.members, [&](NodeId node) { return get_daemon(node).is_running(); })) {
+      return false;
+    }
+  }
+  const protocol::NodeStatus status = daemon.get_status();
+  return status.phase == protocol::NodePhase::kServing && status.under_replicated_shard_count == 0 &&
+         status.lost_shard_count == 0 &&
+         std::ranges::equal(status.shards, assignments_, {}, &protocol::ShardStatus::epoch, &ShardAssignment::epoch);
+}
+
+void Cluster::route_frame(Daemon& sender, NodeId receiver, std::string frame) {
+  context.update_digest(as_byte_span(frame));
+  if (context.is_tracing()) context.write_trace("n{} -> n{} {}", sender.get_id(), receiver, format_frame(frame));
+  if (!interceptor_ || !interceptor_(sender.get_id(), receiver, frame))
+    transmit_frame(sender, receiver, std::move(frame));
+}
+
+void Cluster::transmit_frame(Daemon& sender, NodeId receiver, std::string frame) {
+  Daemon& destination = get_daemon(receiver);
+  network.transmit_frame(sender.get_host(), destination.get_host(),
+                         [this, &sender, &destination, frame = std::move(frame)]() mutable {
+                           if (is_refusing(destination)) send_refusal(destination, sender);
+                           destination.deliver_frame(sender.get_id(), std::move(frame));
+                         });
+}
+
+void Cluster::send_refusal(const Daemon& ended_daemon, Daemon& sender) {
+  network.transmit_frame(ended_daemon.get_host(), sender.get_host(),
+                         [&sender, peer = ended_daemon.get_id()] { sender.deliver_refusal(peer); });
+}
+
+void Cluster::observe_metadata(const MetadataItem& item) {
+  if (context.is_tracing()) context.write_trace("etcd: {}", format_metadata(item));
+  for (const auto& [shard, revision, record] : decode_shard_updates(item)) {
+    ShardAssignment& assignment = assignments_.at(shard);
+    if (record.epoch <= assignment.epoch || !record.is_valid()) {
+      return context.report_violation("invalid_record", "{} follows epoch {}", format_metadata(item), assignment.epoch);
+    }
+    if (record.term == record.epoch) {
+      assignment.ownership_start = context.get_time();
+      if (assignment.epoch != 0) ++context.coverage.owner_changes;
+    }
+    assignment.epoch = record.epoch;
+    assignment.members = record.get_nodes();
+  }
+}
+
+}  // namespace coblob::simulator

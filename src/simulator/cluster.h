@@ -1,0 +1,90 @@
+#pragma once
+
+#include "simulator/checker.h"
+#include "simulator/daemon.h"
+#include "simulator/metadata_store.h"
+#include "simulator/network.h"
+
+namespace coblob::simulator {
+
+enum class CrashKind : uint8_t {
+  kProcess,  // The host refuses connections afterwards.
+  kHost,     // The host is silent until its next start.
+};
+
+// The current record of a shard in etcd.
+struct ShardAssignment {
+  Epoch epoch = 0;
+  std::vector<NodeId> members;  // The owner is first.
+  TrueTime ownership_start{};
+};
+
+// The name and the address of the daemons on host.
+std::string get_host_name(HostIndex host);
+
+// The hosts of one simulation, with their daemons, their saved files, the network and etcd.
+class Cluster {
+ public:
+  // Returns true to keep frame off the network.
+  using FrameInterceptor = std::function<bool(NodeId sender, NodeId receiver, const std::string& frame)>;
+
+  // No daemon runs until start_daemon.
+  Cluster(SimulationConfig config, TraceSink trace_sink);
+
+  // host has no running daemon. The new one loads the host's saved file.
+  Daemon& start_daemon(HostIndex host);
+  void crash_daemon(Daemon& daemon, CrashKind kind);
+  // The daemon exits when its drain ends, and saves the replicas that the cluster still needs.
+  void drain_daemon(Daemon& daemon);
+
+  bool has_saved_file(HostIndex host) const { return !hosts_[host].saved_file.incarnations.empty(); }
+  void delete_saved_file(HostIndex host) { hosts_[host].saved_file = {}; }
+  // Replaces the saved file by a random one among all that host has written, if any.
+  void restore_old_saved_file(HostIndex host);
+
+  bool is_silent(HostIndex host) const { return hosts_[host].is_silent; }
+  // Daemons stay accessible after they end.
+  Daemon& get_daemon(NodeId node) { return *daemons_.at(node - 1); }
+  // Returns null if host has never had a daemon.
+  Daemon* find_latest_daemon(HostIndex host);
+  // Returns null if host has no running daemon.
+  Daemon* find_running_daemon(HostIndex host);
+  std::vector<Daemon*> get_running_daemons();
+  const ShardAssignment& get_assignment(ShardId shard) const { return assignments_[shard]; }
+  // True if daemon knows the current shard records, they name only running members, and it reports none of the shards
+  // as under-replicated.
+  bool reports_full_replication(Daemon& daemon);
+
+  void set_frame_interceptor(FrameInterceptor interceptor) { interceptor_ = std::move(interceptor); }
+  // Bypasses the interceptor.
+  void transmit_frame(Daemon& sender, NodeId receiver, std::string frame);
+
+  // Called by Daemon.
+  void route_frame(Daemon& sender, NodeId receiver, std::string frame);
+  void update_saved_file(Daemon& daemon);
+  bool is_refusing(const Daemon& daemon) const { return !daemon.is_running() && !is_silent(daemon.get_host()); }
+
+  Context context;
+  Network network;
+  MetadataStore metadata;
+  Checker checker;
+
+ private:
+  struct Host {
+    HostClock clock;
+    NodeId latest_node = kNoNode;
+    bool is_silent = false;
+    protocol::SavedState saved_file;
+    std::vector<protocol::SavedState> old_saved_files;
+  };
+
+  void send_refusal(const Daemon& ended_daemon, Daemon& sender);
+  void observe_metadata(const MetadataItem& item);
+
+  std::vector<Host> hosts_;
+  std::vector<ShardAssignment> assignments_;
+  FrameInterceptor interceptor_;
+  std::vector<std::unique_ptr<Daemon>> daemons_;
+};
+
+}  // namespace coblob::simulator

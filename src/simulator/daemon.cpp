@@ -1,0 +1,206 @@
+#include "simulator/daemon.h"
+
+#include <algorithm>
+
+#include <utility>
+
+#include "base/codec.h"
+#include "simulator/cluster.h"
+#include "simulator/protocol_inspection.h"
+
+namespace coblob::simulator {
+namespace {
+
+constexpr Duration kMaxCallbackDelay = 200ms;
+constexpr Duration kPullPollInterval = 10ms;
+constexpr Duration kPullStartTimeout = 200ms;
+constexpr Duration kPullStallTimeout = 1s;
+
+}  // namespace
+
+Daemon::Daemon(Cluster& cluster, HostIndex host, HostClock clock, NodeId id)
+    : cluster_(cluster),
+      context_(cluster.context),
+      host_(host),
+      clock_(clock),
+      id_(id),
+      loop_(
+          context_, clock, [this](Time now) { return advance_node(now); }, [this] { flush_output(); }),
+      cache_(context_, clock, [this](KeyIndex key, const CacheEntry& entry) {
+        context_.write_trace("n{} caches key={:?} version={} is_present={} is_settled={}", id_,
+                             context_.config.keys[key], format_version(entry.version), entry.value != nullptr,
+                             entry.is_settled);
+        cluster_.checker.check_cache_entry(id_, key, entry);
+      }) {}
+
+void Daemon::start_node(protocol::NodeConfig config, const protocol::SavedState& saved_state) {
+  node_ = std::make_unique<protocol::Node>(std::move(config), *this, cache_, allocator_, saved_state, read_clock());
+}
+
+void Daemon::end_process() {
+  loop_.stop_thread();
+  node_.reset();
+  for (const auto& [id, operation] : std::exchange(pending_operations_, {})) operation.abort();
+}
+
+template <typename Operation, typename Outcome>
+void Daemon::submit_operation(void (protocol::Node::*start)(Operation, Time, Callback<Outcome>), Operation operation,
+                              Callback<Outcome> callback, Status status_after_exit) {
+  const uint64_t id = next_operation_id_++;
+  pending_operations_[id].abort = [callback, status_after_exit] { callback({.status = status_after_exit}); };
+  auto finish = [this, id, callback = std::move(callback)](const Outcome& outcome) {
+    if (pending_operations_.erase(id) == 1) {
+      callback(outcome);
+    } else {
+      context_.report_violation("repeated_callback", "n{} ran the callback of operation {} twice", id_, id);
+    }
+  };
+  loop_.post_handler([this, id, start, operation = std::move(operation), finish = std::move(finish)](Time now) mutable {
+    pending_operations_[id].deadline = now + operation.timeout;
+    (*node_.*start)(std::move(operation), now, std::move(finish));
+  });
+}
+
+void Daemon::submit_read(ReadOperation operation, Callback<ReadOutcome> callback) {
+  submit_operation(&protocol::Node::start_read, std::move(operation), std::move(callback), Status::kUnavailable);
+}
+
+void Daemon::submit_write(WriteOperation operation, Callback<WriteOutcome> callback) {
+  submit_operation(&protocol::Node::start_write, std::move(operation), std::move(callback), Status::kOutcomeUnknown);
+}
+
+void Daemon::submit_list(ListOperation operation, Callback<ListOutcome> callback) {
+  submit_operation(&protocol::Node::start_list, std::move(operation), std::move(callback), Status::kUnavailable);
+}
+
+void Daemon::deliver_frame(NodeId sender, std::string frame) {
+  loop_.post_handler([this, sender, frame = std::move(frame)](Time now) {
+    set_peer_known(sender, true);
+    if (context_.is_tracing()) context_.write_trace("n{} <- n{} {}", id_, sender, format_frame(frame));
+    if (!node_->receive_frame(sender, as_byte_span(frame), now)) {
+      context_.report_violation("malformed_frame", "n{} rejected a frame from n{}", id_, sender);
+    }
+  });
+}
+
+void Daemon::deliver_refusal(NodeId peer) {
+  loop_.post_handler([this, peer](Time now) {
+    context_.write_trace("n{} <- n{} connection refused", id_, peer);
+    node_->report_peer_refused(peer, now);
+  });
+}
+
+Time Daemon::advance_node(Time now) {
+  if (node_->is_drain_finished()) node_->stop(now);
+  const Time next_time = node_->advance(now);
+  if (node_->get_phase() == protocol::NodePhase::kFailed) {
+    context_.report_violation("node_failed", "n{}: {}", id_, node_->get_failure_reason());
+  }
+  for (const auto& [id, operation] : pending_operations_) {
+    if (next_time - kMaxCallbackDelay > operation.deadline && node_->get_phase() != protocol::NodePhase::kStopped) {
+      context_.report_violation("missing_callback", "n{} lets operation {} run past its timeout", id_, id);
+    }
+  }
+  return next_time;
+}
+
+void Daemon::flush_output() {
+  for (auto& [peer, frame] : queued_frames_) cluster_.route_frame(*this, peer, std::move(frame));
+  queued_frames_.clear();
+  cluster_.update_saved_file(*this);
+  if (node_->get_phase() == protocol::NodePhase::kStopped) end_process();
+}
+
+void Daemon::add_peer(NodeId peer, const std::string& address) {
+  if (address != get_host_name(cluster_.get_daemon(peer).get_host())) {
+    context_.report_violation("environment_misuse", "n{} added n{} with the wrong address {:?}", id_, peer, address);
+  }
+  set_peer_known(peer, true);
+}
+
+void Daemon::remove_peer(NodeId peer) { set_peer_known(peer, false); }
+
+void Daemon::set_peer_known(NodeId peer, bool is_known) {
+  if (peer >= known_peers_.size()) known_peers_.resize(peer + 1);
+  known_peers_[peer] = is_known;
+}
+
+void Daemon::send_frame(NodeId peer, ByteSpan frame) {
+  if (peer == id_ || peer == kNoNode || frame.size() > protocol::kMaxFrameSize) {
+    context_.report_violation("environment_misuse", "n{} sent {} bytes to n{}", id_, frame.size(), peer);
+  }
+  if (is_peer_known(peer)) {
+    queued_frames_.emplace_back(peer, std::string(reinterpret_cast<const char*>(frame.data()), frame.size()));
+  } else {
+    context_.write_trace("n{} -> n{} has no address", id_, peer);
+  }
+}
+
+Value Daemon::find_shared_value(ValueId id) {
+  const auto position = shared_values_.find(id);
+  return position == shared_values_.end() ? nullptr : position->second.lock();
+}
+
+void Daemon::pull_value(ValueId id, size_t size, NodeId source, std::function<void(Value, Time)> callback) {
+  if (!active_pulls_.insert(id).second) {
+    context_.report_violation("environment_misuse", "n{} started a second pull of {}:{} from n{}", id_, id.origin,
+                              id.sequence, source);
+  }
+  const Duration delay = 100us + context_.random.draw_skewed_duration(context_.rates.max_pull_delay);
+  context_.scheduler.schedule_action(
+      delay, [this, pull = Pull{id, size, source, context_.get_time(), std::move(callback)}]() mutable {
+        continue_pull(std::move(pull));
+      });
+}
+
+void Daemon::continue_pull(Pull pull) {
+  Daemon& source = cluster_.get_daemon(pull.source);
+  const bool is_reachable =
+      !cluster_.network.is_cut(host_, source.host_) && !cluster_.network.is_cut(source.host_, host_);
+  const bool is_responsive = is_reachable && source.is_running() && !source.loop_.is_paused();
+  const bool has_failed = !is_peer_known(pull.source) || (is_reachable && cluster_.is_refusing(source)) ||
+                          context_.random.draw_bool(context_.rates.pull_failure_probability);
+  const Value original = is_responsive && !has_failed ? source.find_shared_value(pull.id) : nullptr;
+  const bool is_missing = is_responsive && !source.active_pulls_.contains(pull.id);
+  const TrueTime deadline = pull.start_time + (is_missing ? kPullStartTimeout : kPullStallTimeout);
+  if (!original && !has_failed && context_.get_time() < deadline) {
+    context_.scheduler.schedule_action(kPullPollInterval,
+                                       [this, pull = std::move(pull)]() mutable { continue_pull(std::move(pull)); });
+    return;
+  }
+
+  MutableValue copy;
+  if (original && original->size() == pull.size) {
+    copy = allocator_.allocate_value(pull.size);
+    std::ranges::copy(original->get_bytes(), copy->data());
+    share_value(pull.id, copy);
+  }
+  loop_.post_handler([this, pull = std::move(pull), copy = std::move(copy)](Time now) mutable {
+    context_.write_trace("n{} <- n{} pull of {}:{} {}", id_, pull.source, pull.id.origin, pull.id.sequence,
+                         copy ? "completed" : "failed");
+    active_pulls_.erase(pull.id);
+    pull.callback(std::move(copy), now);
+  });
+}
+
+template <typename Result>
+std::function<void(Result)> Daemon::bind_to_loop(std::function<void(Result, Time)> callback) {
+  return [this, callback = std::move(callback)](Result result) {
+    loop_.post_handler([callback, result = std::move(result)](Time now) mutable { callback(std::move(result), now); });
+  };
+}
+
+void Daemon::read_metadata(Revision since_revision,
+                           std::function<void(std::optional<MetadataChanges>, Time)> callback) {
+  cluster_.metadata.read_changes(host_, since_revision, bind_to_loop(std::move(callback)));
+}
+
+void Daemon::swap_metadata(MetadataItem item, std::function<void(std::optional<MetadataItem>, Time)> callback) {
+  cluster_.metadata.swap_item(host_, std::move(item), bind_to_loop(std::move(callback)));
+}
+
+void Daemon::write_log(protocol::LogLevel /*level*/, std::string_view text) {
+  context_.write_trace("n{} log: {}", id_, text);
+}
+
+}  // namespace coblob::simulator

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/node.h"
+#include "simulator/event_loop.h"
+#include "simulator/simulated_cache.h"
+
+namespace coblob::simulator {
+
+class Cluster;
+
+// The model of one coblobd process: a production Node, its Environment and its cache.
+// It reports a violation when the Node breaks the contract of Environment or OperationService.
+class Daemon final : public protocol::Environment {
+ public:
+  template <typename Outcome>
+  using Callback = std::function<void(const Outcome&)>;
+
+  Daemon(Cluster& cluster, HostIndex host, HostClock clock, NodeId id);
+
+  void start_node(protocol::NodeConfig config, const protocol::SavedState& saved_state);
+  // Ends the process. Its cache stays readable, and its pending operations fail as they would in a worker.
+  void end_process();
+
+  NodeId get_id() const { return id_; }
+  HostIndex get_host() const { return host_; }
+  bool is_running() const { return !loop_.is_stopped(); }
+  Time read_clock() const { return clock_.get_reading(context_.get_time()); }
+  EventLoop& get_loop() { return loop_; }
+  SimulatedCache& get_cache() { return cache_; }
+  // Only while is_running.
+  protocol::Node& get_node() { return *node_; }
+  protocol::NodeStatus get_status() { return node_->get_status(read_clock()); }
+
+  // Only while is_running. A callback runs inside the Node, so it must not submit an operation.
+  void submit_read(ReadOperation operation, Callback<ReadOutcome> callback);
+  void submit_write(WriteOperation operation, Callback<WriteOutcome> callback);
+  void submit_list(ListOperation operation, Callback<ListOutcome> callback);
+
+  void deliver_frame(NodeId sender, std::string frame);
+  void deliver_refusal(NodeId peer);
+
+  void add_peer(NodeId peer, const std::string& address) override;
+  void remove_peer(NodeId peer) override;
+  void send_frame(NodeId peer, ByteSpan frame) override;
+  void share_value(ValueId id, const Value& value) override { shared_values_[id] = value; }
+  Value find_shared_value(ValueId id) override;
+  void pull_value(ValueId id, size_t size, NodeId source, std::function<void(Value, Time)> callback) override;
+  void read_metadata(Revision since_revision,
+                     std::function<void(std::optional<MetadataChanges>, Time)> callback) override;
+  void swap_metadata(MetadataItem item, std::function<void(std::optional<MetadataItem>, Time)> callback) override;
+  void write_log(protocol::LogLevel level, std::string_view text) override;
+  void record_invalidation_latency(Duration /*latency*/) override {}
+
+ private:
+  struct PendingOperation {
+    Time deadline = Time::max();
+    std::function<void()> abort;
+  };
+  struct Pull {
+    ValueId id;
+    size_t size = 0;
+    NodeId source = kNoNode;
+    TrueTime start_time{};
+    std::function<void(Value, Time)> callback;
+  };
+
+  template <typename Operation, typename Outcome>
+  void submit_operation(void (protocol::Node::*start)(Operation, Time, Callback<Outcome>), Operation operation,
+                        Callback<Outcome> callback, Status status_after_exit);
+  template <typename Result>
+  std::function<void(Result)> bind_to_loop(std::function<void(Result, Time)> callback);
+  Time advance_node(Time now);
+  void flush_output();
+  bool is_peer_known(NodeId peer) const { return peer < known_peers_.size() && known_peers_[peer]; }
+  void set_peer_known(NodeId peer, bool is_known);
+  void continue_pull(Pull pull);
+
+  Cluster& cluster_;
+  Context& context_;
+  HostIndex host_;
+  HostClock clock_;
+  NodeId id_;
+  EventLoop loop_;
+  SimulatedCache cache_;
+  HeapAllocator allocator_;
+
+  std::vector<bool> known_peers_;
+  std::vector<std::pair<NodeId, std::string>> queued_frames_;
+  std::map<ValueId, std::weak_ptr<const ValueBuffer>> shared_values_;
+  std::set<ValueId> active_pulls_;
+  std::map<uint64_t, PendingOperation> pending_operations_;
+  uint64_t next_operation_id_ = 0;
+  std::unique_ptr<protocol::Node> node_;
+};
+
+}  // namespace coblob::simulator

@@ -1,0 +1,204 @@
+#include "simulator/fault_injector.h"
+
+#include <algorithm>
+
+#include "simulator/object_format.h"
+
+namespace coblob::simulator {
+namespace {
+
+constexpr uint32_t kCrashBudget = 2;
+constexpr int kMinHostCount = 3;
+constexpr Duration kSupervisionInterval = 20ms;
+
+}  // namespace
+
+FaultInjector::FaultInjector(Cluster& cluster)
+    : cluster_(cluster), context_(cluster.context), random_(context_.random), hosts_(context_.config.max_host_count) {
+  for (HostIndex host = 0; host < context_.config.initial_host_count; ++host) {
+    hosts_[host] = {true, random_.draw_skewed_duration(300ms)};
+  }
+  supervise_hosts();
+}
+
+void FaultInjector::start_faults() {
+  const SimulationConfig& config = context_.config;
+  if (config.fault_kinds.empty()) return;
+  const Duration delay = random_.draw_bool(0.4) ? random_.draw_skewed_duration(config.max_fault_interval)
+                                                : random_.draw_duration({}, config.max_fault_interval);
+  context_.scheduler.schedule_action(delay, [this, &config] {
+    if (is_stopped_) return;
+    if (Daemon* daemon = draw_daemon()) {
+      const FaultKind kind = random_.draw_element(config.fault_kinds);
+      inject_fault(kind, *daemon, random_.draw_duration({}, config.max_fault_duration));
+    }
+    start_faults();
+  });
+}
+
+Daemon* FaultInjector::draw_daemon() {
+  const ShardId shard = context_.get_shard(random_.draw_index(context_.get_key_count()));
+  const std::vector<NodeId>& members = cluster_.get_assignment(shard).members;
+  if (!members.empty() && random_.draw_bool(0.6)) {
+    Daemon& member = cluster_.get_daemon(random_.draw_bool(0.3) ? members.front() : random_.draw_element(members));
+    if (member.is_running()) return &member;
+  }
+  const std::vector<Daemon*> daemons = cluster_.get_running_daemons();
+  return daemons.empty() ? nullptr : random_.draw_element(daemons);
+}
+
+void FaultInjector::inject_fault(FaultKind kind, Daemon& daemon, Duration duration) {
+  context_.write_trace("cluster: fault {} at n{} on h{} for {:.3f} s", format_object(kind), daemon.get_id(),
+                       daemon.get_host(), to_seconds(duration));
+  switch (kind) {
+    case FaultKind::kPause:
+      return pause_daemon(daemon, duration);
+    case FaultKind::kCrash:
+      return crash_daemon(daemon, random_.draw_bool(0.3) ? Duration::zero() : duration);
+    case FaultKind::kIsolation:
+      if (random_.draw_bool(0.5)) cluster_.metadata.set_outage(daemon.get_host(), duration);
+      return cluster_.network.isolate_host(daemon.get_host(), duration);
+    case FaultKind::kPartition:
+      return partition_hosts(duration);
+    case FaultKind::kLinkCut:
+    case FaultKind::kLinkStall:
+      return disturb_links(kind, daemon.get_host(), duration);
+    case FaultKind::kFalseRefusal:
+      for (Daemon* peer : cluster_.get_running_daemons()) {
+        if (peer != &daemon && random_.draw_bool(0.5)) peer->deliver_refusal(daemon.get_id());
+      }
+      return;
+    case FaultKind::kMetadataOutage:
+      return start_metadata_outage(daemon.get_host(), duration);
+    case FaultKind::kDrain:
+      return drain_daemon(daemon, duration);
+    case FaultKind::kFullStop:
+      for (Daemon* other : cluster_.get_running_daemons())
+        drain_daemon(*other, random_.draw_duration(duration / 2, duration));
+      return;
+    case FaultKind::kJoin:
+      if (const auto host = std::ranges::find(hosts_, false, &HostPlan::is_in_cluster); host != hosts_.end()) {
+        host->is_in_cluster = true;
+      }
+      return;
+    case FaultKind::kLeave:
+      return remove_host(daemon);
+  }
+}
+
+void FaultInjector::pause_daemon(Daemon& daemon, Duration duration) {
+  if (random_.draw_bool(0.3)) {
+    daemon.get_loop().pause_now(duration);
+  } else {
+    daemon.get_loop().pause_after_clock_read(duration, random_.draw_integer(1, 9));
+  }
+}
+
+void FaultInjector::crash_daemon(Daemon& daemon, Duration downtime) {
+  if (!consume_crash_budget()) return;
+  hosts_[daemon.get_host()].remaining_downtime = downtime;
+  cluster_.crash_daemon(daemon, random_.draw_element({CrashKind::kProcess, CrashKind::kHost}));
+}
+
+void FaultInjector::drain_daemon(Daemon& daemon, Duration downtime) {
+  hosts_[daemon.get_host()].remaining_downtime = downtime;
+  cluster_.drain_daemon(daemon);
+  if (!random_.draw_bool(0.2)) return;
+  // An operator may end the drain early.
+  context_.scheduler.schedule_action(random_.draw_skewed_duration(1s), [&daemon] {
+    daemon.get_loop().post_handler([&daemon](Time now) { daemon.get_node().stop(now); });
+  });
+}
+
+void FaultInjector::partition_hosts(Duration duration) {
+  std::array<std::vector<HostIndex>, 2> sides;
+  for (HostIndex host = 0; host < hosts_.size(); ++host) sides[random_.draw_index(2)].push_back(host);
+  const bool is_one_way = random_.draw_bool(0.3);
+  context_.write_trace("cluster: hosts {} cannot send to the others, is_one_way={}", format_object(sides[0]),
+                       is_one_way);
+  for (const HostIndex first : sides[0]) {
+    for (const HostIndex second : sides[1]) {
+      cluster_.network.cut_link(first, second, duration);
+      if (!is_one_way) cluster_.network.cut_link(second, first, duration);
+    }
+  }
+}
+
+// Affects one direction or both, between host and one or all other hosts.
+void FaultInjector::disturb_links(FaultKind kind, HostIndex host, Duration duration) {
+  const auto disturb_link = kind == FaultKind::kLinkCut ? &Network::cut_link : &Network::stall_link;
+  const uint32_t directions = random_.draw_index(3);
+  const bool is_outgoing = directions != 0;
+  const bool is_incoming = directions != 1;
+  for (const Daemon* peer : random_.draw_bool(0.3) ? cluster_.get_running_daemons() : std::vector{draw_daemon()}) {
+    context_.write_trace("cluster: the fault affects the link with n{}, is_outgoing={} is_incoming={}", peer->get_id(),
+                         is_outgoing, is_incoming);
+    if (is_outgoing) (cluster_.network.*disturb_link)(host, peer->get_host(), duration);
+    if (is_incoming) (cluster_.network.*disturb_link)(peer->get_host(), host, duration);
+  }
+}
+
+void FaultInjector::start_metadata_outage(HostIndex host, Duration duration) {
+  const bool is_total = random_.draw_bool(0.5);
+  for (HostIndex other = 0; other < hosts_.size(); ++other) {
+    if (is_total || other == host) cluster_.metadata.set_outage(other, duration);
+  }
+}
+
+void FaultInjector::remove_host(Daemon& daemon) {
+  if (std::ranges::count(hosts_, true, &HostPlan::is_in_cluster) <= kMinHostCount) return;
+  // Until the cluster exists, it needs all the expected nodes.
+  if (cluster_.get_assignment(0).epoch == 0) return;
+  hosts_[daemon.get_host()].is_in_cluster = false;
+  if (random_.draw_bool(0.4)) crash_daemon(daemon, {});
+  if (daemon.is_running()) drain_daemon(daemon, {});
+}
+
+bool FaultInjector::has_destroyed_host() const {
+  for (HostIndex host = 0; host < hosts_.size(); ++host) {
+    if (!hosts_[host].is_in_cluster && cluster_.is_silent(host)) return true;
+  }
+  return false;
+}
+
+bool FaultInjector::consume_crash_budget() {
+  const auto reports_full_replication = [this](Daemon* daemon) { return cluster_.reports_full_replication(*daemon); };
+  if (std::ranges::any_of(cluster_.get_running_daemons(), reports_full_replication)) recent_crash_count_ = 0;
+  if (recent_crash_count_ >= kCrashBudget) {
+    if (context_.config.profile != Profile::kExcessCrashes) return false;
+    has_exceeded_crash_budget_ = true;
+  }
+  ++recent_crash_count_;
+  return true;
+}
+
+void FaultInjector::supervise_hosts() {
+  for (HostIndex host = 0; host < hosts_.size(); ++host) {
+    // A host that left with a saved file has not been decommissioned, so an operator starts it again.
+    const bool is_needed = hosts_[host].is_in_cluster || (is_stopped_ && cluster_.has_saved_file(host));
+    if (!is_needed || cluster_.find_running_daemon(host) != nullptr) continue;
+    hosts_[host].remaining_downtime -= kSupervisionInterval;
+    if (is_stopped_ || hosts_[host].remaining_downtime < Duration::zero()) restart_host(host);
+  }
+  context_.scheduler.schedule_action(kSupervisionInterval, [this] { supervise_hosts(); });
+}
+
+void FaultInjector::restart_host(HostIndex host) {
+  if (!is_stopped_ && random_.draw_bool(0.2) && (!cluster_.has_saved_file(host) || consume_crash_budget())) {
+    context_.write_trace("cluster: h{} has an empty or old disk", host);
+    cluster_.delete_saved_file(host);
+    if (random_.draw_bool(0.8)) cluster_.restore_old_saved_file(host);
+  }
+  cluster_.start_daemon(host);
+}
+
+void FaultInjector::stop_faults() {
+  context_.write_trace("cluster: all faults end");
+  is_stopped_ = true;
+  context_.rates = {};
+  cluster_.network.restore_links();
+  for (HostIndex host = 0; host < hosts_.size(); ++host) cluster_.metadata.set_outage(host, {});
+  for (Daemon* daemon : cluster_.get_running_daemons()) daemon->get_loop().end_pause();
+}
+
+}  // namespace coblob::simulator

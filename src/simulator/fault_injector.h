@@ -1,0 +1,55 @@
+#pragma once
+
+#include "simulator/cluster.h"
+
+namespace coblob::simulator {
+
+// Injects random faults, and restarts the daemons that end.
+//
+// Unless the profile is kExcessCrashes, it keeps to the assumption of P1: at most two crashes or lost saved files until
+// the cluster reports full replication again.
+class FaultInjector {
+ public:
+  explicit FaultInjector(Cluster& cluster);
+
+  // Injects config.fault_kinds at random times until stop_faults.
+  void start_faults();
+  // Injects one fault at or around daemon.
+  void inject_fault(FaultKind kind, Daemon& daemon, Duration duration);
+  // Prefers the owners and members of shards. Returns null if no daemon runs.
+  Daemon* draw_daemon();
+  // Ends all faults, and restarts every host that has not left the cluster.
+  void stop_faults();
+
+  // True if there were more crashes than P1 permits.
+  bool has_exceeded_crash_budget() const { return has_exceeded_crash_budget_; }
+  // True if a host crashed and does not return.
+  bool has_destroyed_host() const;
+
+ private:
+  struct HostPlan {
+    bool is_in_cluster = false;
+    Duration remaining_downtime{};  // Counts down once the daemon has ended.
+  };
+
+  void pause_daemon(Daemon& daemon, Duration duration);
+  void crash_daemon(Daemon& daemon, Duration downtime);
+  void drain_daemon(Daemon& daemon, Duration downtime);
+  void partition_hosts(Duration duration);
+  void disturb_links(FaultKind kind, HostIndex host, Duration duration);
+  void start_metadata_outage(HostIndex host, Duration duration);
+  void remove_host(Daemon& daemon);
+  bool consume_crash_budget();
+  void supervise_hosts();
+  void restart_host(HostIndex host);
+
+  Cluster& cluster_;
+  Context& context_;
+  Random& random_;
+  std::vector<HostPlan> hosts_;
+  uint32_t recent_crash_count_ = 0;
+  bool has_exceeded_crash_budget_ = false;
+  bool is_stopped_ = false;
+};
+
+}  // namespace coblob::simulator

@@ -1,0 +1,104 @@
+#include "simulator/key_history.h"
+
+#include <algorithm>
+
+namespace coblob::simulator {
+namespace {
+
+// Returns the earliest time at which write can have made its key absent.
+TrueTime get_earliest_removal(const WriteRecord& write) {
+  if (!write.request.value_size) return write.start_time;
+  const Duration time_to_live = write.request.time_to_live;
+  if (time_to_live == Duration::zero()) return TrueTime::max();
+  return write.start_time + time_to_live - time_to_live / protocol::kClockDriftDivisor;
+}
+
+bool is_undecided(const WriteRecord& write) { return write.status == Status::kOutcomeUnknown && write.version == 0; }
+
+}  // namespace
+
+void KeyHistory::add_state(Version version, bool is_present, const WriteRecord* write) {
+  State& state = states_.try_emplace(version, State{is_present, write, context_.get_time()}).first->second;
+  if (state.is_present != is_present) {
+    context_.report_violation("duplicate_version", "key={:?} is both present and absent at version {}",
+                              context_.config.keys[key_], format_version(version));
+  }
+  if (write != nullptr) state.write = write;
+}
+
+void KeyHistory::add_unversioned_absence(VersionFloor floor) {
+  if (floor.is_present()) unversioned_absences_.emplace_back(floor.value, context_.get_time());
+}
+
+void KeyHistory::check_consistency() const {
+  std::vector<TrueTime> put_times;
+  std::vector<TrueTime> removal_times;
+  if (loss_time_) removal_times.push_back(*loss_time_);
+  for (const WriteRecord* write : writes_) {
+    if (!is_undecided(*write)) continue;
+    if (write->request.value_size) put_times.push_back(write->start_time);
+    removal_times.push_back(get_earliest_removal(*write));
+  }
+  Changes changes = find_unexplained_changes();
+  check_conditions();
+  match_changes(std::move(changes.removals), std::move(removal_times), "unexplained_absence");
+  match_changes(std::move(changes.puts), std::move(put_times), "unexplained_value");
+  for (const auto& [floor, time] : unversioned_absences_) check_unversioned_absence(floor, time);
+}
+
+KeyHistory::Changes KeyHistory::find_unexplained_changes() const {
+  Changes changes;
+  State previous;
+  for (const auto& [version, state] : states_) {
+    const Change change{state.first_observed, version};
+    const bool has_write = state.write != nullptr;
+    const bool follows_absence =
+        has_write ? state.write->request.condition == WriteCondition::kIfAbsent : !state.is_present;
+    const bool has_expired = previous.write != nullptr && get_earliest_removal(*previous.write) <= change.deadline;
+    if (follows_absence && previous.is_present && !has_expired) changes.removals.push_back(change);
+
+    const bool is_delete_of_unknown_value = has_write && !state.is_present && !previous.is_present;
+    if (is_delete_of_unknown_value || (!has_write && state.is_present)) changes.puts.push_back(change);
+    previous = state;
+  }
+  return changes;
+}
+
+void KeyHistory::match_changes(std::vector<Change> changes, std::vector<TrueTime> cause_times,
+                               std::string_view kind) const {
+  std::ranges::stable_sort(changes, {}, &Change::deadline);
+  std::ranges::sort(cause_times);
+  for (size_t index = 0; index < changes.size(); ++index) {
+    if (index < cause_times.size() && cause_times[index] <= changes[index].deadline) continue;
+    context_.report_violation(
+        kind, "no write or expiry explains key={:?} at or just before version {}, seen at {:.6f} s",
+        context_.config.keys[key_], format_version(changes[index].version), to_seconds(changes[index].deadline));
+  }
+}
+
+void KeyHistory::check_conditions() const {
+  Version current_version = 0;
+  for (const auto& [version, state] : states_) {
+    if (state.write != nullptr && state.write->request.condition == WriteCondition::kIfVersion &&
+        (current_version == 0 || state.write->request.expected_version != current_version)) {
+      context_.report_violation("condition_ignored", "version {} of key={:?} expected version {} but replaced {}",
+                                format_version(version), context_.config.keys[key_],
+                                format_version(state.write->request.expected_version), format_version(current_version));
+    }
+    current_version = state.is_present ? version : 0;
+  }
+}
+
+void KeyHistory::check_unversioned_absence(Version floor, TrueTime time) const {
+  if (loss_time_ && *loss_time_ <= time) return;
+  const bool is_explained = std::ranges::any_of(writes_, [&](const WriteRecord* write) {
+    return (is_undecided(*write) || write->version >= floor) && get_earliest_removal(*write) <= time;
+  });
+  if (!is_explained) {
+    context_.report_violation("unexplained_absence",
+                              "key={:?} was reported absent at {:.6f} s, after settled version {}",
+                              context_.config.keys[key_], to_seconds(time), format_version(floor));
+  }
+}
+
+}  // namespace coblob::simulator

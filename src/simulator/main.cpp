@@ -1,0 +1,113 @@
+#include <CLI/CLI.hpp>
+#include <map>
+#include <thread>
+
+#include "simulator/object_format.h"
+#include "simulator/seed_runner.h"
+#include "simulator/trace_filter.h"
+
+namespace coblob::simulator {
+namespace {
+
+constexpr size_t kExampleCountPerKind = 5;
+constexpr uint64_t kProgressInterval = 5000;
+
+struct Options {
+  SeedRange seeds;
+  uint32_t job_count = std::max(1U, std::thread::hardware_concurrency());
+  uint64_t max_failure_count = std::numeric_limits<uint64_t>::max();
+  bool is_tracing = false;
+  std::optional<std::string> key;
+  std::optional<ShardId> shard;
+};
+
+class Summary {
+ public:
+  void add_result(const SimulationResult& result) {
+    digest_ += result.digest;
+    add_coverage(result.coverage, std::make_index_sequence<boost::pfr::tuple_size_v<Coverage>>());
+    if (result.violation) {
+      failures_[result.violation->kind][result.seed] = result.violation->description;
+      ++failure_count_;
+    }
+    if (++seed_count_ % kProgressInterval == 0)
+      fmt::print(stderr, "{} seeds, {} failed\n", seed_count_, failure_count_);
+  }
+
+  uint64_t get_failure_count() const { return failure_count_; }
+
+  void print_report() const {
+    for (const auto& [kind, descriptions] : failures_) {
+      fmt::print("{}: {} seeds\n", kind, descriptions.size());
+      size_t example_count = 0;
+      for (const auto& [seed, description] : descriptions) {
+        if (example_count++ < kExampleCountPerKind) fmt::print("  --seed {} {}\n", seed, description);
+      }
+    }
+    fmt::print("{}\n{} seeds, {} failed, digest {:016x}\n", format_object(coverage_), seed_count_, failure_count_,
+               digest_);
+  }
+
+ private:
+  template <size_t... kIndexes>
+  void add_coverage(const Coverage& coverage, std::index_sequence<kIndexes...> /*indexes*/) {
+    ((boost::pfr::get<kIndexes>(coverage_) += boost::pfr::get<kIndexes>(coverage)), ...);
+  }
+
+  uint64_t seed_count_ = 0;
+  uint64_t failure_count_ = 0;
+  uint64_t digest_ = 0;
+  Coverage coverage_;
+  std::map<std::string, std::map<uint64_t, std::string>> failures_;
+};
+
+SimulationResult run_single_seed(const Options& options) {
+  const SimulationConfig config = generate_config(options.seeds.first);
+  if (!options.is_tracing) return run_simulation(config);
+  // The last lines must not stay in a buffer if the protocol crashes.
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  const TraceFilter filter(config, options.key, options.shard);
+  return run_simulation(config, [&](TrueTime time, std::string_view line) {
+    if (filter.accepts_line(line)) fmt::print("{:10.6f} {}\n", to_seconds(time), line);
+  });
+}
+
+int run_command(const Options& options) {
+  Summary summary;
+  if (options.seeds.count == 1) {
+    summary.add_result(run_single_seed(options));
+  } else {
+    const auto simulate = [](uint64_t seed) { return run_simulation(generate_config(seed)); };
+    run_seeds(options.seeds, options.job_count, simulate, [&](const SimulationResult& result) {
+      summary.add_result(result);
+      return summary.get_failure_count() < options.max_failure_count;
+    });
+  }
+  summary.print_report();
+  return summary.get_failure_count() == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace coblob::simulator
+
+int main(int argc, char** argv) {
+  coblob::simulator::Options options;
+  CLI::App app("Runs the coblob protocol in simulated clusters under random faults and checks its promises.");
+  app.add_option("--seed", options.seeds.first, "First seed")->capture_default_str()->check(CLI::NonNegativeNumber);
+  auto* count = app.add_option("--count", options.seeds.count, "Number of consecutive seeds")
+                    ->capture_default_str()
+                    ->check(CLI::PositiveNumber);
+  app.add_option("--jobs", options.job_count, "Number of processes")->capture_default_str()->check(CLI::Range(1, 1000));
+  app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
+      ->check(CLI::PositiveNumber);
+  auto* trace = app.add_flag("--trace", options.is_tracing, "Print every event of one seed")->excludes(count);
+  auto* key = app.add_option("--key", options.key, "Hide trace lines about other keys and shards")->needs(trace);
+  app.add_option("--shard", options.shard, "Hide trace lines about other shards")->needs(trace)->excludes(key);
+  CLI11_PARSE(app, argc, argv);
+  try {
+    return coblob::simulator::run_command(options);
+  } catch (const std::invalid_argument& error) {
+    fmt::print(stderr, "coblob_simulator: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+}

@@ -1,0 +1,80 @@
+#include "simulator/metadata_store.h"
+
+#include <algorithm>
+
+namespace coblob::simulator {
+namespace {
+
+constexpr Duration kRequestTimeout = 2s;
+constexpr Duration kMaxLateSwapDelay = 4s;
+constexpr Revision kMaxRevisionLag = 12;
+
+}  // namespace
+
+MetadataStore::MetadataStore(Context& context, ChangeObserver observer)
+    : context_(context), observer_(std::move(observer)), hosts_(context.config.max_host_count) {}
+
+void MetadataStore::read_changes(HostIndex host, Revision since_revision, ReadCallback callback) {
+  if (draw_failure(host)) {
+    schedule_timeout([callback = std::move(callback)] { callback(std::nullopt); });
+    return;
+  }
+  schedule_transfer([this, host, since_revision, callback = std::move(callback)] {
+    Revision revision = std::min(revision_, hosts_[host].read_limit.value_or(revision_));
+    if (context_.random.draw_bool(context_.rates.stale_metadata_probability)) {
+      revision -= context_.random.draw_index(std::min(revision, kMaxRevisionLag));
+    }
+    schedule_transfer([callback, changes = collect_changes(since_revision, revision)] { callback(changes); });
+  });
+}
+
+void MetadataStore::swap_item(HostIndex host, MetadataItem item, SwapCallback callback) {
+  if (!draw_failure(host)) {
+    schedule_transfer([this, item = std::move(item), callback = std::move(callback)] {
+      schedule_transfer([callback, result = apply_swap(item)] { callback(result); });
+    });
+    return;
+  }
+  schedule_timeout([callback = std::move(callback)] { callback(std::nullopt); });
+  if (context_.rates.metadata_failure_probability > 0 && context_.random.draw_bool(0.6)) {
+    const Duration max_delay = context_.random.draw_element({context_.rates.max_metadata_delay, kMaxLateSwapDelay});
+    context_.scheduler.schedule_action(context_.random.draw_skewed_duration(max_delay),
+                                       [this, item = std::move(item)] { apply_swap(item); });
+  }
+}
+
+bool MetadataStore::draw_failure(HostIndex host) {
+  return context_.get_time() < hosts_[host].outage_end ||
+         context_.random.draw_bool(context_.rates.metadata_failure_probability);
+}
+
+void MetadataStore::schedule_transfer(Scheduler::Action action) {
+  const Duration delay = 100us + context_.random.draw_skewed_duration(context_.rates.max_metadata_delay);
+  context_.scheduler.schedule_action(delay, std::move(action));
+}
+
+void MetadataStore::schedule_timeout(Scheduler::Action action) {
+  context_.scheduler.schedule_action(1ms + context_.random.draw_skewed_duration(kRequestTimeout), std::move(action));
+}
+
+MetadataChanges MetadataStore::collect_changes(Revision since_revision, Revision revision) const {
+  MetadataChanges changes{.revision = revision};
+  for (const auto& [key, history] : histories_) {
+    const auto next = std::ranges::upper_bound(history, revision, {}, &MetadataItem::revision);
+    if (next != history.begin() && std::prev(next)->revision > since_revision)
+      changes.items.push_back(*std::prev(next));
+  }
+  return changes;
+}
+
+MetadataItem MetadataStore::apply_swap(const MetadataItem& item) {
+  std::vector<MetadataItem>& history = histories_[item.key];
+  if (history.empty()) history.push_back({.key = item.key});
+  if (history.back().revision == item.revision) {
+    history.push_back({item.key, item.value, ++revision_});
+    observer_(history.back());
+  }
+  return history.back();
+}
+
+}  // namespace coblob::simulator

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "simulator/context.h"
+
+namespace coblob::simulator {
+
+// The directed links between hosts. A link keeps the order of its frames unless FaultRates says otherwise.
+class Network {
+ public:
+  explicit Network(Context& context);
+
+  // Runs deliver once for each copy of a frame that arrives.
+  void transmit_frame(HostIndex source, HostIndex destination, Scheduler::Action deliver);
+
+  // Loses what source sends to destination for at least duration.
+  void cut_link(HostIndex source, HostIndex destination, Duration duration);
+  // Cuts all links from and to host.
+  void isolate_host(HostIndex host, Duration duration);
+  // Holds what source sends to destination for duration and then delivers it in order, as TCP does after loss.
+  void stall_link(HostIndex source, HostIndex destination, Duration duration);
+  void restore_links();
+
+  bool is_cut(HostIndex source, HostIndex destination) const;
+  // True if the link has been cut without interruption from start until now.
+  bool is_cut_since(HostIndex source, HostIndex destination, TrueTime start) const;
+
+ private:
+  struct Link {
+    TrueTime cut_start{};
+    TrueTime cut_end{};
+    TrueTime last_arrival{};
+  };
+
+  size_t get_link_index(HostIndex source, HostIndex destination) const {
+    return size_t{source} * context_.config.max_host_count + destination;
+  }
+
+  Context& context_;
+  std::vector<Link> links_;
+};
+
+}  // namespace coblob::simulator

@@ -1,0 +1,22 @@
+// Decodes the protocol's frames and etcd records.
+#pragma once
+
+#include "protocol/messages.h"
+
+namespace coblob::simulator {
+
+// Returns the shard records that item sets: one for a shard record, all for the cluster record, otherwise none.
+std::vector<protocol::ShardUpdate> decode_shard_updates(const MetadataItem& item);
+std::string format_metadata(const MetadataItem& item);
+
+struct RoutedMessage {
+  NodeId origin = kNoNode;
+  NodeId destination = kNoNode;
+  protocol::Message message;
+};
+
+// For a frame that a third node forwards, returns the inner message and its endpoints.
+RoutedMessage decode_frame(NodeId sender, NodeId receiver, const std::string& frame);
+std::string format_frame(const std::string& frame);
+
+}  // namespace coblob::simulator

@@ -1,0 +1,144 @@
+#include "simulator/recovery_checks.h"
+
+#include <algorithm>
+
+namespace coblob::simulator {
+namespace {
+
+constexpr Duration kRecoveryTimeout = 60s;
+constexpr Duration kMaxMemoryReleaseDelay = 2s;
+constexpr Duration kMaxExpiryDelay = 3s;
+
+}  // namespace
+
+RecoveryChecks::RecoveryChecks(Cluster& cluster) : cluster_(cluster), context_(cluster.context) {
+  for (HostIndex host = 0; host < context_.config.max_host_count; ++host) clients_.emplace_back(cluster, host);
+}
+
+bool RecoveryChecks::is_fully_replicated() {
+  const std::vector<Daemon*> daemons = cluster_.get_running_daemons();
+  return !daemons.empty() &&
+         std::ranges::all_of(daemons, [this](Daemon* daemon) { return cluster_.reports_full_replication(*daemon); });
+}
+
+bool RecoveryChecks::poll_full_replication(Duration timeout) {
+  return context_.poll_until([this] { return is_fully_replicated(); }, timeout);
+}
+
+void RecoveryChecks::wait_for_full_replication() {
+  if (poll_full_replication(kRecoveryTimeout)) {
+    context_.write_trace("cluster: all nodes report full replication");
+    return;
+  }
+  if (context_.get_violation()) return;
+  const protocol::NodeStatus status = draw_daemon().get_status();
+  context_.report_violation(status.lost_shard_count > 0 ? "data_lost" : "no_recovery",
+                            "lost_shard_count is {} and under_replicated_shard_count is {} after {} s without faults",
+                            status.lost_shard_count, status.under_replicated_shard_count, to_seconds(kRecoveryTimeout));
+}
+
+void RecoveryChecks::accept_data_loss(bool may_lose_data) {
+  if (context_.get_violation()) return;
+  Daemon& daemon = draw_daemon();
+  const protocol::NodeStatus status = daemon.get_status();
+  if (status.lost_shard_count == 0) return;
+  for (KeyIndex key = 0; key < context_.get_key_count(); ++key) {
+    if (!status.shards[context_.get_shard(key)].is_lost) continue;
+    const Status read_status = read_key(daemon, {.key = key}).status;
+    if (read_status != Status::kDataLost) require_answer("a read in a lost shard", key, read_status);
+    if (may_lose_data) cluster_.checker.allow_loss(key);
+  }
+  context_.write_trace("cluster: n{} accepts the loss of {} shards", daemon.get_id(), status.lost_shard_count);
+  context_.coverage.accepted_losses += status.lost_shard_count;
+  const auto accept_loss = [this, &daemon] {
+    daemon.get_loop().post_handler([&daemon](Time now) { daemon.get_node().accept_data_loss(now); });
+    return is_fully_replicated();
+  };
+  context_.poll_until(accept_loss, kRecoveryTimeout);
+}
+
+void RecoveryChecks::check_service() {
+  if (context_.get_violation()) return;
+  const KeyIndex key_count = context_.get_key_count();
+  for (KeyIndex key = 0; key < key_count; ++key) check_expiry(key);
+  check_caching();
+  for (KeyIndex key = 0; key < key_count; ++key) write_key({.key = key, .value_size = std::nullopt});
+  for (KeyIndex key = 0; key < key_count; ++key) {
+    write_key({.key = key});
+    write_key({.key = key, .value_size = std::nullopt});
+  }
+  check_memory_release();
+}
+
+Daemon& RecoveryChecks::draw_daemon() { return *context_.random.draw_element(cluster_.get_running_daemons()); }
+
+ReadOutcome RecoveryChecks::read_key(const Daemon& daemon, const ClientRead& request) {
+  const Future<ReadOutcome> future(context_);
+  clients_[daemon.get_host()].read_key(request, future.get_callback());
+  return future.wait_for_outcome();
+}
+
+void RecoveryChecks::write_key(const ClientWrite& request) {
+  Status status = Status::kOk;
+  const auto has_memory = [&] {
+    const Future<WriteOutcome> future(context_);
+    clients_[draw_daemon().get_host()].write_key(request, future.get_callback());
+    status = future.wait_for_outcome().status;
+    return status != Status::kOutOfMemory;
+  };
+  context_.poll_until(has_memory, request.value_size ? kMaxMemoryReleaseDelay : Duration::zero());
+  require_answer("a write", request.key, status);
+}
+
+void RecoveryChecks::require_answer(std::string_view operation, KeyIndex key, Status status) {
+  if (is_answered(status)) return;
+  context_.report_violation("no_progress", "{} of key={:?} ended as {} without faults", operation,
+                            context_.config.keys[key], get_status_name(status));
+}
+
+void RecoveryChecks::check_expiry(KeyIndex key) {
+  const auto has_no_time_to_live = [&] {
+    const ReadOutcome outcome = read_key(draw_daemon(), {.key = key, .is_linearizable = true});
+    require_answer("a linearizable read", key, outcome.status);
+    return !outcome.value || cluster_.checker.find_write(key, *outcome.value)->request.time_to_live == Duration::zero();
+  };
+  if (!context_.poll_until(has_no_time_to_live, kMaxTimeToLive + kMaxExpiryDelay)) {
+    context_.report_violation("missing_expiry", "key={:?} outlived its time to live", context_.config.keys[key]);
+  }
+}
+
+// P6: once every node has read an unchanging key, all of them keep serving it from their caches.
+void RecoveryChecks::check_caching() {
+  const KeyIndex key = context_.random.draw_index(context_.get_key_count());
+  const std::vector<Daemon*> daemons = cluster_.get_running_daemons();
+  const auto has_miss = [&] {
+    return std::ranges::any_of(daemons, [&](Daemon* daemon) { return !daemon->get_cache().find_readable_entry(key); });
+  };
+  // A handover by the balancer may still empty the caches, so the check is repeated.
+  const auto stays_cached = [&] {
+    for (const Daemon* daemon : daemons) require_answer("a read", key, read_key(*daemon, {.key = key}).status);
+    return !context_.run_until(has_miss, context_.config.node.cluster.cache_lease * 5 / 4);
+  };
+  if (!context_.poll_until(stays_cached, kRecoveryTimeout)) {
+    context_.report_violation("not_cached", "key={:?} does not stay cached without faults", context_.config.keys[key]);
+  }
+}
+
+void RecoveryChecks::check_memory_release() {
+  for (Daemon* daemon : cluster_.get_running_daemons()) {
+    protocol::NodeStatus status;
+    const auto is_empty = [&] {
+      status = daemon->get_status();
+      return status.replica_blob_count + status.replica_bytes + status.staging_bytes + status.pending_operation_count ==
+             0;
+    };
+    if (context_.poll_until(is_empty, kRecoveryTimeout)) continue;
+    context_.report_violation(
+        "memory_leak",
+        "n{} has replica_blob_count={} replica_bytes={} staging_bytes={} pending_operation_count={} with no keys",
+        daemon->get_id(), status.replica_blob_count, status.replica_bytes, status.staging_bytes,
+        status.pending_operation_count);
+  }
+}
+
+}  // namespace coblob::simulator

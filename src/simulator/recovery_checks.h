@@ -1,0 +1,37 @@
+#pragma once
+
+#include "simulator/client.h"
+
+namespace coblob::simulator {
+
+// The checks of progress, for a cluster without faults. Each call runs the simulation until it has its answer.
+class RecoveryChecks {
+ public:
+  explicit RecoveryChecks(Cluster& cluster);
+
+  // Returns true once every node reports full replication, or false after timeout.
+  bool poll_full_replication(Duration timeout);
+  // Reports a violation unless every node soon reports full replication.
+  void wait_for_full_replication();
+  // Checks that lost shards answer data_lost, and accepts their loss as an operator would.
+  // Unless may_lose_data is set, they must then return with all their blobs.
+  void accept_data_loss(bool may_lose_data);
+  // Checks that expiries were applied, reads are cached, writes succeed, and deletes free all memory.
+  void check_service();
+
+ private:
+  bool is_fully_replicated();
+  Daemon& draw_daemon();
+  ReadOutcome read_key(const Daemon& daemon, const ClientRead& request);
+  void write_key(const ClientWrite& request);
+  void require_answer(std::string_view operation, KeyIndex key, Status status);
+  void check_expiry(KeyIndex key);
+  void check_caching();
+  void check_memory_release();
+
+  Cluster& cluster_;
+  Context& context_;
+  std::vector<Client> clients_;
+};
+
+}  // namespace coblob::simulator

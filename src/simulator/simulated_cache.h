@@ -1,0 +1,39 @@
+#pragma once
+
+#include "base/cache_store.h"
+#include "simulator/context.h"
+
+namespace coblob::simulator {
+
+// The model of one daemon's mirror. It stays readable after the daemon ends.
+class SimulatedCache final : public CacheStore {
+ public:
+  // Called at the instant at which an entry becomes readable, which may be in the middle of an event of the Node.
+  using EntryObserver = std::function<void(KeyIndex, const CacheEntry&)>;
+
+  SimulatedCache(Context& context, HostClock clock, EntryObserver observer);
+
+  // Returns what a worker reads now: null if key has no entry or its lease has expired.
+  const CacheEntry* find_readable_entry(KeyIndex key) const;
+  bool has_lease(ShardId shard) const;
+  void evict_entry(KeyIndex key) { entries_[key].reset(); }
+
+  std::optional<CacheEntry> find_entry(std::string_view key) override;
+  bool store_entry(std::string_view key, const CacheEntry& entry) override;
+  void erase_entry(std::string_view key) override;
+  std::vector<Value> erase_shard(ShardId shard) override;
+  bool should_refill(std::string_view key) override;
+  void extend_all_leases(Time deadline) override;
+  void extend_shard_lease(ShardId shard, Time deadline) override;
+
+ private:
+  void notify_observer(KeyIndex key) const;
+
+  Context& context_;
+  HostClock clock_;
+  EntryObserver observer_;
+  std::vector<std::optional<CacheEntry>> entries_;
+  std::vector<Time> lease_deadlines_;
+};
+
+}  // namespace coblob::simulator

@@ -1,0 +1,128 @@
+#include "simulator/simulation_config.h"
+
+#include <fmt/format.h>
+
+namespace coblob::simulator {
+namespace {
+
+// Two clocks at opposite extremes differ by just under one part in kClockDriftDivisor.
+constexpr int64_t kMaxDriftPpm = HostClock::kMillion / (2 * protocol::kClockDriftDivisor + 2);
+
+// Disables a random subset of the kinds up to last, since some bugs appear only while another kind is absent.
+template <typename Kind>
+std::vector<Kind> draw_weighted_kinds(Random& random, Kind last) {
+  std::vector<Kind> kinds;
+  for (int kind = 0; kind <= static_cast<int>(last); ++kind) {
+    kinds.insert(kinds.end(), random.draw_element<size_t>({0, 0, 0, 1, 1, 2, 5}), static_cast<Kind>(kind));
+  }
+  return kinds;
+}
+
+void draw_topology(Random& random, SimulationConfig& config) {
+  const uint32_t minimum = config.profile == Profile::kNodeFaults ? 5 : 3;
+  const uint32_t maximum = random.draw_element({5, 6, 7, 12});
+  config.initial_host_count =
+      random.draw_bool(0.005) ? random.draw_integer(40, 50) : random.draw_integer(minimum, maximum);
+  config.max_host_count = config.initial_host_count + 3;
+  config.failure_domain_count = random.draw_bool(0.2) ? random.draw_integer(1, 4) : config.max_host_count;
+  config.max_drift_ppm = random.draw_bool(0.7) ? kMaxDriftPpm : 0;
+  config.node.expected_node_count = random.draw_bool(0.8) ? config.initial_host_count : 3;
+  config.node.cluster.shard_count = random.draw_element({1, 1, 2, 2, 3, 4, 8});
+}
+
+void draw_node_limits(Random& random, protocol::NodeConfig& node) {
+  node.refill = random.draw_bool(0.6);
+  node.relay_depth = random.draw_integer(0, 2);
+  node.relay_min_sharers = random.draw_integer(1, 4);
+  node.rebalance_delay = random.draw_element<Duration>({300ms, 1s, 3s});
+  node.drain_timeout = random.draw_element<Duration>({500ms, 2s});
+  node.backfill_delay = random.draw_element<Duration>({500ms, 3s});
+  if (random.draw_bool(0.4)) node.backfill_delay_min_bytes = 1;
+  if (random.draw_bool(0.7)) node.backfill_page_bytes = random.draw_element({1, 100, 400});
+  if (random.draw_bool(0.4)) node.backfill_bytes_per_second = random.draw_element({1000, 10'000});
+  if (random.draw_bool(0.3)) node.max_directory_entries = random.draw_integer(1, 4);
+  if (random.draw_bool(0.5)) node.max_inline_value_size = random.draw_element({4, 32, 56});
+  if (random.draw_bool(0.2)) node.refill_bytes_per_second = 500;
+}
+
+// These settings cause refusals or change the failover time, so Profile::kNodeFaults keeps their defaults.
+void draw_budgets_and_leases(Random& random, protocol::NodeConfig& node) {
+  if (random.draw_bool(0.1)) node.replica_bytes = random.draw_integer(600, 2000);
+  if (random.draw_bool(0.1)) node.staging_bytes = 64;
+  if (random.draw_bool(0.05)) node.max_pending_operations = 2;
+  if (random.draw_bool(0.3)) {
+    node.cluster.cache_lease = random.draw_element<Duration>({300ms, 1s, 2s});
+    node.cluster.ownership_lease = random.draw_element<Duration>({350ms, 750ms, 1500ms});
+  }
+}
+
+void draw_cache_rates(Random& random, FaultRates& rates) {
+  rates.cache_refusal_probability = random.draw_element({0.0, 0.0, 0.05, 0.5});
+  rates.refill_refusal_probability = random.draw_element({0.0, 0.1, 0.5});
+  rates.eviction_probability = random.draw_element({0.0, 0.05, 0.5});
+}
+
+void draw_io_rates(Random& random, FaultRates& rates) {
+  rates.max_network_delay = random.draw_element<Duration>({200us, 2ms, 10ms, 40ms});
+  rates.max_wakeup_delay = random.draw_element<Duration>({0ms, 0ms, 1ms, 10ms});
+  rates.reorder_probability = random.draw_element({0.0, 0.01, 0.1, 0.4});
+  rates.max_reorder_delay = random.draw_element<Duration>({20ms, 300ms, 3s});
+  rates.loss_probability = random.draw_element({0.0, 0.0, 0.01, 0.05, 0.2});
+  rates.duplication_probability = random.draw_element({0.0, 0.02, 0.2});
+  rates.pull_failure_probability = random.draw_element({0.0, 0.05, 0.3});
+  rates.max_pull_delay = random.draw_element<Duration>({2ms, 50ms, 1s});
+  rates.max_metadata_delay = random.draw_element<Duration>({2ms, 5ms, 50ms, 1s});
+  rates.metadata_failure_probability = random.draw_element({0.0, 0.05, 0.4});
+  rates.stale_metadata_probability = random.draw_element({0.0, 0.2, 0.8});
+}
+
+void draw_workload(Random& random, SimulationConfig& config) {
+  config.keys = {"counter/0", "counter/1"};
+  const uint32_t key_count = random.draw_element({1, 2, 4, 8, 16});
+  for (uint32_t index = 0; index < key_count; ++index) {
+    config.keys.push_back(fmt::format("{}/{}", index % 2 == 0 ? 'a' : 'b', index));
+  }
+  config.operation_kinds = draw_weighted_kinds(random, OperationKind::kIncrement);
+  config.operation_kinds.push_back(OperationKind::kPut);
+  config.operation_kinds.insert(config.operation_kinds.end(), random.draw_element<size_t>({1, 5, 20}),
+                                OperationKind::kRead);
+  config.workers_per_host = random.draw_integer(1, 3);
+  config.max_operation_interval =
+      random.draw_element<Duration>({20ms, 60ms, 200ms}) * config.initial_host_count * config.workers_per_host;
+}
+
+void draw_faults(Random& random, SimulationConfig& config) {
+  config.fault_kinds = draw_weighted_kinds(random, FaultKind::kLeave);
+  // A full stop suspends all other activity, so it is kept rare.
+  if (std::erase(config.fault_kinds, FaultKind::kFullStop) > 1) config.fault_kinds.push_back(FaultKind::kFullStop);
+  if (config.profile == Profile::kExcessCrashes)
+    config.fault_kinds.insert(config.fault_kinds.end(), 5, FaultKind::kCrash);
+  // A cluster whose memory is full needs all its nodes to restore three copies.
+  if (config.node.replica_bytes < protocol::NodeConfig().replica_bytes)
+    std::erase(config.fault_kinds, FaultKind::kLeave);
+  config.has_startup_faults = random.draw_bool(0.1);
+  config.max_fault_interval = random.draw_element<Duration>({300ms, 800ms, 2s});
+  config.max_fault_duration = random.draw_element<Duration>({500ms, 1500ms, 3s});
+}
+
+}  // namespace
+
+SimulationConfig generate_config(uint64_t seed) {
+  Random random(~seed);
+  SimulationConfig config;
+  config.seed = seed;
+  if (random.draw_bool(0.2)) config.profile = random.draw_element({Profile::kNodeFaults, Profile::kExcessCrashes});
+  config.fault_phase_duration = random.draw_bool(0.01) ? 40s : random.draw_duration(2s, 8s);
+  draw_topology(random, config);
+  draw_node_limits(random, config.node);
+  draw_workload(random, config);
+  draw_cache_rates(random, config.rates);
+  if (config.profile != Profile::kNodeFaults) {
+    draw_budgets_and_leases(random, config.node);
+    draw_io_rates(random, config.rates);
+    draw_faults(random, config);
+  }
+  return config;
+}
+
+}  // namespace coblob::simulator

@@ -1,0 +1,98 @@
+// Everything that varies between seeds.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/config.h"
+#include "simulator/random.h"
+#include "simulator/scheduler.h"
+
+namespace coblob::simulator {
+
+using HostIndex = uint32_t;
+using KeyIndex = uint32_t;
+
+// Faults that apply to single messages, requests and cache calls. The defaults describe a healthy system.
+struct FaultRates {
+  Duration max_network_delay = 500us;
+  Duration max_wakeup_delay{};
+  double reorder_probability = 0;  // A frame is held for up to max_reorder_delay while later ones pass it.
+  Duration max_reorder_delay{};
+  double loss_probability = 0;
+  double duplication_probability = 0;
+  double pull_failure_probability = 0;
+  Duration max_pull_delay = 2ms;
+  Duration max_metadata_delay = 5ms;
+  double metadata_failure_probability = 0;  // A read fails, or the outcome of a swap is unknown.
+  double stale_metadata_probability = 0;
+  double cache_refusal_probability = 0;
+  double refill_refusal_probability = 0;
+  double eviction_probability = 0;  // Per operation of a worker.
+};
+
+enum class FaultKind : uint8_t {
+  kPause,
+  kCrash,
+  kIsolation,
+  kPartition,
+  kLinkCut,
+  kLinkStall,
+  kFalseRefusal,
+  kMetadataOutage,
+  kDrain,
+  kFullStop,
+  kJoin,
+  kLeave,
+};
+
+enum class Profile : uint8_t {
+  kMixedFaults,   // Any faults, with at most two crashes between states of full replication.
+  kNodeFaults,    // One or two faulty nodes in an otherwise healthy cluster, where write latency is bounded (P7).
+  kExcessCrashes  // As kMixedFaults, with any number of crashes.
+};
+
+enum class OperationKind : uint8_t {
+  kRead,
+  kLinearizableRead,
+  kMinVersionRead,
+  kPut,
+  kPutWithTimeToLive,
+  kPutIfAbsent,
+  kCompareAndSwap,
+  kDelete,
+  kList,
+  kIncrement,
+};
+
+// The first keys are the counters of OperationKind::kIncrement. No other operation writes them.
+inline constexpr KeyIndex kCounterKeyCount = 2;
+inline constexpr Duration kMaxTimeToLive = 1500ms;
+inline constexpr Duration kDefaultTimeout = 10s;
+
+struct SimulationConfig {
+  uint64_t seed = 0;
+  Profile profile = Profile::kMixedFaults;
+  uint32_t initial_host_count = 5;
+  uint32_t max_host_count = 5;
+  uint32_t failure_domain_count = 5;
+  int64_t max_drift_ppm = 0;
+  protocol::NodeConfig node;  // The identity fields are set for each daemon.
+
+  std::vector<std::string> keys;
+  std::vector<OperationKind> operation_kinds;  // A kind is repeated in proportion to its frequency.
+  uint32_t workers_per_host = 1;
+  Duration max_operation_interval = 100ms;
+  uint32_t max_value_size = 64;
+
+  FaultRates rates;
+  std::vector<FaultKind> fault_kinds;  // A kind is repeated in proportion to its frequency.
+  bool has_startup_faults = false;
+  Duration fault_phase_duration = 5s;
+  Duration max_fault_interval = 1s;
+  Duration max_fault_duration = 2s;
+};
+
+SimulationConfig generate_config(uint64_t seed);
+
+}  // namespace coblob::simulator

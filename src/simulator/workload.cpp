@@ -1,0 +1,116 @@
+#include "simulator/workload.h"
+
+#include <algorithm>
+
+namespace coblob::simulator {
+namespace {
+
+constexpr uint32_t kMaxPendingOperationsPerWorker = 3;
+
+}  // namespace
+
+Workload::Workload(Cluster& cluster)
+    : cluster_(cluster), context_(cluster.context), random_(context_.random), counters_(cluster) {
+  const SimulationConfig& config = context_.config;
+  for (uint32_t index = 0; index < config.max_host_count * config.workers_per_host; ++index) {
+    workers_.push_back({Client(cluster, index % config.max_host_count)});
+  }
+}
+
+void Workload::start_workers() {
+  for (Worker& worker : workers_) schedule_operation(worker);
+}
+
+bool Workload::is_idle() const {
+  return std::ranges::all_of(workers_, [](const Worker& worker) { return worker.pending_count == 0; });
+}
+
+void Workload::schedule_operation(Worker& worker) {
+  context_.scheduler.schedule_action(random_.draw_skewed_duration(context_.config.max_operation_interval),
+                                     [this, &worker] {
+                                       if (is_stopped_) return;
+                                       if (worker.pending_count < kMaxPendingOperationsPerWorker)
+                                         start_operation(worker);
+                                       schedule_operation(worker);
+                                     });
+}
+
+void Workload::start_operation(Worker& worker) {
+  Daemon* daemon = cluster_.find_running_daemon(worker.client.get_host());
+  if (daemon != nullptr && !daemon->get_loop().is_paused() && random_.draw_bool(context_.rates.eviction_probability)) {
+    daemon->get_cache().evict_entry(draw_key(0));
+  }
+  ++worker.pending_count;
+  switch (const OperationKind kind = random_.draw_element(context_.config.operation_kinds)) {
+    case OperationKind::kRead:
+    case OperationKind::kLinearizableRead:
+    case OperationKind::kMinVersionRead:
+      return start_read(worker, kind);
+    case OperationKind::kList:
+      return start_list(worker, {.prefix = random_.draw_element({"", "a/", "b/1"}),
+                                 .limit = random_.draw_element({1U, 3U, kMaxListLimit}),
+                                 .timeout = draw_timeout()});
+    case OperationKind::kIncrement:
+      return counters_.start_increment(worker.client, [&worker] { --worker.pending_count; });
+    default:
+      return start_write(worker, kind);
+  }
+}
+
+template <typename Outcome>
+Client::Callback<Outcome> Workload::make_callback(Worker& worker, KeyIndex key, Duration timeout) {
+  return [this, &worker, key, timeout, start_time = context_.get_time()](const Outcome& outcome) {
+    --worker.pending_count;
+    if (observer_ && timeout == kDefaultTimeout) observer_(worker.client.get_host(), key, start_time, outcome.status);
+  };
+}
+
+void Workload::start_read(Worker& worker, OperationKind kind) {
+  ClientRead request{
+      .key = draw_key(0), .is_linearizable = kind == OperationKind::kLinearizableRead, .timeout = draw_timeout()};
+  if (kind == OperationKind::kMinVersionRead) request.min_version = cluster_.checker.get_highest_version(request.key);
+  // A real worker also asks its daemon when the entry changes repeatedly while it reads.
+  const auto read = random_.draw_bool(0.05) ? &Client::read_from_daemon : &Client::read_key;
+  (worker.client.*read)(request, make_callback<ReadOutcome>(worker, request.key, request.timeout));
+}
+
+void Workload::start_write(Worker& worker, OperationKind kind) {
+  ClientWrite request{.key = draw_key(kCounterKeyCount),
+                      .value_size = random_.draw_integer(0, context_.config.max_value_size),
+                      .timeout = draw_timeout()};
+  if (kind == OperationKind::kPutWithTimeToLive)
+    request.time_to_live = 1ms + random_.draw_skewed_duration(kMaxTimeToLive);
+  if (kind == OperationKind::kPutIfAbsent) request.condition = WriteCondition::kIfAbsent;
+  if (kind == OperationKind::kCompareAndSwap) {
+    request.condition = WriteCondition::kIfVersion;
+    request.expected_version = cluster_.checker.get_highest_version(request.key);
+  }
+  if (kind == OperationKind::kDelete || (kind == OperationKind::kCompareAndSwap && random_.draw_bool(0.2))) {
+    request.value_size.reset();
+  }
+  worker.client.write_key(request, make_callback<WriteOutcome>(worker, request.key, request.timeout));
+}
+
+void Workload::start_list(Worker& worker, const ListOperation& operation) {
+  worker.client.list_keys(operation, [this, &worker, operation](const ListOutcome& outcome) {
+    if (outcome.status != Status::kOk || !outcome.has_more) {
+      --worker.pending_count;
+      return;
+    }
+    ListOperation next_page = operation;
+    next_page.start_after = outcome.keys.back().key;
+    start_list(worker, next_page);
+  });
+}
+
+// The last keys are drawn most often.
+KeyIndex Workload::draw_key(KeyIndex first_key) {
+  const KeyIndex last_key = context_.get_key_count() - 1;
+  return random_.draw_integer(random_.draw_integer(first_key, last_key), last_key);
+}
+
+Duration Workload::draw_timeout() {
+  return random_.draw_bool(0.1) ? 1ms + random_.draw_skewed_duration(1s) : kDefaultTimeout;
+}
+
+}  // namespace coblob::simulator

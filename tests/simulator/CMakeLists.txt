@@ -1,0 +1,1 @@
+coblob_add_test(simulator_test SOURCES checker_test.cpp seed_runner_test.cpp trace_test.cpp LIBRARIES coblob_simulation)

@@ -1,0 +1,190 @@
+// Shows that the Checker accepts legal histories and rejects each kind of illegal one.
+#include "simulator/checker.h"
+
+#include <gtest/gtest.h>
+
+namespace coblob::simulator {
+namespace {
+
+constexpr NodeId kFirstNode = 1;
+constexpr NodeId kSecondNode = 2;
+constexpr ClientWrite kDelete{.value_size = std::nullopt};
+
+class CheckerTest : public testing::Test {
+ protected:
+  CheckerTest() {
+    checker_.add_node(kFirstNode, kNoNode, cache_);
+    checker_.add_node(kSecondNode, kNoNode, empty_cache_);
+  }
+
+  WriteRecord& start_write(const ClientWrite& request = {}) { return checker_.add_write(kFirstNode, request); }
+
+  WriteRecord& acknowledge_write(Version version, const ClientWrite& request = {}) {
+    WriteRecord& write = start_write(request);
+    checker_.check_write(write, {Status::kOk, version});
+    return write;
+  }
+
+  // A null write stands for an absent key.
+  void read_version(Version version, const WriteRecord* write, NodeId node = kFirstNode,
+                    const ClientRead& request = {}) {
+    checker_.check_read(node, request, checker_.get_operation_start(node, 0),
+                        to_read_outcome({version, write != nullptr ? Checker::make_value(*write) : nullptr}));
+  }
+
+  void list_keys(std::vector<ListedKey> keys) {
+    checker_.check_list({.limit = 10}, {checker_.get_operation_start(kFirstNode, 0)}, {.keys = std::move(keys)});
+  }
+
+  std::string get_violation_kind() {
+    checker_.check_histories();
+    return context_.get_violation().value_or(Violation{"none"}).kind;
+  }
+
+  Context context_{{.keys = {"k"}}, {}};
+  Checker checker_{context_};
+  SimulatedCache cache_{context_, {}, std::bind_front(&Checker::check_cache_entry, &checker_, kFirstNode)};
+  SimulatedCache empty_cache_{context_, {}, {}};
+};
+
+TEST_F(CheckerTest, AcceptsNodesThatDifferBeforeTheAcknowledgement) {
+  const WriteRecord& first = acknowledge_write(1);
+  read_version(2, &start_write(), kFirstNode);
+  read_version(1, &first, kSecondNode);
+  EXPECT_EQ(get_violation_kind(), "none");
+}
+
+TEST_F(CheckerTest, RejectsOldValueAfterAcknowledgement) {
+  const WriteRecord& first = acknowledge_write(1);
+  acknowledge_write(2);
+  read_version(1, &first);
+  EXPECT_EQ(get_violation_kind(), "stale_read");
+}
+
+TEST_F(CheckerTest, RejectsOldValueAfterLinearizableRead) {
+  const WriteRecord& first = acknowledge_write(1);
+  read_version(2, &start_write(), kFirstNode, {.is_linearizable = true});
+  read_version(1, &first, kSecondNode);
+  EXPECT_EQ(get_violation_kind(), "stale_read");
+}
+
+TEST_F(CheckerTest, RejectsRegressionOnOneHost) {
+  const WriteRecord& first = acknowledge_write(1);
+  read_version(2, &start_write());
+  read_version(1, &first);
+  EXPECT_EQ(get_violation_kind(), "read_regression");
+}
+
+TEST_F(CheckerTest, RejectsReadBelowMinVersion) {
+  read_version(1, &acknowledge_write(1), kFirstNode, {.min_version = 2});
+  EXPECT_EQ(get_violation_kind(), "below_min_version");
+}
+
+TEST_F(CheckerTest, RejectsLeasedOldEntryThatNobodyReads) {
+  cache_.extend_all_leases(Time(1s));
+  cache_.store_entry("k", {1, Checker::make_value(acknowledge_write(1))});
+  acknowledge_write(2);
+  EXPECT_EQ(get_violation_kind(), "stale_cache");
+}
+
+TEST_F(CheckerTest, AcceptsOldEntryOnlyWhileItsLeaseIsExpired) {
+  cache_.store_entry("k", {1, Checker::make_value(acknowledge_write(1))});
+  acknowledge_write(2);
+  EXPECT_EQ(get_violation_kind(), "none");
+  cache_.extend_all_leases(Time(1s));
+  EXPECT_EQ(get_violation_kind(), "stale_read");
+}
+
+TEST_F(CheckerTest, RejectsTornBytes) {
+  const Value value = Checker::make_value(acknowledge_write(1));
+  std::const_pointer_cast<ValueBuffer>(value)->data()[value->size() - 1] ^= std::byte{1};
+  checker_.check_read(kFirstNode, {}, {}, {Status::kOk, 1, value});
+  EXPECT_EQ(get_violation_kind(), "corrupt_value");
+}
+
+TEST_F(CheckerTest, RejectsValueOfFailedWrite) {
+  WriteRecord& write = start_write();
+  checker_.check_write(write, {Status::kUnavailable});
+  read_version(1, &write);
+  EXPECT_EQ(get_violation_kind(), "failed_write_applied");
+}
+
+TEST_F(CheckerTest, RejectsWriteWithTwoVersions) {
+  read_version(3, &acknowledge_write(1));
+  EXPECT_EQ(get_violation_kind(), "write_applied_twice");
+}
+
+TEST_F(CheckerTest, RejectsTwoWritesWithOneVersion) {
+  const WriteRecord& concurrent = start_write();
+  acknowledge_write(1);
+  read_version(1, &concurrent);
+  EXPECT_EQ(get_violation_kind(), "duplicate_version");
+}
+
+TEST_F(CheckerTest, RejectsWriteOrderedBeforeAnEarlierOne) {
+  acknowledge_write(2);
+  acknowledge_write(1);
+  EXPECT_EQ(get_violation_kind(), "write_order");
+}
+
+TEST_F(CheckerTest, AcceptsOneAbsencePerUnknownDelete) {
+  start_write(kDelete);
+  acknowledge_write(1);
+  read_version(2, nullptr);
+  EXPECT_EQ(get_violation_kind(), "none");
+  acknowledge_write(3);
+  read_version(4, nullptr);
+  EXPECT_EQ(get_violation_kind(), "unexplained_absence");
+}
+
+TEST_F(CheckerTest, AcceptsExpiryOnlyAfterTheTimeToLive) {
+  acknowledge_write(1, {.time_to_live = 1s});
+  context_.run_for(1s);
+  read_version(2, nullptr);
+  EXPECT_EQ(get_violation_kind(), "none");
+  acknowledge_write(3, {.time_to_live = 1s});
+  context_.run_for(900ms);
+  read_version(4, nullptr);
+  EXPECT_EQ(get_violation_kind(), "unexplained_absence");
+}
+
+TEST_F(CheckerTest, RejectsCompareAndSwapOverAnotherVersion) {
+  acknowledge_write(1);
+  acknowledge_write(2);
+  acknowledge_write(3, {.condition = WriteCondition::kIfVersion, .expected_version = 1});
+  EXPECT_EQ(get_violation_kind(), "condition_ignored");
+}
+
+TEST_F(CheckerTest, RejectsMismatchWithTheExpectedVersion) {
+  acknowledge_write(1);
+  checker_.check_write(start_write({.condition = WriteCondition::kIfVersion, .expected_version = 1}),
+                       {Status::kVersionMismatch, 1});
+  EXPECT_EQ(get_violation_kind(), "wrong_rejection");
+}
+
+TEST_F(CheckerTest, RejectsPutIfAbsentOverAValue) {
+  acknowledge_write(1);
+  acknowledge_write(2, {.condition = WriteCondition::kIfAbsent});
+  EXPECT_EQ(get_violation_kind(), "unexplained_absence");
+}
+
+TEST_F(CheckerTest, RejectsSuccessfulDeleteOfAbsentKey) {
+  acknowledge_write(1, kDelete);
+  EXPECT_EQ(get_violation_kind(), "unexplained_value");
+}
+
+TEST_F(CheckerTest, RejectsListThatOmitsAKey) {
+  list_keys({{"k", 1, acknowledge_write(1).request.value_size.value_or(0)}});
+  EXPECT_EQ(get_violation_kind(), "none");
+  list_keys({});
+  EXPECT_EQ(get_violation_kind(), "unexplained_absence");
+}
+
+TEST_F(CheckerTest, RejectsListWithWrongSize) {
+  acknowledge_write(1);
+  list_keys({{"k", 1, 1}});
+  EXPECT_EQ(get_violation_kind(), "malformed_list");
+}
+
+}  // namespace
+}  // namespace coblob::simulator
