@@ -118,11 +118,9 @@ toml::table make_shared_config(const InitArguments& arguments, int64_t node_coun
     endpoints.push_back(fmt::format("https://{}:{}", format_url_host(host), arguments.etcd_port));
   }
   toml::table config{{"cluster", toml::table{{"expected_node_count", node_count}}},
+                     {"memory", cluster::make_memory_section(arguments.memory_bytes)},
                      {"etcd", toml::table{{"endpoints", endpoints}}},
                      {"tls", cluster::make_tls_section()}};
-  if (arguments.memory_bytes != 0) {
-    config.insert("memory", toml::table{{"total", static_cast<int64_t>(arguments.memory_bytes)}});
-  }
   cluster::apply_overrides(arguments.config_overrides, config);
   return config;
 }

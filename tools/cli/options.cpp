@@ -44,6 +44,7 @@ CLI::App& add_client_command(CLI::App& app, const std::string& name, const std::
 CLI::Option* add_memory_option(CLI::App& command, uint64_t& memory_bytes) {
   return command.add_option("--memory", memory_bytes, "Memory for blobs on each node, such as 512MiB or 16GiB")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+      ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""))
       ->type_name("SIZE");
 }
 

@@ -24,7 +24,7 @@ struct ClusterOptions {
   std::filesystem::path directory;  // Created if missing. It must not hold a running cluster.
   uint32_t node_count = 5;
   uint32_t etcd_member_count = 1;
-  uint64_t memory_bytes = uint64_t{256} << 20;  // Per node.
+  uint64_t memory_bytes = uint64_t{256} << 20;  // Per node. 0 leaves memory.total unset.
   // Each is "SECTION.KEY=VALUE" for a key of docs/configuration.md. VALUE is TOML, or else a bare string.
   std::vector<std::string> config_overrides;
   bool use_tls = false;

@@ -39,7 +39,7 @@ toml::table make_node_config(const ClusterState& state, uint32_t index) {
                            {"socket", node.socket},
                            {"state_directory", (state.get_data_directory() / name).string()}}},
       {"cluster", toml::table{{"expected_node_count", state.options.node_count}}},
-      {"memory", toml::table{{"total", static_cast<int64_t>(state.options.memory_bytes)}}},
+      {"memory", make_memory_section(state.options.memory_bytes)},
       {"peer", toml::table{{"listen", node.peer_address}, {"allow_plain_tcp", allow_plain_tcp}}},
       {"etcd", toml::table{{"endpoints", endpoints}, {"allow_plain_tcp", allow_plain_tcp}}},
       {"admin", toml::table{{"listen", state.network.get_admin_endpoint(index).to_string()}}},
@@ -52,6 +52,10 @@ toml::table make_node_config(const ClusterState& state, uint32_t index) {
 
 void apply_overrides(const std::vector<std::string>& overrides, toml::table& config) {
   for (const std::string& assignment : overrides) apply_override(assignment, config);
+}
+
+toml::table make_memory_section(uint64_t total_bytes) {
+  return total_bytes == 0 ? toml::table{} : toml::table{{"total", static_cast<int64_t>(total_bytes)}};
 }
 
 toml::table make_tls_section() {

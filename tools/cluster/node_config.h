@@ -13,6 +13,7 @@ namespace coblob::cluster {
 // See ClusterOptions::config_overrides. Only the syntax is checked; coblobd checks the keys and the values.
 void apply_overrides(const std::vector<std::string>& overrides, toml::table& config);
 
+toml::table make_memory_section(uint64_t total_bytes);  // Empty if total_bytes is 0.
 // Returns the [tls] section for the files of issue_certificate in the directory of the config file.
 toml::table make_tls_section();
 
