@@ -11,7 +11,7 @@ constexpr uint64_t kNewQueueDivisor = 32;
 constexpr float kInitialReadCount = 0.125;
 constexpr uint64_t kGhostsPerItem = 4;
 // An epoch lasts for this many misses of known keys, or this many hits, per item. A scan of new keys ages nothing.
-constexpr double kRepeatedMissesPerEpoch = 4;
+constexpr double kRepeatedMissesPerEpoch = 1;
 constexpr double kReadsPerEpoch = 256;
 // The value size whose transfer takes as long as the round trips of a miss.
 constexpr double kBytesPerRoundTrip = 256 << 10;
