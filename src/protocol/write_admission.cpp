@@ -98,9 +98,10 @@ void WriteAdmission::finish_stage(ValueId id, Status status) {
 void WriteAdmission::run_timers() {
   for (auto next = stages_.begin(); next != stages_.end();) {
     auto& [id, stage] = *next++;
+    stage.awaited_sharers &= context_.detector.get_responsive_nodes();
     if (context_.map.get_record(stage.request.shard).get_nodes() != stage.members) {
       finish_stage(id, Status::kUnavailable);
-    } else if (context_.now >= stage.sharer_deadline) {
+    } else if (context_.now >= stage.sharer_deadline || (stage.awaited_members | stage.awaited_sharers).empty()) {
       finish_stage(id, Status::kOk);
     } else if (context_.now >= stage.resend_time) {
       send_stage_requests(stage);
