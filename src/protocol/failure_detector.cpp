@@ -37,7 +37,8 @@ bool FailureDetector::is_half_responsive() const {
 
 bool FailureDetector::is_orphaned(const ShardRecord& record) const {
   return std::ranges::all_of(record.members, [this](const ShardMember& member) {
-    return is_presumed_dead(member.node) && !map_.get_saved_nodes().contains(member.node);
+    const NodeId holder = map_.get_successor(member.node);
+    return is_presumed_dead(holder) && !map_.get_saved_nodes().contains(holder);
   });
 }
 
