@@ -38,6 +38,8 @@ class Cluster {
   void drain_daemon(Daemon& daemon);
 
   bool has_saved_file(HostIndex host) const { return !hosts_[host].saved_file.incarnations.empty(); }
+  // True if host has a saved file, or etcd says so.
+  bool is_awaited(HostIndex host) const { return has_saved_file(host) || hosts_[host].has_announced_saved_state; }
   void delete_saved_file(HostIndex host) { hosts_[host].saved_file = {}; }
   // Replaces the saved file by a random one among all that host has written, if any.
   void restore_old_saved_file(HostIndex host);
@@ -74,6 +76,7 @@ class Cluster {
     HostClock clock;
     NodeId latest_node = kNoNode;
     bool is_silent = false;
+    bool has_announced_saved_state = false;
     protocol::SavedState saved_file;
     std::vector<protocol::SavedState> old_saved_files;
   };

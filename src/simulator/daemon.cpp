@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kMaxCallbackDelay = 200ms;
 constexpr Duration kPullPollInterval = 10ms;
 constexpr Duration kPullStartTimeout = 200ms;
-constexpr Duration kPullStallTimeout = 1s;
+constexpr Duration kPullStallTimeout = 500ms;
 
 }  // namespace
 

@@ -174,8 +174,8 @@ bool FaultInjector::consume_crash_budget() {
 
 void FaultInjector::supervise_hosts() {
   for (HostIndex host = 0; host < hosts_.size(); ++host) {
-    // A host that left with a saved file has not been decommissioned, so an operator starts it again.
-    const bool is_needed = hosts_[host].is_in_cluster || (is_stopped_ && cluster_.has_saved_file(host));
+    // A host that left with saved state has not been decommissioned, so an operator starts it again.
+    const bool is_needed = hosts_[host].is_in_cluster || (is_stopped_ && cluster_.is_awaited(host));
     if (!is_needed || cluster_.find_running_daemon(host) != nullptr) continue;
     hosts_[host].remaining_downtime -= kSupervisionInterval;
     if (is_stopped_ || hosts_[host].remaining_downtime < Duration::zero()) restart_host(host);

@@ -33,9 +33,15 @@ std::vector<protocol::ShardUpdate> decode_shard_updates(const MetadataItem& item
   return map.get_shards();
 }
 
+std::optional<protocol::NodeRecord> decode_node_record(const MetadataItem& item) {
+  if (!item.key.starts_with("nodes/")) return std::nullopt;
+  return decode_record<protocol::NodeRecord>(item);
+}
+
 std::string format_metadata(const MetadataItem& item) {
-  if (!item.key.starts_with("nodes/")) return format_object(decode_shard_updates(item));
-  return fmt::format("revision={} {}", item.revision, format_object(decode_record<protocol::NodeRecord>(item)));
+  const std::optional<protocol::NodeRecord> node = decode_node_record(item);
+  return node ? fmt::format("revision={} {}", item.revision, format_object(node))
+              : format_object(decode_shard_updates(item));
 }
 
 RoutedMessage decode_frame(NodeId sender, NodeId receiver, const std::string& frame) {
