@@ -69,11 +69,11 @@ void add_write_families(Families& families, const Snapshot& snapshot) {
   add_histogram(families, "invalidation_duration_seconds", "Time until an invalidation round settles.",
                 snapshot.invalidation_latencies);
 
+  MetricFamily& delay = add_family(families, "slowest_peer_write_delay_seconds",
+                                   "How long owned writes recently waited for the slowest peer.");
   const auto slowest = std::ranges::max_element(snapshot.node.nodes, {}, &protocol::PeerStatus::write_delay);
   if (slowest == snapshot.node.nodes.end() || slowest->write_delay == Duration::zero()) return;
-  add_sample(
-      add_family(families, "slowest_peer_write_delay_seconds", "Recent wait of owned writes for the latest peer."),
-      convert_to_seconds(slowest->write_delay), {{"peer", slowest->name}});
+  add_sample(delay, convert_to_seconds(slowest->write_delay), {{"peer", slowest->name}});
 }
 
 }  // namespace
