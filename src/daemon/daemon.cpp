@@ -147,7 +147,7 @@ Time Daemon::advance_shutdown(Time now) {
 void Daemon::save_replicas() {
   const SavedFile file{config_.transport.cluster_name, config_.node.name, std::chrono::system_clock::now(),
                        node_->export_state(read_clock())};
-  if (file.state.replicas.empty()) return;
+  if (file.state.incarnations.empty()) return;
   const std::string subject =
       fmt::format("{} replicas to {}", file.state.replicas.size(), state_directory_.get_file_path().string());
   std::string last_error;
