@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cstdlib>
 #include <memory>
 #include <string>
 #include <utility>
@@ -38,9 +39,14 @@ class [[nodiscard]] Outcome {
 template <typename T>
 class [[nodiscard]] Result : public Outcome {
  public:
-  Result(Outcome failure) : Outcome(std::move(failure)) {}  // NOLINT(google-explicit-constructor)
-  Result(T&& value, uint64_t version = 0)                   // NOLINT(google-explicit-constructor)
+  // Aborts if the status is kOk, which would report success without a value.
+  Result(Outcome failure) : Outcome(std::move(failure)) {  // NOLINT(google-explicit-constructor)
+    if (is_ok()) std::abort();
+  }
+  Result(T&& value, uint64_t version = 0)  // NOLINT(google-explicit-constructor)
       : Outcome(Status::kOk, version), value_(std::move(value)) {}
+
+  const Outcome& get_outcome() const { return *this; }
 
   T& operator*() & { return value_; }
   const T& operator*() const& { return value_; }

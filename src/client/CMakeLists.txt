@@ -1,0 +1,25 @@
+add_library(coblob_client_objects OBJECT
+  c_api.cpp call.cpp channel.cpp client.cpp core.cpp core_background.cpp core_fork.cpp handshake.cpp reads.cpp
+  staging_area.cpp view.cpp writes.cpp)
+target_link_libraries(coblob_client_objects PRIVATE coblob_ipc coblob_mirror_reader)
+set_target_properties(coblob_client_objects PROPERTIES CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
+target_compile_options(coblob_client_objects PRIVATE -fno-plt -fno-semantic-interposition)
+
+# Both libraries contain the objects of the internal targets, so that neither needs another archive.
+set(client_objects
+  $<TARGET_OBJECTS:coblob_client_objects> $<TARGET_OBJECTS:coblob_ipc> $<TARGET_OBJECTS:coblob_mirror_reader>
+  $<TARGET_OBJECTS:coblob_platform>)
+add_library(coblob SHARED ${client_objects})
+add_library(coblob_static STATIC ${client_objects})
+foreach(library coblob coblob_static)
+  add_library(coblob::${library} ALIAS ${library})
+  target_include_directories(${library} PUBLIC
+    $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
+  target_link_libraries(${library} PRIVATE Threads::Threads ${CMAKE_DL_LIBS})
+  set_target_properties(${library} PROPERTIES OUTPUT_NAME coblob LINKER_LANGUAGE CXX)
+endforeach()
+set_target_properties(coblob PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
+  LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+# nodelete: the background thread of a closed client runs until its last view is released.
+target_link_options(coblob PRIVATE
+  LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map LINKER:-z,nodelete LINKER:-Bsymbolic-functions)

@@ -1,0 +1,111 @@
+#include "client/call.h"
+
+#include "ipc/unix_socket.h"
+
+namespace coblob::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The daemon's timeout is this much shorter than the caller's, so that a definite failure arrives in time.
+constexpr Duration kMaxReplyMargin = 100ms;
+
+std::string describe_status(Status status, Version version) {
+  switch (status) {
+    case Status::kVersionMismatch:
+      return "the write condition failed: the key " +
+             (version == 0 ? "is absent" : "has version " + std::to_string(version));
+    case Status::kUnavailable:
+      return "the shard had no reachable owner or too few replicas until the timeout";
+    case Status::kTimeout:
+      return "the cluster did not answer before the timeout";
+    case Status::kOutcomeUnknown:
+      return "the write was not acknowledged before the timeout; it may or may not take effect";
+    case Status::kOutOfMemory:
+      return "a replica of the shard has no memory for the value";
+    case Status::kResourceExhausted:
+      return "a daemon has reached its limit on unfinished operations or staged bytes";
+    case Status::kDataLost:
+      return "no complete copy of the shard remains";
+    default:
+      return get_status_name(status);
+  }
+}
+
+Outcome make_outcome(ipc::Reply& reply) {
+  if (reply.status == Status::kOk || reply.status == Status::kNotFound) return Outcome(reply.status, reply.version);
+  auto* message = std::get_if<std::string>(&reply.payload);
+  return {reply.status, message != nullptr ? std::move(*message) : describe_status(reply.status, reply.version),
+          reply.status == Status::kVersionMismatch ? reply.version : 0};
+}
+
+}  // namespace
+
+size_t Call::get_value_size() const {
+  if (staged_value) return staged_value->get_bytes().size();
+  const auto* write = std::get_if<ipc::WriteRequest>(&request);
+  return write != nullptr && write->operation.value ? write->operation.value->size() : 0;
+}
+
+void Call::prepare_attempt(Time now) {
+  const Duration remaining = std::max(deadline - now, Duration::zero());
+  const Duration timeout = remaining - std::min(remaining / 8, kMaxReplyMargin);
+  attempt_deadline = now + timeout;
+  const auto set_timeout = [timeout](auto& body) {
+    if constexpr (requires { body.operation; }) body.operation.timeout = std::min(timeout, ipc::kMaxRequestTimeout);
+  };
+  std::visit(set_timeout, request);
+  if (staged_value) std::get<ipc::WriteRequest>(request).staged_value = staged_value->get_reference();
+}
+
+void Call::accept_reply(ipc::Reply reply, Time now) {
+  outcome = make_outcome(reply);
+  payload = std::move(reply.payload);
+  retry_time = now + kRetryInterval;
+  const bool is_refusal = reply.status == Status::kUnavailable || reply.status == Status::kTimeout;
+  is_finished = !is_refusal || retry_time >= attempt_deadline;
+}
+
+void Call::abandon_call(bool may_have_started, Status read_status, const std::string& cause) {
+  if (!is_write()) {
+    finish_call({read_status, cause});
+  } else if (!may_have_started) {
+    finish_call({Status::kUnavailable, cause + "; the write was not started"});
+  } else {
+    if (staged_value) staged_value->revoke_token();
+    finish_call({Status::kOutcomeUnknown, cause + "; the write may or may not take effect"});
+  }
+}
+
+void Call::finish_call(Outcome final_outcome) {
+  outcome = std::move(final_outcome);
+  is_finished = true;
+}
+
+Outcome translate_exception() {
+  try {
+    throw;
+  } catch (const std::system_error& error) {
+    switch (error.code().value()) {
+      case EACCES:
+      case EPERM:
+        return {Status::kPermissionDenied, error.what()};
+      case EINVAL:
+        return {Status::kInvalidArgument, error.what()};
+      case ENOMEM:
+        return {Status::kOutOfMemory, error.what()};
+      case EMFILE:
+      case ENFILE:
+        return {Status::kResourceExhausted, std::string(error.what()) + " (RLIMIT_NOFILE of this process is " +
+                                                std::to_string(ipc::get_descriptor_limit()) + ")"};
+      default:
+        return {Status::kUnavailable, error.what()};
+    }
+  } catch (const std::bad_alloc&) {
+    return Outcome(Status::kOutOfMemory);
+  } catch (const std::exception& error) {
+    return {Status::kInvalidArgument, error.what()};
+  }
+}
+
+}  // namespace coblob::client

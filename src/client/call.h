@@ -1,0 +1,55 @@
+#pragma once
+
+#include <condition_variable>
+
+#include "client/staging_area.h"
+#include "coblob/client.h"
+#include "ipc/messages.h"
+
+namespace coblob::client {
+
+class Channel;
+
+// The delay before another attempt of a refused call or a failed connection.
+inline constexpr Duration kRetryInterval = std::chrono::milliseconds(10);
+
+// One request with all its attempts. While a Core runs it, the Core's mutex guards it.
+//
+// An unfinished Call is in a channel, or else no attempt so far can take effect and it may be sent again.
+struct Call {
+  explicit Call(ipc::RequestBody request) : request(std::move(request)) {}
+
+  bool is_write() const { return std::holds_alternative<ipc::WriteRequest>(request); }
+  size_t get_value_size() const;
+
+  // Sets the timeout and the staged value of the request.
+  void prepare_attempt(Time now);
+  // Records the reply. The Call stays unfinished if a refusal came early enough for another attempt.
+  void accept_reply(ipc::Reply reply, Time now);
+  // Finishes the Call without a reply. may_have_started tells whether a daemon may have received this attempt.
+  void abandon_call(bool may_have_started, Status read_status, const std::string& cause);
+  void finish_call(Outcome final_outcome);
+
+  ipc::RequestBody request;
+  std::shared_ptr<StagingExtent> staged_value;
+  Time deadline;
+  Client::WriteCallback callback;
+
+  std::shared_ptr<Channel> channel;
+  uint64_t request_id = 0;  // 0 until the channel encodes the request.
+  Time attempt_deadline;
+  Time retry_time;
+  std::condition_variable wakeup;  // Notified when the Call leaves its channel or its thread should read the socket.
+
+  bool is_finished = false;
+  Outcome outcome;
+  View view;
+  ipc::Payload payload;
+};
+
+using CallPointer = std::shared_ptr<Call>;
+
+// Translates the exception that is being handled.
+Outcome translate_exception();
+
+}  // namespace coblob::client

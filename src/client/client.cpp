@@ -1,0 +1,60 @@
+// The calls of Client other than reads and writes.
+#include <cstdlib>
+#include <filesystem>
+
+#include "client/core.h"
+
+namespace coblob {
+namespace {
+
+template <typename Payload>
+Result<Payload> request_payload(client::Core& core, ipc::RequestBody request, Timeout timeout) {
+  const auto call = std::make_shared<client::Call>(std::move(request));
+  core.run_call(call, timeout);
+  if (!call->outcome) return call->outcome;
+  if (auto* payload = std::get_if<Payload>(&call->payload)) return std::move(*payload);
+  return Outcome(Status::kUnavailable, "the daemon sent a reply of the wrong type");
+}
+
+}  // namespace
+
+Result<Client> Client::connect(std::string_view socket_path, ClientOptions options) {
+  const char* default_path = std::getenv("COBLOB_SOCKET");
+  if (socket_path.empty() && default_path != nullptr) socket_path = default_path;
+  if (socket_path.empty())
+    return Outcome(Status::kInvalidArgument, "no socket path is given and COBLOB_SOCKET is not set");
+
+  // A reconnection must not depend on the working directory at that time.
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::absolute(socket_path, error);
+  if (error) return Outcome(Status::kInvalidArgument, "cannot resolve the socket path: " + error.message());
+
+  Result<std::shared_ptr<client::Core>> core = client::Core::connect(path, std::move(options));
+  if (!core) return core.get_outcome();
+  Client client;
+  client.core_ = std::move(*core);
+  client.reader_ = &client.core_->get_reader();
+  return client;
+}
+
+void Client::close() noexcept {
+  if (core_) core_->close();
+}
+
+Result<ListPage> Client::list(std::string_view prefix, const ListOptions& options) const {
+  const ListOperation operation{std::string(prefix), options.start_after, options.limit};
+  Result<ListOutcome> listing = request_payload<ListOutcome>(*core_, ipc::ListRequest{operation}, options.timeout);
+  if (!listing) return listing.get_outcome();
+  ListPage page{.has_more = listing->has_more};
+  page.entries.reserve(listing->keys.size());
+  for (ListedKey& listed : listing->keys) page.entries.push_back({std::move(listed.key), listed.version, listed.size});
+  return page;
+}
+
+Result<std::string> Client::run_admin_command(std::string_view command, Timeout timeout) const {
+  return request_payload<std::string>(*core_, ipc::AdminRequest{std::string(command)}, timeout);
+}
+
+uint64_t Client::get_miss_count() const { return core_->miss_count.load(std::memory_order_relaxed); }
+
+}  // namespace coblob

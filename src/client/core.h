@@ -1,0 +1,118 @@
+#pragma once
+
+#include <set>
+#include <thread>
+
+#include "client/channel.h"
+
+namespace coblob::client {
+
+// The attachment to one daemon process. A retired session takes no calls and serves no reads. It keeps its channels
+// while they have calls or views need the daemon to honor their pins, and it ends with its last view.
+struct Session {
+  // Makes lookups miss, and unmaps the mirror if its views total at most max_copied_bytes. It may be repeated.
+  void retire_session(size_t max_copied_bytes);
+  bool has_ended() const { return is_mirror_released && channels.empty() && !reader->has_pins(); }
+
+  std::shared_ptr<mirror::MirrorReader> reader;
+  // Either none, or the asynchronous channel and then the blocking one. In a forked child, one that holds the pins.
+  std::vector<std::shared_ptr<Channel>> channels;
+  bool is_retired = false;
+  bool is_mirror_released = false;
+
+  // Only during a fork: the region and the connection of the child.
+  FileDescriptor child_region;
+  std::shared_ptr<Channel> child_channel;
+};
+
+// Keeps object alive, and reachable for leak checkers. Takes no lock.
+void retain_until_exit(std::shared_ptr<void> object);
+
+// Everything in a Client but the cached read: connections, calls and their retries. Thread-safe.
+//
+// Blocking calls read their replies themselves. A background thread completes asynchronous calls, notices the exit of
+// the daemon, unmaps its memory and connects to the next one. The thread keeps the Core alive until the last view ends.
+class Core : public std::enable_shared_from_this<Core> {
+ public:
+  static Result<std::shared_ptr<Core>> connect(std::string socket_path, ClientOptions options);
+
+  Core(std::string socket_path, ClientOptions options);
+  ~Core();
+
+  void close();
+  Deadline create_deadline(Timeout timeout) const { return {options_, timeout}; }
+  // Returns the reader of the newest session. It is valid for the lifetime of the Core.
+  mirror::MirrorReader& get_reader() const { return *newest_reader_; }
+
+  // Finishes every call that is not finished yet.
+  void run_calls(std::span<const CallPointer> calls, Deadline& deadline);
+  void run_call(const CallPointer& call, Timeout timeout);
+  // Starts all calls or none.
+  Outcome start_calls(std::span<const CallPointer> calls, Timeout timeout);
+  Outcome flush_calls(Timeout timeout);
+
+  Result<std::shared_ptr<StagingExtent>> allocate_extent(size_t value_size);
+  bool owns_extent(const StagingExtent& extent);
+
+  std::atomic<uint64_t> miss_count{0};
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  // core.cpp
+  Outcome open_session(Deadline& deadline);
+  Session* find_active_session();
+  const std::shared_ptr<StagingArea>& get_staging_area();
+  void run_batch(std::span<const CallPointer> calls, Deadline& deadline);
+  Call* send_blocking_calls(std::span<const CallPointer> calls);
+  void wait_for_retry(Lock& lock, Deadline& deadline);
+  void cancel_call(Call& call, const std::string& cause);
+  Outcome admit_async_calls(size_t call_count, size_t value_bytes);
+  bool has_async_calls() const { return !state_->async_calls.empty() || state_->is_running_callbacks; }
+
+  // core_background.cpp
+  void wake_background_thread();
+  void run_background_thread();
+  void update_sessions(bool is_maintenance_due);
+  void advance_async_calls(Lock& lock);
+  void complete_async_calls(Lock& lock, std::vector<CallPointer> calls);
+  void reconnect(Lock& lock);
+  void run_maintenance(Lock& lock);
+  void wait_for_events(Lock& lock, Time wake_time);
+
+  // core_fork.cpp
+  struct ForkRegistry;
+  void register_for_fork();
+  void unregister_for_fork();
+  void prepare_fork();
+  bool pin_views_for_child(Session& session);
+  void resume_in_parent();
+  void resume_in_child();
+
+  // The part that a forked child abandons, because it belongs to threads that the child does not have.
+  struct ThreadState {
+    std::thread background_thread;
+    FileDescriptor wake_event;
+    Time wake_time;  // Of the background thread, if no event comes first.
+    std::condition_variable state_changed;
+
+    std::set<std::pair<Time, CallPointer>> async_calls;  // All that are not completed, by deadline.
+    size_t async_bytes = 0;
+    std::vector<CallPointer> returned_calls;  // The asynchronous calls that are in no channel.
+    bool is_running_callbacks = false;
+  };
+
+  const std::string socket_path_;
+  const ClientOptions options_;
+  std::atomic<mirror::MirrorReader*> newest_reader_{nullptr};
+
+  std::mutex mutex_;
+  std::vector<std::shared_ptr<mirror::MirrorReader>> readers_;  // Never removed: cached reads take no lock.
+  std::vector<Session> sessions_;                               // Only the last may be active.
+  std::shared_ptr<StagingArea> staging_area_;
+  std::unique_ptr<ThreadState> state_ = std::make_unique<ThreadState>();
+  Outcome connection_failure_;
+  bool is_closed_ = false;
+};
+
+}  // namespace coblob::client

@@ -1,0 +1,202 @@
+// The background thread of a Core.
+#include <sys/eventfd.h>
+
+#include <csignal>
+
+#include "client/core.h"
+#include "platform/system_error.h"
+
+namespace coblob::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMaintenanceInterval = 200ms;
+constexpr Duration kReconnectTimeout = 10s;
+
+// Views up to these totals become private copies, which frees the connection or the memory of an exited daemon.
+constexpr size_t kMaxCopiedBytesWithDaemon = size_t{1} << 20;
+constexpr size_t kMaxCopiedBytesWithoutDaemon = size_t{64} << 20;
+
+// Signals are for the threads of the application, so a thread that starts in this scope blocks them all.
+class SignalBlocker {
+ public:
+  SignalBlocker() {
+    sigset_t all_signals;
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask_);
+  }
+  ~SignalBlocker() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
+
+ private:
+  sigset_t previous_mask_{};
+};
+
+}  // namespace
+
+void Session::retire_session(size_t max_copied_bytes) {
+  is_retired = true;
+  for (const std::shared_ptr<Channel>& channel : channels) channel->refuse_pinned_values();
+  try {
+    is_mirror_released = reader->release_mirror(max_copied_bytes);
+  } catch (const std::exception&) {
+    // Lookups miss already. The next maintenance repeats the copy.
+  }
+}
+
+// Starts the thread if this process has none. If that fails, connection_failure_ names the cause.
+void Core::wake_background_thread() {
+  if (state_->background_thread.joinable()) {
+    eventfd_write(state_->wake_event.get(), 1);
+    return;
+  }
+  try {
+    state_->wake_event.reset(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd"));
+    const SignalBlocker blocker;
+    state_->background_thread = std::thread(&Core::run_background_thread, shared_from_this());
+  } catch (const std::exception&) {
+    connection_failure_ = translate_exception();
+  }
+}
+
+void Core::run_background_thread() {
+  pthread_setname_np(pthread_self(), "coblob-client");
+  Time maintenance_time = read_clock() + kMaintenanceInterval;
+  Time reconnect_time;
+  Lock lock(mutex_);
+  while (true) {
+    if (read_clock() >= maintenance_time) {
+      run_maintenance(lock);
+      maintenance_time = read_clock() + kMaintenanceInterval;
+    }
+    update_sessions(false);
+    if (!is_closed_ && find_active_session() == nullptr && read_clock() >= reconnect_time) {
+      reconnect(lock);
+      reconnect_time = read_clock() + kRetryInterval;
+    }
+    advance_async_calls(lock);
+    if (is_closed_ && sessions_.empty() && !has_async_calls()) break;
+
+    Time wake_time = maintenance_time;
+    if (!state_->returned_calls.empty()) wake_time = std::min(wake_time, read_clock() + kRetryInterval);
+    if (!state_->async_calls.empty()) wake_time = std::min(wake_time, state_->async_calls.begin()->first);
+    wait_for_events(lock, wake_time);
+  }
+  state_->wake_event.reset();
+}
+
+// Retires a session that takes no more calls. Its mirror thus misses before any other session opens.
+void Core::update_sessions(bool is_maintenance_due) {
+  const Session* active_session = find_active_session();
+  for (Session& session : sessions_) {
+    if (&session == active_session || (session.is_retired && !is_maintenance_due)) continue;
+    const bool has_daemon = !std::ranges::all_of(session.channels, &Channel::has_hung_up);
+    session.retire_session(has_daemon ? kMaxCopiedBytesWithDaemon : kMaxCopiedBytesWithoutDaemon);
+    if (session.is_mirror_released && std::ranges::none_of(session.channels, &Channel::has_calls)) {
+      for (const std::shared_ptr<Channel>& channel : session.channels) channel->fail_channel({});
+      session.channels.clear();
+    }
+  }
+  if (is_maintenance_due) std::erase_if(sessions_, std::mem_fn(&Session::has_ended));
+}
+
+void Core::advance_async_calls(Lock& lock) {
+  const Time now = read_clock();
+  std::vector<CallPointer> finished_calls;
+  for (const auto& [deadline, call] : state_->async_calls) {
+    if (deadline > now && !is_closed_) break;
+    if (call->channel) finished_calls.push_back(call);
+    if (!call->is_finished) cancel_call(*call, "the timeout expired");
+  }
+
+  const Session* session = find_active_session();
+  for (CallPointer& call : std::exchange(state_->returned_calls, {})) {
+    if (call->is_finished) {
+      finished_calls.push_back(std::move(call));
+    } else if (session != nullptr && call->retry_time <= now) {
+      session->channels.front()->queue_call(std::move(call));
+    } else {
+      state_->returned_calls.push_back(std::move(call));
+    }
+  }
+  if (session != nullptr) session->channels.front()->send_requests();
+  if (!finished_calls.empty()) complete_async_calls(lock, std::move(finished_calls));
+}
+
+void Core::complete_async_calls(Lock& lock, std::vector<CallPointer> calls) {
+  for (const CallPointer& call : calls) {
+    state_->async_calls.erase({call->deadline, call});
+    state_->async_bytes -= call->get_value_size();
+  }
+  state_->is_running_callbacks = true;
+  lock.unlock();
+  for (const CallPointer& call : calls) {
+    if (const Client::WriteCallback callback = std::exchange(call->callback, nullptr)) callback(call->outcome);
+  }
+  calls.clear();
+  lock.lock();
+  state_->is_running_callbacks = false;
+  if (!has_async_calls()) state_->state_changed.notify_all();
+}
+
+void Core::reconnect(Lock& lock) {
+  // A daemon may take long to answer, and asynchronous calls must expire meanwhile.
+  const auto serve_other_events = [this] {
+    Lock event_lock(mutex_);
+    wait_for_events(event_lock, {});
+    advance_async_calls(event_lock);
+    return is_closed_;
+  };
+  const ClientOptions options{.timeout = kReconnectTimeout, .should_interrupt = serve_other_events};
+  Deadline deadline(options, {});
+  connection_failure_ = {Status::kUnavailable, "the daemon at " + socket_path_ + " does not accept a connection"};
+  lock.unlock();
+  Outcome outcome = open_session(deadline);
+  lock.lock();
+  connection_failure_ = std::move(outcome);
+}
+
+void Core::run_maintenance(Lock& lock) {
+  // The replies to cancelled blocking reads release their pins.
+  for (const Session& session : sessions_) {
+    for (const std::shared_ptr<Channel>& channel : session.channels) {
+      if (!channel->is_unattended()) continue;
+      channel->receive_replies();
+      channel->send_requests();
+    }
+  }
+  update_sessions(true);
+
+  const Session* session = find_active_session();
+  mirror::MirrorReader* reader = session != nullptr ? session->reader.get() : nullptr;
+  const std::shared_ptr<StagingArea> staging_area = staging_area_;
+  lock.unlock();
+  if (reader != nullptr) reader->populate_page_tables();
+  if (staging_area) staging_area->trim_free_pages(read_clock());
+  lock.lock();
+}
+
+void Core::wait_for_events(Lock& lock, Time wake_time) {
+  std::vector<std::shared_ptr<Channel>> channels;
+  std::vector<pollfd> requests;
+  for (const Session& session : sessions_) {
+    if (session.channels.empty()) continue;
+    channels.push_back(session.channels.front());
+    requests.push_back(channels.back()->get_poll_request());
+  }
+  requests.push_back({.fd = state_->wake_event.get(), .events = POLLIN});
+  state_->wake_time = wake_time;
+  lock.unlock();
+  poll_descriptors(requests, wake_time - read_clock());
+  lock.lock();
+
+  eventfd_t wake_count = 0;
+  if (requests.back().revents != 0) eventfd_read(requests.back().fd, &wake_count);
+  for (size_t index = 0; index < channels.size(); ++index) {
+    if (requests[index].revents == 0) continue;
+    channels[index]->receive_replies();
+    channels[index]->send_requests();
+  }
+}
+
+}  // namespace coblob::client

@@ -1,0 +1,73 @@
+#include "client/handshake.h"
+
+#include <fcntl.h>
+
+#include "ipc/messages.h"
+#include "ipc/unix_socket.h"
+#include "platform/system_error.h"
+
+namespace coblob::client {
+namespace {
+
+// The error of the offset shortens each lease for this worker.
+constexpr Duration kClockOffsetTolerance = std::chrono::milliseconds(2);
+
+FileDescriptor duplicate_descriptor(int descriptor) {
+  return FileDescriptor(check_system_call(fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "cannot duplicate a descriptor"));
+}
+
+// Sends the queued request and returns the next frame.
+template <typename Reply>
+Result<Reply> exchange_frames(ipc::FrameStream& stream, Deadline& deadline) {
+  // A refusal may be waiting even if the send fails.
+  const int send_error = stream.send_output() ? 0 : errno;
+  if (send_error == ETOOMANYREFS) throw std::system_error(EMFILE, std::generic_category(), "cannot send descriptors");
+  do {
+    wait_for_socket({.fd = stream.get_socket(), .events = POLLIN}, deadline);
+    if (!stream.receive_input()) return Outcome(Status::kUnavailable, "the daemon closed the new connection");
+    const std::optional<ByteSpan> frame = stream.take_frame();
+    if (auto reply = frame ? decode_object<Reply>(*frame) : std::nullopt) return std::move(*reply);
+    if (frame || stream.is_input_malformed()) {
+      return Outcome(Status::kUnavailable, "the process that listens on the socket is not a coblob daemon");
+    }
+    deadline.check_interruption();
+  } while (!deadline.has_expired());
+  return Outcome(Status::kUnavailable,
+                 std::string(deadline.describe_expiry()) + " before the daemon accepted the connection");
+}
+
+}  // namespace
+
+Result<Attachment> attach_worker(const std::string& socket_path, int region_file, int staging_file,
+                                 Deadline& deadline) {
+  ipc::FrameStream stream(ipc::connect_unix_socket(socket_path), ipc::kMaxReplySize);
+  stream.queue_descriptor(duplicate_descriptor(region_file));
+  stream.queue_descriptor(duplicate_descriptor(staging_file));
+  stream.queue_frame(ipc::AttachRequest{});
+  const Result<ipc::AttachReply> reply = exchange_frames<ipc::AttachReply>(stream, deadline);
+  if (!reply) return reply.get_outcome();
+  if (reply->status != Status::kOk) return Outcome(reply->status, reply->message);
+
+  FileDescriptor mirror_file = stream.take_descriptor();
+  FileDescriptor blocking_socket = stream.take_descriptor();
+  if (!blocking_socket) throw std::system_error(EMFILE, std::generic_category(), "cannot receive descriptors");
+  return Attachment{std::move(stream), {std::move(blocking_socket), ipc::kMaxReplySize}, std::move(mirror_file)};
+}
+
+Result<Duration> measure_clock_offset(ipc::FrameStream& stream, Deadline& deadline) {
+  Duration upper_bound = Duration::max();
+  for (uint64_t id = 1; id <= kMaxHandshakeRequestId; ++id) {
+    stream.queue_frame(ipc::Request{id, ipc::ClockRequest{}});
+    const Time send_time = read_clock();
+    const Result<ipc::Reply> reply = exchange_frames<ipc::Reply>(stream, deadline);
+    if (!reply) return reply.get_outcome();
+    const auto* reading = std::get_if<Duration>(&reply->payload);
+    if (reading == nullptr) return Outcome(Status::kUnavailable, "the daemon is stopping");
+    upper_bound = std::min(upper_bound, Time(*reading) - send_time);
+    const Duration lower_bound = Time(*reading) - read_clock();
+    if (upper_bound - lower_bound <= kClockOffsetTolerance) break;
+  }
+  return upper_bound;
+}
+
+}  // namespace coblob::client

@@ -1,0 +1,255 @@
+// The calls of Client that read blobs.
+#include "client/core.h"
+#include "client/read_path.h"
+
+namespace coblob {
+namespace {
+
+using namespace std::chrono_literals;
+using client::CallPointer;
+using client::Core;
+using client::Deadline;
+using client::ReadPath;
+using mirror::HashedKey;
+using mirror::LookupResult;
+
+constexpr ReadOptions kDefaultReadOptions;
+// How often wait_for_change asks the daemon while its node has no lease or cannot cache the key.
+constexpr Duration kUncachedPollInterval = 20ms;
+
+mirror::LookupOptions make_lookup_options(const ReadOptions& options, bool is_transient = false) {
+  return {.min_version = options.min_version, .is_linearizable = options.linearizable, .is_transient = is_transient};
+}
+
+bool is_failure(const Outcome& outcome) { return !outcome && outcome.get_status() != Status::kNotFound; }
+
+CallPointer create_read_call(std::string_view key, const ReadOptions& options, bool is_prefetch = false) {
+  return std::make_shared<client::Call>(
+      ipc::ReadRequest{{std::string(key), options.linearizable, options.min_version}, is_prefetch});
+}
+
+Result<View> take_result(client::Call& call) {
+  if (!call.outcome) return call.outcome;
+  return {std::move(call.view), call.outcome.get_version()};
+}
+
+Result<View> read_from_daemon(Core& core, std::string_view key, const ReadOptions& options, Deadline& deadline) {
+  if (Outcome outcome = ipc::validate_key(key); !outcome) return outcome;
+  const CallPointer call = create_read_call(key, options);
+  ++core.miss_count;
+  core.run_calls({&call, 1}, deadline);
+  return take_result(*call);
+}
+
+[[gnu::always_inline]] inline Result<View> read_view(const Client& client, HashedKey key, const ReadOptions& options) {
+  mirror::PinnedValue value;
+  const LookupResult result = ReadPath::find_value(client, key, make_lookup_options(options), value);
+  if (result == LookupResult::kFound) [[likely]] {
+    return {client::make_pinned_view(value), value.version};
+  }
+  if (result == LookupResult::kAbsent) return Outcome(Status::kNotFound, value.version);
+  return ReadPath::read_after_miss(client, key.text, options);
+}
+
+[[gnu::noinline, gnu::cold]] Outcome make_capacity_failure(size_t value_size, size_t capacity) {
+  return {Status::kInvalidArgument, "the value has " + std::to_string(value_size) +
+                                        " bytes, but the destination has only " + std::to_string(capacity)};
+}
+
+Result<size_t> copy_view(const View& view, std::span<std::byte> destination) {
+  if (view.size() > destination.size()) return make_capacity_failure(view.size(), destination.size());
+  std::copy_n(view.data(), view.size(), destination.data());
+  return {view.size(), view.version()};
+}
+
+[[gnu::noinline, gnu::cold]] Result<size_t> copy_after_miss(const Client& client, std::string_view key,
+                                                            std::span<std::byte> destination,
+                                                            const ReadOptions& options) {
+  const Result<View> view = ReadPath::read_after_miss(client, key, options);
+  if (!view) return view.get_outcome();
+  return copy_view(*view, destination);
+}
+
+[[gnu::always_inline]] inline Result<size_t> read_copy(const Client& client, HashedKey key,
+                                                       std::span<std::byte> destination, const ReadOptions& options) {
+  mirror::PinnedValue value;
+  const LookupResult result = ReadPath::find_value(client, key, make_lookup_options(options, true), value);
+  if (result == LookupResult::kFound) [[likely]] {
+    return copy_view(client::make_pinned_view(value), destination);
+  }
+  if (result == LookupResult::kAbsent) return Outcome(Status::kNotFound, value.version);
+  return copy_after_miss(client, key.text, destination, options);
+}
+
+std::vector<Result<View>> read_batch(const Client& client, Core& core, std::span<const std::string_view> keys,
+                                     const ReadOptions& options, Deadline& deadline) {
+  std::vector<Result<View>> results;
+  results.reserve(keys.size());
+  std::vector<CallPointer> calls;
+  std::vector<size_t> missed_indexes;
+  const mirror::MirrorReader& reader = ReadPath::refresh_reader(client);
+  std::array<HashedKey, mirror::MirrorReader::kPrefetchBatchSize> batch;
+  for (size_t start = 0; start < keys.size(); start += batch.size()) {
+    const std::span hashed_keys(batch.data(), std::min(batch.size(), keys.size() - start));
+    for (size_t index = 0; index < hashed_keys.size(); ++index) {
+      hashed_keys[index] = ReadPath::make_hashed_key(keys[start + index]);
+    }
+    reader.prefetch_values(hashed_keys);
+    for (const HashedKey& key : hashed_keys) {
+      results.push_back(ReadPath::read_mirror(client, key, options));
+      if (!is_failure(results.back())) continue;
+      missed_indexes.push_back(results.size() - 1);
+      calls.push_back(create_read_call(key.text, options));
+    }
+  }
+  if (calls.empty()) return results;
+  core.miss_count += calls.size();
+  core.run_calls(calls, deadline);
+  for (size_t index = 0; index < calls.size(); ++index) results[missed_indexes[index]] = take_result(*calls[index]);
+  return results;
+}
+
+bool has_changed(const Outcome& outcome, uint64_t known_version) {
+  if (outcome.get_status() == Status::kTimeout) return false;
+  if (known_version == 0) return outcome.get_status() != Status::kNotFound;
+  return is_failure(outcome) || outcome.get_version() > known_version;
+}
+
+}  // namespace
+
+mirror::MirrorReader& ReadPath::refresh_reader(const Client& client) {
+  mirror::MirrorReader& reader = client.core_->get_reader();
+  // A store of the same pointer would take the cache line from the other reading threads.
+  if (client.reader_.load(std::memory_order_relaxed) != &reader) client.reader_ = &reader;
+  return reader;
+}
+
+[[gnu::flatten]] Result<View> ReadPath::read_mirror(const Client& client, HashedKey key, const ReadOptions& options) {
+  mirror::PinnedValue value;
+  for (bool is_transient = false;; is_transient = true) {
+    const LookupResult result = find_value(client, key, make_lookup_options(options, is_transient), value);
+    if (result == LookupResult::kFound) [[likely]] {
+      View view = client::make_pinned_view(value);
+      return {is_transient ? client::copy_to_view(view.get_bytes(), value.version) : std::move(view), value.version};
+    }
+    if (result == LookupResult::kAbsent) return Outcome(Status::kNotFound, value.version);
+    if (result == LookupResult::kMiss || is_transient) return Outcome(Status::kUnavailable);
+  }
+}
+
+[[gnu::noinline, gnu::cold]] Result<View> ReadPath::read_after_miss(const Client& client, std::string_view key,
+                                                                    const ReadOptions& options) {
+  refresh_reader(client);
+  Result<View> cached = read_mirror(client, make_hashed_key(key), options);
+  if (!is_failure(cached)) return cached;
+  Deadline deadline = client.core_->create_deadline(options.timeout);
+  Result<View> result = read_from_daemon(*client.core_, key, options, deadline);
+  refresh_reader(client);
+  return result;
+}
+
+KeyHandle::KeyHandle(std::string_view key) : hash_(ReadPath::make_hashed_key(key).hash) {
+  static_assert(sizeof(KeyHandle) == mirror::kCacheLineSize);
+  if (key.size() > short_key_.size()) {
+    long_key_ = std::make_shared<const std::string>(key);
+  } else {
+    short_key_size_ = key.copy(short_key_.data(), key.size());
+  }
+}
+
+[[gnu::hot, gnu::flatten]] Result<View> Client::get(std::string_view key) const {
+  return read_view(*this, ReadPath::make_hashed_key(key), kDefaultReadOptions);
+}
+
+[[gnu::hot, gnu::flatten]] Result<View> Client::get(const KeyHandle& key) const {
+  return read_view(*this, ReadPath::make_hashed_key(key), kDefaultReadOptions);
+}
+
+[[gnu::flatten]] Result<View> Client::get(std::string_view key, const ReadOptions& options) const {
+  return read_view(*this, ReadPath::make_hashed_key(key), options);
+}
+
+[[gnu::flatten]] Result<View> Client::get(const KeyHandle& key, const ReadOptions& options) const {
+  return read_view(*this, ReadPath::make_hashed_key(key), options);
+}
+
+Result<View> Client::get_cached(std::string_view key, const ReadOptions& options) const {
+  Result<View> result = ReadPath::read_mirror(*this, ReadPath::make_hashed_key(key), options);
+  if (is_failure(result)) ReadPath::refresh_reader(*this);
+  return result;
+}
+
+[[gnu::flatten]] Result<size_t> Client::get_into(std::string_view key, std::span<std::byte> destination,
+                                                 const ReadOptions& options) const {
+  return read_copy(*this, ReadPath::make_hashed_key(key), destination, options);
+}
+
+[[gnu::flatten]] Result<size_t> Client::get_into(const KeyHandle& key, std::span<std::byte> destination,
+                                                 const ReadOptions& options) const {
+  return read_copy(*this, ReadPath::make_hashed_key(key), destination, options);
+}
+
+std::vector<Result<View>> Client::get_many(std::span<const std::string_view> keys, const ReadOptions& options) const {
+  Deadline deadline = core_->create_deadline(options.timeout);
+  return read_batch(*this, *core_, keys, options, deadline);
+}
+
+// If two passes give equal versions, no key changed between the end of the first and the start of the second.
+Result<std::vector<Result<View>>> Client::get_snapshot(std::span<const std::string_view> keys, Timeout timeout) const {
+  Deadline deadline = core_->create_deadline(timeout);
+  if (Outcome outcome = deadline.validate_timeout(); !outcome) return outcome;
+  std::vector<uint64_t> versions(keys.size());
+  for (size_t pass_count = 1;; ++pass_count) {
+    std::vector<Result<View>> results = read_batch(*this, *core_, keys, {.linearizable = true}, deadline);
+    bool is_unchanged = true;
+    for (size_t index = 0; index < keys.size(); ++index) {
+      if (is_failure(results[index])) return results[index].get_outcome();
+      const uint64_t version = results[index].get_version();
+      is_unchanged = std::exchange(versions[index], version) == version && is_unchanged;
+    }
+    if (keys.size() <= 1 || (pass_count > 1 && is_unchanged)) return results;
+    deadline.check_interruption();
+    if (pass_count > 1 && deadline.has_expired()) {
+      return Outcome(Status::kTimeout, std::string(deadline.describe_expiry()) + " while the keys kept changing");
+    }
+  }
+}
+
+Outcome Client::prefetch(std::span<const std::string_view> keys) const {
+  ReadPath::refresh_reader(*this);
+  std::vector<CallPointer> calls;
+  for (const std::string_view key : keys) {
+    mirror::PinnedValue value;
+    const LookupResult result =
+        ReadPath::find_value(*this, ReadPath::make_hashed_key(key), {.is_transient = true}, value);
+    if (result == LookupResult::kFound) mirror::release_pin(value.pin);
+    if (result == LookupResult::kMiss) calls.push_back(create_read_call(key, {}, true));
+  }
+  return core_->start_calls(calls, {});
+}
+
+Result<View> Client::wait_for_change(std::string_view key, uint64_t known_version, Timeout timeout) const {
+  Deadline deadline = core_->create_deadline(timeout);
+  if (Outcome outcome = deadline.validate_timeout(); !outcome) return outcome;
+  const HashedKey hashed_key = ReadPath::make_hashed_key(key);
+  while (true) {
+    mirror::MirrorReader& reader = ReadPath::refresh_reader(*this);
+    const uint32_t change_count = reader.get_change_count(hashed_key.hash);
+    Duration wait_limit = reader.get_lease_deadline(hashed_key.hash) - read_clock();
+    {
+      Result<View> result = ReadPath::read_mirror(*this, hashed_key, {});
+      if (is_failure(result)) {
+        result = read_from_daemon(*core_, key, {}, deadline);
+        wait_limit = kUncachedPollInterval;
+      }
+      if (has_changed(result, known_version)) return result;
+    }
+    if (deadline.has_expired()) {
+      return Outcome(Status::kTimeout, std::string(deadline.describe_expiry()) + " before the key changed");
+    }
+    reader.wait_for_change(hashed_key.hash, change_count, std::clamp(wait_limit, 0ns, deadline.get_wait_limit()));
+    deadline.check_interruption();
+  }
+}
+
+}  // namespace coblob

@@ -1,0 +1,103 @@
+#include "client/staging_area.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <random>
+
+#include "ipc/memory_file.h"
+#include "platform/clock.h"
+
+namespace coblob::client {
+namespace {
+
+constexpr size_t kHeaderSize = 64;
+constexpr uint64_t kUntrimmedSize = uint64_t{1} << 20;
+constexpr Duration kTrimDelay = std::chrono::seconds(5);
+
+size_t get_extent_size(size_t value_size) { return round_up(kHeaderSize + value_size, getpagesize()); }
+
+}  // namespace
+
+// Tokens start at a random number, so that the bytes of a later value cannot be mistaken for one.
+StagingArea::StagingArea() : file_(create_memory_file("coblob-staging", ipc::kStagingFileSize)) {
+  std::random_device device;
+  next_token_ = std::uniform_int_distribution<uint64_t>(uint64_t{1} << 62, uint64_t{1} << 63)(device);
+  free_ranges_.emplace(ipc::kStagingFileSize, 0);
+}
+
+std::shared_ptr<StagingExtent> StagingArea::allocate_extent(size_t value_size) {
+  const size_t size = get_extent_size(value_size);
+  const std::lock_guard lock(mutex_);
+  if (mapping_.data() == nullptr) {
+    mapping_ = Mapping::map_file(file_.get(), ipc::kStagingFileSize, Mapping::Access::kReadWrite);
+    madvise(mapping_.data(), mapping_.size(), MADV_DONTDUMP);
+  }
+  // The lowest range that fits is the most likely to have its pages already.
+  const auto range = std::ranges::find_if(free_ranges_, [&](auto entry) { return entry.first - entry.second >= size; });
+  if (range == free_ranges_.end()) return nullptr;
+  auto extent = std::make_shared<StagingExtent>(shared_from_this(), range->second, value_size);
+  range->second += size;
+  if (range->second == range->first) free_ranges_.erase(range);
+  return extent;
+}
+
+void StagingArea::free_extent(uint64_t offset, size_t value_size) {
+  const uint64_t end = offset + get_extent_size(value_size);
+  const std::lock_guard lock(mutex_);
+  if (const auto previous = free_ranges_.extract(offset)) offset = previous.mapped();
+  const auto next = free_ranges_.upper_bound(end);
+  if (next != free_ranges_.end() && next->second == end) {
+    next->second = offset;
+  } else {
+    free_ranges_.emplace(end, offset);
+  }
+  if (end > kUntrimmedSize && (!trim_time_ || value_size > kUntrimmedSize)) trim_time_ = read_clock() + kTrimDelay;
+}
+
+void StagingArea::trim_free_pages(Time now) {
+  const std::lock_guard lock(mutex_);
+  if (!trim_time_ || now < *trim_time_) return;
+  trim_time_.reset();
+  for (const auto& [end, range_start] : free_ranges_) {
+    const uint64_t start = std::max(range_start, kUntrimmedSize);
+    if (start < end) fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, start, end - start);
+  }
+}
+
+StagingExtent::StagingExtent(std::shared_ptr<StagingArea> area, uint64_t offset, size_t value_size)
+    : area_(std::move(area)), offset_(offset), value_size_(value_size) {
+  revoke_token();
+}
+
+StagingExtent::~StagingExtent() {
+  if (area_->is_owned()) area_->free_extent(offset_, value_size_);
+}
+
+std::span<std::byte> StagingExtent::get_bytes() const {
+  return {area_->mapping_.data() + offset_ + kHeaderSize, value_size_};
+}
+
+ipc::StagedValue StagingExtent::get_reference() const { return {offset_ + kHeaderSize, value_size_, get_token()}; }
+
+std::error_code StagingExtent::write_value(ByteSpan value) {
+  return ipc::write_file_range(area_->get_descriptor(), offset_ + kHeaderSize, value);
+}
+
+std::error_code StagingExtent::populate_pages() {
+  if (madvise(area_->mapping_.data() + offset_, get_extent_size(value_size_), MADV_POPULATE_WRITE) == 0) return {};
+  return {errno, std::generic_category()};
+}
+
+void StagingExtent::revoke_token() {
+  get_token() = area_->next_token_++;
+  // Orders the store of the token before every later store to the bytes.
+  std::atomic_thread_fence(std::memory_order_release);
+}
+
+std::atomic_ref<uint64_t> StagingExtent::get_token() const {
+  return std::atomic_ref(reinterpret_cast<uint64_t*>(get_bytes().data())[-1]);
+}
+
+}  // namespace coblob::client

@@ -1,0 +1,73 @@
+// The sparse memory file through which a worker hands large values to its daemon.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "ipc/messages.h"
+#include "platform/shared_memory.h"
+
+namespace coblob::client {
+
+class StagingExtent;
+
+// Thread-safe. Only the process that created an area allocates from it or changes it.
+class StagingArea : public std::enable_shared_from_this<StagingArea> {
+ public:
+  // Throws std::system_error.
+  StagingArea();
+
+  // Marks all existing areas as the parent's. Call it in a forked child.
+  static void disown_all_areas() { ++fork_depth_; }
+
+  int get_descriptor() const { return file_.get(); }
+  // Returns null if the file has no room. Throws std::system_error.
+  std::shared_ptr<StagingExtent> allocate_extent(size_t value_size);
+  // Returns the free pages to the system once no large extent has been in use for a few seconds.
+  void trim_free_pages(Time now);
+
+ private:
+  friend class StagingExtent;
+
+  bool is_owned() const { return creator_fork_depth_ == fork_depth_; }
+  void free_extent(uint64_t offset, size_t value_size);
+
+  static inline uint32_t fork_depth_ = 0;
+
+  const uint32_t creator_fork_depth_ = fork_depth_;
+  const FileDescriptor file_;
+  std::atomic<uint64_t> next_token_;
+
+  std::mutex mutex_;
+  Mapping mapping_;                           // Created by the first allocation.
+  std::map<uint64_t, uint64_t> free_ranges_;  // From end offset to start offset.
+  std::optional<Time> trim_time_;
+};
+
+// Room for one value, preceded by its token (see ipc::StagedValue).
+class StagingExtent {
+ public:
+  StagingExtent(std::shared_ptr<StagingArea> area, uint64_t offset, size_t value_size);
+  StagingExtent(const StagingExtent&) = delete;
+  StagingExtent& operator=(const StagingExtent&) = delete;
+  ~StagingExtent();
+
+  const StagingArea* get_area() const { return area_.get(); }
+  std::span<std::byte> get_bytes() const;
+  ipc::StagedValue get_reference() const;
+
+  std::error_code write_value(ByteSpan value);
+  // Allocates and maps the pages, so that a write to them takes no page fault.
+  std::error_code populate_pages();
+  // Makes the daemon discard every unfinished copy of a reference given out so far.
+  void revoke_token();
+
+ private:
+  std::atomic_ref<uint64_t> get_token() const;
+
+  std::shared_ptr<StagingArea> area_;
+  uint64_t offset_;
+  size_t value_size_;
+};
+
+}  // namespace coblob::client

@@ -1,0 +1,29 @@
+// The construction of Views. The owner of a View is a pin or, with kPrivateOwnerTag set, private memory.
+#pragma once
+
+#include "coblob/client.h"
+#include "mirror/reader.h"
+
+namespace coblob::client {
+
+struct ViewAccess {
+  using Fields = View::Fields;
+
+  static View make_view(const Fields& fields) {
+    View view;
+    view.fields_ = fields;
+    return view;
+  }
+  static Fields take_fields(View& view) { return std::exchange(view.fields_, {}); }
+};
+
+inline View make_pinned_view(const mirror::PinnedValue& value) {
+  return ViewAccess::make_view({value.data, value.size, value.version, reinterpret_cast<uintptr_t>(value.pin)});
+}
+
+View copy_to_view(ByteSpan bytes, Version version);
+
+// Throws std::system_error.
+View map_file_to_view(int descriptor, size_t size, Version version);
+
+}  // namespace coblob::client

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstring>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "platform/file_descriptor.h"
+
+namespace coblob::ipc {
+
+// Frames with a 32-bit size prefix, and descriptors, on a Unix stream socket. No method blocks.
+class FrameStream {
+ public:
+  FrameStream() = default;
+  FrameStream(FileDescriptor socket, size_t max_input_frame_size)
+      : socket_(std::move(socket)), max_input_frame_size_(max_input_frame_size) {}
+
+  int get_socket() const { return socket_.get(); }
+  void close_socket() { socket_.reset(); }
+
+  template <typename... Parts>
+  void queue_frame(const Parts&... parts) {
+    const size_t start = output_.size();
+    Encoder encoder(output_);
+    encoder.write(uint32_t{0});
+    (encoder.write(parts), ...);
+    const auto frame_size = static_cast<uint32_t>(output_.size() - start - sizeof(uint32_t));
+    std::memcpy(&output_[start], &frame_size, sizeof(frame_size));
+  }
+
+  // The descriptor arrives no later than the next queued frame. At most kMaxDescriptorCount may be unsent.
+  static constexpr size_t kMaxDescriptorCount = 2;
+  void queue_descriptor(FileDescriptor descriptor) { output_descriptors_.push_back(std::move(descriptor)); }
+
+  // Sends as much as the socket accepts. Returns false if the connection has failed.
+  bool send_output();
+  size_t get_unsent_size() const { return output_.size() - output_offset_; }
+  uint64_t get_total_sent_size() const { return total_sent_size_; }
+
+  // Reads once. Returns false at the end of the stream or if the connection has failed.
+  bool receive_input();
+  // Returns the next complete frame, which is valid until the next receive_input.
+  std::optional<ByteSpan> take_frame();
+  // Returns the oldest received descriptor. It is invalid if there is none or this process had no free descriptor.
+  FileDescriptor take_descriptor();
+  // True if the next frame is oversized or the peer has sent descriptors that no frame uses.
+  bool is_input_malformed() const;
+  void discard_input();
+
+ private:
+  std::optional<size_t> peek_frame_size() const;
+  void reserve_input();
+
+  FileDescriptor socket_;
+  size_t max_input_frame_size_ = 0;
+
+  std::string output_;
+  size_t output_offset_ = 0;
+  uint64_t total_sent_size_ = 0;
+  std::vector<FileDescriptor> output_descriptors_;
+
+  std::vector<std::byte> input_;
+  size_t input_begin_ = 0;
+  size_t input_end_ = 0;
+  std::vector<FileDescriptor> input_descriptors_;
+};
+
+}  // namespace coblob::ipc

@@ -1,0 +1,65 @@
+#include "ipc/messages.h"
+
+namespace coblob::ipc {
+namespace {
+
+template <typename Integer>
+Outcome validate_range(const char* name, Integer value, std::type_identity_t<Integer> minimum,
+                       std::type_identity_t<Integer> maximum) {
+  if (value >= minimum && value <= maximum) return {};
+  return {Status::kInvalidArgument, std::string(name) + " is " + std::to_string(value) + "; it must be from " +
+                                        std::to_string(minimum) + " to " + std::to_string(maximum)};
+}
+
+Outcome validate_timeout(Duration timeout) {
+  return validate_range("the timeout in nanoseconds", timeout.count(), 0, kMaxRequestTimeout.count());
+}
+
+Outcome validate_body(const ReadRequest& request) {
+  if (Outcome outcome = validate_key(request.operation.key); !outcome) return outcome;
+  return validate_timeout(request.operation.timeout);
+}
+
+Outcome validate_body(const WriteRequest& request) {
+  const WriteOperation& operation = request.operation;
+  if (Outcome outcome = validate_key(operation.key); !outcome) return outcome;
+  if (Outcome outcome = validate_timeout(operation.timeout); !outcome) return outcome;
+  if (const auto& staged = request.staged_value) {
+    if (Outcome outcome = validate_value_size(staged->size); !outcome) return outcome;
+    Outcome outcome =
+        validate_range("the staging offset", staged->offset, sizeof(staged->token), kStagingFileSize - staged->size);
+    if (!outcome) return outcome;
+  } else if (!operation.value &&
+             (operation.condition == WriteCondition::kIfAbsent || operation.time_to_live != Duration::zero())) {
+    return {Status::kInvalidArgument, "if_absent and ttl are not valid for a delete"};
+  }
+  return validate_range("the ttl in nanoseconds", operation.time_to_live.count(), 0, kMaxTimeToLive.count());
+}
+
+Outcome validate_body(const ListRequest& request) {
+  const ListOperation& operation = request.operation;
+  Outcome outcome = validate_range("the prefix size in bytes", operation.prefix.size(), 0, kMaxKeySize);
+  if (outcome) outcome = validate_range("the start_after size in bytes", operation.start_after.size(), 0, kMaxKeySize);
+  if (outcome) outcome = validate_range("the list limit", operation.limit, 1, kMaxListLimit);
+  return outcome ? validate_timeout(operation.timeout) : outcome;
+}
+
+Outcome validate_body(const AdminRequest& request) {
+  return validate_range("the command size in bytes", request.command.size(), 1, kMaxCommandSize);
+}
+
+Outcome validate_body(const ClockRequest& /*request*/) { return {}; }
+
+}  // namespace
+
+Outcome validate_key(std::string_view key) {
+  return validate_range("the key size in bytes", key.size(), 1, kMaxKeySize);
+}
+
+Outcome validate_value_size(uint64_t size) { return validate_range("the value size in bytes", size, 0, kMaxValueSize); }
+
+Outcome validate_request(const RequestBody& body) {
+  return std::visit([](const auto& request) { return validate_body(request); }, body);
+}
+
+}  // namespace coblob::ipc

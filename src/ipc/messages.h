@@ -1,0 +1,101 @@
+// Messages between a worker and its daemon. Each is one frame of a FrameStream, encoded by base/codec.h.
+//
+// A worker connects and sends AttachRequest. It then has two channels, on which it sends Requests with increasing IDs:
+// that socket, for asynchronous calls, and the socket in the AttachReply, for blocking calls. The daemon honors the
+// worker's pins until both are closed.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "base/operations.h"
+#include "coblob/result.h"
+
+namespace coblob::ipc {
+
+// Increment it with every change to the encoding. The two attach messages never change.
+inline constexpr uint32_t kProtocolVersion = 1;
+
+// Larger values travel through a memory file.
+inline constexpr size_t kMaxInlineValueSize = size_t{32} << 10;
+inline constexpr size_t kMaxRequestSize = size_t{64} << 10;
+inline constexpr size_t kMaxReplySize = size_t{64} << 20;
+inline constexpr size_t kMaxCommandSize = 4096;
+inline constexpr uint64_t kStagingFileSize = uint64_t{4} << 30;
+inline constexpr Duration kMaxRequestTimeout = std::chrono::hours(1);
+inline constexpr Duration kMaxTimeToLive = std::chrono::years(100);
+
+// Descriptors: the worker region and the staging file.
+struct AttachRequest {
+  uint32_t protocol_version = kProtocolVersion;
+};
+
+// Descriptors, with kOk: the mirror file and the socket of the second channel.
+struct AttachReply {
+  Status status = Status::kOk;
+  std::string message;
+};
+
+struct ReadRequest {
+  ReadOperation operation;
+  bool is_prefetch = false;           // The reply carries no value.
+  std::optional<uint32_t> pin_index;  // A reserved pin, through which the daemon may hand over the value.
+};
+
+// A value in the worker's staging file. The daemon copies it and then reads the word before it. The worker changes
+// that word before it reuses the bytes, so the copy is intact if the word still equals token.
+struct StagedValue {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  uint64_t token = 0;
+};
+
+struct WriteRequest {
+  WriteOperation operation;
+  std::optional<StagedValue> staged_value;  // Replaces operation.value.
+};
+
+struct ListRequest {
+  ListOperation operation;
+};
+
+struct AdminRequest {
+  std::string command;
+};
+
+// Asks for a reading of the daemon's clock.
+struct ClockRequest {};
+
+using RequestBody = std::variant<ReadRequest, WriteRequest, ListRequest, AdminRequest, ClockRequest>;
+
+struct Request {
+  uint64_t id = 0;
+  RequestBody body;
+};
+
+struct NoPayload {};
+struct PinnedPayload {};  // The value is in the pin of the request.
+struct FilePayload {      // The value is in the memory file that accompanies the frame.
+  uint64_t size = 0;
+};
+// Not an answer: the daemon is stopping and never starts a request whose ID is above Reply::id.
+struct ShutdownNotice {};
+
+// A string is the error message of a failure or the reply to an AdminRequest. A Duration is a clock reading.
+using Payload =
+    std::variant<NoPayload, PinnedPayload, Value, FilePayload, ListOutcome, std::string, Duration, ShutdownNotice>;
+
+struct Reply {
+  uint64_t id = 0;
+  Status status = Status::kOk;
+  Version version = 0;
+  Payload payload;
+};
+
+// Each returns kOk, or kInvalidArgument with the cause. Both sides check.
+Outcome validate_key(std::string_view key);
+Outcome validate_value_size(uint64_t size);
+Outcome validate_request(const RequestBody& body);
+
+}  // namespace coblob::ipc

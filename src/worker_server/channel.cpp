@@ -1,0 +1,250 @@
+#include "worker_server/channel.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <asio/post.hpp>
+
+#include "ipc/unix_socket.h"
+#include "platform/clock.h"
+#include "platform/shared_memory.h"
+#include "platform/system_error.h"
+#include "worker_server/requests.h"
+
+namespace coblob::worker_server {
+namespace {
+
+// Above either limit the channel is not read, so the worker's own queue fills.
+constexpr size_t kMaxPendingRequestCount = 256;
+constexpr size_t kMaxUnsentBytes = size_t{1} << 20;
+// Above this limit further staged values stay in the memory of the worker, and other requests pass them.
+constexpr size_t kMaxPendingBytes = size_t{16} << 20;
+
+int get_peer_process_id(int socket) {
+  ucred credentials{};
+  socklen_t size = sizeof(credentials);
+  getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  return credentials.pid;
+}
+
+bool has_many_pages(int descriptor) {
+  constexpr blkcnt_t kBlocksPerMebibyte = 2048;
+  struct stat status {};
+  return fstat(descriptor, &status) == 0 && status.st_blocks > 4 * kBlocksPerMebibyte;
+}
+
+}  // namespace
+
+Outcome make_descriptor_limit_failure() {
+  return {Status::kResourceExhausted, "the daemon has reached its limit on open files (RLIMIT_NOFILE is " +
+                                          std::to_string(ipc::get_descriptor_limit()) + ")"};
+}
+
+bool is_reserved_descriptor(int descriptor) {
+  const uint64_t limit = ipc::get_descriptor_limit();
+  return static_cast<uint64_t>(descriptor) >= limit - limit / 4;
+}
+
+Worker::Worker(Context& context, int region_descriptor, FileDescriptor staging_file, int process_id)
+    : context(context),
+      mirror_id(context.mirror.attach_worker(region_descriptor, process_id)),
+      staging_file(std::make_shared<FileDescriptor>(std::move(staging_file))) {
+  ++context.counters.worker_count;
+}
+
+Worker::~Worker() {
+  --context.counters.worker_count;
+  context.mirror.detach_worker(mirror_id);
+  if (has_many_pages(staging_file->get())) context.copy_pool.release_object(std::move(staging_file));
+}
+
+void Channel::open_channel(Context& context, FileDescriptor socket, std::shared_ptr<Worker> worker) {
+  auto channel = std::make_shared<Channel>(context, std::move(socket), std::move(worker));
+  context.channels.insert(channel);
+  channel->schedule_flush();
+}
+
+Channel::Channel(Context& context, FileDescriptor socket, std::shared_ptr<Worker> worker)
+    : context_(context),
+      stream_(std::move(socket), ipc::kMaxRequestSize),
+      readiness_(context.io_context, stream_.get_socket()),
+      worker_(std::move(worker)) {}
+
+Channel::~Channel() { readiness_.release(); }
+
+void Channel::receive_input() {
+  if (stream_.receive_input()) {
+    process_frames();
+  } else {
+    has_failed_ = is_closed_ = true;
+    context_.channels.erase(shared_from_this());
+  }
+}
+
+void Channel::process_frames() {
+  schedule_flush();
+  start_staged_copies();
+  bool is_valid = true;
+  while (is_valid && !has_failed_ && !context_.is_shutting_down) {
+    is_throttled_ = !is_within_limits();
+    if (is_throttled_) return;
+    const std::optional<ByteSpan> frame = stream_.take_frame();
+    if (!frame && !stream_.is_input_malformed()) return;
+    is_valid = frame && process_frame(*frame);
+  }
+  stream_.discard_input();
+  if (is_valid) return;
+  // The count thins out the log, which a faulty worker could otherwise flood.
+  if (std::has_single_bit(++context_.counters.malformed_frames)) {
+    spdlog::warn("disconnecting worker process {}: it sent a malformed or oversized frame ({} such frames in total)",
+                 get_peer_process_id(stream_.get_socket()), context_.counters.malformed_frames);
+  }
+  fail_channel();
+}
+
+bool Channel::process_frame(ByteSpan frame) {
+  if (!worker_) return process_attach_request(frame);
+  std::optional<ipc::Request> request = decode_object<ipc::Request>(frame, context_.mirror);
+  if (!request || request->id <= last_request_id_) return false;
+  last_request_id_ = request->id;
+  ++pending_request_count_;
+  start_request(*this, std::move(*request), read_clock());
+  return true;
+}
+
+bool Channel::process_attach_request(ByteSpan frame) {
+  const std::optional<ipc::AttachRequest> request = decode_object<ipc::AttachRequest>(frame);
+  if (!request) return false;
+  const Outcome outcome = attach_worker(*request);
+  stream_.queue_frame(ipc::AttachReply{outcome.get_status(), outcome.get_message()});
+  if (!outcome) ++context_.counters.workers_refused;
+  // Sending at once closes the descriptors of the reply before the next worker needs some.
+  if (!stream_.send_output() || !outcome) fail_channel();
+  return true;
+}
+
+Outcome Channel::attach_worker(const ipc::AttachRequest& request) {
+  if (request.protocol_version != ipc::kProtocolVersion) {
+    return {Status::kInvalidArgument,
+            fmt::format("the client library uses worker protocol version {}, but the daemon uses version {}",
+                        request.protocol_version, ipc::kProtocolVersion)};
+  }
+  try {
+    const FileDescriptor region = stream_.take_descriptor();
+    FileDescriptor staging_file = stream_.take_descriptor();
+    auto [daemon_socket, worker_socket] = ipc::create_socket_pair();
+    FileDescriptor mirror_file(check_system_call(fcntl(context_.mirror.get_descriptor(), F_DUPFD_CLOEXEC, 0), "dup"));
+    if (is_reserved_descriptor(mirror_file.get())) return make_descriptor_limit_failure();
+    if (get_sealed_file_size(staging_file.get()) != ipc::kStagingFileSize) {
+      throw std::runtime_error(fmt::format("the staging file must have {} bytes", ipc::kStagingFileSize));
+    }
+    const int process_id = get_peer_process_id(stream_.get_socket());
+    auto worker = std::make_shared<Worker>(context_, region.get(), std::move(staging_file), process_id);
+    open_channel(context_, std::move(daemon_socket), worker);
+    worker_ = std::move(worker);
+    stream_.queue_descriptor(std::move(mirror_file));
+    stream_.queue_descriptor(std::move(worker_socket));
+    return {};
+  } catch (const std::runtime_error& error) {
+    const auto* system_error = dynamic_cast<const std::system_error*>(&error);
+    if (system_error != nullptr && system_error->code().value() == EMFILE) return make_descriptor_limit_failure();
+    return {Status::kUnavailable, std::string("the daemon cannot attach the worker: ") + error.what()};
+  }
+}
+
+bool Channel::is_within_limits() const {
+  return pending_request_count_ < kMaxPendingRequestCount && stream_.get_unsent_size() < kMaxUnsentBytes &&
+         file_replies_.empty();
+}
+
+void Channel::queue_staged_copy(size_t size, CopyPool::CopyFactory create_copy) {
+  staged_copies_.emplace_back(size, std::move(create_copy));
+  start_staged_copies();
+}
+
+bool Channel::can_start_staged_copy() const { return !staged_copies_.empty() && pending_bytes_ < kMaxPendingBytes; }
+
+void Channel::start_staged_copies() {
+  while (can_start_staged_copy()) {
+    auto [size, create_copy] = std::move(staged_copies_.front());
+    staged_copies_.erase(staged_copies_.begin());
+    pending_bytes_ += size;
+    context_.copy_pool.queue_copy(size, std::move(create_copy));
+  }
+}
+
+void Channel::send_reply(const ipc::Reply& reply, size_t released_bytes, FileDescriptor file) {
+  --pending_request_count_;
+  pending_bytes_ -= released_bytes;
+  if (has_failed_) return;
+  if (file) {
+    file_replies_.emplace_back(reply, std::move(file));
+  } else {
+    stream_.queue_frame(reply);
+  }
+  schedule_flush();
+}
+
+void Channel::announce_shutdown() {
+  if (worker_) {
+    stream_.queue_frame(ipc::Reply{.id = last_request_id_, .payload = ipc::ShutdownNotice{}});
+    schedule_flush();
+  } else {
+    fail_channel();
+  }
+}
+
+void Channel::flush() {
+  is_flush_scheduled_ = false;
+  if (!has_failed_ && !send_output()) fail_channel();
+  if (is_closed_) return;
+  if (!has_failed_ && stream_.get_unsent_size() > 0) {
+    wait_for_socket(asio::posix::descriptor_base::wait_write, is_waiting_for_output_, &Channel::schedule_flush);
+  }
+  if (!is_throttled_) {
+    wait_for_socket(asio::posix::descriptor_base::wait_read, is_waiting_for_input_, &Channel::receive_input);
+  }
+  if (can_start_staged_copy() || (is_throttled_ && (has_failed_ || is_within_limits()))) {
+    // Requests start only in handlers, because Node::advance must follow them.
+    is_throttled_ = false;
+    asio::post(context_.io_context, [weak_channel = weak_from_this()] {
+      if (const auto channel = weak_channel.lock()) channel->process_frames();
+    });
+  }
+}
+
+bool Channel::send_output() {
+  while (stream_.send_output()) {
+    if (stream_.get_unsent_size() > 0 || file_replies_.empty()) return true;
+    stream_.queue_descriptor(std::move(file_replies_.back().second));
+    stream_.queue_frame(file_replies_.back().first);
+    file_replies_.pop_back();
+  }
+  return false;
+}
+
+void Channel::wait_for_socket(asio::posix::descriptor_base::wait_type type, bool& is_waiting,
+                              void (Channel::*handle)()) {
+  if (std::exchange(is_waiting, true)) return;
+  readiness_.async_wait(type, [weak_channel = weak_from_this(), &is_waiting, handle](std::error_code /*error*/) {
+    if (const auto channel = weak_channel.lock()) {
+      is_waiting = false;
+      ((*channel).*handle)();
+    }
+  });
+}
+
+void Channel::schedule_flush() {
+  if (!std::exchange(is_flush_scheduled_, true)) context_.channels_to_flush.push_back(shared_from_this());
+}
+
+// An attached worker keeps its pins until it hangs up, so its socket is still read, and the input is discarded.
+void Channel::fail_channel() {
+  has_failed_ = true;
+  file_replies_.clear();
+  shutdown(stream_.get_socket(), worker_ ? SHUT_WR : SHUT_RDWR);
+}
+
+}  // namespace coblob::worker_server

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <asio/posix/stream_descriptor.hpp>
+
+#include "ipc/frame_stream.h"
+#include "ipc/messages.h"
+#include "worker_server/context.h"
+
+namespace coblob::worker_server {
+
+// What the two channels of one worker share. Its pins are dropped when both channels are closed.
+struct Worker {
+  Worker(Context& context, int region_descriptor, FileDescriptor staging_file, int process_id);
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+  ~Worker();
+
+  Context& context;
+  mirror::WorkerId mirror_id;
+  std::shared_ptr<FileDescriptor> staging_file;
+};
+
+// One socket of a worker: attaches the worker, starts its requests while it is within its limits, and sends replies.
+class Channel : public std::enable_shared_from_this<Channel> {
+ public:
+  // Adds a channel to context. worker is null for a socket that was just accepted.
+  static void open_channel(Context& context, FileDescriptor socket, std::shared_ptr<Worker> worker);
+
+  Channel(Context& context, FileDescriptor socket, std::shared_ptr<Worker> worker);
+  ~Channel();
+
+  Context& get_context() const { return context_; }
+  const Worker& get_worker() const { return *worker_; }
+  bool has_failed() const { return has_failed_; }
+  bool is_idle() const { return has_failed_ || pending_request_count_ == 0; }
+
+  // Queues the copy once this channel is below its limit on value bytes. The reply releases size bytes.
+  void queue_staged_copy(size_t size, CopyPool::CopyFactory create_copy);
+  // Answers a started request. file accompanies a FilePayload.
+  void send_reply(const ipc::Reply& reply, size_t released_bytes = 0, FileDescriptor file = {});
+
+  void flush();
+  void announce_shutdown();
+
+ private:
+  void receive_input();
+  void process_frames();
+  bool process_frame(ByteSpan frame);
+  bool process_attach_request(ByteSpan frame);
+  Outcome attach_worker(const ipc::AttachRequest& request);
+  bool is_within_limits() const;
+  bool can_start_staged_copy() const;
+  void start_staged_copies();
+  bool send_output();
+  void wait_for_socket(asio::posix::descriptor_base::wait_type type, bool& is_waiting, void (Channel::*handle)());
+  void schedule_flush();
+  void fail_channel();
+
+  Context& context_;
+  ipc::FrameStream stream_;
+  asio::posix::stream_descriptor readiness_;  // Does not own the socket.
+  std::shared_ptr<Worker> worker_;
+
+  uint64_t last_request_id_ = 0;
+  size_t pending_request_count_ = 0;
+  size_t pending_bytes_ = 0;
+  std::vector<std::pair<size_t, CopyPool::CopyFactory>> staged_copies_;
+  std::vector<std::pair<ipc::Reply, FileDescriptor>> file_replies_;  // Each is sent once the output is empty.
+
+  bool is_throttled_ = false;
+  bool has_failed_ = false;
+  bool is_closed_ = false;
+  bool is_flush_scheduled_ = false;
+  bool is_waiting_for_input_ = false;
+  bool is_waiting_for_output_ = false;
+};
+
+// The refusal of a worker for which the daemon has no descriptors.
+Outcome make_descriptor_limit_failure();
+// True if descriptor is among the highest numbers below RLIMIT_NOFILE, which are kept for peers and etcd.
+bool is_reserved_descriptor(int descriptor);
+
+}  // namespace coblob::worker_server

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <unordered_set>
+
+#include "mirror/writer.h"
+#include "worker_server/copy_pool.h"
+#include "worker_server/worker_server.h"
+
+namespace coblob::worker_server {
+
+class Channel;
+
+// The state that the channels of one server share.
+struct Context {
+  asio::io_context& io_context;
+  ServerOptions options;
+  OperationService& service;
+  mirror::MirrorWriter& mirror;
+
+  ServerCounters counters;
+  bool is_shutting_down = false;
+  CopyPool copy_pool{io_context};
+  // The only lasting owners of channels. Handlers and callbacks hold weak references.
+  std::unordered_set<std::shared_ptr<Channel>> channels;
+  std::vector<std::shared_ptr<Channel>> channels_to_flush;
+};
+
+}  // namespace coblob::worker_server

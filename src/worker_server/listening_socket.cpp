@@ -1,0 +1,55 @@
+#include "worker_server/listening_socket.h"
+
+#include <grp.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <charconv>
+#include <filesystem>
+
+#include "ipc/unix_socket.h"
+#include "platform/system_error.h"
+
+namespace coblob::worker_server {
+namespace {
+
+gid_t resolve_group(const std::string& name) {
+  if (name.empty()) return static_cast<gid_t>(-1);
+  if (const group* entry = getgrnam(name.c_str())) return entry->gr_gid;
+  gid_t group_id = 0;
+  const char* end = name.data() + name.size();
+  const std::from_chars_result result = std::from_chars(name.data(), end, group_id);
+  if (result.ec != std::errc() || result.ptr != end) {
+    throw std::runtime_error("the socket group '" + name + "' does not exist");
+  }
+  return group_id;
+}
+
+void remove_stale_socket(const std::string& path) {
+  std::error_code status_error;
+  if (!std::filesystem::is_socket(std::filesystem::symlink_status(path, status_error))) return;
+  try {
+    ipc::connect_unix_socket(path);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::connection_refused) throw;
+    std::filesystem::remove(path);
+    return;
+  }
+  throw std::runtime_error("another daemon listens on the worker socket " + path);
+}
+
+}  // namespace
+
+FileDescriptor open_listening_socket(const ServerOptions& options) {
+  const std::string& path = options.socket_path;
+  const gid_t group_id = resolve_group(options.socket_group);
+  remove_stale_socket(path);
+  FileDescriptor socket = ipc::bind_unix_socket(path);
+  const std::string operation = "cannot set the group and mode of the worker socket " + path;
+  check_system_call(lchown(path.c_str(), static_cast<uid_t>(-1), group_id), operation);
+  check_system_call(chmod(path.c_str(), options.socket_mode), operation);
+  check_system_call(listen(socket.get(), SOMAXCONN), "listen");
+  return socket;
+}
+
+}  // namespace coblob::worker_server

@@ -1,0 +1,162 @@
+#include "worker_server/requests.h"
+
+#include "ipc/memory_file.h"
+#include "platform/clock.h"
+#include "platform/shared_memory.h"
+
+namespace coblob::worker_server {
+namespace {
+
+ipc::Reply make_failure_reply(uint64_t id, const Outcome& failure) {
+  return {.id = id, .status = failure.get_status(), .payload = std::string(failure.get_message())};
+}
+
+// Returns a callback that calls handle(channel, arguments...) if the channel still exists.
+template <typename Handler>
+auto bind_to_channel(Channel& channel, Handler handle) {
+  return [weak_channel = channel.weak_from_this(), handle = std::move(handle)](const auto&... arguments) mutable {
+    const std::shared_ptr<Channel> open_channel = weak_channel.lock();
+    using ReturnType = decltype(handle(*open_channel, arguments...));
+    return open_channel ? handle(*open_channel, arguments...) : ReturnType();
+  };
+}
+
+Result<FileDescriptor> create_value_file(size_t size) {
+  try {
+    FileDescriptor file = create_memory_file("coblob-value", size);
+    if (is_reserved_descriptor(file.get())) return make_descriptor_limit_failure();
+    return file;
+  } catch (const std::system_error& error) {
+    return Outcome(Status::kResourceExhausted, std::string("the daemon cannot copy the value: ") + error.what());
+  }
+}
+
+std::optional<CopyPool::Copy> create_copy_to_worker(Channel& channel, const ipc::Reply& reply, const Value& value) {
+  const size_t size = value->size();
+  Result<FileDescriptor> created_file = create_value_file(size);
+  if (!created_file) {
+    channel.send_reply(make_failure_reply(reply.id, created_file));
+    return std::nullopt;
+  }
+  auto file = std::make_shared<FileDescriptor>(std::move(*created_file));
+  auto copy_range = [file, lock = std::make_shared<AddressLock>(value)](size_t offset, size_t range_size) {
+    return ipc::write_file_range(file->get(), offset, lock->get_value()->get_bytes().subspan(offset, range_size));
+  };
+  auto complete = [reply, file](Channel& channel, std::error_code error) {
+    if (!error) return channel.send_reply(reply, 0, std::move(*file));
+    const Outcome failure(Status::kOutOfMemory, "the daemon cannot copy the value: " + error.message());
+    channel.send_reply(make_failure_reply(reply.id, failure));
+  };
+  return CopyPool::Copy{size, copy_range, bind_to_channel(channel, complete)};
+}
+
+void send_value(Channel& channel, ipc::Reply reply, const Value& value, std::optional<uint32_t> pin_index) {
+  Context& context = channel.get_context();
+  if (channel.has_failed()) return;
+  if (pin_index && context.mirror.pin_value(channel.get_worker().mirror_id, *pin_index, value)) {
+    reply.payload = ipc::PinnedPayload{};
+    channel.send_reply(reply);
+  } else if (value->size() <= ipc::kMaxInlineValueSize) {
+    reply.payload = value;
+    channel.send_reply(reply);
+  } else {
+    reply.payload = ipc::FilePayload{value->size()};
+    auto create_copy = [reply, value](Channel& channel) { return create_copy_to_worker(channel, reply, value); };
+    context.copy_pool.queue_copy(value->size(), bind_to_channel(channel, create_copy));
+  }
+}
+
+void start_body(Channel& channel, uint64_t id, ipc::ReadRequest& request, Time now) {
+  ++channel.get_context().counters.read_requests;
+  auto complete = [id, is_prefetch = request.is_prefetch, pin_index = request.pin_index](Channel& channel,
+                                                                                         const ReadOutcome& outcome) {
+    ipc::Reply reply{id, outcome.status, outcome.version};
+    if (outcome.status != Status::kOk || is_prefetch) return channel.send_reply(reply);
+    send_value(channel, std::move(reply), outcome.value, pin_index);
+  };
+  channel.get_context().service.start_read(std::move(request.operation), now, bind_to_channel(channel, complete));
+}
+
+struct WriteReceipt {
+  uint64_t request_id;
+  size_t charged_bytes;
+  Time receive_time;
+};
+
+void submit_write(Channel& channel, const WriteReceipt& receipt, WriteOperation operation, Time now) {
+  operation.timeout = std::max(operation.timeout - (now - receipt.receive_time), Duration::zero());
+  auto complete = [receipt](Channel& channel, const WriteOutcome& outcome) {
+    channel.send_reply({receipt.request_id, outcome.status, outcome.version}, receipt.charged_bytes);
+    const auto& record_latency = channel.get_context().options.record_write_latency;
+    if (record_latency) record_latency(outcome.status, read_clock() - receipt.receive_time);
+  };
+  channel.get_context().service.start_write(std::move(operation), now, bind_to_channel(channel, complete));
+}
+
+Outcome verify_staged_copy(int staging_file, const ipc::StagedValue& staged, std::error_code error) {
+  uint64_t token = 0;
+  const std::span<std::byte> token_bytes = std::as_writable_bytes(std::span(&token, 1));
+  // Orders the loads of the value before the load of the token; pairs with StagingExtent::revoke_token.
+  std::atomic_thread_fence(std::memory_order_acquire);
+  if (!error) error = ipc::read_file_range(staging_file, staged.offset - sizeof(token), token_bytes);
+  if (error) return {Status::kOutOfMemory, "the daemon cannot copy the staged value: " + error.message()};
+  if (token != staged.token) return {Status::kUnavailable, "the worker revoked the staged value before it was copied"};
+  return {};
+}
+
+CopyPool::Copy create_copy_from_worker(Channel& channel, const WriteReceipt& receipt, ipc::WriteRequest request) {
+  const ipc::StagedValue staged = *request.staged_value;
+  const std::shared_ptr<FileDescriptor> file = channel.get_worker().staging_file;
+  const MutableValue value = channel.get_context().mirror.allocate_value(staged.size);
+  request.operation.value = value;
+  auto copy_range = [file, staged, value, lock = std::make_shared<AddressLock>(value)](size_t offset, size_t size) {
+    return ipc::read_file_range(file->get(), staged.offset + offset, {value->data() + offset, size});
+  };
+  auto complete = [receipt, staged, operation = std::move(request.operation)](Channel& channel,
+                                                                              std::error_code error) mutable {
+    const Outcome outcome = verify_staged_copy(channel.get_worker().staging_file->get(), staged, error);
+    if (outcome) return submit_write(channel, receipt, std::move(operation), read_clock());
+    channel.send_reply(make_failure_reply(receipt.request_id, outcome), receipt.charged_bytes);
+  };
+  return {staged.size, copy_range, bind_to_channel(channel, std::move(complete))};
+}
+
+void start_body(Channel& channel, uint64_t id, ipc::WriteRequest& request, Time now) {
+  ++channel.get_context().counters.write_requests;
+  // The limit on pending requests bounds the inline values.
+  const WriteReceipt receipt{id, request.staged_value ? request.staged_value->size : 0, now};
+  if (!request.staged_value) return submit_write(channel, receipt, std::move(request.operation), now);
+
+  auto create_copy = [receipt, request = std::move(request)](Channel& channel) mutable {
+    return std::optional(create_copy_from_worker(channel, receipt, std::move(request)));
+  };
+  channel.queue_staged_copy(receipt.charged_bytes, bind_to_channel(channel, std::move(create_copy)));
+}
+
+void start_body(Channel& channel, uint64_t id, ipc::ListRequest& request, Time now) {
+  auto complete = [id](Channel& channel, const ListOutcome& outcome) {
+    channel.send_reply({.id = id, .status = outcome.status, .payload = outcome});
+  };
+  channel.get_context().service.start_list(std::move(request.operation), now, bind_to_channel(channel, complete));
+}
+
+void start_body(Channel& channel, uint64_t id, const ipc::AdminRequest& request, Time /*now*/) {
+  const auto& handle_command = channel.get_context().options.handle_admin_command;
+  Result<std::string> result = Outcome(Status::kInvalidArgument, "the daemon has no admin commands");
+  if (handle_command) result = handle_command(request.command);
+  channel.send_reply(result ? ipc::Reply{.id = id, .payload = std::move(*result)} : make_failure_reply(id, result));
+}
+
+void start_body(Channel& channel, uint64_t id, const ipc::ClockRequest& /*request*/, Time now) {
+  channel.send_reply({.id = id, .payload = now.time_since_epoch()});
+}
+
+}  // namespace
+
+void start_request(Channel& channel, ipc::Request request, Time now) {
+  const Outcome validation = ipc::validate_request(request.body);
+  if (!validation) return channel.send_reply(make_failure_reply(request.id, validation));
+  std::visit([&](auto& body) { start_body(channel, request.id, body, now); }, request.body);
+}
+
+}  // namespace coblob::worker_server

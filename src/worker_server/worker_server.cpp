@@ -1,0 +1,107 @@
+#include "worker_server/worker_server.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include <asio/steady_timer.hpp>
+
+#include "worker_server/channel.h"
+#include "worker_server/listening_socket.h"
+
+namespace coblob::worker_server {
+
+class WorkerServer::Listener : public std::enable_shared_from_this<Listener> {
+ public:
+  Listener(asio::io_context& io_context, ServerOptions options, OperationService& service, mirror::MirrorWriter& mirror)
+      : context{io_context, std::move(options), service, mirror},
+        socket_(io_context, open_listening_socket(context.options).release()),
+        retry_timer_(io_context) {}
+  ~Listener() { stop_listening(); }
+
+  void wait_for_workers() {
+    if (!socket_.is_open()) return;
+    if (!spare_descriptor_) spare_descriptor_.reset(fcntl(context.mirror.get_descriptor(), F_DUPFD_CLOEXEC, 0));
+    socket_.async_wait(asio::posix::descriptor_base::wait_read, bind_method(&Listener::accept_worker));
+  }
+
+  void stop_listening() {
+    if (!socket_.is_open()) return;
+    // Unlinking first cannot remove the socket of a successor, which starts only when this one refuses connections.
+    unlink(context.options.socket_path.c_str());
+    socket_.close();
+  }
+
+  Context context;
+
+ private:
+  static constexpr std::chrono::milliseconds kAcceptRetryDelay{20};
+
+  std::function<void(std::error_code)> bind_method(void (Listener::*method)()) {
+    return [weak_listener = weak_from_this(), method](std::error_code /*error*/) {
+      const auto listener = weak_listener.lock();
+      if (listener && listener->socket_.is_open()) ((*listener).*method)();
+    };
+  }
+
+  void accept_worker() {
+    // With the spare descriptor closed, a worker can be accepted and told the cause even at the limit.
+    spare_descriptor_.reset();
+    FileDescriptor socket(accept4(socket_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket && errno != EAGAIN) {
+      retry_timer_.expires_after(kAcceptRetryDelay);
+      retry_timer_.async_wait(bind_method(&Listener::wait_for_workers));
+      return;
+    }
+    if (socket) admit_worker(std::move(socket));
+    wait_for_workers();
+  }
+
+  void admit_worker(FileDescriptor socket) {
+    if (is_reserved_descriptor(socket.get())) {
+      ++context.counters.workers_refused;
+      const Outcome failure = make_descriptor_limit_failure();
+      ipc::FrameStream stream(std::move(socket), 0);
+      stream.queue_frame(ipc::AttachReply{failure.get_status(), failure.get_message()});
+      stream.send_output();
+      return;
+    }
+    try {
+      Channel::open_channel(context, std::move(socket), nullptr);
+    } catch (const std::system_error&) {
+      ++context.counters.workers_refused;  // epoll has refused the socket, which is now closed.
+    }
+  }
+
+  asio::posix::stream_descriptor socket_;
+  asio::steady_timer retry_timer_;
+  FileDescriptor spare_descriptor_;
+};
+
+WorkerServer::WorkerServer(asio::io_context& io_context, ServerOptions options, OperationService& service,
+                           mirror::MirrorWriter& mirror)
+    : listener_(std::make_shared<Listener>(io_context, std::move(options), service, mirror)) {
+  listener_->wait_for_workers();
+}
+
+WorkerServer::~WorkerServer() {
+  start_shutdown();
+  flush();
+}
+
+void WorkerServer::flush() {
+  auto& channels = listener_->context.channels_to_flush;
+  for (const std::shared_ptr<Channel>& channel : channels) channel->flush();
+  channels.clear();
+}
+
+void WorkerServer::start_shutdown() {
+  if (std::exchange(listener_->context.is_shutting_down, true)) return;
+  listener_->stop_listening();
+  for (const std::shared_ptr<Channel>& channel : listener_->context.channels) channel->announce_shutdown();
+}
+
+bool WorkerServer::is_idle() const { return std::ranges::all_of(listener_->context.channels, &Channel::is_idle); }
+
+ServerCounters WorkerServer::get_counters() const { return listener_->context.counters; }
+
+}  // namespace coblob::worker_server

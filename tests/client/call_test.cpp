@@ -1,0 +1,132 @@
+// Timeouts, retries and limits, with the delays and failures that only the fake daemon injects.
+#include <grp.h>
+
+#include <future>
+
+#include "client_fixture.h"
+
+namespace coblob::test {
+namespace {
+
+class CallTest : public ClientFixture {
+ protected:
+  void wait_for_reply(const std::string& command, const std::string& expected) const {
+    ASSERT_TRUE(wait_until([&] { return run_command(command) == expected; })) << run_command(command);
+  }
+  void fail_operations(int count, Status status) const {
+    run_command("fail_operations " + std::to_string(count) + " " + std::to_string(static_cast<int>(status)));
+  }
+};
+
+TEST_F(CallTest, LateReplyReachesNoOtherCallAndLeaksNoPin) {
+  std::atomic<bool> is_interrupted = false;
+  const Client client = connect_client({.timeout = 1h, .should_interrupt = [&] { return is_interrupted.load(); }});
+  for (const char* key : {"first", "second"}) ASSERT_OK(client.put(key, key));
+  run_command("set_holding 1");
+  EXPECT_STATUS(client.get("first", {.timeout = 50ms}), Status::kTimeout, "timeout expired");
+  auto read = std::async(std::launch::async, [&] { return client.get("first"); });
+  auto write = std::async(std::launch::async, [&] { return client.put("third", "value"); });
+  wait_for_reply("held_count", "3");
+  is_interrupted = true;
+  EXPECT_STATUS(read.get(), Status::kTimeout, "interrupted");
+  EXPECT_STATUS(write.get(), Status::kOutcomeUnknown, "interrupted");
+
+  is_interrupted = false;
+  run_command("set_holding 0");
+  wait_for_reply("pin_count", "0");
+  const Result<View> view = client.get("second");
+  EXPECT_EQ(view->get_text(), "second");
+  is_interrupted = true;
+  EXPECT_STATUS(client.wait_for_change("second", view->version()), Status::kTimeout, "interrupted");
+}
+
+TEST_F(CallTest, RetriesOnlyUnavailable) {
+  fail_operations(3, Status::kUnavailable);
+  ASSERT_OK(client_.put("key", "value"));
+  fail_operations(3, Status::kUnavailable);
+  ASSERT_OK(client_.put_async("key", {}, [](const Outcome& outcome) { ASSERT_OK(outcome); }));
+  ASSERT_OK(client_.flush());
+  fail_operations(1, Status::kOutOfMemory);
+  EXPECT_STATUS(client_.put("key", "value"), Status::kOutOfMemory, "no memory");
+  fail_operations(1, Status::kDataLost);
+  EXPECT_STATUS(client_.get("key"), Status::kDataLost, "no complete copy");
+}
+
+TEST_F(CallTest, WaitForChangeDoesNotAskTheDaemon) {
+  run_command("set_lease_ms 600000");
+  EXPECT_STATUS(client_.get("key"), Status::kNotFound);
+  EXPECT_STATUS(client_.wait_for_change("key", 0, 300ms), Status::kTimeout);
+  EXPECT_EQ(client_.get_miss_count(), 1U);
+}
+
+TEST_F(CallTest, ReceivesValuesThatTheNodeCannotCache) {
+  run_command("set_caching 0");
+  for (const size_t size : {size_t{0}, size_t{32} << 10, size_t{100'000}, 5 * kMebibyte}) {
+    const std::string value = make_value(size, size);
+    ASSERT_OK(client_.put("key", value));
+    for (const Result<View>& view :
+         client_.get_many(std::vector<std::string_view>(size < kMebibyte ? 600 : 8, "key"))) {
+      ASSERT_OK(view);
+      ASSERT_TRUE(view->get_text() == value);
+    }
+  }
+}
+
+TEST_F(CallTest, BoundsTheQueuesOfOneWorker) {
+  const Client client = connect_client({.timeout = 60s, .max_async_count = 1000});
+  std::atomic<int> success_count = 0;
+  const auto count_success = [&](const Outcome& outcome) { success_count += outcome ? 1 : 0; };
+  run_command("set_holding 1");
+  for (int count = 0; count < 1000; ++count) ASSERT_OK(client.put_async("key", get_bytes("value"), count_success));
+  EXPECT_STATUS(client.put_async("key", {}, count_success), Status::kResourceExhausted, "max_async_count (1000)");
+  wait_for_reply("held_count", "256");
+  EXPECT_STATUS(client.flush(50ms), Status::kTimeout);
+  EXPECT_EQ(run_command("held_count"), "256");
+  run_command("set_holding 0");
+  ASSERT_OK(client.flush());
+
+  run_command("set_holding 1");
+  const std::string value = make_value(4 * kMebibyte, 1);
+  for (int count = 0; count < 10; ++count) ASSERT_OK(client.put_async("key", get_bytes(value), count_success));
+  wait_for_reply("held_count", "4");
+  run_command("set_holding 0");
+  ASSERT_OK(client.flush());
+  EXPECT_EQ(success_count, 1010);
+}
+
+TEST_F(CallTest, TimeoutAndCloseEndUnansweredCalls) {
+  Client client = connect_client();
+  run_command("set_holding 1");
+  std::vector<Status> statuses;
+  const auto record_status = [&](const Outcome& outcome) { statuses.push_back(outcome.get_status()); };
+  ASSERT_OK(client.remove_async("key", record_status, {.timeout = 20ms}));
+  ASSERT_OK(client.flush());
+  ASSERT_OK(client.remove_async("key", record_status));
+  auto read = std::async(std::launch::async, [&] { return client.get("key"); });
+  wait_for_reply("held_count", "3");
+  client.close();
+  EXPECT_THAT(statuses, ::testing::ElementsAre(Status::kOutcomeUnknown, Status::kOutcomeUnknown));
+  EXPECT_STATUS(read.get(), Status::kUnavailable, "closed");
+}
+
+class PermissionTest : public ClientFixture {
+ protected:
+  TestDaemon::Options get_daemon_options() const override { return {"660", "61000"}; }
+};
+
+TEST_F(PermissionTest, AdmitsOnlyTheSocketGroup) {
+  if (geteuid() != 0) GTEST_SKIP() << "changing the user needs root";
+  ASSERT_EQ(chmod(directory_.c_str(), 0755), 0);
+  for (const gid_t group_id : {61000, 61001}) {
+    ChildProcess worker([&] {
+      ASSERT_TRUE(setgroups(0, nullptr) == 0 && setgid(group_id) == 0 && setuid(61002) == 0);
+      const Result<Client> client = Client::connect(socket_path_);
+      EXPECT_STATUS(client, group_id == 61000 ? Status::kOk : Status::kPermissionDenied);
+      EXPECT_TRUE(!client || (client->put("key", make_value(kMebibyte, 1)) && client->get("key")));
+    });
+    EXPECT_EQ(worker.wait_for_exit(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace coblob::test
