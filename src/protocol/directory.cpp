@@ -185,7 +185,9 @@ void Directory::resend_late_rounds() {
     std::vector<Round>& rounds = position->second.rounds;
     const Duration delay = context_.now - rounds.front().last_send_time;
     if (delay < timeout) continue;
-    const std::vector<NodeId> late_sharers = rounds.front().awaited_nodes.to_vector();
+    const auto first_timely_round = std::ranges::partition_point(
+        rounds, [&](const Round& round) { return context_.now - round.last_send_time >= timeout; });
+    const std::vector<NodeId> late_sharers = std::prev(first_timely_round)->awaited_nodes.to_vector();
     if (!services_.monitor.admit_resends(late_sharers.size())) return;
     services_.router.multicast_message(late_sharers, make_invalidation(position));
     for (Round& round : rounds) round.last_send_time = context_.now;
