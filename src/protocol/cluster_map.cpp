@@ -95,11 +95,12 @@ void ClusterMap::add_load(const ShardRecord& record, int increment) {
 }
 
 void ClusterMap::rebuild_roster() {
-  roster_ = draining_nodes_ = saved_nodes_ = NodeSet();
+  roster_ = draining_nodes_ = drained_nodes_ = saved_nodes_ = NodeSet();
   successors_.clear();
   for (const auto& [id, record] : nodes_) {
     (record.state < NodeState::kStopped ? roster_ : ended_nodes_).insert(id);
     if (record.state == NodeState::kDraining) draining_nodes_.insert(id);
+    if (record.state == NodeState::kStopped) drained_nodes_.insert(id);
     if (record.state == NodeState::kStoppedWithSavedState) saved_nodes_.insert(id);
     saved_nodes_ |= NodeSet(record.predecessors);
     for (const NodeId predecessor : record.predecessors) successors_[predecessor] = id;

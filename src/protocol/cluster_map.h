@@ -48,6 +48,8 @@ class ClusterMap {
   // The incarnations that are known to have left the roster.
   const NodeSet& get_ended_nodes() const { return ended_nodes_; }
   const NodeSet& get_draining_nodes() const { return draining_nodes_; }
+  // The ended incarnations that held no data when they stopped, and have not been replaced.
+  const NodeSet& get_drained_nodes() const { return drained_nodes_; }
   // The ended incarnations whose replicas are on disk or loaded by a successor.
   const NodeSet& get_saved_nodes() const { return saved_nodes_; }
   // Returns the incarnation that has loaded the saved replicas of node, or else node.
@@ -75,6 +77,7 @@ class ClusterMap {
   std::vector<NodeId> ranked_roster_;
   NodeSet ended_nodes_;
   NodeSet draining_nodes_;
+  NodeSet drained_nodes_;
   NodeSet saved_nodes_;
 };
 

@@ -42,12 +42,13 @@ void LogRecovery::handle_reply(LogReply reply) {
 
 // A commit needs every member. So one member of a membership either has all of its commits, or proves there were none.
 bool LogRecovery::has_all_commits(const Recovery& recovery, const ShardRecord& record) const {
-  const NodeSet silent_holders = NodeSet(record.get_data_holders()) - recovery.respondents;
+  const NodeSet respondents = recovery.respondents | context_.map.get_drained_nodes();
+  const NodeSet silent_holders = NodeSet(record.get_data_holders()) - respondents;
   Epoch next_first_epoch = record.membership_epoch;
   for (auto membership = record.history.rbegin(); membership != record.history.rend(); ++membership) {
     if (recovery.newest_tail.log_epoch >= std::exchange(next_first_epoch, membership->first_epoch)) return true;
     const NodeSet members(membership->nodes);
-    if (!(members & recovery.respondents).empty()) continue;
+    if (!(members & respondents).empty()) continue;
     // Two members commit only entries that a third node has, so all other holders together have those entries.
     // The two must have ended, because they can serve reads for as long as they reach each other.
     const bool have_ended = membership->is_fenced || (members - context_.map.get_ended_nodes()).empty();

@@ -116,10 +116,17 @@ void MetadataSync::handle_stored_record(const MetadataItem& item) {
   const auto record = decode_record<NodeRecord>(item);
   if (!record) return;
   check_name_conflict(*record);
-  if (record->id != own_record_.id) return;
+  if (record->id != own_record_.id) return adopt_drained_predecessor(*record);
   stored_state_ = record->state;
   if (registration_revision_ == 0) registration_revision_ = item.revision;
   request_read(item.revision);
+}
+
+// A shard record can name a node that stopped before it learned of that. Its successor answers recoveries for it.
+void MetadataSync::adopt_drained_predecessor(const NodeRecord& record) {
+  if (record.state != NodeState::kStopped || context_.incarnations.contains(record.id)) return;
+  context_.incarnations.insert(record.id);
+  own_record_.predecessors.push_back(record.id);
 }
 
 void MetadataSync::check_name_conflict(const NodeRecord& record) {

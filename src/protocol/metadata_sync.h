@@ -30,6 +30,7 @@ class MetadataSync {
  private:
   void store_own_record();
   void handle_stored_record(const MetadataItem& item);
+  void adopt_drained_predecessor(const NodeRecord& record);
   void check_name_conflict(const NodeRecord& record);
   void create_cluster();
   void read_changes();

@@ -207,8 +207,10 @@ std::optional<Duration> Reconfigurator::get_takeover_delay(const ShardRecord& re
   const auto predecessor =
       std::ranges::find_if(nodes, [this](NodeId node) { return context_.incarnations.contains(node); });
   if (predecessor == nodes.end()) {
-    // A removed replica can recover only from a read-only membership.
-    if (nodes.size() == kReplicaCount || !context_.detector.is_orphaned(record)) return std::nullopt;
+    // A removed replica can recover only from a membership that was too small to commit writes.
+    if ((NodeSet(nodes) - context_.map.get_drained_nodes()).size() == kReplicaCount ||
+        !context_.detector.is_orphaned(record))
+      return std::nullopt;
     return step;
   }
   const bool have_all_returned = std::ranges::all_of(

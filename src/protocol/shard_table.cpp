@@ -40,6 +40,8 @@ SavedState ShardTable::save_replicas() const {
 NodeSet ShardTable::get_needed_incarnations() const {
   if (!context_.has_joined) return context_.incarnations;
   NodeSet holders;
+  // A record that this node has not seen yet can name it.
+  if (!shards_.empty()) holders.insert(context_.config.id);
   for (const auto& [id, shard] : shards_) holders |= NodeSet(context_.map.get_record(id).get_data_holders());
   return holders & context_.incarnations;
 }
