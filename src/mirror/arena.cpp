@@ -22,6 +22,7 @@ Arena::Arena(std::shared_ptr<MirrorFile> file, WorkerRegistry& workers, bool poi
 }
 
 std::shared_ptr<Block> Arena::create_block(size_t size) {
+  allocated_bytes_ += size;
   return {new Block(release_queue_.get(), size), [queue = release_queue_](Block* block) mutable {
             // The block's weak self-reference keeps this deleter alive, so the deleter must not keep the queue.
             const std::shared_ptr<ReleaseQueue> owner = std::move(queue);
@@ -33,7 +34,9 @@ std::shared_ptr<Block> Arena::create_block(size_t size) {
 std::optional<uint64_t> Arena::allocate_extent(size_t value_size) {
   collect_released_blocks();
   const uint64_t size = get_extent_size(value_size);
-  if (const auto offset = free_extents_.allocate_extent(size)) return offset;
+  for (const uint64_t end : {used_end_, file_.get_size()}) {
+    if (const auto offset = free_extents_.allocate_extent(size, end)) return offset;
+  }
   reclaim_extents();
   return free_extents_.allocate_extent(size);
 }
@@ -72,7 +75,9 @@ void Arena::set_resident_storage(Block& block, uint64_t offset) {
   block.set_data(file_.get_address(offset));
   block_by_offset_.emplace(offset, &block);
   resident_bytes_ += get_extent_size(block.size());
-  file_.commit_arena(offset + block.size());
+  used_end_ = std::max(used_end_, offset + get_extent_size(block.size()));
+  max_extent_size_ = std::max(max_extent_size_, get_extent_size(block.size()));
+  file_.commit_arena(used_end_);
 }
 
 void Arena::set_private_storage(Block& block, Value bytes) {
@@ -128,6 +133,15 @@ void Arena::reclaim_extents() {
     free_extents_.free_extent(extent);
   }
   retired_locations_ = std::move(retained);
+}
+
+bool Arena::is_fragmented(uint64_t reserved_free_bytes) const {
+  if (max_extent_size_ < kHugePageSize) return false;
+  const uint64_t free_bytes = free_extents_.get_free_bytes() + reserved_free_bytes;
+  const uint64_t unused_bytes = file_.get_size() - used_end_;
+
+  return free_bytes > unused_bytes + std::max(resident_bytes_ / 12, 2 * max_extent_size_) &&
+         !free_extents_.find_best_fit(max_extent_size_, used_end_);
 }
 
 bool Arena::is_overcommitted() const {

@@ -77,6 +77,8 @@ class Arena {
   void set_private_storage(Block& block, Value bytes);
   void retire_storage(Block& block);
   void retire_released_blocks();
+  // True if much memory below used_end_ is free, yet another block of the largest size would raise used_end_.
+  bool is_fragmented(uint64_t reserved_free_bytes) const;
 
   MirrorFile& file_;
   WorkerRegistry& workers_;
@@ -90,6 +92,9 @@ class Arena {
   LocationSet retired_locations_;
 
   uint64_t capacity_;
+  uint64_t used_end_ = 0;         // The highest offset ever used. The memory below it stays committed.
+  uint64_t max_extent_size_ = 0;  // Of all blocks so far.
+  uint64_t allocated_bytes_ = 0;  // Of all blocks so far.
   uint64_t resident_bytes_ = 0;
   uint64_t overflow_bytes_ = 0;
   uint64_t retained_bytes_ = 0;

@@ -9,6 +9,7 @@ constexpr size_t kBytesPerStep = 128 << 10;
 constexpr size_t kMinSizeForPinCheck = 64 << 10;
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kDelayAfterFailedSweep = 1s;
+constexpr Duration kDelayPerFreeExtent = 100us;  // Limits futile sweeps to about 1% of a core.
 
 }  // namespace
 
@@ -19,8 +20,7 @@ bool Compactor::run_step(Time now) {
   }
   auto& queue = arena_.overflow_queue_;
   if (queue.empty()) {
-    release_gap(0);
-    if (deferred_blocks_.empty() || now < next_retry_time_) return false;
+    if (deferred_blocks_.empty() || now < next_retry_time_) return reduce_fragmentation(now);
     queue.swap(deferred_blocks_);
   }
   if (const std::shared_ptr<Block> block = queue.front().lock()) {
@@ -29,6 +29,18 @@ bool Compactor::run_step(Time now) {
     queue.pop_front();
   }
   return true;
+}
+
+bool Compactor::reduce_fragmentation(Time now) {
+  const bool is_due = now >= next_optional_sweep_time_ && arena_.allocated_bytes_ >= next_optional_sweep_bytes_;
+  if (is_due && gap_.size < arena_.max_extent_size_ && arena_.is_fragmented(gap_.size)) {
+    if (continue_sweep()) return true;
+    next_optional_sweep_time_ =
+        now + kDelayAfterFailedSweep + arena_.free_extents_.get_extent_count() * kDelayPerFreeExtent;
+    next_optional_sweep_bytes_ = arena_.allocated_bytes_ + arena_.max_extent_size_;
+  }
+  release_gap(0);
+  return false;
 }
 
 // block is the first of the overflow queue, and stays there while a sweep makes room for it.
@@ -52,7 +64,8 @@ void Compactor::place_block(const std::shared_ptr<Block>& block, Time now) {
 
 bool Compactor::start_move(const std::shared_ptr<Block>& block) {
   const uint64_t size = get_extent_size(block->size());
-  std::optional<uint64_t> offset = arena_.free_extents_.allocate_extent(size);
+  std::optional<uint64_t> offset =
+      arena_.free_extents_.allocate_extent(size, is_sweep_optional() ? arena_.used_end_ : UINT64_MAX);
   if (!offset) {
     if (gap_.size < size) return false;
     offset = gap_.offset;
@@ -96,6 +109,7 @@ void Compactor::continue_move() {
 bool Compactor::continue_sweep() {
   arena_.reclaim_extents();
   const std::optional<Extent> next = arena_.free_extents_.find_next_extent(gap_.get_end());
+  if (next && is_sweep_optional() && next->get_end() > arena_.used_end_) return false;
   if (next && (gap_.size == 0 || next->offset == gap_.get_end())) {
     arena_.free_extents_.remove_extent(*next);
     gap_ = {next->offset - gap_.size, gap_.size + next->size};
@@ -107,6 +121,7 @@ bool Compactor::continue_sweep() {
 }
 
 bool Compactor::move_block_after_gap() {
+  if (is_sweep_optional() && gap_.size < arena_.max_extent_size_ / 4) return false;
   const auto position = arena_.block_by_offset_.find(gap_.get_end());
   if (position == arena_.block_by_offset_.end()) return false;
   const std::shared_ptr<Block> block = position->second->weak_from_this().lock();
@@ -114,8 +129,9 @@ bool Compactor::move_block_after_gap() {
   if (block->is_address_locked()) return false;
   if (block->size() >= kMinSizeForPinCheck && arena_.workers_.is_pinned(block->get_location())) return false;
   if (!start_move(block)) {
+    if (is_sweep_optional()) return false;
     // Workers may be reading the block, so its source and destination must not overlap: it returns to the gap
-    // through private memory.
+    // through private memory. Workers miss meanwhile.
     move_ = Move{.block = block, .private_bytes = std::make_shared<HeapBuffer>(block->size())};
   }
   return true;

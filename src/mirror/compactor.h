@@ -11,6 +11,9 @@ namespace coblob::mirror {
 // If the arena has enough free bytes but no large enough extent, the compactor sweeps it: it takes a free extent, the
 // *gap*, and moves the block that follows it, either to another free extent or to the start of the gap. The gap absorbs
 // the free extents that it meets. At a pinned or locked block, the sweep continues with a new gap behind that block.
+//
+// A sweep without an overflowed block is *optional*. It keeps room for the largest block in the committed memory,
+// because the sealed file can never return a page.
 class Compactor {
  public:
   // on_block_moved must remove the block's previous location from the index.
@@ -30,6 +33,8 @@ class Compactor {
     size_t copied_bytes = 0;
   };
 
+  bool is_sweep_optional() const { return arena_.overflow_queue_.empty(); }
+  bool reduce_fragmentation(Time now);
   void place_block(const std::shared_ptr<Block>& block, Time now);
   bool start_move(const std::shared_ptr<Block>& block);
   void continue_move();
@@ -44,6 +49,8 @@ class Compactor {
   std::deque<std::weak_ptr<Block>> deferred_blocks_;
   Time next_retry_time_;
   Time next_sweep_time_;
+  Time next_optional_sweep_time_;
+  uint64_t next_optional_sweep_bytes_ = 0;
   uint64_t moved_bytes_ = 0;
 };
 

@@ -2,13 +2,19 @@
 
 namespace coblob::mirror {
 
-std::optional<uint64_t> ExtentAllocator::allocate_extent(uint64_t size) {
-  const auto best_fit = sizes_and_offsets_.lower_bound({size, 0});
+std::optional<Extent> ExtentAllocator::find_best_fit(uint64_t size, uint64_t end) const {
+  const auto best_fit = std::find_if(sizes_and_offsets_.lower_bound({size, 0}), sizes_and_offsets_.end(),
+                                     [&](const auto& extent) { return extent.second + size <= end; });
   if (best_fit == sizes_and_offsets_.end()) return std::nullopt;
-  const Extent extent{best_fit->second, best_fit->first};
-  remove_extent(extent);
-  insert_extent({extent.offset + size, extent.size - size});
-  return extent.offset;
+  return Extent{best_fit->second, best_fit->first};
+}
+
+std::optional<uint64_t> ExtentAllocator::allocate_extent(uint64_t size, uint64_t end) {
+  const std::optional<Extent> extent = find_best_fit(size, end);
+  if (!extent) return std::nullopt;
+  remove_extent(*extent);
+  insert_extent({extent->offset + size, extent->size - size});
+  return extent->offset;
 }
 
 void ExtentAllocator::free_extent(Extent extent) {

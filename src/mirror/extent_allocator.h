@@ -18,8 +18,8 @@ struct Extent {
 // A set of free extents: best fit, the lowest offset among equal sizes, and immediate coalescing.
 class ExtentAllocator {
  public:
-  // Returns the offset of size bytes.
-  std::optional<uint64_t> allocate_extent(uint64_t size);
+  // Returns the offset of size bytes that lie below end.
+  std::optional<uint64_t> allocate_extent(uint64_t size, uint64_t end = UINT64_MAX);
   void free_extent(Extent extent);
 
   // Returns the first free extent that starts at or after offset.
@@ -27,6 +27,8 @@ class ExtentAllocator {
   // Allocates a whole extent that find_next_extent returned.
   void remove_extent(Extent extent);
 
+  std::optional<Extent> find_best_fit(uint64_t size, uint64_t end) const;
+  int64_t get_extent_count() const { return size_by_offset_.size(); }
   uint64_t get_free_bytes() const { return free_bytes_; }
 
  private:
