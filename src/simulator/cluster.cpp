@@ -127,8 +127,7 @@ void Cluster::send_refusal(const Daemon& ended_daemon, Daemon& sender) {
 void Cluster::observe_metadata(const MetadataItem& item) {
   if (context.is_tracing()) context.write_trace("etcd: {}", format_metadata(item));
   if (const std::optional<protocol::NodeRecord> node = decode_node_record(item)) {
-    hosts_[get_daemon(node->id).get_host()].has_announced_saved_state =
-        node->state == protocol::NodeState::kStoppedWithSavedState;
+    hosts_[get_daemon(node->id).get_host()].recorded_state = node->state;
   }
   for (const auto& [shard, revision, record] : decode_shard_updates(item)) {
     ShardAssignment& assignment = assignments_.at(shard);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/records.h"
 #include "simulator/checker.h"
 #include "simulator/daemon.h"
 #include "simulator/metadata_store.h"
@@ -39,12 +40,18 @@ class Cluster {
 
   bool has_saved_file(HostIndex host) const { return !hosts_[host].saved_file.incarnations.empty(); }
   // True if host has a saved file, or etcd says so.
-  bool is_awaited(HostIndex host) const { return has_saved_file(host) || hosts_[host].has_announced_saved_state; }
+  bool is_awaited(HostIndex host) const {
+    return has_saved_file(host) || hosts_[host].recorded_state == protocol::NodeState::kStoppedWithSavedState;
+  }
   void delete_saved_file(HostIndex host) { hosts_[host].saved_file = {}; }
   // Replaces the saved file by a random one among all that host has written, if any.
   void restore_old_saved_file(HostIndex host);
 
-  bool is_silent(HostIndex host) const { return hosts_[host].is_silent; }
+  // True if etcd says that a daemon runs on host, but none does.
+  bool has_unreported_exit(HostIndex host) {
+    return hosts_[host].recorded_state < protocol::NodeState::kStopped && find_running_daemon(host) == nullptr;
+  }
+
   // Daemons stay accessible after they end.
   Daemon& get_daemon(NodeId node) { return *daemons_.at(node - 1); }
   // Returns null if host has never had a daemon.
@@ -64,7 +71,7 @@ class Cluster {
   // Called by Daemon.
   void route_frame(Daemon& sender, NodeId receiver, std::string frame);
   void update_saved_file(Daemon& daemon);
-  bool is_refusing(const Daemon& daemon) const { return !daemon.is_running() && !is_silent(daemon.get_host()); }
+  bool is_refusing(const Daemon& daemon) const { return !daemon.is_running() && !hosts_[daemon.get_host()].is_silent; }
 
   Context context;
   Network network;
@@ -76,7 +83,7 @@ class Cluster {
     HostClock clock;
     NodeId latest_node = kNoNode;
     bool is_silent = false;
-    bool has_announced_saved_state = false;
+    protocol::NodeState recorded_state = protocol::NodeState::kStopped;
     protocol::SavedState saved_file;
     std::vector<protocol::SavedState> old_saved_files;
   };

@@ -156,7 +156,7 @@ void FaultInjector::remove_host(Daemon& daemon) {
 
 bool FaultInjector::has_destroyed_host() const {
   for (HostIndex host = 0; host < hosts_.size(); ++host) {
-    if (!hosts_[host].is_in_cluster && cluster_.is_silent(host)) return true;
+    if (!hosts_[host].is_in_cluster && cluster_.has_unreported_exit(host)) return true;
   }
   return false;
 }

@@ -23,7 +23,7 @@ class FaultInjector {
 
   // True if there were more crashes than P1 permits.
   bool has_exceeded_crash_budget() const { return has_exceeded_crash_budget_; }
-  // True if a host crashed and does not return.
+  // True if a host has left the cluster without recording that in etcd.
   bool has_destroyed_host() const;
 
  private:

@@ -41,6 +41,9 @@ void check_shard(Cluster& cluster, ShardId shard) {
   const std::vector<bool> can_receive = find_connected_hosts(cluster, owner.get_host(), start, false);
   for (Daemon* daemon : cluster.get_running_daemons()) {
     if (!is_owner_frozen && can_send[daemon->get_host()] && can_receive[daemon->get_host()]) continue;
+    // After a swap with an unknown outcome, the previous owner continues until one of its members reads the record.
+    const std::vector<protocol::ShardStatus> known_shards = daemon->get_status().shards;
+    if (known_shards.empty() || known_shards[shard].members.front() != owner.get_id()) continue;
     for (KeyIndex key = 0; key < context.get_key_count(); ++key) {
       if (context.get_shard(key) != shard || daemon->get_cache().find_readable_entry(key) == nullptr) continue;
       context.report_violation("lease_without_owner", "n{} serves key={:?} without a path to owner n{} since {:.6f} s",

@@ -35,6 +35,8 @@ class Simulation {
       context_.run_for(config.fault_phase_duration);
     }
     injector_.stop_faults();
+    // Lets paused daemons handle their queued events.
+    context_.run_for(1ms);
     check_recovery();
     context_.coverage.simulated_milliseconds = context_.get_time() / 1ms;
     context_.coverage.events = context_.scheduler.get_event_count();
