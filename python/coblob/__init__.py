@@ -1,1 +1,58 @@
-"""Client of coblob."""
+"""Client of coblob, a distributed in-memory blob store. coblob.numpy and coblob.arrow store arrays and tables."""
+
+import os
+from datetime import timedelta
+from typing import Any, NamedTuple
+
+from coblob._native import Buffer, Client, PendingWrite, View
+from coblob.errors import (
+    DataLostError,
+    Error,
+    InvalidArgumentError,
+    NotFoundError,
+    OutcomeUnknownError,
+    OutOfMemoryError,
+    PermissionDeniedError,
+    ResourceExhaustedError,
+    TimeoutError,
+    UnavailableError,
+    VersionMismatchError,
+)
+
+__all__ = [
+    "Buffer",
+    "Client",
+    "DataLostError",
+    "Error",
+    "InvalidArgumentError",
+    "ListEntry",
+    "NotFoundError",
+    "OutOfMemoryError",
+    "OutcomeUnknownError",
+    "PendingWrite",
+    "PermissionDeniedError",
+    "ResourceExhaustedError",
+    "TimeoutError",
+    "UnavailableError",
+    "VersionMismatchError",
+    "View",
+    "connect",
+]
+
+
+class ListEntry(NamedTuple):
+    """One result of Client.list. key has the type of the prefix, str or bytes."""
+
+    key: Any
+    version: int
+    size: int
+
+
+def connect(
+    socket_path: str | bytes | os.PathLike[str] | None = None, *, timeout: float | timedelta | None = None
+) -> Client:
+    """Connect to the daemon at socket_path (default: the environment variable COBLOB_SOCKET).
+
+    timeout, in seconds (default: 10), applies to every call that does not set its own.
+    """
+    return Client(socket_path, timeout)

@@ -1,0 +1,11 @@
+find_package(Python 3.10 REQUIRED COMPONENTS Interpreter Development.Module)
+execute_process(COMMAND ${Python_EXECUTABLE} -m nanobind --cmake_dir
+  OUTPUT_VARIABLE nanobind_ROOT OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
+find_package(nanobind CONFIG REQUIRED)
+
+nanobind_add_module(_native NOMINSIZE NB_SUPPRESS_WARNINGS
+  src/arguments.cpp src/blocking.cpp src/errors.cpp src/module.cpp src/reads.cpp src/view.cpp src/writes.cpp)
+target_link_libraries(_native PRIVATE coblob_static)
+# The process may also load another version of libcoblob, so no symbol of the static client is exported.
+target_link_options(_native PRIVATE LINKER:--exclude-libs,ALL)
+install(TARGETS _native LIBRARY DESTINATION coblob COMPONENT python EXCLUDE_FROM_ALL)

@@ -1,0 +1,84 @@
+"""One exception type per status."""
+
+import builtins
+from typing import Any, ClassVar
+
+
+class Error(Exception):
+    """Base class. A write that raises any subclass but OutcomeUnknownError never takes effect."""
+
+    status: ClassVar[str]
+
+    def __init__(self, message: str, key: str | bytes | None = None, version: int = 0) -> None:
+        self.args = (message,)
+        self.key = key
+        self.version = version
+
+    def __str__(self) -> str:
+        return f"{self.args[0]}" if self.key is None else f"{self.args[0]} (key {self.key[:200]!r})"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), self.args, self.__dict__
+
+
+class NotFoundError(Error, KeyError):
+    """The key is absent."""
+
+    status = "not_found"
+
+
+class VersionMismatchError(Error):
+    """The if_version or if_absent condition failed. version is the current version, or 0 if the key is absent."""
+
+    status = "version_mismatch"
+
+
+class UnavailableError(Error):
+    """The daemon or the shard is unreachable, or the client is closed."""
+
+    status = "unavailable"
+
+
+class TimeoutError(Error, builtins.TimeoutError):
+    """A read or a wait did not finish within its timeout."""
+
+    status = "timeout"
+
+
+class OutcomeUnknownError(Error):
+    """The write may have taken effect, or may still take effect."""
+
+    status = "outcome_unknown"
+
+
+class OutOfMemoryError(Error):
+    """The store has no memory for the value."""
+
+    status = "out_of_memory"
+
+
+class ResourceExhaustedError(Error):
+    """A limit on connections or unfinished requests has been reached."""
+
+    status = "resource_exhausted"
+
+
+class InvalidArgumentError(Error, ValueError):
+    """A key, value or option is outside its valid range."""
+
+    status = "invalid_argument"
+
+
+class PermissionDeniedError(Error, PermissionError):
+    """The permissions of the daemon's socket exclude this process."""
+
+    status = "permission_denied"
+
+
+class DataLostError(Error):
+    """Every replica of the key's shard is lost."""
+
+    status = "data_lost"
+
+
+ERROR_TYPES = {error_type.status: error_type for error_type in Error.__subclasses__()}

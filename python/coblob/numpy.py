@@ -1,0 +1,78 @@
+"""NumPy arrays as blobs, in version 1.0 of the .npy format, which aligns the elements to 64 bytes."""
+
+from __future__ import annotations
+
+import functools
+import io
+import math
+import struct
+from typing import TYPE_CHECKING, Any, Literal
+
+import numpy as np
+from numpy.lib import format as npy_format
+
+if TYPE_CHECKING:
+    from numpy.typing import ArrayLike, NDArray
+    from typing_extensions import Unpack
+
+    from coblob import Client, View
+    from coblob._options import Key, PutOptions, ReadOptions
+
+__all__ = ["get_array", "load_array", "put_array"]
+
+_MAGIC = npy_format.magic(1, 0)
+_PREAMBLE = struct.Struct(f"<{len(_MAGIC)}sH")  # The magic string and the size of the rest of the header.
+
+
+def put_array(client: Client, key: Key, array: ArrayLike, **options: Unpack[PutOptions]) -> int:
+    """Store array with its dtype and shape, and return the version. options are those of Client.put."""
+    if isinstance(array, np.ma.MaskedArray):
+        raise TypeError("array is a MaskedArray, whose mask cannot be stored; pass array.filled()")
+    array = np.asarray(array)
+    header = _format_header(array.shape, array.dtype, array.flags.fnc)
+    buffer = client.create_buffer(len(header) + array.nbytes)
+    memoryview(buffer)[: len(header)] = header
+    _map_array(header, buffer)[...] = array
+    return client.publish(key, buffer, **options)
+
+
+def get_array(client: Client, key: Key, **options: Unpack[ReadOptions]) -> NDArray[Any]:
+    """Return the read-only array that put_array stored, without copying it. options are those of Client.get."""
+    return load_array(client.get(key, **options))
+
+
+def load_array(view: View) -> NDArray[Any]:
+    """Return the read-only array in view, without copying it. The array keeps view alive."""
+    magic, size = _PREAMBLE.unpack_from(view) if len(view) >= _PREAMBLE.size else (bytes(view), 0)
+    if magic != _MAGIC:
+        raise ValueError(f"the value starts with {magic!r}, not {_MAGIC!r}; store it with put_array")
+    return _map_array(bytes(view[: _PREAMBLE.size + size]), view)
+
+
+def _map_array(header: bytes, buffer: Any) -> NDArray[Any]:
+    shape, dtype, order, expected_size = _parse_header(header)
+    if len(buffer) != expected_size:
+        raise ValueError(f"the value has {len(buffer)} bytes, but its .npy header describes {expected_size}")
+    return np.ndarray(shape, dtype, buffer, len(header), None, order)
+
+
+def _check_dtype(dtype: np.dtype[Any]) -> None:
+    if dtype.hasobject:
+        raise TypeError(f"dtype {dtype} holds pointers, which are not valid in another process")
+
+
+@functools.lru_cache(maxsize=1024)
+def _format_header(shape: tuple[int, ...], dtype: np.dtype[Any], is_fortran_order: bool) -> bytes:
+    _check_dtype(dtype)
+    stream = io.BytesIO()
+    fields = {"descr": npy_format.dtype_to_descr(dtype), "fortran_order": is_fortran_order, "shape": shape}
+    npy_format.write_array_header_1_0(stream, fields)
+    return stream.getvalue()
+
+
+@functools.lru_cache(maxsize=16384)
+def _parse_header(header: bytes) -> tuple[tuple[int, ...], np.dtype[Any], Literal["C", "F"], int]:
+    stream = io.BytesIO(header[len(_MAGIC) :])
+    shape, is_fortran_order, dtype = npy_format.read_array_header_1_0(stream, max_header_size=len(header))
+    _check_dtype(dtype)
+    return shape, dtype, "F" if is_fortran_order else "C", len(header) + math.prod(shape) * dtype.itemsize

@@ -1,0 +1,91 @@
+#include "arguments.h"
+
+#include "base/types.h"
+
+namespace coblob::python {
+namespace {
+
+nb::object steal_or_throw(PyObject* object) {
+  if (object == nullptr) throw nb::python_error();
+  return nb::steal(object);
+}
+
+std::string_view get_contents(PyObject* bytes) {
+  return {PyBytes_AS_STRING(bytes), static_cast<size_t>(PyBytes_GET_SIZE(bytes))};
+}
+
+// In a PEP 3118 format string, "O" is a pointer to a Python object and field names are enclosed in colons.
+bool has_object_pointers(std::string_view format) {
+  bool is_in_field_name = false;
+  for (const char character : format) {
+    if (character == ':') is_in_field_name = !is_in_field_name;
+    if (character == 'O' && !is_in_field_name) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Timeout convert_duration(const Seconds& seconds, const char* parameter_name) {
+  using std::chrono::nanoseconds;
+  if (!seconds) return std::nullopt;
+  const auto duration = std::visit([](auto value) { return std::chrono::duration<double>(value); }, *seconds);
+  if (!(duration.count() >= 0)) {
+    throw_invalid_argument(nb::str("{} must be at least 0 seconds, not {}").format(parameter_name, duration.count()));
+  }
+  return duration >= nanoseconds::max() ? nanoseconds::max() : std::chrono::ceil<nanoseconds>(duration);
+}
+
+Key::Key(nb::handle object) {
+  if (PyBytes_Check(object.ptr())) {
+    bytes_ = get_contents(object.ptr());
+    return;
+  }
+  if (!PyUnicode_Check(object.ptr())) {
+    nb::raise_type_error("key must be str or bytes, not %s", Py_TYPE(object.ptr())->tp_name);
+  }
+  Py_ssize_t size = 0;
+  if (const char* data = PyUnicode_AsUTF8AndSize(object.ptr(), &size)) {
+    bytes_ = {data, static_cast<size_t>(size)};
+    return;
+  }
+  PyErr_Clear();
+  encoded_ = steal_or_throw(PyUnicode_AsEncodedString(object.ptr(), "utf-8", "surrogateescape"));
+  bytes_ = get_contents(encoded_.ptr());
+}
+
+nb::object decode_key(std::string_view bytes, bool is_text) {
+  if (!is_text) return nb::bytes(bytes.data(), bytes.size());
+  return steal_or_throw(PyUnicode_DecodeUTF8(bytes.data(), std::ssize(bytes), "surrogateescape"));
+}
+
+KeyList::KeyList(nb::handle iterable) {
+  if (PyUnicode_Check(iterable.ptr()) || PyBytes_Check(iterable.ptr())) {
+    nb::raise_type_error("keys must be an iterable of keys, not a single %s", Py_TYPE(iterable.ptr())->tp_name);
+  }
+  objects_ = nb::tuple(iterable);
+  keys_.reserve(objects_.size());
+  bytes_.reserve(objects_.size());
+  for (const nb::handle object : objects_) bytes_.push_back(keys_.emplace_back(object).get_bytes());
+}
+
+BufferExport::BufferExport(nb::handle object, Role role) {
+  if (PyObject_GetBuffer(object.ptr(), &buffer_, PyBUF_FULL_RO) < 0) throw nb::python_error();
+  if (buffer_.format != nullptr && has_object_pointers(buffer_.format)) {
+    nb::raise_type_error("a buffer with format '%s' holds pointers to Python objects", buffer_.format);
+  }
+  bytes_ = {static_cast<std::byte*>(buffer_.buf), static_cast<size_t>(buffer_.len)};
+  const bool is_contiguous = PyBuffer_IsContiguous(&buffer_, 'C') != 0;
+  if (role == Role::kDestination && (buffer_.readonly != 0 || !is_contiguous)) {
+    nb::raise_type_error("destination must be a writable C-contiguous buffer");
+  }
+  if (is_contiguous) return;
+  if (bytes_.size() > kMaxValueSize) {
+    throw_invalid_argument(nb::str("value size {} exceeds the limit of {} bytes").format(bytes_.size(), kMaxValueSize));
+  }
+  contiguous_copy_ = std::make_unique_for_overwrite<std::byte[]>(bytes_.size());
+  if (PyBuffer_ToContiguous(contiguous_copy_.get(), &buffer_, buffer_.len, 'C') < 0) throw nb::python_error();
+  bytes_ = {contiguous_copy_.get(), bytes_.size()};
+}
+
+}  // namespace coblob::python

@@ -1,0 +1,69 @@
+// Conversion of Python arguments to those of coblob::Client. Construction and destruction require the GIL.
+#pragma once
+
+#include <nanobind/stl/chrono.h>
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/variant.h>
+
+#include "coblob/client.h"
+#include "errors.h"
+
+namespace coblob::python {
+
+// A number of seconds, a datetime.timedelta or None.
+using Seconds = std::optional<std::variant<double, std::chrono::duration<double>>>;
+
+Timeout convert_duration(const Seconds& seconds, const char* parameter_name = "timeout");
+
+// The bytes of a key. A str is encoded as UTF-8 with the surrogateescape error handler.
+class Key {
+ public:
+  explicit Key(nb::handle object);  // object must outlive this Key.
+
+  std::string_view get_bytes() const { return bytes_; }
+
+ private:
+  std::string_view bytes_;
+  nb::object encoded_;
+};
+
+// The inverse of Key. The result is a str if is_text is set, and bytes otherwise.
+nb::object decode_key(std::string_view bytes, bool is_text);
+
+class KeyList {
+ public:
+  explicit KeyList(nb::handle iterable);
+
+  std::span<const std::string_view> get_keys() const { return bytes_; }
+  nb::object get_object(size_t index) const { return objects_[index]; }
+
+ private:
+  nb::tuple objects_;
+  std::vector<Key> keys_;
+  std::vector<std::string_view> bytes_;
+};
+
+// The memory of an object that implements the buffer protocol.
+class BufferExport {
+ public:
+  // A source that is not C-contiguous is copied in C order. A destination must be C-contiguous and writable.
+  enum class Role : uint8_t { kSource, kDestination };
+
+  BufferExport(nb::handle object, Role role);
+
+  std::span<std::byte> get_bytes() const { return bytes_; }
+
+ private:
+  struct OwnedBuffer : Py_buffer {
+    OwnedBuffer() : Py_buffer{} {}
+    OwnedBuffer(const OwnedBuffer&) = delete;
+    OwnedBuffer& operator=(const OwnedBuffer&) = delete;
+    ~OwnedBuffer() { PyBuffer_Release(this); }
+  };
+
+  OwnedBuffer buffer_;
+  std::unique_ptr<std::byte[]> contiguous_copy_;
+  std::span<std::byte> bytes_;
+};
+
+}  // namespace coblob::python

@@ -1,0 +1,24 @@
+// Conversion of failed outcomes to the exceptions of coblob.errors.
+#pragma once
+
+#include <nanobind/nanobind.h>
+
+#include <string>
+
+#include "coblob/result.h"
+
+namespace coblob::python {
+
+namespace nb = nanobind;
+
+// Sets the Python error indicator without the cost of a C++ exception. key is the argument of the call, or None.
+void set_error(const Outcome& failure, nb::handle key);
+
+[[noreturn]] void throw_error(const Outcome& failure, nb::handle key = nb::none());
+[[noreturn]] void throw_invalid_argument(const nb::str& message);
+
+inline void check_outcome(const Outcome& outcome, nb::handle key = nb::none()) {
+  if (!outcome) throw_error(outcome, key);
+}
+
+}  // namespace coblob::python

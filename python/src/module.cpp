@@ -1,0 +1,67 @@
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/string_view.h>
+
+#include "bindings.h"
+#include "blocking.h"
+
+namespace coblob::python {
+namespace {
+
+using namespace nb::literals;
+
+void connect_client(BoundClient* self, nb::handle socket_path, const Seconds& timeout) {
+  const nb::bytes encoded_path(socket_path.is_none() ? nb::bytes("")
+                                                     : nb::module_::import_("os").attr("fsencode")(socket_path));
+  const std::string_view path(encoded_path.c_str(), encoded_path.size());
+  ClientOptions options{.should_interrupt = run_signal_handlers};
+  options.timeout = convert_duration(timeout).value_or(options.timeout);
+  Client client = *call_checked([&] { return Client::connect(path, options); });
+  new (self) BoundClient{std::move(client), nb::borrow(socket_path), timeout};
+}
+
+void close_client(BoundClient& self) {
+  self.is_closed = true;
+  const GilRelease release;
+  self.client.close();
+}
+
+// A block that ends without an exception completes its asynchronous writes.
+void exit_context(nb::pointer_and_handle<BoundClient> self, const nb::args& exception) {
+  const std::unique_ptr<BoundClient, void (*)(BoundClient*)> close_guard(
+      self.p, [](BoundClient* client) { close_client(*client); });
+  if (exception.size() > 0 && exception[0].is_none() && !self.p->is_closed) self.h.attr("flush")();
+}
+
+nb::object run_admin_command(const BoundClient& self, std::string_view command, const Seconds& seconds) {
+  const Timeout timeout = convert_duration(seconds);
+  const std::string reply = *call_checked([&] { return self.client.run_admin_command(command, timeout); });
+  return nb::module_::import_("json").attr("loads")(reply);
+}
+
+nb::tuple reduce_client(const BoundClient& self) {
+  return nb::make_tuple(nb::type<BoundClient>(), nb::make_tuple(self.socket_path, self.timeout));
+}
+
+void bind_module(nb::module_& module) {
+  nb::set_leak_warnings(false);  // A daemon thread may still hold a Client when the interpreter exits.
+  bind_view(module);
+  nb::class_<BoundClient> client_class(module, "Client", "A thread-safe connection to the daemon of this node.",
+                                       nb::is_final());
+  client_class.def("__init__", connect_client, "socket_path"_a = nb::none(), "timeout"_a = nb::none())
+      .def("__enter__", [](nb::handle self) { return nb::borrow(self); })
+      .def("__exit__", exit_context)
+      .def("__reduce__", reduce_client)
+      .def("close", close_client, "End unfinished calls and disconnect. Views and Buffers stay valid.")
+      .def("run_admin_command", run_admin_command, "command"_a, nb::kw_only(), "timeout"_a = nb::none(),
+           "Send an operator command such as 'status' to the daemon and return its parsed JSON reply.")
+      .def_prop_ro(
+          "miss_count", [](const BoundClient& self) { return self.client.get_miss_count(); },
+          "The number of reads that shared memory could not answer.");
+  bind_reads(client_class);
+  bind_writes(module, client_class);
+}
+
+}  // namespace
+}  // namespace coblob::python
+
+NB_MODULE(_native, module) { coblob::python::bind_module(module); }

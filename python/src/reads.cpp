@@ -1,0 +1,108 @@
+#include "base/operations.h"
+#include "bindings.h"
+#include "blocking.h"
+
+namespace coblob::python {
+namespace {
+
+using namespace nb::literals;
+
+nb::object convert_view(Result<View>&& result) { return nb::steal(wrap_view(std::move(*result))); }
+
+nb::list convert_views(std::vector<Result<View>> results, const KeyList& keys) {
+  nb::list views;
+  for (size_t index = 0; index < results.size(); ++index) {
+    Result<View>& result = results[index];
+    if (!result && result.get_status() != Status::kNotFound) throw_error(result, keys.get_object(index));
+    views.append(result ? convert_view(std::move(result)) : nb::none());
+  }
+  return views;
+}
+
+nb::object get_view(const BoundClient& self, nb::handle key_object, bool linearizable, uint64_t min_version,
+                    const Seconds& timeout) {
+  const Key key(key_object);
+  const ReadOptions options{linearizable, min_version, convert_duration(timeout)};
+  Result<View> result = self.client.get_cached(key.get_bytes(), options);
+  if (result.get_status() == Status::kUnavailable) {
+    result = call_without_gil([&] { return self.client.get(key.get_bytes(), options); });
+  }
+  check_outcome(result, key_object);
+  return convert_view(std::move(result));
+}
+
+nb::tuple copy_value(const BoundClient& self, nb::handle key_object, nb::handle destination_object, bool linearizable,
+                     uint64_t min_version, const Seconds& timeout) {
+  const Key key(key_object);
+  const BufferExport destination(destination_object, BufferExport::Role::kDestination);
+  const ReadOptions options{linearizable, min_version, convert_duration(timeout)};
+  const Result<size_t> size =
+      call_checked([&] { return self.client.get_into(key.get_bytes(), destination.get_bytes(), options); }, key_object);
+  return nb::make_tuple(*size, size.get_version());
+}
+
+nb::list get_many(const BoundClient& self, nb::handle iterable, bool linearizable, const Seconds& timeout) {
+  const KeyList keys(iterable);
+  const ReadOptions options{.linearizable = linearizable, .timeout = convert_duration(timeout)};
+  return convert_views(call_without_gil([&] { return self.client.get_many(keys.get_keys(), options); }), keys);
+}
+
+nb::list get_snapshot(const BoundClient& self, nb::handle iterable, const Seconds& seconds) {
+  const KeyList keys(iterable);
+  const Timeout timeout = convert_duration(seconds);
+  return convert_views(*call_checked([&] { return self.client.get_snapshot(keys.get_keys(), timeout); }), keys);
+}
+
+void prefetch_keys(const BoundClient& self, nb::handle iterable) {
+  const KeyList keys(iterable);
+  std::ignore = call_checked([&] { return self.client.prefetch(keys.get_keys()); });
+}
+
+nb::object wait_for_change(const BoundClient& self, nb::handle key_object, uint64_t version, const Seconds& seconds) {
+  const Key key(key_object);
+  const Timeout timeout = convert_duration(seconds);
+  return convert_view(
+      call_checked([&] { return self.client.wait_for_change(key.get_bytes(), version, timeout); }, key_object));
+}
+
+nb::list list_entries(const BoundClient& self, nb::handle prefix_object, nb::handle start_after,
+                      std::optional<size_t> limit, const Seconds& timeout) {
+  const Key prefix(prefix_object);
+  const nb::object entry_type = nb::module_::import_("coblob").attr("ListEntry");
+  const size_t max_entry_count = limit.value_or(SIZE_MAX);
+  ListOptions options{.start_after = std::string(Key(start_after).get_bytes()), .timeout = convert_duration(timeout)};
+  nb::list entries;
+  while (entries.size() < max_entry_count) {
+    options.limit = std::min<size_t>(max_entry_count - entries.size(), kMaxListLimit);
+    const ListPage page = *call_checked([&] { return self.client.list(prefix.get_bytes(), options); }, prefix_object);
+    for (const ListEntry& entry : page.entries) {
+      entries.append(
+          entry_type(decode_key(entry.key, PyUnicode_Check(prefix_object.ptr())), entry.version, entry.size));
+    }
+    if (!page.has_more) break;
+    options.start_after = page.entries.back().key;
+  }
+  return entries;
+}
+
+}  // namespace
+
+void bind_reads(nb::class_<BoundClient>& client_class) {
+  client_class
+      .def("get", get_view, "key"_a, nb::kw_only(), "linearizable"_a = false, "min_version"_a = 0,
+           "timeout"_a = nb::none(), "Return a View of the value without copying it, or raise NotFoundError.")
+      .def("get_into", copy_value, "key"_a, "destination"_a, nb::kw_only(), "linearizable"_a = false,
+           "min_version"_a = 0, "timeout"_a = nb::none(), "Copy the value to destination and return (size, version).")
+      .def("get_many", get_many, "keys"_a, nb::kw_only(), "linearizable"_a = false, "timeout"_a = nb::none(),
+           "Return one View per key, or None for an absent key.")
+      .def("get_snapshot", get_snapshot, "keys"_a, nb::kw_only(), "timeout"_a = nb::none(),
+           "Like get_many, with results that were all current at one instant.")
+      .def("prefetch", prefetch_keys, "keys"_a, "Start to load the keys into this node's cache.")
+      .def("wait_for_change", wait_for_change, "key"_a, "version"_a = 0, "timeout"_a = nb::none(),
+           "Return the value that replaces version, or raise NotFoundError if it is deleted.\n\n"
+           "With version 0, wait until the key is present.")
+      .def("list", list_entries, "prefix"_a = "", nb::kw_only(), "start_after"_a = "", "limit"_a = nb::none(),
+           "timeout"_a = nb::none(), "Return a ListEntry for each key that starts with prefix, in byte order.");
+}
+
+}  // namespace coblob::python

@@ -1,0 +1,68 @@
+// coblob.View. It has no release method: numpy.ndarray(buffer=view) keeps a reference but no buffer export, so only
+// the reference count shows whether the bytes are in use.
+#include <algorithm>
+
+#include "bindings.h"
+
+namespace coblob::python {
+namespace {
+
+const View& unwrap_view(PyObject* self) { return *nb::inst_ptr<View>(self); }
+
+int export_buffer(PyObject* self, Py_buffer* buffer, int flags) {
+  const View& view = unwrap_view(self);
+  return PyBuffer_FillInfo(buffer, self, const_cast<std::byte*>(view.data()), std::ssize(view), /*readonly=*/1, flags);
+}
+
+Py_ssize_t get_length(PyObject* self) { return std::ssize(unwrap_view(self)); }
+
+PyObject* get_version(PyObject* self, void* /*closure*/) {
+  return PyLong_FromUnsignedLongLong(unwrap_view(self).version());
+}
+
+PyObject* copy_to_bytes(PyObject* self, PyObject* /*arguments*/) { return PyBytes_FromObject(self); }
+
+PyObject* get_item(PyObject* self, PyObject* index) {
+  const nb::object memory = nb::steal(PyMemoryView_FromObject(self));
+  return memory ? PyObject_GetItem(memory.ptr(), index) : nullptr;
+}
+
+PyObject* compare_bytes(PyObject* self, PyObject* other, int operation) {
+  Py_buffer buffer;
+  if ((operation != Py_EQ && operation != Py_NE) || PyObject_GetBuffer(other, &buffer, PyBUF_SIMPLE) < 0) {
+    PyErr_Clear();
+    Py_RETURN_NOTIMPLEMENTED;
+  }
+  const bool is_equal = unwrap_view(self).get_text() == std::string_view(static_cast<char*>(buffer.buf), buffer.len);
+  PyBuffer_Release(&buffer);
+  return PyBool_FromLong(is_equal == (operation == Py_EQ));
+}
+
+PyObject* format_view(PyObject* self) {
+  const View& view = unwrap_view(self);
+  return PyUnicode_FromFormat("<coblob.View size=%zu version=%lu>", view.size(), view.version());
+}
+
+}  // namespace
+
+PyObject* wrap_view(View&& view) { return nb::cast(std::move(view)).release().ptr(); }
+
+void bind_view(nb::module_& module) {
+  static PyGetSetDef properties[] = {{"version", get_version, nullptr, "The version of these bytes."}, {}};
+  static PyMethodDef methods[] = {{"tobytes", copy_to_bytes, METH_NOARGS, "Return a copy of the bytes."}, {}};
+  static char documentation[] = "The immutable bytes of one version of a blob, as a read-only buffer.";
+  static PyType_Slot slots[] = {
+      {Py_tp_doc, documentation},
+      {Py_tp_getset, properties},
+      {Py_tp_methods, methods},
+      {Py_tp_repr, reinterpret_cast<void*>(format_view)},
+      {Py_tp_richcompare, reinterpret_cast<void*>(compare_bytes)},
+      {Py_bf_getbuffer, reinterpret_cast<void*>(export_buffer)},
+      {Py_mp_length, reinterpret_cast<void*>(get_length)},
+      {Py_mp_subscript, reinterpret_cast<void*>(get_item)},
+      {},
+  };
+  nb::class_<View>(module, "View", nb::type_slots(slots));
+}
+
+}  // namespace coblob::python

@@ -1,0 +1,197 @@
+#include <unistd.h>
+
+#include <future>
+
+#include "bindings.h"
+#include "blocking.h"
+
+namespace coblob::python {
+
+using namespace nb::literals;
+using namespace std::chrono_literals;
+
+// Holds no Python object, so the client's background thread completes it without the GIL.
+struct AsyncWrite {
+  std::string key;
+  bool is_text_key = false;
+  pid_t process_id = getpid();
+  std::promise<Outcome> promise;
+  std::shared_future<Outcome> outcome = promise.get_future();
+
+  bool wait_for_outcome(std::chrono::milliseconds timeout) const {
+    return outcome.wait_for(timeout) == std::future_status::ready;
+  }
+  uint64_t get_version() const {
+    check_outcome(outcome.get(), decode_key(key, is_text_key));
+    return outcome.get().get_version();
+  }
+};
+
+void AsyncFailureSlot::record_failure(std::shared_ptr<AsyncWrite> write) {
+  auto* failure = new std::shared_ptr<AsyncWrite>(std::move(write));
+  std::shared_ptr<AsyncWrite>* expected = nullptr;
+  if (!failure_.compare_exchange_strong(expected, failure)) delete failure;
+}
+
+std::shared_ptr<AsyncWrite> AsyncFailureSlot::take_failure() {
+  const std::unique_ptr<std::shared_ptr<AsyncWrite>> failure(failure_.exchange(nullptr));
+  return failure ? *failure : nullptr;
+}
+
+namespace {
+
+struct PendingWrite {
+  std::shared_ptr<const AsyncWrite> write;
+
+  bool is_done() const { return write->wait_for_outcome(0ms); }
+
+  uint64_t wait_for_version() const {
+    if (is_done()) return write->get_version();
+    if (write->process_id != getpid()) {
+      throw_error(Outcome(Status::kOutcomeUnknown, "the write was started by the parent process"));
+    }
+    call_without_gil([&] {
+      while (!write->wait_for_outcome(50ms)) {
+        if (run_signal_handlers()) return false;
+      }
+      return true;
+    });
+    return write->get_version();
+  }
+};
+
+using OptionalVersion = std::optional<uint64_t>;
+
+WriteOptions make_put_options(OptionalVersion if_version, bool if_absent, const Seconds& ttl, const Seconds& timeout) {
+  const Timeout time_to_live = convert_duration(ttl, "ttl");
+  if (time_to_live == 0ns) throw_invalid_argument(nb::str("ttl must be above 0 seconds, or None for no expiry"));
+  return {if_version, if_absent, time_to_live.value_or(0ns), convert_duration(timeout)};
+}
+
+// Binds function(self, key, value, options) with the keyword arguments that all forms of put share.
+template <typename Return, typename Value>
+void bind_put(nb::class_<BoundClient>& client_class, const char* name, const char* value_name,
+              Return (*function)(const BoundClient&, nb::handle, Value, const WriteOptions&), const char* docstring) {
+  client_class.def(
+      name,
+      [function](const BoundClient& self, nb::handle key, Value value, OptionalVersion if_version, bool if_absent,
+                 const Seconds& ttl, const Seconds& timeout) {
+        return function(self, key, value, make_put_options(if_version, if_absent, ttl, timeout));
+      },
+      "key"_a, nb::arg(value_name), nb::kw_only(), "if_version"_a = nb::none(), "if_absent"_a = false,
+      "ttl"_a = nb::none(), "timeout"_a = nb::none(), docstring);
+}
+
+template <typename Return>
+void bind_delete(nb::class_<BoundClient>& client_class, const char* name,
+                 Return (*function)(const BoundClient&, nb::handle, const WriteOptions&), const char* docstring) {
+  client_class.def(
+      name,
+      [function](const BoundClient& self, nb::handle key, OptionalVersion if_version, const Seconds& timeout) {
+        return function(self, key, {.if_version = if_version, .timeout = convert_duration(timeout)});
+      },
+      "key"_a, nb::kw_only(), "if_version"_a = nb::none(), "timeout"_a = nb::none(), docstring);
+}
+
+// Calls write(key) and returns the version.
+template <typename Write>
+uint64_t run_write(nb::handle key_object, const Write& write) {
+  const Key key(key_object);
+  return call_checked([&] { return write(key.get_bytes()); }, key_object).get_version();
+}
+
+// Calls start(key, callback).
+template <typename Start>
+PendingWrite start_write(const BoundClient& self, nb::handle key_object, const Start& start) {
+  const auto write = std::make_shared<AsyncWrite>();
+  write->is_text_key = PyUnicode_Check(key_object.ptr());
+  run_write(key_object, [&](std::string_view key) {
+    write->key = key;
+    return start(key, [write, failure_slot = self.async_failure](const Outcome& outcome) {
+      write->promise.set_value(outcome);
+      // A failed condition and an absent key are answers, which flush does not report.
+      const Status status = outcome.get_status();
+      if (!outcome && status != Status::kVersionMismatch && status != Status::kNotFound) {
+        failure_slot->record_failure(write);
+      }
+    });
+  });
+  return {write};
+}
+
+uint64_t put_value(const BoundClient& self, nb::handle key_object, nb::handle value, const WriteOptions& options) {
+  const BufferExport source(value, BufferExport::Role::kSource);
+  return run_write(key_object, [&](std::string_view key) { return self.client.put(key, source.get_bytes(), options); });
+}
+
+PendingWrite start_put(const BoundClient& self, nb::handle key_object, nb::handle value, const WriteOptions& options) {
+  const BufferExport source(value, BufferExport::Role::kSource);
+  return start_write(self, key_object, [&](std::string_view key, Client::WriteCallback callback) {
+    return self.client.put_async(key, source.get_bytes(), std::move(callback), options);
+  });
+}
+
+uint64_t delete_key(const BoundClient& self, nb::handle key_object, const WriteOptions& options) {
+  return run_write(key_object, [&](std::string_view key) { return self.client.remove(key, options); });
+}
+
+PendingWrite start_delete(const BoundClient& self, nb::handle key_object, const WriteOptions& options) {
+  return start_write(self, key_object, [&](std::string_view key, Client::WriteCallback callback) {
+    return self.client.remove_async(key, std::move(callback), options);
+  });
+}
+
+uint64_t delete_prefix(const BoundClient& self, nb::handle prefix_object, const Seconds& seconds) {
+  const Key prefix(prefix_object);
+  const Timeout timeout = convert_duration(seconds);
+  return *call_checked([&] { return self.client.remove_prefix(prefix.get_bytes(), timeout); }, prefix_object);
+}
+
+void flush_writes(const BoundClient& self, const Seconds& seconds) {
+  const Timeout timeout = convert_duration(seconds);
+  std::ignore = call_checked([&] { return self.client.flush(timeout); });
+  if (const std::shared_ptr<AsyncWrite> write = self.async_failure->take_failure()) write->get_version();
+}
+
+Buffer create_buffer(const BoundClient& self, size_t size) {
+  return *call_checked([&] { return self.client.create_buffer(size); });
+}
+
+uint64_t publish_buffer(const BoundClient& self, nb::handle key_object, const Buffer& buffer,
+                        const WriteOptions& options) {
+  return run_write(key_object, [&](std::string_view key) { return self.client.publish(key, buffer, options); });
+}
+
+int export_buffer(PyObject* self, Py_buffer* description, int flags) {
+  if (!nb::inst_ready(self)) {
+    PyErr_SetString(PyExc_TypeError, "a Buffer must be created by Client.create_buffer");
+    return -1;
+  }
+  const Buffer& buffer = *nb::inst_ptr<Buffer>(self);
+  return PyBuffer_FillInfo(description, self, buffer.data(), std::ssize(buffer), /*readonly=*/0, flags);
+}
+
+}  // namespace
+
+void bind_writes(nb::module_& module, nb::class_<BoundClient>& client_class) {
+  static PyType_Slot buffer_slots[] = {{Py_bf_getbuffer, reinterpret_cast<void*>(export_buffer)}, {}};
+  nb::class_<Buffer>(module, "Buffer", "Writable memory for one value.", nb::type_slots(buffer_slots), nb::is_final())
+      .def("__len__", &Buffer::size);
+  nb::class_<PendingWrite>(module, "PendingWrite", "The future result of an asynchronous write.", nb::is_final())
+      .def("done", &PendingWrite::is_done, "Return whether the write has finished.")
+      .def("result", &PendingWrite::wait_for_version, "Wait for the write. Return its version or raise its error.");
+
+  bind_put(client_class, "put", "value", put_value, "Store the bytes of a buffer object and return their version.");
+  bind_put(client_class, "put_async", "value", start_put, "Copy value, start a put and return a PendingWrite.");
+  bind_put(client_class, "publish", "buffer", publish_buffer, "Like put, for a Buffer, with one copy less.");
+  bind_delete(client_class, "delete", delete_key, "Delete the key and return the version, or raise NotFoundError.");
+  bind_delete(client_class, "delete_async", start_delete, "Start a delete and return a PendingWrite.");
+  client_class
+      .def("delete_prefix", delete_prefix, "prefix"_a, nb::kw_only(), "timeout"_a = nb::none(),
+           "Delete the keys that start with prefix and return their count. Not atomic.")
+      .def("flush", flush_writes, nb::kw_only(), "timeout"_a = nb::none(),
+           "Wait for all asynchronous writes, and raise the first failure since the last flush.")
+      .def("create_buffer", create_buffer, "size"_a, "Return a Buffer of size bytes with unspecified contents.");
+}
+
+}  // namespace coblob::python
