@@ -1,0 +1,162 @@
+"""Conditional writes, expiry, waits, listings and snapshots while nodes fail."""
+
+import contextlib
+import functools
+import itertools
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import coblob
+from support.polling import wait_until
+
+# Enough keys that every node almost certainly owns some.
+KEYS = [f"key/{index:02}" for index in range(64)]
+
+
+def connect_to_all_nodes(cluster):
+    return [cluster.connect(index, timeout=120) for index in cluster.get_running_indices()]
+
+
+def repeat_during_faults(cluster, steps):
+    """Call each function of steps repeatedly in its own thread while nodes crash, pause and drain."""
+    call_counts = [0] * len(steps)
+    stop_event = threading.Event()
+
+    def repeat_step(index):
+        while not stop_event.is_set():
+            steps[index]()
+            call_counts[index] += 1
+
+    def wait_for_progress():
+        previous_counts = list(call_counts)
+
+        def has_progressed():
+            for future in futures:
+                if future.done():
+                    future.result()
+            return all(count >= previous + 3 for count, previous in zip(call_counts, previous_counts, strict=True))
+
+        wait_until(has_progressed, "progress of every thread", timeout=120)
+
+    faults = [
+        ([1], cluster.kill_nodes, cluster.restart_nodes),
+        ([2], cluster.pause_nodes, cluster.resume_nodes),
+        ([3, 4], cluster.kill_nodes, cluster.restart_nodes),
+        ([2], cluster.terminate_nodes, cluster.restart_nodes),
+    ]
+    probe_client = cluster.connect(0, timeout=120)
+    with ThreadPoolExecutor(len(steps)) as executor, contextlib.ExitStack() as stack:
+        stack.callback(stop_event.set)
+        futures = [executor.submit(repeat_step, index) for index in range(len(steps))]
+        wait_for_progress()
+        for indices, inject_fault, end_fault in faults:
+            inject_fault(*indices)
+            for key in KEYS:  # These writes finish only after the failover.
+                probe_client.put("probe/" + key, b"")
+            cluster.wait_until_replicated()
+            end_fault(*indices)
+            cluster.wait_until_ready()
+            wait_for_progress()
+
+
+def test_counters_lose_and_repeat_no_increment(cluster):
+    clients = connect_to_all_nodes(cluster)
+    written_counts = {key: [] for key in KEYS[:16]}
+    for key in written_counts:
+        clients[0].put(key, b"0")
+
+    def increment_counters(client):
+        for key, counts in written_counts.items():
+            view = client.get(key)
+            count = int(bytes(view)) + 1
+            with contextlib.suppress(coblob.VersionMismatchError):
+                client.put(key, b"%d" % count, if_version=view.version)
+                counts.append(count)
+
+    repeat_during_faults(cluster, [functools.partial(increment_counters, client) for client in clients * 2])
+    for key, counts in written_counts.items():
+        assert counts
+        assert sorted(counts) == list(range(1, len(counts) + 1))
+        assert [client.get(key) for client in clients] == [b"%d" % len(counts)] * len(clients)
+
+
+def test_ttl_survives_failover(cluster):
+    client = cluster.connect(timeout=60)
+    ttl = 4.0
+    earliest_expiry = time.monotonic() + ttl * 0.98  # Clock rates may differ by 1%.
+    versions = {key: client.put(key, b"value", ttl=ttl) for key in KEYS}
+    client.put("key/permanent", b"value")
+    cluster.kill_nodes(1, 2)
+
+    def have_all_expired():
+        absent_count = client.get_many(versions).count(None)
+        assert absent_count == 0 or time.monotonic() >= earliest_expiry
+        return absent_count == len(versions)
+
+    wait_until(have_all_expired, "the expiry of all keys", timeout=60)
+    assert [entry.key for entry in client.list()] == ["key/permanent"]
+
+
+def test_wait_for_change_misses_no_write(cluster):
+    clients = connect_to_all_nodes(cluster)
+    versions = dict.fromkeys(KEYS, 0)
+
+    def write_and_wait(waiting_client, keys):
+        futures = [executor.submit(waiting_client.wait_for_change, key, versions[key]) for key in keys]
+        for key, future in zip(keys, futures, strict=True):
+            versions[key] = clients[0].put(key, b"value")
+            assert future.result().version == versions[key]
+
+    with ThreadPoolExecutor(len(KEYS)) as executor:
+        steps = [
+            functools.partial(write_and_wait, client, KEYS[index :: len(clients)])
+            for index, client in enumerate(clients)
+        ]
+        repeat_during_faults(cluster, steps)
+
+
+def test_listing_is_complete_and_current(cluster):
+    def write_list_and_delete(client, prefix):
+        writes = {prefix + key: client.put_async(prefix + key, b"abc") for key in KEYS}
+        expected = [(key, write.result(), 3) for key, write in writes.items()]
+        first_page = client.list(prefix, limit=20)
+        assert first_page + client.list(prefix, start_after=first_page[-1].key) == expected
+        assert client.delete_prefix(prefix) == len(KEYS)
+        assert client.list(prefix) == []
+
+    clients = connect_to_all_nodes(cluster)
+    steps = [functools.partial(write_list_and_delete, client, f"{index}/") for index, client in enumerate(clients)]
+    repeat_during_faults(cluster, steps)
+
+
+def check_snapshot(generations):
+    """The writer raises the keys to the next generation in order, so every instant has one such boundary at most."""
+    assert generations == sorted(generations, reverse=True)
+    assert generations[0] - generations[-1] <= 1
+
+
+@pytest.mark.parametrize("generations", [[1, 2, 1], [3, 2, 1]])
+def test_snapshot_check_detects_mixed_instants(generations):
+    with pytest.raises(AssertionError):
+        check_snapshot(generations)
+
+
+def test_snapshots_are_consistent(cluster):
+    clients = connect_to_all_nodes(cluster)
+    keys = KEYS[:12]
+    generations = itertools.count()
+
+    def write_generation():
+        value = b"%d" % next(generations)
+        for key in keys:
+            clients[0].put(key, value)
+            time.sleep(0.001)
+
+    def read_snapshot(client):
+        check_snapshot([int(bytes(view)) for view in client.get_snapshot(keys)])
+
+    write_generation()
+    repeat_during_faults(cluster, [write_generation, *(functools.partial(read_snapshot, client) for client in clients)])
