@@ -5,11 +5,6 @@
 namespace coblob::python {
 namespace {
 
-nb::object steal_or_throw(PyObject* object) {
-  if (object == nullptr) throw nb::python_error();
-  return nb::steal(object);
-}
-
 std::string_view get_contents(PyObject* bytes) {
   return {PyBytes_AS_STRING(bytes), static_cast<size_t>(PyBytes_GET_SIZE(bytes))};
 }
@@ -42,7 +37,8 @@ Key::Key(nb::handle object) {
     return;
   }
   if (!PyUnicode_Check(object.ptr())) {
-    nb::raise_type_error("key must be str or bytes, not %s", Py_TYPE(object.ptr())->tp_name);
+    PyErr_Format(PyExc_TypeError, "key must be str or bytes, not %s", Py_TYPE(object.ptr())->tp_name);
+    throw nb::python_error();
   }
   Py_ssize_t size = 0;
   if (const char* data = PyUnicode_AsUTF8AndSize(object.ptr(), &size)) {

@@ -17,6 +17,12 @@ void set_error(const Outcome& failure, nb::handle key);
 [[noreturn]] void throw_error(const Outcome& failure, nb::handle key = nb::none());
 [[noreturn]] void throw_invalid_argument(const nb::str& message);
 
+// Takes the new reference that a CPython function returned, or throws its error.
+inline nb::object steal_or_throw(PyObject* object) {
+  if (object == nullptr) throw nb::python_error();
+  return nb::steal(object);
+}
+
 inline void check_outcome(const Outcome& outcome, nb::handle key = nb::none()) {
   if (!outcome) throw_error(outcome, key);
 }

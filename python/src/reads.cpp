@@ -7,7 +7,7 @@ namespace {
 
 using namespace nb::literals;
 
-nb::object convert_view(Result<View>&& result) { return nb::steal(wrap_view(std::move(*result))); }
+nb::object convert_view(Result<View>&& result) { return steal_or_throw(wrap_view(std::move(*result))); }
 
 nb::list convert_views(std::vector<Result<View>> results, const KeyList& keys) {
   nb::list views;
@@ -19,16 +19,42 @@ nb::list convert_views(std::vector<Result<View>> results, const KeyList& keys) {
   return views;
 }
 
-nb::object get_view(const BoundClient& self, nb::handle key_object, bool linearizable, uint64_t min_version,
-                    const Seconds& timeout) {
+// Returns a new reference, or null with the error indicator set. Releases the GIL only on a miss.
+PyObject* read_view(const Client& client, nb::handle key_object, const ReadOptions& options) {
   const Key key(key_object);
-  const ReadOptions options{linearizable, min_version, convert_duration(timeout)};
-  Result<View> result = self.client.get_cached(key.get_bytes(), options);
-  if (result.get_status() == Status::kUnavailable) {
-    result = call_without_gil([&] { return self.client.get(key.get_bytes(), options); });
+  Result<View> result = client.get_cached(key.get_bytes(), options);
+  if (result.get_status() == Status::kUnavailable) [[unlikely]] {
+    result = call_without_gil([&] { return client.get(key.get_bytes(), options); });
   }
-  check_outcome(result, key_object);
-  return convert_view(std::move(result));
+  if (result) return wrap_view(std::move(*result));
+  set_error(result, key_object);
+  return nullptr;
+}
+
+nb::object get_with_options(const BoundClient& self, nb::handle key_object, bool linearizable, uint64_t min_version,
+                            const Seconds& timeout) {
+  return steal_or_throw(read_view(self.client, key_object, {linearizable, min_version, convert_duration(timeout)}));
+}
+
+PyObject* get_with_options_method = nullptr;
+
+// Client.get. The form get(key) bypasses nanobind's argument dispatch (journal/python_bindings.md).
+PyObject* dispatch_get(PyObject* self, PyObject* const* arguments, Py_ssize_t argument_count, PyObject* keyword_names) {
+  if (argument_count != 1 || keyword_names != nullptr || !nb::inst_ready(self)) {
+    const nb::object method = nb::steal(PyMethod_New(get_with_options_method, self));
+    return method ? PyObject_Vectorcall(method.ptr(), arguments, argument_count, keyword_names) : nullptr;
+  }
+  try {
+    static constexpr ReadOptions kDefaultOptions;
+    return read_view(nb::inst_ptr<BoundClient>(self)->client, arguments[0], kDefaultOptions);
+  } catch (nb::python_error& error) {
+    error.restore();
+    return nullptr;
+  } catch (const std::bad_alloc&) {
+    return PyErr_NoMemory();
+  } catch (const std::exception& error) {
+    return PyErr_Format(PyExc_RuntimeError, "%s", error.what());
+  }
 }
 
 nb::tuple copy_value(const BoundClient& self, nb::handle key_object, nb::handle destination_object, bool linearizable,
@@ -88,9 +114,18 @@ nb::list list_entries(const BoundClient& self, nb::handle prefix_object, nb::han
 }  // namespace
 
 void bind_reads(nb::class_<BoundClient>& client_class) {
+  get_with_options_method = nb::cpp_function(get_with_options, nb::name("get"), nb::is_method(), "key"_a, nb::kw_only(),
+                                             "linearizable"_a = false, "min_version"_a = 0, "timeout"_a = nb::none())
+                                .release()
+                                .ptr();
+  static PyMethodDef get_definition = {"get", reinterpret_cast<PyCFunction>(reinterpret_cast<void (*)()>(dispatch_get)),
+                                       METH_FASTCALL | METH_KEYWORDS,
+                                       "get($self, /, key, *, linearizable=False, min_version=0, timeout=None)\n--\n\n"
+                                       "Return a View of the value without copying it, or raise NotFoundError."};
+  client_class.attr("get") =
+      steal_or_throw(PyDescr_NewMethod(reinterpret_cast<PyTypeObject*>(client_class.ptr()), &get_definition));
+
   client_class
-      .def("get", get_view, "key"_a, nb::kw_only(), "linearizable"_a = false, "min_version"_a = 0,
-           "timeout"_a = nb::none(), "Return a View of the value without copying it, or raise NotFoundError.")
       .def("get_into", copy_value, "key"_a, "destination"_a, nb::kw_only(), "linearizable"_a = false,
            "min_version"_a = 0, "timeout"_a = nb::none(), "Copy the value to destination and return (size, version).")
       .def("get_many", get_many, "keys"_a, nb::kw_only(), "linearizable"_a = false, "timeout"_a = nb::none(),

@@ -1,13 +1,25 @@
 // coblob.View. It has no release method: numpy.ndarray(buffer=view) keeps a reference but no buffer export, so only
 // the reference count shows whether the bytes are in use.
-#include <algorithm>
-
 #include "bindings.h"
 
 namespace coblob::python {
 namespace {
 
-const View& unwrap_view(PyObject* self) { return *nb::inst_ptr<View>(self); }
+// A plain CPython type, because nanobind enters each instance in a hash table (journal/python_bindings.md).
+struct ViewObject {
+  PyObject header;
+  View view;
+};
+
+PyTypeObject* view_type = nullptr;
+
+View& unwrap_view(PyObject* self) { return reinterpret_cast<ViewObject*>(self)->view; }
+
+void deallocate_view(PyObject* self) {
+  std::destroy_at(&unwrap_view(self));
+  PyObject_Free(self);
+  Py_DECREF(view_type);
+}
 
 int export_buffer(PyObject* self, Py_buffer* buffer, int flags) {
   const View& view = unwrap_view(self);
@@ -45,7 +57,11 @@ PyObject* format_view(PyObject* self) {
 
 }  // namespace
 
-PyObject* wrap_view(View&& view) { return nb::cast(std::move(view)).release().ptr(); }
+PyObject* wrap_view(View&& view) {
+  ViewObject* object = PyObject_New(ViewObject, view_type);
+  if (object != nullptr) std::construct_at(&object->view, std::move(view));
+  return reinterpret_cast<PyObject*>(object);
+}
 
 void bind_view(nb::module_& module) {
   static PyGetSetDef properties[] = {{"version", get_version, nullptr, "The version of these bytes."}, {}};
@@ -53,6 +69,7 @@ void bind_view(nb::module_& module) {
   static char documentation[] = "The immutable bytes of one version of a blob, as a read-only buffer.";
   static PyType_Slot slots[] = {
       {Py_tp_doc, documentation},
+      {Py_tp_dealloc, reinterpret_cast<void*>(deallocate_view)},
       {Py_tp_getset, properties},
       {Py_tp_methods, methods},
       {Py_tp_repr, reinterpret_cast<void*>(format_view)},
@@ -62,7 +79,14 @@ void bind_view(nb::module_& module) {
       {Py_mp_subscript, reinterpret_cast<void*>(get_item)},
       {},
   };
-  nb::class_<View>(module, "View", nb::type_slots(slots));
+  static PyType_Spec specification = {
+      .name = "coblob.View",
+      .basicsize = sizeof(ViewObject),
+      .flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_DISALLOW_INSTANTIATION | Py_TPFLAGS_IMMUTABLETYPE,
+      .slots = slots};
+  PyObject* type = PyType_FromSpec(&specification);
+  if (PyModule_AddObjectRef(module.ptr(), "View", type) < 0) throw nb::python_error();
+  view_type = reinterpret_cast<PyTypeObject*>(type);
 }
 
 }  // namespace coblob::python
