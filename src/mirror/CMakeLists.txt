@@ -1,8 +1,11 @@
-find_package(absl REQUIRED)
-
 add_library(coblob_mirror_reader STATIC layout.cpp reader.cpp)
 target_link_libraries(coblob_mirror_reader PUBLIC coblob_platform)
 
+if(SKBUILD)  # The Python package needs only the reader.
+  return()
+endif()
+
+find_package(absl REQUIRED)
 add_library(coblob_mirror_writer STATIC
   arena.cpp cache.cpp compactor.cpp eviction_policy.cpp extent_allocator.cpp index_writer.cpp mirror_file.cpp
   page_committer.cpp read_rate_estimator.cpp worker_registry.cpp writer.cpp)
