@@ -5,7 +5,7 @@ find_package(nanobind CONFIG REQUIRED)
 
 nanobind_add_module(_native NOMINSIZE NB_SUPPRESS_WARNINGS
   src/arguments.cpp src/blocking.cpp src/errors.cpp src/module.cpp src/reads.cpp src/view.cpp src/writes.cpp)
-target_link_libraries(_native PRIVATE coblob_static)
+target_link_libraries(_native PRIVATE coblob_base coblob_static)
 # The process may also load another version of libcoblob, so no symbol of the static client is exported.
 target_link_options(_native PRIVATE LINKER:--exclude-libs,ALL)
 install(TARGETS _native LIBRARY DESTINATION coblob COMPONENT python EXCLUDE_FROM_ALL)

@@ -7,6 +7,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
 import coblob
@@ -62,25 +63,41 @@ def repeat_during_faults(cluster, steps):
             wait_for_progress()
 
 
+def increment_counter(client, key, writer_index):
+    """Try once to raise one writer's element of a counter. Return the new sum, or None after a version mismatch."""
+    view = client.get(key)
+    counts = np.frombuffer(view, np.int64).copy()
+    counts[writer_index] += 1
+    is_outcome_unknown = False
+    while True:
+        try:
+            client.put(key, counts, if_version=view.version)
+            return counts.sum()
+        except coblob.OutcomeUnknownError:  # The client's own daemon has exited. The condition makes a retry safe.
+            is_outcome_unknown = True
+        except coblob.VersionMismatchError:
+            if is_outcome_unknown and np.frombuffer(client.get(key), np.int64)[writer_index] == counts[writer_index]:
+                return counts.sum()
+            return None
+
+
 def test_counters_lose_and_repeat_no_increment(cluster):
-    clients = connect_to_all_nodes(cluster)
-    written_counts = {key: [] for key in KEYS[:16]}
-    for key in written_counts:
-        clients[0].put(key, b"0")
+    clients = connect_to_all_nodes(cluster) * 2
+    written_sums = {key: [[] for _ in clients] for key in KEYS[:16]}
+    for key in written_sums:
+        clients[0].put(key, np.zeros(len(clients), np.int64))
 
-    def increment_counters(client):
-        for key, counts in written_counts.items():
-            view = client.get(key)
-            count = int(bytes(view)) + 1
-            with contextlib.suppress(coblob.VersionMismatchError):
-                client.put(key, b"%d" % count, if_version=view.version)
-                counts.append(count)
+    def increment_counters(writer_index):
+        for key, sums_by_writer in written_sums.items():
+            if written_sum := increment_counter(clients[writer_index], key, writer_index):
+                sums_by_writer[writer_index].append(written_sum)
 
-    repeat_during_faults(cluster, [functools.partial(increment_counters, client) for client in clients * 2])
-    for key, counts in written_counts.items():
-        assert counts
-        assert sorted(counts) == list(range(1, len(counts) + 1))
-        assert [client.get(key) for client in clients] == [b"%d" % len(counts)] * len(clients)
+    repeat_during_faults(cluster, [functools.partial(increment_counters, index) for index in range(len(clients))])
+    for key, sums_by_writer in written_sums.items():
+        sums = sorted(itertools.chain(*sums_by_writer))
+        assert sums == list(range(1, sums[-1] + 1))
+        for client in clients:
+            assert np.frombuffer(client.get(key), np.int64).tolist() == list(map(len, sums_by_writer))
 
 
 def test_ttl_survives_failover(cluster):
@@ -120,11 +137,11 @@ def test_wait_for_change_misses_no_write(cluster):
 
 def test_listing_is_complete_and_current(cluster):
     def write_list_and_delete(client, prefix):
-        writes = {prefix + key: client.put_async(prefix + key, b"abc") for key in KEYS}
+        writes = {prefix + key: clients[0].put_async(prefix + key, b"abc") for key in KEYS}
         expected = [(key, write.result(), 3) for key, write in writes.items()]
         first_page = client.list(prefix, limit=20)
         assert first_page + client.list(prefix, start_after=first_page[-1].key) == expected
-        assert client.delete_prefix(prefix) == len(KEYS)
+        assert clients[0].delete_prefix(prefix) == len(KEYS)
         assert client.list(prefix) == []
 
     clients = connect_to_all_nodes(cluster)
