@@ -9,3 +9,11 @@ coblob_add_test(client_test
   SOURCES fake_test_daemon.cpp call_test.cpp frame_test.cpp system_call_test.cpp
   LIBRARIES coblob_client_common_tests coblob_mirror_reader)
 add_dependencies(client_test coblob_fake_daemon)
+
+coblob_add_test(client_cluster_test SOURCES cluster_test_daemon.cpp LIBRARIES coblob_client_common_tests coblob_cluster)
+add_dependencies(client_cluster_test coblobd coblob_cli)
+
+find_package(benchmark REQUIRED)
+add_executable(client_benchmark call_benchmark.cpp path_benchmark.cpp)
+target_link_libraries(client_benchmark PRIVATE coblob coblob_cluster benchmark::benchmark_main)
+add_dependencies(client_benchmark coblobd coblob_cli)

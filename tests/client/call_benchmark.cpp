@@ -1,0 +1,177 @@
+// Times every call from C++ and C. The arguments are the value size and the key count.
+#include "benchmark_cluster.h"
+#include "coblob/coblob.h"
+
+namespace coblob::test {
+namespace {
+
+using test::require_ok;
+
+void require_ok(coblob_status status) {
+  if (status != COBLOB_OK) throw std::runtime_error(coblob_get_last_error_message());
+}
+
+// Stored and cached blobs whose keys start with kPrefix.
+struct Inputs {
+  static constexpr std::string_view kPrefix = "calls/";
+
+  Inputs(size_t value_size, size_t key_count) : value(value_size), views(key_count), statuses(key_count) {
+    require_ok(coblob_connect(get_cluster_nodes().front().socket.c_str(), &c_client));
+    require_ok(coblob_create_key_handle(key.data(), key.size(), &c_handle));
+    for (size_t index = 0; index < key_count; ++index) names.push_back("calls/key" + std::to_string(index));
+    for (const std::string& name : names) {
+      keys.emplace_back(name);
+      c_keys.push_back({name.data(), name.size()});
+    }
+    store_blobs();
+    for (const Result<View>& view : client.get_many(keys, {.linearizable = true})) require_ok(view);
+  }
+  ~Inputs() {
+    require_ok(client.remove_prefix(kPrefix));
+    coblob_release_key_handle(c_handle);
+    coblob_close(c_client);
+  }
+
+  void store_blobs() const {
+    for (const std::string& name : names)
+      require_ok(client.put_async(name, value, [](const Outcome& outcome) { require_ok(outcome); }));
+    require_ok(client.flush());
+  }
+  void release_views(coblob_status status) {
+    require_ok(status);
+    for (coblob_view& view : views) coblob_release_view(&view);
+  }
+
+  Client client = connect_to_node(0);
+  coblob_client* c_client = nullptr;
+  std::string key = "calls/key0";
+  KeyHandle handle{key};
+  coblob_key_handle* c_handle = nullptr;
+  std::vector<std::byte> value;
+  std::vector<std::string> names;
+  std::vector<std::string_view> keys;
+  std::vector<coblob_key> c_keys;
+  std::vector<coblob_view> views;
+  std::vector<coblob_status> statuses;
+};
+
+using Function = void (*)(Inputs&);
+
+struct Case {
+  const char* name;
+  bool is_batch;  // The large input has many keys instead of a large value.
+  Function call_from_cpp;
+  Function call_from_c;
+  bool is_destructive = false;
+};
+
+const Case kCases[] = {
+    {"get", false, [](Inputs& inputs) { require_ok(inputs.client.get(inputs.key)); },
+     [](Inputs& inputs) {
+       inputs.release_views(
+           coblob_get(inputs.c_client, inputs.key.data(), inputs.key.size(), nullptr, inputs.views.data()));
+     }},
+    {"get_by_handle", false, [](Inputs& inputs) { require_ok(inputs.client.get(inputs.handle)); },
+     [](Inputs& inputs) {
+       inputs.release_views(coblob_get_by_handle(inputs.c_client, inputs.c_handle, nullptr, inputs.views.data()));
+     }},
+    {"get_into", false, [](Inputs& inputs) { require_ok(inputs.client.get_into(inputs.key, inputs.value)); },
+     [](Inputs& inputs) {
+       size_t size = 0;
+       require_ok(coblob_get_into(inputs.c_client, inputs.key.data(), inputs.key.size(), inputs.value.data(),
+                                  inputs.value.size(), nullptr, &size, nullptr));
+     }},
+    {"wait_for_change", false, [](Inputs& inputs) { require_ok(inputs.client.wait_for_change(inputs.key, 0)); },
+     [](Inputs& inputs) {
+       inputs.release_views(
+           coblob_wait_for_change(inputs.c_client, inputs.key.data(), inputs.key.size(), 0, 0, inputs.views.data()));
+     }},
+    {"get_many", true, [](Inputs& inputs) { require_ok(inputs.client.get_many(inputs.keys).back()); },
+     [](Inputs& inputs) {
+       inputs.release_views(coblob_get_many(inputs.c_client, inputs.c_keys.data(), inputs.keys.size(), nullptr,
+                                            inputs.views.data(), inputs.statuses.data()));
+     }},
+    {"get_snapshot", true, [](Inputs& inputs) { require_ok(inputs.client.get_snapshot(inputs.keys)); },
+     [](Inputs& inputs) {
+       inputs.release_views(coblob_get_snapshot(inputs.c_client, inputs.c_keys.data(), inputs.keys.size(), 0,
+                                                inputs.views.data(), inputs.statuses.data()));
+     }},
+    {"prefetch", true, [](Inputs& inputs) { require_ok(inputs.client.prefetch(inputs.keys)); },
+     [](Inputs& inputs) { require_ok(coblob_prefetch(inputs.c_client, inputs.c_keys.data(), inputs.keys.size())); }},
+    {"put", false, [](Inputs& inputs) { require_ok(inputs.client.put(inputs.key, inputs.value)); },
+     [](Inputs& inputs) {
+       require_ok(coblob_put(inputs.c_client, inputs.key.data(), inputs.key.size(), inputs.value.data(),
+                             inputs.value.size(), nullptr, nullptr));
+     }},
+    {"put_async_and_flush", true, [](Inputs& inputs) { inputs.store_blobs(); },
+     [](Inputs& inputs) {
+       for (const coblob_key& key : inputs.c_keys) {
+         require_ok(coblob_put_async(
+             inputs.c_client, key.data, key.size, inputs.value.data(), inputs.value.size(), nullptr,
+             [](void* /*context*/, coblob_status status, uint64_t /*version*/) { require_ok(status); }, nullptr));
+       }
+       require_ok(coblob_flush(inputs.c_client, 0));
+     }},
+    {"create_buffer_and_publish", false,
+     [](Inputs& inputs) {
+       require_ok(inputs.client.publish(inputs.key, *inputs.client.create_buffer(inputs.value.size())));
+     },
+     [](Inputs& inputs) {
+       coblob_buffer buffer{};
+       require_ok(coblob_create_buffer(inputs.c_client, inputs.value.size(), &buffer));
+       require_ok(coblob_publish(inputs.c_client, inputs.key.data(), inputs.key.size(), &buffer, nullptr, nullptr));
+     }},
+    {"remove", false, [](Inputs& inputs) { require_ok(inputs.client.remove(inputs.key)); },
+     [](Inputs& inputs) { require_ok(coblob_delete(inputs.c_client, inputs.key.data(), inputs.key.size(), nullptr)); },
+     true},
+    {"list", true, [](Inputs& inputs) { require_ok(inputs.client.list(Inputs::kPrefix)); },
+     [](Inputs& inputs) {
+       coblob_list_page page{};
+       require_ok(coblob_list(inputs.c_client, Inputs::kPrefix.data(), Inputs::kPrefix.size(), nullptr, &page));
+       coblob_release_list_page(&page);
+     }},
+    {"remove_prefix", true, [](Inputs& inputs) { require_ok(inputs.client.remove_prefix(Inputs::kPrefix)); },
+     [](Inputs& inputs) {
+       require_ok(coblob_delete_prefix(inputs.c_client, Inputs::kPrefix.data(), Inputs::kPrefix.size(), 0, nullptr));
+     },
+     true},
+    {"connect_and_close", false, [](Inputs& /*inputs*/) { connect_to_node(0); },
+     [](Inputs& /*inputs*/) {
+       coblob_client* client = nullptr;
+       require_ok(coblob_connect(get_cluster_nodes().front().socket.c_str(), &client));
+       coblob_close(client);
+     }},
+};
+
+void time_call(benchmark::State& state, Function call, bool is_destructive) {
+  Inputs inputs(state.range(0), state.range(1));
+  for ([[maybe_unused]] auto iteration : state) {
+    call(inputs);
+    if (!is_destructive) continue;
+    state.PauseTiming();
+    inputs.store_blobs();
+    state.ResumeTiming();
+  }
+}
+
+void register_call(const Case& test_case, const std::string& language, Function call) {
+  const std::string name = test_case.name + ("/" + language);
+  auto* entry = benchmark::RegisterBenchmark(name.c_str(), time_call, call, test_case.is_destructive)->UseRealTime();
+  if (test_case.is_destructive) entry->Iterations(20);
+  if (test_case.is_batch) {
+    entry->Args({512, 4})->Args({512, 1000});
+  } else {
+    entry->Args({512, 1})->Args({1 << 20, 1})->Args({64 << 20, 1});
+  }
+}
+
+[[maybe_unused]] const bool kIsRegistered = [] {
+  for (const Case& test_case : kCases) {
+    register_call(test_case, "cpp", test_case.call_from_cpp);
+    register_call(test_case, "c", test_case.call_from_c);
+  }
+  return true;
+}();
+
+}  // namespace
+}  // namespace coblob::test
