@@ -152,7 +152,7 @@ void LeaseTree::update_root_role() {
 size_t LeaseTree::count_better_roots(uint64_t min_cycle) const {
   return std::ranges::count_if(trees_, [&](const auto& entry) {
     const Tree& tree = entry.second;
-    return context_.now - tree.last_announcement_time < 3 * get_cycle_interval() && tree.last_cycle >= min_cycle &&
+    return is_active(tree) && tree.last_cycle >= min_cycle &&
            hash_node(entry.first, 0) < hash_node(context_.config.id, 0);
   });
 }
@@ -166,22 +166,45 @@ void LeaseTree::start_cycle() {
       node_count < context_.config.relay_min_sharers ? node_count : std::lround(std::ceil(std::sqrt(node_count)));
   for (ptrdiff_t start = 0; start < node_count; start += group_size) {
     const std::vector<NodeId> group(roster.begin() + start, roster.begin() + std::min(start + group_size, node_count));
-    const NodeId leader = choose_group_leader(group);
-    LeaseAnnouncement announcement{context_.config.id, own_cycle_, context_.map.get_revision(), NodeSet(group)};
-    announcement.summaries = filter_exclusions(own_summaries_, announcement.children);
-    announcement.children.erase(leader);
-    if (!own_summaries_.empty() && !own_summaries_.back().reporters.contains(leader)) router_.probe_link(leader);
-    router_.send_message(leader, std::move(announcement));
+    const NodeSet reserved_leaders = get_reserved_leaders(group);
+    const NodeId leader = choose_group_leader(group, reserved_leaders);
+    if (reserved_leaders.contains(leader) || group.size() > 2 * kRootCount) {
+      announce_cycle(leader, group);
+    } else {
+      for (const NodeId node : group) announce_cycle(node, {node});
+    }
   }
   if (own_summaries_.size() == kLeaseCycleWindow) own_summaries_.erase(own_summaries_.begin());
   own_summaries_.push_back({.cycle = own_cycle_});
 }
 
+void LeaseTree::announce_cycle(NodeId leader, const std::vector<NodeId>& group) {
+  LeaseAnnouncement announcement{context_.config.id, own_cycle_, context_.map.get_revision(), NodeSet(group)};
+  announcement.summaries = filter_exclusions(own_summaries_, announcement.children);
+  announcement.children.erase(leader);
+  if (!own_summaries_.empty() && !own_summaries_.back().reporters.contains(leader)) router_.probe_link(leader);
+  router_.send_message(leader, std::move(announcement));
+}
+
+// Returns the nodes of group that no other tree depends on, so that one failure interrupts only one tree.
+NodeSet LeaseTree::get_reserved_leaders(const std::vector<NodeId>& group) const {
+  const size_t rank = count_better_roots(0) % kRootCount;
+  NodeSet leaders;
+  size_t index = 0;
+  for (const NodeId node : group) {
+    const auto tree = trees_.find(node);
+    const bool is_active_root = tree != trees_.end() && is_active(tree->second);
+    if (node == context_.config.id || (!is_active_root && index++ % kRootCount == rank)) leaders.insert(node);
+  }
+  return leaders;
+}
+
 // The leader stays the same while it reports in time. Otherwise each cycle tries another node.
-NodeId LeaseTree::choose_group_leader(const std::vector<NodeId>& group) const {
-  return std::ranges::min(group, {}, [this](NodeId node) {
+NodeId LeaseTree::choose_group_leader(const std::vector<NodeId>& group, const NodeSet& reserved_leaders) const {
+  return std::ranges::min(group, {}, [&](NodeId node) {
     const bool has_reported = !own_summaries_.empty() && own_summaries_.back().reporters.contains(node);
     return std::tuple(node != context_.config.id, !has_reported, !context_.detector.is_responsive(node),
+                      has_reported && !reserved_leaders.contains(node),
                       hash_node(node, context_.config.id + (has_reported ? 0 : own_cycle_)));
   });
 }

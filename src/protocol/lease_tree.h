@@ -62,10 +62,15 @@ class LeaseTree {
   void send_report(NodeId root, const Tree& tree, LeaseSummary summary);
 
   bool is_root() const { return next_cycle_time_ != kDistantFuture; }
+  bool is_active(const Tree& tree) const {
+    return context_.now - tree.last_announcement_time < 3 * get_cycle_interval();
+  }
   void update_root_role();
   size_t count_better_roots(uint64_t min_cycle) const;
   void start_cycle();
-  NodeId choose_group_leader(const std::vector<NodeId>& group) const;
+  void announce_cycle(NodeId leader, const std::vector<NodeId>& group);
+  NodeSet get_reserved_leaders(const std::vector<NodeId>& group) const;
+  NodeId choose_group_leader(const std::vector<NodeId>& group, const NodeSet& reserved_leaders) const;
   Duration get_cycle_interval() const;
 
   Context& context_;
