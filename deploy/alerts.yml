@@ -1,0 +1,94 @@
+# Prometheus alert rules. Use one scrape job per cluster, with a name that starts with "coblob".
+# docs/operations.md describes the responses.
+groups:
+  - name: coblob
+    rules:
+      - alert: CoblobDataLost
+        expr: max by (job) (coblob_lost_shards) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have no complete replica and answer data_lost."
+
+      - alert: CoblobUnderReplicated
+        expr: min by (job) (coblob_under_replicated_shards and coblob_ready == 1) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have fewer than three replicas. Check etcd and the replica memory."
+
+      - alert: CoblobWritesFailing
+        expr: |
+          sum by (job) (
+            rate(coblob_writes_total{status=~"unavailable|outcome_unknown|out_of_memory|resource_exhausted"}[2m])
+          ) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanize }} writes per second fail."
+
+      - alert: CoblobEtcdUnreachable
+        expr: sum by (job) (rate(coblob_etcd_failures_total[2m])) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Requests to etcd fail. Without etcd, no shard can replace a failed member.
+
+      - alert: CoblobNodeDown
+        expr: up{job=~"coblob.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down, or waits for etcd to start."
+
+      - alert: CoblobNodeNotReady
+        expr: coblob_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready. Its /ready page names the cause."
+
+      - alert: CoblobReplicaMemoryLow
+        expr: coblob_memory_used_bytes{budget="replicas"} / coblob_memory_limit_bytes > 0.85
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of memory.replicas."
+
+      - alert: CoblobPinMemoryFull
+        expr: coblob_memory_used_bytes{budget="pins"} / coblob_memory_limit_bytes > 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Open views of old values fill memory.pins on {{ $labels.instance }}. See coblob status."
+
+      - alert: CoblobSlowPeer
+        expr: max by (job, peer) (coblob_slowest_peer_write_delay_seconds) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes wait for node {{ $labels.peer }} to answer invalidations."
+
+      - alert: CoblobRepeatedFailovers
+        expr: sum by (job) (increase(coblob_takeovers_total[5m])) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Owners are repeatedly suspected. Check the network and the daemons' CPU priority.
+
+      - alert: CoblobHitRatioLow
+        expr: |
+          rate(coblob_cache_misses_total[5m]) > 100
+          and rate(coblob_cache_misses_total[5m]) > 0.02 * rate(coblob_cache_hits_total[5m])
+        for: 15m
+        labels: {severity: info}
+        annotations:
+          summary: "Over 2% of the reads on {{ $labels.instance }} miss. Check memory.cache."
+
+      - alert: CoblobHugePageCoverageLow
+        expr: |
+          coblob_mirror_huge_page_bytes / ignoring (budget) (coblob_memory_used_bytes{budget="total"} > 1e8) < 0.8
+        for: 30m
+        labels: {severity: info}
+        annotations:
+          summary: "Huge pages back {{ $value | humanizePercentage }} of the mirror on {{ $labels.instance }}."

@@ -1,0 +1,113 @@
+"""Start-up, failure and resource use of the coblobd process."""
+
+import os
+import re
+import resource
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from support.commands import BINARY_DIRECTORY, run_coblob
+from support.daemon import get_saved_file, run_failing_daemon
+from support.polling import wait_until
+
+
+def write_config(cluster, directory, settings=None):
+    """Write the config of an additional node of cluster."""
+    description = cluster.read_description()
+    values = {
+        "node.name": "extra",
+        "node.socket": "extra.sock",
+        "node.state_directory": "state",
+        "cluster.expected_node_count": len(description["nodes"]),
+        "memory.total": "64MiB",
+        "peer.listen": "127.0.0.1:0",
+        "admin.listen": "",
+        "etcd.endpoints": [member["url"] for member in description["etcd"]],
+    } | (settings or {})
+    path = directory / "extra.toml"
+    path.write_text("".join(f"{key} = {value!r}\n" for key, value in values.items()))
+    return path
+
+
+@pytest.fixture
+def start_extra_node(cluster):
+    processes = []
+
+    def start_process(**options):
+        command = [BINARY_DIRECTORY / "coblobd", "--config", write_config(cluster, cluster.directory)]
+        processes.append(subprocess.Popen(command, **options))
+        return processes[-1]
+
+    yield start_process
+    for process in processes:
+        process.kill()
+        process.communicate()
+
+
+def check_extra_node_serves(cluster):
+    socket_path = cluster.directory / "extra.sock"
+    wait_until(lambda: run_coblob("status", f"--socket={socket_path}", check=False).returncode == 0, "the extra node")
+    run_coblob("put", f"--socket={socket_path}", "key", "-", input=b"value")
+    assert cluster.run_cli(0, "get", "key").stdout == b"value"
+
+
+@pytest.mark.parametrize("key", ["node.socket", "node.state_directory"])
+def test_second_daemon_cannot_take_the_same_path(shared_cluster, tmp_path, key):
+    path = shared_cluster.get_socket(0) if key == "node.socket" else str(get_saved_file(shared_cluster, 0).parent)
+    error = run_failing_daemon(write_config(shared_cluster, tmp_path, {key: path}))
+    assert error == f"coblobd: another coblobd is using {key} {path}\n"
+    assert shared_cluster.get_status()["phase"] == "serving"
+
+
+def test_port_in_use_is_named(shared_cluster, tmp_path):
+    address = shared_cluster.get_node(0)["peer_address"]
+    for key in ("peer.listen", "admin.listen"):
+        error = run_failing_daemon(write_config(shared_cluster, tmp_path, {key: address}))
+        assert re.search(f"{address}.*Address already in use", error)
+
+
+def test_other_cluster_settings_fail_with_both_values(cluster):
+    error = run_failing_daemon(write_config(cluster, cluster.directory, {"cluster.shard_count": 777}))
+    assert {"40", "777"} <= set(re.findall(r"\d+", error.splitlines()[-1]))
+
+
+def test_start_waits_for_etcd_and_obeys_sigterm(cluster, start_extra_node):
+    cluster.signal_etcd(signal.SIGSTOP)
+    first_process = start_extra_node(stderr=subprocess.PIPE, text=True)
+    assert any("a request to etcd failed" in line for line in first_process.stderr)
+    first_process.terminate()
+    assert first_process.wait(timeout=30) == 0
+
+    assert any(
+        "a request to etcd failed" in line for line in start_extra_node(stderr=subprocess.PIPE, text=True).stderr
+    )
+    cluster.signal_etcd(signal.SIGCONT)
+    check_extra_node_serves(cluster)
+
+
+def test_blocked_log_does_not_block_the_node(cluster, start_extra_node):
+    read_descriptor, write_descriptor = os.pipe2(os.O_NONBLOCK)
+    with open(read_descriptor, "rb"), open(write_descriptor, "wb") as full_pipe:
+        assert os.write(write_descriptor, bytes(1 << 21)) < 1 << 21
+        os.set_blocking(write_descriptor, True)
+        start_extra_node(stderr=full_pipe)
+        check_extra_node_serves(cluster)
+
+
+def test_descriptor_limit_is_raised(cluster, start_extra_node):
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    process = start_extra_node(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (64, hard_limit)))
+    check_extra_node_serves(cluster)
+    assert resource.prlimit(process.pid, resource.RLIMIT_NOFILE) == (hard_limit, hard_limit)
+
+
+def test_only_the_control_thread_has_a_raised_priority(shared_cluster):
+    if "RLIMIT_NICE" in shared_cluster.read_log(0):
+        pytest.skip("raising the priority is not permitted")
+    pid = shared_cluster.get_node(0)["pid"]
+    assert os.getpriority(os.PRIO_PROCESS, pid) == max(-20, os.getpriority(os.PRIO_PROCESS, 0) - 10)
+    thread_ids = {int(path.name) for path in Path(f"/proc/{pid}/task").iterdir()} - {pid}
+    assert min(os.getpriority(os.PRIO_PROCESS, thread_id) for thread_id in thread_ids) >= 0

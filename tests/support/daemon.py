@@ -1,0 +1,46 @@
+"""Access to the files and the process of one node of a Cluster."""
+
+import os
+import random
+
+from support.commands import BINARY_DIRECTORY, run_command
+from support.polling import wait_until
+
+
+def run_failing_daemon(config_path):
+    """Run coblobd, which must exit with code 1, and return its standard error."""
+    result = run_command(BINARY_DIRECTORY / "coblobd", "--config", config_path, check=False, text=True, timeout=60)
+    assert result.returncode == 1, result.stderr
+    return result.stderr
+
+
+def get_saved_file(cluster, index):
+    [state_directory] = cluster.directory.glob(f"data-*/node{index}")
+    return state_directory / "replicas.bin"
+
+
+def send_signal(cluster, index, signal_number):
+    os.kill(cluster.get_node(index)["pid"], signal_number)
+
+
+def wait_for_log(cluster, index, text):
+    wait_until(lambda: text in cluster.read_log(index), f"node {index} to log {text!r}")
+
+
+def wait_for_exit(cluster, index):
+    wait_until(lambda: index not in cluster.get_running_indices(), f"node {index} to exit")
+
+
+def store_blobs(client, seed=0, blob_count=200):
+    """Store empty, small and large values, and return {key: (version, value)}."""
+    generator = random.Random(seed)
+    sizes = [0, 300_000, 2 << 20] + [generator.randrange(20_000) for _ in range(blob_count - 3)]
+    values = {f"blobs/{index}": generator.randbytes(size) for index, size in enumerate(sizes)}
+    return {key: (client.put(key, value), value) for key, value in values.items()}
+
+
+def check_blobs(client, expected_blobs):
+    for key, (version, value) in expected_blobs.items():
+        view = client.get(key)
+        assert view.version == version, key
+        assert bytes(view) == value, key
