@@ -291,6 +291,7 @@ void Reconfigurator::propose_members(ShardId id, const std::vector<NodeId>& node
 
 void Reconfigurator::propose_record(ShardId id, const ShardRecord& record, uint64_t* success_counter) {
   next_proposal_times_[id] = kDistantFuture;
+  if (ShardOwner* owner = table_.find_owner(id)) owner->get_replicator().record_proposal();
   metadata_.swap_shard_record(id, record, [this, id, record, success_counter](bool is_stored) {
     attempts_.erase(id);
     next_proposal_times_[id] =

@@ -13,12 +13,14 @@ Replicator::Replicator(Context& context, Router& router, ShardId shard, Replica&
 void Replicator::start_epoch() {
   const ShardRecord& record = context_.map.get_record(shard_);
   replica_.set_log_epoch(record.epoch);
+  const Time joiner_lease_expiry = std::exchange(first_proposal_time_, std::nullopt).value_or(kDistantPast) +
+                                   subtract_drift(context_.config.cluster.ownership_lease);
   const std::vector<Backup> previous_backups = std::exchange(backups_, {});
   for (const ShardMember& member : record.members) {
     if (member.node == context_.config.id) continue;
     const auto previous = std::ranges::find(previous_backups, member.node, &Backup::node);
     if (previous == previous_backups.end()) {
-      backups_.push_back({member.node, kDistantPast, context_.get_free_replica_bytes()});
+      backups_.push_back({member.node, joiner_lease_expiry, context_.get_free_replica_bytes()});
     } else {
       backups_.push_back({member.node, previous->lease_expiry, previous->free_bytes});
     }

@@ -23,6 +23,9 @@ class Replicator {
   bool has_committed_inherited_entries() const { return replica_.get_commit().index >= last_inherited_index_; }
 
   void record_ownership_grant(NodeId backup, Time expiry, uint64_t free_bytes);
+  // Reports that this node is about to propose the next record. A node that joins by it cannot take over for one
+  // ownership lease (ShardTable::create_replica), which counts as its first grant.
+  void record_proposal() { first_proposal_time_ = first_proposal_time_.value_or(context_.now); }
   bool has_ownership_lease() const;
 
   // Returns the smallest free replica budget among the members.
@@ -51,6 +54,7 @@ class Replicator {
   const NodeId log_source_;
   const uint64_t last_inherited_index_;
   std::vector<Backup> backups_;
+  std::optional<Time> first_proposal_time_;  // In this epoch.
 };
 
 }  // namespace coblob::protocol
