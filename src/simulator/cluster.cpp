@@ -100,17 +100,14 @@ bool Cluster::reports_full_replication(Daemon& daemon) {
   const protocol::NodeStatus status = daemon.get_status();
   return status.phase == protocol::NodePhase::kServing && status.under_replicated_shard_count == 0 &&
          status.lost_shard_count == 0 &&
-         std::ranges::equal(status.shards, assignments_, {}, &protocol::ShardStatus::epoch, &ShardAssignment::epoch);
+         std::ranges::equal(status.shards, assignments_, {}, &protocol::ShardStatus::epoch,
+                            &ShardAssignment::get_epoch);
 }
 
 void Cluster::route_frame(Daemon& sender, NodeId receiver, std::string frame) {
   context.update_digest(as_byte_span(frame));
   if (context.is_tracing()) context.write_trace("n{} -> n{} {}", sender.get_id(), receiver, format_frame(frame));
-  if (!interceptor_ || !interceptor_(sender.get_id(), receiver, frame))
-    transmit_frame(sender, receiver, std::move(frame));
-}
-
-void Cluster::transmit_frame(Daemon& sender, NodeId receiver, std::string frame) {
+  if (interceptor_ && interceptor_(sender.get_id(), receiver, frame)) return;
   Daemon& destination = get_daemon(receiver);
   network.transmit_frame(sender.get_host(), destination.get_host(),
                          [this, &sender, &destination, frame = std::move(frame)]() mutable {
@@ -131,14 +128,15 @@ void Cluster::observe_metadata(const MetadataItem& item) {
   }
   for (const auto& [shard, revision, record] : decode_shard_updates(item)) {
     ShardAssignment& assignment = assignments_.at(shard);
-    if (record.epoch <= assignment.epoch || !record.is_valid()) {
-      return context.report_violation("invalid_record", "{} follows epoch {}", format_metadata(item), assignment.epoch);
+    if (record.epoch <= assignment.get_epoch() || !record.is_valid()) {
+      return context.report_violation("invalid_record", "{} follows epoch {}", format_metadata(item),
+                                      assignment.get_epoch());
     }
     if (record.term == record.epoch) {
       assignment.ownership_start = context.get_time();
-      if (assignment.epoch != 0) ++context.coverage.owner_changes;
+      if (assignment.get_epoch() != 0) ++context.coverage.owner_changes;
     }
-    assignment.epoch = record.epoch;
+    assignment.update = {shard, revision, record};
     assignment.members = record.get_nodes();
   }
 }

@@ -15,9 +15,11 @@ enum class CrashKind : uint8_t {
 
 // The current record of a shard in etcd.
 struct ShardAssignment {
-  Epoch epoch = 0;
-  std::vector<NodeId> members;  // The owner is first.
+  protocol::ShardUpdate update;
+  std::vector<NodeId> members;  // The owner is first. Empty until the cluster is created.
   TrueTime ownership_start{};
+
+  Epoch get_epoch() const { return update.record.epoch; }
 };
 
 // The name and the address of the daemons on host.
@@ -65,8 +67,6 @@ class Cluster {
   bool reports_full_replication(Daemon& daemon);
 
   void set_frame_interceptor(FrameInterceptor interceptor) { interceptor_ = std::move(interceptor); }
-  // Bypasses the interceptor.
-  void transmit_frame(Daemon& sender, NodeId receiver, std::string frame);
 
   // Called by Daemon.
   void route_frame(Daemon& sender, NodeId receiver, std::string frame);

@@ -61,6 +61,8 @@ void Context::set_violation(std::string_view kind, std::string_view description)
   violation_ = {std::string(kind), fmt::format("at {:.6f} s: {}", to_seconds(get_time()), description)};
 }
 
+void print_trace_line(TrueTime time, std::string_view line) { fmt::print("{:10.6f} {}\n", to_seconds(time), line); }
+
 std::string format_version(Version version) {
   return fmt::format("{}.{}", version >> kVersionSequenceBits, version & (make_version(1, 0) - 1));
 }

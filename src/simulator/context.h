@@ -30,6 +30,9 @@ struct Coverage {
 // Receives each line of the trace. Empty when tracing is off.
 using TraceSink = std::function<void(TrueTime, std::string_view)>;
 
+// Prints to standard output.
+void print_trace_line(TrueTime time, std::string_view line);
+
 inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 // What all parts of one simulation share.

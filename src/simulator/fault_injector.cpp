@@ -148,7 +148,7 @@ void FaultInjector::start_metadata_outage(HostIndex host, Duration duration) {
 void FaultInjector::remove_host(Daemon& daemon) {
   if (std::ranges::count(hosts_, true, &HostPlan::is_in_cluster) <= kMinHostCount) return;
   // Until the cluster exists, it needs all the expected nodes.
-  if (cluster_.get_assignment(0).epoch == 0) return;
+  if (cluster_.get_assignment(0).members.empty()) return;
   hosts_[daemon.get_host()].is_in_cluster = false;
   if (random_.draw_bool(0.4)) crash_daemon(daemon, {});
   if (daemon.is_running()) drain_daemon(daemon, {});
@@ -190,6 +190,10 @@ void FaultInjector::restart_host(HostIndex host) {
     if (random_.draw_bool(0.8)) cluster_.restore_old_saved_file(host);
   }
   cluster_.start_daemon(host);
+}
+
+void FaultInjector::add_all_hosts() {
+  for (HostPlan& host : hosts_) host.is_in_cluster = true;
 }
 
 void FaultInjector::stop_faults() {

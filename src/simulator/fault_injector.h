@@ -20,6 +20,8 @@ class FaultInjector {
   Daemon* draw_daemon();
   // Ends all faults, and restarts every host that has not left the cluster.
   void stop_faults();
+  // Adds capacity, as an operator does when no node has room for a replica.
+  void add_all_hosts();
 
   // True if there were more crashes than P1 permits.
   bool has_exceeded_crash_budget() const { return has_exceeded_crash_budget_; }

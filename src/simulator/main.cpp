@@ -68,7 +68,7 @@ SimulationResult run_single_seed(const Options& options) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   const TraceFilter filter(config, options.key, options.shard);
   return run_simulation(config, [&](TrueTime time, std::string_view line) {
-    if (filter.accepts_line(line)) fmt::print("{:10.6f} {}\n", to_seconds(time), line);
+    if (filter.accepts_line(line)) print_trace_line(time, line);
   });
 }
 

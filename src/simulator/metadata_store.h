@@ -19,6 +19,9 @@ class MetadataStore {
   void read_changes(HostIndex host, Revision since_revision, ReadCallback callback);
   void swap_item(HostIndex host, MetadataItem item, SwapCallback callback);
 
+  // Runs the transaction now and returns the state of its key.
+  MetadataItem apply_swap(const MetadataItem& item);
+
   // Requests of host fail for duration from now. A zero duration ends the outage.
   void set_outage(HostIndex host, Duration duration) { hosts_[host].outage_end = context_.get_time() + duration; }
   // Reads of host return no revision above limit. nullopt removes the limit.
@@ -35,7 +38,6 @@ class MetadataStore {
   void schedule_transfer(Scheduler::Action action);
   void schedule_timeout(Scheduler::Action action);
   MetadataChanges collect_changes(Revision since_revision, Revision revision) const;
-  MetadataItem apply_swap(const MetadataItem& item);
 
   Context& context_;
   ChangeObserver observer_;

@@ -6,6 +6,8 @@
 namespace coblob::simulator {
 namespace {
 
+constexpr std::string_view kShardKeyPrefix = "shards/";
+
 template <typename T>
 T decode_or_throw(std::string_view bytes) {
   std::optional<T> object = decode_object<T>(as_byte_span(bytes));
@@ -22,8 +24,8 @@ Record decode_record(const MetadataItem& item) {
 }  // namespace
 
 std::vector<protocol::ShardUpdate> decode_shard_updates(const MetadataItem& item) {
-  if (constexpr std::string_view kPrefix = "shards/"; item.key.starts_with(kPrefix)) {
-    const auto shard = static_cast<ShardId>(std::stoul(item.key.substr(kPrefix.size())));
+  if (item.key.starts_with(kShardKeyPrefix)) {
+    const auto shard = static_cast<ShardId>(std::stoul(item.key.substr(kShardKeyPrefix.size())));
     return {{shard, item.revision, decode_record<protocol::ShardRecord>(item)}};
   }
   if (item.key != "cluster") return {};
@@ -31,6 +33,11 @@ std::vector<protocol::ShardUpdate> decode_shard_updates(const MetadataItem& item
   map.set_shard_listener([](ShardId /*shard*/, const protocol::ShardRecord& /*previous*/) {});
   map.apply_cluster(decode_record<protocol::ClusterRecord>(item));
   return map.get_shards();
+}
+
+MetadataItem encode_shard_swap(const protocol::ShardUpdate& update) {
+  return {fmt::format("{}{}", kShardKeyPrefix, update.shard),
+          encode_object(protocol::kRecordFormatVersion) + encode_object(update.record), update.revision};
 }
 
 std::optional<protocol::NodeRecord> decode_node_record(const MetadataItem& item) {

@@ -55,9 +55,12 @@ class Simulation {
   void check_recovery() {
     // The cluster cannot tell a host that stays silent from a partition, so it may need the operator's confirmation.
     const bool may_lose_data = injector_.has_exceeded_crash_budget();
-    if ((may_lose_data || injector_.has_destroyed_host()) && !recovery_.poll_full_replication(kOperatorDelay)) {
+    const bool has_small_memory = context_.config.has_small_memory();
+    if ((may_lose_data || has_small_memory || injector_.has_destroyed_host()) &&
+        !recovery_.poll_full_replication(kOperatorDelay)) {
       stop_workload();
-      recovery_.accept_data_loss(may_lose_data);
+      if (has_small_memory) injector_.add_all_hosts();
+      if (may_lose_data || injector_.has_destroyed_host()) recovery_.accept_data_loss(may_lose_data);
     }
     recovery_.wait_for_full_replication();
     stop_workload();

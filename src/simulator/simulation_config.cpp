@@ -98,8 +98,7 @@ void draw_faults(Random& random, SimulationConfig& config) {
   if (config.profile == Profile::kExcessCrashes)
     config.fault_kinds.insert(config.fault_kinds.end(), 5, FaultKind::kCrash);
   // A cluster whose memory is full needs all its nodes to restore three copies.
-  if (config.node.replica_bytes < protocol::NodeConfig().replica_bytes)
-    std::erase(config.fault_kinds, FaultKind::kLeave);
+  if (config.has_small_memory()) std::erase(config.fault_kinds, FaultKind::kLeave);
   config.has_startup_faults = random.draw_bool(0.1);
   config.max_fault_interval = random.draw_element<Duration>({300ms, 800ms, 2s});
   config.max_fault_duration = random.draw_element<Duration>({500ms, 1500ms, 3s});

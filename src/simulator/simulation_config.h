@@ -91,6 +91,8 @@ struct SimulationConfig {
   Duration fault_phase_duration = 5s;
   Duration max_fault_interval = 1s;
   Duration max_fault_duration = 2s;
+
+  bool has_small_memory() const { return node.replica_bytes < protocol::NodeConfig().replica_bytes; }
 };
 
 SimulationConfig generate_config(uint64_t seed);

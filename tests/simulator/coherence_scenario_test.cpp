@@ -1,0 +1,185 @@
+// Races between fetches, invalidations, leases and write replies. mutations.toml names the rule that each one tests.
+#include "scenario.h"
+
+namespace coblob::simulator {
+namespace {
+
+using namespace protocol;
+
+class CoherenceScenario : public Scenario {
+ protected:
+  // Delays a fill until request has been acknowledged and a second read has started.
+  void race_fill_with_write(const ClientWrite& request) {
+    MessageHold& fills = hold_messages<FetchReply>(owner_, reader_);
+    start_read(reader_);
+    const Version version = write_key(writer_, request);
+    const auto second_read = start_read(reader_);
+    fills.release_messages();
+    EXPECT_EQ(second_read.wait_for_outcome().version, version);
+    get_daemon(reader_).get_cache().evict_entry(0);
+  }
+
+  void expect_reader_sees(const Future<WriteOutcome>& write) {
+    const Version version = finish_write(write);
+    EXPECT_EQ(read_version(reader_), version);
+  }
+
+  bool has_reader_lease() { return get_daemon(reader_).get_cache().has_lease(0); }
+};
+
+TEST_F(CoherenceScenario, ReconnectedSharerIsInvalidated) {
+  start_with_cached_value();
+  partition_nodes({reader_}, 100ms);
+  expect_reader_sees(start_write(writer_));
+  expect_reader_sees(start_write(writer_));
+}
+
+TEST_F(CoherenceScenario, FillThatRacesAnInvalidationIsNotCached) {
+  start_cluster();
+  for (const ClientWrite& request : {ClientWrite(), ClientWrite(), kDelete}) race_fill_with_write(request);
+}
+
+TEST_F(CoherenceScenario, LateWriteReplyDoesNotHideANewerWrite) {
+  start_cluster();
+  MessageHold& replies = hold_messages<WriteReply>(owner_, reader_);
+  const auto first_write = start_write(reader_);
+  const Version second_version = write_key(writer_);
+  replies.release_messages();
+  finish_write(first_write);
+  EXPECT_EQ(read_version(reader_), second_version);
+  expect_reader_sees(start_write(writer_));
+}
+
+TEST_F(CoherenceScenario, LostInvalidationIsResentWithinTheLease) {
+  start_with_cached_value();
+  MessageHold& invalidations = hold_messages<Invalidation>(owner_, reader_);
+  const auto write = start_write(writer_);
+  invalidations.stop_holding();
+  EXPECT_FALSE(write.is_ready());
+  expect_reader_sees(write);
+  EXPECT_TRUE(has_reader_lease());
+}
+
+TEST_F(CoherenceScenario, WritesOutwaitTheLeaseOfASharerThatNeverAnswers) {
+  start_with_cached_value();
+  hold_messages<Invalidation>(owner_, reader_);
+  const TrueTime start_time = get_time();
+  start_write(writer_);
+  expect_reader_sees(start_write(writer_));
+  EXPECT_LT(get_time() - start_time, 2 * config_.node.cluster.cache_lease);
+  run_for(1s);
+  EXPECT_TRUE(has_reader_lease());
+}
+
+TEST_F(CoherenceScenario, DirectoryEvictionInvalidates) {
+  config_.node.max_directory_entries = 1;
+  config_.keys = {"a", "b", "c", "d"};
+  start_cluster();
+  for (KeyIndex key = 0; key < config_.keys.size(); ++key) read_version(reader_, {.key = key});
+  for (KeyIndex key = 0; key < config_.keys.size(); ++key) {
+    const Version version = write_key(writer_, {.key = key});
+    EXPECT_EQ(read_version(reader_, {.key = key}), version);
+  }
+}
+
+TEST_F(CoherenceScenario, WriteDoesNotWaitForLongEndedSharers) {
+  start_with_cached_value();
+  for (int count = 0; count < 20; ++count) {
+    restart_node(cluster_->find_running_daemon(get_daemon(reader_).get_host())->get_id());
+    run_for(1s);
+    read_version(reader_);
+  }
+  const auto write = start_write(writer_);
+  run_for(50ms);
+  EXPECT_TRUE(write.is_ready());
+}
+
+TEST_F(CoherenceScenario, PausedSharerDoesNotRevalidateItsOldCopy) {
+  start_with_cached_value();
+  get_daemon(reader_).get_loop().pause_now(10s);
+  const TrueTime start_time = get_time();
+  const Version version = write_key(writer_);
+  EXPECT_LT(get_time() - start_time, config_.node.cluster.cache_lease + 200ms);
+  run_for(11s);
+  EXPECT_EQ(read_version(reader_), version);
+}
+
+TEST_F(CoherenceScenario, ReadWithoutALeaseReplacesTheOldCopy) {
+  const Version old_version = start_with_cached_value();
+  MessageHold& grants = hold_messages<LeaseAnnouncement>(kAnyNode, reader_);
+  MessageHold& reports = hold_messages<LeaseReport>(kAnyNode, reader_);
+  hold_messages<Invalidation>(owner_, reader_);
+  ASSERT_TRUE(cluster_->context.run_until([this] { return !has_reader_lease(); }, 1s));
+  start_write(writer_);
+  EXPECT_GT(read_version(reader_), old_version);
+  reports.stop_holding();
+  grants.release_messages();
+  EXPECT_TRUE(has_reader_lease());
+  EXPECT_GT(read_version(reader_), old_version);
+}
+
+TEST_F(CoherenceScenario, RestartDoesNotAnswerForTheOldIncarnation) {
+  config_.node.cluster.cache_lease = 2s;
+  start_with_cached_value();
+  restart_node(reader_);
+  expect_reader_sees(start_write(writer_));
+}
+
+TEST_F(CoherenceScenario, LateAnswerDoesNotSettleANewerRound) {
+  config_.node.refill = true;
+  start_with_cached_value();
+  MessageHold& answers = hold_messages<InvalidationAnswer>(reader_, owner_);
+  start_write(writer_);
+  hold_messages<Invalidation>(owner_, reader_);
+  const auto write = start_write(writer_);
+  answers.release_messages();
+  expect_reader_sees(write);
+}
+
+TEST_F(CoherenceScenario, ResentInvalidationIsAnsweredWithKept) {
+  config_.node.refill = true;
+  start_with_cached_value();
+  MessageHold& answers = hold_messages<InvalidationAnswer>(reader_, owner_);
+  const auto write = start_write(writer_);
+  answers.wait_for_message();
+  answers.stop_holding();
+  finish_write(write);
+  expect_reader_sees(start_write(writer_));
+}
+
+TEST_F(CoherenceScenario, ReplyToAnEarlierFetchAttemptIsDiscarded) {
+  start_cluster();
+  MessageHold& fills = hold_messages<FetchReply>(owner_, reader_);
+  start_read(reader_);
+  const Version version = write_key(writer_);
+  MessageHold& retries = hold_messages<FetchRequest>(reader_, owner_);
+  retries.wait_for_message();
+  fills.release_messages();
+  retries.release_messages();
+  EXPECT_EQ(read_version(reader_), version);
+}
+
+TEST_F(CoherenceScenario, LinearizableReadWaitsUntilTheNewestVersionSettles) {
+  start_with_cached_value();
+  hold_messages<Invalidation>(owner_, reader_);
+  const auto write = start_write(writer_);
+  const Version published_version = read_version(writer_);
+  const auto read = start_read(writer_, {.is_linearizable = true});
+  EXPECT_FALSE(read.is_ready());
+  EXPECT_EQ(read.wait_for_outcome().version, published_version);
+  EXPECT_EQ(finish_write(write), published_version);
+}
+
+TEST_F(CoherenceScenario, RetryAfterALostReplyIsNotAppliedAgain) {
+  start_cluster();
+  MessageHold& replies = hold_messages<WriteReply>(owner_, writer_);
+  const auto first_write = start_write(writer_);
+  replies.wait_for_message();
+  replies.stop_holding();
+  const Version second_version = write_key(reader_);
+  EXPECT_LT(finish_write(first_write), second_version);
+  EXPECT_EQ(read_version(reader_), second_version);
+}
+
+}  // namespace
+}  // namespace coblob::simulator

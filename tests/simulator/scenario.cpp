@@ -1,0 +1,135 @@
+#include "scenario.h"
+
+#include <algorithm>
+
+#include "simulator/recovery_checks.h"
+
+namespace coblob::simulator {
+
+void deliver_message(Cluster& cluster, const RoutedMessage& routed) {
+  cluster.get_daemon(routed.destination).deliver_frame(routed.origin, encode_object(routed.message));
+}
+
+bool MessageHold::intercept_message(const RoutedMessage& message) {
+  if (!predicate_ || !predicate_(message)) return false;
+  messages_.push_back(message);
+  return true;
+}
+
+void MessageHold::wait_for_message() {
+  EXPECT_TRUE(cluster_.context.run_until([this] { return !messages_.empty(); }, 1s));
+}
+
+void MessageHold::deliver_first_message() {
+  ASSERT_FALSE(messages_.empty());
+  deliver_message(cluster_, messages_.front());
+}
+
+void MessageHold::release_messages() {
+  EXPECT_FALSE(messages_.empty());
+  stop_holding();
+  for (const RoutedMessage& message : messages_) deliver_message(cluster_, message);
+}
+
+Scenario::Scenario() {
+  config_.initial_host_count = config_.max_host_count = config_.failure_domain_count = 9;
+  config_.node.expected_node_count = config_.initial_host_count;
+  config_.node.cluster.shard_count = 1;
+  config_.node.refill = false;
+  config_.keys = {"k"};
+}
+
+void Scenario::TearDown() {
+  cluster_->checker.check_histories();
+  if (const auto& violation = cluster_->context.get_violation())
+    FAIL() << violation->kind << " " << violation->description;
+}
+
+void Scenario::start_cluster() {
+  const bool is_tracing = std::getenv("COBLOB_SIMULATOR_TRACE") != nullptr;
+  cluster_ = std::make_unique<Cluster>(config_, is_tracing ? print_trace_line : TraceSink());
+  cluster_->set_frame_interceptor([this](NodeId sender, NodeId receiver, const std::string& frame) {
+    const RoutedMessage message = decode_frame(sender, receiver, frame);
+    return std::ranges::any_of(holds_, [&](MessageHold& hold) { return hold.intercept_message(message); });
+  });
+  protocol::NodeSet nodes;
+  for (HostIndex host = 0; host < config_.initial_host_count; ++host) {
+    nodes.insert(cluster_->start_daemon(host).get_id());
+    clients_.emplace_back(*cluster_, host);
+  }
+  RecoveryChecks(*cluster_).wait_for_full_replication();
+  run_for(2 * config_.node.cluster.cache_lease);
+
+  const std::vector<NodeId> members = get_record().get_nodes();
+  const std::vector<NodeId> others = (nodes - protocol::NodeSet(members)).to_vector();
+  owner_ = members.at(0);
+  first_backup_ = members.at(1);
+  second_backup_ = members.at(2);
+  writer_ = others.at(0);
+  reader_ = others.at(1);
+  spares_.assign(others.begin() + 2, others.end());
+}
+
+Version Scenario::start_with_cached_value() {
+  start_cluster();
+  const Version version = write_key(writer_);
+  EXPECT_EQ(read_version(reader_), version);
+  EXPECT_NE(get_daemon(reader_).get_cache().find_readable_entry(0), nullptr);
+  return version;
+}
+
+Future<WriteOutcome> Scenario::start_write(NodeId node, const ClientWrite& request) {
+  Future<WriteOutcome> future(cluster_->context);
+  clients_[get_daemon(node).get_host()].write_key(request, future.get_callback());
+  run_for(kStepDuration);
+  return future;
+}
+
+Future<ReadOutcome> Scenario::start_read(NodeId node, const ClientRead& request) {
+  Future<ReadOutcome> future(cluster_->context);
+  clients_[get_daemon(node).get_host()].read_key(request, future.get_callback());
+  run_for(kStepDuration);
+  return future;
+}
+
+Version Scenario::finish_write(const Future<WriteOutcome>& write) {
+  const WriteOutcome outcome = write.wait_for_outcome();
+  EXPECT_STREQ(get_status_name(outcome.status), "ok");
+  return outcome.version;
+}
+
+Version Scenario::read_version(NodeId node, const ClientRead& request) {
+  const ReadOutcome outcome = start_read(node, request).wait_for_outcome();
+  EXPECT_TRUE(is_answered(outcome.status)) << get_status_name(outcome.status);
+  return outcome.version;
+}
+
+void Scenario::restart_node(NodeId node) {
+  crash_node(node);
+  cluster_->start_daemon(get_daemon(node).get_host());
+}
+
+void Scenario::partition_nodes(const std::vector<NodeId>& nodes, Duration duration) {
+  for (const Daemon* other : cluster_->get_running_daemons()) {
+    if (std::ranges::count(nodes, other->get_id()) != 0) continue;
+    for (const NodeId node : nodes) {
+      cluster_->network.cut_link(get_daemon(node).get_host(), other->get_host(), duration);
+      cluster_->network.cut_link(other->get_host(), get_daemon(node).get_host(), duration);
+    }
+  }
+}
+
+void Scenario::set_etcd_reachable(bool is_reachable) {
+  for (HostIndex host = 0; host < config_.max_host_count; ++host)
+    cluster_->metadata.set_outage(host, is_reachable ? 0h : 1h);
+}
+
+protocol::ShardUpdate Scenario::store_record(const protocol::ShardRecord& record) {
+  const protocol::ShardUpdate& current = cluster_->get_assignment(0).update;
+  cluster_->metadata.apply_swap(encode_shard_swap({0, current.revision, record}));
+  deliver_message(*cluster_, {writer_, record.get_owner(), current});
+  run_for(kStepDuration);
+  return current;
+}
+
+}  // namespace coblob::simulator
