@@ -25,7 +25,7 @@ function(add_stress_mutant name original replacement)
   set_tests_properties(${name} PROPERTIES PASS_REGULAR_EXPRESSION "VIOLATION")
 endfunction()
 
-add_stress_mutant(mirror_stress_without_version_check "slot->state.load() != state" "false")
+add_stress_mutant(mirror_stress_without_version_check "slot->state.load() != state" "slot == nullptr")
 add_stress_mutant(mirror_stress_without_pin "(expected, location)" "(expected, std::min(location, kEmptyLocation))")
 
 find_package(benchmark REQUIRED)
