@@ -10,4 +10,4 @@ add_library(coblob_bench STATIC
   worker.cpp worker_pool.cpp workload.cpp workload_override.cpp writer.cpp)
 target_link_libraries(coblob_bench
   PUBLIC coblob_cluster absl::flat_hash_map absl::flat_hash_set CLI11::CLI11 fmt::fmt nlohmann_json::nlohmann_json
-  PRIVATE $<TARGET_NAME_IF_EXISTS:coblob_static> absl::strings Threads::Threads)
+  PRIVATE coblob_static absl::strings Threads::Threads)

@@ -43,7 +43,7 @@ cluster::ClusterOptions make_cluster_options(const Workload& workload, const Opt
     return is_link_fault(fault.kind) || is_isolation_fault(fault.kind);
   };
   return {.node_count = workload.node_count,
-          .memory_bytes = memory.get_total(),
+          .memory_bytes = 0,
           .config_overrides = std::move(overrides),
           .use_tls = options.use_tls,
           .use_network_namespaces = std::ranges::any_of(workload.faults, drops_packets),
