@@ -1,9 +1,11 @@
 #include "client/staging_area.h"
 
 #include <fcntl.h>
+#include <linux/mman.h>
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <cstring>
 #include <random>
 
 #include "ipc/memory_file.h"
@@ -14,6 +16,7 @@ namespace {
 
 constexpr size_t kHeaderSize = 64;
 constexpr uint64_t kUntrimmedSize = uint64_t{1} << 20;
+constexpr size_t kMinHugeValueSize = 2 * kHugePageSize;
 constexpr Duration kTrimDelay = std::chrono::seconds(5);
 
 size_t get_extent_size(size_t value_size) { return round_up(kHeaderSize + value_size, getpagesize()); }
@@ -82,10 +85,31 @@ std::span<std::byte> StagingExtent::get_bytes() const {
 ipc::StagedValue StagingExtent::get_reference() const { return {offset_ + kHeaderSize, value_size_, get_token()}; }
 
 std::error_code StagingExtent::write_value(ByteSpan value) {
-  return ipc::write_file_range(area_->get_descriptor(), offset_ + kHeaderSize, value);
+  if (value_size_ < kMinHugeValueSize)
+    return ipc::write_file_range(area_->get_descriptor(), offset_ + kHeaderSize, value);
+  const std::error_code error = populate_pages();
+  if (!error) std::memcpy(get_bytes().data(), value.data(), value.size());
+  return error;
+}
+
+// Huge pages are allocated and read twice as fast; see journal/large-value-staging.md. A failure only costs time.
+void StagingExtent::allocate_huge_pages() {
+  std::byte* const begin = area_->mapping_.data() + round_up(offset_, kHugePageSize);
+  std::byte* const end = area_->mapping_.data() + round_down(offset_ + get_extent_size(value_size_), kHugePageSize);
+  bool has_new_pages = false;
+  for (std::byte* huge_page = begin; huge_page < end; huge_page += kHugePageSize) {
+    // MADV_COLLAPSE needs one existing page. The first one may exist only because it holds a token.
+    std::byte* const page = huge_page + kHugePageSize / 2;
+    unsigned char residency = 0;
+    if (mincore(page, 1, &residency) == 0 && (residency & 1) != 0) continue;
+    madvise(page, 1, MADV_POPULATE_WRITE);
+    has_new_pages = true;
+  }
+  if (has_new_pages) madvise(begin, end - begin, MADV_COLLAPSE);
 }
 
 std::error_code StagingExtent::populate_pages() {
+  if (value_size_ >= kMinHugeValueSize) allocate_huge_pages();
   if (madvise(area_->mapping_.data() + offset_, get_extent_size(value_size_), MADV_POPULATE_WRITE) == 0) return {};
   return {errno, std::generic_category()};
 }

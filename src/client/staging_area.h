@@ -64,6 +64,7 @@ class StagingExtent {
 
  private:
   std::atomic_ref<uint64_t> get_token() const;
+  void allocate_huge_pages();
 
   std::shared_ptr<StagingArea> area_;
   uint64_t offset_;
