@@ -1,0 +1,58 @@
+import json
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support.commands import BUILD_DIRECTORY, run_command
+
+NOBODY_ID = 65534
+
+
+@pytest.fixture
+def public_directory():
+    """Unlike tmp_path, other users can reach it."""
+    with tempfile.TemporaryDirectory(prefix="coblob-package-") as directory:
+        os.chmod(directory, 0o755)
+        yield Path(directory)
+
+
+def test_separate_project_builds_with_cmake_and_pkg_config(shared_cluster, tmp_path):
+    prefix, build_directory = tmp_path / "prefix", tmp_path / "build"
+    source_directory = shutil.copytree(Path(__file__).parent / "consumer", tmp_path / "source")
+    run_command("cmake", "--install", BUILD_DIRECTORY, "--prefix", prefix)
+    (library,) = prefix.rglob("libcoblob.so")
+
+    run_command("cmake", "-G", "Ninja", "-S", source_directory, "-B", build_directory, f"-DCMAKE_PREFIX_PATH={prefix}")
+    run_command("cmake", "--build", build_directory)
+    run_command(build_directory / "put_blob", env=shared_cluster.make_environment(0))
+
+    environment = shared_cluster.make_environment(1)
+    environment |= {"PKG_CONFIG_PATH": library.parent / "pkgconfig", "LD_LIBRARY_PATH": library.parent}
+    flags = run_command("pkg-config", "--cflags", "--libs", "coblob", env=environment).stdout.split()
+    run_command("cc", "-std=c99", "-Wall", "-Werror", source_directory / "get_blob.c", *flags, cwd=tmp_path)
+    assert run_command(tmp_path / "a.out", env=environment).stdout == b"written in C++"
+
+
+def test_debian_package_runs_a_workload_without_privileges(public_directory):
+    run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", public_directory)
+    (package,) = public_directory.glob("coblob_*.deb")
+    assert "libssl3" in run_command("dpkg-deb", "--field", package, "Depends", text=True).stdout
+    run_command("dpkg-deb", "--extract", package, public_directory)
+    prefix = public_directory / "usr"
+    assert "LimitNICE=" in (prefix / "lib/systemd/system/coblobd.service").read_text()
+
+    output_directory = public_directory / "output"
+    output_directory.mkdir()
+    credentials = {}
+    if os.geteuid() == 0:
+        os.chown(output_directory, NOBODY_ID, NOBODY_ID)
+        credentials = {"user": NOBODY_ID, "group": NOBODY_ID, "extra_groups": []}
+    command = [prefix / "bin/coblob", "bench", prefix / "share/coblob/workloads/demo.toml", "--report=report.json"]
+    run_command(*command, cwd=output_directory, env={"PATH": os.defpath}, **credentials)
+    report = json.loads((output_directory / "report.json").read_text())
+    assert report["violation_count"] == report["writes"]["error_count"] == 0
+    assert report["reads"]["count"] > 0
+    assert report["writes"]["count"] > 0
