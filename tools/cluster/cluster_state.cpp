@@ -18,14 +18,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Network, base_address, base_port, has_namespa
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterOptions, node_count, etcd_member_count, memory_bytes, config_overrides,
                                    use_tls, use_network_namespaces, owner_pid, binary_directory)
 
+namespace {
+
 constexpr const char* kStateFileName = "cluster.json";
+constexpr const char* kBackupFileName = "watchdog.json";
 
-bool ClusterState::is_stored_in(const std::filesystem::path& directory) {
-  return std::filesystem::exists(directory / kStateFileName);
-}
-
-ClusterState ClusterState::load(const std::filesystem::path& directory) {
-  const std::string path = directory / kStateFileName;
+ClusterState parse_state_file(const std::string& path, const std::filesystem::path& directory) {
   std::ifstream stream(path);
   if (!stream) throw_errno("cannot open " + path);
   try {
@@ -40,6 +38,16 @@ ClusterState ClusterState::load(const std::filesystem::path& directory) {
   } catch (const nlohmann::json::exception& error) {
     throw std::runtime_error(fmt::format("{} does not describe a local cluster: {}", path, error.what()));
   }
+}
+
+}  // namespace
+
+bool ClusterState::is_stored_in(const std::filesystem::path& directory) {
+  return std::filesystem::exists(directory / kStateFileName);
+}
+
+ClusterState ClusterState::load(const std::filesystem::path& directory) {
+  return parse_state_file(directory / kStateFileName, directory);
 }
 
 void ClusterState::save() const {
@@ -59,6 +67,7 @@ void ClusterState::save() const {
     const EtcdRecord member = get_etcd_member(index);
     document["etcd"][index].update({{"index", index}, {"url", member.url}, {"log", member.log_path}});
   }
+  std::ofstream(options.directory / kBackupFileName) << document;  // Keeps the inode that StateBackup has open.
   write_text_file(options.directory / kStateFileName, document.dump(2) + "\n");
 }
 
@@ -103,6 +112,15 @@ std::filesystem::path ClusterState::get_socket_directory() const {
   constexpr size_t kMaxDirectorySize = sizeof(sockaddr_un::sun_path) - sizeof("/node999.sock");
   if (options.directory.native().size() <= kMaxDirectorySize) return options.directory;
   return fmt::format("/tmp/coblob-{:x}-{}", network.base_address, network.base_port);
+}
+
+StateBackup::StateBackup(const std::filesystem::path& directory)
+    : directory_(directory), file_(open((directory / kBackupFileName).c_str(), O_RDONLY | O_CLOEXEC)) {
+  if (!file_) throw_errno("cannot open " + (directory / kBackupFileName).string());
+}
+
+ClusterState StateBackup::load() const {
+  return parse_state_file(fmt::format("/proc/self/fd/{}", file_.get()), directory_);
 }
 
 FileDescriptor lock_directory(const std::filesystem::path& directory) {

@@ -34,6 +34,17 @@ struct ClusterState {
   std::filesystem::path get_socket_directory() const;
 };
 
+// Gives the last saved state even after the directory has been deleted.
+class StateBackup {
+ public:
+  explicit StateBackup(const std::filesystem::path& directory);
+  ClusterState load() const;
+
+ private:
+  std::filesystem::path directory_;
+  FileDescriptor file_;
+};
+
 // Excludes other threads and processes from changing the cluster until the descriptor is closed.
 [[nodiscard]] FileDescriptor lock_directory(const std::filesystem::path& directory);
 

@@ -182,12 +182,12 @@ void LocalCluster::destroy() const {
 
 void LocalCluster::destroy_after_exit(pid_t pid) const {
   const ProcessId owner = identify_process(pid);
-  ClusterState state = ClusterState::load(directory_);
+  const StateBackup backup(directory_);
+  while (!wait_for_exit(owner, 1s) && ClusterState::is_stored_in(directory_)) continue;
   try {
-    while (!wait_for_exit(owner, 1s)) state = ClusterState::load(directory_);
     destroy();
   } catch (const std::system_error&) {
-    release_resources(state);  // The directory has been deleted, so only this process still has the process IDs.
+    release_resources(backup.load());
   }
 }
 
