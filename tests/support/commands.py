@@ -3,9 +3,16 @@ import shlex
 import subprocess
 from pathlib import Path
 
+import pytest
+
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("COBLOB_BUILD_DIR", SOURCE_DIRECTORY / "build")).resolve()
 BINARY_DIRECTORY = BUILD_DIRECTORY / "bin"
+
+# Selects the full pause durations and repetition counts, which take too long for CI.
+IS_LONG_RUN = os.environ.get("COBLOB_LONG_TESTS") == "1"
+
+require_root = pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 
 
 def run_command(*arguments, check=True, timeout=300, **options):

@@ -38,11 +38,11 @@ class KeyHistory:
         self._sequence_by_version[version] = self._sequence
         self._acknowledged_version = version
 
-    def read(self, client, previous_version=0):
+    def read(self, client, previous_version=0, timeout=None):
         """Read and check the value, and return its version. previous_version is what client read last."""
         min_version = self._acknowledged_version
         try:
-            view = client.get(self.key)
+            view = client.get(self.key, timeout=timeout)
         except (coblob.NotFoundError, coblob.DataLostError) as error:
             raise AssertionError(f"{self.key}: lost version {min_version}: {error!r}") from None
         version, value = view.version, bytes(view)

@@ -1,0 +1,139 @@
+import os
+import shutil
+import signal
+import subprocess
+import urllib.request
+
+import pytest
+
+from support.cluster import Cluster, get_process_state
+from support.commands import BINARY_DIRECTORY, run_command
+from support.polling import wait_until
+
+
+@pytest.fixture
+def unstarted_cluster(tmp_path):
+    cluster = Cluster(tmp_path / "cluster")
+    yield cluster
+    cluster.destroy()
+
+
+def get_running_pids(description):
+    processes = [*description["nodes"], *description["etcd"], description["watchdog"]]
+    return [process["pid"] for process in processes if get_process_state(f"/proc/{process['pid']}/stat") not in "XZ"]
+
+
+def check_round_trip(cluster, reader_index=1):
+    value = os.urandom(16)
+    cluster.run_cli(0, "put", "key", "-", input=value)
+    assert cluster.run_cli(reader_index, "get", "key").stdout == value
+
+
+def get_error(cluster, *arguments):
+    result = cluster.run_dev(*arguments, check=False)
+    assert result.returncode in (1, 2)
+    return result.stderr
+
+
+def test_restart_add_and_down(start_cluster):
+    cluster = start_cluster(node_count=4)
+    node = cluster.get_node(3)
+    assert b"coblob_" in urllib.request.build_opener(urllib.request.ProxyHandler({})).open(node["metrics_url"]).read()
+    assert "already running" in get_error(cluster, "up", "--detach")
+    assert "still running" in get_error(cluster, "restart", "--node=3")
+    assert "node index 4" in get_error(cluster, "stop", "--node=0", "--node=4")
+    assert "--network-namespaces" in get_error(cluster, "isolate", "--node=0")
+    assert cluster.get_running_indices() == [0, 1, 2, 3]
+
+    os.kill(node["pid"], signal.SIGKILL)
+    cluster.restart_nodes(3)
+    assert cluster.get_node(3)["socket"] == node["socket"]
+    assert cluster.get_node(3)["pid"] == cluster.get_status(3)["pid"] != node["pid"]
+    assert cluster.add_nodes(2) == [4, 5]
+    check_round_trip(cluster, reader_index=5)
+
+    cluster.pause_nodes(0)
+    cluster.run_dev("down")
+    assert not get_running_pids(cluster.read_description())
+    assert "is down" in get_error(cluster, "restart", "--node=0")
+    cluster.start(node_count=3)
+    assert cluster.run_cli(0, "list").stdout == b""
+
+
+def test_directory_with_a_long_path_and_other_files(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.directory /= "long 'name' " * 10
+    (cluster.directory / "data").mkdir(parents=True)
+    (cluster.directory / "data" / "file").write_text("unrelated")
+    cluster.start(node_count=3)
+    check_round_trip(cluster)
+    cluster.run_dev("down")
+    assert not os.path.exists(os.path.dirname(cluster.get_socket(0)))
+    assert (cluster.directory / "data" / "file").read_text() == "unrelated"
+
+
+def test_tls_with_three_etcd_members(start_cluster):
+    cluster = start_cluster(node_count=3, tls=True, etcd_member_count=3)
+    assert [member["url"][:8] for member in cluster.read_description()["etcd"]] == ["https://"] * 3
+    check_round_trip(cluster, reader_index=cluster.add_nodes()[0])
+
+
+def test_network_namespaces_are_removed(start_cluster):
+    cluster = start_cluster(node_count=3, namespaces=True, tls=True)
+    check_round_trip(cluster, reader_index=cluster.add_nodes()[0])
+    assert "coblob_" in cluster.fetch_page(3, "/metrics")
+    prefix = run_command("ip", "netns", "identify", cluster.read_description()["etcd"][0]["pid"]).stdout.strip()
+    assert run_command("ip", "netns", "list").stdout.count(prefix) == 5
+    cluster.run_dev("down")
+    assert prefix not in run_command("ip", "netns", "list").stdout
+
+
+@pytest.mark.parametrize("cause", ["SIGINT", "SIGKILL", "down", "directory_deleted"])
+def test_foreground_cluster_leaves_no_process(unstarted_cluster, cause):
+    cluster = unstarted_cluster
+    command = [BINARY_DIRECTORY / "coblob", "dev", "up", "--dir", cluster.directory, "--nodes=3"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert "3 nodes are ready" in process.stdout.readline()
+            cluster.add_nodes()
+            description = cluster.read_description()
+            assert len(get_running_pids(description)) == 6
+            if cause == "down":
+                cluster.run_dev("down")
+            elif cause == "directory_deleted":
+                shutil.rmtree(cluster.directory, ignore_errors=True)
+            else:
+                process.send_signal(signal.Signals[cause])
+            assert process.wait(60) == (-signal.SIGKILL if cause == "SIGKILL" else 0)
+        finally:
+            process.kill()
+    wait_until(lambda: not get_running_pids(description), "the exit of all processes")
+
+
+@pytest.mark.parametrize(
+    ("option", "expected_text"),
+    [
+        ("--nodes=2", "node count 2"),
+        ("--nodes=1001", "node count 1001"),
+        ("--nodes=-1", "--nodes"),
+        ("--etcd-members=0", "etcd member count 0"),
+        ("--memory=much", "--memory"),
+        ("--memory=1", "memory.total"),
+        ("--set=refill", "SECTION.KEY=VALUE"),
+        ("--set=node.socket=other.sock", "node.socket"),
+        ("--set=protocol.refil=true", "refil"),
+        ("--set=cluster.cache_lease=soon", "soon"),
+    ],
+)
+def test_failed_start_names_its_cause_and_leaves_no_process(unstarted_cluster, option, expected_text):
+    cluster = unstarted_cluster
+    assert expected_text in get_error(cluster, "up", "--detach", option)
+    assert not cluster.directory.exists() or not get_running_pids(cluster.read_description())
+
+
+def test_directory_without_a_cluster(tmp_path):
+    cluster = Cluster(tmp_path)
+    assert "cluster.json: No such file" in get_error(cluster, "down")
+    (tmp_path / "cluster.json").write_text('{"unrelated": 1}')
+    assert "does not describe a local cluster" in get_error(cluster, "up", "--detach")
+    assert cluster.read_description() == {"unrelated": 1}

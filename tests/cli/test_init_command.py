@@ -1,0 +1,90 @@
+import contextlib
+import os
+import random
+import subprocess
+
+import pytest
+import tomllib
+
+from support.commands import BINARY_DIRECTORY, run_coblob, run_command
+from support.polling import wait_until
+
+HOST_OPTIONS = ["--etcd", "etcd.invalid", "--node", "a.invalid", "b.invalid"]
+
+
+def read_config(directory, host):
+    return tomllib.loads((directory / "nodes" / host / "coblobd.toml").read_text())
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def start_process(stack, command, **options):
+    process = stack.enter_context(subprocess.Popen(command, **options))
+    stack.callback(process.kill)
+
+
+def test_written_files_run_a_cluster(tmp_path):
+    subnet = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+    port = random.randrange(10_000, 32_000)
+    hosts = [f"{subnet}.{index}" for index in (1, 2, 3)]
+    settings = ["--set=node.socket=s", "--set=node.state_directory=state", "--set=admin.listen=", "--memory=64MiB"]
+    ports = [f"--peer-port={port}", f"--etcd-port={port + 1}"]
+    run_coblob("init", "--dir", tmp_path, "--node", *hosts, "--etcd", hosts[0], *ports, *settings)
+
+    etcd_directory = tmp_path / "etcd" / hosts[0]
+    lines = (etcd_directory / "etcd.env").read_text().replace("/etc/etcd", str(etcd_directory)).splitlines()
+    environment = dict(line.split("=", 1) for line in lines)
+    environment |= {"ETCD_DATA_DIR": str(etcd_directory / "data"), "PATH": os.environ["PATH"]}
+    sockets = [tmp_path / "nodes" / host / "s" for host in hosts]
+    with contextlib.ExitStack() as stack:
+        start_process(stack, ["etcd"], env=environment)
+        for socket in sockets:
+            start_process(stack, [BINARY_DIRECTORY / "coblobd", "--config", socket.with_name("coblobd.toml")])
+        wait_until(lambda: all(socket.exists() for socket in sockets), "the sockets of the nodes", timeout=60)
+        run_coblob("put", "key", "-", "--socket", sockets[0], "--timeout=60", input=b"value")
+        assert run_coblob("get", "key", "--socket", sockets[2]).stdout == b"value"
+
+
+def test_second_run_adds_nodes_and_changes_no_file(tmp_path):
+    directory = tmp_path / "output"
+    (tmp_path / "hosts").write_bytes(b"\xef\xbb\xbfc.invalid\r\n\r\n2001:db8::1\r\n")
+    run_coblob("init", "--dir", directory, *HOST_OPTIONS, "--node-list", tmp_path / "hosts")
+    assert read_config(directory, "2001:db8::1")["peer"]["listen"] == "[2001:db8::1]:7400"
+    previous_files = read_files(directory)
+
+    assert run_coblob("init", "--dir", directory, *HOST_OPTIONS, check=False).returncode == 1
+    run_coblob("init", "--dir", directory, "--node", "c.invalid", "d.invalid")
+    assert previous_files.items() < read_files(directory).items()
+    config = read_config(directory, "d.invalid")
+    assert config["cluster"]["expected_node_count"] == 4
+    assert config["peer"] == {"listen": "0.0.0.0:7400", "advertise": "d.invalid:7400"}
+    verify_options = ["-CAfile", directory / "ca.crt", "-verify_hostname", "d.invalid", "-x509_strict"]
+    run_command("openssl", "verify", *verify_options, directory / "nodes" / "d.invalid" / "tls.crt")
+    assert {path.stat().st_mode & 0o777 for path in directory.rglob("*.key")} == {0o600}
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_text"),
+    [
+        (HOST_OPTIONS, "at least 3 nodes"),
+        ([*HOST_OPTIONS, "a.invalid"], "given twice"),
+        ([*HOST_OPTIONS, "../c"], '"../c"'),
+        ([*HOST_OPTIONS, "c.invalid:7400"], "not an IP address or a DNS name"),
+        ([*HOST_OPTIONS, "c.invalid", "--set=memory"], "SECTION.KEY=VALUE"),
+        (["--node", "a", "b", "c"], "--etcd"),
+    ],
+)
+def test_bad_input_writes_nothing(tmp_path, arguments, expected_text):
+    result = run_coblob("init", "--dir", tmp_path, *arguments, check=False, text=True)
+    assert result.returncode == 1
+    assert expected_text in result.stderr
+    assert not read_files(tmp_path)
+
+
+def test_existing_key_is_not_overwritten(tmp_path):
+    (tmp_path / "ca.key").write_text("unrelated")
+    result = run_coblob("init", "--dir", tmp_path, *HOST_OPTIONS, "c.invalid", check=False, text=True)
+    assert "not empty" in result.stderr
+    assert read_files(tmp_path) == {tmp_path / "ca.key": b"unrelated"}
