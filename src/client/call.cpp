@@ -47,6 +47,11 @@ size_t Call::get_value_size() const {
   return write != nullptr && write->operation.value ? write->operation.value->size() : 0;
 }
 
+void Call::set_staged_value(std::shared_ptr<StagingExtent> extent) {
+  std::get<ipc::WriteRequest>(request).staged_value = extent->get_reference();
+  staged_value = std::move(extent);
+}
+
 void Call::prepare_attempt(Time now) {
   const Duration remaining = std::max(deadline - now, Duration::zero());
   const Duration timeout = remaining - std::min(remaining / 8, kMaxReplyMargin);

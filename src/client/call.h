@@ -21,8 +21,9 @@ struct Call {
 
   bool is_write() const { return std::holds_alternative<ipc::WriteRequest>(request); }
   size_t get_value_size() const;
+  void set_staged_value(std::shared_ptr<StagingExtent> extent);
 
-  // Sets the timeout and the staged value of the request.
+  // Updates the timeout and the staging token in the request.
   void prepare_attempt(Time now);
   // Records the reply. The Call stays unfinished if a refusal came early enough for another attempt.
   void accept_reply(ipc::Reply reply, Time now);

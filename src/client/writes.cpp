@@ -38,7 +38,7 @@ Result<CallPointer> create_put_call(Core& core, std::string_view key, ByteSpan v
   Result<std::shared_ptr<client::StagingExtent>> extent = core.allocate_extent(value.size());
   if (!extent) return extent.get_outcome();
   if (const std::error_code error = (*extent)->write_value(value)) return make_staging_failure(value.size(), error);
-  (*call)->staged_value = std::move(*extent);
+  (*call)->set_staged_value(std::move(*extent));
   return call;
 }
 
@@ -109,7 +109,7 @@ Outcome Client::publish(std::string_view key, const Buffer& buffer, const WriteO
     return put(key, buffer.bytes_, options);
   }
   const Result<CallPointer> call = create_write_call(key, options);
-  if (call) (*call)->staged_value = buffer.extent_;
+  if (call) (*call)->set_staged_value(buffer.extent_);
   return run_write(*core_, call, options.timeout);
 }
 

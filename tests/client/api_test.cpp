@@ -11,8 +11,9 @@ TEST_F(ApiTest, StoresValuesOfEverySize) {
   for (const size_t size : std::vector<size_t>{0, 1, 512, 32 << 10, (32 << 10) + 1, 512 << 10, 9 * kMebibyte + 3,
                                                select_length(20 * kMebibyte, 256 * kMebibyte)}) {
     const std::string value = make_value(size, size);
-    const Outcome write = client_.put("key", value);
+    const Outcome write = client_.put("key", value, {.ttl = 1h});
     ASSERT_OK(write);
+    EXPECT_STATUS(client_.put("key", value, {.if_absent = true}), Status::kVersionMismatch);
     for (int read_count = 0; read_count < 2; ++read_count) {
       const Result<View> view = client_.get("key");
       ASSERT_OK(view);
@@ -152,7 +153,7 @@ TEST_F(ApiTest, PublishedValueIgnoresLaterChangesOfItsBuffer) {
       const Result<Buffer> buffer = client_.create_buffer(size);
       const std::string value = make_value(size, 7);
       std::memcpy(buffer->data(), value.data(), buffer->size());
-      ASSERT_OK(publisher->publish("key", *buffer));
+      ASSERT_OK(publisher->publish("key", *buffer, {.ttl = 1h}));
       std::memset(buffer->data(), 0, size);
       EXPECT_TRUE(client_.get("key")->get_text() == value);
     }

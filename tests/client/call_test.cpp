@@ -109,7 +109,7 @@ TEST_F(CallTest, TimeoutAndCloseEndUnansweredCalls) {
   EXPECT_STATUS(read.get(), Status::kUnavailable, "closed");
 }
 
-class PermissionTest : public ClientFixture {
+class PermissionTest : public ForkingFixture {
  protected:
   TestDaemon::Options get_daemon_options() const override { return {"660", "61000"}; }
 };

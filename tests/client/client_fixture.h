@@ -195,4 +195,15 @@ class ClientFixture : public ::testing::Test {
   Client client_;
 };
 
+// For tests that use a client in a forked child.
+class ForkingFixture : public ClientFixture {
+ protected:
+  void SetUp() override {
+    ClientFixture::SetUp();
+#ifdef __SANITIZE_THREAD__
+    GTEST_SKIP() << "ThreadSanitizer does not support threads in the child of a process with several threads";
+#endif
+  }
+};
+
 }  // namespace coblob::test

@@ -7,16 +7,13 @@
 
 #include "client_fixture.h"
 
-// ThreadSanitizer otherwise ends a forked child that starts a thread.
-extern "C" const char* __tsan_default_options() { return "die_after_fork=0"; }
-
 namespace coblob::test {
 namespace {
 
-class ProcessTest : public ClientFixture {
+class ProcessTest : public ForkingFixture {
  protected:
   void SetUp() override {
-    ClientFixture::SetUp();
+    ForkingFixture::SetUp();
     ASSERT_OK(client_.put("key", value_));
   }
 

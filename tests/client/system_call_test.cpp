@@ -21,7 +21,7 @@ void forbid_system_calls() {
   ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
 }
 
-class SystemCallTest : public ClientFixture {
+class SystemCallTest : public ForkingFixture {
  protected:
   // Makes a million cached reads of each kind and then reads last_key. Returns the status of waitpid.
   int read_without_system_calls(std::string_view last_key) {
@@ -49,12 +49,7 @@ class SystemCallTest : public ClientFixture {
   }
 };
 
-TEST_F(SystemCallTest, CachedReadsMakeNoSystemCall) {
-#ifdef __SANITIZE_THREAD__
-  GTEST_SKIP() << "the ThreadSanitizer runtime makes system calls";
-#endif
-  EXPECT_EQ(read_without_system_calls("key"), 0);
-}
+TEST_F(SystemCallTest, CachedReadsMakeNoSystemCall) { EXPECT_EQ(read_without_system_calls("key"), 0); }
 
 TEST_F(SystemCallTest, CheckerDetectsAMiss) { EXPECT_EQ(WTERMSIG(read_without_system_calls("uncached")), SIGSYS); }
 
