@@ -40,45 +40,44 @@ Json describe_summary(const Snapshot& snapshot) {
   return summary;
 }
 
-Json describe_element(const protocol::PeerStatus& node) {
-  return {{"id", node.id},
-          {"name", node.name},
-          {"address", node.address},
-          {"failure_domain", node.failure_domain},
-          {"is_responsive", node.is_responsive},
-          {"is_draining", node.is_draining},
-          {"owned_shard_count", node.owned_shard_count},
-          {"replica_count", node.replica_count},
-          {"write_delay_ms", convert_to_milliseconds(node.write_delay)}};
+std::string format_element(const protocol::PeerStatus& node) {
+  return fmt::format(R"({{"id":{},"name":{},"address":{},"failure_domain":{},"is_responsive":{},)"
+                     R"("is_draining":{},"owned_shard_count":{},"replica_count":{},"write_delay_ms":{}}})",
+                     node.id, serialize_json(node.name), serialize_json(node.address),
+                     serialize_json(node.failure_domain), node.is_responsive, node.is_draining, node.owned_shard_count,
+                     node.replica_count, convert_to_milliseconds(node.write_delay));
 }
 
-Json describe_element(const protocol::ShardStatus& shard) {
-  return {{"epoch", shard.epoch},
-          {"members", shard.members},
-          {"is_under_replicated", shard.is_under_replicated},
-          {"is_lost", shard.is_lost}};
+std::string format_element(const protocol::ShardStatus& shard) {
+  return fmt::format(R"({{"epoch":{},"members":[{}],"is_under_replicated":{},"is_lost":{}}})", shard.epoch,
+                     fmt::join(shard.members, ","), shard.is_under_replicated, shard.is_lost);
 }
 
-Json describe_element(const protocol::HotKey& key) {
-  return {{"key", absl::CHexEscape(key.key)}, {"invalidation_count", key.invalidation_count}};
+std::string format_element(const protocol::HotKey& key) {
+  return serialize_json({{"key", absl::CHexEscape(key.key)}, {"invalidation_count", key.invalidation_count}});
 }
 
-Json describe_element(const mirror::KeyStatistics& key) {
-  return {{"key", absl::CHexEscape(key.key)}, {"reads_per_second", key.reads_per_second}};
+std::string format_element(const mirror::KeyStatistics& key) {
+  return serialize_json({{"key", absl::CHexEscape(key.key)}, {"reads_per_second", key.reads_per_second}});
 }
 
-Json describe_element(const mirror::WorkerStatistics& worker) {
-  return {{"pid", worker.process_id},
-          {"hit_count", worker.hit_count},
-          {"pin_count", worker.pin_count},
-          {"pinned_bytes", worker.pinned_bytes},
-          {"retained_bytes", worker.retained_bytes}};
+std::string format_element(const mirror::WorkerStatistics& worker) {
+  return serialize_json({{"pid", worker.process_id},
+                         {"hit_count", worker.hit_count},
+                         {"pin_count", worker.pin_count},
+                         {"pinned_bytes", worker.pinned_bytes},
+                         {"retained_bytes", worker.retained_bytes}});
 }
 
-Json describe_array(const auto& elements) {
-  Json array = Json::array();
-  for (const auto& element : elements) array.push_back(describe_element(element));
-  return array;
+// Adds an array to a serialized object. A JSON tree of thousands of shards would stall the control thread.
+void append_array(std::string& object, std::string_view name, const auto& elements) {
+  object.pop_back();
+  object += fmt::format(R"(,"{}":[)", name);
+  for (const auto& element : elements) {
+    if (object.back() != '[') object += ',';
+    object += format_element(element);
+  }
+  object += "]}";
 }
 
 }  // namespace
@@ -86,13 +85,13 @@ Json describe_array(const auto& elements) {
 std::string format_status_document(const Snapshot& snapshot) {
   std::vector<mirror::WorkerStatistics> workers = snapshot.mirror.workers;
   std::ranges::sort(workers, std::greater(), &mirror::WorkerStatistics::pinned_bytes);
-  Json document = describe_summary(snapshot);
-  document["workers"] = describe_array(workers);
-  document["most_read_keys"] = describe_array(snapshot.mirror.most_read_keys);
-  document["most_invalidated_keys"] = describe_array(snapshot.node.hot_keys);
-  document["nodes"] = describe_array(snapshot.node.nodes);
-  document["shards"] = describe_array(snapshot.node.shards);
-  return serialize_json(document);
+  std::string document = format_status_summary(snapshot);
+  append_array(document, "workers", workers);
+  append_array(document, "most_read_keys", snapshot.mirror.most_read_keys);
+  append_array(document, "most_invalidated_keys", snapshot.node.hot_keys);
+  append_array(document, "nodes", snapshot.node.nodes);
+  append_array(document, "shards", snapshot.node.shards);
+  return document;
 }
 
 std::string format_status_summary(const Snapshot& snapshot) { return serialize_json(describe_summary(snapshot)); }
