@@ -37,10 +37,11 @@ inline ::testing::AssertionResult has_status(const Outcome& outcome, Status stat
 #define EXPECT_STATUS(...) EXPECT_TRUE(::coblob::test::has_status(__VA_ARGS__))
 #define ASSERT_OK(...) ASSERT_TRUE(::coblob::test::has_status(__VA_ARGS__, ::coblob::Status::kOk))
 
-// COBLOB_FULL_TESTS=1 selects the full length of each scenario.
+// COBLOB_LONG_TESTS=1 selects the full length of each scenario.
 template <typename T>
 T select_length(T short_length, std::type_identity_t<T> full_length) {
-  return std::getenv("COBLOB_FULL_TESTS") != nullptr ? full_length : short_length;
+  const char* setting = std::getenv("COBLOB_LONG_TESTS");
+  return setting != nullptr && std::string_view(setting) == "1" ? full_length : short_length;
 }
 
 inline bool wait_until(const std::function<bool()>& condition) {
