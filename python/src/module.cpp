@@ -29,7 +29,7 @@ void close_client(BoundClient& self) {
 void exit_context(nb::pointer_and_handle<BoundClient> self, const nb::args& exception) {
   const std::unique_ptr<BoundClient, void (*)(BoundClient*)> close_guard(
       self.p, [](BoundClient* client) { close_client(*client); });
-  if (exception.size() > 0 && exception[0].is_none() && !self.p->is_closed) self.h.attr("flush")();
+  if (!exception.empty() && exception[0].is_none() && !self.p->is_closed) self.h.attr("flush")();
 }
 
 nb::object run_admin_command(const BoundClient& self, std::string_view command, const Seconds& seconds) {
