@@ -2,9 +2,8 @@
 
 import os
 from datetime import timedelta
-from typing import Any, NamedTuple
 
-from coblob._native import Buffer, Client, PendingWrite, View
+from coblob._native import Buffer, Client, ListEntry, PendingWrite, View
 from coblob.errors import (
     DataLostError,
     Error,
@@ -38,14 +37,6 @@ __all__ = [
     "View",
     "connect",
 ]
-
-
-class ListEntry(NamedTuple):
-    """One result of Client.list. key has the type of the prefix, str or bytes."""
-
-    key: Any
-    version: int
-    size: int
 
 
 def connect(

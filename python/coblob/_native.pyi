@@ -6,7 +6,6 @@ from typing import Any, ClassVar, Protocol, final, overload
 import typing_extensions
 from typing_extensions import Self, Unpack
 
-from coblob import ListEntry
 from coblob._options import DeleteOptions, Key, PutOptions, ReadOptions, Seconds
 
 # Before Python 3.12, NumPy's stubs do not declare the buffer protocol.
@@ -32,6 +31,15 @@ class View:
 class Buffer:
     def __buffer__(self, flags: int, /) -> memoryview: ...
     def __len__(self) -> int: ...
+
+@final
+class ListEntry(tuple[Any, int, int]):
+    @property
+    def key(self) -> Any: ...  # The type of the prefix, str or bytes.
+    @property
+    def version(self) -> int: ...
+    @property
+    def size(self) -> int: ...
 
 @final
 class PendingWrite:

@@ -1,24 +1,19 @@
 """One exception type per status."""
 
 import builtins
-from typing import Any, ClassVar
+from typing import ClassVar
 
 
 class Error(Exception):
     """Base class. A write that raises any subclass but OutcomeUnknownError never takes effect."""
 
     status: ClassVar[str]
-
-    def __init__(self, message: str, key: str | bytes | None = None, version: int = 0) -> None:
-        self.args = (message,)
-        self.key = key
-        self.version = version
+    key: str | bytes | None = None
+    version: int = 0
 
     def __str__(self) -> str:
-        return f"{self.args[0]}" if self.key is None else f"{self.args[0]} (key {self.key[:200]!r})"
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return type(self), self.args, self.__dict__
+        message = Exception.__str__(self)  # KeyError.__str__ would quote it.
+        return message if self.key is None else f"{message} (key {self.key[:200]!r})"
 
 
 class NotFoundError(Error, KeyError):

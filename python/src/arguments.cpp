@@ -79,9 +79,10 @@ BufferExport::BufferExport(nb::handle object, Role role) {
   if (bytes_.size() > kMaxValueSize) {
     throw_invalid_argument(nb::str("value size {} exceeds the limit of {} bytes").format(bytes_.size(), kMaxValueSize));
   }
-  contiguous_copy_ = std::make_unique_for_overwrite<std::byte[]>(bytes_.size());
-  if (PyBuffer_ToContiguous(contiguous_copy_.get(), &buffer_, buffer_.len, 'C') < 0) throw nb::python_error();
-  bytes_ = {contiguous_copy_.get(), bytes_.size()};
+  // NumPy's strided copy is much faster than CPython's generic one.
+  const nb::object source = nb::hasattr(object, "tobytes") ? object.attr("tobytes")() : nb::borrow(object);
+  contiguous_copy_ = steal_or_throw(PyBytes_FromObject(source.ptr()));
+  bytes_ = std::as_writable_bytes(std::span(PyBytes_AS_STRING(contiguous_copy_.ptr()), nb::len(contiguous_copy_)));
 }
 
 }  // namespace coblob::python

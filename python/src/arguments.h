@@ -62,7 +62,7 @@ class BufferExport {
   };
 
   OwnedBuffer buffer_;
-  std::unique_ptr<std::byte[]> contiguous_copy_;
+  nb::object contiguous_copy_;
   std::span<std::byte> bytes_;
 };
 

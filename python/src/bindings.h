@@ -34,7 +34,7 @@ struct BoundClient {
 PyObject* wrap_view(View&& view);
 
 void bind_view(nb::module_& module);
-void bind_reads(nb::class_<BoundClient>& client_class);
+void bind_reads(nb::module_& module, nb::class_<BoundClient>& client_class);
 void bind_writes(nb::module_& module, nb::class_<BoundClient>& client_class);
 
 }  // namespace coblob::python

@@ -1,13 +1,30 @@
 #include "errors.h"
 
+#include <array>
+
 namespace coblob::python {
 
+namespace {
+
+nb::handle get_error_type(Status status) {
+  static std::array<nb::handle, UINT8_MAX + 1> error_types;  // Guarded by the GIL and never released.
+  nb::handle& type = error_types[static_cast<uint8_t>(status)];
+  if (!type) {
+    type = nb::object(nb::module_::import_("coblob.errors").attr("ERROR_TYPES")[get_status_name(status)]).release();
+  }
+  return type;
+}
+
+}  // namespace
+
 void set_error(const Outcome& failure, nb::handle key) {
-  static nb::handle error_types;  // Guarded by the GIL and never released.
-  if (!error_types) error_types = nb::getattr(nb::module_::import_("coblob.errors"), "ERROR_TYPES").release();
-  const nb::object error = error_types[get_status_name(failure.get_status())](
-      nb::steal(PyUnicode_DecodeFSDefault(failure.get_message())), key, failure.get_version());
-  PyErr_SetObject(error.type().ptr(), error.ptr());
+  static const nb::handle key_name = PyUnicode_InternFromString("key");
+  static const nb::handle version_name = PyUnicode_InternFromString("version");
+  const nb::handle type = get_error_type(failure.get_status());
+  const nb::object error = type(steal_or_throw(PyUnicode_DecodeFSDefault(failure.get_message())));
+  error.attr(key_name) = key;
+  error.attr(version_name) = failure.get_version();
+  PyErr_SetObject(type.ptr(), error.ptr());
 }
 
 void throw_error(const Outcome& failure, nb::handle key) {

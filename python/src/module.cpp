@@ -57,7 +57,7 @@ void bind_module(nb::module_& module) {
       .def_prop_ro(
           "miss_count", [](const BoundClient& self) { return self.client.get_miss_count(); },
           "The number of reads that shared memory could not answer.");
-  bind_reads(client_class);
+  bind_reads(module, client_class);
   bind_writes(module, client_class);
 }
 

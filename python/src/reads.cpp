@@ -91,10 +91,26 @@ nb::object wait_for_change(const BoundClient& self, nb::handle key_object, uint6
       call_checked([&] { return self.client.wait_for_change(key.get_bytes(), version, timeout); }, key_object));
 }
 
+PyTypeObject* list_entry_type = nullptr;
+
+void bind_list_entry(nb::module_& module) {
+  static PyStructSequence_Field fields[] = {{"key"}, {"version"}, {"size"}, {}};
+  static PyStructSequence_Desc description = {"coblob.ListEntry", "One result of Client.list.", fields, 3};
+  list_entry_type = PyStructSequence_NewType(&description);
+  module.attr("ListEntry") = steal_or_throw(reinterpret_cast<PyObject*>(list_entry_type)).release();
+}
+
+nb::object convert_entry(const ListEntry& entry, bool is_text_key) {
+  nb::object object = steal_or_throw(PyStructSequence_New(list_entry_type));
+  PyStructSequence_SetItem(object.ptr(), 0, decode_key(entry.key, is_text_key).release().ptr());
+  PyStructSequence_SetItem(object.ptr(), 1, nb::int_(entry.version).release().ptr());
+  PyStructSequence_SetItem(object.ptr(), 2, nb::int_(entry.size).release().ptr());
+  return object;
+}
+
 nb::list list_entries(const BoundClient& self, nb::handle prefix_object, nb::handle start_after,
                       std::optional<size_t> limit, const Seconds& timeout) {
   const Key prefix(prefix_object);
-  const nb::object entry_type = nb::module_::import_("coblob").attr("ListEntry");
   const size_t max_entry_count = limit.value_or(SIZE_MAX);
   ListOptions options{.start_after = std::string(Key(start_after).get_bytes()), .timeout = convert_duration(timeout)};
   nb::list entries;
@@ -102,9 +118,9 @@ nb::list list_entries(const BoundClient& self, nb::handle prefix_object, nb::han
     options.limit = std::min<size_t>(max_entry_count - entries.size(), kMaxListLimit);
     const ListPage page = *call_checked([&] { return self.client.list(prefix.get_bytes(), options); }, prefix_object);
     for (const ListEntry& entry : page.entries) {
-      entries.append(
-          entry_type(decode_key(entry.key, PyUnicode_Check(prefix_object.ptr())), entry.version, entry.size));
+      entries.append(convert_entry(entry, PyUnicode_Check(prefix_object.ptr())));
     }
+    if (PyErr_CheckSignals() < 0) throw nb::python_error();
     if (!page.has_more) break;
     options.start_after = page.entries.back().key;
   }
@@ -113,7 +129,8 @@ nb::list list_entries(const BoundClient& self, nb::handle prefix_object, nb::han
 
 }  // namespace
 
-void bind_reads(nb::class_<BoundClient>& client_class) {
+void bind_reads(nb::module_& module, nb::class_<BoundClient>& client_class) {
+  bind_list_entry(module);
   get_with_options_method = nb::cpp_function(get_with_options, nb::name("get"), nb::is_method(), "key"_a, nb::kw_only(),
                                              "linearizable"_a = false, "min_version"_a = 0, "timeout"_a = nb::none())
                                 .release()

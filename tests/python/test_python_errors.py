@@ -144,6 +144,8 @@ def test_full_store_refuses_writes_and_keeps_data(start_cluster):
 
 @pytest.mark.parametrize("error_type", ERROR_TYPES.values())
 def test_errors_can_be_pickled(error_type):
-    error = pickle.loads(pickle.dumps(error_type("cause", "a\n", 7)))
+    original = error_type("cause")
+    original.key, original.version = "a\n", 7
+    error = pickle.loads(pickle.dumps(original))
     assert (type(error), error.key, error.version, str(error)) == (error_type, "a\n", 7, r"cause (key 'a\n')")
     assert getattr(coblob, error_type.__name__) is error_type

@@ -145,7 +145,7 @@ def test_list_and_delete_prefix_span_pages(client, key):
     client.put(key + "b", b"", timeout=60)
     client.flush(timeout=60)
     assert all(write.done() for write in writes)
-    expected = [coblob.ListEntry(name, write.result(), 3) for name, write in zip(keys, writes, strict=True)]
+    expected = [(name, write.result(), 3) for name, write in zip(keys, writes, strict=True)]
     assert client.list(key + "a/") == expected
     assert client.list(key, start_after=keys[4], limit=3) == expected[5:8]
     assert client.list(key, limit=0) == []
