@@ -15,13 +15,14 @@ if TYPE_CHECKING:
     from numpy.typing import ArrayLike, NDArray
     from typing_extensions import Unpack
 
-    from coblob import Client, View
+    from coblob import Buffer, Client, View
     from coblob._options import Key, PutOptions, ReadOptions
 
 __all__ = ["get_array", "load_array", "put_array"]
 
 _MAGIC = npy_format.magic(1, 0)
-_PREAMBLE = struct.Struct(f"<{len(_MAGIC)}sH")  # The magic string and the size of the rest of the header.
+_PREAMBLE = struct.Struct(f"<{len(_MAGIC)}xH")  # Skips _MAGIC and reads the size of the rest of the header.
+_PREAMBLE_SIZE = _PREAMBLE.size
 
 
 def put_array(client: Client, key: Key, array: ArrayLike, **options: Unpack[PutOptions]) -> int:
@@ -32,7 +33,7 @@ def put_array(client: Client, key: Key, array: ArrayLike, **options: Unpack[PutO
     header = _format_header(array.shape, array.dtype, array.flags.fnc)
     buffer = client.create_buffer(len(header) + array.nbytes)
     memoryview(buffer)[: len(header)] = header
-    _map_array(header, buffer)[...] = array
+    load_array(buffer)[...] = array
     return client.publish(key, buffer, **options)
 
 
@@ -41,19 +42,21 @@ def get_array(client: Client, key: Key, **options: Unpack[ReadOptions]) -> NDArr
     return load_array(client.get(key, **options))
 
 
-def load_array(view: View) -> NDArray[Any]:
-    """Return the read-only array in view, without copying it. The array keeps view alive."""
-    magic, size = _PREAMBLE.unpack_from(view) if len(view) >= _PREAMBLE.size else (bytes(view), 0)
-    if magic != _MAGIC:
-        raise ValueError(f"the value starts with {magic!r}, not {_MAGIC!r}; store it with put_array")
-    return _map_array(bytes(view[: _PREAMBLE.size + size]), view)
+def load_array(view: View | Buffer) -> NDArray[Any]:
+    """Return the array in view, without copying it. The array keeps view alive."""
+    value_size = len(view)
+    try:
+        header_size = _PREAMBLE_SIZE + _PREAMBLE.unpack_from(view)[0]
+        (header,) = _compile_header_struct(header_size).unpack_from(view)
+    except struct.error:
+        raise ValueError(f"the value of {value_size} bytes has no .npy header; store it with put_array") from None
+    shape, dtype, order = _parse_header(header, value_size)
+    return np.ndarray(shape, dtype, view, header_size, None, order)
 
 
-def _map_array(header: bytes, buffer: Any) -> NDArray[Any]:
-    shape, dtype, order, expected_size = _parse_header(header)
-    if len(buffer) != expected_size:
-        raise ValueError(f"the value has {len(buffer)} bytes, but its .npy header describes {expected_size}")
-    return np.ndarray(shape, dtype, buffer, len(header), None, order)
+@functools.lru_cache(maxsize=1024)
+def _compile_header_struct(header_size: int) -> struct.Struct:
+    return struct.Struct(f"{header_size}s")
 
 
 def _check_dtype(dtype: np.dtype[Any]) -> None:
@@ -71,8 +74,13 @@ def _format_header(shape: tuple[int, ...], dtype: np.dtype[Any], is_fortran_orde
 
 
 @functools.lru_cache(maxsize=16384)
-def _parse_header(header: bytes) -> tuple[tuple[int, ...], np.dtype[Any], Literal["C", "F"], int]:
-    stream = io.BytesIO(header[len(_MAGIC) :])
+def _parse_header(header: bytes, value_size: int) -> tuple[tuple[int, ...], np.dtype[Any], Literal["C", "F"]]:
+    stream = io.BytesIO(header)
+    if (magic := stream.read(len(_MAGIC))) != _MAGIC:
+        raise ValueError(f"the value starts with {magic!r}, not {_MAGIC!r}; store it with put_array")
     shape, is_fortran_order, dtype = npy_format.read_array_header_1_0(stream, max_header_size=len(header))
     _check_dtype(dtype)
-    return shape, dtype, "F" if is_fortran_order else "C", len(header) + math.prod(shape) * dtype.itemsize
+    expected_size = len(header) + math.prod(shape) * dtype.itemsize
+    if value_size != expected_size:
+        raise ValueError(f"the value has {value_size} bytes, but its .npy header describes {expected_size}")
+    return shape, dtype, "F" if is_fortran_order else "C"
