@@ -37,7 +37,7 @@ endforeach()
 include(cmake/install.cmake)
 
 if(BUILD_TESTING)
-  foreach(directory src/simulator)
+  foreach(directory src/simulator tools/peers tools/probes)
     add_subdirectory(${directory})
   endforeach()
   file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt)

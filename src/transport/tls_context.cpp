@@ -50,3 +50,8 @@ std::string take_tls_error() {
 }
 
 }  // namespace coblob::transport
+
+#ifdef __SANITIZE_THREAD__
+// libcrypto is not instrumented, so ThreadSanitizer sees its memcmp calls but not the atomics that order them.
+extern "C" const char* __tsan_default_suppressions() { return "called_from_lib:libcrypto.so\n"; }
+#endif

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdio>
+#include <cstdlib>
+
+#include "base/codec.h"
+
+namespace coblob::fuzz {
+
+inline void require(bool condition, const char* description) {
+  if (condition) return;
+  std::fprintf(stderr, "violated: %s\n", description);
+  std::abort();
+}
+
+// Decodes up to max_count consecutive objects as if zero bytes followed input, so that most inputs give well-formed
+// objects and no seed corpus is needed.
+template <typename T>
+std::vector<T> decode_padded_objects(ByteSpan input, size_t max_count) {
+  constexpr size_t kPaddingSize = 512;
+  std::vector<std::byte> bytes(input.size() + kPaddingSize);
+  std::ranges::copy(input, bytes.begin());
+  HeapAllocator allocator;
+  Decoder decoder(bytes, allocator);
+  std::vector<T> objects;
+  for (size_t offset = 0; offset < input.size() && objects.size() < max_count;) {
+    T object = decoder.read<T>();
+    if (decoder.has_failed()) break;
+    const std::string encoding = encode_object(object);
+    const std::optional<T> copy = decode_object<T>(as_byte_span(encoding));
+    require(copy && encode_object(*copy) == encoding, "an object is unchanged by encoding and decoding");
+    offset += encoding.size();
+    objects.push_back(std::move(object));
+  }
+  return objects;
+}
+
+}  // namespace coblob::fuzz

@@ -1,0 +1,49 @@
+// Node::receive_frame on a serving node that has operations in flight: malformed frames, and well-formed messages
+// with arbitrary fields. The promises assume correct peers, so this checks only for crashes, hangs and memory errors.
+#include "memory_cluster.h"
+#include "protocol/messages.h"
+
+namespace coblob::fuzz {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Delivery {
+  uint8_t sender = 0;
+  protocol::Message message;
+};
+
+void start_operations(MemoryCluster& cluster, int& acknowledged_count) {
+  protocol::Node& node = cluster.get_node(1);
+  for (const char* key : {"a", "b", "c", "d"}) {
+    node.start_write({.key = key, .value = std::make_shared<HeapBuffer>(0), .timeout = 10s}, cluster.get_time(),
+                     [&](const WriteOutcome& outcome) { acknowledged_count += outcome.status == Status::kOk; });
+    node.start_read({.key = key, .timeout = 10s}, cluster.get_time(), [](const ReadOutcome&) {});
+  }
+  node.start_list({.limit = 2, .timeout = 10s}, cluster.get_time(), [](const ListOutcome&) {});
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::byte* data, size_t size) {
+  constexpr size_t kMaxDeliveryCount = 8;
+  int acknowledged_count = 0;
+  MemoryCluster cluster;
+  start_operations(cluster, acknowledged_count);
+  for (int step = 0; step < 300 && acknowledged_count == 0; ++step) cluster.run_for(30ms);
+  require(acknowledged_count > 0, "the cluster serves writes before the input arrives");
+  start_operations(cluster, acknowledged_count);
+
+  protocol::Node& node = cluster.get_node(1);
+  const bool is_accepted = node.receive_frame(2, {data, size}, cluster.get_time());
+  require(!is_accepted || decode_object<protocol::Message>({data, size}), "a malformed frame is rejected");
+  for (const Delivery& delivery : decode_padded_objects<Delivery>({data, size}, kMaxDeliveryCount)) {
+    const NodeId sender = 2 + delivery.sender % MemoryCluster::kNodeCount;  // The last one is not in the cluster.
+    node.receive_frame(sender, as_byte_span(encode_object(delivery.message)), cluster.get_time());
+  }
+  cluster.run_for(150ms);
+  node.get_status(cluster.get_time());
+  return 0;
+}
+
+}  // namespace coblob::fuzz

@@ -1,0 +1,14 @@
+// The floors: the same bytes over blocking sockets, with no store behind them.
+#pragma once
+
+#include "peers/comparison.h"
+
+namespace coblob::peers {
+
+// Each operation is a Unix socket round trip that contains a loopback TCP round trip, and returns a small value.
+Run time_bare_misses(double seconds, uint64_t max_count);
+
+// Each operation sends value over one loopback TCP connection and waits for an acknowledgement.
+Run time_bare_transfers(double seconds, const std::string& value);
+
+}  // namespace coblob::peers
