@@ -68,7 +68,7 @@ class BlockingClient {
       });
     }
     EXPECT_EQ(finished_count, 0) << "a callback ran synchronously";
-    while (finished_count < count) io_context.run_one();
+    while (finished_count < count && io_context.run_one() > 0) continue;
     return results;
   }
 

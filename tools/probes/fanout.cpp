@@ -127,8 +127,7 @@ void handle_message(int from, Header header) {
     send_message(from, reply);
   }
 }
-void run_node(const std::string& prefix, int per_host, int64_t start) {
-  prctl(PR_SET_TIMERSLACK, 1000);
+void connect_peers(const std::string& prefix, int per_host) {
   int one = 1, listener = socket(AF_INET, SOCK_STREAM, 0);
   setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &one, sizeof one);
   sockaddr_in local{AF_INET, htons(9000 + self % per_host), {htonl(prefix == "-" ? INADDR_LOOPBACK : INADDR_ANY)}, {}};
@@ -157,8 +156,9 @@ void run_node(const std::string& prefix, int per_host, int64_t start) {
     if (recv(fd, &from, 4, MSG_WAITALL) != 4) _exit(3);
     peers[from].fd = fd;
   }
-  if (read_clock() > start) fprintf(stderr, "node %d connected late\n", self);
-  int epoll = epoll_create1(0);
+}
+int register_peers() {
+  int one = 1, epoll = epoll_create1(0);
   for (int i = 0; i < node_count; ++i)
     if (i != self) {
       setsockopt(peers[i].fd, IPPROTO_TCP, TCP_NODELAY, &one, sizeof one);
@@ -166,10 +166,52 @@ void run_node(const std::string& prefix, int per_host, int64_t start) {
       epoll_event event{EPOLLIN, {.u32 = uint32_t(i)}};
       epoll_ctl(epoll, EPOLL_CTL_ADD, peers[i].fd, &event);
     }
+  return epoll;
+}
+void flush_output() {
+  std::vector<int> remaining;
+  for (int to : dirty) {
+    Peer& peer = peers[to];
+    ssize_t count = send(peer.fd, peer.output.data(), peer.output.size(), MSG_NOSIGNAL);
+    if (count > 0)
+      peer.output.erase(0, count);
+    else if (errno != EAGAIN)
+      peer.output.clear();
+    if (peer.output.empty())
+      peer.dirty = false;
+    else
+      remaining.push_back(to);
+  }
+  dirty = remaining;
+}
+void receive_messages(int epoll, int64_t wait) {
+  static char buffer[1 << 18];
+  timespec timeout{wait / 1000000000, wait % 1000000000};
+  epoll_event events[256];
+  for (int i = 0, count = epoll_pwait2(epoll, events, 256, &timeout, nullptr); i < count; ++i) {
+    int from = events[i].data.u32;
+    Peer& peer = peers[from];
+    ssize_t size = read(peer.fd, buffer, sizeof buffer);
+    if (size == 0) epoll_ctl(epoll, EPOLL_CTL_DEL, peer.fd, nullptr);
+    if (size <= 0) continue;
+    peer.input.append(buffer, size);
+    size_t offset = 0;
+    for (Header header; peer.input.size() - offset >= sizeof header; offset += sizeof header + header.size) {
+      memcpy(&header, &peer.input[offset], sizeof header);
+      if (peer.input.size() - offset < sizeof header + header.size) break;
+      handle_message(from, header);
+    }
+    peer.input.erase(0, offset);
+  }
+}
+void run_node(const std::string& prefix, int per_host, int64_t start) {
+  prctl(PR_SET_TIMERSLACK, 1000);
+  connect_peers(prefix, per_host);
+  if (read_clock() > start) fprintf(stderr, "node %d connected late\n", self);
+  int epoll = register_peers();
   std::mt19937_64 random(self);
   uint64_t sequence = 0;
-  static char buffer[1 << 18];
-  for (uint8_t index = 0; index < phases.size(); ++index) {
+  for (uint8_t index = 0, phase_count = phases.size(); index < phase_count; ++index) {
     const Phase& phase = phases[index];
     int64_t stop = start + phase.seconds * 1000000000L, end = stop + 2000000000L, cpu = read_cpu_us();
     uint64_t sends = 0;
@@ -191,40 +233,11 @@ void run_node(const std::string& prefix, int per_host, int64_t start) {
       }
       for (; now < stop && next_lease <= now; next_lease += lease_gap)
         if ((lease_peer = (lease_peer + 1) % node_count) != self) send_message(lease_peer, {0, 0, kRenew, 0, index, 0});
-      std::vector<int> remaining;
-      for (int to : dirty) {
-        Peer& peer = peers[to];
-        ++sends;
-        ssize_t count = send(peer.fd, peer.output.data(), peer.output.size(), MSG_NOSIGNAL);
-        if (count > 0)
-          peer.output.erase(0, count);
-        else if (errno != EAGAIN)
-          peer.output.clear();
-        if (peer.output.empty())
-          peer.dirty = false;
-        else
-          remaining.push_back(to);
-      }
-      dirty = remaining;
+      sends += dirty.size();
+      flush_output();
       int64_t wait = std::max(0L, (now < stop ? std::min({align(next_write), next_lease, end}) : end) - read_clock());
       if (!dirty.empty()) wait = std::min(wait, 200000L);
-      timespec timeout{wait / 1000000000, wait % 1000000000};
-      epoll_event events[256];
-      for (int i = 0, count = epoll_pwait2(epoll, events, 256, &timeout, nullptr); i < count; ++i) {
-        int from = events[i].data.u32;
-        Peer& peer = peers[from];
-        ssize_t size = read(peer.fd, buffer, sizeof buffer);
-        if (size == 0) epoll_ctl(epoll, EPOLL_CTL_DEL, peer.fd, nullptr);
-        if (size <= 0) continue;
-        peer.input.append(buffer, size);
-        size_t offset = 0;
-        for (Header header; peer.input.size() - offset >= sizeof header; offset += sizeof header + header.size) {
-          memcpy(&header, &peer.input[offset], sizeof header);
-          if (peer.input.size() - offset < sizeof header + header.size) break;
-          handle_message(from, header);
-        }
-        peer.input.erase(0, offset);
-      }
+      receive_messages(epoll, wait);
     }
     stats[index].cpu_us += read_cpu_us() - cpu;
     stats[index].sends += sends;

@@ -44,6 +44,49 @@ void store_value(char* segment, uint64_t key, uint64_t offset) {
   memcpy(segment + offset, &key, 8);
   get_bucket(segment, key)->offset.store(offset, std::memory_order_release);
 }
+int run_worker(char* segment, Totals* totals, int seed, int worker_count, int64_t tick, int64_t start, int64_t stop) {
+  madvise(segment, kSegmentBytes, MADV_POPULATE_READ);
+  auto* deadlines = reinterpret_cast<std::atomic<int64_t>*>(segment);
+  std::mt19937_64 random(seed);
+  auto hot = make_zipf(kHotCount), cold = make_zipf(kKeyCount - kHotCount);
+  static std::atomic<uint64_t> hazard;
+  uint64_t histogram[1001] = {}, sum = 0;
+  double due = 0;
+  for (int64_t next = start + random() % tick; next < stop; next += tick) {
+    sleep_until(next);
+    for (due += 1e5 / worker_count * tick / 1e9; due >= 1; --due) {
+      uint64_t key = random() % 10 < 7 ? hot(random) : kHotCount + cold(random), word;
+      int64_t before = read_clock();
+      Bucket* bucket = get_bucket(segment, key);
+      __builtin_prefetch(bucket);
+      if (deadlines[key * 7919 % 4096].load(std::memory_order_acquire) < read_clock()) return 1;
+      uint64_t offset;
+      do {
+        offset = bucket->offset.load(std::memory_order_acquire);
+        __builtin_prefetch(segment + offset);
+        __builtin_prefetch(segment + offset + 64);
+        hazard.store(offset);
+      } while (bucket->offset.load() != offset);
+      memcpy(&word, segment + offset, 8);
+      sum += word;
+      memcpy(&word, segment + offset + 64, 8);
+      sum += word;
+      asm volatile("" : "+r"(sum));
+      histogram[std::min<int64_t>(1000, (read_clock() - before) / 10)]++;
+      hazard.store(0, std::memory_order_release);
+    }
+  }
+  for (int i = 0; i <= 1000; ++i) totals->histogram[i] += histogram[i];
+  return 0;
+}
+void collapse_pages(char* segment) {
+  for (int attempt = 1; madvise(segment, kSegmentBytes, kCollapse); ++attempt) {
+    if (attempt == 10) {  // EAGAIN is transient.
+      perror("MADV_COLLAPSE");
+      break;
+    }
+  }
+}
 int main(int argc, char** argv) {
   if (argc != 6) {
     fputs("usage: read_floor NODE_COUNT WORKERS_PER_NODE TICK_US HUGE_PAGES(0|1) SECONDS\n", stderr);
@@ -60,49 +103,13 @@ int main(int argc, char** argv) {
     if (ftruncate(fd, kSegmentBytes)) return 1;
     char* segment = static_cast<char*>(mmap(reinterpret_cast<void*>(1UL << 40), kSegmentBytes, PROT_READ | PROT_WRITE,
                                             MAP_SHARED | MAP_POPULATE, fd, 0));
-    for (int attempt = 1; atoi(argv[4]) && madvise(segment, kSegmentBytes, kCollapse); ++attempt) {
-      if (attempt == 10) {  // EAGAIN is transient.
-        perror("MADV_COLLAPSE");
-        break;
-      }
-    }
+    if (atoi(argv[4])) collapse_pages(segment);
     auto* deadlines = reinterpret_cast<std::atomic<int64_t>*>(segment);
     for (int i = 0; i < 4096; ++i) deadlines[i] = INT64_MAX;
     for (int key = 0; key < kKeyCount; ++key) store_value(segment, key, kArenaOffset + key * kValueStride);
     for (int worker = 0; worker < worker_count; ++worker) {
       if (fork()) continue;
-      madvise(segment, kSegmentBytes, MADV_POPULATE_READ);
-      std::mt19937_64 random(node * 100 + worker);
-      auto hot = make_zipf(kHotCount), cold = make_zipf(kKeyCount - kHotCount);
-      static std::atomic<uint64_t> hazard;
-      uint64_t histogram[1001] = {}, sum = 0;
-      double due = 0;
-      for (int64_t next = start + random() % tick; next < stop; next += tick) {
-        sleep_until(next);
-        for (due += 1e5 / worker_count * tick / 1e9; due >= 1; --due) {
-          uint64_t key = random() % 10 < 7 ? hot(random) : kHotCount + cold(random), word;
-          int64_t before = read_clock();
-          Bucket* bucket = get_bucket(segment, key);
-          __builtin_prefetch(bucket);
-          if (deadlines[key * 7919 % 4096].load(std::memory_order_acquire) < read_clock()) return 1;
-          uint64_t offset;
-          do {
-            offset = bucket->offset.load(std::memory_order_acquire);
-            __builtin_prefetch(segment + offset);
-            __builtin_prefetch(segment + offset + 64);
-            hazard.store(offset);
-          } while (bucket->offset.load() != offset);
-          memcpy(&word, segment + offset, 8);
-          sum += word;
-          memcpy(&word, segment + offset + 64, 8);
-          sum += word;
-          asm volatile("" : "+r"(sum));
-          histogram[std::min<int64_t>(1000, (read_clock() - before) / 10)]++;
-          hazard.store(0, std::memory_order_release);
-        }
-      }
-      for (int i = 0; i <= 1000; ++i) totals->histogram[i] += histogram[i];
-      return 0;
+      return run_worker(segment, totals, node * 100 + worker, worker_count, tick, start, stop);
     }
     uint64_t count = 0;
     for (int64_t next = start; next < stop; next += 666000, ++count) {
