@@ -34,6 +34,8 @@ class MemoryCluster {
     }
   }
 
+  std::function<void(std::vector<std::byte>&)> mutate_frame;  // If set, called on each sent frame.
+
  private:
   struct Host final : protocol::Environment, CacheStore {
     Host(MemoryCluster& cluster, NodeId id, const protocol::SavedState& saved_state)
@@ -51,9 +53,10 @@ class MemoryCluster {
 
     void send_frame(NodeId peer, ByteSpan frame) override {
       if (peer == kNoNode || peer > kNodeCount) return;
-      cluster.events_.emplace_back([this, peer, bytes = std::vector(frame.begin(), frame.end())] {
-        cluster.get_node(peer).receive_frame(id, bytes, cluster.now_);
-      });
+      std::vector bytes(frame.begin(), frame.end());
+      if (cluster.mutate_frame) cluster.mutate_frame(bytes);
+      cluster.events_.emplace_back(
+          [this, peer, bytes = std::move(bytes)] { cluster.get_node(peer).receive_frame(id, bytes, cluster.now_); });
     }
     void pull_value(ValueId, size_t, NodeId, std::function<void(Value, Time)> callback) override {
       post_result(callback, nullptr);
