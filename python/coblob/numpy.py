@@ -51,7 +51,8 @@ def load_array(view: View | Buffer) -> NDArray[Any]:
     except struct.error:
         raise ValueError(f"the value of {value_size} bytes has no .npy header; store it with put_array") from None
     shape, dtype, order = _parse_header(header, value_size)
-    return np.ndarray(shape, dtype, view, header_size, None, order)
+    buffer: Any = view  # Before Python 3.12, NumPy's stubs accept only built-in buffer types.
+    return np.ndarray(shape, dtype, buffer, header_size, None, order)
 
 
 @functools.lru_cache(maxsize=1024)

@@ -25,7 +25,7 @@ class FakeClient:
             raise self.put_error
         return len(self.views)
 
-    def get(self, key):
+    def get(self, key, **_options):
         if not self.views:
             raise coblob.NotFoundError("not_found", key)
         return self.views[self.read_index]
