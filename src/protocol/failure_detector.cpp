@@ -36,9 +36,20 @@ bool FailureDetector::is_half_responsive() const {
 }
 
 bool FailureDetector::is_orphaned(const ShardRecord& record) const {
-  return std::ranges::all_of(record.members, [this](const ShardMember& member) {
+  return are_members_dead(record, {}) && are_members_dead(record, get_unconfirmed_refusals());
+}
+
+bool FailureDetector::needs_confirmation() const {
+  return !get_unconfirmed_refusals().empty() &&
+         std::ranges::any_of(map_.get_shards(), [this](const ShardUpdate& update) {
+           return are_members_dead(update.record, {}) && !is_orphaned(update.record);
+         });
+}
+
+bool FailureDetector::are_members_dead(const ShardRecord& record, const NodeSet& exempt_nodes) const {
+  return std::ranges::all_of(record.members, [&](const ShardMember& member) {
     const NodeId holder = map_.get_successor(member.node);
-    return is_presumed_dead(holder) && !map_.get_saved_nodes().contains(holder);
+    return is_presumed_dead(holder) && !map_.get_saved_nodes().contains(holder) && !exempt_nodes.contains(holder);
   });
 }
 

@@ -10,8 +10,18 @@ class FailureDetector {
   FailureDetector(const NodeConfig& config, const ClusterMap& map, const Time& now)
       : config_(config), map_(map), now_(now), period_start_(now) {}
 
-  void record_frame(NodeId peer) { refused_nodes_.erase(peer); }
+  void record_frame(NodeId peer) {
+    refused_nodes_.erase(peer);
+    confirmed_refusals_.erase(peer);
+  }
   void record_refusal(NodeId peer);
+  // A node that refuses connections may have recorded a saved state just before, so it orphans a shard only after a
+  // read of etcd that started after the refusal.
+  NodeSet get_unconfirmed_refusals() const {
+    return refused_nodes_ - confirmed_refusals_ - long_silent_nodes_ - map_.get_ended_nodes();
+  }
+  void confirm_refusals(const NodeSet& nodes) { confirmed_refusals_ |= nodes & refused_nodes_; }
+  bool needs_confirmation() const;
   // nodes are those that requested a cache lease within one lease duration.
   void set_lease_requesters(const NodeSet& nodes);
 
@@ -30,10 +40,13 @@ class FailureDetector {
   bool is_lost(const ShardRecord& record) const { return record.is_lost || is_orphaned(record); }
 
  private:
+  bool are_members_dead(const ShardRecord& record, const NodeSet& exempt_nodes) const;
+
   const NodeConfig& config_;
   const ClusterMap& map_;
   const Time& now_;
   NodeSet refused_nodes_;
+  NodeSet confirmed_refusals_;
   Time last_refusal_time_;
   NodeSet responsive_nodes_;
   Time period_start_;

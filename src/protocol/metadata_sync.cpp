@@ -62,7 +62,12 @@ void MetadataSync::run_timers() {
       create_cluster();
     }
   }
-  if (!is_read_in_flight_ && context_.now >= next_read_time_) read_changes();
+  if (is_read_in_flight_) return;
+  if (context_.now >= next_confirmation_time_) {
+    next_confirmation_time_ = context_.now + kEtcdRetryDelay;
+    if (context_.detector.needs_confirmation()) next_read_time_ = kDistantPast;
+  }
+  if (context_.now >= next_read_time_) read_changes();
 }
 
 void MetadataSync::record_peer_revision(NodeId peer, Revision revision) {
@@ -157,12 +162,16 @@ void MetadataSync::request_read(Revision revision) {
 void MetadataSync::read_changes() {
   is_read_in_flight_ = true;
   next_read_time_ = kDistantFuture;
+  const NodeSet refusals = context_.detector.get_unconfirmed_refusals();
   context_.environment.read_metadata(
-      context_.map.get_revision(), [this](std::optional<MetadataChanges> changes, Time now) {
+      context_.map.get_revision(), [this, refusals](std::optional<MetadataChanges> changes, Time now) {
         context_.now = now;
         is_read_in_flight_ = false;
         const Revision previous_revision = context_.map.get_revision();
-        if (changes) apply_changes(std::move(*changes));
+        if (changes) {
+          apply_changes(std::move(*changes));
+          context_.detector.confirm_refusals(refusals);
+        }
         if (context_.has_joined && context_.map.get_revision() > previous_revision) announce_revision();
         const bool is_behind = context_.map.get_revision() < required_revision_;
         next_read_time_ = std::min(next_read_time_, now + (is_behind ? kEtcdRetryDelay : get_poll_interval()));

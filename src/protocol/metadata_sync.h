@@ -56,6 +56,7 @@ class MetadataSync {
   bool is_read_in_flight_ = false;
   Time next_swap_time_ = kDistantPast;
   Time next_read_time_ = kDistantFuture;
+  Time next_confirmation_time_ = kDistantPast;
   Time next_request_time_ = kDistantPast;
 };
 
