@@ -41,10 +41,12 @@ struct NodeConfig {
   uint32_t max_directory_entries = 1 << 18;    // Per owned shard.
   uint32_t max_inline_value_size = 128 << 10;  // Larger values travel through Environment::pull_value.
 
-  bool refill = false;                           // Invalidations carry the new value.
+  bool refill = true;                            // Invalidations carry the new value.
   uint64_t refill_bytes_per_second = 512 << 20;  // Per receiving node.
-  uint32_t relay_depth = 0;                      // Relay levels of a wide invalidation: 0 is direct, 1 is a grid.
+  uint32_t relay_depth = 1;                      // Relay levels of a wide invalidation: 0 is direct, 1 is a grid.
   uint32_t relay_min_sharers = 32;               // Rounds with fewer targets are sent directly.
+  uint32_t relays_per_group = 1;                 // Owners spread their rounds over this many relays of each grid row.
+  uint32_t relay_chain_length = 4;  // The last relay reaches its targets through chains of this many nodes.
 };
 
 // Leases are safe while the rates of any two clocks differ by less than one part in kClockDriftDivisor.

@@ -188,11 +188,13 @@ void Directory::resend_late_rounds() {
     const auto first_timely_round = std::ranges::partition_point(
         rounds, [&](const Round& round) { return context_.now - round.last_send_time >= timeout; });
     const std::vector<NodeId> late_sharers = std::prev(first_timely_round)->awaited_nodes.to_vector();
+    if (services_.monitor.indicates_overload(late_sharers.size()) && delay < context_.config.cluster.cache_lease)
+      continue;
     if (!services_.monitor.admit_resends(late_sharers.size())) return;
     services_.router.multicast_message(late_sharers, make_invalidation(position));
     for (Round& round : rounds) round.last_send_time = context_.now;
     for (const NodeId sharer : late_sharers) {
-      services_.router.probe_link(sharer);
+      services_.router.report_late_answer(sharer);
       services_.monitor.record_late_sharer(sharer, delay);
     }
   }
@@ -237,11 +239,15 @@ NodeSet Directory::get_sharers(const std::string& key) const {
 }
 
 NodeSet Directory::get_late_sharers() const {
+  const Duration lease = context_.config.cluster.cache_lease;
   NodeSet late_sharers;
   for (const auto& [id, position] : open_rounds_) {
     const Round& round = *std::ranges::lower_bound(position->second.rounds, id, {}, &Round::id);
-    if (context_.now - round.start_time < context_.config.cluster.cache_lease / 2) break;
-    late_sharers |= round.awaited_nodes;
+    const Duration age = context_.now - round.start_time;
+    if (age < lease / 2) break;
+    if (age >= 2 * lease || !services_.monitor.indicates_overload(round.awaited_nodes.size())) {
+      late_sharers |= round.awaited_nodes;
+    }
   }
   return late_sharers;
 }

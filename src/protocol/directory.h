@@ -44,7 +44,8 @@ class Directory {
   // Returns the nodes that may be able to read a copy of this or an earlier term, or nullopt if that is not known.
   std::optional<NodeSet> get_possible_readers() const;
   NodeSet get_sharers(const std::string& key) const;
-  // Returns the sharers that must get no further lease, so that the rounds which wait for them end.
+  // Returns the sharers that must get no further lease, so that the rounds which wait for them end. Under overload this
+  // takes longer, because sharers without leases would forward all their reads.
   NodeSet get_late_sharers() const;
   size_t get_entry_count() const { return entries_.size(); }
 

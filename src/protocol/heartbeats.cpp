@@ -5,12 +5,16 @@ namespace {
 
 // In a new cluster, a member that has not yet sent a heartbeat gets this many suspicion timeouts to learn its shards.
 constexpr int kStartupTimeoutFactor = 40;
+constexpr int kMaxTimeoutFactor = 4;
+// A recorded gap halves in 22 heartbeat intervals.
+constexpr int kGapDecayDivisor = 32;
 
 }  // namespace
 
 void Heartbeats::handle_heartbeat(NodeId sender, const Heartbeat& heartbeat) {
   Peer& peer = peers_.try_emplace(sender, Peer{context_.now, context_.now}).first->second;
   if (peer.peer_send_time > heartbeat.send_time) return;
+  peer.longest_gap = std::max(peer.longest_gap, context_.now - peer.last_receive_time);
   peer.last_receive_time = context_.now;
   peer.peer_send_time = heartbeat.send_time;
   peer.grants.clear();
@@ -49,6 +53,7 @@ void Heartbeats::send_due_heartbeats() {
   if (!has_changed && context_.now < next_send_time_) return;
   next_send_time_ = context_.now + get_interval();
   update_peers();
+  adapt_timeout();
   for (const auto& [node, peer] : peers_) {
     send_heartbeat(node, peer, has_changed);
     if (context_.now - peer.last_receive_time > get_interval() * 3 / 2) router_.probe_link(node);
@@ -69,6 +74,19 @@ void Heartbeats::update_peers() {
   nodes.erase(context_.config.id);
   std::erase_if(peers_, [&](const auto& entry) { return !nodes.contains(entry.first); });
   for (const NodeId node : nodes.to_vector()) peers_.try_emplace(node, Peer{context_.now, context_.now});
+}
+
+// When most peers are irregular, the cause is overload, which a failover would increase.
+void Heartbeats::adapt_timeout() {
+  std::vector<Duration> gaps{Duration::zero()};
+  for (auto& [node, peer] : peers_) {
+    peer.longest_gap -= peer.longest_gap / kGapDecayDivisor;
+    gaps.push_back(peer.longest_gap);
+  }
+  const auto median = gaps.begin() + (std::ssize(gaps) - 1) / 2;
+  std::ranges::nth_element(gaps, median);
+  const Duration min_timeout = context_.config.suspicion_timeout;
+  suspicion_timeout_ = std::clamp(*median * 3, min_timeout, min_timeout * kMaxTimeoutFactor);
 }
 
 void Heartbeats::send_heartbeat(NodeId node, const Peer& peer, bool needs_reply) {
@@ -94,7 +112,7 @@ bool Heartbeats::is_suspected(NodeId node, const ShardRecord& record) const {
   if (found == peers_.end()) return false;
   const Peer& peer = found->second;
   const bool is_starting = record.epoch == 1 && !peer.peer_send_time;
-  const Duration timeout = context_.config.suspicion_timeout * (is_starting ? kStartupTimeoutFactor : 1);
+  const Duration timeout = is_starting ? context_.config.suspicion_timeout * kStartupTimeoutFactor : suspicion_timeout_;
   return context_.now - peer.last_receive_time > timeout ||
          context_.now - peer.last_echo_time > timeout + 3 * get_interval();
 }

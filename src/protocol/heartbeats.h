@@ -25,9 +25,11 @@ class Heartbeats {
     Time last_echo_time;  // When this node sent the newest heartbeat that the peer has confirmed.
     std::optional<Duration> peer_send_time;
     std::vector<ShardTerm> grants;  // For the requests sent at peer_send_time.
+    Duration longest_gap{};         // Between recent heartbeats; decays.
   };
 
   void update_peers();
+  void adapt_timeout();
   void send_heartbeat(NodeId node, const Peer& peer, bool needs_reply);
   bool grant_ownership(NodeId sender, const OwnershipRequest& request);
   Duration get_interval() const;
@@ -36,6 +38,7 @@ class Heartbeats {
   Router& router_;
   ShardTable& table_;
   std::map<NodeId, Peer> peers_;
+  Duration suspicion_timeout_ = context_.config.suspicion_timeout;
   uint64_t seen_change_count_ = 0;
   Time next_send_time_ = kDistantPast;
 };

@@ -20,12 +20,40 @@ void InvalidationRelay::send_invalidation(Invalidation invalidation, const NodeS
 }
 
 void InvalidationRelay::relay_invalidation(NodeId sender, Invalidation invalidation, InvalidationAnswer own_answer) {
+  if (invalidation.chain_head != kNoNode) return continue_chain(std::move(invalidation), std::move(own_answer));
   const NodeSet subtree = std::exchange(invalidation.subtree, {});
   if (subtree.empty()) return router_.send_message(sender, std::move(own_answer));
   rounds_[{invalidation.owner, invalidation.round}] = {sender, subtree, std::move(own_answer),
                                                        context_.get_deadline(invalidation.relay_timeout)};
+  if (invalidation.relay_depth == 0) return start_chains(std::move(invalidation), subtree);
   invalidation.relay_timeout -= invalidation.relay_timeout / 4;
   send_invalidation(std::move(invalidation), subtree);
+}
+
+void InvalidationRelay::start_chains(Invalidation invalidation, const NodeSet& targets) {
+  // A silent node would break its chain.
+  const NodeSet& responsive_nodes = context_.detector.get_responsive_nodes();
+  router_.multicast_message((targets - responsive_nodes).to_vector(), invalidation);
+
+  invalidation.chain_head = context_.config.id;
+  const std::vector<NodeId> nodes = (targets & responsive_nodes).to_vector();
+  const ptrdiff_t chain_length = context_.config.relay_chain_length;
+  for (ptrdiff_t start = 0; start < std::ssize(nodes); start += chain_length) {
+    const auto chain_end = nodes.begin() + std::min(start + chain_length, std::ssize(nodes));
+    invalidation.subtree = NodeSet(std::vector(nodes.begin() + start + 1, chain_end));
+    router_.send_message(nodes[start], invalidation);
+  }
+}
+
+void InvalidationRelay::continue_chain(Invalidation invalidation, InvalidationAnswer own_answer) {
+  own_answer.answered |= invalidation.chain_answered;
+  own_answer.kept |= invalidation.chain_kept;
+  if (invalidation.subtree.empty()) return router_.send_message(invalidation.chain_head, std::move(own_answer));
+  const NodeId next_node = invalidation.subtree.to_vector().front();
+  invalidation.subtree.erase(next_node);
+  invalidation.chain_answered = std::move(own_answer.answered);
+  invalidation.chain_kept = std::move(own_answer.kept);
+  router_.send_message(next_node, std::move(invalidation));
 }
 
 void InvalidationRelay::handle_answer(const InvalidationAnswer& answer) {
@@ -45,7 +73,6 @@ void InvalidationRelay::run_timers() {
     const RelayedRound& round = entry.second;
     if (context_.now < round.deadline) return false;
     router_.send_message(round.parent, round.answer);
-    for (const NodeId node : round.awaited_nodes.to_vector()) router_.probe_link(node);
     return true;
   });
 }
@@ -67,7 +94,7 @@ std::vector<std::vector<NodeId>> InvalidationRelay::split_targets(const NodeSet&
 
 NodeId InvalidationRelay::choose_relay(const std::vector<NodeId>& group, NodeId owner) const {
   const std::vector<NodeId>& roster = context_.map.get_sorted_roster();
-  const size_t column = std::ranges::lower_bound(roster, owner) - roster.begin();
+  const size_t column = (std::ranges::lower_bound(roster, owner) - roster.begin()) % context_.config.relays_per_group;
   for (size_t offset = 0; offset < group.size(); ++offset) {
     const NodeId node = group[(column + offset) % group.size()];
     if (context_.detector.is_responsive(node)) return node;

@@ -5,7 +5,10 @@
 namespace coblob::protocol {
 
 // Spreads wide invalidations through relays and merges the answers on the way back. With depth 1 the roster is a grid:
-// the owner sends to one target in each row, which sends to the other targets of that row. A relay is only an
+// the owner sends to one target in each row, which reaches the other targets of that row through short chains. A chain
+// collects its answers as it goes, so k nodes cost k + 1 messages instead of 2k.
+//
+// A relay is only an
 // optimization: it passes on partial answers after a timeout, and the owner resends directly to whoever is late.
 class InvalidationRelay {
  public:
@@ -27,6 +30,8 @@ class InvalidationRelay {
     Time deadline;
   };
 
+  void start_chains(Invalidation invalidation, const NodeSet& targets);
+  void continue_chain(Invalidation invalidation, InvalidationAnswer own_answer);
   std::vector<std::vector<NodeId>> split_targets(const NodeSet& targets, uint32_t relay_depth) const;
   NodeId choose_relay(const std::vector<NodeId>& group, NodeId owner) const;
 

@@ -89,7 +89,7 @@ void LeaseGrantor::send_revocations() {
                 [this](const auto& entry) { return !context_.map.get_roster().contains(entry.first); });
   for (auto& [sharer, missed] : missed_invalidations_) {
     if (context_.now < missed.next_send_time || !requesters_.contains(sharer)) continue;
-    if (missed.next_send_time != kDistantPast) router_.probe_link(sharer);
+    if (missed.next_send_time != kDistantPast) router_.report_late_answer(sharer);
     missed.next_send_time = context_.now + context_.get_retry_timeout(0);
     router_.send_message(
         sharer,

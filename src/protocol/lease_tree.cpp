@@ -52,7 +52,7 @@ void LeaseTree::handle_announcement(NodeId sender, LeaseAnnouncement announcemen
   if (tree.aggregation->awaited_children.empty()) finish_aggregation(root, tree);
 
   if (announcement.summaries.size() == kLeaseCycleWindow) {
-    for (const NodeId child : (children - recent_reporters).to_vector()) router_.probe_link(child);
+    for (const NodeId child : (children - recent_reporters).to_vector()) router_.report_late_answer(child);
   }
   announcement.sender_revision = context_.map.get_revision();
   router_.multicast_message(children.to_vector(), std::move(announcement));

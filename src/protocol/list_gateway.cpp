@@ -28,7 +28,7 @@ void ListGateway::send_requests(uint64_t id, PendingList& list) {
   const uint32_t shard_limit = std::min(operation.limit, 2 * operation.limit / context_.config.cluster.shard_count + 8);
   for (const ShardId shard : list.awaited_shards) {
     const ShardRecord& record = context_.map.get_record(shard);
-    if (list.retry_count > 1) router_.probe_link(record.get_owner());
+    if (list.retry_count > 1) router_.report_late_answer(record.get_owner());
     router_.send_message(record.get_owner(),
                          ListRequest{shard, record.term, id, operation.prefix, operation.start_after, shard_limit});
   }

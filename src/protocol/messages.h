@@ -130,6 +130,14 @@ struct FetchReply {
   bool is_settled = false;
 };
 
+struct InvalidationAnswer {
+  NodeId owner = kNoNode;
+  ShardId shard = 0;
+  uint64_t round = 0;
+  NodeSet answered;
+  NodeSet kept;  // Those that have a valid copy or a fetch in flight.
+};
+
 struct Invalidation {
   NodeId owner = kNoNode;
   ShardId shard = 0;
@@ -141,14 +149,9 @@ struct Invalidation {
   NodeSet subtree;  // Further targets, to which the receiver relays the message.
   uint8_t relay_depth = 0;
   Duration relay_timeout{};
-};
-
-struct InvalidationAnswer {
-  NodeId owner = kNoNode;
-  ShardId shard = 0;
-  uint64_t round = 0;
-  NodeSet answered;
-  NodeSet kept;  // Those that have a valid copy or a fetch in flight.
+  NodeId chain_head = kNoNode;  // If set, subtree is the rest of a chain, whose last node answers to this relay.
+  NodeSet chain_answered;
+  NodeSet chain_kept;
 };
 
 struct ListRequest {

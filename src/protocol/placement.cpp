@@ -8,7 +8,7 @@ namespace coblob::protocol {
 namespace {
 
 // Ring distances from the owner to its backups. Successive shards of one owner use successive rows.
-constexpr std::array<std::array<size_t, kReplicaCount - 1>, 3> kBackupDistances{{{1, 2}, {2, 3}, {3, 1}}};
+constexpr std::array<std::array<size_t, kReplicaCount - 1>, 2> kBackupDistances{{{1, 2}, {2, 1}}};
 
 // Returns the roster in an order that spreads the nodes of each failure domain evenly.
 std::vector<NodeId> build_ring(const ClusterMap& map) {

@@ -6,7 +6,7 @@
 namespace coblob::protocol {
 
 // Returns kReplicaCount members for each shard. Members are close on a ring that alternates between failure domains,
-// so each node shares shards, and exchanges heartbeats, with only about six others.
+// so each node shares shards, and exchanges heartbeats, with only about four others.
 std::vector<NodeId> place_initial_members(const ClusterMap& map, uint32_t shard_count);
 
 // Returns how many of nodes are in the failure domain of candidate.

@@ -15,6 +15,10 @@ class RoundMonitor {
 
   // Follows the latency of recent rounds, because under overload every sharer is late and a resend only adds load.
   Duration get_resend_timeout() const;
+  // True if more sharers are late than two failed relays would explain.
+  bool indicates_overload(size_t late_count) const {
+    return late_count * late_count > 9 * context_.map.get_sorted_roster().size();
+  }
   // Returns false if the resend budget is exhausted.
   bool admit_resends(size_t message_count);
 
@@ -25,7 +29,7 @@ class RoundMonitor {
  private:
   Context& context_;
   Duration mean_latency_{};
-  TokenBucket resend_budget_{4000, 250ms};
+  TokenBucket resend_budget_{2000, 250ms};
   std::map<NodeId, Duration> write_delays_;
   std::unordered_map<std::string, uint64_t> invalidation_counts_;
   Time next_decay_time_ = kDistantPast;

@@ -69,6 +69,12 @@ void Router::register_peer(NodeId peer) {
   }
 }
 
+void Router::report_late_answer(NodeId peer) {
+  if (suspect_links_.contains(peer) || !probe_budget_.has_tokens(context_.now)) return;
+  probe_budget_.take_tokens(1, context_.now);
+  probe_link(peer);
+}
+
 void Router::probe_link(NodeId peer) {
   if (peer == context_.config.id || context_.map.get_ended_nodes().contains(peer)) return;
   const auto [link, is_new] = suspect_links_.try_emplace(peer);

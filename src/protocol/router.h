@@ -4,6 +4,7 @@
 
 #include "protocol/context.h"
 #include "protocol/messages.h"
+#include "protocol/token_bucket.h"
 
 namespace coblob::protocol {
 
@@ -31,8 +32,10 @@ class Router {
 
   // Gives the address of peer to the Environment, unless that has been done.
   void register_peer(NodeId peer);
-  // Reports that an answer from peer is late, which starts a comparison of the direct link with a relayed one.
+  // Compares the direct link to peer with a relayed one.
   void probe_link(NodeId peer);
+  // Calls probe_link within a budget, because under overload all answers are late and probes only add load.
+  void report_late_answer(NodeId peer);
   // Returns the node through which peer is reached at present, or kNoNode.
   NodeId get_relay(NodeId peer) const;
   void run_timers();
@@ -59,6 +62,7 @@ class Router {
   std::string encoded_message_;
   std::map<NodeId, Link> suspect_links_;
   NodeSet known_peers_;
+  TokenBucket probe_budget_{16, 500ms};
 };
 
 }  // namespace coblob::protocol

@@ -37,7 +37,7 @@ void Sharer::send_fetch(Fetches::iterator position) {
   auto& [key, fetch] = *position;
   const ShardRecord& record = context_.map.get_record(fetch.shard);
   fetch.retry_count = fetch.id == 0 ? 0 : fetch.retry_count + 1;
-  if (fetch.retry_count > 0) router_.probe_link(record.get_owner());
+  if (fetch.retry_count > 0) router_.report_late_answer(record.get_owner());
   fetch.id = context_.allocate_id();
   fetch.is_linearizable = std::ranges::any_of(fetch.reads, &PendingRead::is_linearizable);
   fetch.min_cacheable_version = 0;

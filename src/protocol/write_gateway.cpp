@@ -61,7 +61,7 @@ void WriteGateway::send_attempt(PendingWrite& write) {
   const ShardRecord& record = context_.map.get_record(request.shard);
   if (context_.detector.has_exited(record.get_owner()) || context_.detector.is_orphaned(record)) return;
   const bool is_repeated = request.term == record.term && !write.unrefused_attempts.empty();
-  if (is_repeated) router_.probe_link(record.get_owner());
+  if (is_repeated) router_.report_late_answer(record.get_owner());
   write.retry_time = context_.now + context_.get_retry_timeout(is_repeated ? write.unrefused_attempts.size() + 1 : 1);
   request.term = record.term;
   request.attempt = context_.allocate_id();

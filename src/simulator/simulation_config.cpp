@@ -33,6 +33,8 @@ void draw_topology(Random& random, SimulationConfig& config) {
 void draw_node_limits(Random& random, protocol::NodeConfig& node) {
   node.refill = random.draw_bool(0.6);
   node.relay_depth = random.draw_integer(0, 2);
+  node.relays_per_group = random.draw_integer(1, 3);
+  node.relay_chain_length = random.draw_integer(1, 4);
   node.relay_min_sharers = random.draw_integer(1, 4);
   node.rebalance_delay = random.draw_element<Duration>({300ms, 1s, 3s});
   node.drain_timeout = random.draw_element<Duration>({500ms, 2s});
