@@ -40,7 +40,8 @@ pid_t spawn_process(const CommandLine& command, int input_descriptor, int output
   posix_spawnattr_setsigmask(&attributes, &signals);
   sigfillset(&signals);
   posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  // Not a new session: with scheduler autogroups, nice values have no effect between sessions.
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
   pid_t pid = 0;
   const int error_number = posix_spawnp(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);
