@@ -35,9 +35,15 @@ void LogRecovery::handle_reply(LogReply reply) {
   Recovery& recovery = found->second;
   recovery.respondents |= reply.incarnations;
   keep_newer_tail(recovery.newest_tail, std::move(reply.tail));
-  if (!has_all_commits(recovery, record)) return;
-  table_.install_log(reply.shard, std::move(recovery.newest_tail));
-  recoveries_.erase(found);
+  finish_recovery(reply.shard);
+}
+
+bool LogRecovery::finish_recovery(ShardId id) {
+  Recovery& recovery = recoveries_.at(id);
+  if (recovery.respondents.empty() || !has_all_commits(recovery, context_.map.get_record(id))) return false;
+  table_.install_log(id, std::move(recovery.newest_tail));
+  recoveries_.erase(id);
+  return true;
 }
 
 // A commit needs every member. So one member of a membership either has all of its commits, or proves there were none.
@@ -63,7 +69,8 @@ void LogRecovery::run_timers() {
   for (const auto& [id, shard] : table_.get_shards()) {
     if (shard.owner || !table_.is_owner(id)) continue;
     Recovery& recovery = recoveries_[id];
-    if (context_.now < recovery.resend_time) continue;
+    // The last missing fact can be a node record instead of a reply.
+    if (context_.now < recovery.resend_time || finish_recovery(id)) continue;
     const std::vector<NodeId> targets = (NodeSet(context_.map.get_data_sources(id)) - recovery.respondents).to_vector();
     if (recovery.epoch != 0) {
       for (const NodeId target : targets) router_.probe_link(target);

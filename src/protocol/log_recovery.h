@@ -24,6 +24,8 @@ class LogRecovery {
     Time resend_time = kDistantPast;
   };
 
+  // Returns false if the replies so far are not sufficient.
+  bool finish_recovery(ShardId id);
   bool has_all_commits(const Recovery& recovery, const ShardRecord& record) const;
 
   Context& context_;
