@@ -90,6 +90,12 @@ std::vector<Daemon*> Cluster::get_running_daemons() {
   return daemons;
 }
 
+void Cluster::store_record(ShardId shard, const protocol::ShardRecord& record) {
+  const protocol::ShardUpdate& current = assignments_[shard].update;
+  metadata.apply_swap(encode_shard_swap({shard, current.revision, record}));
+  get_daemon(record.get_owner()).deliver_frame(record.members.back().node, encode_object(protocol::Message(current)));
+}
+
 bool Cluster::reports_full_replication(Daemon& daemon) {
   if (daemon.get_loop().is_paused()) return false;
   for (const ShardAssignment& assignment : assignments_) {
@@ -109,7 +115,8 @@ void Cluster::route_frame(Daemon& sender, NodeId receiver, std::string frame) {
   if (context.is_tracing()) context.write_trace("n{} -> n{} {}", sender.get_id(), receiver, format_frame(frame));
   if (interceptor_ && interceptor_(sender.get_id(), receiver, frame)) return;
   Daemon& destination = get_daemon(receiver);
-  network.transmit_frame(sender.get_host(), destination.get_host(),
+  const auto message_type = static_cast<uint8_t>(frame.front());
+  network.transmit_frame(sender.get_host(), destination.get_host(), message_type,
                          [this, &sender, &destination, frame = std::move(frame)]() mutable {
                            if (is_refusing(destination)) send_refusal(destination, sender);
                            destination.deliver_frame(sender.get_id(), std::move(frame));
@@ -117,7 +124,7 @@ void Cluster::route_frame(Daemon& sender, NodeId receiver, std::string frame) {
 }
 
 void Cluster::send_refusal(const Daemon& ended_daemon, Daemon& sender) {
-  network.transmit_frame(ended_daemon.get_host(), sender.get_host(),
+  network.transmit_frame(ended_daemon.get_host(), sender.get_host(), std::variant_size_v<protocol::Message>,
                          [&sender, peer = ended_daemon.get_id()] { sender.deliver_refusal(peer); });
 }
 

@@ -62,6 +62,8 @@ class Cluster {
   Daemon* find_running_daemon(HostIndex host);
   std::vector<Daemon*> get_running_daemons();
   const ShardAssignment& get_assignment(ShardId shard) const { return assignments_[shard]; }
+  // Replaces the record of shard in etcd, and tells only its owner.
+  void store_record(ShardId shard, const protocol::ShardRecord& record);
   // True if daemon knows the current shard records, they name only running members, and it reports none of the shards
   // as under-replicated.
   bool reports_full_replication(Daemon& daemon);

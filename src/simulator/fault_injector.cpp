@@ -37,8 +37,7 @@ void FaultInjector::start_faults() {
 }
 
 Daemon* FaultInjector::draw_daemon() {
-  const ShardId shard = context_.get_shard(random_.draw_index(context_.get_key_count()));
-  const std::vector<NodeId>& members = cluster_.get_assignment(shard).members;
+  const std::vector<NodeId>& members = cluster_.get_assignment(draw_shard()).members;
   if (!members.empty() && random_.draw_bool(0.6)) {
     Daemon& member = cluster_.get_daemon(random_.draw_bool(0.3) ? members.front() : random_.draw_element(members));
     if (member.is_running()) return &member;
@@ -63,6 +62,10 @@ void FaultInjector::inject_fault(FaultKind kind, Daemon& daemon, Duration durati
     case FaultKind::kLinkCut:
     case FaultKind::kLinkStall:
       return disturb_links(kind, daemon.get_host(), duration);
+    case FaultKind::kMessageFilter:
+      return filter_messages(daemon.get_host(), duration);
+    case FaultKind::kForcedTakeover:
+      return force_takeover(daemon);
     case FaultKind::kFalseRefusal:
       for (Daemon* peer : cluster_.get_running_daemons()) {
         if (peer != &daemon && random_.draw_bool(0.5)) peer->deliver_refusal(daemon.get_id());
@@ -138,6 +141,30 @@ void FaultInjector::disturb_links(FaultKind kind, HostIndex host, Duration durat
   }
 }
 
+void FaultInjector::filter_messages(HostIndex host, Duration duration) {
+  MessageFilter filter{
+      .type_mask = random_.draw_bits(), .is_lossy = random_.draw_bool(0.5), .end_time = context_.get_time() + duration};
+  for (uint32_t count = random_.draw_integer(1, 2); count > 0; --count) filter.type_mask &= random_.draw_bits();
+  if (random_.draw_bool(0.6)) filter.host = host;
+  context_.write_trace("cluster: {}", format_object(filter));
+  cluster_.network.add_filter(filter);
+}
+
+// Every valid successor record must be safe, whoever proposes it and whatever it suspects.
+void FaultInjector::force_takeover(Daemon& owner) {
+  const ShardAssignment& assignment = cluster_.get_assignment(draw_shard());
+  if (assignment.members.empty() || assignment.members.front() == owner.get_id()) return;
+  std::vector<NodeId> members;
+  for (Daemon* daemon : {&owner, draw_daemon(), draw_daemon(), draw_daemon()}) {
+    if (daemon->get_node().get_phase() != protocol::NodePhase::kServing) return;
+    if (members.size() < protocol::kReplicaCount && std::ranges::count(members, daemon->get_id()) == 0) {
+      members.push_back(daemon->get_id());
+    }
+  }
+  if (members.size() < protocol::kReplicaCount - 1) return;
+  cluster_.store_record(assignment.update.shard, assignment.update.record.make_successor(members));
+}
+
 void FaultInjector::start_metadata_outage(HostIndex host, Duration duration) {
   const bool is_total = random_.draw_bool(0.5);
   for (HostIndex other = 0; other < hosts_.size(); ++other) {
@@ -154,14 +181,16 @@ void FaultInjector::remove_host(Daemon& daemon) {
   if (daemon.is_running()) drain_daemon(daemon, {});
 }
 
-bool FaultInjector::has_destroyed_host() const {
+size_t FaultInjector::count_destroyed_hosts() const {
+  size_t count = 0;
   for (HostIndex host = 0; host < hosts_.size(); ++host) {
-    if (!hosts_[host].is_in_cluster && cluster_.has_unreported_exit(host)) return true;
+    if (!hosts_[host].is_in_cluster && cluster_.has_unreported_exit(host)) ++count;
   }
-  return false;
+  return count;
 }
 
 bool FaultInjector::consume_crash_budget() {
+  if (context_.config.profile == Profile::kPlannedChanges) return false;
   const auto reports_full_replication = [this](Daemon* daemon) { return cluster_.reports_full_replication(*daemon); };
   if (std::ranges::any_of(cluster_.get_running_daemons(), reports_full_replication)) recent_crash_count_ = 0;
   if (recent_crash_count_ >= kCrashBudget) {

@@ -25,8 +25,8 @@ class FaultInjector {
 
   // True if there were more crashes than P1 permits.
   bool has_exceeded_crash_budget() const { return has_exceeded_crash_budget_; }
-  // True if a host has left the cluster without recording that in etcd.
-  bool has_destroyed_host() const;
+  // Counts the hosts that have left the cluster without recording that in etcd.
+  size_t count_destroyed_hosts() const;
 
  private:
   struct HostPlan {
@@ -34,11 +34,14 @@ class FaultInjector {
     Duration remaining_downtime{};  // Counts down once the daemon has ended.
   };
 
+  ShardId draw_shard() { return context_.get_shard(random_.draw_index(context_.get_key_count())); }
   void pause_daemon(Daemon& daemon, Duration duration);
   void crash_daemon(Daemon& daemon, Duration downtime);
   void drain_daemon(Daemon& daemon, Duration downtime);
   void partition_hosts(Duration duration);
   void disturb_links(FaultKind kind, HostIndex host, Duration duration);
+  void filter_messages(HostIndex host, Duration duration);
+  void force_takeover(Daemon& owner);
   void start_metadata_outage(HostIndex host, Duration duration);
   void remove_host(Daemon& daemon);
   bool consume_crash_budget();

@@ -10,7 +10,7 @@ constexpr Duration kMinNetworkDelay = 50us;
 Network::Network(Context& context)
     : context_(context), links_(size_t{context.config.max_host_count} * context.config.max_host_count) {}
 
-void Network::transmit_frame(HostIndex source, HostIndex destination, Scheduler::Action deliver) {
+void Network::transmit_frame(HostIndex source, HostIndex destination, uint8_t message_type, Scheduler::Action deliver) {
   Random& random = context_.random;
   const FaultRates& rates = context_.rates;
   if (is_cut(source, destination) || random.draw_bool(rates.loss_probability)) return;
@@ -20,6 +20,12 @@ void Network::transmit_frame(HostIndex source, HostIndex destination, Scheduler:
   link.last_arrival =
       std::max(link.last_arrival, now + random.draw_duration(kMinNetworkDelay, rates.max_network_delay));
   Duration delay = link.last_arrival - now;
+  for (const MessageFilter& filter : filters_) {
+    const bool is_on_link = !filter.host || filter.host == source || filter.host == destination;
+    if (now >= filter.end_time || !is_on_link || (filter.type_mask >> message_type) % 2 == 0) continue;
+    if (filter.is_lossy) return;
+    delay = std::max(delay, filter.end_time - now);
+  }
   if (random.draw_bool(rates.duplication_probability)) {
     context_.scheduler.schedule_action(delay + random.draw_skewed_duration(rates.max_reorder_delay), deliver);
   }
@@ -46,7 +52,10 @@ void Network::stall_link(HostIndex source, HostIndex destination, Duration durat
   link.last_arrival = std::max(link.last_arrival, context_.get_time() + duration);
 }
 
-void Network::restore_links() { links_.assign(links_.size(), {}); }
+void Network::restore_links() {
+  links_.assign(links_.size(), {});
+  filters_.clear();
+}
 
 bool Network::is_cut(HostIndex source, HostIndex destination) const {
   return context_.get_time() < links_[get_link_index(source, destination)].cut_end;

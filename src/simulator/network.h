@@ -4,13 +4,20 @@
 
 namespace coblob::simulator {
 
+struct MessageFilter {
+  uint64_t type_mask = 0;         // Bit i selects alternative i of protocol::Message.
+  std::optional<HostIndex> host;  // If set, only the links from and to this host are affected.
+  bool is_lossy = false;          // Otherwise the messages arrive after end_time.
+  TrueTime end_time{};
+};
+
 // The directed links between hosts. A link keeps the order of its frames unless FaultRates says otherwise.
 class Network {
  public:
   explicit Network(Context& context);
 
   // Runs deliver once for each copy of a frame that arrives.
-  void transmit_frame(HostIndex source, HostIndex destination, Scheduler::Action deliver);
+  void transmit_frame(HostIndex source, HostIndex destination, uint8_t message_type, Scheduler::Action deliver);
 
   // Loses what source sends to destination for at least duration.
   void cut_link(HostIndex source, HostIndex destination, Duration duration);
@@ -18,6 +25,7 @@ class Network {
   void isolate_host(HostIndex host, Duration duration);
   // Holds what source sends to destination for duration and then delivers it in order, as TCP does after loss.
   void stall_link(HostIndex source, HostIndex destination, Duration duration);
+  void add_filter(const MessageFilter& filter) { filters_.push_back(filter); }
   void restore_links();
 
   bool is_cut(HostIndex source, HostIndex destination) const;
@@ -37,6 +45,7 @@ class Network {
 
   Context& context_;
   std::vector<Link> links_;
+  std::vector<MessageFilter> filters_;
 };
 
 }  // namespace coblob::simulator

@@ -33,12 +33,17 @@ void NodeFaultPhase::run_episode() {
   for (uint32_t count = random.draw_integer(1, 2); count > 0; --count) {
     Daemon& daemon = *injector_.draw_daemon();
     recovery_times_[daemon.get_host()] = TrueTime::max();
-    const FaultKind kind = random.draw_element({FaultKind::kPause, FaultKind::kCrash, FaultKind::kIsolation});
+    const FaultKind kind =
+        random.draw_element({FaultKind::kPause, FaultKind::kCrash, FaultKind::kIsolation, FaultKind::kDrain});
     injector_.inject_fault(kind, daemon, duration);
     run_with_lease_checks(random.draw_skewed_duration(1s));
   }
   run_with_lease_checks(duration + kMaxOperationLatency);
   recovery_.wait_for_full_replication();
+  // A drained daemon may have exited just now.
+  if (cluster_.get_running_daemons().size() < recovery_times_.size()) {
+    run_with_lease_checks(duration + kLeaseStartupDelay);
+  }
   for (TrueTime& time : recovery_times_) time = std::min(time, context_.get_time());
 }
 

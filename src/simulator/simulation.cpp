@@ -52,16 +52,24 @@ class Simulation {
     }
   }
 
-  void check_recovery() {
-    // The cluster cannot tell a host that stays silent from a partition, so it may need the operator's confirmation.
+  // Does what an operator must do in the cases from which the cluster cannot recover by itself.
+  void act_as_operator() {
     const bool may_lose_data = injector_.has_exceeded_crash_budget();
-    const bool has_small_memory = context_.config.has_small_memory();
-    if ((may_lose_data || has_small_memory || injector_.has_destroyed_host()) &&
-        !recovery_.poll_full_replication(kOperatorDelay)) {
-      stop_workload();
-      if (has_small_memory) injector_.add_all_hosts();
-      if (may_lose_data || injector_.has_destroyed_host()) recovery_.accept_data_loss(may_lose_data);
+    const size_t destroyed_host_count = injector_.count_destroyed_hosts();
+    // The cluster cannot tell a host that stays silent from a partition, so it may need a confirmation.
+    const bool may_need_confirmation = may_lose_data || destroyed_host_count > 0;
+    const bool may_need_memory = context_.config.has_small_memory();
+    if (!(may_need_confirmation || may_need_memory) || recovery_.poll_full_replication(kOperatorDelay)) return;
+    stop_workload();
+    if (may_need_memory || destroyed_host_count > cluster_.get_running_daemons().size()) {
+      injector_.add_all_hosts();
+      recovery_.poll_full_replication(kOperatorDelay);
     }
+    if (may_need_confirmation) recovery_.accept_data_loss(may_lose_data);
+  }
+
+  void check_recovery() {
+    act_as_operator();
     recovery_.wait_for_full_replication();
     stop_workload();
     recovery_.check_service();

@@ -8,6 +8,8 @@ namespace {
 // Two clocks at opposite extremes differ by just under one part in kClockDriftDivisor.
 constexpr int64_t kMaxDriftPpm = HostClock::kMillion / (2 * protocol::kClockDriftDivisor + 2);
 
+constexpr Duration kLongFaultPhaseDuration = 40s;
+
 // Disables a random subset of the kinds up to last, since some bugs appear only while another kind is absent.
 template <typename Kind>
 std::vector<Kind> draw_weighted_kinds(Random& random, Kind last) {
@@ -101,9 +103,16 @@ void draw_faults(Random& random, SimulationConfig& config) {
     config.fault_kinds.insert(config.fault_kinds.end(), 5, FaultKind::kCrash);
   // A cluster whose memory is full needs all its nodes to restore three copies.
   if (config.has_small_memory()) std::erase(config.fault_kinds, FaultKind::kLeave);
+  if (config.profile == Profile::kPlannedChanges) {
+    std::erase_if(config.fault_kinds, [](FaultKind kind) { return kind < FaultKind::kDrain; });
+  }
   config.has_startup_faults = random.draw_bool(0.1);
   config.max_fault_interval = random.draw_element<Duration>({300ms, 800ms, 2s});
   config.max_fault_duration = random.draw_element<Duration>({500ms, 1500ms, 3s});
+  if (config.fault_phase_duration == kLongFaultPhaseDuration && random.draw_bool(0.5)) {
+    config.max_fault_interval *= 5;
+    config.max_fault_duration *= 5;
+  }
 }
 
 }  // namespace
@@ -112,17 +121,18 @@ SimulationConfig generate_config(uint64_t seed) {
   Random random(~seed);
   SimulationConfig config;
   config.seed = seed;
-  if (random.draw_bool(0.2)) config.profile = random.draw_element({Profile::kNodeFaults, Profile::kExcessCrashes});
-  config.fault_phase_duration = random.draw_bool(0.01) ? 40s : random.draw_duration(2s, 8s);
+  if (random.draw_bool(0.25))
+    config.profile = random.draw_element({Profile::kNodeFaults, Profile::kPlannedChanges, Profile::kExcessCrashes});
+  config.fault_phase_duration = random.draw_bool(0.02) ? kLongFaultPhaseDuration : random.draw_duration(2s, 8s);
   draw_topology(random, config);
   draw_node_limits(random, config.node);
   draw_workload(random, config);
   draw_cache_rates(random, config.rates);
-  if (config.profile != Profile::kNodeFaults) {
-    draw_budgets_and_leases(random, config.node);
-    draw_io_rates(random, config.rates);
-    draw_faults(random, config);
-  }
+  if (config.profile == Profile::kNodeFaults) return config;
+  draw_budgets_and_leases(random, config.node);
+  draw_faults(random, config);
+  if (config.profile != Profile::kPlannedChanges) draw_io_rates(random, config.rates);
+
   return config;
 }
 

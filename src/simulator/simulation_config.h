@@ -38,18 +38,21 @@ enum class FaultKind : uint8_t {
   kPartition,
   kLinkCut,
   kLinkStall,
+  kMessageFilter,   // Some message types are lost, or delayed until the fault ends.
+  kForcedTakeover,  // Arbitrary nodes become the members of a shard.
   kFalseRefusal,
   kMetadataOutage,
-  kDrain,
+  kDrain,  // This and the later kinds are planned changes.
   kFullStop,
   kJoin,
   kLeave,
 };
 
 enum class Profile : uint8_t {
-  kMixedFaults,   // Any faults, with at most two crashes between states of full replication.
-  kNodeFaults,    // One or two faulty nodes in an otherwise healthy cluster, where write latency is bounded (P7).
-  kExcessCrashes  // As kMixedFaults, with any number of crashes.
+  kMixedFaults,     // Any faults, with at most two crashes between states of full replication.
+  kNodeFaults,      // One or two faulty nodes in an otherwise healthy cluster, where write latency is bounded (P7).
+  kPlannedChanges,  // Drains, full stops and joins in a healthy cluster, which must never answer data_lost.
+  kExcessCrashes    // As kMixedFaults, with any number of crashes.
 };
 
 enum class OperationKind : uint8_t {

@@ -1,5 +1,6 @@
 // Races between fetches, invalidations, leases and write replies. mutations.toml names the rule that each one tests.
 #include "scenario.h"
+#include "simulator/isolation_monitor.h"
 
 namespace coblob::simulator {
 namespace {
@@ -96,6 +97,7 @@ TEST_F(CoherenceScenario, WriteDoesNotWaitForLongEndedSharers) {
 
 TEST_F(CoherenceScenario, PausedSharerDoesNotRevalidateItsOldCopy) {
   start_with_cached_value();
+  hold_messages<Invalidation>(owner_, reader_);
   get_daemon(reader_).get_loop().pause_now(10s);
   const TrueTime start_time = get_time();
   const Version version = write_key(writer_);
@@ -107,12 +109,10 @@ TEST_F(CoherenceScenario, PausedSharerDoesNotRevalidateItsOldCopy) {
 TEST_F(CoherenceScenario, ReadWithoutALeaseReplacesTheOldCopy) {
   const Version old_version = start_with_cached_value();
   MessageHold& grants = hold_messages<LeaseAnnouncement>(kAnyNode, reader_);
-  MessageHold& reports = hold_messages<LeaseReport>(kAnyNode, reader_);
   hold_messages<Invalidation>(owner_, reader_);
   ASSERT_TRUE(cluster_->context.run_until([this] { return !has_reader_lease(); }, 1s));
   start_write(writer_);
   EXPECT_GT(read_version(reader_), old_version);
-  reports.stop_holding();
   grants.release_messages();
   EXPECT_TRUE(has_reader_lease());
   EXPECT_GT(read_version(reader_), old_version);
@@ -168,6 +168,17 @@ TEST_F(CoherenceScenario, LinearizableReadWaitsUntilTheNewestVersionSettles) {
   EXPECT_FALSE(read.is_ready());
   EXPECT_EQ(read.wait_for_outcome().version, published_version);
   EXPECT_EQ(finish_write(write), published_version);
+}
+
+TEST_F(CoherenceScenario, IsolationMonitorReportsALeaseWithoutAGrant) {
+  start_with_cached_value();
+  start_isolation_monitor(*cluster_);
+  partition_nodes({reader_});
+  run_for(1s);
+  EXPECT_FALSE(cluster_->context.get_violation());
+  get_daemon(reader_).get_cache().extend_all_leases(Time::max());
+  run_for(100ms);
+  expected_violation_kind_ = "lease_without_owner";
 }
 
 TEST_F(CoherenceScenario, RetryAfterALostReplyIsNotAppliedAgain) {

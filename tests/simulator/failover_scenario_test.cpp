@@ -43,7 +43,6 @@ TEST_F(FailoverScenario, RestartedDaemonIgnoresStaleRecords) {
   EXPECT_GT(read_version(reader_), old_version);
 
   cluster_->metadata.set_outage(host, {});
-  get_daemon(reader_).get_cache().evict_entry(0);
   restart_node(reader_);
   const ReadOutcome outcome = start_read(reader_, {.timeout = 1s}).wait_for_outcome();
   EXPECT_NE(outcome.version, old_version);
@@ -123,9 +122,10 @@ TEST_F(FailoverScenario, RebuildSourceStopsAcceptingOlderEpochs) {
 }
 
 TEST_F(FailoverScenario, RebuildPrefersTheNewestEpochToTheLongestLog) {
+  config_.keys = {"k", "abandoned"};
   start_without_etcd();
   hold_messages<Append>(owner_, kAnyNode);
-  for (int count = 0; count < 3; ++count) start_write(owner_, {.timeout = 1ms});
+  for (int count = 0; count < 3; ++count) start_write(owner_, {.key = 1, .timeout = 1ms});
   change_members({first_backup_, second_backup_, spares_[0]});
   const Version version = write_key(first_backup_);
 
@@ -136,6 +136,7 @@ TEST_F(FailoverScenario, RebuildPrefersTheNewestEpochToTheLongestLog) {
   longest_log.release_messages();
   other_logs.release_messages();
   EXPECT_EQ(read_version(spares_[1]), version);
+  EXPECT_EQ(start_read(spares_[1], {.key = 1}).wait_for_outcome().status, Status::kNotFound);
 }
 
 TEST_F(FailoverScenario, LateRecordDoesNotEraseARejoinedReplica) {

@@ -41,8 +41,8 @@ Scenario::Scenario() {
 
 void Scenario::TearDown() {
   cluster_->checker.check_histories();
-  if (const auto& violation = cluster_->context.get_violation())
-    FAIL() << violation->kind << " " << violation->description;
+  const Violation violation = cluster_->context.get_violation().value_or(Violation());
+  EXPECT_EQ(violation.kind, expected_violation_kind_) << violation.description;
 }
 
 void Scenario::start_cluster() {
@@ -125,11 +125,9 @@ void Scenario::set_etcd_reachable(bool is_reachable) {
 }
 
 protocol::ShardUpdate Scenario::store_record(const protocol::ShardRecord& record) {
-  const protocol::ShardUpdate& current = cluster_->get_assignment(0).update;
-  cluster_->metadata.apply_swap(encode_shard_swap({0, current.revision, record}));
-  deliver_message(*cluster_, {writer_, record.get_owner(), current});
+  cluster_->store_record(0, record);
   run_for(kStepDuration);
-  return current;
+  return cluster_->get_assignment(0).update;
 }
 
 }  // namespace coblob::simulator

@@ -78,6 +78,7 @@ class Scenario : public testing::Test {
   const protocol::ShardRecord& get_record() const { return cluster_->get_assignment(0).update.record; }
 
   SimulationConfig config_;
+  std::string expected_violation_kind_;
   std::unique_ptr<Cluster> cluster_;
   NodeId owner_ = kNoNode;
   NodeId first_backup_ = kNoNode;
