@@ -49,13 +49,16 @@ bool LogRecovery::finish_recovery(ShardId id) {
 // A commit needs every member. So one member of a membership either has all of its commits, or proves there were none.
 bool LogRecovery::has_all_commits(const Recovery& recovery, const ShardRecord& record) const {
   const NodeSet respondents = recovery.respondents | context_.map.get_drained_nodes();
-  const NodeSet silent_holders = NodeSet(record.get_data_holders()) - respondents;
   Epoch next_first_epoch = record.membership_epoch;
   for (auto membership = record.history.rbegin(); membership != record.history.rend(); ++membership) {
     if (recovery.newest_tail.log_epoch >= std::exchange(next_first_epoch, membership->first_epoch)) return true;
     const NodeSet members(membership->nodes);
     if (!(members & respondents).empty()) continue;
-    // Two members commit only entries that a third node has, so all other holders together have those entries.
+    // Two members commit only entries that an earlier member has, so all earlier members together have those entries.
+    NodeSet silent_holders;
+    for (auto earlier = membership; earlier != record.history.rend(); ++earlier) {
+      silent_holders |= NodeSet(earlier->nodes) - respondents;
+    }
     // The two must have ended, because they can serve reads for as long as they reach each other.
     const bool have_ended = membership->is_fenced || (members - context_.map.get_ended_nodes()).empty();
     if (members.size() == kReplicaCount || !have_ended || !(silent_holders - members).empty()) return false;

@@ -299,6 +299,10 @@ void Node::stop(Time now) {
 SavedState Node::export_state(Time now) {
   components_->context.now = now;
   SavedState state = components_->table.save_replicas();
+  // Without the record in etcd, only a saved state tells a recovery that this node did not crash.
+  if (state.incarnations.empty() && !components_->metadata.is_node_state_stored()) {
+    state.incarnations = {components_->context.config.id};
+  }
   state.cluster_id = components_->metadata.get_cluster_id();
   return state;
 }
