@@ -62,12 +62,16 @@ void RecoveryChecks::check_service() {
   const KeyIndex key_count = context_.get_key_count();
   for (KeyIndex key = 0; key < key_count; ++key) check_expiry(key);
   check_caching();
-  for (KeyIndex key = 0; key < key_count; ++key) write_key({.key = key, .value_size = std::nullopt});
+  delete_all_keys();
   for (KeyIndex key = 0; key < key_count; ++key) {
     write_key({.key = key});
     write_key({.key = key, .value_size = std::nullopt});
   }
   check_memory_release();
+}
+
+void RecoveryChecks::delete_all_keys() {
+  for (KeyIndex key = 0; key < context_.get_key_count(); ++key) write_key({.key = key, .value_size = std::nullopt});
 }
 
 Daemon& RecoveryChecks::draw_daemon() { return *context_.random.draw_element(cluster_.get_running_daemons()); }
@@ -133,6 +137,9 @@ void RecoveryChecks::check_memory_release() {
              0;
     };
     if (context_.poll_until(is_empty, kRecoveryTimeout)) continue;
+    // A write with an unknown outcome may have taken effect after the deletes.
+    delete_all_keys();
+    if (context_.poll_until(is_empty, kMaxMemoryReleaseDelay)) continue;
     context_.report_violation(
         "memory_leak",
         "n{} has replica_blob_count={} replica_bytes={} staging_bytes={} pending_operation_count={} with no keys",

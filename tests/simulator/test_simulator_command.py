@@ -1,10 +1,8 @@
 """Tests the command line of coblob_simulator."""
 
-import os
 import subprocess
-from pathlib import Path
 
-BUILD_DIRECTORY = Path(os.environ.get("COBLOB_BUILD_DIR", Path(__file__).parents[2] / "build"))
+from support.commands import BUILD_DIRECTORY
 
 
 def run_simulator(*arguments):
