@@ -15,20 +15,21 @@ constexpr Duration kMaxWaitTime = std::chrono::hours(1);
 
 void ControlLoop::run_batches(const SchedulingConfig& scheduling, const FinishBatch& finish_batch) {
   const auto work_guard = asio::make_work_guard(io_context_);
-  ThreadPriority priority(scheduling);
+  const ThreadPriority priority(scheduling);
   Time batch_start = read_clock();
-  Time wake_time = batch_start;
+  Time yield_time = batch_start;
   while (true) {
     const bool has_backlog = run_ready_handlers(batch_start);
     const std::optional<Time> deadline = finish_batch(read_clock());
     if (!deadline) return;
     const Time now = read_clock();
     batch_durations_.record_duration(now - batch_start);
-    priority.report_run_time(now - wake_time, now);
-    batch_start = now;
-    if (has_backlog || *deadline <= now) continue;
-    wait_for_event(*deadline);
-    batch_start = wake_time = read_clock();
+    if (now - yield_time >= kMaxBatchTime) {
+      priority.yield_to_other_daemons();
+      yield_time = read_clock();
+    }
+    if (!has_backlog && *deadline > now) wait_for_event(*deadline);
+    batch_start = read_clock();
   }
 }
 

@@ -45,7 +45,7 @@ TEST(ControlLoopTest, FinishesBatchesWhileAHandlerIsAlwaysReady) {
   EXPECT_GT(handler_count, batch_count);
 }
 
-TEST(ThreadPriorityTest, LeavesFifoUnderOverloadAndIsNotInherited) {
+TEST(ThreadPriorityTest, IsNotInherited) {
   std::thread([] {
     ThreadPriority priority({.policy = SchedulingPolicy::kFifo, .nice_increment = -20});
     if (get_scheduling_policy() != SCHED_FIFO) GTEST_SKIP() << "SCHED_FIFO is not permitted";
@@ -53,14 +53,6 @@ TEST(ThreadPriorityTest, LeavesFifoUnderOverloadAndIsNotInherited) {
       EXPECT_EQ(get_scheduling_policy(), SCHED_OTHER);
       EXPECT_GE(getpriority(PRIO_PROCESS, 0), 0);
     }).join();
-
-    const Time now = read_clock();
-    priority.report_run_time(2 * ThreadPriority::kMaxFifoRunTime, now);
-    EXPECT_EQ(get_scheduling_policy(), SCHED_OTHER);
-    priority.report_run_time(0s, now + ThreadPriority::kDemotionTime / 2);
-    EXPECT_EQ(get_scheduling_policy(), SCHED_OTHER);
-    priority.report_run_time(0s, now + ThreadPriority::kDemotionTime);
-    EXPECT_EQ(get_scheduling_policy(), SCHED_FIFO);
   }).join();
 }
 
