@@ -30,7 +30,7 @@ class Node::Components {
         cache(cache_store),
         router(context, allocator),
         metadata(context, router, saved_state.cluster_id, saved_state.incarnations),
-        last_tick_time_(now) {
+        next_tick_time_(now) {
     context.map.set_shard_listener([this](ShardId shard, const ShardRecord& previous) {
       if (previous.epoch != 0 && previous.term != context.map.get_record(shard).term) sharer.drop_shard(shard);
       table.apply_record(shard, previous);
@@ -55,14 +55,18 @@ class Node::Components {
 
   // Returns the time of the next call.
   Time advance() {
-    // Timers run with other events if they can. An idle node wakes twice per heartbeat interval.
-    const Duration idle_interval = context.config.suspicion_timeout / 8;
-    const Duration elapsed = context.now - last_tick_time_;
-    if (elapsed > 3 * idle_interval) {
+    const Duration tick_interval = context.config.suspicion_timeout / 8;
+    if (context.now - next_tick_time_ > 2 * tick_interval) {
       heartbeats.reset_timeouts();
       lease_tree.reset_timeouts();
     }
-    if (elapsed >= idle_interval / 4 || context.now >= lease_tree.get_next_cycle_time()) run_timers();
+    // Retries of operations are more urgent than ticks, but do not wake the node.
+    if (context.now >= next_retry_time_) {
+      next_retry_time_ = context.now + tick_interval / 4;
+      run_operation_timers();
+    }
+    const bool is_tick_due = context.now >= next_tick_time_;
+    if (is_tick_due) run_timers();
     metadata.run_timers();
     do {
       handle_local_messages();
@@ -71,11 +75,12 @@ class Node::Components {
       heartbeats.send_due_heartbeats();
     } while (router.has_local_messages());
 
-    if (!context.has_joined) return context.now + idle_interval;
-    const Time heartbeat_time = heartbeats.get_next_send_time();
-    const Time tick_time =
-        heartbeat_time - idle_interval > context.now ? heartbeat_time - idle_interval : heartbeat_time;
-    return std::min(tick_time, lease_tree.get_next_cycle_time());
+    if (!is_tick_due) return next_tick_time_;
+    next_tick_time_ = context.now + tick_interval;
+    if (context.has_joined) {
+      next_tick_time_ = std::min({next_tick_time_, heartbeats.get_next_send_time(), lease_tree.get_next_cycle_time()});
+    }
+    return next_tick_time_;
   }
 
   Context context;
@@ -105,14 +110,16 @@ class Node::Components {
   std::optional<Time> stop_time;
 
  private:
-  void run_timers() {
-    last_tick_time_ = context.now;
-    handle_local_messages();
-    router.run_timers();
-    resolver.run_timers();
+  void run_operation_timers() {
     sharer.run_timers();
     write_gateway.run_timers();
     list_gateway.run_timers();
+  }
+
+  void run_timers() {
+    handle_local_messages();
+    router.run_timers();
+    resolver.run_timers();
     if (drain) drain->run_timers();
     if (!context.has_joined) return;
     grantor.run_timers();
@@ -217,7 +224,8 @@ class Node::Components {
     if (resolver.resolve_or_redeliver(sender, message, message.tail.entries)) recovery.handle_reply(std::move(message));
   }
 
-  Time last_tick_time_;
+  Time next_tick_time_;
+  Time next_retry_time_ = kDistantPast;
 };
 
 Node::Node(NodeConfig config, Environment& environment, CacheStore& cache, ValueAllocator& allocator,

@@ -54,6 +54,7 @@ void ShardTable::apply_record(ShardId id, const ShardRecord& previous) {
   if (!is_holder && !shards_.contains(id)) return;
   LocalShard& shard = shards_[id];
   ++change_count_;
+  may_have_batches_ = true;
 
   if (record.term != previous.term || (previous.is_lost && !record.is_lost))
     shard.recovery_progress_time = context_.now;
@@ -111,6 +112,7 @@ void ShardTable::install_log(ShardId id, LogTail tail) {
   shard.recovery_progress_time = context_.now;
   start_term(id, shard);
   ++change_count_;
+  may_have_batches_ = true;
 }
 
 void ShardTable::handle_append(NodeId sender, Append append) {
@@ -155,6 +157,7 @@ LocalShard* ShardTable::find_shard(ShardId id) {
 }
 
 ShardOwner* ShardTable::find_owner(ShardId id) {
+  may_have_batches_ = true;
   LocalShard* shard = find_shard(id);
   return shard == nullptr ? nullptr : shard->owner.get();
 }
@@ -187,12 +190,14 @@ LeaseSummary ShardTable::grant_cache_leases(uint64_t cycle) {
 }
 
 void ShardTable::send_batches() {
+  if (!std::exchange(may_have_batches_, false)) return;
   for (auto& [id, shard] : shards_) {
     if (shard.owner) shard.owner->send_batches();
   }
 }
 
 void ShardTable::run_timers() {
+  may_have_batches_ = true;
   for (auto& [id, shard] : shards_) {
     if (shard.owner) shard.owner->run_timers();
   }

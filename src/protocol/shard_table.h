@@ -73,6 +73,7 @@ class ShardTable {
   Handover& handover_;
   std::map<ShardId, LocalShard> shards_;
   uint64_t change_count_ = 0;
+  bool may_have_batches_ = false;  // Most events involve no owner, and visiting the owners costs cache misses.
   NodeSet long_ended_nodes_;
   Time next_result_cleanup_time_ = kDistantPast;
 };
