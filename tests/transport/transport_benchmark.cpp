@@ -1,6 +1,7 @@
 // Measures the peer transport over loopback, with one control thread per node. Time is real time; CPU is the CPU time
 // of all nodes.
 #include <benchmark/benchmark.h>
+#include <linux/filter.h>
 #include <malloc.h>
 
 #include <asio/ip/tcp.hpp>
@@ -79,10 +80,9 @@ struct BenchmarkNode {
 
 // The node at each index has the ID index + 1. The first argument of each benchmark enables TLS.
 std::deque<BenchmarkNode> start_nodes(const benchmark::State& state, size_t node_count,
-                                      const BenchmarkNode::FrameHandler& handler = {}) {
+                                      const BenchmarkNode::FrameHandler& handler = {}, TransportOptions options = {}) {
   static const TestCredentials credentials;
-  TransportOptions options;
-  options.connect_timeout = options.stall_timeout = options.share_wait_timeout = options.handshake_timeout;
+  options.stall_timeout = options.share_wait_timeout = options.handshake_timeout;
   if (state.range(0) != 0) options.tls = credentials.get_files();
   std::deque<BenchmarkNode> nodes;
   while (nodes.size() < node_count) nodes.emplace_back(nodes.size() + 1, options, handler);
@@ -149,7 +149,44 @@ void measure_connection_burst(benchmark::State& state) {
   state.counters["heap_bytes_per_socket"] = (mallinfo2().uordblks - initial_heap_bytes) / (2.0 * peer_count);
 }
 
-// Each node pulls a value from its parent in a binary tree.
+// Sets a SOL_SOCKET option on every socket of this process. Returns false if none accepts it.
+bool set_option_on_all_sockets(int name, const auto& value) {
+  bool has_changed = false;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    has_changed |= descriptor > STDERR_FILENO && setsockopt(descriptor, SOL_SOCKET, name, &value, sizeof value) == 0;
+  }
+  return has_changed;
+}
+
+bool set_packet_loss(bool should_drop) {
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  return set_option_on_all_sockets(should_drop ? SO_ATTACH_FILTER : SO_DETACH_FILTER, sock_fprog{1, &drop_all});
+}
+
+// The time from the end of a partition until a frame arrives, with one sent every 10 ms.
+void measure_partition_recovery(benchmark::State& state) {
+  constexpr std::chrono::milliseconds kSendInterval{10};
+  std::atomic<bool> has_frame = false;
+  auto nodes = start_nodes(state, 2, [&](Transport&, NodeId, ByteSpan) { has_frame = true; },
+                           {.acknowledgement_timeout = std::chrono::milliseconds(state.range(2))});
+  const auto send_until_received = [&](Duration timeout) {
+    for (has_frame = false; !has_frame && timeout > Duration::zero(); timeout -= kSendInterval) {
+      send_to_other_nodes(nodes);
+      std::this_thread::sleep_for(kSendInterval);
+    }
+  };
+  send_until_received(Duration::max());
+  std::this_thread::sleep_for(10 * kSendInterval);  // Lets the remaining frames arrive.
+  if (!set_packet_loss(true)) return state.SkipWithError("SO_ATTACH_FILTER is not permitted");
+  send_until_received(std::chrono::milliseconds(state.range(1)));
+  if (has_frame) return state.SkipWithError("a frame passed the partition");
+  set_packet_loss(false);
+  while (state.KeepRunning()) send_until_received(Duration::max());
+}
+
+// Each node pulls a value from its parent in a binary tree. A nonzero mbit limits the rate of each connection, so that
+// the links and not the cores of this machine bound a large tree.
 void measure_broadcast(benchmark::State& state) {
   EventCounter events;
   std::atomic<int> failure_count = 0;
@@ -175,6 +212,7 @@ void measure_broadcast(benchmark::State& state) {
     events.wait_for_events(nodes.size() - 1);
   };
   broadcast_value();  // Establishes the connections.
+  if (state.range(3) > 0) set_option_on_all_sockets(SO_MAX_PACING_RATE, state.range(3) * 1'000'000 / CHAR_BIT);
   while (state.KeepRunning()) broadcast_value();
   state.SetBytesProcessed(state.iterations() * size * (nodes.size() - 1));
   if (failure_count > 0) state.SkipWithError("a pull failed or returned wrong bytes");
@@ -191,9 +229,15 @@ BENCHMARK(measure_connection_burst)
     ->ArgsProduct({{0, 1}, {400}})
     ->Iterations(1)
     ->Apply(configure_timing);
+BENCHMARK(measure_partition_recovery)
+    ->ArgNames({"tls", "partition_ms", "timeout_ms"})
+    ->ArgsProduct({{0}, {700, 8000}, {0, 1000}})
+    ->Iterations(1)
+    ->Apply(configure_timing);
 BENCHMARK(measure_broadcast)
-    ->ArgNames({"tls", "nodes", "KiB"})
-    ->ArgsProduct({{0, 1}, {2, 3, 7, 15}, {256, 65'536}})
+    ->ArgNames({"tls", "nodes", "KiB", "mbit"})
+    ->ArgsProduct({{0, 1}, {2, 3, 7, 15}, {256, 65'536}, {0}})
+    ->ArgsProduct({{0}, {2, 400}, {8192}, {24}})
     ->Apply(configure_timing);
 
 }  // namespace
