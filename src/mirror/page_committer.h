@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <span>
 #include <thread>
 
 namespace coblob::mirror {
@@ -14,7 +15,7 @@ class PageCommitter {
  public:
   PageCommitter(std::byte* base, bool use_huge_pages);
 
-  // Commits the pages from committed_end up to target_end, and advances committed_end after each of them.
+  // Commits the pages from committed_end up to target_end, and advances committed_end as it proceeds.
   // An urgent request precedes the others.
   void request_commit(std::atomic<uint64_t>& committed_end, uint64_t target_end, bool is_urgent);
   // Blocks until no request is left.
@@ -29,12 +30,12 @@ class PageCommitter {
   };
 
   void run_thread(const std::stop_token& stop_token);
-  void commit_page(uint64_t offset);
-  bool collapse_page(uint64_t offset);
+  void commit_pages(std::span<std::byte> pages);
+  bool collapse_pages(std::span<std::byte> pages);
 
   std::byte* base_;
-  bool use_huge_pages_;                       // Thread only.
-  std::deque<uint64_t> uncollapsed_offsets_;  // Thread only.
+  bool use_huge_pages_;                                  // Thread only.
+  std::deque<std::span<std::byte>> uncollapsed_ranges_;  // Thread only.
   std::atomic<uint64_t> huge_page_bytes_{0};
 
   std::mutex mutex_;
