@@ -49,8 +49,19 @@ bool FailureDetector::needs_confirmation() const {
 bool FailureDetector::are_members_dead(const ShardRecord& record, const NodeSet& exempt_nodes) const {
   return std::ranges::all_of(record.members, [&](const ShardMember& member) {
     const NodeId holder = map_.get_successor(member.node);
-    return is_presumed_dead(holder) && !map_.get_saved_nodes().contains(holder) && !exempt_nodes.contains(holder);
+    return has_lost_data(holder) && !exempt_nodes.contains(holder);
   });
+}
+
+bool FailureDetector::is_loss_plausible(const ShardRecord& record) const {
+  size_t dead_holder_count = 0;
+  for (const NodeId node : record.get_data_holders()) {
+    const NodeId holder = map_.get_successor(node);
+    if (is_responsive(holder)) continue;
+    if (!has_lost_data(holder)) return false;
+    ++dead_holder_count;
+  }
+  return dead_holder_count >= kReplicaCount - 1;
 }
 
 }  // namespace coblob::protocol

@@ -37,9 +37,12 @@ class FailureDetector {
   bool is_half_responsive() const;
   // True if no member of the shard is running or has saved its replica.
   bool is_orphaned(const ShardRecord& record) const;
+  // True if enough holders are dead to explain a failed recovery, and no other holder may yet return.
+  bool is_loss_plausible(const ShardRecord& record) const;
   bool is_lost(const ShardRecord& record) const { return record.is_lost || is_orphaned(record); }
 
  private:
+  bool has_lost_data(NodeId node) const { return is_presumed_dead(node) && !map_.get_saved_nodes().contains(node); }
   bool are_members_dead(const ShardRecord& record, const NodeSet& exempt_nodes) const;
 
   const NodeConfig& config_;

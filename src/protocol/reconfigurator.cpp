@@ -114,7 +114,7 @@ bool Reconfigurator::record_replication_state(ShardId id, const LocalShard& shar
   const ShardRecord& record = context_.map.get_record(id);
   const bool is_stuck =
       context_.now - shard.recovery_progress_time > context_.config.cluster.cache_lease * kLeasesUntilLost;
-  const bool is_lost = !shard.is_complete() && is_stuck;
+  const bool is_lost = !shard.is_complete() && is_stuck && context_.detector.is_loss_plausible(record);
   const bool is_replicated = !record.history.empty() && shard.complete_replica_count == kReplicaCount;
   const bool needs_sequence_reset =
       shard.replica &&

@@ -139,6 +139,13 @@ TEST_F(FailoverScenario, RebuildPrefersTheNewestEpochToTheLongestLog) {
   EXPECT_EQ(start_read(spares_[1], {.key = 1}).wait_for_outcome().status, Status::kNotFound);
 }
 
+TEST_F(FailoverScenario, BrieflyUnreachableReplicasAreNotReportedAsLost) {
+  const Version version = start_with_cached_value();
+  for (const NodeId member : get_record().get_nodes()) get_daemon(member).get_loop().pause_now(4s);
+  change_members({spares_[0], spares_[1], spares_[2]});
+  EXPECT_EQ(read_version(spares_[0]), version);
+}
+
 TEST_F(FailoverScenario, LateRecordDoesNotEraseARejoinedReplica) {
   start_without_etcd();
   change_members({owner_, first_backup_, spares_[0]});
