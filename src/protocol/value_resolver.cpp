@@ -9,9 +9,10 @@ bool ValueResolver::resolve_payload(Payload& payload) {
 }
 
 void ValueResolver::pull_payload(const Payload& payload, NodeId source, NodeId fallback_source, Callback callback) {
-  std::vector<Callback>& callbacks = pulls_[payload.id];
-  callbacks.push_back(std::move(callback));
-  if (callbacks.size() == 1) start_pull(payload, source, fallback_source);
+  Pull& pull = pulls_[payload.id];
+  pull.callbacks.push_back(std::move(callback));
+  pull.fallback_source = fallback_source;
+  if (pull.callbacks.size() == 1) start_pull(payload, source);
 }
 
 void ValueResolver::relay_pull(PullRelayRequest request) {
@@ -20,7 +21,7 @@ void ValueResolver::relay_pull(PullRelayRequest request) {
   pull_payload(request.payload, request.source, request.source, retain);
 }
 
-void ValueResolver::start_pull(const Payload& payload, NodeId source, NodeId fallback_source) {
+void ValueResolver::start_pull(const Payload& payload, NodeId source) {
   const NodeId relay = router_.get_relay(source);
   if (relay != kNoNode) router_.send_message(relay, PullRelayRequest{payload, source});
   const NodeId peer = relay != kNoNode ? relay : source;
@@ -28,7 +29,8 @@ void ValueResolver::start_pull(const Payload& payload, NodeId source, NodeId fal
   context_.environment.pull_value(payload.id, payload.size, peer, [=, this](const Value& value, Time now) {
     context_.now = now;
     if (!value) router_.probe_link(source);
-    if (!value && source != fallback_source) return start_pull(payload, fallback_source, fallback_source);
+    const NodeId fallback_source = pulls_.at(payload.id).fallback_source;
+    if (!value && source != fallback_source) return start_pull(payload, fallback_source);
     const auto pull = pulls_.extract(payload.id);
     for (const Callback& callback : pull.mapped()) callback(value);
   });

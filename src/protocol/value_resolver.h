@@ -43,11 +43,16 @@ class ValueResolver {
   void run_timers() { retained_values_.erase(retained_values_.begin(), retained_values_.upper_bound(context_.now)); }
 
  private:
-  void start_pull(const Payload& payload, NodeId source, NodeId fallback_source);
+  struct Pull {
+    std::vector<Callback> callbacks;
+    NodeId fallback_source = kNoNode;  // Of the newest request, which is the least likely to name a failed node.
+  };
+
+  void start_pull(const Payload& payload, NodeId source);
 
   Context& context_;
   Router& router_;
-  std::map<ValueId, std::vector<Callback>> pulls_;
+  std::map<ValueId, Pull> pulls_;
   std::multimap<Time, Value> retained_values_;
 };
 
