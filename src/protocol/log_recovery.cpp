@@ -54,9 +54,10 @@ bool LogRecovery::has_all_commits(const Recovery& recovery, const ShardRecord& r
     if (recovery.newest_tail.log_epoch >= std::exchange(next_first_epoch, membership->first_epoch)) return true;
     const NodeSet members(membership->nodes);
     if (!(members & respondents).empty()) continue;
-    // Two members commit only entries that an earlier member has, so all earlier members together have those entries.
+    // Two members commit only entries that one of them received from an earlier fellow member, which still has them.
     NodeSet silent_holders;
     for (auto earlier = membership; earlier != record.history.rend(); ++earlier) {
+      if ((NodeSet(earlier->nodes) & members).empty()) break;
       silent_holders |= NodeSet(earlier->nodes) - respondents;
     }
     // The two must have ended, because they can serve reads for as long as they reach each other.
