@@ -18,8 +18,9 @@ constexpr int kRepairHeadroomDivisor = 8;
 void Reconfigurator::handle_spare_request(NodeId sender, const SpareRequest& request) {
   const uint64_t budget = context_.config.replica_bytes;
   const uint64_t limit = budget + (request.is_repair ? budget / kRepairHeadroomDivisor : 0);
-  const bool is_accepted =
-      !is_draining_ && (request.shard_bytes == 0 || table_.get_blob_bytes() + request.shard_bytes <= limit);
+  const uint64_t used_bytes = table_.get_blob_bytes();
+  const bool has_room = request.shard_bytes == 0 || used_bytes + request.shard_bytes <= limit;
+  const bool is_accepted = !is_draining_ && (has_room || (request.is_repair && used_bytes == 0));
   router_.send_message(sender, SpareReply{request.shard, request.epoch, is_accepted});
 }
 
