@@ -15,6 +15,10 @@ bool has_valid_fields(const T& message, [[maybe_unused]] uint32_t shard_count) {
   if constexpr (requires { message.update; }) is_valid = message.update.shard < shard_count;
   if constexpr (requires { message.key; })
     is_valid = is_valid && !message.key.empty() && message.key.size() <= kMaxKeySize;
+  if constexpr (std::is_same_v<T, Heartbeat>) {
+    const auto validate = [shard_count](const auto& element) { return has_valid_fields(element, shard_count); };
+    is_valid = std::ranges::all_of(message.requests, validate) && std::ranges::all_of(message.grants, validate);
+  }
   return is_valid;
 }
 

@@ -58,8 +58,9 @@ void ShardTable::apply_record(ShardId id, const ShardRecord& previous) {
 
   if (record.term != previous.term || (previous.is_lost && !record.is_lost))
     shard.recovery_progress_time = context_.now;
-  if (record.term != previous.term && shard.owner) end_term(id, shard, previous);
-  if (record.get_join_epoch(self) != previous.get_join_epoch(self)) {
+  const bool has_membership_changed = record.get_join_epoch(self) != previous.get_join_epoch(self);
+  if ((record.term != previous.term || has_membership_changed) && shard.owner) end_term(id, shard, previous);
+  if (has_membership_changed) {
     retire_replica(shard, std::move(shard.replica));
     shard.is_backfill_delayed = true;
   }
