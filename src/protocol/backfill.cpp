@@ -5,7 +5,7 @@ namespace {
 
 // An owner's own replica is exempt, because its shard is unavailable until the copy ends.
 constexpr size_t kMaxConcurrentTransfers = 4;
-constexpr uint32_t kMaxRetriesPerSource = 1;
+constexpr uint32_t kMaxRetriesPerSource = 5;
 
 const Replica* find_complete_retired_replica(const LocalShard& shard) {
   const auto found = std::find_if(shard.retired.rbegin(), shard.retired.rend(),
@@ -90,8 +90,12 @@ void Backfill::run_timers() {
   start_transfers();
   for (auto& [id, transfer] : transfers_) {
     if (context_.now < transfer.retry_time) continue;
-    if (transfer.is_awaiting_page) router_.probe_link(transfer.source);
-    if (transfer.is_awaiting_page && transfer.retry_count++ == kMaxRetriesPerSource) choose_next_source(id, transfer);
+    if (transfer.is_awaiting_page) {
+      router_.report_late_answer(transfer.source);
+      if (transfer.retry_count++ == kMaxRetriesPerSource || !context_.detector.is_responsive(transfer.source)) {
+        choose_next_source(id, transfer);
+      }
+    }
     request_page(id, transfer);
   }
 }

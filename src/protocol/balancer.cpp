@@ -6,7 +6,9 @@ namespace coblob::protocol {
 namespace {
 
 // Per node: shards that are not fully replicated, including those that the present run proposes.
-constexpr int kMaxIncomingShards = 8;
+constexpr int kMaxIncomingShards = 4;
+// Per node and run. Each handover empties the caches of one shard on all nodes.
+constexpr int kMaxHandovers = 1;
 constexpr int kMaxBackupMovesPerRun = 64;
 
 }  // namespace
@@ -62,7 +64,7 @@ bool Balancer::move_ownership(const ShardUpdate& update, Plan& plan) {
   const auto get_count = [&](const ShardMember& member) -> int& { return plan.at(member.node).load.owned_shard_count; };
   const ShardMember& owner = update.record.members.front();
   const ShardMember& target = *std::ranges::min_element(update.record.members, {}, get_count);
-  if (get_count(owner) - get_count(target) < 2) return false;
+  if (get_count(owner) - get_count(target) < 2 || ++plan.at(target.node).handover_count > kMaxHandovers) return false;
   --get_count(owner);
   ++get_count(target);
   router_.send_message(owner.node, MoveProposal{update.shard, update.record.epoch, owner.node, target.node});

@@ -16,6 +16,7 @@ class Balancer {
   struct NodePlan {
     NodeLoad load;
     int incoming_count = 0;
+    int handover_count = 0;
   };
   using Plan = std::map<NodeId, NodePlan>;
 

@@ -35,7 +35,7 @@ void Directory::serve_fetch(NodeId sender, const FetchRequest& request, const Re
 
   if (const Replica::Blob* blob = replica.find_blob(request.key)) {
     reply.version = blob->version;
-    reply.payload = blob->payload;
+    if (blob->version != request.known_version) reply.payload = blob->payload;
   } else if (entry != nullptr) {
     reply.version = entry->absence_version;
   }

@@ -30,6 +30,8 @@ class Environment {
 
   // Copies frame and delivers it to that incarnation or to nobody. Frames may be lost, duplicated or reordered.
   virtual void send_frame(NodeId peer, ByteSpan frame) = 0;
+  // Like send_frame, but frame does not queue behind frames from that method.
+  virtual void send_urgent_frame(NodeId peer, ByteSpan frame) { send_frame(peer, frame); }
 
   // Lets peers pull value for as long as something else on this node references it (a weak reference).
   virtual void share_value(ValueId id, const Value& value) = 0;

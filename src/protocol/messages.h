@@ -15,6 +15,7 @@ struct Forwarded {
   NodeId origin = kNoNode;
   NodeId destination = kNoNode;
   std::string frame;
+  bool is_urgent = false;
 };
 
 struct LinkProbe {
@@ -117,6 +118,7 @@ struct FetchRequest {
   uint64_t id = 0;
   std::string key;
   bool is_linearizable = false;  // If the first reply is not settled, a second one follows when it is.
+  Version known_version = 0;     // The reply omits the value of this version.
 };
 
 struct FetchReply {
@@ -181,6 +183,7 @@ struct WriteRequest {
   WriteCondition condition = WriteCondition::kNone;
   Version expected_version = 0;
   Duration time_to_live{};
+  bool is_inquiry = false;  // Has no payload, and is refused unless an earlier attempt was ordered.
 };
 
 struct WriteReply {
@@ -233,6 +236,11 @@ struct AppendReply {
   uint64_t last_index = 0;
   bool is_complete = false;
   uint64_t free_bytes = 0;
+};
+
+// The backup could not use an Append, because an earlier one is missing.
+struct AppendRefusal {
+  ShardId shard = 0;
 };
 
 // Reconfiguration and recovery (reconfigurator.h, handover.h, log_recovery.h, backfill.h).
@@ -309,11 +317,12 @@ struct BackfillPage {
   std::vector<OriginResults> results;  // On the last page.
 };
 
-using Message = std::variant<Forwarded, LinkProbe, PullRelayRequest, RevisionNotice, MetadataRequest, MetadataReply,
-                             ShardUpdate, LeaseAnnouncement, LeaseReport, Revocation, RevocationAnswer, Heartbeat,
-                             FetchRequest, FetchReply, Invalidation, InvalidationAnswer, ListRequest, ListReply,
-                             WriteRequest, WriteReply, WriteRefusal, StageRequest, PreloadRequest, StageReply,
-                             StageCancellation, Append, AppendReply, SpareRequest, SpareReply, MoveProposal, TermNotice,
-                             TermNoticeAnswer, TermRelease, LogRequest, LogReply, BackfillRequest, BackfillPage>;
+using Message =
+    std::variant<Forwarded, LinkProbe, PullRelayRequest, RevisionNotice, MetadataRequest, MetadataReply, ShardUpdate,
+                 LeaseAnnouncement, LeaseReport, Revocation, RevocationAnswer, Heartbeat, FetchRequest, FetchReply,
+                 Invalidation, InvalidationAnswer, ListRequest, ListReply, WriteRequest, WriteReply, WriteRefusal,
+                 StageRequest, PreloadRequest, StageReply, StageCancellation, Append, AppendReply, AppendRefusal,
+                 SpareRequest, SpareReply, MoveProposal, TermNotice, TermNoticeAnswer, TermRelease, LogRequest,
+                 LogReply, BackfillRequest, BackfillPage>;
 
 }  // namespace coblob::protocol

@@ -215,6 +215,10 @@ class Node::Components {
     if (ShardOwner* owner = table.find_owner(message.shard)) owner->handle_append_reply(sender, message);
   }
 
+  void handle_message(NodeId sender, AppendRefusal& message) {
+    if (ShardOwner* owner = table.find_owner(message.shard)) owner->get_replicator().handle_refusal(sender);
+  }
+
   void handle_message(NodeId /*sender*/, TermRelease& message) {
     if (ShardOwner* owner = table.find_owner(message.shard, message.term))
       owner->get_directory().release_previous_terms();

@@ -36,7 +36,7 @@ std::vector<NodeId> NodeSet::to_vector() const {
   return nodes;
 }
 
-void NodeSet::insert(NodeId node) { set_bits({node / kWordBits, get_mask(node)}); }
+void NodeSet::insert(NodeId node) { set_bits(find_position(node / kWordBits), {node / kWordBits, get_mask(node)}); }
 
 void NodeSet::erase(NodeId node) {
   if (!contains(node)) return;
@@ -45,19 +45,21 @@ void NodeSet::erase(NodeId node) {
 }
 
 NodeSet& NodeSet::operator|=(const NodeSet& other) {
-  for (const Word& word : other.words_) set_bits(word);
+  size_t position = 0;
+  for (const Word& word : other.words_) {
+    while (position < words_.size() && words_[position].index < word.index) ++position;
+    set_bits(position, word);
+  }
   return *this;
 }
 
 NodeSet& NodeSet::operator&=(const NodeSet& other) {
-  for (Word& word : words_) word.bits &= other.get_bits(word.index);
-  erase_empty_words();
+  intersect_words(other, 0);
   return *this;
 }
 
 NodeSet& NodeSet::operator-=(const NodeSet& other) {
-  for (Word& word : words_) word.bits &= ~other.get_bits(word.index);
-  erase_empty_words();
+  if (!other.empty()) intersect_words(other, ~uint64_t{0});
   return *this;
 }
 
@@ -84,13 +86,22 @@ uint64_t NodeSet::get_bits(uint32_t index) const {
   return position < words_.size() && words_[position].index == index ? words_[position].bits : 0;
 }
 
-void NodeSet::set_bits(Word word) {
-  const size_t position = find_position(word.index);
+void NodeSet::set_bits(size_t position, Word word) {
   if (position < words_.size() && words_[position].index == word.index) {
     words_[position].bits |= word.bits;
   } else {
     words_.insert(words_.begin() + position, word);
   }
+}
+
+void NodeSet::intersect_words(const NodeSet& other, uint64_t inversion_mask) {
+  const Word* other_word = other.words_.begin();
+  const Word* const other_end = other.words_.end();
+  for (Word& word : words_) {
+    while (other_word != other_end && other_word->index < word.index) ++other_word;
+    word.bits &= (other_word != other_end && other_word->index == word.index ? other_word->bits : 0) ^ inversion_mask;
+  }
+  erase_empty_words();
 }
 
 void NodeSet::erase_empty_words() {

@@ -46,7 +46,8 @@ class NodeSet {
 
   size_t find_position(uint32_t index) const;
   uint64_t get_bits(uint32_t index) const;
-  void set_bits(Word word);
+  void set_bits(size_t position, Word word);
+  void intersect_words(const NodeSet& other, uint64_t inversion_mask);
   void erase_empty_words();
 
   absl::InlinedVector<Word, 1> words_;  // Sorted by index; no word is zero.

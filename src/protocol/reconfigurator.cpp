@@ -200,6 +200,8 @@ std::optional<Duration> Reconfigurator::get_takeover_delay(const ShardRecord& re
   const Duration step = context_.config.suspicion_timeout / 4;
   if (record.has_member(self)) {
     if (!heartbeats_.is_suspected(record.get_owner(), record)) return std::nullopt;
+    // Without all the data, a takeover only lengthens the outage of an owner that is merely slow.
+    if (!shard.is_complete() && context_.detector.is_responsive(record.get_owner())) return 32 * step;
     const NodeId first_backup = record.members[1].node;
     const bool is_second = first_backup != self && !heartbeats_.is_suspected(first_backup, record);
     return step * (int{is_second} + 2 * int{!shard.is_complete() || is_draining_} + 2 * int{!shard.replica});

@@ -66,9 +66,16 @@ void Replicator::run_timers() {
     if (context_.now < backup.resend_time) continue;
     ++backup.resend_count;
     backup.resend_time = kDistantFuture;
-    backup.sent_index.reset();
+    // A late answer usually means a backlog, so a long log is repeated only if the backup refuses an empty Append.
+    backup.is_probed = replica_.get_log_message_bytes() > context_.config.max_inline_value_size / 8;
+    if (!backup.is_probed) backup.sent_index.reset();
     send_entries(backup);
   }
+}
+
+void Replicator::handle_refusal(NodeId sender) {
+  const auto backup = std::ranges::find(backups_, sender, &Backup::node);
+  if (backup != backups_.end() && std::exchange(backup->is_probed, false)) backup->sent_index.reset();
 }
 
 uint64_t Replicator::get_committable_index() const {

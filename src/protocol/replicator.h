@@ -15,6 +15,7 @@ class Replicator {
   void start_epoch();
   void send_new_entries();
   void handle_reply(NodeId sender, const AppendReply& reply);
+  void handle_refusal(NodeId sender);
   void run_timers();
 
   // Returns the highest index that all members hold and that three nodes have held.
@@ -43,6 +44,7 @@ class Replicator {
     bool is_complete = false;
     Time resend_time = kDistantFuture;
     uint32_t resend_count = 0;
+    bool is_probed = false;
   };
 
   void send_entries(Backup& backup);

@@ -56,7 +56,7 @@ bool Router::receive_frame(NodeId sender, ByteSpan frame) {
   if (forwarded == nullptr) {
     accept_message(sender, kNoNode, std::move(*message));
   } else if (forwarded->destination != context_.config.id) {
-    if (forwarded->origin == sender) send_frame(forwarded->destination, encode_object(*message));
+    if (forwarded->origin == sender) send_frame(forwarded->destination, encode_object(*message), forwarded->is_urgent);
   } else {
     std::optional<Message> inner_message = decode_message(as_byte_span(forwarded->frame));
     if (!inner_message) return false;
@@ -169,15 +169,19 @@ void Router::encode_message(const Message& message) {
 void Router::send_encoded(NodeId destination, NodeId relay, const Message& message) {
   if (holds_any_of<LeaseAnnouncement, LeaseReport, Heartbeat>(message)) ++context_.counters.lease_messages_sent;
   if (holds_any_of<Invalidation, InvalidationAnswer>(message)) ++context_.counters.invalidation_messages_sent;
-  if (relay == kNoNode) return send_frame(destination, encoded_message_);
-  send_frame(relay, encode_object(Message(Forwarded{context_.config.id, destination, encoded_message_})));
+  // Failure detection and leases must not depend on the backlog of data.
+  const bool is_urgent = holds_any_of<LeaseAnnouncement, LeaseReport, Heartbeat, LinkProbe>(message);
+  if (relay == kNoNode) return send_frame(destination, encoded_message_, is_urgent);
+  send_frame(relay, encode_object(Message(Forwarded{context_.config.id, destination, encoded_message_, is_urgent})),
+             is_urgent);
 }
 
-void Router::send_frame(NodeId peer, const std::string& frame) {
+void Router::send_frame(NodeId peer, const std::string& frame, bool is_urgent) {
   if (context_.map.get_ended_nodes().contains(peer)) return;
   register_peer(peer);
   ++context_.counters.messages_sent;
   context_.counters.message_bytes_sent += frame.size();
+  if (is_urgent) return context_.environment.send_urgent_frame(peer, as_byte_span(frame));
   context_.environment.send_frame(peer, as_byte_span(frame));
 }
 

@@ -54,7 +54,7 @@ class Router {
   NodeId choose_relay(NodeId peer);
   void encode_message(const Message& message);
   void send_encoded(NodeId destination, NodeId relay, const Message& message);
-  void send_frame(NodeId peer, const std::string& frame);
+  void send_frame(NodeId peer, const std::string& frame, bool is_urgent);
 
   Context& context_;
   ValueAllocator& allocator_;

@@ -122,10 +122,11 @@ void ShardTable::handle_append(NodeId sender, Append append) {
   if (append.epoch != record.epoch || sender != record.get_owner() || !record.has_member(context_.config.id)) return;
 
   LocalShard& shard = shards_.at(append.shard);
-  if (!shard.replica || shard.replica->get_log_epoch() < append.epoch) {
-    if (!append.synchronization) return;
-    synchronize_replica(shard, sender, append);
+  const bool is_synchronized = shard.replica && shard.replica->get_log_epoch() == append.epoch;
+  if (!append.synchronization && (!is_synchronized || append.first_index > shard.replica->get_last_index() + 1)) {
+    return services_.router.send_message(sender, AppendRefusal{append.shard});
   }
+  if (!is_synchronized) synchronize_replica(shard, sender, append);
   uint64_t index = append.first_index;
   for (LogEntry& entry : append.entries) {
     if (index++ == shard.replica->get_last_index() + 1) shard.replica->append_entry(std::move(entry));

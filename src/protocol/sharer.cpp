@@ -37,14 +37,19 @@ void Sharer::send_fetch(Fetches::iterator position) {
   auto& [key, fetch] = *position;
   const ShardRecord& record = context_.map.get_record(fetch.shard);
   fetch.retry_count = fetch.id == 0 ? 0 : fetch.retry_count + 1;
-  if (fetch.retry_count > 0) router_.report_late_answer(record.get_owner());
-  fetch.id = context_.allocate_id();
-  fetch.is_linearizable = std::ranges::any_of(fetch.reads, &PendingRead::is_linearizable);
-  fetch.min_cacheable_version = 0;
+  if (fetch.id == 0) {
+    fetch.id = context_.allocate_id();
+    fetch.is_linearizable = std::ranges::any_of(fetch.reads, &PendingRead::is_linearizable);
+    fetch.min_cacheable_version = 0;
+    fetch.known_entry = cache_.find_entry(key).value_or(CacheEntry());
+  } else {
+    // The same attempt is repeated, so that a reply which is only slow still counts.
+    router_.report_late_answer(record.get_owner());
+  }
   fetch.retry_time = context_.now + context_.get_retry_timeout(fetch.retry_count);
   ++context_.counters.fetches;
-  router_.send_message(record.get_owner(),
-                       FetchRequest{fetch.shard, record.term, fetch.id, key, fetch.is_linearizable});
+  router_.send_message(record.get_owner(), FetchRequest{fetch.shard, record.term, fetch.id, key, fetch.is_linearizable,
+                                                        fetch.known_entry.version});
 }
 
 void Sharer::delay_fetch(Fetch& fetch) {
@@ -59,6 +64,7 @@ void Sharer::handle_fetch_reply(NodeId sender, FetchReply reply) {
   if (reply.status == Status::kDataLost) fail_reads(fetch, reply.status, kDistantFuture);
   if (reply.status != Status::kOk) return delay_fetch(fetch);
   fetch.has_reached_owner = true;
+  if (reply.version == fetch.known_entry.version) reply.payload = make_payload(fetch.known_entry.value);
   if (!resolver_.resolve_payload(reply.payload)) {
     fetch.retry_time = kDistantFuture;
     return pull_fetched_value(sender, std::move(reply));

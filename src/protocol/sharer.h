@@ -44,6 +44,7 @@ class Sharer {
     uint64_t id = 0;  // Of the attempt in flight, or 0.
     bool is_linearizable = false;
     Version min_cacheable_version = 0;
+    CacheEntry known_entry;  // The cached copy when the attempt started, which could not be used.
     Time retry_time = kDistantPast;
     uint32_t retry_count = 0;
     uint32_t refusal_count = 0;

@@ -67,7 +67,11 @@ void WriteGateway::send_attempt(PendingWrite& write) {
   request.attempt = context_.allocate_id();
   request.request.oldest_pending_sequence = writes_.begin()->first;
   write.unrefused_attempts.push_back(request.attempt);
-  router_.send_message(record.get_owner(), request);
+  // An unanswered attempt is usually only slow, and repeating its bytes would make it slower.
+  WriteRequest message = request;
+  message.is_inquiry = !std::exchange(write.was_last_attempt_refused, false) && is_repeated;
+  if (message.is_inquiry) message.payload = {};
+  router_.send_message(record.get_owner(), std::move(message));
 }
 
 void WriteGateway::handle_reply(const WriteReply& reply) {
@@ -83,6 +87,7 @@ void WriteGateway::handle_refusal(const WriteRefusal& refusal) {
   if (attempt == write.unrefused_attempts.end()) return;
   write.unrefused_attempts.erase(attempt);
   write.last_refusal = refusal.status;
+  write.was_last_attempt_refused = true;
   write.retry_time = context_.now + Context::get_backoff(write.refusal_count++);
   const bool is_permanent = refusal.status == Status::kOutOfMemory || refusal.status == Status::kDataLost;
   if (is_permanent && write.unrefused_attempts.empty()) fail_write(position);

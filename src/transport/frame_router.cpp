@@ -46,7 +46,8 @@ struct FrameRouter::Peer {
   Lifetime lifetime;
 };
 
-FrameRouter::FrameRouter(TransportContext& context, Connector& connector) : context_(context), connector_(connector) {}
+FrameRouter::FrameRouter(TransportContext& context, Connector& connector, Channel channel)
+    : context_(context), connector_(connector), channel_(channel) {}
 
 FrameRouter::~FrameRouter() = default;
 
@@ -66,9 +67,13 @@ const std::string* FrameRouter::find_address(NodeId id) const {
   return peer != nullptr ? &peer->address : nullptr;
 }
 
+void FrameRouter::learn_address(const Hello& hello) {
+  Peer& peer = find_or_create_peer(hello.sender);
+  if (!peer.is_added) peer.address = hello.sender_address;
+}
+
 void FrameRouter::accept_stream(PeerStream accepted) {
   Peer& peer = find_or_create_peer(accepted.hello.sender);
-  if (!peer.is_added) peer.address = std::move(accepted.hello.sender_address);
   attach_stream(peer, std::move(accepted.stream), Role::kAcceptor);
 }
 
@@ -168,7 +173,7 @@ void FrameRouter::schedule_connect(Peer& peer) {
 
 void FrameRouter::start_connect(Peer& peer) {
   peer.next_connect_time = Clock::now() + kProbeInterval;
-  connector_.connect_to_peer(peer.id, peer.address, Channel::kControl,
+  connector_.connect_to_peer(peer.id, peer.address, channel_,
                              peer.lifetime.guard([this, &peer](TaskResult<PeerStream> result) {
                                peer.is_connecting = false;
                                if (!result.error) {

@@ -9,10 +9,10 @@
 
 namespace coblob::transport {
 
-// The table of peers: the address, frame queue and control connections of each.
+// The table of peers for one channel: the address, frame queue and control connections of each.
 class FrameRouter final : FrameConnection::Owner {
  public:
-  FrameRouter(TransportContext& context, Connector& connector);
+  FrameRouter(TransportContext& context, Connector& connector, Channel channel);
   ~FrameRouter();
 
   void add_peer(NodeId id, const std::string& address);
@@ -20,6 +20,8 @@ class FrameRouter final : FrameConnection::Owner {
   // Returns null for an unknown peer.
   const std::string* find_address(NodeId id) const;
 
+  // Makes the sender of hello reachable without add_peer.
+  void learn_address(const Hello& hello);
   void accept_stream(PeerStream accepted);
   void send_frame(NodeId id, ByteSpan frame);
   void flush();
@@ -41,6 +43,7 @@ class FrameRouter final : FrameConnection::Owner {
 
   TransportContext& context_;
   Connector& connector_;
+  const Channel channel_;
   absl::flat_hash_map<NodeId, std::unique_ptr<Peer>> peers_;
   std::vector<NodeId> unflushed_peers_;
 };

@@ -7,7 +7,7 @@
 
 namespace coblob::transport {
 
-enum class Channel : uint8_t { kControl, kBulk };
+enum class Channel : uint8_t { kControl, kUrgent, kBulk };
 constexpr Channel get_last_enumerator(Channel /*tag*/) { return Channel::kBulk; }
 
 // The same in every wire version, so that both sides of a mismatch can name both versions.

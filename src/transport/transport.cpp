@@ -13,7 +13,8 @@ struct Transport::Components {
   TransportContext context;
   Connector connector{context};
   Listener listener{context, connector};
-  FrameRouter router{context, connector};
+  FrameRouter router{context, connector, Channel::kControl};
+  FrameRouter urgent_router{context, connector, Channel::kUrgent};
   SharedValueTable table;
   TaskPool bulk_pool{context.io_context, "bulk-transfer", context.options.max_bulk_thread_count};
   ValueServer server{context, table, bulk_pool};
@@ -34,24 +35,34 @@ void Transport::start(NodeId local_id, TransportHandlers handlers) {
   components_->context.local_id = local_id;
   components_->context.handlers = std::move(handlers);
   components_->listener.start([this](PeerStream accepted) {
-    if (accepted.hello.channel == Channel::kControl) {
-      components_->router.accept_stream(std::move(accepted));
-    } else {
-      components_->server.serve_stream(std::move(accepted.stream));
-    }
+    const Hello& hello = accepted.hello;
+    if (hello.channel == Channel::kBulk) return components_->server.serve_stream(std::move(accepted.stream));
+    components_->router.learn_address(hello);
+    components_->urgent_router.learn_address(hello);
+    FrameRouter& router = hello.channel == Channel::kUrgent ? components_->urgent_router : components_->router;
+    router.accept_stream(std::move(accepted));
   });
 }
 
-void Transport::add_peer(NodeId peer, const std::string& address) { components_->router.add_peer(peer, address); }
+void Transport::add_peer(NodeId peer, const std::string& address) {
+  components_->router.add_peer(peer, address);
+  components_->urgent_router.add_peer(peer, address);
+}
 
 void Transport::remove_peer(NodeId peer) {
   components_->router.remove_peer(peer);
+  components_->urgent_router.remove_peer(peer);
   components_->puller.close_idle_streams(peer);
 }
 
 void Transport::send_frame(NodeId peer, ByteSpan frame) { components_->router.send_frame(peer, frame); }
 
-void Transport::flush() { components_->router.flush(); }
+void Transport::send_urgent_frame(NodeId peer, ByteSpan frame) { components_->urgent_router.send_frame(peer, frame); }
+
+void Transport::flush() {
+  components_->urgent_router.flush();
+  components_->router.flush();
+}
 
 void Transport::share_value(ValueId id, const Value& value) { components_->server.share_value(id, {value}); }
 

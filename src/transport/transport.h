@@ -29,6 +29,8 @@ class Transport {
 
   // Queues a copy of frame until the next flush.
   void send_frame(NodeId peer, ByteSpan frame);
+  // The same on a connection of its own, for small frames that must not wait behind a backlog.
+  void send_urgent_frame(NodeId peer, ByteSpan frame);
   // Makes one write for each peer that has new frames. Never blocks.
   void flush();
 
