@@ -120,6 +120,8 @@ toml::table make_shared_config(const InitArguments& arguments, int64_t node_coun
   toml::table config{{"cluster", toml::table{{"expected_node_count", node_count}}},
                      {"memory", cluster::make_memory_section(arguments.memory_bytes)},
                      {"etcd", toml::table{{"endpoints", endpoints}}},
+                     // SCHED_FIFO is safe with one daemon per machine, and unlike nice it works across cgroups.
+                     {"scheduling", toml::table{{"policy", "fifo"}}},
                      {"tls", cluster::make_tls_section()}};
   cluster::apply_overrides(arguments.config_overrides, config);
   return config;
