@@ -25,6 +25,8 @@ function(add_stress_mutant name original replacement)
   set_tests_properties(${name} PROPERTIES PASS_REGULAR_EXPRESSION "VIOLATION")
 endfunction()
 
+# A mutant replaces the object file of reader.cpp in this archive.
+set_target_properties(coblob_mirror_reader PROPERTIES UNITY_BUILD OFF)
 add_stress_mutant(mirror_stress_without_version_check "slot->state.load() != state" "slot == nullptr")
 add_stress_mutant(mirror_stress_without_pin "(expected, location)" "(expected, std::min(location, kEmptyLocation))")
 
