@@ -32,7 +32,7 @@ void ValueResolver::start_pull(const Payload& payload, NodeId source) {
     const NodeId fallback_source = pulls_.at(payload.id).fallback_source;
     if (!value && source != fallback_source) return start_pull(payload, fallback_source);
     const auto pull = pulls_.extract(payload.id);
-    for (const Callback& callback : pull.mapped()) callback(value);
+    for (const Callback& callback : pull.mapped().callbacks) callback(value);
   });
 }
 
