@@ -183,6 +183,7 @@ void Cache::drain_read_logs() {
       if (Entry* entry = index_.get_entry_at(slot_index)) {
         entry->unread_refill_count = 0;
         policy_.record_reads(*entry, weight);
+        index_.claim_value_hint(*entry);
       }
     }
     const auto samples = slots.first(std::min(slots.size(), kRateSamplesPerLog));

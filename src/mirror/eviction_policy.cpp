@@ -145,10 +145,7 @@ EvictionPolicy::Ghost& EvictionPolicy::get_ghost(uint64_t key_hash) const {
 }
 
 void EvictionPolicy::add_reads(Frequency& frequency, float read_count) const {
-  if (frequency.epoch != epoch_) {
-    frequency = {std::ldexp(frequency.count, -static_cast<int>(std::min(epoch_ - frequency.epoch, 100U))), epoch_};
-  }
-  frequency.count += read_count;
+  frequency = {frequency.get_count_at(epoch_) + read_count, epoch_};
 }
 
 void EvictionPolicy::advance_age(double amount) {

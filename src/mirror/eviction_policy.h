@@ -15,6 +15,10 @@ namespace coblob::mirror {
 struct Frequency {
   float count = 0;
   uint32_t epoch = 0;
+
+  float get_count_at(uint32_t later_epoch) const {
+    return later_epoch == epoch ? count : std::ldexp(count, -static_cast<int>(std::min(later_epoch - epoch, 100U)));
+  }
 };
 
 struct EvictionItem {

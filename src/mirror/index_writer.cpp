@@ -37,6 +37,7 @@ IndexWriter::IndexWriter(MirrorFile& file)
       slots_(reinterpret_cast<IndexSlot*>(file.get_address(file.get_header().index_offset))),
       entry_mapping_(Mapping::map_anonymous((file.get_max_bucket_count() + kMaxProbeDistance) * sizeof(void*))),
       entries_(reinterpret_cast<Entry**>(entry_mapping_.data())),
+      hint_owner_slots_(kValueHintCount),
       bucket_count_(file.get_header().bucket_count) {}
 
 Entry* IndexWriter::find_entry(std::string_view key, uint64_t key_hash) const {
@@ -67,6 +68,28 @@ void IndexWriter::publish_entry(const Entry& entry) {
   }
   // Publishes the fields and the value bytes. Sequential consistency makes it visible before any later message.
   slot.state.store(state);
+  const Entry* hint_owner = find_hint_owner(entry.key_hash);
+  if (hint_owner == nullptr || hint_owner == &entry) write_value_hint(entry);
+}
+
+void IndexWriter::claim_value_hint(const Entry& entry) {
+  const Entry* owner = find_hint_owner(entry.key_hash);
+  if (owner == nullptr || entry.frequency.count > 2 * owner->frequency.get_count_at(entry.frequency.epoch)) {
+    write_value_hint(entry);
+  }
+}
+
+const Entry* IndexWriter::find_hint_owner(uint64_t key_hash) const {
+  const size_t hint_index = get_value_hint_index(key_hash);
+  const Entry* entry = entries_[hint_owner_slots_[hint_index]];
+  return entry != nullptr && get_value_hint_index(entry->key_hash) == hint_index ? entry : nullptr;
+}
+
+void IndexWriter::write_value_hint(const Entry& entry) {
+  const size_t hint_index = get_value_hint_index(entry.key_hash);
+  hint_owner_slots_[hint_index] = entry.slot_index;
+  const uint64_t offset = entry.value ? get_offset(entry.value->get_location()) : 0;
+  file_.get_header().value_hints[hint_index].store(offset / kCacheLineSize, std::memory_order_relaxed);
 }
 
 void IndexWriter::erase_entry(const Entry& entry) {

@@ -21,6 +21,8 @@ class IndexWriter {
   // Makes the current fields of entry visible to readers. They miss while its key or value is not resident.
   void publish_entry(const Entry& entry);
   void erase_entry(const Entry& entry);
+  // Makes entry the owner of its value hint, unless the current owner is read at least half as often.
+  void claim_value_hint(const Entry& entry);
 
   bool is_overloaded() const { return entry_count_ > file_.get_max_bucket_count() / 4 * 3; }
   uint64_t get_entry_count() const { return entry_count_; }
@@ -32,6 +34,8 @@ class IndexWriter {
   void set_probe_distance(uint64_t home, uint64_t distance);
   void shrink_probe_distance(uint64_t home);
   bool place_entry(Entry& entry, uint64_t max_distance);
+  const Entry* find_hint_owner(uint64_t key_hash) const;
+  void write_value_hint(const Entry& entry);
   void clear_slot(uint64_t slot_index);
   void grow_index();
   bool split_bucket();
@@ -39,7 +43,8 @@ class IndexWriter {
   MirrorFile& file_;
   IndexSlot* slots_;
   Mapping entry_mapping_;
-  Entry** entries_;  // Parallel to slots_. Null marks a free slot.
+  Entry** entries_;                         // Parallel to slots_. Null marks a free slot.
+  std::vector<uint32_t> hint_owner_slots_;  // May name a slot that is free or has another entry by now.
   uint64_t bucket_count_;
   uint64_t entry_count_ = 0;
 };

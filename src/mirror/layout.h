@@ -14,13 +14,17 @@
 namespace coblob::mirror {
 
 // Increment it with every change to this file that changes the meaning of a byte.
-inline constexpr uint32_t kLayoutVersion = 1;
+inline constexpr uint32_t kLayoutVersion = 2;
 
 // Throws std::runtime_error, naming both versions, unless the file starts with kLayoutVersion.
 void check_layout_version(int descriptor);
 
 inline constexpr size_t kCacheLineSize = 64;
 inline constexpr size_t kChangeBucketCount = 4096;
+inline constexpr size_t kValueHintCount = 32'768;
+
+// Uses other bits than get_home_slot, so that keys that collide in the index rarely share a hint.
+constexpr size_t get_value_hint_index(uint64_t key_hash) { return (key_hash >> 32) % kValueHintCount; }
 
 // The file offset and the size of a value in one word. The offset is a positive multiple of kCacheLineSize.
 enum class Location : uint64_t { kNone = 0 };
@@ -52,8 +56,11 @@ struct MirrorHeader {
   std::atomic<bool> is_pin_budget_exceeded;
   // Futex words. Each counts the changes to the entries whose key hash selects it.
   alignas(kCacheLineSize) std::array<std::atomic<uint32_t>, kChangeBucketCount> change_counts;
+  // The offset, in cache lines, of the value of the most-read key that selects each element. It is only prefetched,
+  // so it may be wrong.
+  std::array<std::atomic<uint32_t>, kValueHintCount> value_hints;
 };
-static_assert(sizeof(MirrorHeader) == kCacheLineSize + 4 * kChangeBucketCount);
+static_assert(sizeof(MirrorHeader) == kCacheLineSize + 4 * (kChangeBucketCount + kValueHintCount));
 static_assert(std::atomic<Time>::is_always_lock_free);
 
 // The lease table, one std::atomic<Time> per shard, follows the header.

@@ -46,6 +46,13 @@ inline bool try_acquire_pin(Pin& pin, Location location) noexcept {
 // Any thread may release a pin, as long as its MirrorReader exists.
 inline void release_pin(Pin* pin) noexcept { pin->store(Location::kNone, std::memory_order_release); }
 
+// The hint table is dense enough to stay in the CPU's caches, unlike the index. So the cache and TLB misses of the
+// value overlap those of the index slot instead of following them.
+inline void prefetch_hinted_value(const MirrorHeader& header, uint64_t key_hash) noexcept {
+  const uint64_t line_index = header.value_hints[get_value_hint_index(key_hash)].load(std::memory_order_relaxed);
+  __builtin_prefetch(reinterpret_cast<const std::byte*>(&header) + line_index * kCacheLineSize);
+}
+
 // Creates the file of an empty WorkerRegion, for MirrorWriter::attach_worker and MirrorReader.
 FileDescriptor create_worker_region();
 
@@ -198,6 +205,7 @@ inline void MirrorReader::log_read(uint32_t thread_index, const IndexSlot* slot)
   const IndexSlot* home = get_home(key.hash);
   __builtin_prefetch(home);
   __builtin_prefetch(home + 1);
+  prefetch_hinted_value(*header_, key.hash);
   const uint32_t thread_index = get_thread_index();
   Pin* pin = &region_->pin_lines[thread_index].pin;
   __builtin_prefetch(pin, 1);

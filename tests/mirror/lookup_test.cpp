@@ -142,6 +142,26 @@ TEST(Lookup, MissesOnlyOnTheKeysOfAnErasedShard) {
   EXPECT_EQ(value_count, erased_count);
 }
 
+TEST(ValueHint, FollowsTheMostReadOfTheKeysThatShareIt) {
+  TestMirror mirror;
+  const size_t hint_index = get_value_hint_index(hash_key("cold"));
+  std::string hot_key;
+  for (int index = 0; get_value_hint_index(hash_key(hot_key)) != hint_index; ++index) hot_key = make_key(index);
+  mirror.store_text("cold", "cold");
+  mirror.store_text(hot_key, "hot1");
+  const Mapping mapping =
+      Mapping::map_file(mirror.writer.get_descriptor(), MirrorConfig().memory_bytes, Mapping::Access::kReadOnly);
+  const auto& hint = reinterpret_cast<const MirrorHeader*>(mapping.data())->value_hints[hint_index];
+  const auto get_hinted_text = [&] { return get_text({mapping.data() + hint * kCacheLineSize, 4}); };
+  EXPECT_EQ(get_hinted_text(), "cold");
+  mirror.worker.look_up(hot_key);
+  mirror.finish_maintenance();
+  EXPECT_EQ(get_hinted_text(), "hot1");
+  mirror.store_text(hot_key, "hot2");
+  mirror.store_text("cold", "cold");
+  EXPECT_EQ(get_hinted_text(), "hot2");
+}
+
 TEST(ChangeNotification, WakesAWaiterOnStoreAndOnErase) {
   TestMirror mirror;
   MirrorReader& reader = mirror.worker.reader;
