@@ -4,6 +4,7 @@ import os
 import re
 import resource
 import signal
+import socket
 import subprocess
 from pathlib import Path
 
@@ -95,6 +96,19 @@ def test_blocked_log_does_not_block_the_node(cluster, start_extra_node):
         os.set_blocking(write_descriptor, True)
         start_extra_node(stderr=full_pipe)
         check_extra_node_serves(cluster)
+
+
+def test_service_manager_is_notified(cluster, start_extra_node):
+    path = str(cluster.directory / "notify.sock")
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind(path)
+        manager.settimeout(60)
+        process = start_extra_node(env={**os.environ, "NOTIFY_SOCKET": path})
+        assert manager.recv(100) == b"READY=1"
+        run_coblob("status", "--socket", cluster.directory / "extra.sock")
+        process.terminate()
+        assert manager.recv(100) == b"STOPPING=1"
+        assert process.wait(timeout=60) == 0
 
 
 def test_descriptor_limit_is_raised(cluster, start_extra_node):
