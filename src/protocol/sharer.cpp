@@ -72,6 +72,8 @@ void Sharer::handle_fetch_reply(NodeId sender, FetchReply reply) {
 
   const CacheEntry fetched{reply.version, std::move(reply.payload.value), reply.is_settled};
   fill_cache(reply.key, fetched, reply.is_cacheable && reply.version >= fetch.min_cacheable_version);
+  // A repeated request has several replies, and an older one can arrive after this one.
+  fetch.min_cacheable_version = std::max(fetch.min_cacheable_version, reply.version);
   // A read that started after the fetch was sent may follow an acknowledged write that the reply does not include.
   const bool has_later_reads = !fetch.reads.empty() && fetch.reads.back().id > fetch.id;
   const std::optional<CacheEntry> cached = has_later_reads ? find_readable_entry(reply.key, fetch.shard) : std::nullopt;

@@ -151,6 +151,30 @@ TEST_F(CoherenceScenario, ReplyToAnEarlierFetchAttemptIsDiscarded) {
   start_cluster();
   MessageHold& fills = hold_messages<FetchReply>(owner_, reader_);
   start_read(reader_);
+  fills.deliver_first_message();
+  const Version version = write_key(writer_);
+  const auto read = start_read(reader_);
+  fills.release_messages();
+  EXPECT_EQ(read.wait_for_outcome().version, version);
+}
+
+TEST_F(CoherenceScenario, OlderReplyToARepeatedFetchIsNotCached) {
+  start_with_cached_value();
+  MessageHold& first_fill = hold_messages<FetchReply>(owner_, writer_);
+  start_read(writer_, {.is_linearizable = true});
+  first_fill.stop_holding();
+  hold_messages<Invalidation>(kAnyNode, kAnyNode);
+  start_write(spares_[0]);
+  const Version version = read_version(writer_);
+  get_daemon(writer_).get_cache().evict_entry(0);
+  first_fill.release_messages();
+  EXPECT_EQ(read_version(writer_), version);
+}
+
+TEST_F(CoherenceScenario, RepeatedFetchKeepsItsVersionFloor) {
+  start_cluster();
+  MessageHold& fills = hold_messages<FetchReply>(owner_, reader_);
+  start_read(reader_);
   const Version version = write_key(writer_);
   MessageHold& retries = hold_messages<FetchRequest>(reader_, owner_);
   retries.wait_for_message();
