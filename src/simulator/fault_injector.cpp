@@ -11,6 +11,11 @@ constexpr uint32_t kCrashBudget = 2;
 constexpr int kMinHostCount = 3;
 constexpr Duration kSupervisionInterval = 20ms;
 
+template <typename... MessageTypes>
+uint64_t get_type_mask() {
+  return ((uint64_t{1} << protocol::Message(MessageTypes()).index()) | ...);
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(Cluster& cluster)
@@ -145,6 +150,11 @@ void FaultInjector::filter_messages(HostIndex host, Duration duration) {
   MessageFilter filter{
       .type_mask = random_.draw_bits(), .is_lossy = random_.draw_bool(0.5), .end_time = context_.get_time() + duration};
   for (uint32_t count = random_.draw_integer(1, 2); count > 0; --count) filter.type_mask &= random_.draw_bits();
+  // A backlog on the data connections lets only the urgent messages through.
+  if (random_.draw_bool(0.2)) {
+    filter.type_mask =
+        ~get_type_mask<protocol::LeaseAnnouncement, protocol::LeaseReport, protocol::Heartbeat, protocol::LinkProbe>();
+  }
   if (random_.draw_bool(0.6)) filter.host = host;
   context_.write_trace("cluster: {}", format_object(filter));
   cluster_.network.add_filter(filter);
