@@ -1,0 +1,68 @@
+# Deterministic simulator
+
+The protocol was written in one piece and had never run. The simulator had to find its bugs before real processes did,
+and to show that it can find bugs at all.
+
+## Design decisions
+
+- **The checker reads every cache at every instant.** A random worker rarely reads in the few milliseconds in which a
+  stale entry is leased. The cache therefore reports each entry when it becomes readable, and each acknowledgement scans
+  all caches, those of dead daemons too. Most planted coherence bugs fail within the first 25 seeds.
+- **Versions give the order, so there is no linearizability search.** Each change between two observed states of a key
+  is matched with a write of unknown outcome, a due expiry or an accepted loss.
+- **Safety checks decode no messages.** They needed no change when the protocol gained relay chains, write inquiries and
+  repeated fetches.
+- **Seeds run in child processes**, so a crash or hang names its seed.
+- **Bugs are planted as source edits.** Switches would put dead branches into production code. The cost is one
+  incremental build for each.
+
+## Protocol bugs found
+
+Seeds refer to the source at the time and no longer reproduce.
+
+| Found by | Bug | Fix |
+|---|---|---|
+| `stale_read`, 13 of 400 seeds | After an accepted loss, absent keys had version 0, below versions that clients had seen. The shard was also marked lost again at once. | An absence is at least as new as the reset epoch. |
+| `read_regression`, 1 of 15,000 | After fetch retries began to keep their ID, one ID had two replies. The newer came first and was evicted, and then the older was cached. This broke P3. | Each reply raises the version floor. |
+| `data_lost`, seed 66 | Both members of a read-only shard died silently. A removed replica had all data, and accepting the loss would have erased it. | The confirmation first fences the two and retries the recovery. |
+| `data_lost`, seeds 1532, 8540, 9022 | A joiner that drained before it learned of its membership counted as a third crash. | A cleanly stopped node, or its successor, counts as having no log. |
+| `data_lost`, seeds 11175, 38683; `unexplained_absence`, 26510 | The same, when etcd was unreachable during the stop. | The node then saves its identity. |
+| `data_lost`, 3 of 10,000 | A recovery was evaluated only on a reply. It never finished if the last missing fact was a node record. | Also evaluate it on the timer. |
+| `data_lost`, 1 of 100,000 | One lost disk held several incarnations, and a recovery waited for all of them. Reading that trace showed that a member's own predecessor could count as a third copy. | Ask only earlier fellow members, and do not count such a predecessor. |
+| `no_recovery`, seed 299 | All members stopped before any had a log, and no successor took over. | Holders without a replica are saved too. |
+| `no_recovery`, seed 2053 | Seed 2053 itself was a saved file that was announced and never written, which needs an operator. Next to it was a case without any remedy: a saved replica whose successor had died counted as a holder forever. | Follow the successor. |
+| `no_recovery`, seeds 94, 339, 177896 | A full shard found no spare, even an empty one, and stayed read-only. | Count only committed bytes, give repairs 1/8 of headroom, and let an empty node accept any repair. |
+| `not_cached`, seed 186 | A directory at its hard limit made every fetch uncacheable, forever. | Tracked keys stay cacheable. |
+| `healthy_lease_expired`, 31 of 15,000 with the next two | Resends went only to the oldest round's sharers. Healthy nodes behind a dead relay got none and lost their leases. | Resend to the late sharers of every round. 19 of 20,000 remained. |
+| `healthy_lease_expired` | One node was the root of one lease tree and a leader in the others, so two faults cut all three. | Disjoint leaders. 1 of 20,000 remained. |
+| `healthy_lease_expired`, seed 9374 | An owner had no ownership lease between adding a joiner and its first grant. | The joiner's takeover delay counts as that grant. |
+| `unbounded_delay`, 14 of 3,000 | A large write waited up to 4 s for a paused sharer's preload. | Unresponsive sharers are not awaited. |
+| `unbounded_delay`, 6 of 100,000 | The balancer handed a shard over during the wait for old leases, which restarted the wait. | Refuse such handovers. |
+| `healthy_lease_expired`, 1 of 100,000 | A new owner withheld leases for about 1 s. The likely cause, not confirmed in the trace: its joiner retried a stalled pull from the paused origin. | Retry from the newest requester's source. |
+
+Real processes found two bugs that the simulator had missed, because it then checked `data_lost` only after the faults
+had ended: a false `data_lost` during a planned stop, and another while live replicas were only slow. The first led to
+the planned-changes profile and the second to a scenario.
+
+## Wrong checks
+
+- P4 was checked against the owner in etcd. After a swap with an unknown outcome nobody knows that owner, and the
+  previous one rightly continues. The check now requires the node to know the record.
+- The memory check failed when a write with an unknown outcome took effect after the final deletes.
+- Recovery without an operator was required after hosts were destroyed and when memory was full. Two silent members of a
+  read-only shard cannot be told from two partitioned ones that still serve reads, so that case needs a confirmation.
+  The check now requires that the confirmation loses nothing.
+- The simulated pull stalled for 1 s, and the transport's timeout is 500 ms.
+
+## What the planted bugs showed
+
+The first run found 44 of 47 mutations within 5,000 seeds, and four scenarios passed although their rule was removed.
+
+- Two scenarios of a paused sharer delivered the queued invalidation before the old grant. A divergent log was masked by
+  backfill of the same key. An older record is stopped by two independent guards, so its mutation removes both.
+- An unfenced rebuild source went unnoticed in 5,000 seeds. Faults that drop chosen message types and force takeovers
+  were added together; then it failed in seed 138, and the unfinished recovery above appeared as well.
+- A sharer that renews leases but never answers invalidations is caught only by its scenario, since no random profile
+  bounds latency under such a fault.
+- Removing the guard against abandoned writes failed none of 10,000 seeds. The attempt counter rejects nearly the same
+  requests. That mutation was dropped, so nothing tests this guard.
