@@ -1,0 +1,159 @@
+"""Injects seeded random faults into a local cluster and logs their intervals."""
+
+import contextlib
+import random
+import signal
+import time
+
+from call_history import Fault
+
+from support.cluster import get_process_state
+from support.polling import wait_until
+
+PROCESS_FAULTS = [
+    "kill_one",
+    "kill_two",
+    "kill_during_recovery",
+    "pause_node",
+    "pause_daemon",
+    "kill_etcd",
+    "pause_etcd",
+    "kill_without_etcd",
+    "terminate_one",
+    "terminate_several",
+    "terminate_all",
+]
+NETWORK_FAULTS = ["isolate_node", "isolate_from_peers", "isolate_from_etcd", "cut_links", "cut_links_one_way"]
+
+
+def read_clock():
+    return time.time_ns() // 1000
+
+
+class FaultSchedule:
+    def __init__(self, cluster, recorders, seed, durations):
+        self.cluster = cluster
+        self.recorders = recorders
+        self.random = random.Random(seed)
+        self.durations = durations
+        self.nodes = list(range(len(recorders)))
+        self.faults = []
+
+    def run_faults(self, kinds):
+        """Run each kind once, in random order. Its method returns the nodes on which calls may fail."""
+        for kind in self.random.sample(kinds, len(kinds)):
+            self.random.shuffle(self.nodes)
+            start = read_clock()
+            print(start, kind, self.nodes, flush=True)
+            affected_nodes = getattr(self, kind)()
+            self.cluster.wait_until_ready()
+            for node in self.nodes:
+                self.cluster.wait_until_replicated(node)
+            self.faults.append(Fault(kind, affected_nodes, start, read_clock()))
+            time.sleep(min(4, self.random.choice(self.durations)))
+
+    def hold_fault(self, max_duration=60):
+        time.sleep(min(max_duration, self.random.choice(self.durations) * self.random.uniform(0.9, 1.3)))
+
+    def restart_after_delay(self, node_count):
+        self.hold_fault()
+        self.cluster.restart_nodes(*self.nodes[:node_count])
+        return self.nodes[:node_count]
+
+    def kill_one(self):
+        self.cluster.kill_nodes(self.nodes[0])
+        return self.restart_after_delay(1)
+
+    def kill_two(self):
+        self.cluster.kill_nodes(*self.nodes[:2])
+        return self.restart_after_delay(2)
+
+    def kill_during_recovery(self):
+        self.cluster.kill_nodes(self.nodes[0])
+        time.sleep(self.random.random() ** 2)
+        self.cluster.kill_nodes(self.nodes[1])
+        return self.restart_after_delay(2)
+
+    def pause_node(self):
+        """The workers resume first, so only the lease deadline protects their reads."""
+        node = self.nodes[0]
+        self.recorders[node].send_signal(signal.SIGSTOP)
+        self.cluster.pause_nodes(node)
+        self.hold_fault()
+        self.recorders[node].send_signal(signal.SIGCONT)
+        time.sleep(0.05)
+        self.cluster.resume_nodes(node)
+        return [node]
+
+    def pause_daemon(self):
+        nodes = self.nodes[: self.random.randint(1, 2)]
+        self.cluster.pause_nodes(*nodes)
+        self.hold_fault()
+        self.cluster.resume_nodes(*nodes)
+        return nodes
+
+    def kill_etcd(self):
+        self.cluster.signal_etcd(signal.SIGKILL)
+        stat_path = f"/proc/{self.cluster.read_description()['etcd'][0]['pid']}/stat"
+        wait_until(lambda: get_process_state(stat_path) in "XZ", "etcd to exit")
+        self.hold_fault()
+        self.cluster.restart_etcd()
+        return []
+
+    @contextlib.contextmanager
+    def suspend_etcd(self):
+        self.cluster.signal_etcd(signal.SIGSTOP)
+        yield
+        self.cluster.signal_etcd(signal.SIGCONT)
+
+    def pause_etcd(self):
+        with self.suspend_etcd():
+            self.hold_fault()
+        return []
+
+    def kill_without_etcd(self):
+        with self.suspend_etcd():
+            self.cluster.kill_nodes(self.nodes[0])
+            self.hold_fault(max_duration=2)  # The shards of that node wait for etcd.
+        return self.restart_after_delay(1)
+
+    def terminate_nodes(self, node_count):
+        self.cluster.terminate_nodes(*self.nodes[:node_count])
+        return self.restart_after_delay(node_count)
+
+    def terminate_one(self):
+        return self.terminate_nodes(1)
+
+    def terminate_several(self):
+        return self.terminate_nodes(len(self.nodes) - 3)
+
+    def terminate_all(self):
+        return self.terminate_nodes(len(self.nodes))
+
+    def isolate_node(self, target="all"):
+        self.cluster.isolate_nodes(self.nodes[0], target=target)
+        start = read_clock()
+        self.hold_fault()
+        self.faults.append(Fault("unreachable", self.nodes[:1], start, read_clock()))
+        self.cluster.heal_network()
+        return self.nodes[:1]
+
+    def isolate_from_peers(self):
+        return self.isolate_node("peers")
+
+    def heal_after_delay(self):
+        self.hold_fault()
+        self.cluster.heal_network()
+        return []
+
+    def isolate_from_etcd(self):
+        self.cluster.isolate_nodes(self.nodes[0], target="etcd")
+        return self.heal_after_delay()
+
+    def cut_links(self, one_way=False):
+        for peer in self.nodes[1 : self.random.randint(2, 3)]:
+            self.cluster.cut_link(self.nodes[0], peer, one_way)
+        return self.heal_after_delay()
+
+    def cut_links_one_way(self):
+        return self.cut_links(one_way=True)

@@ -1,0 +1,173 @@
+"""Each check rejects a history that violates its promise, and accepts the most similar legal history."""
+
+import gzip
+import json
+
+import check_records
+import pytest
+from call_history import SECOND, Call, Fault, History, State
+from promise_checks import find_violations
+
+
+def make_value(version, key="k", **fields):
+    return State(key, version, size=8, write_id=version, checksum=version)._replace(**fields)
+
+
+def make_call(operation, start, end=None, status="ok", result=0, states=(), key="k", node=None, **options):
+    """Times are seconds. Without node, the call has a client of its own."""
+    end = start + 0.1 if end is None else end
+    client = (object() if node is None else node, 0)
+    return Call(node, client, operation, key, start * SECOND, end * SECOND, options, status, result, list(states))
+
+
+def make_put(start, version, status="ok", key="k", **options):
+    state = make_value(version, key)._replace(version=0)
+    result = version if status == "ok" else 0
+    return make_call("put", start, status=status, result=result, states=[state], key=key, **options)
+
+
+def make_read(start, *states, operation="get", **options):
+    return make_call(operation, start, states=states, **options)
+
+
+def make_absence(start, version, **options):
+    return make_call("get", start, status="not_found", result=version, **options)
+
+
+def make_delete(start, version, **options):
+    return make_call("delete", start, result=version, **options)
+
+
+def make_mismatch(version):
+    return make_delete(5, version, status="version_mismatch", if_version=20)
+
+
+def get_violation_names(calls, **options):
+    return set(find_violations(History(calls, **options)))
+
+
+FIRST_PUT, SECOND_PUT, SLOW_PUT = make_put(1, 10), make_put(2, 20), make_put(2, 20, end=9)
+OLD, NEW, ABSENT = make_value(10), make_value(20), State("k", 0)
+UNKNOWN = "outcome_unknown"
+SNAPSHOT, LIST, WAIT = ({"operation": name} for name in ("get_snapshot", "list", "wait_for_change"))
+OTHER_PUT, OTHER = make_put(3, 30, key="k2"), make_value(30, "k2")
+
+# The violation, the common calls, a legal last call, and an illegal one.
+CASES = [
+    ("stale_or_lost", [FIRST_PUT, SECOND_PUT], make_read(2.05, OLD), make_read(3, OLD)),
+    ("stale_or_lost", [FIRST_PUT, make_delete(2, 20)], make_absence(3, 25), make_read(3, OLD)),
+    ("stale_or_lost", [FIRST_PUT], make_absence(1.05, 5), make_absence(3, 5)),
+    ("stale_or_lost", [FIRST_PUT], make_read(1.05, ABSENT, **LIST), make_read(3, ABSENT, **LIST)),
+    ("stale_or_lost", [FIRST_PUT, make_put(2, 30)], make_mismatch(30), make_mismatch(10)),
+    (
+        "not_linearizable",
+        [FIRST_PUT, SLOW_PUT, make_read(4, OLD)],
+        make_read(3, NEW),
+        make_read(3, NEW, linearizable=True),
+    ),
+    (
+        "client_regression",
+        [FIRST_PUT, SLOW_PUT, make_read(3, NEW, node=1)],
+        make_read(4, OLD),
+        make_read(4, OLD, node=1),
+    ),
+    ("torn_value", [FIRST_PUT], make_read(3, OLD), make_read(3, make_value(10, checksum=0))),
+    ("torn_value", [FIRST_PUT], make_read(3, State("k", 10, 8), **LIST), make_read(3, State("k", 10, 7), **LIST)),
+    (
+        "changed_view",
+        [FIRST_PUT, SECOND_PUT],
+        make_read(3, OLD, operation="recheck_view"),
+        make_read(3, make_value(10, checksum=0), operation="recheck_view"),
+    ),
+    ("unpublished_value", [FIRST_PUT, OTHER_PUT], make_read(4, OTHER), make_read(4, make_value(30))),
+    ("failed_write_applied", [make_read(3, NEW)], make_put(2, 20, UNKNOWN), make_put(2, 20, "unavailable")),
+    ("read_before_write", [SECOND_PUT], make_read(1, NEW, end=2.05), make_read(1, NEW)),
+    ("repeated_version", [SLOW_PUT], make_put(2, 21), make_put(2, 21)._replace(version=20)),
+    ("write_applied_twice", [FIRST_PUT], make_read(3, OLD), make_read(3, OLD._replace(version=11))),
+    ("version_not_increasing", [SLOW_PUT, make_read(3, NEW)], make_put(2.5, 15), make_put(4, 15)),
+    ("condition_ignored", [FIRST_PUT, SLOW_PUT], make_put(3, 30, if_version=20), make_put(3, 30, if_version=10)),
+    (
+        "condition_ignored",
+        [make_put(1, 10, ttl=1), make_absence(3, 15)],
+        make_put(4, 30),
+        make_put(4, 30, if_version=10),
+    ),
+    ("if_absent_ignored", [SLOW_PUT], make_put(3, 15, if_absent=True), make_put(3, 30, if_absent=True)),
+    ("false_mismatch", [FIRST_PUT, SLOW_PUT], make_mismatch(10), make_mismatch(20)),
+    ("absent_key_deleted", [FIRST_PUT, make_delete(2, 20)], make_delete(3, 0, status="not_found"), make_delete(3, 30)),
+    ("unexplained_absence", [make_put(1, 10, ttl=5)], make_absence(7, 15), make_absence(3, 15)),
+    (
+        "unexplained_absence",
+        [FIRST_PUT, make_delete(2, 0, status=UNKNOWN), make_absence(3, 15), make_put(4, 20)],
+        make_read(5, NEW),
+        make_absence(5, 25),
+    ),
+    ("late_expiry", [make_put(1, 10, ttl=5)], make_read(7, OLD), make_read(30, OLD)),
+    ("below_min_version", [FIRST_PUT], make_read(3, OLD, min_version=10), make_read(3, OLD, min_version=11)),
+    (
+        "wake_up_without_change",
+        [FIRST_PUT, SLOW_PUT],
+        make_read(3, NEW, version=10, **WAIT),
+        make_read(3, OLD, version=10, **WAIT),
+    ),
+    (
+        "inconsistent_snapshot",
+        [FIRST_PUT, SECOND_PUT, OTHER_PUT],
+        make_read(1.5, NEW, OTHER, end=4, **SNAPSHOT),
+        make_read(1.5, OLD, OTHER, end=4, **SNAPSHOT),
+    ),
+    (
+        "inconsistent_snapshot",
+        [FIRST_PUT, OTHER_PUT],
+        make_read(0, OLD, OTHER, end=4, **SNAPSHOT),
+        make_read(0, ABSENT, OTHER, end=4, **SNAPSHOT),
+    ),
+    ("malformed_listing", [FIRST_PUT, OTHER_PUT], make_read(4, OLD, OTHER, **LIST), make_read(4, OTHER, OLD, **LIST)),
+]
+
+FAULTS = [
+    Fault(kind, [1], start * SECOND, (start + 5) * SECOND)
+    for kind, start in [("unreachable", 10), ("terminate_one", 20), ("terminate_all", 30)]
+]
+FAULT_CASES = [
+    ("served_while_isolated", [FIRST_PUT], make_read(10.4, OLD, node=1), make_read(11, OLD, node=1)),
+    ("healthy_node_failed", [], make_put(11, 0, UNKNOWN, node=1), make_put(11, 0, UNKNOWN, node=2)),
+    ("drain_failed_call", [], make_put(31, 0, UNKNOWN, node=1), make_put(21, 0, UNKNOWN, node=1)),
+    ("data_lost", [], make_read(31, status="data_lost", node=1), make_read(11, status="data_lost", node=1)),
+    (
+        "missed_change",
+        [FIRST_PUT, SECOND_PUT],
+        make_read(2, status="timeout", end=4, version=20, timeout=2, **WAIT),
+        make_read(2, status="timeout", end=4, version=10, timeout=2, **WAIT),
+    ),
+]
+
+
+@pytest.mark.parametrize(
+    ("name", "calls", "legal_call", "illegal_call", "faults"),
+    [(*case, None) for case in CASES] + [(*case, FAULTS) for case in FAULT_CASES],
+)
+def test_check_rejects_only_the_illegal_history(name, calls, legal_call, illegal_call, faults):
+    assert get_violation_names([*calls, legal_call], faults=faults) == set()
+    assert name in get_violation_names([*calls, illegal_call], faults=faults)
+
+
+@pytest.mark.parametrize(("start", "node", "is_stale"), [(2.5, 2, False), (3.5, 2, True), (2.5, 1, True)])
+def test_clock_error_applies_only_between_nodes(start, node, is_stale):
+    calls = [FIRST_PUT, make_put(2, 20, node=1), make_read(start, OLD, node=node)]
+    assert ("stale_or_lost" in get_violation_names(calls, clock_error=SECOND)) == is_stale
+
+
+def test_incomplete_history_permits_unknown_values_but_no_loss():
+    calls = [FIRST_PUT, make_read(2, NEW)]
+    assert get_violation_names(calls, is_complete=False) == set()
+    assert get_violation_names([*calls, make_absence(3, 25)], is_complete=False) == {"unexplained_absence"}
+
+
+@pytest.mark.parametrize(("trailer", "message"), [("", "truncated"), ('{"call_count":0}\n', "no acknowledged write")])
+def test_unusable_record_is_refused(tmp_path, capsys, trailer, message):
+    header = json.dumps({"node": 0, "recorder_id": 1, "origin_us": 0})
+    (tmp_path / "record").write_bytes(gzip.compress(f"{header}\n{trailer}".encode())[:-8])
+    with pytest.raises(SystemExit):
+        check_records.main([str(tmp_path / "record")])
+    assert message in capsys.readouterr().err

@@ -1,0 +1,83 @@
+"""Records calls on real clusters under faults. COBLOB_PROMISE_SEED selects the faults and the workload."""
+
+import contextlib
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import check_records
+import pytest
+from fault_schedule import NETWORK_FAULTS, PROCESS_FAULTS, FaultSchedule
+
+from support.commands import IS_LONG_RUN
+from support.polling import wait_until
+
+SEED = int(os.environ.get("COBLOB_PROMISE_SEED", "1"))
+RECORDER_PATH = Path(__file__).with_name("record_calls.py")
+
+
+@contextlib.contextmanager
+def run_recorders(sockets, output_directory):
+    with contextlib.ExitStack() as stack:
+        recorders = []
+        for node, socket in enumerate(sockets):
+            command = [sys.executable, RECORDER_PATH, f"--socket={socket}", f"--node={node}", f"--seed={SEED}"]
+            command += ["--duration=900", f"--output={output_directory}/node{node}.jsonl.gz"]
+            recorders.append(stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE)))
+            stack.callback(recorders[-1].kill)
+        assert all(recorder.stdout.readline() for recorder in recorders)
+        yield recorders
+        for recorder in recorders:
+            recorder.terminate()
+        assert [recorder.wait(60) for recorder in recorders] == [0] * len(recorders)
+
+
+def check_directory(directory, *options):
+    # Each recorder measures the offset of the wall clock to a few microseconds.
+    return check_records.main([*map(str, directory.glob("*.jsonl.gz")), "--clock-error-ms=0.05", *options])
+
+
+def check_under_faults(start_cluster, directory, kinds, durations, node_count, refill, tls):
+    settings = {"protocol.refill": refill, "mirror.poison_freed_values": True}
+    namespaces = not set(kinds).isdisjoint(NETWORK_FAULTS)
+    cluster = start_cluster(node_count=node_count, memory="512MiB", settings=settings, tls=tls, namespaces=namespaces)
+    try:
+        with run_recorders(map(cluster.get_socket, range(node_count)), directory) as recorders:
+            schedule = FaultSchedule(cluster, recorders, f"{SEED}/{refill}/{tls}", durations)
+            schedule.run_faults(kinds)
+    finally:
+        for node in range(node_count):
+            (directory / f"node{node}.log").write_text(cluster.read_log(node))
+    (directory / "faults.json").write_text(json.dumps(schedule.faults))
+    assert check_directory(directory, f"--faults={directory}/faults.json") == 0
+    assert cluster.get_running_indices() == list(range(node_count))
+
+
+def test_process_faults(start_cluster, tmp_path):
+    check_under_faults(start_cluster, tmp_path, PROCESS_FAULTS, [0.3, 1.2], node_count=5, refill=True, tls=False)
+
+
+def test_network_faults(start_cluster, tmp_path):
+    check_under_faults(start_cluster, tmp_path, NETWORK_FAULTS, [1.4], node_count=5, refill=False, tls=True)
+
+
+@pytest.mark.skipif(not IS_LONG_RUN, reason="requires COBLOB_LONG_TESTS=1")
+@pytest.mark.parametrize(
+    ("node_count", "refill", "tls"), [(5, True, True), (5, False, False), (7, True, False), (6, False, True)]
+)
+def test_all_faults(start_cluster, tmp_path, node_count, refill, tls):
+    # The longest fault exceeds the timeout of a call, so a write that waits for the failed node is a violation.
+    durations = [0.2, 0.4, 0.8, 1.5, 3, 13]
+    check_under_faults(start_cluster, tmp_path, PROCESS_FAULTS + NETWORK_FAULTS, durations, node_count, refill, tls)
+
+
+def test_detects_split_brain(start_cluster, tmp_path, capsys):
+    """Two separate clusters behave like one whose halves both accept writes."""
+    sockets = [start_cluster(node_count=3).get_socket(0) for _ in range(2)]
+    with run_recorders(sockets, tmp_path):
+        wait_until(lambda: all(path.stat().st_size > 30_000 for path in tmp_path.glob("*.gz")), "30 kB per record")
+    assert check_directory(tmp_path) == 1
+    violations = json.loads(capsys.readouterr().out.splitlines()[-1])["violations"]
+    assert {"stale_or_lost", "repeated_version", "version_not_increasing"} <= set(violations)
