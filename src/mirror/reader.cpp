@@ -118,8 +118,9 @@ LookupResult MirrorReader::retry_lookup(HashedKey key, LookupOptions options, Pi
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     const uint64_t bucket_count = header_->bucket_count.load(std::memory_order_acquire);
     if (bucket_count > bucket_count_.load(std::memory_order_relaxed)) bucket_count_ = bucket_count;
-    const Attempt attempt = attempt_lookup(key, options, value);
+    const Attempt attempt = attempt_lookup(key, options, get_lease_deadline(key.hash), value);
     if (attempt < Attempt::kNotIndexed) return static_cast<LookupResult>(attempt);
+    if (attempt == Attempt::kLeaseExpired) break;
     if (attempt == Attempt::kNotIndexed && header_->bucket_count.load() == bucket_count) break;
   }
   return LookupResult::kMiss;

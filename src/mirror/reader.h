@@ -49,6 +49,7 @@ inline void release_pin(Pin* pin) noexcept { pin->store(Location::kNone, std::me
 // The hint table is dense enough to stay in the CPU's caches, unlike the index. So the cache and TLB misses of the
 // value overlap those of the index slot instead of following them.
 inline void prefetch_hinted_value(const MirrorHeader& header, uint64_t key_hash) noexcept {
+  __builtin_prefetch(&header.common_lease_deadline);
   const uint64_t line_index = header.value_hints[get_value_hint_index(key_hash)].load(std::memory_order_relaxed);
   __builtin_prefetch(reinterpret_cast<const std::byte*>(&header) + line_index * kCacheLineSize);
 }
@@ -67,6 +68,9 @@ class alignas(kCacheLineSize) MirrorReader {
 
   // Lock-free, with a bounded number of steps and no system call.
   LookupResult find_value(HashedKey key, LookupOptions options, PinnedValue& value) noexcept;
+
+  // For prefetch_hinted_value, which a caller that keeps this address can start before this object is in its cache.
+  const MirrorHeader& get_header() const noexcept { return *header_; }
 
   // Starts to load the index slots and the first value bytes of keys, so that the cache misses of the find_value
   // calls that follow overlap. Works best with about kPrefetchBatchSize keys.
@@ -102,7 +106,7 @@ class alignas(kCacheLineSize) MirrorReader {
 
  private:
   // The first four enumerators equal those of LookupResult.
-  enum class Attempt : uint8_t { kFound, kAbsent, kMiss, kPinRefused, kNotIndexed, kContended };
+  enum class Attempt : uint8_t { kFound, kAbsent, kMiss, kPinRefused, kNotIndexed, kContended, kLeaseExpired };
 
   enum SuspensionFlag : uint32_t { kForking = 1, kReleased = 2 };
 
@@ -119,12 +123,18 @@ class alignas(kCacheLineSize) MirrorReader {
   bool matches_long_key(const IndexSlot& slot, uint64_t state, HashedKey key) const noexcept;
   Pin* acquire_spare_pin(Location location) noexcept;
   void log_read(uint32_t thread_index, const IndexSlot* slot) noexcept;
-  Attempt attempt_lookup(HashedKey key, LookupOptions options, PinnedValue& value) noexcept;
+  // lease_deadline is loaded before the entry: acquiring it makes the invalidations that came with its grant visible.
+  Attempt attempt_lookup(HashedKey key, LookupOptions options, Time lease_deadline, PinnedValue& value) noexcept;
   [[gnu::cold]] LookupResult retry_lookup(HashedKey key, LookupOptions options, PinnedValue& value) noexcept;
   void populate_region() noexcept;
 
-  // The thread's index plus one, or 0 before its first lookup.
-  [[gnu::tls_model("initial-exec")]] static inline thread_local constinit uint32_t thread_number_ = 0;
+  struct ThreadState {
+    uint32_t number;  // The thread's index plus one, or 0 before its first lookup.
+    // What the last hit wrote. They are only prefetched, so they may dangle.
+    const void* pin_line;
+    const void* log_record;
+  };
+  [[gnu::tls_model("initial-exec")]] static inline thread_local constinit ThreadState thread_state_{};
 
   // A hit reads only this first cache line of the object.
   const MirrorHeader* header_ = nullptr;
@@ -166,9 +176,9 @@ inline bool matches_inline_key(const IndexSlot& slot, std::string_view key) noex
 }
 
 inline uint32_t MirrorReader::get_thread_index() noexcept {
-  if (thread_number_ == 0) [[unlikely]]
-    thread_number_ = assign_thread_index() + 1;
-  return thread_number_ - 1;
+  if (thread_state_.number == 0) [[unlikely]]
+    thread_state_.number = assign_thread_index() + 1;
+  return thread_state_.number - 1;
 }
 
 inline const IndexSlot* MirrorReader::get_home(uint64_t key_hash) const noexcept {
@@ -196,26 +206,24 @@ inline const IndexSlot* MirrorReader::get_home(uint64_t key_hash) const noexcept
 inline void MirrorReader::log_read(uint32_t thread_index, const IndexSlot* slot) noexcept {
   std::atomic<uint64_t>& read_count = region_->pin_lines[thread_index].read_count;
   const uint64_t position = read_count.load(std::memory_order_relaxed);
-  region_->read_logs[thread_index][position % kReadLogLength].store(slot - slots_, std::memory_order_relaxed);
+  std::atomic<uint32_t>& record = region_->read_logs[thread_index][position % kReadLogLength];
+  record.store(slot - slots_, std::memory_order_relaxed);
   read_count.store(position + 1, std::memory_order_release);
+  thread_state_.pin_line = &read_count;
+  thread_state_.log_record = &record;
 }
 
 [[gnu::always_inline]] inline MirrorReader::Attempt MirrorReader::attempt_lookup(HashedKey key, LookupOptions options,
+                                                                                 Time lease_deadline,
                                                                                  PinnedValue& value) noexcept {
+  __builtin_prefetch(thread_state_.pin_line);
+  __builtin_prefetch(thread_state_.log_record);
   const IndexSlot* home = get_home(key.hash);
   __builtin_prefetch(home);
   __builtin_prefetch(home + 1);
   prefetch_hinted_value(*header_, key.hash);
   const uint32_t thread_index = get_thread_index();
   Pin* pin = &region_->pin_lines[thread_index].pin;
-  __builtin_prefetch(pin, 1);
-
-  // The lease precedes the entry: acquiring a deadline makes the invalidations that came with its grant visible.
-  const Time common_deadline = header_->common_lease_deadline.load(std::memory_order_acquire);
-  const Time now = read_clock();
-  if (now + clock_offset_ >= common_deadline) [[unlikely]] {
-    if (now >= get_lease_deadline(key.hash)) return Attempt::kMiss;
-  }
 
   const auto [slot, state] = probe_index(home, key);
   if (slot == nullptr) [[unlikely]]
@@ -224,6 +232,10 @@ inline void MirrorReader::log_read(uint32_t thread_index, const IndexSlot* slot)
   const std::byte* data = reinterpret_cast<const std::byte*>(header_) + get_offset(location);
   __builtin_prefetch(data);
   const Version version = slot->version.load(std::memory_order_relaxed);
+
+  // Reading the clock waits for all earlier loads and delays all later ones, so it follows the last prefetch.
+  if (read_clock() >= lease_deadline) [[unlikely]]
+    return Attempt::kLeaseExpired;
 
   // The pin and the loads after it are sequentially consistent. So either the daemon's scan, which follows its change
   // of the slot and a fence, sees the pin, or the state check sees the change. prepare_fork relies on the same order.
@@ -259,7 +271,8 @@ inline void MirrorReader::log_read(uint32_t thread_index, const IndexSlot* slot)
 
 [[gnu::always_inline]] inline LookupResult MirrorReader::find_value(HashedKey key, LookupOptions options,
                                                                     PinnedValue& value) noexcept {
-  const Attempt attempt = attempt_lookup(key, options, value);
+  const Time common_deadline = header_->common_lease_deadline.load(std::memory_order_acquire) - clock_offset_;
+  const Attempt attempt = attempt_lookup(key, options, common_deadline, value);
   if (attempt < Attempt::kNotIndexed) [[likely]]
     return static_cast<LookupResult>(attempt);
   return retry_lookup(key, options, value);
