@@ -21,6 +21,10 @@ A damaged file is renamed and the node starts empty, since waiting repairs nothi
 format version stops the start instead: its cause is a wrong config or binary, which probably affects all nodes, and
 starting them all empty would turn that mistake into `data_lost`.
 
+Node IDs repeat across clusters. A node that started against an empty etcd got ID 1 again, concluded that no earlier
+incarnation needed its file, and removed the file before the cluster IDs were compared. The test passed six times before
+it hit the node that had ID 1; it now selects that node. Only a serving node removes its file.
+
 Three nodes on one disk, 1.08 GB and 40,008 blobs each, one run at a load average of 70: 4.6 s from SIGTERM to exit,
 3.3 s to load, and 3.9 s from the start to full replication. Three parallel `dd conv=fsync` of that size took 1.0 s. The
 save and the load use one thread and were not tuned.

@@ -108,10 +108,16 @@ std::optional<Time> Daemon::finish_batch(Time now) {
   }
   transport_.flush();
   worker_server_->flush();
-  if (state_directory_.has_loaded_file() && !node_->is_saved_state_needed()) state_directory_.start_removal();
+  remove_obsolete_file();
   if (node_->get_phase() == NodePhase::kStopped) return std::nullopt;
   deadline = std::min(deadline, advance_shutdown(now));
   return mirror_.run_maintenance(now) ? now : deadline;
+}
+
+void Daemon::remove_obsolete_file() {
+  // Until the node serves, the file may be of another cluster, whose node IDs say nothing about this one.
+  if (!state_directory_.has_loaded_file() || node_->get_phase() != NodePhase::kServing) return;
+  if (!node_->is_saved_state_needed()) state_directory_.start_removal();
 }
 
 void Daemon::handle_stop_signal() {

@@ -29,6 +29,7 @@ class Daemon {
   void start_node(NodeId id);
   void start_worker_server();
   std::optional<Time> finish_batch(Time now);
+  void remove_obsolete_file();
 
   void handle_stop_signal();
   void stop_admitting_operations(Time now);

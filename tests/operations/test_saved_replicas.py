@@ -37,6 +37,19 @@ def flip_middle_bit(path):
     return contents
 
 
+def request_all_etcd_keys(cluster, method):
+    key_range = {"key": b"/coblob/", "range_end": b"/coblob0"}
+    request = json.dumps({name: base64.b64encode(key).decode() for name, key in key_range.items()})
+    url = cluster.read_description()["etcd"][0]["url"] + "/v3/kv/" + method
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, request.encode()) as response:
+        return json.load(response)
+
+
+def read_node_records(cluster):
+    items = request_all_etcd_keys(cluster, "range")["kvs"]
+    return [item for item in items if b"/nodes/" in base64.b64decode(item["key"])]
+
+
 def wait_until_files_removed(cluster, indices):
     wait_until(lambda: not any(get_saved_file(cluster, index).exists() for index in indices), "no saved file")
 
@@ -138,17 +151,16 @@ def test_damage_to_all_files_gives_data_lost_until_it_is_accepted(cluster):
     check_blobs(cluster.connect(), store_blobs(cluster.connect()))
 
 
-def test_file_of_another_cluster_with_the_same_name_is_refused_and_kept(cluster):
+def test_file_is_kept_when_etcd_is_empty(cluster):
+    # An empty etcd assigns ID 1 again, which equals the incarnation in this node's file.
+    index = min(INDICES, key=lambda index: cluster.get_status(index)["id"])
     store_blobs(cluster.connect())
     cluster.terminate_nodes(*INDICES)
-    contents = get_saved_file(cluster, 0).read_bytes()
-    key_range = {"key": b"/coblob/", "range_end": b"/coblob0"}
-    request = json.dumps({name: base64.b64encode(key).decode() for name, key in key_range.items()})
-    url = cluster.read_description()["etcd"][0]["url"] + "/v3/kv/deleterange"
-    urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, request.encode()).close()
+    contents = get_saved_file(cluster, index).read_bytes()
+    request_all_etcd_keys(cluster, "deleterange")
 
-    assert "replicas.bin is kept" in run_failing_daemon(cluster.get_node(0)["config"])
-    assert get_saved_file(cluster, 0).read_bytes() == contents
+    assert "replicas.bin is kept" in run_failing_daemon(cluster.get_node(index)["config"])
+    assert get_saved_file(cluster, index).read_bytes() == contents
 
 
 @pytest.fixture
