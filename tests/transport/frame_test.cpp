@@ -178,6 +178,20 @@ TEST_P(FrameTest, StalledConnectionIsReplacedWithoutTornFrames) {
   EXPECT_THAT(sender.refused_peers, IsEmpty());
 }
 
+TEST_P(FrameTest, UrgentReplyNeedsNoAddressAndIgnoresAFullQueue) {
+  TransportOptions options = make_options();
+  options.max_total_queue_bytes = 1 << 20;
+  TestNode& requester = add_unknown_node();
+  TestNode& responder = add_unknown_node(options);
+  requester.add_peer(responder);
+  expect_delivery(requester, responder);
+  while (responder.get_statistics().dropped_frame_count == 0)
+    responder.send_frame(requester.id, std::string(100'000, 'x'));
+  responder.transport->send_urgent_frame(requester.id, as_byte_span("urgent"));
+  EXPECT_TRUE(run_until(
+      [&] { return testing::Value(requester.frames, testing::Contains(testing::Pair(responder.id, "urgent"))); }));
+}
+
 TEST_P(FrameTest, BusyPeerDoesNotDelayAnother) {
   TestNode& receiver = add_node();
   TestNode& busy = add_node();
