@@ -89,9 +89,11 @@ WorkerServer::~WorkerServer() {
 }
 
 void WorkerServer::flush() {
-  auto& channels = listener_->context.channels_to_flush;
-  for (const std::shared_ptr<Channel>& channel : channels) channel->flush();
-  channels.clear();
+  Context& context = listener_->context;
+  for (const std::shared_ptr<Channel>& channel : context.channels_to_flush) channel->flush();
+  context.channels_to_flush.clear();
+  context.wake_table.wake_workers(context.slots_to_wake);
+  context.slots_to_wake.clear();
 }
 
 void WorkerServer::start_shutdown() {
