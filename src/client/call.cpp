@@ -99,6 +99,8 @@ Outcome translate_exception() {
         return {Status::kInvalidArgument, error.what()};
       case ENOMEM:
         return {Status::kOutOfMemory, error.what()};
+      case EFBIG:
+        return {Status::kResourceExhausted, error.what()};
       case EMFILE:
       case ENFILE:
         return {Status::kResourceExhausted, std::string(error.what()) + " (RLIMIT_NOFILE of this process is " +

@@ -26,6 +26,10 @@ class Deadline {
   bool has_expired() const { return read_clock() >= time_; }
   // Returns how long the caller may block before it calls check_interruption.
   Duration get_wait_limit() const { return std::max(std::min(time_, next_check_time_) - read_clock(), Duration()); }
+  // The same for a wait that needs no periodic wake-up of its own.
+  Duration get_sleep_limit() const {
+    return should_interrupt_ ? get_wait_limit() : std::max(time_ - read_clock(), Duration());
+  }
   const char* describe_expiry() const { return is_interrupted_ ? "the call was interrupted" : "the timeout expired"; }
 
   void report_signal() { next_check_time_ = {}; }

@@ -96,6 +96,11 @@ std::vector<Result<View>> read_batch(const Client& client, Core& core, std::span
     }
     reader.prefetch_values(hashed_keys);
     for (const HashedKey& key : hashed_keys) {
+      mirror::PinnedValue value;
+      if (ReadPath::find_value(client, key, make_lookup_options(options), value) == LookupResult::kFound) [[likely]] {
+        results.emplace_back(client::make_pinned_view(value), value.version);
+        continue;
+      }
       results.push_back(ReadPath::read_mirror(client, key, options));
       if (!is_failure(results.back())) continue;
       missed_indexes.push_back(results.size() - 1);
@@ -247,7 +252,7 @@ Result<View> Client::wait_for_change(std::string_view key, uint64_t known_versio
     if (deadline.has_expired()) {
       return Outcome(Status::kTimeout, std::string(deadline.describe_expiry()) + " before the key changed");
     }
-    reader.wait_for_change(hashed_key.hash, change_count, std::clamp(wait_limit, 0ns, deadline.get_wait_limit()));
+    reader.wait_for_change(hashed_key.hash, change_count, std::clamp(wait_limit, 0ns, deadline.get_sleep_limit()));
     deadline.check_interruption();
   }
 }

@@ -94,6 +94,25 @@ TEST_F(ProcessTest, ChildDoesNotDisturbItsParent) {
   EXPECT_TRUE(client_.get("buffer")->get_text() == value_);
 }
 
+TEST_F(ProcessTest, ConnectNamesTheLimitsOfTheWorker) {
+  const auto connect_with_limit = [this](auto resource, const char* name) {
+    ChildProcess worker([&] {
+      rlimit limit{};
+      ASSERT_EQ(getrlimit(resource, &limit), 0);
+      const rlimit low_limit{3, limit.rlim_max};
+      ASSERT_EQ(setrlimit(resource, &low_limit), 0);
+      const Result<Client> client = Client::connect(socket_path_);
+      ASSERT_EQ(setrlimit(resource, &limit), 0);
+      EXPECT_STATUS(client, Status::kResourceExhausted, name);
+    });
+    EXPECT_EQ(worker.wait_for_exit(), 0);
+  };
+  connect_with_limit(RLIMIT_FSIZE, "RLIMIT_FSIZE");
+#ifndef __SANITIZE_ADDRESS__  // The type checks of UndefinedBehaviorSanitizer need free descriptors.
+  connect_with_limit(RLIMIT_NOFILE, "RLIMIT_NOFILE of this process is 3");
+#endif
+}
+
 TEST_F(ProcessTest, TimeNamespaceDoesNotChangeLeases) {
   if (!can_unshare(CLONE_NEWTIME)) GTEST_SKIP() << "time namespaces need CAP_SYS_ADMIN";
   const auto check_lease = [this] {
