@@ -11,11 +11,6 @@ constexpr const char* kConnectionLost = "the connection to the daemon was lost";
 
 }  // namespace
 
-void Channel::map_wake_table(int descriptor, ipc::WakeSlotIndex slot) {
-  wake_table_.emplace(descriptor, Mapping::Access::kReadOnly);
-  wake_slot_ = slot;
-}
-
 bool Channel::has_calls() const {
   return !queued_calls_.empty() ||
          std::ranges::any_of(sent_requests_, [](const auto& entry) { return entry.second.call != nullptr; });
@@ -63,7 +58,6 @@ void Channel::send_requests() {
 }
 
 void Channel::encode_request(CallPointer call, Time now) {
-  if (wake_table_ && sent_requests_.empty()) reply_count_ = wake_table_->get_reply_count(wake_slot_);
   call->prepare_attempt(now);
   call->request_id = ++last_request_id_;
   std::optional<uint32_t> pin_index;
@@ -180,13 +174,8 @@ void Channel::wait_for_call(Call& call, std::unique_lock<std::mutex>& lock, Dead
   }
   const pollfd request = get_poll_request();
   is_polled_ = true;
-  const std::optional<uint32_t> reply_count = std::exchange(reply_count_, {});
   lock.unlock();
-  if (reply_count && request.events == POLLIN) {
-    wake_table_->wait_for_reply(wake_slot_, *reply_count, deadline.get_wait_limit());
-  } else {
-    wait_for_socket(request, deadline);
-  }
+  wait_for_socket(request, deadline);
   lock.lock();
   is_polled_ = false;
   receive_replies();

@@ -20,9 +20,6 @@ class Channel : public std::enable_shared_from_this<Channel> {
   Channel(ipc::FrameStream stream, mirror::MirrorReader& reader, std::vector<CallPointer>* returned_calls)
       : stream_(std::move(stream)), reader_(reader), returned_calls_(returned_calls) {}
 
-  // Throws std::system_error.
-  void map_wake_table(int descriptor, ipc::WakeSlotIndex slot);
-
   bool accepts_calls() const { return !has_failed_ && !is_daemon_stopping_; }
   bool has_output() const { return stream_.get_unsent_size() > 0; }
   bool has_calls() const;
@@ -72,10 +69,6 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::deque<CallPointer> queued_calls_;
   std::unordered_map<uint64_t, SentRequest> sent_requests_;
   uint64_t last_request_id_ = kMaxHandshakeRequestId;
-
-  std::optional<ipc::WakeTable> wake_table_;
-  ipc::WakeSlotIndex wake_slot_ = 0;
-  std::optional<uint32_t> reply_count_;  // Of the slot before the only outstanding request, until the first wait.
 
   std::vector<Call*> waiting_calls_;
   bool is_polled_ = false;

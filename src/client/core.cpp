@@ -52,7 +52,6 @@ Outcome Core::open_session(Deadline& deadline) try {
   Session session{.reader = reader};
   session.channels = {std::make_shared<Channel>(std::move(attachment->async_stream), *reader, &state_->returned_calls),
                       std::make_shared<Channel>(std::move(attachment->blocking_stream), *reader, nullptr)};
-  session.channels.back()->map_wake_table(attachment->wake_table_file.get(), attachment->wake_slot);
   readers_.push_back(reader);
   newest_reader_ = reader.get();
   sessions_.push_back(std::move(session));

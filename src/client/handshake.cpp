@@ -49,14 +49,9 @@ Result<Attachment> attach_worker(const std::string& socket_path, int region_file
   if (reply->status != Status::kOk) return Outcome(reply->status, reply->message);
 
   FileDescriptor mirror_file = stream.take_descriptor();
-  FileDescriptor wake_table_file = stream.take_descriptor();
   FileDescriptor blocking_socket = stream.take_descriptor();
   if (!blocking_socket) throw std::system_error(EMFILE, std::generic_category(), "cannot receive descriptors");
-  return Attachment{std::move(stream),
-                    {std::move(blocking_socket), ipc::kMaxReplySize},
-                    std::move(mirror_file),
-                    std::move(wake_table_file),
-                    reply->wake_slot};
+  return Attachment{std::move(stream), {std::move(blocking_socket), ipc::kMaxReplySize}, std::move(mirror_file)};
 }
 
 Result<Duration> measure_clock_offset(ipc::FrameStream& stream, Deadline& deadline) {

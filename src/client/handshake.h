@@ -3,7 +3,6 @@
 
 #include "client/deadline.h"
 #include "ipc/frame_stream.h"
-#include "ipc/wake_table.h"
 
 namespace coblob::client {
 
@@ -13,8 +12,6 @@ struct Attachment {
   ipc::FrameStream async_stream;
   ipc::FrameStream blocking_stream;
   FileDescriptor mirror_file;
-  FileDescriptor wake_table_file;
-  ipc::WakeSlotIndex wake_slot = 0;
 };
 
 // When it returns kOk, the daemon honors the pins in region_file.

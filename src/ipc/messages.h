@@ -31,11 +31,10 @@ struct AttachRequest {
   uint32_t protocol_version = kProtocolVersion;
 };
 
-// Descriptors, with kOk: the mirror file, the wake table and the socket of the second channel.
+// Descriptors, with kOk: the mirror file and the socket of the second channel.
 struct AttachReply {
   Status status = Status::kOk;
   std::string message;
-  uint16_t wake_slot = 0;
 };
 
 struct ReadRequest {

@@ -21,9 +21,8 @@ inline void wait_on_futex(const std::atomic<uint32_t>& word, uint32_t expected, 
   syscall(SYS_futex, &word, FUTEX_WAIT, expected, &relative_timeout, nullptr, 0);
 }
 
-// Returns true if there was a waiter.
-inline bool wake_futex_waiters(const std::atomic<uint32_t>& word) noexcept {
-  return syscall(SYS_futex, &word, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0) > 0;
+inline void wake_futex_waiters(const std::atomic<uint32_t>& word) noexcept {
+  syscall(SYS_futex, &word, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
 }
 
 }  // namespace coblob

@@ -118,8 +118,7 @@ bool Channel::process_attach_request(ByteSpan frame) {
   const std::optional<ipc::AttachRequest> request = decode_object<ipc::AttachRequest>(frame);
   if (!request) return false;
   const Outcome outcome = attach_worker(*request);
-  stream_.queue_frame(
-      ipc::AttachReply{outcome.get_status(), outcome.get_message(), worker_ ? worker_->wake_slot : uint16_t{0}});
+  stream_.queue_frame(ipc::AttachReply{outcome.get_status(), outcome.get_message()});
   if (!outcome) ++context_.counters.workers_refused;
   // Sending at once closes the descriptors of the reply before the next worker needs some.
   if (!stream_.send_output() || !outcome) fail_channel();
@@ -136,7 +135,6 @@ Outcome Channel::attach_worker(const ipc::AttachRequest& request) {
     const FileDescriptor region = stream_.take_descriptor();
     FileDescriptor staging_file = stream_.take_descriptor();
     auto [daemon_socket, worker_socket] = ipc::create_socket_pair();
-    FileDescriptor wake_file(check_system_call(fcntl(context_.wake_table_file.get(), F_DUPFD_CLOEXEC, 0), "dup"));
     FileDescriptor mirror_file(check_system_call(fcntl(context_.mirror.get_descriptor(), F_DUPFD_CLOEXEC, 0), "dup"));
     if (is_reserved_descriptor(mirror_file.get())) return make_descriptor_limit_failure();
     if (get_sealed_file_size(staging_file.get()) != ipc::kStagingFileSize) {
@@ -147,7 +145,6 @@ Outcome Channel::attach_worker(const ipc::AttachRequest& request) {
     open_channel(context_, std::move(daemon_socket), worker);
     worker_ = std::move(worker);
     stream_.queue_descriptor(std::move(mirror_file));
-    stream_.queue_descriptor(std::move(wake_file));
     stream_.queue_descriptor(std::move(worker_socket));
     return {};
   } catch (const std::runtime_error& error) {
@@ -201,7 +198,6 @@ void Channel::announce_shutdown() {
 
 void Channel::flush() {
   is_flush_scheduled_ = false;
-  if (has_blocking_calls_ && stream_.get_unsent_size() > 0) context_.slots_to_wake.push_back(worker_->wake_slot);
   if (!has_failed_ && !send_output()) fail_channel();
   if (is_closed_) return;
   if (!has_failed_ && stream_.get_unsent_size() > 0) {

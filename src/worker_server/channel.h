@@ -17,7 +17,6 @@ struct Worker {
 
   Context& context;
   mirror::WorkerId mirror_id;
-  ipc::WakeSlotIndex wake_slot = context.next_wake_slot++;
   std::shared_ptr<FileDescriptor> staging_file;
 };
 
@@ -61,7 +60,6 @@ class Channel : public std::enable_shared_from_this<Channel> {
   ipc::FrameStream stream_;
   asio::posix::stream_descriptor readiness_;  // Does not own the socket.
   std::shared_ptr<Worker> worker_;
-  const bool has_blocking_calls_ = worker_ != nullptr;
 
   uint64_t last_request_id_ = 0;
   size_t pending_request_count_ = 0;

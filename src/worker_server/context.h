@@ -2,7 +2,6 @@
 
 #include <unordered_set>
 
-#include "ipc/wake_table.h"
 #include "mirror/writer.h"
 #include "worker_server/copy_pool.h"
 #include "worker_server/worker_server.h"
@@ -21,10 +20,6 @@ struct Context {
   ServerCounters counters;
   bool is_shutting_down = false;
   CopyPool copy_pool{io_context};
-  FileDescriptor wake_table_file = ipc::WakeTable::create_table_file();
-  ipc::WakeTable wake_table{wake_table_file.get(), Mapping::Access::kReadWrite};
-  ipc::WakeSlotIndex next_wake_slot = 0;
-  std::vector<ipc::WakeSlotIndex> slots_to_wake;
   // The only lasting owners of channels. Handlers and callbacks hold weak references.
   std::unordered_set<std::shared_ptr<Channel>> channels;
   std::vector<std::shared_ptr<Channel>> channels_to_flush;

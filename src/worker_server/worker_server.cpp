@@ -89,11 +89,9 @@ WorkerServer::~WorkerServer() {
 }
 
 void WorkerServer::flush() {
-  Context& context = listener_->context;
-  for (const std::shared_ptr<Channel>& channel : context.channels_to_flush) channel->flush();
-  context.channels_to_flush.clear();
-  context.wake_table.wake_workers(context.slots_to_wake);
-  context.slots_to_wake.clear();
+  auto& channels = listener_->context.channels_to_flush;
+  for (const std::shared_ptr<Channel>& channel : channels) channel->flush();
+  channels.clear();
 }
 
 void WorkerServer::start_shutdown() {
