@@ -42,7 +42,9 @@ Seeds refer to the source at the time and no longer reproduce.
 
 Real processes found two bugs that the simulator had missed, because it then checked `data_lost` only after the faults
 had ended: a false `data_lost` during a planned stop, and another while live replicas were only slow. The first led to
-the planned-changes profile and the second to a scenario.
+the planned-changes profile and the second to a scenario. A third was outside the model, which has one cluster: a saved
+file of another cluster was registered before it was checked, and ended running nodes with the same IDs. It is now a
+scenario too.
 
 ## Wrong checks
 

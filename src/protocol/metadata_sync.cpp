@@ -12,6 +12,9 @@ constexpr std::string_view kClusterKey = "cluster";
 constexpr std::string_view kNodeKeyPrefix = "nodes/";
 constexpr std::string_view kShardKeyPrefix = "shards/";
 
+// The revision of an empty etcd, which no key has. A swap that expects it is a read that cannot be stale.
+constexpr Revision kUnmatchableRevision = 1;
+
 constexpr Duration kEtcdRetryDelay = 100ms;
 constexpr size_t kAnnouncementTargetCount = 3;
 
@@ -35,8 +38,11 @@ MetadataSync::MetadataSync(Context& context, Router& router, uint64_t saved_clus
       own_record_{.id = context.config.id,
                   .name = context.config.name,
                   .address = context.config.address,
-                  .failure_domain = context.config.failure_domain,
-                  .predecessors = std::move(predecessors)} {}
+                  .failure_domain = context.config.failure_domain} {
+  (saved_cluster_id != 0 ? own_record_.predecessors : unjoined_predecessors_) = std::move(predecessors);
+  context.incarnations = NodeSet(own_record_.predecessors);
+  context.incarnations.insert(own_record_.id);
+}
 
 template <typename Record>
 std::optional<Record> MetadataSync::decode_record(const MetadataItem& item) {
@@ -55,7 +61,9 @@ std::optional<Record> MetadataSync::decode_record(const MetadataItem& item) {
 void MetadataSync::run_timers() {
   if (!is_swap_in_flight_ && context_.now >= next_swap_time_) {
     const size_t required_node_count = std::max<size_t>(context_.config.expected_node_count, kReplicaCount);
-    if (!is_node_state_stored()) {
+    if (saved_cluster_id_ != 0 && !is_saved_cluster_verified_) {
+      verify_saved_cluster();
+    } else if (!is_node_state_stored()) {
       store_own_record();
     } else if (context_.map.get_cluster_id() == 0 && context_.map.get_revision() >= required_revision_ &&
                context_.map.get_roster().size() >= required_node_count) {
@@ -104,16 +112,34 @@ void MetadataSync::swap_shard_record(ShardId shard, const ShardRecord& record,
   });
 }
 
-void MetadataSync::store_own_record() {
+void MetadataSync::start_swap(MetadataItem proposal, void (MetadataSync::*handle_result)(const MetadataItem&)) {
   is_swap_in_flight_ = true;
-  context_.environment.swap_metadata(
-      {std::string(kNodeKeyPrefix) + own_record_.name, encode_record(own_record_), own_key_revision_},
-      [this](const std::optional<MetadataItem>& item, Time now) {
-        context_.now = now;
-        is_swap_in_flight_ = false;
-        if (item) return handle_stored_record(*item);
-        next_swap_time_ = now + kEtcdRetryDelay;
-      });
+  context_.environment.swap_metadata(std::move(proposal),
+                                     [this, handle_result](const std::optional<MetadataItem>& item, Time now) {
+                                       context_.now = now;
+                                       is_swap_in_flight_ = false;
+                                       if (item) return (this->*handle_result)(*item);
+                                       next_swap_time_ = now + kEtcdRetryDelay;
+                                     });
+}
+
+// Node IDs repeat across clusters, so registering foreign predecessors would declare running nodes ended.
+void MetadataSync::verify_saved_cluster() {
+  start_swap({.key = std::string(kClusterKey), .revision = kUnmatchableRevision}, &MetadataSync::check_saved_cluster);
+}
+
+void MetadataSync::check_saved_cluster(const MetadataItem& item) {
+  const auto cluster = decode_record<ClusterRecord>(item);
+  is_saved_cluster_verified_ = cluster && cluster->cluster_id == saved_cluster_id_;
+  if (is_saved_cluster_verified_ || !context_.failure_reason.empty()) return;
+  context_.failure_reason =
+      absl::StrCat("the saved replicas belong to cluster ", saved_cluster_id_, ", but etcd holds ",
+                   cluster ? absl::StrCat("cluster ", cluster->cluster_id) : "no cluster");
+}
+
+void MetadataSync::store_own_record() {
+  start_swap({std::string(kNodeKeyPrefix) + own_record_.name, encode_record(own_record_), own_key_revision_},
+             &MetadataSync::handle_stored_record);
 }
 
 void MetadataSync::handle_stored_record(const MetadataItem& item) {
@@ -129,9 +155,12 @@ void MetadataSync::handle_stored_record(const MetadataItem& item) {
 
 // A shard record can name a node that stopped before it learned of that. Its successor answers recoveries for it.
 void MetadataSync::adopt_drained_predecessor(const NodeRecord& record) {
-  if (record.state != NodeState::kStopped || context_.incarnations.contains(record.id)) return;
-  context_.incarnations.insert(record.id);
-  own_record_.predecessors.push_back(record.id);
+  const NodeSet unjoined_nodes(unjoined_predecessors_);
+  NodeSet adopted_nodes = NodeSet(record.predecessors) & unjoined_nodes;
+  if (record.state == NodeState::kStopped || unjoined_nodes.contains(record.id)) adopted_nodes.insert(record.id);
+  for (const NodeId node : (adopted_nodes - context_.incarnations).to_vector())
+    own_record_.predecessors.push_back(node);
+  context_.incarnations |= adopted_nodes;
 }
 
 void MetadataSync::check_name_conflict(const NodeRecord& record) {
@@ -200,12 +229,6 @@ void MetadataSync::apply_changes(MetadataChanges changes) {
   if (revision > map.get_revision()) map.set_revision(revision);
 
   if (registration_revision_ == 0 || revision < registration_revision_ || !context_.failure_reason.empty()) return;
-  if (saved_cluster_id_ != 0 && saved_cluster_id_ != map.get_cluster_id()) {
-    context_.failure_reason =
-        absl::StrCat("the saved replicas belong to cluster ", saved_cluster_id_, ", but etcd holds ",
-                     map.get_cluster_id() == 0 ? "no cluster" : absl::StrCat("cluster ", map.get_cluster_id()));
-    return;
-  }
   context_.has_joined = map.get_cluster_id() != 0;
 }
 

@@ -28,6 +28,9 @@ class MetadataSync {
   uint64_t get_cluster_id() const { return saved_cluster_id_ != 0 ? saved_cluster_id_ : context_.map.get_cluster_id(); }
 
  private:
+  void start_swap(MetadataItem proposal, void (MetadataSync::*handle_result)(const MetadataItem&));
+  void verify_saved_cluster();
+  void check_saved_cluster(const MetadataItem& item);
   void store_own_record();
   void handle_stored_record(const MetadataItem& item);
   void adopt_drained_predecessor(const NodeRecord& record);
@@ -46,6 +49,9 @@ class MetadataSync {
   Context& context_;
   Router& router_;
   const uint64_t saved_cluster_id_;
+  bool is_saved_cluster_verified_ = false;
+  // Saved before they knew a cluster. They count only if this name's record in etcd has their IDs.
+  std::vector<NodeId> unjoined_predecessors_;
   NodeRecord own_record_;
   std::optional<NodeState> stored_state_;
   Revision own_key_revision_ = 0;

@@ -35,8 +35,6 @@ class Node::Components {
       if (previous.epoch != 0 && previous.term != context.map.get_record(shard).term) sharer.drop_shard(shard);
       table.apply_record(shard, previous);
     });
-    context.incarnations = NodeSet(saved_state.incarnations);
-    context.incarnations.insert(context.config.id);
     for (const SavedReplica& replica : saved_state.replicas) {
       if (!table.load_replica(replica))
         context.failure_reason = "a saved replica is malformed or its shard does not exist";
@@ -322,7 +320,7 @@ SavedState Node::export_state(Time now) {
 bool Node::is_saved_state_needed() const {
   NodeSet predecessors = components_->table.get_needed_incarnations();
   predecessors.erase(components_->context.config.id);
-  return !predecessors.empty();
+  return !components_->context.has_joined || !predecessors.empty();
 }
 
 uint32_t Node::accept_data_loss(Time now) {

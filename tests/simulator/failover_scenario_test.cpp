@@ -146,6 +146,19 @@ TEST_F(FailoverScenario, BrieflyUnreachableReplicasAreNotReportedAsLost) {
   EXPECT_EQ(read_version(spares_[0]), version);
 }
 
+TEST_F(FailoverScenario, SavedStateOfAnotherClusterChangesNoRecord) {
+  start_cluster();
+  const HostIndex host = get_daemon(spares_[0]).get_host();
+  const Revision revision = cluster_->metadata.get_revision();
+  crash_node(spares_[0]);
+  cluster_->set_saved_file(host, {get_daemon(owner_).get_status().cluster_id + 1, {owner_}});
+  cluster_->start_daemon(host);
+  run_for(1s);
+  EXPECT_EQ(cluster_->metadata.get_revision(), revision);
+  EXPECT_TRUE(cluster_->has_saved_file(host));
+  expected_violation_kind_ = "node_failed";
+}
+
 TEST_F(FailoverScenario, LateRecordDoesNotEraseARejoinedReplica) {
   start_without_etcd();
   change_members({owner_, first_backup_, spares_[0]});
