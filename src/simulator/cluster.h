@@ -45,7 +45,8 @@ class Cluster {
   bool is_awaited(HostIndex host) const {
     return has_saved_file(host) || hosts_[host].recorded_state == protocol::NodeState::kStoppedWithSavedState;
   }
-  void delete_saved_file(HostIndex host) { hosts_[host].saved_file = {}; }
+  void set_saved_file(HostIndex host, protocol::SavedState state) { hosts_[host].saved_file = std::move(state); }
+  void delete_saved_file(HostIndex host) { set_saved_file(host, {}); }
   // Replaces the saved file by a random one among all that host has written, if any.
   void restore_old_saved_file(HostIndex host);
 
