@@ -22,7 +22,8 @@ namespace coblob {
 
 namespace mirror {
 class MirrorReader;
-}
+struct MirrorHeader;
+}  // namespace mirror
 
 namespace client {
 class Core;
@@ -163,10 +164,12 @@ class Client {
 
   // A default-constructed or moved-from Client can only be assigned to, closed or destroyed.
   Client() = default;
-  Client(Client&& other) noexcept : reader_(other.reader_.load()), core_(std::move(other.core_)) {}
+  Client(Client&& other) noexcept
+      : reader_(other.reader_.load()), header_(other.header_.load()), core_(std::move(other.core_)) {}
   Client& operator=(Client&& other) noexcept {
     Client previous(std::move(other));
     reader_ = previous.reader_.load();
+    header_ = previous.header_.load();
     core_.swap(previous.core_);
     return *this;
   }
@@ -248,6 +251,8 @@ class Client {
   friend class client::ReadPath;
   // The reader that the last miss used. A reader of an earlier daemon stays valid and always misses.
   mutable std::atomic<mirror::MirrorReader*> reader_{nullptr};
+  // The header of that reader or of an earlier one. Only for prefetching.
+  mutable std::atomic<const mirror::MirrorHeader*> header_{nullptr};
   std::shared_ptr<client::Core> core_;
 };
 

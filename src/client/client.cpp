@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "client/core.h"
+#include "client/read_path.h"
 
 namespace coblob {
 namespace {
@@ -33,7 +34,7 @@ Result<Client> Client::connect(std::string_view socket_path, ClientOptions optio
   if (!core) return core.get_outcome();
   Client client;
   client.core_ = std::move(*core);
-  client.reader_ = &client.core_->get_reader();
+  client::ReadPath::refresh_reader(client);
   return client;
 }
 

@@ -126,6 +126,7 @@ mirror::MirrorReader& ReadPath::refresh_reader(const Client& client) {
   mirror::MirrorReader& reader = client.core_->get_reader();
   // A store of the same pointer would take the cache line from the other reading threads.
   if (client.reader_.load(std::memory_order_relaxed) != &reader) client.reader_ = &reader;
+  if (client.header_.load(std::memory_order_relaxed) != &reader.get_header()) client.header_ = &reader.get_header();
   return reader;
 }
 
