@@ -139,6 +139,13 @@ SecuritySettings read_network_sections(ConfigFile& file, DaemonConfig& config) {
   for (const auto& [key, member] : kTlsKeys) file.read_path(key, security.tls.*member);
   config.transport.wire_version = protocol::kWireVersion;
   config.transport.max_frame_size = protocol::kMaxFrameSize;
+  // A network that needs a longer suspicion timeout needs longer connection timeouts too.
+  const Duration default_timeout = protocol::NodeConfig().suspicion_timeout;
+  const int64_t timeout_factor = std::max(config.node.suspicion_timeout, default_timeout) / default_timeout;
+  for (Duration* timeout : {&config.transport.connect_timeout, &config.transport.acknowledgement_timeout,
+                            &config.transport.stall_timeout, &config.transport.share_wait_timeout}) {
+    *timeout *= timeout_factor;
+  }
   return security;
 }
 
