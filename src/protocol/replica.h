@@ -63,6 +63,7 @@ class Replica {
   Version get_latest_version(const std::string& key) const;
   ListOutcome list_keys(const ListRequest& request) const;
   std::vector<std::string> get_expired_keys(size_t limit) const;
+  Time get_earliest_expiry() const { return expiries_.empty() ? kDistantFuture : expiries_.begin()->first; }
 
   std::optional<WriteOutcome> find_result(const RequestId& request) const;
   // True if the origin has stopped waiting for request, whose result may therefore have been dropped.

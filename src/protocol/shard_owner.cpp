@@ -23,7 +23,14 @@ ShardOwner::ShardOwner(const OwnerServices& services, ShardId shard, Replica& re
 }
 
 bool ShardOwner::can_serve_reads() const {
-  return has_all_data() && replicator_.has_committed_inherited_entries() && replicator_.has_ownership_lease();
+  return has_all_data() && replicator_.has_committed_inherited_entries() && replicator_.has_ownership_lease() &&
+         !has_overdue_expiries();
+}
+
+// A blob that expired while the shard had no owner is deleted before the first read, unless the shard is read-only.
+bool ShardOwner::has_overdue_expiries() const {
+  return replica_.get_earliest_expiry() <= completion_time_.value_or(context_.now) + Duration(1) &&
+         context_.map.get_record(shard_).members.size() == kReplicaCount;
 }
 
 void ShardOwner::serve_list(NodeId sender, const ListRequest& request) {
@@ -94,6 +101,8 @@ void ShardOwner::handle_append_reply(NodeId sender, const AppendReply& reply) {
 }
 
 void ShardOwner::send_batches() {
+  if (!completion_time_ && has_all_data()) completion_time_ = context_.now;
+  if (replica_.get_log().empty() && has_overdue_expiries()) order_expiries();
   replicator_.send_new_entries();
   directory_.send_new_rounds();
 }
@@ -101,6 +110,11 @@ void ShardOwner::send_batches() {
 void ShardOwner::run_timers() {
   replicator_.run_timers();
   directory_.run_timers();
+  order_expiries();
+}
+
+void ShardOwner::order_expiries() {
+  if (!has_all_data()) return;
   for (std::string& key : replica_.get_expired_keys(kMaxExpirationsPerTick)) {
     if (get_write_status() != Status::kOk) break;
     if (replica_.get_latest_version(key) == replica_.find_blob(key)->version) order_write({.key = std::move(key)});

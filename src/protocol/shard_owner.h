@@ -35,6 +35,8 @@ class ShardOwner {
 
  private:
   bool has_all_data() const { return replica_.is_complete() && !context_.map.get_record(shard_).is_lost; }
+  bool has_overdue_expiries() const;
+  void order_expiries();
   Version get_next_version() const;
   WriteOutcome decide_outcome(const WriteRequest& request, Version version) const;
 
@@ -43,6 +45,7 @@ class ShardOwner {
   Replica& replica_;
   Replicator replicator_;
   Directory directory_;
+  std::optional<Time> completion_time_;  // When this owner first had all data.
   absl::flat_hash_set<std::pair<NodeId, uint64_t>> uncommitted_requests_;
 };
 

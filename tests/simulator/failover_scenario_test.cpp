@@ -159,6 +159,20 @@ TEST_F(FailoverScenario, SavedStateOfAnotherClusterChangesNoRecord) {
   expected_violation_kind_ = "node_failed";
 }
 
+TEST_F(FailoverScenario, NewOwnerDeletesExpiredBlobsBeforeItsFirstRead) {
+  start_without_etcd();
+  write_key(writer_, {.time_to_live = 300ms});
+  run_for(200ms);
+  crash_node(owner_);
+  run_for(1s);
+  MessageHold& appends = hold_messages<Append>(first_backup_, kAnyNode);
+  change_members({first_backup_, second_backup_, spares_[0]});
+  run_for(100ms);
+  const auto read = start_read(first_backup_);
+  appends.release_messages();
+  EXPECT_EQ(read.wait_for_outcome().status, Status::kNotFound);
+}
+
 TEST_F(FailoverScenario, LateRecordDoesNotEraseARejoinedReplica) {
   start_without_etcd();
   change_members({owner_, first_backup_, spares_[0]});
