@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "bench/collector.h"
 #include "bench/report_table.h"
 #include "test_workload.h"
 
@@ -37,6 +38,21 @@ TEST(Report, RefusedAndSkippedReadsCountAsSlow) {
   EXPECT_EQ(reads["hit_ratio"], 0.75);
   EXPECT_EQ(reads["offered_per_second"], 10);
   EXPECT_THAT(format_report(report), testing::ContainsRegex("Reads within 1 us +50.00%"));
+}
+
+TEST(Report, AchievedWriteRateExcludesAcknowledgementsAfterTheMeasurement) {
+  Machine machine(make_workload(), {.sockets = std::vector<std::string>(5)}, 0);
+  for (const Version version : {1, 2, 11, 12}) {
+    machine.get_worker_state(0).write_records.push(
+        {WriteKind::kPut, Status::kOk, 0, version, version, 0, static_cast<Nanoseconds>(version) * kSecond});
+  }
+  Collector collector(machine);
+  collector.drain_queues([](const WriteRecord&) {});
+  const Json report =
+      build_report(machine.get_workload(), {}, {{collector.finish_checks([](uint32_t) { return true; })}}, {});
+  EXPECT_EQ(report["writes"]["offered_per_second"], 0.4);
+  EXPECT_EQ(report["writes"]["achieved_per_second"], 0.2);
+  EXPECT_EQ(report["longest_write_stall_ms"], 12'000);
 }
 
 TEST(Report, PausedMachineCountsInTheTotalsButNotAsHealthy) {

@@ -51,7 +51,6 @@ void Collector::add_write(const WriteRecord& record, std::optional<uint32_t> not
 
 void Collector::count_write(const WriteRecord& record, uint32_t node) {
   if (record.kind == WriteKind::kLoad || record.kind == WriteKind::kDeleteStart) return;
-  if (record.due < machine_.get_measurement_start()) return;
   const bool is_delete = record.kind == WriteKind::kDelete;
   const bool is_error = record.status != Status::kOk && !(is_delete && record.status == Status::kNotFound);
   const bool is_faulted = record.due < machine_.get_node_state(node).faulted_until;
@@ -59,6 +58,11 @@ void Collector::count_write(const WriteRecord& record, uint32_t node) {
 
   GroupStatistics& group = result_.statistics.groups[get_group_index(record.blob)];
   WriteStatistics& statistics = is_delete ? group.deletes : group.writes;
+  const bool ends_in_measurement =
+      record.end >= machine_.get_measurement_start() && record.end < machine_.get_measurement_end();
+  if (ends_in_measurement && !is_error) ++statistics.achieved_count;
+  if (record.due < machine_.get_measurement_start()) return;
+
   WriteCounts counts{.scheduled = 1, .errors = is_error ? 1U : 0U, .stall = {latency}};
   merge_statistics(is_faulted ? statistics.on_faulted_nodes : statistics.on_healthy_nodes, counts);
   if (record.kind == WriteKind::kSkippedPut) {

@@ -20,12 +20,13 @@ Json describe_statuses(const Counters<kStatusCount>& counts) {
   return statuses;
 }
 
-Json describe_operations(uint64_t scheduled_count, const Histogram& latency, Nanoseconds duration) {
+Json describe_operations(uint64_t scheduled_count, uint64_t achieved_count, const Histogram& latency,
+                         Nanoseconds duration) {
   const uint64_t count = latency.buckets.get_total();
   return {{"scheduled_count", scheduled_count},
           {"count", count},
           {"offered_per_second", static_cast<double>(scheduled_count) / to_seconds(duration)},
-          {"achieved_per_second", static_cast<double>(count) / to_seconds(duration)},
+          {"achieved_per_second", static_cast<double>(achieved_count) / to_seconds(duration)},
           {"mean_ns", std::llround(divide_counts(latency.sum, count))},
           {"p50_ns", latency.get_quantile(0.5)},
           {"p99_ns", latency.get_quantile(0.99)},
@@ -52,7 +53,8 @@ Json describe_write_counts(const WriteCounts& counts) {
 
 Json describe_reads(const ReadStatistics& statistics, Nanoseconds duration) {
   const ReadCounts counts = get_all_node_counts(statistics);
-  Json reads = describe_operations(counts.scheduled, statistics.latency, duration);
+  Json reads =
+      describe_operations(counts.scheduled, statistics.latency.buckets.get_total(), statistics.latency, duration);
   reads.update(describe_read_counts(counts));
   Counters<kStatusCount> errors = statistics.statuses;
   reads["not_found_count"] = std::exchange(errors[Status::kNotFound], 0);
@@ -62,7 +64,7 @@ Json describe_reads(const ReadStatistics& statistics, Nanoseconds duration) {
 
 Json describe_writes(const WriteStatistics& statistics, Nanoseconds duration) {
   const WriteCounts counts = get_all_node_counts(statistics);
-  Json writes = describe_operations(counts.scheduled, statistics.latency, duration);
+  Json writes = describe_operations(counts.scheduled, statistics.achieved_count, statistics.latency, duration);
   writes.update(describe_write_counts(counts));
   writes["skipped_count"] = statistics.skipped_count;
   writes["errors_by_status"] = describe_statuses(statistics.error_statuses);

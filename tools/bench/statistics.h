@@ -109,6 +109,7 @@ struct WriteStatistics {
   Histogram latency;  // Of acknowledged writes.
   Counters<kStatusCount> error_statuses;
   uint64_t skipped_count = 0;
+  uint64_t achieved_count = 0;  // Acknowledged during the measurement, whenever they were due.
 };
 
 struct GroupStatistics {
