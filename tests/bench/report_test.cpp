@@ -70,7 +70,7 @@ TEST(Report, PausedMachineCountsInTheTotalsButNotAsHealthy) {
 TEST(Report, MeasuresTheTimeUntilFullReplication) {
   MachineOutcome machine = make_machine(0, {}, 0);
   std::vector<DaemonSample>& samples = machine.result->samples_by_node.emplace_back();
-  for (const uint32_t shard_count : {0, 0, 0, 9, 4, 0, 0, 0, 3}) {
+  for (const uint32_t shard_count : {0, 0, 0, 9, 4, 0, 1, 0, 3}) {
     samples.push_back({.time = std::ssize(samples) * kSecond, .under_replicated_shard_count = shard_count});
   }
   const std::vector<FaultOutcome> faults = {{{FaultKind::kKill, 2 * kSecond, 3 * kSecond, {1}}},

@@ -40,7 +40,8 @@ def test_promises_hold_and_replication_returns(start_bench, faults, cuts_off_rea
     assert report["healthy_nodes"]["writes"]["count"] > 0
     assert report["healthy_nodes"]["writes"]["error_count"] == 0
     assert report["healthy_nodes"]["reads"]["error_count"] == 0
-    assert report["replication"]["under_replicated_shard_count"] == 0
+    assert all(fault["full_replication_after_seconds"] is not None for fault in report["faults"])
+    assert report["replication"]["longest_under_replication_seconds"] < 60
     if cuts_off_readers:
         assert report["checks"]["cut_off_read_count"] > 0
 

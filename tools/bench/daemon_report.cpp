@@ -49,15 +49,17 @@ std::vector<DaemonSample> list_healthy_samples(const SamplesByNode& samples) {
   return healthy_samples;
 }
 
-// Returns the time from start until the samples before limit show no more under-replication, or null if they always do.
+// Returns the time from start to the end of the first under-replication that begins before limit: 0 if there is none,
+// and null if it never ends. Later ones are not the fault's, but the balancer's moves to a node that has returned.
 Json measure_recovery_seconds(const std::vector<DaemonSample>& samples, Nanoseconds start, Nanoseconds limit) {
-  Nanoseconds recovery_time = start;
-  for (auto sample = std::ranges::lower_bound(samples, start, {}, &DaemonSample::time);
-       sample != samples.end() && (sample->time < limit || recovery_time == kInfiniteFuture); ++sample) {
-    const bool is_complete = sample->under_replicated_shard_count + sample->lost_shard_count == 0;
-    recovery_time = is_complete ? std::min(recovery_time, sample->time) : kInfiniteFuture;
-  }
-  return recovery_time != kInfiniteFuture ? Json(to_seconds(recovery_time - start)) : Json();
+  const auto is_complete = [](const DaemonSample& sample) {
+    return sample.under_replicated_shard_count + sample.lost_shard_count == 0;
+  };
+  const auto first_incomplete =
+      std::find_if_not(std::ranges::lower_bound(samples, start, {}, &DaemonSample::time), samples.end(), is_complete);
+  if (first_incomplete == samples.end() || first_incomplete->time >= limit) return 0.0;
+  const auto first_complete = std::find_if(first_incomplete, samples.end(), is_complete);
+  return first_complete == samples.end() ? Json() : Json(to_seconds(first_complete->time - start));
 }
 
 }  // namespace
@@ -91,9 +93,7 @@ Json describe_replication(const SamplesByNode& samples, const std::vector<FaultO
   Json descriptions = Json::array();
   for (const FaultOutcome& outcome : faults) {
     const Fault& fault = outcome.fault;
-    const auto next = std::ranges::find_if(
-        faults, [&](const FaultOutcome& other) { return !other.is_skipped && other.fault.start > fault.end; });
-    const Nanoseconds limit = next == faults.end() ? kInfiniteFuture : next->fault.start;
+    const Nanoseconds limit = fault.end + kSecond;  // A short fault can be detected after its end.
     descriptions.push_back(
         {{"kind", get_fault_kind_name(fault.kind)},
          {"nodes", fault.nodes},
