@@ -2,9 +2,9 @@ import contextlib
 import os
 import random
 import subprocess
+import tomllib
 
 import pytest
-import tomllib
 
 from support.commands import BINARY_DIRECTORY, run_coblob, run_command
 from support.polling import wait_until

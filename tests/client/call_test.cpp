@@ -111,7 +111,9 @@ TEST_F(CallTest, TimeoutAndCloseEndUnansweredCalls) {
 
 class PermissionTest : public ForkingFixture {
  protected:
-  TestDaemon::Options get_daemon_options() const override { return {"660", "61000"}; }
+  TestDaemon::Options get_daemon_options() const override {
+    return {"660", geteuid() == 0 ? "61000" : std::to_string(getegid())};
+  }
 };
 
 TEST_F(PermissionTest, AdmitsOnlyTheSocketGroup) {
