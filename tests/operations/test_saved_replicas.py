@@ -163,6 +163,21 @@ def test_file_is_kept_when_etcd_is_empty(cluster):
     assert get_saved_file(cluster, index).read_bytes() == contents
 
 
+def test_file_of_another_cluster_is_kept_and_changes_no_node_record(cluster, start_cluster):
+    cluster.terminate_nodes(*INDICES)
+    contents = get_saved_file(cluster, 0).read_bytes()
+    other_cluster = start_cluster()
+    other_cluster.terminate_nodes(0)
+    get_saved_file(other_cluster, 0).write_bytes(contents)
+    node_records = read_node_records(other_cluster)
+    assert len(node_records) == 5
+
+    assert "replicas.bin is kept" in run_failing_daemon(other_cluster.get_node(0)["config"])
+    assert get_saved_file(other_cluster, 0).read_bytes() == contents
+    # A record with the file's incarnations would declare the running nodes with the same IDs ended.
+    assert read_node_records(other_cluster) == node_records
+
+
 @pytest.fixture
 def full_disk(cluster):
     """Mount a file system without free space on the state directory of node 0, and return the file that fills it."""
