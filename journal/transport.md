@@ -62,6 +62,14 @@ links and not cores are the limit, 8 MiB reached a binary tree of 400 nodes in 2
 each, within 0.2%). On real machines two children share the parent's link, so this predicts 2.04 times one transfer.
 Unpaced, 15 nodes got 64 MiB in 36 to 55 ms.
 
+### Resuming
+
+At first a stall discarded the received bytes and failed every node below. On 400 machines with round-trip spikes of 0.5
+to 2 s, whole subtrees restarted from byte 0 at the owner, and a large value had not arrived after 30 s. Now a failed
+pull's bytes stay shared for four stall timeouts, and the next pull, from any source, starts at their end. A relay that
+waits sends empty chunks, so its children wait for up to four stall timeouts, yet notice a paused relay after one. The
+figures above precede this change.
+
 ## TLS
 
 OpenSSL reads and writes through a custom BIO, so one system call carries many records and `SIGPIPE` cannot occur.

@@ -35,9 +35,8 @@ void PullProgress::wake_waiters() {
   waiters_.clear();
 }
 
-asio::awaitable<size_t> PullProgress::wait_for_bytes_after(size_t offset) {
-  const auto timer =
-      std::make_shared<asio::steady_timer>(co_await asio::this_coro::executor, asio::steady_timer::time_point::max());
+asio::awaitable<size_t> PullProgress::wait_for_bytes_after(size_t offset, Duration timeout) {
+  const auto timer = std::make_shared<asio::steady_timer>(co_await asio::this_coro::executor, timeout);
   const absl::Cleanup remove_waiter = std::function<void()>([this, &timer] {
     const std::lock_guard lock(mutex_);
     std::erase(waiters_, timer);
@@ -51,6 +50,7 @@ asio::awaitable<size_t> PullProgress::wait_for_bytes_after(size_t offset) {
     }
     asio::error_code cancellation;
     co_await timer->async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
+    if (!cancellation) co_return offset;
   }
 }
 

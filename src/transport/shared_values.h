@@ -21,8 +21,9 @@ class PullProgress {
   size_t get_received_size();
   void mark_failed();
 
-  // Returns the received size once it exceeds offset. Throws ConnectionError if the pull fails first.
-  asio::awaitable<size_t> wait_for_bytes_after(size_t offset);
+  // Returns the received size once it exceeds offset, or offset after timeout. Throws ConnectionError if the pull fails
+  // first.
+  asio::awaitable<size_t> wait_for_bytes_after(size_t offset, Duration timeout);
 
  private:
   void wake_waiters();
@@ -30,7 +31,7 @@ class PullProgress {
   std::mutex mutex_;
   size_t received_size_ = 0;
   bool has_failed_ = false;
-  // Each waiter waits on a timer that never expires, and removes it from this list before its own destruction.
+  // Each waiter waits on its own timer, and removes it from this list before its own destruction.
   std::vector<std::shared_ptr<asio::steady_timer>> waiters_;
 };
 

@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMaxTransfersPerSource = 32;
 constexpr size_t kTlsReadBufferSize = size_t{96} << 10;
+// In stall timeouts: how long a partial value waits for the next pull, and a pull for a live source without bytes.
+constexpr int kResumeTimeoutFactor = 4;
 
 struct Transfer {
   StreamPointer stream;
@@ -20,14 +22,23 @@ asio::awaitable<Transfer> receive_value(StreamPointer stream, Duration timeout, 
                                         [[maybe_unused]] AddressLock lock, std::span<std::byte> destination,
                                         std::shared_ptr<PullProgress> progress) {
   AsyncStream async_stream(co_await asio::this_coro::executor, *stream, timeout);
-  const std::string request = encode_object(PullRequest{id, destination.size()});
+  size_t offset = progress->get_received_size();
+  const std::string request = encode_object(PullRequest{id, destination.size(), offset});
   co_await async_stream.write_all(as_byte_span(request));
   const std::string status = co_await async_stream.read_exactly(kValueFollows.size());
   const bool has_value = status == kValueFollows;
   if (!has_value && status != kValueMissing) throw ConnectionError(FailureCause::kRejected, "malformed pull response");
-  for (size_t received_size = 0; has_value && received_size < destination.size();) {
-    received_size += co_await async_stream.read_some(destination.subspan(received_size));
-    progress->set_received_size(received_size);
+  for (Time progress_time = read_clock(); has_value && offset < destination.size();) {
+    const std::string header = co_await async_stream.read_exactly(sizeof(ChunkSize));
+    const size_t end_offset = offset + decode_object<ChunkSize>(as_byte_span(header)).value();
+    if (end_offset > destination.size()) throw ConnectionError(FailureCause::kRejected, "a chunk exceeds the value");
+    if (end_offset == offset && read_clock() - progress_time > timeout * kResumeTimeoutFactor)
+      throw_socket_error(ETIMEDOUT);
+    while (offset < end_offset) {
+      offset += co_await async_stream.read_some(destination.subspan(offset, end_offset - offset));
+      progress->set_received_size(offset);
+      progress_time = read_clock();
+    }
   }
   Transfer transfer{std::move(stream), has_value};
   co_return transfer;
@@ -46,8 +57,16 @@ void ValuePuller::pull_value(ValueId id, size_t size, NodeId source, std::functi
   }
   if (size > kMaxValueSize || dependencies_.router.find_address(source) == nullptr) return post_completion(pull);
 
-  pull->buffer = dependencies_.allocator.allocate_value(size);
-  pull->progress = std::make_shared<PullProgress>();
+  const auto partial = partial_values_.find(id);
+  if (partial != partial_values_.end() && partial->second.buffer->size() == size) {
+    pull->buffer = std::move(partial->second.buffer);
+    pull->progress = std::move(partial->second.progress);
+    partial_values_.erase(partial);
+  } else {
+    discard_partial_value(id);
+    pull->buffer = dependencies_.allocator.allocate_value(size);
+    pull->progress = std::make_shared<PullProgress>();
+  }
   dependencies_.server.share_value(id, {pull->buffer, pull->progress});
   if (sources_.empty()) schedule_idle_sweep();
   sources_[source].queued_pulls.push_back(pull);
@@ -92,11 +111,11 @@ void ValuePuller::start_transfer(PullHandle pull, StreamPointer stream, bool is_
                             {pull->buffer->data(), pull->buffer->size()}, pull->progress);
   dependencies_.bulk_pool.run_task(std::move(task), [this, pull, is_reused](TaskResult<Transfer> result) {
     if (!result.error) {
+      pull->is_value_missing = !result.value.has_value;
       if (result.value.has_value) pull->result = pull->buffer;
       const Time expiry_time = read_clock() + context_.options.bulk_idle_timeout;
       sources_.at(pull->source).idle_streams.push_back({std::move(result.value.stream), expiry_time});
-    } else if (is_reused && result.error->get_cause() == FailureCause::kClosed &&
-               pull->progress->get_received_size() == 0) {
+    } else if (is_reused && result.error->get_cause() == FailureCause::kClosed) {
       return connect_to_source(pull);  // The source closed the connection while it was idle.
     }
     finish_transfer(pull);
@@ -126,13 +145,28 @@ void ValuePuller::complete_pull(PullHandle pull) {
     if (!table.find_complete_value(pull->id)) table.store_value(pull->id, {pull->result});
     if (Value shared_value = table.find_complete_value(pull->id)) pull->result = std::move(shared_value);
   } else if (pull->buffer) {
-    pull->progress->mark_failed();
-    if (table.find_value(pull->id).progress == pull->progress) table.erase_value(pull->id);
+    retain_partial_value(*pull);
+    if (pull->is_value_missing && pull->progress->get_received_size() == 0) discard_partial_value(pull->id);
   }
   const auto callback = std::move(pull->callback);
   Value result = std::move(pull->result);
   pulls_.erase(pull);
   callback(std::move(result));
+}
+
+void ValuePuller::retain_partial_value(const Pull& pull) {
+  asio::steady_timer timer(context_.io_context, context_.options.stall_timeout * kResumeTimeoutFactor);
+  PartialValue& partial =
+      partial_values_.emplace(pull.id, PartialValue{pull.buffer, pull.progress, std::move(timer)}).first->second;
+  partial.expiry_timer.async_wait(
+      partial.lifetime->guard([this, id = pull.id](asio::error_code) { discard_partial_value(id); }));
+}
+
+void ValuePuller::discard_partial_value(ValueId id) {
+  const auto entry = partial_values_.extract(id);
+  if (!entry) return;
+  entry.mapped().progress->mark_failed();
+  if (dependencies_.table.find_value(id).progress == entry.mapped().progress) dependencies_.table.erase_value(id);
 }
 
 void ValuePuller::schedule_idle_sweep() {

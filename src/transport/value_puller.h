@@ -10,6 +10,7 @@
 namespace coblob::transport {
 
 // Pulls values from peers, each on a bulk connection of its own, and keeps idle connections for reuse.
+// The bytes of a failed pull stay shared for a few stall timeouts, and the next pull of that ID continues after them.
 class ValuePuller {
  public:
   struct Dependencies {
@@ -34,8 +35,16 @@ class ValuePuller {
     Value result;
     MutableValue buffer;  // Null if the pull needs no transfer.
     std::shared_ptr<PullProgress> progress;
+    bool is_value_missing = false;
   };
   using PullHandle = std::list<Pull>::iterator;
+
+  struct PartialValue {
+    MutableValue buffer;
+    std::shared_ptr<PullProgress> progress;
+    asio::steady_timer expiry_timer;
+    std::unique_ptr<Lifetime> lifetime = std::make_unique<Lifetime>();
+  };
 
   struct IdleStream {
     StreamPointer stream;
@@ -55,11 +64,14 @@ class ValuePuller {
   void finish_transfer(PullHandle pull);
   void post_completion(PullHandle pull);
   void complete_pull(PullHandle pull);
+  void retain_partial_value(const Pull& pull);
+  void discard_partial_value(ValueId id);
   void schedule_idle_sweep();
 
   TransportContext& context_;
   Dependencies dependencies_;
   std::list<Pull> pulls_;
+  std::map<ValueId, PartialValue> partial_values_;
   std::map<NodeId, Source> sources_;  // The sweep timer runs while this is not empty.
   asio::steady_timer sweep_timer_;
   Lifetime lifetime_;

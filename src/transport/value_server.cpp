@@ -8,6 +8,7 @@ namespace {
 
 // The server's timeouts are longer than the puller's, so that the puller decides when a connection ends.
 constexpr int kServerTimeoutFactor = 4;
+constexpr int kKeepalivesPerStallTimeout = 4;
 
 asio::awaitable<StreamPointer> send_missing_status(StreamPointer stream, Duration timeout) {
   AsyncStream async_stream(co_await asio::this_coro::executor, *stream, timeout);
@@ -15,16 +16,19 @@ asio::awaitable<StreamPointer> send_missing_status(StreamPointer stream, Duratio
   co_return stream;
 }
 
-asio::awaitable<StreamPointer> send_value(StreamPointer stream, Duration timeout, AddressLock lock,
+asio::awaitable<StreamPointer> send_value(StreamPointer stream, Duration stall_timeout, AddressLock lock, size_t offset,
                                           std::shared_ptr<PullProgress> progress) {
-  AsyncStream async_stream(co_await asio::this_coro::executor, *stream, timeout);
-  co_await async_stream.write_all(as_byte_span(kValueFollows));
+  AsyncStream async_stream(co_await asio::this_coro::executor, *stream, stall_timeout * kServerTimeoutFactor);
   const ByteSpan bytes = lock.get_value()->get_bytes();
-  for (size_t sent_size = 0; sent_size < bytes.size();) {
-    size_t available_size = bytes.size();
-    if (progress) available_size = co_await progress->wait_for_bytes_after(sent_size);
-    co_await async_stream.write_all(bytes.subspan(sent_size, available_size - sent_size));
-    sent_size = available_size;
+  const Duration keepalive_interval = stall_timeout / kKeepalivesPerStallTimeout;
+  co_await async_stream.write_all(as_byte_span(kValueFollows));
+  while (offset < bytes.size()) {
+    size_t end_offset = bytes.size();
+    if (progress) end_offset = co_await progress->wait_for_bytes_after(offset, keepalive_interval);
+    const std::string header = encode_object(static_cast<ChunkSize>(end_offset - offset));
+    co_await async_stream.write_all(as_byte_span(header));
+    co_await async_stream.write_all(bytes.subspan(offset, end_offset - offset));
+    offset = end_offset;
   }
   co_return stream;
 }
@@ -77,7 +81,7 @@ void ValueServer::wait_for_value(ReceivedRequest received) {
 }
 
 void ValueServer::start_response(ReceivedRequest received, SharedValue shared) {
-  const Duration timeout = context_.options.stall_timeout * kServerTimeoutFactor;
+  const Duration timeout = context_.options.stall_timeout;
   const bool has_value = shared.value && shared.value->size() == received.request.size;
   const auto finish_response = [this, size = has_value ? received.request.size : 0](TaskResult<StreamPointer> result) {
     if (result.error) return;
@@ -86,7 +90,7 @@ void ValueServer::start_response(ReceivedRequest received, SharedValue shared) {
   };
   if (has_value) {
     bulk_pool_.run_task(send_value(std::move(received.stream), timeout, AddressLock(std::move(shared.value)),
-                                   std::move(shared.progress)),
+                                   received.request.offset, std::move(shared.progress)),
                         finish_response);
   } else {
     control_pool_.run_task(send_missing_status(std::move(received.stream), timeout), finish_response);

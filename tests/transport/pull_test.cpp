@@ -23,6 +23,7 @@ struct MockSource {
   static constexpr NodeId kNodeId = 99;
 
   void send_bytes(std::string_view bytes) { asio::write(socket, asio::buffer(bytes)); }
+  void send_chunk(std::string_view bytes) { send_bytes(encode_object(std::string(bytes))); }
 
   asio::io_context io_context;
   asio::ip::tcp::acceptor acceptor{io_context, {asio::ip::address_v4::loopback(), 0}};
@@ -195,24 +196,50 @@ TEST_P(MockSourceTest, RelayForwardsAnIncompleteValue) {
   const PullResult& result = start_pull(add_node(options), relay.id, kId, bytes.size());
   for (const char& byte : bytes) {
     run_for(20ms);
-    mock.send_bytes({&byte, 1});
+    mock.send_chunk({&byte, 1});
   }
   expect_value(result, kId, bytes.size());
 }
 
-TEST_P(MockSourceTest, TruncatedValueIsNeverComplete) {
+// The second source has other bytes, so the result shows which range came from which source.
+TEST_P(MockSourceTest, NextPullResumesATruncatedValueWhileTheLeafWaits) {
+  constexpr size_t kPrefixSize = 999;
   TransportOptions options = make_options();
-  options.share_wait_timeout = 10ms;
+  options.stall_timeout = 1500ms;
   TestNode& relay = add_node(options);
+  TestNode& source = add_node();
   MockSource mock;
-  const PullResult& relay_result = start_mock_pull(relay, mock, 1000);
-  const PullResult& leaf_result = start_pull(add_node(), relay.id, kId, 1000);
-  mock.send_bytes(make_random_bytes(999));
-  run_for(50ms);
-  mock.socket.close();
-  EXPECT_EQ(wait_for_result(relay_result), nullptr);
+  const PullResult& failed_result = start_mock_pull(relay, mock, kSize);
+  const PullResult& leaf_result = start_pull(add_node(options), relay.id);
+  mock.send_chunk(std::string(kPrefixSize, 'x'));
+  mock.socket.shutdown(asio::socket_base::shutdown_send);
+  EXPECT_EQ(wait_for_result(failed_result), nullptr);
+  run_for(options.stall_timeout + 200ms);
   EXPECT_EQ(relay.transport->find_shared_value(kId), nullptr);
-  EXPECT_EQ(wait_for_result(leaf_result), nullptr);
+  EXPECT_FALSE(leaf_result.has_value());
+
+  const Value original = share_random_value(source);
+  const std::string expected = make_random_bytes(kSize).replace(0, kPrefixSize, kPrefixSize, 'x');
+  for (const Value& value : {wait_for_result(start_pull(relay, source.id)), wait_for_result(leaf_result)}) {
+    EXPECT_TRUE(value && to_string(value->get_bytes()) == expected);
+  }
+}
+
+TEST_P(MockSourceTest, RejectsChunkBeyondTheValue) {
+  MockSource mock;
+  const PullResult& result = start_mock_pull(add_node(), mock, 1000);
+  mock.send_chunk(make_random_bytes(1001));
+  EXPECT_EQ(wait_for_result(result), nullptr);
+}
+
+TEST_P(PullTest, NodesThatWaitForEachOtherTimeOut) {
+  TransportOptions options = make_options();
+  options.stall_timeout = 100ms;
+  TestNode& first = add_node(options);
+  TestNode& second = add_node(options);
+  const PullResult& result = start_pull(first, second.id);
+  EXPECT_EQ(wait_for_result(start_pull(second, first.id)), nullptr);
+  EXPECT_EQ(wait_for_result(result), nullptr);
 }
 
 }  // namespace
