@@ -1,6 +1,7 @@
 """Injects seeded random faults into a local cluster and logs their intervals."""
 
 import contextlib
+import os
 import random
 import signal
 import time
@@ -24,6 +25,8 @@ PROCESS_FAULTS = [
     "terminate_all",
 ]
 NETWORK_FAULTS = ["isolate_node", "isolate_from_peers", "isolate_from_etcd", "cut_links", "cut_links_one_way"]
+
+OVERLAPPING_FAULTS = ["kill_during_drain", "kill_during_isolation", "kill_during_rebalancing", "pause_in_sequence"]
 
 
 def read_clock():
@@ -157,3 +160,32 @@ class FaultSchedule:
 
     def cut_links_one_way(self):
         return self.cut_links(one_way=True)
+
+    def kill_during_drain(self):
+        os.kill(self.cluster.get_node(self.nodes[0])["pid"], signal.SIGTERM)
+        time.sleep(self.random.uniform(0, 0.2))
+        self.cluster.kill_nodes(self.nodes[1])
+        self.hold_fault()
+        self.cluster.kill_nodes(self.nodes[0])
+        return self.restart_after_delay(2)
+
+    def kill_during_isolation(self):
+        self.cluster.isolate_nodes(self.nodes[1], target="peers")
+        time.sleep(self.random.uniform(0, 0.5))
+        self.kill_one()
+        self.heal_after_delay()
+        return self.nodes[:2]
+
+    def kill_during_rebalancing(self):
+        first_nodes = self.kill_one()
+        time.sleep(self.random.uniform(3, 3.5))  # protocol.rebalance_delay
+        self.random.shuffle(self.nodes)
+        self.cluster.wait_until_replicated(self.nodes[0])
+        return first_nodes + self.kill_one()
+
+    def pause_in_sequence(self):
+        for node in self.nodes[:3]:
+            self.cluster.pause_nodes(node)
+            time.sleep(self.random.uniform(0.2, 0.9))
+            self.cluster.resume_nodes(node)
+        return self.nodes[:3]

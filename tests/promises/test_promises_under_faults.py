@@ -9,13 +9,15 @@ from pathlib import Path
 
 import check_records
 import pytest
-from fault_schedule import NETWORK_FAULTS, PROCESS_FAULTS, FaultSchedule
+from fault_schedule import NETWORK_FAULTS, OVERLAPPING_FAULTS, PROCESS_FAULTS, FaultSchedule
 
 from support.commands import IS_LONG_RUN
 from support.polling import wait_until
 
 SEED = int(os.environ.get("COBLOB_PROMISE_SEED", "1"))
 RECORDER_PATH = Path(__file__).with_name("record_calls.py")
+
+require_long_run = pytest.mark.skipif(not IS_LONG_RUN, reason="requires COBLOB_LONG_TESTS=1")
 
 
 @contextlib.contextmanager
@@ -41,7 +43,7 @@ def check_directory(directory, *options):
 
 def check_under_faults(start_cluster, directory, kinds, durations, node_count, refill, tls):
     settings = {"protocol.refill": refill, "mirror.poison_freed_values": True}
-    namespaces = not set(kinds).isdisjoint(NETWORK_FAULTS)
+    namespaces = not set(kinds).issubset(PROCESS_FAULTS)
     cluster = start_cluster(node_count=node_count, memory="512MiB", settings=settings, tls=tls, namespaces=namespaces)
     try:
         with run_recorders(map(cluster.get_socket, range(node_count)), directory) as recorders:
@@ -63,14 +65,27 @@ def test_network_faults(start_cluster, tmp_path):
     check_under_faults(start_cluster, tmp_path, NETWORK_FAULTS, [1.4], node_count=5, refill=False, tls=True)
 
 
-@pytest.mark.skipif(not IS_LONG_RUN, reason="requires COBLOB_LONG_TESTS=1")
+@require_long_run
 @pytest.mark.parametrize(
     ("node_count", "refill", "tls"), [(5, True, True), (5, False, False), (7, True, False), (6, False, True)]
 )
 def test_all_faults(start_cluster, tmp_path, node_count, refill, tls):
-    # The longest fault exceeds the timeout of a call, so a write that waits for the failed node is a violation.
     durations = [0.2, 0.4, 0.8, 1.5, 3, 13]
     check_under_faults(start_cluster, tmp_path, PROCESS_FAULTS + NETWORK_FAULTS, durations, node_count, refill, tls)
+
+
+@require_long_run
+@pytest.mark.parametrize("refill", [True, False])
+def test_overlapping_faults(start_cluster, tmp_path, refill):
+    kinds = [*OVERLAPPING_FAULTS, "kill_two", "kill_during_recovery"] * 4
+    check_under_faults(start_cluster, tmp_path, kinds, [0.1, 0.3, 0.6, 1.2], node_count=6, refill=refill, tls=False)
+
+
+@require_long_run
+def test_faults_that_outlast_the_timeout(start_cluster, tmp_path):
+    """A call that waits for the failed node or link reaches its timeout, which violates P7."""
+    kinds = ["kill_two", "pause_node", "isolate_node", "isolate_from_peers", "cut_links", "cut_links_one_way"]
+    check_under_faults(start_cluster, tmp_path, kinds, [13], node_count=5, refill=True, tls=False)
 
 
 def test_detects_split_brain(start_cluster, tmp_path, capsys):
