@@ -54,3 +54,9 @@ Wrong guess: that this would beat the probe. It gave 84-90% against the probe's 
 On a busy machine, of 2 points of slow hits, 0.8 are the first read of a tick and 0.2 are above 5 us, probably
 interrupts. First reads of newly created keys add 0.15 to 0.3 points of misses. In the one run with idle cores, the
 first read of a tick was slow 43% of the time, not 10%: a vCPU seems to lose its caches and TLB while it is halted.
+
+Whole runs: on the busy machine, the mix of the last variants gave 97.4% twice, beside 96.2% for the probe. On a quiet
+machine, commit 8876a23 (hints, but none of the later changes) gave 98.0% and 98.1% beside 99.6% and 99.7%. So the lead
+over the probe under load does not show a lead on a quiet machine. Six runs of the final path, with about 200 runnable
+threads on the machine, gave 0% to 68%, because most reads were not issued in time. In the one that was sampled, the
+daemons' control threads were runnable, not blocked, and compilers were running at a higher priority.
