@@ -75,6 +75,7 @@ TEST(MemoryPlan, SurvivorsOfTwoFailuresHoldAllReplicas) {
   EXPECT_THAT(plan.replicas, testing::AllOf(testing::Gt(3.6e9), testing::Lt(8e9)));
   EXPECT_THAT(plan.cache, testing::AllOf(testing::Gt(2e9), testing::Lt(3e9)));
   EXPECT_EQ(plan_memory(make_workload({"cache_bytes_per_node=1000000"})).cache, 1'000'000);
+  EXPECT_EQ(plan_memory(make_workload({"cache_bytes_per_node=0"})).cache, 1);
 }
 
 }  // namespace

@@ -93,7 +93,8 @@ MemoryPlan plan_memory(const Workload& workload) {
   }
   MemoryPlan plan{replicas.get_budget(), workload.cache_bytes_per_node.value_or(cache.get_budget()),
                   staging.get_budget(), pins.get_budget()};
-  // A cached copy of a local replica takes no further memory.
+  plan.cache = std::max<uint64_t>(plan.cache, 1);  // The smallest budget that the daemon accepts; it caches nothing.
+                                                   // A cached copy of a local replica takes no further memory.
   const double cached_bytes = std::min(cache.mean * (1 - kReplicaCount / node_count), static_cast<double>(plan.cache));
   plan.expected_use = static_cast<uint64_t>(stored_bytes * kReplicaCount / node_count + cached_bytes);
   return plan;
