@@ -29,6 +29,7 @@ Seeds refer to the source at the time and no longer reproduce.
 | `data_lost`, seeds 11175, 38683; `unexplained_absence`, 26510 | The same, when etcd was unreachable during the stop. | The node then saves its identity. |
 | `data_lost`, 3 of 10,000 | A recovery was evaluated only on a reply. It never finished if the last missing fact was a node record. | Also evaluate it on the timer. |
 | `data_lost`, 1 of 100,000 | One lost disk held several incarnations, and a recovery waited for all of them. Reading that trace showed that a member's own predecessor could count as a third copy. | Ask only earlier fellow members, and do not count such a predecessor. |
+| `data_lost`, 1 of 100,000 | A node that stopped twice before it knew of the new cluster dropped its first identity. | Unverified identities are saved again. |
 | `no_recovery`, seed 299 | All members stopped before any had a log, and no successor took over. | Holders without a replica are saved too. |
 | `no_recovery`, seed 2053 | Seed 2053 itself was a saved file that was announced and never written, which needs an operator. Next to it was a case without any remedy: a saved replica whose successor had died counted as a holder forever. | Follow the successor. |
 | `no_recovery`, seeds 94, 339, 177896 | A full shard found no spare, even an empty one, and stayed read-only. | Count only committed bytes, give repairs 1/8 of headroom, and let an empty node accept any repair. |
@@ -66,5 +67,7 @@ The first run found 44 of 47 mutations within 5,000 seeds, and four scenarios pa
   were added together; then it failed in seed 138, and the unfinished recovery above appeared as well.
 - A sharer that renews leases but never answers invalidations is caught only by its scenario, since no random profile
   bounds latency under such a fault.
+- A start from stale records (rule 4) is also caught only by its scenario. Seeds first failed on it as `node_failed`, a
+  side effect on the check of saved files, and stopped failing when that check moved.
 - Removing the guard against abandoned writes failed none of 10,000 seeds. The attempt counter rejects nearly the same
   requests. That mutation was dropped, so nothing tests this guard.

@@ -21,6 +21,10 @@ class MetadataSync {
   // on_completion runs; its argument is true if the record is the proposed one.
   void swap_shard_record(ShardId shard, const ShardRecord& record, std::function<void(bool)> on_completion);
 
+  // Returns the saved incarnations that registration has yet to verify.
+  std::vector<NodeId> get_unverified_predecessors() const {
+    return registration_revision_ == 0 ? unjoined_predecessors_ : std::vector<NodeId>();
+  }
   void set_node_state(NodeState state) { own_record_.state = state; }
   bool is_node_state_stored() const { return stored_state_ == own_record_.state; }
 

@@ -313,6 +313,7 @@ SavedState Node::export_state(Time now) {
   if (state.incarnations.empty() && !components_->metadata.is_node_state_stored()) {
     state.incarnations = {components_->context.config.id};
   }
+  for (const NodeId node : components_->metadata.get_unverified_predecessors()) state.incarnations.push_back(node);
   state.cluster_id = components_->metadata.get_cluster_id();
   return state;
 }

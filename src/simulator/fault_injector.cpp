@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/messages.h"
 #include "simulator/object_format.h"
 
 namespace coblob::simulator {

@@ -165,11 +165,11 @@ TEST_F(FailoverScenario, NewOwnerDeletesExpiredBlobsBeforeItsFirstRead) {
   run_for(200ms);
   crash_node(owner_);
   run_for(1s);
-  MessageHold& appends = hold_messages<Append>(first_backup_, kAnyNode);
+  MessageHold& replies = hold_messages<AppendReply>(kAnyNode, first_backup_);
   change_members({first_backup_, second_backup_, spares_[0]});
   run_for(100ms);
   const auto read = start_read(first_backup_);
-  appends.release_messages();
+  replies.release_messages();
   EXPECT_EQ(read.wait_for_outcome().status, Status::kNotFound);
 }
 
