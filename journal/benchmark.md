@@ -56,3 +56,14 @@ refused read or failed write on a healthy node.
 On a machine with no idle core, an earlier commit stalled writes for 2.5 to 3.5 s, and one run collapsed before its fault
 had started: 253 takeovers, every shard under-replicated for 30 s, and `data_lost` with no process killed. It recovered
 when the load ended, with all data. A saturated machine gives useless timings, but it finds such feedback loops.
+
+Five minutes of random faults on `tests/bench/small.toml` (mean gap 4 s) applied 40 faults with no violation. Another 21
+were skipped, so `random.toml` has a mean gap of 12 s, above the 7 s that rebalancing took under the reference load.
+
+## Overload
+
+`overload.toml` ran for 600 s at 30,000 writes/s, on five cores that compilers shared, so the sustainable rate varied and
+the offered rate was not exactly twice it. The cluster acknowledged 8,290 writes/s (247 to 23,172 by minute). There was no
+violation, crash, takeover or backup replacement. The five daemons together held at most 1,021 MiB in the first minute,
+1,146 in the second, 1,186 at the peak and 1,112 in the last. Half of all writes ended as `outcome_unknown`: the queues
+hold more than can finish within the timeout.
