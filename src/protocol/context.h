@@ -39,7 +39,9 @@ struct Context {
   }
 
   // Returns how long to wait before a request that was refused refusal_count times is sent again.
-  static Duration get_backoff(uint32_t refusal_count) { return 2ms * (1 << std::min(refusal_count, 5U)); }
+  Duration get_backoff(uint32_t refusal_count) const {
+    return config.suspicion_timeout / 128 * (1 << std::min(refusal_count, 5U));
+  }
 
   uint64_t get_free_replica_bytes() const {
     return config.replica_bytes - std::min(config.replica_bytes, replica_bytes);

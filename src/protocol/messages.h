@@ -191,7 +191,7 @@ struct WriteReply {
   WriteOutcome outcome;
 };
 
-// This one attempt has no effect.
+// This one attempt has no effect. kNotFound answers an inquiry for a write that could be ordered now.
 struct WriteRefusal {
   uint64_t sequence = 0;
   uint64_t attempt = 0;

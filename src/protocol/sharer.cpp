@@ -54,7 +54,7 @@ void Sharer::send_fetch(Fetches::iterator position) {
 
 void Sharer::delay_fetch(Fetch& fetch) {
   fetch.id = 0;
-  fetch.retry_time = context_.now + Context::get_backoff(fetch.refusal_count++);
+  fetch.retry_time = context_.now + context_.get_backoff(fetch.refusal_count++);
 }
 
 void Sharer::handle_fetch_reply(NodeId sender, FetchReply reply) {

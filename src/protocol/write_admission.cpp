@@ -15,7 +15,8 @@ void WriteAdmission::handle_request(WriteRequest request) {
 
   ShardOwner* owner = admit_request(request);
   if (owner == nullptr) return;
-  if (request.is_inquiry || (request.payload.is_large() && stages_.contains(request.payload.id)))
+  if (request.is_inquiry) return refuse_request(request, Status::kNotFound);
+  if (request.payload.is_large() && stages_.contains(request.payload.id))
     return refuse_request(request, Status::kUnavailable);
   const uint64_t growth_bytes = owner->get_growth_bytes(request);
   if (request.payload.is_large()) return start_stage(*owner, std::move(request), growth_bytes);

@@ -60,16 +60,17 @@ void WriteGateway::send_attempt(PendingWrite& write) {
   WriteRequest& request = write.request;
   const ShardRecord& record = context_.map.get_record(request.shard);
   if (context_.detector.has_exited(record.get_owner()) || context_.detector.is_orphaned(record)) return;
-  const bool is_repeated = request.term == record.term && !write.unrefused_attempts.empty();
+  const bool is_same_term = request.term == record.term;
+  const bool is_repeated = is_same_term && !write.unrefused_attempts.empty();
   if (is_repeated) router_.report_late_answer(record.get_owner());
   write.retry_time = context_.now + context_.get_retry_timeout(is_repeated ? write.unrefused_attempts.size() + 1 : 1);
   request.term = record.term;
   request.attempt = context_.allocate_id();
   request.request.oldest_pending_sequence = writes_.begin()->first;
   write.unrefused_attempts.push_back(request.attempt);
-  // An unanswered attempt is usually only slow, and repeating its bytes would make it slower.
+  // An unanswered or refused attempt usually means overload, so the bytes are repeated only when the owner asks.
   WriteRequest message = request;
-  message.is_inquiry = !std::exchange(write.was_last_attempt_refused, false) && is_repeated;
+  message.is_inquiry = !std::exchange(write.is_payload_requested, false) && is_same_term && !request.payload.is_large();
   if (message.is_inquiry) message.payload = {};
   router_.send_message(record.get_owner(), std::move(message));
 }
@@ -86,9 +87,13 @@ void WriteGateway::handle_refusal(const WriteRefusal& refusal) {
   auto* const attempt = std::ranges::find(write.unrefused_attempts, refusal.attempt);
   if (attempt == write.unrefused_attempts.end()) return;
   write.unrefused_attempts.erase(attempt);
+  if (refusal.status == Status::kNotFound) {
+    write.is_payload_requested = refusal.attempt == write.request.attempt;
+    if (write.is_payload_requested) send_attempt(write);
+    return;
+  }
   write.last_refusal = refusal.status;
-  write.was_last_attempt_refused = true;
-  write.retry_time = context_.now + Context::get_backoff(write.refusal_count++);
+  write.retry_time = context_.now + context_.get_backoff(write.refusal_count++);
   const bool is_permanent = refusal.status == Status::kOutOfMemory || refusal.status == Status::kDataLost;
   if (is_permanent && write.unrefused_attempts.empty()) fail_write(position);
 }

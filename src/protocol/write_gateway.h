@@ -33,7 +33,7 @@ class WriteGateway {
     bool is_in_window = false;
     absl::InlinedVector<uint64_t, 2> unrefused_attempts;
     uint32_t refusal_count = 0;
-    bool was_last_attempt_refused = false;
+    bool is_payload_requested = false;
     Status last_refusal = Status::kUnavailable;
   };
   using Writes = std::map<uint64_t, PendingWrite>;
