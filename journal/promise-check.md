@@ -1,0 +1,48 @@
+# Independent promise check
+
+The simulator and the benchmark were written alongside the protocol, so they can share its misreadings of a promise.
+The recorder and checker in `tests/promises/` were written from the design, the docs and the client's contract, without
+reading the other checkers.
+
+## Design
+
+- **No search for a linearization.** Every result has a version, so a key's states have a rank: 2v for a value, 2v + 1
+  for any absence after it. A call is then compared with the highest settled rank that ended before it started. Raw
+  versions would not do, because two absences with different versions are the same state.
+- **Undecided deletes weaken a checker**, since each can take effect at any later time. One explains at most one removed
+  value, and only twelve keys are ever deleted. Write-once keys expose losses that an overwrite would hide.
+- **Short timeouts** (0.3 ms to 300 ms, on 30% of puts) give `outcome_unknown` at every stage of a write.
+- **Record size.** The polling client keeps the first and last of equal results. A node wrote 0.5 to 0.7 MB per minute
+  under faults.
+
+## Runs
+
+One shared 32-core machine with load averages of 80 to 400; 5 to 7 nodes.
+
+| Test | Seeds | Faults | Recorded calls | Acknowledged writes | Violations |
+|---|---|---|---|---|---|
+| `test_all_faults` | 1, 2 | 128 | 3.12 M | 566,000 | 1 `late_expiry` |
+| `test_faults_that_outlast_the_timeout` | 3 | 6 | 0.43 M | 82,000 | 0 |
+| `test_overlapping_faults` | 4, 5 | 96 | 1.23 M | 218,000 | 0 |
+
+With faults of 12 to 17 s, the longest write on a healthy node took 0.76 to 1.24 s per fault.
+
+**Finding.** After SIGTERM to all nodes and a restart, a blob whose TTL had ended 21 s earlier was readable until the new
+owner's delete committed, at most 90 ms later. A directed run (200 blobs, a `get_many` that waits for the restart) got 200 and
+147 expired values in two attempts. A new owner now deletes overdue blobs before it serves reads, and three attempts
+then got none.
+
+## Sensitivity
+
+Bugs from `tests/simulator/mutations.toml`, planted in the real daemon, against one run of `test_process_faults`:
+
+| Mutation | Most frequent violation | Count |
+|---|---|---|
+| `acknowledge_before_invalidation` | `stale_or_lost` | 125 |
+| `rule_10_timeout_reported_as_failure` | `failed_write_applied` | 474 |
+| `condition_ignores_uncommitted_writes` | `condition_ignored` | 194 |
+| `retry_not_deduplicated` | `write_applied_twice` | 694 |
+| `copies_survive_new_term` | `stale_or_lost` | 8,011 |
+| `rule_08_linearizable_read_before_settling` | `not_linearizable` | 25 |
+| `list_skips_a_shard` | `stale_or_lost` | 207 |
+| `takeover_without_waiting_for_leases` | `stale_or_lost` | 5 |
