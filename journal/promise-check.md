@@ -46,3 +46,4 @@ Bugs from `tests/simulator/mutations.toml`, planted in the real daemon, against 
 | `rule_08_linearizable_read_before_settling` | `not_linearizable` | 25 |
 | `list_skips_a_shard` | `stale_or_lost` | 207 |
 | `takeover_without_waiting_for_leases` | `stale_or_lost` | 5 |
+| `incomplete_replica_serves` | `not_linearizable` | 37 |
