@@ -33,7 +33,13 @@ def get_table(client: Client, key: Key, **options: Unpack[ReadOptions]) -> pa.Ta
 
 def load_table(view: View) -> pa.Table:
     """Return the table in view, without copying it. Its columns keep view alive."""
-    return pa.ipc.open_stream(pa.py_buffer(view)).read_all()
+    if view is None:
+        raise TypeError("view is None, which get_many and get_snapshot return for an absent key")
+    try:
+        reader = pa.ipc.open_stream(pa.py_buffer(view))
+    except (pa.ArrowInvalid, OSError) as error:
+        raise ValueError(f"the value of {len(view)} bytes has no Arrow IPC schema; store it with put_table") from error
+    return reader.read_all()
 
 
 def _write_stream(sink: pa.NativeFile, table: pa.Table | pa.RecordBatch) -> None:

@@ -44,6 +44,8 @@ def get_array(client: Client, key: Key, **options: Unpack[ReadOptions]) -> NDArr
 
 def load_array(view: View | Buffer) -> NDArray[Any]:
     """Return the array in view, without copying it. The array keeps view alive."""
+    if view is None:
+        raise TypeError("view is None, which get_many and get_snapshot return for an absent key")
     value_size = len(view)
     try:
         header_size = _PREAMBLE_SIZE + _PREAMBLE.unpack_from(view)[0]

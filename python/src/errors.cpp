@@ -21,7 +21,8 @@ void set_error(const Outcome& failure, nb::handle key) {
   static const nb::handle key_name = PyUnicode_InternFromString("key");
   static const nb::handle version_name = PyUnicode_InternFromString("version");
   const nb::handle type = get_error_type(failure.get_status());
-  const nb::object error = type(steal_or_throw(PyUnicode_DecodeFSDefault(failure.get_message())));
+  const char* message = failure.get_status() == Status::kNotFound ? "the key is absent" : failure.get_message();
+  const nb::object error = type(steal_or_throw(PyUnicode_DecodeFSDefault(message)));
   error.attr(key_name) = key;
   error.attr(version_name) = failure.get_version();
   PyErr_SetObject(type.ptr(), error.ptr());

@@ -152,7 +152,8 @@ void bind_reads(nb::module_& module, nb::class_<BoundClient>& client_class) {
       .def("prefetch", prefetch_keys, "keys"_a, "Start to load the keys into this node's cache.")
       .def("wait_for_change", wait_for_change, "key"_a, "version"_a = 0, "timeout"_a = nb::none(),
            "Return the value that replaces version, or raise NotFoundError if it is deleted.\n\n"
-           "With version 0, wait until the key is present.")
+           "With version 0, wait until the key is present. timeout=None selects the timeout of connect;\n"
+           "math.inf waits without limit.")
       .def("list", list_entries, "prefix"_a = "", nb::kw_only(), "start_after"_a = "", "limit"_a = nb::none(),
            "timeout"_a = nb::none(), "Return a ListEntry for each key that starts with prefix, in byte order.");
 }

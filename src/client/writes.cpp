@@ -22,8 +22,9 @@ Result<CallPointer> create_write_call(std::string_view key, const WriteOptions& 
 }
 
 Outcome make_staging_failure(size_t size, std::error_code error) {
-  return {Status::kOutOfMemory,
-          "cannot allocate " + std::to_string(size) + " bytes of staging memory: " + error.message()};
+  std::string message = "cannot allocate " + std::to_string(size) + " bytes of staging memory: " + error.message();
+  if (error == std::errc::invalid_argument) message += "; MADV_POPULATE_WRITE needs Linux 5.14 or later";
+  return {Status::kOutOfMemory, std::move(message)};
 }
 
 Result<CallPointer> create_put_call(Core& core, std::string_view key, ByteSpan value, const WriteOptions& options) {

@@ -47,6 +47,17 @@ def test_closed_client(client, key, call):
         call(client, key)
 
 
+@pytest.mark.parametrize("call_name", ["get", "get_with_options", "get_into", "delete"])
+def test_absent_key_message(client, key, call_name):
+    with pytest.raises(coblob.NotFoundError, match=rf"^the key is absent \(key '{key}'\)$"):
+        CALLS_BY_NAME[call_name](client, key)
+
+
+def test_if_version_zero_does_not_match_an_absent_key(client, key):
+    with pytest.raises(coblob.VersionMismatchError):
+        client.put(key, b"", if_version=0)
+
+
 def test_longest_key(client, key):
     longest_key = key.ljust(1024, "k")
     assert client.put(longest_key, b"") == client.get(longest_key).version

@@ -74,8 +74,14 @@ def test_malformed_value_is_refused(client, key, value):
     client.put(key, value)
     with pytest.raises((ValueError, TypeError)):
         get_array(client, key)
-    with pytest.raises((ValueError, OSError)):
+    with pytest.raises(ValueError, match="store it with put_table"):
         get_table(client, key)
+
+
+@pytest.mark.parametrize("load_value", [load_array, load_table])
+def test_absent_batch_result_is_refused(client, key, load_value):
+    with pytest.raises(TypeError, match="absent key"):
+        load_value(*client.get_snapshot([key]))
 
 
 @pytest.mark.parametrize("table", [TABLE, TABLE[:0], TABLE[1:], pa.concat_tables([TABLE] * 3), TABLE.to_batches()[0]])
