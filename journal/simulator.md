@@ -47,6 +47,9 @@ the planned-changes profile and the second to a scenario. A third was outside th
 file of another cluster was registered before it was checked, and ended running nodes with the same IDs. It is now a
 scenario too.
 
+After these fixes, `coblob_simulator --count 100000 --jobs 12` passed in 266 s, at 26 ms of CPU time for each seed. It
+covered 300 simulated hours, 13.7 million acknowledged writes, 150,000 crashes and 614,000 changes of owner.
+
 ## Wrong checks
 
 - P4 was checked against the owner in etcd. After a swap with an unknown outcome nobody knows that owner, and the

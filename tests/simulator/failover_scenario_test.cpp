@@ -43,6 +43,8 @@ TEST_F(FailoverScenario, RestartedDaemonIgnoresStaleRecords) {
   EXPECT_GT(read_version(reader_), old_version);
 
   cluster_->metadata.set_outage(host, {});
+  // The miss makes the worker attach to the new daemon.
+  get_daemon(reader_).get_cache().evict_entry(0);
   restart_node(reader_);
   const ReadOutcome outcome = start_read(reader_, {.timeout = 1s}).wait_for_outcome();
   EXPECT_NE(outcome.version, old_version);
