@@ -77,6 +77,8 @@ std::vector<Measurement> measure_transport(const transport::TransportStatistics&
   return {
       {"/transport/sent_frame_count", "peer_sent_frames_total", transport.sent_frame_count, "Frames sent."},
       {"/transport/sent_frame_bytes", "peer_sent_bytes_total", transport.sent_frame_bytes, "Size of the frames sent."},
+      {"/counters/socket_writes", "peer_socket_writes_total", transport.socket_write_count,
+       "Socket writes of one or more frames."},
       {"/transport/received_frame_count", "peer_received_frames_total", transport.received_frame_count,
        "Frames received."},
       {"/transport/received_frame_bytes", "peer_received_bytes_total", transport.received_frame_bytes,

@@ -76,6 +76,7 @@ void FrameConnection::write_batch() {
   const ByteSpan remainder = as_byte_span(batch_).subspan(written_size_);
   const ByteSpan slice = remainder.first(std::min(remainder.size(), kMaxControlWriteSize));
   const size_t size = stream_->write_some(slice);
+  ++context_.statistics.socket_write_count;
   written_size_ += size;
   if (size < slice.size() || stream_->has_pending_output()) {
     return watcher_->wait_for_output_space(bind_step(&FrameConnection::write_batch));

@@ -43,6 +43,7 @@ struct TransportHandlers {
 struct TransportStatistics {
   uint64_t sent_frame_count = 0;
   uint64_t sent_frame_bytes = 0;
+  uint64_t socket_write_count = 0;  // Writes to control connections; one can carry many frames.
   uint64_t received_frame_count = 0;
   uint64_t received_frame_bytes = 0;
   uint64_t dropped_frame_count = 0;        // The queue was full, the peer unknown or the frame above max_frame_size.

@@ -40,11 +40,13 @@ TEST(Workload, IgnoresByteOrderMarkAndCarriageReturns) {
 TEST(Workload, OverridesSelectGroupsByNameOrIndex) {
   const Workload workload =
       make_workload({"nodes=8", "tick_ms=0.5", "group.first.size_bytes.max=1e6", "group[0].read_mode=copy",
-                     "groups.first.blob_count_per_node=10", "group.0.writes_per_second_per_node=2.5"});
+                     "group.first.read_consistency=linearizable", "groups.first.blob_count_per_node=10",
+                     "group.0.writes_per_second_per_node=2.5"});
   const Group& group = workload.groups.at(0);
   EXPECT_EQ(workload.tick, 500 * kMicrosecond);
   EXPECT_EQ(group.max_size, 1'000'000);
   EXPECT_TRUE(group.copies_values);
+  EXPECT_TRUE(group.is_linearizable);
   EXPECT_EQ(group.blob_count, 80);
   EXPECT_EQ(group.writes_per_second, 20);
 }

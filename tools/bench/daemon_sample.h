@@ -8,7 +8,8 @@
 namespace coblob::bench {
 
 // The members of "counters" in the daemon's status that the report includes.
-inline constexpr std::array<std::string_view, 13> kDaemonCounterNames = {"messages_sent",
+inline constexpr std::array<std::string_view, 14> kDaemonCounterNames = {"messages_sent",
+                                                                         "socket_writes",
                                                                          "message_bytes_sent",
                                                                          "lease_messages_sent",
                                                                          "invalidation_messages_sent",
@@ -22,7 +23,7 @@ inline constexpr std::array<std::string_view, 13> kDaemonCounterNames = {"messag
                                                                          "handovers",
                                                                          "backfill_bytes"};
 
-inline constexpr size_t kTrafficCounterCount = 7;  // The first ones, which are also reported as rates per node.
+inline constexpr size_t kTrafficCounterCount = 8;  // The first ones, which are also reported as rates per node.
 
 // The state of one daemon at one time.
 struct DaemonSample {

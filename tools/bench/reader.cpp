@@ -8,7 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // On a node under a fault, one blocked read must not suppress the many reads that test P4.
-constexpr ReadOptions kFaultedNodeReadOptions{.timeout = 5ms};
+constexpr Duration kFaultedNodeReadTimeout = 5ms;
+constexpr ReadOptions kLinearizableReadOptions{.linearizable = true};
 constexpr ReadOptions kUntimedReadOptions{.timeout = 10s};
 constexpr int kUntimedReadAttemptCount = 3;
 constexpr uint32_t kMaxUnansweredReadBackCount = 2;
@@ -31,7 +32,7 @@ Reader::Reader(WorkerContext& context)
     const size_t slot_count = access.read_set.get_size();
     groups_.push_back({layout, access.read_set, access.read_ranks.get(), access.statistics[context.index_in_node],
                        access.last_observations.subspan(context.index_in_node * slot_count, slot_count),
-                       group.view_hold_time, group.copies_values,
+                       group.view_hold_time, group.copies_values, group.is_linearizable,
                        group.view_hold_time > 0 ? std::make_unique<std::deque<HeldView>>() : nullptr});
     if (group.copies_values) copy_buffer_.resize(std::max(copy_buffer_.size(), group.max_size));
     rates.push_back(access.reads_per_second);
@@ -70,9 +71,13 @@ Reader::TimedRead Reader::time_read(const GroupReader& group, BlobId blob) {
     return group.copies_values ? time_call<true>(blob, arguments...) : time_call<false>(blob, arguments...);
   };
   if (context_.node_state.faulted_until == kInfiniteFuture) [[unlikely]] {
-    return time_with(key.get_text(), kFaultedNodeReadOptions);
+    return time_with(key.get_text(),
+                     ReadOptions{.linearizable = group.is_linearizable, .timeout = kFaultedNodeReadTimeout});
   }
-  return uses_key_handles_ ? time_with(KeyHandle(key.get_text())) : time_with(key.get_text());
+  const auto time_with_options = [&](const auto&... options) {
+    return uses_key_handles_ ? time_with(KeyHandle(key.get_text()), options...) : time_with(key.get_text(), options...);
+  };
+  return group.is_linearizable ? time_with_options(kLinearizableReadOptions) : time_with_options();
 }
 
 Nanoseconds Reader::execute_read(GroupReader& group, const ReadNotification& target, Nanoseconds due) {

@@ -31,6 +31,7 @@ class Reader {
     std::span<Observation> last_observations;
     Nanoseconds view_hold_time;
     bool copies_values;
+    bool is_linearizable;
     std::unique_ptr<std::deque<HeldView>> held_views;
   };
 

@@ -112,6 +112,7 @@ std::string format_daemons(const Json& daemons) {
          format_line("Daemon memory", {fmt::format("{} per node (max {})", format_bytes(mean["peak_resident_bytes"]),
                                                    format_bytes(maximum["peak_resident_bytes"]))}) +
          format_line("Sent per node", {format_rate(mean["messages_sent_per_second"]) + " messages/s",
+                                       format_rate(mean["socket_writes_per_second"]) + " socket writes/s",
                                        format_bytes(mean["message_bytes_sent_per_second"]) + "/s"}) +
          format_line("Reconfigurations", list_counts({{"takeovers", totals["takeovers"]},
                                                       {"backup replacements", totals["backup_replacements"]},

@@ -47,6 +47,9 @@ void parse_optional_group_fields(const Field& table, Group& group) {
   if (auto field = table.find_member("read_mode")) {
     group.copies_values = field->get_choice_index(std::array{"view"sv, "copy"sv}) == 1;
   }
+  if (auto field = table.find_member("read_consistency")) {
+    group.is_linearizable = field->get_choice_index(std::array{"default"sv, "linearizable"sv}) == 1;
+  }
   if (auto field = table.find_member("burst_period_ms")) {
     group.burst_period = field->get_duration(kMillisecond, 0, kMaxMilliseconds);
   }
@@ -61,7 +64,7 @@ Group parse_group(const Field& table, uint32_t node_count) {
   table.check_member_keys({"name", "blob_count", "blob_count_per_node", "size_bytes", "zipf_exponent",
                            "write_zipf_exponent", "reader_nodes", "reads_per_second_per_node", "writes_per_second",
                            "writes_per_second_per_node", "write_mode", "burst_period_ms", "read_mode", "view_hold_ms",
-                           "preload_cache"});
+                           "read_consistency", "preload_cache"});
   Group group;
   group.name = table.get_member("name").get_name();
 

@@ -25,6 +25,7 @@ struct Group {
   bool creates_keys = false;
   Nanoseconds burst_period = 0;
   bool copies_values = false;
+  bool is_linearizable = false;
   Nanoseconds view_hold_time = 0;
   bool preload_cache = false;
 };
