@@ -22,7 +22,9 @@ void FailureDetector::set_lease_requesters(const NodeSet& nodes) {
   responsive_nodes_ = (nodes & map_.get_roster()) - refused_nodes_;
   responsive_nodes_.insert(config_.id);
 
-  const NodeSet silent_nodes = is_half_responsive() ? map_.get_roster() - responsive_nodes_ : NodeSet();
+  const bool has_silent_nodes = !responsive_nodes_.contains_all(map_.get_roster());
+  const NodeSet silent_nodes =
+      has_silent_nodes && is_half_responsive() ? map_.get_roster() - responsive_nodes_ : NodeSet();
   silent_in_period_ &= silent_nodes;
   long_silent_nodes_ &= silent_nodes;
   if (now_ - period_start_ >= config_.cluster.cache_lease * kLeasesPerSilencePeriod) {

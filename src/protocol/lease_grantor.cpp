@@ -11,6 +11,9 @@ constexpr int kGossipLeaseCount = 4;
 }  // namespace
 
 void LeaseGrantor::record_requests(const NodeSet& requesters) {
+  // Without failures this leaves one batch, so none expires and run_timers does not recompute the union.
+  while (!request_batches_.empty() && requesters.contains_all(request_batches_.back().requesters))
+    request_batches_.pop_back();
   request_batches_.push_back({context_.now + add_drift(context_.config.cluster.cache_lease), requesters});
   requesters_ |= requesters;
   context_.detector.set_lease_requesters(requesters_);

@@ -10,7 +10,7 @@ constexpr size_t kRootCount = 3;
 constexpr int kCyclesPerLease = 6;
 
 void merge_summary(LeaseSummary& target, const LeaseSummary& source) {
-  if ((source.reporters - target.reporters).empty()) return;
+  if (target.reporters.contains_all(source.reporters)) return;
   target.reporters |= source.reporters;
   target.min_revision = std::max(target.min_revision, source.min_revision);
   target.withheld.insert(target.withheld.end(), source.withheld.begin(), source.withheld.end());
@@ -45,7 +45,7 @@ void LeaseTree::handle_announcement(NodeId sender, LeaseAnnouncement announcemen
   apply_summaries(tree, announcement);
 
   const NodeSet children = std::exchange(announcement.children, {});
-  const NodeSet recent_reporters = get_reporters(announcement.summaries);
+  const NodeSet recent_reporters = children.empty() ? NodeSet() : get_reporters(announcement.summaries);
   tree.cycles[announcement.cycle].report_time = context_.now;
   tree.aggregation = Aggregation{make_report_(announcement.cycle), children & recent_reporters,
                                  context_.now + get_cycle_interval() / 3};
@@ -65,10 +65,9 @@ void LeaseTree::apply_summaries(Tree& tree, const LeaseAnnouncement& announcemen
     if (cycle.report_time && summary.reporters.contains(context_.config.id)) {
       tree.cycles[announcement.cycle].confirmed_request = Request{summary.cycle, *cycle.report_time};
     }
-    const NodeSet new_reporters = summary.reporters - cycle.known_reporters;
-    if (new_reporters.empty()) continue;
-    cycle.known_reporters |= new_reporters;
-    new_requesters |= new_reporters;
+    if (cycle.known_reporters.contains_all(summary.reporters)) continue;
+    new_requesters = (summary.reporters - cycle.known_reporters) | new_requesters;
+    cycle.known_reporters |= summary.reporters;
     apply_grants(tree, summary);
   }
   grantor_.record_requests(new_requesters);

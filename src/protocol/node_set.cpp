@@ -8,6 +8,8 @@ namespace coblob::protocol {
 namespace {
 
 constexpr uint32_t kWordBits = 64;
+// Limits the allocation for a word count that the decoder has not verified.
+constexpr uint32_t kMaxReservedWordCount = 64;
 
 uint64_t get_mask(NodeId node) { return uint64_t{1} << (node % kWordBits); }
 
@@ -24,6 +26,14 @@ size_t NodeSet::size() const {
 }
 
 bool NodeSet::contains(NodeId node) const { return (get_bits(node / kWordBits) & get_mask(node)) != 0; }
+
+bool NodeSet::contains_all(const NodeSet& other) const {
+  const Word* word = words_.begin();
+  return std::ranges::all_of(other.words_, [&](const Word& other_word) {
+    while (word != words_.end() && word->index < other_word.index) ++word;
+    return word != words_.end() && word->index == other_word.index && (other_word.bits & ~word->bits) == 0;
+  });
+}
 
 std::vector<NodeId> NodeSet::to_vector() const {
   std::vector<NodeId> nodes;
@@ -45,6 +55,7 @@ void NodeSet::erase(NodeId node) {
 }
 
 NodeSet& NodeSet::operator|=(const NodeSet& other) {
+  if (empty()) return *this = other;
   size_t position = 0;
   for (const Word& word : other.words_) {
     while (position < words_.size() && words_[position].index < word.index) ++position;
@@ -69,7 +80,9 @@ void NodeSet::encode(Encoder& encoder) const {
 }
 
 void NodeSet::decode(Decoder& decoder) {
-  for (auto count = decoder.read<uint32_t>(); count > 0 && !decoder.has_failed(); --count) {
+  auto count = decoder.read<uint32_t>();
+  words_.reserve(std::min(count, kMaxReservedWordCount));
+  for (; count > 0 && !decoder.has_failed(); --count) {
     const auto word = decoder.read<Word>();
     decoder.require(word.bits != 0 && word.index <= std::numeric_limits<NodeId>::max() / kWordBits &&
                     (words_.empty() || words_.back().index < word.index));

@@ -22,6 +22,7 @@ class NodeSet {
   bool empty() const { return words_.empty(); }
   size_t size() const;
   bool contains(NodeId node) const;
+  bool contains_all(const NodeSet& other) const;
   // Returns the members in ascending order.
   std::vector<NodeId> to_vector() const;
 

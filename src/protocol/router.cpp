@@ -101,7 +101,7 @@ void Router::run_timers() {
     }
   }
 
-  for (const NodeId peer : (known_peers_ & context_.map.get_ended_nodes()).to_vector()) {
+  for (const NodeId peer : (context_.map.get_ended_nodes() & known_peers_).to_vector()) {
     known_peers_.erase(peer);
     context_.environment.remove_peer(peer);
   }
