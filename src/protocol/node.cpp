@@ -74,7 +74,8 @@ class Node::Components {
     } while (router.has_local_messages());
 
     if (!is_tick_due) return next_tick_time_;
-    next_tick_time_ = context.now + tick_interval;
+    update_activity_time();
+    next_tick_time_ = context.now + (is_idle() ? 2 : 1) * tick_interval;
     if (context.has_joined) {
       next_tick_time_ = std::min({next_tick_time_, heartbeats.get_next_send_time(), lease_tree.get_next_cycle_time()});
     }
@@ -108,6 +109,16 @@ class Node::Components {
   std::optional<Time> stop_time;
 
  private:
+  void update_activity_time() {
+    const uint64_t message_count = context.counters.messages_sent - context.counters.lease_messages_sent;
+    if (std::exchange(non_lease_message_count_, message_count) != message_count) last_activity_time_ = context.now;
+  }
+
+  // Pending work repeats a message within the longest retry timeout, and a late heartbeat causes a link probe.
+  bool is_idle() const {
+    return context.has_joined && !drain && context.now - last_activity_time_ > 2 * context.get_retry_timeout(3);
+  }
+
   void run_operation_timers() {
     sharer.run_timers();
     write_gateway.run_timers();
@@ -153,7 +164,10 @@ class Node::Components {
   void handle_message(NodeId sender, LeaseAnnouncement& message) {
     lease_tree.handle_announcement(sender, std::move(message));
   }
-  void handle_message(NodeId /*sender*/, LeaseReport& message) { lease_tree.handle_report(message); }
+  void handle_message(NodeId /*sender*/, LeaseReport& message) {
+    last_activity_time_ = context.now;  // Aggregation deadlines need the short tick interval.
+    lease_tree.handle_report(message);
+  }
   void handle_message(NodeId sender, Revocation& message) { sharer.handle_revocation(sender, message); }
   void handle_message(NodeId sender, RevocationAnswer& message) { grantor.handle_answer(sender, message); }
   void handle_message(NodeId sender, Heartbeat& message) { heartbeats.handle_heartbeat(sender, message); }
@@ -228,6 +242,8 @@ class Node::Components {
 
   Time next_tick_time_;
   Time next_retry_time_ = kDistantPast;
+  Time last_activity_time_ = context.now;
+  uint64_t non_lease_message_count_ = 0;
 };
 
 Node::Node(NodeConfig config, Environment& environment, CacheStore& cache, ValueAllocator& allocator,
