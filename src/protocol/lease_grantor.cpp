@@ -43,6 +43,14 @@ NodeSet LeaseGrantor::get_lease_holders() const {
   return holders;
 }
 
+NodeSet LeaseGrantor::get_recent_requesters() const {
+  NodeSet requesters;
+  for (const RequestBatch& batch : request_batches_) {
+    if (batch.expiry - context_.now > context_.config.cluster.cache_lease * 3 / 4) requesters |= batch.requesters;
+  }
+  return requesters;
+}
+
 void LeaseGrantor::record_ended_term(ShardId shard, Epoch term, Revision revision) {
   ended_terms_.push_back({{shard, term}, revision});
 }

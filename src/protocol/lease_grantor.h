@@ -20,6 +20,8 @@ class LeaseGrantor {
   // Returns this node's report for cycle. It grants no lease to late_sharers, and none on the withheld shards.
   LeaseSummary grant_leases(uint64_t cycle, const NodeSet& late_sharers, std::vector<ShardTerm> withheld);
   NodeSet get_lease_holders() const;
+  // A silent node leaves this set well before its lease expires.
+  NodeSet get_recent_requesters() const;
 
   // Records that this node no longer owns shard in term, according to the record at revision.
   void record_ended_term(ShardId shard, Epoch term, Revision revision);

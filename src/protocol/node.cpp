@@ -97,7 +97,7 @@ class Node::Components {
                        [this](uint64_t cycle) { return table.grant_cache_leases(cycle); }};
   Heartbeats heartbeats{context, router, table};
   StagedValues staged_values{context, router, resolver};
-  WriteAdmission admission{context, router, table, staged_values};
+  WriteAdmission admission{context, router, table, staged_values, grantor};
   LogRecovery recovery{context, router, table};
   Backfill backfill{context, router, table, resolver};
   Reconfigurator reconfigurator{context, router, table, heartbeats, metadata};

@@ -50,10 +50,13 @@ void WriteAdmission::start_stage(ShardOwner& owner, WriteRequest request, uint64
   if (!context_.config.refill) return;
 
   // The members form a chain from the origin, and the sharers a binary tree below the last member.
-  stage.awaited_sharers = (owner.get_directory().get_sharers(stage.request.key) - stage.awaited_members) &
+  const NodeSet sharers = (owner.get_directory().get_sharers(stage.request.key) - stage.awaited_members) &
                           context_.detector.get_responsive_nodes();
+  stage.awaited_sharers = sharers & grantor_.get_recent_requesters();
   std::vector<NodeId> tree = stage.awaited_sharers.to_vector();
   tree.insert(tree.begin(), stage.members.back());
+  // A sharer that may have failed becomes a leaf, so that no other sharer's pull stalls on it.
+  std::ranges::copy((sharers - stage.awaited_sharers).to_vector(), std::back_inserter(tree));
   for (size_t index = 1; index < tree.size(); ++index) {
     router_.send_message(tree[index], PreloadRequest{stage.request.key, stage.request.payload, tree[(index - 1) / 2]});
   }

@@ -9,8 +9,9 @@ namespace coblob::protocol {
 // A large value is first copied to the replicas and the sharers, so that its transfer does not block the log.
 class WriteAdmission {
  public:
-  WriteAdmission(Context& context, Router& router, ShardTable& table, StagedValues& staged_values)
-      : context_(context), router_(router), table_(table), staged_values_(staged_values) {}
+  WriteAdmission(Context& context, Router& router, ShardTable& table, StagedValues& staged_values,
+                 const LeaseGrantor& grantor)
+      : context_(context), router_(router), table_(table), staged_values_(staged_values), grantor_(grantor) {}
 
   void handle_request(WriteRequest request);
   void handle_stage_reply(NodeId sender, const StageReply& reply);
@@ -39,6 +40,7 @@ class WriteAdmission {
   Router& router_;
   ShardTable& table_;
   StagedValues& staged_values_;
+  const LeaseGrantor& grantor_;
   std::unordered_map<NodeId, uint64_t> last_attempts_;
   std::map<ValueId, Stage> stages_;
 };
