@@ -45,7 +45,7 @@ struct NodeConfig {
   uint64_t refill_bytes_per_second = 512 << 20;  // Per receiving node.
   uint32_t relay_depth = 1;                      // Relay levels of a wide invalidation: 0 is direct, 1 is a grid.
   uint32_t relay_min_sharers = 32;               // Rounds with fewer targets are sent directly.
-  uint32_t relays_per_group = 32;                // Owners spread their rounds over this many relays of each grid row.
+  uint32_t relays_per_group = 4;                 // Owners spread their rounds over this many relays of each grid row.
   uint32_t relay_chain_length = 4;  // The last relay reaches its targets through chains of this many nodes.
 };
 
