@@ -170,9 +170,7 @@ bool Reconfigurator::move_voluntarily(ShardId id) {
 
   const std::vector<NodeId> successors = (candidates & NodeSet(nodes)).to_vector();
   if (leaving_nodes.contains(context_.config.id) && !successors.empty()) {
-    // Unless every possible reader can confirm the handover, the successor has to wait for their leases again.
-    const std::optional<NodeSet> readers = table_.find_owner(id)->get_directory().get_possible_readers();
-    if (!is_draining_ && !(readers && (*readers - context_.detector.get_responsive_nodes()).empty())) return false;
+    if (!is_draining_ && !table_.can_release_term(id)) return false;
     const NodeId successor = std::ranges::min(successors, {}, [&](NodeId node) {
       return std::pair(context_.map.get_load(node).owned_shard_count, hash_node(node, id));
     });

@@ -191,6 +191,13 @@ LeaseSummary ShardTable::grant_cache_leases(uint64_t cycle) {
   return services_.grantor.grant_leases(cycle, late_sharers, std::move(withheld));
 }
 
+bool ShardTable::can_release_term(ShardId id) {
+  ShardOwner* owner = find_owner(id);
+  if (owner == nullptr) return false;
+  const std::optional<NodeSet> readers = owner->get_directory().get_possible_readers();
+  return readers && services_.grantor.get_recent_requesters().contains_all(*readers);
+}
+
 void ShardTable::send_batches() {
   if (!std::exchange(may_have_batches_, false)) return;
   for (auto& [id, shard] : shards_) {

@@ -59,6 +59,8 @@ class ShardTable {
 
   // Returns this node's report for a lease cycle.
   LeaseSummary grant_cache_leases(uint64_t cycle);
+  // True if every possible reader can confirm a handover. Otherwise the successor would wait for their leases.
+  bool can_release_term(ShardId id);
   void send_batches();
   void run_timers();
 
