@@ -8,10 +8,9 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import tomllib
 from dataclasses import dataclass
 from pathlib import Path
-
-import tomllib
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 
