@@ -80,7 +80,7 @@ typedef struct {
 } coblob_read_options;
 
 typedef struct {
-  uint64_t if_version; /* 0 means no condition; no value has version 0. */
+  const uint64_t* if_version; /* NULL means no condition. Read during the call only. */
   bool if_absent;
   uint64_t ttl_ns;
   uint64_t timeout_ns;

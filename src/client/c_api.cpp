@@ -98,7 +98,7 @@ coblob::ReadOptions convert_options(const coblob_read_options* options) {
 
 coblob::WriteOptions convert_options(const coblob_write_options* options) {
   if (options == nullptr) return {};
-  return {options->if_version == 0 ? std::nullopt : std::optional(options->if_version), options->if_absent,
+  return {options->if_version == nullptr ? std::nullopt : std::optional(*options->if_version), options->if_absent,
           convert_duration(options->ttl_ns), convert_timeout(options->timeout_ns)};
 }
 

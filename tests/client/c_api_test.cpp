@@ -74,6 +74,11 @@ TEST_F(CApiTest, WritesAndLists) {
   EXPECT_TRUE(take_text(view_) == std::string(kMebibyte, 'x'));
   const coblob_write_options if_absent{.if_absent = true};
   EXPECT_EQ(coblob_put(c_client_, "p/a", 3, nullptr, 0, &if_absent, nullptr), COBLOB_VERSION_MISMATCH);
+  uint64_t expected_version = 0;
+  const coblob_write_options if_version{.if_version = &expected_version};
+  EXPECT_EQ(coblob_put(c_client_, "q", 1, nullptr, 0, &if_version, nullptr), COBLOB_VERSION_MISMATCH);
+  EXPECT_EQ(coblob_put(c_client_, "q", 1, nullptr, 0, nullptr, &expected_version), COBLOB_OK);
+  EXPECT_EQ(coblob_delete(c_client_, "q", 1, &if_version), COBLOB_OK);
 
   std::vector<coblob_status> statuses;
   const auto record_status = [](void* context, coblob_status status, uint64_t /*version*/) {
