@@ -70,6 +70,9 @@ pull's bytes stay shared for four stall timeouts, and the next pull, from any so
 waits sends empty chunks, so its children wait for up to four stall timeouts, yet notice a paused relay after one. The
 figures above precede this change.
 
+The children's wait was then cut to two stall timeouts, because two nodes can pull a value from each other and only this
+timeout ends that ([simulator.md](simulator.md#second-reading)). Its cost under round-trip spikes was not measured.
+
 ## TLS
 
 OpenSSL reads and writes through a custom BIO, so one system call carries many records and `SIGPIPE` cannot occur.

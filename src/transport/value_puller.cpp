@@ -9,8 +9,10 @@ namespace {
 
 constexpr size_t kMaxTransfersPerSource = 32;
 constexpr size_t kTlsReadBufferSize = size_t{96} << 10;
-// In stall timeouts: how long a partial value waits for the next pull, and a pull for a live source without bytes.
+// In stall timeouts: how long a partial value waits for the next pull.
 constexpr int kResumeTimeoutFactor = 4;
+// In stall timeouts: how long a pull waits for a live source without bytes. This also ends a cycle of pulls.
+constexpr int kProgressTimeoutFactor = 2;
 
 struct Transfer {
   StreamPointer stream;
@@ -32,7 +34,7 @@ asio::awaitable<Transfer> receive_value(StreamPointer stream, Duration timeout, 
     const std::string header = co_await async_stream.read_exactly(sizeof(ChunkSize));
     const size_t end_offset = offset + decode_object<ChunkSize>(as_byte_span(header)).value();
     if (end_offset > destination.size()) throw ConnectionError(FailureCause::kRejected, "a chunk exceeds the value");
-    if (end_offset == offset && read_clock() - progress_time > timeout * kResumeTimeoutFactor)
+    if (end_offset == offset && read_clock() - progress_time > timeout * kProgressTimeoutFactor)
       throw_socket_error(ETIMEDOUT);
     while (offset < end_offset) {
       offset += co_await async_stream.read_some(destination.subspan(offset, end_offset - offset));
