@@ -143,6 +143,7 @@ void Cluster::observe_metadata(const MetadataItem& item) {
       assignment.ownership_start = context.get_time();
       if (assignment.get_epoch() != 0) ++context.coverage.owner_changes;
     }
+    if (record.membership_epoch == record.epoch) assignment.membership_start = context.get_time();
     assignment.update = {shard, revision, record};
     assignment.members = record.get_nodes();
   }

@@ -18,6 +18,7 @@ struct ShardAssignment {
   protocol::ShardUpdate update;
   std::vector<NodeId> members;  // The owner is first. Empty until the cluster is created.
   TrueTime ownership_start{};
+  TrueTime membership_start{};
 
   Epoch get_epoch() const { return update.record.epoch; }
 };

@@ -15,6 +15,8 @@ constexpr Duration kMaxCallbackDelay = 200ms;
 constexpr Duration kPullPollInterval = 10ms;
 constexpr Duration kPullStartTimeout = 200ms;
 constexpr Duration kPullStallTimeout = 500ms;
+// Applies while a responsive source is itself pulling the value.
+constexpr Duration kPullProgressTimeout = 1s;
 
 }  // namespace
 
@@ -161,8 +163,9 @@ void Daemon::continue_pull(Pull pull) {
   const bool has_failed = !is_peer_known(pull.source) || (is_reachable && cluster_.is_refusing(source)) ||
                           context_.random.draw_bool(context_.rates.pull_failure_probability);
   const Value original = is_responsive && !has_failed ? source.find_shared_value(pull.id) : nullptr;
-  const bool is_missing = is_responsive && !source.active_pulls_.contains(pull.id);
-  const TrueTime deadline = pull.start_time + (is_missing ? kPullStartTimeout : kPullStallTimeout);
+  const bool is_missing = !source.active_pulls_.contains(pull.id);
+  const Duration responsive_timeout = is_missing ? kPullStartTimeout : kPullProgressTimeout;
+  const TrueTime deadline = pull.start_time + (is_responsive ? responsive_timeout : kPullStallTimeout);
   if (!original && !has_failed && context_.get_time() < deadline) {
     context_.scheduler.schedule_action(kPullPollInterval,
                                        [this, pull = std::move(pull)]() mutable { continue_pull(std::move(pull)); });

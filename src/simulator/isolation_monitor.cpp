@@ -1,5 +1,7 @@
 #include "simulator/isolation_monitor.h"
 
+#include <algorithm>
+
 namespace coblob::simulator {
 namespace {
 
@@ -26,28 +28,54 @@ std::vector<bool> find_connected_hosts(Cluster& cluster, HostIndex origin, TrueT
   return is_connected;
 }
 
+// Returns the hosts, origin included, that can have exchanged data with origin in both directions since start.
+std::vector<HostIndex> find_reachable_hosts(Cluster& cluster, Daemon& origin, TrueTime start) {
+  if (origin.get_loop().is_frozen_since(start)) return {};
+  const std::vector<bool> can_send = find_connected_hosts(cluster, origin.get_host(), start, true);
+  const std::vector<bool> can_receive = find_connected_hosts(cluster, origin.get_host(), start, false);
+  std::vector<HostIndex> hosts;
+  for (HostIndex host = 0; host < can_send.size(); ++host) {
+    if (can_send[host] && can_receive[host]) hosts.push_back(host);
+  }
+  return hosts;
+}
+
+Duration add_clock_drift(Duration lease) { return lease + lease / protocol::kClockDriftDivisor; }
+
+// Returns the hosts to which owner can have granted a cache lease since start.
+std::vector<HostIndex> find_possible_lease_holders(Cluster& cluster, ShardId shard, NodeId owner, TrueTime start) {
+  Daemon& daemon = cluster.get_daemon(owner);
+  const TrueTime ownership_lease_start = start - add_clock_drift(cluster.context.config.node.cluster.ownership_lease);
+  const ShardAssignment& assignment = cluster.get_assignment(shard);
+  // The takeover delay of a joiner counts as its first grant.
+  const bool has_new_members =
+      owner == assignment.members.front() && assignment.membership_start > ownership_lease_start;
+  const bool can_hold_ownership_lease =
+      has_new_members || find_reachable_hosts(cluster, daemon, ownership_lease_start).size() > 1;
+  return can_hold_ownership_lease ? find_reachable_hosts(cluster, daemon, start) : std::vector<HostIndex>();
+}
+
 void check_shard(Cluster& cluster, ShardId shard) {
   Context& context = cluster.context;
   const protocol::ClusterSettings& settings = context.config.node.cluster;
   const ShardAssignment& assignment = cluster.get_assignment(shard);
-  const TrueTime start =
-      context.get_time() - settings.cache_lease - settings.cache_lease / protocol::kClockDriftDivisor;
+  const TrueTime start = context.get_time() - add_clock_drift(settings.cache_lease);
   // The previous owner may grant leases until its ownership lease ends.
   if (assignment.members.empty() || assignment.ownership_start + 2 * settings.ownership_lease > start) return;
 
-  Daemon& owner = cluster.get_daemon(assignment.members.front());
-  const bool is_owner_frozen = owner.get_loop().is_frozen_since(start);
-  const std::vector<bool> can_send = find_connected_hosts(cluster, owner.get_host(), start, true);
-  const std::vector<bool> can_receive = find_connected_hosts(cluster, owner.get_host(), start, false);
+  const std::vector<HostIndex> holders = find_possible_lease_holders(cluster, shard, assignment.members.front(), start);
   for (Daemon* daemon : cluster.get_running_daemons()) {
-    if (!is_owner_frozen && can_send[daemon->get_host()] && can_receive[daemon->get_host()]) continue;
+    if (std::ranges::binary_search(holders, daemon->get_host())) continue;
     // After a swap with an unknown outcome, the previous owner continues until one of its members reads the record.
     const std::vector<protocol::ShardStatus> known_shards = daemon->get_status().shards;
-    if (known_shards.empty() || known_shards[shard].members.front() != owner.get_id()) continue;
+    const NodeId owner = (known_shards.empty() ? assignment.members : known_shards[shard].members).front();
+    const std::vector<HostIndex> known_holders = find_possible_lease_holders(cluster, shard, owner, start);
+    if (std::ranges::binary_search(known_holders, daemon->get_host())) continue;
     for (KeyIndex key = 0; key < context.get_key_count(); ++key) {
       if (context.get_shard(key) != shard || daemon->get_cache().find_readable_entry(key) == nullptr) continue;
-      context.report_violation("lease_without_owner", "n{} serves key={:?} without a path to owner n{} since {:.6f} s",
-                               daemon->get_id(), context.config.keys[key], owner.get_id(), to_seconds(start));
+      context.report_violation("lease_without_owner",
+                               "n{} serves key={:?}, but owner n{} cannot have granted it a lease since {:.6f} s",
+                               daemon->get_id(), context.config.keys[key], owner, to_seconds(start));
     }
   }
 }

@@ -9,6 +9,17 @@ constexpr Duration kRecoveryTimeout = 60s;
 constexpr Duration kMaxMemoryReleaseDelay = 2s;
 constexpr Duration kMaxExpiryDelay = 3s;
 
+// The members of a read-only membership need no other node to serve reads, so only an operator can declare them dead.
+bool has_dead_read_only_membership(Cluster& cluster, ShardId shard) {
+  const auto is_dead_and_read_only = [&](const std::vector<NodeId>& nodes) {
+    return nodes.size() < protocol::kReplicaCount &&
+           std::ranges::none_of(nodes, [&](NodeId node) { return cluster.get_daemon(node).is_running(); });
+  };
+  const protocol::ShardRecord& record = cluster.get_assignment(shard).update.record;
+  return is_dead_and_read_only(record.get_nodes()) ||
+         std::ranges::any_of(record.history, is_dead_and_read_only, &protocol::Membership::nodes);
+}
+
 }  // namespace
 
 RecoveryChecks::RecoveryChecks(Cluster& cluster) : cluster_(cluster), context_(cluster.context) {
@@ -42,6 +53,10 @@ void RecoveryChecks::accept_data_loss(bool may_lose_data) {
   Daemon& daemon = draw_daemon();
   const protocol::NodeStatus status = daemon.get_status();
   if (status.lost_shard_count == 0) return;
+  for (ShardId shard = 0; shard < status.shards.size(); ++shard) {
+    if (may_lose_data || !status.shards[shard].is_lost || has_dead_read_only_membership(cluster_, shard)) continue;
+    return context_.report_violation("data_lost", "shard={} needs an operator after at most two crashes", shard);
+  }
   for (KeyIndex key = 0; key < context_.get_key_count(); ++key) {
     if (!status.shards[context_.get_shard(key)].is_lost) continue;
     const Status read_status = read_key(daemon, {.key = key}).status;
@@ -62,7 +77,7 @@ void RecoveryChecks::check_service() {
   const KeyIndex key_count = context_.get_key_count();
   for (KeyIndex key = 0; key < key_count; ++key) check_expiry(key);
   check_caching();
-  delete_all_keys();
+  for (KeyIndex key = 0; key < key_count; ++key) write_key({.key = key, .value_size = std::nullopt});
   for (KeyIndex key = 0; key < key_count; ++key) {
     write_key({.key = key});
     write_key({.key = key, .value_size = std::nullopt});
@@ -70,8 +85,13 @@ void RecoveryChecks::check_service() {
   check_memory_release();
 }
 
-void RecoveryChecks::delete_all_keys() {
-  for (KeyIndex key = 0; key < context_.get_key_count(); ++key) write_key({.key = key, .value_size = std::nullopt});
+// Deleting an absent key again could free a blob that a replica has leaked.
+void RecoveryChecks::delete_present_keys() {
+  for (KeyIndex key = 0; key < context_.get_key_count(); ++key) {
+    if (read_key(draw_daemon(), {.key = key, .is_linearizable = true}).value) {
+      write_key({.key = key, .value_size = std::nullopt});
+    }
+  }
 }
 
 Daemon& RecoveryChecks::draw_daemon() { return *context_.random.draw_element(cluster_.get_running_daemons()); }
@@ -138,7 +158,7 @@ void RecoveryChecks::check_memory_release() {
     };
     if (context_.poll_until(is_empty, kRecoveryTimeout)) continue;
     // A write with an unknown outcome may have taken effect after the deletes.
-    delete_all_keys();
+    delete_present_keys();
     if (context_.poll_until(is_empty, kMaxMemoryReleaseDelay)) continue;
     context_.report_violation(
         "memory_leak",

@@ -24,7 +24,7 @@ class RecoveryChecks {
   Daemon& draw_daemon();
   ReadOutcome read_key(const Daemon& daemon, const ClientRead& request);
   void write_key(const ClientWrite& request);
-  void delete_all_keys();
+  void delete_present_keys();
   void require_answer(std::string_view operation, KeyIndex key, Status status);
   void check_expiry(KeyIndex key);
   void check_caching();
