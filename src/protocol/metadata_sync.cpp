@@ -16,6 +16,7 @@ constexpr std::string_view kShardKeyPrefix = "shards/";
 constexpr Revision kUnmatchableRevision = 1;
 
 constexpr Duration kEtcdRetryDelay = 100ms;
+constexpr Duration kReadDelayPerNode = 1ms;
 constexpr size_t kAnnouncementTargetCount = 3;
 
 template <typename Record>
@@ -59,6 +60,10 @@ std::optional<Record> MetadataSync::decode_record(const MetadataItem& item) {
 }
 
 void MetadataSync::run_timers() {
+  if (context_.now >= delayed_read_time_) {
+    delayed_read_time_ = kDistantFuture;
+    if (context_.map.get_revision() < required_revision_) next_read_time_ = kDistantPast;
+  }
   if (!is_swap_in_flight_ && context_.now >= next_swap_time_) {
     const size_t required_node_count = std::max<size_t>(context_.config.expected_node_count, kReplicaCount);
     if (saved_cluster_id_ != 0 && !is_saved_cluster_verified_) {
@@ -106,7 +111,7 @@ void MetadataSync::swap_shard_record(ShardId shard, const ShardRecord& record,
     context_.now = now;
     if (item && item->revision != 0) {
       apply_shard_item(*item);
-      request_read(item->revision);
+      request_delayed_read(item->revision);
     }
     on_completion(item && item->value == value);
   });
@@ -188,6 +193,14 @@ void MetadataSync::request_read(Revision revision) {
   next_read_time_ = kDistantPast;
 }
 
+// A read scans all records, and a failover has many writers. One of them reads first, and the others get its result by
+// gossip before their own delays end.
+void MetadataSync::request_delayed_read(Revision revision) {
+  required_revision_ = std::max(required_revision_, revision);
+  const Duration max_delay = kReadDelayPerNode * (1 + std::ssize(context_.map.get_sorted_roster()));
+  delayed_read_time_ = std::min(delayed_read_time_, context_.now + Duration(context_.random() % max_delay.count()));
+}
+
 void MetadataSync::read_changes() {
   is_read_in_flight_ = true;
   next_read_time_ = kDistantFuture;
@@ -203,7 +216,9 @@ void MetadataSync::read_changes() {
         }
         if (context_.has_joined && context_.map.get_revision() > previous_revision) announce_revision();
         const bool is_behind = context_.map.get_revision() < required_revision_;
-        next_read_time_ = std::min(next_read_time_, now + (is_behind ? kEtcdRetryDelay : get_poll_interval()));
+        if (is_behind && context_.has_joined) request_delayed_read(required_revision_);
+        next_read_time_ = std::min(next_read_time_,
+                                   now + (is_behind && !context_.has_joined ? kEtcdRetryDelay : get_poll_interval()));
       });
 }
 

@@ -42,6 +42,7 @@ class MetadataSync {
   void create_cluster();
   void read_changes();
   void request_read(Revision revision);
+  void request_delayed_read(Revision revision);
   void apply_changes(MetadataChanges changes);
   void apply_cluster_item(const MetadataItem& item);
   void apply_shard_item(const MetadataItem& item);
@@ -66,6 +67,7 @@ class MetadataSync {
   bool is_read_in_flight_ = false;
   Time next_swap_time_ = kDistantPast;
   Time next_read_time_ = kDistantFuture;
+  Time delayed_read_time_ = kDistantFuture;
   Time next_confirmation_time_ = kDistantPast;
   Time next_request_time_ = kDistantPast;
 };
