@@ -102,6 +102,18 @@ def check_monotonic_reads(history, key):
             yield "client_regression", *evidence
 
 
+def check_node_order(history, key):
+    """The clients of one daemon share an order. During a restart, they can be attached to different daemons."""
+    if history.faults is None:
+        return
+    for items in group_by(key.observations, lambda item: item.call.client[0]).values():
+        for item, newest in find_regressions(history, key, items, Timeline(items), 0):
+            kinds = [fault.kind for fault in history.find_faults_during(item.call) if item.call.node in fault.nodes]
+            is_restarting = any(kind.startswith(("kill", "terminate")) for kind in kinds)
+            if item.call.client != newest.call.client and not is_restarting:
+                yield "node_regression", item, newest
+
+
 def check_conditions(history, key):
     """A conditional write takes effect if and only if its condition holds, and a delete needs a value."""
     absences = group_by((item for item in key.observations if not item.state.is_present), lambda item: item.rank)
@@ -226,6 +238,7 @@ KEY_CHECKS = [
     check_versions,
     check_freshness,
     check_monotonic_reads,
+    check_node_order,
     check_conditions,
     check_absences,
     check_expiry,

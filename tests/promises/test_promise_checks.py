@@ -130,6 +130,12 @@ FAULTS = [
     for kind, start in [("unreachable", 10), ("terminate_one", 20), ("terminate_all", 30)]
 ]
 FAULT_CASES = [
+    (
+        "node_regression",
+        [FIRST_PUT, SLOW_PUT, make_read(3, NEW, node=1)._replace(client=(1, 1))],
+        make_read(4, OLD, node=2),
+        make_read(4, OLD, node=1),
+    ),
     ("served_while_isolated", [FIRST_PUT], make_read(10.4, OLD, node=1), make_read(11, OLD, node=1)),
     ("healthy_node_failed", [], make_put(11, 0, UNKNOWN, node=1), make_put(11, 0, UNKNOWN, node=2)),
     ("drain_failed_call", [], make_put(31, 0, UNKNOWN, node=1), make_put(21, 0, UNKNOWN, node=1)),
