@@ -33,7 +33,7 @@ endif()
 
 add_subdirectory(src/protocol)
 
-# The remaining targets spend most of their compile time in library headers. See journal/build_time.md.
+# The remaining targets spend most of their compile time in library headers. See journal/build-time.md.
 set(CMAKE_UNITY_BUILD ON)
 find_package(PkgConfig REQUIRED)
 foreach(directory src/transport src/etcd src/worker_server src/daemon tools/cluster tools/bench tools/cli)

@@ -38,7 +38,7 @@ nb::object get_with_options(const BoundClient& self, nb::handle key_object, bool
 
 PyObject* get_with_options_method = nullptr;
 
-// Client.get. The form get(key) bypasses nanobind's argument dispatch (journal/python_bindings.md).
+// Client.get. The form get(key) bypasses nanobind's argument dispatch (journal/python-bindings.md).
 PyObject* dispatch_get(PyObject* self, PyObject* const* arguments, Py_ssize_t argument_count, PyObject* keyword_names) {
   if (argument_count != 1 || keyword_names != nullptr || !nb::inst_ready(self)) {
     const nb::object method = nb::steal(PyMethod_New(get_with_options_method, self));

@@ -5,7 +5,7 @@
 namespace coblob::python {
 namespace {
 
-// A plain CPython type, because nanobind enters each instance in a hash table (journal/python_bindings.md).
+// A plain CPython type, because nanobind enters each instance in a hash table (journal/python-bindings.md).
 struct ViewObject {
   PyObject header;
   View view;

@@ -6,7 +6,7 @@ namespace coblob::daemon {
 
 // kFifo also preempts workers in other cgroups, where a nice value has no effect. It is not the default because
 // daemons that outnumber the cores can then starve etcd; use it with one daemon per machine.
-// See journal/control_thread.md.
+// See journal/control-thread.md.
 enum class SchedulingPolicy : uint8_t { kInherit, kNice, kFifo };
 
 struct SchedulingConfig {

@@ -20,7 +20,7 @@ class ProcessBatch {
  public:
   ProcessBatch();
 
-  // The process has its own session, inherits no descriptor, and appends its output to log_path.
+  // The process has its own process group, inherits no descriptor, and appends its output to log_path.
   ProcessId add_process(const CommandLine& command, const std::filesystem::path& log_path);
   void release();
 
