@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/socket.h>
 
@@ -80,6 +81,7 @@ void Stream::start_tls(SSL_CTX& context, Role role) {
 
 bool Stream::advance_tls_handshake() {
   is_socket_drained_ = false;
+  ERR_clear_error();
   if (finish_tls_call(SSL_do_handshake(tls_))) return true;
   check_receive_error();
   return false;
@@ -103,6 +105,7 @@ size_t Stream::write_some(ByteSpan bytes) {
   pending_ciphertext_.shrink_to_fit();
   if (bytes.empty()) return 0;
 
+  ERR_clear_error();
   bytes_since_key_update_ += bytes.size();
   if (bytes_since_key_update_ >= kKeyUpdateBytes) {
     finish_tls_call(SSL_key_update(tls_, SSL_KEY_UPDATE_NOT_REQUESTED));
@@ -144,6 +147,7 @@ size_t Stream::send_bytes(ByteSpan bytes) {
 
 size_t Stream::decrypt_input(std::span<std::byte> buffer) {
   is_socket_drained_ = false;
+  ERR_clear_error();
   size_t total_size = 0;
   size_t size = 0;
   while (total_size < buffer.size() &&
@@ -154,6 +158,7 @@ size_t Stream::decrypt_input(std::span<std::byte> buffer) {
 }
 
 // Sends the output of an OpenSSL call, given its result. Returns false if the call needs more input.
+// SSL_get_error requires that the error queue of this thread was empty before that call.
 bool Stream::finish_tls_call(int result) {
   const absl::Cleanup clear_output = [] { new_ciphertext.clear(); };
   if (result == 1 || SSL_get_error(tls_, result) == SSL_ERROR_WANT_READ) {
