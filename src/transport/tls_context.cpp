@@ -14,6 +14,23 @@ void check_loaded(int result, std::string_view parameter, const std::string& pat
     throw std::runtime_error(fmt::format("cannot use TLS {} '{}': {}", parameter, path, take_tls_error()));
 }
 
+bool is_etcd_certificate(const X509* certificate) {
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  for (int index = -1; (index = X509_NAME_get_index_by_NID(subject, NID_organizationalUnitName, index)) >= 0;) {
+    const ASN1_STRING* unit = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+    const std::string_view text(reinterpret_cast<const char*>(ASN1_STRING_get0_data(unit)), ASN1_STRING_length(unit));
+    if (text == kEtcdOrganizationalUnit) return true;
+  }
+  return false;
+}
+
+// The CA also signs the certificates of the etcd members, which must have no access to blobs.
+int verify_peer_certificate(int is_valid, X509_STORE_CTX* store) {
+  if (is_valid == 0 || !is_etcd_certificate(X509_STORE_CTX_get0_cert(store))) return is_valid;
+  X509_STORE_CTX_set_error(store, X509_V_ERR_INVALID_PURPOSE);
+  return 0;
+}
+
 }  // namespace
 
 TlsContext create_tls_context(const TlsFiles& files) {
@@ -23,7 +40,7 @@ TlsContext create_tls_context(const TlsFiles& files) {
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1) {
     throw std::runtime_error("cannot create a TLS 1.3 context: " + take_tls_error());
   }
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, verify_peer_certificate);
   // Idle connections keep no buffers, and the CA certificate, which each peer has, is not sent.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_read_ahead(context, 1);

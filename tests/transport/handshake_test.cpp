@@ -1,3 +1,5 @@
+#include <openssl/err.h>
+
 #include <asio/write.hpp>
 
 #include "cluster/process.h"
@@ -98,6 +100,24 @@ TEST_P(CredentialTest, RejectsCertificateOfAnotherAuthorityInBothRoles) {
   EXPECT_THAT(get_rejection(add_node(options), acceptor, acceptor), HasSubstr("certificate"));
   TestNode& initiator = add_node();
   EXPECT_THAT(get_rejection(initiator, add_node(options), initiator), HasSubstr("certificate"));
+}
+
+TEST_P(CredentialTest, RejectsCertificateOfEtcdMemberInBothRoles) {
+  TransportOptions options = make_options();
+  options.tls = get_credentials().get_files("etcd-host", cluster::CertificateRole::kEtcdMember);
+  TestNode& acceptor = add_node();
+  EXPECT_THAT(get_rejection(add_node(options), acceptor, acceptor), HasSubstr("certificate purpose"));
+  TestNode& initiator = add_node();
+  EXPECT_THAT(get_rejection(initiator, add_node(options), initiator), HasSubstr("certificate purpose"));
+}
+
+TEST_P(CredentialTest, IgnoresUnrelatedEntryInOpenSslErrorQueue) {
+  TestNode& sender = add_node();
+  TestNode& receiver = add_node();
+  expect_delivery(sender, receiver);
+  ERR_raise(ERR_LIB_USER, ERR_R_INTERNAL_ERROR);
+  expect_delivery(sender, receiver);
+  EXPECT_THAT(sender.warnings + receiver.warnings, IsEmpty());
 }
 
 TEST_P(CredentialTest, RejectsClientWithoutCertificateOrTls13) {

@@ -107,7 +107,7 @@ void write_etcd_files(const InitArguments& arguments) {
     }
     const fs::path directory = arguments.directory / "etcd" / hosts[index];
     fs::create_directories(directory);
-    cluster::issue_certificate(arguments.directory, hosts[index], directory);
+    cluster::issue_certificate(arguments.directory, hosts[index], directory, cluster::CertificateRole::kEtcdMember);
     cluster::write_text_file(directory / "etcd.env", text);
   }
 }

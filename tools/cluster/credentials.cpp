@@ -3,6 +3,7 @@
 #include <asio/ip/address.hpp>
 
 #include "cluster/process.h"
+#include "platform/tls_files.h"
 
 namespace coblob::cluster {
 namespace {
@@ -35,11 +36,12 @@ void create_certificate_authority(const std::filesystem::path& authority_directo
 }
 
 void issue_certificate(const std::filesystem::path& authority_directory, const std::string& host,
-                       const std::filesystem::path& output_directory) {
+                       const std::filesystem::path& output_directory, CertificateRole role) {
+  const std::string unit = role == CertificateRole::kEtcdMember ? std::string("/OU=") + kEtcdOrganizationalUnit : "";
   create_certificate(
       output_directory / kCertificateFileName, output_directory / kPrivateKeyFileName,
       {"-CA", authority_directory / kAuthorityFileName, "-CAkey", authority_directory / kAuthorityKeyFileName,
-       "-subj=/CN=" + host.substr(0, kMaxCommonNameSize), "-addext=basicConstraints=critical,CA:FALSE",
+       "-subj=" + unit + "/CN=" + host.substr(0, kMaxCommonNameSize), "-addext=basicConstraints=critical,CA:FALSE",
        "-addext=keyUsage=critical,digitalSignature", "-addext=extendedKeyUsage=serverAuth,clientAuth",
        std::string("-addext=subjectAltName=") + (is_ip_address(host) ? "IP:" : "DNS:") + host});
   std::filesystem::copy_file(authority_directory / kAuthorityFileName, output_directory / kAuthorityFileName,

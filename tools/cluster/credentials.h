@@ -11,6 +11,8 @@ inline constexpr const char* kAuthorityKeyFileName = "ca.key";
 inline constexpr const char* kCertificateFileName = "tls.crt";
 inline constexpr const char* kPrivateKeyFileName = "tls.key";
 
+enum class CertificateRole : bool { kNode, kEtcdMember };
+
 bool is_ip_address(const std::string& host);
 
 // Writes a self-signed certificate and its private key to authority_directory.
@@ -19,6 +21,6 @@ void create_certificate_authority(const std::filesystem::path& authority_directo
 // Writes a private key, a client and server certificate for host, and a copy of the authority's certificate to
 // output_directory. host is an IP address or a DNS name.
 void issue_certificate(const std::filesystem::path& authority_directory, const std::string& host,
-                       const std::filesystem::path& output_directory);
+                       const std::filesystem::path& output_directory, CertificateRole role = CertificateRole::kNode);
 
 }  // namespace coblob::cluster

@@ -91,7 +91,8 @@ void start_etcd(ClusterState& state) {
     fs::create_directories(directory);
     fs::remove(state.get_etcd_member(index).log_path);
     if (state.options.use_tls) {
-      issue_certificate(state.options.directory, state.network.get_etcd_client_endpoint(index).host, directory);
+      issue_certificate(state.options.directory, state.network.get_etcd_client_endpoint(index).host, directory,
+                        CertificateRole::kEtcdMember);
     }
   }
   launch_etcd_members(state, indices);
