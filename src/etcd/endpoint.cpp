@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMaxIdleClientCount = 2;
 constexpr int kHttpOk = 200;
 
-std::string describe_failure(httplib::Error error, const httplib::Client& client) {
+std::string describe_failure(httplib::Error error, const httplib::ClientImpl& client) {
   switch (error) {
     case httplib::Error::Connection:
       return "cannot connect";
@@ -23,7 +23,7 @@ std::string describe_failure(httplib::Error error, const httplib::Client& client
     case httplib::Error::SSLConnection:
       return "the TLS handshake failed";
     case httplib::Error::SSLServerVerification: {
-      const long result = client.get_openssl_verify_result();
+      const long result = dynamic_cast<const httplib::SSLClient&>(client).get_openssl_verify_result();
       return fmt::format("the server certificate is invalid: {}",
                          X509_verify_cert_error_string(result != X509_V_OK ? result : X509_V_ERR_HOSTNAME_MISMATCH));
     }
@@ -38,11 +38,13 @@ Endpoint::Endpoint(std::string url, std::optional<TlsFiles> tls) : url_(std::mov
   if (url_.ends_with('/')) url_.pop_back();
   const std::string scheme = tls_ ? "https" : "http";
   std::smatch match;
-  if (!std::regex_match(url_, match, std::regex(scheme + R"(://(?:\[[\d:]+\]|[\w.-]+):(\d{1,5}))")) ||
-      std::stoi(match[1]) > UINT16_MAX) {
+  if (!std::regex_match(url_, match, std::regex(scheme + R"(://(?:\[([[:xdigit:]:.]+)\]|([\w.-]+)):(\d{1,5}))")) ||
+      std::stoi(match[3]) > UINT16_MAX) {
     throw std::runtime_error(fmt::format("etcd endpoint '{}' is not {}://HOST:PORT, as required {} TLS files", url_,
                                          scheme, tls_ ? "with" : "without"));
   }
+  host_ = match[1].matched ? match[1] : match[2];
+  port_ = std::stoi(match[3]);
   idle_clients_.push_back(create_client());
 }
 
@@ -66,18 +68,22 @@ void Endpoint::interrupt_requests() {
 }
 
 Endpoint::ClientPointer Endpoint::create_client() const {
-  auto client = tls_ ? std::make_shared<httplib::Client>(url_, tls_->certificate_file, tls_->key_file)
-                     : std::make_shared<httplib::Client>(url_);
+  // httplib::Client is not used, because its URL parser rejects IPv6 addresses with the digits a to f.
+  ClientPointer client;
   if (tls_) {
-    if (!client->is_valid() || SSL_CTX_load_verify_file(client->ssl_context(), tls_->ca_file.c_str()) != 1) {
+    const auto tls_client = std::make_shared<httplib::SSLClient>(host_, port_, tls_->certificate_file, tls_->key_file);
+    if (!tls_client->is_valid() || SSL_CTX_load_verify_file(tls_client->ssl_context(), tls_->ca_file.c_str()) != 1) {
       ERR_clear_error();
       throw std::runtime_error(
           fmt::format("cannot load the TLS files for etcd: ca_file '{}', certificate_file '{}', key_file '{}'",
                       tls_->ca_file, tls_->certificate_file, tls_->key_file));
     }
-    client->set_ca_cert_path(tls_->ca_file);  // Without it, the system's CAs are trusted too.
-    client->enable_server_certificate_verification(true);
-    SSL_CTX_set_min_proto_version(client->ssl_context(), TLS1_2_VERSION);  // The highest version of etcd 3.4.
+    tls_client->set_ca_cert_path(tls_->ca_file);  // Without it, the system's CAs are trusted too.
+    tls_client->enable_server_certificate_verification(true);
+    SSL_CTX_set_min_proto_version(tls_client->ssl_context(), TLS1_2_VERSION);  // The highest version of etcd 3.4.
+    client = tls_client;
+  } else {
+    client = std::make_shared<httplib::ClientImpl>(host_, port_);
   }
   client->set_keep_alive(true);
   client->set_tcp_nodelay(true);

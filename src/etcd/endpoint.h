@@ -10,7 +10,7 @@
 #include "platform/tls_files.h"
 
 namespace httplib {
-class Client;
+class ClientImpl;
 }
 
 namespace coblob::etcd {
@@ -29,13 +29,15 @@ class Endpoint {
   void interrupt_requests();
 
  private:
-  using ClientPointer = std::shared_ptr<httplib::Client>;
+  using ClientPointer = std::shared_ptr<httplib::ClientImpl>;
 
   ClientPointer create_client() const;
   ClientPointer acquire_client();
   void release_client(const ClientPointer& client, bool is_reusable);
 
   std::string url_;
+  std::string host_;
+  int port_ = 0;
   std::optional<TlsFiles> tls_;
   std::mutex mutex_;
   std::vector<ClientPointer> idle_clients_;

@@ -25,15 +25,17 @@ def start_process(stack, command, **options):
     stack.callback(process.kill)
 
 
-def test_written_files_run_a_cluster(tmp_path):
+@pytest.mark.parametrize("etcd_host_format", ["{}", "::ffff:{}"])
+def test_written_files_run_a_cluster(tmp_path, etcd_host_format):
     subnet = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
     port = random.randrange(10_000, 32_000)
     hosts = [f"{subnet}.{index}" for index in (1, 2, 3)]
+    etcd_host = etcd_host_format.format(hosts[0])
     settings = ["--set=node.socket=s", "--set=node.state_directory=state", "--set=admin.listen=", "--memory=64MiB"]
     ports = [f"--peer-port={port}", f"--etcd-port={port + 1}"]
-    run_coblob("init", "--dir", tmp_path, "--node", *hosts, "--etcd", hosts[0], *ports, *settings)
+    run_coblob("init", "--dir", tmp_path, "--node", *hosts, "--etcd", etcd_host, *ports, *settings)
 
-    etcd_directory = tmp_path / "etcd" / hosts[0]
+    etcd_directory = tmp_path / "etcd" / etcd_host
     lines = (etcd_directory / "etcd.env").read_text().replace("/etc/etcd", str(etcd_directory)).splitlines()
     environment = dict(line.split("=", 1) for line in lines)
     environment |= {"ETCD_DATA_DIR": str(etcd_directory / "data"), "PATH": os.environ["PATH"]}
@@ -62,6 +64,8 @@ def test_second_run_adds_nodes_and_changes_no_file(tmp_path):
     assert config["peer"] == {"listen": "0.0.0.0:7400", "advertise": "d.invalid:7400"}
     verify_options = ["-CAfile", directory / "ca.crt", "-verify_hostname", "d.invalid", "-x509_strict"]
     run_command("openssl", "verify", *verify_options, directory / "nodes" / "d.invalid" / "tls.crt")
+    etcd_certificate = directory / "etcd" / "etcd.invalid" / "tls.crt"
+    assert b"OU=etcd" in run_command("openssl", "x509", "-in", etcd_certificate, "-subject", "-nameopt=RFC2253").stdout
     assert {path.stat().st_mode & 0o777 for path in directory.rglob("*.key")} == {0o600}
 
 
