@@ -79,6 +79,7 @@ TEST(Report, MeasuresTheTimeUntilFullReplication) {
   EXPECT_EQ(report["faults"][0]["full_replication_after_seconds"], 3);
   EXPECT_TRUE(report["faults"][1]["full_replication_after_seconds"].is_null());
   EXPECT_EQ(report["replication"]["under_replicated_shard_count"], 3);
+  EXPECT_EQ(report["replication"]["last_under_replication_at_seconds"], 8);
 }
 
 }  // namespace

@@ -41,7 +41,9 @@ def test_promises_hold_and_replication_returns(start_bench, faults, cuts_off_rea
     assert report["healthy_nodes"]["writes"]["error_count"] == 0
     assert report["healthy_nodes"]["reads"]["error_count"] == 0
     assert all(fault["full_replication_after_seconds"] is not None for fault in report["faults"])
-    assert report["replication"]["longest_under_replication_seconds"] < 60
+    # The run ends when all healthy nodes report full replication, when a shard is lost, or after 90 s.
+    assert report["replication"]["last_under_replication_at_seconds"] < 60
+    assert report["replication"]["lost_shard_count"] == 0
     if cuts_off_readers:
         assert report["checks"]["cut_off_read_count"] > 0
 

@@ -105,13 +105,16 @@ Json describe_replication(const SamplesByNode& samples, const std::vector<FaultO
 
   Maximum longest_interval;
   Nanoseconds interval_start = kInfiniteFuture;
+  Nanoseconds last_incomplete_time = 0;
   for (const DaemonSample& sample : healthy_samples) {
     if (interval_start != kInfiniteFuture) longest_interval.add_sample(sample.time - interval_start);
+    if (sample.under_replicated_shard_count > 0) last_incomplete_time = sample.time;
     interval_start = sample.under_replicated_shard_count > 0 ? std::min(interval_start, sample.time) : kInfiniteFuture;
   }
   const DaemonSample last = healthy_samples.empty() ? DaemonSample() : healthy_samples.back();
   return {{"replication",
            {{"longest_under_replication_seconds", to_seconds(longest_interval.value)},
+            {"last_under_replication_at_seconds", to_seconds(last_incomplete_time)},
             {"under_replicated_shard_count", last.under_replicated_shard_count},
             {"lost_shard_count", last.lost_shard_count}}},
           {"faults", descriptions}};
