@@ -32,6 +32,34 @@ owner's delete committed, at most 90 ms later. A directed run (200 blobs, a `get
 147 expired values in two attempts. A new owner now deletes overdue blobs before it serves reads, and three attempts
 then got none.
 
+## Final check
+
+On commit `c518a060b500398995a8f8360e9b2ff3c6f9400d`, at nice 19 on the same machine. Each seed ran all nine fault tests
+with `COBLOB_LONG_TESTS=1`, which covers refill and TLS both on and off. No run was repeated or discarded.
+
+| Seed | Faults | Recorded calls | Acknowledged writes | Violations |
+|---|---|---|---|---|
+| 101 | 134 | 2,396,389 | 441,515 | 0 |
+| 102 | 134 | 2,607,655 | 484,175 | 0 |
+| 103 | 134 | 1,993,788 | 367,642 | 0 |
+| 104 | 134 | 2,262,867 | 414,292 | 0 |
+
+`coblob_simulator --count 100000 --jobs 8` passed on that commit with its [stricter checks](simulator.md#second-reading):
+302 simulated hours, 13.6 million acknowledged writes, 150,528 crashes, digest `c88012308e146506`.
+
+After later fixes to TLS and the etcd endpoint, only the short tests ran again, on commit
+`8cf2774638587793dd0dea4d044c1842e776cdd2` with seed 105: 16 faults, 152,662 recorded calls, no violation.
+
+**A gap in coverage.** The docs promised one read order per node, also across a restart, and the recorder checked each
+client alone. `node_regression` now compares the clients of one daemon. Across a restart, neither the recorder nor the
+simulator checks that a client of the old daemon is as new as a client of the next, so the docs promise that order only
+for each client, as P3 does.
+
+**A paused sharer.** On commit `3cb641a`, one of 8 daemons was stopped for 10 s while two of its workers read 32 blobs of
+which it held no replica. Other nodes rewrote each blob every 20 ms. In three runs at load averages of 83 to 145, the
+longest write took 543, 546 and 555 ms, against a bound of L + 200 ms = 700 ms. None of 66,608 writes failed, and none of
+1.53 million reads was stale.
+
 ## Sensitivity
 
 Bugs from `tests/simulator/mutations.toml`, planted in the real daemon, against one run of `test_process_faults`:
