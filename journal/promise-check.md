@@ -60,6 +60,17 @@ which it held no replica. Other nodes rewrote each blob every 20 ms. In three ru
 longest write took 543, 546 and 555 ms, against a bound of L + 200 ms = 700 ms. None of 66,608 writes failed, and none of
 1.53 million reads was stale.
 
+## Twenty machines
+
+The recorder ran on 20 two-core machines with default leases, through a 10 s pause of a node and of a daemon, a partition of
+two, a one-way cut, two kills at once and SIGTERM to a third. The protocol's author, not the checker's, chose and applied
+these faults. The checker allowed 50 ms of clock error and had no fault file, so it skipped the time bounds of P4 and P7.
+
+| Commit | Peers | Calls | Acknowledged writes | Violations |
+|---|---|---|---|---|
+| `c518a06` | Plain TCP | 1.87 million | 147,760 | 0 |
+| `36f980f` | TLS | 1.61 million | 127,245 | 0 |
+
 ## Sensitivity
 
 Bugs from `tests/simulator/mutations.toml`, planted in the real daemon, against one run of `test_process_faults`:
