@@ -15,6 +15,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using protocol::NodePhase;
+using protocol::StatusDetail;
 
 constexpr Duration kMaxNodeIdRetryDelay = 500ms;
 constexpr Duration kFinalOperationTimeout = 5s;
@@ -175,10 +176,10 @@ void Daemon::save_replicas() {
   throw std::runtime_error(fmt::format("a stop signal abandoned the save of {}: {}", subject, last_error));
 }
 
-Snapshot Daemon::take_snapshot() {
+Snapshot Daemon::take_snapshot(StatusDetail detail) {
   const Time now = read_clock();
   return {.config = config_,
-          .node = node_->get_status(now),
+          .node = node_->get_status(now, detail),
           .mirror = mirror_.collect_statistics(),
           .transport = transport_.get_statistics(),
           .worker_server = worker_server_->get_counters(),
@@ -190,8 +191,8 @@ Snapshot Daemon::take_snapshot() {
 }
 
 Result<std::string> Daemon::handle_admin_command(std::string_view command) {
-  if (command == "status") return format_status_document(take_snapshot());
-  if (command == "status_summary") return format_status_summary(take_snapshot());
+  if (command == "status") return format_status_document(take_snapshot(StatusDetail::kFull));
+  if (command == "status_summary") return format_status_summary(take_snapshot(StatusDetail::kSummary));
   if (command == "accept_data_loss") {
     const uint32_t shard_count = node_->accept_data_loss(read_clock());
     if (shard_count > 0) spdlog::warn("an operator accepted the loss of {} shards", shard_count);
@@ -206,8 +207,9 @@ HttpResponse Daemon::handle_http_request(std::string_view path) {
   if (path == "/health") return {200, "ok\n"};
   if (path != "/ready" && path != "/metrics") return {404, "expected /health, /ready or /metrics\n"};
   if (!worker_server_) return {503, "starting: waiting for etcd\n"};
-  if (path == "/metrics") return {200, format_metrics(take_snapshot()), kMetricsContentType};
-  const std::optional<std::string> failure = find_readiness_failure(node_->get_status(read_clock()), config_.node);
+  if (path == "/metrics") return {200, format_metrics(take_snapshot(StatusDetail::kSummary)), kMetricsContentType};
+  const std::optional<std::string> failure =
+      find_readiness_failure(node_->get_status(read_clock(), StatusDetail::kSummary), config_.node);
   return {failure ? 503U : 200U, failure.value_or("ready") + "\n"};
 }
 

@@ -37,7 +37,7 @@ class Daemon {
   Time advance_shutdown(Time now);
   void save_replicas();
 
-  Snapshot take_snapshot();
+  Snapshot take_snapshot(protocol::StatusDetail detail);
   Result<std::string> handle_admin_command(std::string_view command);
   HttpResponse handle_http_request(std::string_view path);
 

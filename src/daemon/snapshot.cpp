@@ -12,11 +12,10 @@ using protocol::PeerStatus;
 std::vector<Measurement> measure_node_state(const NodeStatus& status, const protocol::NodeConfig& config) {
   const auto position = std::ranges::find(status.nodes, config.id, &PeerStatus::id);
   const PeerStatus local = position == status.nodes.end() ? PeerStatus() : *position;
-  const uint64_t responsive_count = std::ranges::count_if(status.nodes, &PeerStatus::is_responsive);
   return {
       {"/shard_count", "shards", config.cluster.shard_count, "Shards in the cluster."},
-      {"/node_count", "nodes", status.nodes.size(), "Nodes in the cluster."},
-      {"/responsive_node_count", "responsive_nodes", responsive_count, "Nodes that respond."},
+      {"/node_count", "nodes", status.node_count, "Nodes in the cluster."},
+      {"/responsive_node_count", "responsive_nodes", status.responsive_node_count, "Nodes that respond."},
       {"/under_replicated_shard_count", "under_replicated_shards", status.under_replicated_shard_count,
        "Shards in the cluster with fewer than three complete replicas."},
       {"/lost_shard_count", "lost_shards", status.lost_shard_count, "Shards in the cluster that answer data_lost."},
@@ -150,7 +149,7 @@ const char* get_phase_name(NodePhase phase) {
 
 std::optional<std::string> find_readiness_failure(const NodeStatus& status, const protocol::NodeConfig& config) {
   if (status.phase == NodePhase::kStarting) {
-    return fmt::format("starting: {} of {} expected nodes are registered", status.nodes.size(),
+    return fmt::format("starting: {} of {} expected nodes are registered", status.node_count,
                        config.expected_node_count);
   }
   if (status.phase != NodePhase::kServing) return get_phase_name(status.phase);

@@ -13,6 +13,7 @@ void ClusterMap::apply_cluster(const ClusterRecord& cluster) {
   if (cluster_id_ != 0) return;
   cluster_id_ = cluster.cluster_id;
   shards_.resize(cluster.settings.shard_count);
+  shard_owners_.resize(shards_.size());
   auto members = cluster.initial_members.begin();
   for (ShardId shard = 0; shard < shards_.size(); ++shard, members += kReplicaCount) {
     apply_shard({shard, 0, ShardRecord().make_reset({members, members + kReplicaCount})});
@@ -38,7 +39,9 @@ void ClusterMap::apply_shard(const ShardUpdate& update) {
     return;
   }
   const ShardRecord previous = std::exchange(shards_[update.shard], update).record;
-  add_load(previous, -1);
+  shard_owners_[update.shard] = update.record.get_owner();
+  unchecked_shards_.push_back(update.shard);
+  if (previous.epoch != 0) add_load(previous, -1);
   add_load(update.record, 1);
   shard_listener_(update.shard, previous);
 }
@@ -47,13 +50,15 @@ void ClusterMap::set_revision(Revision revision) {
   revision_ = revision;
   // A node registers before it joins a shard, so a member of a record up to revision that is not in the roster has
   // ended.
-  for (const ShardUpdate& update : shards_) {
-    if (update.revision > revision) continue;
+  std::erase_if(unchecked_shards_, [&](ShardId shard) {
+    const ShardUpdate& update = shards_[shard];
+    if (update.revision > revision) return false;
     for (const ShardMember& member : update.record.members) {
       if (!roster_.contains(member.node)) ended_nodes_.insert(member.node);
     }
     for (const Membership& membership : update.record.history) ended_nodes_ |= NodeSet(membership.nodes) - roster_;
-  }
+    return true;
+  });
 }
 
 const NodeRecord* ClusterMap::find_node(NodeId node) const {
@@ -81,6 +86,7 @@ NodeLoad ClusterMap::get_load(NodeId node) const {
 }
 
 void ClusterMap::add_load(const ShardRecord& record, int increment) {
+  if (record.is_lost || !record.is_fully_replicated()) degraded_record_count_ += increment;
   for (const ShardMember& member : record.members) {
     NodeLoad& load = loads_[member.node];
     load.replica_count += increment;
@@ -90,7 +96,12 @@ void ClusterMap::add_load(const ShardRecord& record, int increment) {
     } else {
       owners_.erase(member.node);
     }
-    if (load.replica_count == 0) loads_.erase(member.node);
+    if (load.replica_count > 0) {
+      members_.insert(member.node);
+    } else {
+      members_.erase(member.node);
+      loads_.erase(member.node);
+    }
   }
 }
 

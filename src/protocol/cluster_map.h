@@ -37,7 +37,13 @@ class ClusterMap {
   const std::vector<ShardUpdate>& get_shards() const { return shards_; }
   const ShardUpdate& get_update(ShardId shard) const { return shards_[shard]; }
   const ShardRecord& get_record(ShardId shard) const { return shards_[shard].record; }
+  // Indexed by shard. A scan of this array is much faster than one of the records.
+  const std::vector<NodeId>& get_shard_owners() const { return shard_owners_; }
   const NodeSet& get_owners() const { return owners_; }
+  // The nodes that are members of at least one shard.
+  const NodeSet& get_members() const { return members_; }
+  // True if a record is lost or not fully replicated.
+  bool has_degraded_records() const { return degraded_record_count_ != 0; }
   NodeLoad get_load(NodeId node) const;
 
   // The incarnations that have neither stopped nor been replaced by a restart.
@@ -68,7 +74,11 @@ class ClusterMap {
   Revision revision_ = 0;
   std::vector<ShardUpdate> shards_;
   std::unordered_map<NodeId, NodeLoad> loads_;
+  std::vector<NodeId> shard_owners_;
   NodeSet owners_;
+  NodeSet members_;
+  int degraded_record_count_ = 0;
+  std::vector<ShardId> unchecked_shards_;  // Those whose nodes set_revision has yet to compare with the roster.
   std::unordered_map<NodeId, NodeRecord> nodes_;
   std::map<std::string, NodeId> ids_by_name_;
   std::map<NodeId, NodeId> successors_;

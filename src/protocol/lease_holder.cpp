@@ -1,34 +1,82 @@
 #include "protocol/lease_holder.h"
 
-#include <absl/container/flat_hash_set.h>
-
 namespace coblob::protocol {
+namespace {
 
-void LeaseHolder::apply_grants(const LeaseSummary& summary, Time request_time) {
-  const ClusterMap& map = context_.map;
+constexpr int kMaxShardScansPerLease = 12;
+
+}  // namespace
+
+void LeaseHolder::record_grants(const LeaseSummary& summary, Time request_time) {
   const Time deadline = request_time + subtract_drift(context_.config.cluster.cache_lease);
-  if (deadline <= std::max(common_deadline_, context_.now) || map.get_revision() < summary.min_revision) return;
+  if (deadline <= std::max(common_deadline_, context_.now) || context_.map.get_revision() < summary.min_revision)
+    return;
 
-  NodeSet grantors = summary.reporters;
+  Grant grant{deadline, summary.reporters, summary.withheld};
   for (const LeaseExclusion& exclusion : summary.exclusions) {
-    if (exclusion.sharers.contains(context_.config.id)) grantors.erase(exclusion.owner);
+    if (exclusion.sharers.contains(context_.config.id)) grant.grantors.erase(exclusion.owner);
   }
-  absl::flat_hash_set<ShardId> withheld_shards;
-  for (const auto& [shard, term] : summary.withheld) {
-    if (shard < shard_deadlines_.size() && map.get_record(shard).term <= term) withheld_shards.insert(shard);
-  }
+  grants_.insert(std::ranges::lower_bound(grants_, deadline, std::greater(), &Grant::deadline), std::move(grant));
+}
 
-  const NodeSet missing_owners = map.get_owners() - grantors;
-  if (missing_owners.empty() && withheld_shards.empty()) {
-    common_deadline_ = deadline;
-    cache_.extend_all_leases(deadline);
+void LeaseHolder::publish_deadlines() {
+  while (!grants_.empty() && grants_.back().deadline <= context_.now) grants_.pop_back();
+  if (grants_.empty()) return;
+  publish_common_deadline();
+  const Duration lease = context_.config.cluster.cache_lease;
+  if (common_deadline_ > context_.now + lease / 3 || context_.now < next_shard_scan_time_) return;
+  next_shard_scan_time_ = context_.now + lease / kMaxShardScansPerLease;
+  publish_shard_deadlines();
+}
+
+uint32_t LeaseHolder::count_leased_shards() const {
+  if (context_.now < common_deadline_) return shard_deadlines_.size();
+  return std::ranges::count_if(shard_deadlines_, [this](Time deadline) { return context_.now < deadline; });
+}
+
+// The result is sorted.
+std::vector<ShardId> LeaseHolder::get_withheld_shards(const Grant& grant) const {
+  std::vector<ShardId> shards;
+  for (const auto& [shard, term] : grant.withheld) {
+    if (shard < shard_deadlines_.size() && context_.map.get_record(shard).term <= term) shards.push_back(shard);
+  }
+  std::ranges::sort(shards);
+  return shards;
+}
+
+// Returns the grantors that withhold none of their shards.
+NodeSet LeaseHolder::get_unrestricted_grantors(const Grant& grant) const {
+  NodeSet grantors = grant.grantors;
+  for (const ShardId shard : get_withheld_shards(grant)) grantors.erase(context_.map.get_shard_owners()[shard]);
+  return grantors;
+}
+
+void LeaseHolder::publish_common_deadline() {
+  NodeSet missing_owners = context_.map.get_owners();
+  for (auto grant = grants_.begin(); grant != grants_.end(); ++grant) {
+    missing_owners -= get_unrestricted_grantors(*grant);
+    if (!missing_owners.empty()) continue;
+    common_deadline_ = grant->deadline;
+    cache_.extend_all_leases(common_deadline_);
+    grants_.erase(grant, grants_.end());
     return;
   }
-  for (ShardId shard = 0; shard < shard_deadlines_.size(); ++shard) {
-    if (deadline > shard_deadlines_[shard] && !missing_owners.contains(map.get_record(shard).get_owner()) &&
-        !withheld_shards.contains(shard)) {
-      shard_deadlines_[shard] = deadline;
-      cache_.extend_shard_lease(shard, deadline);
+}
+
+void LeaseHolder::publish_shard_deadlines() {
+  const std::vector<NodeId>& shard_owners = context_.map.get_shard_owners();
+  NodeSet missing_owners = context_.map.get_owners();
+  for (Grant& grant : grants_) {
+    const NodeSet owners = grant.grantors & missing_owners;
+    missing_owners -= get_unrestricted_grantors(grant);
+    if (std::exchange(grant.is_published_per_shard, true) || owners.empty()) continue;
+    const std::vector<ShardId> withheld_shards = get_withheld_shards(grant);
+    for (ShardId shard = 0; shard < shard_owners.size(); ++shard) {
+      if (grant.deadline > shard_deadlines_[shard] && owners.contains(shard_owners[shard]) &&
+          !std::ranges::binary_search(withheld_shards, shard)) {
+        shard_deadlines_[shard] = grant.deadline;
+        cache_.extend_shard_lease(shard, grant.deadline);
+      }
     }
   }
 }

@@ -7,21 +7,41 @@
 namespace coblob::protocol {
 
 // The sharer's side of cache leases: turns grants into the deadlines that workers check.
+//
+// One common deadline covers all shards. Deadlines per shard cost time proportional to the shard count, so they are
+// published only while the common one is about to expire. See journal/lease-renewal.md.
 class LeaseHolder {
  public:
   LeaseHolder(Context& context, CacheStore& cache)
       : context_(context), cache_(cache), shard_deadlines_(context.config.cluster.shard_count, kDistantPast) {}
 
   // Every reporter of summary made its grant after it saw the request that this node sent at request_time.
-  void apply_grants(const LeaseSummary& summary, Time request_time);
+  void record_grants(const LeaseSummary& summary, Time request_time);
+  // Compares the recorded grants with the present map, as if their messages had only now arrived.
+  void publish_deadlines();
 
   bool has_lease(ShardId shard) const { return context_.now < std::max(common_deadline_, shard_deadlines_[shard]); }
+  uint32_t count_leased_shards() const;
 
  private:
+  struct Grant {
+    Time deadline;
+    NodeSet grantors;
+    std::vector<ShardTerm> withheld;
+    bool is_published_per_shard = false;
+  };
+
+  std::vector<ShardId> get_withheld_shards(const Grant& grant) const;
+  NodeSet get_unrestricted_grantors(const Grant& grant) const;
+  void publish_common_deadline();
+  void publish_shard_deadlines();
+
   Context& context_;
   CacheStore& cache_;
+  std::vector<Grant> grants_;  // Those beyond common_deadline_, latest deadline first.
   Time common_deadline_ = kDistantPast;
   std::vector<Time> shard_deadlines_;
+  Time next_shard_scan_time_ = kDistantPast;
 };
 
 }  // namespace coblob::protocol

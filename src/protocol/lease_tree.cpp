@@ -68,21 +68,23 @@ void LeaseTree::apply_summaries(Tree& tree, const LeaseAnnouncement& announcemen
     if (cycle.known_reporters.contains_all(summary.reporters)) continue;
     new_requesters = (summary.reporters - cycle.known_reporters) | new_requesters;
     cycle.known_reporters |= summary.reporters;
-    apply_grants(tree, summary);
+    record_grants(tree, summary);
   }
+  holder_.publish_deadlines();
   grantor_.record_requests(new_requesters);
   std::erase_if(tree.cycles,
                 [&](const auto& entry) { return entry.first + 2 * kLeaseCycleWindow < announcement.cycle; });
 }
 
-void LeaseTree::apply_grants(const Tree& tree, const LeaseSummary& summary) {
+void LeaseTree::record_grants(const Tree& tree, const LeaseSummary& summary) {
   // The grantors received the announcement of summary.cycle. It named each request within its window that it or an
   // earlier announcement confirmed.
   std::optional<Request> request;
   for (const auto& [number, cycle] : tree.cycles) {
     if (number <= summary.cycle && cycle.confirmed_request) request = cycle.confirmed_request;
   }
-  if (request && request->cycle + kLeaseCycleWindow >= summary.cycle) holder_.apply_grants(summary, request->send_time);
+  if (request && request->cycle + kLeaseCycleWindow >= summary.cycle)
+    holder_.record_grants(summary, request->send_time);
 }
 
 void LeaseTree::handle_report(const LeaseReport& report) {

@@ -57,7 +57,7 @@ class LeaseTree {
   };
 
   void apply_summaries(Tree& tree, const LeaseAnnouncement& announcement);
-  void apply_grants(const Tree& tree, const LeaseSummary& summary);
+  void record_grants(const Tree& tree, const LeaseSummary& summary);
   void finish_aggregation(NodeId root, Tree& tree);
   void send_report(NodeId root, const Tree& tree, LeaseSummary summary);
 

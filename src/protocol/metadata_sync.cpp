@@ -178,15 +178,11 @@ void MetadataSync::create_cluster() {
   const ClusterSettings& settings = context_.config.cluster;
   const ClusterRecord cluster{context_.random() | 1, settings,
                               place_initial_members(context_.map, settings.shard_count)};
-  is_swap_in_flight_ = true;
-  context_.environment.swap_metadata({std::string(kClusterKey), encode_record(cluster), 0},
-                                     [this](const std::optional<MetadataItem>& item, Time now) {
-                                       context_.now = now;
-                                       is_swap_in_flight_ = false;
-                                       next_swap_time_ = now + kEtcdRetryDelay;
-                                       if (item) request_read(item->revision);
-                                     });
+  start_swap({std::string(kClusterKey), encode_record(cluster), 0}, &MetadataSync::handle_stored_cluster);
 }
+
+// The map is now behind required_revision_, which prevents another create_cluster.
+void MetadataSync::handle_stored_cluster(const MetadataItem& item) { request_read(item.revision); }
 
 void MetadataSync::request_read(Revision revision) {
   required_revision_ = std::max(required_revision_, revision);

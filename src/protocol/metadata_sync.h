@@ -40,6 +40,7 @@ class MetadataSync {
   void adopt_drained_predecessor(const NodeRecord& record);
   void check_name_conflict(const NodeRecord& record);
   void create_cluster();
+  void handle_stored_cluster(const MetadataItem& item);
   void read_changes();
   void request_read(Revision revision);
   void request_delayed_read(Revision revision);

@@ -132,6 +132,7 @@ class Node::Components {
     if (drain) drain->run_timers();
     if (!context.has_joined) return;
     grantor.run_timers();
+    holder.publish_deadlines();
     lease_tree.run_timers();
     relay.run_timers();
     monitor.run_timers();
@@ -358,10 +359,11 @@ NodePhase Node::get_phase() const {
 
 const std::string& Node::get_failure_reason() const { return components_->context.failure_reason; }
 
-NodeStatus Node::get_status(Time now) {
+NodeStatus Node::get_status(Time now, StatusDetail detail) {
   Components& components = *components_;
   components.context.now = now;
-  NodeStatus status = build_status_report(components.context, components.table, components.holder, components.monitor);
+  NodeStatus status =
+      build_status_report(components.context, components.table, components.holder, components.monitor, detail);
   status.phase = get_phase();
   status.staging_bytes = components.write_gateway.get_pending_bytes();
   status.pending_operation_count = components.write_gateway.get_pending_count() + components.sharer.get_pending_count();

@@ -50,8 +50,7 @@ class Node final : public OperationService {
 
   NodePhase get_phase() const;
   const std::string& get_failure_reason() const;
-  // Takes time proportional to the shard count.
-  NodeStatus get_status(Time now);
+  NodeStatus get_status(Time now, StatusDetail detail);
 
  private:
   class Components;

@@ -61,9 +61,16 @@ struct HotKey {
   uint64_t invalidation_count = 0;  // Copies invalidated recently.
 };
 
+enum class StatusDetail : uint8_t {
+  kSummary,  // NodeStatus::shards is empty, and NodeStatus::nodes has only this node and those that delay writes.
+  kFull,     // Takes time proportional to the shard count.
+};
+
 struct NodeStatus {
   NodePhase phase = NodePhase::kStarting;
   uint64_t cluster_id = 0;
+  uint32_t node_count = 0;
+  uint32_t responsive_node_count = 0;
   uint32_t under_replicated_shard_count = 0;  // In the cluster.
   uint32_t lost_shard_count = 0;              // In the cluster.
   uint32_t leased_shard_count = 0;            // Shards for which this node holds a cache lease.

@@ -44,6 +44,12 @@ Duration RoundMonitor::get_write_delay(NodeId sharer) const {
   return found == write_delays_.end() ? Duration::zero() : found->second;
 }
 
+NodeSet RoundMonitor::get_late_sharers() const {
+  NodeSet sharers;
+  for (const auto& [sharer, delay] : write_delays_) sharers.insert(sharer);
+  return sharers;
+}
+
 std::vector<HotKey> RoundMonitor::get_hot_keys() const {
   std::vector<HotKey> keys;
   keys.reserve(invalidation_counts_.size());

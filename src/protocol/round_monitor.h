@@ -23,6 +23,8 @@ class RoundMonitor {
   bool admit_resends(size_t message_count);
 
   Duration get_write_delay(NodeId sharer) const;
+  // Returns the sharers whose write delay is not zero.
+  NodeSet get_late_sharers() const;
   std::vector<HotKey> get_hot_keys() const;
   void run_timers();
 

@@ -1,37 +1,63 @@
 #include "protocol/status_report.h"
 
 namespace coblob::protocol {
+namespace {
+
+bool is_under_replicated(const Context& context, const ShardRecord& record) {
+  return !record.is_fully_replicated() || !std::ranges::all_of(record.members, [&](const ShardMember& member) {
+    return context.detector.is_responsive(member.node);
+  });
+}
+
+std::vector<PeerStatus> describe_nodes(const Context& context, const NodeSet& nodes, const RoundMonitor& monitor) {
+  std::vector<PeerStatus> peers;
+  for (const NodeId node : (nodes & context.map.get_roster()).to_vector()) {
+    const NodeRecord& record = *context.map.find_node(node);
+    const NodeLoad load = context.map.get_load(node);
+    peers.push_back({node, record.name, record.address, record.failure_domain, context.detector.is_responsive(node),
+                     record.state == NodeState::kDraining, static_cast<uint32_t>(load.owned_shard_count),
+                     static_cast<uint32_t>(load.replica_count), monitor.get_write_delay(node)});
+  }
+  return peers;
+}
+
+void scan_shards(const Context& context, StatusDetail detail, NodeStatus& status) {
+  for (const auto& [id, revision, record] : context.map.get_shards()) {
+    const bool lacks_replicas = is_under_replicated(context, record);
+    const bool is_lost = lacks_replicas ? context.detector.is_lost(record) : record.is_lost;
+    status.under_replicated_shard_count += lacks_replicas ? 1 : 0;
+    status.lost_shard_count += is_lost ? 1 : 0;
+    if (detail == StatusDetail::kFull)
+      status.shards.push_back({record.epoch, record.get_nodes(), lacks_replicas, is_lost});
+  }
+}
+
+}  // namespace
 
 NodeStatus build_status_report(const Context& context, ShardTable& table, const LeaseHolder& leases,
-                               const RoundMonitor& monitor) {
+                               const RoundMonitor& monitor, StatusDetail detail) {
   const ClusterMap& map = context.map;
-  const auto is_responsive = [&](NodeId node) { return context.detector.is_responsive(node); };
+  const NodeSet responsive_nodes = context.detector.get_responsive_nodes() & map.get_roster();
+  NodeSet listed_nodes = detail == StatusDetail::kFull ? map.get_roster() : monitor.get_late_sharers();
+  listed_nodes.insert(context.config.id);
   NodeStatus status{.cluster_id = map.get_cluster_id(),
+                    .node_count = static_cast<uint32_t>(map.get_sorted_roster().size()),
+                    .responsive_node_count = static_cast<uint32_t>(responsive_nodes.size()),
+                    .leased_shard_count = leases.count_leased_shards(),
                     .is_safe_to_stop = true,
                     .replica_bytes = context.replica_bytes,
                     .counters = context.counters,
+                    .nodes = describe_nodes(context, listed_nodes, monitor),
                     .hot_keys = monitor.get_hot_keys()};
+  if (map.get_cluster_id() == 0) return status;
 
-  for (const NodeId node : map.get_sorted_roster()) {
-    const NodeRecord& record = *map.find_node(node);
-    const NodeLoad load = map.get_load(node);
-    status.nodes.push_back({node, record.name, record.address, record.failure_domain, is_responsive(node),
-                            record.state == NodeState::kDraining, static_cast<uint32_t>(load.owned_shard_count),
-                            static_cast<uint32_t>(load.replica_count), monitor.get_write_delay(node)});
+  // Every hot write waits for this thread, so a summary of a healthy cluster does not scan the shards.
+  if (detail == StatusDetail::kFull || map.has_degraded_records() ||
+      !responsive_nodes.contains_all(map.get_members())) {
+    scan_shards(context, detail, status);
   }
-
-  for (const auto& [id, revision, record] : map.get_shards()) {
-    ShardStatus shard{
-        .epoch = record.epoch, .members = record.get_nodes(), .is_lost = context.detector.is_lost(record)};
-    shard.is_under_replicated = !record.is_fully_replicated() || !std::ranges::all_of(shard.members, is_responsive);
-    status.under_replicated_shard_count += shard.is_under_replicated ? 1 : 0;
-    status.lost_shard_count += shard.is_lost ? 1 : 0;
-    status.leased_shard_count += leases.has_lease(id) ? 1 : 0;
-    if (shard.is_under_replicated && table.find_shard(id) != nullptr) status.is_safe_to_stop = false;
-    status.shards.push_back(std::move(shard));
-  }
-
   for (const auto& [id, shard] : table.get_shards()) {
+    if (is_under_replicated(context, map.get_record(id))) status.is_safe_to_stop = false;
     if (shard.replica) status.replica_blob_count += shard.replica->get_blob_count();
     if (shard.owner) status.directory_entry_count += shard.owner->get_directory().get_entry_count();
   }

@@ -7,6 +7,6 @@ namespace coblob::protocol {
 
 // Returns the parts of NodeStatus that describe nodes, shards and replicas.
 NodeStatus build_status_report(const Context& context, ShardTable& table, const LeaseHolder& leases,
-                               const RoundMonitor& monitor);
+                               const RoundMonitor& monitor, StatusDetail detail);
 
 }  // namespace coblob::protocol

@@ -66,7 +66,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::byte* data, size_t size) {
   const bool should_inject = std::to_integer<int>(data[0]) % 2 == 0;
   (should_inject ? inject_messages : mutate_traffic)(cluster, {data + 1, size - 1});
   cluster.run_for(150ms);
-  cluster.get_node(1).get_status(cluster.get_time());
+  cluster.get_node(1).get_status(cluster.get_time(), coblob::protocol::StatusDetail::kFull);
   return 0;
 }
 
