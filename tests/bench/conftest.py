@@ -31,9 +31,12 @@ class BenchRun:
     def send_group_signal(self, signal_number):
         os.killpg(self.process.pid, signal_number)
 
-    def wait_until_measuring(self):
-        wait_until(lambda: "Measuring" in self.read_output() or self.process.poll() is not None, "the measurement", 120)
+    def wait_for_output(self, text):
+        wait_until(lambda: text in self.read_output() or self.process.poll() is not None, f"the output {text!r}", 120)
         assert self.process.poll() is None, self.read_output()
+
+    def wait_until_measuring(self):
+        self.wait_for_output("Measuring")
 
     def wait_for_exit(self, expected_exit_code=0):
         assert self.process.wait(timeout=240) == expected_exit_code, self.read_output()

@@ -3,6 +3,7 @@ import csv
 import json
 import os
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -97,3 +98,24 @@ def test_finds_values_that_another_client_damaged(start_bench, start_cluster):
     run.send_group_signal(signal.SIGCONT)
 
     assert set(run.wait_for_report(1)["violations_by_kind"]) == {"duplicate_write", "torn", "lost"}
+
+
+@pytest.mark.parametrize("phase", ["Loading", "Preloading"])
+def test_loading_and_preloading_survive_an_outage(start_bench, start_cluster, phase):
+    cluster = start_cluster(node_count=5)
+    sockets = [f"--socket={cluster.get_socket(index)}" for index in (0, 0, 1)]
+    run = start_bench("--set=nodes=3", "--set=group.shared.blob_count=20000", *sockets)
+    run.wait_for_output(phase)
+    cluster.pause_nodes(2, 3, 4)
+    time.sleep(45)  # Longer than four attempts with a timeout of 10 s.
+    assert run.read_output().splitlines()[-1].startswith(phase)
+    cluster.resume_nodes(2, 3, 4)
+    report = run.wait_for_report()
+
+    assert report["violation_count"] == 0
+    assert report["groups"]["shared"]["reads"]["not_found_count"] == 0
+
+
+def test_loading_ends_after_the_load_timeout(start_bench):
+    run = start_bench("--daemon-set=memory.replicas=1MiB", "--set=group.copied.blob_count=200", "--load-timeout=1")
+    assert "within --load-timeout = 1 s: out_of_memory" in run.wait_for_exit(1)

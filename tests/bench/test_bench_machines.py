@@ -75,6 +75,27 @@ def test_continues_when_machines_pause_exit_or_stop_answering(start_machines, st
     assert report["groups"]["shared"]["checks"]["read_back_count"] == 20
 
 
+@pytest.mark.parametrize("phase", ["Connecting", "Loading", "Preloading"])
+def test_continues_when_a_machine_exits_before_the_run(start_machines, start_cluster, phase):
+    cluster = start_cluster(node_count=6)
+    sockets = [format_socket_options(cluster, index) for index in range(6)]
+    runs = start_machines(sockets, "--set=group.shared.blob_count=10000")
+    runs[0].wait_for_output(phase)
+    runs[3].send_group_signal(signal.SIGKILL)
+    report = runs[0].wait_for_report()
+
+    assert report["violation_count"] == 0
+    assert [machine["index"] for machine in report["machines"] if machine["is_lost"]] == [3]
+    assert report["groups"]["shared"]["checks"]["read_back_count"] == 10000
+
+
+def test_ends_when_a_machine_fails_before_the_run(start_machines, start_cluster, tmp_path):
+    cluster = start_cluster(node_count=3)
+    runs = start_machines([format_socket_options(cluster, 0, 1, 2), [f"--socket={tmp_path}/absent"]], "--set=nodes=4")
+    assert "machine 1: worker" in runs[0].wait_for_exit(1)
+    assert not runs[0].report_path.exists()
+
+
 def test_refuses_machines_with_different_workloads(start_machines):
     for run in start_machines([["--set=seed=1"], ["--set=seed=2"]]):
         assert "machine 1 has another workload" in run.wait_for_exit(1)

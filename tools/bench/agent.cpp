@@ -70,6 +70,8 @@ void Agent::handle_message(Message& message) {
     handle_end_(end->error);
   } else if (auto* start = std::get_if<PhaseStart>(&message); start != nullptr && !has_failed_) {
     run_or_report([&] { start_phase(*start); });
+  } else if (const auto* loss = std::get_if<MachineLoss>(&message); loss != nullptr && components_) {
+    run_or_report([&] { components_->peers.mark_machine_lost(loss->machine_index); });
   }
 }
 

@@ -23,6 +23,11 @@ void add_general_options(CLI::App& command, Options& options) {
   command.add_option("--read-timeout-ms", options.read_timeout_ms, "Timeout of a read")
       ->check(CLI::Range(1U, kMaxTimeout))
       ->capture_default_str();
+  command
+      .add_option("--load-timeout", options.load_timeout_seconds,
+                  "Seconds for which a worker retries a load or preload without progress")
+      ->check(CLI::Range(1U, kMaxTimeout))
+      ->capture_default_str();
 }
 
 CLI::App* add_local_cluster_options(CLI::App& command, Options& options) {

@@ -10,6 +10,8 @@ namespace {
 
 constexpr uint32_t kMaxBodySize = 256 << 20;
 constexpr Duration kRetryInterval(250 * kMillisecond);
+// A new attempt avoids the exponential backoff of SYN retransmission, whose intervals grow to a minute.
+constexpr Duration kConnectAttemptTimeout(4 * kSecond);
 
 }  // namespace
 
@@ -28,22 +30,32 @@ Endpoint resolve_endpoint(asio::io_context& context, const std::string& address)
 }
 
 Connection::Connection(asio::ip::tcp::socket socket, Handlers handlers)
-    : socket_(std::move(socket)), retry_timer_(socket_.get_executor()), handlers_(std::move(handlers)) {}
+    : socket_(std::move(socket)), connect_timer_(socket_.get_executor()), handlers_(std::move(handlers)) {}
 
 std::shared_ptr<Connection> Connection::connect_to(asio::io_context& context, const Endpoint& endpoint,
-                                                   Handlers handlers) {
+                                                   Handlers handlers, Duration delay) {
   auto connection = std::make_shared<Connection>(asio::ip::tcp::socket(context), std::move(handlers));
-  connection->attempt_connection(endpoint);
+  connection->schedule_attempt(endpoint, delay);
   return connection;
+}
+
+void Connection::schedule_attempt(const Endpoint& endpoint, Duration delay) {
+  connect_timer_.expires_after(delay);
+  connect_timer_.async_wait(
+      [self = shared_from_this(), endpoint](const asio::error_code&) { self->attempt_connection(endpoint); });
 }
 
 void Connection::attempt_connection(const Endpoint& endpoint) {
   if (is_closed_) return;
   socket_.close();
   socket_.async_connect(endpoint, [this, self = shared_from_this(), endpoint](const asio::error_code& error) {
-    if (!error) return start_transfer();
-    retry_timer_.expires_after(kRetryInterval);
-    retry_timer_.async_wait([self, endpoint](const asio::error_code&) { self->attempt_connection(endpoint); });
+    if (error) return schedule_attempt(endpoint, kRetryInterval);
+    connect_timer_.cancel();
+    start_transfer();
+  });
+  connect_timer_.expires_after(kConnectAttemptTimeout);
+  connect_timer_.async_wait([this, self = shared_from_this()](asio::error_code error) {
+    if (!error && !is_established_) socket_.cancel(error);
   });
 }
 

@@ -23,8 +23,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Connection(asio::ip::tcp::socket socket, Handlers handlers);
 
-  // Tries to connect until it succeeds or is closed. Messages that are sent before that are queued.
-  static std::shared_ptr<Connection> connect_to(asio::io_context& context, const Endpoint& endpoint, Handlers handlers);
+  // After delay, tries to connect until it succeeds or is closed. Messages that are sent before that are queued.
+  static std::shared_ptr<Connection> connect_to(asio::io_context& context, const Endpoint& endpoint, Handlers handlers,
+                                                Duration delay = {});
   void start_transfer();
   void send_message(const Message& message);
   void close();
@@ -35,6 +36,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_established() const { return is_established_; }
 
  private:
+  void schedule_attempt(const Endpoint& endpoint, Duration delay);
   void attempt_connection(const Endpoint& endpoint);
   void read_header();
   void read_body();
@@ -42,7 +44,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close_with_reason(const std::string& reason);
 
   asio::ip::tcp::socket socket_;
-  asio::steady_timer retry_timer_;
+  asio::steady_timer connect_timer_;
   Handlers handlers_;
   asio::ip::address local_address_;
   asio::ip::address remote_address_;

@@ -81,9 +81,16 @@ void Coordinator::remove_member(uint32_t index, const std::string& reason) {
   std::exchange(members_[index].connection, nullptr)->send_message(RunEnd{"removed from the run: " + reason});
   if (end_time_ || outcomes_[index].result) return;
   if (members_.size() == 1) return end_run(reason);
-  if (phase_ < Phase::kRun) return end_run(fmt::format("machine {}: {}", index, reason));
+  // An error before the run, such as a wrong socket or too little memory, usually applies to all machines.
+  if (phase_ == Phase::kJoin || (phase_ < Phase::kRun && outcomes_[index].has_failed)) {
+    return end_run(fmt::format("machine {}: {}", index, reason));
+  }
   outcomes_[index].loss_reason = reason;
   fmt::print(stderr, "Continuing without machine {}: {}\n", index, reason);
+  if (phase_ != Phase::kConnect) return;
+  for (const Member& member : members_) {
+    if (member.connection) member.connection->send_message(MachineLoss{index});
+  }
 }
 
 std::vector<uint32_t> Coordinator::list_pending_members() const {

@@ -55,6 +55,11 @@ struct PhaseStart {
   std::vector<uint32_t> lost_machines;
 };
 
+// Sent during kConnect, which would otherwise wait for the lost machine. PhaseStart announces all other losses.
+struct MachineLoss {
+  uint32_t machine_index = 0;
+};
+
 struct RunEnd {
   std::string error;  // Empty if the run passed.
 };
@@ -72,6 +77,7 @@ struct WriteBatch {
   bool is_last = false;
 };
 
-using Message = std::variant<Join, Heartbeat, Failure, MachineResult, HeartbeatReply, PhaseStart, RunEnd, WriteBatch>;
+using Message =
+    std::variant<Join, Heartbeat, Failure, MachineResult, HeartbeatReply, PhaseStart, RunEnd, WriteBatch, MachineLoss>;
 
 }  // namespace coblob::bench

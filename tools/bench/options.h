@@ -17,6 +17,7 @@ struct Options {
   bool verify_all_bytes = false;
   bool use_key_handles = false;
   uint32_t read_timeout_ms = 10'000;
+  uint32_t load_timeout_seconds = 300;
 
   // For a local cluster.
   std::vector<std::string> daemon_overrides;

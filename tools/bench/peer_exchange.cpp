@@ -5,6 +5,9 @@ namespace {
 
 constexpr Nanoseconds kFlushInterval = 20 * kMillisecond;  // Between the batches of successive peers.
 constexpr Nanoseconds kNotificationInterval = 100 * kMillisecond;
+// Between the first connection attempts to successive peers. Each machine starts with its successor, so that no
+// machine receives the attempts of all others at once.
+constexpr Nanoseconds kPeerConnectInterval = 20 * kMillisecond;
 
 }  // namespace
 
@@ -21,8 +24,11 @@ PeerExchange::PeerExchange(asio::io_context& context, const Machine& machine, Co
     if (index == machine.get_options().machine_index) {
       peers_[index].is_complete = true;
     } else {
+      const auto ring_distance =
+          static_cast<int64_t>((index + addresses.size() - machine.get_options().machine_index) % addresses.size());
       peers_[index].connection =
-          Connection::connect_to(context, {asio::ip::make_address(address.host), address.peer_port}, {});
+          Connection::connect_to(context, {asio::ip::make_address(address.host), address.peer_port}, {},
+                                 Duration(ring_distance * kPeerConnectInterval));
     }
   }
 }

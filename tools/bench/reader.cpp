@@ -168,11 +168,13 @@ void Reader::run_schedule() {
   release_views(kInfiniteFuture);
 }
 
-Reader::TimedRead Reader::read_with_retries(BlobId blob) {
+Reader::TimedRead Reader::read_with_retries(BlobId blob, Nanoseconds min_duration) {
+  const Nanoseconds deadline = read_time() + min_duration;
   for (int attempt = 1;; ++attempt) {
     TimedRead read = time_call<false>(blob, BlobKey(blob).get_text(), kUntimedReadOptions);
     if (context_.history) context_.history->append_read(read.observation, read.status, read.end);
-    if (is_answer(read.status) || read.status == Status::kDataLost || attempt == kUntimedReadAttemptCount) {
+    const bool is_last_attempt = attempt >= kUntimedReadAttemptCount && read.end >= deadline;
+    if (is_answer(read.status) || read.status == Status::kDataLost || is_last_attempt) {
       ++context_.state.processed_blob_count;
       return read;
     }
@@ -181,13 +183,14 @@ Reader::TimedRead Reader::read_with_retries(BlobId blob) {
 }
 
 void Reader::preload_cache() {
+  const Nanoseconds timeout = context_.machine.get_options().load_timeout_seconds * kSecond;
   for (GroupReader& group : groups_) {
     if (!group.layout.get_group().preload_cache) continue;
     // The least popular blobs come first, so that a cache that is too small ends up with the most popular.
     for (int64_t slot = int64_t{group.read_set.get_size()} - 1 - context_.index_in_node; slot >= 0;
          slot -= context_.machine.get_workload().workers_per_node) {
       const BlobId blob = group.read_set.get_blob(slot);
-      const TimedRead read = read_with_retries(blob);
+      const TimedRead read = read_with_retries(blob, timeout);
       if (!is_answer(read.status)) {
         throw std::runtime_error(fmt::format("cannot preload key {} of group {}: {}", BlobKey(blob).get_text(),
                                              group.layout.get_group().name, get_status_name(read.status)));

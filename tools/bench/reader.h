@@ -53,7 +53,8 @@ class Reader {
   void record_read(GroupReader& group, const TimedRead& read, Nanoseconds due, bool is_hit);
   void release_views(Nanoseconds now);
 
-  TimedRead read_with_retries(BlobId blob);
+  // Retries an unanswered read until it has had three attempts and min_duration has elapsed.
+  TimedRead read_with_retries(BlobId blob, Nanoseconds min_duration = 0);
   void read_back_rows(uint32_t group_index, uint32_t writer_node);
   uint32_t find_read_back_node(const GroupLayout& layout, BlobId blob) const;
 

@@ -14,7 +14,6 @@ constexpr Nanoseconds kWriteTimeout = 10 * kSecond;
 constexpr WriteOptions kWriteOptions{.timeout = Duration(kWriteTimeout)};
 constexpr size_t kLoadBlobsPerNode = 128;  // Limits on the unfinished writes of all workers of a node while loading.
 constexpr size_t kLoadBytesPerNode = 8 << 20;
-constexpr Nanoseconds kLoadProgressTimeout = 30 * kSecond;
 
 }  // namespace
 
@@ -43,7 +42,9 @@ void Writer::load_blobs() {
   load_batch(std::move(batch));
 }
 
+// Each attempt is a separate write with its own tag and record, so the checks apply to failed attempts as well.
 void Writer::load_batch(std::vector<BlobId> blobs) {
+  const uint32_t timeout_seconds = machine_.get_options().load_timeout_seconds;
   Nanoseconds progress_time = read_time();
   for (Nanoseconds due = progress_time; !blobs.empty(); due = read_time() + 100 * kMillisecond) {
     for (const BlobId blob : blobs) start_put(WriteKind::kLoad, blob, due);
@@ -53,9 +54,10 @@ void Writer::load_batch(std::vector<BlobId> blobs) {
     blobs = std::exchange(failed_loads_, {});
     context_.state.processed_blob_count += stored_count;
     if (stored_count > 0) progress_time = read_time();
-    if (stored_count == 0 && read_time() - progress_time > kLoadProgressTimeout) {
-      throw std::runtime_error(fmt::format("cannot store key {} of group {}: {}", BlobKey(blobs.back()).get_text(),
-                                           machine_.get_layout(blobs.back()).get_group().name, load_failure_message_));
+    if (stored_count == 0 && read_time() - progress_time > timeout_seconds * kSecond) {
+      throw std::runtime_error(fmt::format(
+          "cannot store key {} of group {} within --load-timeout = {} s: {}", BlobKey(blobs.back()).get_text(),
+          machine_.get_layout(blobs.back()).get_group().name, timeout_seconds, load_failure_message_));
     }
   }
 }

@@ -12,7 +12,7 @@ class Writer {
  public:
   explicit Writer(WorkerContext& context);
 
-  // Stores this worker's share of the initial blobs. Throws if the cluster keeps refusing them.
+  // Stores this worker's share of the initial blobs. Throws after --load-timeout without progress.
   void load_blobs();
   // Returns when all writes of warm-up and measurement have an outcome.
   void run_schedule();
