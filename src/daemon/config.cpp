@@ -65,6 +65,7 @@ void read_protocol_section(ConfigFile& file, protocol::NodeConfig& node) {
   file.read_integer("protocol.max_pending_operations", node.max_pending_operations, 1, UINT32_MAX);
   file.read_integer("protocol.max_directory_entries", node.max_directory_entries, 1, UINT32_MAX);
   file.read_size("protocol.max_inline_value_size", node.max_inline_value_size, 0, kMaxMessageSize);
+  file.read_boolean("protocol.exclude_slow_sharers", node.exclude_slow_sharers);
   file.read_boolean("protocol.refill", node.refill);
   file.read_size("protocol.refill_bytes_per_second", node.refill_bytes_per_second, 1);
   file.read_integer("protocol.relay_depth", node.relay_depth, 0, 4);

@@ -50,6 +50,8 @@ std::vector<Measurement> measure_protocol(const protocol::NodeCounters& counters
        "Invalidations sent again to a late sharer."},
       {"/counters/sharer_lease_expirations", "sharer_lease_expirations_total", counters.sharer_lease_expirations,
        "Sharers whose cache lease expired before they answered an invalidation."},
+      {"/counters/slow_sharer_exclusions", "slow_sharer_exclusions_total", counters.slow_sharer_exclusions,
+       "Sharers that lost their copies of write-hot keys because they repeatedly answered late."},
       {"/counters/takeovers", "takeovers_total", counters.takeovers, "Shards taken over from a suspected owner."},
       {"/counters/backup_replacements", "backup_replacements_total", counters.backup_replacements,
        "Backups that this node replaced."},

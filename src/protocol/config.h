@@ -41,6 +41,7 @@ struct NodeConfig {
   uint32_t max_directory_entries = 1 << 18;    // Per owned shard.
   uint32_t max_inline_value_size = 128 << 10;  // Larger values travel through Environment::pull_value.
 
+  bool exclude_slow_sharers = true;              // A sharer that repeatedly answers late may not cache write-hot keys.
   bool refill = true;                            // Invalidations carry the new value.
   uint64_t refill_bytes_per_second = 512 << 20;  // Per receiving node.
   uint32_t relay_depth = 1;                      // Relay levels of a wide invalidation: 0 is direct, 1 is a grid.

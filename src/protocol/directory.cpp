@@ -5,6 +5,8 @@ namespace {
 
 // After this long without a fetch, the nodes of a pull tree may have evicted the value.
 constexpr Duration kPullTreeLifetime = 2s;
+// A key is write-hot while it has had two writes within this time.
+constexpr Duration kWriteHotWindow = 5s;
 
 }  // namespace
 
@@ -27,8 +29,7 @@ void Directory::serve_fetch(NodeId sender, const FetchRequest& request, const Re
   const size_t max_entry_count = context_.config.max_directory_entries;
   const bool needs_eviction = entries_.size() >= max_entry_count && !entries_.contains(request.key);
   if (needs_eviction) evict_entry();
-  reply.is_cacheable =
-      services_.grantor.may_cache(sender) && (!needs_eviction || entries_.size() <= 2 * max_entry_count);
+  reply.is_cacheable = may_cache(sender, request.key) && (!needs_eviction || entries_.size() <= 2 * max_entry_count);
   const auto position =
       reply.is_cacheable ? register_sharer(sender, request.key, reply.version) : entries_.find(request.key);
   Entry* entry = position == entries_.end() ? nullptr : &position->second;
@@ -51,6 +52,18 @@ void Directory::serve_fetch(NodeId sender, const FetchRequest& request, const Re
     send_when_settled(request.key, sender, std::move(settled_reply));
   }
   services_.router.send_message(sender, std::move(reply));
+}
+
+bool Directory::is_write_hot(const Entry& entry) const {
+  return context_.now < entry.previous_write_time + kWriteHotWindow;
+}
+
+bool Directory::may_cache(NodeId sharer, const std::string& key) const {
+  if (services_.slow_sharers.get_nodes().contains(sharer)) {
+    const auto position = entries_.find(key);
+    if (position != entries_.end() && is_write_hot(position->second)) return false;
+  }
+  return services_.grantor.may_cache(sharer);
 }
 
 Directory::Entries::iterator Directory::register_sharer(NodeId sharer, const std::string& key, Version commit_version) {
@@ -90,7 +103,11 @@ NodeId Directory::choose_pull_source(Entry& entry, ValueId id, NodeId sharer) {
 void Directory::invalidate_key(const std::string& key, Version version, const Payload& successor) {
   const auto position = entries_.find(key);
   if (position == entries_.end()) return;
-  position->second.absence_version = version;
+  Entry& entry = position->second;
+  entry.absence_version = version;
+  // An uncached large value would be transferred for each read, so it never counts as write-hot.
+  entry.previous_write_time = successor.is_large() ? kDistantPast : entry.last_write_time;
+  entry.last_write_time = context_.now;
   prepare_round(position, version, context_.config.refill ? std::optional(successor) : std::nullopt);
 }
 
@@ -116,13 +133,21 @@ void Directory::send_new_rounds() {
   for (auto open = open_rounds_.upper_bound(last_sent_round_); open != open_rounds_.end(); ++open) {
     last_sent_round_ = open->first;
     Invalidation invalidation = make_invalidation(open->second);
-    const NodeSet& targets = open->second->second.rounds.back().awaited_nodes;
-    services_.monitor.record_round(invalidation.key, targets.size());
-    if (targets.size() >= context_.config.relay_min_sharers) {
+    Entry& entry = open->second->second;
+    Round& round = entry.rounds.back();
+    round.target_count = round.awaited_nodes.size();
+    services_.monitor.record_round(invalidation.key, round.target_count);
+    const NodeSet slow_targets = services_.slow_sharers.get_nodes() & round.awaited_nodes;
+    if (!slow_targets.empty()) {
+      Invalidation direct_invalidation = invalidation;
+      if (is_write_hot(entry)) direct_invalidation.successor.reset();
+      services_.relay.send_invalidation(std::move(direct_invalidation), slow_targets);
+    }
+    if (round.target_count >= context_.config.relay_min_sharers) {
       invalidation.relay_depth = context_.config.relay_depth;
       invalidation.relay_timeout = services_.monitor.get_resend_timeout() * 2 / 3;
     }
-    services_.relay.send_invalidation(std::move(invalidation), targets);
+    services_.relay.send_invalidation(std::move(invalidation), round.awaited_nodes - slow_targets);
   }
 }
 
@@ -159,7 +184,16 @@ void Directory::run_timers() {
   if (open_rounds_.empty()) return;
   send_new_rounds();
   if (context_.now >= previous_lease_expiry_) drop_expired_sharers();
+  report_late_rounds();
   resend_late_rounds();
+}
+
+void Directory::report_late_rounds() const {
+  for (const auto& [id, position] : open_rounds_) {
+    const Round& round = position->second.get_round(id);
+    if (context_.now - round.start_time < services_.slow_sharers.get_latency_limit()) break;
+    services_.slow_sharers.record_late_round(round.awaited_nodes, round.target_count);
+  }
 }
 
 void Directory::drop_expired_sharers() {
@@ -242,7 +276,7 @@ NodeSet Directory::get_late_sharers() const {
   const Duration lease = context_.config.cluster.cache_lease;
   NodeSet late_sharers;
   for (const auto& [id, position] : open_rounds_) {
-    const Round& round = *std::ranges::lower_bound(position->second.rounds, id, {}, &Round::id);
+    const Round& round = position->second.get_round(id);
     const Duration age = context_.now - round.start_time;
     if (age < lease / 2) break;
     if (age >= 2 * lease || !services_.monitor.indicates_overload(round.awaited_nodes.size())) {

@@ -4,6 +4,7 @@
 #include "protocol/lease_grantor.h"
 #include "protocol/replica.h"
 #include "protocol/round_monitor.h"
+#include "protocol/slow_sharers.h"
 #include "protocol/value_resolver.h"
 
 namespace coblob::protocol {
@@ -15,6 +16,7 @@ struct OwnerServices {
   LeaseGrantor& grantor;
   InvalidationRelay& relay;
   RoundMonitor& monitor;
+  SlowSharers& slow_sharers;
   ValueResolver& resolver;
 };
 
@@ -58,6 +60,7 @@ class Directory {
     uint64_t id = 0;
     Version version = 0;
     NodeSet awaited_nodes;  // A superset of those of the key's earlier rounds.
+    size_t target_count = 0;
     Time start_time;
     Time last_send_time;
     std::vector<Reply> replies;
@@ -71,19 +74,26 @@ class Directory {
   struct Entry {
     NodeSet sharers;
     Version absence_version = 0;  // Constant while the key stays absent, so that readers can compare versions.
+    Time last_write_time = kDistantPast;
+    Time previous_write_time = kDistantPast;
     std::vector<Round> rounds;
     std::optional<Payload> successor;  // Of the newest round.
     std::unique_ptr<PullTree> pull_tree;
+
+    const Round& get_round(uint64_t id) const { return *std::ranges::lower_bound(rounds, id, {}, &Round::id); }
   };
   using Entries = std::map<std::string, Entry>;
 
   Entries::iterator register_sharer(NodeId sharer, const std::string& key, Version commit_version);
+  bool is_write_hot(const Entry& entry) const;
+  bool may_cache(NodeId sharer, const std::string& key) const;
   void evict_entry();
   NodeId choose_pull_source(Entry& entry, ValueId id, NodeId sharer);
   void prepare_round(Entries::iterator position, Version version, std::optional<Payload> successor);
   Invalidation make_invalidation(Entries::const_iterator position) const;
   void settle_rounds(Entries::iterator position);
   void drop_expired_sharers();
+  void report_late_rounds() const;
   void resend_late_rounds();
   void send_after_barrier(Reply reply);
   void send_shard_replies();

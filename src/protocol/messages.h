@@ -110,7 +110,7 @@ struct Heartbeat {
   std::vector<ShardTerm> grants;
 };
 
-// Reads and invalidation (sharer.h, directory.h, invalidation_relay.h, list_gateway.h).
+// Reads and invalidation (sharer.h, directory.h, invalidation_relay.h, slow_sharers.h, list_gateway.h).
 
 struct FetchRequest {
   ShardId shard = 0;
@@ -137,7 +137,7 @@ struct InvalidationAnswer {
   ShardId shard = 0;
   uint64_t round = 0;
   NodeSet answered;
-  NodeSet kept;  // Those that have a valid copy or a fetch in flight.
+  NodeSet kept;  // Those that have a valid copy.
 };
 
 struct Invalidation {
@@ -154,6 +154,12 @@ struct Invalidation {
   NodeId chain_head = kNoNode;  // If set, subtree is the rest of a chain, whose last node answers to this relay.
   NodeSet chain_answered;
   NodeSet chain_kept;
+};
+
+// Travels with the invalidations, and so measures their queues too.
+struct LatencyProbe {
+  Duration send_time{};  // On the clock of the node that sent the request.
+  bool is_reply = false;
 };
 
 struct ListRequest {
@@ -183,7 +189,7 @@ struct WriteRequest {
   WriteCondition condition = WriteCondition::kNone;
   Version expected_version = 0;
   Duration time_to_live{};
-  bool is_inquiry = false;  // Has no payload, and is refused unless an earlier attempt was ordered.
+  bool is_inquiry = false;  // Has no payload, and asks whether an earlier attempt was ordered.
 };
 
 struct WriteReply {
@@ -191,7 +197,13 @@ struct WriteReply {
   WriteOutcome outcome;
 };
 
-// This one attempt has no effect. kNotFound answers an inquiry for a write that could be ordered now.
+// Answers an inquiry for a write that could be ordered now. The inquiry has no effect.
+struct PayloadRequest {
+  uint64_t sequence = 0;
+  uint64_t attempt = 0;
+};
+
+// This one attempt has no effect.
 struct WriteRefusal {
   uint64_t sequence = 0;
   uint64_t attempt = 0;
@@ -323,6 +335,6 @@ using Message =
                  Invalidation, InvalidationAnswer, ListRequest, ListReply, WriteRequest, WriteReply, WriteRefusal,
                  StageRequest, PreloadRequest, StageReply, StageCancellation, Append, AppendReply, AppendRefusal,
                  SpareRequest, SpareReply, MoveProposal, TermNotice, TermNoticeAnswer, TermRelease, LogRequest,
-                 LogReply, BackfillRequest, BackfillPage>;
+                 LogReply, BackfillRequest, BackfillPage, LatencyProbe, PayloadRequest>;
 
 }  // namespace coblob::protocol

@@ -91,8 +91,9 @@ class Node::Components {
   LeaseHolder holder{context, cache};
   InvalidationRelay relay{context, router};
   RoundMonitor monitor{context};
+  SlowSharers slow_sharers{context, router};
   Handover handover{context, router};
-  ShardTable table{{context, router, grantor, relay, monitor, resolver}, handover};
+  ShardTable table{{context, router, grantor, relay, monitor, slow_sharers, resolver}, handover};
   LeaseTree lease_tree{context, router, grantor, holder,
                        [this](uint64_t cycle) { return table.grant_cache_leases(cycle); }};
   Heartbeats heartbeats{context, router, table};
@@ -137,6 +138,7 @@ class Node::Components {
     relay.run_timers();
     monitor.run_timers();
     table.run_timers();
+    slow_sharers.run_timers();
     staged_values.run_timers();
     admission.run_timers();
     recovery.run_timers();
@@ -177,6 +179,8 @@ class Node::Components {
   void handle_message(NodeId /*sender*/, WriteRequest& message) { admission.handle_request(std::move(message)); }
   void handle_message(NodeId /*sender*/, WriteReply& message) { write_gateway.handle_reply(message); }
   void handle_message(NodeId /*sender*/, WriteRefusal& message) { write_gateway.handle_refusal(message); }
+  void handle_message(NodeId /*sender*/, PayloadRequest& message) { write_gateway.handle_payload_request(message); }
+  void handle_message(NodeId sender, LatencyProbe& message) { slow_sharers.handle_probe(sender, message); }
   void handle_message(NodeId sender, StageRequest& message) {
     staged_values.handle_request(sender, std::move(message));
   }

@@ -31,6 +31,7 @@ struct NodeCounters {
   uint64_t invalidation_rounds = 0;
   uint64_t invalidation_resends = 0;
   uint64_t sharer_lease_expirations = 0;
+  uint64_t slow_sharer_exclusions = 0;
   uint64_t takeovers = 0;
   uint64_t backup_replacements = 0;
   uint64_t handovers = 0;

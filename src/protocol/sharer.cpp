@@ -121,15 +121,15 @@ void Sharer::fill_cache(const std::string& key, const CacheEntry& entry, bool is
 
 InvalidationAnswer Sharer::apply_invalidation(Invalidation& invalidation) {
   const std::optional<CacheEntry> cached = cache_.find_entry(invalidation.key);
-  bool is_kept = cached && (cached->version >= invalidation.version || refill_entry(invalidation));
+  const bool is_kept = cached && (cached->version >= invalidation.version || refill_entry(invalidation));
   if (cached && !is_kept) {
     cache_.erase_entry(invalidation.key);
     ++context_.counters.copies_dropped;
   }
+  // A fetch that passes this floor was served after the round started, and so has registered this node again.
   if (const auto position = fetches_.find(invalidation.key); position != fetches_.end()) {
     Version& min_cacheable_version = position->second.min_cacheable_version;
     min_cacheable_version = std::max(min_cacheable_version, invalidation.version);
-    is_kept = true;
   }
   preloaded_values_.erase(invalidation.key);
 

@@ -15,7 +15,9 @@ void WriteAdmission::handle_request(WriteRequest request) {
 
   ShardOwner* owner = admit_request(request);
   if (owner == nullptr) return;
-  if (request.is_inquiry) return refuse_request(request, Status::kNotFound);
+  if (request.is_inquiry) {
+    return router_.send_message(request.request.origin, PayloadRequest{request.request.sequence, request.attempt});
+  }
   if (request.payload.is_large() && stages_.contains(request.payload.id))
     return refuse_request(request, Status::kUnavailable);
   const uint64_t growth_bytes = owner->get_growth_bytes(request);

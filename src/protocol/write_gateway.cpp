@@ -80,18 +80,29 @@ void WriteGateway::handle_reply(const WriteReply& reply) {
   if (position != writes_.end()) finish_write(position, reply.outcome);
 }
 
-void WriteGateway::handle_refusal(const WriteRefusal& refusal) {
-  const auto position = writes_.find(refusal.sequence);
+// Returns writes_.end() if the write is finished or the attempt has been answered before.
+WriteGateway::Writes::iterator WriteGateway::record_refused_attempt(uint64_t sequence, uint64_t attempt) {
+  const auto position = writes_.find(sequence);
+  if (position == writes_.end()) return position;
+  auto& attempts = position->second.unrefused_attempts;
+  auto* const found = std::ranges::find(attempts, attempt);
+  if (found == attempts.end()) return writes_.end();
+  attempts.erase(found);
+  return position;
+}
+
+void WriteGateway::handle_payload_request(const PayloadRequest& request) {
+  const auto position = record_refused_attempt(request.sequence, request.attempt);
   if (position == writes_.end()) return;
   PendingWrite& write = position->second;
-  auto* const attempt = std::ranges::find(write.unrefused_attempts, refusal.attempt);
-  if (attempt == write.unrefused_attempts.end()) return;
-  write.unrefused_attempts.erase(attempt);
-  if (refusal.status == Status::kNotFound) {
-    write.is_payload_requested = refusal.attempt == write.request.attempt;
-    if (write.is_payload_requested) send_attempt(write);
-    return;
-  }
+  write.is_payload_requested = request.attempt == write.request.attempt;
+  if (write.is_payload_requested) send_attempt(write);
+}
+
+void WriteGateway::handle_refusal(const WriteRefusal& refusal) {
+  const auto position = record_refused_attempt(refusal.sequence, refusal.attempt);
+  if (position == writes_.end()) return;
+  PendingWrite& write = position->second;
   write.last_refusal = refusal.status;
   write.retry_time = context_.now + context_.get_backoff(write.refusal_count++);
   const bool is_permanent = refusal.status == Status::kOutOfMemory || refusal.status == Status::kDataLost;

@@ -16,6 +16,7 @@ class WriteGateway {
 
   void start_write(WriteOperation operation, OperationService::WriteCallback callback);
   void handle_reply(const WriteReply& reply);
+  void handle_payload_request(const PayloadRequest& request);
   void handle_refusal(const WriteRefusal& refusal);
   void run_timers();
   void abort_writes();
@@ -45,6 +46,7 @@ class WriteGateway {
 
   void fill_window(Window& window);
   void send_attempt(PendingWrite& write);
+  Writes::iterator record_refused_attempt(uint64_t sequence, uint64_t attempt);
   void fail_write(Writes::iterator position);
   void finish_write(Writes::iterator position, WriteOutcome outcome);
 

@@ -58,9 +58,12 @@ class Scenario : public testing::Test {
   Version write_key(NodeId node, const ClientWrite& request = {}) { return finish_write(start_write(node, request)); }
   Version read_version(NodeId node, const ClientRead& request = {});
 
+  MessageHold& hold_matching_messages(MessageHold::Predicate predicate) {
+    return holds_.emplace_back(*cluster_, std::move(predicate));
+  }
   template <typename MessageType>
   MessageHold& hold_messages(NodeId origin, NodeId destination) {
-    return holds_.emplace_back(*cluster_, [=](const RoutedMessage& routed) {
+    return hold_matching_messages([=](const RoutedMessage& routed) {
       return std::holds_alternative<MessageType>(routed.message) && (origin == kAnyNode || origin == routed.origin) &&
              (destination == kAnyNode || destination == routed.destination);
     });

@@ -1,0 +1,99 @@
+// Limits on the time for which one slow or silent node delays writes, in simulated time.
+#include "scenario.h"
+
+namespace coblob::simulator {
+namespace {
+
+using namespace protocol;
+
+class LatencyScenario : public Scenario {
+ protected:
+  static constexpr Duration kSharerDelay = 100ms;
+
+  void start_with_copies_on_all_nodes() {
+    config_.node.refill = true;
+    start_with_cached_value();
+    read_on_all_nodes();
+  }
+
+  void read_on_all_nodes() {
+    for (const Daemon* daemon : cluster_->get_running_daemons()) start_read(daemon->get_id());
+  }
+
+  // Each of nodes receives invalidations, probes and fetch replies kSharerDelay late.
+  MessageHold& delay_sharers(const std::vector<NodeId>& nodes) {
+    return hold_matching_messages([this, nodes](const RoutedMessage& routed) {
+      const bool is_delayed =
+          std::ranges::count(nodes, routed.destination) != 0 &&
+          (std::holds_alternative<Invalidation>(routed.message) ||
+           std::holds_alternative<LatencyProbe>(routed.message) || std::holds_alternative<FetchReply>(routed.message));
+      if (is_delayed) {
+        cluster_->context.scheduler.schedule_action(kSharerDelay,
+                                                    [this, routed] { deliver_message(*cluster_, routed); });
+      }
+      return is_delayed;
+    });
+  }
+
+  // Rewrites the key for duration while all nodes read it. Returns the number of writes that waited for a late sharer.
+  int count_delayed_writes(Duration duration) {
+    int delayed_count = 0;
+    for (const TrueTime end_time = get_time() + duration; get_time() < end_time;) {
+      const TrueTime start_time = get_time();
+      write_key(writer_);
+      delayed_count += get_time() - start_time >= kSharerDelay ? 1 : 0;
+      read_on_all_nodes();
+    }
+    return delayed_count;
+  }
+
+  uint64_t get_fetch_count(NodeId node) { return get_daemon(node).get_status().counters.fetches; }
+};
+
+TEST_F(LatencyScenario, SlowSharerLosesItsWriteHotCopyUntilItRecovers) {
+  start_with_copies_on_all_nodes();
+  MessageHold& delay = delay_sharers({reader_});
+  EXPECT_GT(count_delayed_writes(2s), 0);
+  EXPECT_EQ(count_delayed_writes(20s), 0);
+  const Version version = write_key(writer_);
+  EXPECT_EQ(read_version(reader_), version);
+
+  delay.stop_holding();
+  count_delayed_writes(4s);
+  const uint64_t fetch_count = get_fetch_count(reader_);
+  count_delayed_writes(1s);
+  EXPECT_EQ(get_fetch_count(reader_), fetch_count);
+}
+
+TEST_F(LatencyScenario, OneShortPauseDoesNotMakeASharerSlow) {
+  start_with_copies_on_all_nodes();
+  get_daemon(reader_).get_loop().pause_now(400ms);
+  EXPECT_EQ(count_delayed_writes(2s), 1);
+  EXPECT_EQ(get_daemon(owner_).get_status().counters.slow_sharer_exclusions, 0);
+}
+
+TEST_F(LatencyScenario, ManySlowSharersKeepTheirCopies) {
+  start_with_copies_on_all_nodes();
+  delay_sharers(spares_);
+  const uint64_t fetch_count = get_fetch_count(spares_.front());
+  EXPECT_GT(count_delayed_writes(5s), 20);
+  EXPECT_EQ(get_fetch_count(spares_.front()), fetch_count);
+}
+
+TEST_F(LatencyScenario, HandoverIsPostponedWhileASilentSharerHoldsALease) {
+  start_with_cached_value();
+  const auto propose_handover = [this] {
+    deliver_message(*cluster_, {writer_, owner_, MoveProposal{0, get_record().epoch, owner_, first_backup_}});
+    run_for(100ms);
+  };
+  get_daemon(reader_).get_loop().pause_now(10s);
+  run_for(300ms);
+  propose_handover();
+  EXPECT_EQ(get_record().get_owner(), owner_);
+  run_for(1s);
+  propose_handover();
+  EXPECT_EQ(get_record().get_owner(), first_backup_);
+}
+
+}  // namespace
+}  // namespace coblob::simulator
