@@ -22,6 +22,8 @@ void Heartbeats::handle_heartbeat(NodeId sender, const Heartbeat& heartbeat) {
     if (grant_ownership(sender, request)) peer.grants.push_back({request.shard, request.term});
   }
   if (heartbeat.needs_reply) send_heartbeat(sender, peer, false);
+  // Peers converge on one phase, so that a node handles all heartbeats of an interval with warm CPU caches.
+  if (next_send_time_ < context_.now + get_interval() / 3) next_send_time_ = context_.now;
 
   if (!heartbeat.echo_time || Time(*heartbeat.echo_time) > context_.now) return;
   const Time request_time(*heartbeat.echo_time);
