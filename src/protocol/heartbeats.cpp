@@ -97,11 +97,11 @@ void Heartbeats::send_heartbeat(NodeId node, const Peer& peer, bool needs_reply)
                       .sender_revision = context_.map.get_revision(),
                       .free_bytes = context_.get_free_replica_bytes(),
                       .grants = peer.grants};
-  for (const auto& [id, shard] : table_.get_shards()) {
+  for (const auto& [id, shard] : table_.get_owned_shards()) {
     const ShardRecord& record = context_.map.get_record(id);
-    if (!shard.owner || !record.has_member(node)) continue;
-    heartbeat.requests.push_back({id, record.epoch, record.term, shard.replica->get_commit().index,
-                                  shard.complete_replica_count, shard.is_backfill_delayed});
+    if (!shard->owner || !record.has_member(node)) continue;
+    heartbeat.requests.push_back({id, record.epoch, record.term, shard->replica->get_commit().index,
+                                  shard->complete_replica_count, shard->is_backfill_delayed});
   }
   heartbeat.needs_reply = needs_reply && !heartbeat.requests.empty();
   router_.send_message(node, std::move(heartbeat));

@@ -20,7 +20,8 @@ void LeaseGrantor::record_requests(const NodeSet& requesters) {
 }
 
 LeaseSummary LeaseGrantor::grant_leases(uint64_t cycle, const NodeSet& late_sharers, std::vector<ShardTerm> withheld) {
-  NodeSet excluded = late_sharers | (requesters_ - context_.map.get_roster());
+  NodeSet excluded = late_sharers;
+  if (!context_.map.get_roster().contains_all(requesters_)) excluded |= requesters_ - context_.map.get_roster();
   for (const auto& [sharer, missed] : missed_invalidations_) excluded.insert(sharer);
   excluded &= requesters_;
 

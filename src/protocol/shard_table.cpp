@@ -53,6 +53,11 @@ void ShardTable::apply_record(ShardId id, const ShardRecord& previous) {
   const bool is_holder = !(NodeSet(record.get_data_holders()) & context_.incarnations).empty();
   if (!is_holder && !shards_.contains(id)) return;
   LocalShard& shard = shards_[id];
+  if (record.get_owner() == self) {
+    owned_shards_[id] = &shard;
+  } else {
+    owned_shards_.erase(id);
+  }
   ++change_count_;
   may_have_batches_ = true;
 
@@ -160,8 +165,8 @@ LocalShard* ShardTable::find_shard(ShardId id) {
 
 ShardOwner* ShardTable::find_owner(ShardId id) {
   may_have_batches_ = true;
-  LocalShard* shard = find_shard(id);
-  return shard == nullptr ? nullptr : shard->owner.get();
+  const auto found = owned_shards_.find(id);
+  return found == owned_shards_.end() ? nullptr : found->second->owner.get();
 }
 
 ShardOwner* ShardTable::find_owner(ShardId id, Epoch term) {
@@ -182,9 +187,9 @@ uint64_t ShardTable::get_blob_bytes() const {
 LeaseSummary ShardTable::grant_cache_leases(uint64_t cycle) {
   NodeSet late_sharers;
   std::vector<ShardTerm> withheld;
-  for (auto& [id, shard] : shards_) {
-    if (shard.owner) late_sharers |= shard.owner->get_directory().get_late_sharers();
-    if (is_owner(id) && !(shard.owner && shard.owner->can_serve_reads())) {
+  for (const auto& [id, shard] : owned_shards_) {
+    if (shard->owner) late_sharers |= shard->owner->get_directory().get_late_sharers();
+    if (!shard->owner || !shard->owner->can_serve_reads()) {
       withheld.push_back({id, context_.map.get_record(id).term});
     }
   }
@@ -200,15 +205,15 @@ bool ShardTable::can_release_term(ShardId id) {
 
 void ShardTable::send_batches() {
   if (!std::exchange(may_have_batches_, false)) return;
-  for (auto& [id, shard] : shards_) {
-    if (shard.owner) shard.owner->send_batches();
+  for (const auto& [id, shard] : owned_shards_) {
+    if (shard->owner) shard->owner->send_batches();
   }
 }
 
 void ShardTable::run_timers() {
   may_have_batches_ = true;
-  for (auto& [id, shard] : shards_) {
-    if (shard.owner) shard.owner->run_timers();
+  for (const auto& [id, shard] : owned_shards_) {
+    if (shard->owner) shard->owner->run_timers();
   }
   if (context_.now < next_result_cleanup_time_) return;
   next_result_cleanup_time_ = context_.now + kResultRetention;

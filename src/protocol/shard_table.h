@@ -28,6 +28,8 @@ struct LocalShard {
 // until it learns of the next, whoever proposed that.
 class ShardTable {
  public:
+  using OwnedShards = absl::btree_map<ShardId, LocalShard*>;
+
   ShardTable(const OwnerServices& services, Handover& handover)
       : services_(services), context_(services.context), handover_(handover) {}
 
@@ -45,11 +47,13 @@ class ShardTable {
   void send_append_reply(ShardId id);
 
   std::map<ShardId, LocalShard>& get_shards() { return shards_; }
+  // The shards whose records name this node as owner.
+  const OwnedShards& get_owned_shards() const { return owned_shards_; }
   LocalShard* find_shard(ShardId id);
   ShardOwner* find_owner(ShardId id);
   // Returns null unless this node owns the shard in term.
   ShardOwner* find_owner(ShardId id, Epoch term);
-  bool is_owner(ShardId id) const { return context_.map.get_record(id).get_owner() == context_.config.id; }
+  bool is_owner(ShardId id) const { return owned_shards_.contains(id); }
   // Sends the shard's record to a node whose request this one cannot serve, and returns the status for the refusal.
   Status redirect_request(NodeId sender, ShardId id);
   // Returns the size of the committed blobs in all active replicas.
@@ -74,6 +78,7 @@ class ShardTable {
   Context& context_;
   Handover& handover_;
   std::map<ShardId, LocalShard> shards_;
+  OwnedShards owned_shards_;
   uint64_t change_count_ = 0;
   bool may_have_batches_ = false;  // Most events involve no owner, and visiting the owners costs cache misses.
   NodeSet long_ended_nodes_;
