@@ -68,6 +68,7 @@ void read_protocol_section(ConfigFile& file, protocol::NodeConfig& node) {
   file.read_boolean("protocol.exclude_slow_sharers", node.exclude_slow_sharers);
   file.read_boolean("protocol.refill", node.refill);
   file.read_size("protocol.refill_bytes_per_second", node.refill_bytes_per_second, 1);
+  file.read_boolean("protocol.relay_batching", node.relay_batching);
   file.read_integer("protocol.relay_depth", node.relay_depth, 0, 4);
   file.read_integer("protocol.relays_per_group", node.relays_per_group, 1, UINT32_MAX);
   file.read_integer("protocol.relay_chain_length", node.relay_chain_length, 1, UINT32_MAX);

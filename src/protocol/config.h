@@ -48,6 +48,7 @@ struct NodeConfig {
   uint32_t relay_min_sharers = 32;               // Rounds with fewer targets are sent directly.
   uint32_t relays_per_group = 4;                 // Owners spread their rounds over this many relays of each grid row.
   uint32_t relay_chain_length = 4;  // The last relay reaches its targets through chains of this many nodes.
+  bool relay_batching = true;       // A relay queues invalidations while its previous batch is in flight.
 };
 
 // Leases are safe while the rates of any two clocks differ by less than one part in kClockDriftDivisor.

@@ -70,6 +70,7 @@ class Node::Components {
       handle_local_messages();
       if (!context.has_joined) break;
       table.send_batches();
+      relay.send_batch();
       heartbeats.send_due_heartbeats();
     } while (router.has_local_messages());
 
