@@ -25,3 +25,79 @@ All runs, in order. Unless noted: `reference.toml` on two-core machines, plain T
 The probe with the hot traffic alone gave 22 / 48 ms on the 400 machines. A probe run with all-pairs traffic at the
 product's message rate, meant to show the network's limit, did not connect in time and gave no result. So the claim that
 the network limits runs 6 and 9 rests on the tunnel's CPU use and its lost links, not on the probe.
+
+## Rehearsal on 16 machines
+
+Runs 4, 5, 7 and 8 and the probe run were lost to the tools. The probe now connects concurrently, tolerates absent hosts and
+offers replicated writes. The benchmark retries loading for 300 s, continues without a machine that is lost before warm-up,
+and paces its connections. Its connects were already concurrent; that SYN backoff made them slow at 400 machines is a guess.
+
+Each figure below is one run. The machine with etcd had eight cores. Latencies are p50 / p99 in ms.
+
+### The network
+
+The reference load is about `grid1:1500:4600:0:0:4:330:13400`: 33 MB/s and 5,600 sends/s per node in the probe, against
+34 MB/s and 6,300 socket writes/s in the product.
+
+| Replicated writes/s per node | MB/s per node | Hot write, four cores | Hot write, two cores |
+|---|---|---|---|
+| 0 | 6.5 | 6 / 16 | 9 / 26 |
+| 165 | 20 | 7 / 17 | |
+| 330 | 33 | 8 / 26 | 16 / 37 |
+| 660 | 60 | 9 / 22 | 26 / 63 |
+| 1,320 | 110 | 17 / 89 | 1,100 / 3,100 |
+| 2,640 | | | Saturated: 8% completed in time |
+
+Nine other four-core machines, with more stolen CPU time, gave 13 / 48, 22 / 106, 14 / 41 and 14 / 149 at 0, 165, 330 and 500.
+
+The tunnel is one thread, and it has two limits. Both were measured with replicated writes on four cores:
+
+- **Bytes.** With 200 KB payloads, p99 was 44 and 37 ms at 39 and 80 MB/s, and 774 ms at 157 MB/s.
+- **Packets.** With 100-byte payloads and 15 connections per machine, TCP merges messages: 330 to 9,000 writes/s per node gave
+  5 / 12 to 16 / 41, at up to 35,000 packets/s. With 25 processes per machine it cannot: 4,900 to 20,000 packets/s gave 4 / 11
+  to 11 / 34. In run 30 the tunnel dropped packets at 20,000-22,000 per second and 45 MB/s.
+
+With 25 processes per machine and the reference mix per machine, the hot write took 11 / 24 alone, and 12 / 22, 13 / 24, 16 / 34,
+20 / 37 and 31 / 81 at 0.5, 1, 1.5, 2 and 3 times the other writes. Most grid rows are then inside one machine.
+
+### The product
+
+`reference.toml` with 1,000 tables per node of at most 32 KiB and all else unchanged, for 15-20 s. With one node per machine,
+`relay_min_sharers` was 8. With several, the write rates were divided by their number and the weights were smaller, so that
+each machine kept about the traffic of one node. Five per machine give each machine the connection count of a 400-machine cluster.
+
+| Run | Cores | Setup | Hot write | Result |
+|---|---|---|---|---|
+| 16 | 4 | Default leases | 27 / 89 | Held, 89.8% within 1 µs. Cores: workers 0.66, tunnel 0.48, daemon 0.34, idle 1.8. 9,000-10,400 packets/s. |
+| 17 | 4 | Long leases | 22 / 85 | Held. |
+| 18 | 4 | Default leases, 70 s: a 10 s pause, a 10 s partition of two machines, one destroyed | | Longest stall on healthy nodes 1.26 s. |
+| 19 | 4 | Default leases, 15 machines, chains of 1 | 23 / 53 | Held, with 9% more messages. |
+| 20 | 4 | Long leases from here on; 25 per machine, 375 nodes, chains of 1 | | Collapsed, and five machines were lost. Stopped during the read-back, so there is no verdict. |
+| 21 | 4 | 25 per machine, almost no writes, 10 ms ticks | 22 / 29 | Held; 23 lease messages/s per node. |
+| 22 | 4 | Default leases, six times the other writes | 5,400 / 9,900 | Overload: half of the writes and 0.25% of the reads completed. 8.4 million refusals for 0.9 million writes. All 350,663 keys were read back. |
+| 23-25 | 4 | 5 per machine; chains of 4, 1 and 9 | 36 / 110, 40 / 185, 56 / 166 | Held, at 9,400, 10,800 and 9,400 packets/s. |
+| 26 | 4 | 5 per machine, default leases | 52 / 258 | Held, no takeover. |
+| 27 | 4 | 5 per machine, twice the other writes | 300 / 5,300 | Fell behind at 16,500 packets/s and 64 MB/s: 83% of the reads served. |
+| 28 | 4 | 3 per machine, full read rates, 8 workers | 35 / 101 | Held. |
+| 29 | 4 | 8 per machine, full read rates, a tenth of the writes, 4 workers, 5 ms ticks | 43 / 80 | Held, 98.0% within 1 µs. |
+| 30 | 4 | Run 20 with 400 nodes and chains of 4 | 7,700 / 9,900 | Collapsed. **107 unreadable blobs.** |
+| 31, 32 | 2 | Long and default leases | 104 / 197, 110 / 289 | 99% and 98% of the reads served, 0.1 cores idle. Weights took up to 4.3 and 6.9 s. |
+| 33 | 2 | 14 machines, 5 ms ticks | 92 / 222 | The same. |
+| 34 | 2 | Half of the other writes, 5 ms ticks | 45 / 107 | Held. |
+| 35 | 2 | The same for 30 s, two machines destroyed together | | Longest stall 5.2 s, no failed write. |
+| 36 | 4 | The nine other machines, half of the long leases, no relays, commit 529f9e9 | 22 / 66 | Held. |
+
+Runs 16-35 used the daemon of commit 0be6f72. Only run 30 reported a violation.
+
+Run 30 resembles run 6 at a twentieth of the cost. Once the tunnel dropped packets, machines lost their links, and 1,649
+takeovers and 6,668 backup replacements followed. Recovery took almost five minutes after the load had ended, and the read-back
+ran during it. Afterwards all shards had three copies, the four groups with fixed keys listed all their blobs, and the 50 keys
+that the report names were readable. So the failure is one of availability. Observed, but not shown to be the cause:
+
+- Each daemon ended with about 780 connections for 399 peers, because link probes and changing group leaders open the urgent
+  channel to nearly every peer.
+- Near the end of recovery, nodes still sent 80-150 lease messages/s, against 23 in run 21.
+- Over all its runs, the first machine counted 450,000 SYN retransmissions, 80,000 failed connection attempts and 10,000
+  connections aborted by a timeout.
+
+The 25 daemons of a machine share one tunnel, so this traffic weighs 25 times as much as with one daemon per machine.
