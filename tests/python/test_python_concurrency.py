@@ -1,5 +1,6 @@
 """Threads, processes, signals and interpreter exit."""
 
+import contextlib
 import multiprocessing
 import os
 import signal
@@ -14,6 +15,9 @@ import coblob
 from client_state import get_pin_count, wait_until_cached
 from support.commands import run_command
 from support.polling import wait_until
+
+# In seconds. Only a failing test reaches it.
+CALL_TIMEOUT = 60
 
 
 def write_and_read(client, key):
@@ -96,32 +100,53 @@ def test_exit_with_views_and_blocked_daemon_threads(shared_cluster, key):
     assert result.stderr == b""
 
 
-def measure_interrupt_latency(blocking_call):
-    """Send SIGINT during blocking_call and return the seconds until KeyboardInterrupt."""
-    signal_times = []
+@contextlib.contextmanager
+def disable_thread_preemption():
+    """Let another Python thread run only when the current one releases the GIL."""
+    previous_interval = sys.getswitchinterval()
+    sys.setswitchinterval(CALL_TIMEOUT)
+    try:
+        yield
+    finally:
+        sys.setswitchinterval(previous_interval)
+
+
+def is_interrupted_by_sigint(blocking_call, receiving_thread="caller"):
+    """Send SIGINT during blocking_call, which must otherwise block for CALL_TIMEOUT."""
+    call_started = threading.Event()
 
     def send_signal():
-        signal_times.append(time.monotonic())
-        os.kill(os.getpid(), signal.SIGINT)
+        call_started.wait()
+        time.sleep(0.05)
+        thread = threading.main_thread() if receiving_thread == "caller" else threading.current_thread()
+        signal.pthread_kill(thread.ident, signal.SIGINT)
 
-    timer = threading.Timer(0.05, send_signal)
+    sender = threading.Thread(target=send_signal)
     previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    earliest_expiry = time.monotonic() + CALL_TIMEOUT
     try:
-        with pytest.raises(KeyboardInterrupt):
-            timer.start()
-            blocking_call()
-        return time.monotonic() - signal_times[0]
+        with disable_thread_preemption(), pytest.raises(KeyboardInterrupt):
+            sender.start()
+            call_started.set()
+            with contextlib.suppress(Exception):
+                blocking_call()
+        # A call that ignores the signal also raises KeyboardInterrupt, but only after its timeout.
+        return time.monotonic() < earliest_expiry
     finally:
-        timer.cancel()
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+        sender.join()
         signal.signal(signal.SIGINT, previous_handler)
 
 
-def test_sigint_interrupts_every_blocking_call(cluster):
-    client = cluster.connect(timeout=60)
+# A signal that another thread receives interrupts no system call of the caller.
+@pytest.mark.parametrize("receiving_thread", ["caller", "other"])
+def test_sigint_interrupts_every_blocking_call(cluster, receiving_thread):
+    client = cluster.connect(timeout=CALL_TIMEOUT)
+    socket_path = cluster.get_socket(0)
     buffer = client.create_buffer(1 << 20)
     cluster.pause_nodes(0)
     calls = {
-        "connect": cluster.connect,
+        "connect": lambda: coblob.connect(socket_path, timeout=CALL_TIMEOUT),
         "get": lambda: client.get("key"),
         "get_into": lambda: client.get_into("key", bytearray(8)),
         "get_many": lambda: client.get_many(["a", "b"]),
@@ -137,7 +162,7 @@ def test_sigint_interrupts_every_blocking_call(cluster):
         "run_admin_command": lambda: client.run_admin_command("status"),
     }
     for name, call in calls.items():
-        assert measure_interrupt_latency(call) < 0.2, name
+        assert is_interrupted_by_sigint(call, receiving_thread), name
 
 
 def test_signal_handler_can_use_client_during_blocked_call(client, key):
@@ -151,12 +176,12 @@ def test_signal_handler_can_use_client_during_blocked_call(client, key):
 
 @pytest.mark.parametrize("cause", ["sigint", "timeout"])
 def test_late_reply_to_cancelled_read_is_discarded(cluster, cause):
-    client, writer = cluster.connect(0), cluster.connect(1)
+    client, writer = cluster.connect(0, timeout=CALL_TIMEOUT), cluster.connect(1)
     writer.put("k1", b"1" * 100_000)
     writer.put("k2", b"2" * 100_000)
     cluster.pause_nodes(0)
     if cause == "sigint":
-        assert measure_interrupt_latency(lambda: client.get("k1")) < 0.2
+        assert is_interrupted_by_sigint(lambda: client.get("k1"))
     else:
         with pytest.raises(coblob.TimeoutError):
             client.get("k1", timeout=0.05)
@@ -171,21 +196,24 @@ def test_late_reply_to_cancelled_read_is_discarded(cluster, cause):
 
 
 def test_blocked_write_does_not_stall_reading_thread(start_cluster):
-    # The lease outlasts the pause of the client's own daemon, so the key stays readable.
-    cluster = start_cluster(node_count=3, settings={"cluster.cache_lease": "6s"})
-    client = cluster.connect(timeout=60)
+    cluster = start_cluster(node_count=3)
+    client = cluster.connect(timeout=CALL_TIMEOUT)
     client.put("cached", b"value")
-    wait_until_cached(client, "cached")
+    cluster.kill_nodes(2)  # Two nodes serve reads, but a write waits for a third.
+    with disable_thread_preemption(), ThreadPoolExecutor() as executor:
+        write = executor.submit(client.put, "blocked", b"value")
+        wait_until(write.running, "the write to release the GIL")
+        for _ in range(100):  # Spans several of the write's checks for signals.
+            wait_until_cached(client, "cached")
+            assert client.get("cached") == b"value"
+            time.sleep(0.005)
+        assert not write.done()
+        cluster.restart_nodes(2)
+    assert client.get("blocked").version == write.result()
+
+
+def test_write_to_paused_daemon_has_unknown_outcome(cluster):
+    client = cluster.connect(timeout=CALL_TIMEOUT)
     cluster.pause_nodes(0)
-    longest_stall = 0.0
-    with ThreadPoolExecutor() as executor:
-        previous_time = time.monotonic()
-        write = executor.submit(client.put, "blocked", b"value", timeout=2)
-        while True:
-            assert client.get("cached", timeout=1) == b"value"
-            current_time = time.monotonic()
-            longest_stall, previous_time = max(longest_stall, current_time - previous_time), current_time
-            if write.done():
-                break
-    assert isinstance(write.exception(), coblob.OutcomeUnknownError)
-    assert max(longest_stall, time.monotonic() - previous_time) < 0.1
+    with pytest.raises(coblob.OutcomeUnknownError):
+        client.put("blocked", b"value", timeout=2)
