@@ -25,6 +25,7 @@ struct Coverage {
   uint64_t saved_files = 0;
   uint64_t owner_changes = 0;
   uint64_t accepted_losses = 0;
+  uint64_t slow_sharer_exclusions = 0;  // By the daemons that run at the end.
 };
 
 // Receives each line of the trace. Empty when tracing is off.

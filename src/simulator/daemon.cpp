@@ -39,6 +39,22 @@ void Daemon::start_node(protocol::NodeConfig config, const protocol::SavedState&
   node_ = std::make_unique<protocol::Node>(std::move(config), *this, cache_, allocator_, saved_state, read_clock());
 }
 
+protocol::NodeStatus Daemon::get_status() {
+  const protocol::NodeStatus summary = node_->get_status(read_clock(), protocol::StatusDetail::kSummary);
+  protocol::NodeStatus status = node_->get_status(read_clock(), protocol::StatusDetail::kFull);
+  const auto check_count = [this](std::string_view name, int64_t count, int64_t expected_count) {
+    if (count == expected_count) return;
+    context_.report_violation("wrong_summary", "n{} reports {}={}, expected {}", id_, name, count, expected_count);
+  };
+  check_count("responsive_node_count", summary.responsive_node_count,
+              std::ranges::count_if(status.nodes, &protocol::PeerStatus::is_responsive));
+  check_count("under_replicated_shard_count", summary.under_replicated_shard_count,
+              std::ranges::count_if(status.shards, &protocol::ShardStatus::is_under_replicated));
+  check_count("lost_shard_count", summary.lost_shard_count,
+              std::ranges::count_if(status.shards, &protocol::ShardStatus::is_lost));
+  return status;
+}
+
 void Daemon::end_process() {
   loop_.stop_thread();
   node_.reset();

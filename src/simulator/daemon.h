@@ -32,7 +32,8 @@ class Daemon final : public protocol::Environment {
   SimulatedCache& get_cache() { return cache_; }
   // Only while is_running.
   protocol::Node& get_node() { return *node_; }
-  protocol::NodeStatus get_status() { return node_->get_status(read_clock(), protocol::StatusDetail::kFull); }
+  // Returns the full status, and reports a violation if the summary contradicts it.
+  protocol::NodeStatus get_status();
 
   // Only while is_running. A callback runs inside the Node, so it must not submit an operation.
   void submit_read(ReadOperation operation, Callback<ReadOutcome> callback);

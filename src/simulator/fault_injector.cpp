@@ -42,6 +42,19 @@ void FaultInjector::start_faults() {
   });
 }
 
+void FaultInjector::start_slow_sharer() {
+  const SimulationConfig& config = context_.config;
+  if (config.slow_sharer_delay == Duration::zero()) return;
+  const Duration duration = random_.draw_duration(config.fault_phase_duration / 2, config.fault_phase_duration);
+  const MessageFilter filter{.type_mask = get_type_mask<protocol::Invalidation, protocol::InvalidationAnswer,
+                                                        protocol::LatencyProbe, protocol::FetchReply>(),
+                             .host = random_.draw_index(config.initial_host_count),
+                             .delay = config.slow_sharer_delay,
+                             .end_time = context_.get_time() + duration};
+  context_.write_trace("cluster: {}", format_object(filter));
+  cluster_.network.add_filter(filter);
+}
+
 Daemon* FaultInjector::draw_daemon() {
   const std::vector<NodeId>& members = cluster_.get_assignment(draw_shard()).members;
   if (!members.empty() && random_.draw_bool(0.6)) {

@@ -14,6 +14,8 @@ class FaultInjector {
 
   // Injects config.fault_kinds at random times until stop_faults.
   void start_faults();
+  // Applies config.slow_sharer_delay to one host for at least half of the fault phase.
+  void start_slow_sharer();
   // Injects one fault at or around daemon.
   void inject_fault(FaultKind kind, Daemon& daemon, Duration duration);
   // Prefers the owners and members of shards. Returns null if no daemon runs.

@@ -24,7 +24,7 @@ void Network::transmit_frame(HostIndex source, HostIndex destination, uint8_t me
     const bool is_on_link = !filter.host || filter.host == source || filter.host == destination;
     if (now >= filter.end_time || !is_on_link || (filter.type_mask >> message_type) % 2 == 0) continue;
     if (filter.is_lossy) return;
-    delay = std::max(delay, filter.end_time - now);
+    delay = filter.delay ? delay + *filter.delay : std::max(delay, filter.end_time - now);
   }
   if (random.draw_bool(rates.duplication_probability)) {
     context_.scheduler.schedule_action(delay + random.draw_skewed_duration(rates.max_reorder_delay), deliver);

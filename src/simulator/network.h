@@ -7,7 +7,8 @@ namespace coblob::simulator {
 struct MessageFilter {
   uint64_t type_mask = 0;         // Bit i selects alternative i of protocol::Message.
   std::optional<HostIndex> host;  // If set, only the links from and to this host are affected.
-  bool is_lossy = false;          // Otherwise the messages arrive after end_time.
+  bool is_lossy = false;          // Otherwise the messages arrive late.
+  std::optional<Duration> delay;  // Added to each message. If not set, the messages arrive after end_time.
   TrueTime end_time{};
 };
 

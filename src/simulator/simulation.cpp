@@ -32,12 +32,15 @@ class Simulation {
     } else {
       workload_.start_workers();
       injector_.start_faults();
+      injector_.start_slow_sharer();
       context_.run_for(config.fault_phase_duration);
     }
     injector_.stop_faults();
     // Lets paused daemons handle their queued events.
     context_.run_for(1ms);
     check_recovery();
+    for (Daemon* daemon : cluster_.get_running_daemons())
+      context_.coverage.slow_sharer_exclusions += daemon->get_status().counters.slow_sharer_exclusions;
     context_.coverage.simulated_milliseconds = context_.get_time() / 1ms;
     context_.coverage.events = context_.scheduler.get_event_count();
     return {config.seed, context_.get_violation(), context_.get_digest(), context_.coverage};

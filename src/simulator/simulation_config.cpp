@@ -9,6 +9,7 @@ namespace {
 constexpr int64_t kMaxDriftPpm = HostClock::kMillion / (2 * protocol::kClockDriftDivisor + 2);
 
 constexpr Duration kLongFaultPhaseDuration = 40s;
+constexpr uint32_t kMinHostsWithSlowSharer = 9;
 
 // Disables a random subset of the kinds up to last, since some bugs appear only while another kind is absent.
 template <typename Kind>
@@ -115,6 +116,16 @@ void draw_faults(Random& random, SimulationConfig& config) {
   }
 }
 
+// An owner detects a slow sharer only in rounds with many targets, so this makes all hosts share a few keys.
+void draw_slow_sharer(Random& random, SimulationConfig& config) {
+  const Duration lease = config.node.cluster.cache_lease;
+  config.slow_sharer_delay = random.draw_duration(lease / 12, lease / 4);
+  config.node.exclude_slow_sharers = random.draw_bool(0.9);
+  config.keys.resize(std::min<size_t>(config.keys.size(), kCounterKeyCount + 2));
+  config.operation_kinds.insert(config.operation_kinds.end(), 100, OperationKind::kRead);
+  config.max_operation_interval = 100ms * config.workers_per_host;
+}
+
 }  // namespace
 
 SimulationConfig generate_config(uint64_t seed) {
@@ -128,11 +139,15 @@ SimulationConfig generate_config(uint64_t seed) {
   draw_node_limits(random, config.node);
   draw_workload(random, config);
   draw_cache_rates(random, config.rates);
-  if (config.profile == Profile::kNodeFaults) return config;
-  draw_budgets_and_leases(random, config.node);
-  draw_faults(random, config);
-  if (config.profile != Profile::kPlannedChanges) draw_io_rates(random, config.rates);
-
+  if (config.profile != Profile::kNodeFaults) {
+    draw_budgets_and_leases(random, config.node);
+    draw_faults(random, config);
+  }
+  if (config.profile == Profile::kMixedFaults || config.profile == Profile::kExcessCrashes) {
+    draw_io_rates(random, config.rates);
+    if (config.initial_host_count >= kMinHostsWithSlowSharer && random.draw_bool(0.5)) draw_slow_sharer(random, config);
+  }
+  config.node.relay_batching = random.draw_bool(0.7);
   return config;
 }
 

@@ -91,6 +91,7 @@ struct SimulationConfig {
   FaultRates rates;
   std::vector<FaultKind> fault_kinds;  // A kind is repeated in proportion to its frequency.
   bool has_startup_faults = false;
+  Duration slow_sharer_delay{};  // If not zero, the coherence messages of one host take this much longer.
   Duration fault_phase_duration = 5s;
   Duration max_fault_interval = 1s;
   Duration max_fault_duration = 2s;

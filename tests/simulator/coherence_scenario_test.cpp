@@ -26,6 +26,20 @@ class CoherenceScenario : public Scenario {
   }
 
   bool has_reader_lease() { return get_daemon(reader_).get_cache().has_lease(0); }
+
+  // Prevents a failover. The shards that is_affected selects must lose their leases, and the others never.
+  void expect_only_affected_leases_expire(const std::function<bool(const ShardRecord&)>& is_affected) {
+    set_etcd_reachable(false);
+    std::vector<ShardId> healthy_shards;
+    for (ShardId shard = 0; shard < config_.node.cluster.shard_count; ++shard) {
+      if (!is_affected(cluster_->get_assignment(shard).update.record)) healthy_shards.push_back(shard);
+    }
+    ASSERT_FALSE(healthy_shards.empty());
+    const auto has_lease = [this](ShardId shard) { return get_daemon(reader_).get_cache().has_lease(shard); };
+    EXPECT_FALSE(cluster_->context.run_until([&] { return !std::ranges::all_of(healthy_shards, has_lease); }, 3s));
+    EXPECT_FALSE(has_reader_lease());
+    EXPECT_EQ(get_daemon(reader_).get_status().leased_shard_count, healthy_shards.size());
+  }
 };
 
 TEST_F(CoherenceScenario, ReconnectedSharerIsInvalidated) {
@@ -192,6 +206,20 @@ TEST_F(CoherenceScenario, LinearizableReadWaitsUntilTheNewestVersionSettles) {
   EXPECT_FALSE(read.is_ready());
   EXPECT_EQ(read.wait_for_outcome().version, published_version);
   EXPECT_EQ(finish_write(write), published_version);
+}
+
+TEST_F(CoherenceScenario, OnlyTheLeasesOfASilentOwnerExpire) {
+  config_.node.cluster.shard_count = 9;
+  start_cluster();
+  get_daemon(owner_).get_loop().pause_now(1h);
+  expect_only_affected_leases_expire([this](const ShardRecord& record) { return record.has_member(owner_); });
+}
+
+TEST_F(CoherenceScenario, OnlyTheLeaseOfAWithheldShardExpires) {
+  config_.node.cluster.shard_count = 9;
+  start_cluster();
+  hold_messages<Heartbeat>(second_backup_, owner_);
+  expect_only_affected_leases_expire([this](const ShardRecord& record) { return record.get_owner() == owner_; });
 }
 
 TEST_F(CoherenceScenario, IsolationMonitorReportsALeaseWithoutAGrant) {

@@ -72,6 +72,18 @@ TEST_F(LatencyScenario, OneShortPauseDoesNotMakeASharerSlow) {
   EXPECT_EQ(get_daemon(owner_).get_status().counters.slow_sharer_exclusions, 0);
 }
 
+TEST_F(LatencyScenario, OneConnectionStallDoesNotMakeASharerSlow) {
+  start_with_copies_on_all_nodes();
+  MessageHold& invalidations = hold_messages<Invalidation>(owner_, reader_);
+  MessageHold& probes = hold_messages<LatencyProbe>(owner_, reader_);
+  start_write(writer_);
+  run_for(2s);
+  invalidations.release_messages();
+  probes.release_messages();
+  run_for(1s);
+  EXPECT_EQ(get_daemon(owner_).get_status().counters.slow_sharer_exclusions, 0);
+}
+
 TEST_F(LatencyScenario, ManySlowSharersKeepTheirCopies) {
   start_with_copies_on_all_nodes();
   delay_sharers(spares_);
