@@ -6,6 +6,8 @@ namespace {
 constexpr uint64_t kWindowBytes = 1 << 20;
 // Handling a message costs about as much as copying this many bytes.
 constexpr uint64_t kMessageCostBytes = 4096;
+// Limits the retries of all writes that overloaded owners refuse to 2,000 a second.
+constexpr Duration kOverloadDelayPerWrite = 500us;
 
 uint64_t get_window_bytes(const WriteRequest& request) {
   return kMessageCostBytes + (request.payload.is_large() ? kWindowBytes / 8 : request.payload.size);
@@ -105,6 +107,7 @@ void WriteGateway::handle_refusal(const WriteRefusal& refusal) {
   PendingWrite& write = position->second;
   write.last_refusal = refusal.status;
   write.retry_time = context_.now + context_.get_backoff(write.refusal_count++);
+  if (refusal.status == Status::kResourceExhausted) write.retry_time += kOverloadDelayPerWrite * std::ssize(writes_);
   const bool is_permanent = refusal.status == Status::kOutOfMemory || refusal.status == Status::kDataLost;
   if (is_permanent && write.unrefused_attempts.empty()) fail_write(position);
 }
