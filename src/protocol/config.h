@@ -48,7 +48,10 @@ struct NodeConfig {
   uint32_t relay_min_sharers = 32;               // Rounds with fewer targets are sent directly.
   uint32_t relays_per_group = 4;                 // Owners spread their rounds over this many relays of each grid row.
   uint32_t relay_chain_length = 4;  // The last relay reaches its targets through chains of this many nodes.
-  bool relay_batching = true;       // A relay queues invalidations while its previous batch is in flight.
+  // A relay queues invalidations while its previous batch is in flight. With millisecond round trips this saves a
+  // quarter of the daemon's CPU time; enable it if that is scarce. It is off because it raises the median write
+  // latency, and two silent nodes in one row delay the rounds of other keys. See journal/storm-tuning.md.
+  bool relay_batching = false;
 };
 
 // Leases are safe while the rates of any two clocks differ by less than one part in kClockDriftDivisor.

@@ -60,9 +60,10 @@ bool LogRecovery::has_all_commits(const Recovery& recovery, const ShardRecord& r
       if ((NodeSet(earlier->nodes) & members).empty()) break;
       silent_holders |= NodeSet(earlier->nodes) - respondents;
     }
+    silent_holders -= record.include_predecessors(membership->nodes);
     // The two must have ended, because they can serve reads for as long as they reach each other.
     const bool have_ended = membership->is_fenced || (members - context_.map.get_ended_nodes()).empty();
-    if (members.size() == kReplicaCount || !have_ended || !(silent_holders - members).empty()) return false;
+    if (members.size() == kReplicaCount || !have_ended || !silent_holders.empty()) return false;
   }
   return true;
 }

@@ -49,12 +49,15 @@ template <typename Record>
 std::optional<Record> MetadataSync::decode_record(const MetadataItem& item) {
   if (item.value.empty()) return std::nullopt;
   const int format_version = static_cast<uint8_t>(item.value.front());
-  if (format_version != kRecordFormatVersion) {
+  if (format_version < kOldestRecordFormatVersion || format_version > kRecordFormatVersion) {
     context_.failure_reason = absl::StrCat("etcd record '", item.key, "' has format version ", format_version,
-                                           ", but this build reads version ", int{kRecordFormatVersion});
+                                           ", but this build reads versions ", int{kOldestRecordFormatVersion}, " to ",
+                                           int{kRecordFormatVersion});
     return std::nullopt;
   }
-  std::optional<Record> record = decode_object<Record>(as_byte_span(item.value).subspan(1));
+  std::string fields = item.value.substr(1);
+  if (std::is_same_v<Record, ShardRecord> && format_version == 1) fields += encode_object(std::vector<Succession>());
+  std::optional<Record> record = decode_object<Record>(as_byte_span(fields));
   if (!record) context_.failure_reason = absl::StrCat("etcd record '", item.key, "' is malformed");
   return record;
 }

@@ -13,6 +13,18 @@ constexpr int kLeasesUntilLost = 4;
 // spare and stay read-only, which also refuses the deletes that would make it fit.
 constexpr int kRepairHeadroomDivisor = 8;
 
+// A succession holds from the first epoch of a membership, so that the owner and a later recovery agree on it.
+void record_successions(const ClusterMap& map, ShardRecord& record) {
+  if (record.members.size() == kReplicaCount || record.membership_epoch != record.epoch) return;
+  for (const NodeId holder : record.get_data_holders()) {
+    const Succession succession{holder, map.get_successor(holder)};
+    if (succession.successor != holder && record.has_member(succession.successor) &&
+        std::ranges::count(record.successions, succession) == 0) {
+      record.successions.push_back(succession);
+    }
+  }
+}
+
 }  // namespace
 
 void Reconfigurator::handle_spare_request(NodeId sender, const SpareRequest& request) {
@@ -123,7 +135,7 @@ bool Reconfigurator::record_replication_state(ShardId id, const LocalShard& shar
   if (is_lost == record.is_lost && !is_replicated && !needs_sequence_reset) return false;
   ShardRecord successor = record.make_successor(record.get_nodes());
   successor.is_lost = is_lost;
-  if (is_replicated) successor.history.clear();
+  if (is_replicated) successor.clear_history();
   propose_record(id, successor);
   return true;
 }
@@ -293,7 +305,8 @@ void Reconfigurator::propose_members(ShardId id, const std::vector<NodeId>& node
   propose_record(id, record.make_successor(nodes), counter);
 }
 
-void Reconfigurator::propose_record(ShardId id, const ShardRecord& record, uint64_t* success_counter) {
+void Reconfigurator::propose_record(ShardId id, ShardRecord record, uint64_t* success_counter) {
+  record_successions(context_.map, record);
   next_proposal_times_[id] = kDistantFuture;
   if (ShardOwner* owner = table_.find_owner(id)) owner->get_replicator().record_proposal();
   metadata_.swap_shard_record(id, record, [this, id, record, success_counter](bool is_stored) {

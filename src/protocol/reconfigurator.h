@@ -57,7 +57,7 @@ class Reconfigurator {
   std::optional<std::vector<NodeId>> fill_membership(ShardId id, std::vector<NodeId> nodes, NodeSet candidates);
   void replace_failed_members(ShardId id, const std::vector<NodeId>& survivors);
   void propose_members(ShardId id, const std::vector<NodeId>& nodes);
-  void propose_record(ShardId id, const ShardRecord& record, uint64_t* success_counter = nullptr);
+  void propose_record(ShardId id, ShardRecord record, uint64_t* success_counter = nullptr);
 
   Context& context_;
   Router& router_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/node_set.h"
-
 namespace coblob::protocol {
 
 std::vector<NodeId> ShardRecord::get_nodes() const {
@@ -25,6 +23,19 @@ std::vector<NodeId> ShardRecord::get_data_holders() const {
     }
   }
   return holders;
+}
+
+NodeSet ShardRecord::include_predecessors(const std::vector<NodeId>& nodes) const {
+  NodeSet incarnations(nodes);
+  for (const auto& [predecessor, successor] : successions) {
+    if (std::ranges::count(nodes, successor) != 0) incarnations.insert(predecessor);
+  }
+  return incarnations;
+}
+
+void ShardRecord::clear_history() {
+  history.clear();
+  successions.clear();
 }
 
 bool ShardRecord::is_valid() const {
@@ -52,7 +63,7 @@ ShardRecord ShardRecord::make_reset(const std::vector<NodeId>& nodes) const {
   ShardRecord successor = make_successor(nodes);
   successor.membership_epoch = successor.reset_epoch = successor.epoch;
   successor.is_lost = false;
-  successor.history.clear();
+  successor.clear_history();
   // The backups have yet to copy the blobs that a continuing owner holds, so the shard is not fully replicated.
   if (has_member(nodes.front())) successor.history.push_back({successor.epoch, nodes});
   for (size_t index = 1; index < nodes.size(); ++index) successor.members[index].join_epoch = successor.epoch;

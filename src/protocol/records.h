@@ -6,10 +6,13 @@
 
 #include "base/metadata.h"
 #include "protocol/config.h"
+#include "protocol/node_set.h"
 
 namespace coblob::protocol {
 
-inline constexpr uint8_t kRecordFormatVersion = 1;
+inline constexpr uint8_t kRecordFormatVersion = 2;
+// Version 1 lacks ShardRecord::successions.
+inline constexpr uint8_t kOldestRecordFormatVersion = 1;
 inline constexpr size_t kReplicaCount = 3;
 
 // Written once. A shard without a record of its own is in epoch 1 with its initial members.
@@ -44,6 +47,14 @@ struct Membership {
   bool is_fenced = false;  // An operator has confirmed that none of the nodes is running.
 };
 
+// successor has loaded the saved replicas of predecessor, so one failure destroys the copies of both.
+struct Succession {
+  NodeId predecessor = kNoNode;
+  NodeId successor = kNoNode;
+
+  friend bool operator==(const Succession&, const Succession&) = default;
+};
+
 struct ShardRecord {
   Epoch epoch = 0;
   Epoch term = 0;                    // The epoch in which the owner took over.
@@ -53,6 +64,8 @@ struct ShardRecord {
   // Earlier memberships since the shard last had three complete replicas, oldest first. Their nodes keep their data.
   std::vector<Membership> history;
   bool is_lost = false;  // The owner cannot find all of the data.
+  // For the members of read-only memberships. A recovery needs them after a restart has replaced the NodeRecord.
+  std::vector<Succession> successions;
 
   NodeId get_owner() const { return members.front().node; }
   std::vector<NodeId> get_nodes() const;
@@ -61,10 +74,13 @@ struct ShardRecord {
   bool has_member(NodeId node) const { return get_join_epoch(node) != 0; }
   // Returns the members, then the nodes of the history from newest to oldest, each once.
   std::vector<NodeId> get_data_holders() const;
+  // Returns nodes and their recorded predecessors.
+  NodeSet include_predecessors(const std::vector<NodeId>& nodes) const;
   // A replica whose log is from an earlier epoch is obsolete.
   Epoch get_oldest_needed_epoch() const { return history.empty() ? membership_epoch : history.front().first_epoch; }
   bool is_fully_replicated() const { return members.size() == kReplicaCount && history.empty(); }
   bool is_valid() const;
+  void clear_history();
 
   // Returns the record of the next epoch; nodes.front() is its owner.
   ShardRecord make_successor(const std::vector<NodeId>& nodes) const;

@@ -83,8 +83,10 @@ uint64_t Replicator::get_committable_index() const {
   for (const Backup& backup : backups_) index = std::min(index, backup.acknowledged_index.value_or(0));
   if (backups_.size() + 1 == kReplicaCount) return index;
   // A replica that a member has loaded from its predecessor is on the same machine as that member's.
-  const bool has_third_holder =
-      log_source_ != kNoNode && !context_.map.get_record(shard_).has_member(context_.map.get_successor(log_source_));
+  const ShardRecord& record = context_.map.get_record(shard_);
+  const bool has_third_holder = log_source_ != kNoNode &&
+                                !record.include_predecessors(record.get_nodes()).contains(log_source_) &&
+                                !record.has_member(context_.map.get_successor(log_source_));
   return has_third_holder ? std::min(index, last_inherited_index_) : 0;
 }
 

@@ -148,6 +148,48 @@ TEST_F(FailoverScenario, BrieflyUnreachableReplicasAreNotReportedAsLost) {
   EXPECT_EQ(read_version(spares_[0]), version);
 }
 
+TEST_F(FailoverScenario, RemovedReplicaRecoversAfterOneCrashAndOneLostDisk) {
+  const Version version = start_with_cached_value();
+  set_etcd_reachable(false);
+
+  Daemon& stopped_daemon = get_daemon(first_backup_);
+  const HostIndex host = stopped_daemon.get_host();
+  stopped_daemon.get_loop().post_handler([&stopped_daemon](Time now) { stopped_daemon.get_node().stop(now); });
+  run_for(2s);
+  ASSERT_TRUE(cluster_->has_saved_file(host));
+  change_members({owner_, second_backup_});
+  cluster_->metadata.set_outage(host, 0h);
+  const NodeId successor = cluster_->start_daemon(host).get_id();
+  run_for(1s);
+  ShardRecord record = get_record().make_successor({owner_, successor});
+  record.successions = {{first_backup_, successor}};
+  store_record(record);
+  run_for(1s);
+
+  crash_node(successor);
+  cluster_->delete_saved_file(host);
+  cluster_->start_daemon(host);
+  restart_node(owner_);
+  set_etcd_reachable(true);
+  run_for(20s);
+  EXPECT_EQ(read_version(writer_), version);
+}
+
+TEST_F(FailoverScenario, ShardRecordOfFormatVersionOneIsRead) {
+  const Version version = start_with_cached_value();
+  const ShardRecord record = get_record().make_successor({first_backup_, owner_, second_backup_});
+  const std::string value = "\x01" + encode_object(record.epoch) + encode_object(record.term) +
+                            encode_object(record.membership_epoch) + encode_object(record.reset_epoch) +
+                            encode_object(record.members) + encode_object(record.history) +
+                            encode_object(record.is_lost);
+  const Revision revision = cluster_->metadata.get_revision() + 1;
+  deliver_message(*cluster_, {owner_, first_backup_,
+                              MetadataReply{0, {.revision = revision, .items = {{"shards/0", value, revision}}}}});
+  run_for(2s);
+  EXPECT_EQ(get_daemon(first_backup_).get_status().shards.at(0).members, record.get_nodes());
+  EXPECT_EQ(read_version(first_backup_), version);
+}
+
 TEST_F(FailoverScenario, SavedStateOfAnotherClusterChangesNoRecord) {
   start_cluster();
   const HostIndex host = get_daemon(spares_[0]).get_host();
