@@ -15,6 +15,8 @@ class Heartbeats {
   void send_due_heartbeats();
   Time get_next_send_time() const { return next_send_time_; }
 
+  // Grows under overload.
+  Duration get_suspicion_timeout() const { return suspicion_timeout_; }
   bool is_suspected(NodeId node, const ShardRecord& record) const;
   // Discounts the time for which this node did not run.
   void reset_timeouts();

@@ -70,10 +70,13 @@ size_t count_domain_conflicts(const ClusterMap& map, NodeId candidate, const std
 NodeId choose_spare(const ClusterMap& map, ShardId shard, const std::vector<NodeId>& members,
                     const NodeSet& candidates) {
   const NodeSet data_sources(map.get_data_sources(shard));
+  const size_t node_count = candidates.size() + members.size();
+  const auto mean_replica_count = static_cast<int>(map.get_shards().size() * kReplicaCount / node_count);
   return std::ranges::min(candidates.to_vector(), {}, [&](NodeId node) {
-    // Owners choose concurrently from the same loads; the hash makes them choose different nodes among equals.
+    // Owners choose concurrently from the same loads, and would all choose the emptiest node. So loads up to the mean
+    // are equal, and the hash decides.
     return std::tuple(count_domain_conflicts(map, node, members), !data_sources.contains(node),
-                      map.get_load(node).replica_count, hash_node(node, shard));
+                      std::max(map.get_load(node).replica_count, mean_replica_count), hash_node(node, shard));
   });
 }
 

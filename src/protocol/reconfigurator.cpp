@@ -108,7 +108,8 @@ bool Reconfigurator::reconfigure_as_owner(ShardId id, LocalShard& shard) {
   const bool lacks_members = replace_suspected_backups(id, shard);
   shard.is_backfill_delayed = awaited_replicas_.contains(id) && next_proposal_times_.contains(id);
   return next_proposal_times_.contains(id) || record_replication_state(id, shard) || lacks_members ||
-         restore_awaited_replica(id, shard) || (shard.complete_replica_count == kReplicaCount && move_voluntarily(id));
+         replace_lagging_backup(id, shard) || restore_awaited_replica(id, shard) ||
+         (shard.complete_replica_count == kReplicaCount && move_voluntarily(id));
 }
 
 bool Reconfigurator::replace_suspected_backups(ShardId id, const LocalShard& shard) {
@@ -120,6 +121,21 @@ bool Reconfigurator::replace_suspected_backups(ShardId id, const LocalShard& sha
     awaited_replicas_[id] = {(NodeSet(record.get_nodes()) - NodeSet(survivors)).to_vector().front(), context_.now};
   }
   replace_failed_members(id, survivors);
+  return true;
+}
+
+// A backup with too little bandwidth still sends heartbeats, but fills the log and so stops the shard's writes.
+bool Reconfigurator::replace_lagging_backup(ShardId id, const LocalShard& shard) {
+  const ShardRecord& record = context_.map.get_record(id);
+  // Limits the replacements per completed backfill, because under overload each one adds load.
+  if (!shard.owner || record.history.size() > 1) return false;
+  const Replicator& replicator = shard.owner->get_replicator();
+  const NodeId backup = replicator.find_lagging_backup(2 * heartbeats_.get_suspicion_timeout());
+  if (backup == kNoNode) return false;
+  std::vector<NodeId> nodes = record.get_nodes();
+  std::erase(nodes, backup);
+  if (!replicator.get_complete_members().contains_all(NodeSet(nodes))) return false;
+  fill_membership(id, std::move(nodes), context_.detector.get_available_nodes());
   return true;
 }
 

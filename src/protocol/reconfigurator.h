@@ -42,6 +42,7 @@ class Reconfigurator {
   // Each of these returns false if the shard needs no change of its kind.
   bool reconfigure_as_owner(ShardId id, LocalShard& shard);
   bool replace_suspected_backups(ShardId id, const LocalShard& shard);
+  bool replace_lagging_backup(ShardId id, const LocalShard& shard);
   bool record_replication_state(ShardId id, const LocalShard& shard);
   bool restore_awaited_replica(ShardId id, LocalShard& shard);
   bool move_voluntarily(ShardId id);

@@ -61,7 +61,26 @@ void Replicator::handle_reply(NodeId sender, const AppendReply& reply) {
   backup->resend_time = is_current && backup->is_complete ? kDistantFuture : context_.now + timeout;
 }
 
+void Replicator::sample_lag() {
+  uint64_t highest_index = 0;
+  for (const Backup& backup : backups_) highest_index = std::max(highest_index, backup.acknowledged_index.value_or(0));
+  for (Backup& backup : backups_) {
+    if (backup.acknowledged_index.value_or(0) < backup.lag_index) continue;
+    backup.lag_index = highest_index;
+    backup.lag_start_time = context_.now;
+  }
+}
+
+NodeId Replicator::find_lagging_backup(Duration max_lag) const {
+  for (const Backup& backup : backups_) {
+    if (backup.acknowledged_index.value_or(0) < backup.lag_index && context_.now - backup.lag_start_time > max_lag)
+      return backup.node;
+  }
+  return kNoNode;
+}
+
 void Replicator::run_timers() {
+  sample_lag();
   for (Backup& backup : backups_) {
     if (context_.now < backup.resend_time) continue;
     ++backup.resend_count;

@@ -33,6 +33,8 @@ class Replicator {
   uint64_t get_free_bytes() const;
   // Returns the members that are known to have a complete replica in this epoch.
   NodeSet get_complete_members() const;
+  // Returns a backup that lacks an entry which the other acknowledged more than max_lag ago, or kNoNode.
+  NodeId find_lagging_backup(Duration max_lag) const;
 
  private:
   struct Backup {
@@ -44,10 +46,13 @@ class Replicator {
     bool is_complete = false;
     Time resend_time = kDistantFuture;
     uint32_t resend_count = 0;
+    uint64_t lag_index = 0;  // A backup had acknowledged this index at lag_start_time.
+    Time lag_start_time;
     bool is_probed = false;
   };
 
   void send_entries(Backup& backup);
+  void sample_lag();
 
   Context& context_;
   Router& router_;

@@ -92,6 +92,28 @@ TEST_F(LatencyScenario, ManySlowSharersKeepTheirCopies) {
   EXPECT_EQ(get_fetch_count(spares_.front()), fetch_count);
 }
 
+TEST_F(LatencyScenario, BackupThatSendsHeartbeatsButLagsIsReplaced) {
+  start_with_cached_value();
+  hold_messages<Append>(owner_, first_backup_);
+  const TrueTime start_time = get_time();
+  write_key(writer_);
+  EXPECT_LT(get_time() - start_time, 1s);
+  EXPECT_FALSE(get_record().has_member(first_backup_));
+}
+
+TEST_F(LatencyScenario, FailoversDoNotAllChooseTheEmptiestNode) {
+  config_.node.cluster.shard_count = 72;
+  config_.node.rebalance_delay = 1h;
+  start_cluster();
+  restart_node(reader_);
+  run_for(5s);
+  crash_node(owner_);
+  run_for(5s);
+  const NodeId empty_node = cluster_->find_running_daemon(get_daemon(reader_).get_host())->get_id();
+  const std::vector<PeerStatus> nodes = get_daemon(writer_).get_status().nodes;
+  EXPECT_LT(std::ranges::find(nodes, empty_node, &PeerStatus::id)->replica_count, 20);
+}
+
 TEST_F(LatencyScenario, HandoverIsPostponedWhileASilentSharerHoldsALease) {
   start_with_cached_value();
   const auto propose_handover = [this] {
