@@ -29,12 +29,7 @@ class FailureDetector {
   const NodeSet& get_responsive_nodes() const { return responsive_nodes_; }
   bool is_responsive(NodeId node) const { return responsive_nodes_.contains(node); }
   // The responsive nodes that can take shards.
-  NodeSet get_available_nodes() const {
-    return (responsive_nodes_ & map_.get_roster()) - map_.get_draining_nodes() - backlogged_nodes_;
-  }
-  // A backlogged node sends heartbeats in time, but its data connections lag by more than a failover takes to start.
-  void set_backlogged_nodes(NodeSet nodes) { backlogged_nodes_ = std::move(nodes); }
-  bool is_backlogged(NodeId node) const { return backlogged_nodes_.contains(node); }
+  NodeSet get_available_nodes() const { return (responsive_nodes_ & map_.get_roster()) - map_.get_draining_nodes(); }
   // True if the process of node has exited, as opposed to being silent.
   bool has_exited(NodeId node) const { return refused_nodes_.contains(node) || map_.get_ended_nodes().contains(node); }
   bool is_presumed_dead(NodeId node) const { return has_exited(node) || long_silent_nodes_.contains(node); }
@@ -57,7 +52,6 @@ class FailureDetector {
   NodeSet confirmed_refusals_;
   Time last_refusal_time_;
   NodeSet responsive_nodes_;
-  NodeSet backlogged_nodes_;
   Time period_start_;
   NodeSet silent_in_period_;
   NodeSet long_silent_nodes_;  // Silent for a whole period, while at least half of the nodes were responsive.

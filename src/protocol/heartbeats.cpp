@@ -110,7 +110,7 @@ void Heartbeats::send_heartbeat(NodeId node, const Peer& peer, bool needs_reply)
 bool Heartbeats::is_suspected(NodeId node, const ShardRecord& record) const {
   const auto found = peers_.find(node);
   if (node == context_.config.id) return false;
-  if (context_.detector.has_exited(node) || context_.detector.is_backlogged(node)) return true;
+  if (context_.detector.has_exited(node)) return true;
   if (found == peers_.end()) return false;
   const Peer& peer = found->second;
   const bool is_starting = record.epoch == 1 && !peer.peer_send_time;

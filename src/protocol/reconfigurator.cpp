@@ -162,8 +162,7 @@ bool Reconfigurator::restore_awaited_replica(ShardId id, LocalShard& shard) {
   if (found == awaited_replicas_.end()) return false;
   const auto [node, removal_time] = found->second;
   const ShardRecord& record = context_.map.get_record(id);
-  if (record.history.size() != 1 || record.has_member(node) || context_.detector.has_exited(node) ||
-      context_.detector.is_backlogged(node) || is_draining_ ||
+  if (record.history.size() != 1 || record.has_member(node) || context_.detector.has_exited(node) || is_draining_ ||
       !(NodeSet(record.get_data_holders()) & context_.map.get_draining_nodes()).empty() ||
       context_.now - removal_time >= context_.config.backfill_delay) {
     awaited_replicas_.erase(found);

@@ -11,8 +11,6 @@ constexpr int kLateProbeScore = 4;
 constexpr int kSlowScore = 16;
 constexpr size_t kMinNodesPerSlowSharer = 64;
 constexpr int kOverloadLeaseCount = 20;
-// A node without shards has no backlog, so only a later attempt shows whether it has recovered.
-constexpr int kBacklogLeaseCount = 60;
 
 }  // namespace
 
@@ -31,42 +29,29 @@ void SlowSharers::handle_probe(NodeId sender, const LatencyProbe& probe) {
   if (found == suspects_.end() || Time(probe.send_time) < found->second.last_sample_time) return;
   Suspect& suspect = found->second;
   suspect.last_sample_time = context_.now;
-  const Duration latency = context_.now - Time(probe.send_time);
-  suspect.score = std::min(suspect.score + (latency >= get_latency_limit() ? kLateProbeScore : -1), kSlowScore);
-  const bool is_backlogged = latency >= 2 * context_.config.suspicion_timeout;
-  if (std::exchange(suspect.was_backlogged, is_backlogged) && is_backlogged) {
-    suspect.score = kSlowScore;
-    backlog_expiries_[sender] = context_.now + context_.config.cluster.cache_lease * kBacklogLeaseCount;
-  }
+  const bool is_late = context_.now - Time(probe.send_time) >= get_latency_limit();
+  suspect.score = std::min(suspect.score + (is_late ? kLateProbeScore : -1), kSlowScore);
   if (suspect.score <= 0) {
     suspects_.erase(found);
     slow_nodes_.erase(sender);
-  } else if (suspect.score == kSlowScore) {
+  } else if (suspect.score == kSlowScore && !slow_nodes_.contains(sender)) {
     mark_slow(sender);
   }
 }
 
 void SlowSharers::mark_slow(NodeId node) {
-  if (!slow_nodes_.contains(node)) ++context_.counters.slow_sharer_exclusions;
-  slow_nodes_.insert(node);
-  const size_t max_count = 1 + context_.map.get_sorted_roster().size() / kMinNodesPerSlowSharer;
-  if (slow_nodes_.size() <= max_count && backlog_expiries_.size() <= max_count) return;
+  if (slow_nodes_.size() <= context_.map.get_sorted_roster().size() / kMinNodesPerSlowSharer) {
+    slow_nodes_.insert(node);
+    ++context_.counters.slow_sharer_exclusions;
+    return;
+  }
   // Many slow sharers mean overload, which their cache misses would increase.
   suspects_.clear();
-  backlog_expiries_.clear();
   slow_nodes_ = NodeSet();
   overload_end_time_ = context_.now + context_.config.cluster.cache_lease * kOverloadLeaseCount;
 }
 
-void SlowSharers::publish_backlogged_nodes() {
-  std::erase_if(backlog_expiries_, [this](const auto& entry) { return entry.second <= context_.now; });
-  NodeSet nodes;
-  for (const auto& [node, expiry] : backlog_expiries_) nodes.insert(node);
-  context_.detector.set_backlogged_nodes(std::move(nodes));
-}
-
 void SlowSharers::run_timers() {
-  publish_backlogged_nodes();
   if (suspects_.empty() || context_.now < next_probe_time_) return;
   next_probe_time_ = context_.now + context_.config.cluster.cache_lease / kProbesPerLease;
   std::erase_if(suspects_, [this](const auto& entry) { return !context_.detector.is_responsive(entry.first); });

@@ -6,8 +6,7 @@ namespace coblob::protocol {
 
 // Finds the few sharers that keep their leases but repeatedly answer late, so that the owner can deny them copies of
 // frequently written keys. A late round only starts probes, because the cause can be a relay of the late sharer.
-// One whose delay stays above two suspicion timeouts is backlogged, and also loses its shards. Only latency depends on
-// the result. See journal/slow-sharers.md.
+// Only latency depends on the result. See journal/slow-sharers.md.
 class SlowSharers {
  public:
   SlowSharers(Context& context, Router& router) : context_(context), router_(router) {}
@@ -23,18 +22,15 @@ class SlowSharers {
  private:
   struct Suspect {
     Time last_sample_time;
-    bool was_backlogged = false;  // In the last sample.
-    int score = 0;                // Rises with each late probe and falls with each timely one.
+    int score = 0;  // Rises with each late probe and falls with each timely one.
   };
 
   void mark_slow(NodeId node);
-  void publish_backlogged_nodes();
 
   Context& context_;
   Router& router_;
   std::map<NodeId, Suspect> suspects_;
   NodeSet slow_nodes_;  // A subset of suspects_.
-  std::map<NodeId, Time> backlog_expiries_;
   Time next_probe_time_ = kDistantPast;
   Time overload_end_time_ = kDistantPast;
 };

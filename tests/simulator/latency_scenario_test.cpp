@@ -20,15 +20,16 @@ class LatencyScenario : public Scenario {
     for (const Daemon* daemon : cluster_->get_running_daemons()) start_read(daemon->get_id());
   }
 
-  // Each of nodes receives invalidations, probes and fetch replies after delay.
-  MessageHold& delay_sharers(const std::vector<NodeId>& nodes, Duration delay = kSharerDelay) {
-    return hold_matching_messages([this, nodes, delay](const RoutedMessage& routed) {
+  // Each of nodes receives invalidations, probes and fetch replies kSharerDelay late.
+  MessageHold& delay_sharers(const std::vector<NodeId>& nodes) {
+    return hold_matching_messages([this, nodes](const RoutedMessage& routed) {
       const bool is_delayed =
           std::ranges::count(nodes, routed.destination) != 0 &&
           (std::holds_alternative<Invalidation>(routed.message) ||
            std::holds_alternative<LatencyProbe>(routed.message) || std::holds_alternative<FetchReply>(routed.message));
       if (is_delayed) {
-        cluster_->context.scheduler.schedule_action(delay, [this, routed] { deliver_message(*cluster_, routed); });
+        cluster_->context.scheduler.schedule_action(kSharerDelay,
+                                                    [this, routed] { deliver_message(*cluster_, routed); });
       }
       return is_delayed;
     });
@@ -98,24 +99,6 @@ TEST_F(LatencyScenario, BackupThatSendsHeartbeatsButLagsIsReplaced) {
   write_key(writer_);
   EXPECT_LT(get_time() - start_time, 1s);
   EXPECT_FALSE(get_record().has_member(first_backup_));
-}
-
-TEST_F(LatencyScenario, BackloggedNodeLosesItsShardsForALimitedTime) {
-  start_with_copies_on_all_nodes();
-  MessageHold& delay = delay_sharers({first_backup_}, 600ms);
-  count_delayed_writes(3s);
-  EXPECT_FALSE(get_record().has_member(first_backup_));
-
-  delay.stop_holding();
-  const auto propose_return = [this] {
-    deliver_message(*cluster_, {writer_, owner_, MoveProposal{0, get_record().epoch, second_backup_, first_backup_}});
-    run_for(1s);
-  };
-  propose_return();
-  EXPECT_FALSE(get_record().has_member(first_backup_));
-  run_for(30s);
-  propose_return();
-  EXPECT_TRUE(get_record().has_member(first_backup_));
 }
 
 TEST_F(LatencyScenario, FailoversDoNotAllChooseTheEmptiestNode) {
