@@ -42,3 +42,6 @@ the critical path.
   of missed keys (bounded, then whole shards) is less state, and a resumed node keeps its other copies.
 - The starting design had L = 1 s, P = 750 ms and a 400 ms suspicion timeout, for a stall of 1.75 s. The defaults are now
   500, 350 and 250 ms.
+- A summary that lacked one owner used to write a deadline for each of up to 8,000 shards, on every node, up to 100 times a
+  second. Grants are now kept and combined into the common deadline. Deadlines per shard are written only when less than L / 3
+  of it remains, and at most 12 times per L. Evaluating a grant later is safe because it equals a delayed message.

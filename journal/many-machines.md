@@ -101,3 +101,24 @@ that the report names were readable. So the failure is one of availability. Obse
   connections aborted by a timeout.
 
 The 25 daemons of a machine share one tunnel, so this traffic weighs 25 times as much as with one daemon per machine.
+
+## 400 four-core machines
+
+Runs 37-42 compared relay batching on 16 machines ([storm-tuning.md](storm-tuning.md)); the last was stopped unfinished. Two runs
+with a delayed machine and three on 40 machines are in [slow-sharers.md](slow-sharers.md).
+
+Runs 43-48 used commit 65dd83d and the settings in docs/performance.md. etcd and the coordinator had a machine of their own.
+
+| Run | Setup | Result |
+|---|---|---|
+| 43 | Probe at 0, 165 and 330 other writes/s | 20 / 48, 37 / 548 and 106 / 710. One machine lacked up to 119 links. |
+| 44 | Full rates, every node relays | 40 million reads/s and no failure for 16 s. Then one machine fell behind: 2,852 failed writes, 4 takeovers. Another lost a third of its links. |
+| 45 | Full rates, four relays per row, batching | Held, without a failover. 5,000 socket writes/s per node instead of 6,000. Cores: workers 0.7, tunnel 0.5, daemon 0.35. |
+| 46 | 1,002 nodes, a third of the writes | Held, without a failover. |
+| 47 | Run 45 for 75 s: a 10 s pause, a 10 s partition of five, two destroyed | 5.4 million keys read back. 28,336 writes and 4,140 reads of healthy nodes failed, and 71% of the reads were served. Three machines lacked most links at the start. |
+| 48 | Probe on 398 machines at 330, 660 and 1,000 | 44 / 149, 1,100 / 2,800 and 3,400 / 4,800. |
+
+None had a violation. Sampled tunnels used only 0.6 cores when the probe saturated, so the limit is probably that of the slowest machines.
+
+In run 47 reads stopped for 5 s during the partition, as in run 11. Both had a pause before the partition, and the logs of run 47
+show nearly all failovers choosing the resumed node as their spare. The fix came after the machines were released.

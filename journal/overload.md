@@ -15,5 +15,15 @@ write, at 72% of reads within 1 µs. The changes were not measured one by one.
 One change was itself wrong: letting a fetch retry keep its ID allowed two replies to arrive in reverse order, and the
 simulator found a P3 violation (seed 3708). Each reply now raises the fetch's version floor.
 
-Not solved: a machine whose network is slow but alive delays every hot write, because it keeps its lease. Taking the
-write-hot copies from a repeatedly late sharer is not implemented.
+A machine that is slow but alive is the subject of [slow-sharers.md](slow-sharers.md).
+
+At six times the reference writes, 16 machines counted 8.4 million refusals for 0.9 million writes (answers to inquiries
+counted too). A refused write now also waits 0.5 ms for each pending write of its node. In one 40 s pair of `overload.toml` on
+8 cores, which includes all changes from 0be6f72 to 1aad748, acknowledged writes went from 19,300 to 21,900 a second and the
+longest stall from 12.6 to 11.3 s. The newer run had incomplete replication for 1.4 s without a takeover, probably from
+replacing a lagging backup. The run on 16 machines was not repeated.
+
+Is overload self-sustaining? Five runs of `storm_local.toml` confined the 400 control threads to four cores for 10 s. They had
+146-261 takeovers and no violation. In four, the records stopped changing 6-11 s after the release, but for one late change. The
+first had 1,057 handovers, against 299-567, and incomplete replication for 21 s; its logs were not kept. A balancer that
+overshoots because its map lags is a guess.

@@ -36,3 +36,17 @@ revision. The initial placement is one record, so creating 8,000 shards is one t
 **A greedy balancer.** A placement function that every owner evaluates needs no election. Rendezvous hashing at 8 shards
 per node gives the fullest node about twice the mean. Hashing with bounded loads moves many unrelated shards when the bound
 changes from 8 to 9, which is expensive at 1.5 TB. Neither was built.
+
+## One host counted as two failures
+
+Seed 39298 of 100,000 (at commit 0a83a2b) left a shard at `data_lost` while a complete replica ran. Members {A, B, C} became {A, C}
+when B stopped, and then {A, B'}, where B' had loaded B's saved file. A crashed, and B' lost its disk. The recovery could not
+exclude that {A, B'} had committed an entry with B as the third holder. The owner never counts B so, but only the node record of
+B' said that they were one machine, and the next start had replaced it. A second `accept-data-loss` erased the shard.
+
+| Option | Verdict |
+|---|---|
+| Remember successors in memory | A node that starts later does not know them. |
+| Replace B by B' in the history | B' would delete the saved file while it is still needed. |
+| Let the operator's confirmation ignore dead holders | Can return an older value. |
+| Store the succession in the shard record | Chosen. Record format 2; format 1 is still read. |
