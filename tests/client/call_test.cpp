@@ -3,10 +3,21 @@
 
 #include <future>
 
+#include "client/deadline.h"
 #include "client_fixture.h"
 
 namespace coblob::test {
 namespace {
+
+TEST(DeadlineTest, LimitsEachWaitToTheInterruptInterval) {
+  ClientOptions options;
+  options.should_interrupt = [] { return false; };
+  client::Deadline deadline(options, std::chrono::hours(1));
+  EXPECT_LE(deadline.get_sleep_limit(), std::chrono::milliseconds(50));
+  deadline.report_signal();
+  deadline.check_interruption();
+  EXPECT_LE(deadline.get_wait_limit(), std::chrono::milliseconds(50));
+}
 
 class CallTest : public ClientFixture {
  protected:
