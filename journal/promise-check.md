@@ -71,6 +71,54 @@ these faults. The checker allowed 50 ms of clock error and had no fault file, so
 | `c518a06` | Plain TCP | 1.87 million | 147,760 | 0 |
 | `36f980f` | TLS | 1.61 million | 127,245 | 0 |
 
+## Check after slow sharers and lagging backups
+
+On commit `2fb0ff8`, by a helper that wrote none of the code. No run was repeated or discarded.
+
+| One machine, all long tests | Faults | Recorded calls | Acknowledged writes | Violations |
+|---|---|---|---|---|
+| Seed 2718 | 134 | 2,555,696 | 477,684 | 0 |
+| Seed 31415 | 134 | 2,931,935 | 548,419 | 0 |
+
+Four consecutive runs used 20 two-core machines at a median CPU use of 67 to 87%, with tunnelled traffic and the unchanged
+output of `coblob init`: TLS, default leases, and five etcd members on the nodes' machines. The checker allowed 50 ms of
+clock error and had the fault intervals, so it also checked P4 and P7. Calls on the delayed node had to succeed; calls on a
+capped or lossy node could fail, as could all calls during the split and the full restart.
+
+| Run | Faults | Recorded calls | Acknowledged writes | Violations |
+|---|---|---|---|---|
+| A | 12: pauses, two kills at once, a partition of two, one-way partitions in each direction, cut links, SIGTERM to five, a kill during a drain | 1,993,605 | 194,207 | 0 |
+| B | 7: one node with 100 ms of delay, with kills, isolation, drains and a pause; then a 20 Mbit/s cap, with two kills | 1,928,869 | 148,717 | 0 |
+| C | 2: the delay, and two machines destroyed together | 1,172,463 | 98,611 | 0 |
+| D | 4: a 4 Mbit/s cap, 10% packet loss, a split of 7 from 11 nodes for 13 s, SIGTERM to all | 1,360,517 | 125,992 | 250 `data_lost` |
+
+**Finding.** From 7.5 s after the split until it healed, the larger side reported five shards as lost, and 225 listings
+and 25 puts got `data_lost`. The failure detector presumes that a node is dead after 10 to 20 L of silence while half the
+nodes respond. The operations manual said that this status takes more than two crashes. No data was lost, and none of
+those puts took effect.
+
+The counters showed 186 slow-sharer exclusions (none in run A), 431 takeovers, 552 backup replacements and 1,074
+handovers. No counter separates a lagging backup from a suspected one; 70 replacements happened under the 20 Mbit/s cap
+alone. The recorder reads a write-once key back only on its writer's node, so a separate client listed and read all keys
+after the destruction and after the full restart. All 86,583 acknowledged write-once keys without a short TTL were intact.
+
+| Fault | Longest write with the default timeout on another node |
+|---|---|
+| Drain of five nodes | 0.45 s |
+| Pause, kill or partition of up to two nodes in run A | 1.6 s for a large value, 1.1 s otherwise |
+| Two machines destroyed | 0.83 s for a small value |
+| Three links of one node cut | 2.2 s, for a large value |
+| 10% packet loss | 1.8 s |
+| Bandwidth cap | 2.5 s |
+| 100 ms of delay | 5.5 s for 2 MB, and 6.9 s on the delayed node |
+
+Four corrupted lines in a copy of run A (a changed checksum, a value 300 ms out of date, an acknowledged put marked as
+failed, and a missing write-once key) gave `torn_value`, `repeated_version`, `stale_or_lost`, `client_regression` and
+`failed_write_applied`.
+
+**Not covered.** Invalidation relays start at 32 sharers, so none of these runs used them. The recorder does not check P6,
+clock drift or exhausted memory budgets. The machines do not run systemd, so the unit was not tested.
+
 ## Sensitivity
 
 Bugs from `tests/simulator/mutations.toml`, planted in the real daemon, against one run of `test_process_faults`:
