@@ -116,6 +116,9 @@ Four corrupted lines in a copy of run A (a changed checksum, a value 300 ms out 
 failed, and a missing write-once key) gave `torn_value`, `repeated_version`, `stale_or_lost`, `client_regression` and
 `failed_write_applied`.
 
+The `data_lost` answers of run D led to a correction of the manual, not of the code or the checker. Three destroyed machines must
+give that status, and the other nodes cannot tell them from three that are cut off.
+
 **Not covered.** Invalidation relays start at 32 sharers, so none of these runs used them. The recorder does not check P6,
 clock drift or exhausted memory budgets. The machines do not run systemd, so the unit was not tested.
 
