@@ -137,3 +137,9 @@ Bugs from `tests/simulator/mutations.toml`, planted in the real daemon, against 
 | `list_skips_a_shard` | `stale_or_lost` | 207 |
 | `takeover_without_waiting_for_leases` | `stale_or_lost` | 5 |
 | `incomplete_replica_serves` | `not_linearizable` | 37 |
+
+## Random faults under the reference load
+
+`faults/random.toml` for 20 minutes on the code of 2fb0ff8, on a contended host: 97 faults, 1.9 billion reads, no violation, and no
+failed call on a healthy node. The longest stall there was 6.8 s; the schedule isolates a node for 5.9 s while etcd is down. Eight
+shards were under-replicated in the last sample, probably by rebalancing: a node had restarted 4 s before the end.
