@@ -141,7 +141,7 @@ void Directory::send_new_rounds() {
     if (!slow_targets.empty()) {
       Invalidation direct_invalidation = invalidation;
       if (is_write_hot(entry)) direct_invalidation.successor.reset();
-      services_.relay.send_invalidation(std::move(direct_invalidation), slow_targets);
+      services_.router.multicast_message(slow_targets.to_vector(), std::move(direct_invalidation));
     }
     if (round.target_count >= context_.config.relay_min_sharers) {
       invalidation.relay_depth = context_.config.relay_depth;

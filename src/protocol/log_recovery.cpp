@@ -62,7 +62,7 @@ bool LogRecovery::has_all_commits(const Recovery& recovery, const ShardRecord& r
     }
     silent_holders -= record.include_predecessors(membership->nodes);
     // The two must have ended, because they can serve reads for as long as they reach each other.
-    const bool have_ended = membership->is_fenced || (members - context_.map.get_ended_nodes()).empty();
+    const bool have_ended = membership->is_fenced || context_.map.get_ended_nodes().contains_all(members);
     if (members.size() == kReplicaCount || !have_ended || !silent_holders.empty()) return false;
   }
   return true;

@@ -283,7 +283,7 @@ std::optional<std::vector<NodeId>> Reconfigurator::fill_membership(ShardId id, s
   attempt.next_request_time = context_.now + context_.get_retry_timeout(0) / 2;
   NodeSet unasked_spares = candidates - attempt.asked_spares;
   if (unasked_spares.empty()) {
-    const bool have_all_answered = (candidates - attempt.answered_spares).empty();
+    const bool have_all_answered = attempt.answered_spares.contains_all(candidates);
     attempt.asked_spares = attempt.answered_spares = attempt.accepted_spares;
     return have_all_answered ? std::optional(nodes) : std::nullopt;
   }

@@ -65,7 +65,7 @@ void Replicator::sample_lag() {
   uint64_t highest_index = 0;
   for (const Backup& backup : backups_) highest_index = std::max(highest_index, backup.acknowledged_index.value_or(0));
   for (Backup& backup : backups_) {
-    if (backup.acknowledged_index.value_or(0) < backup.lag_index) continue;
+    if (backup.is_lagging()) continue;
     backup.lag_index = highest_index;
     backup.lag_start_time = context_.now;
   }
@@ -73,8 +73,7 @@ void Replicator::sample_lag() {
 
 NodeId Replicator::find_lagging_backup(Duration max_lag) const {
   for (const Backup& backup : backups_) {
-    if (backup.acknowledged_index.value_or(0) < backup.lag_index && context_.now - backup.lag_start_time > max_lag)
-      return backup.node;
+    if (backup.is_lagging() && context_.now - backup.lag_start_time > max_lag) return backup.node;
   }
   return kNoNode;
 }

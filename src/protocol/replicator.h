@@ -49,6 +49,8 @@ class Replicator {
     uint64_t lag_index = 0;  // A backup had acknowledged this index at lag_start_time.
     Time lag_start_time;
     bool is_probed = false;
+
+    bool is_lagging() const { return acknowledged_index.value_or(0) < lag_index; }
   };
 
   void send_entries(Backup& backup);
