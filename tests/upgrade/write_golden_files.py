@@ -9,6 +9,7 @@ Never write the directory of a release again.
 
 import argparse
 import hashlib
+import itertools
 import json
 import tempfile
 import time
@@ -198,12 +199,40 @@ def write_read_only_stop(cluster, output_directory):
     recorder.write_expected_blobs(output_directory)
 
 
+def write_stop_during_restart(cluster, output_directory):
+    """Three nodes that stop while an owner backfills from its loaded replica. Its file has the large value twice."""
+    cluster.start(node_count=3, settings={"protocol.backfill_bytes_per_second": 1})
+    recorder = Recorder(cluster, 3)
+    placement = Placement(cluster.get_status())
+    recorder.write_blob("large", LARGE_VALUE_SIZE)
+    # The keys of the only shard with blobs fill more than one page, and the rate limit delays the second.
+    keys = (f"long/{number}/".ljust(1024, "k") for number in itertools.count())
+    shard_keys = (key for key in keys if placement.get_shard(key) == placement.get_shard("large"))
+    for key, ttl in zip(itertools.islice(shard_keys, 200), itertools.cycle(TTL_CHOICES)):
+        recorder.write_blob(key, 37, ttl)
+    cluster.terminate_nodes(0, 1, 2)
+    cluster.restart_nodes(0, 1, 2)
+    wait_until(lambda: any(cluster.get_status(index)["replica_blob_count"] > 0 for index in range(3)), "a first page")
+    cluster.terminate_nodes(0, 1, 2)
+    recorder.copy_stored_state(output_directory)
+    recorder.write_expected_blobs(output_directory)
+
+
+SCENARIOS = [
+    write_planned_stop,
+    write_stop_without_etcd,
+    write_stop_during_backfill,
+    write_read_only_stop,
+    write_stop_during_restart,
+]
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary_directory", type=Path)
     parser.add_argument("output_directory", type=Path)
     arguments = parser.parse_args()
-    for write_files in (write_planned_stop, write_stop_without_etcd, write_stop_during_backfill, write_read_only_stop):
+    for write_files in SCENARIOS:
         with tempfile.TemporaryDirectory(prefix="coblob-golden-") as directory:
             cluster = Cluster(directory, arguments.binary_directory.resolve())
             try:
