@@ -42,9 +42,9 @@ Bytes that Arrow's IPC writer produced for 10 of 20,000 rows:
 | Dense union | 576-160,520 | 160,448 | 528 |
 | Dictionary | 1,080,528 | The same | The same |
 
-The guess was that one of the two functions would compact every type. Each type needs its own step, and byte views need a
-cast through `large_binary`. That cast is skipped when the rows use at least as many bytes as the buffers hold, since rows
-can share bytes. A dictionary is left whole by default: pruning it changes the categories and their codes, and a reader that indexes
+The guess was that one of the two functions would compact every type. Each type needs its own step; see
+[table-slices-stored-excluded-rows.md](table-slices-stored-excluded-rows.md).
+A dictionary is left whole by default: pruning it changes the categories and their codes, and a reader that indexes
 another array with the codes would get wrong rows. Pruning only large dictionaries was rejected, because a program would
 then pass its small tests and fail on real data. With `prune_dictionaries=True`, 10 rows of a pandas frame with 200,000
 categories take 1,656 bytes instead of 11.6 MB.

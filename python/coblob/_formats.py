@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from coblob._native import View
@@ -32,6 +33,11 @@ def describe_value(view: View | Buffer) -> str:
         if start.startswith(signature, offset):
             return f"the value of {len(view)} bytes starts like {description}"
     return f"the value of {len(view)} bytes starts with {start!r}"
+
+
+def is_instance_of(value: object, module_name: str, class_name: str) -> bool:
+    """Does not import the module. It lacks the class while another thread is importing it."""
+    return isinstance(value, getattr(sys.modules.get(module_name), class_name, ()))
 
 
 def make_absent_view_error() -> TypeError:

@@ -9,7 +9,11 @@ from typing import TYPE_CHECKING, Any, TypeVar, overload
 
 import pyarrow as pa
 
-from coblob._arrow_compaction import compact_table
+if int(pa.__version__.partition(".")[0]) < 21:  # pip checks the version only if the extra "arrow" is requested.
+    raise ImportError(f"coblob.arrow needs pyarrow 21 or later, not {pa.__version__}")
+
+from coblob._arrow_import import import_table
+from coblob._arrow_stream import serialize_table
 from coblob._formats import create_buffer, describe_value, load_result, make_absent_view_error
 
 if TYPE_CHECKING:
@@ -39,17 +43,10 @@ def put_table(
     table is a pyarrow.Table or RecordBatch, a pandas or Polars DataFrame, or any object with __arrow_c_stream__.
     prune_dictionaries drops the dictionary entries that no row uses, which shrinks a slice of a categorical column.
     It is off by default because it changes the categories and their codes; see journal/array-formats.md.
+
+    A column that cannot be stored exactly raises TypeError or ValueError with its name, and nothing is written.
     """
-    if not isinstance(table, pa.Table | pa.RecordBatch):
-        # pandas before 2.2 has only __dataframe__.
-        if not hasattr(table, "__arrow_c_stream__") and not hasattr(table, "__dataframe__"):
-            raise TypeError(f"table must be a pyarrow.Table, a RecordBatch or a DataFrame, not {type(table).__name__}")
-        table = pa.table(table)
-    table = compact_table(table, prune_dictionaries)
-    size_counter = pa.MockOutputStream()
-    _write_stream(size_counter, table)
-    buffer = create_buffer(client, size_counter.size())
-    _write_stream(pa.FixedSizeBufferWriter(pa.py_buffer(buffer)), table)
+    buffer = serialize_table(import_table(table), prune_dictionaries, lambda size: create_buffer(client, size))
     return client.publish(key, buffer, **options)
 
 
@@ -73,8 +70,3 @@ def load_table(view: View) -> pa.Table:
         raise ValueError(
             f"{describe_value(view)}, and is no complete Arrow IPC stream or file; store it with put_table"
         ) from error
-
-
-def _write_stream(sink: pa.NativeFile, table: pa.Table | pa.RecordBatch) -> None:
-    with pa.ipc.new_stream(sink, table.schema) as writer:
-        writer.write(table)

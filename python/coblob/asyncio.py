@@ -19,7 +19,7 @@ import coblob
 from coblob._native import CallFactory, CompletionQueue
 
 if TYPE_CHECKING:
-    from collections.abc import Generator, Iterable, Mapping
+    from collections.abc import Callable, Generator, Iterable, Mapping
 
     from typing_extensions import Self, Unpack
 
@@ -46,10 +46,15 @@ class _CallFuture(asyncio.Future[Any]):
         return super().cancel(msg)
 
 
-class _WriteFuture(_CallFuture):
-    """Its result is that of the call. It tracks whether the application has retrieved it, for Client.close."""
+class _WriteFuture(asyncio.Future[Any]):
+    """Its result is that of the call. It tracks whether the application has retrieved it, for Client.close.
 
-    __slots__ = ()
+    Cancelling it does not end the write, because gather and the end of asyncio.run cancel futures implicitly.
+    Calling exception is no retrieval, because gather calls it to discard a failure.
+    """
+
+    __slots__ = ("call",)
+    call: PreparedCall[Any]
 
     def complete(self) -> None:
         try:
@@ -57,11 +62,6 @@ class _WriteFuture(_CallFuture):
         except coblob.Error as error:
             self.set_exception(error.with_traceback(None))
             super().exception()  # Keeps the event loop from logging it.
-
-    def exception(self) -> BaseException | None:
-        error = super().exception()
-        self.call.mark_retrieved()
-        return error
 
     def result(self) -> Any:
         try:
@@ -71,12 +71,13 @@ class _WriteFuture(_CallFuture):
             raise
 
     def __await__(self) -> Generator[Any, None, Any]:
-        if self.done():  # Otherwise the awaiting task calls result when it wakes.
-            self.call.mark_retrieved()
-        return super().__await__()
+        if not self.done():
+            # A task that awaits the future directly calls result when it wakes, even if it then raises CancelledError.
+            yield from asyncio.wait([self]).__await__()
+        return self.result()
 
 
-_Future = TypeVar("_Future", bound=_CallFuture)
+_Future = TypeVar("_Future", bound=_CallFuture | _WriteFuture)
 
 
 class _Dispatcher:
@@ -88,7 +89,7 @@ class _Dispatcher:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._loop = loop
         self._queue = CompletionQueue()
-        self._futures_by_id: dict[int, _CallFuture] = {}
+        self._futures_by_id: dict[int, _CallFuture | _WriteFuture] = {}
         loop.add_reader(self._queue.fileno(), self.complete_futures)
 
     def start_call(self, call: PreparedCall[Any], future_type: type[_Future]) -> _Future | None:
@@ -222,14 +223,24 @@ class Client:
         return self
 
     async def __aexit__(self, *exception: object) -> None:
-        await self._wait_for_writes(None)
-        self.blocking_client.__exit__(*exception)
+        await self._close_after_writes(lambda: self.blocking_client.__exit__(*exception), None)
 
     async def close(self, *, timeout: Seconds = None) -> None:
         """If it is cancelled, the client stays open and its writes continue."""
-        with contextlib.suppress(coblob.TimeoutError):
-            await self._wait_for_writes(timeout)
-        self.blocking_client.close(timeout=None if timeout is None else 0)
+        remaining_time = None if timeout is None else 0
+        await self._close_after_writes(lambda: self.blocking_client.close(timeout=remaining_time), timeout)
+
+    async def _close_after_writes(self, close_client: Callable[[], None], timeout: Seconds) -> None:
+        """Refuse new asynchronous writes during the wait, because close_client would block the loop for them."""
+        self._calls.begin_close()
+        try:
+            with contextlib.suppress(coblob.TimeoutError):
+                await self._wait_for_writes(timeout)
+            if timeout is None:  # Another thread may have been inside put_async during begin_close.
+                await self._wait_for_writes(None)
+            close_client()
+        finally:
+            self._calls.end_close()
 
     @property
     def miss_count(self) -> int:
@@ -316,8 +327,9 @@ class Client:
 
         With timeout=None, only the timeouts of the writes apply.
         """
+        start_epoch = self._calls.get_flush_epoch()
         await self._wait_for_writes(timeout)
-        self._calls.raise_write_failure()
+        self._calls.raise_write_failure(start_epoch)
 
     async def _wait_for_writes(self, timeout: Seconds) -> None:
         await _run_call(self._calls.wait_for_writes(timeout))

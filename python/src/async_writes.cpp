@@ -6,35 +6,85 @@ namespace coblob::python {
 
 void WriteFailureLog::finish_write(const std::shared_ptr<AsyncWrite>& write, const Outcome& outcome) {
   write->outcome = outcome;
-  if (!client::is_write_failure(outcome) || write->is_cancelled) return;
+  if (!client::is_write_failure(outcome)) return;
   const std::lock_guard lock(mutex_);
+  write->failure_index = failure_count_++;
   if (!first_failure_) first_failure_ = write;
-  remove_retrieved_prefix();
-  if (!unretrieved_failures_.empty()) {
-    // A failure that only this log refers to can never be retrieved, so no later one is needed.
-    const std::shared_ptr<AsyncWrite>& newest = unretrieved_failures_.back();
-    if (newest.use_count() == (newest == first_failure_ ? 2 : 1) && !newest->is_retrieved) return;
-  }
-  unretrieved_failures_.push_back(write);
+  if (failures_by_writer_.size() > pruning_threshold_) remove_expired_writers();
+  WriterFailures& failures = failures_by_writer_[write->writer];
+  if (failures.report.failure_count++ == 0) failures.report.failure = write;
+  if (std::exchange(failures.is_covered_by_close, false)) failures.unretrieved_writes.clear();
+  failures.remove_retrieved_prefix();
+  if (!failures.has_abandoned_failure()) failures.unretrieved_writes.push_back(write);
 }
 
-std::shared_ptr<AsyncWrite> WriteFailureLog::take_first_failure() {
+FlushReport WriteFailureLog::take_flush_report(const Caller& caller, uint64_t start_epoch) {
   const std::lock_guard lock(mutex_);
-  unretrieved_failures_.clear();
-  return std::exchange(first_failure_, nullptr);
+  if (first_failure_) {
+    first_failure_of_previous_epoch_ = std::exchange(first_failure_, nullptr);
+    ++flush_epoch_;
+  }
+  FlushReport report{.failure = start_epoch == flush_epoch_ ? nullptr : first_failure_of_previous_epoch_};
+  if (const auto entry = failures_by_writer_.find(caller.writer); entry != failures_by_writer_.end()) {
+    WriterFailures& failures = entry->second;
+    if (!caller.is_inherited) {
+      report = failures.report;
+      failures_by_writer_.erase(entry);
+    } else if (failures.report.failure_count > 0) {
+      // asyncio.wait_for and to_thread flush on behalf of the writer, but a background task does not. So the failure
+      // remains for a flush by the writer itself.
+      report = {failures.report.failure, std::exchange(failures.report.failure_count, 0)};
+      failures.unretrieved_writes.clear();
+    }
+  }
+  if (report.failure) report.failure->is_retrieved = true;
+  return report;
 }
 
-std::shared_ptr<AsyncWrite> WriteFailureLog::take_first_unretrieved_failure() {
+std::shared_ptr<AsyncWrite> WriteFailureLog::take_first_unretrieved_failure(const WriterId& writer) {
   const std::lock_guard lock(mutex_);
   first_failure_ = nullptr;
-  remove_retrieved_prefix();
-  return unretrieved_failures_.empty() ? nullptr : std::exchange(unretrieved_failures_, {}).front();
+  std::shared_ptr<AsyncWrite> first;
+  const auto include_failures = [&first](WriterFailures& failures) {
+    failures.remove_retrieved_prefix();
+    if (failures.unretrieved_writes.empty()) return;
+    const std::shared_ptr<AsyncWrite>& write = failures.unretrieved_writes.front();
+    if (!first || write->failure_index < first->failure_index) first = write;
+  };
+  if (const auto entry = failures_by_writer_.extract(writer)) include_failures(entry.mapped());
+  const bool has_own_failure = first != nullptr;
+  for (auto& entry : failures_by_writer_) {
+    if (!std::exchange(entry.second.is_covered_by_close, true) && !has_own_failure) include_failures(entry.second);
+  }
+  if (first) first->is_retrieved = true;
+  return first;
 }
 
-void WriteFailureLog::remove_retrieved_prefix() {
-  while (!unretrieved_failures_.empty() && unretrieved_failures_.front()->is_retrieved) {
-    unretrieved_failures_.pop_front();
+// Bounds the log if each write has its own task. Only close can report the failures of an expired writer, and it never
+// reports one that follows an abandoned failure.
+void WriteFailureLog::remove_expired_writers() {
+  uint64_t abandoned_index = UINT64_MAX;
+  for (auto& [writer, failures] : failures_by_writer_) {
+    failures.remove_retrieved_prefix();
+    if (writer.expired() && !failures.is_covered_by_close && failures.has_abandoned_failure()) {
+      abandoned_index = std::min(abandoned_index, failures.unretrieved_writes.back()->failure_index);
+    }
   }
+  std::erase_if(failures_by_writer_, [abandoned_index](const auto& entry) {
+    const auto& writes = entry.second.unretrieved_writes;
+    return entry.first.expired() && (writes.empty() || writes.front()->failure_index > abandoned_index);
+  });
+  pruning_threshold_ = 2 * failures_by_writer_.size();
+}
+
+void WriteFailureLog::WriterFailures::remove_retrieved_prefix() {
+  while (!unretrieved_writes.empty() && unretrieved_writes.front()->is_retrieved) unretrieved_writes.pop_front();
+}
+
+bool WriteFailureLog::WriterFailures::has_abandoned_failure() const {
+  if (unretrieved_writes.empty()) return false;
+  const std::shared_ptr<AsyncWrite>& newest = unretrieved_writes.back();
+  return newest.use_count() == (newest == report.failure ? 2 : 1) && !newest->is_retrieved;
 }
 
 }  // namespace coblob::python

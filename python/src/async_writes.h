@@ -5,38 +5,73 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <deque>
+#include <list>
+#include <map>
+#include <memory>
 #include <mutex>
 
 #include "coblob/result.h"
 
 namespace coblob::python {
 
+// The identity of a thread or task that starts writes. It expires when nothing can flush on its behalf any more.
+using WriterId = std::weak_ptr<const void>;
+
+struct Caller {
+  WriterId writer;
+  bool is_inherited = false;  // The caller has started no write, and writer is the thread or task that created it.
+};
+
 struct AsyncWrite {
   std::string key;
   bool is_text_key = false;
-  Outcome outcome;  // Valid once the write has finished.
-  std::atomic<bool> is_cancelled = false;
+  WriterId writer;
+  Outcome outcome;                         // Valid once the write has finished.
+  uint64_t failure_index = 0;              // Orders the failures of a client.
   std::atomic<bool> is_retrieved = false;  // The application has received the outcome.
 };
 
-// The failed writes of one client since its last flush. Thread-safe. A forked child may call only get_process_id.
+struct FlushReport {
+  std::shared_ptr<AsyncWrite> failure;  // Null if there is none.
+  size_t failure_count = 0;             // Of the caller's own writes.
+};
+
+// The failed writes of one client. Thread-safe. A forked child may call only get_process_id.
 class WriteFailureLog {
  public:
   pid_t get_process_id() const { return process_id_; }
+  uint64_t get_flush_epoch() const { return flush_epoch_; }
 
   void finish_write(const std::shared_ptr<AsyncWrite>& write, const Outcome& outcome);
-  // These return null if there is no such failure, and clear the log.
-  std::shared_ptr<AsyncWrite> take_first_failure();
-  std::shared_ptr<AsyncWrite> take_first_unretrieved_failure();
+  // Reports the failures of caller's writes since its last flush, or else the first failure of any write since the last
+  // flush that ended before this one began. start_epoch is the result of get_flush_epoch at that time.
+  FlushReport take_flush_report(const Caller& caller, uint64_t start_epoch);
+  // Returns the first failure that neither a flush nor the result of its write has reported, or null. One of writer has
+  // priority. Later calls return one of the remaining failures only to its own writer.
+  std::shared_ptr<AsyncWrite> take_first_unretrieved_failure(const WriterId& writer);
 
  private:
-  void remove_retrieved_prefix();
+  struct WriterFailures {
+    void remove_retrieved_prefix();
+    // Whether the application has no reference to the newest unretrieved write, and so can never retrieve it.
+    bool has_abandoned_failure() const;
+
+    FlushReport report;
+    std::list<std::shared_ptr<AsyncWrite>> unretrieved_writes;
+    bool is_covered_by_close = false;
+  };
+
+  void remove_expired_writers();
 
   const pid_t process_id_ = getpid();
   std::mutex mutex_;
+  std::map<WriterId, WriterFailures, std::owner_less<>> failures_by_writer_;
+  size_t pruning_threshold_ = 0;
+  uint64_t failure_count_ = 0;
+  // An epoch ends with the first flush after a failure.
+  std::atomic<uint64_t> flush_epoch_ = 0;
   std::shared_ptr<AsyncWrite> first_failure_;
-  std::deque<std::shared_ptr<AsyncWrite>> unretrieved_failures_;
+  std::shared_ptr<AsyncWrite> first_failure_of_previous_epoch_;
 };
 
 }  // namespace coblob::python

@@ -13,6 +13,8 @@ struct BoundClient {
 
   // Returns the log of this process.
   const std::shared_ptr<WriteFailureLog>& get_failure_log() const;
+  // Call it after starting an asynchronous write. If the exit handler has run, nothing else would wait for that write.
+  void finish_writes_if_exiting() const;
 
   Client client;
   nb::object socket_path;
@@ -20,6 +22,7 @@ struct BoundClient {
   // The GIL guards these.
   mutable std::shared_ptr<WriteFailureLog> failure_log = std::make_shared<WriteFailureLog>();
   mutable bool is_registered_for_exit = false;
+  mutable size_t waiting_close_count = 0;  // Of asyncio. Asynchronous writes are refused while it is above 0.
 };
 
 // Returns a new reference to a coblob.View, or null with the error indicator set.
@@ -28,6 +31,7 @@ PyObject* wrap_view(View&& view);
 const View& require_view(nb::handle object);
 
 void bind_array_index(nb::module_& module);
+void bind_arrow_ranges(nb::module_& module);
 void bind_view(nb::module_& module);
 void bind_reads(nb::class_<BoundClient>& client_class);
 

@@ -30,7 +30,9 @@ class CompletionQueue {
       state->finished_ids.push_back(id);
       if (state->finished_ids.size() == 1) eventfd_write(state->event.get(), 1);
     };
-    return client::start_call(prepared.factory.get_client(), prepared.call, report_completion) ? id : 0;
+    if (!client::start_call(prepared.factory.get_client(), prepared.call, report_completion)) return 0;
+    if (prepared.async_write) prepared.factory.get_bound_client().finish_writes_if_exiting();
+    return id;
   }
 
   std::vector<uint64_t> take_finished_ids() {
@@ -62,7 +64,6 @@ class CompletionQueue {
 };
 
 void cancel_prepared_call(const PreparedCall& prepared) {
-  if (prepared.async_write) prepared.async_write->is_cancelled = true;
   client::cancel_call(prepared.factory.get_client(), *prepared.call);
 }
 

@@ -3,14 +3,25 @@
 #include "calls.h"
 #include "client/async_write_calls.h"
 #include "client/connection.h"
+#include "writer_identity.h"
 
 namespace coblob::python {
 namespace {
 
 using namespace nb::literals;
 
+pid_t exiting_process_id = 0;  // Guarded by the GIL. A forked child does not inherit the exit of its parent.
+
 void raise_write_failure(const std::shared_ptr<AsyncWrite>& write) {
   if (write) throw_error(write->outcome, decode_key(write->key, write->is_text_key));
+}
+
+void raise_flush_failure(const BoundClient& self, uint64_t start_epoch) {
+  const auto [write, failure_count] = self.get_failure_log()->take_flush_report(get_caller(), start_epoch);
+  if (failure_count <= 1) return raise_write_failure(write);
+  const std::string message =
+      std::string(write->outcome.get_message()) + "; the first of " + std::to_string(failure_count) + " failed writes";
+  throw_error(Outcome(write->outcome.get_status(), message), decode_key(write->key, write->is_text_key));
 }
 
 // Imports nothing, so it also works while the interpreter is finalized.
@@ -23,12 +34,12 @@ void print_write_failure(const std::shared_ptr<AsyncWrite>& write) {
 void close_client(BoundClient& self, const Seconds& seconds) {
   const Timeout timeout = convert_duration(seconds);
   call_without_gil([&] { return self.client.close(timeout); });
-  raise_write_failure(self.get_failure_log()->take_first_unretrieved_failure());
+  raise_write_failure(self.get_failure_log()->take_first_unretrieved_failure(get_caller().writer));
 }
 
 void close_and_print_failure(BoundClient& self) {
   call_without_gil([&] { return self.client.close(); });
-  print_write_failure(self.get_failure_log()->take_first_unretrieved_failure());
+  print_write_failure(self.get_failure_log()->take_first_unretrieved_failure({}));
 }
 
 // The failure of a write does not replace the exception of the block.
@@ -49,9 +60,10 @@ void wait_for_writes(const BoundClient& self, Timeout timeout) {
 void flush_writes(const BoundClient& self, const Seconds& seconds) {
   const Timeout timeout = convert_duration(seconds);
   const Time deadline = client::ClientAccess::get_connection(self.client).create_deadline(timeout).get_time();
+  const uint64_t start_epoch = self.get_failure_log()->get_flush_epoch();
   std::ignore = call_checked([&] { return self.client.flush(timeout); });
   wait_for_writes(self, std::max(deadline - read_clock(), Duration()));  // Those of an asyncio client remain.
-  raise_write_failure(self.get_failure_log()->take_first_failure());
+  raise_flush_failure(self, start_epoch);
 }
 
 PreparedCall prepare_write_barrier(const CallFactory& factory, const Seconds& timeout) {
@@ -64,7 +76,7 @@ PreparedCall prepare_write_barrier(const CallFactory& factory, const Seconds& ti
 
 void finish_writes_at_exit(const BoundClient& self) {
   wait_for_writes(self, {});
-  print_write_failure(self.get_failure_log()->take_first_unretrieved_failure());
+  print_write_failure(self.get_failure_log()->take_first_unretrieved_failure({}));
 }
 
 }  // namespace
@@ -83,22 +95,41 @@ const std::shared_ptr<WriteFailureLog>& BoundClient::get_failure_log() const {
     // A thread of the parent may have been changing it during the fork.
     client::retain_until_exit(std::exchange(failure_log, std::make_shared<WriteFailureLog>()));
     is_registered_for_exit = false;
+    waiting_close_count = 0;
   }
   return failure_log;
+}
+
+void BoundClient::finish_writes_if_exiting() const {
+  if (exiting_process_id == failure_log->get_process_id() || Py_IsInitialized() == 0) finish_writes_at_exit(*this);
 }
 
 void bind_closing(nb::module_& module, nb::class_<BoundClient>& client_class, nb::class_<CallFactory>& factory_class) {
   const auto timeout = "timeout"_a = nb::none();
   module.def("finish_writes_at_exit", finish_writes_at_exit);
+  module.def("mark_process_exiting", [] { exiting_process_id = getpid(); });
   client_class.def("__exit__", exit_context)
       .def("close", close_client, nb::kw_only(), timeout,
            "Wait for the asynchronous writes, end other calls and disconnect. Views and Buffers stay valid.\n\n"
            "Raise the first failure of such a write that neither flush nor its result has raised.")
       .def("flush", flush_writes, nb::kw_only(), timeout,
-           "Wait for all asynchronous writes, and raise the first failure since the last flush.");
+           "Wait for all asynchronous writes, and raise the first failure since the last flush.\n\n"
+           "A failure of a write of the calling thread or task has priority, and no other flush discards it.");
   factory_class.def("wait_for_writes", prepare_write_barrier, timeout)
-      .def("raise_write_failure", [](const CallFactory& self) {
-        raise_write_failure(self.get_bound_client().get_failure_log()->take_first_failure());
+      .def("begin_close",
+           [](const CallFactory& self) {
+             self.get_bound_client().get_failure_log();  // Resets the count in a forked child.
+             ++self.get_bound_client().waiting_close_count;
+           })
+      .def("end_close",
+           [](const CallFactory& self) {
+             size_t& count = self.get_bound_client().waiting_close_count;
+             if (count > 0) --count;  // It is 0 if the parent process has begun this close.
+           })
+      .def("get_flush_epoch",
+           [](const CallFactory& self) { return self.get_bound_client().get_failure_log()->get_flush_epoch(); })
+      .def("raise_write_failure", [](const CallFactory& self, uint64_t start_epoch) {
+        raise_flush_failure(self.get_bound_client(), start_epoch);
       });
 }
 

@@ -33,6 +33,7 @@ void bind_module(nb::module_& module) {
   module.attr("__version__") = COBLOB_VERSION;
   bind_view(module);
   bind_array_index(module);
+  bind_arrow_ranges(module);
   bind_record_types(module);
   bind_call_scheduling(module);
   nb::class_<BoundClient> client_class(module, "Client", "A thread-safe connection to the daemon of this node.",

@@ -4,6 +4,7 @@
 #include "calls.h"
 #include "client/async_write_calls.h"
 #include "client/single_requests.h"
+#include "writer_identity.h"
 
 namespace coblob::python {
 
@@ -88,10 +89,13 @@ std::shared_ptr<AsyncWrite> create_async_write(const BoundClient& self, nb::hand
   auto write = std::make_shared<AsyncWrite>();
   write->key = Key(key).get_bytes();
   write->is_text_key = PyUnicode_Check(key.ptr());
+  write->writer = register_writer();
   self.get_failure_log();
-  if (!std::exchange(self.is_registered_for_exit, true) && Py_IsInitialized() != 0) {
+  if (!self.is_registered_for_exit && Py_IsInitialized() != 0) {
     nb::module_::import_("coblob._process_exit").attr("register_client")(nb::find(self));
+    self.is_registered_for_exit = true;
   }
+  if (self.waiting_close_count > 0) throw_error(Outcome(Status::kUnavailable, "the client is being closed"), key);
   return write;
 }
 
@@ -106,6 +110,7 @@ PendingWrite start_write(const BoundClient& self, nb::handle key_object, const S
     promise->set_value();
   };
   run_write(key_object, [&](std::string_view key) { return start(key, std::move(callback)); });
+  self.finish_writes_if_exiting();
   return pending;
 }
 

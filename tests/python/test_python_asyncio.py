@@ -135,23 +135,24 @@ async def test_flush_has_a_timeout_and_reports_a_failure_once(start_cluster):
 
 
 @run_in_event_loop
-async def test_flush_waits_for_exactly_the_earlier_writes_that_are_not_cancelled(start_cluster):
+async def test_flush_waits_for_exactly_the_earlier_writes_even_if_their_futures_are_cancelled(start_cluster):
     cluster = start_cluster(node_count=3, memory="64MiB")
     client = coblob.asyncio.Client(cluster.connect(0, timeout=60))
     cluster.pause_nodes(0)
-    first_write, second_write, last_write = (client.put_async(key, b"value") for key in "abc")
+    first_write, second_write, last_write = (
+        client.put_async(key, b"value", timeout=timeout) for key, timeout in [("a", 1), ("b", 2), ("c", 0.5)]
+    )
     flush, cancelled_flush = (asyncio.create_task(client.flush()) for _ in range(2))
     await asyncio.sleep(0)
     later_write = client.put_async("d", b"value")
     for future in (cancelled_flush, last_write, second_write):
         future.cancel()
-    assert (await asyncio.wait([flush], timeout=0.05))[1] == {flush}
-    assert not first_write.done()
 
-    first_write.cancel()
-    await asyncio.wait_for(flush, timeout=30)
+    with pytest.raises(coblob.OutcomeUnknownError, match="first of 3 failed writes"):
+        await asyncio.wait_for(flush, timeout=30)
+    assert first_write.done() and not later_write.done()
     cluster.resume_nodes(0)
-    await client.flush()
+    await asyncio.create_task(client.flush())
     assert later_write.result() == (await client.get("d")).version
 
 

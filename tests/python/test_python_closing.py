@@ -11,7 +11,9 @@ from support.commands import run_command
 WRITE_COUNT = 2000
 OVERSIZED_BYTE_COUNT = 32 << 20
 SCRIPT_PREAMBLE = f"""
-import asyncio, atexit, contextlib, multiprocessing, threading
+import asyncio, atexit, contextlib, ctypes, multiprocessing, threading
+last_exit_handlers = []
+atexit.register(lambda: [handler() for handler in last_exit_handlers])
 import coblob
 
 def start_writes(client):
@@ -23,6 +25,36 @@ def start_writes(client):
 def start_writes_and_leak_client():
     client = start_writes(coblob.connect())
     threading.Thread(target=lambda client: threading.Event().wait(), args=[client], daemon=True).start()
+
+def leak_client():
+    client = coblob.connect()
+    ctypes.pythonapi.Py_IncRef(ctypes.py_object(client))
+    return client
+
+def start_late_thread(has_early_write):
+    client = leak_client()
+    if has_early_write:
+        client.put_async("0", b"value")
+    threading.Thread(target=lambda: (threading.main_thread().join(), start_writes(client))).start()
+
+def run_child(start_method, target, *arguments):
+    if __name__ == "__main__":
+        child = multiprocessing.get_context(start_method).Process(target=target, args=arguments)
+        child.start()
+        child.join()
+
+def start_writes_of_global_client():
+    start_writes(client)
+
+async def start_writes_in_loop():
+    start_writes(coblob.asyncio.Client(leak_client()))
+
+class WritingFinalizer:
+    def __init__(self):
+        self.client, self.start_writes = leak_client(), start_writes
+
+    def __del__(self):
+        self.start_writes(self.client)
 
 async def start_asyncio_writes():
     return start_writes(await coblob.asyncio.connect())
@@ -42,6 +74,14 @@ PRINTING_ENDINGS = {
     "exit": "start_writes_and_leak_client()",
     "exit_handler": "atexit.register(start_writes_and_leak_client)",
     "child_exit": "multiprocessing.get_context('fork').Process(target=start_writes_and_leak_client).start()",
+    "last_exit_handler": "last_exit_handlers.append(lambda: start_writes(leak_client()))",
+    "asyncio_last_exit_handler": "last_exit_handlers.append(lambda: asyncio.run(start_writes_in_loop()))",
+    "interpreter_finalization": "finalizer = WritingFinalizer()",
+    "late_thread_in_child": "run_child('fork', start_late_thread, True)",
+    "first_write_in_late_thread_in_child": "run_child('forkserver', start_late_thread, False)",
+    "write_during_import_in_child": (
+        "client = leak_client(); client.put_async('0', b'value');run_child('forkserver', start_writes_of_global_client)"
+    ),
     "asyncio_exit": "client = asyncio.run(start_asyncio_writes())",
     "asyncio_exception_in_block": "asyncio.run(raise_in_asyncio_block())",
 }
@@ -58,13 +98,30 @@ def client(cluster):
 
 
 @pytest.mark.parametrize("ending", RAISING_ENDINGS | PRINTING_ENDINGS)
-def test_writes_complete_and_their_failure_is_reported_once(cluster, client, ending):
-    script = SCRIPT_PREAMBLE + (RAISING_ENDINGS | PRINTING_ENDINGS)[ending]
+def test_writes_complete_and_their_failure_is_reported_once(cluster, client, ending, tmp_path):
+    script = tmp_path / "script.py"
+    script.write_text(SCRIPT_PREAMBLE + (RAISING_ENDINGS | PRINTING_ENDINGS)[ending])
     environment = cluster.make_environment(2)
-    result = run_command(sys.executable, "-c", script, env=environment, check=False, text=True, timeout=90)
+    result = run_command(sys.executable, script, env=environment, check=False, text=True, timeout=90)
     assert len(client.list()) == WRITE_COUNT
     assert result.stderr.count("(key 'failing')") == 1
     assert result.returncode == (ending in RAISING_ENDINGS)
+
+
+def test_exit_handler_that_imports_the_package(cluster, client):
+    script = f"""
+import atexit, ctypes, threading
+
+@atexit.register
+def start_writes():
+    import coblob
+    client = coblob.connect(timeout=60)
+    ctypes.pythonapi.Py_IncRef(ctypes.py_object(client))
+    for index in range({WRITE_COUNT}):
+        client.put_async(str(index), b"value")
+"""
+    run_command(sys.executable, "-c", script, env=cluster.make_environment(2), timeout=90)
+    assert len(client.list()) == WRITE_COUNT
 
 
 def test_close_raises_only_a_failure_that_was_not_retrieved(client):

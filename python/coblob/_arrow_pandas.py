@@ -1,0 +1,182 @@
+"""Converts a pandas frame to a table whose to_pandas returns its labels and values. pyarrow changes some silently."""
+
+from __future__ import annotations
+
+import datetime
+from typing import Any
+
+import pyarrow as pa
+
+from coblob._arrow_errors import name_column_in_errors
+
+# Results of pandas.api.types.infer_dtype for which pyarrow converts each object exactly, or raises.
+_EXACT_OBJECT_KINDS = {"boolean", "bytes", "decimal", "empty", "floating", "integer", "string"}
+
+
+class _CategoricalType(pa.ExtensionType):  # type: ignore[misc]
+    """A categorical of intervals, periods or timestamps with a time zone, such as the result of pandas.cut.
+
+    to_pandas ignores the logical type of a dictionary's values, and Arrow IPC cannot describe an extension type there.
+    So the storage is a dictionary of plain values, and this type has the pandas dtype of the categories.
+    """
+
+    def __init__(self, storage_type: pa.DictionaryType, category_dtype: str) -> None:
+        self._category_dtype = category_dtype
+        super().__init__(storage_type, "coblob.pandas_categorical")
+
+    def __arrow_ext_serialize__(self) -> bytes:
+        return self._category_dtype.encode()
+
+    @classmethod
+    def __arrow_ext_deserialize__(cls, storage_type: pa.DictionaryType, serialized: bytes) -> _CategoricalType:
+        return cls(storage_type, serialized.decode())
+
+    def to_pandas_dtype(self) -> _CategoricalType:
+        """pyarrow calls __from_arrow__ of the result."""
+        return self
+
+    def __from_arrow__(self, column: pa.Array | pa.ChunkedArray) -> Any:
+        import pandas as pd
+
+        chunks = column.chunks if isinstance(column, pa.ChunkedArray) else [column]
+        dtype = pd.api.types.pandas_dtype(self._category_dtype)
+        parts = [
+            pd.Categorical.from_codes(
+                array.indices.fill_null(-1).to_numpy(), dtype.__from_arrow__(array.dictionary), array.type.ordered
+            )
+            for array in [chunk.storage for chunk in chunks] or [pa.nulls(0, self.storage_type)]
+        ]
+        return pd.concat(map(pd.Series, parts)).array
+
+
+pa.register_extension_type(_CategoricalType(pa.dictionary(pa.int8(), pa.int64()), "period[D]"))
+
+
+def import_pandas_frame(frame: Any) -> pa.Table:
+    import pandas as pd
+
+    frame = _decode_categorical_labels(frame)
+    table = _convert_frame(frame)
+    _check_labels(frame, table)
+    # The table has the levels of the index after the columns, unless the index is a range.
+    dtypes = [*frame.dtypes, *(level.dtype for level in getattr(frame.index, "levels", [frame.index]))]
+    column_count = len(frame.columns)
+    for index, (name, dtype) in enumerate(zip(table.column_names, dtypes, strict=False)):
+        if isinstance(dtype, pd.CategoricalDtype):
+            _check_objects(name, dtype.categories, table.column(index).chunk(0).dictionary)
+            if _needs_categorical_type(dtype):
+                with name_column_in_errors(name):
+                    table = table.set_column(index, name, _wrap_categorical(table.column(index), dtype.categories))
+        elif pd.api.types.is_object_dtype(dtype):
+            if index < column_count:
+                values = frame.iloc[:, index]
+            else:  # get_level_values prefers a level whose name is that integer.
+                values = frame.index.set_names([None] * frame.index.nlevels).get_level_values(index - column_count)
+            _check_objects(name, values, table.column(index))
+    return table
+
+
+def _needs_categorical_type(dtype: Any) -> bool:
+    import pandas as pd
+
+    category_dtypes = (pd.IntervalDtype, pd.PeriodDtype, pd.DatetimeTZDtype)
+    return isinstance(dtype, pd.CategoricalDtype) and isinstance(dtype.categories.dtype, category_dtypes)
+
+
+def _convert_frame(frame: Any) -> pa.Table:
+    """The columns for _wrap_categorical get integer categories, because older versions of pyarrow refuse periods."""
+    frame = frame.copy(deep=False)
+    for index, dtype in enumerate(frame.dtypes):
+        if _needs_categorical_type(dtype):
+            frame.isetitem(index, frame.iloc[:, index].array.rename_categories(range(len(dtype.categories))))
+    try:
+        return pa.Table.from_pandas(frame)
+    except Exception:
+        for name, column in frame.items():  # pyarrow omits the name from some errors, such as OverflowError.
+            with name_column_in_errors(name):
+                pa.array(column)
+        raise
+
+
+def _wrap_categorical(column: pa.ChunkedArray, categories: Any) -> pa.Array:
+    entries = pa.array(categories)
+    indices = pa.concat_arrays([chunk.indices for chunk in column.chunks])
+    storage = pa.DictionaryArray.from_arrays(indices, getattr(entries, "storage", entries), ordered=column.type.ordered)
+    data_type = _CategoricalType(storage.type, str(categories.dtype))
+    array = pa.ExtensionArray.from_storage(data_type, storage)
+    if not data_type.__from_arrow__(array[:0]).categories.equals(categories):
+        raise TypeError(f"its categories of dtype {categories.dtype} read back with other values")
+    return array
+
+
+def _decode_categorical_labels(frame: Any) -> Any:
+    """to_pandas raises for categorical column labels, which a pivot on a categorical column has."""
+    import pandas as pd
+
+    labels = frame.columns
+    if not any(isinstance(level, pd.CategoricalIndex) for level in getattr(labels, "levels", [labels])):
+        return frame
+    frame = frame.copy(deep=False)
+    is_nested = isinstance(labels, pd.MultiIndex)
+    frame.columns = (
+        pd.MultiIndex.from_tuples(list(labels), names=labels.names)
+        if is_nested
+        else pd.Index(list(labels), name=labels.name)
+    )
+    return frame
+
+
+def _check_labels(frame: Any, table: pa.Table) -> None:
+    """Arrow has only text labels, which to_pandas parses."""
+    if frame.columns.inferred_type in ("string", "empty") and not frame.columns.hasnans:
+        return
+    try:
+        restored_labels = list(table.slice(0, 0).to_pandas().columns)
+    except (NotImplementedError, SyntaxError, TypeError, ValueError):
+        restored_labels = [object()] * len(frame.columns)
+    for label, restored_label in zip(frame.columns, restored_labels, strict=True):
+        if not _is_same_value(label, restored_label):
+            with name_column_in_errors(label):
+                raise TypeError("to_pandas cannot restore this label; pass frame.rename(columns=str)")
+
+
+def _check_objects(name: str, values: Any, converted: pa.Array | pa.ChunkedArray) -> None:
+    """pyarrow infers one type for all objects of a column, and coerces the others to it."""
+    import pandas as pd
+
+    if not pd.api.types.is_object_dtype(values.dtype) or pd.api.types.infer_dtype(values) in _EXACT_OBJECT_KINDS:
+        return
+    with name_column_in_errors(name):
+        for value, scalar in zip(values, converted, strict=True):
+            if not _is_same_numeric_array(value, scalar) and not _is_same_value(value, scalar.as_py()):
+                raise TypeError(f"its inferred type {converted.type} changes {value!r} to {scalar.as_py()!r}")
+
+
+def _is_same_numeric_array(value: Any, scalar: pa.Scalar) -> bool:
+    """Avoids a Python object for each element of a NumPy array."""
+    import numpy as np
+
+    if type(value) is not np.ndarray or value.dtype.kind not in "biuf" or not isinstance(scalar, pa.ListScalar):
+        return False
+    return bool(scalar.type.value_type == pa.from_numpy_dtype(value.dtype))
+
+
+def _is_same_value(original: Any, converted: Any) -> bool:
+    """Arrow has one kind of sequence and one kind of missing value, which a key that a dict lacks also becomes."""
+    import pandas as pd
+
+    if type(original) is type(converted) and type(original) in (str, int, float) and original == converted:
+        return True
+    if isinstance(original, dict) and isinstance(converted, dict):
+        return original.keys() <= converted.keys() and all(
+            _is_same_value(original.get(key), value) for key, value in converted.items()
+        )
+    if isinstance(converted, list | tuple):
+        is_sequence = pd.api.types.is_list_like(original) and not isinstance(original, dict)
+        return is_sequence and len(original) == len(converted) and all(map(_is_same_value, original, converted))
+    if pd.isna(original) is True or pd.isna(converted) is True:
+        return pd.isna(original) is pd.isna(converted)
+    if isinstance(original, datetime.datetime) and isinstance(converted, datetime.datetime) and original.tzinfo:
+        # Across time zones, == is always false in the hour that the end of daylight saving time repeats.
+        return converted.tzinfo is not None and not original - converted
+    return bool(original == converted)

@@ -1,0 +1,195 @@
+"""put_table stores exactly what it was given, or names the column that it refuses and writes nothing."""
+
+import datetime
+import sys
+import uuid
+from random import Random
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+
+from coblob.arrow import get_table, put_table
+from random_tables import EXCLUDED_TEXT, format_table, make_polars_frame, make_table
+from support.commands import run_command
+
+SEEDS = range(400)
+DATE = datetime.date(2020, 1, 2)
+TIMESTAMP = datetime.datetime(2020, 1, 2, 3, 4)
+UTC = datetime.timezone.utc
+
+
+class StreamExport:
+    def __init__(self, table):
+        self.__arrow_c_stream__ = table.__arrow_c_stream__
+
+
+@pytest.mark.parametrize(("is_exported", "prune_dictionaries"), [(False, False), (True, False), (False, True)])
+def test_seeded_arrow_tables(client, key, is_exported, prune_dictionaries):
+    for seed in SEEDS:
+        expected = make_table(Random(seed))
+        put_table(
+            client, key, StreamExport(expected) if is_exported else expected, prune_dictionaries=prune_dictionaries
+        )
+        actual = get_table(client, key)
+        actual.validate(full=True)
+        assert (actual.schema, actual.schema.metadata) == (expected.schema, expected.schema.metadata), seed
+        assert format_table(actual) == format_table(expected), seed
+        assert EXCLUDED_TEXT.encode() not in bytes(client.get(key)), seed
+
+
+def test_seeded_polars_frames(client, key):
+    for seed in SEEDS:
+        expected = make_polars_frame(Random(seed))
+        put_table(client, key, expected)
+        assert repr(get_table(client, key).to_pylist()) == repr(expected.to_dicts()), seed
+
+
+def test_polars_join_that_selects_only_empty_lists(client, key):
+    def make_frame(ids):
+        return pl.DataFrame({"id": ids, "fixings": [[] if id % 2 else [0.03, None] for id in ids], "price": ids})
+
+    bonds = pl.concat([make_frame(range(40)), make_frame(range(40, 80))])
+    for bond_id in range(1, 40, 2):
+        expected = pl.DataFrame({"id": [bond_id, 41, 43]}).join(bonds, on="id", how="left", maintain_order="left")
+        put_table(client, key, expected)
+        assert get_table(client, key).to_pylist() == expected.to_dicts()
+
+
+@pytest.mark.parametrize("row_index", [1, 400])
+def test_reader_with_an_empty_batch(client, key, row_index):
+    batch = pa.record_batch({"id": np.arange(1000, dtype=np.int32), "price": np.arange(1000, dtype=np.float32)})
+    batches = [batch[:row_index], batch[row_index:row_index], batch[row_index:]]
+    put_table(client, key, pa.RecordBatchReader.from_batches(batch.schema, batches))
+    assert get_table(client, key).to_pydict() == batch.to_pydict()
+
+
+def test_table_without_columns_keeps_its_row_count(client, key):
+    put_table(client, key, pa.table({"id": [1, 2, 3]}).select([]))
+    assert get_table(client, key).shape == (3, 0)
+
+
+QUARTILES = pd.DataFrame({"quartile": pd.qcut([*range(8), np.nan], 4), "exposure": np.arange(9.0)})
+PANDAS_FRAMES = {
+    "qcut": QUARTILES,
+    "empty_qcut": QUARTILES[:0],
+    "groupby_qcut": QUARTILES.groupby("quartile", observed=False).sum(),
+    "qcut_level": QUARTILES.set_index(["exposure", "quartile"], drop=False)[:8],
+    "cut_timestamps": pd.DataFrame({"bin": pd.cut(pd.date_range("2020", periods=4), 2)}),
+    "period_categories": pd.DataFrame({"month": pd.Categorical(pd.period_range("2020", periods=3, freq="M"))}),
+    "zoned_categories": pd.DataFrame({"day": pd.Categorical([pd.Timestamp("2020", tz="Asia/Tokyo")])}),
+    "empty_categorical": pd.DataFrame({"rating": pd.Categorical([], ["B", "A", "AA"], ordered=True)}),
+    "integer_labels": pd.DataFrame(np.eye(3)),
+    "timestamp_labels": pd.DataFrame(np.eye(2), columns=pd.to_datetime(["2020-01-01", "2020-03-01"])),
+    "nested_labels": pd.DataFrame({("price", 1): [1.5], ("price", 2): [np.nan]}),
+    "no_columns": pd.DataFrame(index=[3, 1]),
+    "objects": pd.DataFrame(
+        {
+            "date": [DATE, None],
+            "list": [[1.5, 2], []],
+            "array": [np.ones(2, np.float32), None],
+            "dict": [{"a": 1, "b": "x"}, {"a": 2, "b": None}],
+        },
+        index=[DATE, DATE],
+    ),
+}
+
+
+@pytest.mark.parametrize("name", PANDAS_FRAMES)
+def test_pandas_round_trip(client, key, name):
+    put_table(client, key, PANDAS_FRAMES[name])
+    put_table(client, key, get_table(client, key))
+    pd.testing.assert_frame_equal(get_table(client, key).to_pandas(), PANDAS_FRAMES[name])
+
+
+def test_new_process_reads_interval_categories(shared_cluster, client, key):
+    put_table(client, key, QUARTILES)
+    script = f"import coblob.arrow; print(coblob.arrow.get_table(coblob.connect(), {key!r}).to_pandas().quartile)"
+    result = run_command(sys.executable, "-c", script, env=shared_cluster.make_environment(0), text=True)
+    assert result.stdout == f"{QUARTILES.quartile}\n"
+
+
+@pytest.mark.parametrize("values", ["price", ["price"]])
+def test_pivot_on_a_categorical_keeps_its_labels(client, key, values):
+    frame = pd.DataFrame({"id": 1, "currency": pd.Categorical(["usd", "eur"]), "price": [1.5, 2.5]})
+    expected = frame.pivot(index="id", columns="currency", values=values)
+    put_table(client, key, expected)
+    assert get_table(client, key).to_pandas().to_dict() == expected.to_dict()
+
+
+def make_object_frame(*values):
+    return pd.DataFrame({"id": 1, "refused": pd.Series(values, dtype=object)})
+
+
+@pytest.mark.parametrize(
+    ("table", "column_name"),
+    [
+        (pl.DataFrame({"id": [1], "refused": [uuid.UUID(int=1)]}), "'refused'"),
+        (pl.DataFrame({"id": [1], "refused": pl.Series([1], dtype=pl.Int128)}), "'refused'"),
+        (pa.table(QUARTILES), "'quartile'"),
+        (make_object_frame(DATE, TIMESTAMP), "'refused'"),
+        (make_object_frame(DATE, TIMESTAMP).set_index("refused"), "'refused'"),
+        (make_object_frame(["text"], [b"bytes"]), "'refused'"),
+        (make_object_frame(TIMESTAMP, TIMESTAMP.replace(tzinfo=UTC)), "'refused'"),
+        (make_object_frame(datetime.time(1, tzinfo=UTC)), "'refused'"),
+        (make_object_frame(1 << 70), "'refused'"),
+        (make_object_frame("text", b"bytes"), "'refused'"),
+        (pd.DataFrame({False: [1], True: [2]}), "False"),
+        (pd.DataFrame({pd.Period("2020-01"): [1]}), "Period"),
+    ],
+)
+def test_refusal_names_the_column_and_keeps_the_previous_value(client, key, table, column_name):
+    client.put(key, b"previous")
+    with pytest.raises((TypeError, ValueError), match=f"cannot store column {column_name}"):
+        put_table(client, key, table)
+    assert client.get(key) == b"previous"
+
+
+@pytest.mark.parametrize("corrupt_values", [[-0.0, 1.0], [0.0, None], [0.0]])
+def test_defect_of_the_ipc_writer_is_not_published(client, key, monkeypatch, corrupt_values):
+    class DefectiveWriter(pa.ipc.RecordBatchStreamWriter):
+        def write_batch(self, batch):
+            if "price" in batch.schema.names:
+                index = batch.schema.get_field_index("price")
+                batch = batch[: len(corrupt_values)].set_column(index, "price", pa.array(corrupt_values))
+            super().write_batch(batch)
+
+    monkeypatch.setattr(pa.ipc, "new_stream", DefectiveWriter)
+    with pytest.raises(ValueError, match="cannot store column 'price'"):
+        put_table(client, key, pa.table({"id": [1, 2], "price": [0.0, 1.0]}))
+    assert client.list(key) == []
+
+
+def make_selections():
+    names = ["first selected name", *(f"{EXCLUDED_TEXT} name {index}" for index in range(100)), "last selected name"]
+    frame = pl.DataFrame({"id": range(len(names)), "name": names})
+    offsets = pa.array(range(len(names)), pa.int32())
+    union = pa.UnionArray.from_dense(
+        pa.array([0] * len(names), pa.int8()), offsets, [pa.array(names, pa.string_view())]
+    )
+    lists = pa.ListViewArray.from_arrays(offsets, [1] * len(names), pa.array(names))
+    return {
+        "inline_strings": pl.DataFrame({"name": names + ["US0378331005"] * 500})[len(names) :],
+        "repeated_string": pl.DataFrame({"id": [0] * 500}).join(frame, on="id"),
+        "dense_union": pa.table({"name": union})[:1],
+        "list_view": pa.table({"name": lists}).take([0, len(names) - 1]),
+        "writer_padding": pa.table({"name": names})[:1],
+    }
+
+
+@pytest.mark.parametrize("name", make_selections())
+def test_selection_stores_no_excluded_string(client, key, name):
+    selection = make_selections()[name]
+    put_table(client, key, selection)
+    assert get_table(client, key).to_pylist() == pa.table(selection).to_pylist()
+    assert EXCLUDED_TEXT.encode() not in bytes(client.get(key))
+
+
+def test_pruning_accepts_dictionaries_whose_union_overflows_the_index(client, key):
+    indices = pa.array(range(100), pa.int8())
+    chunks = [pa.DictionaryArray.from_arrays(indices, pa.array(range(start, start + 120))) for start in (0, 1000)]
+    table = pa.table({"id": pa.chunked_array(chunks)})
+    put_table(client, key, table, prune_dictionaries=True)
+    assert get_table(client, key).to_pydict() == table.to_pydict()
