@@ -9,7 +9,7 @@ pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
 
 add_library(coblob_saved_file STATIC saved_file.cpp)
-target_link_libraries(coblob_saved_file PUBLIC coblob_platform PRIVATE fmt::fmt)
+target_link_libraries(coblob_saved_file PUBLIC coblob_platform PRIVATE absl::flat_hash_set absl::hash fmt::fmt)
 
 add_library(coblob_config STATIC config.cpp config_file.cpp)
 target_link_libraries(coblob_config

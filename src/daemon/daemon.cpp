@@ -144,7 +144,7 @@ void Daemon::start_node(NodeId id) {
               .get_node_name = [this](NodeId node) { return node_->get_node_name(node); },
           });
 
-  node_.emplace(config_.node, environment_, mirror_, mirror_, loaded_file_.state, read_clock());
+  node_.emplace(config_.node, environment_, mirror_, mirror_, std::move(loaded_file_.state), read_clock());
   loaded_file_ = {};
   if (node_->get_phase() == NodePhase::kFailed) return;
   start_worker_server();
@@ -245,10 +245,11 @@ void Daemon::save_replicas(std::string_view label) {
         state_directory_.get_file_path().string() + (label.empty() ? "" : fmt::format(".{}-*", label));
     try {
       const SavedFile file{config_.transport.cluster_name, config_.node.name,
-                           node_->export_state(coblob::read_clock())};
+                           node_->export_state_without_replicas(coblob::read_clock())};
       if (file.state.incarnations.empty()) return;
-      state_directory_.save_file(file, label);
-      return spdlog::info("saved {} replicas to {}", file.state.replicas.size(), path);
+      const std::vector<protocol::ReplicaSource> sources = node_->make_replica_sources();
+      state_directory_.save_file(file, sources, label);
+      return spdlog::info("saved {} replicas to {}", sources.size(), path);
     } catch (const std::exception& error) {
       if (std::exchange(last_error, error.what()) == error.what()) continue;
       spdlog::error("cannot save the replicas to {}: {}; they stay in memory and the save is retried until it succeeds",

@@ -1,5 +1,6 @@
 #include "daemon/saved_file.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include "base/codec.h"
@@ -44,8 +45,8 @@ struct BlobHeader {
   uint64_t version = 0;
   NodeId value_origin = kNoNode;
   uint64_t value_sequence = 0;
-  uint8_t unused = 0;
-  int64_t time_to_live = 0;  // In nanoseconds.
+  bool is_duplicate = false;  // The value is that of the blob with this key and version in an earlier replica.
+  int64_t time_to_live = 0;   // In nanoseconds.
   std::optional<uint32_t> value_size;
 };
 
@@ -129,36 +130,78 @@ class FileReader {
   std::vector<std::byte> record_bytes_;
 };
 
-void write_blob(FileWriter& writer, const SavedBlob& blob) {
-  BlobHeader header{blob.key, blob.version, blob.value_id.origin, blob.value_id.sequence, 0, blob.time_to_live.count()};
-  if (blob.value) header.value_size = blob.value->size();
+void write_blob(FileWriter& writer, const SavedBlob& blob, bool is_duplicate) {
+  BlobHeader header{
+      blob.key, blob.version, blob.value_id.origin, blob.value_id.sequence, is_duplicate, blob.time_to_live.count()};
+  if (blob.value && !is_duplicate) header.value_size = blob.value->size();
   writer.write_record(header);
-  if (blob.value) writer.write_bytes(blob.value->data(), blob.value->size());
+  if (header.value_size) writer.write_bytes(blob.value->data(), blob.value->size());
 }
 
-SavedBlob read_blob(FileReader& reader, ValueAllocator& allocator) {
-  auto header = reader.read_record<BlobHeader>();
-  SavedBlob blob{std::move(header.key),
-                 header.version,
-                 {header.value_origin, header.value_sequence},
-                 nullptr,
-                 Duration(header.time_to_live)};
-  if (header.value_size) {
-    reader.require(*header.value_size <= kMaxValueSize, "oversized value");
-    reader.require_remaining_bytes(*header.value_size);
-    MutableValue value = allocator.allocate_value(*header.value_size);
-    reader.read_bytes(value->data(), value->size());
-    blob.value = std::move(value);
+// Reads the replicas of one file, and allocates one buffer for a value that several of them have.
+class ReplicaReader {
+ public:
+  ReplicaReader(FileReader& reader, ValueAllocator& allocator) : reader_(reader), allocator_(allocator) {}
+
+  // The blobs of the result must keep their addresses until the last call.
+  SavedReplica read_replica() {
+    auto header = reader_.read_record<ReplicaHeader>();
+    SavedReplica replica{std::move(header.protocol_header)};
+    while (replica.blobs.size() < header.blob_count) replica.blobs.push_back(read_blob());
+    for (const SavedBlob& blob : replica.blobs) {
+      if (blob.value) earlier_blobs_.insert(&blob);
+    }
+    return replica;
   }
-  return blob;
-}
 
-SavedReplica read_replica(FileReader& reader, ValueAllocator& allocator) {
-  auto header = reader.read_record<ReplicaHeader>();
-  SavedReplica replica{std::move(header.protocol_header)};
-  while (replica.blobs.size() < header.blob_count) replica.blobs.push_back(read_blob(reader, allocator));
-  return replica;
-}
+  void skip_replica() {
+    for (uint64_t count = reader_.read_record<ReplicaHeader>().blob_count; count > 0; --count) {
+      if (const auto size = reader_.read_record<BlobHeader>().value_size) read_value(*size, heap_allocator_);
+    }
+  }
+
+ private:
+  // Hashes and compares blobs by key and version.
+  struct BlobIdentity {
+    size_t operator()(const SavedBlob* blob) const { return absl::HashOf(blob->key, blob->version); }
+    bool operator()(const SavedBlob* left, const SavedBlob* right) const {
+      return left->version == right->version && left->key == right->key;
+    }
+  };
+
+  SavedBlob read_blob() {
+    auto header = reader_.read_record<BlobHeader>();
+    SavedBlob blob{std::move(header.key),
+                   header.version,
+                   {header.value_origin, header.value_sequence},
+                   nullptr,
+                   Duration(header.time_to_live)};
+    const auto earlier_blob = earlier_blobs_.find(&blob);
+    const Value earlier_value = earlier_blob != earlier_blobs_.end() ? (*earlier_blob)->value : nullptr;
+    if (header.is_duplicate) {
+      reader_.require(earlier_value && !header.value_size, "invalid reference to an earlier value");
+      blob.value = earlier_value;
+    } else if (header.value_size) {
+      blob.value = read_value(*header.value_size, earlier_value ? heap_allocator_ : allocator_);
+      if (earlier_value && std::ranges::equal(earlier_value->get_bytes(), blob.value->get_bytes()))
+        blob.value = earlier_value;
+    }
+    return blob;
+  }
+
+  Value read_value(uint32_t size, ValueAllocator& allocator) {
+    reader_.require(size <= kMaxValueSize, "oversized value");
+    reader_.require_remaining_bytes(size);
+    MutableValue value = allocator.allocate_value(size);
+    reader_.read_bytes(value->data(), value->size());
+    return value;
+  }
+
+  FileReader& reader_;
+  ValueAllocator& allocator_;
+  HeapAllocator heap_allocator_;
+  absl::flat_hash_set<const SavedBlob*, BlobIdentity, BlobIdentity> earlier_blobs_;
+};
 
 SavedFile read_file(std::FILE* stream, uint64_t file_size, ValueAllocator& allocator, bool keeps_replicas) {
   FileReader reader(stream, file_size);
@@ -179,9 +222,13 @@ SavedFile read_file(std::FILE* stream, uint64_t file_size, ValueAllocator& alloc
     file.state.node_id = etcd_header.node_id;
     for (auto& [key, value] : etcd_header.records) file.state.records.push_back({std::move(key), std::move(value)});
   }
+  ReplicaReader replica_reader(reader, allocator);
   for (uint64_t index = 0; index < header.replica_count; ++index) {
-    SavedReplica replica = read_replica(reader, allocator);
-    if (keeps_replicas) file.state.replicas.push_back(std::move(replica));
+    if (keeps_replicas) {
+      file.state.replicas.push_back(replica_reader.read_replica());
+    } else {
+      replica_reader.skip_replica();
+    }
   }
   reader.verify_checksum();
   return file;
@@ -189,18 +236,22 @@ SavedFile read_file(std::FILE* stream, uint64_t file_size, ValueAllocator& alloc
 
 }  // namespace
 
-void write_saved_file(std::FILE* stream, const SavedFile& file) {
+void write_saved_file(std::FILE* stream, const SavedFile& file, std::span<const protocol::ReplicaSource> sources) {
   FileWriter writer(stream);
   writer.write_scalar(kMagic);
   writer.write_scalar(kSavedFileVersion);
   writer.write_record(FileHeader{file.cluster_name, file.node_name, file.state.save_time.count(), file.state.cluster_id,
-                                 file.state.incarnations, file.state.replicas.size()});
+                                 file.state.incarnations, file.state.replicas.size() + sources.size()});
   EtcdHeader etcd_header{file.state.node_id};
   for (const MetadataItem& item : file.state.records) etcd_header.records.push_back({item.key, item.value});
   writer.write_record(etcd_header);
   for (const SavedReplica& replica : file.state.replicas) {
     writer.write_record(ReplicaHeader{replica.header, replica.blobs.size()});
-    for (const SavedBlob& blob : replica.blobs) write_blob(writer, blob);
+    for (const SavedBlob& blob : replica.blobs) write_blob(writer, blob, /*is_duplicate=*/false);
+  }
+  for (const protocol::ReplicaSource& source : sources) {
+    writer.write_record(ReplicaHeader{source.header, source.blob_count});
+    source.visit_blobs(std::bind_front(write_blob, std::ref(writer)));
   }
   writer.write_checksum();
 }

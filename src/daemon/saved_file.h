@@ -1,20 +1,23 @@
 // The file in which a stopped node keeps its replicas.
 //
-//   file    = "COBLOBRF", u32 format version, record(FileHeader), record(EtcdHeader), replica..., u64 XXH3 of all
-//   preceding bytes replica = record(ReplicaHeader), blob... blob    = record(BlobHeader), the bytes of the value
+//   file    = "COBLOBRF", u32 format version, record(FileHeader), record(EtcdHeader), replica..., checksum
+//   replica = record(ReplicaHeader), blob...
+//   blob    = record(BlobHeader), the bytes of the value unless an earlier replica has them
 //   record  = u32 size, the structure in the encoding of base/codec.h
 //
-// Version 1 has no EtcdHeader. Every later release must read both.
+// The checksum is the u64 XXH3 of all preceding bytes. Version 1 has no EtcdHeader, and versions 1 and 2 repeat a value
+// in each replica. Every later release must read all versions.
 #pragma once
 
 #include <cstdio>
+#include <span>
 #include <stdexcept>
 
 #include "protocol/format/saved_state.h"
 
 namespace coblob::daemon {
 
-inline constexpr uint32_t kSavedFileVersion = 2;
+inline constexpr uint32_t kSavedFileVersion = 3;
 
 struct SavedFile {
   std::string cluster_name;
@@ -29,11 +32,11 @@ class DamagedFileError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// Streams the values without copying them in memory. Does not flush. Throws std::system_error.
-void write_saved_file(std::FILE* stream, const SavedFile& file);
+// The replicas of sources follow those of file, and are not copied in memory. Does not flush. Throws std::system_error.
+void write_saved_file(std::FILE* stream, const SavedFile& file, std::span<const protocol::ReplicaSource> sources = {});
 
 // Accepts untrusted input of file_size bytes, and uses memory in proportion to it. Throws DamagedFileError, or another
-// std::runtime_error for an I/O error or another format version.
+// std::runtime_error for an I/O error or another format version. Replicas with the same blob share its buffer.
 SavedFile read_saved_file(std::FILE* stream, uint64_t file_size, ValueAllocator& allocator);
 
 // The same, but keeps only the records: the result has no replicas and no incarnations.

@@ -52,10 +52,11 @@ SavedFile StateDirectory::load_file(ValueAllocator& allocator) {
   }
 }
 
-void StateDirectory::save_file(const SavedFile& file, std::string_view label) {
+void StateDirectory::save_file(const SavedFile& file, std::span<const protocol::ReplicaSource> sources,
+                               std::string_view label) {
   if (removal_.valid()) removal_.get();
   try {
-    write_temporary_file(file);
+    write_temporary_file(file, sources);
     if (label.empty() && !has_loaded_file() && std::filesystem::exists(file_path_)) {
       spdlog::warn("this daemon did not load {}, which is kept as {}", file_path_.string(), keep_copy("unloaded"));
     }
@@ -111,9 +112,10 @@ void StateDirectory::quarantine_file(std::string_view damage) const {
                 file_path_.string(), damage, new_path);
 }
 
-void StateDirectory::write_temporary_file(const SavedFile& file) const {
+void StateDirectory::write_temporary_file(const SavedFile& file,
+                                          std::span<const protocol::ReplicaSource> sources) const {
   const BufferedFile output(temporary_path_, O_WRONLY | O_CREAT | O_EXCL, "w");
-  write_saved_file(output.get_stream(), file);
+  write_saved_file(output.get_stream(), file, sources);
   check_system_call(std::fflush(output.get_stream()), "write");
   check_system_call(fsync(fileno(output.get_stream())), "fsync");
 }

@@ -32,7 +32,8 @@ class StateDirectory {
   // Replaces the file atomically and durably, or throws std::system_error and leaves no partial file.
   // A file that this object did not load is kept under another name. With a label, the new file gets another name,
   // so that only an operator loads it.
-  void save_file(const SavedFile& file, std::string_view label = {});
+  void save_file(const SavedFile& file, std::span<const protocol::ReplicaSource> sources = {},
+                 std::string_view label = {});
   // Gives the file a second name with label, and returns that path. Throws std::system_error.
   std::string keep_copy(std::string_view label) const;
 
@@ -46,7 +47,7 @@ class StateDirectory {
   std::string make_labeled_path(std::string_view label) const;
   void check_file_owner(const SavedFile& file) const;
   void quarantine_file(std::string_view damage) const;
-  void write_temporary_file(const SavedFile& file) const;
+  void write_temporary_file(const SavedFile& file, std::span<const protocol::ReplicaSource> sources) const;
 
   std::filesystem::path directory_;
   std::filesystem::path file_path_;

@@ -28,7 +28,7 @@ constexpr int kMaxLocalPasses = 4;
 class Node::Components {
  public:
   Components(NodeConfig config, Environment& environment, CacheStore& cache_store, ValueAllocator& allocator,
-             const SavedState& saved_state, Time now)
+             SavedState& saved_state, Time now)
       : context(std::move(config), environment, now),
         cache(cache_store),
         router(context, allocator),
@@ -45,11 +45,11 @@ class Node::Components {
     });
   }
 
-  // Returns their log epochs.
-  std::map<ShardId, Epoch> load_replicas(const SavedState& saved_state) {
+  // Takes the contents of the replicas, and returns their log epochs.
+  std::map<ShardId, Epoch> load_replicas(SavedState& saved_state) {
     if (!saved_state.replicas.empty()) context.wall_clock.record_load(saved_state.save_time);
-    for (const SavedReplica& replica : saved_state.replicas) {
-      if (!table.load_replica(replica))
+    for (SavedReplica& replica : saved_state.replicas) {
+      if (!table.load_replica(std::move(replica)))
         context.report_failure("a saved replica is malformed or its shard does not exist");
     }
     return table.get_log_epochs();
@@ -389,7 +389,7 @@ class Node::Components {
 };
 
 Node::Node(NodeConfig config, Environment& environment, CacheStore& cache, ValueAllocator& allocator,
-           const SavedState& saved_state, Time now)
+           SavedState saved_state, Time now)
     : components_(std::make_unique<Components>(std::move(config), environment, cache, allocator, saved_state, now)) {}
 
 Node::~Node() = default;
@@ -488,11 +488,21 @@ void Node::stop(Time now) {
 }
 
 SavedState Node::export_state(Time now) {
+  SavedState state = export_state_without_replicas(now);
+  if (state.incarnations.empty()) return state;
+  for (const ReplicaSource& source : make_replica_sources()) state.replicas.push_back(source.copy_replica());
+  return state;
+}
+
+std::vector<ReplicaSource> Node::make_replica_sources() const { return components_->table.make_replica_sources(); }
+
+SavedState Node::export_state_without_replicas(Time now) {
   components_->context.now = now;
   components_->holder.cancel_leases();
   // A node that wrote no record has changed nothing, and its ID may come from an etcd that has lost data.
   if (!components_->registration.has_proposed_record()) return {};
-  SavedState state = components_->table.save_replicas();
+  SavedState state{.incarnations = components_->table.get_needed_incarnations().to_vector(),
+                   .save_time = components_->context.wall_clock.get_save_time()};
   components_->registration.complete_saved_state(state);
   return state;
 }

@@ -23,7 +23,7 @@ class Node final : public OperationService {
  public:
   // saved_state is what the previous incarnation exported, or empty. State of another cluster gives kFailed.
   Node(NodeConfig config, Environment& environment, CacheStore& cache, ValueAllocator& allocator,
-       const SavedState& saved_state, Time now);
+       SavedState saved_state, Time now);
   ~Node() override;
 
   // Runs due timers and sends batched messages. Returns the time of the next call if no event comes first.
@@ -52,6 +52,9 @@ class Node final : public OperationService {
   // In kStopped or kFailed: the replicas that the cluster still needs. A state without incarnations, as after a
   // complete drain or a refused start, must not replace the saved file.
   SavedState export_state(Time now);
+  // The same in two parts, without a copy of the keys. The sources are valid until the next other call.
+  SavedState export_state_without_replicas(Time now);
+  std::vector<ReplicaSource> make_replica_sources() const;
   // False once the cluster no longer needs the saved_state given to the constructor, so that its file can be deleted.
   bool is_saved_state_needed() const;
 

@@ -33,8 +33,12 @@ Daemon::Daemon(Cluster& cluster, HostIndex host, HostClock clock, NodeId id)
         cluster_.checker.check_cache_entry(id_, key, entry);
       }) {}
 
-void Daemon::start_node(protocol::NodeConfig config, const protocol::SavedState& saved_state) {
-  node_ = std::make_unique<protocol::Node>(std::move(config), *this, cache_, allocator_, saved_state, read_clock());
+void Daemon::start_node(protocol::NodeConfig config, protocol::SavedState saved_state) {
+  // A file does not keep the identity of buffers.
+  for (protocol::SavedReplica& replica : saved_state.replicas)
+    replica = decode_object<protocol::SavedReplica>(as_byte_span(encode_object(replica))).value();
+  node_ = std::make_unique<protocol::Node>(std::move(config), *this, cache_, allocator_, std::move(saved_state),
+                                           read_clock());
 }
 
 protocol::NodeStatus Daemon::get_status() {
@@ -162,6 +166,14 @@ void Daemon::add_peer(NodeId peer, const std::string& address) {
     context_.report_violation("environment_misuse", "n{} added n{} with the wrong address {:?}", id_, peer, address);
   }
   set_peer_known(peer, true);
+}
+
+void Daemon::share_value(ValueId id, const Value& value) {
+  if (const Value shared = find_shared_value(id); shared && shared != value) {
+    context_.report_violation("environment_misuse", "n{} shares a second buffer as value {}:{}", id_, id.origin,
+                              id.sequence);
+  }
+  transfers.share_value(id, value);
 }
 
 void Daemon::remove_peer(NodeId peer) { set_peer_known(peer, false); }

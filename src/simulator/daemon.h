@@ -20,7 +20,7 @@ class Daemon final : public protocol::Environment {
 
   Daemon(Cluster& cluster, HostIndex host, HostClock clock, NodeId id);
 
-  void start_node(protocol::NodeConfig config, const protocol::SavedState& saved_state);
+  void start_node(protocol::NodeConfig config, protocol::SavedState saved_state);
   // Ends the process. Its cache stays readable, and its pending operations fail as they would in a worker.
   void end_process();
   // Freezes the daemon and its clock, as a hypervisor does. Workers notice that, and use no earlier lease.
@@ -53,7 +53,7 @@ class Daemon final : public protocol::Environment {
   void remove_peer(NodeId peer) override;
   void send_frame(NodeId peer, ByteSpan frame) override { queue_frame(peer, frame, false); }
   void send_urgent_frame(NodeId peer, ByteSpan frame) override { queue_frame(peer, frame, true); }
-  void share_value(ValueId id, const Value& value) override { transfers.share_value(id, value); }
+  void share_value(ValueId id, const Value& value) override;
   Value find_shared_value(ValueId id) override { return transfers.find_shared_value(id); }
   void pull_value(ValueId id, size_t size, NodeId source, std::function<void(Value, Time)> callback) override {
     transfers.pull_value(id, size, source, std::move(callback));

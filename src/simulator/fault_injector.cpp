@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/format/messages.h"
+#include "protocol/runtime/context.h"
 #include "simulator/object_format.h"
 #include "simulator/protocol_inspection.h"
 
@@ -107,8 +108,10 @@ void FaultInjector::inject_fault(FaultKind kind, Daemon& daemon, Duration durati
     case FaultKind::kMetadataOutage:
       return start_metadata_outage(daemon.get_host(), duration);
     case FaultKind::kDrain:
+      if (random_.draw_bool(0.3)) repeat_during_backfill(kind, daemon, duration / 2);
       return drain_daemon(daemon, duration);
     case FaultKind::kFullStop:
+      if (random_.draw_bool(0.6)) repeat_during_backfill(kind, daemon, duration / 2);
       for (Daemon* other : cluster_.get_running_daemons())
         drain_daemon(*other, random_.draw_duration(duration / 2, duration));
       return;
@@ -143,6 +146,21 @@ void FaultInjector::drain_daemon(Daemon& daemon, Duration downtime) {
   // An operator may end the drain early.
   context_.scheduler.schedule_action(random_.draw_skewed_duration(1s), [&daemon] {
     daemon.get_loop().post_handler([&daemon](Time now) { daemon.get_node().stop(now); });
+  });
+}
+
+// Injects the fault again as soon as the successor of daemon has merged a backfill page.
+void FaultInjector::repeat_during_backfill(FaultKind kind, const Daemon& daemon, Duration duration) {
+  // A phase that chooses its own faults treats all other nodes as healthy.
+  if (context_.config.fault_kinds.empty()) return;
+  context_.scheduler.schedule_action(2ms, [this, kind, &daemon, duration] {
+    if (is_stopped_) return;
+    Daemon* successor = cluster_.find_running_daemon(daemon.get_host());
+    if (successor == nullptr || successor == &daemon ||
+        successor->get_node().get_context().counters.backfill_bytes == 0)
+      return repeat_during_backfill(kind, daemon, duration);
+    lose_messages(get_type_mask<protocol::BackfillPage>(), *successor, duration);
+    inject_fault(kind, *successor, duration);
   });
 }
 

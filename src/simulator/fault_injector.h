@@ -42,6 +42,7 @@ class FaultInjector {
   void pause_daemon(Daemon& daemon, Duration duration);
   void crash_daemon(Daemon& daemon, Duration downtime);
   void drain_daemon(Daemon& daemon, Duration downtime);
+  void repeat_during_backfill(FaultKind kind, const Daemon& daemon, Duration duration);
   void partition_hosts(Duration duration);
   void disturb_links(FaultKind kind, HostIndex host, Duration duration);
   void limit_bandwidth(HostIndex host, Duration duration);

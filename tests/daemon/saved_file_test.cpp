@@ -61,10 +61,34 @@ TEST_F(SavedFileTest, LoadsWhatWasSaved) {
   EXPECT_EQ(std::filesystem::status(get_file_path()).permissions(), std::filesystem::perms(0600));
 }
 
+TEST_F(SavedFileTest, ReplicasShareTheBufferOfAValueThatIsRepeatedOrReferenced) {
+  constexpr size_t kValueSize = 1 << 20;
+  SavedFile file = make_saved_file(kValueSize);
+  const protocol::SavedBlob blob = file.state.replicas[0].blobs[0];
+  file.state.replicas[1].blobs = {blob};
+  const std::vector<protocol::ReplicaSource> sources{{"", 1, [&](const auto& visitor) { visitor(blob, true); }}};
+  open_directory().save_file(file, sources);
+  EXPECT_EQ(std::filesystem::file_size(get_file_path()) / kValueSize, 2U);
+
+  const std::vector<protocol::SavedReplica> replicas = open_directory().load_file(allocator_).state.replicas;
+  ASSERT_EQ(replicas.size(), 3U);
+  for (const protocol::SavedReplica& replica : replicas) {
+    EXPECT_TRUE(encode_object(replica.blobs.at(0)) == encode_object(blob));
+    EXPECT_EQ(replica.blobs[0].value, replicas[0].blobs[0].value);
+  }
+}
+
+TEST_F(SavedFileTest, RejectsAReferenceToAMissingValue) {
+  const protocol::SavedBlob blob{"a", 2, {}, make_value(1)};
+  const std::vector<protocol::ReplicaSource> sources{{"", 1, [&](const auto& visitor) { visitor(blob, true); }}};
+  open_directory().save_file(make_saved_file(1), sources);
+  EXPECT_THROW(parse_bytes(read_file(get_file_path())), DamagedFileError);
+}
+
 TEST_F(SavedFileTest, EncodingChangesOnlyWithTheFormatVersion) {
   const std::string bytes = save_sample_file();
   const std::optional<uint64_t> checksum = decode_object<uint64_t>(as_byte_span(bytes).last(sizeof(uint64_t)));
-  EXPECT_EQ(std::pair(kSavedFileVersion, checksum.value()), std::pair(2U, uint64_t{236811828064927917U}));
+  EXPECT_EQ(std::pair(kSavedFileVersion, checksum.value()), std::pair(3U, uint64_t{1155839647743631155U}));
 }
 
 TEST_F(SavedFileTest, DetectsEveryFlippedBitAndTruncation) {

@@ -50,7 +50,7 @@ TEST(ReplicaTest, LogDecidesBlobsAndSurvivesSaving) {
     append_entries(*original, row.entries, row.commit_index);
     EXPECT_EQ(node.context.replica_bytes, row.expected_value_count * Replica::get_footprint("a", make_test_payload()));
     ShardId shard{};
-    auto loaded = Replica::load_state(node.context, original->save_state(ShardId{7}), shard);
+    auto loaded = Replica::load_state(node.context, original->make_source(ShardId{7}).copy_replica(), shard);
     ASSERT_NE(loaded, nullptr);
     EXPECT_EQ(shard, 7U);
     for (const Replica* replica : {original.get(), loaded.get()}) {
@@ -169,7 +169,8 @@ TEST(ReplicaTest, DiscardedEntriesLeaveNoTrace) {
 TEST(ReplicaTest, RejectsASavedIndexThatCouldWrap) {
   TestNode node(1);
   ShardId shard{};
-  EXPECT_EQ(Replica::load_state(node.context, Replica(node.context, {UINT64_MAX, 1}).save_state(shard), shard),
+  EXPECT_EQ(Replica::load_state(node.context, Replica(node.context, {UINT64_MAX, 1}).make_source(shard).copy_replica(),
+                                shard),
             nullptr);
 }
 

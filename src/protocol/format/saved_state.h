@@ -1,6 +1,7 @@
 // The replicas and records of a stopped node.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,22 @@ struct SavedBlob {
 struct SavedReplica {
   std::string header;  // Log positions and write results, encoded by the protocol.
   std::vector<SavedBlob> blobs;
+};
+
+// A SavedReplica that yields one blob at a time, so that a save needs no memory for a copy of the keys.
+struct ReplicaSource {
+  // is_duplicate: a blob of an earlier source has the same key, version and value.
+  using BlobVisitor = std::function<void(const SavedBlob& blob, bool is_duplicate)>;
+
+  std::string header;
+  uint64_t blob_count = 0;
+  std::function<void(const BlobVisitor&)> visit_blobs;
+
+  SavedReplica copy_replica() const {
+    SavedReplica replica{header};
+    visit_blobs([&](const SavedBlob& blob, bool /*is_duplicate*/) { replica.blobs.push_back(blob); });
+    return replica;
+  }
 };
 
 // A replica is used only while its shard record still names one of `incarnations`, so old state is never served.

@@ -14,6 +14,17 @@ uint64_t get_message_bytes(const LogEntry& entry) {
   return kBlobOverheadBytes + entry.key.size() + (entry.payload.is_large() ? 0 : entry.payload.size);
 }
 
+// Peers can pull only the buffer that was shared last under an ID, so all replicas must hold that one.
+Payload load_payload(Environment& environment, const SavedBlob& blob) {
+  Payload payload = make_payload(blob.value, blob.value_id);
+  if (!payload.is_large() || !payload.value) return payload;
+  const Value shared = environment.find_shared_value(payload.id);
+  if (shared && std::ranges::equal(shared->get_bytes(), payload.value->get_bytes()))
+    return make_payload(shared, payload.id);
+  environment.share_value(payload.id, payload.value);
+  return payload;
+}
+
 }  // namespace
 
 uint64_t Replica::get_footprint(const std::string& key, const Payload& payload) {
@@ -55,6 +66,10 @@ void Replica::adjust_byte_count(uint64_t added, uint64_t removed) {
 bool Replica::has_reached(LogPosition position) const {
   if (position.index <= commit_.index) return true;
   return position.index <= get_last_index() && log_[position.index - commit_.index - 1].version == position.version;
+}
+
+bool Replica::covers_replica(const Replica& other) const {
+  return log_epoch_ >= other.log_epoch_ && base_.index <= other.base_.index && commit_.index >= other.commit_.index;
 }
 
 void Replica::append_entry(LogEntry entry) {
@@ -246,24 +261,32 @@ void Replica::accept_loss(Epoch reset_epoch) {
   log_epoch_ = std::max(log_epoch_, reset_epoch);
 }
 
-SavedReplica Replica::save_state(ShardId shard) const {
-  SavedReplica saved;
-  const Duration downtime = get_downtime();
-  for (const auto& [key, blob] : blobs_) {
-    saved.blobs.push_back(
-        {key, blob.version, blob.payload.id, blob.payload.value, context_.get_time_to_live(blob.expiry, downtime)});
-  }
-  for (const auto& [key, version] : tombstones_) saved.blobs.push_back({key, version});
-  ReplicaHeader header{shard, base_, get_tail(), export_results()};
-  for (LogEntry& entry : header.tail.entries) {
-    const Payload payload = std::exchange(entry.payload, {});
-    saved.blobs.push_back({entry.key, entry.version, payload.id, payload.value, entry.time_to_live});
-  }
-  saved.header = encode_replica_header(header);
-  return saved;
+ReplicaSource Replica::make_source(ShardId shard, std::vector<const Replica*> earlier_replicas) const {
+  return {encode_replica_header({shard, base_, get_tail(), export_results()}),
+          blobs_.size() + tombstones_.size() + log_.size(),
+          std::bind_front(&Replica::visit_saved_blobs, this, std::move(earlier_replicas))};
 }
 
-std::unique_ptr<Replica> Replica::load_state(Context& context, const SavedReplica& saved, ShardId& shard) {
+void Replica::visit_saved_blobs(const std::vector<const Replica*>& earlier_replicas,
+                                const ReplicaSource::BlobVisitor& visitor) const {
+  const Duration downtime = get_downtime();
+  for (const auto& entry : blobs_) {
+    const Blob& blob = entry.second;
+    const bool is_duplicate = std::ranges::any_of(earlier_replicas, [&](const Replica* replica) {
+      const Blob* earlier_blob = replica->find_blob(entry.first);
+      return earlier_blob != nullptr && earlier_blob->version == blob.version &&
+             earlier_blob->payload.value == blob.payload.value;
+    });
+    const Duration time_to_live = context_.get_time_to_live(blob.expiry, downtime);
+    visitor({entry.first, blob.version, blob.payload.id, blob.payload.value, time_to_live}, is_duplicate);
+  }
+  for (const auto& [key, version] : tombstones_) visitor({key, version}, /*is_duplicate=*/false);
+  for (const LogEntry& entry : copy_entries_after(commit_.index))
+    visitor({entry.key, entry.version, entry.payload.id, entry.payload.value, entry.time_to_live},
+            /*is_duplicate=*/false);
+}
+
+std::unique_ptr<Replica> Replica::load_state(Context& context, SavedReplica saved, ShardId& shard) {
   std::optional<ReplicaHeader> header = decode_replica_header(saved.header);
   if (!header || header->tail.entries.size() > saved.blobs.size()) return nullptr;
   shard = header->shard;
@@ -275,9 +298,8 @@ std::unique_ptr<Replica> Replica::load_state(Context& context, const SavedReplic
 
   const size_t committed_count = saved.blobs.size() - header->tail.entries.size();
   for (size_t index = 0; index < saved.blobs.size(); ++index) {
-    const SavedBlob& blob = saved.blobs[index];
-    const Payload payload = make_payload(blob.value, blob.value_id);
-    if (payload.is_large()) context.environment.share_value(payload.id, payload.value);
+    const SavedBlob blob = std::move(saved.blobs[index]);  // Frees each key once the replica has it.
+    const Payload payload = load_payload(context.environment, blob);
     if (index < committed_count) {
       replica->store_blob(blob.key, {blob.version, payload, context.get_expiry(blob.time_to_live)});
     } else {

@@ -56,6 +56,8 @@ class Replica {
   bool is_loaded() const { return is_loaded_; }
   // position must be committed.
   bool has_reached(LogPosition position) const;
+  // True if this replica has a log that is no older than that of other, and the effects of all its committed entries.
+  bool covers_replica(const Replica& other) const;
 
   const std::deque<LogEntry>& get_log() const { return log_; }
   // Returns the uncommitted entries after index, each with its remaining time to live.
@@ -90,9 +92,11 @@ class Replica {
   // Declares the replica complete, so that the blobs which it lacks are absent.
   void accept_loss(Epoch reset_epoch);
 
-  SavedReplica save_state(ShardId shard) const;
+  // earlier_replicas are those of the shard that precede this one in the file. None may change while the result is
+  // used.
+  ReplicaSource make_source(ShardId shard, std::vector<const Replica*> earlier_replicas = {}) const;
   // Returns null if saved is malformed.
-  static std::unique_ptr<Replica> load_state(Context& context, const SavedReplica& saved, ShardId& shard);
+  static std::unique_ptr<Replica> load_state(Context& context, SavedReplica saved, ShardId& shard);
 
  private:
   struct Results {
@@ -100,6 +104,8 @@ class Replica {
     absl::btree_map<uint64_t, WriteOutcome> outcomes;
   };
 
+  void visit_saved_blobs(const std::vector<const Replica*>& earlier_replicas,
+                         const ReplicaSource::BlobVisitor& visitor) const;
   void store_blob(const std::string& key, Blob blob);
   Results& advance_results(NodeId origin, uint64_t oldest_pending_sequence);
   std::vector<OriginResults> export_results() const;

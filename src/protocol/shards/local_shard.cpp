@@ -162,6 +162,14 @@ std::vector<std::unique_ptr<Replica>> LocalShard::take_obsolete_replicas() {
   return obsolete_replicas;
 }
 
+void LocalShard::discard_covered_replicas() {
+  // A salvage lowers the base over gaps, and log indexes from before and after a reset are unrelated.
+  std::erase_if(retired_replicas_, [this](const std::unique_ptr<Replica>& retired) {
+    return get_replica() != nullptr && !get_record().is_loss_accepted &&
+           retired->get_log_epoch() >= get_record().reset_epoch && get_replica()->covers_replica(*retired);
+  });
+}
+
 void LocalShard::set_repair_state(RepairState state) {
   COBLOB_CHECK(has_role<Owner>() || has_role<Recovering>(), "shard ", id_, ", role ", role_.index());
   repair_state_ = state;

@@ -89,6 +89,8 @@ class LocalShard {
   void retire_replica(std::unique_ptr<Replica> replica);
   // Removes and returns the retired replicas that the record no longer needs.
   std::vector<std::unique_ptr<Replica>> take_obsolete_replicas();
+  // Removes the retired replicas that the active one covers. Each restart of a degraded shard would otherwise add one.
+  void discard_covered_replicas();
 
   RepairState get_repair_state() const { return repair_state_; }
   // Requires the role Owner or Recovering.

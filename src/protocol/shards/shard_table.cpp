@@ -9,22 +9,26 @@ constexpr size_t kMaxDirectLeases = 32;
 
 }  // namespace
 
-bool ShardTable::load_replica(const SavedReplica& saved) {
+bool ShardTable::load_replica(SavedReplica saved) {
   ShardId id{};
-  std::unique_ptr<Replica> replica = Replica::load_state(context_, saved, id);
+  std::unique_ptr<Replica> replica = Replica::load_state(context_, std::move(saved), id);
   if (!replica || id >= context_.config.cluster.shard_count) return false;
   get_or_add_shard(id).retire_replica(std::move(replica));
   return true;
 }
 
-SavedState ShardTable::save_replicas() const {
-  SavedState state{.incarnations = get_needed_incarnations().to_vector(),
-                   .save_time = context_.wall_clock.get_save_time()};
+std::vector<ReplicaSource> ShardTable::make_replica_sources() const {
+  std::vector<ReplicaSource> sources;
+  std::map<ShardId, std::vector<const Replica*>> earlier_replicas;
+  const auto add_source = [&](ShardId id, const Replica& replica) {
+    sources.push_back(replica.make_source(id, earlier_replicas[id]));
+    earlier_replicas[id].push_back(&replica);
+  };
   for (const auto& [id, shard] : shards_) {
-    for (const Replica* replica : shard.get_replicas()) state.replicas.push_back(replica->save_state(id));
+    for (const Replica* replica : shard.get_replicas()) add_source(id, *replica);
   }
-  for (const auto& [id, revision, replica] : superseded_replicas_) state.replicas.push_back(replica->save_state(id));
-  return state;
+  for (const auto& [id, revision, replica] : superseded_replicas_) add_source(id, *replica);
+  return sources;
 }
 
 NodeSet ShardTable::get_needed_incarnations() const {
@@ -210,6 +214,7 @@ void ShardTable::run_timers() {
     activate_shard(id);
   }
   services_.grantor.set_late_sharers(std::move(late_sharers));
+  for (auto& [id, shard] : shards_) shard.discard_covered_replicas();
   std::erase_if(superseded_replicas_, [this](const SupersededReplica& superseded) {
     return superseded.revision <= context_.map.get_revision();
   });

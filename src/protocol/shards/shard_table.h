@@ -18,8 +18,8 @@ class ShardTable {
         is_active_(context_.config.cluster.shard_count) {}
 
   // Returns false if saved is malformed.
-  bool load_replica(const SavedReplica& saved);
-  SavedState save_replicas() const;
+  bool load_replica(SavedReplica saved);
+  std::vector<ReplicaSource> make_replica_sources() const;
   std::map<ShardId, Epoch> get_log_epochs() const;
   // True if a loaded replica is from before an accepted loss, and so may have blobs that the cluster has given up.
   bool has_loaded_lost_blobs() const { return has_loaded_lost_blobs_; }

@@ -1,0 +1,59 @@
+"""Stops and starts stay within the daemon's memory limit."""
+
+import os
+import signal
+from pathlib import Path
+
+import coblob
+from support.daemon import get_saved_file, send_signal
+from support.polling import wait_until
+
+MIB = 1 << 20
+
+
+def read_peak_memory(cluster, index):
+    lines = Path(f"/proc/{cluster.get_node(index)['pid']}/status").read_text().splitlines()
+    return next(int(line.split()[1]) << 10 for line in lines if line.startswith("VmHWM:"))
+
+
+def store_large_blobs(cluster, blob_count, blob_size):
+    values = {f"large/{index}": os.urandom(blob_size) for index in range(blob_count)}
+    with coblob.connect(cluster.get_socket(0), timeout=60) as client:
+        for key, value in values.items():
+            client.put(key, value)
+    return values
+
+
+def check_values(cluster, index, values):
+    client = cluster.connect(index, timeout=60)
+    assert [key for key, value in values.items() if bytes(client.get(key)) != value] == []
+
+
+def test_save_does_not_copy_the_keys(start_cluster):
+    key_count, key_size = 40_000, 1000
+    cluster = start_cluster(node_count=3, memory="256MiB")
+    with coblob.connect(cluster.get_socket(1), timeout=60) as client:
+        for index in range(key_count):
+            client.put_async(f"{index}/".ljust(key_size, "k"), b"v")
+            if index % 1000 == 0:
+                client.flush()
+    initial_peak_bytes = read_peak_memory(cluster, 0)
+
+    send_signal(cluster, 0, signal.SIGTERM)
+    assert cluster.wait_for_exit_code(0, timeout=60) == 0
+    _, _, usage = os.wait4(cluster.get_node(0)["pid"], 0)
+    assert get_saved_file(cluster, 0).stat().st_size > key_count * key_size
+    assert (usage.ru_maxrss << 10) - initial_peak_bytes < key_count * key_size / 4
+
+
+def test_restarts_in_a_degraded_cluster_add_no_copies(start_cluster):
+    blob_count = 32
+    cluster = start_cluster(node_count=3, memory="256MiB")
+    values = store_large_blobs(cluster, blob_count, MIB)
+    cluster.kill_nodes(2)
+    for _ in range(3):
+        cluster.terminate_nodes(1)
+        assert get_saved_file(cluster, 1).stat().st_size // MIB == blob_count
+        cluster.restart_nodes(1)
+        wait_until(lambda: cluster.get_status(1)["replica_blob_count"] == blob_count, "the end of the backfill")
+    check_values(cluster, 1, values)
