@@ -1,5 +1,6 @@
 """Start-up, failure and resource use of the coblobd process."""
 
+import contextlib
 import os
 import re
 import resource
@@ -126,7 +127,11 @@ def test_only_the_control_thread_has_a_raised_priority(shared_cluster):
     pid = shared_cluster.get_node(0)["pid"]
     assert os.getpriority(os.PRIO_PROCESS, pid) == max(-20, os.getpriority(os.PRIO_PROCESS, 0) - 10)
     thread_ids = {int(path.name) for path in Path(f"/proc/{pid}/task").iterdir()} - {pid}
-    assert min(os.getpriority(os.PRIO_PROCESS, thread_id) for thread_id in thread_ids) >= 0
+    priorities = []
+    for thread_id in thread_ids:
+        with contextlib.suppress(ProcessLookupError):  # The thread may have exited since the listing.
+            priorities.append(os.getpriority(os.PRIO_PROCESS, thread_id))
+    assert min(priorities) >= 0
 
 
 def test_removed_socket_is_restored(start_cluster, start_daemon):
