@@ -71,14 +71,15 @@ Outcome AccessControl::check_write(const PeerCredentials& peer, std::string_view
 }
 
 void AccessControl::reload_rules() try {
-  // An empty config is valid and permits every write, but it is more likely a pipe or the result of a failed copy.
-  if (std::filesystem::file_size(config_path_) == 0) throw std::runtime_error(config_path_.string() + " is empty");
   const std::vector<AccessRule> rules = load_config(config_path_).access_rules;
   AccessPolicy policy(rules);
   const std::lock_guard lock(mutex_);
+  // Each rule only grants writes, so a truncated file permits more than the whole one only if it has lost all rules.
+  if (policy_.has_rules() && !policy.has_rules()) {
+    throw std::runtime_error(
+        fmt::format("{} has no [[access]] rule; restart the daemon to remove the last rule", config_path_.string()));
+  }
   policy_ = std::move(policy);
-  if (rules.empty())
-    return spdlog::warn("reloaded 0 access rules from {}: every worker may write every blob", config_path_.string());
   spdlog::info("reloaded {} access rules from {}; other settings need a restart", rules.size(), config_path_.string());
 } catch (const std::exception& error) {
   spdlog::error("cannot reload the access rules, so the previous ones stay in effect: {}", error.what());

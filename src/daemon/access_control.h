@@ -15,6 +15,7 @@ class AccessPolicy {
   // Throws std::runtime_error if a group does not exist.
   explicit AccessPolicy(std::vector<AccessRule> rules);
 
+  bool has_rules() const { return !rules_.empty(); }
   // Returns kPermissionDenied, with the cause, unless peer may write every key that starts with key.
   Outcome check_write(const PeerCredentials& peer, std::string_view key) const;
 

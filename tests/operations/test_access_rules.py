@@ -131,7 +131,7 @@ def test_reload_applies_only_a_valid_file(node):
     root_rule = '[[access]]\ngroup = "root"\nwrite_prefixes = ["curves/"]\n'
     with node.connect(RISK_GROUP_ID) as client:
         for text, cause in [
-            ("", "is empty"),
+            ("", "has no [[access]] rule"),
             (node.settings + root_rule[:-3], "invalid TOML"),
             (node.settings + root_rule.replace("prefixes", "prefix"), "unknown key"),
             (node.settings + root_rule + root_rule.replace("root", "no-such-group"), "'no-such-group' does not exist"),
@@ -148,5 +148,12 @@ def test_reload_applies_only_a_valid_file(node):
         client.put("curves/usd", b"")
         with pytest.raises(coblob.PermissionDeniedError):
             client.put("risk/var", b"")
-        node.reload_config(node.settings, "every worker may write every blob")
-        client.put("risk/var", b"")
+
+
+def test_reload_of_a_truncated_file_keeps_the_rules(node):
+    with node.connect(RISK_GROUP_ID) as client:
+        for text in ["\n", "# A comment.\n", "\ufeff", node.settings]:
+            node.reload_config(text, "access rules")
+            client.put("risk/var", b"")
+            with pytest.raises(coblob.PermissionDeniedError):
+                client.put("curves/usd", b"")
