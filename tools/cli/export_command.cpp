@@ -48,8 +48,8 @@ std::optional<std::chrono::nanoseconds> match_ttl(const Client& client, const Li
   std::chrono::nanoseconds longest_ttl = listed.ttl;
   for (int reread_count = 0; is_blob_present(view, listed.key); ++reread_count) {
     if (view->version() == listed.version || reread_count == kMaxRereadCount) return longest_ttl;
-    const Duration elapsed = read_clock() - start_time;
     const Result<BlobInfo> info = client.stat(listed.key);
+    const Duration elapsed = read_clock() - start_time;
     if (!is_blob_present(info, listed.key)) break;
     if (info->version != view->version()) view = client.get(listed.key, {.min_version = info->version});
     if (view && info->version == view->version()) return extend_ttl(info->ttl, elapsed);
@@ -135,9 +135,9 @@ class ExportPipeline {
 
 void export_blobs(const Client& client, const ExportArguments& arguments) {
   OutputFile output(arguments.output_path);
+  const Time start_time = read_clock();  // Not after the time in the archive's header, so no blob expires early.
   ArchiveWriter archive(std::bind_front(&OutputFile::write_bytes, &output), arguments.prefix);
   ProgressMeter progress("Exported", arguments.is_quiet);
-  const Time start_time = read_clock();  // Not before the time in the archive's header, so no time to live grows.
   ExportPipeline pipeline(client, archive, progress, start_time);
   visit_keys(client, arguments.prefix, std::bind_front(&ExportPipeline::add_blob, &pipeline), start_time);
   pipeline.finish_batches();
