@@ -26,10 +26,14 @@ void FailureDetector::set_lease_requesters(const NodeSet& nodes) {
   if (now_ - last_refusal_time_ > 2 * get_responsiveness_timeout()) refused_nodes_ -= nodes;
   responsive_nodes_ = (nodes & map_.get_roster()) - refused_nodes_;
   responsive_nodes_.insert(config_.id);
+  heard_nodes_ -= long_silent_nodes_;
+  heard_nodes_ |= responsive_nodes_;
+  if (responsive_nodes_.size() > 1) replaced_nodes_ = map_.get_roster() - heard_nodes_ - map_.get_members();
 
   const bool has_silent_nodes = !responsive_nodes_.contains_all(map_.get_roster());
-  has_widespread_silence_ = has_silent_nodes && (map_.get_roster() - responsive_nodes_ - refused_nodes_).size() >
-                                                    kGuardianCount + map_.get_roster().size() / 8;
+  const NodeSet expected_nodes = get_expected_nodes();
+  has_widespread_silence_ = has_silent_nodes && (expected_nodes - responsive_nodes_ - refused_nodes_).size() >
+                                                    kGuardianCount + expected_nodes.size() / 8;
   if (!has_widespread_silence_ || is_half_responsive()) {
     has_heard_peers_ = has_heard_peers_ || responsive_nodes_.size() > 1;
   } else if (has_heard_peers_ && now_ > resume_time_ + config_.node_lease) {
@@ -73,7 +77,7 @@ bool FailureDetector::is_suspected(NodeId node, const ShardRecord& record, Durat
 }
 
 bool FailureDetector::is_half_responsive() const {
-  return 2 * responsive_nodes_.size() >= (map_.get_roster() - refused_nodes_).size();
+  return 2 * responsive_nodes_.size() >= (get_expected_nodes() - refused_nodes_).size();
 }
 
 }  // namespace coblob::protocol

@@ -39,6 +39,9 @@ class FailureDetector {
   // True if the process of node has exited, as opposed to being silent.
   bool has_exited(NodeId node) const { return refused_nodes_.contains(node) || map_.get_ended_nodes().contains(node); }
   bool is_presumed_dead(NodeId node) const { return has_exited(node) || long_silent_nodes_.contains(node); }
+  // The roster without the silent nodes that have been replaced, which may never return. Only these nodes count when
+  // the silence of a share of the cluster is taken for a partition or an overload.
+  NodeSet get_expected_nodes() const { return map_.get_roster() - replaced_nodes_; }
   // False on the minority side of a partition.
   bool is_half_responsive() const;
   // True if more nodes are silent than independent failures explain, as in an overload or a partition.
@@ -69,6 +72,8 @@ class FailureDetector {
   Time period_start_;
   NodeSet silent_in_period_;
   NodeSet long_silent_nodes_;  // Silent for a whole period, while at least half of the nodes were responsive.
+  NodeSet heard_nodes_;        // Responsive at some time, and not long silent since.
+  NodeSet replaced_nodes_;     // Neither heard nor a member of any shard.
 };
 
 }  // namespace coblob::protocol

@@ -151,8 +151,10 @@ void LeaseTree::update_root_role() {
   const int64_t step_count = (context_.now - *root_vacancy_start_) / (2 * get_cycle_interval());
   // After as many steps as there are roots, the better nodes are more likely late than down.
   int64_t eligible_count = int64_t{kRootCount} + std::min(step_count, int64_t{kRootCount} + step_count / 8);
+  const NodeSet expected_nodes = context_.detector.get_expected_nodes();
   for (const NodeId node : context_.map.get_ranked_roster()) {
     if (node == context_.config.id) break;
+    if (!expected_nodes.contains(node)) continue;
     if (!context_.detector.has_exited(node) && !context_.health.is_slow(node) && --eligible_count == 0) return;
   }
   root_vacancy_start_.reset();
@@ -187,7 +189,8 @@ void LeaseTree::start_cycle() {
   }
 
   const std::vector<NodeId>& roster = context_.map.get_sorted_roster();
-  if (2 * get_reporters(own_summaries_).size() > roster.size()) last_answered_cycle_ = own_cycle_;
+  if (2 * get_reporters(own_summaries_).size() > context_.detector.get_expected_nodes().size())
+    last_answered_cycle_ = own_cycle_;
   const auto node_count = std::ssize(roster);
   const auto group_size =
       node_count < context_.config.relay_min_sharers ? node_count : std::lround(std::ceil(std::sqrt(node_count)));
