@@ -289,6 +289,9 @@ class Node::Components {
   void handle_message(NodeId sender, RemovalNotice& message) { backup_reader.handle_removal(sender, message); }
   void handle_message(NodeId sender, BackfillRequest& message) { backfill.handle_request(sender, message); }
   void handle_message(NodeId sender, BackfillPage& message) { backfill.handle_page(sender, std::move(message)); }
+  void handle_message(NodeId /*sender*/, BackfillProgress& /*message*/) {
+    if (drain) drain->record_backfill_progress();
+  }
 
   void handle_message(NodeId /*sender*/, SettledChange& message) { event_sender.queue_event(message); }
   void handle_message(NodeId sender, EventBatch& message) { subscriptions.handle_events(sender, message); }
@@ -479,6 +482,7 @@ void Node::stop(Time now) {
   if (components.stop_time) return;
   components.stop_time = now;
   components.holder.cancel_leases();
+  if (components.drain) components.drain->log_remaining_shards();
   const bool has_state = !components.table.get_needed_incarnations().empty();
   components.registration.set_node_state(has_state ? NodeState::kStoppedWithSavedState : NodeState::kStopped);
   components.sharer.abort_reads();

@@ -8,12 +8,12 @@ void Drain::run_timers() {
   if (std::exchange(seen_change_count_, table_.get_change_count()) != table_.get_change_count())
     progress_time_ = context_.now;
   const Duration idle_time = context_.now - progress_time_;
-  NodeSet other_nodes = context_.detector.get_available_nodes();
-  other_nodes.erase(context_.config.id);
+  const bool is_stalled =
+      context_.now - std::max(progress_time_, backfill_time_.value_or(progress_time_)) >= context_.config.drain_timeout;
 
   // With fewer than three other nodes only ownership can move, and that is quick.
-  if (!context_.has_joined || context_.has_etcd_regressed || idle_time >= context_.config.drain_timeout ||
-      (other_nodes.size() < kReplicaCount && idle_time >= lease)) {
+  if (!context_.has_joined || context_.has_etcd_regressed || is_stalled ||
+      (idle_time >= lease && !has_enough_targets())) {
     finish_time_ = context_.now;
   } else if (table_.get_shards().empty() && idle_time >= context_.get_retry_timeout(0)) {
     // The node answers invalidations until the others have proved its lapse, so that no write waits for it later.
@@ -21,6 +21,38 @@ void Drain::run_timers() {
     context_.node_lease.stop_renewing();
     finish_time_ = context_.now + lease * 3 / 2;
   }
+}
+
+// Once copies have begun, a silent node has drain_timeout to continue them.
+bool Drain::has_enough_targets() const {
+  const NodeSet nodes = backfill_time_ ? context_.map.get_roster() - context_.map.get_draining_nodes()
+                                       : context_.detector.get_available_nodes();
+  const auto is_target = [this](NodeId node) {
+    return node != context_.config.id && !context_.detector.has_exited(node);
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(nodes.to_vector(), is_target), kReplicaCount);
+}
+
+void Drain::log_remaining_shards() const {
+  if (!context_.has_joined) return;
+  const NodeSet remaining_nodes = context_.detector.get_available_nodes() - context_.incarnations;
+  size_t shard_count = 0;
+  size_t last_copy_count = 0;
+  for (const auto& [id, shard] : table_.get_shards()) {
+    if (shard.get_replicas().empty()) continue;
+    const ShardRecord& record = context_.map.get_record(id);
+    const auto has_all_data = [&](const ShardMember& member) {
+      return member.join_epoch <= record.get_oldest_needed_epoch() && remaining_nodes.contains(member.node);
+    };
+    ++shard_count;
+    if (std::ranges::none_of(record.members, has_all_data)) ++last_copy_count;
+  }
+  if (shard_count == 0) return;
+  context_.write_log(LogLevel::kWarning, "the drain did not move ", shard_count, " shards to other nodes",
+                     last_copy_count == 0
+                         ? ""
+                         : absl::StrCat(", and the saved file may have the only copy of ", last_copy_count, " of them"),
+                     ": keep the saved file, and start this node again");
 }
 
 }  // namespace coblob::protocol

@@ -11,15 +11,21 @@ class Drain {
   Drain(Context& context, ShardTable& table, LeaseTree& lease_tree)
       : context_(context), table_(table), lease_tree_(lease_tree), progress_time_(context.now) {}
 
+  void record_backfill_progress() { backfill_time_ = context_.now; }
   void run_timers();
+  // Warns if the stop leaves data that the cluster needs in the saved file.
+  void log_remaining_shards() const;
   bool is_finished() const { return context_.now >= finish_time_; }
 
  private:
+  bool has_enough_targets() const;
+
   Context& context_;
   ShardTable& table_;
   LeaseTree& lease_tree_;
   uint64_t seen_change_count_ = 0;
-  Time progress_time_;
+  Time progress_time_;                 // Of the last change of a record.
+  std::optional<Time> backfill_time_;  // Of the last BackfillProgress.
   Time finish_time_ = kDistantFuture;
 };
 

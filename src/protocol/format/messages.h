@@ -441,13 +441,20 @@ struct BackfillPage {
   std::vector<OriginResults> results;  // On the last page.
 };
 
-using Message = std::variant<
-    Forwarded, LinkProbe, ForwardedPull, SourceQuery, SourceOffer, RevisionNotice, MetadataRequest, MetadataReply,
-    ShardUpdate, LeaseAnnouncement, LeaseReport, LapseQuery, LapseAnswer, Heartbeat, FetchRequest, FetchReply,
-    Invalidation, InvalidationAnswer, ListRequest, ListReply, WriteRequest, WriteReply, WriteRefusal, StageRequest,
-    PreloadRequest, StageReply, StageCancellation, Append, AppendReply, AppendRefusal, SpareRequest, SpareReply,
-    MemoryShortage, MoveProposal, TermNotice, TermNoticeAnswer, LogRequest, LogReply, BackfillRequest, BackfillPage,
-    PayloadRequest, RevalidationRequest, RevalidationReply, RefillRequest, PrefixRegistration, PrefixRegistrationReply,
-    SettledChange, EventBatch, EventBatchReply, BackupReadRequest, BackupReadReply, RemovalNotice, RemovalAnswer>;
+// Tells a draining node that the sender will copy one of its shards, and that the sender's backfills advance.
+struct BackfillProgress {
+  bool is_urgent = true;
+};
+
+using Message =
+    std::variant<Forwarded, LinkProbe, ForwardedPull, SourceQuery, SourceOffer, RevisionNotice, MetadataRequest,
+                 MetadataReply, ShardUpdate, LeaseAnnouncement, LeaseReport, LapseQuery, LapseAnswer, Heartbeat,
+                 FetchRequest, FetchReply, Invalidation, InvalidationAnswer, ListRequest, ListReply, WriteRequest,
+                 WriteReply, WriteRefusal, StageRequest, PreloadRequest, StageReply, StageCancellation, Append,
+                 AppendReply, AppendRefusal, SpareRequest, SpareReply, MemoryShortage, MoveProposal, TermNotice,
+                 TermNoticeAnswer, LogRequest, LogReply, BackfillRequest, BackfillPage, BackfillProgress,
+                 PayloadRequest, RevalidationRequest, RevalidationReply, RefillRequest, PrefixRegistration,
+                 PrefixRegistrationReply, SettledChange, EventBatch, EventBatchReply, BackupReadRequest,
+                 BackupReadReply, RemovalNotice, RemovalAnswer>;
 
 }  // namespace coblob::protocol

@@ -96,7 +96,18 @@ void Backfill::handle_page(NodeId sender, BackfillPage page) {
   }
   transfer.refusing_sources = NodeSet();
   transfer.retry_count = 0;
-  if (!resolver_.resolve_or_redeliver(sender, page, page.blobs)) return;
+  if (!resolver_.resolve_or_redeliver(sender, page, page.blobs)) {
+    transfer.resolved_bytes = 0;
+    for (const BlobState& blob : page.blobs) {
+      transfer.awaited_value = blob.payload.id;
+      if (blob.payload.is_large() && !blob.payload.value) break;
+      transfer.resolved_bytes += blob.payload.size;
+    }
+    return;
+  }
+  transfer.awaited_value = {};
+  transfer.resolved_bytes = transfer.max_pulled_bytes = 0;
+  has_merged_page_ = true;
 
   shard.get_replica()->merge_page(page, known_replica, transfer.request.known_version);
   uint64_t byte_count = 0;
@@ -143,6 +154,7 @@ bool Backfill::is_current(ShardId id, const Transfer& transfer) const {
 void Backfill::run_timers() {
   std::erase_if(transfers_, [this](const auto& entry) { return !is_current(entry.first, entry.second); });
   find_waiting_shards();
+  report_progress();
   start_transfers();
   for (auto& [id, transfer] : transfers_) {
     if (context_.now < transfer.retry_time) continue;
@@ -167,6 +179,27 @@ void Backfill::find_waiting_shards() {
     }
   }
   std::ranges::sort(waiting_shards_, std::greater());
+}
+
+// The progress of any transfer counts for all shards, because they share the slots, the rate limit and the link.
+void Backfill::report_progress() {
+  if (context_.now < next_report_time_) return;
+  next_report_time_ = context_.now + context_.get_retry_timeout(1);
+  bool has_progressed = std::exchange(has_merged_page_, false) || !budget_.has_tokens(context_.now);
+  if (context_.map.get_draining_nodes().empty()) return;
+  NodeSet holders;
+  for (auto& [id, transfer] : transfers_) {
+    holders |= NodeSet(context_.map.get_data_sources(id));
+    const uint64_t pulled_bytes =
+        transfer.resolved_bytes + context_.environment.get_transfer_state(transfer.awaited_value).received_size;
+    has_progressed = has_progressed || pulled_bytes > transfer.max_pulled_bytes;
+    transfer.max_pulled_bytes = std::max(transfer.max_pulled_bytes, pulled_bytes);
+  }
+  for (const auto& [complete_replica_count, id] : waiting_shards_)
+    holders |= NodeSet(context_.map.get_data_sources(id));
+  if (!has_progressed) return;
+  for (const NodeId node : (holders & context_.map.get_draining_nodes()).to_vector())
+    router_.send_message(node, BackfillProgress());
 }
 
 void Backfill::start_transfers() {

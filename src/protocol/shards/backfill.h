@@ -31,12 +31,17 @@ class Backfill {
     bool is_awaiting_page = false;
     uint32_t retry_count = 0;
     Time retry_time = kDistantPast;
+    // The large value for which the page waits, the bytes of those before it, and the highest sum of both so far.
+    ValueId awaited_value;
+    uint64_t resolved_bytes = 0;
+    uint64_t max_pulled_bytes = 0;
   };
 
   void record_refusal(ShardId id, Transfer& transfer, NodeId source) const;
   bool is_current(ShardId id, const Transfer& transfer) const;
   void send_page(NodeId sender, const BackfillRequest& request);
   void find_waiting_shards();
+  void report_progress();
   void start_transfers();
   void request_page(ShardId id, Transfer& transfer);
   void choose_next_source(ShardId id, Transfer& transfer);
@@ -52,6 +57,8 @@ class Backfill {
   // What waits for the congestion controller: the requests of other nodes, and those of transfers_.
   std::deque<std::pair<NodeId, BackfillRequest>> paced_requests_;
   bool has_paced_transfers_ = false;
+  bool has_merged_page_ = false;  // Since the last report of progress.
+  Time next_report_time_ = kDistantPast;
   congestion::TokenBucket budget_{context_.config.backfill_bytes_per_second, 40ms};
 };
 
