@@ -50,8 +50,7 @@ void Reconfigurator::handle_shortage(NodeId sender, const MemoryShortage& shorta
 }
 
 SpareRequest Reconfigurator::make_spare_request(ShardId id, SparePurpose purpose) const {
-  const Replica* replica = table_.find_shard(id)->get_replica();
-  return {id, context_.map.get_record(id).epoch, replica != nullptr ? replica->get_byte_count() : 0, purpose};
+  return {id, context_.map.get_record(id).epoch, spare_memory_.estimate_shard_bytes(id), purpose};
 }
 
 void Reconfigurator::handle_move(const MoveProposal& move) {

@@ -14,13 +14,13 @@ bool SpareMemory::reserve_memory(const SpareRequest& request) {
   const uint64_t needed_bytes =
       shard_bytes + (request.purpose == SparePurpose::kThirdCopy ? estimate_second_copy_bytes(shard_bytes) : 0);
   // Since the last tick, the reservations have only shrunk. Visiting them for each request would take quadratic time.
-  if (!has_memory(request.shard, needed_bytes, request.purpose)) update_reservations();
+  if (!has_counted_loaded_replicas_ || !has_memory(request.shard, needed_bytes, request.purpose)) update_reservations();
   const bool is_reserved = shard_bytes == 0 || has_memory(request.shard, needed_bytes, request.purpose);
   // A refusal keeps the reservation of an earlier consent, which its receiver may still use.
   if (!is_reserved && request.purpose != SparePurpose::kLeaseGrantor) return false;
   Reservation& reservation = reservations_[request.shard];
   reservation = {shard_bytes, context_.now + 2 * kMaxRetryTimeout, !is_reserved, reservation.reserved_bytes};
-  set_reserved_bytes(reservation, is_reserved ? shard_bytes : 0);
+  set_reserved_bytes(request.shard, reservation, is_reserved ? shard_bytes : 0);
   return true;
 }
 
@@ -38,7 +38,39 @@ bool SpareMemory::has_memory(ShardId id, uint64_t byte_count, SparePurpose purpo
   const auto replaced = reservations_.find(id);
   const uint64_t used_bytes =
       context_.blob_bytes + reserved_bytes_ - (replaced != reservations_.end() ? replaced->second.reserved_bytes : 0);
-  return used_bytes + byte_count <= get_limit_bytes(purpose) || (used_bytes == 0 && purpose != SparePurpose::kMove);
+  // Retired replicas stay until their shards have three copies, so they must not keep their holder from rejoining.
+  const uint64_t other_bytes = used_bytes + (get_retired_bytes(id) > 0 ? 0 : retired_excess_bytes_);
+  return other_bytes + byte_count <= get_limit_bytes(purpose) || (other_bytes == 0 && purpose != SparePurpose::kMove);
+}
+
+uint64_t SpareMemory::estimate_shard_bytes(ShardId id) const {
+  const LocalShard& shard = *table_.find_shard(id);
+  const uint64_t active_bytes = shard.get_replica() != nullptr ? shard.get_replica()->get_byte_count() : 0;
+  if (shard.is_complete()) return active_bytes;
+  const auto reservation = reservations_.find(id);
+  return std::max(
+      {active_bytes, get_retired_bytes(id), reservation != reservations_.end() ? reservation->second.shard_bytes : 0});
+}
+
+uint64_t SpareMemory::get_retired_bytes(ShardId id) const {
+  uint64_t byte_count = 0;
+  if (const LocalShard* shard = table_.find_shard(id)) {
+    for (const auto& replica : shard->get_retired_replicas())
+      byte_count = std::max(byte_count, replica->get_byte_count());
+  }
+  return byte_count;
+}
+
+void SpareMemory::update_retired_excess(ShardId id) {
+  if (const auto previous = retired_excesses_.extract(id)) retired_excess_bytes_ -= previous.mapped();
+  const uint64_t retired_bytes = get_retired_bytes(id);
+  if (retired_bytes == 0) return;
+  const Replica* replica = table_.find_shard(id)->get_replica();
+  const auto reservation = reservations_.find(id);
+  const uint64_t counted_bytes = (replica != nullptr ? replica->get_blob_bytes() : 0) +
+                                 (reservation != reservations_.end() ? reservation->second.reserved_bytes : 0);
+  retired_excesses_[id] = retired_bytes - std::min(retired_bytes, counted_bytes);
+  retired_excess_bytes_ += retired_excesses_[id];
 }
 
 uint64_t SpareMemory::estimate_second_copy_bytes(uint64_t shard_bytes) const {
@@ -61,10 +93,11 @@ uint64_t SpareMemory::estimate_second_copy_bytes(uint64_t shard_bytes) const {
   return awaited_bytes + (2 * single_copy_count + node_count - 1) / node_count * shard_bytes;
 }
 
-void SpareMemory::set_reserved_bytes(Reservation& reservation, uint64_t byte_count) {
+void SpareMemory::set_reserved_bytes(ShardId id, Reservation& reservation, uint64_t byte_count) {
   const uint64_t change = byte_count - std::exchange(reservation.reserved_bytes, byte_count);
   reserved_bytes_ += change;
   context_.replica_bytes += change;
+  update_retired_excess(id);
 }
 
 void SpareMemory::update_reservations() {
@@ -76,9 +109,15 @@ void SpareMemory::update_reservations() {
     const Replica* replica = shard != nullptr ? shard->get_replica() : nullptr;
     const uint64_t copied_bytes = replica != nullptr ? replica->get_blob_bytes() : 0;
     const uint64_t missing_bytes = reservation.shard_bytes - std::min(reservation.shard_bytes, copied_bytes);
-    set_reserved_bytes(reservation, has_ended || reservation.is_awaiting_memory ? 0 : missing_bytes);
+    set_reserved_bytes(id, reservation, has_ended || reservation.is_awaiting_memory ? 0 : missing_bytes);
     next = has_ended ? reservations_.erase(next) : std::next(next);
   }
+  retired_excesses_.clear();
+  retired_excess_bytes_ = 0;
+  for (const auto& [id, shard] : table_.get_shards()) {
+    if (!shard.get_retired_replicas().empty()) update_retired_excess(id);
+  }
+  has_counted_loaded_replicas_ = true;
 }
 
 void SpareMemory::run_timers() {
@@ -90,7 +129,7 @@ void SpareMemory::run_timers() {
     const ShardRecord& record = context_.map.get_record(id);
     if (has_memory(id, reservation.shard_bytes, SparePurpose::kSecondCopy)) {
       reservation.is_awaiting_memory = false;
-      set_reserved_bytes(reservation, reservation.shard_bytes);
+      set_reserved_bytes(id, reservation, reservation.shard_bytes);
     } else if (is_report_due && record.has_member(context_.config.id)) {
       router_.send_message(record.get_owner(), MemoryShortage{id, record.epoch});
     }

@@ -14,6 +14,8 @@ class SpareMemory {
   bool reserve_memory(const SpareRequest& request);
   // True if this node has joined the shard for SparePurpose::kLeaseGrantor, and has no memory for its backfill yet.
   bool is_awaiting_memory(ShardId id) const;
+  // Returns the size of a shard of which this node has data, even if its active replica is incomplete or missing.
+  uint64_t estimate_shard_bytes(ShardId id) const;
   void run_timers();
 
  private:
@@ -25,11 +27,13 @@ class SpareMemory {
   };
 
   uint64_t get_limit_bytes(SparePurpose purpose) const;
-  // True if byte_count fits instead of the present reservation of the shard.
+  // True if byte_count fits instead of the present reservation and the retired replicas of the shard.
   bool has_memory(ShardId id, uint64_t byte_count, SparePurpose purpose) const;
   // Returns the memory that third copies must leave free. shard_bytes is the size of one shard.
   uint64_t estimate_second_copy_bytes(uint64_t shard_bytes) const;
-  void set_reserved_bytes(Reservation& reservation, uint64_t byte_count);
+  uint64_t get_retired_bytes(ShardId id) const;
+  void update_retired_excess(ShardId id);
+  void set_reserved_bytes(ShardId id, Reservation& reservation, uint64_t byte_count);
   void update_reservations();
 
   Context& context_;
@@ -38,6 +42,10 @@ class SpareMemory {
   Time next_report_time_ = kDistantPast;
   std::map<ShardId, Reservation> reservations_;
   uint64_t reserved_bytes_ = 0;  // Part of Context::replica_bytes.
+  // By how much the retired replicas of a shard exceed its active replica and reservation, which reuse their values.
+  std::map<ShardId, uint64_t> retired_excesses_;
+  uint64_t retired_excess_bytes_ = 0;  // Their sum.
+  bool has_counted_loaded_replicas_ = false;
 };
 
 }  // namespace coblob::protocol
