@@ -1,57 +1,13 @@
 // When a shard reports data_lost, and what an accepted loss salvages.
 #include <gmock/gmock.h>
 
+#include "loss_scenario.h"
 #include "protocol/format/record_format.h"
-#include "scenario.h"
 
 namespace coblob::simulator {
 namespace {
 
 using namespace protocol;
-
-class LossScenario : public Scenario {
- protected:
-  void expect_readable_version(NodeId node, Version version, KeyIndex key = 0) {
-    const ReadOutcome outcome = start_read(node, {.key = key}).wait_for_outcome();
-    EXPECT_STREQ(get_status_name(outcome.status), "ok");
-    EXPECT_EQ(outcome.version, version);
-  }
-
-  std::string read_status(KeyIndex key = 0) {
-    return get_status_name(start_read(reader_, {.key = key}).wait_for_outcome().status);
-  }
-
-  Status accept_data_loss() {
-    Daemon& daemon = get_daemon(reader_);
-    return daemon.get_node().accept_data_loss(daemon.read_clock()).get_status();
-  }
-
-  void wait_until(const std::function<bool()>& condition) { ASSERT_TRUE(cluster_->context.run_until(condition, 60s)); }
-
-  void drain_nodes(const std::vector<NodeId>& nodes) {
-    for (const NodeId node : nodes) cluster_->drain_daemon(get_daemon(node));
-    for (const NodeId node : nodes) wait_until([&] { return !get_daemon(node).is_running(); });
-  }
-
-  NodeId start_successor(NodeId node) { return cluster_->start_daemon(get_daemon(node).get_host()).get_id(); }
-
-  // The joiner takes new entries, and copies nothing until the returned hold ends.
-  MessageHold& replace_second_backup() {
-    MessageHold& pages = hold_messages<BackfillPage>(kAnyNode, kAnyNode);
-    change_members({owner_, first_backup_, spares_[0]});
-    return pages;
-  }
-
-  // Restarts nodes without their data, expects data_lost, and accepts the loss.
-  void lose_nodes_and_salvage(const std::vector<NodeId>& nodes) {
-    for (const NodeId node : nodes) restart_node(node);
-    run_for(10s);
-    EXPECT_EQ(read_status(), "data_lost");
-    EXPECT_EQ(accept_data_loss(), Status::kOk);
-    run_for(10s);
-    EXPECT_TRUE(get_record().is_fully_replicated());
-  }
-};
 
 TEST_F(LossScenario, HolderThatAnswersLateIsAwaited) {
   const Version version = start_with_cached_value();

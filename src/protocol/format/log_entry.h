@@ -60,7 +60,7 @@ struct LogEntry {
   std::string key;
   Payload payload;
   Duration time_to_live{};
-  // No retry of the write can have failed in a log that lacks this entry. A saved file omits the field.
+  // No retry of the write can have failed in a log that lacks this entry.
   bool is_unconditional_put = false;
 };
 
@@ -71,6 +71,13 @@ struct LogPosition {
 
   // Input must leave room for further indexes, so that none wraps.
   bool is_valid() const { return index <= uint64_t{1} << 62; }
+};
+
+// What a replica knows about its uncommitted entries. An owner with only one backup needs it to serve their keys.
+struct TailOrigin {
+  NodeId source = kNoNode;  // Another node that has held them: the owner of the replica's log epoch.
+  // No owner up to that epoch commits an entry after both this index and the replica's commit index.
+  uint64_t max_commit_index = UINT64_MAX;
 };
 
 // One key of a replica. An absent payload is a tombstone.

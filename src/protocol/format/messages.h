@@ -331,6 +331,13 @@ struct Append {
   LogPosition commit;
   uint64_t first_index = 0;
   std::vector<LogEntry> entries;
+  uint64_t max_commit_index = UINT64_MAX;  // See TailOrigin.
+};
+
+// No owner up to epoch commits an entry after index.
+struct CommitBound {
+  Epoch epoch = kNoEpoch;
+  uint64_t index = UINT64_MAX;
 };
 
 struct AppendReply {
@@ -339,6 +346,7 @@ struct AppendReply {
   uint64_t last_index = 0;
   bool is_complete = false;
   uint64_t free_bytes = 0;
+  CommitBound retired_bound;  // From the sender's newest retired replica.
 };
 
 // The backup could not use an Append, because an earlier one is missing.
@@ -403,6 +411,7 @@ struct LogTail {
   Epoch log_epoch = kNoEpoch;  // 0 if there is no log.
   LogPosition commit;
   std::vector<LogEntry> entries;
+  TailOrigin origin;
 };
 
 struct LogRequest {

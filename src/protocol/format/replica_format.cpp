@@ -6,7 +6,7 @@
 namespace coblob::protocol {
 namespace {
 
-// A header is a StoredHeader in the encoding of base/codec.h.
+// A header is a StoredHeader in the encoding of base/codec.h. Since 0.4.0, a StoredTail follows if it has entries.
 
 struct StoredPosition {
   uint64_t index = 0;
@@ -53,6 +53,22 @@ struct StoredHeader {
   std::vector<StoredOriginResults> results;
 };
 
+struct StoredTail {
+  NodeId source = kNoNode;
+  uint64_t max_commit_index = UINT64_MAX;
+  std::vector<uint32_t> unconditional_put_indexes;  // Into StoredHeader::entries.
+};
+
+struct StoredHeaderWithTail {
+  StoredHeader header;
+  StoredTail tail;
+};
+
+std::optional<StoredHeaderWithTail> decode_stored_header(ByteSpan bytes) {
+  if (std::optional<StoredHeader> header = decode_object<StoredHeader>(bytes)) return {{std::move(*header)}};
+  return decode_object<StoredHeaderWithTail>(bytes);
+}
+
 StoredOutcome to_stored(const WriteOutcome& outcome) {
   const auto* code = std::ranges::find(kStatusCodes, outcome.status, &std::pair<Status, uint8_t>::first);
   return {(code != kStatusCodes.end() ? *code : kStatusCodes.back()).second, outcome.version};
@@ -64,7 +80,9 @@ std::string encode_replica_header(const ReplicaHeader& header) {
   const LogTail& tail = header.tail;
   StoredHeader stored{
       header.shard, {header.base.index, header.base.version}, tail.log_epoch, {tail.commit.index, tail.commit.version}};
+  StoredTail stored_tail{tail.origin.source, tail.origin.max_commit_index};
   for (const LogEntry& entry : tail.entries) {
+    if (entry.is_unconditional_put) stored_tail.unconditional_put_indexes.push_back(stored.entries.size());
     const RequestId& request = entry.request;
     stored.entries.push_back({entry.version, request.origin, request.sequence, request.oldest_pending_sequence,
                               to_stored(entry.outcome), entry.key});
@@ -74,12 +92,13 @@ std::string encode_replica_header(const ReplicaHeader& header) {
     for (const auto& [sequence, outcome] : origin.results)
       stored.results.back().results.push_back({sequence, to_stored(outcome)});
   }
-  return encode_object(stored);
+  return encode_object(stored) + (tail.entries.empty() ? "" : encode_object(stored_tail));
 }
 
 std::optional<ReplicaHeader> decode_replica_header(const std::string& bytes) {
-  const std::optional<StoredHeader> stored = decode_object<StoredHeader>(as_byte_span(bytes));
-  if (!stored) return std::nullopt;
+  const std::optional<StoredHeaderWithTail> decoded = decode_stored_header(as_byte_span(bytes));
+  if (!decoded) return std::nullopt;
+  const StoredHeader* stored = &decoded->header;
   bool is_valid = true;
   const auto convert_outcome = [&is_valid](const StoredOutcome& outcome) {
     const auto* code = std::ranges::find(kStatusCodes, outcome.status, &std::pair<Status, uint8_t>::second);
@@ -94,6 +113,11 @@ std::optional<ReplicaHeader> decode_replica_header(const std::string& bytes) {
                                    {entry.origin, entry.sequence, entry.oldest_pending_sequence},
                                    convert_outcome(entry.outcome),
                                    entry.key});
+  }
+  header.tail.origin = {decoded->tail.source, decoded->tail.max_commit_index};
+  for (const uint32_t index : decoded->tail.unconditional_put_indexes) {
+    if (index >= header.tail.entries.size()) return std::nullopt;
+    header.tail.entries[index].is_unconditional_put = true;
   }
   for (const StoredOriginResults& origin : stored->results) {
     header.results.push_back({origin.origin, origin.oldest_pending_sequence});

@@ -294,6 +294,7 @@ std::unique_ptr<Replica> Replica::load_state(Context& context, SavedReplica save
   replica->is_loaded_ = true;
   replica->log_epoch_ = header->tail.log_epoch;
   replica->commit_ = header->tail.commit;
+  replica->origin_ = header->tail.origin;
   replica->merge_results(header->results);
 
   const size_t committed_count = saved.blobs.size() - header->tail.entries.size();

@@ -62,7 +62,9 @@ class Replica {
   const std::deque<LogEntry>& get_log() const { return log_; }
   // Returns the uncommitted entries after index, each with its remaining time to live.
   std::vector<LogEntry> copy_entries_after(uint64_t index) const;
-  LogTail get_tail() const { return {log_epoch_, commit_, copy_entries_after(commit_.index)}; }
+  LogTail get_tail() const { return {log_epoch_, commit_, copy_entries_after(commit_.index), get_tail_origin()}; }
+  TailOrigin get_tail_origin() const { return {origin_.source, std::max(origin_.max_commit_index, commit_.index)}; }
+  void set_tail_origin(TailOrigin origin) { origin_ = origin; }
   // The approximate size of the uncommitted entries in a message.
   uint64_t get_log_message_bytes() const { return log_message_bytes_; }
   // The time to live of entry counts from this call, because the commit can come after any delay.
@@ -118,6 +120,7 @@ class Replica {
   Epoch log_epoch_ = kNoEpoch;
   LogPosition base_;
   LogPosition commit_;
+  TailOrigin origin_;
   std::deque<LogEntry> log_;
   std::deque<Time> log_expiries_;  // One for each entry of log_.
   absl::btree_map<std::string, Blob> blobs_;

@@ -2,13 +2,19 @@
 
 namespace coblob::protocol {
 
-Replicator::Replicator(Context& context, Router& router, ShardId shard, Replica& replica, NodeId log_source)
+Replicator::Replicator(Context& context, Router& router, ShardId shard, Replica& replica)
     : context_(context),
       router_(router),
       shard_(shard),
       replica_(replica),
-      log_source_(log_source),
-      last_inherited_index_(replica.get_last_index()) {}
+      log_source_(replica.get_tail_origin().source),
+      inherited_epoch_(replica.get_log_epoch()) {
+  limit_inherited_entries(replica.get_last_index());
+}
+
+void Replicator::limit_inherited_entries(uint64_t max_index) {
+  replica_.set_tail_origin({kNoNode, std::min(get_last_inherited_index(), max_index)});
+}
 
 void Replicator::start_epoch() {
   const ShardRecord& record = context_.map.get_record(shard_);
@@ -84,6 +90,7 @@ void Replicator::send_entries(Backup& backup) {
                ", commit index ", commit.index, ", sent index ", sent_index);
   Append append{.shard = shard_, .epoch = replica_.get_log_epoch(), .commit = commit, .first_index = sent_index + 1};
   if (!backup.sent_index) append.synchronization = context_.map.get_update(shard_);
+  if (!has_all_backups()) append.max_commit_index = get_last_inherited_index();
   append.entries = replica_.copy_entries_after(sent_index);
   backup.sent_index = replica_.get_last_index();
   backup.resend_time = std::min(backup.resend_time, context_.now + context_.get_retry_timeout(backup.resend_count));
@@ -94,6 +101,8 @@ void Replicator::handle_reply(NodeId sender, const AppendReply& reply) {
   const auto backup = std::ranges::find(backups_, sender, &Backup::node);
   if (backup == backups_.end() || reply.epoch != replica_.get_log_epoch() || backup->sent_index < reply.last_index)
     return;
+  if (inherited_epoch_ != kNoEpoch && reply.retired_bound.epoch >= inherited_epoch_)
+    limit_inherited_entries(reply.retired_bound.index);
   backup->free_bytes = reply.free_bytes;
   backup->is_complete = backup->is_complete || reply.is_complete;
   const bool has_progressed = backup->acknowledged_index < reply.last_index;
@@ -138,13 +147,16 @@ void Replicator::handle_refusal(NodeId sender) {
 uint64_t Replicator::get_committable_index() const {
   uint64_t index = replica_.get_last_index();
   for (const Backup& backup : backups_) index = std::min(index, backup.acknowledged_index.value_or(0));
-  if (backups_.size() + 1 == kReplicaCount) return index;
+  if (has_all_backups()) return index;
+  return can_commit_inherited_entries() ? std::min(index, get_last_inherited_index()) : 0;
+}
+
+bool Replicator::can_commit_inherited_entries() const {
+  if (has_all_backups()) return true;
   // A replica that a member has loaded from its predecessor is on the same machine as that member's.
   const ShardRecord& record = context_.map.get_record(shard_);
-  const bool has_third_holder = log_source_ != kNoNode &&
-                                !record.include_predecessors(record.get_nodes()).contains(log_source_) &&
-                                !record.has_member(context_.map.get_successor(log_source_));
-  return has_third_holder ? std::min(index, last_inherited_index_) : 0;
+  return log_source_ != kNoNode && !record.include_predecessors(record.get_nodes()).contains(log_source_) &&
+         !record.has_member(context_.map.get_successor(log_source_));
 }
 
 void Replicator::record_ownership_grant(NodeId backup, Time request_time, uint64_t free_bytes) {

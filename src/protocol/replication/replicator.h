@@ -8,8 +8,7 @@ namespace coblob::protocol {
 // The owner's view of its backups for one term: sends them the log and tracks their ownership leases.
 class Replicator {
  public:
-  // log_source is another node that has held the uncommitted entries of replica, or kNoNode.
-  Replicator(Context& context, Router& router, ShardId shard, Replica& replica, NodeId log_source);
+  Replicator(Context& context, Router& router, ShardId shard, Replica& replica);
 
   Replicator(const Replicator&) = delete;
   Replicator& operator=(const Replicator&) = delete;
@@ -31,7 +30,9 @@ class Replicator {
   // Returns the highest index that all members hold and that three nodes have held.
   uint64_t get_committable_index() const;
   // The entries that the owner started with may have been acknowledged in an earlier term.
-  bool has_committed_inherited_entries() const { return replica_.get_commit().index >= last_inherited_index_; }
+  uint64_t count_inherited_entries() const { return get_last_inherited_index() - replica_.get_commit().index; }
+  // False if the shard has two members, and no third node is known to have held those entries.
+  bool can_commit_inherited_entries() const;
 
   void record_ownership_grant(NodeId backup, Time request_time, uint64_t free_bytes);
   // Reports that this node proposes the next record at time or later. A node that joins by it outwaits a whole
@@ -68,6 +69,10 @@ class Replicator {
     std::vector<SentEntry> unanswered_entries;
   };
 
+  // At least the commit index.
+  uint64_t get_last_inherited_index() const { return replica_.get_tail_origin().max_commit_index; }
+  void limit_inherited_entries(uint64_t max_index);
+  bool has_all_backups() const { return backups_.size() + 1 == kReplicaCount; }
   void send_entries(Backup& backup);
   void record_answered_entries(Backup& backup);
   void release_windows();
@@ -76,8 +81,8 @@ class Replicator {
   Router& router_;
   const ShardId shard_;
   Replica& replica_;
-  const NodeId log_source_;
-  const uint64_t last_inherited_index_;
+  const NodeId log_source_;      // Another node that has held the inherited entries, or kNoNode.
+  const Epoch inherited_epoch_;  // No later epoch before this term has a commit. kNoEpoch after a recovery.
   std::vector<Backup> backups_;
   std::optional<Time> first_proposal_time_;  // In this epoch.
 };

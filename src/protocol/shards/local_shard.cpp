@@ -12,7 +12,7 @@ void LocalShard::apply_record(const ShardRecord& previous) {
     return role->owner->get_replicator().start_epoch();
   }
 
-  auto [replica, log_source] = end_role();
+  std::unique_ptr<Replica> replica = end_role();
   if (has_membership_changed(previous)) {
     retire_replica(std::exchange(replica, nullptr));
     repair_state_.is_backfill_delayed = true;
@@ -23,13 +23,14 @@ void LocalShard::apply_record(const ShardRecord& previous) {
   if (!record.has_member(context_.config.id)) {
     COBLOB_CHECK(!replica, "shard ", id_, ", epoch ", record.epoch);
   } else if (record.get_owner() != context_.config.id) {
-    role_ = Backup{std::move(replica), log_source};
+    role_ = Backup{std::move(replica)};
   } else if (record.epoch == kFirstEpoch) {
-    start_term(std::make_unique<Replica>(context_, LogPosition{0, make_version(kFirstEpoch, 0)}), kNoNode);
+    start_term(std::make_unique<Replica>(context_, LogPosition{0, make_version(kFirstEpoch, 0)}));
   } else if (replica) {
-    // The log of log_source counts as a copy only if no term came between; a later term's log would win a recovery.
+    // The log of the source counts as a copy only if no term came between; a later term's log would win a recovery.
     const bool has_skipped_term = record.epoch != previous.epoch + 1 || replica->get_log_epoch() < previous.term;
-    start_term(std::move(replica), has_skipped_term ? kNoNode : log_source);
+    if (has_skipped_term) replica->set_tail_origin({kNoNode, replica->get_tail_origin().max_commit_index});
+    start_term(std::move(replica));
   } else {
     role_ = Recovering();
   }
@@ -44,22 +45,22 @@ bool LocalShard::is_term_ending(const ShardRecord& previous) const {
                                has_membership_changed(previous));
 }
 
-LocalShard::Backup LocalShard::end_role() {
-  Backup remainder;
+std::unique_ptr<Replica> LocalShard::end_role() {
+  std::unique_ptr<Replica> replica;
   if (Owner* role = std::get_if<Owner>(&role_)) {
     record_grant(context_.config.id, services_.grantor.get_listed_sharers(),
                  role->owner->get_directory().get_barrier().get_awaited_nodes());
-    remainder.replica = std::move(role->replica);
+    replica = std::move(role->replica);
   } else if (Backup* backup = std::get_if<Backup>(&role_)) {
-    remainder = std::move(*backup);
+    replica = std::move(backup->replica);
   }
   role_ = FormerMember();
-  return remainder;
+  return replica;
 }
 
-void LocalShard::start_term(std::unique_ptr<Replica> replica, NodeId log_source) {
+void LocalShard::start_term(std::unique_ptr<Replica> replica) {
   COBLOB_CHECK(get_record().get_owner() == context_.config.id, "shard ", id_, ", owner ", get_record().get_owner());
-  auto owner = std::make_unique<ShardOwner>(services_, id_, *replica, log_source, grants_);
+  auto owner = std::make_unique<ShardOwner>(services_, id_, *replica, grants_);
   role_ = Owner{std::move(replica), std::move(owner)};
 }
 
@@ -67,7 +68,8 @@ void LocalShard::install_log(LogTail tail) {
   COBLOB_CHECK(has_role<Recovering>(), "shard ", id_, ", role ", role_.index());
   std::unique_ptr<Replica> replica = create_replica(tail.commit);
   for (LogEntry& entry : tail.entries) replica->append_entry(std::move(entry));
-  start_term(std::move(replica), kNoNode);
+  replica->set_tail_origin(tail.origin);
+  start_term(std::move(replica));
   // This node may have proposed the next record while it was recovering.
   borrow_owner()->get_replicator().record_proposal(kDistantPast);
 }
@@ -99,6 +101,7 @@ bool LocalShard::accept_append(Append append) {
     return false;
   }
   if (!is_synchronized) synchronize_replica(backup, append);
+  backup.replica->set_tail_origin({get_record().get_owner(), append.max_commit_index});
   uint64_t index = append.first_index;
   for (LogEntry& entry : append.entries) {
     if (index++ == backup.replica->get_last_index() + 1) backup.replica->append_entry(std::move(entry));
@@ -114,7 +117,6 @@ void LocalShard::synchronize_replica(Backup& backup, const Append& append) {
   backup.replica->commit_through(append.commit.index);
   backup.replica->discard_log();
   backup.replica->set_log_epoch(append.epoch);
-  backup.log_source = get_record().get_owner();
 }
 
 void LocalShard::grant_ownership_lease(const OwnershipRequest& request, const NodeSet& listed_sharers) {
@@ -137,6 +139,12 @@ Replica* LocalShard::get_replica() const {
   if (const Owner* role = std::get_if<Owner>(&role_)) return role->replica.get();
   const Backup* backup = std::get_if<Backup>(&role_);
   return backup != nullptr ? backup->replica.get() : nullptr;
+}
+
+CommitBound LocalShard::get_retired_bound() const {
+  const auto newest = std::ranges::max_element(retired_replicas_, {}, &Replica::get_log_epoch);
+  if (newest == retired_replicas_.end()) return {};
+  return {(*newest)->get_log_epoch(), (*newest)->get_tail_origin().max_commit_index};
 }
 
 std::vector<Replica*> LocalShard::get_replicas() const {

@@ -40,7 +40,6 @@ class LocalShard {
   struct FormerMember {};
   struct Backup {
     std::unique_ptr<Replica> replica;  // Null until a log has arrived.
-    NodeId log_source = kNoNode;       // The owner whose log the replica has.
   };
   // The record names this node as owner, but it has no log yet (log_recovery.h).
   struct Recovering {};
@@ -83,6 +82,8 @@ class LocalShard {
   bool is_complete() const { return get_replica() != nullptr && get_replica()->is_complete(); }
   // Those of earlier memberships and incarnations, oldest first. They take no entries.
   const std::vector<std::unique_ptr<Replica>>& get_retired_replicas() const { return retired_replicas_; }
+  // Returns what the retired replica with the newest log knows about the commits up to its epoch.
+  CommitBound get_retired_bound() const;
   // Returns the retired replicas and then the active one.
   std::vector<Replica*> get_replicas() const;
   // replica may be null.
@@ -104,9 +105,9 @@ class LocalShard {
 
   const ShardRecord& get_record() const { return context_.map.get_record(id_); }
   bool has_membership_changed(const ShardRecord& previous) const;
-  // Destroys the role, and returns what a new one can use of it.
-  Backup end_role();
-  void start_term(std::unique_ptr<Replica> replica, NodeId log_source);
+  // Destroys the role, and returns its replica or null.
+  std::unique_ptr<Replica> end_role();
+  void start_term(std::unique_ptr<Replica> replica);
   void synchronize_replica(Backup& backup, const Append& append);
   std::unique_ptr<Replica> create_replica(LogPosition base);
   void record_grant(NodeId owner, const NodeSet& sharers, const std::optional<TermReaders>& earlier_readers);

@@ -38,6 +38,10 @@ void LogRecovery::handle_reply(NodeId sender, LogReply reply) {
     return;
   Recovery& recovery = found->second;
   recovery.respondents |= reply.incarnations;
+  if (reply.tail.log_epoch == recovery.newest_tail.log_epoch) {
+    uint64_t& max_index = recovery.newest_tail.origin.max_commit_index;
+    max_index = reply.tail.origin.max_commit_index = std::min(max_index, reply.tail.origin.max_commit_index);
+  }
   if (is_newer_tail(reply.tail, recovery.newest_tail)) {
     recovery.newest_tail = std::move(reply.tail);
     recovery.newest_source = sender;
@@ -60,6 +64,12 @@ bool LogRecovery::finish_recovery(ShardId id) {
   LogTail& tail = recovery.newest_tail;
   Replica* replica = table_.find_shard(id)->get_replica();
   if (replica == nullptr && !recovery.respondents.empty() && has_all_commits(recovery, record)) {
+    // The reply of the only backup can decide whether the entries were published.
+    if (record.members.size() < kReplicaCount && !tail.entries.empty() &&
+        !recovery.respondents.contains_all(NodeSet(record.get_nodes()))) {
+      return false;
+    }
+    tail.origin = verify_origin(recovery, record);
     table_.install_log(id, std::move(tail));
   } else if (!record.is_loss_accepted || !has_all_replies(recovery, record)) {
     return false;
@@ -71,6 +81,21 @@ bool LogRecovery::finish_recovery(ShardId id) {
   }
   recoveries_.erase(id);
   return true;
+}
+
+TailOrigin LogRecovery::verify_origin(const Recovery& recovery, const ShardRecord& record) {
+  TailOrigin origin = recovery.newest_tail.origin;
+  for (auto membership = record.history.rbegin(); membership != record.history.rend(); ++membership) {
+    NodeSet silent_members = NodeSet(membership->nodes) - recovery.respondents;
+    // They may have committed the entries.
+    if (silent_members.size() == membership->nodes.size()) return {};
+    const bool is_tail_membership = membership->first_epoch <= recovery.newest_tail.log_epoch;
+    if (is_tail_membership) silent_members.erase(origin.source);
+    // They may have a newer log without the entries, which would win the next recovery.
+    if (!silent_members.empty()) origin.source = kNoNode;
+    if (is_tail_membership) break;
+  }
+  return origin;
 }
 
 // The shard serves nothing until its reset, which makes the backups copy this replica again.

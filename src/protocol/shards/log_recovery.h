@@ -47,6 +47,8 @@ class LogRecovery {
   bool finish_recovery(ShardId id);
   bool has_all_replies(const Recovery& recovery, const ShardRecord& record) const;
   bool has_all_commits(const Recovery& recovery, const ShardRecord& record) const;
+  // Returns those facts of the newest tail's origin that no later membership can have invalidated.
+  static TailOrigin verify_origin(const Recovery& recovery, const ShardRecord& record);
   void skip_gap(ShardId id, Replica& replica, const Recovery& recovery);
 
   Context& context_;

@@ -15,17 +15,29 @@ bool is_unconditional_put(const WriteRequest& request) {
   return request.condition == WriteCondition::kNone && request.payload.is_present();
 }
 
+// True if two members may have committed version, and the shard has not had three complete replicas since.
+bool may_lack_third_copy(const ShardRecord& record, Version version) {
+  return record.members.size() < kReplicaCount ||
+         std::ranges::any_of(record.history, [version](const Membership& membership) {
+           return membership.nodes.size() < kReplicaCount && version < make_version(membership.first_epoch, 0);
+         });
+}
+
+bool is_in_page(const ListRequest& request, const ListOutcome& page, const std::string& key) {
+  return (request.is_exact ? key == request.prefix : key.starts_with(request.prefix)) && key > request.start_after &&
+         (!page.has_more || page.keys.empty() || key <= page.keys.back().key);
+}
+
 }  // namespace
 
-ShardOwner::ShardOwner(const OwnerServices& services, ShardId shard, Replica& replica, NodeId log_source,
-                       GrantKnowledge earlier_grants)
+ShardOwner::ShardOwner(const OwnerServices& services, ShardId shard, Replica& replica, GrantKnowledge earlier_grants)
     : context_(services.context),
       router_(services.router),
       grantor_(services.grantor),
       subscribers_(services.subscribers),
       shard_(shard),
       replica_(replica),
-      replicator_(services.context, services.router, shard, replica, log_source),
+      replicator_(services.context, services.router, shard, replica),
       directory_(services, shard, std::move(earlier_grants)) {
   for (const LogEntry& entry : replica.get_log())
     uncommitted_requests_.emplace(entry.request.origin, entry.request.sequence);
@@ -35,9 +47,21 @@ ShardOwner::ShardOwner(const OwnerServices& services, ShardId shard, Replica& re
 // A successor outwaits the cache leases that this node could have granted, so fetches are safe for as long.
 bool ShardOwner::can_serve_reads() const {
   const ClusterSettings& settings = context_.config.cluster;
-  return has_all_data() && replicator_.has_committed_inherited_entries() &&
+  const bool awaits_commit = replicator_.count_inherited_entries() > 0 && replicator_.can_commit_inherited_entries();
+  return has_all_data() && !awaits_commit &&
          context_.now <
              replicator_.get_ownership_time() + subtract_drift(settings.ownership_lease + settings.cache_lease);
+}
+
+bool ShardOwner::has_undecided_write(absl::FunctionRef<bool(const std::string&)> matches_key) const {
+  const auto first = replica_.get_log().begin();
+  return std::any_of(
+      first, first + static_cast<ptrdiff_t>(replicator_.count_inherited_entries()),
+      [&](const LogEntry& entry) { return entry.outcome.status == Status::kOk && matches_key(entry.key); });
+}
+
+bool ShardOwner::is_undecided(const std::string& key) const {
+  return has_undecided_write([&](const std::string& written_key) { return written_key == key; });
 }
 
 bool ShardOwner::can_grant_leases() const {
@@ -66,7 +90,8 @@ bool ShardOwner::admit_sharer(NodeId sharer) {
 void ShardOwner::serve_fetch(NodeId sender, const FetchRequest& request, std::vector<ShardTerm> leases) {
   COBLOB_CHECK(can_serve_reads(), "shard ", shard_);
   if (!request.bypasses_cache) admit_sharer(sender);
-  if (!delete_if_expired(request.key)) return directory_.serve_fetch(sender, request, replica_, std::move(leases));
+  if (!is_undecided(request.key) && !delete_if_expired(request.key))
+    return directory_.serve_fetch(sender, request, replica_, std::move(leases));
   router_.send_message(sender, FetchReply{request.id, request.key, Status::kUnavailable});
 }
 
@@ -84,8 +109,8 @@ void ShardOwner::serve_revalidation(NodeId sender, const RevalidationRequest& re
     // A refill of an earlier term may have arrived, and so started its time to live, after any delay.
     const bool is_current =
         current_version == version && context_.get_expiry(time_to_live) - kExpiryTolerance <= expiry;
-    const bool is_tracked =
-        (is_refilled || is_current) && expiry > context_.now && directory_.add_sharer(sender, key, replica_);
+    const bool is_tracked = (is_refilled || is_current) && expiry > context_.now && !is_undecided(key) &&
+                            directory_.add_sharer(sender, key, replica_);
     reply.is_tracked.push_back(is_tracked ? 1 : 0);
     if (!is_tracked || !is_refilled) continue;
     Payload payload = blob != nullptr ? blob->payload : Payload();
@@ -111,6 +136,8 @@ void ShardOwner::serve_list(NodeId sender, const ListRequest& request) {
 bool ShardOwner::answer_list(NodeId sender, WaitingList& list) {
   const ListRequest& request = list.request;
   ListReply reply{shard_, request.id, replica_.list_keys(request)};
+  if (has_undecided_write([&](const std::string& key) { return is_in_page(request, reply.outcome, key); }))
+    return false;
   bool has_expired_key = false;
   for (const ListedKey& listed : reply.outcome.keys) {
     if (listed.time_to_live == Duration::zero() || replica_.find_blob(listed.key)->expiry > list.arrival_time) continue;
@@ -141,8 +168,12 @@ bool ShardOwner::handle_retry(const WriteRequest& request) {
   const RequestId& id = request.request;
   if (uncommitted_requests_.contains({id.origin, id.sequence}) || replica_.is_abandoned(id)) return true;
   const std::optional<WriteOutcome> outcome = replica_.find_result(id);
-  if (outcome) directory_.send_when_settled(request.key, id.origin, WriteReply{id.sequence, *outcome});
-  return outcome.has_value();
+  if (!outcome) return false;
+  // The origin keeps asking until its timeout.
+  if (outcome->status == Status::kOk && may_lack_third_copy(context_.map.get_record(shard_), outcome->version))
+    return true;
+  directory_.send_when_settled(request.key, id.origin, WriteReply{id.sequence, *outcome});
+  return true;
 }
 
 Status ShardOwner::get_write_status() const {
@@ -218,7 +249,8 @@ void ShardOwner::commit_entries() {
     ++context_.counters.writes_committed;
     uncommitted_requests_.erase({entry.request.origin, entry.request.sequence});
     if (entry.outcome.status == Status::kOk) publish_write(entry);
-    if (entry.request.origin == kNoNode) continue;
+    // Two members leave the reply to handle_retry.
+    if (entry.request.origin == kNoNode || context_.map.get_record(shard_).members.size() < kReplicaCount) continue;
     directory_.send_when_settled(entry.key, entry.request.origin, WriteReply{entry.request.sequence, entry.outcome});
   }
 }

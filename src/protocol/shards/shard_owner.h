@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include "protocol/coherence/directory.h"
 #include "protocol/coherence/read_lease_grantor.h"
@@ -11,8 +12,7 @@ namespace coblob::protocol {
 // The owner of one shard for one term: orders writes, commits them, and passes them to the directory.
 class ShardOwner {
  public:
-  ShardOwner(const OwnerServices& services, ShardId shard, Replica& replica, NodeId log_source,
-             GrantKnowledge earlier_grants);
+  ShardOwner(const OwnerServices& services, ShardId shard, Replica& replica, GrantKnowledge earlier_grants);
 
   Replicator& get_replicator() { return replicator_; }
   Directory& get_directory() { return directory_; }
@@ -54,10 +54,14 @@ class ShardOwner {
     uint64_t awaited_index = 0;
   };
 
-  // Returns false if list must wait for the commit of its awaited_index.
+  // Returns false if list must wait for the commit of its awaited_index, or of an undecided write.
   bool answer_list(NodeId sender, WaitingList& list);
   void answer_waiting_lists();
   bool has_all_data() const { return replica_.is_complete() && !context_.map.get_record(shard_).is_lost; }
+  // True if an earlier owner may have published a write to a matching key that this one cannot commit. Neither the
+  // state before that write nor the one after it is safe to serve.
+  bool has_undecided_write(absl::FunctionRef<bool(const std::string&)> matches_key) const;
+  bool is_undecided(const std::string& key) const;
   // Returns true if sharer may cache the states of this term.
   bool admit_sharer(NodeId sharer);
   void publish_write(const LogEntry& entry);

@@ -116,8 +116,12 @@ LocalShard* ShardTable::find_backup(ShardId id, NodeId owner) {
 void ShardTable::send_append_reply(ShardId id) {
   const Replica& replica = *shards_.at(id).get_replica();
   const NodeId owner = context_.map.get_record(id).get_owner();
-  const AppendReply reply{id, replica.get_log_epoch(), replica.get_last_index(), replica.is_complete(),
-                          context_.get_free_replica_bytes()};
+  const AppendReply reply{id,
+                          replica.get_log_epoch(),
+                          replica.get_last_index(),
+                          replica.is_complete(),
+                          context_.get_free_replica_bytes(),
+                          shards_.at(id).get_retired_bound()};
   // Reads from the backups wait for the commit, so the reply passes the data that is queued for a late owner.
   if (context_.health.is_late_peer(owner)) return services_.router.send_urgent_message(owner, reply);
   services_.router.send_message(owner, reply);

@@ -1,0 +1,132 @@
+// A shard without a spare whose new owner inherits uncommitted entries.
+#include "loss_scenario.h"
+
+namespace coblob::simulator {
+namespace {
+
+using namespace protocol;
+
+class TwoMemberScenario : public LossScenario {
+ protected:
+  static constexpr KeyIndex kWrittenKey = 0;
+  static constexpr KeyIndex kStableKey = 1;
+
+  // Leaves only the three members running.
+  void SetUp() override {
+    config_.initial_host_count = config_.node.expected_node_count = 5;
+    config_.keys = {"written", "stable"};
+    start_cluster();
+    old_version_ = write_key(writer_, {.key = kWrittenKey});
+    stable_version_ = write_key(writer_, {.key = kStableKey});
+    drain_nodes({writer_, reader_});
+  }
+
+  // The entry reaches only owner_ and first_backup_.
+  Future<WriteOutcome> start_uncommitted_write() {
+    partition_nodes({second_backup_}, kPartitionDuration);
+    return start_write(first_backup_, {.key = kWrittenKey, .timeout = 2 * kPartitionDuration});
+  }
+
+  // Saves the replicas of node without a drain, so that it handles no further message.
+  void stop_node(NodeId node) {
+    Daemon& daemon = get_daemon(node);
+    daemon.get_loop().post_handler([&daemon](Time now) { daemon.get_node().stop(now); });
+  }
+
+  NodeId restart_from_saved_file(NodeId node) {
+    wait_until([&] { return !get_daemon(node).is_running(); });
+    return start_successor(node);
+  }
+
+  void expect_versions(NodeId node, Version written_version) {
+    run_for(15s);
+    EXPECT_EQ(get_record().members.size(), 2);
+    expect_readable_version(node, stable_version_, kStableKey);
+    expect_readable_version(node, written_version, kWrittenKey);
+  }
+
+  static constexpr Duration kPartitionDuration = 100s;
+  Version old_version_ = 0;
+  Version stable_version_ = 0;
+};
+
+TEST_F(TwoMemberScenario, WriteIsAcknowledgedOnlyWhenThreeNodesHoldIt) {
+  set_etcd_reachable(false);
+  const auto write = start_uncommitted_write();
+  restart_node(owner_);
+  set_etcd_reachable(true);
+  run_for(30s);
+  const Version published_version = read_version(first_backup_);
+  EXPECT_GT(published_version, old_version_);
+  EXPECT_FALSE(write.is_ready());
+  run_for(kPartitionDuration);
+  EXPECT_EQ(finish_write(write), published_version);
+}
+
+TEST_F(TwoMemberScenario, CrashOfTheOwnerPublishesNoEntryOfTwoNodes) {
+  const auto write = start_uncommitted_write();
+  run_for(5s);
+  restart_node(owner_);
+  expect_versions(first_backup_, old_version_);
+  EXPECT_FALSE(write.is_ready());
+}
+
+TEST_F(TwoMemberScenario, AllKeysStayReadableThroughRestartsOfBothMembers) {
+  start_uncommitted_write();
+  run_for(5s);
+  drain_nodes({owner_});
+  const NodeId successor = start_successor(owner_);
+  expect_versions(successor, old_version_);
+  drain_nodes({first_backup_});
+  expect_versions(start_successor(first_backup_), old_version_);
+}
+
+TEST_F(TwoMemberScenario, SavedReplicaOfTheOwnerShowsThatAnEntryIsUnpublished) {
+  start_uncommitted_write();
+  stop_node(owner_);
+  expect_versions(restart_from_saved_file(owner_), old_version_);
+}
+
+TEST_F(TwoMemberScenario, OwnerAndBackupRecoverWithAnUnpublishedEntry) {
+  start_uncommitted_write();
+  for (const NodeId node : {owner_, first_backup_}) stop_node(node);
+  restart_from_saved_file(first_backup_);
+  expect_versions(restart_from_saved_file(owner_), old_version_);
+}
+
+TEST_F(TwoMemberScenario, BothBackupsRecoverWithAnAcknowledgedEntry) {
+  hold_messages<Heartbeat>(owner_, kAnyNode);
+  const Version version = write_key(owner_, {.key = kWrittenKey});
+  for (const NodeId node : get_record().get_nodes()) stop_node(node);
+  restart_from_saved_file(first_backup_);
+  expect_versions(restart_from_saved_file(second_backup_), version);
+}
+
+// first_backup_ takes over and stops before it has committed the entry, so no saved file names a third holder.
+TEST_F(TwoMemberScenario, UndecidedEntryBlocksOnlyItsKey) {
+  hold_messages<Heartbeat>(owner_, kAnyNode);
+  const Version version = write_key(owner_, {.key = kWrittenKey});
+  hold_messages<Append>(first_backup_, kAnyNode);
+  stop_node(owner_);
+  change_members({first_backup_, second_backup_});
+  for (const NodeId node : get_record().get_nodes()) stop_node(node);
+  restart_from_saved_file(first_backup_);
+  const NodeId node = restart_from_saved_file(second_backup_);
+  run_for(15s);
+  expect_readable_version(node, stable_version_, kStableKey);
+  EXPECT_EQ(start_read(node, {.key = kWrittenKey}).wait_for_outcome().status, Status::kUnavailable);
+  const auto list_prefix = [&](const std::string& prefix) {
+    Future<ListOutcome> listing(cluster_->context);
+    get_daemon(node).submit_list({.prefix = prefix, .limit = 10, .timeout = 1s}, listing.get_callback());
+    return listing.wait_for_outcome().status;
+  };
+  EXPECT_EQ(list_prefix("stable"), Status::kOk);
+  EXPECT_EQ(list_prefix(""), Status::kUnavailable);
+
+  start_successor(owner_);
+  run_for(5s);
+  expect_readable_version(node, version, kWrittenKey);
+}
+
+}  // namespace
+}  // namespace coblob::simulator
