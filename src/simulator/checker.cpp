@@ -75,7 +75,11 @@ void Checker::check_read(NodeId node, const ClientRead& request, const Operation
   if (!is_present) {
     record_state(key, outcome.version, false, nullptr);
   } else if (WriteRecord* write = outcome.value ? find_write(key, *outcome.value) : nullptr) {
-    record_write_version(*write, outcome.version);
+    if (is_salvaged_version(outcome.version)) {
+      record_salvaged_version(*write, outcome.version);
+    } else {
+      record_write_version(*write, outcome.version);
+    }
   } else {
     report_read("corrupt_value", "with bytes that no write to it had");
   }
@@ -122,8 +126,8 @@ void Checker::check_listed_key(const ListedKey& listed, const OperationStart& st
   const KeyIndex key = context_.get_key_index(listed.key);
   check_freshness("a list", key, start.settled, listed.version);
   record_state(key, listed.version, true, nullptr);
-  const auto id = write_ids_.find({context_.get_shard(key), listed.version});
-  if (id != write_ids_.end() && writes_[id->second].request.value_size != listed.size) {
+  const WriteRecord* write = find_write(context_.get_shard(key), listed.version);
+  if (write != nullptr && write->request.value_size != listed.size) {
     context_.report_violation("malformed_list", "size {} of key={:?} is not that of version {}", listed.size,
                               listed.key, format_version(listed.version));
   }
@@ -175,6 +179,11 @@ WriteRecord* Checker::find_write(KeyIndex key, const ValueBuffer& value) {
   return &writes_[id];
 }
 
+const WriteRecord* Checker::find_write(ShardId shard, Version version) const {
+  const auto id = write_ids_.find({shard, version});
+  return id != write_ids_.end() ? &writes_[id->second] : nullptr;
+}
+
 void Checker::check_write(WriteRecord& write, const WriteOutcome& outcome) {
   write.status = outcome.status;
   if (outcome.status == Status::kOutcomeUnknown) ++context_.coverage.unknown_writes;
@@ -185,7 +194,7 @@ void Checker::check_write(WriteRecord& write, const WriteOutcome& outcome) {
 }
 
 void Checker::check_failed_write(const WriteRecord& write) {
-  if (write.version == 0 || write.status == Status::kOk || write.status == Status::kOutcomeUnknown) return;
+  if (!write.has_version() || write.status == Status::kOk || write.status == Status::kOutcomeUnknown) return;
   context_.report_violation("failed_write_applied", "write w{} of key={:?} ended as {} but was read as version {}",
                             write.id, get_key_name(write.request.key), get_status_name(write.status),
                             format_version(write.version));
@@ -248,6 +257,17 @@ void Checker::record_write_version(WriteRecord& write, Version version) {
   record_state(key, version, write.request.value_size.has_value(), &write);
 }
 
+void Checker::record_salvaged_version(WriteRecord& write, Version version) {
+  if (write.salvaged_version == version) return;
+  const KeyIndex key = write.request.key;
+  const VersionFloor floor = keys_[key].has_lost_writes ? keys_[key].retained : keys_[key].settled;
+  if (write.has_version()) check_freshness("a salvage", key, floor, std::max(write.version, write.salvaged_version));
+  write.salvaged_version = version;
+  write.request.condition = WriteCondition::kNone;  // It applied to the first version.
+  check_failed_write(write);
+  record_state(key, version, true, &write);
+}
+
 void Checker::check_freshness(std::string_view source, KeyIndex key, VersionFloor floor, Version version) {
   if (floor.admits_state(version, true)) return;
   context_.report_violation("stale_read", "{} reports version {} of key={:?} after {} settled", source,
@@ -268,7 +288,7 @@ void Checker::raise_settled_floor(KeyIndex key, Version version, bool is_present
 
 void Checker::allow_loss(KeyIndex key, VersionFloor retained) {
   keys_[key].history.truncate_history(retained);
-  keys_[key].settled = retained;
+  keys_[key].settled = keys_[key].retained = retained;
   keys_[key].has_lost_writes = true;
   for (NodeView& node : nodes_) node.seen[key] = {};
 }

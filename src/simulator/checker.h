@@ -50,6 +50,8 @@ class Checker {
   static Value make_value(const WriteRecord& write);
   // Returns the write to key that has exactly these bytes, or null.
   WriteRecord* find_write(KeyIndex key, const ValueBuffer& value);
+  // Returns the write that was acknowledged or read with version, or null.
+  const WriteRecord* find_write(ShardId shard, Version version) const;
 
   // Records that an operator accepted the loss of the shard of key: each write above retained may be undone. A failed
   // write must still never appear, and new versions must still exceed all earlier ones.
@@ -61,6 +63,7 @@ class Checker {
   struct KeyState {
     KeyHistory history;
     VersionFloor settled;
+    VersionFloor retained;  // What the last accepted loss had to keep.
     Version highest_version = 0;
     bool has_lost_writes = false;
     WriteRecord* empty_write = nullptr;  // The only write of an empty value.
@@ -72,6 +75,7 @@ class Checker {
 
   void record_state(KeyIndex key, Version version, bool is_present, const WriteRecord* write);
   void record_write_version(WriteRecord& write, Version version);
+  void record_salvaged_version(WriteRecord& write, Version version);
   void check_failed_write(const WriteRecord& write);
   void check_acknowledgement(WriteRecord& write, Version version);
   void check_rejection(const WriteRecord& write, const WriteOutcome& outcome);

@@ -13,7 +13,7 @@ TrueTime get_earliest_removal(const WriteRecord& write) {
   return write.start_time + time_to_live - time_to_live / protocol::kClockDriftDivisor;
 }
 
-bool is_undecided(const WriteRecord& write) { return write.status == Status::kOutcomeUnknown && write.version == 0; }
+bool is_undecided(const WriteRecord& write) { return write.status == Status::kOutcomeUnknown && !write.has_version(); }
 
 }  // namespace
 
@@ -36,8 +36,9 @@ void KeyHistory::truncate_history(VersionFloor retained) {
   states_.erase(states_.lower_bound(first_lost_version), states_.end());
   unversioned_absences_.clear();
   for (WriteRecord* write : writes_) {
-    if (write->version != 0 && write->version < first_lost_version) continue;
-    write->version = 0;
+    if (write->salvaged_version >= first_lost_version) write->salvaged_version = 0;
+    if (write->version >= first_lost_version) write->version = 0;
+    if (write->has_version()) continue;
     if (write->status == Status::kOk) write->status = Status::kOutcomeUnknown;
     // The state that met the condition may be lost.
     write->request.condition = WriteCondition::kNone;
@@ -63,6 +64,7 @@ KeyHistory::Changes KeyHistory::find_unexplained_changes() const {
   Changes changes;
   State previous;
   for (const auto& [version, state] : states_) {
+    if (is_salvaged_version(version) && state.is_present && state.write == nullptr && previous.is_present) continue;
     const Change change{state.first_observed, version};
     const bool has_write = state.write != nullptr;
     const bool follows_absence =
@@ -104,7 +106,8 @@ void KeyHistory::check_conditions() const {
 
 void KeyHistory::check_unversioned_absence(Version floor, TrueTime time) const {
   const bool is_explained = std::ranges::any_of(writes_, [&](const WriteRecord* write) {
-    return (is_undecided(*write) || write->version >= floor) && get_earliest_removal(*write) <= time;
+    return (is_undecided(*write) || std::max(write->version, write->salvaged_version) >= floor) &&
+           get_earliest_removal(*write) <= time;
   });
   if (!is_explained) {
     context_.report_violation("unexplained_absence",

@@ -44,8 +44,14 @@ struct WriteRecord {
   TrueTime start_time{};
   OperationStart start;
   Status status = Status::kOutcomeUnknown;
-  Version version = 0;  // Nonzero once the write was acknowledged or its value was read.
+  Version version = 0;           // Nonzero once the write was acknowledged or its value was read.
+  Version salvaged_version = 0;  // Nonzero once its value was read with the version of a salvage.
+
+  bool has_version() const { return version != 0 || salvaged_version != 0; }
 };
+
+// A salvage gives all its blobs the version with sequence number 0, which no write has.
+constexpr bool is_salvaged_version(Version version) { return version != 0 && (version & kMaxVersionSequence) == 0; }
 
 // All that clients learned about one key. Versions give the order, so no search for a linearization is needed: each
 // change between two observed states must be explained by a write with an unknown outcome, an expiry or accepted loss.

@@ -161,7 +161,8 @@ def test_accepted_loss_salvages_a_removed_replica_and_names_it(start_cluster):
     cluster, key = scenario.cluster, scenario.keys[0]
     owner_index, _, removed_index = scenario.member_indices
     removed_id = cluster.get_status(removed_index)["id"]
-    salvaged_blobs = {name: (scenario.client.put(name, b"salvaged"), b"salvaged") for name in scenario.keys}
+    for name in scenario.keys:
+        scenario.client.put(name, b"salvaged")
     cluster.pause_nodes(removed_index)
     wait_until(lambda: removed_id not in cluster.get_status(owner_index)["shards"][0]["members"], "a replacement")
     killed_indices = Placement(cluster.get_status(owner_index)).shard_members[0]
@@ -177,8 +178,9 @@ def test_accepted_loss_salvages_a_removed_replica_and_names_it(start_cluster):
 
     assert f'Shard 0: salvaged from "node{removed_index}".' in accept_loss(cluster, survivor_index)
     wait_until(lambda: client.get(key) == b"salvaged", "the end of the lease on the lost value")
-    check_blobs(client, salvaged_blobs)
-    assert client.put(key, b"new") > lost_version
+    salvaged_version = client.wait_for_change(key, lost_version).version
+    check_blobs(client, dict.fromkeys(scenario.keys, (salvaged_version, b"salvaged")))
+    assert client.put(key, b"new") > salvaged_version > lost_version
 
 
 def test_falsely_declared_nodes_keep_their_replicas_after_an_accepted_loss(start_cluster):

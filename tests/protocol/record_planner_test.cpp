@@ -42,6 +42,10 @@ struct Situation : TestNode {
     record.is_loss_accepted = is_accepted;
     context.map.apply_shard({kShard, 0, record});
   }
+  void record_salvage() {
+    record_loss(true);
+    context.map.apply_shard({kShard, 0, get_record().make_salvage_reset({})});
+  }
   void store_intent(Duration age) {
     context.map.apply_shard({kShard, 0, get_record().make_intent()});
     shard.change_age = age;
@@ -181,6 +185,10 @@ TEST(RecordPlannerTest, OwnerRecordsTheStateOfReplication) {
       {"salvage in progress", 1, [](Situation& s) { s.record_loss(true); s.shard.has_exhausted_sources = false; },
        ""},
       {"salvage finished", 1, [](Situation& s) { s.record_loss(true); s.set_complete({1}); },
+       "propose 1 4 5 lost"},
+      {"a backup copies the salvage", 1, [](Situation& s) { s.record_salvage(); s.set_complete({1, 4}); },
+       ""},
+      {"both have copied it", 1, [](Situation& s) { s.record_salvage(); s.set_complete({1, 4, 5}); },
        "propose 1 4 5"},
       {"recent intent", 1, [](Situation& s) { s.store_intent(0s); },
        "wait"},

@@ -187,5 +187,17 @@ TEST_F(CheckerTest, RejectsListWithWrongSize) {
   EXPECT_EQ(get_violation_kind(), "malformed_list");
 }
 
+TEST_F(CheckerTest, SalvageMustKeepTheRetainedWrite) {
+  const WriteRecord& older_write = acknowledge_write(1);
+  const WriteRecord& retained_write = acknowledge_write(2);
+  const VersionFloor retained = checker_.get_operation_start(kFirstNode, 0).settled;
+  acknowledge_write(3);
+  checker_.allow_loss(0, retained);
+  read_version(make_version(Epoch{2}, 0), &retained_write);
+  EXPECT_EQ(get_violation_kind(), "none");
+  read_version(make_version(Epoch{3}, 0), &older_write);
+  EXPECT_EQ(get_violation_kind(), "stale_read");
+}
+
 }  // namespace
 }  // namespace coblob::simulator

@@ -13,6 +13,14 @@ class LossScenario : public Scenario {
     EXPECT_EQ(outcome.version, version);
   }
 
+  // Expects the value of the write with write_version, under the version of the last salvage.
+  void expect_salvaged_write(Version write_version, KeyIndex key = 0) {
+    const ReadOutcome outcome = start_read(reader_, {.key = key}).wait_for_outcome();
+    ASSERT_STREQ(get_status_name(outcome.status), "ok");
+    EXPECT_EQ(outcome.version, make_version(get_record().reset_epoch, 0));
+    EXPECT_EQ(cluster_->checker.find_write(key, *outcome.value), cluster_->checker.find_write(kShard, write_version));
+  }
+
   std::string read_status(KeyIndex key = 0) {
     return get_status_name(start_read(reader_, {.key = key}).wait_for_outcome().status);
   }

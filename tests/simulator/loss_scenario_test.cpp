@@ -102,7 +102,7 @@ TEST_F(LossScenario, SalvageContinuesFromTheNewestRemovedReplica) {
   lose_nodes_and_salvage(get_record().get_nodes());
 
   EXPECT_THAT(get_record().salvage_sources, testing::ElementsAre(first_backup_));
-  expect_readable_version(reader_, salvaged_version);
+  expect_salvaged_write(salvaged_version);
   EXPECT_EQ(read_status(1), "not_found");
   EXPECT_GT(write_key(writer_), lost_version);
 }
@@ -124,9 +124,9 @@ TEST_F(LossScenario, SalvageKeepsTheWritesOnBothSidesOfAGap) {
 
   // The backups have the salvaged blobs too.
   crash_node(get_record().get_owner());
-  expect_readable_version(reader_, old_version);
+  expect_salvaged_write(old_version);
   EXPECT_EQ(read_status(1), "not_found");
-  expect_readable_version(reader_, new_version, 2);
+  expect_salvaged_write(new_version, 2);
   EXPECT_EQ(read_status(3), "not_found");
 }
 
@@ -142,7 +142,7 @@ TEST_F(LossScenario, SalvageWaitsForASavedFile) {
   const NodeId successor = start_successor(second_backup_);
   lose_nodes_and_salvage({});
   EXPECT_THAT(get_record().salvage_sources, testing::ElementsAre(successor));
-  expect_readable_version(reader_, version);
+  expect_salvaged_write(version);
 }
 
 TEST_F(LossScenario, SalvageOmitsAWriteWhoseRetryFailed) {
@@ -162,7 +162,7 @@ TEST_F(LossScenario, SalvageOmitsAWriteWhoseRetryFailed) {
   cluster_->checker.allow_loss(0);
   lose_nodes_and_salvage(get_record().get_nodes());
   EXPECT_THAT(get_record().salvage_sources, testing::ElementsAre(owner_));
-  expect_readable_version(reader_, version);
+  expect_salvaged_write(version);
 }
 
 // A spare consents to replace the first backup and crashes, while the shard counts as fully replicated. The other two

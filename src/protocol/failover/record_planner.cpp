@@ -102,13 +102,19 @@ class Planner {
     if (!plan_.is_delayed) update_replication_state();
   }
 
-  void update_replication_state() {
-    if (record_.is_loss_accepted) {
-      if (!shard_.is_complete) return;
-      plan_.record = record_.make_reset(record_.get_nodes());
-      plan_.record->salvage_sources = shard_.salvage_sources;
-      return;
+  void advance_salvage() {
+    if (!shard_.is_complete) return;
+    const bool is_reset = record_.reset_epoch == record_.term && record_.get_oldest_needed_epoch() < record_.term;
+    if (!is_reset) {
+      plan_.record = record_.make_salvage_reset(shard_.salvage_sources);
+    } else if (shard_.complete_replica_count == record_.members.size() || shard_.member_without_memory != kNoNode) {
+      plan_.record = record_.make_successor(record_.get_nodes());
+      plan_.record->is_lost = plan_.record->is_loss_accepted = false;
     }
+  }
+
+  void update_replication_state() {
+    if (record_.is_loss_accepted) return advance_salvage();
     const bool is_lost = shard_.has_exhausted_sources;
     const bool is_replicated = !record_.history.empty() && shard_.complete_replica_count == kReplicaCount;
     const bool needs_sequence_reset =

@@ -346,6 +346,7 @@ struct AppendReply {
   uint64_t last_index = 0;
   bool is_complete = false;
   uint64_t free_bytes = 0;
+  uint64_t commit_index = 0;
   CommitBound retired_bound;  // From the sender's newest retired replica.
 };
 

@@ -83,4 +83,15 @@ ShardRecord ShardRecord::make_reset(const std::vector<NodeId>& nodes) const {
   return successor;
 }
 
+ShardRecord ShardRecord::make_salvage_reset(std::vector<NodeId> sources) const {
+  ShardRecord successor = make_reset(get_nodes());
+  successor.term = successor.epoch;
+  successor.is_lost = successor.is_loss_accepted = true;
+  successor.salvage_sources = std::move(sources);
+  successor.successions = successions;
+  successor.history = history;
+  successor.history.push_back({membership_epoch, get_nodes()});
+  return successor;
+}
+
 }  // namespace coblob::protocol

@@ -74,7 +74,7 @@ struct ShardRecord {
   bool is_lost = false;  // Every holder is gone, or has told the owner that it lacks the missing data.
   // For the members of read-only memberships. A recovery needs them after a restart has replaced the NodeRecord.
   std::vector<Succession> successions;
-  bool is_loss_accepted = false;  // The owner salvages what the holders have, and then resets the shard.
+  bool is_loss_accepted = false;  // The owner salvages what the holders have, and its backups copy that.
   // The nodes whose replicas were salvaged for the reset in reset_epoch, newest replica first.
   std::vector<NodeId> salvage_sources;
 
@@ -101,6 +101,9 @@ struct ShardRecord {
   ShardRecord make_intent() const;
   // Like make_successor, but all replicas except the owner's become obsolete.
   ShardRecord make_reset(const std::vector<NodeId>& nodes) const;
+  // Returns the successor in which the backups replace their replicas by the one that the owner has salvaged from
+  // sources. The shard stays lost and all holders keep their data, so that another owner can repeat the salvage.
+  ShardRecord make_salvage_reset(std::vector<NodeId> sources) const;
 };
 
 struct ShardUpdate {

@@ -257,6 +257,8 @@ void Replica::set_base(LogPosition base) {
 }
 
 void Replica::accept_loss(Epoch reset_epoch) {
+  commit_through(get_last_index());
+  for (auto& [key, blob] : blobs_) blob.version = std::max(blob.version, make_version(reset_epoch, 0));
   set_base({});
   log_epoch_ = std::max(log_epoch_, reset_epoch);
 }

@@ -91,7 +91,8 @@ class Replica {
   // known_replica supplies the values up to known_version, which the page omits.
   void merge_page(const BackfillPage& page, const Replica* known_replica, Version known_version);
   void set_base(LogPosition base);
-  // Declares the replica complete, so that the blobs which it lacks are absent.
+  // Declares the replica complete, so that the blobs which it lacks are absent. A lost write may have replaced any of
+  // its blobs, so all get the first version of reset_epoch.
   void accept_loss(Epoch reset_epoch);
 
   // earlier_replicas are those of the shard that precede this one in the file. None may change while the result is

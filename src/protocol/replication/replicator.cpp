@@ -79,7 +79,8 @@ void Replicator::record_answered_entries(Backup& backup) {
 
 void Replicator::send_new_entries() {
   for (Backup& backup : backups_) {
-    if (backup.sent_index != replica_.get_last_index()) send_entries(backup);
+    if (backup.sent_index != replica_.get_last_index() || backup.sent_commit_index < announced_index_)
+      send_entries(backup);
   }
 }
 
@@ -93,6 +94,7 @@ void Replicator::send_entries(Backup& backup) {
   if (!has_all_backups()) append.max_commit_index = get_last_inherited_index();
   append.entries = replica_.copy_entries_after(sent_index);
   backup.sent_index = replica_.get_last_index();
+  backup.sent_commit_index = commit.index;
   backup.resend_time = std::min(backup.resend_time, context_.now + context_.get_retry_timeout(backup.resend_count));
   router_.send_message(backup.node, std::move(append));
 }
@@ -110,7 +112,9 @@ void Replicator::handle_reply(NodeId sender, const AppendReply& reply) {
     backup->acknowledged_index = reply.last_index;
     record_answered_entries(*backup);
   }
-  const bool is_current = backup->acknowledged_index == backup->sent_index;
+  backup->confirmed_commit_index = std::max(backup->confirmed_commit_index, reply.commit_index);
+  const bool is_current =
+      backup->acknowledged_index == backup->sent_index && backup->confirmed_commit_index >= announced_index_;
   if (!has_progressed && !is_current) return;
   backup->resend_count = 0;
   // An incomplete backup is polled, in case the reply that reports the end of its backfill is lost.
@@ -123,9 +127,7 @@ void Replicator::run_timers() {
     // A joiner may have to pull large values before it answers.
     if (!backup.unanswered_entries.empty() && backup.is_complete) {
       const Time send_time = backup.unanswered_entries.front().send_time;
-      context_.health.record_write_wait(backup.node, context_.now - send_time);
-      // A backup that answers probes while it pulls a large value is slow at most.
-      context_.health.record_unanswered_append(backup.node, context_.now - std::max(send_time, backup.refusal_time));
+      record_unanswered_append(backup, context_.now - send_time);
       context_.congestion.record_unanswered_message(*backup.path, send_time, context_.now);
     }
     if (context_.now < backup.resend_time) continue;
@@ -149,6 +151,23 @@ uint64_t Replicator::get_committable_index() const {
   for (const Backup& backup : backups_) index = std::min(index, backup.acknowledged_index.value_or(0));
   if (has_all_backups()) return index;
   return can_commit_inherited_entries() ? std::min(index, get_last_inherited_index()) : 0;
+}
+
+uint64_t Replicator::get_confirmed_index() const {
+  return std::ranges::min_element(backups_, {}, &Backup::confirmed_commit_index)->confirmed_commit_index;
+}
+
+void Replicator::record_confirmation_wait(uint64_t index, Duration wait) const {
+  for (const Backup& backup : backups_) {
+    if (backup.is_complete && backup.confirmed_commit_index < index) record_unanswered_append(backup, wait);
+  }
+}
+
+void Replicator::record_unanswered_append(const Backup& backup, Duration wait) const {
+  context_.health.record_write_wait(backup.node, wait);
+  // A backup that answers probes while it pulls a large value is slow at most.
+  context_.health.record_unanswered_append(backup.node,
+                                           context_.now - std::max(context_.now - wait, backup.refusal_time));
 }
 
 bool Replicator::can_commit_inherited_entries() const {

@@ -29,6 +29,12 @@ class Replicator {
 
   // Returns the highest index that all members hold and that three nodes have held.
   uint64_t get_committable_index() const;
+  // Sends the commit index to the backups, also without new entries, until each has confirmed it.
+  void announce_commit() { announced_index_ = replica_.get_commit().index; }
+  // Returns the highest index that all backups know to be committed.
+  uint64_t get_confirmed_index() const;
+  // Reports that a write has waited this long for the confirmation of index.
+  void record_confirmation_wait(uint64_t index, Duration wait) const;
   // The entries that the owner started with may have been acknowledged in an earlier term.
   uint64_t count_inherited_entries() const { return get_last_inherited_index() - replica_.get_commit().index; }
   // False if the shard has two members, and no third node is known to have held those entries.
@@ -60,6 +66,8 @@ class Replicator {
     uint64_t free_bytes = 0;
     std::optional<uint64_t> sent_index;          // Unset until the synchronizing Append is sent.
     std::optional<uint64_t> acknowledged_index;  // Unset until it is answered.
+    uint64_t sent_commit_index = 0;
+    uint64_t confirmed_commit_index = 0;
     bool is_complete = false;
     Time resend_time = kDistantFuture;
     uint32_t resend_count = 0;
@@ -75,6 +83,7 @@ class Replicator {
   bool has_all_backups() const { return backups_.size() + 1 == kReplicaCount; }
   void send_entries(Backup& backup);
   void record_answered_entries(Backup& backup);
+  void record_unanswered_append(const Backup& backup, Duration wait) const;
   void release_windows();
 
   Context& context_;
@@ -84,6 +93,7 @@ class Replicator {
   const NodeId log_source_;      // Another node that has held the inherited entries, or kNoNode.
   const Epoch inherited_epoch_;  // No later epoch before this term has a commit. kNoEpoch after a recovery.
   std::vector<Backup> backups_;
+  uint64_t announced_index_ = 0;
   std::optional<Time> first_proposal_time_;  // In this epoch.
 };
 

@@ -16,6 +16,12 @@ const Replica* find_complete_retired_replica(const LocalShard& shard) {
 
 Version get_commit_version(const Replica* replica) { return replica != nullptr ? replica->get_commit().version : 0; }
 
+// Only a salvage copies replicas from before a reset.
+Epoch get_min_source_epoch(const ShardRecord& record, NodeId requester) {
+  const bool is_salvaging = record.is_loss_accepted && record.get_owner() == requester;
+  return std::max(record.get_oldest_needed_epoch(), is_salvaging ? kNoEpoch : record.reset_epoch);
+}
+
 uint64_t get_page_cost(const BackfillPage& page) {
   uint64_t cost = 0;
   for (const BlobState& blob : page.blobs) cost += blob.key.size() + (blob.payload.is_large() ? 0 : blob.payload.size);
@@ -63,7 +69,7 @@ void Backfill::send_page(NodeId sender, const BackfillRequest& request) {
     }
   }
   // Log indexes from before and after a reset are unrelated.
-  if (source == nullptr || request.min_log_epoch < record.reset_epoch) {
+  if (source == nullptr || request.epoch < record.reset_epoch) {
     return router_.send_message(sender, BackfillPage{request.shard, request.id});
   }
   // A deposed owner may not have committed these entries, and still serves the states before them.
@@ -228,7 +234,7 @@ void Backfill::request_page(ShardId id, Transfer& transfer) {
     transfer.is_awaiting_page = true;
     transfer.request.id = context_.allocate_id();
     transfer.request.max_bytes = context_.config.max_backfill_page_bytes;
-    transfer.request.min_log_epoch = context_.map.get_record(id).get_oldest_needed_epoch();
+    transfer.request.min_log_epoch = get_min_source_epoch(context_.map.get_record(id), context_.config.id);
     transfer.request.known_version = get_commit_version(find_complete_retired_replica(shard));
   }
   transfer.retry_time = context_.now + context_.get_retry_timeout(transfer.retry_count + 1);

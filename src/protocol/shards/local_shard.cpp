@@ -5,10 +5,7 @@ namespace coblob::protocol {
 void LocalShard::apply_record(const ShardRecord& previous) {
   const ShardRecord& record = get_record();
   COBLOB_CHECK(handle_count_ == 0, "shard ", id_, ", epoch ", record.epoch);
-  const bool is_loss_accepted = record.reset_epoch != previous.reset_epoch;
   if (Owner* role = std::get_if<Owner>(&role_); role != nullptr && !is_term_ending(previous)) {
-    // After an accepted loss, the blobs that the continuing owner has are the whole shard.
-    if (is_loss_accepted) role->replica->accept_loss(record.reset_epoch);
     return role->owner->get_replicator().start_epoch();
   }
 
@@ -18,7 +15,8 @@ void LocalShard::apply_record(const ShardRecord& previous) {
     repair_state_.is_backfill_delayed = true;
     grants_.readers.reset();
   }
-  if (replica && is_loss_accepted) replica->accept_loss(record.reset_epoch);
+  // After an accepted loss, the blobs that the continuing owner has are the whole shard.
+  if (replica && record.reset_epoch != previous.reset_epoch) replica->accept_loss(record.reset_epoch);
 
   if (!record.has_member(context_.config.id)) {
     COBLOB_CHECK(!replica, "shard ", id_, ", epoch ", record.epoch);

@@ -98,14 +98,15 @@ TailOrigin LogRecovery::verify_origin(const Recovery& recovery, const ShardRecor
   return origin;
 }
 
-// The shard serves nothing until its reset, which makes the backups copy this replica again.
+// The shard serves nothing until the backups have copied this replica, after its reset.
 void LogRecovery::skip_gap(ShardId id, Replica& replica, const Recovery& recovery) {
   std::vector<NodeId> sources = get_salvage_sources(id);
   if (recovery.newest_source != kNoNode && std::ranges::count(sources, recovery.newest_source) == 0)
     sources.push_back(recovery.newest_source);
   salvage_sources_[id] = std::move(sources);
 
-  // An uncommitted entry may have been acknowledged. Or a lost log lacked it, and answered its retry with a failure.
+  // Only an unconditional put is acknowledged before all members know of its commit. A lost log may have lacked any
+  // other entry, and answered its retry with a failure.
   BackfillPage page;
   for (const LogEntry& entry : recovery.newest_tail.entries) {
     if (entry.is_unconditional_put) page.blobs.push_back({entry.key, entry.version, entry.payload, entry.time_to_live});
@@ -135,6 +136,9 @@ bool LogRecovery::has_all_replies(const Recovery& recovery, const ShardRecord& r
 
 // A commit needs every member. So one member of a membership either has all of its commits, or proves there were none.
 bool LogRecovery::has_all_commits(const Recovery& recovery, const ShardRecord& record) const {
+  // Only a shard that has never been salvaged or copied can be without any log.
+  const bool may_be_empty = record.get_oldest_needed_epoch() == record.reset_epoch && record.salvage_sources.empty();
+  if (!may_be_empty && recovery.newest_tail.log_epoch < record.reset_epoch) return false;
   const NodeSet respondents =
       recovery.respondents | context_.holders.select_holders(record.get_data_holders(), HolderState::kDrained);
   Epoch next_first_epoch = record.membership_epoch;
@@ -158,8 +162,9 @@ bool LogRecovery::has_all_commits(const Recovery& recovery, const ShardRecord& r
 
 void LogRecovery::run_timers() {
   std::erase_if(recoveries_, [this](const auto& entry) { return entry.second.query != make_query(entry.first); });
-  std::erase_if(salvage_sources_,
-                [this](const auto& entry) { return !context_.map.get_record(entry.first).is_loss_accepted; });
+  std::erase_if(salvage_sources_, [this](const auto& entry) {
+    return !context_.map.get_record(entry.first).is_loss_accepted || !table_.is_owner(entry.first);
+  });
   for (const auto& [id, shard] : table_.get_owned_shards()) {
     const std::optional<Query> query = shard->is_complete() ? std::nullopt : make_query(id);
     if (!query) continue;

@@ -15,9 +15,10 @@ bool is_unconditional_put(const WriteRequest& request) {
   return request.condition == WriteCondition::kNone && request.payload.is_present();
 }
 
-// True if two members may have committed version, and the shard has not had three complete replicas since.
+// True if two members or a salvage may have committed version, and the shard has not had three complete replicas since.
 bool may_lack_third_copy(const ShardRecord& record, Version version) {
   return record.members.size() < kReplicaCount ||
+         (!record.history.empty() && version < make_version(record.reset_epoch, 0)) ||
          std::ranges::any_of(record.history, [version](const Membership& membership) {
            return membership.nodes.size() < kReplicaCount && version < make_version(membership.first_epoch, 0);
          });
@@ -39,8 +40,7 @@ ShardOwner::ShardOwner(const OwnerServices& services, ShardId shard, Replica& re
       replica_(replica),
       replicator_(services.context, services.router, shard, replica),
       directory_(services, shard, std::move(earlier_grants)) {
-  for (const LogEntry& entry : replica.get_log())
-    uncommitted_requests_.emplace(entry.request.origin, entry.request.sequence);
+  for (const LogEntry& entry : replica.get_log()) open_requests_.emplace(entry.request.origin, entry.request.sequence);
   replicator_.start_epoch();
 }
 
@@ -166,14 +166,32 @@ void ShardOwner::answer_waiting_lists() {
 
 bool ShardOwner::handle_retry(const WriteRequest& request) {
   const RequestId& id = request.request;
-  if (uncommitted_requests_.contains({id.origin, id.sequence}) || replica_.is_abandoned(id)) return true;
+  if (open_requests_.contains({id.origin, id.sequence}) || replica_.is_abandoned(id)) return true;
   const std::optional<WriteOutcome> outcome = replica_.find_result(id);
   if (!outcome) return false;
-  // The origin keeps asking until its timeout.
-  if (outcome->status == Status::kOk && may_lack_third_copy(context_.map.get_record(shard_), outcome->version))
-    return true;
-  directory_.send_when_settled(request.key, id.origin, WriteReply{id.sequence, *outcome});
+  // Without a reply, the origin keeps asking until its timeout.
+  if (outcome->status != Status::kOk) {
+    directory_.send_when_settled(request.key, id.origin, WriteReply{id.sequence, *outcome});
+  } else if (!may_lack_third_copy(context_.map.get_record(shard_), outcome->version)) {
+    reply_when_confirmed(request.key, id, *outcome);
+  }
   return true;
+}
+
+void ShardOwner::reply_when_confirmed(const std::string& key, const RequestId& request, const WriteOutcome& outcome) {
+  replicator_.announce_commit();
+  open_requests_.emplace(request.origin, request.sequence);
+  unconfirmed_replies_.push_back(
+      {replica_.get_commit().index, context_.now, key, request.origin, {request.sequence, outcome}});
+}
+
+void ShardOwner::send_confirmed_replies() {
+  for (; !unconfirmed_replies_.empty(); unconfirmed_replies_.pop_front()) {
+    const UnconfirmedReply& next = unconfirmed_replies_.front();
+    if (next.index > replicator_.get_confirmed_index()) return;
+    open_requests_.erase({next.origin, next.reply.sequence});
+    directory_.send_when_settled(next.key, next.origin, next.reply);
+  }
 }
 
 Status ShardOwner::get_write_status() const {
@@ -210,7 +228,7 @@ void ShardOwner::append_write(WriteRequest request) {
   const WriteOutcome outcome = decide_outcome(request, version);
   const bool is_unconditional_put = request.condition == WriteCondition::kNone && request.payload.is_present();
   if (outcome.status != Status::kOk) request.payload = {};
-  uncommitted_requests_.emplace(request.request.origin, request.request.sequence);
+  open_requests_.emplace(request.request.origin, request.request.sequence);
   replica_.append_entry({version, request.request, outcome, std::move(request.key), std::move(request.payload),
                          request.time_to_live, is_unconditional_put});
   replicator_.record_new_entry();
@@ -247,11 +265,15 @@ void ShardOwner::commit_entries() {
   for (const uint64_t index = replicator_.get_committable_index(); replica_.get_commit().index < index;) {
     const LogEntry entry = replica_.commit_next_entry();
     ++context_.counters.writes_committed;
-    uncommitted_requests_.erase({entry.request.origin, entry.request.sequence});
+    open_requests_.erase({entry.request.origin, entry.request.sequence});
     if (entry.outcome.status == Status::kOk) publish_write(entry);
     // Two members leave the reply to handle_retry.
     if (entry.request.origin == kNoNode || context_.map.get_record(shard_).members.size() < kReplicaCount) continue;
-    directory_.send_when_settled(entry.key, entry.request.origin, WriteReply{entry.request.sequence, entry.outcome});
+    if (entry.outcome.status == Status::kOk && !entry.is_unconditional_put) {
+      reply_when_confirmed(entry.key, entry.request, entry.outcome);
+    } else {
+      directory_.send_when_settled(entry.key, entry.request.origin, WriteReply{entry.request.sequence, entry.outcome});
+    }
   }
 }
 
@@ -279,6 +301,7 @@ NodeSet ShardOwner::get_recipients(const std::string& key) const {
 void ShardOwner::send_batches() {
   read_leases_.check_removed_holders();
   commit_entries();
+  send_confirmed_replies();
   answer_waiting_lists();
   if (has_expired_blobs() && get_write_status() == Status::kOk) order_expiries();
   replicator_.send_new_entries();
@@ -288,6 +311,10 @@ void ShardOwner::send_batches() {
 
 void ShardOwner::run_timers() {
   replicator_.run_timers();
+  if (!unconfirmed_replies_.empty()) {
+    const UnconfirmedReply& oldest = unconfirmed_replies_.front();
+    replicator_.record_confirmation_wait(oldest.index, context_.now - oldest.commit_time);
+  }
   directory_.run_timers();
 }
 

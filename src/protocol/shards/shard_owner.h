@@ -54,6 +54,18 @@ class ShardOwner {
     uint64_t awaited_index = 0;
   };
 
+  // The ok of a write that a salvage keeps only if its source knows of the commit (LogRecovery::skip_gap).
+  struct UnconfirmedReply {
+    uint64_t index = 0;
+    Time commit_time;
+    std::string key;
+    NodeId origin = kNoNode;
+    WriteReply reply;
+  };
+
+  // Sends the reply once all backups have confirmed the current commit index, and key is settled.
+  void reply_when_confirmed(const std::string& key, const RequestId& request, const WriteOutcome& outcome);
+  void send_confirmed_replies();
   // Returns false if list must wait for the commit of its awaited_index, or of an undecided write.
   bool answer_list(NodeId sender, WaitingList& list);
   void answer_waiting_lists();
@@ -86,7 +98,8 @@ class ShardOwner {
   Replicator replicator_;
   Directory directory_;
   ReadLeaseGrantor read_leases_{context_, router_, grantor_, shard_};
-  absl::flat_hash_set<std::pair<NodeId, uint64_t>> uncommitted_requests_;
+  absl::flat_hash_set<std::pair<NodeId, uint64_t>> open_requests_;  // Those of the log and of unconfirmed_replies_.
+  std::deque<UnconfirmedReply> unconfirmed_replies_;
   std::map<std::pair<NodeId, uint64_t>, WaitingList> waiting_lists_;  // By sender and request ID.
 };
 

@@ -121,6 +121,7 @@ void ShardTable::send_append_reply(ShardId id) {
                           replica.get_last_index(),
                           replica.is_complete(),
                           context_.get_free_replica_bytes(),
+                          replica.get_commit().index,
                           shards_.at(id).get_retired_bound()};
   // Reads from the backups wait for the commit, so the reply passes the data that is queued for a late owner.
   if (context_.health.is_late_peer(owner)) return services_.router.send_urgent_message(owner, reply);

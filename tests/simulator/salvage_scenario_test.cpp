@@ -1,0 +1,121 @@
+// Faults during a salvage, and the writes and versions that it keeps.
+#include "loss_scenario.h"
+
+namespace coblob::simulator {
+namespace {
+
+using namespace protocol;
+
+// second_backup_ is removed and has the first version of the key. All nodes with the second one have crashed.
+class SalvageScenario : public LossScenario {
+ protected:
+  void SetUp() override {
+    VersionFloor retained;
+    retained.include_state(old_version_ = start_with_cached_value(), true);
+    run_for(100ms);
+    MessageHold& pages = replace_second_backup();
+    lost_version_ = write_key(writer_);
+    cluster_->checker.allow_loss(0, retained);
+    change_members({owner_, first_backup_, spares_[1]});
+    run_for(100ms);
+    hold_messages<SpareRequest>(kAnyNode, second_backup_);
+    for (const NodeId node : {owner_, first_backup_, spares_[0]}) restart_node(node);
+    pages.stop_holding();
+    run_for(10s);
+    ASSERT_EQ(read_status(), "data_lost");
+    ASSERT_EQ(get_record().get_owner(), spares_[1]);
+    ASSERT_EQ(accept_data_loss(), Status::kOk);
+  }
+
+  void wait_for_reset() {
+    wait_until([this] { return get_record().reset_epoch > kFirstEpoch; });
+  }
+
+  void expect_salvaged_value() {
+    run_for(30s);
+    expect_salvaged_write(old_version_);
+    EXPECT_TRUE(get_record().is_fully_replicated());
+  }
+
+  Version old_version_ = 0;
+  Version lost_version_ = 0;
+};
+
+TEST_F(SalvageScenario, PauseOfTheOwnerAtTheResetKeepsTheBlobs) {
+  wait_for_reset();
+  get_daemon(get_record().get_owner()).get_loop().pause_now(8s);
+  expect_salvaged_value();
+}
+
+TEST_F(SalvageScenario, CrashOfTheOwnerAfterTheResetKeepsTheBlobs) {
+  wait_for_reset();
+  hold_messages<BackfillPage>(get_record().get_owner(), kAnyNode);
+  run_for(1s);
+  restart_node(get_record().get_owner());
+  expect_salvaged_value();
+}
+
+TEST_F(SalvageScenario, SalvagedShardSurvivesTwoCrashesAsSoonAsItServes) {
+  wait_until([this] { return !get_record().is_lost; });
+  const std::vector<NodeId> members = get_record().get_nodes();
+  restart_node(members[0]);
+  restart_node(members[1]);
+  expect_salvaged_value();
+}
+
+TEST_F(SalvageScenario, SalvagedVersionExceedsTheLostOnes) {
+  expect_salvaged_value();
+  const Version version = read_version(reader_, {.min_version = lost_version_ + 1});
+  ClientWrite request{.condition = WriteCondition::kIfVersion, .expected_version = old_version_};
+  EXPECT_EQ(start_write(writer_, request).wait_for_outcome().status, Status::kVersionMismatch);
+  request.expected_version = version;
+  EXPECT_GT(write_key(writer_, request), version);
+}
+
+// The owner crashes at the acknowledgement of a write, and only second_backup_ keeps its replica.
+class AcknowledgedTailScenario : public LossScenario {
+ protected:
+  void SetUp() override {
+    version_ = start_with_cached_value();
+    run_for(100ms);
+    hold_messages<Heartbeat>(owner_, kAnyNode);
+  }
+
+  void write_and_remove_backup(const ClientWrite& request) {
+    write_key(writer_, request);
+    crash_node(owner_);
+    cluster_->checker.allow_loss(0, cluster_->checker.get_operation_start(kNoNode, 0).settled);
+    for (const NodeId joiner : {spares_[0], spares_[1]}) hold_messages<BackfillRequest>(joiner, kAnyNode);
+    change_members({first_backup_, spares_[0], spares_[1]});
+    start_successor(owner_);
+  }
+
+  Version version_ = 0;
+};
+
+TEST_F(AcknowledgedTailScenario, SalvageKeepsAnAcknowledgedDelete) {
+  write_and_remove_backup(kDelete);
+  lose_nodes_and_salvage(get_record().get_nodes());
+  EXPECT_EQ(read_status(), "not_found");
+}
+
+TEST_F(AcknowledgedTailScenario, SalvageKeepsAnAcknowledgedConditionalPut) {
+  write_and_remove_backup({.value_size = 20, .condition = WriteCondition::kIfVersion, .expected_version = version_});
+  lose_nodes_and_salvage(get_record().get_nodes());
+  const ReadOutcome outcome = start_read(reader_).wait_for_outcome();
+  ASSERT_NE(outcome.value, nullptr);
+  EXPECT_EQ(outcome.value->size(), 20);
+}
+
+TEST_F(AcknowledgedTailScenario, SalvageKeepsAnAcknowledgedPutOfASavedFile) {
+  write_and_remove_backup({.value_size = 20});
+  drain_nodes({second_backup_});
+  start_successor(second_backup_);
+  lose_nodes_and_salvage(get_record().get_nodes());
+  const ReadOutcome outcome = start_read(reader_).wait_for_outcome();
+  ASSERT_NE(outcome.value, nullptr);
+  EXPECT_EQ(outcome.value->size(), 20);
+}
+
+}  // namespace
+}  // namespace coblob::simulator
