@@ -2,14 +2,20 @@
 #include <nanobind/stl/vector.h>
 #include <sys/eventfd.h>
 
+#include <bit>
 #include <mutex>
 
 #include "calls.h"
 #include "client/connection.h"
-#include "platform/file_descriptor.h"
+#include "platform/standard_streams.h"
 
 namespace coblob::python {
 namespace {
+
+FileDescriptor create_completion_event() {
+  reserve_standard_descriptors();
+  return adopt_descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+}
 
 // The IDs of the finished calls of one event loop. The descriptor is readable while there are any.
 class CompletionQueue {
@@ -25,12 +31,14 @@ class CompletionQueue {
   // Returns the ID that take_finished_ids will report, or 0 if the call has finished at once.
   uint64_t start_call(const PreparedCall& prepared) {
     const uint64_t id = ++last_id_;
+    reserve_finished_id();
     const auto report_completion = [state = state_, id] {
       const std::lock_guard lock(state->mutex);
       state->finished_ids.push_back(id);
       if (state->finished_ids.size() == 1) eventfd_write(state->event.get(), 1);
     };
     if (!client::start_call(prepared.factory.get_client(), prepared.call, report_completion)) return 0;
+    ++unreported_call_count_;
     if (prepared.async_write) prepared.factory.get_bound_client().finish_writes_if_exiting();
     return id;
   }
@@ -39,7 +47,10 @@ class CompletionQueue {
     eventfd_t count = 0;
     eventfd_read(get_descriptor(), &count);
     const std::lock_guard lock(state_->mutex);
-    return std::exchange(state_->finished_ids, {});
+    std::vector<uint64_t> ids = state_->finished_ids;
+    state_->finished_ids.clear();
+    unreported_call_count_ -= ids.size();
+    return ids;
   }
 
   // For a forked child, which must neither consume the events of its parent nor lock the mutex. The descriptor keeps
@@ -54,13 +65,20 @@ class CompletionQueue {
  private:
   // Holds no Python object, so any thread can use and destroy it.
   struct SharedState {
-    FileDescriptor event{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+    FileDescriptor event = create_completion_event();
     std::mutex mutex;
     std::vector<uint64_t> finished_ids;
   };
 
+  // A completion must not allocate, because it could not report a failure.
+  void reserve_finished_id() {
+    const std::lock_guard lock(state_->mutex);
+    state_->finished_ids.reserve(std::bit_ceil(unreported_call_count_ + 1));
+  }
+
   std::shared_ptr<SharedState> state_ = std::make_shared<SharedState>();
   uint64_t last_id_ = 0;
+  size_t unreported_call_count_ = 0;
 };
 
 void cancel_prepared_call(const PreparedCall& prepared) {

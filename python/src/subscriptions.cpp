@@ -42,18 +42,29 @@ nb::object take_buffered_event(const BoundSubscription& self) {
   return convert_event(**event, self.has_text_keys);
 }
 
+// Takes the event only after call_without_gil, which discards its result if a signal handler raises an exception.
+Result<SubscriptionEvent> wait_and_take_event(const BoundSubscription& self, Timeout timeout) {
+  const Result<Time> deadline = SubscriptionAccess::get_deadline(self.subscription, timeout);
+  if (!deadline) return deadline.get_outcome();
+  while (true) {
+    if (auto event = SubscriptionAccess::take_event(self.subscription)) return std::move(*event);
+    Outcome outcome =
+        call_without_gil([&] { return SubscriptionAccess::wait_until_ready(self.subscription, *deadline); });
+    if (!outcome) return outcome;
+  }
+}
+
 nb::object wait_for_event(const BoundSubscription& self, const Seconds& seconds) {
-  const Timeout timeout = convert_duration(seconds);
-  if (nb::object event = take_buffered_event(self); !event.is_none()) return event;
-  return convert_event(*call_checked([&] { return self.subscription.wait_for_event(timeout); }), self.has_text_keys);
+  const Result<SubscriptionEvent> event = wait_and_take_event(self, convert_duration(seconds));
+  check_outcome(event);
+  return convert_event(*event, self.has_text_keys);
 }
 
 nb::object get_next_event(const BoundSubscription& self) {
-  std::optional<Result<SubscriptionEvent>> event = SubscriptionAccess::take_event(self.subscription);
-  if (!event) event = call_without_gil([&] { return self.subscription.wait_for_event(Duration::max()); });
-  if (!*event && self.subscription.is_closed()) throw nb::stop_iteration();
-  check_outcome(*event);
-  return convert_event(**event, self.has_text_keys);
+  const Result<SubscriptionEvent> event = wait_and_take_event(self, Duration::max());
+  if (!event && self.subscription.is_closed()) throw nb::stop_iteration();
+  check_outcome(event);
+  return convert_event(*event, self.has_text_keys);
 }
 
 int64_t get_event_deadline(const BoundSubscription& self, const Seconds& timeout) {

@@ -42,6 +42,7 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   ~DaemonConnection();
 
   Outcome close(Timeout timeout);
+  const std::string& get_socket_path() const { return socket_path_; }
   Deadline create_deadline(Timeout timeout) const { return {options_, timeout}; }
   // Returns the reader of the newest session. It is valid for the lifetime of the DaemonConnection.
   mirror::MirrorReader& get_reader() const { return *newest_reader_; }

@@ -4,7 +4,7 @@
 #include <csignal>
 
 #include "client/connection.h"
-#include "platform/system_error.h"
+#include "platform/standard_streams.h"
 
 namespace coblob::client {
 namespace {
@@ -51,7 +51,7 @@ void DaemonConnection::wake_background_thread() {
     return;
   }
   try {
-    state_->wake_event.reset(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd"));
+    state_->wake_event = create_descriptor([] { return eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK); }, "eventfd");
     const SignalBlocker blocker;
     state_->background_thread = std::thread(&DaemonConnection::run_background_thread, shared_from_this());
   } catch (const std::exception&) {

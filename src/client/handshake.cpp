@@ -5,7 +5,7 @@
 #include "client/private_memory.h"
 #include "ipc/messages.h"
 #include "ipc/unix_socket.h"
-#include "platform/system_error.h"
+#include "platform/standard_streams.h"
 
 namespace coblob::client {
 namespace {
@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kClockOffsetTolerance = std::chrono::milliseconds(2);
 
 FileDescriptor duplicate_descriptor(int descriptor) {
-  return FileDescriptor(check_system_call(fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "cannot duplicate a descriptor"));
+  return create_descriptor([=] { return fcntl(descriptor, F_DUPFD_CLOEXEC, 0); }, "cannot duplicate a descriptor");
 }
 
 // Sends the queued request and returns the next frame.

@@ -106,6 +106,12 @@ std::optional<Result<SubscriptionEvent>> SubscriptionAccess::take_event(const Su
   return subscription.connection_->take_event(*subscription.call_);
 }
 
+Outcome SubscriptionAccess::wait_until_ready(const Subscription& subscription, Time deadline) {
+  const auto call = std::make_shared<EventWaitCall>(subscription, deadline);
+  subscription.connection_->run_call(call);
+  return call->get_outcome();
+}
+
 Result<Time> SubscriptionAccess::get_deadline(const Subscription& subscription, Timeout timeout) {
   if (subscription.is_closed()) return Outcome(Status::kUnavailable, kSubscriptionClosedMessage);
   const Deadline deadline = subscription.connection_->create_deadline(timeout);
@@ -129,9 +135,7 @@ Result<SubscriptionEvent> Subscription::wait_for_event(Timeout timeout) const {
   if (!deadline) return deadline.get_outcome();
   while (true) {
     if (auto event = client::SubscriptionAccess::take_event(*this)) return std::move(*event);
-    const auto call = std::make_shared<client::EventWaitCall>(*this, *deadline);
-    connection_->run_call(call);
-    if (!call->get_outcome()) return call->get_outcome();
+    if (Outcome outcome = client::SubscriptionAccess::wait_until_ready(*this, *deadline); !outcome) return outcome;
   }
 }
 

@@ -72,6 +72,8 @@ struct SubscriptionAccess {
   static Subscription create_subscription(const Client& client, std::string_view prefix);
   // Never blocks. Returns nullopt if no event is buffered.
   static std::optional<Result<SubscriptionEvent>> take_event(const Subscription& subscription);
+  // Blocks until take_event has a result, unless another thread takes it first.
+  static Outcome wait_until_ready(const Subscription& subscription, Time deadline);
   static Result<Time> get_deadline(const Subscription& subscription, Timeout timeout);
   static const std::shared_ptr<SubscriptionCall>& get_call(const Subscription& subscription) {
     return subscription.call_;

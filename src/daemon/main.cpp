@@ -11,6 +11,7 @@
 #include "daemon/daemon.h"
 #include "daemon/record_commands.h"
 #include "daemon/startup_check.h"
+#include "platform/standard_streams.h"
 
 namespace coblob::daemon {
 namespace {
@@ -63,6 +64,7 @@ void run_daemon(const std::string& config_path, const DaemonConfig& config) {
 }  // namespace coblob::daemon
 
 int main(int argument_count, char** arguments) {
+  coblob::initialize_standard_streams();
   coblob::daemon::restrict_core_dumps();
   CLI::App app("Runs one node of a coblob cluster. SIGTERM drains the node and stops it.", "coblobd");
   std::string config_path;

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "platform/standard_streams.h"
+
 namespace coblob::ipc {
 namespace {
 
@@ -34,7 +36,7 @@ void extract_descriptors(msghdr& message, std::vector<FileDescriptor>& descripto
     for (size_t offset = 0; CMSG_LEN(offset) < header->cmsg_len; offset += sizeof(int)) {
       int number = 0;
       std::memcpy(&number, CMSG_DATA(header) + offset, sizeof(number));
-      descriptors.emplace_back(number);
+      descriptors.push_back(adopt_descriptor(number));
     }
   }
   if ((message.msg_flags & MSG_CTRUNC) != 0) descriptors.emplace_back();
@@ -67,6 +69,7 @@ bool FrameStream::receive_input() {
   iovec bytes{&input_[input_end_], input_.size() - input_end_};
   ControlBuffer control;
   msghdr message{.msg_iov = &bytes, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof(control)};
+  reserve_standard_descriptors();
   const ssize_t size = recvmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   if (size <= 0) return size < 0 && errno == EAGAIN;
   input_end_ += size;

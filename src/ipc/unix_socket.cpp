@@ -6,7 +6,7 @@
 
 #include <array>
 
-#include "platform/system_error.h"
+#include "platform/standard_streams.h"
 
 namespace coblob::ipc {
 namespace {
@@ -22,7 +22,7 @@ FileDescriptor open_socket(const std::string& path, int (*apply_address)(int, co
                                 " bytes and no NUL: '" + path + "'");
   }
   path.copy(address.sun_path, path.size());
-  FileDescriptor descriptor(check_system_call(socket(AF_UNIX, kSocketType, 0), operation));
+  FileDescriptor descriptor = create_descriptor([] { return socket(AF_UNIX, kSocketType, 0); }, operation);
   check_system_call(apply_address(descriptor.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)), operation);
   return descriptor;
 }

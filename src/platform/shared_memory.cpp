@@ -9,7 +9,7 @@
 
 #include <cstdint>
 
-#include "platform/system_error.h"
+#include "platform/standard_streams.h"
 
 namespace coblob {
 namespace {
@@ -49,7 +49,8 @@ std::byte* reserve_aligned_range(size_t size) {
 }  // namespace
 
 FileDescriptor create_memory_file(const char* name, size_t size) {
-  FileDescriptor file(check_system_call(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create"));
+  FileDescriptor file =
+      create_descriptor([name] { return memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING); }, "memfd_create");
   check_system_call(ftruncate(file.get(), static_cast<off_t>(size)), "ftruncate of a memory file");
   check_system_call(fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW), "sealing the size of a memory file");
   return file;
@@ -57,7 +58,8 @@ FileDescriptor create_memory_file(const char* name, size_t size) {
 
 FileDescriptor create_read_only_descriptor(int descriptor) {
   const std::string path = "/proc/self/fd/" + std::to_string(descriptor);
-  FileDescriptor file(check_system_call(open(path.c_str(), O_RDONLY | O_CLOEXEC), "opening " + path));
+  FileDescriptor file =
+      create_descriptor([&path] { return open(path.c_str(), O_RDONLY | O_CLOEXEC); }, "opening " + path);
   check_system_call(fchmod(descriptor, 0), "fchmod of a memory file");
   check_system_call(fcntl(descriptor, F_ADD_SEALS, F_SEAL_SEAL), "sealing a memory file");
   return file;

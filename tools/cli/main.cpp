@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/file_io.h"
 #include "cli/options.h"
+#include "platform/standard_streams.h"
 
 namespace coblob::cli {
 namespace {
@@ -44,6 +45,7 @@ int run_command_line(int argument_count, char** arguments) {
 }  // namespace coblob::cli
 
 int main(int argument_count, char** arguments) {
+  coblob::initialize_standard_streams();
   try {
     return coblob::cli::run_command_line(argument_count, arguments);
   } catch (const coblob::cli::StatusError& error) {
