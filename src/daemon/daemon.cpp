@@ -244,9 +244,12 @@ void Daemon::save_replicas(std::string_view label) {
     const std::string path =
         state_directory_.get_file_path().string() + (label.empty() ? "" : fmt::format(".{}-*", label));
     try {
-      const SavedFile file{config_.transport.cluster_name, config_.node.name,
-                           node_->export_state_without_replicas(coblob::read_clock())};
+      SavedFile file{config_.transport.cluster_name, config_.node.name,
+                     node_->export_state_without_replicas(coblob::read_clock())};
       if (file.state.incarnations.empty()) return;
+      if (label == kRollbackLabel) file.state.rolled_back_incarnations.push_back(config_.node.id);
+      if (label.empty() && state_directory_.is_file_in_use() && node_->has_loaded_unreplaced_blobs())
+        state_directory_.keep_file("outdated", "it has old replicas of shards that lack three responsive copies");
       const std::vector<protocol::ReplicaSource> sources = node_->make_replica_sources();
       state_directory_.save_file(file, sources, label);
       return spdlog::info("saved {} replicas to {}", sources.size(), path);

@@ -1,12 +1,13 @@
 // The file in which a stopped node keeps its replicas.
 //
-//   file    = "COBLOBRF", u32 format version, record(FileHeader), record(EtcdHeader), replica..., checksum
+//   file    = "COBLOBRF", u32 format version, headers, replica..., checksum
+//   headers = record(FileHeader), record(EtcdHeader), record(the rolled-back incarnations)
 //   replica = record(ReplicaHeader), blob...
 //   blob    = record(BlobHeader), the bytes of the value unless an earlier replica has them
 //   record  = u32 size, the structure in the encoding of base/codec.h
 //
-// The checksum is the u64 XXH3 of all preceding bytes. Version 1 has no EtcdHeader, and versions 1 and 2 repeat a value
-// in each replica. Every later release must read all versions.
+// The checksum is the u64 XXH3 of all preceding bytes. Version 1 has only the first header and version 2 the first two.
+// Both repeat a value in each replica. Every later release must read all versions.
 #pragma once
 
 #include <cstdio>

@@ -11,6 +11,23 @@
 #include "platform/system_error.h"
 
 namespace coblob::daemon {
+namespace {
+
+std::optional<FileFingerprint> read_fingerprint(int descriptor) {
+  struct stat status {};
+  uint64_t checksum = 0;
+  constexpr ssize_t kSize = sizeof(checksum);
+  if (fstat(descriptor, &status) != 0 || pread(descriptor, &checksum, kSize, status.st_size - kSize) != kSize)
+    return std::nullopt;
+  return FileFingerprint(status.st_size, checksum);
+}
+
+bool has_fingerprint(const std::filesystem::path& path, const std::optional<FileFingerprint>& fingerprint) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  return fingerprint && file && read_fingerprint(file.get()) == fingerprint;
+}
+
+}  // namespace
 
 StateDirectory::StateDirectory(std::filesystem::path directory, std::string cluster_name, std::string node_name)
     : directory_(std::move(directory)),
@@ -20,6 +37,7 @@ StateDirectory::StateDirectory(std::filesystem::path directory, std::string clus
       node_name_(std::move(node_name)),
       lock_(acquire_lock_file(directory_ / "lock", "node.state_directory " + directory_.string())) {
   std::filesystem::remove(temporary_path_);
+  sync_directory();  // No save could finish without this.
 }
 
 void StateDirectory::warn_about_free_space(uint64_t replica_bytes) const {
@@ -34,12 +52,11 @@ SavedFile StateDirectory::load_file(ValueAllocator& allocator) {
   if (!std::filesystem::exists(file_path_)) return {};
   try {
     const BufferedFile input(file_path_, O_RDONLY, "r");
+    const std::optional<FileFingerprint> fingerprint = read_fingerprint(fileno(input.get_stream()));
     const uint64_t file_size = std::filesystem::file_size(file_path_);
     SavedFile file = read_saved_file(input.get_stream(), file_size, allocator);
     check_file_owner(file);
-    struct stat status {};
-    check_system_call(fstat(fileno(input.get_stream()), &status), "fstat");
-    loaded_inode_ = status.st_ino;
+    loaded_fingerprint_ = fingerprint;
     spdlog::info("loaded {} replicas, {} bytes, from {}", file.state.replicas.size(), file_size, file_path_.string());
     return file;
   } catch (const DamagedFileError& error) {
@@ -57,17 +74,22 @@ void StateDirectory::save_file(const SavedFile& file, std::span<const protocol::
   if (removal_.valid()) removal_.get();
   try {
     write_temporary_file(file, sources);
-    if (label.empty() && !has_loaded_file() && std::filesystem::exists(file_path_)) {
-      spdlog::warn("this daemon did not load {}, which is kept as {}", file_path_.string(), keep_copy("unloaded"));
-    }
-    const std::string path = label.empty() ? file_path_.string() : make_labeled_path(label);
+    if (saved_path_.empty() && label.empty() && !has_loaded_file())
+      keep_file("unloaded", "this daemon did not load it");
+    std::string path = saved_path_;
+    if (path.empty()) path = label.empty() ? file_path_.string() : make_labeled_path(label);
     check_system_call(rename(temporary_path_.c_str(), path.c_str()), "rename");
+    saved_path_ = std::move(path);
   } catch (const std::system_error&) {
     unlink(temporary_path_.c_str());
     throw;
   }
-  const FileDescriptor directory(check_system_call(open(directory_.c_str(), O_RDONLY | O_CLOEXEC), "open"));
-  check_system_call(fsync(directory.get()), "fsync");
+  sync_directory();
+}
+
+void StateDirectory::sync_directory() const {
+  const FileDescriptor directory(open(directory_.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!directory || fsync(directory.get()) != 0) throw_errno("syncing node.state_directory " + directory_.string());
 }
 
 std::string StateDirectory::keep_copy(std::string_view label) const {
@@ -76,21 +98,26 @@ std::string StateDirectory::keep_copy(std::string_view label) const {
   return path;
 }
 
+void StateDirectory::keep_file(std::string_view label, std::string_view reason) {
+  if (std::filesystem::exists(file_path_)) {
+    const std::string path = make_labeled_path(label);
+    std::filesystem::rename(file_path_, path);
+    spdlog::warn("{} is kept as {}, because {}", file_path_.string(), path, reason);
+  }
+  release_file();
+}
+
 std::string StateDirectory::make_labeled_path(std::string_view label) const {
   return fmt::format("{}.{}-{}", file_path_.string(), label,
                      std::chrono::system_clock::now().time_since_epoch().count());
 }
 
-bool StateDirectory::has_loaded_file() const {
-  struct stat status {};
-  return loaded_inode_ && stat(file_path_.c_str(), &status) == 0 && status.st_ino == loaded_inode_;
-}
+bool StateDirectory::has_loaded_file() const { return has_fingerprint(file_path_, loaded_fingerprint_); }
 
 void StateDirectory::start_removal() {
-  const bool is_loaded_file = has_loaded_file();
-  loaded_inode_.reset();
-  if (!is_loaded_file) return;
-  removal_ = std::async(std::launch::async | std::launch::deferred, [path = file_path_.string()] {
+  const auto fingerprint = std::exchange(loaded_fingerprint_, std::nullopt);
+  removal_ = std::async(std::launch::async | std::launch::deferred, [path = file_path_.string(), fingerprint] {
+    if (!has_fingerprint(path, fingerprint)) return;
     if (unlink(path.c_str()) == 0) {
       spdlog::info("removed {}, which the cluster no longer needs", path);
     } else {

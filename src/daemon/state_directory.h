@@ -13,6 +13,10 @@ inline std::filesystem::path get_saved_file_path(const std::filesystem::path& di
   return directory / "replicas.bin";
 }
 
+// The size and the checksum of a saved file. A copy can have the inode number and the times of the file that it
+// replaces.
+using FileFingerprint = std::pair<uint64_t, uint64_t>;
+
 // Exclusive use of the directory that holds a node's saved file.
 class StateDirectory {
  public:
@@ -21,7 +25,7 @@ class StateDirectory {
 
   const std::filesystem::path& get_file_path() const { return file_path_; }
   // True from a successful load until start_removal.
-  bool is_file_in_use() const { return loaded_inode_.has_value(); }
+  bool is_file_in_use() const { return loaded_fingerprint_.has_value(); }
   // Logs a warning if a file with replica_bytes of values would not fit.
   void warn_about_free_space(uint64_t replica_bytes) const;
 
@@ -37,13 +41,17 @@ class StateDirectory {
   // Gives the file a second name with label, and returns that path. Throws std::system_error.
   std::string keep_copy(std::string_view label) const;
 
+  // Renames the file if it exists, and logs reason. Throws std::system_error.
+  void keep_file(std::string_view label, std::string_view reason);
+
   // Treats the file as one that was not loaded.
-  void release_file() { loaded_inode_.reset(); }
+  void release_file() { loaded_fingerprint_.reset(); }
   // Removes the loaded file on another thread, because unlinking gigabytes blocks. The destructor waits for that.
   void start_removal();
 
  private:
   bool has_loaded_file() const;
+  void sync_directory() const;
   std::string make_labeled_path(std::string_view label) const;
   void check_file_owner(const SavedFile& file) const;
   void quarantine_file(std::string_view damage) const;
@@ -55,7 +63,8 @@ class StateDirectory {
   std::string cluster_name_;
   std::string node_name_;
   FileDescriptor lock_;
-  std::optional<ino_t> loaded_inode_;
+  std::optional<FileFingerprint> loaded_fingerprint_;
+  std::string saved_path_;  // Of the file that save_file has written, which a retry replaces.
   std::future<void> removal_;
 };
 

@@ -48,6 +48,7 @@ class Node::Components {
   // Takes the contents of the replicas, and returns their log epochs.
   std::map<ShardId, Epoch> load_replicas(SavedState& saved_state) {
     if (!saved_state.replicas.empty()) context.wall_clock.record_load(saved_state.save_time);
+    table.set_rolled_back_incarnations(NodeSet(saved_state.rolled_back_incarnations));
     for (SavedReplica& replica : saved_state.replicas) {
       if (!table.load_replica(std::move(replica)))
         context.report_failure("a saved replica is malformed or its shard does not exist");
@@ -254,7 +255,10 @@ class Node::Components {
   void handle_message(NodeId sender, LapseAnswer& message) {
     if (context.proofs.record_answer(sender, message)) next_tick_time_ = std::min(next_tick_time_, context.now);
   }
-  void handle_message(NodeId sender, Heartbeat& message) { heartbeats.handle_heartbeat(sender, message); }
+  void handle_message(NodeId sender, Heartbeat& message) {
+    spare_memory.record_shard_sizes(message.requests);
+    heartbeats.handle_heartbeat(sender, message);
+  }
   void handle_message(NodeId sender, FetchReply& message) { sharer.handle_fetch_reply(sender, std::move(message)); }
   void handle_message(NodeId /*sender*/, ListReply& message) { list_gateway.handle_reply(std::move(message)); }
   void handle_message(NodeId /*sender*/, WriteRequest& message) { admission.handle_request(std::move(message)); }
@@ -508,14 +512,18 @@ SavedState Node::export_state_without_replicas(Time now) {
   SavedState state{.incarnations = components_->table.get_needed_incarnations().to_vector(),
                    .save_time = components_->context.wall_clock.get_save_time()};
   components_->registration.complete_saved_state(state);
+  state.rolled_back_incarnations =
+      (components_->table.get_rolled_back_incarnations() & NodeSet(state.incarnations)).to_vector();
   return state;
 }
 
 bool Node::is_saved_state_needed() const {
   NodeSet predecessors = components_->table.get_needed_incarnations();
   predecessors.erase(components_->context.config.id);
-  return !components_->context.has_joined || !predecessors.empty();
+  return !components_->context.has_joined || !predecessors.empty() || has_loaded_unreplaced_blobs();
 }
+
+bool Node::has_loaded_unreplaced_blobs() const { return components_->table.has_loaded_unreplaced_blobs(); }
 
 bool Node::has_loaded_lost_blobs() const { return components_->table.has_loaded_lost_blobs(); }
 

@@ -60,6 +60,8 @@ class Node final : public OperationService {
 
   // True if that saved_state is from before an accepted loss, so that its file may be the only copy of some blobs.
   bool has_loaded_lost_blobs() const;
+  // See ShardTable::has_loaded_unreplaced_blobs. export_state omits them.
+  bool has_loaded_unreplaced_blobs() const;
 
   // Starts to record that the silent or stopped nodes with these names will never return. Returns how many incarnations
   // remain to be recorded; repeat the call until that is 0. Fails for an unknown or responsive node.

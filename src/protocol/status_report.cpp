@@ -5,12 +5,6 @@
 namespace coblob::protocol {
 namespace {
 
-bool is_under_replicated(const Context& context, const ShardRecord& record) {
-  return !record.is_fully_replicated() || !std::ranges::all_of(record.members, [&](const ShardMember& member) {
-    return context.detector.is_responsive(member.node);
-  });
-}
-
 std::vector<PeerStatus> describe_nodes(const Context& context, const NodeSet& nodes, const RoundMonitor& monitor) {
   std::vector<PeerStatus> peers;
   for (const NodeId node : (nodes & context.map.get_roster()).to_vector()) {
@@ -31,7 +25,7 @@ void assess_stop(const Context& context, ShardTable& table, NodeStatus& status) 
   const Capacity& capacity = context.health.get_capacity();
   const uint64_t other_bytes = capacity.limit_bytes - std::min(capacity.limit_bytes, context.config.replica_bytes);
   if (std::ranges::any_of(table.get_shards(), [&](const auto& entry) {
-        return is_under_replicated(context, context.map.get_record(entry.first));
+        return context.holders.is_under_replicated(context.map.get_record(entry.first));
       })) {
     status.stop_consequence = "it holds data that has fewer than three replicas";
     status.is_safe_to_stop = false;
@@ -48,7 +42,7 @@ void assess_stop(const Context& context, ShardTable& table, NodeStatus& status) 
 
 void scan_shards(const Context& context, StatusDetail detail, NodeStatus& status) {
   for (const auto& [id, revision, record] : context.map.get_shards()) {
-    const bool lacks_replicas = is_under_replicated(context, record);
+    const bool lacks_replicas = context.holders.is_under_replicated(record);
     const bool is_lost = lacks_replicas ? context.holders.is_lost(record) : record.is_lost;
     status.under_replicated_shard_count += lacks_replicas ? 1 : 0;
     status.lost_shard_count += is_lost ? 1 : 0;

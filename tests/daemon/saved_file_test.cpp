@@ -88,7 +88,7 @@ TEST_F(SavedFileTest, RejectsAReferenceToAMissingValue) {
 TEST_F(SavedFileTest, EncodingChangesOnlyWithTheFormatVersion) {
   const std::string bytes = save_sample_file();
   const std::optional<uint64_t> checksum = decode_object<uint64_t>(as_byte_span(bytes).last(sizeof(uint64_t)));
-  EXPECT_EQ(std::pair(kSavedFileVersion, checksum.value()), std::pair(3U, uint64_t{1155839647743631155U}));
+  EXPECT_EQ(std::pair(kSavedFileVersion, checksum.value()), std::pair(3U, uint64_t{4484802883377827856U}));
 }
 
 TEST_F(SavedFileTest, DetectsEveryFlippedBitAndTruncation) {
@@ -169,6 +169,44 @@ TEST_F(SavedFileTest, FileThatWasNotLoadedIsNeitherReplacedNorRemoved) {
   const std::vector<std::string> names = list_file_names();
   ASSERT_THAT(names, testing::ElementsAre("lock", "replicas.bin", testing::StartsWith("replicas.bin.unloaded-")));
   EXPECT_EQ(read_file(directory_ / names.back()), "restored by an operator");
+}
+
+TEST_F(SavedFileTest, LoadedFileThatWasOverwrittenIsNeitherReplacedNorRemoved) {
+  SavedFile other_file = make_saved_file(40);
+  ++other_file.state.cluster_id;
+  open_directory().save_file(other_file);
+  const std::string other_bytes = read_file(get_file_path());
+  for (const bool starts_removal : {true, false}) {
+    std::filesystem::remove(get_file_path());
+    ASSERT_EQ(save_sample_file().size(), other_bytes.size());
+    StateDirectory directory = open_directory();
+    directory.load_file(allocator_);
+    const auto write_time = std::filesystem::last_write_time(get_file_path());
+    write_file(get_file_path(), other_bytes);
+    std::filesystem::last_write_time(get_file_path(), write_time);
+    if (starts_removal) directory.start_removal();
+    directory.save_file(make_saved_file(1));
+    const std::vector<std::string> names = list_file_names();
+    ASSERT_THAT(names, testing::ElementsAre("lock", "replicas.bin", testing::StartsWith("replicas.bin.unloaded-")));
+    EXPECT_EQ(read_file(directory_ / names.back()), other_bytes);
+    std::filesystem::remove(directory_ / names.back());
+  }
+}
+
+TEST_F(SavedFileTest, RepeatedSaveReplacesItsOwnFile) {
+  StateDirectory directory = open_directory();
+  directory.save_file(make_saved_file(1));
+  directory.save_file(make_saved_file(1));
+  EXPECT_THAT(list_file_names(), testing::ElementsAre("lock", "replicas.bin"));
+}
+
+// With fs.protected_hardlinks, a file of another user cannot get a second name. Neither can a directory, for any user.
+TEST_F(SavedFileTest, UnloadedFileIsKeptWithoutAHardLink) {
+  StateDirectory directory = open_directory();
+  std::filesystem::create_directory(get_file_path());
+  directory.save_file(make_saved_file(1));
+  EXPECT_THAT(list_file_names(),
+              testing::ElementsAre("lock", "replicas.bin", testing::StartsWith("replicas.bin.unloaded-")));
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Stops of nodes that have several replicas of one shard.
+// Starts from saved files that have several replicas of one shard, or outdated ones.
 #include "scenario.h"
 #include "simulator/recovery_checks.h"
 
@@ -41,6 +41,25 @@ class SavedReplicaScenario : public Scenario {
     return cluster_->get_saved_file(get_daemon(node).get_host()).replicas.size();
   }
 
+  // Returns what node would save after its memory was rolled back to the present.
+  protocol::SavedState take_snapshot(NodeId node) {
+    protocol::SavedState state = get_daemon(node).get_node().export_state(get_daemon(node).read_clock());
+    state.rolled_back_incarnations = {node};
+    return state;
+  }
+  void replace_members(const std::vector<NodeId>& members) {
+    change_members(members);
+    ASSERT_TRUE(cluster_->context.run_until([this] { return get_record().is_fully_replicated(); }, 60s));
+  }
+  // Crashes all members, and starts them again. Only node, which is one of them, has a saved file.
+  void restart_members(NodeId node, const protocol::SavedState& state) {
+    const std::vector<NodeId> members = get_record().get_nodes();
+    for (const NodeId member : members) crash_node(member);
+    cluster_->set_saved_file(get_daemon(node).get_host(), state);
+    for (const NodeId member : members) cluster_->start_daemon(get_daemon(member).get_host());
+    run_for(20s);
+  }
+
   std::vector<Version> versions_;
 };
 
@@ -69,6 +88,35 @@ TEST_F(SavedReplicaScenario, RepeatedStopsDuringABackfillAddNoReplicas) {
   start_all_nodes();
   RecoveryChecks(*cluster_).wait_for_full_replication();
   for (KeyIndex key = 0; key < kKeyCount; ++key) EXPECT_EQ(read_version(reader_, {.key = key}), versions_[key]);
+}
+
+TEST_F(SavedReplicaScenario, RolledBackFileRestoresAShardWhoseMembersHaveChanged) {
+  const protocol::SavedState snapshot = take_snapshot(first_backup_);
+  replace_members({owner_, first_backup_, spares_[0]});
+  restart_members(first_backup_, snapshot);
+  for (KeyIndex key = 0; key < kKeyCount; ++key) EXPECT_EQ(read_version(reader_, {.key = key}), versions_[key]);
+}
+
+TEST_F(SavedReplicaScenario, RolledBackFileDoesNotEmptyAShardThatItLacks) {
+  const protocol::SavedState snapshot = take_snapshot(spares_[0]);
+  replace_members({owner_, first_backup_, spares_[0]});
+  restart_members(spares_[0], snapshot);
+  EXPECT_EQ(get_daemon(reader_).get_status().lost_shard_count, 1U);
+  stop_all_nodes();
+  start_all_nodes();
+  run_for(20s);
+  EXPECT_EQ(get_successor(reader_).get_status().lost_shard_count, 1U);
+}
+
+TEST_F(SavedReplicaScenario, NewBlobsDoNotConsumeTheReservationOfABackfill) {
+  for (KeyIndex key = 0; key < kKeyCount / 2; ++key) write_key(writer_, {.key = key, .value_size = std::nullopt});
+  hold_messages<protocol::BackfillPage>(kAnyNode, kAnyNode);
+  crash_node(second_backup_);
+  run_for(2s);
+  for (KeyIndex key = 0; key < kKeyCount / 2; ++key) write_key(writer_, {.key = key, .value_size = 32});
+  run_for(5s);
+  EXPECT_EQ(get_daemon(get_record().get_nodes().back()).get_status().replica_bytes,
+            get_daemon(owner_).get_status().replica_bytes);
 }
 
 }  // namespace

@@ -108,6 +108,7 @@ struct OwnershipRequest {
   bool is_backfill_delayed = false;
   std::optional<TermReaders> earlier_readers;  // See TermBarrier::get_awaited_nodes.
   bool grants_read_lease = false;              // It counts from Heartbeat::echo_time.
+  std::optional<uint64_t> shard_bytes;         // For the reservation of a joiner.
 };
 
 struct Heartbeat {

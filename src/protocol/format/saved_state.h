@@ -48,6 +48,8 @@ struct SavedState {
   WallTime save_time{};               // The times to live count from this.
   NodeId node_id = kNoNode;           // The incarnation that saved the state.
   std::vector<MetadataItem> records;  // What it knew of etcd, without revisions. A key can appear twice.
+  // Those of incarnations whose replicas may be from a memory snapshot, so that a missing log proves nothing.
+  std::vector<NodeId> rolled_back_incarnations;
 };
 
 }  // namespace coblob::protocol

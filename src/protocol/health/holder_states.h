@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "protocol/detector/failure_detector.h"
 
 namespace coblob::protocol {
@@ -33,6 +35,11 @@ class HolderStates {
 
   // True if a responsive node has been a member since the shard was last fully replicated, and so has all its data.
   bool has_original_member(const ShardRecord& record) const;
+  bool is_under_replicated(const ShardRecord& record) const {
+    return !record.is_fully_replicated() || !std::ranges::all_of(record.members, [this](const ShardMember& member) {
+      return detector_.is_responsive(member.node);
+    });
+  }
   // True if no holder is left to take over. Otherwise the owner asks them all, and sets ShardRecord::is_lost.
   bool is_orphaned(const ShardRecord& record) const {
     return !may_have_data(record.get_owner()) && get_possible_sources(record).empty();

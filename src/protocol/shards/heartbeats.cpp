@@ -160,6 +160,8 @@ void Heartbeats::send_heartbeat(NodeId node, const Peer& peer, bool needs_reply)
                                   repair.complete_replica_count, repair.is_backfill_delayed,
                                   owner->get_directory().get_barrier().get_awaited_nodes(),
                                   may_read && owner->grant_read_lease(node)});
+    if (!record.is_fully_replicated() && shard->is_complete())
+      heartbeat.requests.back().shard_bytes = shard->get_replica()->get_blob_bytes();
   }
   if (!heartbeat.requests.empty()) heartbeat.listed_sharers = grantor_.get_listed_sharers();
   heartbeat.needs_reply = needs_reply && (context_.node_lease.is_valid() ? !heartbeat.requests.empty()

@@ -29,6 +29,7 @@ void LogRecovery::handle_request(NodeId sender, const LogRequest& request) {
       if (LogTail tail = replica->get_tail(); is_newer_tail(tail, reply.tail)) reply.tail = std::move(tail);
     }
   }
+  if (reply.tail.log_epoch == kNoEpoch) reply.incarnations -= table_.get_rolled_back_incarnations();
   router_.send_message(sender, std::move(reply));
 }
 

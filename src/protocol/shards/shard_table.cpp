@@ -57,14 +57,39 @@ void ShardTable::apply_record(ShardId id, const ShardRecord& previous) {
 
   if (shard.is_term_ending(previous)) services_.grantor.record_ended_term(id, previous.term);
   shard.apply_record(previous);
+  renew_rolled_back_replicas(id, shard);
   discard_obsolete_replicas(id, shard);
   if (!is_holder && shard.has_role<LocalShard::FormerMember>() && shard.get_retired_replicas().empty())
     shards_.erase(id);
 }
 
+// A replica from a snapshot stands for what its incarnation held later, so the epochs since do not make it obsolete.
+void ShardTable::renew_rolled_back_replicas(ShardId id, LocalShard& shard) {
+  const ShardRecord& record = context_.map.get_record(id);
+  if (rolled_back_incarnations_.empty() || (NodeSet(record.get_data_holders()) & rolled_back_incarnations_).empty())
+    return;
+  const auto& replicas = shard.get_retired_replicas();
+  const auto newest = std::ranges::max_element(replicas, {}, &Replica::get_log_epoch);
+  if (newest == replicas.end() || (*newest)->get_log_epoch() >= record.get_oldest_needed_epoch()) return;
+  for (const std::unique_ptr<Replica>& replica : replicas) {
+    if (replica->get_log_epoch() >= record.reset_epoch) replica->set_log_epoch(record.get_oldest_needed_epoch());
+  }
+}
+
+void ShardTable::confirm_replacements() {
+  std::erase_if(unreplaced_log_epochs_, [this](const auto& entry) {
+    const ShardRecord& record = context_.map.get_record(entry.first);
+    const bool is_given_up = record.reset_epoch > std::max(entry.second, kFirstEpoch);
+    has_loaded_lost_blobs_ = has_loaded_lost_blobs_ || is_given_up;
+    return is_given_up || !context_.holders.is_under_replicated(record);
+  });
+}
+
 void ShardTable::discard_obsolete_replicas(ShardId id, LocalShard& shard) {
   const auto& [shard_id, revision, record] = context_.map.get_update(id);
   for (std::unique_ptr<Replica>& replica : shard.take_obsolete_replicas()) {
+    if (replica->is_loaded() && replica->get_byte_count() > 0 && context_.holders.is_under_replicated(record))
+      unreplaced_log_epochs_.try_emplace(id, replica->get_log_epoch());
     if (record.reset_epoch <= std::max(replica->get_log_epoch(), kFirstEpoch)) continue;
     if (replica->is_loaded()) has_loaded_lost_blobs_ = true;
     superseded_replicas_.push_back({id, revision, std::move(replica)});
@@ -219,6 +244,7 @@ void ShardTable::run_timers() {
     activate_shard(id);
   }
   services_.grantor.set_late_sharers(std::move(late_sharers));
+  confirm_replacements();
   for (auto& [id, shard] : shards_) shard.discard_covered_replicas();
   std::erase_if(superseded_replicas_, [this](const SupersededReplica& superseded) {
     return superseded.revision <= context_.map.get_revision();

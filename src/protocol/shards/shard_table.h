@@ -23,6 +23,11 @@ class ShardTable {
   std::map<ShardId, Epoch> get_log_epochs() const;
   // True if a loaded replica is from before an accepted loss, and so may have blobs that the cluster has given up.
   bool has_loaded_lost_blobs() const { return has_loaded_lost_blobs_; }
+  // True if a loaded replica is obsolete, but its shard has not had three complete, responsive replicas since.
+  bool has_loaded_unreplaced_blobs() const { return !unreplaced_log_epochs_.empty(); }
+  // See SavedState::rolled_back_incarnations.
+  void set_rolled_back_incarnations(NodeSet nodes) { rolled_back_incarnations_ = std::move(nodes); }
+  const NodeSet& get_rolled_back_incarnations() const { return rolled_back_incarnations_; }
   // Returns those of Context::incarnations that a recovery may have to ask.
   NodeSet get_needed_incarnations() const;
   void apply_record(ShardId id, const ShardRecord& previous);
@@ -71,7 +76,9 @@ class ShardTable {
     std::unique_ptr<Replica> replica;
   };
 
+  void renew_rolled_back_replicas(ShardId id, LocalShard& shard);
   void discard_obsolete_replicas(ShardId id, LocalShard& shard);
+  void confirm_replacements();
   LocalShard& get_or_add_shard(ShardId id) { return shards_.try_emplace(id, services_, id).first->second; }
   // Returns null unless this node is a backup of owner.
   LocalShard* find_backup(ShardId id, NodeId owner);
@@ -83,6 +90,8 @@ class ShardTable {
   OwnedShards owned_shards_;
   std::vector<SupersededReplica> superseded_replicas_;
   bool has_loaded_lost_blobs_ = false;
+  std::map<ShardId, Epoch> unreplaced_log_epochs_;  // Of the replicas of has_loaded_unreplaced_blobs.
+  NodeSet rolled_back_incarnations_;
   uint64_t change_count_ = 0;
   std::vector<ShardId> active_shards_;  // Most events involve no owner, and visiting the owners costs cache misses.
   std::vector<bool> is_active_;         // By shard: it is in active_shards_.

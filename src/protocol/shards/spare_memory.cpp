@@ -24,6 +24,14 @@ bool SpareMemory::reserve_memory(const SpareRequest& request) {
   return true;
 }
 
+void SpareMemory::record_shard_sizes(const std::vector<OwnershipRequest>& requests) {
+  for (const OwnershipRequest& request : requests) {
+    if (!request.shard_bytes || request.epoch != context_.map.get_record(request.shard).epoch) continue;
+    if (const auto found = reservations_.find(request.shard); found != reservations_.end())
+      found->second.shard_bytes = std::min(*request.shard_bytes, get_limit_bytes(SparePurpose::kSecondCopy));
+  }
+}
+
 bool SpareMemory::is_awaiting_memory(ShardId id) const {
   const auto found = reservations_.find(id);
   return found != reservations_.end() && found->second.is_awaiting_memory;

@@ -12,6 +12,8 @@ class SpareMemory {
 
   // Returns false if the request must be refused.
   bool reserve_memory(const SpareRequest& request);
+  // Lets the reservations follow the sizes of their shards, so that new blobs do not take the memory of the backfill.
+  void record_shard_sizes(const std::vector<OwnershipRequest>& requests);
   // True if this node has joined the shard for SparePurpose::kLeaseGrantor, and has no memory for its backfill yet.
   bool is_awaiting_memory(ShardId id) const;
   // Returns the size of a shard of which this node has data, even if its active replica is incomplete or missing.
