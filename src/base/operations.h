@@ -32,6 +32,8 @@ struct ReadOutcome {
   Version version = 0;  // Set for kOk and kNotFound. Two reads with equal versions saw no write between them.
   Value value;          // Set for kOk. It answers this read even if it is not in the cache.
   NodeId limiting_node = kNoNode;  // The owner that did not serve the read, if known.
+  // Counts value against the node's budget for reads. Keep it until the worker has the value.
+  std::shared_ptr<const void> reservation;
 };
 
 enum class WriteCondition : uint8_t { kNone, kIfVersion, kIfAbsent };

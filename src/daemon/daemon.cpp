@@ -163,6 +163,7 @@ void Daemon::start_worker_server() {
       .socket_path = config_.socket_path,
       .socket_mode = config_.socket_mode,
       .socket_group = config_.socket_group,
+      .staging_bytes = config_.node.staging_bytes,
       .handle_admin_command = std::bind_front(&Daemon::handle_admin_command, this),
       .describe_failure =
           [this](Status status, NodeId node) {

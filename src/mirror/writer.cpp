@@ -152,6 +152,11 @@ bool MirrorWriter::pin_value(WorkerId worker, uint32_t pin_index, const Value& v
          components_->workers.write_reserved_pin(worker, pin_index, block->get_location());
 }
 
+bool MirrorWriter::has_unused_memory() const {
+  return std::min(components_->arena.get_spare_bytes(), components_->limiter.get_free_bytes()) >
+         components_->file->get_size() / 4;
+}
+
 MirrorStatistics MirrorWriter::collect_statistics() {
   MirrorStatistics statistics;
   statistics.committed_bytes = get_committed_bytes();

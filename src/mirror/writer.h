@@ -71,6 +71,8 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
   // Hands a non-null value, cached or not, to a worker by writing the pin that it reserved. Returns false if the value
   // is not in the arena, the worker exceeds the pin budget or pin_index is not reserved; send a copy instead.
   bool pin_value(WorkerId worker, uint32_t pin_index, const Value& value);
+  // True if a quarter of the memory is free, so that further values can arrive without an eviction.
+  bool has_unused_memory() const;
 
   // Takes time proportional to the number of workers. Above about 30,000 pins, their figures may be from an earlier
   // call.

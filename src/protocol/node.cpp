@@ -112,6 +112,8 @@ class Node::Components {
 
   // Returns true if it has left work for a later event.
   bool send_batches() {
+    sharer.start_waiting_pulls();
+    list_gateway.start_waiting_lists();
     // In the order of congestion::Traffic.
     admission.order_queued_writes();
     write_gateway.send_queued_writes();

@@ -44,8 +44,9 @@ void Client::read_from_daemon(const ClientRead& request, Callback<ReadOutcome> c
   trace_read(node, request, "starts");
   daemon_->submit_read({context_.config.keys[request.key], request.is_linearizable, request.min_version,
                         request.timeout, request.bypasses_cache},
-                       [this, node, request, start, callback = std::move(callback)](const ReadOutcome& outcome) {
+                       [this, node, request, start, callback = std::move(callback)](ReadOutcome outcome) {
                          if (context_.is_tracing()) trace_read(node, request, format_object(outcome));
+                         outcome.reservation.reset();  // A simulated worker has the value at once.
                          cluster_.checker.check_read(node, request, start, outcome);
                          schedule_callback(callback, outcome);
                        });

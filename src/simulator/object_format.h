@@ -88,6 +88,8 @@ std::string format_object(const T& object) {
     return internal::format_special(object);
   } else if constexpr (std::is_arithmetic_v<T> || Identifier<T>) {
     return fmt::format("{}", object);
+  } else if constexpr (std::is_same_v<T, std::shared_ptr<const void>>) {
+    return object ? "set" : "null";
   } else if constexpr (std::is_enum_v<T>) {
     return internal::format_enumerator(object, std::make_index_sequence<internal::kMaxEnumeratorCount>());
   } else if constexpr (requires { object.has_value(); }) {

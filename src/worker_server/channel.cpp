@@ -22,8 +22,6 @@ constexpr size_t kMaxPendingRequestCount = 256;
 constexpr size_t kMaxUnsentBytes = size_t{1} << 20;
 // A delete holds no value, so this many count as one request.
 constexpr size_t kDeletesPerRequest = 4;
-// Above this limit further staged values stay in the memory of the worker, and other requests pass them.
-constexpr size_t kMaxPendingBytes = size_t{16} << 20;
 
 bool has_many_pages(int descriptor) {
   constexpr blkcnt_t kBlocksPerMebibyte = 2048;
@@ -70,7 +68,10 @@ Channel::Channel(Context& context, FileDescriptor socket, std::shared_ptr<Worker
       readiness_(context.io_context, stream_.get_socket()),
       worker_(std::move(worker)) {}
 
-Channel::~Channel() { readiness_.release(); }
+Channel::~Channel() {
+  context_.inline_write_bytes -= inline_bytes_;
+  readiness_.release();
+}
 
 void Channel::receive_input() {
   if (stream_.receive_input()) {
@@ -85,7 +86,6 @@ void Channel::receive_input() {
 
 void Channel::process_frames() {
   schedule_flush();
-  start_staged_copies();
   bool is_valid = true;
   while (is_valid && !has_failed_ && !context_.is_shutting_down) {
     is_throttled_ = !is_within_limits();
@@ -166,29 +166,14 @@ Outcome Channel::attach_worker(const ipc::AttachRequest& request) {
 bool Channel::is_within_limits() const {
   const size_t weighted_count =
       pending_request_count_ - pending_delete_count_ + pending_delete_count_ / kDeletesPerRequest;
-  return weighted_count < kMaxPendingRequestCount && stream_.get_unsent_size() < kMaxUnsentBytes &&
+  // While inline values fill their share of the node's budget, each channel has one at a time.
+  const bool has_inline_room = inline_bytes_ == 0 || context_.inline_write_bytes < context_.options.staging_bytes / 2;
+  return has_inline_room && weighted_count < kMaxPendingRequestCount && stream_.get_unsent_size() < kMaxUnsentBytes &&
          file_replies_.empty();
 }
 
-void Channel::queue_staged_copy(size_t size, CopyPool::CopyFactory create_copy) {
-  staged_copies_.emplace_back(size, std::move(create_copy));
-  start_staged_copies();
-}
-
-bool Channel::can_start_staged_copy() const { return !staged_copies_.empty() && pending_bytes_ < kMaxPendingBytes; }
-
-void Channel::start_staged_copies() {
-  while (can_start_staged_copy()) {
-    auto [size, create_copy] = std::move(staged_copies_.front());
-    staged_copies_.erase(staged_copies_.begin());
-    pending_bytes_ += size;
-    context_.copy_pool.queue_copy(size, std::move(create_copy));
-  }
-}
-
-void Channel::send_reply(const ipc::Reply& reply, size_t released_bytes, FileDescriptor file) {
+void Channel::send_reply(const ipc::Reply& reply, FileDescriptor file) {
   --pending_request_count_;
-  pending_bytes_ -= released_bytes;
   if (has_failed_) return;
   if (file) {
     file_replies_.emplace_back(reply, std::move(file));
@@ -230,7 +215,8 @@ void Channel::flush() {
   } else if (!has_failed_) {
     wait_for_socket(asio::posix::descriptor_base::wait_error, is_waiting_for_hangup_, &Channel::handle_hangup);
   }
-  if (can_start_staged_copy() || (is_throttled_ && (has_failed_ || is_within_limits()))) {
+  write_queue_.reserve_next_writes();
+  if (is_throttled_ && (has_failed_ || is_within_limits())) {
     // Requests start only in handlers, because Node::advance must follow them.
     is_throttled_ = false;
     asio::post(context_.io_context, [weak_channel = weak_from_this()] {

@@ -6,6 +6,7 @@
 #include "ipc/messages.h"
 #include "worker_server/channel_subscriptions.h"
 #include "worker_server/context.h"
+#include "worker_server/staged_write_queue.h"
 
 namespace coblob::worker_server {
 
@@ -40,12 +41,16 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::stop_token get_stop_token() const { return stop_source_.get_token(); }
   bool is_idle() const { return has_failed_ || pending_request_count_ == 0; }
 
-  // Queues the copy once this channel is below its limit on value bytes. The reply releases size bytes.
-  void queue_staged_copy(size_t size, CopyPool::CopyFactory create_copy);
+  StagedWriteQueue& get_write_queue() { return write_queue_; }
   // Call it with 1 when a delete starts and with -1 before its reply.
   void add_pending_deletes(int count) { pending_delete_count_ += count; }
+  // The same for the size of a value that arrived inside its write request.
+  void add_inline_bytes(int64_t byte_count) {
+    inline_bytes_ += byte_count;
+    context_.inline_write_bytes += byte_count;
+  }
   // Answers a started request. file accompanies a FilePayload.
-  void send_reply(const ipc::Reply& reply, size_t released_bytes = 0, FileDescriptor file = {});
+  void send_reply(const ipc::Reply& reply, FileDescriptor file = {});
   // Sends the queued replies before the end of the batch if no other reply could share their write.
   void send_output_if_idle();
 
@@ -61,8 +66,6 @@ class Channel : public std::enable_shared_from_this<Channel> {
   Outcome attach_worker(const ipc::AttachRequest& request);
   void send_change_notice(uint64_t key_hash);
   bool is_within_limits() const;
-  bool can_start_staged_copy() const;
-  void start_staged_copies();
   bool send_output();
   void wait_for_socket(asio::posix::descriptor_base::wait_type type, bool& is_waiting, void (Channel::*handle)());
   void handle_hangup();
@@ -78,8 +81,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   uint64_t last_request_id_ = 0;
   size_t pending_request_count_ = 0;
   size_t pending_delete_count_ = 0;  // Part of pending_request_count_.
-  size_t pending_bytes_ = 0;
-  std::vector<std::pair<size_t, CopyPool::CopyFactory>> staged_copies_;
+  uint64_t inline_bytes_ = 0;
+  StagedWriteQueue write_queue_{context_.io_context, context_.write_budget};
   std::vector<std::pair<ipc::Reply, FileDescriptor>> file_replies_;  // Each is sent once the output is empty.
 
   bool is_throttled_ = false;

@@ -2,6 +2,7 @@
 
 #include <unordered_set>
 
+#include "base/byte_budget.h"
 #include "base/event_queue.h"
 #include "mirror/writer.h"
 #include "worker_server/copy_pool.h"
@@ -21,6 +22,8 @@ struct Context {
   ServerCounters counters;
   bool is_shutting_down = false;
   EventBudget event_budget{.max_queue_bytes = 1 << 20};
+  uint64_t inline_write_bytes = 0;
+  ByteBudget write_budget{options.staging_bytes};  // For staged values.
   CopyPool copy_pool{io_context};
   // The only lasting owners of channels. Handlers and callbacks hold weak references.
   std::unordered_set<std::shared_ptr<Channel>> channels;

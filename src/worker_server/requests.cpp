@@ -35,7 +35,9 @@ Result<FileDescriptor> create_value_file(size_t size) {
   }
 }
 
-std::optional<CopyPool::Copy> create_copy_to_worker(Channel& channel, const ipc::Reply& reply, const Value& value) {
+std::optional<CopyPool::Copy> create_copy_to_worker(Channel& channel, const ipc::Reply& reply,
+                                                    const ReadOutcome& outcome) {
+  const Value& value = outcome.value;
   const size_t size = value->size();
   Result<FileDescriptor> created_file = create_value_file(size);
   if (!created_file) {
@@ -46,16 +48,17 @@ std::optional<CopyPool::Copy> create_copy_to_worker(Channel& channel, const ipc:
   auto copy_range = [file, lock = std::make_shared<AddressLock>(value)](size_t offset, size_t range_size) {
     return ipc::write_file_range(file->get(), offset, lock->get_value()->get_bytes().subspan(offset, range_size));
   };
-  auto complete = [reply, file](Channel& channel, std::error_code error) {
-    if (!error) return channel.send_reply(reply, 0, std::move(*file));
+  auto complete = [reply, file, reservation = outcome.reservation](Channel& channel, std::error_code error) {
+    if (!error) return channel.send_reply(reply, std::move(*file));
     const Outcome failure(Status::kOutOfMemory, "the daemon cannot copy the value: " + error.message());
     channel.send_reply(make_failure_reply(reply.id, failure));
   };
   return CopyPool::Copy{size, copy_range, bind_to_channel(channel, complete)};
 }
 
-void send_value(Channel& channel, ipc::Reply reply, const Value& value, std::optional<uint32_t> pin_index) {
+void send_value(Channel& channel, ipc::Reply reply, const ReadOutcome& outcome, std::optional<uint32_t> pin_index) {
   Context& context = channel.get_context();
+  const Value& value = outcome.value;
   if (channel.has_failed()) return;
   if (pin_index && context.mirror.pin_value(channel.get_worker().mirror_id, *pin_index, value)) {
     reply.payload = ipc::PinnedPayload{};
@@ -65,19 +68,21 @@ void send_value(Channel& channel, ipc::Reply reply, const Value& value, std::opt
     channel.send_reply(reply);
   } else {
     reply.payload = ipc::FilePayload{value->size()};
-    auto create_copy = [reply, value](Channel& channel) { return create_copy_to_worker(channel, reply, value); };
+    auto create_copy = [reply, outcome](Channel& channel) { return create_copy_to_worker(channel, reply, outcome); };
     context.copy_pool.queue_copy(value->size(), bind_to_channel(channel, create_copy));
   }
 }
 
 void start_body(Channel& channel, uint64_t id, ipc::ReadRequest& request, Time now) {
   ++channel.get_context().counters.read_requests;
-  auto complete = [id, is_prefetch = request.is_prefetch, pin_index = request.pin_index](Channel& channel,
-                                                                                         const ReadOutcome& outcome) {
+  auto complete = [id, is_prefetch = request.is_prefetch, bypasses_cache = request.operation.bypasses_cache,
+                   pin_index = request.pin_index](Channel& channel, const ReadOutcome& outcome) {
     ipc::Reply reply = make_reply(channel, id, outcome);
     if (is_prefetch) return channel.send_reply(reply);
     if (outcome.status == Status::kOk) {
-      send_value(channel, std::move(reply), outcome.value, pin_index);
+      // The pins of a scan would displace cached copies.
+      const bool may_pin = !bypasses_cache || channel.get_context().mirror.has_unused_memory();
+      send_value(channel, std::move(reply), outcome, may_pin ? pin_index : std::nullopt);
     } else {
       channel.send_reply(reply);
     }
@@ -89,17 +94,20 @@ void start_body(Channel& channel, uint64_t id, ipc::ReadRequest& request, Time n
 
 struct WriteReceipt {
   uint64_t request_id;
-  size_t charged_bytes;
   Time receive_time;
+  std::shared_ptr<const void> reservation;  // Of a staged value.
+  int64_t inline_bytes = 0;
 };
 
 void submit_write(Channel& channel, const WriteReceipt& receipt, WriteOperation operation, Time now) {
   operation.timeout = std::max(operation.timeout - (now - receipt.receive_time), Duration::zero());
   const int delete_count = operation.value ? 0 : 1;
   channel.add_pending_deletes(delete_count);
+  channel.add_inline_bytes(receipt.inline_bytes);
   auto complete = [receipt, delete_count](Channel& channel, const WriteOutcome& outcome) {
     channel.add_pending_deletes(-delete_count);
-    channel.send_reply(make_reply(channel, receipt.request_id, outcome), receipt.charged_bytes);
+    channel.add_inline_bytes(-receipt.inline_bytes);
+    channel.send_reply(make_reply(channel, receipt.request_id, outcome));
     const auto& record_latency = channel.get_context().options.record_write_latency;
     if (record_latency) record_latency(outcome.status, read_clock() - receipt.receive_time);
   };
@@ -129,9 +137,22 @@ CopyPool::Copy create_copy_from_worker(Channel& channel, const WriteReceipt& rec
                                                                               std::error_code error) mutable {
     const Outcome outcome = verify_staged_copy(channel.get_worker().staging_file->get(), staged, error);
     if (outcome) return submit_write(channel, receipt, std::move(operation), read_clock());
-    channel.send_reply(make_failure_reply(receipt.request_id, outcome), receipt.charged_bytes);
+    channel.send_reply(make_failure_reply(receipt.request_id, outcome));
   };
   return {staged.size, copy_range, bind_to_channel(channel, std::move(complete)), value};
+}
+
+void start_staged_write(Channel& channel, const WriteReceipt& receipt, ipc::WriteRequest request) {
+  if (!receipt.reservation) {
+    const Outcome failure(Status::kResourceExhausted,
+                          "earlier writes used this node's memory.staging for three quarters of the timeout");
+    return channel.send_reply(make_failure_reply(receipt.request_id, failure));
+  }
+  const uint64_t size = request.staged_value->size;
+  auto create_copy = [receipt, request = std::move(request)](Channel& channel) mutable {
+    return std::optional(create_copy_from_worker(channel, receipt, std::move(request)));
+  };
+  channel.get_context().copy_pool.queue_copy(size, bind_to_channel(channel, std::move(create_copy)));
 }
 
 // Answers the request and returns false unless the worker may write the keys that start with key.
@@ -153,14 +174,18 @@ bool authorize_write(Channel& channel, uint64_t id, std::string_view key) {
 void start_body(Channel& channel, uint64_t id, ipc::WriteRequest& request, Time now) {
   ++channel.get_context().counters.write_requests;
   if (!authorize_write(channel, id, request.operation.key)) return;
-  // The limit on pending requests bounds the inline values.
-  const WriteReceipt receipt{id, request.staged_value ? request.staged_value->size : 0, now};
-  if (!request.staged_value) return submit_write(channel, receipt, std::move(request.operation), now);
-
-  auto create_copy = [receipt, request = std::move(request)](Channel& channel) mutable {
-    return std::optional(create_copy_from_worker(channel, receipt, std::move(request)));
-  };
-  channel.queue_staged_copy(receipt.charged_bytes, bind_to_channel(channel, std::move(create_copy)));
+  if (!request.staged_value) {
+    const Value& value = request.operation.value;
+    const WriteReceipt receipt{id, now, nullptr, value ? static_cast<int64_t>(value->size()) : 0};
+    return submit_write(channel, receipt, std::move(request.operation), now);
+  }
+  const uint64_t size = request.staged_value->size;
+  const Duration timeout = request.operation.timeout;
+  channel.get_write_queue().queue_write(
+      size, timeout - timeout / 4,
+      [&channel, id, now, request = std::move(request)](std::shared_ptr<const void> reservation) mutable {
+        start_staged_write(channel, {id, now, std::move(reservation)}, std::move(request));
+      });
 }
 
 void start_body(Channel& channel, uint64_t id, ipc::ListRequest& request, Time now) {

@@ -1,4 +1,6 @@
 // Transfers of large values with slow and failed nodes. Sizes and rates are scaled down together.
+#include <list>
+
 #include "scenario.h"
 
 namespace coblob::simulator {
@@ -273,6 +275,40 @@ TEST_F(LargeValueScenario, RefusedAppendKeepsItsStagedValue) {
   finish_write(first_write);
   finish_write(second_write);
   EXPECT_EQ(count_transferred_bytes() - initial_byte_count, 2 * protocol::kReplicaCount * kValueSize);
+}
+
+TEST_F(LargeValueScenario, FirstReadOfARewrittenValueEnds) {
+  for (KeyIndex key = 1; key < 12; ++key) config_.keys.push_back('k' + std::to_string(key));
+  start_limited_cluster();
+  for (KeyIndex key = 0; key < config_.keys.size(); ++key) {
+    const ClientWrite request{.key = key, .value_size = kValueSize};
+    write_key(owner_, request);
+    std::list<Future<WriteOutcome>> writes;
+    const auto rewrite_until = [&](const std::function<bool()>& is_complete) {
+      for (; !is_complete(); run_for(kStepDuration)) {
+        std::erase_if(writes, [](const auto& write) { return write.is_ready(); });
+        if (writes.size() < 3) writes.push_back(start_write(owner_, request));
+      }
+    };
+    const TrueTime read_time = get_time() + (key + 1) * 300ms;
+    rewrite_until([&] { return get_time() >= read_time; });
+    const auto read = start_read(reader_, {.key = key});
+    rewrite_until([&] { return read.is_ready(); });
+    // One pull takes 2 s beside three preloads.
+    EXPECT_LT((get_time() - read_time) / 1ms, 2500) << key;
+    for (const auto& write : writes) finish_write(write);
+  }
+}
+
+TEST_F(LargeValueScenario, ReadsBeyondTheBudgetPullInTurn) {
+  config_.node.staging_bytes = kValueSize;
+  config_.keys = {"a", "b", "c"};
+  start_limited_cluster();
+  std::vector<Future<ReadOutcome>> reads;
+  for (KeyIndex key = 0; key < config_.keys.size(); ++key) write_key(writer_, {.key = key, .value_size = kValueSize});
+  reads.reserve(config_.keys.size());
+  for (KeyIndex key = 0; key < config_.keys.size(); ++key) reads.push_back(start_read(reader_, {.key = key}));
+  for (const auto& read : reads) EXPECT_NEAR(measure_completion(read), 0.5, 0.1);
 }
 
 }  // namespace

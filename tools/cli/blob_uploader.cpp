@@ -130,7 +130,7 @@ void BlobUploader::compare_existing_values() {
     const Write& write = *writes[index];
     Result<View>& view = views[index];
     if (view.get_version() < write.existing_version) {
-      view = client_.get(write.entry.key, {.min_version = write.existing_version});
+      view = read_uncached_blob(client_, write.entry.key);
     }
     if (view.get_status() == Status::kNotFound) {
       refused_writes_.push_back(writes[index]);

@@ -32,4 +32,9 @@ inline Client connect_client(const ConnectionOptions& options) {
   return *check_outcome(Client::connect(options.socket_path, options.client));
 }
 
+// After a stat, a listing or a failed condition, this returns the state that they have shown or a newer one.
+inline Result<View> read_uncached_blob(const Client& client, std::string_view key) {
+  return std::move(client.get_many_uncached({&key, 1}).front());
+}
+
 }  // namespace coblob::cli

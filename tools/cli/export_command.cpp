@@ -51,7 +51,7 @@ std::optional<std::chrono::nanoseconds> match_ttl(const Client& client, const Li
     const Result<BlobInfo> info = client.stat(listed.key);
     const Duration elapsed = read_clock() - start_time;
     if (!is_blob_present(info, listed.key)) break;
-    if (info->version != view->version()) view = client.get(listed.key, {.min_version = info->version});
+    if (info->version != view->version()) view = read_uncached_blob(client, listed.key);
     if (view && info->version == view->version()) return extend_ttl(info->ttl, elapsed);
     longest_ttl = select_longer_ttl(longest_ttl, extend_ttl(info->ttl, elapsed));
   }

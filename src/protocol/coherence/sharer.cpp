@@ -6,8 +6,8 @@
 namespace coblob::protocol {
 namespace {
 
-ReadOutcome make_outcome(const CacheEntry& entry) {
-  return {entry.value ? Status::kOk : Status::kNotFound, entry.version, entry.value};
+ReadOutcome make_outcome(const CacheEntry& entry, ByteBudget::Handle reservation = nullptr) {
+  return {entry.value ? Status::kOk : Status::kNotFound, entry.version, entry.value, kNoNode, std::move(reservation)};
 }
 
 }  // namespace
@@ -112,9 +112,14 @@ void Sharer::handle_fetch_reply(NodeId sender, FetchReply reply) {
   if (reply.version == fetch.known_entry.version) reply.payload = make_payload(fetch.known_entry.value);
   if (!resolver_.resolve_payload(reply.payload)) {
     fetch.retry_time = kDistantFuture;
-    return pull_fetched_value(sender, fetch, std::move(reply));
+    if (reserve_pull(position, reply.payload)) pull_fetched_value(sender, fetch, std::move(reply));
+    return;
   }
-  fetch.pull.reset();
+  cancel_pull(fetch);
+  fetch.successor.reset();
+  const ByteBudget::Handle reservation = std::exchange(fetch.reservation, nullptr);
+  // A reservation that still waits must not outlive its fetch.
+  const ByteBudget::Handle granted_reservation = reservation && reservation->is_granted() ? reservation : nullptr;
 
   CacheEntry fetched{reply.version, std::move(reply.payload.value), reply.is_settled,
                      context_.get_expiry(reply.time_to_live)};
@@ -131,7 +136,7 @@ void Sharer::handle_fetch_reply(NodeId sender, FetchReply reply) {
     if (read.id > fetch.id && !cached) return false;
     const CacheEntry& entry = read.id < fetch.id ? fetched : *cached;
     if (!read.accepts(entry)) return false;
-    read.callback(make_outcome(entry));
+    read.callback(make_outcome(entry, granted_reservation));
     return true;
   });
 
@@ -177,9 +182,54 @@ void Sharer::handle_backup_reply(const BackupReadReply& reply) {
   hedge_fetch(position);
 }
 
+bool Sharer::reserve_pull(Fetches::iterator position, const Payload& payload) {
+  Fetch& fetch = position->second;
+  fetch.successor.reset();
+  if (fetch.pull && fetch.pull->id != payload.id) {
+    fetch.has_replaced_pull = true;
+    cancel_pull(fetch);
+  }
+  if (const auto abandoned = abandoned_reservations_.extract(payload.id); abandoned && !fetch.reservation)
+    fetch.reservation = abandoned.mapped().lock();
+  if (!fetch.reservation || fetch.reservation->get_size() < payload.size) {
+    // A value that grows with each write must not lose its turn each time.
+    const uint64_t size = std::max<uint64_t>(payload.size, fetch.reservation ? 2 * fetch.reservation->get_size() : 0);
+    fetch.reservation.reset();
+    fetch.reservation = pull_budget_.reserve_bytes(size, [this, position] {
+      release_window(position->second);
+      queue_fetch(position);
+    });
+  }
+  return fetch.reservation->is_granted();
+}
+
+void Sharer::cancel_pull(Fetch& fetch) {
+  if (!fetch.pull) return;
+  const ValueId id = fetch.pull->id;
+  fetch.pull.reset();
+  resolver_.cancel_unused_pull(id);
+}
+
+// A read that is repeated after its timeout continues the pull.
+void Sharer::abandon_pull(const Fetch& fetch) {
+  resolver_.retain_value(fetch.pull, kMaxRetryTimeout);
+  resolver_.retain_value(fetch.reservation, kMaxRetryTimeout);
+  std::erase_if(abandoned_reservations_, [](const auto& entry) { return entry.second.expired(); });
+  abandoned_reservations_[fetch.pull->id] = fetch.reservation;
+}
+
+// An unavailable shard must not keep the budget from the others.
+void Sharer::check_reservation(Fetch& fetch) {
+  const bool is_unused = fetch.reservation && fetch.reservation->is_granted() && !(fetch.pull && fetch.pull->callback);
+  fetch.reservation_expiry =
+      is_unused ? std::min(fetch.reservation_expiry, context_.now + kValueRetention) : kDistantFuture;
+  if (context_.now < fetch.reservation_expiry) return;
+  cancel_pull(fetch);
+  fetch.reservation.reset();
+}
+
 void Sharer::pull_fetched_value(NodeId sender, Fetch& fetch, FetchReply reply) {
   const Payload payload = reply.payload;
-  if (fetch.pull && fetch.pull->id != payload.id) fetch.has_replaced_pull = true;
   const NodeSet members(context_.map.get_record(fetch.shard).get_nodes());
   ValueResolver::Sources sources{reply.source, sender, reply.holders | members};
   const auto redeliver = [this, sender, reply = std::move(reply)](const Value& value) mutable {
@@ -236,6 +286,7 @@ InvalidationAnswer Sharer::apply_invalidation(Invalidation& invalidation) {
 void Sharer::repeat_overwritten_fetch(Fetch& fetch, Invalidation& invalidation) {
   if (!fetch.pull) return;
   const bool has_successor = invalidation.successor && resolver_.resolve_payload(*invalidation.successor);
+  if (has_successor) fetch.successor = invalidation.successor->value;
   if (has_successor || !fetch.has_replaced_pull) fetch.retry_time = context_.now;
 }
 
@@ -290,6 +341,7 @@ void Sharer::check_fetch(Fetches::iterator position) {
   }
   fail_reads(fetch, fetch.has_reached_owner || fetch.is_queued ? Status::kTimeout : Status::kUnavailable, context_.now);
   hedge_fetch(position);
+  check_reservation(fetch);
   const bool is_obsolete = fetch.id != 0 && fetch.id < min_fetch_ids_[fetch.shard];
   if (!fetch.reads.empty() && (fetch.is_queued || (context_.now < fetch.retry_time && !is_obsolete))) return;
   // A silent owner must not keep the window from the others.
@@ -298,8 +350,7 @@ void Sharer::check_fetch(Fetches::iterator position) {
     // A backup may have answered the reads, but only the owner's reply fills the cache.
     const bool awaits_reply = fetch.id != 0 && !is_obsolete && !fetch.has_reached_owner;
     if (awaits_reply && context_.now < fetch.first_send_time + kMaxRetryTimeout) return;
-    // A read that is repeated after its timeout continues the pull.
-    if (fetch.pull) resolver_.retain_value(fetch.pull, kMaxRetryTimeout);
+    if (fetch.pull) abandon_pull(fetch);
     fetches_.erase(position);
   } else if (fetch.id == 0 || is_obsolete) {
     queue_fetch(position);

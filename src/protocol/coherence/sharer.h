@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "base/byte_budget.h"
 #include "protocol/coherence/fetch_hedger.h"
 #include "protocol/coherence/revalidator.h"
 #include "protocol/leases/lease_holder.h"
@@ -45,6 +46,7 @@ class Sharer {
 
   // Returns true if it has left copies for a later event.
   bool drop_expired_copies();
+  void start_waiting_pulls() { pull_budget_.grant_waiting_reservations(); }
   void run_timers();
   void abort_reads();
   size_t get_pending_count() const { return pending_read_count_; }
@@ -81,6 +83,9 @@ class Sharer {
     std::vector<PendingRead> reads;
     ValueResolver::PullHandle pull;  // Of the large value that a reply named.
     bool has_replaced_pull = false;
+    Value successor;                 // From the last invalidation during the pull. The next reply is likely to name it.
+    ByteBudget::Handle reservation;  // Granted whenever pull is set.
+    Time reservation_expiry = kDistantFuture;  // Set while a granted reservation has no active pull.
     FetchHedger::Hedge hedge;
   };
   using Fetches = std::map<std::string, Fetch>;
@@ -94,6 +99,11 @@ class Sharer {
   void check_fetch(Fetches::iterator position);
   void hedge_fetch(Fetches::iterator position);
   void delay_fetch(Fetch& fetch);
+  // Returns false if the pull must wait. The fetch is then repeated at its turn, because the reply may be outdated.
+  bool reserve_pull(Fetches::iterator position, const Payload& payload);
+  void cancel_pull(Fetch& fetch);
+  void abandon_pull(const Fetch& fetch);
+  void check_reservation(Fetch& fetch);
   void pull_fetched_value(NodeId sender, Fetch& fetch, FetchReply reply);
   void fill_cache(const std::string& key, const CacheEntry& entry, bool is_cacheable);
   void repeat_overwritten_fetch(Fetch& fetch, Invalidation& invalidation);
@@ -109,6 +119,8 @@ class Sharer {
   PushGate& push_gate_;
   FindBackupCopy find_backup_copy_;
   std::vector<uint64_t> min_fetch_ids_;  // By shard. The replies to earlier attempts are discarded.
+  ByteBudget pull_budget_{context_.config.staging_bytes};
+  std::map<ValueId, std::weak_ptr<const ByteBudget::Reservation>> abandoned_reservations_;
   Fetches fetches_;
   FetchHedger hedger_{context_, router_};
   std::string last_checked_key_;

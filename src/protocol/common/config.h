@@ -36,7 +36,7 @@ struct NodeConfig {
   uint64_t max_backfill_page_bytes = 256 << 10;
 
   uint64_t replica_bytes = 1 << 30;      // Writes that would exceed this on any replica get out_of_memory.
-  uint64_t staging_bytes = 512 << 20;    // Unfinished writes of this node's workers; one write is always admitted.
+  uint64_t staging_bytes = 512 << 20;    // Limits each kind of unfinished transfer; one is always admitted.
   uint64_t directory_bytes = 128 << 20;  // The directories of the owned shards get equal shares.
   uint32_t max_pending_operations = 65'536;
   uint32_t max_directory_entries = 1 << 18;    // Per owned shard.

@@ -255,6 +255,10 @@ struct ListRequest {
   bool is_exact = false;
 };
 
+// A ListReply with this many keys ends once they total kListBytesPerKey for each key of the request's limit.
+inline constexpr uint32_t kMinListReplyLength = 8;
+inline constexpr uint64_t kListBytesPerKey = 64;
+
 struct ListReply {
   ShardId shard{};
   uint64_t id = 0;

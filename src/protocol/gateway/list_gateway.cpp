@@ -1,23 +1,33 @@
 #include "protocol/gateway/list_gateway.h"
 
 namespace coblob::protocol {
-namespace {
-
-constexpr size_t kMaxPendingLists = 64;
-constexpr size_t kMaxPendingLookups = 4096;
-
-}  // namespace
 
 void ListGateway::start_list(ListOperation operation, OperationService::ListCallback callback) {
-  if (lists_.size() >= (operation.is_exact ? kMaxPendingLookups : kMaxPendingLists))
-    return callback({{Status::kResourceExhausted}});
+  if (lists_.size() >= context_.config.max_pending_operations) return callback({{Status::kResourceExhausted}});
   const uint64_t id = context_.allocate_id();
   PendingList& list = lists_[id];
   list.deadline = context_.get_deadline(operation.timeout);
   list.operation = std::move(operation);
   list.callback = std::move(callback);
-  if (list.operation.is_exact) list.awaited_shards = {context_.get_shard(list.operation.prefix)};
-  for (ShardId shard{}; shard < context_.config.cluster.shard_count && !list.operation.is_exact; ++shard) {
+  if (list.operation.is_exact) {
+    list.awaited_shards = {context_.get_shard(list.operation.prefix)};
+    return send_requests(id, list);
+  }
+  const uint64_t max_reply_bytes =
+      (sizeof(ListedKey) + kListBytesPerKey) * get_shard_limit(list.operation) + kMinListReplyLength * kMaxKeySize;
+  const uint64_t max_bytes = max_reply_bytes * context_.config.cluster.shard_count;
+  list.reservation = budget_.reserve_bytes(max_bytes, [this, id] { ask_all_shards(id); });
+  if (list.reservation->is_granted()) ask_all_shards(id);
+}
+
+// Keys are spread evenly, so twice a shard's share of the page is rarely too few.
+uint32_t ListGateway::get_shard_limit(const ListOperation& operation) const {
+  return std::min(operation.limit, 2 * operation.limit / context_.config.cluster.shard_count + kMinListReplyLength);
+}
+
+void ListGateway::ask_all_shards(uint64_t id) {
+  PendingList& list = lists_.at(id);
+  for (ShardId shard{}; shard < context_.config.cluster.shard_count; ++shard) {
     list.awaited_shards.insert(list.awaited_shards.end(), shard);
   }
   send_requests(id, list);
@@ -27,8 +37,7 @@ void ListGateway::send_requests(uint64_t id, PendingList& list) {
   list.retry_time = context_.now + context_.get_retry_timeout(list.retry_count++);
   if (!context_.has_joined) return;
   const ListOperation& operation = list.operation;
-  // Keys are spread evenly, so twice a shard's share of the page is rarely too few.
-  const uint32_t shard_limit = std::min(operation.limit, 2 * operation.limit / context_.config.cluster.shard_count + 8);
+  const uint32_t shard_limit = get_shard_limit(operation);
   for (const ShardId shard : list.awaited_shards) {
     const ShardRecord& record = context_.map.get_record(shard);
     router_.send_request(
@@ -61,8 +70,9 @@ void ListGateway::run_timers() {
   for (auto next = lists_.begin(); next != lists_.end();) {
     auto& [id, list] = *next++;
     if (context_.now >= list.deadline) {
+      const bool is_owner_awaited = context_.has_joined && !list.awaited_shards.empty();
       finish_list(id, list.has_refusal || list.operation.is_exact ? Status::kUnavailable : Status::kTimeout,
-                  context_.has_joined ? context_.map.get_record(*list.awaited_shards.begin()).get_owner() : kNoNode);
+                  is_owner_awaited ? context_.map.get_record(*list.awaited_shards.begin()).get_owner() : kNoNode);
     } else if (context_.now < list.retry_time) {
       continue;
     } else if (context_.has_joined && std::ranges::any_of(list.awaited_shards, is_orphaned)) {

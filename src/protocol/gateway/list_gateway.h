@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/byte_budget.h"
 #include "protocol/messaging/router.h"
 
 namespace coblob::protocol {
@@ -13,6 +14,7 @@ class ListGateway {
 
   void start_list(ListOperation operation, OperationService::ListCallback callback);
   void handle_reply(ListReply reply);
+  void start_waiting_lists() { budget_.grant_waiting_reservations(); }
   void run_timers();
   void abort_lists();
 
@@ -21,7 +23,8 @@ class ListGateway {
     ListOperation operation;
     OperationService::ListCallback callback;
     Time deadline;
-    Time retry_time;
+    ByteBudget::Handle reservation;
+    Time retry_time = kDistantFuture;
     uint32_t retry_count = 0;
     bool has_refusal = false;
     std::set<ShardId> awaited_shards;
@@ -29,11 +32,14 @@ class ListGateway {
     std::optional<std::string> last_complete_key;  // A shard has keys after this one that it did not return.
   };
 
+  uint32_t get_shard_limit(const ListOperation& operation) const;
+  void ask_all_shards(uint64_t id);
   void send_requests(uint64_t id, PendingList& list);
   void finish_list(uint64_t id, Status status, NodeId limiting_node = kNoNode);
 
   Context& context_;
   Router& router_;
+  ByteBudget budget_{context_.config.staging_bytes};
   std::map<uint64_t, PendingList> lists_;
 };
 

@@ -17,10 +17,7 @@ WriteGateway::WriteGateway(Context& context, Router& router)
 void WriteGateway::start_write(WriteOperation operation, OperationService::WriteCallback callback) {
   const NodeConfig& config = context_.config;
   Payload payload = make_payload(operation.value);
-  if (writes_.size() >= config.max_pending_operations ||
-      (payload.size > 0 && pending_bytes_ > 0 && pending_bytes_ + payload.size > config.staging_bytes)) {
-    return callback({Status::kResourceExhausted, 0, config.id});
-  }
+  if (writes_.size() >= config.max_pending_operations) return callback({Status::kResourceExhausted, 0, config.id});
   const uint64_t sequence = context_.allocate_id();
   if (payload.size > config.max_inline_value_size) {
     payload.id = {config.id, sequence};

@@ -152,12 +152,16 @@ Replica::KeyState Replica::get_latest_state(const std::string& key) const {
 
 ListOutcome Replica::list_keys(const ListRequest& request) const {
   ListOutcome outcome;
+  const uint32_t limit = std::min(request.limit, kMaxListLimit);
+  uint64_t key_bytes = 0;
   auto blob = request.start_after < request.prefix ? blobs_.lower_bound(request.prefix)
                                                    : blobs_.upper_bound(request.start_after);
   for (; blob != blobs_.end() && blob->first.starts_with(request.prefix); ++blob) {
     if (request.is_exact && blob->first != request.prefix) break;
-    outcome.has_more = outcome.keys.size() >= std::min(request.limit, kMaxListLimit);
+    outcome.has_more = outcome.keys.size() >= limit ||
+                       (outcome.keys.size() >= kMinListReplyLength && key_bytes >= limit * kListBytesPerKey);
     if (outcome.has_more) break;
+    key_bytes += blob->first.size();
     outcome.keys.push_back(
         {blob->first, blob->second.version, blob->second.payload.size, context_.get_time_to_live(blob->second.expiry)});
   }

@@ -214,11 +214,12 @@ uint64_t ShardOwner::get_growth_bytes(const WriteRequest& request) const {
   return new_bytes - std::min(new_bytes, blob != nullptr ? Replica::get_footprint(request.key, blob->payload) : 0);
 }
 
-void ShardOwner::order_write(WriteRequest request) {
+Status ShardOwner::order_write(WriteRequest request) {
   COBLOB_CHECK(get_write_status() == Status::kOk, "shard ", shard_, ", status ", get_status_name(get_write_status()));
   // The outcome must not depend on an expired blob.
   if (!is_unconditional_put(request)) append_expiry(request.key);
   append_write(std::move(request));
+  return replica_.get_log().back().outcome.status;
 }
 
 void ShardOwner::append_write(WriteRequest request) {

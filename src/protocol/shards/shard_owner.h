@@ -37,7 +37,8 @@ class ShardOwner {
   bool has_log_space() const;
   // Returns by how much request would increase the size of each replica.
   uint64_t get_growth_bytes(const WriteRequest& request) const;
-  void order_write(WriteRequest request);
+  // Returns the status that the write has if it commits.
+  Status order_write(WriteRequest request);
   // Returns the nodes that would get the value of a write to key.
   NodeSet get_recipients(const std::string& key) const;
 

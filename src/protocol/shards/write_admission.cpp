@@ -259,8 +259,11 @@ void WriteAdmission::finish_stage(ValueId id, Status status, NodeId limiting_nod
   if (status != Status::kOk) {
     refuse_request(request, status, limiting_node);
   } else if (const OwnerHandle owner = admit_request(request)) {
-    if (owner->has_log_space()) return owner->order_write(std::move(request));
-    refuse_request(request, Status::kResourceExhausted, context_.config.id);
+    if (!owner->has_log_space()) {
+      refuse_request(request, Status::kResourceExhausted, context_.config.id);
+    } else if (owner->order_write(std::move(request)) == Status::kOk) {
+      return;  // The append and the invalidation release the value. After a failed condition, neither names it.
+    }
   }
   if (is_large) router_.multicast_message((stage.sharers | NodeSet(stage.members)).to_vector(), StageCancellation{id});
 }
