@@ -1,7 +1,9 @@
 // The view of etcd that the protocol needs. Keys are relative to the cluster's prefix and are never deleted.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,11 +20,52 @@ struct MetadataItem {
   Revision revision = 0;  // etcd's mod_revision; 0 if the key does not exist.
 };
 
+// Identifies the run of transactions in which node IDs and revisions count: the random value of a key that the first
+// daemon creates, and its revision. An etcd that is emptied, rebuilt or filled with copied keys has another. A snapshot
+// keeps it.
+struct HistoryId {
+  std::string token;
+  Revision revision = 0;
+
+  friend bool operator==(const HistoryId&, const HistoryId&) = default;
+};
+
+// What a request requires of etcd.
+struct MetadataGuard {
+  HistoryId history;
+  std::string witness_key;  // Must have witness_revision or a later one, which an older snapshot lacks.
+  Revision witness_revision = 0;
+  // The rest applies only to a swap.
+  std::optional<Revision> max_item_revision;  // No item may have a later revision.
+  std::string registration_key;               // Unless it is empty, its value must start with registration_prefix.
+  std::string registration_prefix;
+
+  friend bool operator==(const MetadataGuard&, const MetadataGuard&) = default;
+};
+
+struct SwapResult {
+  MetadataItem item;  // The state of the key after the transaction.
+  HistoryId history;
+  bool has_passed_guard = false;
+};
+
+struct NodeIdAllocation {
+  NodeId id = kNoNode;
+  HistoryId history;
+};
+
 // Every item that was modified after the requested revision, as of `revision`.
 struct MetadataChanges {
   Revision revision = 0;
   std::vector<MetadataItem> items;
   NodeId last_node_id = kNoNode;  // Only in a read of all items: the node counter, read after them.
+  HistoryId history;              // Only in a read from etcd.
+
+  // Returns an item with revision 0 if there is none with key.
+  MetadataItem find_item(const std::string& key) const {
+    const auto found = std::ranges::find(items, key, &MetadataItem::key);
+    return found != items.end() ? *found : MetadataItem{key};
+  }
 };
 
 }  // namespace coblob

@@ -12,7 +12,8 @@ namespace coblob {
 // The three ID types convert to integers, but neither an integer nor another ID converts to one of them implicitly.
 // Stored formats contain them, so their size is fixed.
 
-// One incarnation of a node. Each daemon start takes the next number from a counter in etcd, so IDs never repeat.
+// One incarnation of a node. Each daemon start takes the next number from a counter in etcd, so IDs repeat only
+// if etcd loses data.
 enum NodeId : uint32_t {};
 constexpr NodeId& operator++(NodeId& node) { return node = NodeId{node + 1}; }
 inline constexpr NodeId kNoNode{0};

@@ -122,27 +122,30 @@ bool Daemon::run_until_stopped() {
 }
 
 void Daemon::request_node_id() {
-  environment_.allocate_node_id([this](std::optional<NodeId> id, Time /*now*/) {
+  environment_.allocate_node_id([this](std::optional<NodeIdAllocation> allocation, Time /*now*/) {
     if (stage_ != ShutdownStage::kNone) return;
-    if (id) return start_node(*id);
+    if (allocation) return start_node(*allocation);
     node_id_retry_timer_.expires_after(Duration(draw_random_number() % kMaxNodeIdRetryDelay.count()));
     node_id_retry_timer_.async_wait([this](asio::error_code /*error*/) { request_node_id(); });
   });
 }
 
-void Daemon::start_node(NodeId id) {
-  config_.node.id = id;
+void Daemon::start_node(const NodeIdAllocation& allocation) {
+  const NodeId id = config_.node.id = allocation.id;
+  config_.node.history = allocation.history;
   config_.node.address = transport_.get_address();
   config_.node.random_seed = draw_random_number();
   transport_.start(
-      id, {
-              .receive_frame = [this](NodeId sender,
-                                      ByteSpan frame) { return node_->receive_frame(sender, frame, read_clock()); },
-              .report_peer_refused = [this](NodeId peer) { node_->report_peer_refused(peer, read_clock()); },
-              .log_warning = [](std::string_view text) { spdlog::warn(text); },
-              .get_greeting = [this] { return node_->get_greeting(); },
-              .get_node_name = [this](NodeId node) { return node_->get_node_name(node); },
-          });
+      id,
+      {
+          .receive_frame = [this](NodeId sender,
+                                  ByteSpan frame) { return node_->receive_frame(sender, frame, read_clock()); },
+          .report_peer_refused = [this](NodeId peer) { node_->report_peer_refused(peer, read_clock()); },
+          .log_warning = [](std::string_view text) { spdlog::warn(text); },
+          .get_greeting = [this] { return node_->get_greeting(); },
+          .find_peer_fault = [this](NodeId peer, ByteSpan greeting) { return node_->find_peer_fault(peer, greeting); },
+          .get_node_name = [this](NodeId node) { return node_->get_node_name(node); },
+      });
 
   node_.emplace(config_.node, environment_, mirror_, mirror_, std::move(loaded_file_.state), read_clock());
   loaded_file_ = {};

@@ -34,7 +34,7 @@ class Daemon {
   Time read_clock() { return clock_monitor_.read_clock(); }
 
   void request_node_id();
-  void start_node(NodeId id);
+  void start_node(const NodeIdAllocation& allocation);
   void start_worker_server();
   std::optional<Time> finish_batch(Time now);
   void keep_lost_blobs();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "platform/clock.h"
+#include "protocol/format/record_format.h"
 
 namespace coblob::daemon {
 namespace {
@@ -32,18 +33,18 @@ void NetworkEnvironment::probe_address(const std::string& address, std::function
   });
 }
 
-void NetworkEnvironment::read_metadata(Revision since_revision, const std::string& extra_key,
+void NetworkEnvironment::read_metadata(Revision since_revision, const MetadataGuard& guard,
                                        std::function<void(std::optional<MetadataChanges>, Time)> callback) {
-  metadata_.read_metadata(since_revision, extra_key, adapt_etcd_callback(std::move(callback)));
+  metadata_.read_metadata(since_revision, guard, adapt_etcd_callback(std::move(callback)));
 }
 
-void NetworkEnvironment::swap_metadata(MetadataItem item,
-                                       std::function<void(std::optional<MetadataItem>, Time)> callback) {
-  metadata_.swap_metadata(std::move(item), adapt_etcd_callback(std::move(callback)));
+void NetworkEnvironment::swap_metadata(MetadataItem item, const MetadataGuard& guard,
+                                       std::function<void(std::optional<SwapResult>, Time)> callback) {
+  metadata_.swap_metadata(std::move(item), guard, adapt_etcd_callback(std::move(callback)));
 }
 
-void NetworkEnvironment::allocate_node_id(std::function<void(std::optional<NodeId>, Time)> callback) {
-  metadata_.allocate_node_id(adapt_etcd_callback(std::move(callback)));
+void NetworkEnvironment::allocate_node_id(std::function<void(std::optional<NodeIdAllocation>, Time)> callback) {
+  metadata_.allocate_node_id(std::string(protocol::kClusterKey), adapt_etcd_callback(std::move(callback)));
 }
 
 void NetworkEnvironment::write_log(protocol::LogLevel level, std::string_view text) {

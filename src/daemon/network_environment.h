@@ -28,9 +28,10 @@ class NetworkEnvironment final : public protocol::Environment {
   void probe_address(const std::string& address, std::function<void(ProbeResult, Time)> callback) override;
   uint64_t get_free_memory_bytes() override { return get_free_memory_(); }
   WallTime read_wall_clock() override { return std::chrono::system_clock::now().time_since_epoch(); }
-  void read_metadata(Revision since_revision, const std::string& extra_key,
+  void read_metadata(Revision since_revision, const MetadataGuard& guard,
                      std::function<void(std::optional<MetadataChanges>, Time)> callback) override;
-  void swap_metadata(MetadataItem item, std::function<void(std::optional<MetadataItem>, Time)> callback) override;
+  void swap_metadata(MetadataItem item, const MetadataGuard& guard,
+                     std::function<void(std::optional<SwapResult>, Time)> callback) override;
   void write_log(protocol::LogLevel level, std::string_view text) override;
   void set_transfer_rate(uint64_t bytes_per_second) override { transport_.set_transfer_rate(bytes_per_second); }
   TransferTotals get_transfer_totals() override { return transport_.get_transfer_totals(); }
@@ -39,7 +40,7 @@ class NetworkEnvironment final : public protocol::Environment {
   void record_invalidation_latency(Duration latency) override { invalidation_latencies_.record_duration(latency); }
 
   // The callback gets nullopt if the request fails.
-  void allocate_node_id(std::function<void(std::optional<NodeId>, Time)> callback);
+  void allocate_node_id(std::function<void(std::optional<NodeIdAllocation>, Time)> callback);
 
   const LatencyHistogram& get_invalidation_latencies() const { return invalidation_latencies_; }
   uint64_t get_etcd_failure_count() const { return etcd_failure_count_; }

@@ -33,15 +33,19 @@ class RecordWriter {
 
   void initialize_node_counter(NodeId last_node_id) {
     ++pending_count_;
-    client_.initialize_node_counter(last_node_id, [this](std::optional<bool> is_stored) { finish_request(is_stored); });
+    client_.initialize_node_counter(last_node_id, [this](std::optional<HistoryId> history) {
+      if (history) guard_.history = *history;
+      finish_request(history ? std::optional(history->revision != 0) : std::nullopt);
+    });
     wait_for_requests();
   }
 
   void create_items(std::span<const MetadataItem> items) {
     for (const MetadataItem& item : items) {
       ++pending_count_;
-      client_.swap_metadata(item, [this, &item](std::optional<MetadataItem> result) {
-        finish_request(result ? std::optional(result->value == item.value) : std::nullopt);
+      client_.swap_metadata(item, guard_, [this, &item](std::optional<SwapResult> result) {
+        finish_request(result ? std::optional(result->has_passed_guard && result->item.value == item.value)
+                              : std::nullopt);
       });
     }
     wait_for_requests();
@@ -66,6 +70,7 @@ class RecordWriter {
   asio::io_context io_context_;
   asio::executor_work_guard<asio::io_context::executor_type> work_guard_{io_context_.get_executor()};
   etcd::MetadataClient client_;
+  MetadataGuard guard_;
   size_t pending_count_ = 0;
   std::string error_;
 };
@@ -97,7 +102,10 @@ void restore_records(const DaemonConfig& config, const std::vector<std::string>&
   writer.initialize_node_counter(restored.last_node_id);
   writer.create_items(items.first(items.size() - 1));
   writer.create_items(items.last(1));
-  fmt::print("Restored {} records from {} files. Start all nodes.\n", items.size(), paths.size());
+  for (const std::string& name : restored.ignored_names)
+    fmt::print("Ignored the file of node {}, which may have started after etcd lost its data.\n", name);
+  fmt::print("Restored {} records from {} files. Start all nodes.\n", items.size(),
+             paths.size() - restored.ignored_names.size());
 }
 
 }  // namespace coblob::daemon

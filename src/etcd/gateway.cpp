@@ -13,11 +13,15 @@ struct Gateway::Request {
   explicit Request(asio::io_context& io_context) : hedge_timer(io_context) {}
 
   std::function<std::any(Endpoint&)> operation;
+  std::function<bool(const std::any&)> is_expected;
   std::function<void(std::any)> callback;  // Null once it has run.
   Duration hedge_delay{};
   asio::steady_timer hedge_timer;
   size_t first_endpoint_index = 0;
   size_t attempt_count = 0;
+  size_t finished_attempt_count = 0;
+  std::any result;
+  size_t result_endpoint_index = 0;
   std::vector<std::string> errors;
 };
 
@@ -36,10 +40,12 @@ Gateway::~Gateway() {
   }
 }
 
-void Gateway::start_request(std::function<std::any(Endpoint&)> operation, Duration hedge_delay,
+void Gateway::start_request(std::function<std::any(Endpoint&)> operation,
+                            std::function<bool(const std::any&)> is_expected, Duration hedge_delay,
                             std::function<void(std::any)> callback) {
   const auto request = std::make_shared<Request>(io_context_);
   request->operation = std::move(operation);
+  request->is_expected = std::move(is_expected);
   request->callback = std::move(callback);
   request->hedge_delay = hedge_delay;
   request->first_endpoint_index = preferred_index_;
@@ -84,15 +90,21 @@ void Gateway::finish_attempt(std::list<Attempt>::iterator attempt) {
   finished_attempts_.splice(finished_attempts_.end(), attempts_, attempt);
   const std::shared_ptr<Request> request = std::move(attempt->request);
   if (!request->callback) return;
-  if (attempt->result.has_value()) {
-    preferred_index_ = attempt->endpoint_index;
-  } else {
+  const bool is_expected = attempt->result.has_value() && request->is_expected(attempt->result);
+  if (!attempt->result.has_value()) {
     request->errors.push_back(
         fmt::format("{}: {}", endpoints_[attempt->endpoint_index].get_url(), absl::CHexEscape(attempt->error)));
-    if (request->errors.size() < endpoints_.size()) return start_next_attempt(request);
+  } else if (is_expected || !request->result.has_value()) {
+    request->result = std::move(attempt->result);
+    request->result_endpoint_index = attempt->endpoint_index;
+  }
+  if (!is_expected && ++request->finished_attempt_count < endpoints_.size()) return start_next_attempt(request);
+  if (request->result.has_value()) {
+    preferred_index_ = request->result_endpoint_index;
+  } else {
     last_error_ = fmt::format("{}", fmt::join(request->errors, "; "));
   }
-  std::exchange(request->callback, nullptr)(std::move(attempt->result));
+  std::exchange(request->callback, nullptr)(std::move(request->result));
 }
 
 }  // namespace coblob::etcd

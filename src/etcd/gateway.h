@@ -20,16 +20,22 @@ class Gateway {
   Gateway(asio::io_context& io_context, const EtcdOptions& options);
   ~Gateway();
 
-  // Tries operation on each endpoint in turn, from the one that responded last, until an attempt returns instead of
-  // throwing. The next attempt starts when one fails or after hedge_delay, so attempts can overlap and can all take
-  // effect. callback gets the first result, or nullopt if all attempts fail.
+  // Tries operation on each endpoint in turn, from the one that responded last, until an attempt returns a result that
+  // is_expected accepts. The next attempt starts when one fails or after hedge_delay, so attempts can overlap and can
+  // all take effect. callback gets that result, or else the first other one, or nullopt if all attempts throw.
   template <typename Result>
-  void run_operation(std::function<Result(Endpoint&)> operation, Duration hedge_delay,
-                     std::function<void(std::optional<Result>)> callback) {
-    start_request(std::move(operation), hedge_delay, [callback = std::move(callback)](std::any result) {
-      if (!result.has_value()) return callback(std::nullopt);
-      callback(std::any_cast<Result>(std::move(result)));
-    });
+  void run_operation(std::function<Result(Endpoint&)> operation, std::function<bool(const Result&)> is_expected,
+                     Duration hedge_delay, std::function<void(std::optional<Result>)> callback) {
+    start_request(
+        std::move(operation),
+        [is_expected = std::move(is_expected)](const std::any& result) {
+          return is_expected(std::any_cast<const Result&>(result));
+        },
+        hedge_delay,
+        [callback = std::move(callback)](std::any result) {
+          if (!result.has_value()) return callback(std::nullopt);
+          callback(std::any_cast<Result>(std::move(result)));
+        });
   }
 
   const std::string& get_last_error() const { return last_error_; }
@@ -45,8 +51,8 @@ class Gateway {
     std::jthread thread;
   };
 
-  void start_request(std::function<std::any(Endpoint&)> operation, Duration hedge_delay,
-                     std::function<void(std::any)> callback);
+  void start_request(std::function<std::any(Endpoint&)> operation, std::function<bool(const std::any&)> is_expected,
+                     Duration hedge_delay, std::function<void(std::any)> callback);
   void start_next_attempt(const std::shared_ptr<Request>& request);
   void finish_attempt(std::list<Attempt>::iterator attempt);
 

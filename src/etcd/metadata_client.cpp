@@ -19,35 +19,45 @@ MetadataClient::MetadataClient(asio::io_context& io_context, EtcdOptions options
 
 MetadataClient::~MetadataClient() = default;
 
-void MetadataClient::allocate_node_id(Callback<NodeId> callback) {
+void MetadataClient::allocate_node_id(const std::string& preferred_key, Callback<NodeIdAllocation> callback) {
   const EtcdOptions& options = components_->options;
   // A duplicate request would skip a number, so the next endpoint is tried only after a timeout.
-  components_->gateway.run_operation<NodeId>(
-      [&options](Endpoint& endpoint) { return increment_node_counter(endpoint, options); }, options.write_timeout,
-      std::move(callback));
+  components_->gateway.run_operation<NodeIdAllocation>(
+      [&options, preferred_key](Endpoint& endpoint) {
+        return increment_node_counter(endpoint, options, preferred_key);
+      },
+      [](const NodeIdAllocation& allocation) { return allocation.id != kNoNode; }, options.write_timeout,
+      [this, preferred_key, callback = std::move(callback)](std::optional<NodeIdAllocation> allocation) {
+        if (allocation && allocation->id == kNoNode && !preferred_key.empty()) return allocate_node_id("", callback);
+        callback(std::move(allocation));
+      });
 }
 
-void MetadataClient::initialize_node_counter(NodeId last_node_id, Callback<bool> callback) {
+void MetadataClient::initialize_node_counter(NodeId last_node_id, Callback<HistoryId> callback) {
   const EtcdOptions& options = components_->options;
-  components_->gateway.run_operation<bool>(
+  components_->gateway.run_operation<HistoryId>(
       [&options, last_node_id](Endpoint& endpoint) {
         return etcd::initialize_node_counter(endpoint, options, last_node_id);
       },
-      options.write_timeout, std::move(callback));
+      [](const HistoryId& /*history*/) { return true; }, options.write_timeout, std::move(callback));
 }
 
-void MetadataClient::read_metadata(Revision since_revision, const std::string& extra_key,
+void MetadataClient::read_metadata(Revision since_revision, const MetadataGuard& guard,
                                    Callback<MetadataChanges> callback) {
   const EtcdOptions& options = components_->options;
   components_->gateway.run_operation<MetadataChanges>(
-      [&options, since_revision, extra_key](Endpoint& endpoint) {
-        return read_changes(endpoint, options, since_revision, extra_key);
+      [&options, since_revision, key = guard.witness_key](Endpoint& endpoint) {
+        return read_changes(endpoint, options, since_revision, key);
+      },
+      [guard](const MetadataChanges& changes) {
+        return changes.history == guard.history &&
+               changes.find_item(guard.witness_key).revision >= guard.witness_revision;
       },
       options.read_hedge_delay, std::move(callback));
 }
 
-void MetadataClient::swap_metadata(MetadataItem item, Callback<MetadataItem> callback) {
-  components_->batcher.queue_swap(std::move(item), std::move(callback));
+void MetadataClient::swap_metadata(MetadataItem item, const MetadataGuard& guard, Callback<SwapResult> callback) {
+  components_->batcher.queue_swap(std::move(item), guard, std::move(callback));
 }
 
 const std::string& MetadataClient::get_last_error() const { return components_->gateway.get_last_error(); }

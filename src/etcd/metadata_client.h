@@ -23,13 +23,15 @@ class MetadataClient {
   MetadataClient(asio::io_context& io_context, EtcdOptions options);
   ~MetadataClient();
 
-  // Takes the next number from the cluster's counter, which starts at 1. A failed request may skip a number.
-  void allocate_node_id(Callback<NodeId> callback);
-  // Makes the counter continue after last_node_id. The result is false if etcd already has a key of this cluster.
-  void initialize_node_counter(NodeId last_node_id, Callback<bool> callback);
+  // Takes the next number from the cluster's counter, which starts at 1. A failed request may skip a number. An
+  // endpoint without an item of preferred_key is used only if no endpoint that answers has one.
+  void allocate_node_id(const std::string& preferred_key, Callback<NodeIdAllocation> callback);
+  // Starts a history whose counter continues after last_node_id. The result has revision 0 if etcd has an item of
+  // this cluster.
+  void initialize_node_counter(NodeId last_node_id, Callback<HistoryId> callback);
   // These two follow the contracts of the same methods of protocol::Environment.
-  void read_metadata(Revision since_revision, const std::string& extra_key, Callback<MetadataChanges> callback);
-  void swap_metadata(MetadataItem item, Callback<MetadataItem> callback);
+  void read_metadata(Revision since_revision, const MetadataGuard& guard, Callback<MetadataChanges> callback);
+  void swap_metadata(MetadataItem item, const MetadataGuard& guard, Callback<SwapResult> callback);
 
   const std::string& get_last_error() const;
 

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <random>
 
 namespace coblob::etcd {
 namespace {
@@ -46,12 +47,18 @@ std::vector<MetadataItem> decode_items(const json& range_response, const std::st
 
 json encode_range_operation(const std::string& encoded_key) { return {{"request_range", {{"key", encoded_key}}}}; }
 
-json encode_prefix_range(const std::string& prefix) {
-  std::string range_end = prefix;
-  ++range_end.back();
-  return {{"key", absl::Base64Escape(prefix)}, {"range_end", absl::Base64Escape(range_end)}};
+// Returns the lowest string above all that start with prefix.
+std::string get_prefix_end(std::string prefix) {
+  prefix.erase(prefix.find_last_not_of('\xff') + 1);
+  ++prefix.back();
+  return prefix;
 }
 
+json encode_prefix_range(const std::string& prefix) {
+  return {{"key", absl::Base64Escape(prefix)}, {"range_end", absl::Base64Escape(get_prefix_end(prefix))}};
+}
+
+constexpr const char* kHistoryKey = "history";
 // The last node ID is the number of puts to the first key, plus the value of the second, which a restore sets.
 constexpr const char* kCounterKey = "node_counter";
 constexpr const char* kCounterBaseKey = "node_counter_base";
@@ -70,85 +77,156 @@ json encode_put_operation(const std::string& encoded_key, const std::string& val
   return {{"request_put", {{"key", encoded_key}, {"value", absl::Base64Escape(value)}}}};
 }
 
+// Compares the mod_revision of each key in range, or 0 if there is none.
+json encode_revision_comparison(json range, const char* relation, Revision revision) {
+  range.update({{"target", "MOD"}, {"result", relation}, {"mod_revision", std::to_string(revision)}});
+  return range;
+}
+
+json encode_value_comparison(const std::string& encoded_key, const char* relation, const std::string& value) {
+  return {{"key", encoded_key}, {"target", "VALUE"}, {"result", relation}, {"value", absl::Base64Escape(value)}};
+}
+
 json encode_swap_operation(const std::string& item_prefix, const MetadataItem& item) {
   const std::string key = absl::Base64Escape(item_prefix + item.key);
-  const json comparison = {
-      {"key", key}, {"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", std::to_string(item.revision)}};
   return {{"request_txn",
-           {{"compare", json::array({comparison})},
+           {{"compare", json::array({encode_revision_comparison({{"key", key}}, "EQUAL", item.revision)})},
             {"success", json::array({encode_put_operation(key, item.value), encode_range_operation(key)})},
             {"failure", json::array({encode_range_operation(key)})}}}};
 }
 
-// Returns one response for each operation.
-json post_transaction(Endpoint& endpoint, const EtcdOptions& options, const json& operations) {
-  const json request = {{"success", operations}};
-  return json::parse(endpoint.post_request("/v3/kv/txn", request.dump(), options.write_timeout)).at("responses");
+std::string encode_history_key(const EtcdOptions& options) {
+  return absl::Base64Escape(options.key_prefix + kHistoryKey);
 }
 
-// The read is linearizable, so a member that has lost its quorum fails and the caller moves to another one.
-json post_range(Endpoint& endpoint, const EtcdOptions& options, const json& request) {
-  return json::parse(endpoint.post_request("/v3/kv/range", request.dump(), options.read_timeout));
+std::string draw_history_token() {
+  std::random_device device;
+  return fmt::format("{:08x}{:08x}", device(), device());
+}
+
+// Returns what an operation of encode_range_operation or encode_swap_operation has read.
+const json& get_last_range(const json& operation_response) {
+  if (!operation_response.contains("response_txn")) return operation_response.at("response_range");
+  const json& responses = operation_response.at("response_txn").at("responses");
+  return responses.at(responses.size() - 1).at("response_range");
+}
+
+HistoryId decode_history(const json& operation_response) {
+  const std::vector<MetadataItem> items = decode_items(get_last_range(operation_response), "");
+  return items.empty() ? HistoryId() : HistoryId{items.front().value, items.front().revision};
+}
+
+json encode_item_requirement(const EtcdOptions& options, const std::string& key, Revision min_revision) {
+  return encode_revision_comparison({{"key", absl::Base64Escape(get_item_prefix(options) + key)}}, "GREATER",
+                                    min_revision - 1);
+}
+
+json encode_guard(const EtcdOptions& options, const MetadataGuard& guard) {
+  const std::string history_key = encode_history_key(options);
+  json comparisons = json::array({encode_revision_comparison({{"key", history_key}}, "EQUAL", guard.history.revision)});
+  if (guard.history.revision != 0)
+    comparisons.push_back(encode_value_comparison(history_key, "EQUAL", guard.history.token));
+  if (!guard.registration_key.empty()) {
+    const std::string key = absl::Base64Escape(get_item_prefix(options) + guard.registration_key);
+    comparisons.push_back(encode_value_comparison(key, "GREATER", guard.registration_prefix));
+    comparisons.push_back(encode_value_comparison(key, "LESS", get_prefix_end(guard.registration_prefix)));
+  }
+  if (guard.witness_revision != 0)
+    comparisons.push_back(encode_item_requirement(options, guard.witness_key, guard.witness_revision));
+  if (guard.max_item_revision) {
+    comparisons.push_back(encode_revision_comparison(encode_prefix_range(get_item_prefix(options)), "LESS",
+                                                     *guard.max_item_revision + 1));
+  }
+  return comparisons;
+}
+
+json post_transaction(Endpoint& endpoint, const json& request, Duration timeout) {
+  return json::parse(endpoint.post_request("/v3/kv/txn", request.dump(), timeout));
+}
+
+json encode_counter_range(const EtcdOptions& options) {
+  return {{"request_range", encode_prefix_range(options.key_prefix + kCounterKey)}};
 }
 
 }  // namespace
 
-NodeId increment_node_counter(Endpoint& endpoint, const EtcdOptions& options) {
+NodeIdAllocation increment_node_counter(Endpoint& endpoint, const EtcdOptions& options,
+                                        const std::string& required_key) {
   const json put = encode_put_operation(absl::Base64Escape(options.key_prefix + kCounterKey), "");
-  const json range = {{"request_range", encode_prefix_range(options.key_prefix + kCounterKey)}};
-  return decode_node_counter(post_transaction(endpoint, options, json::array({put, range})).at(1).at("response_range"),
-                             options);
+  const json history_creation = encode_swap_operation(options.key_prefix, {kHistoryKey, draw_history_token()});
+  json request = {{"success", json::array({put, encode_counter_range(options), history_creation})}};
+  if (!required_key.empty()) request["compare"] = json::array({encode_item_requirement(options, required_key, 1)});
+  const json response = post_transaction(endpoint, request, options.write_timeout);
+  if (!response.value("succeeded", false)) return {};
+  const json& responses = response.at("responses");
+  return {decode_node_counter(get_last_range(responses.at(1)), options), decode_history(responses.at(2))};
 }
 
-bool initialize_node_counter(Endpoint& endpoint, const EtcdOptions& options, NodeId last_node_id) {
-  json comparison = encode_prefix_range(options.key_prefix);
-  comparison.update({{"target", "VERSION"}, {"result", "EQUAL"}, {"version", "0"}});
+HistoryId initialize_node_counter(Endpoint& endpoint, const EtcdOptions& options, NodeId last_node_id) {
+  const std::string history_key = encode_history_key(options);
   const json put =
       encode_put_operation(absl::Base64Escape(options.key_prefix + kCounterBaseKey), std::to_string(last_node_id));
-  const json request = {{"compare", json::array({comparison})}, {"success", json::array({put})}};
-  return json::parse(endpoint.post_request("/v3/kv/txn", request.dump(), options.write_timeout))
-      .value("succeeded", false);
+  const json request = {
+      {"compare", json::array({encode_revision_comparison(encode_prefix_range(get_item_prefix(options)), "EQUAL", 0)})},
+      {"success", json::array({put, encode_put_operation(history_key, draw_history_token()),
+                               encode_range_operation(history_key)})}};
+  const json response = post_transaction(endpoint, request, options.write_timeout);
+  return response.value("succeeded", false) ? decode_history(response.at("responses").at(2)) : HistoryId();
 }
 
+// A transaction without a put is a linearizable read, so a member that has lost its quorum fails and the caller moves
+// to another one.
 MetadataChanges read_changes(Endpoint& endpoint, const EtcdOptions& options, Revision since_revision,
                              const std::string& extra_key) {
   const std::string item_prefix = get_item_prefix(options);
+  json operations = json::array({encode_range_operation(encode_history_key(options)),
+                                 encode_range_operation(absl::Base64Escape(item_prefix + extra_key))});
   MetadataChanges changes;
-  // etcd loads the whole range before it filters by revision, so this read also checks for any change.
-  if (since_revision > 0 || !extra_key.empty()) {
-    const json response = post_range(endpoint, options, {{"key", absl::Base64Escape(item_prefix + extra_key)}});
-    changes = {decode_revision(response), decode_items(response, item_prefix)};
+  const auto read_operations = [&] {
+    json response = post_transaction(endpoint, {{"success", operations}}, options.read_timeout);
+    json& responses = response.at("responses");
+    changes = {.revision = decode_revision(response),
+               .items = decode_items(get_last_range(responses.at(1)), item_prefix),
+               .history = decode_history(responses.at(0))};
+    return std::move(responses);
+  };
+  // etcd loads the whole range before it filters by revision, so a cheaper read first checks for any change.
+  if (since_revision > 0) {
+    read_operations();
     if (changes.revision <= since_revision) return changes;
   }
-  json request = encode_prefix_range(item_prefix);
-  request["min_mod_revision"] = std::to_string(since_revision + 1);
-  const json response = post_range(endpoint, options, request);
-  const std::vector<MetadataItem> extra_items = std::exchange(changes.items, decode_items(response, item_prefix));
-  changes.revision = decode_revision(response);
-  if (!extra_items.empty() && std::ranges::count(changes.items, extra_key, &MetadataItem::key) == 0) {
-    changes.items.push_back(extra_items.front());
-  }
-  if (since_revision == 0) {
-    const json counter = post_range(endpoint, options, encode_prefix_range(options.key_prefix + kCounterKey));
-    changes.last_node_id = decode_node_counter(counter, options);
-  }
+  json range = encode_prefix_range(item_prefix);
+  range["min_mod_revision"] = std::to_string(since_revision + 1);
+  operations.push_back({{"request_range", range}});
+  if (since_revision == 0) operations.push_back(encode_counter_range(options));
+  const json responses = read_operations();
+  std::erase_if(changes.items, [&](const MetadataItem& item) { return item.revision > since_revision; });
+  std::ranges::move(decode_items(get_last_range(responses.at(2)), item_prefix), std::back_inserter(changes.items));
+  if (since_revision == 0) changes.last_node_id = decode_node_counter(get_last_range(responses.at(3)), options);
   return changes;
 }
 
-std::vector<MetadataItem> swap_items(Endpoint& endpoint, const EtcdOptions& options,
-                                     const std::vector<MetadataItem>& items) {
+std::vector<SwapResult> swap_items(Endpoint& endpoint, const EtcdOptions& options,
+                                   const std::vector<MetadataItem>& items, const MetadataGuard& guard) {
   const std::string item_prefix = get_item_prefix(options);
-  json operations = json::array();
-  for (const MetadataItem& item : items) operations.push_back(encode_swap_operation(item_prefix, item));
-  const json responses = post_transaction(endpoint, options, operations);
-
-  std::vector<MetadataItem> states;
-  for (size_t index = 0; index < items.size(); ++index) {
-    const json& nested_responses = responses.at(index).at("response_txn").at("responses");
-    auto found = decode_items(nested_responses.at(nested_responses.size() - 1).at("response_range"), item_prefix);
-    states.push_back(found.empty() ? MetadataItem{items[index].key} : std::move(found.front()));
+  json request = {{"compare", encode_guard(options, guard)}};
+  for (const MetadataItem& item : items) {
+    request["success"].push_back(encode_swap_operation(item_prefix, item));
+    request["failure"].push_back(encode_range_operation(absl::Base64Escape(item_prefix + item.key)));
   }
-  return states;
+  request["failure"].push_back(encode_range_operation(encode_history_key(options)));
+  const json response = post_transaction(endpoint, request, options.write_timeout);
+  const json& responses = response.at("responses");
+  const bool has_passed_guard = response.value("succeeded", false);
+  const HistoryId history = has_passed_guard ? guard.history : decode_history(responses.at(items.size()));
+
+  std::vector<SwapResult> results;
+  for (size_t index = 0; index < items.size(); ++index) {
+    auto found = decode_items(get_last_range(responses.at(index)), item_prefix);
+    results.push_back(
+        {found.empty() ? MetadataItem{items[index].key} : std::move(found.front()), history, has_passed_guard});
+  }
+  return results;
 }
 
 }  // namespace coblob::etcd

@@ -1,6 +1,7 @@
 // Blocking requests to etcd's v3 JSON gateway. Each throws an exception derived from std::exception on failure.
 //
-// Under key_prefix, "metadata/KEY" holds the item KEY, and the version of "node_counter" is the last NodeId.
+// Under key_prefix, "metadata/KEY" holds the item KEY, the version of "node_counter" is the last NodeId, and "history"
+// is the HistoryId.
 #pragma once
 
 #include "base/metadata.h"
@@ -9,16 +10,19 @@
 
 namespace coblob::etcd {
 
-NodeId increment_node_counter(Endpoint& endpoint, const EtcdOptions& options);
+// Starts a history if etcd has none. Returns kNoNode, and changes nothing, if required_key is not empty and has no
+// item.
+NodeIdAllocation increment_node_counter(Endpoint& endpoint, const EtcdOptions& options,
+                                        const std::string& required_key);
 
 MetadataChanges read_changes(Endpoint& endpoint, const EtcdOptions& options, Revision since_revision,
                              const std::string& extra_key);
-// Returns false, and changes nothing, if a key with the cluster's prefix exists.
-bool initialize_node_counter(Endpoint& endpoint, const EtcdOptions& options, NodeId last_node_id);
+// Starts a new history. Returns one with revision 0, and changes nothing, if etcd has an item.
+HistoryId initialize_node_counter(Endpoint& endpoint, const EtcdOptions& options, NodeId last_node_id);
 
-// Makes an independent compare-and-swap for each item, all in one transaction, and returns the state of each key
-// after it, in the same order. The keys are distinct.
-std::vector<MetadataItem> swap_items(Endpoint& endpoint, const EtcdOptions& options,
-                                     const std::vector<MetadataItem>& items);
+// If etcd passes guard, makes an independent compare-and-swap for each item, all in one transaction. Returns the
+// results in the same order. The keys are distinct.
+std::vector<SwapResult> swap_items(Endpoint& endpoint, const EtcdOptions& options,
+                                   const std::vector<MetadataItem>& items, const MetadataGuard& guard);
 
 }  // namespace coblob::etcd

@@ -17,9 +17,9 @@ constexpr size_t kMaxPendingItemCount = 2 * kMaxBatchItemCount;
 
 }  // namespace
 
-void SwapBatcher::queue_swap(MetadataItem item, Callback callback) {
+void SwapBatcher::queue_swap(MetadataItem item, MetadataGuard guard, Callback callback) {
   if (queue_.empty()) asio::post(io_context_, lifetime_.guard([this] { send_batches(); }));
-  queue_.push_back({std::move(item), std::move(callback)});
+  queue_.push_back({std::move(item), std::move(guard), std::move(callback)});
 }
 
 void SwapBatcher::send_batches() {
@@ -30,29 +30,30 @@ void SwapBatcher::send_batches() {
 void SwapBatcher::send_batch() {
   std::vector<MetadataItem> items;
   std::vector<Callback> callbacks;
+  const MetadataGuard guard = queue_.front().guard;
   size_t byte_count = 0;
   for (; !queue_.empty() && items.size() < kMaxBatchItemCount; queue_.pop_front()) {
     Swap& swap = queue_.front();
     byte_count += swap.item.key.size() + swap.item.value.size();
     // etcd rejects a transaction that puts one key twice.
     const bool is_duplicate = std::ranges::find(items, swap.item.key, &MetadataItem::key) != items.end();
-    if (is_duplicate || (!items.empty() && byte_count > kMaxBatchBytes)) break;
+    if (is_duplicate || swap.guard != guard || (!items.empty() && byte_count > kMaxBatchBytes)) break;
     items.push_back(std::move(swap.item));
     callbacks.push_back(std::move(swap.callback));
   }
   ++pending_batch_count_;
   pending_item_count_ += items.size();
   // A hedged duplicate is harmless: at most one of the attempts finds the expected revision.
-  gateway_.run_operation<std::vector<MetadataItem>>(
-      [&options = options_, items = std::move(items)](Endpoint& endpoint) {
-        return swap_items(endpoint, options, items);
+  gateway_.run_operation<std::vector<SwapResult>>(
+      [&options = options_, items = std::move(items), guard](Endpoint& endpoint) {
+        return swap_items(endpoint, options, items, guard);
       },
+      [](const std::vector<SwapResult>& results) { return results.front().has_passed_guard; },
       options_.swap_hedge_delay,
       [this, callbacks = std::move(callbacks)](auto states) { finish_batch(callbacks, std::move(states)); });
 }
 
-void SwapBatcher::finish_batch(const std::vector<Callback>& callbacks,
-                               std::optional<std::vector<MetadataItem>> states) {
+void SwapBatcher::finish_batch(const std::vector<Callback>& callbacks, std::optional<std::vector<SwapResult>> states) {
   --pending_batch_count_;
   pending_item_count_ -= callbacks.size();
   if (states) {

@@ -8,23 +8,24 @@ namespace coblob::etcd {
 // Combines the compare-and-swaps that one event of the control thread requests into few transactions.
 class SwapBatcher {
  public:
-  using Callback = std::function<void(std::optional<MetadataItem>)>;
+  using Callback = std::function<void(std::optional<SwapResult>)>;
 
   // options must outlive gateway.
   SwapBatcher(asio::io_context& io_context, const EtcdOptions& options, Gateway& gateway)
       : io_context_(io_context), options_(options), gateway_(gateway) {}
 
-  void queue_swap(MetadataItem item, Callback callback);
+  void queue_swap(MetadataItem item, MetadataGuard guard, Callback callback);
 
  private:
   struct Swap {
     MetadataItem item;
+    MetadataGuard guard;
     Callback callback;
   };
 
   void send_batches();
   void send_batch();
-  void finish_batch(const std::vector<Callback>& callbacks, std::optional<std::vector<MetadataItem>> states);
+  void finish_batch(const std::vector<Callback>& callbacks, std::optional<std::vector<SwapResult>> states);
 
   asio::io_context& io_context_;
   const EtcdOptions& options_;

@@ -549,8 +549,11 @@ Result<KeyLocation> Node::locate_key(std::string_view key) const {
 std::string Node::get_node_name(NodeId node) const { return components_->context.map.get_node_name(node); }
 
 std::string Node::get_greeting() const {
-  return encode_object(Greeting{components_->context.config.name, components_->context.map.get_cluster_id(),
-                                components_->metadata.get_witness()});
+  return encode_object(make_greeting(components_->context, components_->metadata));
+}
+
+std::string Node::find_peer_fault(NodeId peer, ByteSpan greeting) const {
+  return find_greeting_fault(components_->context, components_->metadata, peer, greeting);
 }
 
 NodePhase Node::get_phase() const {

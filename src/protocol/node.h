@@ -74,8 +74,10 @@ class Node final : public OperationService {
   Result<KeyLocation> locate_key(std::string_view key) const;
   // See ClusterMap::get_node_name.
   std::string get_node_name(NodeId node) const;
-  // Returns the answer to a peer's Environment::probe_address.
+  // Returns what this node sends in each handshake, and answers to a peer's Environment::probe_address.
   std::string get_greeting() const;
+  // Returns why no frame or value may pass between this node and the peer that sent greeting, or an empty string.
+  std::string find_peer_fault(NodeId peer, ByteSpan greeting) const;
   NodePhase get_phase() const;
   const std::string& get_failure_reason() const;
   NodeStatus get_status(Time now, StatusDetail detail);

@@ -27,19 +27,27 @@ Cluster::Cluster(SimulationConfig config, TraceSink trace_sink)
 Daemon& Cluster::start_daemon(HostIndex host, std::optional<HostIndex> name_host) {
   Host& state = hosts_[host];
   protocol::NodeConfig config = context.config.node;
-  config.id = static_cast<NodeId>(daemons_.size() + 1);
+  if (!has_wrong_metadata) metadata.set_last_node_id(static_cast<NodeId>(daemons_.size()));
+  const NodeIdAllocation allocation = metadata.allocate_node_id();
+  config.id = allocation.id;
+  config.history = allocation.history;
   config.name = get_host_name(name_host.value_or(host));
   config.address = get_host_name(host);
-  metadata.set_last_node_id(config.id);
   config.failure_domain = fmt::format("d{}", host % context.config.failure_domain_count);
   if (host % 2 == 1) config.node_lease = context.config.short_node_lease.value_or(config.node_lease);
   config.random_seed = context.random.draw_bits();
   context.write_trace("cluster: n{} starts on h{} with {} saved replicas, drift_ppm={}", config.id, host,
                       state.saved_file.replicas.size(), state.clock.drift_ppm);
 
-  Daemon& daemon = *daemons_.emplace_back(std::make_unique<Daemon>(*this, host, state.clock, config.id));
-  checker.add_node(config.id, state.latest_node, daemon.get_cache());
-  state.latest_node = config.id;
+  Daemon& daemon = *(has_wrong_metadata ? foreign_daemons_ : daemons_)
+                        .emplace_back(std::make_unique<Daemon>(*this, host, state.clock, config.id));
+  daemon.is_foreign = has_wrong_metadata;
+  if (daemon.is_foreign) {
+    state.foreign_daemon = &daemon;
+  } else {
+    checker.add_node(config.id, state.latest_node, daemon.get_cache());
+    state.latest_node = config.id;
+  }
   state.is_silent = false;
   if (host == context.config.wrong_clock_host)
     daemon.wall_clock_error = context.random.draw_element<Duration>({-2h, 0h, 2h});
@@ -90,6 +98,11 @@ Daemon* Cluster::find_running_daemon(HostIndex host) {
   return daemon != nullptr && daemon->is_running() ? daemon : nullptr;
 }
 
+Daemon* Cluster::find_foreign_daemon(HostIndex host) {
+  Daemon* daemon = hosts_[host].foreign_daemon;
+  return daemon != nullptr && daemon->is_running() ? daemon : nullptr;
+}
+
 std::vector<Daemon*> Cluster::get_running_daemons() {
   std::vector<Daemon*> daemons;
   for (const std::unique_ptr<Daemon>& daemon : daemons_) {
@@ -122,13 +135,44 @@ void Cluster::route_frame(Daemon& sender, NodeId receiver, std::string frame, bo
   context.update_digest(as_byte_span(frame));
   if (context.is_tracing()) context.write_trace("n{} -> n{} {}", sender.get_id(), receiver, format_frame(frame));
   if (interceptor_ && interceptor_(sender.get_id(), receiver, frame)) return;
-  Daemon& destination = get_daemon(receiver);
+  Daemon* found = find_destination(sender, receiver);
+  if (found == nullptr || (found->is_running() && !exchange_greetings(sender, *found))) return;
+  Daemon& destination = *found;
   const FrameInfo info{static_cast<uint8_t>(frame.front()), frame.size(), is_urgent};
   network.transmit_frame(sender.get_host(), destination.get_host(), info,
                          [this, &sender, &destination, frame = std::move(frame)]() mutable {
                            if (is_refusing(destination)) send_refusal(destination, sender);
                            destination.deliver_frame(sender.get_id(), std::move(frame));
                          });
+}
+
+Daemon* Cluster::find_destination(const Daemon& sender, NodeId receiver) {
+  Daemon* daemon = receiver <= daemons_.size() ? &get_daemon(receiver) : nullptr;
+  if (!sender.is_foreign && daemon == nullptr) return nullptr;
+  const HostIndex host = sender.is_foreign ? sender.foreign_peer_hosts.at(receiver) : daemon->get_host();
+  if (Daemon* foreign = find_foreign_daemon(host); foreign != nullptr && foreign->get_id() == receiver) return foreign;
+  return daemon != nullptr && daemon->get_host() == host ? daemon : nullptr;
+}
+
+bool Cluster::exchange_greetings(Daemon& sender, Daemon& destination) {
+  if (sender.greeted_peers.contains(&destination)) return true;
+  const auto find_fault = [](Daemon& receiver, Daemon& peer) {
+    return receiver.get_node().find_peer_fault(peer.get_id(), as_byte_span(peer.get_node().get_greeting()));
+  };
+  if (const std::string fault = find_fault(destination, sender) + find_fault(sender, destination); !fault.empty()) {
+    context.write_trace("n{} -> n{} rejected: {}", sender.get_id(), destination.get_id(), fault);
+    if (!are_failures_expected) context.report_violation("peer_rejected", "{}", fault);
+    return false;
+  }
+  if (sender.is_foreign != destination.is_foreign) {
+    context.report_violation("histories_merged",
+                             "n{} on h{} and n{} on h{} use different histories of etcd, but connect", sender.get_id(),
+                             sender.get_host(), destination.get_id(), destination.get_host());
+  }
+  if (destination.is_foreign) destination.foreign_peer_hosts[sender.get_id()] = sender.get_host();
+  sender.greeted_peers.insert(&destination);
+  destination.greeted_peers.insert(&sender);
+  return true;
 }
 
 void Cluster::send_refusal(const Daemon& ended_daemon, Daemon& sender) {
@@ -138,6 +182,7 @@ void Cluster::send_refusal(const Daemon& ended_daemon, Daemon& sender) {
 
 void Cluster::observe_metadata(const MetadataItem& item) {
   if (context.is_tracing()) context.write_trace("etcd: {}", format_metadata(item));
+  if (has_wrong_metadata) return;
   const protocol::Record stored = protocol::decode_record(item);
   if (const auto* unreadable = std::get_if<protocol::UnreadableRecord>(&stored);
       unreadable != nullptr && !are_failures_expected) {

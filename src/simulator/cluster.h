@@ -65,6 +65,8 @@ class Cluster {
   Daemon* find_latest_daemon(HostIndex host);
   // Returns null if host has no running daemon.
   Daemon* find_running_daemon(HostIndex host);
+  // Returns null if host has no running foreign daemon. The other accessors ignore those.
+  Daemon* find_foreign_daemon(HostIndex host);
   std::vector<Daemon*> get_running_daemons();
   const ShardAssignment& get_assignment(ShardId shard) const { return assignments_[shard]; }
   TrueTime get_last_record_change() const { return last_record_change_; }
@@ -87,18 +89,25 @@ class Cluster {
   Checker checker;
   // Set while an operator's mistake can make daemons exit with an error and etcd hold wrong records.
   bool are_failures_expected = false;
+  // Set while etcd is empty or restored from a snapshot. A daemon that starts then is foreign: its ID may be in use, it
+  // has no workers, and it must not affect the others.
+  bool has_wrong_metadata = false;
   bool is_loss_impossible = false;  // No operation may answer data_lost.
 
  private:
   struct Host {
     HostClock clock;
     NodeId latest_node = kNoNode;
+    Daemon* foreign_daemon = nullptr;
     bool is_silent = false;
     protocol::NodeState recorded_state = protocol::NodeState::kStopped;
     protocol::SavedState saved_file;
     std::vector<protocol::SavedState> old_saved_files;
   };
 
+  // Returns the daemon with the ID receiver at the address that sender knows for it, or null.
+  Daemon* find_destination(const Daemon& sender, NodeId receiver);
+  bool exchange_greetings(Daemon& sender, Daemon& destination);
   void send_refusal(const Daemon& ended_daemon, Daemon& sender);
   void observe_metadata(const MetadataItem& item);
 
@@ -107,6 +116,7 @@ class Cluster {
   TrueTime last_record_change_{};
   FrameInterceptor interceptor_;
   std::vector<std::unique_ptr<Daemon>> daemons_;
+  std::vector<std::unique_ptr<Daemon>> foreign_daemons_;
 };
 
 }  // namespace coblob::simulator

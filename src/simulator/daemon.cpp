@@ -162,7 +162,9 @@ void Daemon::flush_output() {
 }
 
 void Daemon::add_peer(NodeId peer, const std::string& address) {
-  if (address != get_host_name(cluster_.get_daemon(peer).get_host())) {
+  if (is_foreign) {
+    foreign_peer_hosts[peer] = parse_host_name(address);
+  } else if (address != get_host_name(cluster_.get_daemon(peer).get_host())) {
     context_.report_violation("environment_misuse", "n{} added n{} with the wrong address {:?}", id_, peer, address);
   }
   set_peer_known(peer, true);
@@ -204,12 +206,13 @@ std::function<void(Result)> Daemon::bind_to_loop(std::function<void(Result, Time
 
 void Daemon::probe_address(const std::string& address, std::function<void(ProbeResult, Time)> callback) {
   const HostIndex host = parse_host_name(address);
-  Daemon& peer = *cluster_.find_latest_daemon(host);
+  Daemon* foreign_peer = cluster_.find_foreign_daemon(host);
+  Daemon& peer = foreign_peer != nullptr ? *foreign_peer : *cluster_.find_latest_daemon(host);
   const bool is_reachable = !cluster_.network.is_cut(host_, host) && !cluster_.network.is_cut(host, host_);
   ProbeResult result;
   if (is_reachable && cluster_.is_refusing(peer)) result.state = ProbeResult::State::kRefused;
   if (is_reachable && peer.is_running() && (&peer == this || !peer.loop_.is_paused())) {
-    result = {ProbeResult::State::kAnswered, protocol::kWireVersion, peer.node_->get_greeting()};
+    result = {ProbeResult::State::kAnswered, peer.wire_version, peer.node_->get_greeting()};
   }
   const Duration delay = result.state == ProbeResult::State::kSilent ? kProbeTimeout : context_.rates.max_network_delay;
   context_.scheduler.schedule_action(delay, std::bind_front(bind_to_loop(std::move(callback)), result));
@@ -217,13 +220,23 @@ void Daemon::probe_address(const std::string& address, std::function<void(ProbeR
 
 WallTime Daemon::read_wall_clock() { return kWallClockStart + context_.get_time() + wall_clock_error; }
 
-void Daemon::read_metadata(Revision since_revision, const std::string& extra_key,
+void Daemon::read_metadata(Revision since_revision, const MetadataGuard& guard,
                            std::function<void(std::optional<MetadataChanges>, Time)> callback) {
-  cluster_.metadata.read_changes(host_, since_revision, extra_key, bind_to_loop(std::move(callback)));
+  cluster_.metadata.read_changes(host_, since_revision, guard, bind_to_loop(std::move(callback)));
 }
 
-void Daemon::swap_metadata(MetadataItem item, std::function<void(std::optional<MetadataItem>, Time)> callback) {
-  cluster_.metadata.swap_item(host_, std::move(item), bind_to_loop(std::move(callback)));
+void Daemon::swap_metadata(MetadataItem item, const MetadataGuard& guard,
+                           std::function<void(std::optional<SwapResult>, Time)> callback) {
+  auto check_result = [this, item, is_wrong = cluster_.has_wrong_metadata && !is_foreign,
+                       callback = bind_to_loop(std::move(callback))](const std::optional<SwapResult>& result) {
+    if (is_wrong && cluster_.has_wrong_metadata && result && result->has_passed_guard && !item.value.empty() &&
+        result->item.value == item.value) {
+      context_.report_violation("wrong_etcd_changed", "n{} stored {:?} in an etcd that has lost records", id_,
+                                item.key);
+    }
+    callback(result);
+  };
+  cluster_.metadata.swap_item(host_, std::move(item), guard, std::move(check_result));
 }
 
 void Daemon::write_log(protocol::LogLevel /*level*/, std::string_view text) {

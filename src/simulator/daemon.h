@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 
 #include "protocol/node.h"
@@ -64,16 +66,21 @@ class Daemon final : public protocol::Environment {
   TransferState get_transfer_state(ValueId id) override { return transfers.get_transfer_state(id); }
   void probe_address(const std::string& address, std::function<void(ProbeResult, Time)> callback) override;
   WallTime read_wall_clock() override;
-  void read_metadata(Revision since_revision, const std::string& extra_key,
+  void read_metadata(Revision since_revision, const MetadataGuard& guard,
                      std::function<void(std::optional<MetadataChanges>, Time)> callback) override;
-  void swap_metadata(MetadataItem item, std::function<void(std::optional<MetadataItem>, Time)> callback) override;
+  void swap_metadata(MetadataItem item, const MetadataGuard& guard,
+                     std::function<void(std::optional<SwapResult>, Time)> callback) override;
   void write_log(protocol::LogLevel level, std::string_view text) override;
   void record_invalidation_latency(Duration /*latency*/) override {}
 
   SimulatedTransfers transfers;
   Duration wall_clock_error{};
+  uint32_t wire_version = protocol::kWireVersion;  // In the answer to a probe.
   std::function<void(std::string_view)> log_observer;
   bool is_declared_destroyed = false;
+  bool is_foreign = false;                         // See Cluster::has_wrong_metadata.
+  std::map<NodeId, HostIndex> foreign_peer_hosts;  // The addresses that a foreign daemon knows.
+  absl::flat_hash_set<const Daemon*> greeted_peers;
 
  private:
   struct PendingOperation {

@@ -11,13 +11,21 @@ namespace coblob::simulator {
 class MetadataStore {
  public:
   using ReadCallback = std::function<void(std::optional<MetadataChanges>)>;
-  using SwapCallback = std::function<void(std::optional<MetadataItem>)>;
+  using SwapCallback = std::function<void(std::optional<SwapResult>)>;
   using ChangeObserver = std::function<void(const MetadataItem&)>;
+
+  // The data directory of etcd. The default is an empty one.
+  struct Data {
+    std::map<std::string, std::vector<MetadataItem>> histories;
+    Revision revision = 1;
+    NodeId last_node_id = kNoNode;
+    HistoryId history_id;
+  };
 
   MetadataStore(Context& context, ChangeObserver observer);
 
-  void read_changes(HostIndex host, Revision since_revision, const std::string& extra_key, ReadCallback callback);
-  void swap_item(HostIndex host, MetadataItem item, SwapCallback callback);
+  void read_changes(HostIndex host, Revision since_revision, const MetadataGuard& guard, ReadCallback callback);
+  void swap_item(HostIndex host, MetadataItem item, const MetadataGuard& guard, SwapCallback callback);
 
   // Runs the transaction now and returns the state of its key.
   MetadataItem apply_swap(const MetadataItem& item);
@@ -26,10 +34,13 @@ class MetadataStore {
   void set_outage(HostIndex host, Duration duration) { hosts_[host].outage_end = context_.get_time() + duration; }
   // Reads of host return no revision above limit. nullopt removes the limit.
   void set_read_limit(HostIndex host, std::optional<Revision> limit) { hosts_[host].read_limit = limit; }
-  Revision get_revision() const { return revision_; }
+  Revision get_revision() const { return data_.revision; }
   // Forgets all transactions after revision. Later ones get revisions above next_revision. The node counter stays.
   void restore_snapshot(Revision revision, Revision next_revision);
-  void set_last_node_id(NodeId node) { last_node_id_ = node; }
+  void set_last_node_id(NodeId node) { data_.last_node_id = node; }
+  NodeIdAllocation allocate_node_id();
+  const Data& get_data() const { return data_; }
+  void replace_data(Data data);
 
  private:
   struct HostAccess {
@@ -37,6 +48,7 @@ class MetadataStore {
     std::optional<Revision> read_limit;
   };
 
+  SwapResult apply_guarded_swap(const MetadataItem& item, const MetadataGuard& guard);
   bool draw_failure(HostIndex host);
   void schedule_transfer(Scheduler::Action action);
   void schedule_timeout(Scheduler::Action action);
@@ -45,9 +57,8 @@ class MetadataStore {
   Context& context_;
   ChangeObserver observer_;
   std::vector<HostAccess> hosts_;
-  std::map<std::string, std::vector<MetadataItem>> histories_;
-  Revision revision_ = 1;
-  NodeId last_node_id_ = kNoNode;
+  Data data_;
+  uint32_t history_count_ = 0;
 };
 
 }  // namespace coblob::simulator

@@ -91,37 +91,76 @@ void MistakePhase::damage_shard_record() {
 }
 
 void MistakePhase::regress_etcd() {
-  const Revision old_revision = cluster_.metadata.get_revision();
+  MetadataStore::Data snapshot = cluster_.metadata.get_data();
+  snapshot.revision += random_.draw_element({0, 1'000'000});
   for (uint32_t count = random_.draw_integer(1, 3); count > 0; --count) {
     stop_hosts(draw_member_hosts(1));
     start_stopped_hosts();
     recovery_.wait_for_full_replication();
   }
   const bool is_live = random_.draw_bool(0.5);
+  std::optional<HostIndex> crashed_host;
+  if (random_.draw_bool(0.6)) crashed_host = draw_member_hosts(1).front();
   if (!is_live) stop_hosts(get_running_hosts());
-  std::vector<bool> has_current_file(context_.config.initial_host_count);
-  for (HostIndex host = 0; host < has_current_file.size(); ++host) {
-    cluster_.metadata.set_outage(host, kEtcdRestartTime);
-    has_current_file[host] = is_live || cluster_.has_saved_file(host);
+  const MetadataStore::Data current_data =
+      restart_etcd(random_.draw_bool(0.6) ? std::move(snapshot) : MetadataStore::Data(), /*is_wrong=*/true);
+  if (crashed_host) {
+    if (Daemon* daemon = cluster_.find_running_daemon(*crashed_host))
+      cluster_.crash_daemon(*daemon, CrashKind::kProcess);
+    cluster_.delete_saved_file(*crashed_host);
   }
-  context_.run_for(kEtcdRestartTime);
-  cluster_.metadata.restore_snapshot(old_revision, old_revision + random_.draw_element({0, 1'000'000}));
 
-  if (is_live && random_.draw_bool(0.5)) {
-    const HostIndex host = draw_member_hosts(1).front();
-    cluster_.crash_daemon(*cluster_.find_running_daemon(host), CrashKind::kProcess);
-    has_current_file[host] = false;
+  std::vector<bool> has_current_file(context_.config.initial_host_count);
+  // The order decides which used ID a daemon gets.
+  const size_t first_index = random_.draw_index(has_current_file.size());
+  for (size_t index = 0; index < has_current_file.size(); ++index) {
+    const HostIndex host = (first_index + index) % has_current_file.size();
+    const bool is_running = cluster_.find_running_daemon(host) != nullptr;
+    has_current_file[host] = is_running || cluster_.has_saved_file(host);
+    if (!is_running) cluster_.start_daemon(host);
   }
-  start_stopped_hosts();
   context_.run_for(5s);
-  for (const HostIndex host : get_running_hosts()) {
-    Daemon& daemon = *cluster_.find_running_daemon(host);
-    if ((is_live || has_current_file[host]) && !daemon.get_status().has_etcd_regressed) {
-      context_.report_violation("undetected_regression", "n{} uses an etcd that has lost records", daemon.get_id());
+  for (HostIndex host = 0; host < has_current_file.size(); ++host) {
+    Daemon* daemon = is_live ? cluster_.find_running_daemon(host) : cluster_.find_foreign_daemon(host);
+    if (daemon != nullptr && has_current_file[host] && !daemon->get_status().has_etcd_regressed) {
+      context_.report_violation("undetected_regression", "n{} uses an etcd that has lost records", daemon->get_id());
     }
   }
-  stop_hosts(get_running_hosts());
-  restore_records(has_current_file);
+  stop_foreign_daemons();
+
+  if (random_.draw_bool(0.3)) {
+    restart_etcd(current_data, /*is_wrong=*/false);
+  } else {
+    stop_hosts(get_running_hosts());
+    restore_records(has_current_file);
+  }
+  start_stopped_hosts();
+  context_.run_for(3s);
+  for (HostIndex host = 0; host < has_current_file.size(); ++host) {
+    if (!has_current_file[host] && cluster_.find_running_daemon(host) == nullptr) cluster_.delete_saved_file(host);
+  }
+}
+
+MetadataStore::Data MistakePhase::restart_etcd(MetadataStore::Data data, bool is_wrong) {
+  for (HostIndex host = 0; host < context_.config.initial_host_count; ++host)
+    cluster_.metadata.set_outage(host, kEtcdRestartTime);
+  context_.run_for(kEtcdRestartTime);
+  MetadataStore::Data previous_data = cluster_.metadata.get_data();
+  cluster_.metadata.replace_data(std::move(data));
+  cluster_.has_wrong_metadata = is_wrong;
+  return previous_data;
+}
+
+void MistakePhase::stop_foreign_daemons() {
+  for (HostIndex host = 0; host < context_.config.initial_host_count; ++host) {
+    Daemon* daemon = cluster_.find_foreign_daemon(host);
+    if (daemon == nullptr) continue;
+    // A daemon that cannot record its stop saves a file even without replicas.
+    if (random_.draw_bool(0.7)) cluster_.metadata.set_outage(host, kExitTimeout);
+    cluster_.drain_daemon(*daemon);
+    if (!context_.poll_until([daemon] { return !daemon->is_running(); }, kExitTimeout))
+      context_.report_violation("no_progress", "the drain of a foreign daemon does not end");
+  }
 }
 
 void MistakePhase::restore_records(const std::vector<bool>& has_current_file) {
@@ -129,15 +168,10 @@ void MistakePhase::restore_records(const std::vector<bool>& has_current_file) {
   std::vector<protocol::NamedState> states;
   std::vector<std::string> destroyed_names;
   for (HostIndex host = 0; host < has_current_file.size(); ++host) {
-    if (has_current_file[host] && cluster_.has_saved_file(host)) {
-      states.push_back({get_host_name(host), cluster_.get_saved_file(host)});
-    } else {
-      cluster_.delete_saved_file(host);
-      destroyed_names.push_back(get_host_name(host));
-    }
+    if (cluster_.has_saved_file(host)) states.push_back({get_host_name(host), cluster_.get_saved_file(host)});
+    if (!has_current_file[host] || !cluster_.has_saved_file(host)) destroyed_names.push_back(get_host_name(host));
   }
-  context_.run_for(kEtcdRestartTime);
-  cluster_.metadata.restore_snapshot(0, 1);
+  restart_etcd({}, /*is_wrong=*/false);
   try {
     for (const MetadataItem& item : protocol::restore_records(states, destroyed_names).items)
       cluster_.metadata.apply_swap(item);

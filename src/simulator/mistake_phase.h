@@ -22,6 +22,9 @@ class MistakePhase {
   void duplicate_names();
   void damage_shard_record();
   void regress_etcd();
+  // Returns the data that etcd had.
+  MetadataStore::Data restart_etcd(MetadataStore::Data data, bool is_wrong);
+  void stop_foreign_daemons();
   void restore_records(const std::vector<bool>& has_current_file);
   void accept_loss_during_partition();
   void accept_loss_after_unrecorded_stops();

@@ -23,8 +23,12 @@ struct HandshakeParameters {
 
 HandshakeParameters make_parameters(const TransportContext& context, const TlsContext& tls_context, Role role) {
   const TransportOptions& options = context.options;
-  return {role, Hello{options.cluster_name, context.local_id, options.advertised_address}, options.wire_version,
-          tls_context, options.connect_timeout};
+  return {role,
+          Hello{.cluster_name = options.cluster_name,
+                .sender = context.local_id,
+                .sender_address = options.advertised_address,
+                .greeting = context.handlers.get_greeting()},
+          options.wire_version, tls_context, options.connect_timeout};
 }
 
 asio::awaitable<PeerStream> exchange_hellos(StreamPointer stream, HandshakeParameters local) {
@@ -48,7 +52,8 @@ asio::awaitable<PeerStream> exchange_hellos(StreamPointer stream, HandshakeParam
   peer.hello = decode_hello(prefix, as_byte_span(hello_bytes), local.wire_version);
   if (!is_probe) check_hello_pair(is_initiator ? local.hello : peer.hello, is_initiator ? peer.hello : local.hello);
   const Channel channel = is_initiator ? local.hello.channel : peer.hello.channel;
-  if (channel != Channel::kProbe) peer.round_trip = read_tcp_state(stream->get_descriptor()).min_round_trip;
+  peer.is_probe = channel == Channel::kProbe;
+  if (!peer.is_probe) peer.round_trip = read_tcp_state(stream->get_descriptor()).min_round_trip;
   peer.stream = std::move(stream);
   co_return peer;
 }
@@ -89,14 +94,22 @@ void Connector::connect_to_peer(NodeId peer, const std::string& address, Channel
 
 void Connector::accept_peer(FileDescriptor socket, const std::string& remote_address, Callback callback) {
   HandshakeParameters local = make_parameters(context_, tls_context_, Role::kAcceptor);
-  if (context_.handlers.get_greeting) local.hello.greeting = context_.handlers.get_greeting();
   run_handshake(accept_connection(std::move(socket), remote_address, std::move(local)), remote_address,
                 std::move(callback));
+}
+
+void Connector::check_greeting(TaskResult<PeerStream>& result) const {
+  const Hello& hello = result.value.hello;
+  const std::string fault = context_.handlers.find_peer_fault(hello.sender, as_byte_span(hello.greeting));
+  if (fault.empty()) return;
+  result.value = {};
+  result.error.emplace(FailureCause::kRejected, fault);
 }
 
 void Connector::run_handshake(asio::awaitable<PeerStream> task, const std::string& remote_address, Callback callback) {
   pool_.run_task(std::move(task),
                  [this, remote_address, callback = std::move(callback)](TaskResult<PeerStream> result) {
+                   if (result.value.stream && !result.value.is_probe) check_greeting(result);
                    if (result.error) context_.report_failure(remote_address, *result.error);
                    if (const std::optional<Duration> round_trip = result.value.round_trip) {
                      const std::shared_ptr<PeerPath> path = context_.get_path(result.value.hello.sender);

@@ -17,6 +17,7 @@ struct PeerStream {
   Hello hello;  // From the peer.
   uint32_t wire_version = 0;
   std::optional<Duration> round_trip;  // The shortest of the handshake. Not for a probe.
+  bool is_probe = false;
 };
 
 // Establishes connections. TLS handshakes cost about a millisecond of CPU time each, so they run on other threads.
@@ -31,6 +32,8 @@ class Connector {
   void accept_peer(FileDescriptor socket, const std::string& remote_address, Callback callback);
 
  private:
+  // Replaces result by an error if TransportHandlers::find_peer_fault rejects the peer.
+  void check_greeting(TaskResult<PeerStream>& result) const;
   void run_handshake(asio::awaitable<PeerStream> task, const std::string& remote_address, Callback callback);
 
   TransportContext& context_;

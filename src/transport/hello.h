@@ -25,7 +25,7 @@ struct Hello {
   std::string sender_address;
   NodeId receiver = kNoNode;            // Only from the initiator.
   Channel channel = Channel::kControl;  // Only from the initiator.
-  std::string greeting;                 // Only from the acceptor.
+  std::string greeting;
 };
 
 // Returns the encoded HelloPrefix and Hello.

@@ -38,8 +38,10 @@ struct TransportHandlers {
   std::function<void(NodeId peer)> report_peer_refused;
   // Rate-limited. text is printable ASCII.
   std::function<void(std::string_view text)> log_warning;
-  // Optional. Returns the answer to a peer's probe_address, of at most 1 KiB.
-  std::function<std::string()> get_greeting;
+  // Returns what this node sends in each handshake, and answers to a peer's probe_address. At most 2 KiB.
+  std::function<std::string()> get_greeting = [] { return ""; };
+  // Returns why the peer that sent greeting is rejected, or an empty string.
+  std::function<std::string(NodeId peer, ByteSpan greeting)> find_peer_fault = [](NodeId, ByteSpan) { return ""; };
   // Returns the name of a node for a warning.
   std::function<std::string(NodeId node)> get_node_name = [](NodeId node) { return std::to_string(node); };
 };

@@ -33,18 +33,26 @@ class BlockingClient {
 
   std::optional<MetadataChanges> read_changes(Revision since_revision) {
     return collect_results<MetadataChanges>(
-        1, [&](size_t, auto callback) { client->read_metadata(since_revision, "", callback); })[0];
+        1, [&](size_t, auto callback) { client->read_metadata(since_revision, guard, callback); })[0];
   }
 
   std::vector<std::optional<MetadataItem>> swap_items(const std::vector<MetadataItem>& items) {
-    return collect_results<MetadataItem>(
-        items.size(), [&](size_t index, auto callback) { client->swap_metadata(items[index], callback); });
+    return collect_results<MetadataItem>(items.size(), [&](size_t index, auto callback) {
+      client->swap_metadata(items[index], guard, [callback](std::optional<SwapResult> result) {
+        callback(result && result->has_passed_guard ? std::optional(result->item) : std::nullopt);
+      });
+    });
   }
 
   std::optional<MetadataItem> swap_item(const MetadataItem& item) { return swap_items({item})[0]; }
 
   std::vector<std::optional<NodeId>> allocate_node_ids(size_t count) {
-    return collect_results<NodeId>(count, [&](size_t, auto callback) { client->allocate_node_id(callback); });
+    return collect_results<NodeId>(count, [&](size_t, auto callback) {
+      client->allocate_node_id("cluster", [this, callback](std::optional<NodeIdAllocation> allocation) {
+        if (allocation) guard.history = allocation->history;
+        callback(allocation ? std::optional(allocation->id) : std::nullopt);
+      });
+    });
   }
 
   // Repeats a read until it succeeds or, if expected_error is given, fails with it. Returns false on timeout.
@@ -59,6 +67,7 @@ class BlockingClient {
 
   asio::io_context io_context;
   std::optional<MetadataClient> client;
+  MetadataGuard guard;
 
  private:
   template <typename Result, typename Starter>
@@ -112,12 +121,12 @@ TEST_P(MetadataClientTest, ReadsOnlyLaterChangesOfItsOwnCluster) {
 
   const Revision first = client_.swap_item({"a", "1"}).value().revision;
   const Revision second = client_.swap_item({"b", "2"}).value().revision;
-  EXPECT_THAT(
-      client_.read_changes(0),
-      Optional(FieldsAre(second, ElementsAre(FieldsAre("a", "1", first), FieldsAre("b", "2", second)), testing::_)));
+  EXPECT_THAT(client_.read_changes(0),
+              Optional(FieldsAre(second, ElementsAre(FieldsAre("a", "1", first), FieldsAre("b", "2", second)), 5,
+                                 client_.guard.history)));
   EXPECT_THAT(client_.read_changes(first),
-              Optional(FieldsAre(second, ElementsAre(FieldsAre("b", "2", second)), kNoNode)));
-  EXPECT_THAT(client_.read_changes(second), Optional(FieldsAre(second, IsEmpty(), kNoNode)));
+              Optional(FieldsAre(second, ElementsAre(FieldsAre("b", "2", second)), kNoNode, client_.guard.history)));
+  EXPECT_THAT(client_.read_changes(second), Optional(FieldsAre(second, IsEmpty(), kNoNode, client_.guard.history)));
 }
 
 TEST_P(MetadataClientTest, BatchesSwapsWithinTheLimitsOfEtcd) {
@@ -158,7 +167,7 @@ TEST_P(MetadataClientTest, DestructorInterruptsRequestsAndDiscardsCallbacks) {
   BlockingClient client(etcd_.get_options(), 1h);
   ASSERT_TRUE(client.read_changes(0));
   etcd_.signal_member(0, SIGSTOP);
-  client.client->read_metadata(0, "", [](const auto&) { FAIL() << "the callback ran after the destructor"; });
+  client.client->read_metadata(0, {}, [](const auto&) { FAIL() << "the callback ran after the destructor"; });
   std::this_thread::sleep_for(20ms);
   client.client.reset();
   EXPECT_GT(client.io_context.poll(), 0);
@@ -188,6 +197,47 @@ TEST(EtcdFailoverTest, ContinuesWhileAnyOneMemberIsPausedOrKilled) {
   }
   etcd.kill_member(0);
   expect_swap_and_read();
+}
+
+TEST(EtcdGuardTest, SwapStoresNothingUnlessEachConditionHolds) {
+  TestEtcd etcd(1, /*use_tls=*/false);
+  BlockingClient client(etcd.get_options());
+  ASSERT_TRUE(client.wait_for_response());
+  ASSERT_THAT(client.allocate_node_ids(1), ElementsAre(1));
+  const HistoryId history = client.guard.history;
+  const Revision revision = client.swap_item({"witness", "1\xff!"}).value().revision;
+  for (const MetadataGuard& guard :
+       {MetadataGuard(), MetadataGuard{{"other", history.revision}},
+        MetadataGuard{{history.token, history.revision + 1}}, MetadataGuard{history, "witness", revision + 1},
+        MetadataGuard{history, "absent", revision}, MetadataGuard{history, "witness", revision, revision - 1},
+        MetadataGuard{history, "", 0, {}, "witness", "1\xfe"}, MetadataGuard{history, "", 0, {}, "witness", "2"},
+        MetadataGuard{history, "", 0, {}, "absent", "1"}}) {
+    client.guard = guard;
+    EXPECT_FALSE(client.swap_item({"key", "value"}));
+    EXPECT_EQ(client.read_changes(0).value().revision, revision);
+  }
+  client.guard = {history, "witness", revision, revision, "witness", "1\xff"};
+  EXPECT_THAT(client.swap_item({"key", "value"}), Optional(FieldsAre("key", "value", revision + 1)));
+}
+
+TEST(EtcdGuardTest, SkipsAnEndpointThatHasLostItsData) {
+  TestEtcd etcd(1, /*use_tls=*/false);
+  TestEtcd empty_etcd(1, /*use_tls=*/false);
+  BlockingClient client(etcd.get_options());
+  BlockingClient empty_client(empty_etcd.get_options());
+  ASSERT_TRUE(client.wait_for_response() && empty_client.wait_for_response());
+  ASSERT_THAT(client.allocate_node_ids(1), ElementsAre(1));
+  ASSERT_TRUE(client.swap_item({"cluster", "1"}));
+
+  EtcdOptions options = empty_etcd.get_options();
+  options.endpoints.push_back(etcd.get_options().endpoints.front());
+  EXPECT_THAT(BlockingClient(options).allocate_node_ids(1), ElementsAre(2));
+  BlockingClient writer(options);
+  BlockingClient reader(options);
+  writer.guard = reader.guard = client.guard;
+  EXPECT_TRUE(writer.swap_item({"key", "value"}));
+  EXPECT_EQ(reader.read_changes(0).value().items.size(), 2);
+  EXPECT_EQ(empty_client.read_changes(0).value().revision, 1);
 }
 
 TEST(EtcdCredentialTest, RejectsCertificateOfAnotherAuthorityOrHost) {

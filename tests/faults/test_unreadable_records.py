@@ -16,9 +16,9 @@ INDICES = range(3)
 SHARD_RECORD = encode_shard_record(2, [1, 2, 3])
 
 
-def raise_version(record, newest_version=RECORD_VERSION + 1):
-    """Gives record the first unknown version. The default newest_version is that of cluster and shard records."""
-    return bytes([newest_version + 1]) + record[1:]
+def raise_version(record):
+    """Gives record the first unknown version."""
+    return bytes([RECORD_VERSION + 2]) + record[1:]
 
 
 def replace_field(record, offset, number):
@@ -27,10 +27,10 @@ def replace_field(record, offset, number):
 
 # {name: (key, function from the cluster record and the record of node1 to the new value)}
 UNREADABLE_RECORDS = {
-    "node_with_higher_version": ("nodes/node1", lambda cluster, node: raise_version(node, RECORD_VERSION)),
+    "node_with_higher_version": ("nodes/node1", lambda cluster, node: raise_version(node)),
     "truncated_node": ("nodes/node1", lambda cluster, node: node[:-3]),
     "text_under_new_name": ("nodes/other", lambda cluster, node: b"\x02 is not a record"),
-    "node_copied_to_another_key": ("nodes/node1.bak", lambda cluster, node: replace_field(node, 1, 1000)),
+    "node_copied_to_another_key": ("nodes/node1.bak", lambda cluster, node: replace_field(node, 9, 1000)),
     "shard_with_higher_version": ("shards/5", lambda cluster, node: raise_version(SHARD_RECORD)),
     "shard_with_trailing_bytes": ("shards/5", lambda cluster, node: SHARD_RECORD + b"\n"),
     "empty_shard": ("shards/5", lambda cluster, node: b""),

@@ -126,18 +126,19 @@ class MemoryCluster {
       post_result(callback, ProbeResult());
     }
     WallTime read_wall_clock() override { return cluster.now_.time_since_epoch(); }
-    void read_metadata(Revision since_revision, const std::string& extra_key,
+    void read_metadata(Revision since_revision, const MetadataGuard& guard,
                        std::function<void(std::optional<MetadataChanges>, Time)> callback) override {
       MetadataChanges changes{cluster.revision_, {}, static_cast<NodeId>(cluster.hosts_.size())};
       for (const auto& [key, item] : cluster.items_) {
-        if (item.revision > since_revision || key == extra_key) changes.items.push_back(item);
+        if (item.revision > since_revision || key == guard.witness_key) changes.items.push_back(item);
       }
       post_result(callback, changes);
     }
-    void swap_metadata(MetadataItem item, std::function<void(std::optional<MetadataItem>, Time)> callback) override {
+    void swap_metadata(MetadataItem item, const MetadataGuard&,
+                       std::function<void(std::optional<SwapResult>, Time)> callback) override {
       MetadataItem& stored_item = cluster.items_.try_emplace(item.key, MetadataItem{item.key}).first->second;
       if (stored_item.revision == item.revision) stored_item = {item.key, item.value, ++cluster.revision_};
-      post_result(callback, stored_item);
+      post_result(callback, SwapResult{.item = stored_item, .has_passed_guard = true});
     }
     template <typename Callback, typename Result>
     void post_result(const Callback& callback, const Result& result) {

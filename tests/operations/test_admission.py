@@ -16,7 +16,9 @@ from support.daemon import wait_for_log
 from support.load import CheckedLoad
 from support.polling import wait_until
 
-WIRE_VERSION = 4
+WIRE_VERSION = 5
+CONTROL_CHANNEL = 0
+PROBE_CHANNEL = 3
 UNUSED_NODE_ID = 1000
 WORKER_GROUP_ID = 54321
 UNPRIVILEGED_ID = 65534
@@ -26,11 +28,20 @@ def prefix_with_size(data):
     return struct.pack("<I", len(data)) + data
 
 
-def encode_hello(cluster, wire_version=WIRE_VERSION):
-    """Return the handshake of a control connection to node 0, as in src/transport/hello.h."""
+def encode_hello(cluster, greeting=b"", wire_version=WIRE_VERSION, channel=CONTROL_CHANNEL):
+    """Return the handshake of a connection to node 0, as in src/transport/hello.h."""
     sender = struct.pack("<I", UNUSED_NODE_ID) + prefix_with_size(cluster.get_node(1)["peer_address"].encode())
-    hello = prefix_with_size(b"default") + sender + struct.pack("<IB", cluster.get_status()["id"], 0)
+    receiver = struct.pack("<IB", cluster.get_status()["id"], channel)
+    hello = prefix_with_size(b"default") + sender + receiver + prefix_with_size(greeting)
     return b"CBLB" + struct.pack("<I", wire_version) + prefix_with_size(hello)
+
+
+def fetch_greeting(cluster):
+    """Return a greeting that node 0 accepts: its own."""
+    with connect_as_peer(cluster) as connection, connection.makefile("rb") as stream:
+        connection.sendall(encode_hello(cluster, channel=PROBE_CHANNEL))
+        _, _, fields = stream.read().partition(cluster.get_node(0)["peer_address"].encode())
+    return fields[struct.calcsize("<IBI") :]
 
 
 def connect_as_peer(cluster, tls_context=None):
@@ -85,7 +96,7 @@ def test_peer_without_valid_credentials_is_refused(start_cluster, tmp_path):
 
 def test_malformed_peer_input_disturbs_no_call(cluster):
     generator = random.Random(1)
-    hello = encode_hello(cluster)
+    hello = encode_hello(cluster, fetch_greeting(cluster))
     with CheckedLoad([cluster.connect(0), cluster.connect(1)]) as load, connect_as_peer(cluster) as stalled_connection:
         stalled_connection.sendall(hello[:-1])
         check_rejection(cluster, hello + b"\xff\xff\xff\xff")

@@ -3,20 +3,15 @@
 import pytest
 
 import coblob
-from support.commands import BINARY_DIRECTORY, run_command
 from support.daemon import check_blobs, get_saved_file, read_saved_files, store_blobs
 from support.daemon_process import write_extra_config
 from support.etcd import Etcd
 from support.polling import wait_until
+from support.rebuild import run_record_command
 
 # A drain cannot progress without etcd.
 SETTINGS = {"protocol.drain_timeout": "1s", "protocol.rebalance_delay": "100ms"}
 DELETED_KEYS = ["blobs/10", "blobs/11"]
-
-
-def run_record_command(cluster, index, *arguments, **options):
-    config_path = cluster.get_node(index)["config"]
-    return run_command(BINARY_DIRECTORY / "coblobd", "--config", config_path, *arguments, text=True, **options)
 
 
 def check_failure(result):

@@ -43,9 +43,10 @@ class NullEnvironment final : public Environment {
   }
   void cancel_pull(ValueId id) override { pull_callbacks.erase(id); }
   void probe_address(const std::string&, std::function<void(ProbeResult, Time)>) override {}
-  void read_metadata(Revision, const std::string&, std::function<void(std::optional<MetadataChanges>, Time)>) override {
-  }
-  void swap_metadata(MetadataItem, std::function<void(std::optional<MetadataItem>, Time)>) override {}
+  void read_metadata(Revision, const MetadataGuard&,
+                     std::function<void(std::optional<MetadataChanges>, Time)>) override {}
+  void swap_metadata(MetadataItem, const MetadataGuard&,
+                     std::function<void(std::optional<SwapResult>, Time)>) override {}
   WallTime read_wall_clock() override { return {}; }
   void write_log(LogLevel, std::string_view) override {}
   void record_invalidation_latency(Duration) override {}

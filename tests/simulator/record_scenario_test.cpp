@@ -28,7 +28,7 @@ TEST_F(RecordScenario, UnreadableRecordIsNamedAndStopsOnlyNewDaemons) {
   const Version version = start_with_cached_value();
   overwrite_record("nodes/h0", [](std::string& value) { ++value.front(); });
   EXPECT_EQ(cluster_->get_running_daemons().size(), config_.initial_host_count);
-  expect_problem_on_all_nodes(testing::HasSubstr("'nodes/h0' has format version 3"));
+  expect_problem_on_all_nodes(testing::HasSubstr("'nodes/h0' has format version 4"));
 
   const Revision revision = cluster_->metadata.get_revision();
   restart_node(spares_[0]);

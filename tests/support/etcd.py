@@ -91,6 +91,10 @@ class Etcd:
         shutil.copytree(self._get_data_directory(), backup_directory)
         self.restart_member()
 
+    def move_data(self, backup_directory):
+        """Take the data from the killed member, which then restarts empty."""
+        shutil.move(self._get_data_directory(), backup_directory)
+
     def restore_data(self, backup_directory):
         """Restart etcd with the data of back_up_data, or as a new member if backup_directory is None."""
         self.kill_member()

@@ -10,7 +10,9 @@ import pytest
 
 from support.daemon import get_saved_file
 from support.etcd import Etcd, Item
+from support.placement import get_required_distance, wait_until_spread
 from support.polling import wait_until
+from support.rebuild import rebuild_etcd
 
 GOLDEN_DIRECTORY = Path(__file__).parent / "golden"
 DATA_SETS = sorted(str(path.parent.relative_to(GOLDEN_DIRECTORY)) for path in GOLDEN_DIRECTORY.glob("*/*/cluster.json"))
@@ -66,9 +68,16 @@ class UpgradedCluster:
         assert {entry.key for entry in client.list()} == set(expected_blobs)
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
-def test_golden_files_exist(release):
-    assert len([data_set for data_set in DATA_SETS if data_set.startswith(f"{release}/")]) == 4
+@pytest.mark.parametrize(("release", "data_set_count"), [("0.1.0", 4), ("0.2.0", 4), ("0.3.0", 5)])
+def test_golden_files_exist(release, data_set_count):
+    assert len([data_set for data_set in DATA_SETS if data_set.startswith(f"{release}/")]) == data_set_count
+
+
+def test_upgrade_spreads_the_replicas_that_neighbors_hold(start_cluster, preload_library):
+    upgrade = UpgradedCluster(start_cluster, preload_library, "0.1.0/planned_stop", downtime_seconds=600)
+    node_count = len(upgrade.indices)
+    wait_until_spread(upgrade.cluster, node_count, get_required_distance(node_count))
+    upgrade.check_blobs(0)
 
 
 @pytest.mark.parametrize("data_set", DATA_SETS)
@@ -85,6 +94,15 @@ def test_values_and_versions_are_intact(start_cluster, preload_library, data_set
     client = cluster.connect(1)
     for key, row in upgrade.rows.items():
         assert client.put(key, b"new") > row["version"], key
+
+
+@pytest.mark.parametrize("data_set", [data_set for data_set in DATA_SETS if data_set.endswith("/planned_stop")])
+def test_upgraded_cluster_survives_a_rebuild_of_etcd(start_cluster, preload_library, data_set):
+    upgrade = UpgradedCluster(start_cluster, preload_library, data_set, downtime_seconds=600)
+    upgrade.cluster.terminate_nodes(*upgrade.indices)
+    rebuild_etcd(upgrade.cluster)
+    upgrade.start_nodes()
+    upgrade.check_blobs(0)
 
 
 @pytest.mark.parametrize("downtime_seconds", [600, 60 * YEAR_SECONDS], ids=["ten_minutes", "sixty_years"])

@@ -2,18 +2,21 @@
 
 import json
 import re
+import signal
 
 import pytest
 
 from support.cli_blobs import get_blob, make_value, put_blob
+from support.cluster import pause_process
 from support.commands import BINARY_DIRECTORY, PREVIOUS_BINARY_DIRECTORY, require_previous_release
 from support.daemon import check_blobs, get_saved_file
 from support.daemon_process import write_extra_config
 from support.etcd import Etcd
-from support.placement import Placement, get_required_distance, wait_until_spread
+from support.polling import wait_until
+from support.rebuild import rebuild_etcd
 
-PREVIOUS_PEER_VERSION = 2
-PEER_VERSION = 4
+PREVIOUS_PEER_VERSION = 4
+PEER_VERSION = 5
 
 pytestmark = require_previous_release
 
@@ -80,15 +83,32 @@ def test_refused_rolling_upgrade_keeps_the_saved_file_for_the_previous_release(s
     check_cli_blobs(cluster, 0, blobs)
 
 
-def test_upgrade_by_a_full_stop_keeps_the_blobs_and_spreads_the_replicas(start_cluster):
-    node_count = 10
-    settings = {"protocol.rebalance_delay": "500ms", "cluster.shard_count": 30}
-    cluster = start_cluster(PREVIOUS_BINARY_DIRECTORY, node_count=node_count, memory="64MiB", settings=settings)
+def test_upgrade_by_a_full_stop_keeps_the_blobs_also_through_a_rebuild(start_cluster):
+    cluster = start_cluster(PREVIOUS_BINARY_DIRECTORY)
+    indices = range(5)
     blobs = store_cli_blobs(cluster, blob_count=100)
-    assert Placement(cluster.get_status()).get_min_distance(node_count) == 1
-    cluster.terminate_nodes(*range(node_count))
+    cluster.terminate_nodes(*indices)
     select_current_binaries(cluster)
-    cluster.restart_nodes(*range(node_count))
+    cluster.restart_nodes(*indices)
     check_blobs(cluster.connect(timeout=60), blobs)
-    wait_until_spread(cluster, node_count, get_required_distance(node_count))
-    check_blobs(cluster.connect(node_count - 1), blobs)
+    cluster.terminate_nodes(*indices)
+    rebuild_etcd(cluster)
+    cluster.restart_nodes(*indices)
+    check_blobs(cluster.connect(indices[-1], timeout=60), blobs)
+
+
+def test_one_release_exits_if_both_start_together(start_cluster, start_daemon):
+    cluster = start_cluster(PREVIOUS_BINARY_DIRECTORY, node_count=3)
+    cluster.terminate_nodes(0, 1, 2)
+    pause_process(cluster.read_description()["etcd"][0]["pid"])
+    previous_daemon = start_daemon(cluster.get_node(0)["config"], executable=PREVIOUS_BINARY_DIRECTORY / "coblobd")
+    daemons = [previous_daemon, start_daemon(cluster.get_node(1)["config"])]
+    wait_until(lambda: all("loaded" in daemon.read_log() for daemon in daemons), "both daemons to wait for etcd")
+    cluster.signal_etcd(signal.SIGCONT)
+    exited_daemon = wait_until(
+        lambda: next((daemon for daemon in daemons if daemon.process.poll() is not None), None), "one daemon to exit"
+    )
+    assert len(set(re.findall(r"version (\d+)", exited_daemon.wait_for_refusal()))) == 2
+    daemons.remove(exited_daemon)
+    wait_until(lambda: "started with ID" in daemons[0].read_log(), "the other daemon to start")
+    assert daemons[0].process.poll() is None

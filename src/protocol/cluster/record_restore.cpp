@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "protocol/cluster/cluster_map.h"
+#include "protocol/cluster/lineage.h"
 #include "protocol/format/record_format.h"
 
 namespace coblob::protocol {
@@ -27,6 +28,33 @@ template <typename... Parts>
   throw std::runtime_error(absl::StrCat(parts...));
 }
 
+[[noreturn]] void refuse_contradiction(const std::string& first_name, const std::string& second_name,
+                                       const std::string& subject) {
+  refuse_restore("nodes ", first_name, " and ", second_name, " know different ", subject,
+                 "; omit the one that started after etcd lost its data, and pass it to --destroyed");
+}
+
+// In one history of etcd, an ID has one incarnation, and each incarnation descends from the earlier ones of its name.
+void require_one_history(const std::vector<NamedState>& states) {
+  std::map<NodeId, std::pair<NodeRecord, std::string>> incarnations;  // With the name of a node that knows each.
+  for (const auto& [node_name, state] : states) {
+    for (const MetadataItem& item : state.records) {
+      const std::optional<NodeRecord> node = decode_node_record(item);
+      if (!node) continue;
+      const auto& [known, witness_name] = incarnations.try_emplace(node->id, *node, node_name).first->second;
+      if (known.token != node->token || known.name != node->name)
+        refuse_contradiction(witness_name, node_name, absl::StrCat("daemons with ID ", node->id));
+    }
+  }
+  std::map<std::string, NodeId> newest_ids;
+  for (const auto& [id, entry] : incarnations) newest_ids[entry.first.name] = id;
+  for (const auto& [id, entry] : incarnations) {
+    const auto& [newest, witness_name] = incarnations.at(newest_ids.at(entry.first.name));
+    if (check_descent(newest, {id, entry.first.token}) == Descent::kRefuted)
+      refuse_contradiction(witness_name, entry.second, absl::StrCat("starts of node ", newest.name));
+  }
+}
+
 std::map<std::string, KnownItem> merge_items(const std::vector<NamedState>& states) {
   std::map<std::string, KnownItem> items;
   for (const auto& [node_name, state] : states) {
@@ -35,10 +63,8 @@ std::map<std::string, KnownItem> merge_items(const std::vector<NamedState>& stat
       if (item.value == known.item.value) continue;
       const RecordMark mark = get_record_mark(item);
       if (known.mark.covers(mark)) continue;
-      if (!mark.covers(known.mark)) {
-        refuse_restore("nodes ", known.node_name, " and ", node_name, " know different versions of record '", item.key,
-                       "'; omit the one that started after etcd lost its data, and pass it to --destroyed");
-      }
+      if (!mark.covers(known.mark))
+        refuse_contradiction(known.node_name, node_name, absl::StrCat("versions of record '", item.key, "'"));
       known = {item, mark, node_name};
     }
   }
@@ -63,6 +89,15 @@ class MergedRecords {
         saved_nodes_.insert(node->second.id);
       }
     }
+  }
+
+  // True if these records list the incarnation that saved named.
+  bool has_registration(const NamedState& named) const {
+    const std::optional<NodeRecord> registration = find_registration(named.state, named.node_name);
+    const auto node = nodes_.find(named.node_name);
+    return named.state.cluster_id == cluster_.cluster_id && registration && registration->token != 0 &&
+           node != nodes_.end() &&
+           check_descent(node->second, {registration->id, registration->token}) == Descent::kConfirmed;
   }
 
   void declare_destroyed(const std::string& name) {
@@ -126,12 +161,30 @@ class MergedRecords {
 
 }  // namespace
 
-RestoredRecords restore_records(const std::vector<NamedState>& states,
-                                const std::vector<std::string>& destroyed_names) {
-  MergedRecords records(states);
+RestoredRecords restore_records(std::vector<NamedState> states, const std::vector<std::string>& destroyed_names) {
+  const auto is_destroyed = [&](const NamedState& named) {
+    return std::ranges::count(destroyed_names, named.node_name) != 0;
+  };
+  std::vector<NamedState> used_states;
+  std::ranges::copy_if(states, std::back_inserter(used_states),
+                       [&](const NamedState& named) { return named.state.cluster_id != 0 && !is_destroyed(named); });
+  const MergedRecords trusted_records(used_states);
+  std::vector<std::string> ignored_names;
+  for (NamedState& named : states) {
+    if (named.state.cluster_id == 0 || (is_destroyed(named) && !trusted_records.has_registration(named))) {
+      ignored_names.push_back(named.node_name);
+    } else if (is_destroyed(named)) {
+      named.state.node_id = kNoNode;  // Its records count, but not its replicas.
+      used_states.push_back(std::move(named));
+    }
+  }
+  MergedRecords records(used_states);
+  require_one_history(used_states);
   for (const std::string& name : destroyed_names) records.declare_destroyed(name);
   records.require_all_nodes();
-  return records.encode_records();
+  RestoredRecords restored = records.encode_records();
+  restored.ignored_names = std::move(ignored_names);
+  return restored;
 }
 
 }  // namespace coblob::protocol

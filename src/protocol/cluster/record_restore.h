@@ -9,8 +9,9 @@ namespace coblob::protocol {
 
 // The contents of an empty etcd with which a stopped cluster restarts from its saved states.
 struct RestoredRecords {
-  NodeId last_node_id = kNoNode;    // Later incarnations need higher IDs.
-  std::vector<MetadataItem> items;  // The cluster record is last, and must be stored after all others.
+  NodeId last_node_id = kNoNode;           // Later incarnations need higher IDs.
+  std::vector<MetadataItem> items;         // The cluster record is last, and must be stored after all others.
+  std::vector<std::string> ignored_names;  // The nodes whose states may be from another history of etcd.
 };
 
 struct NamedState {
@@ -20,7 +21,8 @@ struct NamedState {
 
 // Merges the records that the nodes knew when they stopped. A record can have had an effect only if its members knew
 // it, so the result is current if each node that did not stop empty is in states or in destroyed_names.
+// Ignores the state of a node that knew no cluster, or that is in destroyed_names and whose start no other state knows.
 // Throws std::runtime_error, naming the nodes, if that is not so or if two states contradict each other.
-RestoredRecords restore_records(const std::vector<NamedState>& states, const std::vector<std::string>& destroyed_names);
+RestoredRecords restore_records(std::vector<NamedState> states, const std::vector<std::string>& destroyed_names);
 
 }  // namespace coblob::protocol

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/metadata.h"
 #include "base/timeouts.h"
 
 namespace coblob::protocol {
@@ -22,7 +23,8 @@ struct NodeConfig {
   std::string name;     // Unique in the cluster and stable across restarts.
   std::string address;  // Opaque to the protocol; peers pass it to Environment::add_peer.
   std::string failure_domain;
-  uint64_t random_seed = 0;
+  uint64_t random_seed = 0;  // Differs for each incarnation.
+  HistoryId history;         // The history of etcd that gave id.
 
   ClusterSettings cluster;
   uint32_t expected_node_count = 3;  // The cluster is created when this many nodes, at least 3, have registered.
@@ -51,6 +53,9 @@ struct NodeConfig {
   uint32_t relay_chain_length = 4;  // The last relay reaches its targets through chains of up to this many nodes.
   uint64_t direct_round_bytes_per_second = 24 << 20;  // For wide rounds that bypass the relays; see DirectRoundBudget.
 };
+
+// Distinguishes the incarnations to which an etcd that lost data has given the same ID. Never 0.
+constexpr uint64_t get_incarnation_token(const NodeConfig& config) { return config.random_seed | uint64_t{1} << 63; }
 
 // A peer that leaves messages unanswered for this long loses its shards, even if it keeps its node lease.
 constexpr Duration get_fallback_timeout(const NodeConfig& config) { return 4 * config.node_lease; }

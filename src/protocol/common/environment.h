@@ -12,7 +12,7 @@
 namespace coblob::protocol {
 
 // Version of the peer message encoding.
-inline constexpr uint32_t kWireVersion = 4;
+inline constexpr uint32_t kWireVersion = 5;
 inline constexpr size_t kMaxFrameSize = size_t{16} << 20;
 
 enum class LogLevel : uint8_t { kDebug, kInfo, kWarning };
@@ -53,13 +53,14 @@ class Environment {
   // Asks the daemon at address, whichever incarnation it is, for its Node::get_greeting.
   virtual void probe_address(const std::string& address, std::function<void(ProbeResult, Time)> callback) = 0;
 
-  // Reads the items modified after since_revision, and that of extra_key if it exists. The result may be a stale
-  // snapshot; it is nullopt on failure.
-  virtual void read_metadata(Revision since_revision, const std::string& extra_key,
+  // Reads the items modified after since_revision, and that of guard.witness_key if it exists. The result may be a
+  // stale snapshot, and fails guard if no endpoint of etcd passes it. It is nullopt on failure.
+  virtual void read_metadata(Revision since_revision, const MetadataGuard& guard,
                              std::function<void(std::optional<MetadataChanges>, Time)> callback) = 0;
-  // Stores item.value if the key's revision equals item.revision. The result is the key's state after the
-  // transaction, whether or not the comparison held, or nullopt if the outcome is unknown.
-  virtual void swap_metadata(MetadataItem item, std::function<void(std::optional<MetadataItem>, Time)> callback) = 0;
+  // Stores item.value if etcd passes guard and the key's revision equals item.revision, all in one transaction. The
+  // result is nullopt if no endpoint answers. Unless it has passed guard, the outcome on other endpoints is unknown.
+  virtual void swap_metadata(MetadataItem item, const MetadataGuard& guard,
+                             std::function<void(std::optional<SwapResult>, Time)> callback) = 0;
 
   // Limits the growth of the replicas if the process has less memory left than NodeConfig::replica_bytes permits.
   virtual uint64_t get_free_memory_bytes() { return UINT64_MAX; }

@@ -36,8 +36,21 @@ struct StoredNode {
 constexpr std::array kStoredStates = {NodeState::kActive, NodeState::kDraining, NodeState::kStopped,
                                       NodeState::kStoppedWithSavedState};
 
-struct StoredRemoval {
+struct StoredIncarnation {
+  NodeId id = kNoNode;
+  uint64_t token = 0;
+};
+
+// The record of an incarnation without a token stays a StoredNode, because a RecordMark needs it to keep its bytes.
+struct StoredNodeWithToken {
+  uint64_t token = 0;
   StoredNode node;
+  std::vector<StoredIncarnation> ancestors;
+};
+
+template <typename Node>
+struct StoredRemoval {
+  Node node;
   bool is_destroyed = false;
 };
 
@@ -81,6 +94,12 @@ constexpr uint8_t kStoredVersion = std::is_same_v<Stored, StoredSalvagedShard> ?
 template <>
 constexpr uint8_t kStoredVersion<StoredCluster> = 3;
 
+template <>
+constexpr uint8_t kStoredVersion<StoredNodeWithToken> = 3;
+
+template <typename Node>
+constexpr uint8_t kStoredVersion<StoredRemoval<Node>> = kStoredVersion<Node>;
+
 // In version 2 of the cluster record, the lease durations that were then the defaults stand for today's defaults.
 void upgrade_default_leases(StoredCluster& stored) {
   if (stored.cache_lease_nanoseconds == 500'000'000)
@@ -94,8 +113,6 @@ MetadataItem make_item(std::string key, const Stored& stored, Revision revision 
   return {std::move(key), static_cast<char>(kStoredVersion<Stored>) + encode_object(stored), revision};
 }
 
-std::string get_removal_key(NodeId node) { return absl::StrCat(std::string(kRemovalKeyPrefix), node); }
-
 StoredNode to_stored(const NodeRecord& node) {
   const auto state = static_cast<uint8_t>(std::ranges::find(kStoredStates, node.state) - kStoredStates.begin());
   return {node.id, node.name, node.address, node.failure_domain, state, node.predecessors};
@@ -105,6 +122,20 @@ std::optional<NodeRecord> from_stored(const StoredNode& node) {
   if (node.id == kNoNode || node.state >= kStoredStates.size()) return std::nullopt;
   return NodeRecord{node.id,          node.name, node.address, node.failure_domain, kStoredStates[node.state],
                     node.predecessors};
+}
+
+StoredNodeWithToken to_stored_with_token(const NodeRecord& node) {
+  StoredNodeWithToken stored{node.token, to_stored(node)};
+  for (const auto& [id, token] : node.ancestors) stored.ancestors.push_back({id, token});
+  return stored;
+}
+
+std::optional<NodeRecord> from_stored(const StoredNodeWithToken& stored) {
+  std::optional<NodeRecord> node = from_stored(stored.node);
+  if (!node || stored.token == 0) return std::nullopt;
+  node->token = stored.token;
+  for (const auto& [id, token] : stored.ancestors) node->ancestors.push_back({id, token});
+  return node;
 }
 
 std::optional<Record> convert_record(const StoredCluster& stored, const MetadataItem& /*item*/) {
@@ -125,7 +156,13 @@ std::optional<Record> convert_record(const StoredNode& stored, const MetadataIte
   return from_stored(stored);
 }
 
-std::optional<Record> convert_record(const StoredRemoval& stored, const MetadataItem& item) {
+std::optional<Record> convert_record(const StoredNodeWithToken& stored, const MetadataItem& item) {
+  if (item.key != get_node_key(stored.node.name)) return std::nullopt;
+  return from_stored(stored);
+}
+
+template <typename Node>
+std::optional<Record> convert_record(const StoredRemoval<Node>& stored, const MetadataItem& item) {
   const std::optional<NodeRecord> node = from_stored(stored.node);
   if (!node || item.key != get_removal_key(node->id)) return std::nullopt;
   return RemovalRecord{*node, stored.is_destroyed};
@@ -172,6 +209,12 @@ Record decode_stored_record(const MetadataItem& item) {
   return record ? std::move(*record) : UnreadableRecord{subject + " is malformed", true};
 }
 
+template <typename Stored, typename NewerStored>
+Record decode_either_version(const MetadataItem& item) {
+  const bool is_newer = !item.value.empty() && static_cast<uint8_t>(item.value.front()) > kStoredVersion<Stored>;
+  return is_newer ? decode_stored_record<NewerStored>(item) : decode_stored_record<Stored>(item);
+}
+
 uint64_t get_rank(const Record& record) {
   if (const auto* update = std::get_if<ShardUpdate>(&record)) return update->record.epoch;
   if (const auto* node = std::get_if<NodeRecord>(&record))
@@ -183,6 +226,8 @@ uint64_t get_rank(const Record& record) {
 }  // namespace
 
 std::string get_node_key(const std::string& name) { return std::string(kNodeKeyPrefix) + name; }
+
+std::string get_removal_key(NodeId node) { return absl::StrCat(std::string(kRemovalKeyPrefix), node); }
 
 std::string get_shard_key(ShardId shard) { return absl::StrCat(std::string(kShardKeyPrefix), shard); }
 
@@ -201,10 +246,20 @@ MetadataItem encode_record(const ClusterRecord& cluster) {
                                  settings.ownership_lease.count(), cluster.initial_members});
 }
 
-MetadataItem encode_record(const NodeRecord& node) { return make_item(get_node_key(node.name), to_stored(node)); }
+MetadataItem encode_record(const NodeRecord& node) {
+  const std::string key = get_node_key(node.name);
+  return node.token == 0 ? make_item(key, to_stored(node)) : make_item(key, to_stored_with_token(node));
+}
+
+std::string encode_node_record_prefix(uint64_t token) {
+  return static_cast<char>(kStoredVersion<StoredNodeWithToken>) + encode_object(token);
+}
 
 MetadataItem encode_record(const RemovalRecord& removal) {
-  return make_item(get_removal_key(removal.node.id), StoredRemoval{to_stored(removal.node), removal.is_destroyed});
+  const auto& [node, is_destroyed] = removal;
+  const std::string key = get_removal_key(node.id);
+  if (node.token == 0) return make_item(key, StoredRemoval<StoredNode>{to_stored(node), is_destroyed});
+  return make_item(key, StoredRemoval<StoredNodeWithToken>{to_stored_with_token(node), is_destroyed});
 }
 
 MetadataItem encode_record(const ShardUpdate& update) {
@@ -222,20 +277,30 @@ MetadataItem encode_record(const ShardUpdate& update) {
 
 Record decode_record(const MetadataItem& item) {
   if (item.key == kClusterKey) return decode_stored_record<StoredCluster>(item);
-  if (item.key.starts_with(kNodeKeyPrefix)) return decode_stored_record<StoredNode>(item);
-  if (item.key.starts_with(kRemovalKeyPrefix)) return decode_stored_record<StoredRemoval>(item);
-  if (!item.key.starts_with(kShardKeyPrefix)) return UnknownRecord();
-  const bool is_salvaged = !item.value.empty() && static_cast<uint8_t>(item.value.front()) > kRecordFormatVersion;
-  return is_salvaged ? decode_stored_record<StoredSalvagedShard>(item) : decode_stored_record<StoredShard>(item);
+  if (item.key.starts_with(kNodeKeyPrefix)) return decode_either_version<StoredNode, StoredNodeWithToken>(item);
+  if (item.key.starts_with(kRemovalKeyPrefix))
+    return decode_either_version<StoredRemoval<StoredNode>, StoredRemoval<StoredNodeWithToken>>(item);
+  if (item.key.starts_with(kShardKeyPrefix)) return decode_either_version<StoredShard, StoredSalvagedShard>(item);
+  return UnknownRecord();
+}
+
+std::optional<NodeRecord> decode_node_record(const MetadataItem& item) {
+  if (!item.key.starts_with(kNodeKeyPrefix)) return std::nullopt;
+  Record record = decode_record(item);
+  auto* node = std::get_if<NodeRecord>(&record);
+  return node != nullptr ? std::optional(std::move(*node)) : std::nullopt;
 }
 
 RecordMark get_record_mark(const MetadataItem& item) {
-  return {item.key, get_rank(decode_record(item)), hash_key(item.value)};
+  const Record record = decode_record(item);
+  // A restore stores the cluster record in the current format, which changes its bytes.
+  const auto* cluster = std::get_if<ClusterRecord>(&record);
+  return {item.key, get_rank(record), cluster != nullptr ? cluster->cluster_id : hash_key(item.value), item.revision};
 }
 
 bool is_plausible_successor(const MetadataItem& item, const RecordMark& known) {
   const RecordMark mark = get_record_mark(item);
-  return mark.covers(known) || (mark.rank == 0 && item.revision != 0);
+  return item.revision >= known.revision && (mark.covers(known) || (mark.rank == 0 && item.revision != 0));
 }
 
 std::string describe_regression(const MetadataItem& item, const RecordMark& known, std::string_view witness) {

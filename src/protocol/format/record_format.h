@@ -24,6 +24,7 @@ struct UnreadableRecord {
 using Record = std::variant<UnknownRecord, UnreadableRecord, ClusterRecord, NodeRecord, RemovalRecord, ShardUpdate>;
 
 std::string get_node_key(const std::string& name);
+std::string get_removal_key(NodeId node);
 std::string get_shard_key(ShardId shard);
 std::optional<ShardId> parse_shard_key(const std::string& key);
 
@@ -32,24 +33,31 @@ MetadataItem encode_record(const ClusterRecord& cluster);
 MetadataItem encode_record(const NodeRecord& node);
 MetadataItem encode_record(const RemovalRecord& removal);
 MetadataItem encode_record(const ShardUpdate& update);
+// Returns the bytes with which the node record of an incarnation starts in all its states.
+std::string encode_node_record_prefix(uint64_t token);
 
 // Accepts untrusted input.
 Record decode_record(const MetadataItem& item);
+// Returns nullopt unless item is a readable node record.
+std::optional<NodeRecord> decode_node_record(const MetadataItem& item);
 
-// Identifies one value of a key in etcd. Revisions cannot, because a restore of etcd repeats or skips them.
+// Identifies one value of a key in etcd. A revision alone cannot, because a restore of etcd repeats or skips revisions.
 struct RecordMark {
   std::string key;
   uint64_t rank = 0;  // Rises with each change of the record. 0 if the record is absent or unreadable.
   uint64_t value_hash = 0;
+  Revision revision = 0;  // 0 if unknown.
 
   // True if this is `earlier` or can have followed it.
-  bool covers(const RecordMark& earlier) const { return rank > earlier.rank || earlier.rank == 0 || *this == earlier; }
+  bool covers(const RecordMark& earlier) const {
+    return rank > earlier.rank || earlier.rank == 0 || (rank == earlier.rank && value_hash == earlier.value_hash);
+  }
   friend bool operator==(const RecordMark&, const RecordMark&) = default;
 };
 
 RecordMark get_record_mark(const MetadataItem& item);
 
-// True if item covers known, or is unreadable and so proves nothing.
+// True if item has no lower revision than known, and covers it or is unreadable and so proves nothing.
 bool is_plausible_successor(const MetadataItem& item, const RecordMark& known);
 
 // Returns the message for an item in etcd that does not cover a mark which `witness` knows.

@@ -21,6 +21,12 @@ struct ClusterRecord {
 
 enum class NodeState : uint8_t { kActive, kDraining, kStopped, kStoppedWithSavedState };
 
+// Unlike the ID alone, this does not repeat after etcd has lost data.
+struct Incarnation {
+  NodeId id = kNoNode;
+  uint64_t token = 0;  // See get_incarnation_token. 0 for a daemon before release 0.4.0.
+};
+
 // The newest incarnation with this name.
 struct NodeRecord {
   NodeId id = kNoNode;
@@ -29,6 +35,8 @@ struct NodeRecord {
   std::string failure_domain;
   NodeState state = NodeState::kActive;
   std::vector<NodeId> predecessors;  // Incarnations whose saved replicas this one has loaded.
+  uint64_t token = 0;
+  std::vector<Incarnation> ancestors;  // Earlier incarnations with this name, oldest first; see cluster/lineage.h.
 };
 
 // An incarnation that left the roster without stopping itself: a daemon took its name while it was silent or from

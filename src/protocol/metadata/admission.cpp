@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/cluster/lineage.h"
 #include "protocol/metadata/metadata_sync.h"
 
 namespace coblob::protocol {
@@ -30,6 +31,19 @@ std::string find_epoch_fault(Epoch log_epoch, const MetadataItem& item) {
   return describe_regression(item, known, "the saved file");
 }
 
+MetadataGuard make_registration_guard(const Context& context, const MetadataChanges& snapshot) {
+  const auto newest = std::ranges::max_element(snapshot.items, {}, &MetadataItem::revision);
+  MetadataGuard guard = make_guard(context, newest != snapshot.items.end() ? get_record_mark(*newest) : RecordMark());
+  // A daemon of an earlier release exits if it starts after a record with a token. Until there is one, such a daemon
+  // can register after the snapshot, and so without being probed.
+  for (const MetadataItem& item : snapshot.items) {
+    const std::optional<NodeRecord> node = decode_node_record(item);
+    if (node && node->token != 0) return guard;
+  }
+  guard.max_item_revision = snapshot.revision;
+  return guard;
+}
+
 }  // namespace
 
 std::optional<Admission::Result> Admission::poll_result() {
@@ -42,18 +56,21 @@ std::optional<Admission::Result> Admission::poll_result() {
 void Admission::read_snapshot() {
   stage_ = Stage::kReading;
   attempt_id_ = context_.allocate_id();
-  context_.environment.read_metadata(0, "", [this](std::optional<MetadataChanges> snapshot, Time now) {
-    context_.now = now;
-    if (snapshot) return check_snapshot(std::move(*snapshot));
-    schedule_retry();
-  });
+  context_.environment.read_metadata(0, make_guard(context_, {}),
+                                     [this](std::optional<MetadataChanges> snapshot, Time now) {
+                                       context_.now = now;
+                                       if (snapshot) return check_snapshot(std::move(*snapshot));
+                                       schedule_retry();
+                                     });
 }
 
 void Admission::check_snapshot(MetadataChanges snapshot) {
+  if (snapshot.history != context_.config.history) return context_.report_failure(kOtherHistoryCause);
   result_ = {std::move(snapshot)};
+  result_.guard = make_registration_guard(context_, result_.snapshot);
   std::ranges::sort(result_.snapshot.items, {}, &MetadataItem::key);
   greeting_.reset();
-  recorded_nodes_ = NodeSet();
+  recorded_nodes_ = shard_nodes_ = other_nodes_ = NodeSet();
   unprobed_nodes_.clear();
   NodeSet removed_nodes;
   for (const MetadataItem& item : result_.snapshot.items) check_record(item, unprobed_nodes_, removed_nodes);
@@ -63,16 +80,29 @@ void Admission::check_snapshot(MetadataChanges snapshot) {
         "etcd has a cluster record but no node records. Put them back, or rebuild etcd with `coblobd "
         "--restore-records`");
   }
-  if (!context_.failure_reason.empty()) return;
+  if (context_.failure_reason.empty()) start_probes(removed_nodes);
+}
 
+void Admission::start_probes(const NodeSet& removed_nodes) {
   stage_ = Stage::kProbing;
+  pending_probe_count_ = 0;
+  required_probes_ = NodeSet();
+  const auto require_probe = [this](const NodeRecord& node) {
+    required_probes_.insert(node.id);
+    probe_node(node);
+  };
   std::erase_if(unprobed_nodes_, [&](const NodeRecord& node) { return removed_nodes.contains(node.id); });
+  // A node without a token has an earlier release. Those that started last are the likeliest to be running.
+  const auto earlier_nodes = std::partition(unprobed_nodes_.begin(), unprobed_nodes_.end(),
+                                            [](const NodeRecord& node) { return node.token != 0; });
+  std::ranges::sort(earlier_nodes, unprobed_nodes_.end(), std::greater(), &NodeRecord::id);
+  for (auto node = earlier_nodes; node != unprobed_nodes_.end() && pending_probe_count_ < kMaxProbedNodes; ++node)
+    require_probe(*node);
+  unprobed_nodes_.erase(earlier_nodes, unprobed_nodes_.end());
   std::ranges::shuffle(unprobed_nodes_, context_.random);
   unprobed_nodes_.resize(std::min(unprobed_nodes_.size(), kMaxProbedNodes));
-  pending_probe_count_ = 0;
   const std::optional<NodeRecord>& holder = result_.name_holder;
-  is_name_probe_pending_ = holder && holder->state < NodeState::kStopped && !removed_nodes.contains(holder->id);
-  if (is_name_probe_pending_) probe_node(*holder);
+  if (holder && holder->state < NodeState::kStopped && !removed_nodes.contains(holder->id)) require_probe(*holder);
   continue_probes();
 }
 
@@ -85,14 +115,20 @@ void Admission::check_record(const MetadataItem& item, std::vector<NodeRecord>& 
   } else if (const auto* cluster = std::get_if<ClusterRecord>(&record)) {
     context_.report_failure(find_settings_mismatch(*cluster, context_.config.cluster));
     recorded_nodes_ |= NodeSet(cluster->initial_members);
+    shard_nodes_ |= NodeSet(cluster->initial_members);
   } else if (const auto* removal = std::get_if<RemovalRecord>(&record)) {
     if (removal->is_destroyed) removed_nodes.insert(removal->node.id);
   } else if (auto* node = std::get_if<NodeRecord>(&record)) {
     recorded_nodes_.insert(node->id);
-    if (is_own_key) result_.name_holder = *node;
-    if (!is_own_key && node->state < NodeState::kStopped) running_nodes.push_back(std::move(*node));
-  } else if (std::holds_alternative<ShardUpdate>(record) && result_.snapshot.items.front().key != kClusterKey) {
-    context_.report_failure(kIncompleteRestoreCause);
+    if (is_own_key) {
+      result_.name_holder = *node;
+      return;
+    }
+    for (const Incarnation& incarnation : get_lineage(*node)) other_nodes_.insert(incarnation.id);
+    if (node->state < NodeState::kStopped) running_nodes.push_back(std::move(*node));
+  } else if (const auto* update = std::get_if<ShardUpdate>(&record)) {
+    shard_nodes_ |= update->record.include_predecessors(update->record.get_data_holders());
+    if (result_.snapshot.items.front().key != kClusterKey) context_.report_failure(kIncompleteRestoreCause);
   }
 }
 
@@ -108,11 +144,8 @@ void Admission::probe_node(const NodeRecord& node) {
 }
 
 void Admission::handle_probe(const NodeRecord& node, const ProbeResult& probe) {
-  const bool has_own_name = node.name == context_.config.name;
-  if (has_own_name) {
-    is_name_probe_pending_ = false;
-    result_.is_name_holder_displaced = probe.state == ProbeResult::State::kSilent;
-  }
+  required_probes_.erase(node.id);
+  if (node.name == context_.config.name) result_.is_name_holder_displaced = probe.state == ProbeResult::State::kSilent;
   if (probe.state != ProbeResult::State::kAnswered) return;
   if (probe.wire_version != kWireVersion) {
     return context_.report_failure(absl::StrCat(
@@ -126,7 +159,8 @@ void Admission::handle_probe(const NodeRecord& node, const ProbeResult& probe) {
     return context_.report_failure(absl::StrCat("node.name '", greeting->node_name, "' belongs to the daemon at ",
                                                 node.address, ", which is still running"));
   }
-  greeting_ = greeting;
+  // A daemon that waits for a new cluster on other etcd data knows nothing about this one.
+  if (greeting->history == context_.config.history || greeting->cluster_id != 0) greeting_ = greeting;
 }
 
 void Admission::continue_probes() {
@@ -134,12 +168,12 @@ void Admission::continue_probes() {
        unprobed_nodes_.pop_back()) {
     probe_node(unprobed_nodes_.back());
   }
-  if (!is_name_probe_pending_ && (pending_probe_count_ == 0 || greeting_)) verify_marks();
+  if (required_probes_.empty() && (pending_probe_count_ == 0 || greeting_)) verify_marks();
 }
 
 void Admission::verify_marks() {
   stage_ = Stage::kVerifying;
-  if (!verify_saved_knowledge() || !verify_node_id()) return;
+  if (!verify_saved_knowledge() || !verify_node_id() || !verify_saved_identity()) return;
   if (!greeting_) {
     stage_ = Stage::kPassed;
     return;
@@ -149,15 +183,17 @@ void Admission::verify_marks() {
                    std::bind_front(find_cluster_fault, greeting_->cluster_id, "the running nodes"))) {
     return;
   }
+  if (greeting_->history != context_.config.history) return context_.report_failure(kOtherHistoryCause);
   // In a busy cluster the peer's record is usually newer than the snapshot.
   const RecordMark& mark = greeting_->witness;
-  context_.environment.read_metadata(
-      kMaxRevision, mark.key, [this, mark](std::optional<MetadataChanges> changes, Time now) {
-        context_.now = now;
-        if (!changes) return schedule_retry();
-        const MetadataItem item = changes->items.empty() ? MetadataItem{mark.key} : changes->items.front();
-        if (check_item(item, std::bind_front(find_mark_fault, mark, "a running node"))) stage_ = Stage::kPassed;
-      });
+  context_.environment.read_metadata(kMaxRevision, make_guard(context_, mark),
+                                     [this, mark](std::optional<MetadataChanges> changes, Time now) {
+                                       context_.now = now;
+                                       if (!changes) return schedule_retry();
+                                       const MetadataItem item = changes->find_item(mark.key);
+                                       if (check_item(item, std::bind_front(find_mark_fault, mark, "a running node")))
+                                         stage_ = Stage::kPassed;
+                                     });
 }
 
 bool Admission::verify_saved_knowledge() {
@@ -178,7 +214,8 @@ bool Admission::verify_node_id() {
   const NodeId id = context_.config.id;
   const NodeId highest_recorded_id = recorded_nodes_.empty() ? kNoNode : recorded_nodes_.to_vector().back();
   const NodeId highest_saved_id = saved_.cluster_id != 0 ? saved_.highest_node_id : kNoNode;
-  if (recorded_nodes_.contains(id) || highest_recorded_id > result_.snapshot.last_node_id || highest_saved_id >= id) {
+  if ((recorded_nodes_ | shard_nodes_ | other_nodes_).contains(id) ||
+      highest_recorded_id > result_.snapshot.last_node_id || highest_saved_id >= id) {
     context_.report_failure(
         absl::StrCat("etcd has lost data: its node counter gave ID ", id, ", but ID ",
                      std::max(highest_recorded_id, highest_saved_id),
@@ -189,6 +226,23 @@ bool Admission::verify_node_id() {
   return context_.failure_reason.empty();
 }
 
+bool Admission::verify_saved_identity() {
+  const SavedIdentity& identity = saved_.identity;
+  result_.is_saved_state_in_history = identity.is_in_history(result_.name_holder, other_nodes_);
+  if (!result_.is_saved_state_in_history && !saved_.log_epochs.empty()) {
+    context_.report_failure(absl::StrCat("the saved replicas are from a start of node '", context_.config.name,
+                                         "' that etcd does not know: it ran on other etcd data. To start without these "
+                                         "replicas, move the saved file away"));
+    return false;
+  }
+  result_.predecessors = identity.select_predecessors(result_.name_holder, other_nodes_);
+  // The record in etcd may be malformed.
+  const std::optional<NodeRecord>& parent =
+      result_.name_holder || !result_.is_saved_state_in_history ? result_.name_holder : identity.get_registration();
+  if (parent) result_.ancestors = select_ancestors(*parent, shard_nodes_ | result_.predecessors);
+  return true;
+}
+
 bool Admission::verify_item(const std::string& key, const FaultFinder& find_fault) {
   const std::vector<MetadataItem>& items = result_.snapshot.items;
   const auto found = std::ranges::lower_bound(items, key, {}, &MetadataItem::key);
@@ -197,10 +251,10 @@ bool Admission::verify_item(const std::string& key, const FaultFinder& find_faul
 
 bool Admission::check_item(const MetadataItem& read_item, const FaultFinder& find_fault) {
   if (find_fault(read_item).empty()) return true;
-  context_.environment.swap_metadata(make_reading_swap(read_item.key),
-                                     [this, find_fault](std::optional<MetadataItem> item, Time now) {
+  context_.environment.swap_metadata(make_reading_swap(read_item.key), make_guard(context_, {}),
+                                     [this, find_fault](std::optional<SwapResult> result, Time now) {
                                        context_.now = now;
-                                       if (item) context_.report_failure(find_fault(*item));
+                                       if (result) context_.report_failure(find_fault(result->item));
                                        schedule_retry();
                                      });
   return false;

@@ -5,19 +5,15 @@
 #include <optional>
 
 #include "protocol/format/record_format.h"
+#include "protocol/metadata/greeting.h"
+#include "protocol/metadata/saved_identity.h"
 #include "protocol/runtime/context.h"
 
 namespace coblob::protocol {
 
-// A node's answer to Environment::probe_address.
-struct Greeting {
-  std::string node_name;
-  uint64_t cluster_id = 0;
-  RecordMark witness;
-};
-
 // What a saved state proves about etcd.
 struct SavedKnowledge {
+  SavedIdentity identity;
   uint64_t cluster_id = 0;
   NodeId highest_node_id = kNoNode;
   std::vector<RecordMark> marks;
@@ -25,8 +21,8 @@ struct SavedKnowledge {
 };
 
 // Decides whether this daemon may register, without writing a record. It refuses if the daemon cannot read the records
-// or talk to the running nodes, if etcd is older than its saved state or than the running nodes, or if the daemon that
-// has its name still answers.
+// or talk to the running nodes, if etcd is older than its saved state or than the running nodes, if its saved replicas
+// are from another history of etcd, or if the daemon that has its name still answers.
 class Admission {
  public:
   struct Result {
@@ -34,6 +30,10 @@ class Admission {
     Revision name_revision = 0;
     std::optional<NodeRecord> name_holder;
     bool is_name_holder_displaced = false;  // It may still be running, or have a saved file.
+    bool is_saved_state_in_history = false;
+    NodeSet predecessors;  // The incarnations for which the saved state answers.
+    std::vector<Incarnation> ancestors;
+    MetadataGuard guard;  // For the registration.
   };
 
   Admission(Context& context, SavedKnowledge saved) : context_(context), saved_(std::move(saved)) {}
@@ -50,12 +50,14 @@ class Admission {
   void read_snapshot();
   void check_snapshot(MetadataChanges snapshot);
   void check_record(const MetadataItem& item, std::vector<NodeRecord>& running_nodes, NodeSet& removed_nodes);
+  void start_probes(const NodeSet& removed_nodes);
   void probe_node(const NodeRecord& node);
   void handle_probe(const NodeRecord& node, const ProbeResult& probe);
   void continue_probes();
   void verify_marks();
   bool verify_saved_knowledge();
   bool verify_node_id();
+  bool verify_saved_identity();
   // Checks the snapshot's item of key.
   bool verify_item(const std::string& key, const FaultFinder& find_fault);
   // Returns true if read_item has no fault. It may be stale, so otherwise a transaction decides to refuse or to retry.
@@ -70,9 +72,11 @@ class Admission {
   Result result_;  // The items of its snapshot are sorted by key.
   std::vector<NodeRecord> unprobed_nodes_;
   size_t pending_probe_count_ = 0;
-  bool is_name_probe_pending_ = false;
+  NodeSet required_probes_;  // The pending probes that one answer from another node does not replace.
   std::optional<Greeting> greeting_;
   NodeSet recorded_nodes_;
+  NodeSet shard_nodes_;  // The incarnations that the shards name.
+  NodeSet other_nodes_;  // The known incarnations of other names.
 };
 
 }  // namespace coblob::protocol

@@ -26,7 +26,8 @@ std::string describe_newer_daemon(const NodeRecord& node) {
 }
 
 void MetadataSync::start_sync(MetadataChanges snapshot, const MetadataItem& own_item) {
-  registration_revision_ = required_revision_ = own_item.revision;
+  registration_ = get_record_mark(own_item);
+  required_revision_ = own_item.revision;
   apply_changes(std::move(snapshot));
   newest_item_ = own_item;
   next_read_time_ = kDistantPast;
@@ -38,12 +39,12 @@ void MetadataSync::run_timers() {
     delayed_read_time_ = kDistantFuture;
     if (!is_current()) next_read_time_ = kDistantPast;
   }
-  if (is_read_in_flight_ || registration_revision_ == 0) return;
+  if (is_read_in_flight_ || registration_.revision == 0) return;
   if (context_.now >= next_isolation_check_time_) {
     next_isolation_check_time_ = context_.now + kIoRetryDelay;
     // Peers ignore a node that has been removed, so only etcd can tell it.
     if (context_.has_joined &&
-        2 * context_.detector.get_responsive_nodes().size() <= context_.map.get_sorted_roster().size()) {
+        2 * context_.detector.get_responsive_nodes().size() <= context_.detector.get_expected_nodes().size()) {
       // In an overload all nodes are in this state, so the interval grows with their number.
       const Duration interval = 2 * context_.detector.get_responsiveness_timeout() + get_poll_interval() / 8;
       next_read_time_ = std::min(next_read_time_, context_.now + interval);
@@ -53,7 +54,7 @@ void MetadataSync::run_timers() {
 }
 
 void MetadataSync::record_peer_revision(NodeId peer, Revision revision) {
-  if (revision <= context_.map.get_revision() || context_.now < next_request_time_ || registration_revision_ == 0 ||
+  if (revision <= context_.map.get_revision() || context_.now < next_request_time_ || registration_.revision == 0 ||
       context_.has_etcd_regressed) {
     return;
   }
@@ -74,7 +75,7 @@ void MetadataSync::handle_request(NodeId sender, const MetadataRequest& request)
 }
 
 void MetadataSync::handle_reply(MetadataReply reply) {
-  if (registration_revision_ == 0) return;
+  if (registration_.revision == 0) return;
   if (!reply.regressed_mark) next_request_time_ = kDistantPast;
   if (reply.regressed_mark && !regression_.is_verified(*reply.regressed_mark))
     regression_.verify_mark(*reply.regressed_mark);
@@ -85,11 +86,23 @@ void MetadataSync::handle_reply(MetadataReply reply) {
 
 void MetadataSync::swap_record(MetadataItem proposal, SwapCallback callback) {
   const RecordMark known = get_record_mark(get_known_item(proposal.key));
+  const RecordMark witness = std::ranges::max(get_witness(), newest_swap_result_, {}, &RecordMark::revision);
   context_.environment.swap_metadata(
-      std::move(proposal), [this, known, callback = std::move(callback)](std::optional<MetadataItem> item, Time now) {
+      std::move(proposal), make_swap_guard(witness),
+      [this, known, witness, callback = std::move(callback)](std::optional<SwapResult> result, Time now) {
         context_.now = now;
-        if (item && !regression_.check_transaction_result(*item, known)) item.reset();
+        std::optional<MetadataItem> item;
+        if (result && !result->has_passed_guard) {
+          // A stopped node no longer reads, but must still replace its damaged record.
+          if (result->history == context_.config.history && result->item.key == registration_.key &&
+              result->item.revision != 0)
+            accept_item(result->item);
+          handle_failed_guard(witness);
+        } else if (result && regression_.check_transaction_result(*result, known)) {
+          item = std::move(result->item);
+        }
         if (item && item->revision != 0) {
+          if (item->revision > newest_swap_result_.revision) newest_swap_result_ = get_record_mark(*item);
           const std::optional<Record> record = accept_item(*item);
           if (const auto* update = record ? std::get_if<ShardUpdate>(&*record) : nullptr)
             context_.map.apply_shard(*update);
@@ -97,6 +110,21 @@ void MetadataSync::swap_record(MetadataItem proposal, SwapCallback callback) {
         }
         callback(item);
       });
+}
+
+// Another branch of a restored etcd can have a later revision of the witness, but not this node's token.
+MetadataGuard MetadataSync::make_swap_guard(const RecordMark& witness) const {
+  MetadataGuard guard = make_guard(context_, witness);
+  if (unreadable_items_.contains(registration_.key)) return guard;
+  guard.registration_key = registration_.key;
+  guard.registration_prefix = encode_node_record_prefix(get_incarnation_token(context_.config));
+  return guard;
+}
+
+// etcd has lost a record, or a read will show that this node's record was replaced or damaged.
+void MetadataSync::handle_failed_guard(const RecordMark& witness) {
+  regression_.verify_mark(regression_.is_verified(witness) ? registration_ : witness);
+  next_read_time_ = kDistantPast;
 }
 
 void MetadataSync::swap_shard_record(ShardId shard, const ShardRecord& record,
@@ -123,6 +151,11 @@ std::vector<MetadataItem> MetadataSync::export_records() const {
   return records;
 }
 
+bool MetadataSync::contradicts_mark(const RecordMark& mark) const {
+  return mark.revision <= context_.map.get_revision() && !unreadable_items_.contains(mark.key) &&
+         !is_plausible_successor(get_known_item(mark.key), mark);
+}
+
 std::string MetadataSync::describe_problem() const {
   if (context_.has_etcd_regressed) return regression_.get_cause();
   if (unreadable_items_.empty()) return "";
@@ -144,7 +177,7 @@ void MetadataSync::read_changes() {
   const RecordMark witness = get_witness();
   const bool knew_cluster = context_.map.get_cluster_id() != 0;
   context_.environment.read_metadata(
-      context_.map.get_revision(), witness.key,
+      context_.map.get_revision(), make_guard(context_, witness),
       [this, witness, knew_cluster](std::optional<MetadataChanges> changes, Time now) {
         context_.now = now;
         is_read_in_flight_ = false;
@@ -156,14 +189,13 @@ void MetadataSync::read_changes() {
 }
 
 void MetadataSync::handle_changes(MetadataChanges changes, const RecordMark& witness, bool knew_cluster) {
-  const auto found = std::ranges::find(changes.items, witness.key, &MetadataItem::key);
-  if (!is_plausible_successor(found != changes.items.end() ? *found : MetadataItem{witness.key}, witness)) {
+  if (changes.history != context_.config.history || !is_plausible_successor(changes.find_item(witness.key), witness)) {
     return regression_.verify_mark(witness);
   }
   const bool has_read_cluster = std::ranges::count(changes.items, kClusterKey, &MetadataItem::key) != 0;
   const Revision previous_revision = context_.map.get_revision();
   if (!apply_changes(std::move(changes))) return;
-  if ((knew_cluster || has_read_cluster) && context_.map.get_revision() >= registration_revision_ &&
+  if ((knew_cluster || has_read_cluster) && context_.map.get_revision() >= registration_.revision &&
       context_.failure_reason.empty()) {
     context_.has_joined = true;
   }
@@ -260,7 +292,7 @@ void MetadataSync::check_own_membership() {
   const ClusterMap& map = context_.map;
   const NodeRecord* newest = map.find_node_by_name(context_.config.name);
   if (map.get_destroyed_nodes().contains(context_.config.id)) {
-    context_.report_failure(absl::StrCat("an operator has declared node '", context_.config.name, "' destroyed"));
+    context_.report_failure(describe_declaration(context_.config.name));
   } else if (newest != nullptr && newest->id > context_.config.id) {
     context_.report_failure(describe_newer_daemon(*newest));
   }

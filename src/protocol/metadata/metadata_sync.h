@@ -22,7 +22,7 @@ std::string describe_newer_daemon(const NodeRecord& node);
 // Keeps the ClusterMap current and writes records. The whole cluster polls etcd a few times a second, and otherwise a
 // node copies changes from any peer that reports a higher revision.
 //
-// Each read also fetches the newest record that this node knows. While etcd contradicts that record, it has lost
+// Each request names this node's history and the newest record that it knows. While etcd contradicts them, it has lost
 // transactions: the node then neither reads nor writes it, as during an outage, and tells its peers.
 class MetadataSync {
  public:
@@ -54,11 +54,16 @@ class MetadataSync {
   RecordMark get_witness() const {
     return context_.has_etcd_regressed ? regression_.get_lost_mark() : get_record_mark(newest_item_);
   }
+  const RecordMark& get_registration() const { return registration_; }
+  // True if this node knows all changes up to the revision of mark, and mark is not among them.
+  bool contradicts_mark(const RecordMark& mark) const;
   // Returns what is wrong with the records in etcd, or an empty string.
   std::string describe_problem() const;
 
  private:
   MetadataItem get_known_item(const std::string& key) const;
+  MetadataGuard make_swap_guard(const RecordMark& witness) const;
+  void handle_failed_guard(const RecordMark& witness);
   void read_changes();
   // Ignores changes that are stale or contradict a known record.
   void handle_changes(MetadataChanges changes, const RecordMark& witness, bool knew_cluster);
@@ -77,12 +82,13 @@ class MetadataSync {
 
   Context& context_;
   Router& router_;
-  Revision registration_revision_ = 0;
+  RecordMark registration_;
   Revision required_revision_ = 0;             // The highest revision that a transaction of this node has returned.
   std::map<std::string, MetadataItem> items_;  // The newest readable value of each key, up to the map's revision.
   std::map<std::string, MetadataItem> unreadable_items_;
   // Only a read that has checked the previous one replaces it, so a later transaction cannot hide a loss.
   MetadataItem newest_item_;
+  RecordMark newest_swap_result_;
 
   bool is_read_in_flight_ = false;
   Time next_read_time_ = kDistantFuture;

@@ -18,11 +18,13 @@ NodeSet select_newest_incarnations(const NodeSet& incarnations) {
   return NodeSet(nodes);
 }
 
-SavedKnowledge collect_knowledge(const SavedState& state, std::map<ShardId, Epoch> log_epochs) {
-  SavedKnowledge knowledge{state.cluster_id, state.node_id, {}, std::move(log_epochs)};
+SavedKnowledge collect_knowledge(const SavedState& state, const std::string& node_name,
+                                 std::map<ShardId, Epoch> log_epochs) {
+  SavedKnowledge knowledge{{state, node_name}, state.cluster_id, state.node_id, {}, std::move(log_epochs)};
   for (const NodeId node : state.incarnations) knowledge.highest_node_id = std::max(knowledge.highest_node_id, node);
   if (state.cluster_id == 0) return knowledge;
-  for (const MetadataItem& item : state.records) knowledge.marks.push_back(get_record_mark(item));
+  // A rebuild of etcd changes the revisions.
+  for (const MetadataItem& item : state.records) knowledge.marks.push_back(get_record_mark({item.key, item.value}));
   return knowledge;
 }
 
@@ -32,15 +34,15 @@ Registration::Registration(Context& context, MetadataSync& metadata, const Saved
                            std::map<ShardId, Epoch> log_epochs)
     : context_(context),
       metadata_(metadata),
-      admission_(context, collect_knowledge(saved_state, std::move(log_epochs))),
+      admission_(context, collect_knowledge(saved_state, context.config.name, std::move(log_epochs))),
       saved_cluster_id_(saved_state.cluster_id),
       saved_records_(saved_state.records),
+      saved_incarnations_(saved_state.incarnations),
       own_record_{.id = context.config.id,
                   .name = context.config.name,
                   .address = context.config.address,
-                  .failure_domain = context.config.failure_domain} {
-  (saved_cluster_id_ != 0 ? own_record_.predecessors : unjoined_predecessors_) = saved_state.incarnations;
-  context.incarnations = NodeSet(own_record_.predecessors);
+                  .failure_domain = context.config.failure_domain,
+                  .token = get_incarnation_token(context.config)} {
   context.incarnations.insert(own_record_.id);
 }
 
@@ -60,22 +62,22 @@ void Registration::complete_saved_state(SavedState& state) const {
   // Without the record in etcd, only a saved state tells a recovery that this node did not crash.
   if (!state.incarnations.empty() || !is_node_state_stored())
     state.incarnations = (NodeSet(state.incarnations) | select_newest_incarnations(context_.incarnations)).to_vector();
-  if (!stored_state_) std::ranges::copy(unjoined_predecessors_, std::back_inserter(state.incarnations));
+  if (!stored_state_) state.incarnations = (NodeSet(state.incarnations) | saved_incarnations_).to_vector();
   state.cluster_id = saved_cluster_id_ != 0 ? saved_cluster_id_ : context_.map.get_cluster_id();
   state.node_id = own_record_.id;
   state.records = context_.has_joined ? metadata_.export_records() : saved_records_;
-  if (stored_state_) state.records.push_back(stored_item_);
+  state.records.push_back(stored_state_ ? stored_item_ : encode_proposed_record(own_record_));
 }
 
 void Registration::advance_registration() {
   if (!admitted_) {
     admitted_ = admission_.poll_result();
     if (!admitted_) return;
+    adopt_predecessors();
     if (admitted_->name_holder && may_have_unloaded_file(*admitted_->name_holder))
       admitted_->is_name_holder_displaced = true;
   }
   if (admitted_->is_name_holder_displaced) return record_displaced_holder();
-  if (admitted_->name_holder) adopt_drained_predecessor(*admitted_->name_holder);
   propose_first_record();
 }
 
@@ -91,15 +93,18 @@ void Registration::record_displaced_holder() {
                            [this](const MetadataItem& /*item*/) { admitted_->is_name_holder_displaced = false; });
 }
 
-// A shard record can name a node that stopped before it learned of that. Its successor answers recoveries for it.
-void Registration::adopt_drained_predecessor(const NodeRecord& record) {
-  const NodeSet unjoined_nodes(unjoined_predecessors_);
-  NodeSet adopted_nodes = NodeSet(record.predecessors) & unjoined_nodes;
-  if (record.state == NodeState::kStopped) adopted_nodes |= select_newest_incarnations(NodeSet(record.predecessors));
-  if (record.state == NodeState::kStopped || unjoined_nodes.contains(record.id)) adopted_nodes.insert(record.id);
-  for (const NodeId node : (adopted_nodes - context_.incarnations).to_vector())
-    own_record_.predecessors.push_back(node);
-  context_.incarnations |= adopted_nodes;
+void Registration::adopt_predecessors() {
+  NodeSet predecessors = admitted_->predecessors;
+  // A shard record can name a node that stopped before it learned of that. Its successor answers recoveries for it.
+  if (const std::optional<NodeRecord>& holder = admitted_->name_holder;
+      holder && holder->state == NodeState::kStopped) {
+    predecessors |= select_newest_incarnations(NodeSet(holder->predecessors));
+    predecessors.insert(holder->id);
+  }
+  own_record_.predecessors = predecessors.to_vector();
+  own_record_.ancestors = admitted_->ancestors;
+  context_.incarnations = std::move(predecessors);
+  context_.incarnations.insert(own_record_.id);
 }
 
 void Registration::propose_first_record() {
@@ -108,9 +113,9 @@ void Registration::propose_first_record() {
   proposal.revision = admitted_->name_revision;
   swap_before_registration(std::move(proposal), [this](const MetadataItem& item) {
     Admission::Result admitted = *std::exchange(admitted_, std::nullopt);
-    const Record record = decode_record(item);
-    const auto* node = std::get_if<NodeRecord>(&record);
-    if (node == nullptr || node->id != own_record_.id) return;
+    const std::optional<NodeRecord> node = decode_node_record(item);
+    if (!node || node->token != own_record_.token) return;
+    if (!admitted.is_saved_state_in_history) saved_records_.clear();
     stored_state_ = node->state;
     stored_item_ = item;
     std::erase_if(admitted.snapshot.items,
@@ -151,11 +156,18 @@ MetadataSync::SwapCallback Registration::start_swap(std::function<void(const Met
 
 void Registration::swap_before_registration(MetadataItem proposal,
                                             std::function<void(const MetadataItem&)> handle_result) {
-  context_.environment.swap_metadata(std::move(proposal), [this, callback = start_swap(std::move(handle_result))](
-                                                              const std::optional<MetadataItem>& item, Time now) {
+  auto finish_swap = [this, value = proposal.value, callback = start_swap(std::move(handle_result))](
+                         const std::optional<SwapResult>& result, Time now) {
     context_.now = now;
-    callback(item);
-  });
+    if (!result) return callback(std::nullopt);
+    // An earlier attempt that stored the value makes this one fail MetadataGuard::max_item_revision.
+    if (result->has_passed_guard || (result->history == context_.config.history && result->item.value == value))
+      return callback(result->item);
+    admitted_.reset();
+    has_proposed_record_ = false;
+    is_swap_in_flight_ = false;
+  };
+  context_.environment.swap_metadata(std::move(proposal), admitted_->guard, std::move(finish_swap));
 }
 
 }  // namespace coblob::protocol

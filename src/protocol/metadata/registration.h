@@ -27,7 +27,7 @@ class Registration {
   void advance_registration();
   bool may_have_unloaded_file(const NodeRecord& name_holder) const;
   void record_displaced_holder();
-  void adopt_drained_predecessor(const NodeRecord& record);
+  void adopt_predecessors();
   void propose_first_record();
   void store_node_state();
   void create_cluster();
@@ -41,8 +41,7 @@ class Registration {
   std::optional<Admission::Result> admitted_;  // From the admission until the registration.
   const uint64_t saved_cluster_id_;
   std::vector<MetadataItem> saved_records_;  // Until the node joins.
-  // Saved before they knew a cluster. They count only if this name's record in etcd has their IDs.
-  std::vector<NodeId> unjoined_predecessors_;
+  const NodeSet saved_incarnations_;         // The admission decides which of them count.
   NodeRecord own_record_;
   bool has_proposed_record_ = false;
   std::optional<NodeState> stored_state_;

@@ -10,19 +10,47 @@ constexpr Revision kUnmatchableRevision = 1;
 
 MetadataItem make_reading_swap(std::string key) { return {.key = std::move(key), .revision = kUnmatchableRevision}; }
 
+MetadataGuard make_guard(const Context& context, const RecordMark& witness) {
+  return {context.config.history, witness.key, witness.revision};
+}
+
+std::string describe_declaration(const std::string& node_name) {
+  return absl::StrCat("an operator has declared node '", node_name, "' destroyed");
+}
+
 void RegressionDetector::run_timers() {
-  if (context_.has_etcd_regressed && context_.now >= next_verification_time_) verify_mark(lost_mark_);
+  if (!context_.has_etcd_regressed || is_verification_in_flight_ || context_.now < next_verification_time_) return;
+  check_own_declaration();
+  verify_mark(lost_mark_);
+}
+
+// A rebuild starts another history, whose nodes may have taken over this one's shards. The token is valid in any.
+void RegressionDetector::check_own_declaration() {
+  if (std::exchange(is_declaration_read_in_flight_, true)) return;
+  const std::string key = get_removal_key(context_.config.id);
+  context_.environment.read_metadata(kMaxRevision, make_guard(context_, {key}),
+                                     [this, key](std::optional<MetadataChanges> changes, Time now) {
+                                       context_.now = now;
+                                       is_declaration_read_in_flight_ = false;
+                                       if (!changes) return;
+                                       const Record record = decode_record(changes->find_item(key));
+                                       const auto* removal = std::get_if<RemovalRecord>(&record);
+                                       if (removal != nullptr && removal->is_destroyed &&
+                                           removal->node.token == get_incarnation_token(context_.config))
+                                         context_.report_failure(describe_declaration(context_.config.name));
+                                     });
 }
 
 void RegressionDetector::verify_mark(RecordMark mark) {
   if (std::exchange(is_verification_in_flight_, true)) return;
   next_verification_time_ = context_.now + kMaxRetryTimeout;
+  const MetadataGuard guard = make_guard(context_, mark);
   MetadataItem swap = make_reading_swap(mark.key);
-  context_.environment.swap_metadata(std::move(swap),
-                                     [this, mark = std::move(mark)](std::optional<MetadataItem> item, Time now) {
+  context_.environment.swap_metadata(std::move(swap), guard,
+                                     [this, mark = std::move(mark)](std::optional<SwapResult> result, Time now) {
                                        context_.now = now;
                                        is_verification_in_flight_ = false;
-                                       if (!item || !check_transaction_result(*item, mark)) return;
+                                       if (!result || !check_transaction_result(*result, mark)) return;
                                        verified_mark_ = mark;
                                        if (mark == lost_mark_ && std::exchange(context_.has_etcd_regressed, false)) {
                                          context_.write_log(LogLevel::kInfo, "etcd has the current records again");
@@ -31,15 +59,17 @@ void RegressionDetector::verify_mark(RecordMark mark) {
                                      });
 }
 
-bool RegressionDetector::check_transaction_result(const MetadataItem& item, const RecordMark& mark) {
-  if (is_plausible_successor(item, mark)) return true;
+bool RegressionDetector::check_transaction_result(const SwapResult& result, const RecordMark& mark) {
+  const bool is_same_history = result.history == context_.config.history;
+  if (is_same_history && is_plausible_successor(result.item, mark)) return true;
   if (std::exchange(context_.has_etcd_regressed, true)) return false;
   lost_mark_ = mark;
   verified_mark_ = {};
-  cause_ = describe_regression(item, mark, "a running node");
+  cause_ = is_same_history ? describe_regression(result.item, mark, "a running node") : std::string(kOtherHistoryCause);
   next_verification_time_ = context_.now + kMaxRetryTimeout;
   if (!context_.has_joined) context_.report_failure(cause_);
   context_.write_log(LogLevel::kWarning, cause_, ". Until then no shard can fail over");
+  check_own_declaration();
   on_change_();
   return false;
 }

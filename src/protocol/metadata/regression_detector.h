@@ -10,6 +10,15 @@ namespace coblob::protocol {
 // Returns a swap that changes nothing, and so reads key in a way that cannot be stale.
 MetadataItem make_reading_swap(std::string key);
 
+// Returns the guard that only an etcd with this node's history and with the revision of witness passes.
+MetadataGuard make_guard(const Context& context, const RecordMark& witness);
+
+inline constexpr std::string_view kOtherHistoryCause =
+    "etcd was emptied, rebuilt or filled with copied keys: it does not hold the data on which a node started. "
+    "Put the current etcd data back, or rebuild it with `coblobd --restore-records`";
+
+std::string describe_declaration(const std::string& node_name);
+
 // Decides whether etcd has lost transactions, and is the only writer of Context::has_etcd_regressed. A stale read is
 // legal, so only a transaction proves a loss.
 class RegressionDetector {
@@ -21,8 +30,9 @@ class RegressionDetector {
   // Asks etcd whether it covers mark, unless a question is in flight.
   void verify_mark(RecordMark mark);
   bool is_verified(const RecordMark& mark) const { return mark == verified_mark_; }
-  // item is the result of a transaction that started when this node knew mark. Returns false if it is older.
-  bool check_transaction_result(const MetadataItem& item, const RecordMark& mark);
+  // result is from a transaction that started when this node knew mark. Returns false if it is older or of another
+  // history.
+  bool check_transaction_result(const SwapResult& result, const RecordMark& mark);
   void run_timers();
 
   // These describe the loss while Context::has_etcd_regressed is set.
@@ -30,9 +40,12 @@ class RegressionDetector {
   const std::string& get_cause() const { return cause_; }
 
  private:
+  void check_own_declaration();
+
   Context& context_;
   std::function<void()> on_change_;
   bool is_verification_in_flight_ = false;
+  bool is_declaration_read_in_flight_ = false;
   RecordMark verified_mark_;
   RecordMark lost_mark_;
   std::string cause_;

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "protocol/metadata/metadata_sync.h"
+
+namespace coblob::protocol {
+
+// What a node sends in each handshake, and answers to Environment::probe_address.
+struct Greeting {
+  std::string node_name;
+  uint64_t token = 0;
+  uint64_t cluster_id = 0;
+  HistoryId history;
+  RecordMark registration;  // Has rank 0 until the node has registered.
+  RecordMark witness;
+};
+
+Greeting make_greeting(const Context& context, const MetadataSync& metadata);
+
+// Returns why the IDs and revisions of the peer that sent encoded_greeting are not those of this node, or an empty
+// string. If the two follow different branches of a restored etcd, only the one with the higher revision may be able to
+// tell, so both must check.
+std::string find_greeting_fault(const Context& context, const MetadataSync& metadata, NodeId peer,
+                                ByteSpan encoded_greeting);
+
+}  // namespace coblob::protocol

@@ -1,0 +1,196 @@
+"""Node IDs and revisions count only in the history of etcd that gave them out."""
+
+import pytest
+
+from support.daemon import check_blobs, get_saved_file, store_blobs, wait_for_log
+from support.etcd import Etcd
+from support.polling import wait_until
+from support.rebuild import rebuild_etcd, restore_all_records
+
+# A drain cannot progress without etcd.
+SETTINGS = {"protocol.drain_timeout": "1s", "protocol.rebalance_delay": "100ms"}
+
+
+def sort_indices_by_id(cluster):
+    return sorted(cluster.get_running_indices(), key=lambda index: cluster.get_status(index)["id"])
+
+
+def stop_without_etcd(cluster, crashed_indices=()):
+    """Stop all nodes, so that no record changes and each node that does not crash saves a file."""
+    etcd = Etcd(cluster)
+    etcd.kill_member()
+    if crashed_indices:
+        cluster.kill_nodes(*crashed_indices)
+    cluster.terminate_nodes(*cluster.get_running_indices())
+    etcd.restart_member()
+
+
+def register_node(cluster, index):
+    cluster.restart_nodes(index)
+
+    def is_registered():
+        status = cluster.get_status(index)
+        return status["id"] in [node["id"] for node in status["nodes"]]
+
+    wait_until(is_registered, f"node {index} to register")
+
+
+def wait_for_record_problems(cluster):
+    for index in cluster.get_running_indices():
+        wait_until(lambda index=index: cluster.get_status(index)["record_problem"], f"node {index} to refuse etcd")
+
+
+@pytest.mark.parametrize("recovery", ["rebuild", "put_back"])
+def test_id_from_an_empty_etcd_answers_for_no_other_incarnation(start_cluster, tmp_path, recovery):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    etcd = Etcd(cluster)
+    blobs = store_blobs(cluster.connect())
+    indices = sort_indices_by_id(cluster)
+    stop_without_etcd(cluster, crashed_indices=indices[:1])
+    etcd.back_up_data(tmp_path / "current")
+    etcd.delete_keys()
+    register_node(cluster, indices[0])
+    stop_without_etcd(cluster)
+    assert get_saved_file(cluster, indices[0]).exists()
+
+    if recovery == "rebuild":
+        rebuild_etcd(cluster, destroyed_indices=indices[:1])
+    else:
+        etcd.restore_data(tmp_path / "current")
+    cluster.restart_nodes(*indices)
+    check_blobs(cluster.connect(timeout=60), blobs)
+
+
+def test_id_from_a_restored_etcd_answers_for_no_other_incarnation(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    etcd = Etcd(cluster)
+    cluster.terminate_nodes(0, 1, 2)
+    etcd.back_up_data(tmp_path / "backup")
+    for index in range(3):
+        cluster.restart_nodes(index)
+    cluster.wait_until_ready()
+    cluster.wait_until_replicated()
+    blobs = store_blobs(cluster.connect(timeout=60))
+    reused_id = cluster.get_status(0)["id"]
+    stop_without_etcd(cluster, crashed_indices=[2])
+    etcd.restore_data(tmp_path / "backup")
+    get_saved_file(cluster, 2).unlink(missing_ok=True)
+    register_node(cluster, 2)
+    assert cluster.get_status(2)["id"] == reused_id
+    stop_without_etcd(cluster)
+
+    with pytest.raises(AssertionError, match=f"different daemons with ID {reused_id}"):
+        rebuild_etcd(cluster)
+    assert "Ignored the file of node node2" in rebuild_etcd(cluster, destroyed_indices=[2])
+    for index in (2, 1):
+        register_node(cluster, index)
+    cluster.restart_nodes(0)
+    check_blobs(cluster.connect(timeout=60), blobs)
+
+
+def test_node_of_a_discarded_cluster_is_rejected(start_cluster):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    store_blobs(cluster.connect(), seed=1)
+    indices = sort_indices_by_id(cluster)
+    [old_index] = cluster.add_nodes()
+    wait_until(lambda: cluster.get_status(old_index)["replica_blob_count"], "the added node to hold replicas")
+    cluster.pause_nodes(old_index)
+    cluster.kill_nodes(*indices)
+    Etcd(cluster).delete_keys()
+    # Each node gets its former ID.
+    for index in indices:
+        cluster.restart_nodes(index)
+    blobs = store_blobs(cluster.connect(timeout=60), seed=2)
+
+    cluster.resume_nodes(old_index)
+    for index in indices:
+        wait_for_log(cluster, index, "belongs to cluster")
+    for index in indices:
+        assert cluster.get_status(index)["record_problem"] == ""
+        check_blobs(cluster.connect(index), blobs)
+
+
+def test_failover_writes_nothing_to_an_empty_etcd(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=4, settings=SETTINGS)
+    etcd = Etcd(cluster)
+    blobs = store_blobs(cluster.connect())
+    etcd.kill_member()
+    etcd.move_data(tmp_path / "current")
+    cluster.kill_nodes(3)
+    for index in range(3):
+        wait_for_log(cluster, index, "cannot connect to node node3")
+    etcd.restart_member()
+    wait_for_record_problems(cluster)
+    assert etcd.read_items() == {}
+
+    etcd.restore_data(tmp_path / "current")
+    check_blobs(cluster.connect(timeout=60), blobs)
+    cluster.wait_until_replicated()
+
+
+def test_running_nodes_refuse_copied_keys_and_starting_nodes_accept_them(start_cluster):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    etcd = Etcd(cluster)
+    blobs = store_blobs(cluster.connect())
+    etcd.raise_revision(300)
+    cluster.terminate_nodes(2)
+    cluster.restart_nodes(2)
+    cluster.wait_until_ready()
+    cluster.pause_nodes(0, 1, 2)
+    # The restart ends the transactions that are in flight.
+    etcd.kill_member()
+    etcd.restart_member()
+    items = etcd.read_items()
+    etcd.restore_data(None)
+    etcd.replace_items(items)
+    cluster.resume_nodes(0, 1, 2)
+    wait_for_record_problems(cluster)
+
+    cluster.terminate_nodes(0, 1, 2)
+    cluster.restart_nodes(0, 1, 2)
+    check_blobs(cluster.connect(timeout=60), blobs)
+
+
+def test_declared_node_exits_after_a_rebuild_with_lower_revisions(start_cluster):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    etcd = Etcd(cluster)
+    etcd.raise_revision(300)
+    [declared_index] = cluster.add_nodes()
+    wait_until(lambda: all(cluster.get_status(index)["node_count"] == 4 for index in range(4)), "the node to join")
+    cluster.pause_nodes(declared_index)
+    etcd.restore_data(None)
+    cluster.terminate_nodes(0, 1, 2)
+    rebuild_etcd(cluster)
+    cluster.resume_nodes(declared_index)
+    assert cluster.wait_for_exit_code(declared_index) == 1
+    assert "declared node 'node3' destroyed" in cluster.read_log(declared_index)
+
+
+def test_waiting_daemon_exits_when_the_current_data_returns(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    etcd = Etcd(cluster)
+    index = sort_indices_by_id(cluster)[0]
+    stop_without_etcd(cluster, crashed_indices=[index])
+    items = etcd.read_items()
+    etcd.back_up_data(tmp_path / "current")
+    etcd.restore_data(None)
+    register_node(cluster, index)
+    etcd.restore_data(tmp_path / "current")
+    assert cluster.wait_for_exit_code(index) == 1
+    assert "does not hold the data on which a node started" in cluster.read_log(index)
+    assert etcd.read_items() == items
+
+
+def test_rebuild_can_be_repeated_and_follow_refused_starts(start_cluster, start_daemon):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    blobs = store_blobs(cluster.connect())
+    cluster.terminate_nodes(0, 1, 2)
+    rebuild_etcd(cluster)
+    register_node(cluster, 0)
+    cluster.terminate_nodes(0)
+    Etcd(cluster).delete_keys()
+    for _ in range(10):
+        start_daemon(cluster.get_node(1)["config"]).wait_for_refusal()
+    restore_all_records(cluster)
+    cluster.restart_nodes(0, 1, 2)
+    check_blobs(cluster.connect(timeout=60), blobs)

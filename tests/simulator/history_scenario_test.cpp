@@ -1,0 +1,155 @@
+// An etcd that is emptied or restored gives out used node IDs and revisions.
+#include "protocol/format/record_format.h"
+#include "protocol/runtime/context.h"
+#include "scenario.h"
+
+namespace coblob::simulator {
+namespace {
+
+class HistoryScenario : public Scenario {
+ protected:
+  void load_wrong_data(MetadataStore::Data data) {
+    cluster_->are_failures_expected = cluster_->has_wrong_metadata = true;
+    current_data_ = cluster_->metadata.get_data();
+    cluster_->metadata.replace_data(std::move(data));
+  }
+
+  void put_current_data_back() {
+    cluster_->has_wrong_metadata = false;
+    cluster_->metadata.replace_data(current_data_);
+    set_etcd_reachable(true);
+  }
+
+  // Returns a snapshot that lacks a record which all nodes know.
+  MetadataStore::Data take_outdated_snapshot() {
+    MetadataStore::Data snapshot = cluster_->metadata.get_data();
+    change_members({first_backup_, owner_, second_backup_});
+    run_for(5s);
+    return snapshot;
+  }
+
+  // Gives a member's ID to another daemon on its host, which saves a file because it cannot record its stop. That file
+  // meets the current records while the other members are silent.
+  void expect_no_answer_for_reused_id(const MetadataStore::Data& data, NodeId reused_id, Version version) {
+    const HostIndex host = get_daemon(reused_id).get_host();
+    set_etcd_reachable(false);
+    for (const NodeId node : get_record().get_nodes()) get_daemon(node).get_loop().pause_now(50s);
+    crash_node(cluster_->find_running_daemon(host)->get_id());
+    load_wrong_data(data);
+    cluster_->metadata.set_last_node_id(NodeId{reused_id - 1});
+    cluster_->metadata.set_outage(host, {});
+    cluster_->network.isolate_host(host, 20s);
+    Daemon& foreign_daemon = cluster_->start_daemon(host);
+    run_for(5s);
+    set_etcd_reachable(false);
+    cluster_->drain_daemon(foreign_daemon);
+    run_for(15s);
+    ASSERT_EQ(cluster_->get_saved_file(host).incarnations, std::vector{reused_id});
+
+    put_current_data_back();
+    Daemon& daemon = cluster_->start_daemon(host);
+    run_for(40s);
+    ASSERT_TRUE(daemon.is_running());
+    EXPECT_FALSE(daemon.get_node().get_context().incarnations.contains(reused_id));
+    EXPECT_EQ(read_version(writer_), version);
+  }
+
+  void expect_failover_only_on_current_data(const MetadataStore::Data& data) {
+    const Version version = write_key(writer_);
+    load_wrong_data(data);
+    crash_node(second_backup_);
+    run_for(5s);
+    EXPECT_EQ(cluster_->metadata.get_revision(), data.revision);
+    put_current_data_back();
+    run_for(5s);
+    EXPECT_GT(write_key(writer_), version);
+  }
+
+  MetadataStore::Data current_data_;
+};
+
+TEST_F(HistoryScenario, FileFromAnEmptyEtcdAnswersForNoOtherIncarnation) {
+  const Version version = start_with_cached_value();
+  expect_no_answer_for_reused_id({}, owner_, version);
+}
+
+TEST_F(HistoryScenario, FileFromARestoredEtcdAnswersForNoOtherIncarnation) {
+  start_cluster();
+  const MetadataStore::Data snapshot = cluster_->metadata.get_data();
+  crash_node(spares_[0]);
+  const NodeId reused_id = cluster_->start_daemon(get_daemon(spares_[0]).get_host()).get_id();
+  run_for(1s);
+  change_members({owner_, first_backup_, reused_id});
+  const Version version = write_key(writer_);
+  restart_node(reused_id);
+  run_for(kStepDuration);
+  expect_no_answer_for_reused_id(snapshot, reused_id, version);
+}
+
+TEST_F(HistoryScenario, FailoverChangesNoEmptyEtcd) {
+  start_cluster();
+  expect_failover_only_on_current_data({});
+}
+
+TEST_F(HistoryScenario, FailoverChangesNoRestoredEtcd) {
+  start_cluster();
+  const MetadataStore::Data snapshot = cluster_->metadata.get_data();
+  restart_node(spares_[0]);
+  run_for(2s);
+  expect_failover_only_on_current_data(snapshot);
+}
+
+TEST_F(HistoryScenario, NodeChangesNoRestoredEtcdThatHasOvertakenItsWitness) {
+  start_cluster();
+  MetadataStore::Data snapshot = cluster_->metadata.get_data();
+  // In the other branch, all nodes have restarted and every record has a later revision.
+  for (auto& [key, history] : snapshot.histories) {
+    MetadataItem& item = history.back();
+    if (std::optional<protocol::NodeRecord> node = protocol::decode_node_record(item)) {
+      ++node->token;
+      item.value = protocol::encode_record(*node).value;
+    }
+    if (item.revision != 0) item.revision = ++snapshot.revision;
+  }
+  expect_failover_only_on_current_data(snapshot);
+}
+
+TEST_F(HistoryScenario, NodeOfARestoredEtcdIsRejected) {
+  const Version version = start_with_cached_value();
+  load_wrong_data(take_outdated_snapshot());
+  const HostIndex host = get_daemon(spares_[0]).get_host();
+  crash_node(spares_[0]);
+  cluster_->network.isolate_host(host, 3s);
+  Daemon& foreign_daemon = cluster_->start_daemon(host);
+  run_for(10s);
+  ASSERT_TRUE(foreign_daemon.is_running());
+  EXPECT_TRUE(foreign_daemon.greeted_peers.empty());
+  EXPECT_EQ(read_version(reader_), version);
+}
+
+TEST_F(HistoryScenario, EarlierReleaseThatRegistersDuringTheAdmissionIsDetected) {
+  start_cluster();
+  const auto register_without_token = [this](NodeId node) {
+    const std::string name = get_host_name(get_daemon(node).get_host());
+    cluster_->metadata.apply_swap(protocol::encode_record(protocol::NodeRecord{node, name, name}));
+  };
+  set_etcd_reachable(false);
+  load_wrong_data({.last_node_id = cluster_->metadata.get_data().last_node_id});
+  // The probe of this silent node prolongs the admission.
+  partition_nodes({reader_});
+  register_without_token(reader_);
+  const HostIndex host = get_daemon(spares_[0]).get_host();
+  crash_node(spares_[0]);
+  cluster_->metadata.set_outage(host, {});
+  const Daemon& daemon = cluster_->start_daemon(host);
+  run_for(100ms);
+  --get_daemon(writer_).wire_version;
+  register_without_token(writer_);
+  const Revision revision = cluster_->metadata.get_revision();
+  run_for(2s);
+  EXPECT_FALSE(daemon.is_running());
+  EXPECT_EQ(cluster_->metadata.get_revision(), revision);
+}
+
+}  // namespace
+}  // namespace coblob::simulator
