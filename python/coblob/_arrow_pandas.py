@@ -8,6 +8,7 @@ from typing import Any
 import pyarrow as pa
 
 from coblob._arrow_errors import name_column_in_errors
+from coblob._pandas_labels import decode_categorical_labels, record_index_names, record_labels
 
 # Results of pandas.api.types.infer_dtype for which pyarrow converts each object exactly, or raises.
 _EXACT_OBJECT_KINDS = {"boolean", "bytes", "decimal", "empty", "floating", "integer", "string"}
@@ -55,24 +56,21 @@ pa.register_extension_type(_CategoricalType(pa.dictionary(pa.int8(), pa.int64())
 def import_pandas_frame(frame: Any) -> pa.Table:
     import pandas as pd
 
-    frame = _decode_categorical_labels(frame)
-    table = _convert_frame(frame)
-    _check_labels(frame, table)
+    frame = decode_categorical_labels(frame)
+    table = record_index_names(record_labels(_convert_frame(frame), frame.columns), frame)
     # The table has the levels of the index after the columns, unless the index is a range.
-    dtypes = [*frame.dtypes, *(level.dtype for level in getattr(frame.index, "levels", [frame.index]))]
-    column_count = len(frame.columns)
-    for index, (name, dtype) in enumerate(zip(table.column_names, dtypes, strict=False)):
-        if isinstance(dtype, pd.CategoricalDtype):
-            _check_objects(name, dtype.categories, table.column(index).chunk(0).dictionary)
-            if _needs_categorical_type(dtype):
-                with name_column_in_errors(name):
-                    table = table.set_column(index, name, _wrap_categorical(table.column(index), dtype.categories))
-        elif pd.api.types.is_object_dtype(dtype):
-            if index < column_count:
-                values = frame.iloc[:, index]
-            else:  # get_level_values prefers a level whose name is that integer.
-                values = frame.index.set_names([None] * frame.index.nlevels).get_level_values(index - column_count)
-            _check_objects(name, values, table.column(index))
+    row_index = frame.index.set_names([None] * frame.index.nlevels)  # An integer name would hide a level number.
+    sources = [column for _, column in frame.items()]
+    sources += [row_index.get_level_values(level) for level in range(table.num_columns - len(sources))]
+    for index, (name, source) in enumerate(zip(table.column_names, sources, strict=True)):
+        column = table.column(index)
+        if not isinstance(source.dtype, pd.CategoricalDtype):
+            _check_objects(name, source, column)
+        elif _needs_categorical_type(source.dtype):
+            with name_column_in_errors(name):
+                table = table.set_column(index, name, _wrap_categorical(column, source.dtype.categories))
+        else:
+            _check_objects(name, source.dtype.categories, column.chunk(0).dictionary)
     return table
 
 
@@ -90,7 +88,8 @@ def _convert_frame(frame: Any) -> pa.Table:
         if _needs_categorical_type(dtype):
             frame.isetitem(index, frame.iloc[:, index].array.rename_categories(range(len(dtype.categories))))
     try:
-        return pa.Table.from_pandas(frame)
+        # Older versions of pyarrow write unreadable metadata for a level that they describe as a range.
+        return pa.Table.from_pandas(frame, preserve_index=True if frame.index.nlevels > 1 else None)
     except Exception:
         for name, column in frame.items():  # pyarrow omits the name from some errors, such as OverflowError.
             with name_column_in_errors(name):
@@ -109,42 +108,13 @@ def _wrap_categorical(column: pa.ChunkedArray, categories: Any) -> pa.Array:
     return array
 
 
-def _decode_categorical_labels(frame: Any) -> Any:
-    """to_pandas raises for categorical column labels, which a pivot on a categorical column has."""
-    import pandas as pd
-
-    labels = frame.columns
-    if not any(isinstance(level, pd.CategoricalIndex) for level in getattr(labels, "levels", [labels])):
-        return frame
-    frame = frame.copy(deep=False)
-    is_nested = isinstance(labels, pd.MultiIndex)
-    frame.columns = (
-        pd.MultiIndex.from_tuples(list(labels), names=labels.names)
-        if is_nested
-        else pd.Index(list(labels), name=labels.name)
-    )
-    return frame
-
-
-def _check_labels(frame: Any, table: pa.Table) -> None:
-    """Arrow has only text labels, which to_pandas parses."""
-    if frame.columns.inferred_type in ("string", "empty") and not frame.columns.hasnans:
-        return
-    try:
-        restored_labels = list(table.slice(0, 0).to_pandas().columns)
-    except (NotImplementedError, SyntaxError, TypeError, ValueError):
-        restored_labels = [object()] * len(frame.columns)
-    for label, restored_label in zip(frame.columns, restored_labels, strict=True):
-        if not _is_same_value(label, restored_label):
-            with name_column_in_errors(label):
-                raise TypeError("to_pandas cannot restore this label; pass frame.rename(columns=str)")
-
-
 def _check_objects(name: str, values: Any, converted: pa.Array | pa.ChunkedArray) -> None:
     """pyarrow infers one type for all objects of a column, and coerces the others to it."""
     import pandas as pd
 
     if not pd.api.types.is_object_dtype(values.dtype) or pd.api.types.infer_dtype(values) in _EXACT_OBJECT_KINDS:
+        return
+    if set(map(type, values)) <= {datetime.date, type(None)}:  # For infer_dtype, a datetime is a date too.
         return
     with name_column_in_errors(name):
         for value, scalar in zip(values, converted, strict=True):

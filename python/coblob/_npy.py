@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     from collections.abc import Callable
 
 MAGIC = b"\x93NUMPY"
-_DTYPE_COMMENT = "} # ml_dtypes: "
+_DTYPE_COMMENT = " # ml_dtypes: "
 # The major version, the type of the header size and the encoding of each version of the format.
 _VERSIONS = {1: ("H", "latin1"), 2: ("I", "latin1"), 3: ("I", "utf-8")}
 
@@ -62,15 +62,21 @@ def _format_named_dtype(dtype: np.dtype[Any]) -> str:
     return dtype.name if dtype.type.__module__ == "ml_dtypes" and dtype.isnative else _format_raw_dtype(dtype)
 
 
-@functools.lru_cache(maxsize=1024)
 def format_header(shape: tuple[int, ...], dtype: np.dtype[Any], is_fortran_order: bool) -> bytes:
     """Return the header in the lowest version that can hold it. Its size is a multiple of 64."""
+    # The field names of a dtype are mutable, so a structured one cannot be a cache key.
+    encode_header = _encode_header if dtype.names is None else _encode_header.__wrapped__
+    return encode_header(shape, dtype, is_fortran_order)
+
+
+@functools.lru_cache(maxsize=1024)
+def _encode_header(shape: tuple[int, ...], dtype: np.dtype[Any], is_fortran_order: bool) -> bytes:
     _check_dtype(dtype)
     descr = npy_format.dtype_to_descr(dtype)
     raw_descr = _rename_extension_dtypes(descr, dtype, _format_raw_dtype)
     named_descr = _rename_extension_dtypes(descr, dtype, _format_named_dtype)
-    text = f"{{'descr': {raw_descr!r}, 'fortran_order': {is_fortran_order}, 'shape': {shape}, "
-    text += "}" if named_descr == raw_descr else f"{_DTYPE_COMMENT}{named_descr!r}"
+    text = f"{{'descr': {raw_descr!r}, 'fortran_order': {is_fortran_order}, 'shape': {shape}, }}"
+    text += "" if named_descr == raw_descr else f"{_DTYPE_COMMENT}{named_descr!r}"
     for version, (size_type, encoding) in _VERSIONS.items():
         preamble = struct.Struct(f"<{len(MAGIC)}sBx{size_type}")
         try:
@@ -82,20 +88,27 @@ def format_header(shape: tuple[int, ...], dtype: np.dtype[Any], is_fortran_order
     raise ValueError(f"no version of the .npy format can describe the dtype {dtype}")
 
 
-@functools.lru_cache(maxsize=16384)
 def parse_header(header: bytes, value_size: int) -> tuple[tuple[int, ...], np.dtype[Any], Literal["C", "F"]]:
     """Return the shape, the dtype and the order. header starts with MAGIC."""
+    shape, dtype, order, descr = _decode_header(header, value_size)
+    # The field names of a dtype are mutable, so arrays cannot share a structured one.
+    return shape, dtype if dtype.base.names is None else npy_format.descr_to_dtype(descr), order
+
+
+@functools.lru_cache(maxsize=16384)
+def _decode_header(header: bytes, value_size: int) -> tuple[tuple[int, ...], np.dtype[Any], Literal["C", "F"], Any]:
     version = header[len(MAGIC)]
     if version not in _VERSIONS:
         raise ValueError(f"the value has version {version} of the .npy format; the known ones are {list(_VERSIONS)}")
     size_type, encoding = _VERSIONS[version]
     try:
         text = header[len(MAGIC) + 2 + struct.calcsize(size_type) :].decode(encoding)
-        fields = ast.literal_eval(text)
+        dictionary = ast.parse(text.lstrip(), mode="eval").body
+        fields = ast.literal_eval(dictionary)
         descr, shape, is_fortran_order = fields["descr"], tuple(fields["shape"]), fields["fortran_order"]
-        _, has_comment, comment = text[text.rfind(f"'shape': {shape}, ") :].partition(_DTYPE_COMMENT)
-        if has_comment:
-            descr = ast.literal_eval(comment.strip())
+        comment = text.lstrip().encode()[dictionary.end_col_offset :]
+        if comment.startswith(_DTYPE_COMMENT.encode()):
+            descr = ast.literal_eval(comment[len(_DTYPE_COMMENT) :].decode().strip())
             import_ml_dtypes(descr)
         dtype = npy_format.descr_to_dtype(descr)
         expected_size = len(header) + math.prod(shape) * dtype.itemsize
@@ -104,4 +117,4 @@ def parse_header(header: bytes, value_size: int) -> tuple[tuple[int, ...], np.dt
     _check_dtype(dtype)
     if value_size != expected_size:
         raise ValueError(f"the value has {value_size} bytes, but its .npy header describes {expected_size}")
-    return shape, dtype, "F" if is_fortran_order else "C"
+    return shape, dtype, "F" if is_fortran_order else "C", descr

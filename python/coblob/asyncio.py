@@ -219,6 +219,9 @@ class Client:
         self.blocking_client = blocking_client
         self._calls = CallFactory(blocking_client)
 
+    def __reduce__(self) -> tuple[type[Self], tuple[coblob.Client]]:
+        return type(self), (self.blocking_client,)
+
     async def __aenter__(self) -> Self:
         return self
 

@@ -71,7 +71,7 @@ class PermissionDeniedError(Error, PermissionError):
 
 
 class DataLostError(Error):
-    """Every replica of the key's shard is lost."""
+    """No complete replica of the key's shard is left."""
 
     status = "data_lost"
 

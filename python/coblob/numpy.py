@@ -7,14 +7,13 @@ from __future__ import annotations
 
 import functools
 import struct
-import sys
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, TypeVar, overload
 
 import numpy as np
 
 from coblob import _npy
-from coblob._formats import create_buffer, describe_value, load_result, make_absent_view_error
+from coblob._formats import create_buffer, describe_value, is_instance_of, load_result, make_absent_view_error
 from coblob._safetensors import ArraySet, FileLayout
 from coblob.errors import InvalidArgumentError
 
@@ -117,16 +116,17 @@ def _convert_array(array: ArrayLike, name: str) -> NDArray[Any]:
         return array
     if isinstance(array, np.ma.MaskedArray):
         raise TypeError(f"{name!r} is a MaskedArray, whose mask cannot be stored; pass its filled()")
-    torch = sys.modules.get("torch")
     try:
-        return _convert_tensor(torch, array) if torch and isinstance(array, torch.Tensor) else np.asarray(array)
+        return _convert_tensor(array) if is_instance_of(array, "torch", "Tensor") else np.asarray(array)
     except (ImportError, RuntimeError, TypeError, ValueError) as error:
         error_type = next((base for base in (ImportError, ValueError) if isinstance(error, base)), TypeError)
         raise error_type(f"cannot store {name!r}: {error}") from error
 
 
-def _convert_tensor(torch: Any, tensor: Any) -> NDArray[Any]:
+def _convert_tensor(tensor: Any) -> NDArray[Any]:
     """Tensor.numpy refuses bfloat16 and float8, so their bits pass through an integer type of the same size."""
+    import torch
+
     if tensor.is_quantized:
         raise TypeError("the tensor is quantized; pass its dequantize(), or its int_repr(), scale and zero point")
     dtype_name = str(tensor.dtype).removeprefix("torch.")

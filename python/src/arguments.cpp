@@ -44,7 +44,9 @@ ByteRanges find_padding(const Py_buffer& buffer) {
 bool is_masked_array(nb::handle object) {
   if (!PyType_HasFeature(Py_TYPE(object.ptr()), Py_TPFLAGS_HEAPTYPE)) return false;
   const nb::object module = nb::borrow(PyDict_GetItemString(PyImport_GetModuleDict(), "numpy.ma"));
-  return module && nb::isinstance(object, module.attr("MaskedArray"));
+  if (!module) return false;
+  const nb::object type = nb::getattr(module, "MaskedArray", nb::none());  // Absent while a thread imports the module.
+  return !type.is_none() && nb::isinstance(object, type);
 }
 
 // NumPy has no buffer format for dtypes such as bfloat16 and datetime64. Call it after the failure of an export.
@@ -61,10 +63,24 @@ void export_without_format(nb::handle object, Py_buffer& buffer) {
 
 }  // namespace
 
+std::optional<SecondCount> parse_seconds(nb::handle object) noexcept try {
+  nb::object number = nb::borrow(object);
+  if (!PyFloat_Check(object.ptr()) && !PyLong_Check(object.ptr())) {
+    // float() of a numpy.timedelta64 or datetime64 discards its unit.
+    const nb::object kind = nb::getattr(nb::getattr(object, "dtype", nb::none()), "kind", nb::none());
+    if (kind.equal(nb::str("m")) || kind.equal(nb::str("M"))) return std::nullopt;
+    if (nb::hasattr(object, "total_seconds")) number = object.attr("total_seconds")();
+  }
+  double count = 0;
+  return nb::try_cast(number, count) ? std::optional(SecondCount{count}) : std::nullopt;
+} catch (const std::exception&) {
+  return std::nullopt;
+}
+
 Timeout convert_duration(const Seconds& seconds, const char* parameter_name) {
   using std::chrono::nanoseconds;
   if (!seconds) return std::nullopt;
-  const auto duration = std::visit([](auto value) { return std::chrono::duration<double>(value); }, *seconds);
+  const std::chrono::duration<double> duration(seconds->count);
   if (!(duration.count() >= 0)) {
     throw_invalid_argument(nb::str("{} must be at least 0 seconds, not {}").format(parameter_name, duration.count()));
   }

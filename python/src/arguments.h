@@ -1,18 +1,22 @@
 // Conversion of Python arguments to those of coblob::Client. Construction and destruction require the GIL.
 #pragma once
 
-#include <nanobind/stl/chrono.h>
 #include <nanobind/stl/optional.h>
-#include <nanobind/stl/variant.h>
 
 #include "coblob/client.h"
 #include "errors.h"
 
 namespace coblob::python {
 
-// A number of seconds, a datetime.timedelta or None.
-using Seconds = std::optional<std::variant<double, std::chrono::duration<double>>>;
+struct SecondCount {
+  double count = 0;
+};
 
+// A number of seconds, a datetime.timedelta or None.
+using Seconds = std::optional<SecondCount>;
+
+// Returns nullopt if object is neither a number nor a datetime.timedelta.
+std::optional<SecondCount> parse_seconds(nb::handle object) noexcept;
 Timeout convert_duration(const Seconds& seconds, const char* parameter_name = "timeout");
 
 // The bytes of a key. A str is encoded as UTF-8 with the surrogateescape error handler.
@@ -68,3 +72,19 @@ class BufferExport {
 };
 
 }  // namespace coblob::python
+
+template <>
+struct nanobind::detail::type_caster<coblob::python::SecondCount> {
+  NB_TYPE_CASTER(coblob::python::SecondCount, const_name("float | datetime.timedelta"))
+
+  bool from_python(handle object, uint32_t /*flags*/, cleanup_list* /*cleanup*/) noexcept {
+    const auto seconds = coblob::python::parse_seconds(object);
+    if (seconds) value = *seconds;
+    return seconds.has_value();
+  }
+
+  static handle from_cpp(coblob::python::SecondCount seconds, rv_policy /*policy*/,
+                         cleanup_list* /*cleanup*/) noexcept {
+    return PyFloat_FromDouble(seconds.count);
+  }
+};

@@ -17,7 +17,6 @@ struct BoundClient {
   void finish_writes_if_exiting() const;
 
   Client client;
-  nb::object socket_path;
   Seconds timeout;
   // The GIL guards these.
   mutable std::shared_ptr<WriteFailureLog> failure_log = std::make_shared<WriteFailureLog>();

@@ -2,6 +2,7 @@
 
 #include "blocking.h"
 #include "calls.h"
+#include "client/connection.h"
 #include "results.h"
 
 namespace coblob::python {
@@ -16,7 +17,7 @@ void connect_client(BoundClient* self, nb::handle socket_path, const Seconds& ti
   ClientOptions options{.should_interrupt = run_signal_handlers};
   options.timeout = convert_duration(timeout).value_or(options.timeout);
   Client client = *call_checked([&] { return Client::connect(path, options); });
-  new (self) BoundClient{std::move(client), nb::borrow(socket_path), timeout};
+  new (self) BoundClient{std::move(client), timeout};
 }
 
 nb::object run_admin_command(const BoundClient& self, std::string_view command, const Seconds& seconds) {
@@ -24,8 +25,10 @@ nb::object run_admin_command(const BoundClient& self, std::string_view command, 
   return convert_admin_reply(*call_checked([&] { return self.client.run_admin_command(command, timeout); }));
 }
 
+// The path is the resolved one, so the copy depends on neither COBLOB_SOCKET nor the working directory.
 nb::tuple reduce_client(const BoundClient& self) {
-  return nb::make_tuple(nb::type<BoundClient>(), nb::make_tuple(self.socket_path, self.timeout));
+  const std::string& path = client::ClientAccess::get_connection(self.client).get_socket_path();
+  return nb::make_tuple(nb::type<BoundClient>(), nb::make_tuple(nb::bytes(path.data(), path.size()), self.timeout));
 }
 
 void bind_module(nb::module_& module) {

@@ -119,8 +119,10 @@ def start_writes():
     ctypes.pythonapi.Py_IncRef(ctypes.py_object(client))
     for index in range({WRITE_COUNT}):
         client.put_async(str(index), b"value")
+    client.put_async("failing", bytes({OVERSIZED_BYTE_COUNT}))
 """
-    run_command(sys.executable, "-c", script, env=cluster.make_environment(2), timeout=90)
+    result = run_command(sys.executable, "-c", script, env=cluster.make_environment(2), text=True, timeout=90)
+    assert result.stderr.count("(key 'failing')") == 1
     assert len(client.list()) == WRITE_COUNT
 
 

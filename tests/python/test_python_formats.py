@@ -71,6 +71,8 @@ def test_array_round_trip(client, remote_client, key, expected):
         ml_dtypes.float8_e5m2,
         ml_dtypes.int4,
         [("id", "i4"), ("weights", ml_dtypes.bfloat16, 2), ("nested", [("scale", ml_dtypes.float8_e5m2)])],
+        [("€ 'shape': (2, 3), } # ml_dtypes: ", ml_dtypes.bfloat16)],
+        [("é 'shape': (2, 3), ", ml_dtypes.bfloat16)],
     ],
 )
 def test_dtypes_of_ml_dtypes(client, key, dtype):
@@ -82,6 +84,23 @@ def test_dtypes_of_ml_dtypes(client, key, dtype):
         assert np.load(io.BytesIO(client.get(key))).tobytes() == expected.tobytes()
         client.put(key, expected)
         assert client.get(key) == expected.tobytes()
+
+
+def test_renaming_the_fields_of_a_result_changes_no_other_result(client, key):
+    fields = [("bid", "f8"), ("best", [("buy", "f8"), ("sell", "f8")])]
+    put_array(client, key, np.zeros(1, fields))
+    renamed = get_array(client, key).copy()
+    renamed.dtype["best"].names = ("sell", "buy")
+    renamed.dtype.names = ("ask", "best")
+    assert get_array(client, key).dtype.descr == np.dtype(fields).descr
+
+
+def test_put_array_stores_renamed_nested_fields(client, key):
+    array = np.zeros(1, [("best", [("buy", "f8"), ("sell", "f8")])])
+    put_array(client, key, array)
+    array.dtype["best"].names = ("sell", "buy")
+    put_array(client, key, array)
+    assert get_array(client, key).dtype["best"].names == ("sell", "buy")
 
 
 def test_dtype_without_a_buffer_format(client, key):

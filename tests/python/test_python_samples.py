@@ -44,6 +44,16 @@ get_parts(client, "{key}")
     assert f"absent parts: ['{key}absent']".encode() in result.stderr
 
 
+def test_subscription_recipe_handles_a_deleted_key_and_a_finished_producer(shared_cluster, key):
+    recipe = CODE_BLOCK.findall((SOURCE_DIRECTORY / "docs/subscriptions.md").read_text())[0]
+    final_write = 'client.put(prefix + "done", b"")'
+    assert final_write in recipe
+    recipe = re.sub("prefix = .*", f"prefix = {key!r}", recipe)
+    for writes in [f'client.put(prefix + "claim", b""); client.delete(prefix + "claim"); {final_write}', "pass"]:
+        script = recipe.replace(final_write, writes)
+        run_command(sys.executable, "-c", script, env=shared_cluster.make_environment(0), timeout=30)
+
+
 @pytest.mark.parametrize(
     ("script_name", "options", "last_case", "input_count"),
     [

@@ -84,6 +84,14 @@ PANDAS_FRAMES = {
     "integer_labels": pd.DataFrame(np.eye(3)),
     "timestamp_labels": pd.DataFrame(np.eye(2), columns=pd.to_datetime(["2020-01-01", "2020-03-01"])),
     "nested_labels": pd.DataFrame({("price", 1): [1.5], ("price", 2): [np.nan]}),
+    "boolean_labels": pd.DataFrame({False: [1], True: [2]}),
+    "period_labels": pd.DataFrame({pd.Period("2020-01"): [1]}),
+    "timedelta_labels": pd.DataFrame({pd.Timedelta(days=1): [1]}),
+    "mixed_labels": pd.DataFrame({"id": [1], 2020: [2], 0.5: [3]}),
+    "nested_mixed_labels": pd.DataFrame({("id", ""): [1], ("price", 2020): [2]}),
+    "range_level": QUARTILES[:8].set_index("quartile", append=True),
+    "integer_index_name": pd.DataFrame(np.eye(3)).set_index(0),
+    "integer_range_name": pd.DataFrame({"price": [1.5]}).rename_axis(7),
     "no_columns": pd.DataFrame(index=[3, 1]),
     "objects": pd.DataFrame(
         {
@@ -97,6 +105,7 @@ PANDAS_FRAMES = {
 }
 
 
+@pytest.mark.filterwarnings("ignore:The DataFrame has column names of mixed type")
 @pytest.mark.parametrize("name", PANDAS_FRAMES)
 def test_pandas_round_trip(client, key, name):
     put_table(client, key, PANDAS_FRAMES[name])
@@ -119,6 +128,11 @@ def test_pivot_on_a_categorical_keeps_its_labels(client, key, values):
     assert get_table(client, key).to_pandas().to_dict() == expected.to_dict()
 
 
+def test_pivot_on_dates_keeps_its_labels(client, key):
+    put_table(client, key, pd.DataFrame({DATE: [1.5]}))
+    assert get_table(client, key).to_pandas().to_dict() == {DATE: {0: 1.5}}
+
+
 def make_object_frame(*values):
     return pd.DataFrame({"id": 1, "refused": pd.Series(values, dtype=object)})
 
@@ -136,8 +150,8 @@ def make_object_frame(*values):
         (make_object_frame(datetime.time(1, tzinfo=UTC)), "'refused'"),
         (make_object_frame(1 << 70), "'refused'"),
         (make_object_frame("text", b"bytes"), "'refused'"),
-        (pd.DataFrame({False: [1], True: [2]}), "False"),
-        (pd.DataFrame({pd.Period("2020-01"): [1]}), "Period"),
+        (pd.DataFrame({pd.Interval(0, 1): [1]}), "Interval"),
+        (pd.DataFrame({"id": [1], DATE: [2]}), "datetime.date"),
     ],
 )
 def test_refusal_names_the_column_and_keeps_the_previous_value(client, key, table, column_name):
