@@ -11,11 +11,14 @@ void WriteFailureLog::finish_write(const std::shared_ptr<AsyncWrite>& write, con
   write->failure_index = failure_count_++;
   if (!first_failure_) first_failure_ = write;
   if (failures_by_writer_.size() > pruning_threshold_) remove_expired_writers();
-  WriterFailures& failures = failures_by_writer_[write->writer];
+  failures_by_writer_.merge(write->reserved_map_node);
+  WriterFailures& failures = failures_by_writer_.at(write->writer);
   if (failures.report.failure_count++ == 0) failures.report.failure = write;
   if (std::exchange(failures.is_covered_by_close, false)) failures.unretrieved_writes.clear();
   failures.remove_retrieved_prefix();
-  if (!failures.has_abandoned_failure()) failures.unretrieved_writes.push_back(write);
+  if (failures.has_abandoned_failure()) return;
+  failures.unretrieved_writes.splice(failures.unretrieved_writes.end(), write->reserved_list_node);
+  failures.unretrieved_writes.back() = write;
 }
 
 FlushReport WriteFailureLog::take_flush_report(const Caller& caller, uint64_t start_epoch) {
@@ -77,11 +80,11 @@ void WriteFailureLog::remove_expired_writers() {
   pruning_threshold_ = 2 * failures_by_writer_.size();
 }
 
-void WriteFailureLog::WriterFailures::remove_retrieved_prefix() {
+void WriterFailures::remove_retrieved_prefix() {
   while (!unretrieved_writes.empty() && unretrieved_writes.front()->is_retrieved) unretrieved_writes.pop_front();
 }
 
-bool WriteFailureLog::WriterFailures::has_abandoned_failure() const {
+bool WriterFailures::has_abandoned_failure() const {
   if (unretrieved_writes.empty()) return false;
   const std::shared_ptr<AsyncWrite>& newest = unretrieved_writes.back();
   return newest.use_count() == (newest == report.failure ? 2 : 1) && !newest->is_retrieved;

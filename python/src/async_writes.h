@@ -22,18 +22,37 @@ struct Caller {
   bool is_inherited = false;  // The caller has started no write, and writer is the thread or task that created it.
 };
 
+struct AsyncWrite;
+
+struct FlushReport {
+  std::shared_ptr<AsyncWrite> failure;  // Null if there is none.
+  size_t failure_count = 0;             // Of the caller's own writes.
+};
+
+struct WriterFailures {
+  void remove_retrieved_prefix();
+  // Whether the application has no reference to the newest unretrieved write, and so can never retrieve it.
+  bool has_abandoned_failure() const;
+
+  FlushReport report;
+  std::list<std::shared_ptr<AsyncWrite>> unretrieved_writes;
+  bool is_covered_by_close = false;
+};
+
+using FailuresByWriter = std::map<WriterId, WriterFailures, std::owner_less<>>;
+
 struct AsyncWrite {
+  explicit AsyncWrite(WriterId writer_id) : writer(std::move(writer_id)) {}
+
   std::string key;
   bool is_text_key = false;
   WriterId writer;
   Outcome outcome;                         // Valid once the write has finished.
   uint64_t failure_index = 0;              // Orders the failures of a client.
   std::atomic<bool> is_retrieved = false;  // The application has received the outcome.
-};
-
-struct FlushReport {
-  std::shared_ptr<AsyncWrite> failure;  // Null if there is none.
-  size_t failure_count = 0;             // Of the caller's own writes.
+  // The nodes for the log are allocated before the write starts, so that recording its failure cannot fail.
+  FailuresByWriter reserved_map_node{{writer, WriterFailures()}};
+  std::list<std::shared_ptr<AsyncWrite>> reserved_list_node{nullptr};
 };
 
 // The failed writes of one client. Thread-safe. A forked child may call only get_process_id.
@@ -51,21 +70,11 @@ class WriteFailureLog {
   std::shared_ptr<AsyncWrite> take_first_unretrieved_failure(const WriterId& writer);
 
  private:
-  struct WriterFailures {
-    void remove_retrieved_prefix();
-    // Whether the application has no reference to the newest unretrieved write, and so can never retrieve it.
-    bool has_abandoned_failure() const;
-
-    FlushReport report;
-    std::list<std::shared_ptr<AsyncWrite>> unretrieved_writes;
-    bool is_covered_by_close = false;
-  };
-
   void remove_expired_writers();
 
   const pid_t process_id_ = getpid();
   std::mutex mutex_;
-  std::map<WriterId, WriterFailures, std::owner_less<>> failures_by_writer_;
+  FailuresByWriter failures_by_writer_;
   size_t pruning_threshold_ = 0;
   uint64_t failure_count_ = 0;
   // An epoch ends with the first flush after a failure.

@@ -86,10 +86,9 @@ uint64_t run_write(nb::handle key_object, const Write& write) {
 
 // Afterwards, self.failure_log is that of this process.
 std::shared_ptr<AsyncWrite> create_async_write(const BoundClient& self, nb::handle key) {
-  auto write = std::make_shared<AsyncWrite>();
+  auto write = std::make_shared<AsyncWrite>(register_writer());
   write->key = Key(key).get_bytes();
   write->is_text_key = PyUnicode_Check(key.ptr());
-  write->writer = register_writer();
   self.get_failure_log();
   if (!self.is_registered_for_exit && Py_IsInitialized() != 0) {
     nb::module_::import_("coblob._process_exit").attr("register_client")(nb::find(self));
