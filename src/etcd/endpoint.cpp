@@ -48,11 +48,13 @@ Endpoint::Endpoint(std::string url, const std::optional<TlsFiles>& tls) : url_(s
   if (url_.ends_with('/')) url_.pop_back();
   const std::string scheme = tls ? "https" : "http";
   std::smatch match;
-  if (!std::regex_match(url_, match, std::regex(scheme + R"(://(?:\[[[:xdigit:]:.]+\]|[\w.-]+):(\d{1,5}))")) ||
-      std::stoi(match[1]) > UINT16_MAX) {
+  if (!std::regex_match(url_, match, std::regex(scheme + R"(://(\[[[:xdigit:]:.]+\]|[\w.-]+):(\d{1,5}))")) ||
+      std::stoi(match[2]) > UINT16_MAX) {
     throw std::runtime_error(fmt::format("etcd endpoint '{}' is not {}://HOST:PORT, as required {} TLS files", url_,
                                          scheme, tls ? "with" : "without"));
   }
+  // libcurl itself resolves "localhost".
+  if (!std::regex_match(match[1].str(), std::regex(R"(\[.*|[\d.]+|localhost)"))) address_cache_.emplace(match[1]);
   if (tls) {
     credentials_ = {read_pem_file("ca_file", tls->ca_file), read_pem_file("certificate_file", tls->certificate_file),
                     read_pem_file("key_file", tls->key_file)};
@@ -60,7 +62,7 @@ Endpoint::Endpoint(std::string url, const std::optional<TlsFiles>& tls) : url_(s
 }
 
 std::string Endpoint::post_request(const std::string& path, const std::string& body, Duration timeout) {
-  const ConnectionPointer connection = acquire_connection();
+  const ConnectionPointer connection = acquire_connection(timeout);
   HttpReply reply;
   try {
     reply = connection->post_json(url_ + path, body, timeout);
@@ -74,13 +76,21 @@ std::string Endpoint::post_request(const std::string& path, const std::string& b
 }
 
 void Endpoint::interrupt_requests() {
+  if (address_cache_) address_cache_->interrupt_waits();
   const std::lock_guard lock(mutex_);
   for (const ConnectionPointer& connection : busy_connections_) connection->interrupt_request();
 }
 
-Endpoint::ConnectionPointer Endpoint::acquire_connection() {
-  const std::lock_guard lock(mutex_);
-  if (idle_connections_.empty()) return busy_connections_.emplace_back(std::make_shared<HttpConnection>(credentials_));
+Endpoint::ConnectionPointer Endpoint::acquire_connection(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  if (idle_connections_.empty()) {
+    lock.unlock();
+    auto connection = std::make_shared<HttpConnection>(credentials_);
+    if (address_cache_)
+      connection->set_addresses(url_.substr(url_.rfind('/') + 1), address_cache_->find_addresses(timeout));
+    lock.lock();
+    return busy_connections_.emplace_back(std::move(connection));
+  }
   busy_connections_.push_back(std::move(idle_connections_.back()));
   idle_connections_.pop_back();
   return busy_connections_.back();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "etcd/address_cache.h"
 #include "etcd/http_connection.h"
 #include "platform/tls_files.h"
 
@@ -28,11 +29,12 @@ class Endpoint {
  private:
   using ConnectionPointer = std::shared_ptr<HttpConnection>;
 
-  ConnectionPointer acquire_connection();
+  ConnectionPointer acquire_connection(Duration timeout);
   void release_connection(const ConnectionPointer& connection, bool is_reusable);
 
   std::string url_;
   std::optional<TlsCredentials> credentials_;
+  std::optional<AddressCache> address_cache_;  // Only if the host needs a name server.
   std::mutex mutex_;
   std::vector<ConnectionPointer> idle_connections_;
   std::vector<ConnectionPointer> busy_connections_;

@@ -38,8 +38,6 @@ HttpConnection::HttpConnection(const std::optional<TlsCredentials>& credentials)
     throw std::runtime_error("cannot initialize libcurl");
   }
   set_option(CURLOPT_NOSIGNAL, 1L);
-  // A request that ends does not wait for its call of getaddrinfo, whose thread then frees its own memory.
-  set_option(CURLOPT_QUICK_EXIT, 1L);
   set_option(CURLOPT_PROXY, "");  // Overrides http_proxy and the like in the environment.
   set_option(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   set_option(CURLOPT_HTTPHEADER, headers_.get());
@@ -70,6 +68,12 @@ void HttpConnection::set_credentials(const TlsCredentials& credentials) {
     curl_blob blob{const_cast<char*>(text->data()), text->size(), CURL_BLOB_NOCOPY};
     set_option(option, &blob);
   }
+}
+
+void HttpConnection::set_addresses(const std::string& host_and_port, const std::string& addresses) {
+  resolved_hosts_.reset(curl_slist_append(nullptr, fmt::format("{}:{}", host_and_port, addresses).c_str()));
+  if (!resolved_hosts_) throw std::bad_alloc();
+  set_option(CURLOPT_RESOLVE, resolved_hosts_.get());
 }
 
 HttpReply HttpConnection::post_json(const std::string& url, const std::string& body, Duration timeout) {

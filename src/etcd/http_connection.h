@@ -30,6 +30,8 @@ class HttpConnection {
   // credentials must outlive this object.
   explicit HttpConnection(const std::optional<TlsCredentials>& credentials);
 
+  // Replaces the lookup of host_and_port by addresses, which are separated by commas.
+  void set_addresses(const std::string& host_and_port, const std::string& addresses);
   // Blocks. timeout limits the connection setup, and then each wait for a part of the reply. Throws
   // std::runtime_error with the cause if there is no complete reply, after which the object must not be used again.
   HttpReply post_json(const std::string& url, const std::string& body, Duration timeout);
@@ -48,6 +50,7 @@ class HttpConnection {
   CURLcode wait_for_reply(Duration timeout);
 
   std::unique_ptr<curl_slist, Deleter<curl_slist_free_all>> headers_;
+  std::unique_ptr<curl_slist, Deleter<curl_slist_free_all>> resolved_hosts_;
   std::unique_ptr<CURLM, Deleter<curl_multi_cleanup>> multi_;
   std::array<char, CURL_ERROR_SIZE> error_text_{};
   HttpReply reply_;

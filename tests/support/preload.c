@@ -48,5 +48,10 @@ int getaddrinfo(const char* host, const char* service, const struct addrinfo* hi
     dprintf(STDERR_FILENO, "blocked lookup of %s\n", host);
     pause();
   }
+  const char* slow_host = getenv("COBLOB_TEST_SLOW_HOST");
+  if (host != NULL && slow_host != NULL && strcmp(host, slow_host) == 0) {
+    sleep(5);
+    host = getenv("COBLOB_TEST_SLOW_HOST_ADDRESS");
+  }
   return ((__typeof__(&getaddrinfo))dlsym(RTLD_NEXT, "getaddrinfo"))(host, service, hints, result);
 }
