@@ -9,6 +9,7 @@
 
 #include "daemon/admin_commands.h"
 #include "daemon/metrics.h"
+#include "daemon/stop_record.h"
 
 #include "platform/available_memory.h"
 #include "platform/clock.h"
@@ -133,6 +134,7 @@ void Daemon::request_node_id() {
 void Daemon::start_node(const NodeIdAllocation& allocation) {
   const NodeId id = config_.node.id = allocation.id;
   config_.node.history = allocation.history;
+  config_.node.stop_record = load_stop_record(config_);
   config_.node.address = transport_.get_address();
   config_.node.random_seed = draw_random_number();
   transport_.start(
@@ -250,7 +252,7 @@ void Daemon::save_replicas(std::string_view label) {
     try {
       SavedFile file{config_.transport.cluster_name, config_.node.name,
                      node_->export_state_without_replicas(coblob::read_clock())};
-      if (file.state.incarnations.empty()) return;
+      if (file.state.incarnations.empty()) return save_stop_record(config_, file);
       if (label == kRollbackLabel) file.state.rolled_back_incarnations.push_back(config_.node.id);
       if (label.empty() && state_directory_.is_file_in_use() && node_->has_loaded_unreplaced_blobs())
         state_directory_.keep_file("outdated", "it has old replicas of shards that lack three responsive copies");

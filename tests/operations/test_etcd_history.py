@@ -88,6 +88,22 @@ def test_id_from_a_restored_etcd_answers_for_no_other_incarnation(start_cluster,
     check_blobs(cluster.connect(timeout=60), blobs)
 
 
+def test_drained_node_refuses_an_etcd_from_before_its_stop(start_cluster, start_daemon, tmp_path):
+    cluster = start_cluster(node_count=4, settings={"protocol.rebalance_delay": "100ms"})
+    etcd = Etcd(cluster)
+    blobs = store_blobs(cluster.connect())
+    etcd.back_up_data(tmp_path / "backup")
+    cluster.terminate_nodes(3)
+    assert not get_saved_file(cluster, 3).exists()
+    cluster.terminate_nodes(0, 1, 2)
+    etcd.restore_data(tmp_path / "backup")
+    assert "restored from an older state" in start_daemon(cluster.get_node(3)["config"]).wait_for_refusal()
+
+    rebuild_etcd(cluster)
+    cluster.restart_nodes(0, 1, 2, 3)
+    check_blobs(cluster.connect(3, timeout=60), blobs)
+
+
 def test_node_of_a_discarded_cluster_is_rejected(start_cluster):
     cluster = start_cluster(node_count=3, settings=SETTINGS)
     store_blobs(cluster.connect(), seed=1)

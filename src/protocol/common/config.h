@@ -18,6 +18,9 @@ struct ClusterSettings {
   friend bool operator==(const ClusterSettings&, const ClusterSettings&) = default;
 };
 
+// Holds NodeConfig::stop_record in the state directory.
+inline constexpr const char* kStopRecordFileName = "last-stop.bin";
+
 struct NodeConfig {
   NodeId id = kNoNode;
   std::string name;     // Unique in the cluster and stable across restarts.
@@ -25,6 +28,7 @@ struct NodeConfig {
   std::string failure_domain;
   uint64_t random_seed = 0;  // Differs for each incarnation.
   HistoryId history;         // The history of etcd that gave id.
+  MetadataItem stop_record;  // What this node stored in that history when it last stopped without a saved state.
 
   ClusterSettings cluster;
   uint32_t expected_node_count = 3;  // The cluster is created when this many nodes, at least 3, have registered.

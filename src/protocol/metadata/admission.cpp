@@ -25,6 +25,13 @@ std::string find_mark_fault(const RecordMark& mark, const char* witness, const M
   return is_plausible_successor(item, mark) ? "" : describe_regression(item, mark, witness);
 }
 
+std::string find_stop_fault(const RecordMark& mark, const MetadataItem& item) {
+  if (is_plausible_successor(item, mark)) return "";
+  return absl::StrCat(describe_regression(item, mark, "this node's last stop"),
+                      ". If instead this node last ran on the restored etcd, remove ", kStopRecordFileName,
+                      " from node.state_directory");
+}
+
 std::string find_epoch_fault(Epoch log_epoch, const MetadataItem& item) {
   const RecordMark known{item.key, log_epoch};
   if (log_epoch <= 1 || get_record_mark(item).rank >= log_epoch) return "";
@@ -197,6 +204,8 @@ void Admission::verify_marks() {
 }
 
 bool Admission::verify_saved_knowledge() {
+  const RecordMark stop_mark = get_record_mark(context_.config.stop_record);
+  if (!verify_item(stop_mark.key, std::bind_front(find_stop_fault, stop_mark))) return false;
   if (saved_.cluster_id == 0) return true;
   return verify_item(std::string(kClusterKey),
                      std::bind_front(find_cluster_fault, saved_.cluster_id, "the saved replicas")) &&

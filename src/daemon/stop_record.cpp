@@ -1,0 +1,49 @@
+#include "daemon/stop_record.h"
+
+#include <spdlog/spdlog.h>
+
+#include "daemon/buffered_file.h"
+
+namespace coblob::daemon {
+namespace {
+
+// A saved file without replicas, whose two records are the token of the history and the node's record.
+std::filesystem::path get_stop_record_path(const DaemonConfig& config) {
+  return std::filesystem::path(config.state_directory) / protocol::kStopRecordFileName;
+}
+
+}  // namespace
+
+void save_stop_record(const DaemonConfig& config, const SavedFile& file) {
+  if (file.state.cluster_id == 0) return;
+  const std::filesystem::path path = get_stop_record_path(config);
+  const std::filesystem::path temporary_path = std::filesystem::path(path).replace_extension("tmp");
+  try {
+    const BufferedFile output(temporary_path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, "w");
+    write_saved_file(output.get_stream(),
+                     {file.cluster_name,
+                      file.node_name,
+                      {.records = {{"history", config.node.history.token}, file.state.records.back()}}});
+    check_system_call(std::fflush(output.get_stream()), "write");
+    check_system_call(fsync(fileno(output.get_stream())), "fsync");
+    std::filesystem::rename(temporary_path, path);
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot write {}, with which the next start detects a restored etcd: {}", path.string(), error.what());
+  }
+}
+
+MetadataItem load_stop_record(const DaemonConfig& config) {
+  const std::filesystem::path path = get_stop_record_path(config);
+  try {
+    if (!std::filesystem::exists(path)) return {};
+    const BufferedFile input(path, O_RDONLY, "r");
+    const SavedFile file = read_saved_records(input.get_stream(), std::filesystem::file_size(path));
+    const std::vector<MetadataItem>& records = file.state.records;
+    if (records.size() == 2 && records.front().value == config.node.history.token) return records.back();
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot read {}, with which this start would detect a restored etcd: {}", path.string(), error.what());
+  }
+  return {};
+}
+
+}  // namespace coblob::daemon
