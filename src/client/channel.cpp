@@ -17,10 +17,7 @@ bool Channel::has_requests() const {
          std::ranges::any_of(sent_attempts_, [](const auto& entry) { return entry.second.request != nullptr; });
 }
 
-bool Channel::has_hung_up() const {
-  pollfd descriptor{.fd = stream_.get_socket()};
-  return poll(&descriptor, 1, 0) > 0;
-}
+bool Channel::has_hung_up() const { return client::has_hung_up(stream_.get_socket()); }
 
 pollfd Channel::get_poll_request() const {
   return {.fd = has_failed_ ? -1 : stream_.get_socket(),
@@ -166,7 +163,7 @@ void Channel::release_reserved_pins() {
 }
 
 void Channel::release_reserved_pin(const SentAttempt& attempt) {
-  if (attempt.pin_index) mirror::release_pin(reader_.get_pinned_value(*attempt.pin_index).pin);
+  if (attempt.pin_index) mirror::release_view_pin(reader_.get_pinned_value(*attempt.pin_index).pin);
 }
 
 void Channel::retire_attempt(SentAttempt& attempt) {

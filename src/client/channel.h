@@ -50,7 +50,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void fail_channel(const std::string& cause);
   // For a forked child, which must not use the channel afterwards.
   void release_reserved_pins();
-  void close_socket() { stream_.close_socket(); }
+  FileDescriptor take_socket() { return stream_.take_socket(); }
 
  private:
   struct SentAttempt {

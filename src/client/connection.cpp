@@ -51,7 +51,7 @@ Outcome DaemonConnection::open_session(Deadline& deadline) try {
 
   lock.lock();
   if (is_closed_) return {Status::kUnavailable, kClosedMessage};
-  Session session{.reader = reader};
+  Session session{.reader = reader, .mirror_identity = read_file_identity(attachment->mirror_file.get())};
   session.channels = {std::make_shared<Channel>(std::move(attachment->async_stream), *reader, &state_->events),
                       std::make_shared<Channel>(std::move(attachment->blocking_stream), *reader, nullptr)};
   readers_.push_back(reader);
@@ -102,11 +102,7 @@ void DaemonConnection::disconnect() {
   if (!sessions_.empty() || state_->background_thread.joinable()) wake_background_thread();
 
   std::thread thread = std::move(state_->background_thread);
-  if (!thread.joinable()) {
-    // Without a thread to keep the DaemonConnection alive, the readers of the open views must outlive it.
-    for (const Session& session : sessions_) retain_until_exit(session.reader);
-    return;
-  }
+  if (!thread.joinable()) return;
   if (thread.get_id() == std::this_thread::get_id()) return thread.detach();
   state_->state_changed.wait(lock, [this] { return !has_async_requests(); });
   if (!sessions_.empty()) return thread.detach();

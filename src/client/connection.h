@@ -5,35 +5,42 @@
 
 #include "client/call_scheduler.h"
 #include "client/channel.h"
+#include "platform/file_identity.h"
 
 namespace coblob::client {
+
+// Views up to these totals become private copies, which frees the connection or the memory of an exited daemon.
+inline constexpr size_t kMaxCopiedBytesWithDaemon = size_t{1} << 20;
+inline constexpr size_t kMaxCopiedBytesWithoutDaemon = size_t{64} << 20;
 
 // The attachment to one daemon process. A retired session takes no requests and serves no reads. It keeps its channels
 // while they have requests or views need the daemon to honor their pins, and it ends with its last view.
 struct Session {
   // Makes lookups miss, and unmaps the mirror if its views total at most max_copied_bytes. It may be repeated.
   void retire_session(size_t max_copied_bytes);
+  bool has_daemon() const;
   bool has_ended() const { return is_mirror_released && channels.empty() && !reader->has_pins(); }
 
   std::shared_ptr<mirror::MirrorReader> reader;
-  // Either none, or the asynchronous channel and then the blocking one. In a forked child, one that holds the pins.
+  // Either none, or the asynchronous channel and then the blocking one.
   std::vector<std::shared_ptr<Channel>> channels;
+  // In a forked child: a connection on which the daemon honors the pins of the inherited views. It is never read.
+  FileDescriptor pin_socket;
+  std::optional<FileIdentity> mirror_identity;
   bool is_retired = false;
   bool is_mirror_released = false;
 
-  // Only during a fork: the region and the connection of the child.
-  FileDescriptor child_region;
-  std::shared_ptr<Channel> child_channel;
+  FileDescriptor child_socket;  // Only during a fork: the pin_socket of the child, if it has its own.
 };
 
 // Keeps object alive, and reachable for leak checkers. Takes no lock.
-void retain_until_exit(std::shared_ptr<void> object);
+void retain_until_exit(std::shared_ptr<void> object) noexcept;
 
 // Everything in a Client but the cached read: connections, requests and their retries. Thread-safe.
 //
 // Blocking callers read their replies themselves. A background thread completes asynchronous requests, notices the
 // exit of the daemon, unmaps its memory and connects to the next one. The thread keeps the DaemonConnection alive until
-// the last view ends.
+// the last view ends. A forked child inherits that reference but not the thread, so it never destroys the object.
 class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
  public:
   static Result<std::shared_ptr<DaemonConnection>> connect(std::string socket_path, ClientOptions options);
@@ -46,6 +53,9 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   Deadline create_deadline(Timeout timeout) const { return {options_, timeout}; }
   // Returns the reader of the newest session. It is valid for the lifetime of the DaemonConnection.
   mirror::MirrorReader& get_reader() const { return *newest_reader_; }
+
+  // In a forked child that has made no other call, starts to connect in the background.
+  void connect_after_fork();
 
   // Finishes every request that is not finished yet.
   void run_requests(std::span<const RequestPointer> requests, Deadline& deadline);
@@ -134,7 +144,9 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   std::vector<std::shared_ptr<mirror::MirrorReader>> readers_;  // Never removed: cached reads take no lock.
   std::vector<Session> sessions_;                               // Only the last may be active.
   std::shared_ptr<StagingArea> staging_area_;
-  std::unique_ptr<ThreadState> state_ = std::make_unique<ThreadState>(*this);
+  std::shared_ptr<ThreadState> state_ = std::make_shared<ThreadState>(*this);
+  std::shared_ptr<ThreadState> child_state_;  // Allocated with the background thread, because a fork cannot fail.
+  std::atomic<bool> needs_background_thread_ = false;
   Outcome connection_failure_;
   bool is_closing_ = false;  // Stays set.
   bool is_closed_ = false;

@@ -14,10 +14,6 @@ using namespace std::chrono_literals;
 constexpr Duration kMaintenanceInterval = 200ms;
 constexpr Duration kReconnectTimeout = 10s;
 
-// Views up to these totals become private copies, which frees the connection or the memory of an exited daemon.
-constexpr size_t kMaxCopiedBytesWithDaemon = size_t{1} << 20;
-constexpr size_t kMaxCopiedBytesWithoutDaemon = size_t{64} << 20;
-
 // Signals are for the threads of the application, so a thread that starts in this scope blocks them all.
 class SignalBlocker {
  public:
@@ -42,6 +38,11 @@ void Session::retire_session(size_t max_copied_bytes) {
   } catch (const std::exception&) {
     // Lookups miss already. The next maintenance repeats the copy.
   }
+  if (is_mirror_released) pin_socket.reset();
+}
+
+bool Session::has_daemon() const {
+  return pin_socket ? !has_hung_up(pin_socket.get()) : !std::ranges::all_of(channels, &Channel::has_hung_up);
 }
 
 // Starts the thread if this process has none. If that fails, connection_failure_ names the cause.
@@ -52,8 +53,10 @@ void DaemonConnection::wake_background_thread() {
   }
   try {
     state_->wake_event = create_descriptor([] { return eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK); }, "eventfd");
+    child_state_ = std::make_shared<ThreadState>(*this);
     const SignalBlocker blocker;
     state_->background_thread = std::thread(&DaemonConnection::run_background_thread, shared_from_this());
+    needs_background_thread_ = false;
   } catch (const std::exception&) {
     connection_failure_ = translate_exception();
   }
@@ -94,9 +97,9 @@ void DaemonConnection::run_background_thread() {
 void DaemonConnection::update_sessions(bool is_maintenance_due) {
   const Session* active_session = find_active_session();
   for (Session& session : sessions_) {
+    session.reader->reclaim_lent_pins();
     if (&session == active_session || (session.is_retired && !is_maintenance_due)) continue;
-    const bool has_daemon = !std::ranges::all_of(session.channels, &Channel::has_hung_up);
-    session.retire_session(has_daemon ? kMaxCopiedBytesWithDaemon : kMaxCopiedBytesWithoutDaemon);
+    session.retire_session(session.has_daemon() ? kMaxCopiedBytesWithDaemon : kMaxCopiedBytesWithoutDaemon);
     if (session.is_mirror_released && std::ranges::none_of(session.channels, &Channel::has_requests)) {
       for (const std::shared_ptr<Channel>& channel : session.channels) channel->fail_channel({});
       session.channels.clear();

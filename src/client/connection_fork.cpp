@@ -1,8 +1,11 @@
 // Fork handlers.
 //
 // Before the fork, the parent copies its pins to a new region and attaches that on a new connection, so the views that
-// the child inherits are pinned without a gap. The child retires every inherited session. Its first call that needs
-// the daemon starts a thread and opens a new session, which maps the mirror and measures the clock offset again.
+// the child inherits are pinned without a gap. If any of that fails, the parent lends its own pins instead. The child
+// retires every inherited session. Its first call starts a thread and opens a new session, which maps the mirror and
+// measures the clock offset again.
+//
+// A handler cannot report a failure, so the safety of a view depends on no allocation, descriptor or mapping.
 #include <pthread.h>
 
 #include "client/connection.h"
@@ -42,14 +45,18 @@ struct DaemonConnection::ForkRegistry {
   std::vector<DaemonConnection*> connections;
 };
 
-void retain_until_exit(std::shared_ptr<void> object) {
+void retain_until_exit(std::shared_ptr<void> object) noexcept {
   struct Node {
     std::shared_ptr<void> object;
     Node* next;
   };
   static std::atomic<Node*> head{nullptr};
-  auto* node = new Node{std::move(object)};
-  node->next = head.exchange(node);
+  if (auto* node = new (std::nothrow) Node{object}) {
+    node->next = head.exchange(node);
+  } else {
+    alignas(Node) std::array<std::byte, sizeof(Node)> storage;
+    new (storage.data()) Node{std::move(object)};  // Its destructor never runs.
+  }
 }
 
 void DaemonConnection::register_for_fork() {
@@ -62,29 +69,29 @@ void DaemonConnection::unregister_for_fork() {
   std::erase(ForkRegistry::get_instance().connections, this);
 }
 
+void DaemonConnection::connect_after_fork() {
+  if (!needs_background_thread_) return;
+  if (const Lock lock(mutex_, std::try_to_lock); lock) std::ignore = require_background_thread();
+}
+
 void DaemonConnection::prepare_fork() {
   mutex_.lock();
   for (Session& session : sessions_) {
-    if (pin_views_for_child(session)) continue;
-    // The daemon is paused or refuses the connection, or this process has no descriptors: copy the views instead.
-    session.retire_session(std::numeric_limits<size_t>::max());
-    // Both processes then release the same pins, so neither can tell when its views have ended.
-    if (!session.child_region) retain_until_exit(session.reader);
+    if (!pin_views_for_child(session)) session.reader->lend_pins_to_child();
   }
 }
 
 bool DaemonConnection::pin_views_for_child(Session& session) try {
-  session.child_region = session.reader->prepare_fork();
-  if (session.is_mirror_released || !session.reader->has_pins() ||
-      std::ranges::all_of(session.channels, &Channel::has_hung_up)) {
-    return true;
-  }
+  const FileDescriptor region = session.reader->prepare_fork();
+  if (!region) return false;
+  if (session.is_mirror_released || !session.reader->has_pins() || !session.has_daemon()) return true;
   const ClientOptions options{.timeout = std::chrono::seconds(1)};
   Deadline deadline(options, {});
   Result<Attachment> attachment =
-      attach_worker(socket_path_, session.child_region.get(), get_staging_area()->get_descriptor(), deadline);
-  if (!attachment) return false;
-  session.child_channel = std::make_shared<Channel>(std::move(attachment->async_stream), *session.reader, nullptr);
+      attach_worker(socket_path_, region.get(), get_staging_area()->get_descriptor(), deadline);
+  // socket_path_ may lead to another daemon by now.
+  if (!attachment || read_file_identity(attachment->mirror_file.get()) != session.mirror_identity) return false;
+  session.child_socket = attachment->async_stream.take_socket();
   return true;
 } catch (const std::exception&) {
   return false;
@@ -92,9 +99,8 @@ bool DaemonConnection::pin_views_for_child(Session& session) try {
 
 void DaemonConnection::resume_in_parent() {
   for (Session& session : sessions_) {
-    if (session.child_region) session.reader->resume_in_parent();
-    session.child_region.reset();
-    session.child_channel = nullptr;
+    session.reader->resume_in_parent();
+    session.child_socket.reset();
   }
   mutex_.unlock();
 }
@@ -102,20 +108,27 @@ void DaemonConnection::resume_in_parent() {
 void DaemonConnection::resume_in_child() {
   // The requests of the parent are never destroyed: their callbacks and condition variables belong to its threads.
   state_->wake_event.reset();
-  retain_until_exit(std::exchange(state_, std::make_unique<ThreadState>(*this)));
+  if (child_state_) {
+    retain_until_exit(std::exchange(state_, std::exchange(child_state_, nullptr)));
+  } else {
+    std::construct_at(state_.get(), *this);  // No call has started without a background thread, so none refers to it.
+  }
+  needs_background_thread_ = true;
   staging_area_ = nullptr;
   connection_failure_ = {};
 
   for (Session& session : sessions_) {
-    if (session.child_region) session.reader->resume_in_child(session.child_region.get());
+    if (session.child_socket) session.pin_socket = std::move(session.child_socket);
+    session.reader->resume_in_child();
+    session.is_retired = true;
+    // A child that makes no call has no thread, which could notice the exit of the daemon and copy the views then.
+    session.is_mirror_released = session.reader->release_inherited_mirror(kMaxCopiedBytesWithoutDaemon);
     for (std::shared_ptr<Channel>& channel : std::exchange(session.channels, {})) {
-      if (session.child_region) channel->release_reserved_pins();
-      channel->close_socket();
+      channel->release_reserved_pins();
+      if (FileDescriptor socket = channel->take_socket(); !session.pin_socket) session.pin_socket = std::move(socket);
       retain_until_exit(std::move(channel));
     }
-    if (session.child_channel) session.channels.push_back(std::move(session.child_channel));
-    session.child_region.reset();
-    session.retire_session(0);
+    if (session.is_mirror_released) session.pin_socket.reset();
   }
   mutex_.unlock();
 }

@@ -61,6 +61,11 @@ inline int poll_descriptors(std::span<pollfd> descriptors, Duration timeout) {
   return ppoll(descriptors.data(), descriptors.size(), &limit, nullptr);
 }
 
+inline bool has_hung_up(int socket) {
+  pollfd descriptor{.fd = socket};
+  return poll(&descriptor, 1, 0) > 0;
+}
+
 // Waits for one of the events of descriptor, for at most the wait limit of deadline.
 inline void wait_for_socket(pollfd descriptor, Deadline& deadline) {
   if (poll_descriptors({&descriptor, 1}, deadline.get_wait_limit()) < 0) deadline.report_signal();

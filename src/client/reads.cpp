@@ -155,7 +155,10 @@ KeyHandle::KeyHandle(std::string_view key) : hash_(ReadPath::make_hashed_key(key
 
 Result<View> Client::get_cached(std::string_view key, const ReadOptions& options) const {
   Result<View> result = ReadPath::read_mirror(*this, ReadPath::make_hashed_key(key), options);
-  if (is_failure(result)) ReadPath::refresh_reader(*this);
+  if (!is_failure(result)) return result;
+  if (Outcome outcome = ipc::validate_key(key); !outcome) return outcome;
+  connection_->connect_after_fork();
+  ReadPath::refresh_reader(*this);
   return result;
 }
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/mman.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <cstring>
@@ -23,19 +22,10 @@ constexpr Duration kTrimDelay = std::chrono::seconds(5);
 
 size_t get_extent_size(size_t value_size) { return round_up(kHeaderSize + value_size, getpagesize()); }
 
-FileDescriptor create_staging_file() {
-  // Above the limit, setting the size of a memory file raises SIGXFSZ.
-  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < ipc::kStagingFileSize) {
-    throw std::system_error(EFBIG, std::generic_category(),
-                            "RLIMIT_FSIZE must be at least " + std::to_string(ipc::kStagingFileSize) + " bytes");
-  }
-  return create_memory_file("coblob-staging", ipc::kStagingFileSize);
-}
-
 }  // namespace
 
 // Tokens start at a random number, so that the bytes of a later value cannot be mistaken for one.
-StagingArea::StagingArea() : file_(create_staging_file()) {
+StagingArea::StagingArea() : file_(create_memory_file("coblob-staging", ipc::kStagingFileSize)) {
   std::random_device device;
   next_token_ = std::uniform_int_distribution<uint64_t>(uint64_t{1} << 62, uint64_t{1} << 63)(device);
   free_extents_.free_extent({0, ipc::kStagingFileSize});

@@ -45,7 +45,7 @@ View map_file_to_view(int descriptor, size_t size, Version version) {
 
 [[gnu::hot]] void View::release_bytes(uintptr_t owner) noexcept {
   if ((owner & client::kPrivateOwnerTag) == 0) [[likely]] {
-    mirror::release_pin(reinterpret_cast<mirror::Pin*>(owner));
+    mirror::release_view_pin(reinterpret_cast<mirror::Pin*>(owner));
   } else {
     client::delete_private_owner(owner);
   }

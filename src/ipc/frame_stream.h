@@ -23,7 +23,7 @@ class FrameStream {
         input_(buffer_resource) {}
 
   int get_socket() const { return socket_.get(); }
-  void close_socket() { socket_.reset(); }
+  FileDescriptor take_socket() { return std::move(socket_); }
 
   template <typename... Parts>
   void queue_frame(const Parts&... parts) {

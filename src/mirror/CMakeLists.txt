@@ -1,4 +1,4 @@
-add_library(coblob_mirror_reader STATIC layout.cpp reader.cpp)
+add_library(coblob_mirror_reader STATIC layout.cpp reader.cpp reader_release.cpp retained_pages.cpp)
 target_link_libraries(coblob_mirror_reader PUBLIC coblob_platform)
 
 if(SKBUILD)  # The Python package needs only the reader.

@@ -2,8 +2,6 @@
 
 #include <sys/mman.h>
 
-#include <vector>
-
 #include "platform/futex.h"
 #include "platform/system_error.h"
 
@@ -19,42 +17,17 @@ constexpr uint32_t kPinProbeStride = 40'507;  // A prime, so the probes are dist
 // About 10 microseconds. A daemon that is stopped or dead in the middle of an update costs each lookup that much.
 constexpr int kMaxAttemptCount = 256;
 
-struct PageRange {
-  uint64_t begin;
-  uint64_t end;
-
-  friend auto operator<=>(const PageRange&, const PageRange&) = default;
-};
-
-// Returns disjoint ranges in ascending order.
-std::vector<PageRange> find_pinned_pages(const WorkerRegion& region) {
-  const size_t page_size = getpagesize();
-  std::vector<PageRange> ranges;
-  visit_pins(region, [&](uint32_t /*index*/, Location location) {
-    if (get_size(location) == 0) return;
-    const uint64_t offset = get_offset(location);
-    ranges.push_back({round_down(offset, page_size), round_up(offset + get_size(location), page_size)});
-  });
-  std::sort(ranges.begin(), ranges.end());
-  std::vector<PageRange> merged;
-  for (const PageRange& range : ranges) {
-    if (merged.empty() || merged.back().end < range.begin) merged.push_back(range);
-    merged.back().end = std::max(merged.back().end, range.end);
-  }
-  return merged;
-}
-
-Mapping map_region(int descriptor) {
-  return Mapping::map_file(descriptor, sizeof(WorkerRegion), Mapping::Access::kReadWrite);
-}
-
 }  // namespace
 
 __thread ThreadState thread_state;
 
+Mapping map_worker_region(int descriptor) {
+  return Mapping::map_file(descriptor, sizeof(WorkerRegion), Mapping::Access::kReadWrite);
+}
+
 FileDescriptor create_worker_region() {
   FileDescriptor file = create_memory_file("coblob-worker", sizeof(WorkerRegion));
-  const Mapping mapping = map_region(file.get());
+  const Mapping mapping = map_worker_region(file.get());
   auto& region = *reinterpret_cast<WorkerRegion*>(mapping.data());
   region.layout_version = kLayoutVersion;
   region.pin_count = kInitialPinCount;
@@ -69,7 +42,8 @@ MirrorReader::MirrorReader(int mirror_descriptor, int region_descriptor, Duratio
   check_layout_version(region_descriptor, FileCreator::kWorker);
   mirror_mapping_ =
       Mapping::map_file(mirror_descriptor, get_sealed_file_size(mirror_descriptor), Mapping::Access::kReadOnly);
-  region_mapping_ = map_region(region_descriptor);
+  retained_pages_.emplace(mirror_mapping_);
+  region_mapping_ = map_worker_region(region_descriptor);
   header_ = reinterpret_cast<const MirrorHeader*>(mirror_mapping_.data());
   slots_ = reinterpret_cast<const IndexSlot*>(mirror_mapping_.data() + header_->index_offset);
   region_ = reinterpret_cast<WorkerRegion*>(region_mapping_.data());
@@ -154,6 +128,7 @@ PinnedValue MirrorReader::get_pinned_value(uint32_t pin_index) const noexcept {
 }
 
 bool MirrorReader::has_pins() const noexcept {
+  if (!can_track_views()) return false;
   bool is_found = false;
   visit_pins(*region_, [&](uint32_t /*index*/, Location /*location*/) { is_found = true; });
   return is_found;
@@ -201,55 +176,6 @@ void MirrorReader::populate_page_tables() noexcept {
     populate_pages(mirror_mapping_.data() + begin, end - begin, MADV_POPULATE_READ);
     populated_ends_[part] = end;
   }
-}
-
-FileDescriptor MirrorReader::prepare_fork() {
-  FileDescriptor file = create_worker_region();
-  const Mapping mapping = map_region(file.get());
-  auto& copy = *reinterpret_cast<WorkerRegion*>(mapping.data());
-  suspension_flags_ |= kForking;
-  visit_pins(*region_, [&](uint32_t index, Location location) { copy.pin_lines[index].pin = location; });
-  copy.pin_count = region_->pin_count.load();
-  copy.thread_count = region_->thread_count.load();
-  return file;
-}
-
-void MirrorReader::resume_in_parent() noexcept { suspension_flags_ &= ~kForking; }
-
-void MirrorReader::resume_in_child(int region_descriptor) {
-  map_region(region_descriptor).move_over(region_mapping_.data());
-  thread_count_ = region_->thread_count.load();
-  // fork does not copy the page tables of shared mappings.
-  for (std::atomic<uint64_t>& populated_end : populated_ends_) populated_end = 0;
-  suspension_flags_ &= ~kForking;
-}
-
-bool MirrorReader::release_mirror(size_t max_copied_bytes) {
-  if ((suspension_flags_.fetch_or(kReleased) & kReleased) == 0) {
-    for (size_t bucket = 0; bucket < kChangeBucketCount && region_->waiter_count != 0; ++bucket) {
-      if (region_->bucket_waiter_counts[bucket] != 0) wake_futex_waiters(header_->change_counts[bucket]);
-    }
-  }
-
-  // A mapping of one page keeps the whole file in memory, so pinned pages become private copies.
-  const std::vector<PageRange> pinned_ranges = find_pinned_pages(*region_);
-  uint64_t unpinned_begin = 0;
-  uint64_t pinned_bytes = 0;
-  for (const PageRange& range : pinned_ranges) {
-    mirror_mapping_.replace_with_zero_pages(unpinned_begin, range.begin - unpinned_begin);
-    unpinned_begin = range.end;
-    pinned_bytes += range.end - range.begin;
-  }
-  mirror_mapping_.replace_with_zero_pages(unpinned_begin, mirror_mapping_.size() - unpinned_begin);
-  if (is_file_unmapped_ || pinned_bytes > max_copied_bytes) return is_file_unmapped_;
-
-  for (const PageRange& range : pinned_ranges) {
-    Mapping copy = Mapping::map_anonymous(range.end - range.begin);
-    std::memcpy(copy.data(), mirror_mapping_.data() + range.begin, copy.size());
-    std::move(copy).move_over(mirror_mapping_.data() + range.begin);
-  }
-  is_file_unmapped_ = true;
-  return true;
 }
 
 }  // namespace coblob::mirror

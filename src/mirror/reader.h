@@ -7,6 +7,7 @@
 #include "base/key_hash.h"
 #include "coblob/detail/mirror_lookup.h"
 #include "mirror/layout.h"
+#include "mirror/retained_pages.h"
 #include "platform/clock.h"
 #include "platform/shared_memory.h"
 #include "platform/vm_clock.h"
@@ -15,9 +16,19 @@ namespace coblob::mirror {
 
 // Creates the file of an empty WorkerRegion, for MirrorWriter::attach_worker and MirrorReader.
 FileDescriptor create_worker_region();
+Mapping map_worker_region(int descriptor);
+
+void release_forked_pin(PinLine& line) noexcept;
+
+// Releases a pin that may have been held during a fork.
+inline void release_view_pin(Pin* pin) noexcept {
+  auto& line = *reinterpret_cast<PinLine*>(pin);
+  line.owner_generation.load(std::memory_order_relaxed) == 0 ? release_pin(pin) : release_forked_pin(line);
+}
 
 // Thread-safe, but the caller serializes the fork methods and release_mirror.
-// Destroy it only when has_pins() is false and no thread is in one of its methods.
+// Destroy it only when has_pins() is false and no thread is in one of its methods, and never after a fork, in the
+// child.
 class MirrorReader : public MirrorLookup {
  public:
   // Maps both files and populates the page tables; the caller may then close the descriptors. The daemon must attach
@@ -53,12 +64,20 @@ class MirrorReader : public MirrorLookup {
   // Maps the pages that the daemon has committed since the last call, so that hits take no page fault.
   void populate_page_tables() noexcept;
 
-  // Call it before fork. Makes all lookups miss and returns a new region with a copy of the pins, which the daemon
-  // must attach before the parent releases a pin that the child inherits.
+  // Call it before fork, and one of the resume methods afterwards, even if it throws. Makes all lookups miss. Returns a
+  // new region with a copy of the pins, unless this process has no region of its own. Before the fork, either the
+  // daemon must attach that region, or lend_pins_to_child must be called.
   FileDescriptor prepare_fork();
+  // Needs no resource. Keeps the current pins set until the child, which must keep a socket of this session open
+  // meanwhile, has copied its views in release_mirror.
+  void lend_pins_to_child() noexcept;
+  // Call it periodically. Completes the releases that a loan has deferred.
+  void reclaim_lent_pins() noexcept;
   void resume_in_parent() noexcept;
   // Replaces the region at the same address, so inherited Pin pointers stay valid.
-  void resume_in_child(int region_descriptor);
+  void resume_in_child() noexcept;
+  // Like release_mirror, while the child has one thread. Also frees the address space of the unpinned pages.
+  bool release_inherited_mirror(size_t max_copied_bytes) noexcept;
 
   // Call it after the daemon has exited. Makes all lookups miss and unmaps the mirror file. Pinned values keep their
   // addresses, as private copies. Returns false, and keeps the arena mapped, while they exceed max_copied_bytes.
@@ -75,6 +94,11 @@ class MirrorReader : public MirrorLookup {
                                PinnedValue& value) noexcept;
   [[gnu::cold]] LookupResult retry_lookup(HashedKey key, LookupOptions options, PinnedValue& value) noexcept;
   void populate_region() noexcept;
+  void adopt_child_region() noexcept;
+  // Makes all lookups miss, and returns the pinned ranges.
+  std::vector<PageRange> discard_unpinned_pages();
+  // False if the pins in region_ say nothing about the views of this process, which are then private copies.
+  bool can_track_views() const noexcept { return owns_region_ || is_borrowing_; }
 
   uint32_t shard_count_ = 0;
   Duration clock_offset_{};
@@ -82,7 +106,15 @@ class MirrorReader : public MirrorLookup {
   Mapping region_mapping_;
   Mapping vm_clock_mapping_;
   std::array<std::atomic<uint64_t>, kFilePartCount> populated_ends_{};
+  std::optional<RetainedPages> retained_pages_;
   bool is_file_unmapped_ = false;
+  bool owns_region_ = true;    // Otherwise region_ is that of an ancestor process.
+  bool is_borrowing_ = false;  // This process counts in the borrower_count of region_.
+  bool has_lent_pins_ = false;
+
+  // Only during a fork.
+  Mapping child_region_mapping_;
+  bool is_child_borrowing_ = false;
 };
 
 inline uint32_t MirrorReader::get_thread_index() noexcept {

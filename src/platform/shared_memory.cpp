@@ -49,6 +49,11 @@ std::byte* reserve_aligned_range(size_t size) {
 }  // namespace
 
 FileDescriptor create_memory_file(const char* name, size_t size) {
+  // Above the limit, setting the size of a memory file raises SIGXFSZ.
+  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < size) {
+    throw std::system_error(EFBIG, std::generic_category(),
+                            "RLIMIT_FSIZE must be at least " + std::to_string(size) + " bytes");
+  }
   FileDescriptor file =
       create_descriptor([name] { return memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING); }, "memfd_create");
   check_system_call(ftruncate(file.get(), static_cast<off_t>(size)), "ftruncate of a memory file");
@@ -108,14 +113,28 @@ Mapping Mapping::map_anonymous(size_t size) {
 }
 
 void Mapping::move_over(std::byte* destination) && {
-  if (mremap(data(), size(), size(), MREMAP_MAYMOVE | MREMAP_FIXED, destination) == MAP_FAILED) throw_errno("mremap");
+  if (!try_move_over(destination)) throw_errno("mremap");
+}
+
+bool Mapping::try_move_over(std::byte* destination) noexcept {
+  if (mremap(data(), size(), size(), MREMAP_MAYMOVE | MREMAP_FIXED, destination) == MAP_FAILED) return false;
   std::ignore = address_.release();
+  return true;
 }
 
 void Mapping::replace_with_zero_pages(size_t offset, size_t size) const {
   if (size != 0) map_pages(data() + offset, size, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1);
 }
 
-void Mapping::Unmapper::operator()(std::byte* address) const { munmap(address, size); }
+void Mapping::unmap_range(size_t offset, size_t size) noexcept {
+  release_ownership();
+  if (size != 0) munmap(data() + offset, size);
+}
+
+void Mapping::disable_huge_pages() const noexcept { madvise(data(), size(), MADV_NOHUGEPAGE); }
+
+void Mapping::Unmapper::operator()(std::byte* address) const {
+  if (!is_disabled) munmap(address, size);
+}
 
 }  // namespace coblob

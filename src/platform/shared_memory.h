@@ -48,12 +48,22 @@ class Mapping {
 
   // Atomically replaces the pages at destination, which another Mapping owns, with this mapping.
   void move_over(std::byte* destination) &&;
+  // The same, but after a failure it returns false and this mapping is unchanged.
+  bool try_move_over(std::byte* destination) noexcept;
   // Atomically replaces a page-aligned range with read-only zero pages.
   void replace_with_zero_pages(size_t offset, size_t size) const;
+  // Frees a page-aligned range. Other mappings may then take its addresses, so this calls release_ownership.
+  void unmap_range(size_t offset, size_t size) noexcept;
+  // Leaves the pages mapped beyond the destruction of this object.
+  void release_ownership() noexcept { address_.get_deleter().is_disabled = true; }
+  bool is_owner() const noexcept { return !address_.get_deleter().is_disabled; }
+  // Keeps a sparse mapping from using memory for its unwritten pages.
+  void disable_huge_pages() const noexcept;
 
  private:
   struct Unmapper {
     size_t size;
+    bool is_disabled;
     void operator()(std::byte* address) const;
   };
 

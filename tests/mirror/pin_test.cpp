@@ -114,7 +114,7 @@ TEST(Pin, ProtectsAForkedChildAfterTheParentReleasesIt) {
   mirror.writer.attach_worker(child_region.get(), 2);
   const pid_t child = fork();
   if (child == 0) {
-    mirror.worker.reader.resume_in_child(child_region.get());
+    mirror.worker.reader.resume_in_child();
     raise(SIGSTOP);
     const bool is_correct = get_text(value) == "inherited" && mirror.worker.read_text("key") == "new";
     release_pin(value.pin);

@@ -133,10 +133,16 @@ inline constexpr uint32_t kReadLogLength = 4096;
 // Pins below this index belong to one thread each. A thread that holds its own pin takes a spare one.
 inline constexpr uint32_t kFirstSparePin = kMaxReadLogCount;
 
+// kLent: a forked child relies on this pin. kReleased: also, the owner's view has ended.
+enum class LoanState : uint32_t { kNone, kLent, kReleased };
+
 // A thread normally uses the pin and the read log of the same index, so it writes to one PinLine of its own.
 struct alignas(kCacheLineSize) PinLine {
   Pin pin;
   std::atomic<uint64_t> read_count;  // The hits appended to the read log of this index.
+  // The daemon uses neither of these.
+  std::atomic<uint32_t> owner_generation;  // From a fork on, it identifies the process that may release the pin.
+  std::atomic<LoanState> loan_state;
 };
 
 // A ring of the index slots of the latest hits.
@@ -156,6 +162,7 @@ struct WorkerRegion {
   std::atomic<uint32_t> is_pin_refused;      // Set by the daemon on the workers that exceed the pin budget.
   std::atomic<uint32_t> has_watch_bits;      // Set before the first bit, and never cleared.
   std::atomic<uint64_t> private_copy_count;  // The hits that were copied because of is_pin_refused.
+  std::atomic<uint32_t> borrower_count;      // The forked processes that rely on the lent pins.
   alignas(kCacheLineSize) std::array<std::atomic<uint32_t>, kChangeBucketCount> bucket_waiter_counts;
   std::array<std::atomic<uint64_t>, kWatchBitCount / 64> watch_bits;
   std::array<ReadLog, kMaxReadLogCount> read_logs;
