@@ -1,7 +1,8 @@
 add_library(coblob_client_objects OBJECT
   array_index.cpp arrays.cpp
   background_call.cpp c_api.cpp call_scheduler.cpp channel.cpp client.cpp compatibility.cpp connection.cpp
-  connection_background.cpp connection_calls.cpp connection_fork.cpp handshake.cpp pending_request.cpp prefix_calls.cpp
+  connection_background.cpp connection_calls.cpp connection_fork.cpp failures.cpp handshake.cpp
+  pending_request.cpp prefix_calls.cpp
   private_memory.cpp read_calls.cpp read_steps.cpp reads.cpp staging_area.cpp subscription_calls.cpp view.cpp
   watch_table.cpp writes.cpp)
 find_package(nlohmann_json REQUIRED)

@@ -15,8 +15,8 @@ class AsyncWriteCall final : public BackgroundCall {
  private:
   void start_steps() override {
     if (get_scheduler().is_closing()) return finish_call({Status::kUnavailable, kClosedMessage});
+    write_position_ = get_scheduler().add_async_write();
     send_request(std::move(request_));
-    if (get_request_count() > 0) write_position_ = get_scheduler().add_async_write();
   }
 
   void process_reply(PendingRequest& request, size_t /*tag*/) override {

@@ -8,16 +8,17 @@ void BackgroundCall::send_request(RequestPointer request, size_t tag, Duration m
   if (is_aborted_ || is_finished_) return;
   if (Outcome outcome = ipc::validate_request(request->body); !outcome) return finish_call(std::move(outcome));
   request->call = shared_from_this();
-  request->deadline = std::max(deadline_, read_clock() + min_timeout);
+  request->set_deadline(std::max(deadline_, read_clock() + min_timeout));
   requests_.emplace(request, tag);
+  has_sent_write_ = has_sent_write_ || request->is_write();
   scheduler_->queue_request(std::move(request));
 }
 
 void BackgroundCall::watch_keys(std::span<Watch> watches) {
-  watches_ = watches;
   for (Watch& watch : watches) {
     watch.call = this;
     scheduler_->get_watches().add_watch(watch);
+    watches_ = watches.first(watches_.size() + 1);
   }
 }
 

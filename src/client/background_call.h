@@ -12,7 +12,8 @@ class CallScheduler;
 
 // A call of the API as a state machine, which needs no thread while it waits. It runs once.
 //
-// From its start until it has finished, the mutex of the DaemonConnection guards it, and no method may block.
+// From its start until it has finished, the mutex of the DaemonConnection guards it, and no method may block. A
+// step that throws std::bad_alloc finishes the call.
 class BackgroundCall : public std::enable_shared_from_this<BackgroundCall> {
  public:
   explicit BackgroundCall(Timeout timeout) : timeout_(timeout) {}
@@ -29,7 +30,7 @@ class BackgroundCall : public std::enable_shared_from_this<BackgroundCall> {
   virtual void process_change(size_t /*index*/) {}
   // Runs at the time of set_timer, and when another daemon has been attached.
   virtual void process_timer() {}
-  // Runs after the callback of the finished call, possibly more than once.
+  // Runs after the callback of the finished call, possibly more than once. It must not throw.
   virtual void process_removal() {}
   // Returns the outcome of a call that process_reply has not finished by the end of an abort.
   virtual Outcome describe_abort(const Outcome& cause) const { return cause; }
@@ -62,6 +63,7 @@ class BackgroundCall : public std::enable_shared_from_this<BackgroundCall> {
   std::optional<std::multimap<Time, std::shared_ptr<BackgroundCall>>::iterator> position_;  // In the scheduler.
   std::function<void()> callback_;
 
+  bool has_sent_write_ = false;
   bool is_aborted_ = false;
   bool is_finished_ = false;
   Outcome outcome_;
@@ -70,7 +72,7 @@ class BackgroundCall : public std::enable_shared_from_this<BackgroundCall> {
 using CallPointer = std::shared_ptr<BackgroundCall>;
 
 // Returns false if call has finished at once. Otherwise callback runs when it finishes, on any thread and with the
-// mutex of the connection held, so it may only wake another thread.
+// mutex of the connection held, so it may only wake another thread, and must not throw.
 bool start_call(const Client& client, const CallPointer& call, std::function<void()> callback);
 // Has no effect on a finished call, or in a forked child on a call of the parent. A sent write may still take effect.
 void cancel_call(const Client& client, BackgroundCall& call);

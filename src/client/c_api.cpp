@@ -1,3 +1,5 @@
+#include <pthread.h>
+
 #include <cstring>
 
 #include "client/pending_request.h"
@@ -27,7 +29,18 @@ using coblob::client::ViewAccess;
 
 static_assert(COBLOB_DATA_LOST == static_cast<int>(coblob::get_last_enumerator(Status{})));
 
-thread_local Outcome last_failure;
+// glibc aborts if it has no memory to register the destructor of a thread_local object, but not for a pthread key.
+Outcome& get_last_failure() {
+  static const std::optional<pthread_key_t> destructor_key = [] {
+    pthread_key_t key{};
+    const auto release_message = [](void* failure) { *static_cast<Outcome*>(failure) = {}; };
+    return pthread_key_create(&key, release_message) == 0 ? std::optional(key) : std::nullopt;
+  }();
+  alignas(Outcome) thread_local std::array<std::byte, sizeof(Outcome)> storage;
+  thread_local auto* const failure = new (storage.data()) Outcome;
+  if (destructor_key) pthread_setspecific(*destructor_key, failure);
+  return *failure;
+}
 
 struct ListStorage {
   coblob::ListPage page;
@@ -36,7 +49,7 @@ struct ListStorage {
 
 coblob_status report_outcome(const Outcome& outcome, uint64_t* version = nullptr) {
   if (version != nullptr) *version = outcome.get_version();
-  if (!outcome && outcome.get_status() != Status::kNotFound) last_failure = outcome;
+  if (!outcome && outcome.get_status() != Status::kNotFound) get_last_failure() = outcome;
   return static_cast<coblob_status>(outcome.get_status());
 }
 
@@ -178,7 +191,7 @@ template <typename Key>
 
 const char* coblob_get_status_name(coblob_status status) { return get_status_name(static_cast<Status>(status)); }
 
-const char* coblob_get_last_error_message() { return last_failure.get_message(); }
+const char* coblob_get_last_error_message() { return get_last_failure().get_message(); }
 
 coblob_status coblob_connect(const char* socket_path, coblob_client** client) {
   return coblob_connect_with_options(socket_path, nullptr, client);

@@ -11,27 +11,39 @@ constexpr Duration kMinPollSpacing = std::chrono::microseconds(100);
 
 }  // namespace
 
+template <typename Step>
+void CallScheduler::run_step(BackgroundCall& call, Step step) try {
+  if (!call.is_finished_) step();
+} catch (const std::bad_alloc&) {
+  const Outcome failure = make_allocation_failure();
+  call.finish_call(call.has_sent_write_ ? make_failure(Status::kOutcomeUnknown, failure.get_message()) : failure);
+}
+
 bool CallScheduler::start_call(const CallPointer& call, const Outcome& refusal, std::function<void()> callback) {
   const Deadline deadline = connection_.create_deadline(call->timeout_);
   call->scheduler_ = this;
   call->deadline_ = deadline.get_time();
-  const Outcome outcome = refusal ? deadline.validate_timeout() : refusal;
-  outcome ? call->start_steps() : call->finish_call(outcome);
+  if (!refusal) call->finish_call(refusal);
+  run_step(*call, [&] {
+    if (Outcome outcome = deadline.validate_timeout(); !outcome) return call->finish_call(std::move(outcome));
+    call->position_ = calls_.emplace(call->deadline_, call);
+    call->start_steps();
+  });
   if (!call->is_finished_) call->callback_ = std::move(callback);
   update_call(*call);
   return !call->is_finished_;
 }
 
 void CallScheduler::abort_call(BackgroundCall& call, const Outcome& cause) {
-  if (call.scheduler_ != this || call.is_finished_) return;
+  if (call.scheduler_ != this) return;
   call.is_aborted_ = true;
   while (!call.requests_.empty() && !call.is_finished_) {
     const auto entry = call.requests_.extract(call.requests_.begin());
     PendingRequest& request = *entry.key();
     if (!request.is_finished) connection_.cancel_request(request, cause.get_message());
-    call.process_reply(request, entry.mapped());
+    run_step(call, [&] { call.process_reply(request, entry.mapped()); });
   }
-  call.finish_call(call.describe_abort(cause));
+  run_step(call, [&] { call.finish_call(call.describe_abort(cause)); });
   update_call(call);
 }
 
@@ -41,24 +53,35 @@ void CallScheduler::abort_all_calls(const Outcome& cause) {
 
 void CallScheduler::attach_reader(mirror::MirrorReader& reader) {
   watches_.attach_reader(reader);
-  for (const auto& [time, call] : std::multimap(calls_)) run_timer(*call);
+  expire_all_timers();
+}
+
+void CallScheduler::expire_all_timers() {
+  while (!calls_.empty() && calls_.rbegin()->first > Time()) reschedule_call(*calls_.rbegin()->second, Time());
+}
+
+void CallScheduler::process_lost_notices() {
+  for (const auto& [handle, subscription] : subscriptions_) subscription->add_gap();
+  expire_all_timers();
 }
 
 void CallScheduler::process_reply(const RequestPointer& request) {
   BackgroundCall& call = *request->call;
   const auto entry = call.requests_.extract(request);
   if (!entry) return;
-  call.process_reply(*request, entry.mapped());
+  run_step(call, [&] { call.process_reply(*request, entry.mapped()); });
   update_call(call);
 }
 
-void CallScheduler::process_change(uint64_t key_hash) {
+void CallScheduler::process_change(uint64_t key_hash) try {
   std::vector<CallPointer> calls;  // A call can have several matches, and must outlive the last.
   for (const Watch* watch : watches_.find_watches(key_hash)) {
     calls.push_back(watch->call->shared_from_this());
-    if (!watch->call->is_finished_) watch->call->process_change(watch->index);
+    run_step(*watch->call, [watch] { watch->call->process_change(watch->index); });
   }
   for (const CallPointer& call : calls) update_call(*call);
+} catch (const std::bad_alloc&) {
+  expire_all_timers();
 }
 
 void CallScheduler::process_events(ipc::EventNotice notice) {
@@ -73,31 +96,34 @@ void CallScheduler::abort_subscriptions(const Outcome& cause) {
 void CallScheduler::run_timers(Time now) {
   while (get_wake_time() <= now) {
     const CallPointer call = calls_.begin()->second;
-    calls_.erase(calls_.begin());
-    call->position_.reset();
+    reschedule_call(*call, call->deadline_);
     if (call->deadline_ > now) {
       run_timer(*call);
       continue;
     }
     // This process may have been paused past the deadline, and must still see a change that came in time.
-    call->process_timer();
-    abort_call(*call, {Status::kTimeout, "the timeout expired"});
-    update_call(*call);
+    run_step(*call, [&] { call->process_timer(); });
+    abort_call(*call, make_failure(Status::kTimeout, "the timeout expired"));
   }
 }
 
 void CallScheduler::run_timer(BackgroundCall& call) {
   call.timer_ = Time::max();
-  call.process_timer();
+  run_step(call, [&] { call.process_timer(); });
   update_call(call);
 }
 
 void CallScheduler::update_call(BackgroundCall& call) {
   if (call.is_finished_) return remove_call(call);
   const Time time = std::min(call.timer_, call.deadline_);
-  if (call.position_ && (*call.position_)->first <= time) return;
-  const auto previous = std::exchange(call.position_, calls_.emplace(time, call.shared_from_this()));
-  if (previous) calls_.erase(*previous);
+  if (call.position_ && (*call.position_)->first > time) reschedule_call(call, time);
+}
+
+void CallScheduler::reschedule_call(BackgroundCall& call, Time time) {
+  if (!call.position_) return;
+  auto entry = calls_.extract(*call.position_);
+  entry.key() = time;
+  call.position_ = calls_.insert(std::move(entry));
 }
 
 // It may be repeated.
@@ -118,6 +144,7 @@ void CallScheduler::remove_async_write(WritePosition position) {
     writes_and_barriers_.front()->finish_call({});
     remove_call(*writes_and_barriers_.front());
   }
+  if (!has_async_writes()) connection_.state_->state_changed.notify_all();
 }
 
 void CallScheduler::add_write_barrier(CallPointer call) {

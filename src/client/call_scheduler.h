@@ -12,7 +12,7 @@ class CallScheduler {
  public:
   explicit CallScheduler(DaemonConnection& connection) : connection_(connection) {}
 
-  // For the connection.
+  // For the connection. None of these throws.
 
   // refusal, if it is a failure, finishes the call instead. See the function start_call for the rest.
   bool start_call(const CallPointer& call, const Outcome& refusal, std::function<void()> callback);
@@ -23,6 +23,8 @@ class CallScheduler {
   void process_reply(const RequestPointer& request);
   void process_change(uint64_t key_hash);
   void process_events(ipc::EventNotice notice);
+  // Gives each subscription a gap, and makes each wait look its keys up again.
+  void process_lost_notices();
   bool has_subscriptions() const { return !subscriptions_.empty(); }
   void abort_subscriptions(const Outcome& cause);
   void run_timers(Time now);
@@ -53,6 +55,10 @@ class CallScheduler {
   Time reserve_poll_time();
 
  private:
+  template <typename Step>
+  static void run_step(BackgroundCall& call, Step step);
+  void reschedule_call(BackgroundCall& call, Time time);
+  void expire_all_timers();
   // Call it after each step of a call. Reschedules the call, or removes it if it has finished.
   void update_call(BackgroundCall& call);
   void remove_call(BackgroundCall& call);

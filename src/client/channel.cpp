@@ -1,6 +1,7 @@
 #include "client/channel.h"
 
 #include "client/private_memory.h"
+#include "client/scope_exit.h"
 #include "client/view.h"
 
 namespace coblob::client {
@@ -28,13 +29,12 @@ void Channel::queue_request(RequestPointer request) {
   request->channel = shared_from_this();
   request->request_id = 0;
   request->queue_time = read_clock();
-  queued_requests_.push_back(std::move(request));
-  queued_requests_.back()->queue_position = std::prev(queued_requests_.end());
+  queued_requests_.push_request(std::move(request));
 }
 
-void Channel::cancel_request(PendingRequest& request, Status read_status, const std::string& cause) {
+void Channel::cancel_request(PendingRequest& request, Status read_status, std::string_view cause) {
   if (request.request_id == 0) {
-    queued_requests_.erase(request.queue_position);
+    queued_requests_.remove_request(request);
   } else {
     sent_attempts_.at(request.request_id).request = nullptr;
   }
@@ -51,8 +51,8 @@ void Channel::send_requests() {
     }
     if (has_output() || queued_requests_.empty()) return;
     const Time now = read_clock();
-    for (; !queued_requests_.empty() && stream_.get_unsent_size() < kMaxEncodedSize; queued_requests_.pop_front()) {
-      encode_request(std::move(queued_requests_.front()), now);
+    while (!queued_requests_.empty() && stream_.get_unsent_size() < kMaxEncodedSize) {
+      encode_request(queued_requests_.pop_request(), now);
     }
   }
 }
@@ -60,9 +60,9 @@ void Channel::send_requests() {
 void Channel::encode_request(RequestPointer request, Time now) {
   // Under overload the oldest write is always close to its deadline. Sending it would make every outcome unknown.
   if (events_ != nullptr && request->has_waited_too_long(now)) {
-    request->finish_request(
-        {Status::kResourceExhausted,
-         "the write waited behind earlier asynchronous calls for most of its timeout, and was not started"});
+    request->finish_request(make_failure(
+        Status::kResourceExhausted,
+        "the write waited behind earlier asynchronous calls for most of its timeout, and was not started"));
     return return_request(std::move(request));
   }
   request->prepare_attempt(now);
@@ -72,22 +72,51 @@ void Channel::encode_request(RequestPointer request, Time now) {
     if (!read->is_prefetch && accepts_pinned_values_) pin_index = reader_.reserve_pin();
     read->pin_index = pin_index;
   }
-  stream_.queue_frame(request->request_id, request->body);
-  const uint64_t end_offset = stream_.get_total_sent_size() + stream_.get_unsent_size();
-  sent_attempts_.emplace(last_request_id_, SentAttempt{std::move(request), pin_index, end_offset});
+  try {
+    SentAttempt& attempt = sent_attempts_[last_request_id_];
+    stream_.queue_frame(last_request_id_, request->body);
+    attempt = {request, pin_index, stream_.get_total_sent_size() + stream_.get_unsent_size()};
+  } catch (const std::bad_alloc&) {
+    sent_attempts_.erase(last_request_id_);
+    request->finish_request(make_allocation_failure());
+    SentAttempt attempt{std::move(request), pin_index};
+    retire_attempt(attempt);
+  }
 }
 
 void Channel::receive_replies() {
   if (has_failed_) return;
   if (!stream_.receive_input()) return fail_channel(kConnectionLost);
   const Time now = read_clock();
-  PrivateAllocator allocator;
   while (const std::optional<ByteSpan> frame = stream_.take_frame()) {
-    std::optional<ipc::Reply> reply = decode_object<ipc::Reply>(*frame, allocator);
-    if (!reply) return fail_channel("the daemon sent a malformed reply");
-    process_reply(std::move(*reply), now);
+    stream_.is_frame_truncated() ? process_frame_without_payload(*frame, now) : process_frame(*frame, now);
+    if (has_failed_) return;
   }
   if (stream_.is_input_malformed()) fail_channel("the daemon sent an oversized reply");
+}
+
+void Channel::process_frame(ByteSpan frame, Time now) try {
+  PrivateAllocator allocator;
+  std::optional<ipc::Reply> reply = decode_object<ipc::Reply>(frame, allocator);
+  reply ? process_reply(std::move(*reply), now) : fail_channel("the daemon sent a malformed reply");
+} catch (const std::bad_alloc&) {
+  process_frame_without_payload(frame, now);
+}
+
+void Channel::process_frame_without_payload(ByteSpan frame, Time now) {
+  PrivateAllocator allocator;
+  Decoder decoder(frame, allocator);
+  ipc::Reply reply{decoder.read<uint64_t>(), decoder.read<Status>(), decoder.read<Version>()};
+  if (reply.id == 0 && events_ != nullptr) events_->has_lost_notices = true;
+  // The reply to a successful write has no payload, so it never gets here.
+  if (reply.status == Status::kOk) reply.status = Status::kOutOfMemory;
+  auto entry = sent_attempts_.extract(reply.id);
+  if (!entry) return;
+  if (const RequestPointer& request = entry.mapped().request) {
+    reply.status == Status::kOutOfMemory ? request->finish_request(make_allocation_failure())
+                                         : request->accept_reply(std::move(reply), now);
+  }
+  retire_attempt(entry.mapped());
 }
 
 void Channel::process_reply(ipc::Reply reply, Time now) {
@@ -141,11 +170,11 @@ void Channel::load_value(SentAttempt& attempt, const ipc::Reply& reply, const Fi
     view = make_value_view(*value, reply.version);
   } else if (const auto* payload = std::get_if<ipc::FilePayload>(&reply.payload)) {
     if (!file) throw std::system_error(EMFILE, std::generic_category(), "cannot receive the value");
-    view = map_file_to_view(file.get(), payload->size, reply.version);
+    view = load_file_to_view(file.get(), payload->size, reply.version);
   }
 }
 
-void Channel::fail_channel(const std::string& cause) {
+void Channel::fail_channel(std::string_view cause) {
   has_failed_ = true;
   for (auto& [id, attempt] : sent_attempts_) {
     const bool may_have_started = attempt.end_offset <= stream_.get_total_sent_size();
@@ -172,35 +201,39 @@ void Channel::retire_attempt(SentAttempt& attempt) {
 }
 
 void Channel::return_queued_requests() {
-  for (RequestPointer& request : queued_requests_) return_request(std::move(request));
-  queued_requests_.clear();
+  while (!queued_requests_.empty()) return_request(queued_requests_.pop_request());
 }
 
 void Channel::return_request(RequestPointer request) {
   request->channel = nullptr;
   request->wakeup.notify_one();
-  if (events_ != nullptr) events_->returned_requests.push_back(std::move(request));
+  if (events_ != nullptr) events_->returned_requests.push_request(std::move(request));
 }
 
 void Channel::wait_for_request(PendingRequest& request, std::unique_lock<std::mutex>& lock, Deadline& deadline) {
   if (is_polled_) {
-    waiting_requests_.push_back(&request);
+    Waiter waiter{.request = &request};
+    waiters_.push_back(waiter);
+    const ScopeExit remove_waiter([&] { waiters_.erase(waiters_.iterator_to(waiter)); });
     request.wakeup.wait_for(lock, deadline.get_wait_limit());
-    std::erase(waiting_requests_, &request);
     return;
   }
   const pollfd descriptor = get_poll_request();
-  is_polled_ = true;
-  lock.unlock();
-  wait_for_socket(descriptor, deadline);
-  lock.lock();
-  is_polled_ = false;
+  {
+    is_polled_ = true;
+    lock.unlock();
+    const ScopeExit stop_polling([&] {
+      lock.lock();
+      is_polled_ = false;
+    });
+    wait_for_socket(descriptor, deadline);
+  }
   receive_replies();
   send_requests();
 }
 
 void Channel::wake_next_waiter() {
-  if (!is_polled_ && !waiting_requests_.empty()) waiting_requests_.back()->wakeup.notify_one();
+  if (!is_polled_ && !waiters_.empty()) waiters_.back().request->wakeup.notify_one();
 }
 
 }  // namespace coblob::client

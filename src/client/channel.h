@@ -4,7 +4,7 @@
 
 #include "client/deadline.h"
 #include "client/handshake.h"
-#include "client/pending_request.h"
+#include "client/request_queue.h"
 #include "ipc/frame_stream.h"
 #include "mirror/reader.h"
 
@@ -12,14 +12,16 @@ namespace coblob::client {
 
 // What the channels of asynchronous requests hand to the background thread.
 struct ChannelEvents {
-  std::vector<RequestPointer> returned_requests;  // Those that have left a channel other than by cancel_request.
+  RequestQueue returned_requests;  // Those that have left a channel other than by cancel_request.
   std::vector<uint64_t> changed_key_hashes;
   std::vector<ipc::EventNotice> event_notices;
+  bool has_lost_notices = false;  // For lack of memory.
 };
 
 // One socket to a daemon, with the requests that wait on it. The DaemonConnection's mutex guards it.
 //
-// A request leaves the channel finished, or unfinished if it may be sent again.
+// A request leaves the channel finished, or unfinished if it may be sent again. No method throws: a failed
+// allocation finishes the request that needed it, and never changes the status of a write that was sent.
 class Channel : public std::enable_shared_from_this<Channel> {
  public:
   // events may be null.
@@ -35,7 +37,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   pollfd get_poll_request() const;
 
   void queue_request(RequestPointer request);
-  void cancel_request(PendingRequest& request, Status read_status, const std::string& cause);
+  void cancel_request(PendingRequest& request, Status read_status, std::string_view cause);
   void send_requests();
   void receive_replies();
 
@@ -47,7 +49,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // The mirror is about to be unmapped: a read that is answered through a pin is sent again.
   void refuse_pinned_values() { accepts_pinned_values_ = false; }
   // Returns all requests. The socket stays open, because the daemon honors the pins until it is closed.
-  void fail_channel(const std::string& cause);
+  void fail_channel(std::string_view cause);
   // For a forked child, which must not use the channel afterwards.
   void release_reserved_pins();
   FileDescriptor take_socket() { return stream_.take_socket(); }
@@ -59,7 +61,14 @@ class Channel : public std::enable_shared_from_this<Channel> {
     uint64_t end_offset;  // In the output stream.
   };
 
+  struct Waiter : boost::intrusive::list_base_hook<> {
+    PendingRequest* request = nullptr;
+  };
+
   void encode_request(RequestPointer request, Time now);
+  void process_frame(ByteSpan frame, Time now);
+  // Only needs the start of the frame.
+  void process_frame_without_payload(ByteSpan frame, Time now);
   void process_reply(ipc::Reply reply, Time now);
   void process_shutdown_notice(uint64_t last_started_id);
   void load_value(SentAttempt& attempt, const ipc::Reply& reply, const FileDescriptor& file);
@@ -72,11 +81,11 @@ class Channel : public std::enable_shared_from_this<Channel> {
   mirror::MirrorReader& reader_;
   ChannelEvents* events_;
 
-  std::list<RequestPointer> queued_requests_;
+  RequestQueue queued_requests_;
   std::unordered_map<uint64_t, SentAttempt> sent_attempts_;
   uint64_t last_request_id_ = kMaxHandshakeRequestId;
 
-  std::vector<PendingRequest*> waiting_requests_;
+  boost::intrusive::list<Waiter> waiters_;
   bool is_polled_ = false;
   bool accepts_pinned_values_ = true;
   bool is_daemon_stopping_ = false;

@@ -1,7 +1,7 @@
 // Connection setup and the paths of the calling threads.
 #include "client/connection.h"
 
-#include "client/async_write_calls.h"
+#include "client/scope_exit.h"
 
 namespace coblob::client {
 namespace {
@@ -50,10 +50,11 @@ Outcome DaemonConnection::open_session(Deadline& deadline) try {
                                                        attachment->vm_clock_file.get());
 
   lock.lock();
-  if (is_closed_) return {Status::kUnavailable, kClosedMessage};
+  if (is_closed_) return make_failure(Status::kUnavailable, kClosedMessage);
   Session session{.reader = reader, .mirror_identity = read_file_identity(attachment->mirror_file.get())};
   session.channels = {std::make_shared<Channel>(std::move(attachment->async_stream), *reader, &state_->events),
                       std::make_shared<Channel>(std::move(attachment->blocking_stream), *reader, nullptr)};
+  sessions_.reserve(sessions_.size() + 1);
   readers_.push_back(reader);
   newest_reader_ = reader.get();
   sessions_.push_back(std::move(session));
@@ -64,17 +65,28 @@ Outcome DaemonConnection::open_session(Deadline& deadline) try {
   return translate_exception();
 }
 
+template <typename Predicate>
+bool DaemonConnection::wait_until(Deadline& deadline, Predicate predicate) {
+  do {
+    Lock lock(mutex_);
+    if (state_->state_changed.wait_for(lock, deadline.get_wait_limit(), predicate)) return true;
+    lock.unlock();
+    deadline.check_interruption();
+  } while (!deadline.has_expired());
+  return false;
+}
+
 Outcome DaemonConnection::close(Timeout timeout) {
-  if (Outcome outcome = create_deadline(timeout).validate_timeout(); !outcome) return outcome;
+  Deadline deadline = create_deadline(timeout.value_or(Duration::max()));
+  if (Outcome outcome = deadline.validate_timeout(); !outcome) return outcome;
   Lock lock(mutex_);
   is_closing_ = true;
-  const bool has_writes = state_->calls.has_async_writes();
-  if (has_writes && state_->background_thread.get_id() == std::this_thread::get_id()) {
+  if (state_->calls.has_async_writes() && is_background_thread()) {
     state_->is_close_deferred = true;
   } else {
     lock.unlock();
     try {
-      if (has_writes) run_call(std::make_shared<WriteBarrierCall>(timeout));
+      wait_until(deadline, [this] { return !state_->calls.has_async_writes(); });
     } catch (const std::exception&) {
       // An exception from should_interrupt ends the wait like an interruption.
     }
@@ -86,16 +98,19 @@ Outcome DaemonConnection::close(Timeout timeout) {
 
 void DaemonConnection::disconnect() {
   Lock lock(mutex_);
-  if (std::exchange(is_closed_, true)) return;
+  const auto wait_for_callbacks = [&] {
+    if (!is_background_thread()) state_->state_changed.wait(lock, [this] { return !has_async_requests(); });
+  };
+  if (std::exchange(is_closed_, true)) return wait_for_callbacks();
   // The daemon must be told, because the sockets stay open for as long as views need their pins.
   if (state_->calls.has_subscriptions()) {
-    state_->calls.abort_subscriptions({Status::kUnavailable, kClosedMessage});
+    state_->calls.abort_subscriptions(make_failure(Status::kUnavailable, kClosedMessage));
     send_async_requests(Time::max());
   }
   for (const Session& session : sessions_) {
     for (const std::shared_ptr<Channel>& channel : session.channels) channel->fail_channel(kClosedMessage);
   }
-  state_->calls.abort_all_calls({Status::kUnavailable, kClosedMessage});
+  state_->calls.abort_all_calls(make_failure(Status::kUnavailable, kClosedMessage));
   update_sessions(true);
   staging_area_ = nullptr;
   state_->state_changed.notify_all();
@@ -103,9 +118,8 @@ void DaemonConnection::disconnect() {
 
   std::thread thread = std::move(state_->background_thread);
   if (!thread.joinable()) return;
-  if (thread.get_id() == std::this_thread::get_id()) return thread.detach();
-  state_->state_changed.wait(lock, [this] { return !has_async_requests(); });
-  if (!sessions_.empty()) return thread.detach();
+  wait_for_callbacks();
+  if (is_background_thread() || !sessions_.empty()) return thread.detach();
   lock.unlock();
   thread.join();
 }
@@ -146,7 +160,7 @@ void DaemonConnection::run_request(const RequestPointer& request, Timeout timeou
 
 void DaemonConnection::run_requests(std::span<const RequestPointer> requests, Deadline& deadline) {
   for (const RequestPointer& request : requests) {
-    request->deadline = deadline.get_time();
+    request->set_deadline(deadline.get_time());
     if (Outcome outcome = validate_request(*request, deadline); !outcome) request->finish_request(std::move(outcome));
   }
   for (size_t start = 0; start < requests.size(); start += kMaxBatchSize) {
@@ -161,6 +175,13 @@ void DaemonConnection::run_batch(std::span<const RequestPointer> requests, Deadl
     if (awaited_channel && awaited_channel != channel) awaited_channel->wake_next_waiter();
     awaited_channel = channel;
   };
+  const ScopeExit cancel_unfinished_requests([&] {
+    if (!lock) lock.lock();
+    for (const RequestPointer& request : requests) {
+      if (!request->is_finished) cancel_request(*request, deadline.describe_expiry());
+    }
+    switch_channel(nullptr);
+  });
   while (!is_closed_ && !deadline.has_expired()) {
     PendingRequest* request = send_blocking_requests(requests);
     if (request == nullptr) break;
@@ -179,9 +200,7 @@ void DaemonConnection::run_batch(std::span<const RequestPointer> requests, Deadl
     if (const std::shared_ptr<Channel> channel = request->channel; channel && channel->is_unattended()) {
       channel->receive_replies();
     }
-    if (!request->is_finished) cancel_request(*request, deadline.describe_expiry());
   }
-  switch_channel(nullptr);
 }
 
 // Returns an unfinished request, one that is in a channel if possible, or null.
@@ -207,17 +226,19 @@ void DaemonConnection::wait_for_retry(Lock& lock, Deadline& deadline) {
   state_->state_changed.wait_for(lock, std::min(deadline.get_wait_limit(), kRetryInterval));
 }
 
-void DaemonConnection::cancel_request(PendingRequest& request, const std::string& cause) {
+void DaemonConnection::cancel_request(PendingRequest& request, std::string_view cause) {
   if (request.channel) {
-    request.channel->cancel_request(request, Status::kTimeout, cause + " before the daemon replied");
+    const Outcome expiry = make_failure(Status::kTimeout, cause, " before the daemon replied");
+    request.channel->cancel_request(request, Status::kTimeout, expiry.get_message());
   } else if (is_closed_) {
-    request.finish_request({Status::kUnavailable, kClosedMessage});
+    request.finish_request(make_failure(Status::kUnavailable, kClosedMessage));
   } else if (find_active_session() == nullptr && !connection_failure_) {
     request.finish_request(connection_failure_);
   } else if (!request.outcome) {
     request.finish_request(request.outcome);
   } else {
-    request.finish_request({Status::kTimeout, request.is_write() ? cause + "; the write was not started" : cause});
+    request.finish_request(
+        make_failure(Status::kTimeout, cause, request.is_write() ? "; the write was not started" : ""));
   }
 }
 
@@ -226,26 +247,32 @@ Outcome DaemonConnection::start_requests(std::span<const RequestPointer> request
   size_t value_bytes = 0;
   for (const RequestPointer& request : requests) {
     if (Outcome outcome = validate_request(*request, deadline); !outcome) return outcome;
-    request->deadline = deadline.get_time();
+    request->set_deadline(deadline.get_time());
     value_bytes += request->get_value_size();
   }
 
   const Lock lock(mutex_);
   if (Outcome outcome = admit_async_requests(requests.size(), value_bytes); !outcome) return outcome;
+  register_async_requests(requests);
   state_->async_bytes += value_bytes;
-  for (const RequestPointer& request : requests) {
-    state_->async_requests.emplace(request->deadline, request);
-    if (request->is_write()) request->write_position = state_->calls.add_async_write();
-    queue_async_request(request);
-  }
+  for (const RequestPointer& request : requests) queue_async_request(request);
   send_async_requests(deadline.get_time());
   return {};
+}
+
+// Has no effect if it throws.
+void DaemonConnection::register_async_requests(std::span<const RequestPointer> requests) {
+  decltype(state_->async_requests) entries;
+  for (const RequestPointer& request : requests) entries.emplace(request->deadline, request);
+  if (!requests.empty() && requests.front()->is_write())
+    requests.front()->write_position = state_->calls.add_async_write();
+  state_->async_requests.merge(entries);
 }
 
 void DaemonConnection::queue_async_request(RequestPointer request) {
   if (const Session* session = find_active_session())
     return session->channels.front()->queue_request(std::move(request));
-  state_->events.returned_requests.push_back(std::move(request));
+  state_->events.returned_requests.push_request(std::move(request));
 }
 
 void DaemonConnection::send_async_requests(Time wake_time) {
@@ -255,19 +282,19 @@ void DaemonConnection::send_async_requests(Time wake_time) {
   // While output is pending, the background thread already waits for room in the socket.
   if (channel != nullptr && !channel->has_output()) {
     channel->send_requests();
-    should_wake = should_wake || channel->has_output();
+    should_wake = should_wake || channel->has_output() || !state_->events.returned_requests.empty();
   }
   if (should_wake) wake_background_thread();
 }
 
 Outcome DaemonConnection::require_background_thread() {
-  if (is_closed_) return {Status::kUnavailable, kClosedMessage};
+  if (is_closed_) return make_failure(Status::kUnavailable, kClosedMessage);
   if (!state_->background_thread.joinable()) wake_background_thread();
   return state_->background_thread.joinable() ? Outcome() : connection_failure_;
 }
 
 Outcome DaemonConnection::admit_async_requests(size_t request_count, size_t value_bytes) {
-  if (is_closing_) return {Status::kUnavailable, kClosedMessage};
+  if (is_closing_) return make_failure(Status::kUnavailable, kClosedMessage);
   if (Outcome outcome = require_background_thread(); !outcome) return outcome;
   const size_t total_count = state_->async_requests.size() + request_count;
   if (total_count <= 1 ||
@@ -282,14 +309,7 @@ Outcome DaemonConnection::admit_async_requests(size_t request_count, size_t valu
 Outcome DaemonConnection::flush_requests(Timeout timeout) {
   Deadline deadline = create_deadline(timeout);
   if (Outcome outcome = deadline.validate_timeout(); !outcome) return outcome;
-  do {
-    Lock lock(mutex_);
-    if (state_->state_changed.wait_for(lock, deadline.get_wait_limit(), [this] { return !has_async_requests(); })) {
-      return {};
-    }
-    lock.unlock();
-    deadline.check_interruption();
-  } while (!deadline.has_expired());
+  if (wait_until(deadline, [this] { return !has_async_requests(); })) return {};
   return {Status::kTimeout, std::string(deadline.describe_expiry()) + " before the asynchronous calls finished"};
 }
 

@@ -60,7 +60,7 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   // Finishes every request that is not finished yet.
   void run_requests(std::span<const RequestPointer> requests, Deadline& deadline);
   void run_request(const RequestPointer& request, Timeout timeout);
-  // Starts all requests or none.
+  // Starts all requests or none. They are either one write or any number of reads.
   Outcome start_requests(std::span<const RequestPointer> requests, Timeout timeout);
   Outcome flush_requests(Timeout timeout);
 
@@ -90,12 +90,17 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   void run_batch(std::span<const RequestPointer> requests, Deadline& deadline);
   PendingRequest* send_blocking_requests(std::span<const RequestPointer> requests);
   void wait_for_retry(Lock& lock, Deadline& deadline);
-  void cancel_request(PendingRequest& request, const std::string& cause);
+  void cancel_request(PendingRequest& request, std::string_view cause);
   Outcome admit_async_requests(size_t request_count, size_t value_bytes);
   Outcome require_background_thread();
+  void register_async_requests(std::span<const RequestPointer> requests);
   void queue_async_request(RequestPointer request);
   // Makes sure that the background thread wakes by wake_time.
   void send_async_requests(Time wake_time);
+  // Returns false if deadline expires first. The caller does not hold the mutex.
+  template <typename Predicate>
+  bool wait_until(Deadline& deadline, Predicate predicate);
+  bool is_background_thread() const { return state_->background_thread_id == std::this_thread::get_id(); }
   bool has_async_requests() const { return !state_->async_requests.empty() || state_->is_running_callbacks; }
 
   // connection_background.cpp
@@ -103,7 +108,7 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   void run_background_thread();
   void update_sessions(bool is_maintenance_due);
   void advance_async_requests(Lock& lock);
-  void complete_async_requests(Lock& lock, std::vector<RequestPointer> requests);
+  void complete_async_requests(Lock& lock, RequestQueue& requests);
   void record_write_failure(const PendingRequest& request);
   void reconnect(Lock& lock);
   void run_maintenance(Lock& lock);
@@ -123,6 +128,7 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
     explicit ThreadState(DaemonConnection& connection) : calls(connection) {}
 
     std::thread background_thread;
+    std::thread::id background_thread_id;  // While it runs, also once it is detached.
     FileDescriptor wake_event;
     Time wake_time;  // Of the background thread, if no event comes first.
     std::condition_variable state_changed;

@@ -1,6 +1,8 @@
-// The background thread of a DaemonConnection.
+// The background thread of a DaemonConnection. It has no caller to throw to, and it must complete requests while
+// memory is exhausted, because only that frees their values.
 #include <sys/eventfd.h>
 
+#include <boost/container/static_vector.hpp>
 #include <csignal>
 
 #include "client/connection.h"
@@ -13,6 +15,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMaintenanceInterval = 200ms;
 constexpr Duration kReconnectTimeout = 10s;
+// run_maintenance reads the replies of any older ones.
+constexpr size_t kMaxPolledSessionCount = 16;
 
 // Signals are for the threads of the application, so a thread that starts in this scope blocks them all.
 class SignalBlocker {
@@ -64,9 +68,12 @@ void DaemonConnection::wake_background_thread() {
 
 void DaemonConnection::run_background_thread() {
   pthread_setname_np(pthread_self(), "coblob-client");
+  // After dlopen, the first exception of a thread allocates its state, and glibc aborts if that fails.
+  std::ignore = std::current_exception();
   Time maintenance_time = read_clock() + kMaintenanceInterval;
   Time reconnect_time;
   Lock lock(mutex_);
+  state_->background_thread_id = std::this_thread::get_id();
   while (true) {
     if (read_clock() >= maintenance_time) {
       run_maintenance(lock);
@@ -90,6 +97,7 @@ void DaemonConnection::run_background_thread() {
     if (!state_->async_requests.empty()) wake_time = std::min(wake_time, state_->async_requests.begin()->first);
     wait_for_events(lock, wake_time);
   }
+  state_->background_thread_id = {};
   state_->wake_event.reset();
 }
 
@@ -110,11 +118,12 @@ void DaemonConnection::update_sessions(bool is_maintenance_due) {
 
 void DaemonConnection::advance_async_requests(Lock& lock) {
   const Time now = read_clock();
-  std::vector<RequestPointer> finished_requests;
+  RequestQueue finished_requests;
   for (const auto& [deadline, request] : state_->async_requests) {
     if (deadline > now && !is_closed_) break;
-    if (request->channel) finished_requests.push_back(request);
+    const bool was_in_channel = request->channel != nullptr;
     if (!request->is_finished) cancel_request(*request, "the timeout expired");
+    if (was_in_channel) finished_requests.push_request(request);
   }
 
   for (const uint64_t key_hash : std::exchange(state_->events.changed_key_hashes, {})) {
@@ -123,47 +132,52 @@ void DaemonConnection::advance_async_requests(Lock& lock) {
   for (ipc::EventNotice& notice : std::exchange(state_->events.event_notices, {})) {
     state_->calls.process_events(std::move(notice));
   }
+  if (std::exchange(state_->events.has_lost_notices, false)) state_->calls.process_lost_notices();
   const Session* session = find_active_session();
-  for (RequestPointer& request : std::exchange(state_->events.returned_requests, {})) {
+  RequestQueue returned_requests;
+  returned_requests.swap(state_->events.returned_requests);
+  while (RequestPointer request = returned_requests.pop_request()) {
     if (request->is_finished) {
-      request->call ? state_->calls.process_reply(request) : finished_requests.push_back(std::move(request));
+      request->call ? state_->calls.process_reply(request) : finished_requests.push_request(std::move(request));
     } else if (session != nullptr && request->retry_time <= now) {
       session->channels.front()->queue_request(std::move(request));
     } else {
-      state_->events.returned_requests.push_back(std::move(request));
+      state_->events.returned_requests.push_request(std::move(request));
     }
   }
   state_->calls.run_timers(now);
   if (session != nullptr) session->channels.front()->send_requests();
-  if (!finished_requests.empty()) complete_async_requests(lock, std::move(finished_requests));
+  if (!finished_requests.empty()) complete_async_requests(lock, finished_requests);
 }
 
-void DaemonConnection::complete_async_requests(Lock& lock, std::vector<RequestPointer> requests) {
-  std::vector<WritePosition> write_positions;
-  for (const RequestPointer& request : requests) {
-    if (request->is_write()) {
-      write_positions.push_back(request->write_position);
-      if (is_closing_ || !request->callback) record_write_failure(*request);
-    }
-    state_->async_requests.erase({request->deadline, request});
-    state_->async_bytes -= request->get_value_size();
+void DaemonConnection::complete_async_requests(Lock& lock, RequestQueue& requests) {
+  for (const PendingRequest& request : requests) {
+    if (request.is_write() && (is_closing_ || !request.callback)) record_write_failure(request);
+    state_->async_requests.erase({request.deadline, request.queue_reference});
+    state_->async_bytes -= request.get_value_size();
   }
   state_->is_running_callbacks = true;
   lock.unlock();
-  for (const RequestPointer& request : requests) {
-    if (const Client::WriteCallback callback = std::exchange(request->callback, nullptr)) callback(request->outcome);
+  for (PendingRequest& request : requests) {
+    try {
+      if (const Client::WriteCallback callback = std::exchange(request.callback, nullptr)) callback(request.outcome);
+    } catch (const std::bad_alloc&) {
+      // A callback may call put_async, which throws it. The other callbacks must still run.
+    }
+    request.staged_value = nullptr;
   }
-  requests.clear();
   lock.lock();
   state_->is_running_callbacks = false;
-  for (const WritePosition position : write_positions) state_->calls.remove_async_write(position);
+  while (const RequestPointer request = requests.pop_request()) {
+    if (request->is_write()) state_->calls.remove_async_write(request->write_position);
+  }
   if (!has_async_requests()) state_->state_changed.notify_all();
 }
 
 void DaemonConnection::record_write_failure(const PendingRequest& request) {
   if (!is_write_failure(request.outcome) || !state_->write_failure.is_ok()) return;
-  state_->write_failure = {request.outcome.get_status(),
-                           std::string("an asynchronous write failed: ") + request.outcome.get_message()};
+  state_->write_failure =
+      make_failure(request.outcome.get_status(), "an asynchronous write failed: ", request.outcome.get_message());
 }
 
 void DaemonConnection::reconnect(Lock& lock) {
@@ -176,7 +190,8 @@ void DaemonConnection::reconnect(Lock& lock) {
   };
   const ClientOptions options{.timeout = kReconnectTimeout, .should_interrupt = serve_other_events};
   Deadline deadline(options, {});
-  connection_failure_ = {Status::kUnavailable, "the daemon at " + socket_path_ + " does not accept a connection"};
+  connection_failure_ = make_described_outcome(
+      Status::kUnavailable, [this] { return "the daemon at " + socket_path_ + " does not accept a connection"; });
   lock.unlock();
   Outcome outcome = open_session(deadline);
   lock.lock();
@@ -204,17 +219,18 @@ void DaemonConnection::run_maintenance(Lock& lock) {
 }
 
 void DaemonConnection::wait_for_events(Lock& lock, Time wake_time) {
-  std::vector<std::shared_ptr<Channel>> channels;
-  std::vector<pollfd> descriptors;
-  for (const Session& session : sessions_) {
-    if (session.channels.empty()) continue;
-    channels.push_back(session.channels.front());
+  boost::container::static_vector<std::shared_ptr<Channel>, kMaxPolledSessionCount> channels;
+  boost::container::static_vector<pollfd, kMaxPolledSessionCount + 1> descriptors;
+  for (auto session = sessions_.rbegin(); session != sessions_.rend() && channels.size() < kMaxPolledSessionCount;
+       ++session) {
+    if (session->channels.empty()) continue;
+    channels.push_back(session->channels.front());
     descriptors.push_back(channels.back()->get_poll_request());
   }
   descriptors.push_back({.fd = state_->wake_event.get(), .events = POLLIN});
   state_->wake_time = wake_time;
   lock.unlock();
-  poll_descriptors(descriptors, wake_time - read_clock());
+  poll_descriptors({descriptors.data(), descriptors.size()}, wake_time - read_clock());
   lock.lock();
 
   eventfd_t wake_count = 0;

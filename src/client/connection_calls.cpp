@@ -1,5 +1,6 @@
 // The start and the end of BackgroundCalls, on the calling threads.
 #include "client/connection.h"
+#include "client/scope_exit.h"
 #include "client/subscription_calls.h"
 
 namespace coblob::client {
@@ -13,7 +14,7 @@ bool DaemonConnection::start_call(const CallPointer& call, std::function<void()>
 
 void DaemonConnection::cancel_call(BackgroundCall& call, const char* cause) {
   const Lock lock(mutex_);
-  state_->calls.abort_call(call, {Status::kTimeout, cause});
+  state_->calls.abort_call(call, make_failure(Status::kTimeout, cause));
 }
 
 std::optional<Result<SubscriptionEvent>> DaemonConnection::take_event(SubscriptionCall& call) {
@@ -30,9 +31,8 @@ void DaemonConnection::close_subscription(SubscriptionCall& call) {
 void DaemonConnection::run_call(const CallPointer& call) {
   struct Completion {
     std::condition_variable wakeup;
-    bool is_finished = false;
+    std::atomic<bool> is_finished = false;
   };
-  // The call keeps it alive if should_interrupt throws.
   const auto completion = std::make_shared<Completion>();
   const auto complete = [completion] {
     completion->is_finished = true;
@@ -41,14 +41,17 @@ void DaemonConnection::run_call(const CallPointer& call) {
   if (!start_call(call, complete)) return;
 
   Deadline interruption = create_deadline(Duration::max());
+  const ScopeExit cancel_if_unfinished([&] {
+    if (!completion->is_finished) cancel_call(*call, kInterruptedMessage);
+  });
   while (!interruption.has_expired()) {
     Lock lock(mutex_);
-    if (completion->wakeup.wait_for(lock, interruption.get_sleep_limit(), [&] { return completion->is_finished; }))
+    if (completion->wakeup.wait_for(lock, interruption.get_sleep_limit(),
+                                    [&] { return completion->is_finished.load(); }))
       return;
     lock.unlock();
     interruption.check_interruption();
   }
-  cancel_call(*call, interruption.describe_expiry());
 }
 
 }  // namespace coblob::client

@@ -2,10 +2,13 @@
 
 #include <poll.h>
 
+#include "client/failures.h"
 #include "coblob/client.h"
 #include "platform/clock.h"
 
 namespace coblob::client {
+
+inline constexpr const char* kInterruptedMessage = "the call was interrupted";
 
 // The end of one blocking call of the API: its timeout, or an earlier interruption. Not thread-safe.
 class Deadline {
@@ -19,7 +22,9 @@ class Deadline {
 
   Outcome validate_timeout() const {
     if (timeout_ >= Duration::zero()) return {};
-    return {Status::kInvalidArgument, "the timeout is negative: " + std::to_string(timeout_.count()) + " ns"};
+    return make_described_outcome(Status::kInvalidArgument, [this] {
+      return "the timeout is negative: " + std::to_string(timeout_.count()) + " ns";
+    });
   }
 
   Time get_time() const { return time_; }
@@ -30,7 +35,7 @@ class Deadline {
   Duration get_sleep_limit() const {
     return should_interrupt_ ? get_wait_limit() : std::max(time_ - read_clock(), Duration());
   }
-  const char* describe_expiry() const { return is_interrupted_ ? "the call was interrupted" : "the timeout expired"; }
+  const char* describe_expiry() const { return is_interrupted_ ? kInterruptedMessage : "the timeout expired"; }
 
   void report_signal() { next_check_time_ = {}; }
   bool is_check_due() const { return read_clock() >= next_check_time_; }

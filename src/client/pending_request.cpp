@@ -1,6 +1,6 @@
 #include "client/pending_request.h"
 
-#include "ipc/unix_socket.h"
+#include "platform/clock.h"
 
 namespace coblob::client {
 namespace {
@@ -27,17 +27,14 @@ std::string describe_status(Status status, Version version) {
   }
 }
 
-Outcome make_allocation_failure() try {
-  return {Status::kOutOfMemory, "this process cannot allocate memory" + describe_address_space_limit()};
-} catch (const std::bad_alloc&) {
-  return Outcome(Status::kOutOfMemory);
-}
-
 Outcome make_outcome(ipc::Reply& reply) {
   if (reply.status == Status::kOk || reply.status == Status::kNotFound) return Outcome(reply.status, reply.version);
   auto* message = std::get_if<std::string>(&reply.payload);
-  return {reply.status, message != nullptr ? std::move(*message) : describe_status(reply.status, reply.version),
-          reply.status == Status::kVersionMismatch ? reply.version : 0};
+  const auto create_message = [&] {
+    return message != nullptr ? std::move(*message) : describe_status(reply.status, reply.version);
+  };
+  return make_described_outcome(reply.status, create_message,
+                                reply.status == Status::kVersionMismatch ? reply.version : 0);
 }
 
 }  // namespace
@@ -51,6 +48,11 @@ size_t PendingRequest::get_value_size() const {
 void PendingRequest::set_staged_value(std::shared_ptr<StagingExtent> extent) {
   std::get<ipc::WriteRequest>(body).staged_value = extent->get_reference();
   staged_value = std::move(extent);
+}
+
+void PendingRequest::set_deadline(Time time) {
+  deadline = time;
+  has_short_timeout = time - read_clock() <= kMaxReplyMargin;
 }
 
 bool PendingRequest::has_waited_too_long(Time now) const {
@@ -79,48 +81,21 @@ void PendingRequest::accept_reply(ipc::Reply reply, Time now) {
   is_finished = !is_refusal || retry_time >= attempt_deadline;
 }
 
-void PendingRequest::abandon_request(bool may_have_started, Status read_status, const std::string& cause) {
+void PendingRequest::abandon_request(bool may_have_started, Status read_status, std::string_view cause) {
   if (!is_write()) {
-    finish_request({read_status, cause});
+    finish_request(make_failure(read_status, cause));
   } else if (!may_have_started) {
-    finish_request({Status::kUnavailable, cause + "; the write was not started"});
+    finish_request(make_failure(has_short_timeout ? Status::kTimeout : Status::kUnavailable, cause,
+                                "; the write was not started"));
   } else {
     if (staged_value) staged_value->revoke_token();
-    finish_request({Status::kOutcomeUnknown, cause + "; the write may or may not take effect"});
+    finish_request(make_failure(Status::kOutcomeUnknown, cause, "; the write may or may not take effect"));
   }
 }
 
 void PendingRequest::finish_request(Outcome final_outcome) {
   outcome = std::move(final_outcome);
   is_finished = true;
-}
-
-Outcome translate_exception() {
-  try {
-    throw;
-  } catch (const std::system_error& error) {
-    switch (error.code().value()) {
-      case EACCES:
-      case EPERM:
-        return {Status::kPermissionDenied, error.what()};
-      case EINVAL:
-        return {Status::kInvalidArgument, error.what()};
-      case ENOMEM:
-        return {Status::kOutOfMemory, error.what()};
-      case EFBIG:
-        return {Status::kResourceExhausted, error.what()};
-      case EMFILE:
-      case ENFILE:
-        return {Status::kResourceExhausted, std::string(error.what()) + " (RLIMIT_NOFILE of this process is " +
-                                                std::to_string(ipc::get_descriptor_limit()) + ")"};
-      default:
-        return {Status::kUnavailable, error.what()};
-    }
-  } catch (const std::bad_alloc&) {
-    return make_allocation_failure();
-  } catch (const std::exception& error) {
-    return {Status::kInvalidArgument, error.what()};
-  }
 }
 
 }  // namespace coblob::client

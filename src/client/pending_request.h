@@ -1,8 +1,10 @@
 #pragma once
 
+#include <boost/intrusive/list_hook.hpp>
 #include <condition_variable>
 #include <list>
 
+#include "client/failures.h"
 #include "client/staging_area.h"
 #include "coblob/client.h"
 #include "ipc/messages.h"
@@ -25,12 +27,13 @@ using WritePosition = std::list<std::shared_ptr<BackgroundCall>>::iterator;
 // One request with all its attempts. While a DaemonConnection runs it, the DaemonConnection's mutex guards it.
 //
 // An unfinished request is in a channel, or else no attempt so far can take effect and it may be sent again.
-struct PendingRequest {
+struct PendingRequest : boost::intrusive::list_base_hook<> {
   explicit PendingRequest(ipc::RequestBody body) : body(std::move(body)) {}
 
   bool is_write() const { return std::holds_alternative<ipc::WriteRequest>(body); }
   size_t get_value_size() const;
   void set_staged_value(std::shared_ptr<StagingExtent> extent);
+  void set_deadline(Time time);
 
   // True if this write has spent so much of its time in the queue of a channel that it would probably not finish.
   bool has_waited_too_long(Time now) const;
@@ -39,7 +42,7 @@ struct PendingRequest {
   // Records the reply. The request stays unfinished if a refusal came early enough for another attempt.
   void accept_reply(ipc::Reply reply, Time now);
   // Finishes the request without a reply. may_have_started tells whether a daemon may have received this attempt.
-  void abandon_request(bool may_have_started, Status read_status, const std::string& cause);
+  void abandon_request(bool may_have_started, Status read_status, std::string_view cause);
   void finish_request(Outcome final_outcome);
 
   // Returns the payload of a finished request, or its failure.
@@ -53,13 +56,14 @@ struct PendingRequest {
   ipc::RequestBody body;
   std::shared_ptr<StagingExtent> staged_value;
   Time deadline;
+  bool has_short_timeout = false;  // Too short to detect an outage.
   Client::WriteCallback callback;
   WritePosition write_position;          // Only of a write that start_requests has admitted.
   std::shared_ptr<BackgroundCall> call;  // If set, it takes the reply and enforces the deadline.
 
   std::shared_ptr<Channel> channel;
-  uint64_t request_id = 0;                                              // 0 until the channel encodes the request.
-  std::list<std::shared_ptr<PendingRequest>>::iterator queue_position;  // In the channel, until then.
+  uint64_t request_id = 0;                          // 0 until the channel encodes the request.
+  std::shared_ptr<PendingRequest> queue_reference;  // This object, while it is in a RequestQueue.
   Time queue_time;
   Time attempt_deadline;
   Time retry_time;
@@ -78,8 +82,5 @@ using RequestPointer = std::shared_ptr<PendingRequest>;
 inline bool is_write_failure(const Outcome& outcome) {
   return !outcome && outcome.get_status() != Status::kVersionMismatch && outcome.get_status() != Status::kNotFound;
 }
-
-// Translates the exception that is being handled.
-Outcome translate_exception();
 
 }  // namespace coblob::client

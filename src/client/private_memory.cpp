@@ -1,10 +1,12 @@
 #include "client/private_memory.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
+#include <boost/pool/pool.hpp>
 #include <cstring>
 #include <mutex>
-#include <system_error>
-#include <unordered_map>
+#include <optional>
 
 #include "platform/shared_memory.h"
 
@@ -12,48 +14,63 @@ namespace coblob::client {
 namespace {
 
 constexpr size_t kValueAlignment = 64;
-constexpr size_t kMaxPooledBlockSize = size_t{4} << 20;
+constexpr size_t kMinChunkSize = size_t{32} << 10;
+constexpr size_t kMaxChunkSize = size_t{16} << 20;
 constexpr size_t kMaxRetainedBytes = size_t{8} << 20;
 
-// One Mapping per allocation. Not thread-safe.
-class MappingResource final : public std::pmr::memory_resource {
-  void* do_allocate(size_t size, size_t alignment) override try {
-    Mapping mapping = Mapping::map_anonymous(size + alignment);
-    auto* address = reinterpret_cast<void*>(round_up(reinterpret_cast<uintptr_t>(mapping.data()), alignment));
-    mappings_.emplace(address, std::move(mapping));
-    return address;
-  } catch (const std::system_error&) {
-    throw std::bad_alloc();
-  }
-  void do_deallocate(void* address, size_t /*size*/, size_t /*alignment*/) override { mappings_.erase(address); }
-  bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
+// A UserAllocator of boost::pool, with one Mapping per allocation. The Mapping is stored before the returned address.
+struct MappingAllocator {
+  using size_type = size_t;
+  using difference_type = ptrdiff_t;
 
-  std::unordered_map<void*, Mapping> mappings_;
+  static char* malloc(size_t size) try {
+    Mapping mapping = Mapping::map_anonymous(kValueAlignment + size);
+    auto* address = reinterpret_cast<char*>(mapping.data());
+    new (address) Mapping(std::move(mapping));
+    return address + kValueAlignment;
+  } catch (const std::exception&) {
+    return nullptr;
+  }
+  static void free(char* address) {
+    const Mapping mapping = std::move(*reinterpret_cast<Mapping*>(address - kValueAlignment));
+  }
 };
 
-// Unlike std::pmr::synchronized_pool_resource, it can be locked for a fork, and returns the memory of a burst.
+// Blocks are aligned to kValueAlignment. The pools of std::pmr cannot be locked for a fork, and in libstdc++ 12 they
+// crash after some failures of their upstream resource.
 class PrivatePool final : public std::pmr::memory_resource {
  public:
   std::mutex mutex;
 
  private:
-  void* do_allocate(size_t size, size_t alignment) override {
+  using BlockPool = boost::pool<MappingAllocator>;
+
+  void* do_allocate(size_t size, size_t /*alignment*/) override {
     const std::lock_guard lock(mutex);
-    void* address = pool_.allocate(size, alignment);
+    void* address = size > kMaxPooledBlockSize ? MappingAllocator::malloc(size) : get_block_pool(size).malloc();
+    if (address == nullptr) throw std::bad_alloc();
     used_bytes_ += size;
     peak_bytes_ = std::max(peak_bytes_, used_bytes_);
     return address;
   }
-  void do_deallocate(void* address, size_t size, size_t alignment) override {
+  void do_deallocate(void* address, size_t size, size_t /*alignment*/) override {
     const std::lock_guard lock(mutex);
-    pool_.deallocate(address, size, alignment);
+    size > kMaxPooledBlockSize ? MappingAllocator::free(static_cast<char*>(address))
+                               : get_block_pool(size).free(address);
     used_bytes_ -= size;
-    if (used_bytes_ == 0 && std::exchange(peak_bytes_, 0) > kMaxRetainedBytes) pool_.release();
+    if (used_bytes_ != 0 || std::exchange(peak_bytes_, 0) <= kMaxRetainedBytes) return;
+    for (std::optional<BlockPool>& pool : block_pools_) pool.reset();
   }
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
 
-  MappingResource mappings_;
-  std::pmr::unsynchronized_pool_resource pool_{{.largest_required_pool_block = kMaxPooledBlockSize}, &mappings_};
+  BlockPool& get_block_pool(size_t size) {
+    const size_t block_size = std::bit_ceil(std::max(size, kValueAlignment));
+    std::optional<BlockPool>& pool = block_pools_[std::countr_zero(block_size)];
+    return pool ? *pool
+                : pool.emplace(block_size, std::max<size_t>(kMinChunkSize / block_size, 1), kMaxChunkSize / block_size);
+  }
+
+  std::array<std::optional<BlockPool>, std::bit_width(kMaxPooledBlockSize)> block_pools_;
   size_t used_bytes_ = 0;
   size_t peak_bytes_ = 0;
 };
@@ -62,7 +79,8 @@ class PrivatePool final : public std::pmr::memory_resource {
 struct PrivatePools {
   // Never destroyed, because views and background threads may outlive static objects.
   static PrivatePools& get_instance() {
-    static auto* const pools = new PrivatePools;
+    alignas(PrivatePools) static std::array<std::byte, sizeof(PrivatePools)> storage;
+    static auto* const pools = new (storage.data()) PrivatePools;
     return *pools;
   }
 

@@ -7,6 +7,9 @@
 
 namespace coblob::client {
 
+// A larger block has its own mapping.
+inline constexpr size_t kMaxPooledBlockSize = size_t{4} << 20;
+
 // Values are aligned to 64 bytes and followed by zeros up to the next multiple of 64.
 class PrivateAllocator final : public ValueAllocator {
  public:

@@ -28,24 +28,37 @@ size_t get_extent_size(size_t value_size) { return round_up(kHeaderSize + value_
 StagingArea::StagingArea() : file_(create_memory_file("coblob-staging", ipc::kStagingFileSize)) {
   std::random_device device;
   next_token_ = std::uniform_int_distribution<uint64_t>(uint64_t{1} << 62, uint64_t{1} << 63)(device);
-  free_extents_.free_extent({0, ipc::kStagingFileSize});
 }
 
 std::shared_ptr<StagingExtent> StagingArea::allocate_extent(size_t value_size) {
   const size_t size = get_extent_size(value_size);
   const std::lock_guard lock(mutex_);
-  const std::optional<uint64_t> offset = free_extents_.allocate_extent(size);
-  if (!offset) return nullptr;
-  std::shared_ptr<StagingWindow> window;
+  std::optional<uint64_t> offset;
   try {
-    window = find_or_map_window({*offset, size});
+    offset = get_free_extents().allocate_extent(size);
+    if (!offset) return nullptr;
+    used_sizes_by_offset_.emplace(*offset, size);
+    std::shared_ptr<StagingWindow> window = find_or_map_window({*offset, size});
+    const size_t reused_size = std::clamp(used_end_, *offset, *offset + size) - *offset;
+    used_end_ = std::max(used_end_, *offset + size);
+    return std::make_shared<StagingExtent>(shared_from_this(), std::move(window), *offset, value_size, reused_size);
   } catch (const std::exception&) {
-    free_extents_.free_extent({*offset, size});
+    if (offset) used_sizes_by_offset_.erase(*offset);
+    free_extents_.reset();
     throw;
   }
-  const size_t reused_size = std::clamp(used_end_, *offset, *offset + size) - *offset;
-  used_end_ = std::max(used_end_, *offset + size);
-  return std::make_shared<StagingExtent>(shared_from_this(), std::move(window), *offset, value_size, reused_size);
+}
+
+StagingArea::FreeExtents& StagingArea::get_free_extents() {
+  if (free_extents_) return *free_extents_;
+  FreeExtents extents;
+  uint64_t begin = 0;
+  for (const auto& [offset, size] : used_sizes_by_offset_) {
+    extents.free_extent({begin, offset - begin});
+    begin = offset + size;
+  }
+  extents.free_extent({begin, ipc::kStagingFileSize - begin});
+  return free_extents_.emplace(std::move(extents));
 }
 
 std::shared_ptr<StagingWindow> StagingArea::find_or_map_window(Extent extent) {
@@ -66,22 +79,30 @@ void StagingArea::unmap_unused_windows() {
 void StagingArea::free_extent(uint64_t offset, size_t value_size) {
   const uint64_t end = offset + get_extent_size(value_size);
   const std::lock_guard lock(mutex_);
-  free_extents_.free_extent({offset, end - offset});
+  used_sizes_by_offset_.erase(offset);
+  try {
+    if (free_extents_) free_extents_->free_extent({offset, end - offset});
+  } catch (const std::bad_alloc&) {
+    free_extents_.reset();
+  }
   if (end > kUntrimmedSize && (!trim_time_ || value_size > kUntrimmedSize)) trim_time_ = read_clock() + kTrimDelay;
 }
 
-void StagingArea::trim_free_pages(Time now) {
+void StagingArea::trim_free_pages(Time now) try {
   const std::lock_guard lock(mutex_);
   if (!trim_time_ || now < *trim_time_) return;
-  trim_time_.reset();
   unmap_unused_windows();
-  for (uint64_t end = 0; const std::optional<Extent> extent = free_extents_.find_next_extent(end);) {
+  const FreeExtents& free_extents = get_free_extents();
+  trim_time_.reset();
+  for (uint64_t end = 0; const std::optional<Extent> extent = free_extents.find_next_extent(end);) {
     const uint64_t start = std::max(extent->offset, kUntrimmedSize);
     end = extent->get_end();
     if (start >= end) continue;
     const bool is_punched = fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, start, end - start) == 0;
     if (is_punched && end >= used_end_) used_end_ = std::min(used_end_, start);
   }
+} catch (const std::bad_alloc&) {
+  // trim_time_ is still set, so the next call tries again.
 }
 
 StagingExtent::StagingExtent(std::shared_ptr<StagingArea> area, std::shared_ptr<StagingWindow> window, uint64_t offset,

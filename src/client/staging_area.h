@@ -1,6 +1,7 @@
 // The sparse memory file through which a worker hands large values to its daemon.
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <set>
 #include <vector>
@@ -38,10 +39,12 @@ class StagingArea : public std::enable_shared_from_this<StagingArea> {
 
  private:
   friend class StagingExtent;
+  using FreeExtents = BasicExtentAllocator<std::set>;
 
   bool is_owned() const { return creator_fork_depth_ == fork_depth_; }
   std::shared_ptr<StagingWindow> find_or_map_window(Extent extent);
   void unmap_unused_windows();
+  FreeExtents& get_free_extents();
   void free_extent(uint64_t offset, size_t value_size);
 
   static inline uint32_t fork_depth_ = 0;
@@ -52,7 +55,9 @@ class StagingArea : public std::enable_shared_from_this<StagingArea> {
 
   std::mutex mutex_;
   std::vector<std::shared_ptr<StagingWindow>> windows_;
-  BasicExtentAllocator<std::set> free_extents_;
+  std::map<uint64_t, uint64_t> used_sizes_by_offset_;
+  // The complement of the used extents. A change that fails for lack of memory resets it, and the next use rebuilds it.
+  std::optional<FreeExtents> free_extents_;
   uint64_t used_end_ = 0;  // All bytes from this offset on are zero.
   std::optional<Time> trim_time_;
 };

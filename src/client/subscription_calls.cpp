@@ -7,6 +7,7 @@ namespace coblob::client {
 namespace {
 
 constexpr const char* kSubscriptionClosedMessage = "the subscription is closed";
+constexpr Duration kResubscribeInterval = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -17,37 +18,56 @@ RequestPointer SubscriptionCall::create_request() const {
 }
 
 // An unanswered request may have gone to the previous daemon or to this one, which then ignores the repetition.
-void SubscriptionCall::process_timer() {
+void SubscriptionCall::process_timer() try {
   if (!is_confirmed_ || get_request_count() > 0) return set_timer(read_clock() + kRetryInterval);
   send_request(create_request());
+} catch (const std::bad_alloc&) {
+  set_timer(read_clock() + kResubscribeInterval);
 }
 
 void SubscriptionCall::process_reply(PendingRequest& request, size_t /*tag*/) {
-  if (!request.outcome && !is_aborted()) finish_call(request.outcome);
+  if (request.outcome || is_aborted()) return;
+  // After a restart, other workers may have taken the node's subscriptions first.
+  const Status status = request.outcome.get_status();
+  if (status != Status::kResourceExhausted && status != Status::kOutOfMemory) return finish_call(request.outcome);
+  set_timer(read_clock() + kResubscribeInterval);
 }
 
 void SubscriptionCall::process_removal() {
   const uint64_t handle = std::exchange(handle_, 0);
   if (handle == 0) return;
   get_scheduler().remove_subscription(handle);
-  auto request = std::make_shared<PendingRequest>(ipc::UnsubscribeRequest{handle});
-  get_scheduler().start_call(std::make_shared<RequestCall>(std::move(request), Duration::max()), {}, nullptr);
-  events_.take_all_events();
+  while (!events_.empty()) events_.take_event();
+  try {
+    auto request = std::make_shared<PendingRequest>(ipc::UnsubscribeRequest{handle});
+    get_scheduler().start_call(std::make_shared<RequestCall>(std::move(request), Duration::max()), {}, nullptr);
+  } catch (const std::bad_alloc&) {
+    // The daemon ends the subscription with the connection. Its events are ignored until then.
+  }
   wake_waiters();
 }
 
 void SubscriptionCall::close(CallScheduler& scheduler) {
   is_closed_ = true;
-  scheduler.abort_call(*this, {Status::kUnavailable, kSubscriptionClosedMessage});
+  scheduler.abort_call(*this, make_failure(Status::kUnavailable, kSubscriptionClosedMessage));
 }
 
-void SubscriptionCall::add_events(std::vector<ChangeEvent> events) {
+void SubscriptionCall::add_events(std::vector<ChangeEvent> events) try {
   for (ChangeEvent& event : events) events_.add_event(std::move(event));
+  wake_waiters();
+} catch (const std::bad_alloc&) {
+  add_gap();
+}
+
+void SubscriptionCall::add_gap() {
+  while (!events_.empty()) events_.take_event();
+  has_gap_ = true;
   wake_waiters();
 }
 
 void SubscriptionCall::wake_waiters() {
-  for (BackgroundCall* waiter : std::vector(waiters_)) get_scheduler().run_timer(*waiter);
+  // A waiter that finishes removes itself.
+  for (size_t index = waiters_.size(); index-- > 0;) get_scheduler().run_timer(*waiters_[index]);
 }
 
 std::optional<Result<SubscriptionEvent>> SubscriptionCall::take_event(const CallScheduler& scheduler) {
@@ -55,6 +75,7 @@ std::optional<Result<SubscriptionEvent>> SubscriptionCall::take_event(const Call
     return get_outcome() ? Outcome(Status::kUnavailable, "the subscription belongs to the parent process")
                          : get_outcome();
   }
+  if (std::exchange(has_gap_, false)) return Result(SubscriptionEvent{.is_gap = true});
   std::optional<ChangeEvent> event = events_.take_event();
   if (!event) return std::nullopt;
   const bool is_gap = event->is_gap();
@@ -66,7 +87,7 @@ SubscribeCall::SubscribeCall(const Subscription& subscription, Timeout timeout)
     : BackgroundCall(timeout), subscription_(SubscriptionAccess::get_call(subscription)) {}
 
 void SubscribeCall::start_steps() {
-  get_scheduler().start_call(subscription_, {}, nullptr);
+  if (!get_scheduler().start_call(subscription_, {}, nullptr)) return finish_call(subscription_->get_outcome());
   send_request(subscription_->create_request());
 }
 
@@ -85,7 +106,8 @@ void EventWaitCall::start_steps() {
 }
 
 void EventWaitCall::process_timer() {
-  if (!subscription_->events_.empty() || !subscription_->is_active_in(get_scheduler())) finish_call({});
+  if (subscription_->has_gap_ || !subscription_->events_.empty() || !subscription_->is_active_in(get_scheduler()))
+    finish_call({});
 }
 
 void EventWaitCall::process_removal() { std::erase(subscription_->waiters_, this); }

@@ -12,6 +12,8 @@ class SubscriptionCall final : public BackgroundCall {
   explicit SubscriptionCall(std::string_view prefix) : BackgroundCall(Duration::max()), prefix_(prefix) {}
 
   void add_events(std::vector<ChangeEvent> events);
+  // Needs no memory.
+  void add_gap();
   // Returns nullopt if the caller must wait. scheduler is that of the calling process.
   std::optional<Result<SubscriptionEvent>> take_event(const CallScheduler& scheduler);
   void close(CallScheduler& scheduler);
@@ -34,6 +36,7 @@ class SubscriptionCall final : public BackgroundCall {
   const std::string prefix_;
   uint64_t handle_ = 0;  // 0 before the start and after the end.
   bool is_confirmed_ = false;
+  bool has_gap_ = false;  // It precedes events_.
   std::atomic<bool> is_closed_ = false;
   EventBudget budget_{.max_queue_bytes = 8 << 20};
   EventQueue events_{budget_};

@@ -1,6 +1,7 @@
 #include "client/view.h"
 
 #include "client/private_memory.h"
+#include "ipc/memory_file.h"
 
 namespace coblob {
 namespace client {
@@ -34,7 +35,15 @@ View make_value_view(Value value, Version version) {
 
 View copy_to_view(ByteSpan bytes, Version version) { return make_value_view(copy_to_private_value(bytes), version); }
 
-View map_file_to_view(int descriptor, size_t size, Version version) {
+View load_file_to_view(int descriptor, size_t size, Version version) {
+  // With one mapping each, small values would exhaust vm.max_map_count long before the memory.
+  if (size <= kMaxPooledBlockSize) {
+    const MutableValue copy = PrivateAllocator().allocate_value(size);
+    if (const std::error_code error = ipc::read_file_range(descriptor, 0, {copy->data(), size})) {
+      throw std::system_error(error, "cannot read the value's memory file");
+    }
+    return make_value_view(copy, version);
+  }
   auto owner = std::make_unique<PrivateOwner>();
   owner->mapping = Mapping::map_file(descriptor, size, Mapping::Access::kReadOnly);
   const ByteSpan bytes(owner->mapping.data(), size);

@@ -27,6 +27,6 @@ View make_value_view(Value value, Version version);
 View copy_to_view(ByteSpan bytes, Version version);
 
 // Throws std::system_error.
-View map_file_to_view(int descriptor, size_t size, Version version);
+View load_file_to_view(int descriptor, size_t size, Version version);
 
 }  // namespace coblob::client

@@ -73,6 +73,8 @@ bool FrameStream::receive_input() {
   const ssize_t size = recvmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   if (size <= 0) return size < 0 && errno == EAGAIN;
   input_end_ += size;
+  input_begin_ = std::min(skipped_size_, input_end_);
+  skipped_size_ -= input_begin_;
   extract_descriptors(message, input_descriptors_);
   return true;
 }
@@ -84,8 +86,14 @@ void FrameStream::reserve_input() {
   input_end_ -= std::exchange(input_begin_, 0);
 
   const size_t preferred_size = std::clamp(input_.size() * (was_full ? 2 : 1), kMinInputCapacity, kRetainedCapacity);
-  input_.resize(std::max({preferred_size, input_end_, sizeof(uint32_t) + frame_size}));
-  if (input_.capacity() > 2 * input_.size()) input_.shrink_to_fit();
+  has_resize_failed_ = false;
+  try {
+    input_.resize(std::max({preferred_size, input_end_, sizeof(uint32_t) + frame_size}));
+    if (input_.capacity() > 2 * input_.size()) input_.shrink_to_fit();
+  } catch (const std::bad_alloc&) {
+    if (input_.empty()) throw;
+    has_resize_failed_ = true;
+  }
 }
 
 std::optional<size_t> FrameStream::peek_frame_size() const {
@@ -98,9 +106,13 @@ std::optional<size_t> FrameStream::peek_frame_size() const {
 std::optional<ByteSpan> FrameStream::take_frame() {
   const std::optional<size_t> frame_size = peek_frame_size();
   const size_t start = input_begin_ + sizeof(uint32_t);
-  if (!frame_size || *frame_size > max_input_frame_size_ || start + *frame_size > input_end_) return std::nullopt;
-  input_begin_ = start + *frame_size;
-  return ByteSpan(input_).subspan(start, *frame_size);
+  if (!frame_size || *frame_size > max_input_frame_size_) return std::nullopt;
+  if (start + *frame_size > input_end_) {
+    if (!has_resize_failed_ || input_end_ - input_begin_ < input_.size()) return std::nullopt;
+    skipped_size_ = start + *frame_size - input_end_;
+  }
+  input_begin_ = start + *frame_size - skipped_size_;
+  return ByteSpan(input_).subspan(start, input_begin_ - start);
 }
 
 FileDescriptor FrameStream::take_descriptor() {

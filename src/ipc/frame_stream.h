@@ -20,17 +20,25 @@ class FrameStream {
       : socket_(std::move(socket)),
         max_input_frame_size_(max_input_frame_size),
         output_(buffer_resource),
-        input_(buffer_resource) {}
+        input_(buffer_resource) {
+    input_descriptors_.reserve(2 * (kMaxDescriptorCount + 1));
+  }
 
   int get_socket() const { return socket_.get(); }
   FileDescriptor take_socket() { return std::move(socket_); }
 
+  // Queues nothing if it throws.
   template <typename... Parts>
   void queue_frame(const Parts&... parts) {
     const size_t start = output_.size();
     BasicEncoder encoder(output_);
-    encoder.write(uint32_t{0});
-    (encoder.write(parts), ...);
+    try {
+      encoder.write(uint32_t{0});
+      (encoder.write(parts), ...);
+    } catch (const std::bad_alloc&) {
+      output_.resize(start);
+      throw;
+    }
     const auto frame_size = static_cast<uint32_t>(output_.size() - start - sizeof(uint32_t));
     std::memcpy(&output_[start], &frame_size, sizeof(frame_size));
   }
@@ -44,11 +52,14 @@ class FrameStream {
   size_t get_unsent_size() const { return output_.size() - output_offset_; }
   uint64_t get_total_sent_size() const { return total_sent_size_; }
 
-  // Reads once. Returns false at the end of the stream or if the connection has failed.
+  // Reads once. Returns false at the end of the stream or if the connection has failed. It can throw only until it has
+  // succeeded once.
   bool receive_input();
   bool has_input() const { return input_begin_ < input_end_; }
   // Returns the next complete frame, which is valid until the next receive_input.
   std::optional<ByteSpan> take_frame();
+  // True if the last take_frame returned only the start of a frame, because there was no memory for all of it.
+  bool is_frame_truncated() const { return skipped_size_ > 0; }
   // Returns the oldest received descriptor. It is invalid if there is none or this process had no free descriptor.
   FileDescriptor take_descriptor();
   // True if the next frame is oversized or the peer has sent descriptors that no frame uses.
@@ -70,6 +81,8 @@ class FrameStream {
   std::pmr::vector<std::byte> input_;
   size_t input_begin_ = 0;
   size_t input_end_ = 0;
+  bool has_resize_failed_ = false;
+  size_t skipped_size_ = 0;  // The bytes of a truncated frame that are yet to be received.
   std::vector<FileDescriptor> input_descriptors_;
 };
 

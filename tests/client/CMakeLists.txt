@@ -16,6 +16,18 @@ coblob_add_test(client_cluster_test SOURCES cluster_test_daemon.cpp subscription
   LIBRARIES coblob_client_common_tests coblob_cluster)
 add_dependencies(client_cluster_test coblobd coblob_cli)
 
+# These tests replace operator new and mmap and limit the address space, which no sanitizer permits.
+if(NOT CMAKE_CXX_FLAGS_DEBUG MATCHES "-fsanitize")
+  coblob_add_test(client_failure_test SHARD_COUNT 3
+    SOURCES failure_injection.cpp fake_test_daemon.cpp fork_failure_test.cpp request_failure_test.cpp
+    LIBRARIES coblob ${CMAKE_DL_LIBS})
+  add_dependencies(client_failure_test coblob_fake_daemon)
+  coblob_add_test(client_cluster_failure_test
+    SOURCES cluster_test_daemon.cpp failure_injection.cpp subscription_failure_test.cpp
+    LIBRARIES coblob coblob_cluster ${CMAKE_DL_LIBS})
+  add_dependencies(client_cluster_failure_test coblobd coblob_cli)
+endif()
+
 find_package(benchmark REQUIRED)
 add_executable(client_benchmark call_benchmark.cpp path_benchmark.cpp subscription_benchmark.cpp)
 target_link_libraries(client_benchmark PRIVATE coblob coblob_cluster benchmark::benchmark_main)

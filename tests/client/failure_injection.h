@@ -1,0 +1,21 @@
+// Fails the allocations, mappings, descriptors and thread starts of this process, on all its threads.
+#pragma once
+
+#include <functional>
+
+namespace coblob::test {
+
+// Selects the operations that fail: the one with this index and, if is_persistent, all later ones.
+struct FailurePoint {
+  int index = 0;
+  bool is_persistent = false;
+};
+
+// A forked child continues the count of its parent.
+void start_injection(FailurePoint point);
+void stop_injection();
+
+// Runs scenario with each FailurePoint until it no longer reaches that index.
+void run_at_each_failure_point(const std::function<void(FailurePoint)>& scenario);
+
+}  // namespace coblob::test

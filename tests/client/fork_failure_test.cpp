@@ -1,0 +1,203 @@
+// Views across a fork that lacks a resource, and the resources that a retired mirror needs.
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include "client_fixture.h"
+#include "failure_injection.h"
+
+namespace coblob::test {
+namespace {
+
+// A child pins views above this total instead of copying them.
+constexpr size_t kMaxCopiedViewBytes = 64 * kMebibyte;
+
+// Returns the previous soft limit.
+rlim_t set_soft_limit(decltype(RLIMIT_AS) resource, rlim_t value) {
+  rlimit limit{};
+  getrlimit(resource, &limit);
+  const rlim_t previous_value = std::exchange(limit.rlim_cur, value);
+  EXPECT_EQ(setrlimit(resource, &limit), 0);
+  return previous_value;
+}
+
+size_t get_address_space_size() {
+  size_t page_count = 0;
+  std::ifstream("/proc/self/statm") >> page_count;
+  return page_count * getpagesize();
+}
+
+size_t count_mappings() {
+  std::ifstream maps("/proc/self/maps");
+  return std::count(std::istreambuf_iterator<char>(maps), {}, '\n');
+}
+
+class ForkFailureTest : public ClientFixture {
+ protected:
+  // Returns when the daemon has poisoned the unpinned values that were deleted before.
+  void wait_for_reclamation() const {
+    for (int count = 0; count < 2; ++count) {
+      ASSERT_OK(client_.put("sentinel", std::string(200'000, 's')));
+      const volatile char* byte = get_cached_view(client_, "sentinel").get_text().data();
+      ASSERT_OK(client_.remove("sentinel"));
+      ASSERT_TRUE(wait_until([byte] { return *byte != 's'; }));
+    }
+  }
+
+  // Each process releases one of two views, and checks the other after its key is deleted.
+  void check_views_across_fork(const std::function<void()>& start_fault,
+                               const std::function<void()>& stop_fault) const {
+    const Client client = connect_client();
+    ASSERT_OK(client.put("parent", value_));
+    ASSERT_OK(client.put("child", value_));
+    View parent_view = get_cached_view(client, "parent");
+    View child_view = get_cached_view(client, "child");
+    const Result<View> large_view = client.get("large");
+    const auto step = create_shared_counter();
+    const std::function<void()> run_child = [&] {
+      stop_fault();
+      parent_view = {};
+      ++*step;
+      ASSERT_TRUE(wait_until([&] { return *step == 2; }));
+      EXPECT_TRUE(child_view.get_text() == value_);
+      EXPECT_STATUS(client.put("other", value_), Status::kOk);
+      EXPECT_TRUE(child_view.get_text() == value_);
+    };
+    start_fault();
+    ChildProcess child(run_child);
+    stop_fault();
+    child_view = {};
+    ASSERT_TRUE(wait_until([&] { return *step == 1; }));
+    ASSERT_OK(client.remove("parent"));
+    ASSERT_OK(client.remove("child"));
+    wait_for_reclamation();
+    ++*step;
+    EXPECT_EQ(child.wait_for_exit(), 0);
+    EXPECT_TRUE(parent_view.get_text() == value_);
+  }
+
+  // Each worker is a new process, because a child that exits before it has copies leaves the lent pins set.
+  void check_views_at_each_failure_point() const {
+    run_at_each_failure_point([this](FailurePoint point) {
+      ChildProcess worker([&] { check_views_across_fork([=] { start_injection(point); }, stop_injection); });
+      EXPECT_EQ(worker.wait_for_exit(), 0);
+    });
+  }
+
+  void check_views_under_limit(decltype(RLIMIT_AS) resource, const std::function<rlim_t()>& get_limit) const {
+    rlim_t previous_limit = 0;
+    check_views_across_fork([&] { previous_limit = set_soft_limit(resource, get_limit()); },
+                            [&] { set_soft_limit(resource, previous_limit); });
+  }
+
+  void put_large_value() const { ASSERT_OK(client_.put("large", make_value(kMaxCopiedViewBytes, 2))); }
+
+  const std::string value_ = make_value(200'000, 1);
+};
+
+TEST_F(ForkFailureTest, SmallViewsSurviveEachFailure) { check_views_at_each_failure_point(); }
+
+TEST_F(ForkFailureTest, LargeViewsSurviveEachFailure) {
+  put_large_value();
+  check_views_at_each_failure_point();
+}
+
+TEST_F(ForkFailureTest, ViewsSurviveResourceLimits) {
+  put_large_value();
+  for (int free_count = 0; free_count < 8; ++free_count) {
+    check_views_under_limit(RLIMIT_NOFILE, [free_count] {
+      const int lowest_free_descriptor = dup(STDOUT_FILENO);
+      close(lowest_free_descriptor);
+      return lowest_free_descriptor + free_count;
+    });
+  }
+  check_views_under_limit(RLIMIT_AS, [] { return kMebibyte; });
+  check_views_under_limit(RLIMIT_AS, get_address_space_size);
+  check_views_under_limit(RLIMIT_FSIZE, [] { return kMebibyte; });
+}
+
+TEST_F(ForkFailureTest, ViewsSurviveASocketPathThatLeadsToAnotherDaemon) {
+  put_large_value();
+  std::filesystem::create_directory(directory_ + "/other");
+  const auto other_daemon = TestDaemon::start_daemon(directory_ + "/other", {});
+  const auto exchange_sockets = [&, parent_id = getpid()] {
+    if (getpid() != parent_id) return;
+    ASSERT_EQ(
+        renameat2(AT_FDCWD, socket_path_.c_str(), AT_FDCWD, other_daemon->get_socket_path().c_str(), RENAME_EXCHANGE),
+        0);
+  };
+  check_views_across_fork(exchange_sockets, exchange_sockets);
+}
+
+TEST_F(ForkFailureTest, LentPinsAreReleasedOnceTheChildHasCopies) {
+  ASSERT_OK(client_.put("key", value_));
+  View view = get_cached_view(client_, "key");
+  const rlim_t previous_limit = set_soft_limit(RLIMIT_NOFILE, 3);
+  const ChildProcess child(pause);
+  set_soft_limit(RLIMIT_NOFILE, previous_limit);
+  const std::string_view bytes = std::exchange(view, {}).get_text();
+  ASSERT_OK(client_.remove("key"));
+  EXPECT_TRUE(wait_until([&] { return bytes != value_; }));
+}
+
+TEST_F(ForkFailureTest, IdleChildDoesNotKeepTheMirror) {
+  ASSERT_OK(client_.put("key", value_));
+  const View view = get_cached_view(client_, "key");
+  ChildProcess child([&] {
+    EXPECT_FALSE(is_mirror_mapped());
+    EXPECT_TRUE(view.get_text() == value_);
+  });
+  EXPECT_EQ(child.wait_for_exit(), 0);
+}
+
+TEST_F(ForkFailureTest, ChildNeedsNoAddressSpaceForASecondMirror) {
+  put_large_value();
+  ASSERT_OK(client_.put("key", value_));
+  const std::array views{get_cached_view(client_, "large"), get_cached_view(client_, "key")};
+  const size_t limit = get_address_space_size() + 100 * kMebibyte;
+  ChildProcess child([&] {
+    set_soft_limit(RLIMIT_AS, limit);
+    EXPECT_STATUS(client_.get("key", {.timeout = 20s}), Status::kOk);
+    EXPECT_TRUE(views[1].get_text() == value_);
+  });
+  EXPECT_EQ(child.wait_for_exit(), 0);
+}
+
+TEST_F(ForkFailureTest, GetCachedConnectsAChild) {
+  ASSERT_OK(client_.put("key", value_));
+  get_cached_view(client_, "key");
+  ChildProcess child([this] { EXPECT_TRUE(wait_until([this] { return client_.get_cached("key").is_ok(); })); });
+  EXPECT_EQ(child.wait_for_exit(), 0);
+  EXPECT_STATUS(client_.get_cached(""), Status::kInvalidArgument, "key size");
+}
+
+using MappingCountTest = ClientFixture;
+
+TEST_F(MappingCountTest, ViewsOfAnExitedDaemonShareMappings) {
+  constexpr size_t kViewCount = 4000;
+  std::vector<View> views;
+  for (size_t index = 0; index < kViewCount; ++index) {
+    const std::string key = std::to_string(index);
+    ASSERT_OK(client_.put(key, make_value(4096, index)));
+    ASSERT_OK(client_.put("unread/" + key, make_value(12'288, index)));
+    views.push_back(get_cached_view(client_, key));
+  }
+  const size_t mapping_count = count_mappings();
+  daemon_->stop_process(SIGKILL);
+  ASSERT_TRUE(wait_until([] { return !is_mirror_mapped(); }));
+  EXPECT_LT(count_mappings(), mapping_count + kViewCount / 10);
+  for (size_t index = 0; index < kViewCount; ++index) ASSERT_TRUE(views[index].get_text() == make_value(4096, index));
+}
+
+TEST_F(MappingCountTest, PrivateCopiesShareMappings) {
+  const std::string value = make_value(40'000, 1);
+  ASSERT_OK(client_.put("key", value));
+  run_command("set_caching 0");
+  const size_t mapping_count = count_mappings();
+  std::vector<View> views(1000);
+  for (View& view : views) view = *client_.get("key");
+  EXPECT_LT(count_mappings(), mapping_count + views.size() / 10);
+  for (const View& view : views) ASSERT_TRUE(view.get_text() == value);
+}
+
+}  // namespace
+}  // namespace coblob::test

@@ -1,0 +1,197 @@
+// Requests that lose an allocation, or whose thread unwinds.
+#include <map>
+
+#include "client_fixture.h"
+#include "failure_injection.h"
+
+namespace coblob::test {
+namespace {
+
+template <typename Call>
+Status get_call_status(Call call) try {
+  return call().get_status();
+} catch (const std::bad_alloc&) {
+  return Status::kOutOfMemory;
+}
+
+template <typename Call>
+Status call_with_failure(FailurePoint point, Call call) {
+  start_injection(point);
+  const Status status = get_call_status(call);
+  stop_injection();
+  return status;
+}
+
+class RequestFailureTest : public ClientFixture {
+ protected:
+  // Uses both channels, which also sends any frame that a failed call has left behind.
+  void check_client(const Client& client) const {
+    ASSERT_OK(client.put_async("probe", get_bytes(large_value_), nullptr));
+    ASSERT_OK(client.flush());
+    ASSERT_OK(client.put("probe", large_value_));
+    EXPECT_TRUE(client.get("probe")->get_text() == large_value_);
+  }
+
+  void check_write_status(const Client& client, Status status, const std::string& value) const {
+    check_client(client);
+    ASSERT_THAT(status, ::testing::AnyOf(Status::kOk, Status::kOutOfMemory));
+    EXPECT_TRUE(client_.get("key")->get_text() == (status == Status::kOk ? value : ""));
+    std::ignore = client_.remove("key");
+  }
+
+  const std::string small_value_ = make_value(20'000, 1);
+  const std::string large_value_ = make_value(200'000, 2);
+};
+
+TEST_F(RequestFailureTest, PutTakesEffectOnlyIfItSucceeds) {
+  for (const std::string& value : {small_value_, large_value_}) {
+    run_at_each_failure_point([&](FailurePoint point) {
+      const Client client = connect_client();
+      check_write_status(client, call_with_failure(point, [&] { return client.put("key", value); }), value);
+    });
+  }
+}
+
+TEST_F(RequestFailureTest, AcceptedWriteRunsItsCallbackOnce) {
+  for (const std::string& value : {small_value_, large_value_}) {
+    run_at_each_failure_point([&](FailurePoint point) {
+      int callback_count = 0;
+      Status write_status = Status::kOutOfMemory;
+      const auto record_outcome = [&](const Outcome& outcome) {
+        ++callback_count;
+        write_status = outcome.get_status();
+      };
+      Client client = connect_client();
+      start_injection(point);
+      const Status status = get_call_status([&] { return client.put_async("key", get_bytes(value), record_outcome); });
+      client.close();
+      stop_injection();
+      EXPECT_EQ(callback_count, status == Status::kOk ? 1 : 0);
+      check_write_status(client_, write_status, value);
+    });
+  }
+}
+
+TEST_F(RequestFailureTest, ReadsSucceedOrReportTheFailure) {
+  ASSERT_OK(client_.put("small", small_value_));
+  ASSERT_OK(client_.put("large", large_value_));
+  for (int index = 0; index < 300; ++index) ASSERT_OK(client_.put(std::string(900, 'k') + std::to_string(index), ""));
+  run_command("set_caching 0");
+  const std::array keys{KnownVersion{"small", 0}};
+  run_at_each_failure_point([&](FailurePoint point) {
+    const Client client = connect_client();
+    bool is_correct = true;
+    const Status status = call_with_failure(point, [&]() -> Outcome {
+      const auto view = client.get("large");
+      if (!view) return view.get_outcome();
+      const auto page = client.list("k");
+      if (!page) return page.get_outcome();
+      const auto changes = client.wait_for_any(keys);
+      if (!changes) return changes.get_outcome();
+      is_correct = view->get_text() == large_value_ && page->entries.size() == 300 &&
+                   changes->at(0).view.get_text() == small_value_;
+      return {};
+    });
+    EXPECT_THAT(status, ::testing::AnyOf(Status::kOk, Status::kOutOfMemory));
+    EXPECT_TRUE(is_correct);
+    check_client(client);
+  });
+}
+
+TEST_F(RequestFailureTest, RemovePrefixReportsDeletesThatMayTakeEffect) {
+  run_at_each_failure_point([&](FailurePoint point) {
+    for (const char* key : {"p/1", "p/2", "p/3"}) ASSERT_OK(client_.put(key, "value"));
+    const Client client = connect_client();
+    const Status status = call_with_failure(point, [&] { return client.remove_prefix("p/"); });
+    const size_t key_count = status == Status::kOk ? 0 : client_.list("p/")->entries.size();
+    check_client(client);
+    EXPECT_TRUE(status == Status::kOutcomeUnknown || client_.list("p/")->entries.size() == key_count);
+  });
+}
+
+TEST_F(RequestFailureTest, FailedConnectLeavesNoDescriptor) {
+  const size_t descriptor_count = count_descriptors(getpid());
+  run_at_each_failure_point([&](FailurePoint point) {
+    call_with_failure(point, [this] { return Client::connect(socket_path_); });
+    EXPECT_TRUE(wait_until([&] { return count_descriptors(getpid()) <= descriptor_count; }));
+  });
+}
+
+TEST_F(RequestFailureTest, ReconnectKeepsViewsAndRecovers) {
+  client_.close();
+  run_at_each_failure_point([&](FailurePoint point) {
+    const Client client = connect_client();
+    ASSERT_OK(client.put("viewed", large_value_));
+    const View view = get_cached_view(client, "viewed");
+    // The successor listens before the injection starts, because starting it allocates too.
+    const std::string directory = directory_ + "/" + std::to_string(daemon_->get_process_id());
+    std::filesystem::create_directory(directory);
+    const auto previous_daemon = std::exchange(daemon_, TestDaemon::start_daemon(directory, {}));
+    std::filesystem::rename(daemon_->get_socket_path(), socket_path_);
+    const Status status = call_with_failure(point, [&] {
+      previous_daemon->stop_process(SIGKILL);
+      return client.put("key", small_value_, {.timeout = 150ms});
+    });
+    check_client(client);
+    EXPECT_TRUE(status == Status::kOutcomeUnknown || client.get("key").is_ok() == (status == Status::kOk));
+    EXPECT_TRUE(view.get_text() == large_value_);
+  });
+}
+
+TEST_F(RequestFailureTest, ExceptionFromTheHookRevokesAPublish) {
+  bool should_throw = false;
+  const Client client = connect_client({.timeout = 60s, .should_interrupt = [&] {
+                                          return should_throw ? throw std::runtime_error("interrupted") : false;
+                                        }});
+  const Buffer buffer = *client.create_buffer(kMebibyte);
+  pause_daemon();
+  should_throw = true;
+  EXPECT_THROW(std::ignore = client.publish("key", buffer), std::runtime_error);
+  should_throw = false;
+  std::memset(buffer.data(), 'x', buffer.size());
+  resume_daemon();
+  check_client(client);
+  EXPECT_STATUS(client.wait_for_change("key", 0, 300ms), Status::kTimeout);
+}
+
+TEST_F(RequestFailureTest, CancelledThreadLeavesTheChannelUsable) {
+  const Client client = connect_client();
+  run_command("set_holding 1");
+  std::thread thread([&] { std::ignore = client.get("key"); });
+  ASSERT_TRUE(wait_until([this] { return run_command("held_count") == "1"; }));
+  pthread_cancel(thread.native_handle());
+  thread.join();
+  run_command("set_holding 0");
+  EXPECT_STATUS(client.put("key", "value", {.timeout = 20s}), Status::kOk);
+}
+
+TEST_F(RequestFailureTest, ConcurrentCloseWaitsForTheCallbacks) {
+  std::atomic<bool> has_callback_started = false;
+  std::atomic<bool> has_callback_ended = false;
+  Client client = connect_client();
+  run_command("set_holding 1");
+  ASSERT_OK(client.put_async("key", {}, [&](const Outcome& /*outcome*/) {
+    has_callback_started = true;
+    std::this_thread::sleep_for(300ms);
+    has_callback_ended = true;
+  }));
+  const std::jthread first_closer([&] { client.close(0ms); });
+  ASSERT_TRUE(wait_until([&] { return has_callback_started.load(); }));
+  client.close(0ms);
+  EXPECT_TRUE(has_callback_ended);
+}
+
+TEST_F(RequestFailureTest, ShortTimeoutNeverGivesUnavailable) {
+  std::map<Status, int> status_counts;
+  pause_daemon();
+  for (int count = 0; count < 100; ++count) {
+    const auto count_status = [&](const Outcome& outcome) { ++status_counts[outcome.get_status()]; };
+    ASSERT_OK(client_.put_async("key", get_bytes(small_value_), count_status, {.timeout = 100ms}));
+  }
+  ASSERT_OK(client_.flush());
+  EXPECT_EQ(status_counts[Status::kUnavailable], 0);
+  EXPECT_GT(status_counts[Status::kTimeout], 0);
+}
+
+}  // namespace
+}  // namespace coblob::test
