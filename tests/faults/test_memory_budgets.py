@@ -108,3 +108,16 @@ def test_failed_condition_frees_the_memory_of_its_value(start_cluster):
     with pytest.raises(coblob.VersionMismatchError):
         client.put("present", value, if_absent=True)
     assert client.put(other_key, value) > 0
+
+
+def test_owner_frees_deleted_values_that_were_read(start_cluster):
+    cluster = start_cluster(memory="64MiB")
+    placement = Placement(cluster.get_status())
+    members = placement.shard_members[0]
+    writer = cluster.connect(members[0], timeout=60)
+    reader = cluster.connect(min(set(range(5)) - set(members)), timeout=60)
+    for key in placement.find_shard_keys(0, 150):
+        writer.put(key, bytes(4 * MIB))
+        assert len(reader.get(key)) == 4 * MIB
+        writer.delete(key)
+    assert get_peak_mebibytes(cluster, members[0]) <= 64 + 64

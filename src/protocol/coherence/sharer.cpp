@@ -212,8 +212,8 @@ void Sharer::cancel_pull(Fetch& fetch) {
 
 // A read that is repeated after its timeout continues the pull.
 void Sharer::abandon_pull(const Fetch& fetch) {
-  resolver_.retain_value(fetch.pull, kMaxRetryTimeout);
-  resolver_.retain_value(fetch.reservation, kMaxRetryTimeout);
+  resolver_.retain_handle(fetch.pull, kMaxRetryTimeout);
+  resolver_.retain_handle(fetch.reservation, kMaxRetryTimeout);
   std::erase_if(abandoned_reservations_, [](const auto& entry) { return entry.second.expired(); });
   abandoned_reservations_[fetch.pull->id] = fetch.reservation;
 }

@@ -36,7 +36,20 @@ void ValueResolver::cancel_unused_pull(ValueId id) {
 void ValueResolver::forward_pull(ForwardedPull request) {
   const Duration retention = kMaxRetryTimeout;
   if (resolve_payload(request.payload)) return retain_value(request.payload.value, retention);
-  retain_value(pull_payload(request.payload, {request.source, request.source}, [](const Value&) {}), retention);
+  pull_and_retain(request.payload, {request.source, request.source}, retention, [] {});
+}
+
+void ValueResolver::pull_and_retain(const Payload& payload, Sources sources, Duration duration,
+                                    std::function<void()> handle_value) {
+  auto pull = std::make_shared<PullHandle>();
+  auto finish = [this, duration, handle = pull.get(), handle_value = std::move(handle_value)](const Value& value) {
+    if (!value) return;
+    handle->reset();  // Otherwise it would keep value outside of the limit.
+    retain_value(value, duration);
+    handle_value();
+  };
+  *pull = pull_payload(payload, std::move(sources), std::move(finish));
+  retain_handle(std::move(pull), duration);
 }
 
 void ValueResolver::handle_query(NodeId sender, const SourceQuery& query) {
@@ -57,7 +70,8 @@ void ValueResolver::handle_offer(NodeId sender, const SourceOffer& offer) {
 }
 
 void ValueResolver::run_timers() {
-  retained_values_.erase(retained_values_.begin(), retained_values_.upper_bound(context_.now));
+  retained_handles_.erase(retained_handles_.begin(), retained_handles_.upper_bound(context_.now));
+  retained_values_.release_expired_values(context_.now);
   std::erase_if(offer_expiries_, [this](const auto& offer) { return offer.second <= context_.now; });
   std::vector<ValueId> ids;
   ids.reserve(pulls_.size());

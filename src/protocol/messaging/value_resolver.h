@@ -1,6 +1,7 @@
 #pragma once
 
 #include "congestion/token_bucket.h"
+#include "protocol/messaging/retained_values.h"
 #include "protocol/messaging/router.h"
 #include "protocol/messaging/source_selector.h"
 
@@ -44,11 +45,9 @@ class ValueResolver {
   bool resolve_or_redeliver(NodeId sender, const MessageType& message, std::vector<Item>& items) {
     for (Item& item : items) {
       if (resolve_payload(item.payload)) continue;
-      const auto redeliver = [this, sender, message](const Value& value) {
-        if (value) router_.post_message(sender, message);
-      };
+      const auto redeliver = [this, sender, message] { router_.post_message(sender, message); };
       const NodeSet members(context_.map.get_record(message.shard).get_nodes());
-      retain_value(pull_payload(item.payload, {sender, sender, members}, redeliver), kValueRetention);
+      pull_and_retain(item.payload, {sender, sender, members}, kValueRetention, redeliver);
       return false;
     }
     return true;
@@ -58,9 +57,13 @@ class ValueResolver {
   void handle_query(NodeId sender, const SourceQuery& query);
   void handle_offer(NodeId sender, const SourceOffer& offer);
 
-  // Keeps a Value or a PullHandle for duration, and until queued messages are handled.
-  void retain_value(std::shared_ptr<const void> value, Duration duration) {
-    retained_values_.emplace(context_.now + duration, std::move(value));
+  // Keeps value for duration, unless newer ones need its memory.
+  void retain_value(const Value& value, Duration duration) {
+    retained_values_.add_value(value, context_.now + duration);
+  }
+  // Keeps a PullHandle or its reservation for duration.
+  void retain_handle(std::shared_ptr<const void> handle, Duration duration) {
+    retained_handles_.emplace(context_.now + duration, std::move(handle));
   }
 
   void run_timers();
@@ -79,6 +82,8 @@ class ValueResolver {
   // When all pulls of a node are slow, its own link is the cause, and each change of a source costs a connection.
   static constexpr uint64_t kSearchesPerSecond = 32;
 
+  // The pull lasts for at most duration, and its value is then retained for as long.
+  void pull_and_retain(const Payload& payload, Sources sources, Duration duration, std::function<void()> handle_value);
   uint64_t get_received_size(const Pull& pull);
   void start_transfer(Pull& pull, NodeId source);
   void handle_failure(Pull& pull);
@@ -92,7 +97,8 @@ class ValueResolver {
   std::map<ValueId, Pull> pulls_;
   std::multimap<ValueId, Time> offer_expiries_;  // An offer counts as an upload until its pull can have started.
   congestion::TokenBucket search_budget_{kSearchesPerSecond, kResponseTimeout};
-  std::multimap<Time, std::shared_ptr<const void>> retained_values_;
+  std::multimap<Time, std::shared_ptr<const void>> retained_handles_;
+  RetainedValues retained_values_{context_.config.staging_bytes};
 };
 
 }  // namespace coblob::protocol
