@@ -1,8 +1,12 @@
 #include "transport/listener.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
+#include <map>
+
 #include "base/timeouts.h"
+#include "platform/clock.h"
 #include "transport/address.h"
 
 namespace coblob::transport {
@@ -11,6 +15,9 @@ namespace {
 using asio::ip::tcp;
 
 constexpr size_t kMaxHandshakeCount = 1024;
+// One peer never needs this many at once.
+constexpr size_t kMaxHandshakesPerHost = kMaxHandshakeCount / 8;
+constexpr Duration kMaxHandshakeDuration = std::chrono::seconds(5);
 
 // Skips only the addresses that this host lacks. A port in use is an error, because peers would reach its user.
 tcp::acceptor bind_first_local_endpoint(asio::io_context& io_context, const tcp::resolver::results_type& endpoints) {
@@ -48,7 +55,7 @@ void Listener::start(std::function<void(PeerStream)> receive_stream) {
 }
 
 void Listener::accept_next_connection() {
-  if (handshake_count_ >= kMaxHandshakeCount) return pause_accepting();
+  if (handshake_count_ >= kMaxHandshakeCount && !abort_excess_handshake()) return pause_accepting();
   acceptor_.async_accept(remote_endpoint_, lifetime_.guard([this](asio::error_code error, auto socket) {
     if (error) {
       context_.log_warning("cannot accept a peer connection: " + error.message());
@@ -64,12 +71,36 @@ void Listener::pause_accepting() {
   pause_timer_.async_wait(lifetime_.guard([this](asio::error_code) { accept_next_connection(); }));
 }
 
-void Listener::start_handshake(FileDescriptor socket) {
-  ++handshake_count_;
-  connector_.accept_peer(std::move(socket), format_endpoint(remote_endpoint_), [this](TaskResult<PeerStream> result) {
-    --handshake_count_;
-    if (!result.error) receive_stream_(std::move(result.value));
+// When all nodes of a large cluster connect at once, aborting the oldest handshake could keep each from finishing.
+bool Listener::abort_excess_handshake() {
+  std::map<asio::ip::address, size_t> counts;
+  for (const Handshake& handshake : handshakes_) counts[handshake.host] += handshake.socket ? 1 : 0;
+  const Time min_start_time = read_clock() - kMaxHandshakeDuration;
+  const auto excess = std::ranges::find_if(handshakes_, [&](const Handshake& handshake) {
+    return handshake.socket &&
+           (handshake.start_time < min_start_time || counts[handshake.host] > kMaxHandshakesPerHost);
   });
+  if (excess == handshakes_.end()) return false;
+  shutdown(std::exchange(excess->socket, {}).get(), SHUT_RDWR);
+  --handshake_count_;
+  return true;
+}
+
+void Listener::start_handshake(FileDescriptor socket) {
+  FileDescriptor duplicate(fcntl(socket.get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
+  if (!duplicate) {
+    context_.log_warning("cannot accept a peer connection: " + std::generic_category().message(errno));
+    return;
+  }
+  const auto handshake =
+      handshakes_.insert(handshakes_.end(), {remote_endpoint_.address(), read_clock(), std::move(duplicate)});
+  ++handshake_count_;
+  auto finish_handshake = [this, handshake](TaskResult<PeerStream> result) {
+    if (handshake->socket) --handshake_count_;
+    handshakes_.erase(handshake);
+    if (!result.error) receive_stream_(std::move(result.value));
+  };
+  connector_.accept_peer(std::move(socket), format_endpoint(remote_endpoint_), finish_handshake);
 }
 
 }  // namespace coblob::transport

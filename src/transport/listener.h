@@ -2,6 +2,7 @@
 
 #include <asio/ip/tcp.hpp>
 #include <asio/steady_timer.hpp>
+#include <list>
 
 #include "transport/connector.h"
 
@@ -17,6 +18,14 @@ class Listener {
   void start(std::function<void(PeerStream)> receive_stream);
 
  private:
+  struct Handshake {
+    asio::ip::address host;
+    Time start_time;
+    FileDescriptor socket;  // A duplicate, because another thread closes the original. Closed if it was aborted.
+  };
+
+  // Aborts one handshake if it is too old or its host has too many. Returns false if there is none.
+  bool abort_excess_handshake();
   void accept_next_connection();
   void pause_accepting();
   void start_handshake(FileDescriptor socket);
@@ -27,7 +36,8 @@ class Listener {
   asio::ip::tcp::endpoint remote_endpoint_;
   asio::steady_timer pause_timer_;
   std::function<void(PeerStream)> receive_stream_;
-  size_t handshake_count_ = 0;
+  std::list<Handshake> handshakes_;  // The oldest is first.
+  size_t handshake_count_ = 0;       // Without the aborted ones.
   Lifetime lifetime_;
 };
 

@@ -15,14 +15,17 @@ struct TaskPool::Worker {
           const auto work_guard = asio::make_work_guard(context);
           context.run();
         }) {}
+  ~Worker() { context.stop(); }
 
   asio::io_context context{1};
   size_t task_count = 0;
   std::jthread thread;
 };
 
-TaskPool::TaskPool(asio::io_context& control_context, const char* thread_name, size_t max_thread_count)
-    : control_context_(control_context), thread_name_(thread_name), max_thread_count_(max_thread_count) {}
+TaskPool::TaskPool(asio::io_context& control_context, const char* thread_name, size_t thread_count)
+    : control_context_(control_context) {
+  while (workers_.size() < thread_count) workers_.push_back(std::make_unique<Worker>(thread_name));
+}
 
 // Tasks post to each other's contexts, so all threads end before any context is destroyed.
 TaskPool::~TaskPool() {
@@ -31,11 +34,8 @@ TaskPool::~TaskPool() {
 }
 
 TaskPool::Worker* TaskPool::acquire_worker() {
-  if (max_thread_count_ == 0) return nullptr;
-  auto worker = std::ranges::min_element(workers_, {}, &Worker::task_count);
-  if (workers_.size() < max_thread_count_ && (worker == workers_.end() || (*worker)->task_count > 0)) {
-    worker = workers_.insert(workers_.end(), std::make_unique<Worker>(thread_name_));
-  }
+  if (workers_.empty()) return nullptr;
+  const auto worker = std::ranges::min_element(workers_, {}, &Worker::task_count);
   ++(*worker)->task_count;
   return worker->get();
 }

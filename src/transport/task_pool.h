@@ -20,11 +20,11 @@ struct TaskResult {
   std::optional<ConnectionError> error;
 };
 
-// Runs coroutines for the control thread on up to max_thread_count threads, each started when the others are busy.
-// With a max_thread_count of 0, they run on the control thread and may outlive the pool. Control thread only.
+// Runs coroutines for the control thread on thread_count threads. They start now, because a later start could fail.
+// With a thread_count of 0, they run on the control thread and may outlive the pool. Control thread only.
 class TaskPool {
  public:
-  TaskPool(asio::io_context& control_context, const char* thread_name, size_t max_thread_count);
+  TaskPool(asio::io_context& control_context, const char* thread_name, size_t thread_count);
   ~TaskPool();
 
   // callback gets a TaskResult<T> as a later event of the control thread, unless the pool is destroyed first.
@@ -56,8 +56,6 @@ class TaskPool {
   static std::optional<ConnectionError> convert_exception(const std::exception_ptr& exception);
 
   asio::io_context& control_context_;
-  const char* thread_name_;
-  size_t max_thread_count_;
   std::vector<std::unique_ptr<Worker>> workers_;
   Lifetime lifetime_;
 };

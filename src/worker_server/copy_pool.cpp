@@ -11,6 +11,8 @@ constexpr size_t kThreadCount = 4;
 
 }  // namespace
 
+CopyPool::CopyPool(asio::io_context& io_context) : io_context_(io_context), threads_(kThreadCount) {}
+
 void CopyPool::queue_copy(size_t size, CopyFactory create_copy) {
   if (size > kMaxDirectCopySize) {
     queue_.push_back(std::move(create_copy));
@@ -21,8 +23,7 @@ void CopyPool::queue_copy(size_t size, CopyFactory create_copy) {
 }
 
 void CopyPool::release_object(std::shared_ptr<void> object) {
-  if (!threads_) threads_.emplace(kThreadCount);
-  asio::post(*threads_, [object = std::move(object)] {});
+  asio::post(threads_, [object = std::move(object)] {});
 }
 
 void CopyPool::start_next_copy() {
@@ -33,12 +34,11 @@ void CopyPool::start_next_copy() {
   }
   if (!active_copy_) return;
 
-  if (!threads_) threads_.emplace(kThreadCount);
   const size_t thread_count = std::clamp<size_t>(active_copy_->size / kRangeSize, 1, kThreadCount);
   next_offset_ = 0;
   error_number_ = 0;
   active_thread_count_ = thread_count;
-  for (size_t index = 0; index < thread_count; ++index) asio::post(*threads_, [this] { copy_ranges(); });
+  for (size_t index = 0; index < thread_count; ++index) asio::post(threads_, [this] { copy_ranges(); });
 }
 
 void CopyPool::copy_ranges() {

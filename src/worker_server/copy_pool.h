@@ -25,7 +25,7 @@ class CopyPool {
   // Runs on the control thread when the earlier copies have ended. It allocates the destination, or declines.
   using CopyFactory = std::function<std::optional<Copy>()>;
 
-  explicit CopyPool(asio::io_context& io_context) : io_context_(io_context) {}
+  explicit CopyPool(asio::io_context& io_context);
 
   // A small copy, which costs less than two thread wake-ups, completes before the call returns.
   void queue_copy(size_t size, CopyFactory create_copy);
@@ -45,7 +45,7 @@ class CopyPool {
   std::atomic<size_t> next_offset_{0};
   std::atomic<size_t> active_thread_count_{0};
   std::atomic<int> error_number_{0};
-  std::optional<asio::thread_pool> threads_;  // Started on first use. Last, so that it is joined first.
+  asio::thread_pool threads_;  // Last, so that it is joined first.
 };
 
 }  // namespace coblob::worker_server
