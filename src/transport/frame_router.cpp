@@ -100,7 +100,11 @@ void FrameRouter::accept_stream(PeerStream accepted) {
 void FrameRouter::send_frame(NodeId id, ByteSpan frame) {
   TransportStatistics& statistics = context_.statistics;
   Peer* peer = find_peer(id);
-  if (peer == nullptr || frame.size() > context_.options.max_frame_size || !has_queue_space(*peer)) {
+  const bool is_oversized = frame.size() > context_.options.max_frame_size;
+  if (is_oversized)
+    context_.log_warning(fmt::format("dropped a message of {} bytes, because the limit is {} bytes", frame.size(),
+                                     context_.options.max_frame_size));
+  if (peer == nullptr || is_oversized || !has_queue_space(*peer)) {
     ++statistics.dropped_frame_count;
     return;
   }

@@ -50,7 +50,7 @@ inline uint64_t get_message_cost(const std::string& key, const Payload& payload)
 struct RequestId {
   NodeId origin = kNoNode;  // kNoNode for the delete of an expired blob.
   uint64_t sequence = 0;
-  uint64_t oldest_pending_sequence = 0;  // The origin no longer waits for the result of any earlier write.
+  uint64_t oldest_pending_sequence = 0;  // The origin no longer waits for any earlier write to the shard.
 };
 
 struct LogEntry {

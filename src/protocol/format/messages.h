@@ -434,6 +434,12 @@ struct LogReply {
   LogTail tail;
 };
 
+// A position in a replica's write results, which are ordered by origin and sequence.
+struct ResultCursor {
+  NodeId origin = kNoNode;
+  uint64_t sequence = 0;
+};
+
 struct BackfillRequest {
   ShardId shard{};
   uint64_t id = 0;
@@ -444,6 +450,7 @@ struct BackfillRequest {
   Version known_version = 0;  // The requester has the values of all blobs up to this version.
   WallTime sender_wall_time{};
   uint32_t max_bytes = 0;  // A page ends with the blob that exceeds this.
+  ResultCursor first_result;
 };
 
 struct BackfillPage {
@@ -453,7 +460,8 @@ struct BackfillPage {
   LogPosition source_base;
   std::vector<BlobState> blobs;
   bool is_last = false;
-  std::vector<OriginResults> results;  // On the last page.
+  std::vector<OriginResults> results;       // They follow the last blob.
+  std::optional<ResultCursor> next_result;  // Set if results has filled the page.
 };
 
 // Tells a draining node that the sender will copy one of its shards, and that the sender's backfills advance.

@@ -32,6 +32,7 @@ void WriteGateway::start_write(WriteOperation operation, OperationService::Write
                    .expected_version = operation.expected_version,
                    .time_to_live = operation.time_to_live};
   write.request.key = std::move(operation.key);
+  shard_sequences_.emplace(write.request.shard, sequence);
   write.callback = std::move(callback);
   write.start_time = context_.now;
   write.deadline = context_.get_deadline(operation.timeout);
@@ -64,7 +65,7 @@ void WriteGateway::send_attempt(PendingWrite& write, bool is_payload_requested) 
   write.retry_time = context_.now + context_.get_retry_timeout(write.inquiry_count + 1);
   request.term = record.term;
   request.attempt = context_.allocate_id();
-  request.request.oldest_pending_sequence = writes_.begin()->first;
+  request.request.oldest_pending_sequence = shard_sequences_.lower_bound({request.shard, 0})->second;
   request.timeout = write.deadline - context_.now;
   WriteRequest message = request;
   message.is_inquiry = is_inquiry;
@@ -157,6 +158,7 @@ void WriteGateway::fail_write(Writes::iterator position) {
 void WriteGateway::finish_write(Writes::iterator position, WriteOutcome outcome) {
   auto extracted = writes_.extract(position);
   PendingWrite& write = extracted.mapped();
+  shard_sequences_.erase({write.request.shard, extracted.key()});
   pending_bytes_ -= write.request.payload.size;
   scheduler_.release_ticket(write.ticket);
   write.callback(outcome);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <map>
@@ -59,6 +60,7 @@ class WriteGateway {
   Context& context_;
   Router& router_;
   Writes writes_;
+  absl::btree_set<std::pair<ShardId, uint64_t>> shard_sequences_;  // Of writes_.
   WriteScheduler scheduler_;
   uint64_t last_checked_sequence_ = 0;
   uint64_t pending_bytes_ = 0;

@@ -9,6 +9,7 @@ namespace {
 
 // Index node, reference count and alignment of one blob; also an upper bound for the fixed fields of an entry.
 constexpr uint64_t kBlobOverheadBytes = 320;
+constexpr uint64_t kMinPageResultCount = 4;
 
 uint64_t get_message_bytes(const LogEntry& entry) {
   return kBlobOverheadBytes + entry.key.size() + (entry.payload.is_large() ? 0 : entry.payload.size);
@@ -203,13 +204,19 @@ Replica::Results& Replica::advance_results(NodeId origin, uint64_t oldest_pendin
   return results;
 }
 
-std::vector<OriginResults> Replica::export_results() const {
-  std::vector<OriginResults> all_results;
-  for (const auto& [origin, results] : results_) {
-    all_results.push_back({origin, results.oldest_pending_sequence});
-    for (const auto& [sequence, outcome] : results.outcomes) all_results.back().results.push_back({sequence, outcome});
+std::optional<ResultCursor> Replica::export_results(std::vector<OriginResults>& output, ResultCursor start,
+                                                    uint64_t max_count) const {
+  for (auto entry = results_.lower_bound(start.origin); entry != results_.end(); ++entry) {
+    const auto& [origin, results] = *entry;
+    output.push_back({origin, results.oldest_pending_sequence});
+    for (auto next = results.outcomes.lower_bound(origin == start.origin ? start.sequence : 0);
+         next != results.outcomes.end(); ++next) {
+      if (max_count == 0) return ResultCursor{origin, next->first};
+      --max_count;
+      output.back().results.push_back({next->first, next->second});
+    }
   }
-  return all_results;
+  return std::nullopt;
 }
 
 void Replica::merge_results(const std::vector<OriginResults>& all_results) {
@@ -238,8 +245,10 @@ BackfillPage Replica::read_page(const BackfillRequest& request) const {
       break;
     }
   }
-  page.is_last = next == blobs_.end() && tombstone == tombstones_.end();
-  if (page.is_last) page.results = export_results();
+  if (next != blobs_.end() || tombstone != tombstones_.end()) return page;
+  page.next_result = export_results(page.results, request.first_result,
+                                    std::max(max_bytes / sizeof(WriteResult), kMinPageResultCount));
+  page.is_last = !page.next_result;
   return page;
 }
 
@@ -268,7 +277,9 @@ void Replica::accept_loss(Epoch reset_epoch) {
 }
 
 ReplicaSource Replica::make_source(ShardId shard, std::vector<const Replica*> earlier_replicas) const {
-  return {encode_replica_header({shard, base_, get_tail(), export_results()}),
+  std::vector<OriginResults> results;
+  export_results(results, {}, UINT64_MAX);
+  return {encode_replica_header({shard, base_, get_tail(), std::move(results)}),
           blobs_.size() + tombstones_.size() + log_.size(),
           std::bind_front(&Replica::visit_saved_blobs, this, std::move(earlier_replicas))};
 }

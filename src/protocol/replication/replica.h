@@ -111,7 +111,9 @@ class Replica {
                          const ReplicaSource::BlobVisitor& visitor) const;
   void store_blob(const std::string& key, Blob blob);
   Results& advance_results(NodeId origin, uint64_t oldest_pending_sequence);
-  std::vector<OriginResults> export_results() const;
+  // Appends at most max_count results from start, and returns the position of the next one if there is one.
+  std::optional<ResultCursor> export_results(std::vector<OriginResults>& output, ResultCursor start,
+                                             uint64_t max_count) const;
   void merge_results(const std::vector<OriginResults>& all_results);
   LogEntry pop_entry();
   void adjust_byte_count(uint64_t added, uint64_t removed);

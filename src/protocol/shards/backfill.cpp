@@ -95,8 +95,10 @@ void Backfill::handle_page(NodeId sender, BackfillPage page) {
     return choose_next_source(page.shard, transfer);
   }
   // A source with the same base has the same blobs and tombstones, so the copy continues where another one stopped.
-  if (!transfer.request.start_after.empty() && page.source_base.index != transfer.source_base_index) {
+  const bool has_started = !transfer.request.start_after.empty() || transfer.request.first_result.origin != kNoNode;
+  if (has_started && page.source_base.index != transfer.source_base_index) {
     transfer.request.start_after.clear();
+    transfer.request.first_result = {};
     transfer.is_awaiting_page = false;
     return request_page(page.shard, transfer);
   }
@@ -123,7 +125,7 @@ void Backfill::handle_page(NodeId sender, BackfillPage page) {
   budget_.take_tokens(page.is_last ? byte_count : std::max<uint64_t>(byte_count, transfer.request.max_bytes),
                       context_.now);
 
-  if (page.is_last || page.blobs.empty()) {
+  if (page.is_last || (page.blobs.empty() && !page.next_result)) {
     if (page.is_last) shard.get_replica()->set_base(page.source_base);
     transfers_.erase(found);
     if (shard.has_role<LocalShard::Backup>()) table_.send_append_reply(page.shard);
@@ -132,7 +134,8 @@ void Backfill::handle_page(NodeId sender, BackfillPage page) {
   transfer.is_awaiting_page = false;
   transfer.retry_time = context_.now;
   transfer.source_base_index = page.source_base.index;
-  transfer.request.start_after = page.blobs.back().key;
+  if (!page.blobs.empty()) transfer.request.start_after = page.blobs.back().key;
+  if (page.next_result) transfer.request.first_result = *page.next_result;
   request_page(page.shard, transfer);
 }
 

@@ -1,0 +1,56 @@
+// Replicas keep the results of a node's writes while an earlier one is pending.
+#include "scenario.h"
+
+namespace coblob::simulator {
+namespace {
+
+class WriteResultScenario : public Scenario {
+ protected:
+  static constexpr size_t kWriteCount = 200;
+
+  void SetUp() override {
+    config_.node.cluster.shard_count = 2;
+    config_.node.max_backfill_page_bytes = 1000;
+    config_.keys = {"a", "b", "c", "d", "e", "f", "g", "h"};
+    start_cluster();
+  }
+
+  KeyIndex find_key(ShardId shard, KeyIndex key = 0) const {
+    while (cluster_->context.get_shard(key) != shard) ++key;
+    return key;
+  }
+
+  // Writes to kShard while a write of pending_key waits, and then records the pages of a backfill of kShard.
+  void backfill_behind_pending_write(KeyIndex pending_key) {
+    hold_matching_messages([this, pending_key](const RoutedMessage& routed) {
+      if (const auto* page = std::get_if<protocol::BackfillPage>(&routed.message); page && page->shard == kShard) {
+        max_page_bytes_ = std::max(max_page_bytes_, encode_object(*page).size());
+        for (const protocol::OriginResults& origin : page->results) result_count_ += origin.results.size();
+      }
+      const auto* request = std::get_if<protocol::WriteRequest>(&routed.message);
+      return request != nullptr && request->key == config_.keys[pending_key];
+    });
+    const auto pending_write = start_write(writer_, {.key = pending_key});
+    for (size_t count = 0; count < kWriteCount; ++count) write_key(writer_, {.key = find_key(kShard)});
+    ASSERT_FALSE(pending_write.is_ready());
+    change_members({owner_, first_backup_, spares_[0]});
+    ASSERT_TRUE(cluster_->context.run_until([this] { return get_record().is_fully_replicated(); }, 2s));
+  }
+
+  size_t max_page_bytes_ = 0;
+  size_t result_count_ = 0;
+};
+
+TEST_F(WriteResultScenario, PendingWriteRetainsNoResultsOfOtherShards) {
+  backfill_behind_pending_write(find_key(ShardId{1}));
+  EXPECT_EQ(result_count_, 1U);
+}
+
+TEST_F(WriteResultScenario, BackfillCopiesAllResultsInBoundedPages) {
+  backfill_behind_pending_write(find_key(kShard, find_key(kShard) + 1));
+  EXPECT_EQ(result_count_, kWriteCount);
+  EXPECT_LE(max_page_bytes_, 2 * config_.node.max_backfill_page_bytes);
+}
+
+}  // namespace
+}  // namespace coblob::simulator
