@@ -1,4 +1,5 @@
 // Which nodes take the shards of a well-filled cluster when others stop and start.
+#include "protocol/runtime/context.h"
 #include "scenario.h"
 #include "simulator/recovery_checks.h"
 
@@ -46,6 +47,32 @@ class SpareScenario : public testing::Test {
     return keys.size() * kBlobBytes;
   }
 
+  // Returns the highest use of the replica memory by one node, with reservations, until the daemons have exited.
+  uint64_t drain_hosts(const std::vector<HostIndex>& hosts) {
+    for (const HostIndex host : hosts) cluster_->drain_daemon(*cluster_->find_running_daemon(host));
+    uint64_t max_bytes = 0;
+    const auto have_exited = [&] {
+      for (Daemon* daemon : cluster_->get_running_daemons())
+        max_bytes = std::max(max_bytes, daemon->get_node().get_context().replica_bytes);
+      return std::ranges::none_of(hosts, [this](HostIndex host) { return cluster_->find_running_daemon(host); });
+    };
+    EXPECT_TRUE(cluster_->context.run_until(have_exited, 60s));
+    for (const HostIndex host : hosts) EXPECT_FALSE(cluster_->has_saved_file(host));
+    return max_bytes;
+  }
+
+  // Returns how many shards have their members in three failure domains.
+  uint32_t count_separated_shards() {
+    uint32_t count = 0;
+    for (ShardId shard{}; shard < config_.node.cluster.shard_count; ++shard) {
+      std::set<uint32_t> domains;
+      for (const NodeId member : cluster_->get_assignment(shard).members)
+        domains.insert(cluster_->get_daemon(member).get_host() % config_.failure_domain_count);
+      if (domains.size() == protocol::kReplicaCount) ++count;
+    }
+    return count;
+  }
+
   SimulationConfig config_;
   std::unique_ptr<Cluster> cluster_;
 };
@@ -66,6 +93,30 @@ TEST_F(SpareScenario, FirstNodesOfAStaggeredStartStayWithinTheirLimit) {
   cluster_->context.run_for(60s);
   for (Daemon* daemon : cluster_->get_running_daemons())
     EXPECT_LT(count_stored_bytes(*daemon), config_.node.replica_bytes);
+}
+
+TEST_F(SpareScenario, RollingRestartLeavesMemoryForWrites) {
+  start_cluster(6, 3, 65);
+  for (HostIndex host = 0; host < config_.initial_host_count; ++host) {
+    EXPECT_LT(drain_hosts({host}), config_.node.replica_bytes * 95 / 100) << "host " << host;
+    cluster_->start_daemon(host);
+    cluster_->context.run_for(2s);
+  }
+}
+
+TEST_F(SpareScenario, DrainUsesTheMemoryForWritesIfItMust) {
+  start_cluster(6, 6, 80);
+  EXPECT_LE(drain_hosts({0}), config_.node.replica_bytes);
+}
+
+TEST_F(SpareScenario, ReplicasReturnToARestartedFailureDomain) {
+  start_cluster(6, 3, 40);
+  drain_hosts({0, 3});
+  ASSERT_EQ(count_separated_shards(), 0U);
+  for (const HostIndex host : {0, 3}) cluster_->start_daemon(host);
+  cluster_->context.run_for(30s);
+  EXPECT_EQ(count_separated_shards(), config_.node.cluster.shard_count);
+  RecoveryChecks(*cluster_).check_stability();
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "protocol/failover/balancer.h"
 
+#include <set>
+
 #include "protocol/cluster/placement.h"
 
 namespace coblob::protocol {
@@ -13,6 +15,14 @@ constexpr int kMaxBackupMovesPerRun = 64;
 // For all slow nodes together: this many handovers, and twice as many replacements of a backup.
 constexpr int kMaxHandoversPerEvacuation = 8;
 constexpr int kEvacuationsPerRun = 4;
+
+// Counts at most kReplicaCount.
+size_t count_failure_domains(const ClusterMap& map, const std::vector<NodeId>& nodes) {
+  std::set<std::string_view> domains;
+  for (auto node = nodes.begin(); node != nodes.end() && domains.size() < kReplicaCount; ++node)
+    domains.insert(map.find_node(*node)->failure_domain);
+  return domains.size();
+}
 
 }  // namespace
 
@@ -85,6 +95,9 @@ void Balancer::balance_shards() {
         ->first;
   };
   NodeId target = choose_target();
+  std::vector<NodeId> nodes;
+  for (const auto& [node, node_plan] : plan) nodes.push_back(node);
+  const size_t domain_count = count_failure_domains(context_.map, nodes);
   int move_count = 0;
   // The start is random, so that shards whose moves are refused do not block the others.
   const std::vector<ShardUpdate>& shards = context_.map.get_shards();
@@ -94,7 +107,7 @@ void Balancer::balance_shards() {
                            std::ranges::all_of(update.record.members,
                                                [&](const ShardMember& member) { return plan.contains(member.node); });
     if (!is_stable || move_ownership(update, plan)) continue;
-    if (!move_backup(update, plan, target) && !separate_neighbors(update, plan)) continue;
+    if (!move_backup(update, plan, target) && !separate_neighbors(update, plan, domain_count)) continue;
     target = choose_target();
     ++move_count;
   }
@@ -162,22 +175,27 @@ bool Balancer::move_backup(const ShardUpdate& update, Plan& plan, NodeId target)
   return false;
 }
 
-// Returns true if the shard has neighbors among its members, because the search for a target takes O(nodes).
-bool Balancer::separate_neighbors(const ShardUpdate& update, Plan& plan) {
+// Returns true if members of the shard are neighbors or needlessly share a failure domain, because the search for a
+// target takes O(nodes).
+bool Balancer::separate_neighbors(const ShardUpdate& update, Plan& plan, size_t domain_count) {
   const ShardRecord& record = update.record;
   bool has_neighbors = false;
   for (size_t index = 1; index < kReplicaCount; ++index) {
     const NodeId source = record.members[index].node;
     const std::vector<NodeId> other_nodes{record.get_owner(), record.members[kReplicaCount - index].node};
     const PlacementConflicts conflicts = get_placement_conflicts(context_.map, source, other_nodes);
-    if (conflicts.neighbor_count == 0) continue;
+    const bool lacks_domain =
+        conflicts.same_domain_count > 0 && count_failure_domains(context_.map, record.get_nodes()) < domain_count;
+    if (conflicts.neighbor_count == 0 && !lacks_domain) continue;
     has_neighbors = true;
     const auto get_cost = [&](const Plan::value_type& entry) {
       const auto& [node, node_plan] = entry;
+      const PlacementConflicts node_conflicts = get_placement_conflicts(context_.map, node, other_nodes);
+      // Distinct failure domains matter more than even counts.
       const bool is_unfit = record.has_member(node) || node_plan.replica_allowance <= 0 ||
-                            node_plan.load.replica_count > plan.at(source).load.replica_count + 1;
-      return std::tuple(is_unfit, get_placement_conflicts(context_.map, node, other_nodes),
-                        node_plan.load.replica_count, hash_node(node, record.get_owner()));
+                            (node_conflicts.same_domain_count >= conflicts.same_domain_count &&
+                             node_plan.load.replica_count > plan.at(source).load.replica_count + 1);
+      return std::tuple(is_unfit, node_conflicts, node_plan.load.replica_count, hash_node(node, record.get_owner()));
     };
     const auto best = std::ranges::min_element(plan, {}, get_cost);
     if (const auto cost = get_cost(*best); std::get<0>(cost) || std::get<1>(cost) >= conflicts) continue;

@@ -5,9 +5,9 @@
 
 namespace coblob::protocol {
 
-// Evens out the counts of replicas and of owned shards, and moves replicas away from their neighbors in name order.
-// It also takes the shards of slow nodes away, and returns them one at a time. It only sends proposals to members, so
-// neither a missing nor a second balancer does harm.
+// Evens out the counts of replicas and of owned shards, and separates replicas that share a failure domain or are
+// neighbors in name order. It also takes the shards of slow nodes away, and returns them one at a time. It only sends
+// proposals to members, so neither a missing nor a second balancer does harm.
 class Balancer {
  public:
   Balancer(Context& context, Router& router) : context_(context), router_(router) {}
@@ -31,7 +31,7 @@ class Balancer {
   void record_new_role(NodeId node, Plan& plan);
   bool move_ownership(const ShardUpdate& update, Plan& plan);
   bool move_backup(const ShardUpdate& update, Plan& plan, NodeId target);
-  bool separate_neighbors(const ShardUpdate& update, Plan& plan);
+  bool separate_neighbors(const ShardUpdate& update, Plan& plan, size_t domain_count);
   void propose_backup_move(const ShardUpdate& update, Plan& plan, NodeId source, NodeId target);
 
   Context& context_;

@@ -166,15 +166,21 @@ std::optional<std::vector<NodeId>> Reconfigurator::fill_membership(ShardId id, c
     change.asked_spares = change.answered_spares = change.accepted_spares;
     if (!have_all_answered) ++change.pass_count;
     if (have_all_answered && !candidates.empty()) change.second_member_purpose = SparePurpose::kLeaseGrantor;
+    // A move for balance is not worth a full node.
+    const bool is_for_balance = change.move && change.move->to != kNoNode;
+    if (!candidates.empty() && change.refused_pass_count + int{is_for_balance} < kMaxRefusedPassCount)
+      ++change.refused_pass_count;
     return have_all_answered ? std::optional(nodes) : std::nullopt;
   }
   SpareRequest request =
       make_spare_request(id, change.member_without_memory != kNoNode ? SparePurpose::kThirdCopy : SparePurpose::kMove);
+  request.refused_pass_count = change.refused_pass_count;
   change.lacks_second_copy = nodes.size() == 1;
   for (; nodes.size() < kReplicaCount && !unasked_spares.empty(); unasked_spares.erase(nodes.back())) {
     if (lacks_member) request.purpose = nodes.size() == 1 ? change.second_member_purpose : SparePurpose::kThirdCopy;
     // A slow node is better than none.
-    const NodeSet healthy_spares = unasked_spares - context_.health.get_slow_nodes();
+    NodeSet healthy_spares = unasked_spares - context_.health.get_slow_nodes();
+    if (!(healthy_spares & change.reserved_spares).empty()) healthy_spares &= change.reserved_spares;
     nodes.push_back(choose_spare(context_.map, id, nodes, healthy_spares.empty() ? unasked_spares : healthy_spares));
     change.asked_spares.insert(nodes.back());
     router_.send_request(nodes.back(), request, change.pass_count);
@@ -202,6 +208,8 @@ bool Reconfigurator::needs_intent(const ShardRecord& record, const std::vector<N
 void Reconfigurator::resume_change(ShardId id, const PendingChange& change) {
   // A takeover has already waited for its turn, and a move gets a new timeout.
   get_change(id).move = change.move;
+  get_change(id).refused_pass_count = change.refused_pass_count;
+  get_change(id).reserved_spares = change.accepted_spares;
   if (!table_.is_owner(id) && !change.move) get_change(id).start_time = change.start_time;
   next_proposal_times_.erase(id);
   if (LocalShard* shard = table_.find_shard(id)) reconfigure_shard(id, *shard);

@@ -41,6 +41,8 @@ class Reconfigurator {
     NodeSet answered_spares;
     NodeSet accepted_spares;
     uint32_t pass_count = 0;  // How often all spares have been asked and some did not answer.
+    uint8_t refused_pass_count = 0;
+    NodeSet reserved_spares;  // They accepted before the intent, and still reserve the memory.
     NodeId member_without_memory = kNoNode;
     bool lacks_second_copy = false;
     SparePurpose second_member_purpose = SparePurpose::kSecondCopy;

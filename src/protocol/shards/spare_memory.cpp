@@ -12,7 +12,8 @@ constexpr int kRepairHeadroomDivisor = 8;
 bool SpareMemory::reserve_memory(const SpareRequest& request) {
   const uint64_t shard_bytes = std::min(request.shard_bytes, get_limit_bytes(SparePurpose::kSecondCopy));
   const uint64_t needed_bytes =
-      shard_bytes + (request.purpose == SparePurpose::kThirdCopy ? estimate_second_copy_bytes(shard_bytes) : 0);
+      shard_bytes + get_write_headroom(request) +
+      (request.purpose == SparePurpose::kThirdCopy ? estimate_second_copy_bytes(shard_bytes) : 0);
   // Since the last tick, the reservations have only shrunk. Visiting them for each request would take quadratic time.
   if (!has_counted_loaded_replicas_ || !has_memory(request.shard, needed_bytes, request.purpose)) update_reservations();
   const bool is_reserved = shard_bytes == 0 || has_memory(request.shard, needed_bytes, request.purpose);
@@ -35,6 +36,19 @@ void SpareMemory::record_shard_sizes(const std::vector<OwnershipRequest>& reques
 bool SpareMemory::is_awaiting_memory(ShardId id) const {
   const auto found = reservations_.find(id);
   return found != reservations_.end() && found->second.is_awaiting_memory;
+}
+
+// Owners choose spares without knowing their memory, and one full node fails the writes of all its shards. So a move
+// leaves half of the cluster's mean share of free memory, and half of that each time that no spare has so much.
+uint64_t SpareMemory::get_write_headroom(const SpareRequest& request) const {
+  const Capacity& capacity = context_.health.get_capacity();
+  if (request.purpose != SparePurpose::kMove || request.refused_pass_count >= kMaxRefusedPassCount ||
+      capacity.used_bytes >= capacity.limit_bytes) {
+    return 0;
+  }
+  const double free_share = 1 - static_cast<double>(capacity.used_bytes) / static_cast<double>(capacity.limit_bytes);
+  return static_cast<uint64_t>(free_share * static_cast<double>(context_.config.replica_bytes)) >>
+         (request.refused_pass_count + 1);
 }
 
 uint64_t SpareMemory::get_limit_bytes(SparePurpose purpose) const {

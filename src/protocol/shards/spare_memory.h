@@ -4,6 +4,9 @@
 
 namespace coblob::protocol {
 
+// After this many passes in which all spares have refused a move, they leave no memory for writes.
+inline constexpr uint8_t kMaxRefusedPassCount = 3;
+
 // Decides whether this node has the memory to join a shard, and reserves it until the backfill ends.
 class SpareMemory {
  public:
@@ -28,6 +31,7 @@ class SpareMemory {
     uint64_t reserved_bytes = 0;  // Part of reserved_bytes_.
   };
 
+  uint64_t get_write_headroom(const SpareRequest& request) const;
   uint64_t get_limit_bytes(SparePurpose purpose) const;
   // True if byte_count fits instead of the present reservation and the retired replicas of the shard.
   bool has_memory(ShardId id, uint64_t byte_count, SparePurpose purpose) const;

@@ -1,0 +1,18 @@
+# A drain filled single nodes, and writes failed
+
+Found by two model testers on 0.3.0.
+
+**Symptom.** A rolling restart at 60% of the capacity failed writes with `out_of_memory`. Some nodes were at 100% while others
+were at 57%.
+
+**Cause.** Owners choose spares without knowing their memory, and a spare accepted moves up to its whole budget. After an
+intent, the owner could also choose another spare, while the first kept its reservation for 2 s.
+
+**Fix.** A move must leave half of the cluster's mean share of free memory. Each pass in which all spares refuse halves that
+margin, and the fourth pass of a drain has none, so a drain still ends if the shards fit at all. After an intent, the
+owner asks the same spare first.
+
+**Cost.** A drain of a well-filled cluster asks more spares. It can put a replica into a failure domain that already has one,
+until the balancer finds room in another.
+
+**Tests.** `SpareScenario.RollingRestartLeavesMemoryForWrites` and `DrainUsesTheMemoryForWritesIfItMust`.
