@@ -7,6 +7,7 @@
 #include "protocol/failover/drain.h"
 #include "protocol/failover/loss_handler.h"
 #include "protocol/failover/reconfigurator.h"
+#include "protocol/failover/stop_assessment.h"
 #include "protocol/gateway/list_gateway.h"
 #include "protocol/gateway/write_gateway.h"
 #include "protocol/metadata/registration.h"
@@ -582,6 +583,7 @@ NodeStatus Node::get_status(Time now, StatusDetail detail) {
   status.subscriptions = components.subscriptions.get_status();
   status.registered_prefix_count = components.subscribers.get_prefix_count();
   status.record_problem = components.metadata.describe_problem();
+  assess_stop(components.context, components.table, status);
   status.has_etcd_regressed = components.context.has_etcd_regressed;
   status.staging_bytes = components.write_gateway.get_pending_bytes();
   status.pending_operation_count = components.write_gateway.get_pending_count() + components.sharer.get_pending_count();

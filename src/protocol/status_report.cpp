@@ -18,28 +18,6 @@ std::vector<PeerStatus> describe_nodes(const Context& context, const NodeSet& no
   return peers;
 }
 
-void assess_stop(const Context& context, ShardTable& table, NodeStatus& status) {
-  if (table.get_shards().empty()) return;
-  NodeSet other_nodes = context.detector.get_available_nodes();
-  other_nodes.erase(context.config.id);
-  const Capacity& capacity = context.health.get_capacity();
-  const uint64_t other_bytes = capacity.limit_bytes - std::min(capacity.limit_bytes, context.config.replica_bytes);
-  if (std::ranges::any_of(table.get_shards(), [&](const auto& entry) {
-        return context.holders.is_under_replicated(context.map.get_record(entry.first));
-      })) {
-    status.stop_consequence = "it holds data that has fewer than three replicas";
-    status.is_safe_to_stop = false;
-  } else if (other_nodes.size() < kReplicaCount) {
-    // A cluster of three has no other way to restart a node.
-    status.stop_consequence =
-        absl::StrCat("writes fail until it returns, because only ", other_nodes.size(), " other nodes remain");
-  } else if (other_bytes < capacity.used_bytes) {
-    status.stop_consequence = absl::StrCat("the replicas take ", capacity.used_bytes,
-                                           " bytes, but memory.replicas of the other nodes is ", other_bytes, " bytes");
-    status.is_safe_to_stop = false;
-  }
-}
-
 void scan_shards(const Context& context, StatusDetail detail, NodeStatus& status) {
   for (const auto& [id, revision, record] : context.map.get_shards()) {
     const bool lacks_replicas = context.holders.is_under_replicated(record);
@@ -83,7 +61,6 @@ NodeStatus build_status_report(const Context& context, ShardTable& table, const 
                     .nodes = describe_nodes(context, listed_nodes, monitor),
                     .hot_keys = monitor.get_hot_keys()};
   if (map.get_cluster_id() == 0) return status;
-  assess_stop(context, table, status);
   if (const NodeRecord* fullest = map.find_node(status.capacity.fullest_node)) status.fullest_node_name = fullest->name;
 
   // Every hot write waits for this thread, so a summary of a healthy cluster does not scan the shards.

@@ -15,7 +15,7 @@ coblob_add_test(scenario_test SHARD_COUNT 6
   node_lease_scenario_test.cpp restart_scenario_test.cpp
   replaced_node_scenario_test.cpp history_scenario_test.cpp stale_term_scenario_test.cpp term_barrier_scenario_test.cpp
   replaced_node_scenario_test.cpp stale_term_scenario_test.cpp term_barrier_scenario_test.cpp
-  write_result_scenario_test.cpp
+  stop_assessment_scenario_test.cpp write_result_scenario_test.cpp
   revalidation_scenario_test.cpp subscription_scenario_test.cpp
   scenario.cpp LIBRARIES coblob_simulation)
 add_test(NAME simulator_seeds COMMAND coblob_simulator --count 300)

@@ -109,6 +109,12 @@ TEST_F(SpareScenario, DrainUsesTheMemoryForWritesIfItMust) {
   EXPECT_LE(drain_hosts({0}), config_.node.replica_bytes);
 }
 
+TEST_F(SpareScenario, StopIsSafeIfItsShardsNeedManyNodes) {
+  start_cluster(20, 20, 80);
+  for (Daemon* daemon : cluster_->get_running_daemons()) EXPECT_EQ(daemon->get_status().stop_consequence, "");
+  drain_hosts({0});
+}
+
 TEST_F(SpareScenario, ReplicasReturnToARestartedFailureDomain) {
   start_cluster(6, 3, 40);
   drain_hosts({0, 3});

@@ -3,6 +3,8 @@
 namespace coblob::protocol {
 namespace {
 
+constexpr size_t kMaxEmptiestNodeCount = 8;
+
 void merge_durations(LongestDurations& target, const LongestDurations& source) {
   target.second = std::max({target.second, source.second, std::min(target.first, source.first)});
   target.first = std::max(target.first, source.first);
@@ -23,6 +25,16 @@ void HealthReport::merge_report(const HealthReport& other) {
   capacity.used_bytes += other.capacity.used_bytes;
   capacity.limit_bytes += other.capacity.limit_bytes;
   capacity.congested_link_count += other.capacity.congested_link_count;
+  capacity.draining_limit_bytes += other.capacity.draining_limit_bytes;
+  std::vector<NodeMemory>& nodes = capacity.emptiest_nodes;
+  for (const NodeMemory& node : other.capacity.emptiest_nodes) {
+    nodes.insert(std::ranges::upper_bound(nodes, node.free_bytes, std::greater(), &NodeMemory::free_bytes), node);
+    if (nodes.size() > kMaxEmptiestNodeCount) nodes.pop_back();
+  }
+  if (other.capacity.etcd_read_age < capacity.etcd_read_age) {
+    capacity.etcd_read_age = other.capacity.etcd_read_age;
+    capacity.has_etcd_read_failed = other.capacity.has_etcd_read_failed;
+  }
   if (capacity.fullest_node == kNoNode || other.capacity.min_free_bytes < capacity.min_free_bytes) {
     capacity.fullest_node = other.capacity.fullest_node;
     capacity.min_free_bytes = other.capacity.min_free_bytes;

@@ -8,13 +8,23 @@
 
 namespace coblob::protocol {
 
+struct NodeMemory {
+  NodeId node = kNoNode;
+  uint64_t free_bytes = 0;
+};
+
 // The resources of the nodes that reported.
 struct Capacity {
   uint64_t used_bytes = 0;  // Of the replica memory.
   uint64_t limit_bytes = 0;
   NodeId fullest_node = kNoNode;
-  uint64_t min_free_bytes = 0;        // Of fullest_node.
-  uint32_t congested_link_count = 0;  // The nodes that limit their rates.
+  uint64_t min_free_bytes = 0;             // Of fullest_node.
+  uint32_t congested_link_count = 0;       // The nodes that limit their rates.
+  uint64_t draining_limit_bytes = 0;       // Part of limit_bytes.
+  std::vector<NodeMemory> emptiest_nodes;  // Up to eight that do not drain, in descending order of free_bytes.
+  // The read of etcd that ended last.
+  Duration etcd_read_age = Duration::max();
+  bool has_etcd_read_failed = false;
 };
 
 // The two longest durations that different nodes have measured. One slow link can cause the first, but not the second.

@@ -1,6 +1,23 @@
 #include "protocol/leases/lease_grantor.h"
 
 namespace coblob::protocol {
+namespace {
+
+Capacity get_own_capacity(const Context& context) {
+  Capacity capacity{context.replica_bytes, context.config.replica_bytes, context.config.id,
+                    context.get_free_replica_bytes(), context.congestion.is_limiting() ? 1U : 0U};
+  if (context.map.get_draining_nodes().contains(context.config.id)) {
+    capacity.draining_limit_bytes = capacity.limit_bytes;
+  } else {
+    capacity.emptiest_nodes = {
+        {context.config.id, capacity.limit_bytes - std::min(capacity.limit_bytes, capacity.used_bytes)}};
+  }
+  capacity.etcd_read_age = context.now - context.etcd_read_time;
+  capacity.has_etcd_read_failed = context.has_etcd_read_failed;
+  return capacity;
+}
+
+}  // namespace
 
 LeaseSummary LeaseGrantor::grant_leases(uint64_t cycle, const NodeSet& requesters, std::vector<ShardTerm> withheld,
                                         Time ownership_time) {
@@ -11,8 +28,7 @@ LeaseSummary LeaseGrantor::grant_leases(uint64_t cycle, const NodeSet& requester
   LeaseSummary report{.cycle = cycle, .withheld = std::move(withheld)};
   report.reporters.insert(context_.config.id);
   report.health = context_.health.make_report();
-  report.health->capacity = {context_.replica_bytes, context_.config.replica_bytes, context_.config.id,
-                             context_.get_free_replica_bytes(), context_.congestion.is_limiting() ? 1U : 0U};
+  report.health->capacity = get_own_capacity(context_);
   for (const EndedTerm& ended : ended_terms_) report.withheld.push_back(ended.term);
   if (!excluded.empty()) report.exclusions.push_back({context_.config.id, std::move(excluded)});
   return report;

@@ -181,6 +181,8 @@ void MetadataSync::read_changes() {
       [this, witness, knew_cluster](std::optional<MetadataChanges> changes, Time now) {
         context_.now = now;
         is_read_in_flight_ = false;
+        context_.etcd_read_time = now;
+        context_.has_etcd_read_failed = !changes;
         if (changes && !context_.has_etcd_regressed) handle_changes(std::move(*changes), witness, knew_cluster);
         if (!is_current() && context_.has_joined) request_delayed_read(required_revision_);
         const bool is_joining = !context_.has_joined && (!is_current() || context_.map.get_cluster_id() != 0);

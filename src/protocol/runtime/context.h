@@ -118,6 +118,8 @@ struct Context {
   NodeSet incarnations;        // This node and the predecessors whose replicas it has loaded.
   uint64_t replica_bytes = 0;  // Active replicas and reservations.
   uint64_t blob_bytes = 0;     // The committed blobs of the active replicas.
+  Time etcd_read_time = now;   // When the last read of this node ended.
+  bool has_etcd_read_failed = false;
   uint32_t directory_count = 0;
   uint64_t last_id = 0;
   NodeCounters counters;

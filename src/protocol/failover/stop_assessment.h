@@ -1,0 +1,10 @@
+#pragma once
+
+#include "protocol/shards/shard_table.h"
+
+namespace coblob::protocol {
+
+// Sets is_safe_to_stop and stop_consequence of status, whose record_problem must be set.
+void assess_stop(const Context& context, ShardTable& table, NodeStatus& status);
+
+}  // namespace coblob::protocol
