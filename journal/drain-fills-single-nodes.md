@@ -6,11 +6,13 @@ Found by two model testers on 0.3.0.
 were at 57%.
 
 **Cause.** Owners choose spares without knowing their memory, and a spare accepted moves up to its whole budget. After an
-intent, the owner could also choose another spare, while the first kept its reservation for 2 s.
+intent, the owner could also choose another spare, while the first kept its reservation for 2 s. Copied bytes also
+counted twice until the next tick reduced their reservation.
 
 **Fix.** A move must leave half of the cluster's mean share of free memory. Each pass in which all spares refuse halves that
 margin, and the fourth pass of a drain has none, so a drain still ends if the shards fit at all. After an intent, the
-owner asks the same spare first.
+owner asks the same spare first, and each page reduces the reservation at once. Moves for balance keep the whole margin:
+when they could lower it too, they filled the remaining node of a rack to 95%.
 
 **Cost.** A drain of a well-filled cluster asks more spares. It can put a replica into a failure domain that already has one,
 until the balancer finds room in another.

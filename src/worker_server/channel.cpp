@@ -196,6 +196,9 @@ void Channel::send_change_notice(uint64_t key_hash) {
 
 void Channel::announce_shutdown() {
   if (worker_) {
+    // A worker that is behind can read its socket after the daemon has exited. The kernel caps the size.
+    constexpr int kSendBufferBytes = 2 * kMaxUnsentBytes;
+    setsockopt(stream_.get_socket(), SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes, sizeof(kSendBufferBytes));
     stream_.queue_frame(ipc::Reply{.id = last_request_id_, .payload = ipc::ShutdownNotice{}});
     schedule_flush();
   } else {

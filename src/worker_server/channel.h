@@ -39,7 +39,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool has_failed() const { return has_failed_; }
   // A stop is requested once no reply can reach the worker.
   std::stop_token get_stop_token() const { return stop_source_.get_token(); }
-  bool is_idle() const { return has_failed_ || pending_request_count_ == 0; }
+  bool is_idle() const {
+    return has_failed_ || (pending_request_count_ == 0 && stream_.get_unsent_size() == 0 && file_replies_.empty());
+  }
 
   StagedWriteQueue& get_write_queue() { return write_queue_; }
   // Call it with 1 when a delete starts and with -1 before its reply.

@@ -93,6 +93,26 @@ TEST_F(RestartTest, OrderlyRestartFailsNoCall) {
   }
 }
 
+TEST_F(RestartTest, OrderlyStopDeliversItsRepliesToABlockedWorker) {
+  std::promise<void> restart;
+  const std::shared_future<void> has_restarted = restart.get_future();
+  std::vector<Status> statuses(1000, Status::kTimeout);
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    const auto record_status = [&, index](const Outcome& outcome) {
+      has_restarted.wait();
+      statuses[index] = outcome.get_status();
+    };
+    EXPECT_STATUS(client_.put_async("key", get_bytes("value"), record_status, {.timeout = 120s}), Status::kOk);
+    // Replies that are sent one at a time fill the socket after a few hundred.
+    std::this_thread::sleep_for(1ms);
+  }
+  daemon_->stop_process(SIGTERM);
+  daemon_->restart_process();
+  restart.set_value();
+  EXPECT_STATUS(client_.flush(), Status::kOk);
+  EXPECT_EQ(std::ranges::count(statuses, Status::kOk), std::ssize(statuses));
+}
+
 TEST_F(RestartTest, BufferChangedAfterATimeoutIsNeverPublished) {
   const Buffer buffer = *client_.create_buffer(4 * kMebibyte);
   std::memset(buffer.data(), 1, buffer.size());

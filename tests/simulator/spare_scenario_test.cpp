@@ -18,7 +18,8 @@ class SpareScenario : public testing::Test {
     config_.node.cluster.shard_count = 8 * node_count;
     config_.node.replica_bytes = protocol::kReplicaCount * kKeyCount * kBlobBytes * 100 / fill_percent / node_count;
     for (KeyIndex key = 0; key < kKeyCount; ++key) config_.keys.push_back(fmt::format("{:04}", key));
-    cluster_ = std::make_unique<Cluster>(config_, TraceSink());
+    cluster_ = std::make_unique<Cluster>(
+        config_, std::getenv("COBLOB_SIMULATOR_TRACE") != nullptr ? print_trace_line : TraceSink());
     start_hosts(0, node_count);
     RecoveryChecks(*cluster_).wait_for_full_replication();
     Client client(*cluster_, 0);

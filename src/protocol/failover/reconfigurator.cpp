@@ -168,7 +168,7 @@ std::optional<std::vector<NodeId>> Reconfigurator::fill_membership(ShardId id, c
     if (have_all_answered && !candidates.empty()) change.second_member_purpose = SparePurpose::kLeaseGrantor;
     // A move for balance is not worth a full node.
     const bool is_for_balance = change.move && change.move->to != kNoNode;
-    if (!candidates.empty() && change.refused_pass_count + int{is_for_balance} < kMaxRefusedPassCount)
+    if (!candidates.empty() && !is_for_balance && change.refused_pass_count < kMaxRefusedPassCount)
       ++change.refused_pass_count;
     return have_all_answered ? std::optional(nodes) : std::nullopt;
   }

@@ -8,8 +8,7 @@ namespace coblob::protocol {
 // removed member's, or a saved one. An incomplete source lowers the base to its own, so a chain of them also works.
 class Backfill {
  public:
-  Backfill(Context& context, Router& router, ShardTable& table, ValueResolver& resolver,
-           const SpareMemory& spare_memory)
+  Backfill(Context& context, Router& router, ShardTable& table, ValueResolver& resolver, SpareMemory& spare_memory)
       : context_(context), router_(router), table_(table), resolver_(resolver), spare_memory_(spare_memory) {}
 
   void handle_request(NodeId sender, const BackfillRequest& request);
@@ -50,7 +49,7 @@ class Backfill {
   Router& router_;
   ShardTable& table_;
   ValueResolver& resolver_;
-  const SpareMemory& spare_memory_;
+  SpareMemory& spare_memory_;
   std::map<ShardId, Transfer> transfers_;
   // As of the last tick, each with its count of complete replicas. The most urgent is last.
   std::vector<std::pair<uint8_t, ShardId>> waiting_shards_;

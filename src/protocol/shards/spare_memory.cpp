@@ -122,18 +122,24 @@ void SpareMemory::set_reserved_bytes(ShardId id, Reservation& reservation, uint6
   update_retired_excess(id);
 }
 
+void SpareMemory::record_backfill(ShardId id) {
+  if (const auto found = reservations_.find(id); found != reservations_.end()) update_reservation(id, found->second);
+}
+
+bool SpareMemory::update_reservation(ShardId id, Reservation& reservation) {
+  const LocalShard* shard =
+      context_.map.get_record(id).has_member(context_.config.id) ? table_.find_shard(id) : nullptr;
+  const bool has_ended = shard != nullptr ? shard->is_complete() : context_.now >= reservation.expiry;
+  const Replica* replica = shard != nullptr ? shard->get_replica() : nullptr;
+  const uint64_t copied_bytes = replica != nullptr ? replica->get_blob_bytes() : 0;
+  const uint64_t missing_bytes = reservation.shard_bytes - std::min(reservation.shard_bytes, copied_bytes);
+  set_reserved_bytes(id, reservation, has_ended || reservation.is_awaiting_memory ? 0 : missing_bytes);
+  return !has_ended;
+}
+
 void SpareMemory::update_reservations() {
-  for (auto next = reservations_.begin(); next != reservations_.end();) {
-    auto& [id, reservation] = *next;
-    const LocalShard* shard =
-        context_.map.get_record(id).has_member(context_.config.id) ? table_.find_shard(id) : nullptr;
-    const bool has_ended = shard != nullptr ? shard->is_complete() : context_.now >= reservation.expiry;
-    const Replica* replica = shard != nullptr ? shard->get_replica() : nullptr;
-    const uint64_t copied_bytes = replica != nullptr ? replica->get_blob_bytes() : 0;
-    const uint64_t missing_bytes = reservation.shard_bytes - std::min(reservation.shard_bytes, copied_bytes);
-    set_reserved_bytes(id, reservation, has_ended || reservation.is_awaiting_memory ? 0 : missing_bytes);
-    next = has_ended ? reservations_.erase(next) : std::next(next);
-  }
+  for (auto next = reservations_.begin(); next != reservations_.end();)
+    next = update_reservation(next->first, next->second) ? std::next(next) : reservations_.erase(next);
   retired_excesses_.clear();
   retired_excess_bytes_ = 0;
   for (const auto& [id, shard] : table_.get_shards()) {

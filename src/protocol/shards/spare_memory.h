@@ -17,6 +17,8 @@ class SpareMemory {
   bool reserve_memory(const SpareRequest& request);
   // Lets the reservations follow the sizes of their shards, so that new blobs do not take the memory of the backfill.
   void record_shard_sizes(const std::vector<OwnershipRequest>& requests);
+  // Releases what the replica has copied, which would otherwise count twice against writes until the next tick.
+  void record_backfill(ShardId id);
   // True if this node has joined the shard for SparePurpose::kLeaseGrantor, and has no memory for its backfill yet.
   bool is_awaiting_memory(ShardId id) const;
   // Returns the size of a shard of which this node has data, even if its active replica is incomplete or missing.
@@ -40,6 +42,8 @@ class SpareMemory {
   uint64_t get_retired_bytes(ShardId id) const;
   void update_retired_excess(ShardId id);
   void set_reserved_bytes(ShardId id, Reservation& reservation, uint64_t byte_count);
+  // Returns false if the reservation has ended.
+  bool update_reservation(ShardId id, Reservation& reservation);
   void update_reservations();
 
   Context& context_;
