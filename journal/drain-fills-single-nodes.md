@@ -15,6 +15,7 @@ owner asks the same spare first, and each page reduces the reservation at once. 
 when they could lower it too, they filled the remaining node of a rack to 95%.
 
 **Cost.** A drain of a well-filled cluster asks more spares. It can put a replica into a failure domain that already has one,
-until the balancer finds room in another.
+until the balancer finds room in another. A drain that fits only after the balancer has made room, as of one of six nodes at
+80%, can now end with a saved file.
 
 **Tests.** `SpareScenario.RollingRestartLeavesMemoryForWrites` and `DrainUsesTheMemoryForWritesIfItMust`.
