@@ -52,6 +52,8 @@ class CacheStore {
   // call. In a healthy cluster only extend_all_leases is called, a few dozen times a second.
   virtual void extend_all_leases(Time deadline) = 0;
   virtual void extend_shard_lease(ShardId shard, Time deadline) = 0;
+  // Lowers each deadline that is after max_deadline to it.
+  virtual void shorten_leases(Time max_deadline) = 0;
   // Forgets all deadlines.
   virtual void cancel_leases() = 0;
 };

@@ -13,6 +13,10 @@ void raise_deadline(SharedDeadline& published_deadline, Duration deadline) {
   }
 }
 
+void lower_deadline(SharedDeadline& published_deadline, Duration deadline) {
+  if (deadline < published_deadline.load(std::memory_order_relaxed)) published_deadline = deadline;
+}
+
 std::optional<uint64_t> wait_for_marker(const VmClockPage& page) {
   std::optional<uint64_t> marker = page.read_marker();
   if (marker) return marker;
@@ -42,6 +46,12 @@ void LeaseTable::extend_all_leases(Time deadline) {
 void LeaseTable::extend_shard_lease(ShardId shard, Time deadline) {
   if (shard >= shard_deadlines_.size()) throw std::out_of_range("no shard " + std::to_string(shard));
   raise_deadline(shard_deadlines_[shard], deadline.time_since_epoch());
+}
+
+void LeaseTable::shorten_leases(Time max_deadline) {
+  lower_deadline(header_.common_boot_deadline, convert_to_boot_deadline(max_deadline));
+  lower_deadline(header_.common_lease_deadline, max_deadline.time_since_epoch());
+  for (SharedDeadline& deadline : shard_deadlines_) lower_deadline(deadline, max_deadline.time_since_epoch());
 }
 
 void LeaseTable::cancel_leases() {

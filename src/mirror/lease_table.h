@@ -13,6 +13,7 @@ class LeaseTable {
 
   void extend_all_leases(Time deadline);
   void extend_shard_lease(ShardId shard, Time deadline);
+  void shorten_leases(Time max_deadline);
   void cancel_leases();
 
   bool detect_clock_disruption();

@@ -107,6 +107,8 @@ void MirrorWriter::extend_shard_lease(ShardId shard, Time deadline) {
   components_->leases.extend_shard_lease(shard, deadline);
 }
 
+void MirrorWriter::shorten_leases(Time max_deadline) { components_->leases.shorten_leases(max_deadline); }
+
 void MirrorWriter::cancel_leases() { components_->leases.cancel_leases(); }
 
 bool MirrorWriter::detect_clock_disruption() { return components_->leases.detect_clock_disruption(); }

@@ -34,6 +34,7 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
   bool should_refill(std::string_view key) override;
   void extend_all_leases(Time deadline) override;
   void extend_shard_lease(ShardId shard, Time deadline) override;
+  void shorten_leases(Time max_deadline) override;
   void cancel_leases() override;
 
   // Returns true, and cancels the leases, if the VMClock has signaled a disruption since the last call. Workers miss

@@ -269,7 +269,7 @@ class Node::Components {
   void handle_message(NodeId /*sender*/, WriteRefusal& message) { write_gateway.handle_refusal(message); }
   void handle_message(NodeId /*sender*/, PayloadRequest& message) { write_gateway.handle_payload_request(message); }
   void handle_message(NodeId /*sender*/, RevalidationReply& message) {
-    revalidator.handle_reply(message, [this](Invalidation& refill) { sharer.apply_invalidation(refill); });
+    revalidator.handle_reply(message, [this](Invalidation& refill) { sharer.apply_invalidation(refill, context.now); });
   }
   void handle_message(NodeId sender, StageRequest& message) {
     staged_values.handle_request(sender, std::move(message));
@@ -342,7 +342,8 @@ class Node::Components {
   void handle_message(NodeId sender, Invalidation& message) {
     if (sharer.needs_successor(message))
       return router.send_message(sender, RefillRequest{message.shard, message.round});
-    InvalidationAnswer answer = sharer.apply_invalidation(message);
+    const Time min_send_time = message.send_cycle ? lease_tree.get_time_before(*message.send_cycle) : context.now;
+    InvalidationAnswer answer = sharer.apply_invalidation(message, min_send_time);
     preloaded_values.handle_invalidation(message);
     relay.relay_invalidation(sender, std::move(message), std::move(answer));
   }

@@ -81,6 +81,11 @@ void SimulatedCache::raise_deadline(Time& deadline, Time new_deadline, ShardId f
   for (const KeyIndex key : unleased_keys) notify_observer(key);
 }
 
+void SimulatedCache::shorten_leases(Time max_deadline) {
+  common_deadline_ = std::min(common_deadline_, max_deadline);
+  for (Time& deadline : lease_deadlines_) deadline = std::min(deadline, max_deadline);
+}
+
 void SimulatedCache::cancel_leases() {
   common_deadline_ = Time();
   std::ranges::fill(lease_deadlines_, Time());

@@ -41,6 +41,7 @@ class SimulatedCache final : public CacheStore {
   bool should_refill(std::string_view key) override;
   void extend_all_leases(Time deadline) override;
   void extend_shard_lease(ShardId shard, Time deadline) override;
+  void shorten_leases(Time max_deadline) override;
   void cancel_leases() override;
 
  private:

@@ -163,6 +163,7 @@ class MemoryCluster {
     std::vector<KeyedEntry> take_marked_entries(ShardId, size_t) override { return {}; }
     bool should_refill(std::string_view) override { return true; }
     void extend_all_leases(Time) override {}
+    void shorten_leases(Time /*max_deadline*/) override {}
     void cancel_leases() override {}
     void extend_shard_lease(ShardId, Time) override {}
 

@@ -42,6 +42,13 @@ TEST_F(VmClockTest, DisruptionEndsAllEarlierLeases) {
   EXPECT_EQ(worker_->look_up("key"), LookupResult::kFound);
 }
 
+TEST_F(VmClockTest, ShortenedLeasesEndAtTheNewDeadline) {
+  writer_->shorten_leases(read_clock() + std::chrono::hours(1));
+  EXPECT_EQ(worker_->look_up("key"), LookupResult::kFound);
+  writer_->shorten_leases(read_clock() - std::chrono::seconds(1));
+  EXPECT_EQ(worker_->look_up("key"), LookupResult::kMiss);
+}
+
 TEST_F(VmClockTest, UpdateThatKeepsTheMarkerKeepsTheLeases) {
   ++page_.sequence_count;
   EXPECT_EQ(worker_->look_up("key"), LookupResult::kMiss);

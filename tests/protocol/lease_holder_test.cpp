@@ -18,6 +18,7 @@ class DeadlineCache final : public CacheStore {
   void erase_earliest_entry() override {}
   void extend_all_leases(Time time) override { deadline = std::max(deadline, time); }
   void extend_shard_lease(ShardId, Time time) override { extend_all_leases(time); }
+  void shorten_leases(Time /*max_deadline*/) override { ADD_FAILURE() << "no copy has a time to live"; }
   void cancel_leases() override { deadline = kDistantPast; }
 
   Time deadline = kDistantPast;

@@ -174,5 +174,17 @@ TEST(ReplicaTest, RejectsASavedIndexThatCouldWrap) {
             nullptr);
 }
 
+TEST(ReplicaTest, PageOfAnOlderSourceKeepsTheExpiryOfTheKnownVersion) {
+  TestNode node(1);
+  Replica known_replica(node.context, {});
+  LogEntry expiring_put = make_put("expiring", 4);
+  expiring_put.time_to_live = 5s;
+  append_entries(known_replica, {make_put("lasting", 3), expiring_put}, 2);
+  Replica replica(node.context, {2, 2});
+  replica.merge_page({.blobs = {{"expiring", 1}, {"lasting", 2, {}, 1s}}}, &known_replica, 4);
+  EXPECT_EQ(replica.get_latest_state("expiring").expiry, node.context.now + 5s);
+  EXPECT_EQ(replica.get_latest_state("lasting").expiry, kDistantFuture);
+}
+
 }  // namespace
 }  // namespace coblob::protocol

@@ -158,8 +158,9 @@ Invalidation Directory::make_invalidation(Entries::const_iterator position) cons
           entry.rounds.back().id,
           key,
           entry.rounds.back().version,
-          entry.successor,
-          context_.get_time_to_live(entry.successor_expiry)};
+          entry.successor_expiry > context_.now ? entry.successor : std::nullopt,
+          context_.get_time_to_live(entry.successor_expiry),
+          entry.successor_expiry != kDistantFuture ? std::optional(context_.last_lease_cycle) : std::nullopt};
 }
 
 void Directory::send_new_rounds() {

@@ -244,11 +244,16 @@ void Sharer::fill_cache(const std::string& key, const CacheEntry& entry, bool is
   const std::optional<CacheEntry> cached = cache_.find_entry(key);
   if (cached && std::pair(cached->version, cached->is_settled) >= std::pair(entry.version, entry.is_settled)) return;
   if (is_cacheable && !is_copy_overdue(entry.expiry, context_.now)) {
-    cache_.store_entry(key, entry);
+    store_copy(key, entry);
   } else if (cached) {
     cache_.erase_entry(key);
     context_.dropped_keys.insert(key);
   }
+}
+
+bool Sharer::store_copy(const std::string& key, const CacheEntry& entry) {
+  leases_.limit_published_deadlines(entry.expiry);
+  return cache_.store_entry(key, entry);
 }
 
 bool Sharer::needs_successor(const Invalidation& invalidation) {
@@ -257,10 +262,10 @@ bool Sharer::needs_successor(const Invalidation& invalidation) {
   return cached ? cached->version < invalidation.version : push_gate_.is_push(invalidation);
 }
 
-InvalidationAnswer Sharer::apply_invalidation(Invalidation& invalidation) {
+InvalidationAnswer Sharer::apply_invalidation(Invalidation& invalidation, Time min_send_time) {
   const std::optional<CacheEntry> cached = cache_.find_entry(invalidation.key);
-  const bool is_kept =
-      (cached && cached->version >= invalidation.version) || store_successor(invalidation, cached.has_value());
+  const bool is_kept = (cached && cached->version >= invalidation.version) ||
+                       store_successor(invalidation, cached.has_value(), min_send_time);
   push_gate_.record_version(invalidation.key, invalidation.version);
   if (cached && !is_kept) {
     cache_.erase_entry(invalidation.key);
@@ -290,7 +295,7 @@ void Sharer::repeat_overwritten_fetch(Fetch& fetch, Invalidation& invalidation) 
   if (has_successor || !fetch.has_replaced_pull) fetch.retry_time = context_.now;
 }
 
-bool Sharer::store_successor(Invalidation& invalidation, bool is_cached) {
+bool Sharer::store_successor(Invalidation& invalidation, bool is_cached, Time min_send_time) {
   std::optional<Payload>& successor = invalidation.successor;
   const Epoch term = context_.map.get_record(invalidation.shard).term;
   // A round that was in flight when its term ended replaces a copy that the new owner has yet to check.
@@ -299,17 +304,22 @@ bool Sharer::store_successor(Invalidation& invalidation, bool is_cached) {
   if (!successor || (invalidation.term != term && !needs_revalidation) || !resolver_.resolve_payload(*successor)) {
     return false;
   }
+  // After a longer delay than both leases, the copy is revalidated before a worker reads it.
+  const ClusterSettings& settings = context_.config.cluster;
+  const Duration max_delay =
+      context_.now - std::max(min_send_time, context_.now - settings.ownership_lease - settings.cache_lease);
+  Time expiry = context_.get_expiry(invalidation.time_to_live);
+  if (expiry != kDistantFuture && max_delay > kMaxRefillDelay) expiry -= max_delay - kMaxRefillDelay;
+  if (is_copy_overdue(expiry, context_.now)) return false;
   const bool is_push = successor->is_present() && push_gate_.is_push(invalidation);
   if (!is_push && !(is_cached && cache_.should_refill(invalidation.key))) return false;
 
   if (needs_revalidation) revalidator_.start_revalidation(invalidation.shard);
   ++(is_cached ? context_.counters.refills : context_.counters.pushed_copies);
   context_.counters.refill_bytes += successor->size;
-  // The write waits for this node's answer, so its time to live starts here before it is acknowledged.
-  return cache_.store_entry(invalidation.key, {.version = invalidation.version,
-                                               .value = successor->value,
-                                               .expiry = context_.get_expiry(invalidation.time_to_live),
-                                               .is_pushed = !is_cached});
+  return store_copy(
+      invalidation.key,
+      {.version = invalidation.version, .value = successor->value, .expiry = expiry, .is_pushed = !is_cached});
 }
 
 void Sharer::restart_shard(ShardId shard) {

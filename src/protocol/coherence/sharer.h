@@ -40,7 +40,8 @@ class Sharer {
 
   // True if applying invalidation would leave no copy, although its omitted successor could be cached.
   bool needs_successor(const Invalidation& invalidation);
-  InvalidationAnswer apply_invalidation(Invalidation& invalidation);
+  // The owner sent invalidation at min_send_time or later.
+  InvalidationAnswer apply_invalidation(Invalidation& invalidation, Time min_send_time);
   // Revalidates the copies of shard and restarts its fetches, because its owner may not track them.
   void restart_shard(ShardId shard);
 
@@ -106,8 +107,9 @@ class Sharer {
   void check_reservation(Fetch& fetch);
   void pull_fetched_value(NodeId sender, Fetch& fetch, FetchReply reply);
   void fill_cache(const std::string& key, const CacheEntry& entry, bool is_cacheable);
+  bool store_copy(const std::string& key, const CacheEntry& entry);
   void repeat_overwritten_fetch(Fetch& fetch, Invalidation& invalidation);
-  bool store_successor(Invalidation& invalidation, bool is_cached);
+  bool store_successor(Invalidation& invalidation, bool is_cached, Time min_send_time);
   void fail_reads(Fetch& fetch, Status status, Time max_deadline);
 
   Context& context_;

@@ -219,8 +219,9 @@ struct Invalidation {
   std::string key;
   Version version = 0;  // Copies with a lower version become invalid.
   std::optional<Payload> successor;
-  Duration time_to_live{};  // Of successor.
-  NodeSet subtree;          // Further targets, to which the receiver relays the message.
+  Duration time_to_live{};               // Of successor.
+  std::optional<LeaseCycle> send_cycle;  // With a time to live: a cycle that began before the owner sent the message.
+  NodeSet subtree;                       // Further targets, to which the receiver relays the message.
   uint8_t relay_depth = 0;
   Duration relay_timeout{};
   NodeId chain_head = kNoNode;  // If set, subtree is the rest of a chain, whose last node answers to this relay.

@@ -34,4 +34,10 @@ struct LapseAnswer {
   bool is_valid() const { return is_valid_grant_duration(time_to_expiry) && proof_size > 0; }
 };
 
+// A cycle of a lease tree. All nodes take part in it, so it dates an event without a common clock.
+struct LeaseCycle {
+  NodeId root = kNoNode;
+  uint64_t number = 0;
+};
+
 }  // namespace coblob::protocol

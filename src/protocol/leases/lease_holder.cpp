@@ -88,7 +88,7 @@ void LeaseHolder::publish_deadlines() {
   const Time node_deadline = get_node_deadline();
   if (node_deadline <= context_.now) return;
   const Time common_deadline = get_common_deadline();
-  if (common_deadline > context_.now) cache_.extend_all_leases(limit_lease_deadline(cache_, common_deadline));
+  if (common_deadline > context_.now) cache_.extend_all_leases(prepare_deadline(common_deadline));
   if (common_deadline == node_deadline || context_.now < next_shard_scan_time_) return;
   next_shard_scan_time_ = context_.now + context_.get_heartbeat_interval();
   for (ShardId shard{}; shard < shard_expiries_.size(); ++shard) publish_shard_deadline(shard);
@@ -96,7 +96,18 @@ void LeaseHolder::publish_deadlines() {
 
 void LeaseHolder::publish_shard_deadline(ShardId shard) {
   if (const Time deadline = get_deadline(shard); deadline > context_.now)
-    cache_.extend_shard_lease(shard, limit_lease_deadline(cache_, deadline));
+    cache_.extend_shard_lease(shard, prepare_deadline(deadline));
+}
+
+Time LeaseHolder::prepare_deadline(Time deadline) {
+  deadline = limit_lease_deadline(deadline, cache_.get_earliest_expiry());
+  max_published_deadline_ = std::max(max_published_deadline_, deadline);
+  return deadline;
+}
+
+void LeaseHolder::limit_published_deadlines(Time expiry) {
+  const Time deadline = limit_lease_deadline(max_published_deadline_, expiry);
+  if (deadline < std::exchange(max_published_deadline_, deadline)) cache_.shorten_leases(deadline);
 }
 
 Time LeaseHolder::get_expiry(ShardId shard) const {

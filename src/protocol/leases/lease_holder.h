@@ -37,6 +37,8 @@ class LeaseHolder {
   // Ends the node lease, and with it all others.
   void cancel_leases();
   void publish_deadlines();
+  // Shortens the published deadlines that would outlast a copy with expiry. Call it before storing the copy.
+  void limit_published_deadlines(Time expiry);
 
   bool has_lease(ShardId shard) const { return context_.now < get_deadline(shard); }
   // True if the lease tree is late, so that a request to the owner should ask for a lease.
@@ -53,6 +55,8 @@ class LeaseHolder {
   Time get_deadline(ShardId shard) const;
   void extend_shard_lease(ShardId shard, Time expiry);
   void publish_shard_deadline(ShardId shard);
+  // Returns the deadline to publish for a lease that ends at deadline, and includes it in max_published_deadline_.
+  Time prepare_deadline(Time deadline);
 
   Context& context_;
   CacheStore& cache_;
@@ -61,6 +65,7 @@ class LeaseHolder {
   NodeTimes owner_expiries_;              // For all shards of each owner.
   std::vector<Time> shard_expiries_;
   std::map<ShardId, Time> suspended_shards_;  // With the expiry that each had before.
+  Time max_published_deadline_ = kDistantPast;
   Time next_shard_scan_time_ = kDistantPast;
 };
 

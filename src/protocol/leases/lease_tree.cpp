@@ -81,6 +81,18 @@ void LeaseTree::apply_summaries(Tree& tree, const LeaseAnnouncement& announcemen
     if (cycle.request_time) holder_.record_grants(summary, *cycle.request_time);
   }
   tree.cycles[announcement.cycle] = {context_.now, request_time};
+  // The first cycles of a tree do not reach all nodes.
+  if (announcement.cycle > 2 * kLeaseCycleWindow) context_.last_lease_cycle = {announcement.root, announcement.cycle};
+}
+
+Time LeaseTree::get_time_before(const LeaseCycle& cycle) const {
+  const auto tree = trees_.find(cycle.root);
+  if (tree == trees_.end()) return kDistantPast;
+  const std::map<uint64_t, Cycle>& cycles = tree->second.cycles;
+  for (auto earlier = std::reverse_iterator(cycles.upper_bound(cycle.number)); earlier != cycles.rend(); ++earlier) {
+    if (const std::optional<Time> request_time = earlier->second.request_time) return *request_time;
+  }
+  return kDistantPast;
 }
 
 void LeaseTree::handle_report(const LeaseReport& report) {

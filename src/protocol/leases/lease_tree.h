@@ -24,6 +24,9 @@ class LeaseTree {
   void run_timers();
   Time get_next_cycle_time() const { return next_cycle_time_; }
 
+  // Returns a time before the start of cycle, or kDistantPast.
+  Time get_time_before(const LeaseCycle& cycle) const;
+
   // Discounts the time for which this node did not run.
   void reset_timeouts() { root_vacancy_start_.reset(); }
   // Stops requesting, granting and forwarding, so that this node's leases expire.

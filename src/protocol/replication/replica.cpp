@@ -258,6 +258,9 @@ void Replica::merge_page(const BackfillPage& page, const Replica* known_replica,
     if (known_replica != nullptr && state.version <= known_version) {
       const Blob* known_blob = known_replica->find_blob(state.key);
       blob = known_blob != nullptr ? Blob{known_blob->version, known_blob->payload, blob.expiry} : Blob{state.version};
+      // The source can be behind known_replica, and its time to live is then that of an older version.
+      if (known_blob != nullptr && known_blob->version != state.version)
+        blob.expiry = context_.get_expiry(context_.get_time_to_live(known_blob->expiry, known_replica->get_downtime()));
     }
     store_blob(state.key, std::move(blob));
   }

@@ -122,6 +122,7 @@ struct Context {
   bool has_etcd_read_failed = false;
   uint32_t directory_count = 0;
   uint64_t last_id = 0;
+  LeaseCycle last_lease_cycle;
   NodeCounters counters;
   RecentKeySet dropped_keys;   // Whose copies the protocol removed from the cache.
   std::string failure_reason;  // Not empty if this node cannot be part of the cluster.

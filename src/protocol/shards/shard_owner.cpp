@@ -289,7 +289,8 @@ void ShardOwner::publish_write(const LogEntry& entry) {
       if (knows_term && admit_sharer(subscriber)) directory_.add_subscriber(subscriber, entry.key, replica_);
     }
   }
-  directory_.invalidate_key(entry.key, entry.version, entry.payload, context_.get_expiry(entry.time_to_live));
+  const Time expiry = is_expired(entry.key) ? context_.now : context_.get_expiry(entry.time_to_live);
+  directory_.invalidate_key(entry.key, entry.version, entry.payload, expiry);
   if (subscribers.empty()) return;
   SettledChange change{{entry.key, entry.version, !entry.payload.is_present()}, std::move(subscribers)};
   directory_.send_when_settled(entry.key, context_.config.id, std::move(change));
