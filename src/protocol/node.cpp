@@ -161,7 +161,8 @@ class Node::Components {
   BackupReader backup_reader{context, router, table};
   Backfill backfill{context, router, table, resolver, spare_memory};
   LogRecovery recovery{context, router, table, backfill};
-  Reconfigurator reconfigurator{context, router, table, heartbeats, metadata, recovery, spare_memory};
+  RecordProposer proposer{context, router, metadata};
+  Reconfigurator reconfigurator{context, router, table, heartbeats, proposer, recovery, spare_memory};
   Balancer balancer{context, router};
   Sharer sharer{
       context,   router,
@@ -219,6 +220,7 @@ class Node::Components {
     spare_memory.run_timers();
     backfill.run_timers();
     context.health.run_timers();
+    proposer.run_timers();
     reconfigurator.run_timers();
     loss_handler.run_timers();
     balancer.run_timers(lease_tree.is_first_root());
@@ -289,6 +291,7 @@ class Node::Components {
   void handle_message(NodeId sender, SpareReply& message) { reconfigurator.handle_spare_reply(sender, message); }
   void handle_message(NodeId sender, MemoryShortage& message) { reconfigurator.handle_shortage(sender, message); }
   void handle_message(NodeId /*sender*/, MoveProposal& message) { reconfigurator.handle_move(message); }
+  void handle_message(NodeId sender, SwapRequest& message) { proposer.handle_request(sender, message); }
   void handle_message(NodeId sender, TermNotice& message) { revalidator.handle_term_notice(sender, message); }
   void handle_message(NodeId sender, LogRequest& message) { recovery.handle_request(sender, message); }
   void handle_message(NodeId sender, BackupReadRequest& message) { backup_reader.handle_request(sender, message); }

@@ -22,10 +22,8 @@ class BackupReadScenario : public Scenario {
   Status get_read_status() { return start_read(reader_, {.timeout = 200ms}).wait_for_outcome().status; }
 
   void hide_records_from(NodeId node) {
-    hold_messages<ShardUpdate>(kAnyNode, node);
-    hold_messages<MetadataReply>(kAnyNode, node);
+    hold_records(node);
     hold_messages<RemovalNotice>(kAnyNode, node);
-    hold_messages<TermNotice>(kAnyNode, node);
   }
 
   void remove_first_backup_unnoticed(NodeId owner, NodeId other_backup) {

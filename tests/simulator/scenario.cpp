@@ -109,7 +109,8 @@ Version Scenario::read_version(NodeId node, const ClientRead& request) {
 }
 
 MessageHold& Scenario::hold_records(NodeId node) {
-  const uint64_t type_mask = get_type_mask<protocol::ShardUpdate, protocol::TermNotice, protocol::MetadataReply>();
+  const uint64_t type_mask =
+      get_type_mask<protocol::ShardUpdate, protocol::TermNotice, protocol::MetadataReply, protocol::SwapRequest>();
   return hold_matching_messages([=](const RoutedMessage& routed) {
     return routed.destination == node && (type_mask >> routed.message.index()) % 2 == 1;
   });

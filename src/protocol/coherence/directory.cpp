@@ -15,7 +15,7 @@ Directory::Directory(const OwnerServices& services, ShardId shard, GrantKnowledg
       context_(services.context),
       shard_(shard),
       term_(context_.map.get_record(shard).term),
-      barrier_(services.context, services.router, shard, std::move(earlier_grants)) {
+      barrier_(services.context, services.router, services.grantor, shard, std::move(earlier_grants)) {
   ++context_.directory_count;
 }
 

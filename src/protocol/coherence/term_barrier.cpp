@@ -8,10 +8,13 @@ constexpr uint32_t kNoticesBeforeUrgency = 3;
 
 }  // namespace
 
-TermBarrier::TermBarrier(Context& context, Router& router, ShardId shard, GrantKnowledge knowledge)
+TermBarrier::TermBarrier(Context& context, Router& router, const LeaseGrantor& grantor, ShardId shard,
+                         GrantKnowledge knowledge)
     : context_(context),
       router_(router),
+      grantor_(grantor),
       shard_(shard),
+      has_list_(knowledge.readers.has_value()),
       last_grant_time_(knowledge.last_grant_time),
       horizon_(last_grant_time_ + add_drift(context.config.cluster.ownership_lease)),
       awaited_(std::move(knowledge.readers)),
@@ -38,6 +41,7 @@ void TermBarrier::handle_answer(NodeId sender) {
 
 void TermBarrier::run_timers() {
   if (is_open()) return;
+  if (!has_list_) await_possible_readers();
   if (awaited_) drop_lapsed_nodes();
   const Time last_lease_time = awaited_ && awaited_->owners.empty() ? std::min(fence_time_, horizon_) : horizon_;
   if (context_.now >= last_lease_time + add_drift(context_.config.cluster.cache_lease)) awaited_ = TermReaders();
@@ -62,6 +66,19 @@ void TermBarrier::run_timers() {
     router_.multicast_retry(other_targets, TermNotice{context_.map.get_update(shard_)});
   }
   next_notice_time_ = context_.now + context_.get_retry_timeout(notice_count_++);
+}
+
+// A joiner that takes over before the first heartbeat of its owner counts each node as an earlier owner. After a
+// restart of the whole cluster, that would take a notice from every shard to every node.
+void TermBarrier::await_possible_readers() {
+  const auto& [shard, revision, record] = context_.map.get_update(shard_);
+  // A node that registers after revision never learns of an earlier term.
+  if (record.get_join_epoch(context_.config.id) >= record.term || context_.map.get_revision() < revision) return;
+  const std::optional<NodeSet> nodes = grantor_.get_possible_readers();
+  if (!nodes) return;
+  if (!awaited_) awaited_ = {*nodes, *nodes};
+  awaited_->owners &= *nodes;
+  awaited_->sharers &= *nodes;
 }
 
 void TermBarrier::drop_lapsed_nodes() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/leases/lease_grantor.h"
 #include "protocol/messaging/router.h"
 
 namespace coblob::protocol {
@@ -14,7 +15,7 @@ struct GrantKnowledge {
 // and waits for its answer, for a proof that its node lease has lapsed, or for the expiry of its leases.
 class TermBarrier {
  public:
-  TermBarrier(Context& context, Router& router, ShardId shard, GrantKnowledge knowledge);
+  TermBarrier(Context& context, Router& router, const LeaseGrantor& grantor, ShardId shard, GrantKnowledge knowledge);
 
   bool is_open() const { return awaited_ && awaited_->sharers.empty(); }
   // Returns nullopt while any node may be reading.
@@ -29,11 +30,14 @@ class TermBarrier {
 
  private:
   bool is_wide() const { return awaited_->sharers.size() >= context_.config.relay_min_sharers; }
+  void await_possible_readers();
   void drop_lapsed_nodes();
 
   Context& context_;
   Router& router_;
+  const LeaseGrantor& grantor_;
   const ShardId shard_;
+  const bool has_list_;
   const Time last_grant_time_;
   const Time horizon_;  // No earlier owner can grant a cache lease after this time.
   std::optional<TermReaders> awaited_;

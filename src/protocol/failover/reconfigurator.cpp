@@ -254,7 +254,7 @@ void Reconfigurator::propose_record(ShardId id, ShardRecord record, uint64_t* su
                record.epoch, ", members ", absl::StrJoin(record.get_nodes(), " "));
   if (const OwnerHandle owner = table_.activate_owner(id)) owner->get_replicator().record_proposal(context_.now);
   const bool is_takeover = record.get_owner() == context_.config.id && !table_.is_owner(id);
-  metadata_.swap_shard_record(id, record, [this, id, record, success_counter, is_takeover](bool is_stored) {
+  proposer_.propose_record(id, record, [this, id, record, success_counter, is_takeover](bool is_stored) {
     const auto change = changes_.extract(id);
     next_proposal_times_[id] =
         context_.now + (context_.map.get_record(id).epoch < record.epoch ? context_.get_retry_timeout(0) : 0ms);

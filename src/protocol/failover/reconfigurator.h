@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/failover/record_planner.h"
-#include "protocol/metadata/metadata_sync.h"
+#include "protocol/failover/record_proposer.h"
 #include "protocol/shards/heartbeats.h"
 #include "protocol/shards/log_recovery.h"
 
@@ -12,12 +12,12 @@ namespace coblob::protocol {
 class Reconfigurator {
  public:
   Reconfigurator(Context& context, Router& router, ShardTable& table, const Heartbeats& heartbeats,
-                 MetadataSync& metadata, const LogRecovery& recovery, SpareMemory& spare_memory)
+                 RecordProposer& proposer, const LogRecovery& recovery, SpareMemory& spare_memory)
       : context_(context),
         router_(router),
         table_(table),
         heartbeats_(heartbeats),
-        metadata_(metadata),
+        proposer_(proposer),
         recovery_(recovery),
         spare_memory_(spare_memory) {}
 
@@ -70,7 +70,7 @@ class Reconfigurator {
   Router& router_;
   ShardTable& table_;
   const Heartbeats& heartbeats_;
-  MetadataSync& metadata_;
+  RecordProposer& proposer_;
   const LogRecovery& recovery_;
   SpareMemory& spare_memory_;
   bool is_draining_ = false;

@@ -21,6 +21,7 @@ class Planner {
     if (!shard_.suspected_members.empty() || record_.members.size() < kReplicaCount) replace_failed_members();
     // A search for a spare can last, and must not hold back a new state.
     if (!record_.is_intent()) update_replication_state();
+    if (!plan_.record) hand_over_to_complete_backup();
     if (!plan_.needs_change()) replace_slow_backup();
     if (!plan_.needs_change()) restore_awaited_replica();
     if (!plan_.needs_change()) replace_member_without_memory();
@@ -138,6 +139,13 @@ class Planner {
     } else {
       plan_.record = record_.make_successor(nodes);
     }
+  }
+
+  // A joiner can win a takeover despite its delay, and would serve nothing until its backfill ends.
+  void hand_over_to_complete_backup() {
+    if (shard_.is_complete || !shard_.suspected_members.empty()) return;
+    const NodeSet successors = shard_.complete_members & context_.detector.get_available_nodes();
+    if (!successors.empty()) hand_over(successors);
   }
 
   // Only a shard with two other complete replicas gives up a member that answers.

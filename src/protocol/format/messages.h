@@ -403,6 +403,12 @@ struct MoveProposal {
   NodeId to = kNoNode;
 };
 
+// Asks the receiver to propose successor to etcd, which has not answered the sender. The answer is a ShardUpdate.
+struct SwapRequest {
+  ShardUpdate current;
+  ShardRecord successor;
+};
+
 struct TermNotice {
   ShardUpdate update;
   bool is_urgent = false;  // The receiver answers at once, and reads no copy until it has revalidated them.
@@ -480,6 +486,6 @@ using Message =
                  TermNoticeAnswer, LogRequest, LogReply, BackfillRequest, BackfillPage, BackfillProgress,
                  PayloadRequest, RevalidationRequest, RevalidationReply, RefillRequest, PrefixRegistration,
                  PrefixRegistrationReply, SettledChange, EventBatch, EventBatchReply, BackupReadRequest,
-                 BackupReadReply, RemovalNotice, RemovalAnswer>;
+                 BackupReadReply, RemovalNotice, RemovalAnswer, SwapRequest>;
 
 }  // namespace coblob::protocol

@@ -68,7 +68,19 @@ void LeaseGrantor::update_responsive_nodes() {
   context_.detector.set_lease_requesters(report_times_.get_nodes_since(kDistantPast));
 }
 
+std::optional<NodeSet> LeaseGrantor::get_possible_readers() const {
+  if (context_.now - add_drift(context_.config.cluster.cache_lease) < join_time_) return std::nullopt;
+  const ClusterMap& map = context_.map;
+  // Displaced and declared nodes may still run.
+  return map.get_roster() | (map.get_ended_nodes() - known_ended_nodes_) | end_times_.get_nodes_since(kDistantPast) |
+         map.get_displaced_nodes() | map.get_destroyed_nodes();
+}
+
 void LeaseGrantor::run_timers() {
+  join_time_ = std::min(join_time_, context_.now);
+  if (const NodeSet& ended_nodes = context_.map.get_ended_nodes(); !known_ended_nodes_.contains_all(ended_nodes))
+    end_times_.raise_times(ended_nodes - std::exchange(known_ended_nodes_, ended_nodes), context_.now);
+  end_times_.erase_times_before(context_.now - add_drift(context_.config.cluster.cache_lease));
   last_tick_time_ = context_.now;
   update_responsive_nodes();
   while (!ended_terms_.empty() && ended_terms_.front().expiry <= context_.now) ended_terms_.pop_front();

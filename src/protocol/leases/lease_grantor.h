@@ -40,6 +40,10 @@ class LeaseGrantor {
   // Increases when get_listed_sharers gains a node.
   uint64_t get_listing_count() const { return listing_count_; }
 
+  // Returns the nodes that may hold or grant a lease as of the map's revision. Returns nullopt for one cache lease
+  // after this node has joined, because the map omits the incarnations that were replaced before.
+  std::optional<NodeSet> get_possible_readers() const;
+
   void run_timers();
 
  private:
@@ -56,6 +60,9 @@ class LeaseGrantor {
   Time last_tick_time_ = context_.now;
   NodeTimes report_times_;  // When each node was last named by a lease cycle.
   NodeTimes grant_times_;
+  NodeTimes end_times_;  // When each node entered known_ended_nodes_, while its workers may still read.
+  NodeSet known_ended_nodes_;
+  Time join_time_ = kDistantFuture;
   NodeSet holders_;          // The nodes of grant_times_.
   NodeTimes listing_times_;  // When each node entered listed_sharers_, until all backups must know of that.
   NodeSet listed_sharers_;

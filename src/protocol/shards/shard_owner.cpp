@@ -263,19 +263,27 @@ void ShardOwner::handle_append_reply(NodeId sender, const AppendReply& reply) {
 
 void ShardOwner::commit_entries() {
   if (replica_.get_log().empty() || read_leases_.has_removed_holder()) return;
+  size_t request_count = 0;
   for (const uint64_t index = replicator_.get_committable_index(); replica_.get_commit().index < index;) {
     const LogEntry entry = replica_.commit_next_entry();
     ++context_.counters.writes_committed;
     open_requests_.erase({entry.request.origin, entry.request.sequence});
     if (entry.outcome.status == Status::kOk) publish_write(entry);
+    if (entry.request.origin == kNoNode) {
+      expiring_keys_.erase(entry.key);
+      continue;
+    }
+    ++request_count;
     // Two members leave the reply to handle_retry.
-    if (entry.request.origin == kNoNode || context_.map.get_record(shard_).members.size() < kReplicaCount) continue;
+    if (context_.map.get_record(shard_).members.size() < kReplicaCount) continue;
     if (entry.outcome.status == Status::kOk && !entry.is_unconditional_put) {
       reply_when_confirmed(entry.key, entry.request, entry.outcome);
     } else {
       directory_.send_when_settled(entry.key, entry.request.origin, WriteReply{entry.request.sequence, entry.outcome});
     }
   }
+  // Each write can add a blob that expires, so the deletes must keep pace with the writes.
+  if (request_count > 0) order_expiries(request_count);
 }
 
 // A subscriber becomes a sharer, so the round pushes the value to it. Its event follows when no node can read an older
@@ -305,7 +313,7 @@ void ShardOwner::send_batches() {
   commit_entries();
   send_confirmed_replies();
   answer_waiting_lists();
-  if (has_expired_blobs() && get_write_status() == Status::kOk) order_expiries();
+  order_expiries(0);
   replicator_.send_new_entries();
   if (!directory_.get_barrier().is_open() && can_grant_leases()) directory_.send_first_term_notices();
   directory_.send_new_rounds();
@@ -337,15 +345,23 @@ bool ShardOwner::delete_if_expired(const std::string& key) {
 }
 
 void ShardOwner::append_expiry(const std::string& key) {
-  if (replica_.get_latest_state(key).expiry <= context_.now) append_write({.key = key});
+  if (replica_.get_latest_state(key).expiry <= context_.now) {
+    expiring_keys_.insert(key);
+    append_write({.key = key});
+  }
 }
 
 // Each commit makes room for more. Queued writes take the windows first.
-void ShardOwner::order_expiries() {
+void ShardOwner::order_expiries(size_t min_count) {
+  if (!has_expired_blobs() || get_write_status() != Status::kOk) return;
+  const size_t min_log_size = replica_.get_log().size() + min_count;
   // Each visited key has an entry in the log afterwards, which bounds the loop.
   for (const auto& [expiry, key] : replica_.get_expiries()) {
-    if (expiry > context_.now || replica_.get_log().size() >= kMaxExpiryLogEntries || !replicator_.has_window()) break;
-    append_expiry(key);
+    const size_t log_size = replica_.get_log().size();
+    const bool has_room =
+        log_size < min_log_size ? has_log_space() : log_size < kMaxExpiryLogEntries && replicator_.has_window();
+    if (expiry > context_.now || !has_room) break;
+    if (!expiring_keys_.contains(key)) append_expiry(key);
   }
 }
 

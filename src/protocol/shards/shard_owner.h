@@ -83,7 +83,8 @@ class ShardOwner {
   // Returns true if the committed blob of key has expired.
   bool delete_if_expired(const std::string& key);
   void append_expiry(const std::string& key);
-  void order_expiries();
+  // The first min_count deletes wait for no window.
+  void order_expiries(size_t min_count);
   void commit_entries();
   void append_write(WriteRequest request);
   // Returns the version that precedes that of the next entry.
@@ -100,6 +101,7 @@ class ShardOwner {
   Directory directory_;
   ReadLeaseGrantor read_leases_{context_, router_, grantor_, shard_};
   absl::flat_hash_set<std::pair<NodeId, uint64_t>> open_requests_;  // Those of the log and of unconfirmed_replies_.
+  absl::flat_hash_set<std::string> expiring_keys_;  // Those whose expiry this owner has ordered but not committed.
   std::deque<UnconfirmedReply> unconfirmed_replies_;
   std::map<std::pair<NodeId, uint64_t>, WaitingList> waiting_lists_;  // By sender and request ID.
 };
