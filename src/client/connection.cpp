@@ -7,6 +7,9 @@ namespace coblob::client {
 namespace {
 
 constexpr size_t kMaxBatchSize = 256;
+constexpr const char* kOtherClusterMessage =
+    "the client is closed, because its daemon now belongs to another cluster, in which earlier versions are invalid; "
+    "connect again";
 
 Outcome validate_request(const PendingRequest& request, const Deadline& deadline) {
   Outcome outcome = deadline.validate_timeout();
@@ -44,13 +47,15 @@ Outcome DaemonConnection::open_session(Deadline& deadline) try {
   const FileDescriptor region = mirror::create_worker_region();
   Result<Attachment> attachment = attach_worker(socket_path_, region.get(), staging_area->get_descriptor(), deadline);
   if (!attachment) return attachment.get_outcome();
+  if (Outcome outcome = check_cluster_id(mirror::read_cluster_id(attachment->mirror_file.get())); !outcome)
+    return outcome;
   const Result<Duration> clock_offset = measure_clock_offset(attachment->blocking_stream, deadline);
   if (!clock_offset) return clock_offset.get_outcome();
   auto reader = std::make_shared<mirror::MirrorReader>(attachment->mirror_file.get(), region.get(), *clock_offset,
                                                        attachment->vm_clock_file.get());
 
   lock.lock();
-  if (is_closed_) return make_failure(Status::kUnavailable, kClosedMessage);
+  if (is_closed_) return make_failure(Status::kUnavailable, close_cause_);
   Session session{.reader = reader, .mirror_identity = read_file_identity(attachment->mirror_file.get())};
   session.channels = {std::make_shared<Channel>(std::move(attachment->async_stream), *reader, &state_->events),
                       std::make_shared<Channel>(std::move(attachment->blocking_stream), *reader, nullptr)};
@@ -63,6 +68,18 @@ Outcome DaemonConnection::open_session(Deadline& deadline) try {
   return {};
 } catch (const std::exception&) {
   return translate_exception();
+}
+
+// The versions of a new cluster start again, so those that the application holds would match other values.
+Outcome DaemonConnection::check_cluster_id(uint64_t cluster_id) {
+  Lock lock(mutex_);
+  const uint64_t known_cluster_id = readers_.empty() ? 0 : readers_.back()->get_cluster_id();
+  if (known_cluster_id == 0 || known_cluster_id == cluster_id) return {};
+  if (cluster_id == 0) return make_failure(Status::kUnavailable, "the restarted daemon has not joined the cluster");
+  close_cause_ = kOtherClusterMessage;
+  lock.unlock();
+  disconnect();
+  return make_failure(Status::kUnavailable, kOtherClusterMessage);
 }
 
 template <typename Predicate>
@@ -104,13 +121,13 @@ void DaemonConnection::disconnect() {
   if (std::exchange(is_closed_, true)) return wait_for_callbacks();
   // The daemon must be told, because the sockets stay open for as long as views need their pins.
   if (state_->calls.has_subscriptions()) {
-    state_->calls.abort_subscriptions(make_failure(Status::kUnavailable, kClosedMessage));
+    state_->calls.abort_subscriptions(make_failure(Status::kUnavailable, close_cause_));
     send_async_requests(Time::max());
   }
   for (const Session& session : sessions_) {
-    for (const std::shared_ptr<Channel>& channel : session.channels) channel->fail_channel(kClosedMessage);
+    for (const std::shared_ptr<Channel>& channel : session.channels) channel->fail_channel(close_cause_);
   }
-  state_->calls.abort_all_calls(make_failure(Status::kUnavailable, kClosedMessage));
+  state_->calls.abort_all_calls(make_failure(Status::kUnavailable, close_cause_));
   update_sessions(true);
   staging_area_ = nullptr;
   state_->state_changed.notify_all();
@@ -138,7 +155,7 @@ const std::shared_ptr<StagingArea>& DaemonConnection::get_staging_area() {
 Result<std::shared_ptr<StagingExtent>> DaemonConnection::allocate_extent(size_t value_size) try {
   if (Outcome outcome = ipc::validate_value_size(value_size); !outcome) return outcome;
   Lock lock(mutex_);
-  if (is_closed_) return Outcome(Status::kUnavailable, kClosedMessage);
+  if (is_closed_) return Outcome(Status::kUnavailable, close_cause_);
   const std::shared_ptr<StagingArea> area = get_staging_area();
   lock.unlock();
   if (std::shared_ptr<StagingExtent> extent = area->allocate_extent(value_size)) return extent;
@@ -231,7 +248,7 @@ void DaemonConnection::cancel_request(PendingRequest& request, std::string_view 
     const Outcome expiry = make_failure(Status::kTimeout, cause, " before the daemon replied");
     request.channel->cancel_request(request, Status::kTimeout, expiry.get_message());
   } else if (is_closed_) {
-    request.finish_request(make_failure(Status::kUnavailable, kClosedMessage));
+    request.finish_request(make_failure(Status::kUnavailable, close_cause_));
   } else if (find_active_session() == nullptr && !connection_failure_) {
     request.finish_request(connection_failure_);
   } else if (!request.outcome) {
@@ -288,13 +305,13 @@ void DaemonConnection::send_async_requests(Time wake_time) {
 }
 
 Outcome DaemonConnection::require_background_thread() {
-  if (is_closed_) return make_failure(Status::kUnavailable, kClosedMessage);
+  if (is_closed_) return make_failure(Status::kUnavailable, close_cause_);
   if (!state_->background_thread.joinable()) wake_background_thread();
   return state_->background_thread.joinable() ? Outcome() : connection_failure_;
 }
 
 Outcome DaemonConnection::admit_async_requests(size_t request_count, size_t value_bytes) {
-  if (is_closing_) return make_failure(Status::kUnavailable, kClosedMessage);
+  if (is_closing_) return make_failure(Status::kUnavailable, close_cause_);
   if (Outcome outcome = require_background_thread(); !outcome) return outcome;
   const size_t total_count = state_->async_requests.size() + request_count;
   if (total_count <= 1 ||

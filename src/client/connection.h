@@ -83,6 +83,8 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
 
   // connection.cpp
   Outcome open_session(Deadline& deadline);
+  // Closes the client if an earlier session had another cluster. The caller does not hold the mutex.
+  Outcome check_cluster_id(uint64_t cluster_id);
   // Ends all unfinished calls. The caller does not hold the mutex.
   void disconnect();
   Session* find_active_session();
@@ -156,6 +158,7 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   Outcome connection_failure_;
   bool is_closing_ = false;  // Stays set.
   bool is_closed_ = false;
+  const char* close_cause_ = kClosedMessage;
 };
 
 struct ClientAccess {

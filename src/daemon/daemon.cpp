@@ -185,6 +185,7 @@ std::optional<Time> Daemon::finish_batch(Time now) {
   if (node_->get_phase() == NodePhase::kFailed) clock_monitor_.stop_node(now);
   keep_lost_blobs();
   if (!worker_server_) return std::nullopt;
+  mirror_.publish_cluster_id(node_->get_cluster_id());
   transport_.flush();
   worker_server_->flush();
   remove_obsolete_file();

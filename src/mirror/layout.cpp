@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "platform/shared_memory.h"
 #include "platform/system_error.h"
 
 namespace coblob::mirror {
@@ -16,6 +17,12 @@ void check_layout_version(int descriptor, FileCreator creator) {
       "the client library uses shared-memory layout version " +
       std::to_string(is_worker_file ? version : kLayoutVersion) + ", but the daemon uses version " +
       std::to_string(is_worker_file ? kLayoutVersion : version) + "; use libcoblob and coblobd of the same release");
+}
+
+uint64_t read_cluster_id(int mirror_descriptor) {
+  check_layout_version(mirror_descriptor, FileCreator::kDaemon);
+  const Mapping mapping = Mapping::map_file(mirror_descriptor, sizeof(MirrorHeader), Mapping::Access::kReadOnly);
+  return reinterpret_cast<const MirrorHeader*>(mapping.data())->cluster_id;
 }
 
 }  // namespace coblob::mirror

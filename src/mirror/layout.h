@@ -19,6 +19,9 @@ enum class FileCreator : uint8_t { kDaemon, kWorker };
 // Throws LayoutMismatchError, naming both versions, unless the file starts with kLayoutVersion.
 void check_layout_version(int descriptor, FileCreator creator);
 
+// Returns MirrorHeader::cluster_id without the cost of a MirrorReader.
+uint64_t read_cluster_id(int mirror_descriptor);
+
 // A lease deadline in the header or the lease table.
 using SharedDeadline = std::atomic<Duration>;
 

@@ -49,6 +49,10 @@ class MirrorReader : public MirrorLookup {
   std::optional<uint32_t> reserve_pin() noexcept;
   PinnedValue get_pinned_value(uint32_t pin_index) const noexcept;
   bool has_pins() const noexcept;
+  // Returns MirrorHeader::cluster_id, also after release_mirror. The caller serializes it with that method.
+  uint64_t get_cluster_id() const noexcept {
+    return (suspension_flags_ & kReleased) != 0 ? released_cluster_id_ : header_->cluster_id.load();
+  }
   // Reports a copy that was made after kPinRefused.
   void count_private_copy() noexcept { ++region_->private_copy_count; }
 
@@ -101,6 +105,7 @@ class MirrorReader : public MirrorLookup {
   bool can_track_views() const noexcept { return owns_region_ || is_borrowing_; }
 
   uint32_t shard_count_ = 0;
+  uint64_t released_cluster_id_ = 0;
   Duration clock_offset_{};
   Mapping mirror_mapping_;
   Mapping region_mapping_;

@@ -133,6 +133,10 @@ void MirrorWriter::set_pin_refusal_listener(std::function<void(int, uint64_t)> l
   components_->workers.set_refusal_listener(std::move(listener));
 }
 
+void MirrorWriter::publish_cluster_id(uint64_t cluster_id) {
+  components_->file->get_header().cluster_id.store(cluster_id, std::memory_order_release);
+}
+
 int MirrorWriter::get_descriptor() const { return components_->file->get_descriptor(); }
 
 int MirrorWriter::get_vm_clock_descriptor() const { return components_->leases.get_vm_clock_descriptor(); }

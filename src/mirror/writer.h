@@ -55,6 +55,7 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
   // listener is called the first time that each worker exceeds the pin budget. It must not call this MirrorWriter.
   void set_pin_refusal_listener(std::function<void(int process_id, uint64_t retained_bytes)> listener);
 
+  void publish_cluster_id(uint64_t cluster_id);
   // A read-only descriptor of the mirror file, for MirrorReader.
   int get_descriptor() const;
   // The VMClock device, for MirrorReader, or -1.

@@ -561,6 +561,8 @@ std::string Node::find_peer_fault(NodeId peer, ByteSpan greeting) const {
   return find_greeting_fault(components_->context, components_->metadata, peer, greeting);
 }
 
+uint64_t Node::get_cluster_id() const { return components_->context.map.get_cluster_id(); }
+
 NodePhase Node::get_phase() const {
   const Components& components = *components_;
   if (!get_failure_reason().empty()) return NodePhase::kFailed;

@@ -74,6 +74,7 @@ struct MirrorHeader {
   alignas(kCacheLineSize) uint64_t index_offset;
   uint64_t arena_offset;
   std::array<CommittedRange, kFilePartCount> committed_ranges;
+  std::atomic<uint64_t> cluster_id;  // 0 until the daemon knows it, which is before it reveals any version.
   // Futex words. Each counts the changes to the entries whose key hash selects it.
   alignas(kCacheLineSize) std::array<std::atomic<uint32_t>, kChangeBucketCount> change_counts;
   // The offset, in cache lines, of the value of the most-read key that selects each element. It is only prefetched,
