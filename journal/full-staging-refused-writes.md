@@ -9,9 +9,11 @@ within milliseconds, also those of 512 bytes.
 quarters of its timeout. Small values have their own queue. A value of up to 32 KiB arrives inside its request, so while such
 values total half of the budget, the daemon reads one at a time from each socket.
 
-**Not fixed.** The replicas still refuse a value for which they have no staging memory, and keep no order among the retries. A
-value above `memory.staging` therefore starves behind a stream of other large values. A queue on each replica would deadlock
-when two replicas order two writes differently, so it needs one order for the whole cluster.
+A value above `memory.staging` also starved at the replicas, which admitted it only while they received no other value. They now
+admit any value while they are below the limit, so its size does not matter. A queue on each replica would deadlock when two
+replicas order two writes differently.
+
+**Cost.** A replica can hold one value beyond `memory.staging`.
 
 **Tests.** `test_writes_wait_for_staging_memory` and `test_write_without_staging_memory_fails_before_its_timeout` in
-`tests/faults/test_memory_budgets.py`.
+`tests/faults/test_memory_budgets.py`; `LargeValueScenario.ValueAboveTheStagingLimitDoesNotStarve`.

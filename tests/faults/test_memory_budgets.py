@@ -1,24 +1,16 @@
 """Reads, writes and listings beyond a node's memory wait for it."""
 
-import re
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
 import coblob
+from support.daemon import get_peak_mebibytes
 from support.placement import Placement
 from support.polling import wait_until
 
 MIB = 1 << 20
-
-
-def get_peak_mebibytes(cluster, index):
-    """Excludes the pages of the executable and its libraries."""
-    status = Path(f"/proc/{cluster.get_node(index)['pid']}/status").read_text()
-    kibibytes = {name: int(value) for name, value in re.findall(r"(\w+):\s+(\d+) kB", status)}
-    return (kibibytes["VmHWM"] - kibibytes["RssFile"]) / 1024
 
 
 def store_remote_blobs(cluster, blob_count, size):

@@ -300,6 +300,22 @@ TEST_F(LargeValueScenario, FirstReadOfARewrittenValueEnds) {
   }
 }
 
+TEST_F(LargeValueScenario, ValueAboveTheStagingLimitDoesNotStarve) {
+  config_.node.staging_bytes = uint64_t{8} * kValueSize;
+  config_.keys = {"a", "b"};
+  start_limited_cluster();
+  for (const Daemon* daemon : cluster_->get_running_daemons()) set_transfer_time(daemon->get_id(), 50ms);
+  const auto start_smaller_write = [this] {
+    start_write(reader_, kLargeWrite);
+    run_for(140ms);
+  };
+  set_transfer_time(reader_, 150ms);
+  for (int count = 0; count < 3; ++count) start_smaller_write();
+  const auto write = start_write(writer_, {.key = 1, .value_size = 10 * kValueSize});
+  while (!write.is_ready()) start_smaller_write();
+  finish_write(write);
+}
+
 TEST_F(LargeValueScenario, ReadsBeyondTheBudgetPullInTurn) {
   config_.node.staging_bytes = kValueSize;
   config_.keys = {"a", "b", "c"};

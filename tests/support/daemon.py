@@ -2,6 +2,8 @@
 
 import os
 import random
+import re
+from pathlib import Path
 
 from support.commands import BINARY_DIRECTORY, run_command
 from support.polling import wait_until
@@ -21,6 +23,13 @@ def get_saved_file(cluster, index):
 
 def read_saved_files(cluster, indices):
     return {index: get_saved_file(cluster, index).read_bytes() for index in indices}
+
+
+def get_peak_mebibytes(cluster, index):
+    """Return the peak resident memory without the executable and its libraries, or 0 if the node has exited."""
+    status = Path(f"/proc/{cluster.get_node(index)['pid']}/status").read_text()
+    kibibytes = {name: int(value) for name, value in re.findall(r"(\w+):\s+(\d+) kB", status)}
+    return (kibibytes.get("VmHWM", 0) - kibibytes.get("RssFile", 0)) / 1024
 
 
 def send_signal(cluster, index, signal_number):

@@ -11,8 +11,7 @@ bool StagedValues::has_room(const Payload& payload) const {
     origin_bytes += entry->second.payload.size;
   }
   const uint64_t max_bytes = context_.config.staging_bytes;
-  return values_.size() < kMaxValueCount && byte_count_ + payload.size <= max_bytes &&
-         (origin_bytes == 0 || origin_bytes + payload.size <= max_bytes / 2);
+  return values_.size() < kMaxValueCount && byte_count_ < max_bytes && 2 * origin_bytes < max_bytes;
 }
 
 void StagedValues::handle_request(NodeId sender, StageRequest request) {

@@ -15,7 +15,8 @@ class StagedValues {
   StagedValues(Context& context, Router& router, ValueResolver& resolver, const ShardTable& table)
       : context_(context), router_(router), resolver_(resolver), table_(table) {}
 
-  // One value of any size is always admitted. One writer gets half of staging_bytes, because it may be slow.
+  // The size of payload does not matter, or smaller values would starve it. So the last one can exceed staging_bytes.
+  // One writer gets half of that limit, because it may be slow.
   bool has_room(const Payload& payload) const;
   void handle_request(NodeId sender, StageRequest request);
   // Ends the reservation and the pull. Returns the value, or null if it has not arrived.
