@@ -68,7 +68,7 @@ void StagedValues::run_timers() {
     const auto current = next++;
     if (context_.now < current->second.expiry) continue;
     // The reservation ends, but a late append should not have to pull the value again.
-    if (Value value = release_value(current->first)) resolver_.retain_value(std::move(value), kValueRetention / 2);
+    if (const Value value = release_value(current->first)) resolver_.retain_value(value, kValueRetention / 2);
   }
   Duration backlog{};
   const uint64_t received_bytes = context_.environment.get_transfer_totals().received_bytes;
