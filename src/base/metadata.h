@@ -18,6 +18,8 @@ struct MetadataItem {
   std::string key;
   std::string value;      // Binary.
   Revision revision = 0;  // etcd's mod_revision; 0 if the key does not exist.
+
+  bool operator==(const MetadataItem&) const = default;
 };
 
 // Identifies the run of transactions in which node IDs and revisions count: the random value of a key that the first
