@@ -8,7 +8,7 @@ import pytest
 
 import coblob
 from support.blob_set import RETRYABLE_READ_ERRORS, BlobSet
-from support.commands import IS_LONG_RUN, run_command
+from support.commands import run_command
 from support.placement import Placement
 from support.polling import wait_until
 
@@ -16,7 +16,7 @@ from support.polling import wait_until
 WRITER_INDEX = 0
 SHARER_INDEX = 3
 OWNER_INDEX = 2
-PAUSE_SECONDS = 10 if IS_LONG_RUN else 2
+PAUSE_SECONDS = 10
 
 
 def cache_blobs(cluster, is_matching=lambda members: True):

@@ -7,7 +7,7 @@ coblob_add_test(scenario_test SHARD_COUNT 6
   SOURCES backfill_scenario_test.cpp coherence_scenario_test.cpp expiry_scenario_test.cpp failover_scenario_test.cpp
   latency_scenario_test.cpp lease_scenario_test.cpp load_scenario_test.cpp record_scenario_test.cpp
   full_memory_scenario_test.cpp loss_scenario_test.cpp read_wait_scenario_test.cpp
-  large_value_scenario_test.cpp saved_replica_scenario_test.cpp drain_scenario_test.cpp spare_scenario_test.cpp
+  known_issue_scenario_test.cpp large_value_scenario_test.cpp saved_replica_scenario_test.cpp drain_scenario_test.cpp spare_scenario_test.cpp
   large_value_scenario_test.cpp saved_replica_scenario_test.cpp
   full_memory_scenario_test.cpp loss_scenario_test.cpp read_wait_scenario_test.cpp salvage_scenario_test.cpp
   late_expiry_scenario_test.cpp stalled_failover_scenario_test.cpp

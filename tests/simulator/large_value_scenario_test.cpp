@@ -316,6 +316,21 @@ TEST_F(LargeValueScenario, ValueAboveTheStagingLimitDoesNotStarve) {
   finish_write(write);
 }
 
+TEST_F(LargeValueScenario, AbandonedWriteIsNotOrderedAfterALaterOne) {
+  start_cluster();
+  MessageHold& requests = hold_messages<protocol::WriteRequest>(writer_, owner_);
+  MessageHold& stage_replies = hold_messages<protocol::StageReply>(first_backup_, owner_);
+  const auto abandoned_write = start_write(writer_, {.value_size = kValueSize, .timeout = 2s});
+  run_for(1500ms);
+  requests.stop_holding();
+  requests.deliver_first_message();
+  ASSERT_EQ(abandoned_write.wait_for_outcome().status, Status::kOutcomeUnknown);
+  const Version later_version = write_key(writer_);
+  stage_replies.release_messages();
+  run_for(kStepDuration);
+  EXPECT_EQ(read_version(reader_), later_version);
+}
+
 TEST_F(LargeValueScenario, ReadsBeyondTheBudgetPullInTurn) {
   config_.node.staging_bytes = kValueSize;
   config_.keys = {"a", "b", "c"};

@@ -1,4 +1,6 @@
 // More writes, expiries, shards or pauses than the cluster can handle at once, in simulated time.
+#include <gtest/gtest-spi.h>
+
 #include "scenario.h"
 #include "simulator/load_simulation.h"
 
@@ -46,6 +48,9 @@ TEST_F(LoadScenario, ExcessWritesAreRefusedAndTheOthersFinish) {
   const size_t initial_count = outcome_counts_[Status::kOk];
   offer_writes(request, 5000, 1ms);
   EXPECT_GT(outcome_counts_[Status::kOk] - initial_count, 0.7 * 5 * kBytesPerSecond / kValueSize);
+  // The stricter bound is a known issue of the README.
+  const size_t write_count = outcome_counts_[Status::kOk] - initial_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(write_count, 0.8 * 5 * kBytesPerSecond / kValueSize), "write_count");
   // The link's utilization: a write to one of the writer's own shards passes it twice, once for each backup.
   const uint64_t local_write_count = get_daemon(writer_).get_status().counters.writes_committed;
   EXPECT_GT(outcome_counts_[Status::kOk] + local_write_count, 0.8 * 10 * kBytesPerSecond / kValueSize);
