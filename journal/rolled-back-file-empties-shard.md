@@ -9,8 +9,8 @@ Found by a model tester on 0.3.0.
 missing log then proved that the shard had no commits.
 
 **Fix.** The file names the incarnations that may have been rolled back, and later saves keep that list. Their replicas stay
-valid while a record names them. For a shard without a replica, the node does not answer for them, so that shard stays lost.
+as sources for a salvage while a record names them, and the node answers no recovery for them.
 
 **Cost.** None. A rolled-back file of an earlier release has no such list, and cannot be told from a final one.
 
-**Tests.** `SavedReplicaScenario.RolledBackFile*`.
+**Tests.** `RolledBackFileRestoresAShardWhoseMembersHaveChanged` and `RolledBackFileDoesNotEmptyAShardThatItLacks`.

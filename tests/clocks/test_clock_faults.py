@@ -211,6 +211,13 @@ def test_last_replica_survives_a_possible_rollback_but_needs_an_operator(clocks,
     [kept_file] = saved_file.parent.glob("replicas.bin.rolled-back-*")
     kept_file.rename(saved_file)
     cluster.restart_nodes(0, 1, 2)
+    wait_until(lambda: cluster.get_status()["responsive_node_count"] == 3, "three responsive nodes")
+    shard_count = cluster.get_status()["shard_count"]
+    wait_until(lambda: cluster.get_status()["lost_shard_count"] == shard_count, f"{shard_count} lost shards")
+    cluster.run_cli(0, "accept-data-loss", "--yes")
     cluster.wait_until_ready()
     cluster.wait_until_replicated()
-    check_blobs(client, blobs)
+    for key, (version, value) in blobs.items():
+        view = client.get(key)
+        assert view.version > version, key
+        assert bytes(view) == value, key

@@ -43,6 +43,7 @@ class SavedReplicaScenario : public Scenario {
 
   // Returns what node would save after its memory was rolled back to the present.
   protocol::SavedState take_snapshot(NodeId node) {
+    run_for(1s);
     protocol::SavedState state = get_daemon(node).get_node().export_state(get_daemon(node).read_clock());
     state.rolled_back_incarnations = {node};
     return state;
@@ -51,13 +52,22 @@ class SavedReplicaScenario : public Scenario {
     change_members(members);
     ASSERT_TRUE(cluster_->context.run_until([this] { return get_record().is_fully_replicated(); }, 60s));
   }
-  // Crashes all members, and starts them again. Only node, which is one of them, has a saved file.
-  void restart_members(NodeId node, const protocol::SavedState& state) {
+  // Crashes all members, and starts them again. Only the nodes of states have saved files.
+  void restart_members(const std::vector<protocol::SavedState>& states) {
     const std::vector<NodeId> members = get_record().get_nodes();
     for (const NodeId member : members) crash_node(member);
-    cluster_->set_saved_file(get_daemon(node).get_host(), state);
+    for (const protocol::SavedState& state : states)
+      cluster_->set_saved_file(get_daemon(state.node_id).get_host(), state);
     for (const NodeId member : members) cluster_->start_daemon(get_daemon(member).get_host());
     run_for(20s);
+    EXPECT_EQ(get_daemon(reader_).get_status().lost_shard_count, 1U);
+  }
+  void expect_complete_salvage() {
+    RecoveryChecks(*cluster_).accept_data_loss({});
+    for (const NodeId member : get_record().get_nodes())
+      EXPECT_EQ(get_daemon(member).get_status().replica_blob_count, kKeyCount);
+    for (KeyIndex key = 0; key < kKeyCount; ++key)
+      EXPECT_NE(start_read(reader_, {.key = key}).wait_for_outcome().value, nullptr);
   }
 
   std::vector<Version> versions_;
@@ -93,19 +103,26 @@ TEST_F(SavedReplicaScenario, RepeatedStopsDuringABackfillAddNoReplicas) {
 TEST_F(SavedReplicaScenario, RolledBackFileRestoresAShardWhoseMembersHaveChanged) {
   const protocol::SavedState snapshot = take_snapshot(first_backup_);
   replace_members({owner_, first_backup_, spares_[0]});
-  restart_members(first_backup_, snapshot);
-  for (KeyIndex key = 0; key < kKeyCount; ++key) EXPECT_EQ(read_version(reader_, {.key = key}), versions_[key]);
+  restart_members({snapshot});
+  expect_complete_salvage();
+}
+
+TEST_F(SavedReplicaScenario, RolledBackFilesYieldTheNewestSnapshot) {
+  write_key(writer_, kDelete);
+  const protocol::SavedState old_snapshot = take_snapshot(owner_);
+  write_key(writer_);
+  restart_members({old_snapshot, take_snapshot(first_backup_), take_snapshot(second_backup_)});
+  stop_all_nodes();
+  start_all_nodes();
+  run_for(20s);
+  EXPECT_EQ(get_successor(reader_).get_status().lost_shard_count, 1U);
+  expect_complete_salvage();
 }
 
 TEST_F(SavedReplicaScenario, RolledBackFileDoesNotEmptyAShardThatItLacks) {
   const protocol::SavedState snapshot = take_snapshot(spares_[0]);
   replace_members({owner_, first_backup_, spares_[0]});
-  restart_members(spares_[0], snapshot);
-  EXPECT_EQ(get_daemon(reader_).get_status().lost_shard_count, 1U);
-  stop_all_nodes();
-  start_all_nodes();
-  run_for(20s);
-  EXPECT_EQ(get_successor(reader_).get_status().lost_shard_count, 1U);
+  restart_members({snapshot});
 }
 
 TEST_F(SavedReplicaScenario, NewBlobsDoNotConsumeTheReservationOfABackfill) {

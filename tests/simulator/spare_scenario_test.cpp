@@ -12,10 +12,10 @@ class SpareScenario : public testing::Test {
   static constexpr uint32_t kValueSize = 676;
   static constexpr uint64_t kBlobBytes = 1000;  // With its key and overhead.
 
-  void start_cluster(uint32_t node_count, uint32_t domain_count, uint32_t fill_percent) {
+  void start_cluster(uint32_t node_count, uint32_t domain_count, uint32_t fill_percent, uint32_t shards_per_node = 8) {
     config_.initial_host_count = config_.max_host_count = config_.node.expected_node_count = node_count;
     config_.failure_domain_count = domain_count;
-    config_.node.cluster.shard_count = 8 * node_count;
+    config_.node.cluster.shard_count = shards_per_node * node_count;
     config_.node.replica_bytes = protocol::kReplicaCount * kKeyCount * kBlobBytes * 100 / fill_percent / node_count;
     for (KeyIndex key = 0; key < kKeyCount; ++key) config_.keys.push_back(fmt::format("{:04}", key));
     cluster_ = std::make_unique<Cluster>(
@@ -115,6 +115,27 @@ TEST_F(SpareScenario, StopIsSafeIfItsShardsNeedManyNodes) {
   start_cluster(20, 20, 80);
   for (Daemon* daemon : cluster_->get_running_daemons()) EXPECT_EQ(daemon->get_status().stop_consequence, "");
   drain_hosts({0});
+}
+
+TEST_F(SpareScenario, ShardsWithoutASourceDoNotBlockTheRepairOfOthers) {
+  config_.node.backfill_delay_min_bytes = 1;
+  start_cluster(7, 7, 20, 20);
+  const std::vector<NodeId> paused_nodes = cluster_->get_assignment(kShard).members;
+  std::vector<ShardId> available_shards;
+  for (ShardId shard{}; shard < config_.node.cluster.shard_count; ++shard) {
+    if (!std::ranges::is_permutation(cluster_->get_assignment(shard).members, paused_nodes))
+      available_shards.push_back(shard);
+  }
+  // The joiners that replace the first node take over before they have copied anything.
+  for (const NodeId node : paused_nodes) {
+    cluster_->get_daemon(node).get_loop().pause_now(1h);
+    if (node == paused_nodes.front()) cluster_->context.run_for(3s);
+  }
+  cluster_->context.run_for(60s);
+  EXPECT_EQ(std::ranges::count_if(
+                available_shards,
+                [this](ShardId shard) { return !cluster_->get_assignment(shard).update.record.is_fully_replicated(); }),
+            0);
 }
 
 TEST_F(SpareScenario, ReplicasReturnToARestartedFailureDomain) {

@@ -48,7 +48,7 @@ struct SavedState {
   WallTime save_time{};               // The times to live count from this.
   NodeId node_id = kNoNode;           // The incarnation that saved the state.
   std::vector<MetadataItem> records;  // What it knew of etcd, without revisions. A key can appear twice.
-  // Those of incarnations whose replicas may be from a memory snapshot, so that a missing log proves nothing.
+  // Those of incarnations whose replicas may be from a memory snapshot, and so cannot complete a log recovery.
   std::vector<NodeId> rolled_back_incarnations;
 };
 

@@ -104,6 +104,8 @@ void Backfill::handle_page(NodeId sender, BackfillPage page) {
   }
   transfer.refusing_sources = NodeSet();
   transfer.retry_count = 0;
+  transfer.source_change_count = 0;
+  transfer.is_stalled = false;
   if (!resolver_.resolve_or_redeliver(sender, page, page.blobs)) {
     transfer.resolved_bytes = 0;
     for (const BlobState& blob : page.blobs) {
@@ -213,8 +215,7 @@ void Backfill::report_progress() {
 }
 
 void Backfill::start_transfers() {
-  size_t active_count = std::ranges::count_if(
-      transfers_, [this](const auto& entry) { return !context_.map.get_record(entry.first).is_lost; });
+  size_t active_count = std::ranges::count_if(transfers_, [](const auto& entry) { return !entry.second.is_stalled; });
   for (; !waiting_shards_.empty(); waiting_shards_.pop_back()) {
     const auto [complete_replica_count, id] = waiting_shards_.back();
     const LocalShard* shard = table_.find_shard(id);
@@ -253,6 +254,7 @@ void Backfill::choose_next_source(ShardId id, Transfer& transfer) {
   // Slow nodes are last, and the search starts after the owner, which has the most other work.
   std::stable_partition(sources.begin(), sources.end(), [this](NodeId node) { return !context_.health.is_slow(node); });
   transfer.source = sources.empty() ? context_.config.id : sources[++transfer.source_index % sources.size()];
+  transfer.is_stalled = ++transfer.source_change_count > sources.size();
   transfer.is_awaiting_page = false;
   transfer.retry_count = 0;
   transfer.retry_time = context_.now;

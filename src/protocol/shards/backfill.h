@@ -28,6 +28,8 @@ class Backfill {
     BackfillRequest request;
     uint64_t source_base_index = 0;
     bool is_awaiting_page = false;
+    size_t source_change_count = 0;  // Since the last page.
+    bool is_stalled = false;         // No responsive source has sent a page, so the transfer takes no slot.
     uint32_t retry_count = 0;
     Time retry_time = kDistantPast;
     // The large value for which the page waits, the bytes of those before it, and the highest sum of both so far.

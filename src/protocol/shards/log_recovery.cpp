@@ -22,14 +22,13 @@ void LogRecovery::handle_request(NodeId sender, const LogRequest& request) {
     return;
   }
   if (!context_.wall_clock.is_downtime_known()) return;
-  LogReply reply{id, request.id, context_.incarnations};
+  LogReply reply{id, request.id, context_.incarnations - table_.get_rolled_back_incarnations()};
   if (const LocalShard* shard = table_.find_shard(id)) {
     for (const Replica* replica : shard->get_replicas()) {
       if (replica->get_base().index >= request.base_index) continue;
       if (LogTail tail = replica->get_tail(); is_newer_tail(tail, reply.tail)) reply.tail = std::move(tail);
     }
   }
-  if (reply.tail.log_epoch == kNoEpoch) reply.incarnations -= table_.get_rolled_back_incarnations();
   router_.send_message(sender, std::move(reply));
 }
 

@@ -63,7 +63,7 @@ void ShardTable::apply_record(ShardId id, const ShardRecord& previous) {
     shards_.erase(id);
 }
 
-// A replica from a snapshot stands for what its incarnation held later, so the epochs since do not make it obsolete.
+// A replica from a snapshot stays a source for a salvage while the record names its incarnation.
 void ShardTable::renew_rolled_back_replicas(ShardId id, LocalShard& shard) {
   const ShardRecord& record = context_.map.get_record(id);
   if (rolled_back_incarnations_.empty() || (NodeSet(record.get_data_holders()) & rolled_back_incarnations_).empty())
@@ -72,7 +72,9 @@ void ShardTable::renew_rolled_back_replicas(ShardId id, LocalShard& shard) {
   const auto newest = std::ranges::max_element(replicas, {}, &Replica::get_log_epoch);
   if (newest == replicas.end() || (*newest)->get_log_epoch() >= record.get_oldest_needed_epoch()) return;
   for (const std::unique_ptr<Replica>& replica : replicas) {
-    if (replica->get_log_epoch() >= record.reset_epoch) replica->set_log_epoch(record.get_oldest_needed_epoch());
+    if (replica->get_log_epoch() < record.reset_epoch) continue;
+    replica->discard_log();  // A later epoch may have replaced these entries.
+    replica->set_log_epoch(record.get_oldest_needed_epoch());
   }
 }
 
