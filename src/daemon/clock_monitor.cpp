@@ -47,8 +47,10 @@ FileDescriptor open_vm_clock() try {
 Time ClockMonitor::read_clock() { return check_reading(coblob::read_clock()); }
 
 Time ClockMonitor::check_reading(Time now) {
+  if (node_ && node_->is_rolled_back()) throw PossibleRollback(node_->get_failure_reason());
   if (!mirror_.detect_clock_disruption()) return now;
-  if (mirror_.may_be_rolled_back() && !is_node_stopped_) throw PossibleRollback();
+  if (mirror_.may_be_rolled_back() && !is_node_stopped_)
+    throw PossibleRollback(fmt::format("{} signals a clock disruption", kVmClockPath));
   if (!node_) return now;
   node_->report_clock_disruption(now);
   if (now >= next_warning_time_) {

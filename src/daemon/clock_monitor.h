@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stdexcept>
+
 #include "mirror/writer.h"
 #include "platform/file_descriptor.h"
 #include "protocol/node.h"
@@ -11,8 +13,9 @@ FileDescriptor open_vm_clock();
 
 // This process may run from a restored snapshot, so its Node may lack entries and invalidations that it acknowledged.
 // That Node must get no further call except export_state.
-struct PossibleRollback : std::exception {
-  const char* what() const noexcept override { return "the memory of this virtual machine may have been rolled back"; }
+struct PossibleRollback : std::runtime_error {
+  explicit PossibleRollback(const std::string& evidence)
+      : std::runtime_error(evidence + ", and the memory of this virtual machine may have been rolled back") {}
 };
 
 // Tells a Node of a clock disruption before the Node gets a later reading of the clock. So every `now` for the Node

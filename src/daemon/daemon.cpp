@@ -99,7 +99,7 @@ bool Daemon::run_until_stopped() {
   try {
     loop_.run_batches(config_.scheduling, std::bind_front(&Daemon::finish_batch, this));
   } catch (const PossibleRollback& rollback) {
-    spdlog::warn("{} signals a clock disruption, and {}: this incarnation ends", kVmClockPath, rollback.what());
+    spdlog::warn("{}: this incarnation ends", rollback.what());
     worker_server_.reset();
     save_replicas(kRollbackLabel);
     return stage_ != ShutdownStage::kNone;

@@ -577,6 +577,8 @@ NodePhase Node::get_phase() const {
 
 const std::string& Node::get_failure_reason() const { return components_->context.failure_reason; }
 
+bool Node::is_rolled_back() const { return components_->context.is_rolled_back; }
+
 const Context& Node::get_context() const { return components_->context; }
 
 NodeStatus Node::get_status(Time now, StatusDetail detail) {

@@ -81,6 +81,8 @@ class Node final : public OperationService {
   uint64_t get_cluster_id() const;  // 0 until the node has read the cluster record.
   NodePhase get_phase() const;
   const std::string& get_failure_reason() const;
+  // True if the node has failed because a peer showed that its memory was restored from a snapshot.
+  bool is_rolled_back() const;
   NodeStatus get_status(Time now, StatusDetail detail);
   // Lets the simulator check invariants that span several nodes.
   const Context& get_context() const;

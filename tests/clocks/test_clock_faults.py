@@ -186,6 +186,27 @@ def test_possible_rollback_starts_a_new_incarnation(clocks, start_cluster, start
     check_blobs(cluster.connect(READER_INDEX, timeout=60), blobs)
 
 
+def test_rollback_without_a_signal_starts_a_new_incarnation(clocks, start_cluster):
+    cluster = start_cluster()
+    blobs = store_blobs(cluster.connect(WRITER_INDEX))
+    clocks[READER_INDEX].add_frozen_time(60 * 10**9)
+    wait_for_log(cluster, READER_INDEX, "has received a heartbeat from a later state of this node")
+    wait_until(lambda: cluster.read_log(READER_INDEX).count("started with ID") == 2, "a new incarnation")
+    assert list(get_saved_file(cluster, READER_INDEX).parent.glob("replicas.bin.rolled-back-*"))
+    check_blobs(cluster.connect(WRITER_INDEX, timeout=60), blobs)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hit cannot detect a freeze that nothing signals")
+def test_freeze_without_a_signal_causes_no_stale_read(clocks, start_cluster, start_worker):
+    cluster = start_cluster()
+    worker = start_worker(cluster.get_socket(READER_INDEX))
+    key = cache_old_value(cluster, worker, is_owner=False)
+    # The further minute keeps the lease valid however late the worker runs.
+    with pause_machine(cluster, worker, lambda duration: clocks[READER_INDEX].add_frozen_time(duration + 60 * 10**9)):
+        write_new_value(cluster, key)
+    assert worker.read_key(key)[0] != "old"
+
+
 def test_live_migration_keeps_the_incarnation(clocks, start_cluster):
     clocks[READER_INDEX].create_vm_clock()
     cluster = start_cluster(node_count=3)

@@ -10,7 +10,7 @@ coblob_add_test(scenario_test SHARD_COUNT 6
   known_issue_scenario_test.cpp large_value_scenario_test.cpp saved_replica_scenario_test.cpp drain_scenario_test.cpp spare_scenario_test.cpp
   large_value_scenario_test.cpp saved_replica_scenario_test.cpp
   full_memory_scenario_test.cpp loss_scenario_test.cpp read_wait_scenario_test.cpp salvage_scenario_test.cpp
-  late_expiry_scenario_test.cpp stalled_failover_scenario_test.cpp
+  late_expiry_scenario_test.cpp stalled_failover_scenario_test.cpp rollback_scenario_test.cpp
   large_value_scenario_test.cpp two_member_scenario_test.cpp
   backup_read_scenario_test.cpp recovery_scenario_test.cpp
   node_lease_scenario_test.cpp restart_scenario_test.cpp

@@ -128,5 +128,28 @@ TEST_F(TwoMemberScenario, UndecidedEntryBlocksOnlyItsKey) {
   expect_readable_version(node, version, kWrittenKey);
 }
 
+// The two members keep serving reads in their partition.
+TEST_F(TwoMemberScenario, DeclarationOfBothMembersNeedsAnAcceptedLoss) {
+  partition_nodes({owner_, first_backup_});
+  wait_until([this] { return get_record().members.size() == 2; });
+  run_for(1s);
+  for (const NodeId member : {owner_, first_backup_}) cluster_->metadata.set_outage(get_daemon(member).get_host(), 1h);
+  writer_ = start_successor(writer_);
+  reader_ = start_successor(reader_);
+  partition_nodes({owner_, first_backup_});
+  run_for(10s);
+  Node& node = get_daemon(reader_).get_node();
+  ASSERT_TRUE(node.declare_destroyed({node.get_node_name(owner_), node.get_node_name(first_backup_)},
+                                     get_daemon(reader_).read_clock()));
+  run_for(10s);
+  EXPECT_EQ(start_write(writer_).wait_for_outcome().status, Status::kDataLost);
+  expect_readable_version(owner_, old_version_);
+
+  crash_node(owner_);
+  crash_node(first_backup_);
+  lose_nodes_and_salvage({});
+  expect_salvaged_write(old_version_);
+}
+
 }  // namespace
 }  // namespace coblob::simulator

@@ -115,6 +115,8 @@ struct Heartbeat {
   Duration send_time{};               // On the sender's clock.
   std::optional<Duration> echo_time;  // The send_time of the heartbeat whose requests `grants` answers.
   Duration hold_time{};               // From the receipt of that heartbeat until send_time.
+  uint64_t number = 0;                // Increases with each heartbeat of the sender.
+  uint64_t echo_number = 0;           // The highest number that the sender has received from the receiver.
   bool needs_reply = false;
   Revision sender_revision = 0;
   WallTime sender_wall_time{};

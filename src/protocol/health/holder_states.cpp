@@ -41,9 +41,8 @@ NodeSet HolderStates::select_holders(const std::vector<NodeId>& nodes, HolderSta
 
 bool HolderStates::has_membership_ended(const Membership& membership) const {
   const NodeSet stopped_nodes = (NodeSet(membership.nodes) & map_.get_ended_nodes()) - map_.get_displaced_nodes();
-  // One declaration can be a mistake, so it does not suffice.
-  return membership.is_fenced || stopped_nodes.size() == membership.nodes.size() ||
-         !map_.get_destroyed_nodes().contains_all(stopped_nodes);
+  // A declaration can be a mistake, also if it names all members.
+  return membership.is_fenced || !map_.get_destroyed_nodes().contains_all(stopped_nodes);
 }
 
 bool HolderStates::has_original_member(const ShardRecord& record) const {

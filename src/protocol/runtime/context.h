@@ -114,6 +114,7 @@ struct Context {
   // exchanges only records, because an older map can name a deposed owner.
   bool has_joined = false;
   bool has_etcd_regressed = false;  // etcd lacks a record that it once had.
+  bool is_rolled_back = false;      // This node runs from a restored snapshot of its memory.
   WallClock wall_clock{environment, now};
   NodeSet incarnations;        // This node and the predecessors whose replicas it has loaded.
   uint64_t replica_bytes = 0;  // Active replicas and reservations.

@@ -2,7 +2,18 @@
 
 namespace coblob::protocol {
 
+bool Heartbeats::reveals_rollback(const Heartbeat& heartbeat) const {
+  return heartbeat.echo_number > sent_count_ ||
+         heartbeat.echo_time > (context_.now + context_.config.node_lease).time_since_epoch();
+}
+
 void Heartbeats::handle_heartbeat(NodeId sender, const Heartbeat& heartbeat) {
+  if (reveals_rollback(heartbeat)) {
+    context_.is_rolled_back = true;
+    return context_.report_failure(absl::StrCat("node ", context_.map.get_node_name(sender),
+                                                " has received a heartbeat from a later state of this node"));
+  }
+  received_numbers_[sender] = std::max(received_numbers_[sender], heartbeat.number);
   Peer& peer = peers_.try_emplace(sender, Peer{context_.now}).first->second;
   if (peer.peer_send_time > heartbeat.send_time) return;
   peer.receive_time = context_.now;
@@ -85,6 +96,7 @@ void Heartbeats::update_peers() {
   context_.node_lease.set_guardians(find_guardians(map, context_.config.id, candidates, kGuardianCount),
                                     map.get_stopped_nodes());
   context_.guardian.forget_nodes(map.get_ended_nodes());
+  std::erase_if(received_numbers_, [&](const auto& entry) { return map.get_ended_nodes().contains(entry.first); });
   NodeSet nodes = context_.node_lease.get_peers();
   for (const auto& [node, peer] : peers_) {
     if (context_.now < peer.guardianship_end) nodes.insert(node);
@@ -141,6 +153,8 @@ void Heartbeats::send_heartbeat(NodeId node, const Peer& peer, bool needs_reply)
   Heartbeat heartbeat{.send_time = context_.now.time_since_epoch(),
                       .echo_time = peer.peer_send_time,
                       .hold_time = peer.peer_send_time ? context_.now - peer.receive_time : Duration::zero(),
+                      .number = ++sent_count_,
+                      .echo_number = received_numbers_[node],
                       .sender_revision = context_.get_advertised_revision(),
                       .sender_wall_time = context_.environment.read_wall_clock(),
                       .free_bytes = context_.get_free_replica_bytes(),

@@ -38,6 +38,8 @@ class Heartbeats {
     Time sample_time = kDistantPast;
   };
 
+  // True if the sender has received a heartbeat that this node, by its memory or its clock, has yet to send.
+  bool reveals_rollback(const Heartbeat& heartbeat) const;
   void handle_echo(NodeId sender, Peer& peer, const Heartbeat& heartbeat);
   void update_peers();
   void log_suspicion(NodeId node);
@@ -48,7 +50,9 @@ class Heartbeats {
   ShardTable& table_;
   const LeaseGrantor& grantor_;
   std::map<NodeId, Peer> peers_;
-  NodeSet suspected_nodes_;  // Only for the log.
+  uint64_t sent_count_ = 0;
+  std::map<NodeId, uint64_t> received_numbers_;  // Also of former peers, until they end.
+  NodeSet suspected_nodes_;                      // Only for the log.
 
   // The changes of records, of the listed sharers and of the node lease that the last heartbeats reflected.
   std::tuple<uint64_t, uint64_t, Time> sent_state_;

@@ -1,0 +1,29 @@
+"""Members that are cut off from etcd and all other nodes cannot learn that they were declared destroyed."""
+
+import contextlib
+
+import pytest
+
+import coblob
+from support.placement import Placement
+from support.polling import wait_until
+
+NODE_COUNT = 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="declared nodes serve their shard until they reach etcd")
+def test_accepted_loss_after_a_false_declaration_causes_no_stale_read(start_cluster):
+    cluster = start_cluster(node_count=NODE_COUNT, settings={"cluster.shard_count": 1}, namespaces=True)
+    cluster.connect().put("key", b"old", timeout=60)
+    member_indices = Placement(cluster.get_status()).shard_members[0]
+    other_indices = sorted(set(range(NODE_COUNT)) - set(member_indices))
+    writer_index = other_indices[0]
+    cluster.isolate_nodes(*member_indices, target="etcd")
+    cluster.partition_nodes(member_indices, other_indices)
+    wait_until(lambda: len(cluster.get_status(writer_index)["awaited_nodes"]) == 3, "three awaited nodes")
+    cluster.run_cli(writer_index, "declare-destroyed", *(f"node{index}" for index in member_indices), "--yes")
+    cluster.run_cli(writer_index, "accept-data-loss", "--yes", "--timeout=60s")
+
+    cluster.connect(writer_index).put("key", b"new", timeout=60)
+    with contextlib.suppress(coblob.UnavailableError):
+        assert cluster.connect(member_indices[0]).get("key", timeout=30) == b"new"
