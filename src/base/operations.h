@@ -89,6 +89,7 @@ inline constexpr size_t kMaxSubscriptionsPerNode = 1024;
 struct SubscribeOperation {
   std::string prefix;  // A valid key.
   Duration timeout{};
+  bool is_resumed = false;  // It is confirmed at once, and a gap precedes the first event of each owner.
 };
 
 using SubscriptionId = uint64_t;

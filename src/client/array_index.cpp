@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/key_hash.h"
+#include "client/thread_object.h"
 
 namespace coblob::client {
 namespace {
@@ -196,8 +197,8 @@ Result<std::shared_ptr<const ArrayIndex>> load_array_index(ByteSpan file) try {
   if (header_size == 0 || header_size > file.size() - kPreambleSize) {
     throw FormatError("it does not start with the size of a header");
   }
-  thread_local HeaderCache cache;
-  auto index = cache.get_index({reinterpret_cast<const char*>(file.data()) + kPreambleSize, header_size});
+  auto index = get_thread_object<HeaderCache>().get_index(
+      {reinterpret_cast<const char*>(file.data()) + kPreambleSize, header_size});
   if (index->file_size != file.size())
     throw FormatError("its header describes " + std::to_string(index->file_size) + " bytes");
   return index;

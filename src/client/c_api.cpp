@@ -1,9 +1,8 @@
-#include <pthread.h>
-
 #include <cstring>
 
 #include "client/pending_request.h"
 #include "client/read_path.h"
+#include "client/thread_object.h"
 #include "coblob/coblob.h"
 
 struct coblob_client {
@@ -29,18 +28,7 @@ using coblob::client::ViewAccess;
 
 static_assert(COBLOB_DATA_LOST == static_cast<int>(coblob::get_last_enumerator(Status{})));
 
-// glibc aborts if it has no memory to register the destructor of a thread_local object, but not for a pthread key.
-Outcome& get_last_failure() {
-  static const std::optional<pthread_key_t> destructor_key = [] {
-    pthread_key_t key{};
-    const auto release_message = [](void* failure) { *static_cast<Outcome*>(failure) = {}; };
-    return pthread_key_create(&key, release_message) == 0 ? std::optional(key) : std::nullopt;
-  }();
-  alignas(Outcome) thread_local std::array<std::byte, sizeof(Outcome)> storage;
-  thread_local auto* const failure = new (storage.data()) Outcome;
-  if (destructor_key) pthread_setspecific(*destructor_key, failure);
-  return *failure;
-}
+Outcome& get_last_failure() { return coblob::client::get_thread_object<Outcome>(); }
 
 struct ListStorage {
   coblob::ListPage page;

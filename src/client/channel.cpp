@@ -9,6 +9,8 @@ namespace {
 
 // Further requests stay unencoded, so that a timeout can still withdraw them.
 constexpr size_t kMaxEncodedSize = size_t{32} << 10;
+// A cancelled read keeps its slot for this long unless another request needs it, so that it can still fill the cache.
+constexpr Duration kCancellationDelay = std::chrono::seconds(1);
 constexpr const char* kConnectionLost = "the connection to the daemon was lost";
 
 }  // namespace
@@ -36,22 +38,40 @@ void Channel::cancel_request(PendingRequest& request, Status read_status, std::s
   if (request.request_id == 0) {
     queued_requests_.remove_request(request);
   } else {
-    sent_attempts_.at(request.request_id).request = nullptr;
+    SentAttempt& attempt = sent_attempts_.at(request.request_id);
+    attempt.request = nullptr;
+    attempt.needs_cancellation = attempt.is_read;
+    if (attempt.is_read && !cancellation_time_) cancellation_time_ = read_clock() + kCancellationDelay;
   }
   request.abandon_request(request.request_id != 0, read_status, cause);
   request.channel = nullptr;
 }
 
+// Reads can wait for an hour. They never take the last slot, so the daemon keeps reading and sees a CancelRequest.
+bool Channel::is_read_window_full() const { return sent_read_count_ + 1 >= ipc::kMaxPendingRequestCount; }
+
+void Channel::encode_cancellations() try {
+  if (!cancellation_time_ || (!is_read_window_full() && read_clock() < *cancellation_time_)) return;
+  for (auto& [id, attempt] : sent_attempts_) {
+    if (attempt.needs_cancellation) stream_.queue_frame(ipc::Request{++last_request_id_, ipc::CancelRequest{id}});
+    attempt.needs_cancellation = false;
+  }
+  cancellation_time_.reset();
+} catch (const std::bad_alloc&) {
+  // cancellation_time_ is still set, so the next call continues.
+}
+
 void Channel::send_requests() {
   while (!has_failed_) {
+    encode_cancellations();
     if (!stream_.send_output()) {
       // The daemon's last replies, and its shutdown notice, may still be unread.
       while (has_hung_up() && !has_failed_) receive_replies();
       return fail_channel(kConnectionLost);
     }
-    if (has_output() || queued_requests_.empty()) return;
+    if (has_output() || queued_requests_.empty() || is_read_window_full()) return;
     const Time now = read_clock();
-    while (!queued_requests_.empty() && stream_.get_unsent_size() < kMaxEncodedSize) {
+    while (!queued_requests_.empty() && !is_read_window_full() && stream_.get_unsent_size() < kMaxEncodedSize) {
       encode_request(queued_requests_.pop_request(), now);
     }
   }
@@ -75,7 +95,8 @@ void Channel::encode_request(RequestPointer request, Time now) {
   try {
     SentAttempt& attempt = sent_attempts_[last_request_id_];
     stream_.queue_frame(last_request_id_, request->body);
-    attempt = {request, pin_index, stream_.get_total_sent_size() + stream_.get_unsent_size()};
+    attempt = {request, pin_index, stream_.get_total_sent_size() + stream_.get_unsent_size(), request->is_read()};
+    sent_read_count_ += attempt.is_read ? 1 : 0;
   } catch (const std::bad_alloc&) {
     sent_attempts_.erase(last_request_id_);
     request->finish_request(make_allocation_failure());
@@ -196,6 +217,7 @@ void Channel::release_reserved_pin(const SentAttempt& attempt) {
 }
 
 void Channel::retire_attempt(SentAttempt& attempt) {
+  sent_read_count_ -= attempt.is_read ? 1 : 0;
   release_reserved_pin(attempt);
   if (attempt.request) return_request(std::move(attempt.request));
 }

@@ -59,12 +59,16 @@ class Channel : public std::enable_shared_from_this<Channel> {
     RequestPointer request;  // Null after cancel_request.
     std::optional<uint32_t> pin_index;
     uint64_t end_offset;  // In the output stream.
+    bool is_read = false;
+    bool needs_cancellation = false;
   };
 
   struct Waiter : boost::intrusive::list_base_hook<> {
     PendingRequest* request = nullptr;
   };
 
+  bool is_read_window_full() const;
+  void encode_cancellations();
   void encode_request(RequestPointer request, Time now);
   void process_frame(ByteSpan frame, Time now);
   // Only needs the start of the frame.
@@ -83,6 +87,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   RequestQueue queued_requests_;
   std::unordered_map<uint64_t, SentAttempt> sent_attempts_;
+  size_t sent_read_count_ = 0;
+  std::optional<Time> cancellation_time_;  // Set if an attempt needs a CancelRequest.
   uint64_t last_request_id_ = kMaxHandshakeRequestId;
 
   boost::intrusive::list<Waiter> waiters_;

@@ -42,23 +42,29 @@ DaemonConnection::~DaemonConnection() { unregister_for_fork(); }
 Outcome DaemonConnection::open_session(Deadline& deadline) try {
   Lock lock(mutex_);
   const std::shared_ptr<StagingArea> staging_area = get_staging_area();
-  lock.unlock();
+  // A child that is forked meanwhile closes these descriptors. They would keep this process's pins and subscriptions.
+  Attachment attachment{.lock = &lock, .region_file = mirror::create_worker_region()};
+  state_->attachment = &attachment;
+  const ScopeExit unregister_attachment([&] {
+    if (!lock) lock.lock();
+    state_->attachment = nullptr;
+  });
 
-  const FileDescriptor region = mirror::create_worker_region();
-  Result<Attachment> attachment = attach_worker(socket_path_, region.get(), staging_area->get_descriptor(), deadline);
-  if (!attachment) return attachment.get_outcome();
-  if (Outcome outcome = check_cluster_id(mirror::read_cluster_id(attachment->mirror_file.get())); !outcome)
+  if (Outcome outcome = attachment.attach_worker(socket_path_, staging_area->get_descriptor(), deadline); !outcome)
     return outcome;
-  const Result<Duration> clock_offset = measure_clock_offset(attachment->blocking_stream, deadline);
+  const Result<Duration> clock_offset = attachment.measure_clock_offset(deadline);
   if (!clock_offset) return clock_offset.get_outcome();
-  auto reader = std::make_shared<mirror::MirrorReader>(attachment->mirror_file.get(), region.get(), *clock_offset,
-                                                       attachment->vm_clock_file.get());
+  lock.unlock();
+  if (Outcome outcome = check_cluster_id(mirror::read_cluster_id(attachment.mirror_file.get())); !outcome)
+    return outcome;
+  auto reader = std::make_shared<mirror::MirrorReader>(attachment.mirror_file.get(), attachment.region_file.get(),
+                                                       *clock_offset, attachment.vm_clock_file.get());
 
   lock.lock();
   if (is_closed_) return make_failure(Status::kUnavailable, close_cause_);
-  Session session{.reader = reader, .mirror_identity = read_file_identity(attachment->mirror_file.get())};
-  session.channels = {std::make_shared<Channel>(std::move(attachment->async_stream), *reader, &state_->events),
-                      std::make_shared<Channel>(std::move(attachment->blocking_stream), *reader, nullptr)};
+  Session session{.reader = reader, .mirror_identity = read_file_identity(attachment.mirror_file.get())};
+  session.channels = {std::make_shared<Channel>(std::move(*attachment.async_stream), *reader, &state_->events),
+                      std::make_shared<Channel>(std::move(*attachment.blocking_stream), *reader, nullptr)};
   sessions_.reserve(sessions_.size() + 1);
   readers_.push_back(reader);
   newest_reader_ = reader.get();

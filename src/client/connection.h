@@ -131,6 +131,7 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
 
     std::thread background_thread;
     std::thread::id background_thread_id;  // While it runs, also once it is detached.
+    Attachment* attachment = nullptr;      // During open_session.
     FileDescriptor wake_event;
     Time wake_time;  // Of the background thread, if no event comes first.
     std::condition_variable state_changed;

@@ -82,16 +82,15 @@ void DaemonConnection::prepare_fork() {
 }
 
 bool DaemonConnection::pin_views_for_child(Session& session) try {
-  const FileDescriptor region = session.reader->prepare_fork();
-  if (!region) return false;
+  Attachment attachment{.region_file = session.reader->prepare_fork()};
+  if (!attachment.region_file) return false;
   if (session.is_mirror_released || !session.reader->has_pins() || !session.has_daemon()) return true;
   const ClientOptions options{.timeout = std::chrono::seconds(1)};
   Deadline deadline(options, {});
-  Result<Attachment> attachment =
-      attach_worker(socket_path_, region.get(), get_staging_area()->get_descriptor(), deadline);
+  if (!attachment.attach_worker(socket_path_, get_staging_area()->get_descriptor(), deadline)) return false;
   // socket_path_ may lead to another daemon by now.
-  if (!attachment || read_file_identity(attachment->mirror_file.get()) != session.mirror_identity) return false;
-  session.child_socket = attachment->async_stream.take_socket();
+  if (read_file_identity(attachment.mirror_file.get()) != session.mirror_identity) return false;
+  session.child_socket = attachment.async_stream->take_socket();
   return true;
 } catch (const std::exception&) {
   return false;
@@ -108,6 +107,7 @@ void DaemonConnection::resume_in_parent() {
 void DaemonConnection::resume_in_child() {
   // The requests of the parent are never destroyed: their callbacks and condition variables belong to its threads.
   state_->wake_event.reset();
+  if (state_->attachment != nullptr) state_->attachment->close_descriptors();
   if (child_state_) {
     retain_until_exit(std::exchange(state_, std::exchange(child_state_, nullptr)));
   } else {

@@ -28,6 +28,7 @@ class Deadline {
   }
 
   Time get_time() const { return time_; }
+  bool is_interrupted() const { return is_interrupted_; }
   bool has_expired() const { return read_clock() >= time_; }
   // Returns how long the caller may block before it calls check_interruption.
   Duration get_wait_limit() const { return std::max(std::min(time_, next_check_time_) - read_clock(), Duration()); }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "client/private_memory.h"
+#include "client/scope_exit.h"
 #include "ipc/messages.h"
 #include "ipc/unix_socket.h"
 #include "platform/standard_streams.h"
@@ -17,21 +18,29 @@ FileDescriptor duplicate_descriptor(int descriptor) {
   return create_descriptor([=] { return fcntl(descriptor, F_DUPFD_CLOEXEC, 0); }, "cannot duplicate a descriptor");
 }
 
+void wait_for_reply(int socket, Deadline& deadline, std::unique_lock<std::mutex>* lock) {
+  if (lock != nullptr) lock->unlock();
+  const ScopeExit relock([lock] {
+    if (lock != nullptr) lock->lock();
+  });
+  wait_for_socket({.fd = socket, .events = POLLIN}, deadline);
+  deadline.check_interruption();
+}
+
 // Sends the queued request and returns the next frame.
 template <typename Reply>
-Result<Reply> exchange_frames(ipc::FrameStream& stream, Deadline& deadline) {
+Result<Reply> exchange_frames(ipc::FrameStream& stream, Deadline& deadline, std::unique_lock<std::mutex>* lock) {
   // A refusal may be waiting even if the send fails.
   const int send_error = stream.send_output() ? 0 : errno;
   if (send_error == ETOOMANYREFS) throw std::system_error(EMFILE, std::generic_category(), "cannot send descriptors");
   do {
-    wait_for_socket({.fd = stream.get_socket(), .events = POLLIN}, deadline);
+    wait_for_reply(stream.get_socket(), deadline, lock);
     if (!stream.receive_input()) return Outcome(Status::kUnavailable, "the daemon closed the new connection");
     const std::optional<ByteSpan> frame = stream.take_frame();
     if (auto reply = frame ? decode_object<Reply>(*frame) : std::nullopt) return std::move(*reply);
     if (frame || stream.is_input_malformed()) {
       return Outcome(Status::kUnavailable, "the process that listens on the socket is not a coblob daemon");
     }
-    deadline.check_interruption();
   } while (!deadline.has_expired());
   return Outcome(Status::kUnavailable,
                  std::string(deadline.describe_expiry()) + " before the daemon accepted the connection");
@@ -39,32 +48,37 @@ Result<Reply> exchange_frames(ipc::FrameStream& stream, Deadline& deadline) {
 
 }  // namespace
 
-Result<Attachment> attach_worker(const std::string& socket_path, int region_file, int staging_file,
-                                 Deadline& deadline) {
-  ipc::FrameStream stream(ipc::connect_unix_socket(socket_path), ipc::kMaxReplySize, get_socket_buffer_resource());
-  stream.queue_descriptor(duplicate_descriptor(region_file));
+Outcome Attachment::attach_worker(const std::string& socket_path, int staging_file, Deadline& deadline) {
+  ipc::FrameStream& stream =
+      async_stream.emplace(ipc::connect_unix_socket(socket_path), ipc::kMaxReplySize, get_socket_buffer_resource());
+  stream.queue_descriptor(duplicate_descriptor(region_file.get()));
   stream.queue_descriptor(duplicate_descriptor(staging_file));
   stream.queue_frame(ipc::AttachRequest{});
-  const Result<ipc::AttachReply> reply = exchange_frames<ipc::AttachReply>(stream, deadline);
+  const Result<ipc::AttachReply> reply = exchange_frames<ipc::AttachReply>(stream, deadline, lock);
   if (!reply) return reply.get_outcome();
   if (reply->status != Status::kOk) return Outcome(reply->status, reply->message);
 
-  FileDescriptor mirror_file = stream.take_descriptor();
+  mirror_file = stream.take_descriptor();
   FileDescriptor blocking_socket = stream.take_descriptor();
-  FileDescriptor vm_clock_file = stream.take_descriptor();
+  vm_clock_file = stream.take_descriptor();
   if (!blocking_socket) throw std::system_error(EMFILE, std::generic_category(), "cannot receive descriptors");
-  return Attachment{std::move(stream),
-                    {std::move(blocking_socket), ipc::kMaxReplySize, get_socket_buffer_resource()},
-                    std::move(mirror_file),
-                    std::move(vm_clock_file)};
+  blocking_stream.emplace(std::move(blocking_socket), ipc::kMaxReplySize, get_socket_buffer_resource());
+  return {};
 }
 
-Result<Duration> measure_clock_offset(ipc::FrameStream& stream, Deadline& deadline) {
+void Attachment::close_descriptors() {
+  async_stream.reset();
+  blocking_stream.reset();
+  for (FileDescriptor* file : {&region_file, &mirror_file, &vm_clock_file}) file->reset();
+}
+
+Result<Duration> Attachment::measure_clock_offset(Deadline& deadline) {
+  ipc::FrameStream& stream = blocking_stream.value();
   Duration upper_bound = Duration::max();
   for (uint64_t id = 1; id <= kMaxHandshakeRequestId; ++id) {
     stream.queue_frame(ipc::Request{id, ipc::ClockRequest{}});
     const Time send_time = read_clock();
-    const Result<ipc::Reply> reply = exchange_frames<ipc::Reply>(stream, deadline);
+    const Result<ipc::Reply> reply = exchange_frames<ipc::Reply>(stream, deadline, lock);
     if (!reply) return reply.get_outcome();
     const auto* reading = std::get_if<Duration>(&reply->payload);
     if (reading == nullptr) return Outcome(Status::kUnavailable, "the daemon is stopping");

@@ -31,6 +31,7 @@ struct PendingRequest : boost::intrusive::list_base_hook<> {
   explicit PendingRequest(ipc::RequestBody body) : body(std::move(body)) {}
 
   bool is_write() const { return std::holds_alternative<ipc::WriteRequest>(body); }
+  bool is_read() const { return std::holds_alternative<ipc::ReadRequest>(body); }
   size_t get_value_size() const;
   void set_staged_value(std::shared_ptr<StagingExtent> extent);
   void set_deadline(Time time);

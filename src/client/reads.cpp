@@ -1,5 +1,6 @@
 // The calls of Client that read blobs.
 #include "client/connection.h"
+#include "client/read_calls.h"
 #include "client/read_path.h"
 #include "client/read_steps.h"
 
@@ -98,6 +99,16 @@ std::vector<Result<View>> read_batch(const Client& client, DaemonConnection& con
   for (size_t index = 0; index < requests.size(); ++index)
     results[missed_indexes[index]] = take_result(*requests[index]);
   return results;
+}
+
+// Unlike a blocking read, a WaitCall fetches an uncached key even if no time remains, so that a later wait finds it.
+Result<View> finish_short_wait(const Client& client, KnownVersion key, const Deadline& deadline) {
+  const auto call =
+      std::make_shared<client::WaitCall>(std::span(&key, 1), std::max(deadline.get_time() - read_clock(), 0ns));
+  if (const Outcome& outcome = client::run_call(client, call); !outcome) return outcome;
+  KeyChange change = std::move(call->take_changes().front());
+  if (change.is_deleted) return Outcome(Status::kNotFound, change.version);
+  return {std::move(change.view), change.version};
 }
 
 }  // namespace
@@ -223,6 +234,9 @@ Result<View> Client::wait_for_change(std::string_view key, uint64_t known_versio
     {
       Result<View> result = ReadPath::read_mirror(*this, hashed_key, {});
       if (is_failure(result)) {
+        if (deadline.get_time() - read_clock() < client::kMaxReplyMargin && !deadline.is_interrupted()) {
+          return finish_short_wait(*this, {key, known_version}, deadline);
+        }
         result = read_from_daemon(*connection_, key, {}, deadline);
         wait_limit = client::kUncachedPollInterval;
       }

@@ -58,6 +58,7 @@ Outcome validate_body(const SubscribeRequest& request) {
 }
 
 Outcome validate_body(const UnsubscribeRequest& /*request*/) { return {}; }
+Outcome validate_body(const CancelRequest& /*request*/) { return {}; }
 Outcome validate_body(const ClockRequest& /*request*/) { return {}; }
 
 }  // namespace

@@ -15,7 +15,7 @@
 namespace coblob::ipc {
 
 // Increment it with every change to the encoding. The two attach messages never change.
-inline constexpr uint32_t kProtocolVersion = 3;
+inline constexpr uint32_t kProtocolVersion = 4;
 // A daemon also accepts the versions from this one on, which only lack some requests.
 inline constexpr uint32_t kMinProtocolVersion = 2;
 
@@ -23,6 +23,8 @@ inline constexpr uint32_t kMinProtocolVersion = 2;
 inline constexpr size_t kMaxInlineValueSize = size_t{32} << 10;
 inline constexpr size_t kMaxRequestSize = size_t{64} << 10;
 inline constexpr size_t kMaxReplySize = size_t{64} << 20;
+// The daemon does not read a channel that has this many unanswered requests.
+inline constexpr size_t kMaxPendingRequestCount = 256;
 inline constexpr size_t kMaxCommandSize = 4096;
 inline constexpr uint64_t kStagingFileSize = uint64_t{4} << 30;
 inline constexpr Duration kMaxRequestTimeout = std::chrono::hours(1);
@@ -77,7 +79,12 @@ struct ClockRequest {};
 
 // The worker chooses handle. A request with the handle of an existing subscription of the channel changes nothing.
 struct SubscribeRequest {
-  SubscribeOperation operation;
+  struct Operation {
+    std::string prefix;
+    Duration timeout{};
+  };
+
+  Operation operation;
   uint64_t handle = 0;
   bool is_resumed = false;  // The first event is a gap.
 };
@@ -86,8 +93,13 @@ struct UnsubscribeRequest {
   uint64_t handle = 0;
 };
 
+// Has no reply of its own. If the ReadRequest with request_id still waits, the daemon answers it with kTimeout.
+struct CancelRequest {
+  uint64_t request_id = 0;
+};
+
 using RequestBody = std::variant<ReadRequest, WriteRequest, ListRequest, AdminRequest, ClockRequest,
-                                 PrefixDeletionRequest, SubscribeRequest, UnsubscribeRequest>;
+                                 PrefixDeletionRequest, SubscribeRequest, UnsubscribeRequest, CancelRequest>;
 
 struct Request {
   uint64_t id = 0;

@@ -113,9 +113,13 @@ std::vector<PageRange> MirrorReader::discard_unpinned_pages() {
 
 bool MirrorReader::release_mirror(size_t max_copied_bytes) {
   const std::vector<PageRange> pinned_ranges = discard_unpinned_pages();
-  uint64_t pinned_bytes = 0;
-  for (const PageRange& range : pinned_ranges) pinned_bytes += range.end - range.begin;
-  if (is_file_unmapped_ || (pinned_bytes > max_copied_bytes && !is_borrowing_)) return is_file_unmapped_;
+  if (is_file_unmapped_) return true;
+  // The pages exceed the views if these are small and scattered, and the reverse if many views show one value.
+  uint64_t page_bytes = 0;
+  uint64_t view_bytes = 0;
+  for (const PageRange& range : pinned_ranges) page_bytes += range.end - range.begin;
+  visit_pins(*region_, [&](uint32_t /*index*/, Location location) { view_bytes += get_size(location); });
+  if (std::min(page_bytes, view_bytes) > max_copied_bytes && !is_borrowing_) return false;
 
   // A mapping of one page keeps the whole file in memory, so pinned pages become private copies.
   retained_pages_->copy_pinned_pages(pinned_ranges);

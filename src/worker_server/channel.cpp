@@ -17,8 +17,7 @@
 namespace coblob::worker_server {
 namespace {
 
-// Above either limit the channel is not read, so the worker's own queue fills.
-constexpr size_t kMaxPendingRequestCount = 256;
+// Above this limit, too, the channel is not read, so the worker's own queue fills.
 constexpr size_t kMaxUnsentBytes = size_t{1} << 20;
 // A delete holds no value, so this many count as one request.
 constexpr size_t kDeletesPerRequest = 4;
@@ -79,7 +78,7 @@ void Channel::receive_input() {
   } else {
     has_failed_ = is_closed_ = true;
     subscriptions_.end_all_subscriptions();
-    stop_source_.request_stop();
+    stop_waiting_reads();
     context_.channels.erase(shared_from_this());
   }
 }
@@ -168,8 +167,20 @@ bool Channel::is_within_limits() const {
       pending_request_count_ - pending_delete_count_ + pending_delete_count_ / kDeletesPerRequest;
   // While inline values fill their share of the node's budget, each channel has one at a time.
   const bool has_inline_room = inline_bytes_ == 0 || context_.inline_write_bytes < context_.options.staging_bytes / 2;
-  return has_inline_room && weighted_count < kMaxPendingRequestCount && stream_.get_unsent_size() < kMaxUnsentBytes &&
-         file_replies_.empty();
+  return has_inline_room && weighted_count < ipc::kMaxPendingRequestCount &&
+         stream_.get_unsent_size() < kMaxUnsentBytes && file_replies_.empty();
+}
+
+void Channel::cancel_read(uint64_t id) {
+  --pending_request_count_;
+  const auto entry = waiting_reads_.extract(id);
+  if (!entry) return;
+  entry.mapped().request_stop();
+  send_reply({id, Status::kTimeout});
+}
+
+void Channel::stop_waiting_reads() {
+  for (auto& [id, stop_source] : waiting_reads_) stop_source.request_stop();
 }
 
 void Channel::send_reply(const ipc::Reply& reply, FileDescriptor file) {
@@ -268,7 +279,7 @@ void Channel::handle_hangup() {
 // An attached worker keeps its pins until it hangs up, so its socket is still read, and the input is discarded.
 void Channel::fail_channel() {
   has_failed_ = true;
-  stop_source_.request_stop();
+  stop_waiting_reads();
   file_replies_.clear();
   subscriptions_.end_all_subscriptions();
   shutdown(stream_.get_socket(), worker_ ? SHUT_WR : SHUT_RDWR);

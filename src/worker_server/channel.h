@@ -1,6 +1,7 @@
 #pragma once
 
 #include <asio/posix/stream_descriptor.hpp>
+#include <unordered_map>
 
 #include "ipc/frame_stream.h"
 #include "ipc/messages.h"
@@ -37,11 +38,16 @@ class Channel : public std::enable_shared_from_this<Channel> {
   const Worker& get_worker() const { return *worker_; }
   ChannelSubscriptions& get_subscriptions() { return subscriptions_; }
   bool has_failed() const { return has_failed_; }
-  // A stop is requested once no reply can reach the worker.
-  std::stop_token get_stop_token() const { return stop_source_.get_token(); }
   bool is_idle() const {
     return has_failed_ || (pending_request_count_ == 0 && stream_.get_unsent_size() == 0 && file_replies_.empty());
   }
+
+  // A stop is requested once the worker cancels the read, or no reply can reach it.
+  std::stop_token add_waiting_read(uint64_t id) { return waiting_reads_[id].get_token(); }
+  // Returns false if the read was cancelled, and so must not be answered again.
+  bool remove_waiting_read(uint64_t id) { return waiting_reads_.erase(id) != 0; }
+  // Completes a CancelRequest for the read with id.
+  void cancel_read(uint64_t id);
 
   StagedWriteQueue& get_write_queue() { return write_queue_; }
   // Call it with 1 when a delete starts and with -1 before its reply.
@@ -71,6 +77,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool send_output();
   void wait_for_socket(asio::posix::descriptor_base::wait_type type, bool& is_waiting, void (Channel::*handle)());
   void handle_hangup();
+  void stop_waiting_reads();
   void fail_channel();
 
   Context& context_;
@@ -78,7 +85,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   asio::posix::stream_descriptor readiness_;  // Does not own the socket.
   std::shared_ptr<Worker> worker_;
   ChannelSubscriptions subscriptions_{context_, *this};
-  std::stop_source stop_source_;
+  std::unordered_map<uint64_t, std::stop_source> waiting_reads_;
 
   uint64_t last_request_id_ = 0;
   size_t pending_request_count_ = 0;

@@ -9,14 +9,14 @@ namespace coblob::worker_server {
 void ChannelSubscriptions::start_subscription(uint64_t request_id, ipc::SubscribeRequest request, Time now) {
   const uint64_t handle = request.handle;
   if (!subscriptions_.try_emplace(handle, context_.event_budget).second) return send_status(request_id, Status::kOk);
-  const auto complete = [this, request_id, handle, is_resumed = request.is_resumed](Channel&, Status status) {
+  const auto complete = [this, request_id, handle](Channel&, Status status) {
     if (status != Status::kOk) subscriptions_.erase(handle);
     send_status(request_id, status);
-    if (status == Status::kOk && is_resumed) queue_event(handle, ChangeEvent());
   };
   const auto queue = [this, handle](Channel&, const ChangeEvent& event) { queue_event(handle, event); };
   const SubscriptionId id = context_.service.start_subscription(
-      std::move(request.operation), now, bind_to_channel(channel_, complete), bind_to_channel(channel_, queue));
+      {std::move(request.operation.prefix), request.operation.timeout, request.is_resumed}, now,
+      bind_to_channel(channel_, complete), bind_to_channel(channel_, queue));
   if (const auto position = subscriptions_.find(handle); position != subscriptions_.end()) position->second.id = id;
 }
 

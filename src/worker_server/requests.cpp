@@ -77,6 +77,7 @@ void start_body(Channel& channel, uint64_t id, ipc::ReadRequest& request, Time n
   ++channel.get_context().counters.read_requests;
   auto complete = [id, is_prefetch = request.is_prefetch, bypasses_cache = request.operation.bypasses_cache,
                    pin_index = request.pin_index](Channel& channel, const ReadOutcome& outcome) {
+    if (!channel.remove_waiting_read(id)) return;
     ipc::Reply reply = make_reply(channel, id, outcome);
     if (is_prefetch) return channel.send_reply(reply);
     if (outcome.status == Status::kOk) {
@@ -89,7 +90,11 @@ void start_body(Channel& channel, uint64_t id, ipc::ReadRequest& request, Time n
     channel.send_output_if_idle();  // A read blocks its worker.
   };
   channel.get_context().service.start_read(std::move(request.operation), now, bind_to_channel(channel, complete),
-                                           channel.get_stop_token());
+                                           channel.add_waiting_read(id));
+}
+
+void start_body(Channel& channel, uint64_t /*id*/, const ipc::CancelRequest& request, Time /*now*/) {
+  channel.cancel_read(request.request_id);
 }
 
 struct WriteReceipt {

@@ -170,6 +170,22 @@ TEST_F(ForkFailureTest, GetCachedConnectsAChild) {
   EXPECT_STATUS(client_.get_cached(""), Status::kInvalidArgument, "key size");
 }
 
+TEST_F(ForkFailureTest, ChildClosesTheSocketOfAnUnfinishedHandshake) {
+  client_.close();
+  const size_t socket_count = count_descriptors(getpid(), "socket:");
+  std::atomic<bool> is_waiting = false;
+  pause_daemon();
+  const std::jthread connector([&] {
+    connect_client({.timeout = 60s, .should_interrupt = [&] {
+                      is_waiting = true;
+                      return false;
+                    }});
+  });
+  EXPECT_TRUE(wait_until([&] { return is_waiting.load(); }));
+  EXPECT_EQ(ChildProcess([=] { EXPECT_LE(count_descriptors(getpid(), "socket:"), socket_count); }).wait_for_exit(), 0);
+  resume_daemon();
+}
+
 using MappingCountTest = ClientFixture;
 
 TEST_F(MappingCountTest, ViewsOfAnExitedDaemonShareMappings) {
@@ -186,6 +202,19 @@ TEST_F(MappingCountTest, ViewsOfAnExitedDaemonShareMappings) {
   ASSERT_TRUE(wait_until([] { return !is_mirror_mapped(); }));
   EXPECT_LT(count_mappings(), mapping_count + kViewCount / 10);
   for (size_t index = 0; index < kViewCount; ++index) ASSERT_TRUE(views[index].get_text() == make_value(4096, index));
+}
+
+TEST_F(MappingCountTest, SmallScatteredViewsDoNotKeepTheMirror) {
+  std::vector<View> views;
+  for (size_t index = 0; index < 17'000; ++index) {
+    const std::string key = std::to_string(index);
+    ASSERT_OK(client_.put(key, make_value(2048, index)));
+    ASSERT_OK(client_.put("unread/" + key, make_value(6000, index)));
+    views.push_back(*client_.get(key));
+  }
+  daemon_->stop_process(SIGKILL);
+  EXPECT_TRUE(wait_until([] { return !is_mirror_mapped(); }));
+  for (size_t index = 0; index < views.size(); ++index) ASSERT_TRUE(views[index].get_text() == make_value(2048, index));
 }
 
 TEST_F(MappingCountTest, PrivateCopiesShareMappings) {

@@ -181,6 +181,18 @@ TEST_F(RequestFailureTest, ConcurrentCloseWaitsForTheCallbacks) {
   EXPECT_TRUE(has_callback_ended);
 }
 
+TEST_F(RequestFailureTest, InterruptedReadsFreeTheirSlots) {
+  bool should_interrupt = true;
+  const Client client = connect_client({.timeout = 20s, .should_interrupt = [&] { return should_interrupt; }});
+  run_command("set_holding 1");
+  const std::vector<std::string_view> keys(256, "key");
+  for (int count = 0; count < 3; ++count) EXPECT_STATUS(client.get_many(keys).back(), Status::kTimeout);
+  should_interrupt = false;
+  EXPECT_STATUS(client.stat("key"), Status::kNotFound);
+  run_command("set_holding 0");
+  check_client(client);
+}
+
 TEST_F(RequestFailureTest, ShortTimeoutNeverGivesUnavailable) {
   std::map<Status, int> status_counts;
   pause_daemon();

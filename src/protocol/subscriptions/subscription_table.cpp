@@ -12,9 +12,15 @@ SubscriptionId SubscriptionTable::start_subscription(SubscribeOperation operatio
   }
   const SubscriptionId id = context_.allocate_id();
   prefixes_[operation.prefix].insert(id);
-  subscriptions_[id] = {std::move(operation.prefix), context_.get_deadline(operation.timeout), std::move(callback),
-                        std::move(event_callback), context_.map.get_owners()};
+  Subscription& subscription =
+      subscriptions_[id] = {std::move(operation.prefix), context_.get_deadline(operation.timeout), std::move(callback),
+                            std::move(event_callback), context_.map.get_owners()};
   register_prefixes();
+  if (operation.is_resumed) {
+    // An owner that never answers must not withhold the events of the others.
+    subscription.owners_with_gaps = subscription.awaited_owners;
+    std::exchange(subscription.callback, nullptr)(Status::kOk);
+  }
   return id;
 }
 
