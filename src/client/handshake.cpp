@@ -67,8 +67,8 @@ Outcome Attachment::attach_worker(const std::string& socket_path, int staging_fi
 }
 
 void Attachment::close_descriptors() {
-  async_stream.reset();
-  blocking_stream.reset();
+  if (async_stream) async_stream->take_socket();
+  if (blocking_stream) blocking_stream->take_socket();
   for (FileDescriptor* file : {&region_file, &mirror_file, &vm_clock_file}) file->reset();
 }
 

@@ -41,7 +41,7 @@ def test_interrupted_wait_keeps_the_event(client, remote_client, key, wait_for_e
 
 def test_cancelled_reads_do_not_block_later_calls(shared_cluster, key):
     async def run_calls():
-        async with coblob.asyncio.connect(shared_cluster.get_socket(0), timeout=20) as client:
+        async with await coblob.asyncio.connect(shared_cluster.get_socket(0), timeout=20) as client:
             version = await client.put(key, b"value")
             for _ in range(3):
                 reads = [client.get(key, min_version=version + 1, timeout=600) for _ in range(300)]
