@@ -84,9 +84,12 @@ class ForkFailureTest : public ClientFixture {
   }
 
   void check_views_under_limit(decltype(RLIMIT_AS) resource, const std::function<rlim_t()>& get_limit) const {
-    rlim_t previous_limit = 0;
-    check_views_across_fork([&] { previous_limit = set_soft_limit(resource, get_limit()); },
-                            [&] { set_soft_limit(resource, previous_limit); });
+    ChildProcess worker([&] {
+      rlim_t previous_limit = 0;
+      check_views_across_fork([&] { previous_limit = set_soft_limit(resource, get_limit()); },
+                              [&] { set_soft_limit(resource, previous_limit); });
+    });
+    EXPECT_EQ(worker.wait_for_exit(), 0);
   }
 
   void put_large_value() const { ASSERT_OK(client_.put("large", make_value(kMaxCopiedViewBytes, 2))); }
