@@ -140,6 +140,18 @@ Reconfigurator::PendingChange& Reconfigurator::get_change(ShardId id) {
   return change;
 }
 
+bool Reconfigurator::finish_pass(PendingChange& change, const NodeSet& candidates) {
+  const bool have_all_answered = change.answered_spares.contains_all(candidates);
+  change.asked_spares = change.answered_spares = change.accepted_spares;
+  if (!have_all_answered) ++change.pass_count;
+  if (have_all_answered && !candidates.empty()) change.second_member_purpose = SparePurpose::kLeaseGrantor;
+  // A move for balance is not worth a full node.
+  const bool is_for_balance = change.move && change.move->to != kNoNode;
+  if (!candidates.empty() && !is_for_balance && change.refused_pass_count < kMaxRefusedPassCount)
+    ++change.refused_pass_count;
+  return have_all_answered;
+}
+
 // A spare must consent, so a node that reaches only etcd cannot evict healthy members.
 std::optional<std::vector<NodeId>> Reconfigurator::fill_membership(ShardId id, const SpareSearch& search) {
   PendingChange& change = get_change(id);
@@ -161,17 +173,7 @@ std::optional<std::vector<NodeId>> Reconfigurator::fill_membership(ShardId id, c
     timeout = std::min(timeout, timeout / 8 + 2 * context_.health.get_round_trip());
   change.next_request_time = context_.now + timeout;
   NodeSet unasked_spares = candidates - change.asked_spares;
-  if (unasked_spares.empty()) {
-    const bool have_all_answered = change.answered_spares.contains_all(candidates);
-    change.asked_spares = change.answered_spares = change.accepted_spares;
-    if (!have_all_answered) ++change.pass_count;
-    if (have_all_answered && !candidates.empty()) change.second_member_purpose = SparePurpose::kLeaseGrantor;
-    // A move for balance is not worth a full node.
-    const bool is_for_balance = change.move && change.move->to != kNoNode;
-    if (!candidates.empty() && !is_for_balance && change.refused_pass_count < kMaxRefusedPassCount)
-      ++change.refused_pass_count;
-    return have_all_answered ? std::optional(nodes) : std::nullopt;
-  }
+  if (unasked_spares.empty()) return finish_pass(change, candidates) ? std::optional(nodes) : std::nullopt;
   SpareRequest request =
       make_spare_request(id, change.member_without_memory != kNoNode ? SparePurpose::kThirdCopy : SparePurpose::kMove);
   request.refused_pass_count = change.refused_pass_count;

@@ -56,6 +56,8 @@ class Reconfigurator {
   PendingChange& get_change(ShardId id);
   SpareRequest make_spare_request(ShardId id, SparePurpose purpose) const;
   void run_search(ShardId id, const SpareSearch& search);
+  // Lets the spares that have not accepted be asked again. Returns true if all candidates had answered.
+  static bool finish_pass(PendingChange& change, const NodeSet& candidates);
   // Proposes the members once enough spares have accepted. Returns them if all have answered and too few accepted.
   std::optional<std::vector<NodeId>> fill_membership(ShardId id, const SpareSearch& search);
   bool needs_intent(const ShardRecord& record, const std::vector<NodeId>& nodes) const;
