@@ -37,6 +37,23 @@ class ExpiryScenario : public Scenario {
     EXPECT_EQ(get_read_status(), Status::kUnavailable);
   }
 
+  void expect_expiry_of_late_refill(Duration delay) {
+    write_key(writer_);
+    read_version(reader_);
+    MessageHold& invalidations = hold_messages<Invalidation>(owner_, reader_);
+    partition_nodes({reader_});
+    write_key(writer_, kExpiringPut);
+    crash_node(owner_);
+    const ShardUpdate update = store_record(get_record().make_successor({first_backup_, second_backup_, spares_[0]}));
+    run_for(delay);
+    invalidations.deliver_first_message();
+    deliver_message(*cluster_, {first_backup_, reader_, update});
+    cluster_->network.restore_links();
+    change_members({first_backup_, second_backup_});
+    run_for(kTimeToLive - delay + kMaxExpiryDelay);
+    EXPECT_FALSE(get_daemon(reader_).get_cache().find_entry(config_.keys[0]));
+  }
+
   // The backups have not learned of the commit.
   void crash_owner_after_put() {
     hold_messages<Heartbeat>(owner_, kAnyNode);
@@ -102,21 +119,11 @@ TEST_F(ExpiryScenario, RevalidatedCopyKeepsItsExpiry) {
   expect_copy_until(expiry);
 }
 
-TEST_F(ExpiryScenario, NewOwnerRejectsTheExpiryOfALateRefill) {
-  write_key(writer_);
-  read_version(reader_);
-  MessageHold& invalidations = hold_messages<Invalidation>(owner_, reader_);
-  partition_nodes({reader_});
-  write_key(writer_, kExpiringPut);
-  crash_node(owner_);
-  const ShardUpdate update = store_record(get_record().make_successor({first_backup_, second_backup_, spares_[0]}));
-  run_for(kTimeToLive / 2);
-  invalidations.deliver_first_message();
-  deliver_message(*cluster_, {first_backup_, reader_, update});
-  cluster_->network.restore_links();
-  change_members({first_backup_, second_backup_});
-  run_for(kTimeToLive / 2 + kMaxExpiryDelay);
-  EXPECT_FALSE(get_daemon(reader_).get_cache().find_entry(config_.keys[0]));
+TEST_F(ExpiryScenario, NewOwnerRejectsTheExpiryOfALateRefill) { expect_expiry_of_late_refill(kTimeToLive / 2); }
+
+// The sharer itself accounts for a delay of at most both leases.
+TEST_F(ExpiryScenario, NewOwnerRejectsARefillThatOutlastedBothLeases) {
+  expect_expiry_of_late_refill(kTimeToLive - 2s);
 }
 
 TEST_F(ExpiryScenario, PausedDaemonServesNoExpiredCopy) {
