@@ -17,4 +17,4 @@ nodes that reach only one, that is the same as putting the data back.
 
 **Cost.** Up to five more comparisons in each transaction. The first nodes of a new cluster ask every endpoint.
 
-**Tests.** `test_etcd_history.py`, `EtcdGuardTest` and `HistoryScenario`. The simulator reports `wrong_etcd_changed`.
+**Tests.** `test_etcd_history.py`, `EtcdGuardTest` and `HistoryScenario`. The simulator reports `unguarded_swap`.

@@ -190,6 +190,12 @@ void Cluster::observe_metadata(const MetadataItem& item) {
   }
   if (const auto* node = std::get_if<protocol::NodeRecord>(&stored)) {
     hosts_[get_daemon(node->id).get_host()].recorded_state = node->state;
+    recorded_names_[node->id] = node->name;
+    for (const NodeId predecessor : node->predecessors) {
+      if (recorded_names_.try_emplace(predecessor, node->name).first->second == node->name) continue;
+      context.report_violation("foreign_predecessor", "n{} answers for n{}, which had another name", node->id,
+                               predecessor);
+    }
   }
   for (const auto& [shard, revision, record] : decode_shard_updates(item)) {
     ShardAssignment& assignment = assignments_.at(shard);

@@ -113,6 +113,7 @@ class Cluster {
 
   std::vector<Host> hosts_;
   std::vector<ShardAssignment> assignments_;
+  std::map<NodeId, std::string> recorded_names_;
   TrueTime last_record_change_{};
   FrameInterceptor interceptor_;
   std::vector<std::unique_ptr<Daemon>> daemons_;

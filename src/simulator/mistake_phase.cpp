@@ -93,14 +93,16 @@ void MistakePhase::damage_shard_record() {
 void MistakePhase::regress_etcd() {
   MetadataStore::Data snapshot = cluster_.metadata.get_data();
   snapshot.revision += random_.draw_element({0, 1'000'000});
+  HostIndex restarted_host = 0;
   for (uint32_t count = random_.draw_integer(1, 3); count > 0; --count) {
-    stop_hosts(draw_member_hosts(1));
+    restarted_host = draw_member_hosts(1).front();
+    stop_hosts({restarted_host});
     start_stopped_hosts();
     recovery_.wait_for_full_replication();
   }
   const bool is_live = random_.draw_bool(0.5);
   std::optional<HostIndex> crashed_host;
-  if (random_.draw_bool(0.6)) crashed_host = draw_member_hosts(1).front();
+  if (random_.draw_bool(0.6)) crashed_host = random_.draw_element({restarted_host, draw_member_hosts(1).front()});
   if (!is_live) stop_hosts(get_running_hosts());
   const MetadataStore::Data current_data =
       restart_etcd(random_.draw_bool(0.6) ? std::move(snapshot) : MetadataStore::Data(), /*is_wrong=*/true);
@@ -112,7 +114,8 @@ void MistakePhase::regress_etcd() {
 
   std::vector<bool> has_current_file(context_.config.initial_host_count);
   // The order decides which used ID a daemon gets.
-  const size_t first_index = random_.draw_index(has_current_file.size());
+  const size_t first_index =
+      crashed_host && random_.draw_bool(0.5) ? *crashed_host : random_.draw_index(has_current_file.size());
   for (size_t index = 0; index < has_current_file.size(); ++index) {
     const HostIndex host = (first_index + index) % has_current_file.size();
     const bool is_running = cluster_.find_running_daemon(host) != nullptr;
