@@ -8,8 +8,8 @@
 #include <thread>
 
 #include "daemon/admin_commands.h"
+#include "daemon/last_record.h"
 #include "daemon/metrics.h"
-#include "daemon/stop_record.h"
 
 #include "platform/available_memory.h"
 #include "platform/clock.h"
@@ -134,7 +134,7 @@ void Daemon::request_node_id() {
 void Daemon::start_node(const NodeIdAllocation& allocation) {
   const NodeId id = config_.node.id = allocation.id;
   config_.node.history = allocation.history;
-  config_.node.stop_record = load_stop_record(config_);
+  config_.node.last_record = load_last_record(config_);
   config_.node.address = transport_.get_address();
   config_.node.random_seed = draw_random_number();
   transport_.start(
@@ -185,6 +185,7 @@ std::optional<Time> Daemon::finish_batch(Time now) {
   if (node_->get_phase() == NodePhase::kFailed) clock_monitor_.stop_node(now);
   keep_lost_blobs();
   if (!worker_server_) return std::nullopt;
+  if (!record_write_.valid() && node_->get_phase() == NodePhase::kServing) store_own_record();
   mirror_.publish_cluster_id(node_->get_cluster_id());
   transport_.flush();
   worker_server_->flush();
@@ -212,6 +213,14 @@ void Daemon::remove_obsolete_file() {
   // Until the node serves, the file may be of another cluster, whose node IDs say nothing about this one.
   if (!state_directory_.is_file_in_use() || node_->get_phase() != NodePhase::kServing) return;
   if (!node_->is_saved_state_needed()) state_directory_.start_removal();
+}
+
+void Daemon::store_own_record() {
+  const MetadataItem& record = node_->get_stored_record();
+  if (node_->get_cluster_id() == 0) return;
+  if (record_write_.valid()) record_write_.get();
+  if (node_->get_phase() != NodePhase::kServing) return save_last_record(config_, record);
+  record_write_ = std::async(std::launch::async | std::launch::deferred, save_last_record, config_, record);
 }
 
 void Daemon::handle_stop_signal() {
@@ -253,7 +262,7 @@ void Daemon::save_replicas(std::string_view label) {
     try {
       SavedFile file{config_.transport.cluster_name, config_.node.name,
                      node_->export_state_without_replicas(coblob::read_clock())};
-      if (file.state.incarnations.empty()) return save_stop_record(config_, file);
+      if (file.state.incarnations.empty()) return store_own_record();
       if (label == kRollbackLabel) file.state.rolled_back_incarnations.push_back(config_.node.id);
       if (label.empty() && state_directory_.is_file_in_use() && node_->has_loaded_unreplaced_blobs())
         state_directory_.keep_file("outdated", "it has old replicas of shards that lack three responsive copies");

@@ -40,6 +40,8 @@ class Daemon {
   void keep_lost_blobs();
   void remove_obsolete_file();
 
+  // Writes on another thread while the node serves.
+  void store_own_record();
   void handle_stop_signal();
   void stop_admitting_operations(Time now);
   // Returns the time at which to call it again.
@@ -67,6 +69,7 @@ class Daemon {
   NetworkEnvironment environment_;
   std::optional<HttpServer> http_server_;
   asio::steady_timer node_id_retry_timer_;
+  std::future<void> record_write_;
   SavedFile loaded_file_;  // Until the node starts.
   bool has_kept_lost_blobs_ = false;
   WriteStatistics write_statistics_;

@@ -563,6 +563,8 @@ std::string Node::find_peer_fault(NodeId peer, ByteSpan greeting) const {
 
 uint64_t Node::get_cluster_id() const { return components_->context.map.get_cluster_id(); }
 
+const MetadataItem& Node::get_stored_record() const { return components_->registration.get_stored_item(); }
+
 NodePhase Node::get_phase() const {
   const Components& components = *components_;
   if (!get_failure_reason().empty()) return NodePhase::kFailed;

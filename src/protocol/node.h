@@ -78,7 +78,8 @@ class Node final : public OperationService {
   std::string get_greeting() const;
   // Returns why no frame or value may pass between this node and the peer that sent greeting, or an empty string.
   std::string find_peer_fault(NodeId peer, ByteSpan greeting) const;
-  uint64_t get_cluster_id() const;  // 0 until the node has read the cluster record.
+  uint64_t get_cluster_id() const;                // 0 until the node has read the cluster record.
+  const MetadataItem& get_stored_record() const;  // This node's own, as etcd last confirmed it.
   NodePhase get_phase() const;
   const std::string& get_failure_reason() const;
   // True if the node has failed because a peer showed that its memory was restored from a snapshot.

@@ -11,6 +11,10 @@ from support.rebuild import rebuild_etcd, restore_all_records
 SETTINGS = {"protocol.drain_timeout": "1s", "protocol.rebalance_delay": "100ms"}
 
 
+def get_last_record_file(cluster, index):
+    return get_saved_file(cluster, index).with_name("last-record.bin")
+
+
 def sort_indices_by_id(cluster):
     return sorted(cluster.get_running_indices(), key=lambda index: cluster.get_status(index)["id"])
 
@@ -75,6 +79,7 @@ def test_id_from_a_restored_etcd_answers_for_no_other_incarnation(start_cluster,
     stop_without_etcd(cluster, crashed_indices=[2])
     etcd.restore_data(tmp_path / "backup")
     get_saved_file(cluster, 2).unlink(missing_ok=True)
+    get_last_record_file(cluster, 2).unlink(missing_ok=True)
     register_node(cluster, 2)
     assert cluster.get_status(2)["id"] == reused_id
     stop_without_etcd(cluster)
@@ -88,14 +93,22 @@ def test_id_from_a_restored_etcd_answers_for_no_other_incarnation(start_cluster,
     check_blobs(cluster.connect(timeout=60), blobs)
 
 
-def test_drained_node_refuses_an_etcd_from_before_its_stop(start_cluster, start_daemon, tmp_path):
-    cluster = start_cluster(node_count=4, settings={"protocol.rebalance_delay": "100ms"})
+@pytest.mark.parametrize("end", ["drain", "crash"])
+def test_node_without_a_saved_file_refuses_an_older_etcd(start_cluster, start_daemon, tmp_path, end):
+    cluster = start_cluster(node_count=4, settings=SETTINGS if end == "crash" else {})
     etcd = Etcd(cluster)
     blobs = store_blobs(cluster.connect())
     etcd.back_up_data(tmp_path / "backup")
     cluster.terminate_nodes(3)
+    if end == "crash":
+        get_saved_file(cluster, 3).unlink(missing_ok=True)
+        get_last_record_file(cluster, 3).unlink()
+        cluster.restart_nodes(3)
+        wait_until(get_last_record_file(cluster, 3).exists, "node 3 to keep its record")
+        stop_without_etcd(cluster, crashed_indices=[3])
+    else:
+        cluster.terminate_nodes(0, 1, 2)
     assert not get_saved_file(cluster, 3).exists()
-    cluster.terminate_nodes(0, 1, 2)
     etcd.restore_data(tmp_path / "backup")
     assert "restored from an older state" in start_daemon(cluster.get_node(3)["config"]).wait_for_refusal()
 

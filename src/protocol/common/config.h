@@ -18,8 +18,8 @@ struct ClusterSettings {
   friend bool operator==(const ClusterSettings&, const ClusterSettings&) = default;
 };
 
-// Holds NodeConfig::stop_record in the state directory.
-inline constexpr const char* kStopRecordFileName = "last-stop.bin";
+// Holds NodeConfig::last_record in the state directory.
+inline constexpr const char* kLastRecordFileName = "last-record.bin";
 
 struct NodeConfig {
   NodeId id = kNoNode;
@@ -28,7 +28,7 @@ struct NodeConfig {
   std::string failure_domain;
   uint64_t random_seed = 0;  // Differs for each incarnation.
   HistoryId history;         // The history of etcd that gave id.
-  MetadataItem stop_record;  // What this node stored in that history when it last stopped without a saved state.
+  MetadataItem last_record;  // The record that an earlier run of this node stored in that history, if any.
 
   ClusterSettings cluster;
   uint32_t expected_node_count = 3;  // The cluster is created when this many nodes, at least 3, have registered.

@@ -25,11 +25,11 @@ std::string find_mark_fault(const RecordMark& mark, const char* witness, const M
   return is_plausible_successor(item, mark) ? "" : describe_regression(item, mark, witness);
 }
 
-std::string find_stop_fault(const RecordMark& mark, const MetadataItem& item) {
+std::string find_file_fault(const RecordMark& mark, const char* file, const MetadataItem& item) {
   if (is_plausible_successor(item, mark)) return "";
-  return absl::StrCat(describe_regression(item, mark, "this node's last stop"),
-                      ". If instead this node last ran on the restored etcd, remove ", kStopRecordFileName,
-                      " from node.state_directory");
+  return absl::StrCat(describe_regression(item, mark, file),
+                      ". If that is done, and this node ran on the wrong data or was passed to --destroyed, move ",
+                      file, " out of node.state_directory");
 }
 
 std::string find_epoch_fault(Epoch log_epoch, const MetadataItem& item) {
@@ -204,8 +204,8 @@ void Admission::verify_marks() {
 }
 
 bool Admission::verify_saved_knowledge() {
-  const RecordMark stop_mark = get_record_mark(context_.config.stop_record);
-  if (!verify_item(stop_mark.key, std::bind_front(find_stop_fault, stop_mark))) return false;
+  const RecordMark last_mark = get_record_mark(context_.config.last_record);
+  if (!verify_item(last_mark.key, std::bind_front(find_file_fault, last_mark, kLastRecordFileName))) return false;
   if (saved_.cluster_id == 0) return true;
   return verify_item(std::string(kClusterKey),
                      std::bind_front(find_cluster_fault, saved_.cluster_id, "the saved replicas")) &&
@@ -215,7 +215,7 @@ bool Admission::verify_saved_knowledge() {
                                                   std::bind_front(find_epoch_fault, entry.second));
                              }) &&
          std::ranges::all_of(saved_.marks, [this](const RecordMark& mark) {
-           return verify_item(mark.key, std::bind_front(find_mark_fault, mark, "the saved file"));
+           return verify_item(mark.key, std::bind_front(find_file_fault, mark, "the saved file"));
          });
 }
 

@@ -20,6 +20,7 @@ class Registration {
   // True if etcd has the present state of this node, or needs none because the node never tried to register.
   bool is_node_state_stored() const { return stored_state_ == own_record_.state || !has_proposed_record_; }
   bool has_proposed_record() const { return has_proposed_record_; }
+  const MetadataItem& get_stored_item() const { return stored_item_; }
   // Adds what the next incarnation needs beside the replicas.
   void complete_saved_state(SavedState& state) const;
 

@@ -1,29 +1,28 @@
-#include "daemon/stop_record.h"
+#include "daemon/last_record.h"
 
 #include <spdlog/spdlog.h>
 
 #include "daemon/buffered_file.h"
+#include "daemon/saved_file.h"
 
 namespace coblob::daemon {
 namespace {
 
 // A saved file without replicas, whose two records are the token of the history and the node's record.
-std::filesystem::path get_stop_record_path(const DaemonConfig& config) {
-  return std::filesystem::path(config.state_directory) / protocol::kStopRecordFileName;
+std::filesystem::path get_last_record_path(const DaemonConfig& config) {
+  return std::filesystem::path(config.state_directory) / protocol::kLastRecordFileName;
 }
 
 }  // namespace
 
-void save_stop_record(const DaemonConfig& config, const SavedFile& file) {
-  if (file.state.cluster_id == 0) return;
-  const std::filesystem::path path = get_stop_record_path(config);
+void save_last_record(const DaemonConfig& config, const MetadataItem& record) {
+  const std::filesystem::path path = get_last_record_path(config);
   const std::filesystem::path temporary_path = std::filesystem::path(path).replace_extension("tmp");
   try {
     const BufferedFile output(temporary_path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, "w");
-    write_saved_file(output.get_stream(),
-                     {file.cluster_name,
-                      file.node_name,
-                      {.records = {{"history", config.node.history.token}, file.state.records.back()}}});
+    write_saved_file(output.get_stream(), {config.transport.cluster_name,
+                                           config.node.name,
+                                           {.records = {{"history", config.node.history.token}, record}}});
     check_system_call(std::fflush(output.get_stream()), "write");
     check_system_call(fsync(fileno(output.get_stream())), "fsync");
     std::filesystem::rename(temporary_path, path);
@@ -32,8 +31,8 @@ void save_stop_record(const DaemonConfig& config, const SavedFile& file) {
   }
 }
 
-MetadataItem load_stop_record(const DaemonConfig& config) {
-  const std::filesystem::path path = get_stop_record_path(config);
+MetadataItem load_last_record(const DaemonConfig& config) {
+  const std::filesystem::path path = get_last_record_path(config);
   try {
     if (!std::filesystem::exists(path)) return {};
     const BufferedFile input(path, O_RDONLY, "r");
