@@ -36,8 +36,24 @@ StateDirectory::StateDirectory(std::filesystem::path directory, std::string clus
       cluster_name_(std::move(cluster_name)),
       node_name_(std::move(node_name)),
       lock_(acquire_lock_file(directory_ / "lock", "node.state_directory " + directory_.string())) {
-  std::filesystem::remove(temporary_path_);
+  if (std::filesystem::exists(temporary_path_)) recover_temporary_file();
   sync_directory();  // No save could finish without this.
+}
+
+// A complete file is not loaded, because it may be that of a failed check.
+void StateDirectory::recover_temporary_file() const {
+  try {
+    const BufferedFile input(temporary_path_, O_RDONLY, "r");
+    read_saved_records(input.get_stream(), std::filesystem::file_size(temporary_path_));
+  } catch (const DamagedFileError&) {
+    std::filesystem::remove(temporary_path_);
+    return;
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot verify {}: {}", temporary_path_.string(), error.what());
+  }
+  const std::string path = make_labeled_path("interrupted");
+  std::filesystem::rename(temporary_path_, path);
+  spdlog::warn("the file of an interrupted save is kept as {}", path);
 }
 
 void StateDirectory::warn_about_free_space(uint64_t replica_bytes) const {
@@ -73,6 +89,7 @@ void StateDirectory::save_file(const SavedFile& file, std::span<const protocol::
                                std::string_view label) {
   if (removal_.valid()) removal_.get();
   try {
+    std::filesystem::create_directories(directory_);
     write_temporary_file(file, sources);
     if (saved_path_.empty() && label.empty() && !has_loaded_file())
       keep_file("unloaded", "this daemon did not load it");

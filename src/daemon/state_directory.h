@@ -51,6 +51,7 @@ class StateDirectory {
 
  private:
   bool has_loaded_file() const;
+  void recover_temporary_file() const;
   void sync_directory() const;
   std::string make_labeled_path(std::string_view label) const;
   void check_file_owner(const SavedFile& file) const;

@@ -193,6 +193,25 @@ TEST_F(SavedFileTest, LoadedFileThatWasOverwrittenIsNeitherReplacedNorRemoved) {
   }
 }
 
+TEST_F(SavedFileTest, FileOfAnInterruptedSaveIsKeptOnlyIfComplete) {
+  const std::string bytes = save_sample_file();
+  write_file(directory_ / "replicas.tmp", bytes.substr(0, bytes.size() - 1));
+  open_directory();
+  EXPECT_THAT(list_file_names(), testing::ElementsAre("lock", "replicas.bin"));
+  write_file(directory_ / "replicas.tmp", bytes);
+  open_directory();
+  ASSERT_THAT(list_file_names(),
+              testing::ElementsAre("lock", "replicas.bin", testing::StartsWith("replicas.bin.interrupted-")));
+  EXPECT_EQ(read_file(directory_ / list_file_names().back()), bytes);
+}
+
+TEST_F(SavedFileTest, SaveRecreatesARemovedDirectory) {
+  StateDirectory directory = open_directory();
+  std::filesystem::remove_all(directory_);
+  directory.save_file(make_saved_file(1));
+  EXPECT_TRUE(std::filesystem::exists(get_file_path()));
+}
+
 TEST_F(SavedFileTest, RepeatedSaveReplacesItsOwnFile) {
   StateDirectory directory = open_directory();
   directory.save_file(make_saved_file(1));
