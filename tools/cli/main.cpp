@@ -28,7 +28,7 @@ int run_command_line(int argument_count, char** arguments) {
   bench::add_bench_command(app, exit_code);
   app.require_subcommand(1);
   try {
-    app.parse(argument_count, arguments);
+    parse_arguments(app, {arguments + 1, arguments + argument_count});
   } catch (const CLI::ParseError& error) {
     // CLI11 reports a misspelled subcommand as a missing one.
     const std::vector<std::string> unknown_arguments = app.remaining(/*recurse=*/true);

@@ -6,6 +6,28 @@
 #include "platform/size_text.h"
 
 namespace coblob::cli {
+namespace {
+
+constexpr std::string_view kSubcommandTerminator = "++";
+constexpr std::string_view kEscapedTerminator("++\0", 3);  // No real argument has a NUL byte.
+
+void add_unescape_transformers(CLI::App& command) {
+  const auto unescape_argument = [](std::string& text) {
+    if (text == kEscapedTerminator) text = kSubcommandTerminator;
+    return std::string();
+  };
+  for (CLI::Option* option : command.get_options()) option->transform(CLI::Validator(unescape_argument, ""));
+  for (CLI::App* subcommand : command.get_subcommands({})) add_unescape_transformers(*subcommand);
+}
+
+}  // namespace
+
+void parse_arguments(CLI::App& app, std::vector<std::string> arguments) {
+  add_unescape_transformers(app);
+  std::replace(arguments.begin(), arguments.end(), kSubcommandTerminator, kEscapedTerminator);
+  std::ranges::reverse(arguments);  // CLI11 takes them from the back.
+  app.parse(arguments);
+}
 
 void add_duration_option(CLI::App& command, const std::string& name, std::chrono::nanoseconds& duration,
                          const std::string& description) {

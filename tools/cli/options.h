@@ -10,6 +10,10 @@
 
 namespace coblob::cli {
 
+// Like CLI::App::parse, but "++" is an ordinary value and not the end of a subcommand. arguments omits the program
+// name.
+void parse_arguments(CLI::App& app, std::vector<std::string> arguments);
+
 // Accepts a positive number of seconds, or a duration such as "250ms" or "1h30m".
 void add_duration_option(CLI::App& command, const std::string& name, std::chrono::nanoseconds& duration,
                          const std::string& description);

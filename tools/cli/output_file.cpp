@@ -24,7 +24,7 @@ constexpr uint64_t kMaxCachedSize = 128 << 20;
 std::string temporary_path;  // Global for the signal handler.
 
 void remove_file_on_stop_signals() {
-  for (const int signal_number : {SIGHUP, SIGINT, SIGQUIT, SIGPIPE, SIGTERM}) {
+  for (const int signal_number : {SIGHUP, SIGINT, SIGQUIT, SIGPIPE, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU}) {
     const auto previous_handler = std::signal(signal_number, [](int number) {
       unlink(temporary_path.c_str());
       std::signal(number, SIG_DFL);
@@ -58,6 +58,11 @@ FileDescriptor open_descriptor_link(const std::string& path) {
                              ? dup(std::stoi(link.filename()))
                              : open(link.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC | O_NOCTTY);
   return FileDescriptor(check_system_call(descriptor, "cannot open " + path));
+}
+
+void reserve_disk_space(const FileDescriptor& file, uint64_t size, const std::string& operation) {
+  if (size == 0 || fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size)) == 0) return;
+  if (errno == ENOSPC || errno == EDQUOT || errno == EFBIG) throw_errno(operation);
 }
 
 OutputFile::OutputFile(const std::string& path) : name_(path == "-" ? "standard output" : path) {
@@ -127,22 +132,28 @@ bool OutputFile::copy_previous_attributes() {
   constexpr const char* kAclName = "system.posix_acl_access";
   std::string acl(XATTR_SIZE_MAX, '\0');
   const ssize_t acl_size = getxattr(final_path_.c_str(), kAclName, acl.data(), acl.size());
-  if (acl_size > 0) return fsetxattr(file_.get(), kAclName, acl.data(), acl_size, 0) == 0;  // It includes the mode.
-  fremovexattr(file_.get(), kAclName);  // The default ACL of the directory.
-  return fchmod(file_.get(), previous.st_mode & ACCESSPERMS) == 0;
+  if (acl_size <= 0) {
+    fremovexattr(file_.get(), kAclName);  // The default ACL of the directory.
+  } else if (fsetxattr(file_.get(), kAclName, acl.data(), acl_size, 0) != 0) {
+    return false;
+  }
+  return fchmod(file_.get(), previous.st_mode & ALLPERMS) == 0;
 }
 
-// Not atomic, so the temporary file remains after a failure, and signals are blocked from here on.
+// Not atomic, so once the copy starts, signals are blocked and the temporary file remains after a failure.
 void OutputFile::overwrite_previous_file() {
+  const FileDescriptor destination(
+      check_system_call(open(final_path_.c_str(), O_WRONLY | O_CLOEXEC), "cannot replace " + name_));
+  reserve_disk_space(destination, written_size_, "cannot write " + name_);
   sigset_t all_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_BLOCK, &all_signals, nullptr);
-  const std::filesystem::path path = std::exchange(final_path_, {});
+  final_path_.clear();
   const std::string operation = "the output is in " + temporary_path + ", but cannot be copied to " + name_;
-  const FileDescriptor destination(check_system_call(open(path.c_str(), O_WRONLY | O_TRUNC | O_CLOEXEC), operation));
   for (off_t offset = 0; std::cmp_less(offset, written_size_);) {
     if (sendfile(destination.get(), file_.get(), &offset, kWritebackStep) <= 0) throw_errno(operation);
   }
+  check_system_call(ftruncate(destination.get(), static_cast<off_t>(written_size_)), operation);
   check_system_call(fsync(destination.get()), operation);
   unlink(temporary_path.c_str());
 }
@@ -154,9 +165,14 @@ void OutputFile::commit_file() {
   const bool can_replace = copy_previous_attributes();
   check_system_call(fsync(file_.get()), operation);
   if (!can_replace) return overwrite_previous_file();
-  check_system_call(rename(temporary_path.c_str(), final_path_.c_str()), operation);
-  const FileDescriptor directory(check_system_call(open(final_path_.parent_path().c_str(), O_RDONLY), operation));
-  check_system_call(fsync(directory.get()), operation);
+  if (rename(temporary_path.c_str(), final_path_.c_str()) != 0) {
+    if (errno != EBUSY) throw_errno(operation);
+    return overwrite_previous_file();  // It is a mount point.
+  }
+  // A directory without read permission can be synced only with its whole file system.
+  const FileDescriptor directory(open(final_path_.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  check_system_call(directory ? fsync(directory.get()) : syncfs(file_.get()),
+                    name_ + " is complete, but its directory cannot be synced");
 }
 
 }  // namespace coblob::cli

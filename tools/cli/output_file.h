@@ -12,6 +12,10 @@ namespace coblob::cli {
 // Opening the path instead would write from offset 0. Otherwise the result is empty.
 FileDescriptor open_descriptor_link(const std::string& path);
 
+// Allocates the first size bytes of file without changing its contents, if its file system supports that. Throws
+// std::system_error with the text operation if they do not fit.
+void reserve_disk_space(const FileDescriptor& file, uint64_t size, const std::string& operation);
+
 // A large output that appears under its name only when it is complete and durable. Until then it is
 // PATH.partial-XXXXXX, which an exception or a stop signal removes. It gets the owner and the permissions of the file
 // that it replaces. Standard output ("-"), an open descriptor, a pipe or a device is written directly. A process has

@@ -4,7 +4,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <array>
 #include <system_error>
+#include <utility>
 
 namespace coblob::cli {
 namespace {
@@ -75,17 +77,31 @@ std::optional<TarReader::Member> TarReader::read_header() {
     check_result(result);
   } while (archive_entry_filetype(entry) == AE_IFDIR);
   const char* name = archive_entry_pathname(entry);
-  return Member{name != nullptr ? name : "", static_cast<uint64_t>(archive_entry_size(entry))};
+  position_ = {.member_size = static_cast<uint64_t>(archive_entry_size(entry))};
+  return Member{name != nullptr ? name : "", position_.member_size};
 }
 
 std::string_view TarReader::read_piece() {
+  static constexpr std::array<char, 4096> kZeros{};
+  if (!position_.block) read_block();
+  // libarchive skips the holes of a sparse member.
+  const uint64_t hole_size = position_.block_offset - std::min(position_.block_offset, position_.offset);
+  std::string_view piece(kZeros.data(), std::min(hole_size, kZeros.size()));
+  if (piece.empty()) piece = std::exchange(position_.block, std::nullopt).value_or("");
+  position_.offset += piece.size();
+  return piece;
+}
+
+void TarReader::read_block() {
   const void* data = nullptr;
   size_t size = 0;
   la_int64_t offset = 0;
-  const int result = archive_read_data_block(archive_.get(), &data, &size, &offset);
-  if (result == ARCHIVE_EOF) return {};
-  check_result(result);
-  return {static_cast<const char*>(data), size};
+  int result = ARCHIVE_OK;
+  while (result == ARCHIVE_OK && size == 0) result = archive_read_data_block(archive_.get(), &data, &size, &offset);
+  const bool is_end = result == ARCHIVE_EOF;
+  if (!is_end) check_result(result);
+  position_.block = is_end ? std::string_view() : std::string_view(static_cast<const char*>(data), size);
+  position_.block_offset = is_end ? position_.member_size : std::min<uint64_t>(offset, position_.member_size);
 }
 
 uint64_t TarReader::get_offset() const { return archive_filter_bytes(archive_.get(), 0); }

@@ -60,8 +60,18 @@ class TarReader {
   uint64_t get_offset() const;
 
  private:
+  // The offsets count from the start of the current member.
+  struct Position {
+    uint64_t member_size = 0;
+    uint64_t offset = 0;  // Of the next piece.
+    uint64_t block_offset = 0;
+    std::optional<std::string_view> block;  // Read but not returned yet. Empty at the end of the member.
+  };
+
+  void read_block();
   void check_result(int result) const;
 
+  Position position_;
   int descriptor_;
   uint64_t evicted_size_ = 0;
   std::unique_ptr<archive, int (*)(archive*)> archive_{archive_read_new(), archive_read_free};

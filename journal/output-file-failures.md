@@ -1,0 +1,17 @@
+# Failed commands changed their output files
+
+**Found by** a model tester. An export into a directory without read permission replaced `FILE` and then exited 1. A
+full disk truncated the file of `get -o`, and an export's `FILE` of another owner. A `snapshot` that could not open its
+second file had replaced the first. An export to a bind-mounted file failed with `EBUSY`, and an export dropped the
+setgid bit.
+
+**Cause.** Each command changed the file before its last step that could fail, and the export assumed that every file
+can be renamed over.
+
+**Fix.** Every file that is written in place is opened and gets its space from `fallocate` before the first one changes.
+A mount point is written in place, and an unreadable directory is synced with `syncfs`. `get` does not use a temporary
+file, because that needs a writable directory and breaks hard links.
+
+**Cost.** A copy-on-write file system, or one without `fallocate`, can still fill up during the write.
+
+**Test.** `tests/cli/test_output_files.py`.

@@ -1,0 +1,108 @@
+"""Commands write unusual destinations correctly, and a failure leaves existing files unchanged."""
+
+import io
+import os
+import tarfile
+import uuid
+
+import pytest
+
+from support.commands import BINARY_DIRECTORY, require_root, run_coblob, run_command
+
+VALUE = bytes(200_000) + b"middle" + bytes(400_000)
+
+
+@pytest.fixture
+def key(shared_cluster):
+    key = f"output/{uuid.uuid4()}"
+    shared_cluster.run_cli(0, "put", key, "-", input=VALUE)
+    yield key
+    shared_cluster.run_cli(0, "delete", "--prefix", key)
+
+
+@pytest.fixture
+def run_with_mounts(shared_cluster, tmp_path):
+    """A function that runs a shell script in tmp_path, in its own mount namespace."""
+    environment = shared_cluster.make_environment(0) | {"PATH": f"{BINARY_DIRECTORY}:{os.environ['PATH']}"}
+    return lambda script: run_command("unshare", "--mount", "sh", "-ec", script, env=environment, cwd=tmp_path)
+
+
+def test_version_precedes_the_value_in_a_pipe(shared_cluster, key):
+    for arguments in [("get", key, "--print-version", "-o"), ("snapshot", "--get", key)]:
+        output = shared_cluster.run_cli(0, *arguments, "/dev/stdout").stdout
+        assert output[:1].isdigit()
+        assert output.partition(b"\n")[2] == VALUE
+
+
+@pytest.mark.parametrize("last_name", ["absent/file", "."])
+def test_snapshot_with_an_unwritable_file_changes_no_file(shared_cluster, key, tmp_path, last_name):
+    previous_contents = b"previous" * 100_000
+    (tmp_path / "old").write_bytes(previous_contents)
+    arguments = ["snapshot", "--get", key, "old", "--get", key, "new"]
+    assert shared_cluster.run_cli(0, *arguments, "--get", key, last_name, cwd=tmp_path, check=False).returncode == 1
+    assert os.listdir(tmp_path) == ["old"]
+    assert (tmp_path / "old").read_bytes() == previous_contents
+    shared_cluster.run_cli(0, *arguments, cwd=tmp_path)
+    assert (tmp_path / "old").read_bytes() == (tmp_path / "new").read_bytes() == VALUE
+
+
+@require_root
+@pytest.mark.parametrize(("command", "disk_size"), [("get", "256k"), ("export", "1m")])
+def test_full_disk_leaves_the_file_of_another_user_unchanged(run_with_mounts, key, command, disk_size):
+    result = run_with_mounts(f"""
+        mkdir disk; mount -t tmpfs -o size={disk_size} none disk; cd disk
+        echo previous > file; chown 61001 file
+        setpriv --bounding-set=-chown --inh-caps=-chown coblob {command} {key} -o file || ls
+        head -c 100 file""")
+    assert b"No space left" in result.stderr
+    assert result.stdout == b"file\nprevious\n"
+
+
+@require_root
+def test_export_to_a_bind_mounted_file(run_with_mounts, key, tmp_path):
+    run_with_mounts(f"touch host container; mount --bind host container; coblob export {key} -o container")
+    run_coblob("import", "--check", tmp_path / "host")
+    assert sorted(os.listdir(tmp_path)) == ["container", "host"]
+
+
+@require_root
+def test_export_into_an_unreadable_directory(run_with_mounts, key, tmp_path):
+    launcher = "setpriv --bounding-set=-dac_override,-dac_read_search --inh-caps=-dac_override,-dac_read_search"
+    run_with_mounts(f"mkdir -m 300 drop; cp $(command -v coblob) .; {launcher} ./coblob export {key} -o drop/file")
+    run_coblob("import", "--check", tmp_path / "drop/file")
+
+
+def test_export_keeps_the_setgid_bit(shared_cluster, key, tmp_path):
+    path = tmp_path / "file"
+    path.touch()
+    path.chmod(0o2640)
+    shared_cluster.run_cli(0, "export", key, "-o", path)
+    assert path.stat().st_mode & 0o7777 == 0o2640
+
+
+@pytest.mark.parametrize("tar_format", ["gnu", "posix"])
+def test_import_of_sparse_members(shared_cluster, key, tmp_path, tar_format):
+    values = {key: VALUE, f"{key}/zeros": bytes(1 << 20), f"{key}/suffix": bytes(100_000) + b"end"}
+    for name, value in values.items():
+        shared_cluster.run_cli(0, "put", name, "-", input=value)
+    archive = shared_cluster.run_cli(0, "export", key, "-o", "-").stdout
+    shared_cluster.run_cli(0, "delete", "--prefix", key)
+    names = run_command("tar", "-xv", input=archive, cwd=tmp_path).stdout.split()
+    (tmp_path / "sparse").mkdir()
+    run_command("cp", "-r", "--sparse=always", "coblob", "sparse", cwd=tmp_path)
+    options = ["--sparse", "--hole-detection=raw", f"--format={tar_format}"]
+    archive = run_command("tar", "-c", *options, *names, cwd=tmp_path / "sparse").stdout
+    with tarfile.open(fileobj=io.BytesIO(archive)) as tar:
+        assert sum(member.issparse() for member in tar) == len(values)
+    shared_cluster.run_cli(0, "import", "-", input=archive)
+    assert {name: shared_cluster.run_cli(0, "get", name).stdout for name in values} == values
+
+
+def test_two_plus_signs_are_an_ordinary_argument(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=3)
+    cluster.run_cli(0, "put", "other", "-", input=b"")
+    assert cluster.run_cli(0, "list", "++").stdout == b""
+    cluster.run_cli(0, "put", "++", "-", input=b"value")
+    assert cluster.run_cli(0, "list", "++", "--null").stdout == b"++\0"
+    cluster.run_cli(0, "get", "++", "-o", "++", cwd=tmp_path)
+    assert (tmp_path / "++").read_bytes() == b"value"
