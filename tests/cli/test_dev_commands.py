@@ -177,7 +177,7 @@ def test_watchdog_of_a_deleted_directory_spares_the_next_cluster_there(unstarted
             # The watchdog polls, so it can miss the time in which the directory does not exist.
             pause_process(watchdog_pid)
             try:
-                # A running daemon would restore its socket, and the next cluster could not start.
+                # A running daemon could restore its socket during the deletion.
                 for node in old_description["nodes"]:
                     pause_process(node["pid"])
                 shutil.rmtree(cluster.directory)
@@ -191,6 +191,25 @@ def test_watchdog_of_a_deleted_directory_spares_the_next_cluster_there(unstarted
     for pid in leaked_pids:
         os.kill(pid, signal.SIGKILL)
     assert not leaked_pids
+    check_round_trip(cluster)
+
+
+def test_up_replaces_the_cluster_of_a_deleted_directory(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.run_dev("up", "--detach", "--nodes=3")
+    old_description = cluster.read_description()
+    try:
+        for node in old_description["nodes"]:
+            pause_process(node["pid"])
+        shutil.rmtree(cluster.directory)
+        for node in old_description["nodes"]:
+            os.kill(node["pid"], signal.SIGCONT)
+        wait_until(lambda: all(os.path.exists(node["socket"]) for node in old_description["nodes"]), "the sockets")
+        cluster.start(node_count=3)
+        assert not get_running_pids(old_description)
+    finally:
+        for pid in get_running_pids(old_description):
+            os.kill(pid, signal.SIGKILL)
     check_round_trip(cluster)
 
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <csignal>
 #include <numeric>
+#include <regex>
 #include <set>
 
 #include "cluster/cluster_state.h"
@@ -59,16 +60,33 @@ std::vector<ProcessId> get_server_processes(const ClusterState& state) {
   return processes;
 }
 
-// Leaves the files in the cluster's directory alone.
-void kill_processes(const ClusterState& state) {
-  std::vector<ProcessId> processes = get_server_processes(state);
-  if (state.watchdog.pid != getpid()) processes.push_back(state.watchdog);
+void kill_and_wait(const std::vector<ProcessId>& processes) {
   for (const ProcessId process : processes) signal_process(process, SIGKILL);
   for (const ProcessId process : processes) {
     if (!wait_for_exit(process, kExitTimeout)) {
       throw std::runtime_error(fmt::format("process {} did not exit after SIGKILL", process.pid));
     }
   }
+}
+
+// The daemons of a cluster whose directory was deleted would restore their sockets there. Without cluster.json, only
+// their deleted logs identify them.
+void kill_deleted_cluster(const fs::path& directory) {
+  const fs::path canonical_directory = fs::canonical(directory);
+  const std::regex log_pattern(R"(node\d+/coblobd\.log|etcd\d+/etcd\.log)");
+  std::vector<ProcessId> processes;
+  for (const auto& [process, log_path] : find_processes_with_deleted_logs()) {
+    if (std::regex_match(log_path.lexically_relative(canonical_directory).string(), log_pattern))
+      processes.push_back(process);
+  }
+  kill_and_wait(processes);
+}
+
+// Leaves the files in the cluster's directory alone.
+void kill_processes(const ClusterState& state) {
+  std::vector<ProcessId> processes = get_server_processes(state);
+  if (state.watchdog.pid != getpid()) processes.push_back(state.watchdog);
+  kill_and_wait(processes);
   state.network.delete_namespaces(state.nodes.size());
   for (uint32_t index = 0; index < state.nodes.size(); ++index) remove_cpu_limit(state.network.get_node_name(index));
   if (state.get_socket_directory() != state.options.directory) fs::remove_all(state.get_socket_directory());
@@ -96,7 +114,7 @@ bool is_replaced(const ClusterState& state) {
 
 void remove_previous_cluster(const fs::path& directory) {
   if (!ClusterState::is_stored_in(directory)) {
-    if (!fs::exists(directory / kAuthorityKeyFileName)) return;
+    if (!fs::exists(directory / kAuthorityKeyFileName)) return kill_deleted_cluster(directory);
     throw std::runtime_error(fmt::format("{} holds the {} of another deployment; choose another directory",
                                          directory.string(), kAuthorityKeyFileName));
   }

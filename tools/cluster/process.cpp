@@ -125,6 +125,20 @@ ProcessId identify_process(pid_t pid) {
   return process;
 }
 
+std::vector<std::pair<ProcessId, std::filesystem::path>> find_processes_with_deleted_logs() {
+  constexpr std::string_view kDeletedSuffix = " (deleted)";
+  std::vector<std::pair<ProcessId, std::filesystem::path>> processes;
+  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator("/proc")) {
+    const std::string name = entry.path().filename();
+    if (name.find_first_not_of("0123456789") != std::string::npos) continue;
+    std::error_code ignored_error;
+    const std::string target = read_symlink(entry.path() / "fd/1", ignored_error);
+    if (!target.ends_with(kDeletedSuffix)) continue;
+    processes.emplace_back(identify_process(std::stoi(name)), target.substr(0, target.size() - kDeletedSuffix.size()));
+  }
+  return processes;
+}
+
 bool is_process_running(ProcessId process) { return !wait_for_exit(process, {}); }
 
 void signal_process(ProcessId process, int signal_number) {

@@ -35,6 +35,8 @@ std::string run_command(const CommandLine& command, std::string_view input = {})
 
 // Returns a ProcessId that is not running if no process has this pid.
 ProcessId identify_process(pid_t pid);
+// Returns the processes whose standard output is a deleted file, each with the former path of that file.
+std::vector<std::pair<ProcessId, std::filesystem::path>> find_processes_with_deleted_logs();
 bool is_process_running(ProcessId process);
 // Does nothing if the process has exited.
 void signal_process(ProcessId process, int signal_number);
