@@ -24,7 +24,12 @@ groups:
           summary: etcd has lost records or has an unreadable one, so no daemon can start. See coblob status.
 
       - alert: CoblobUnderReplicated
-        expr: min by (job) (coblob_under_replicated_shards and coblob_ready == 1) > 0
+        # A node that is starting or cut off reaches fewer nodes than the others, and its count is ignored.
+        expr: |
+          min by (job) (
+            coblob_under_replicated_shards
+            unless coblob_responsive_nodes < on (job) group_left max by (job) (coblob_responsive_nodes)
+          ) > 0
         for: 10m
         labels: {severity: critical}
         annotations:
@@ -144,7 +149,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Most peers of {{ $labels.instance }} answer late. Check its link."
+          summary: "{{ $labels.instance }} limits its send rate, because its own traffic builds a queue. Check its link."
 
       - alert: CoblobRepeatedFailovers
         expr: sum by (job) (increase(coblob_takeovers_total[5m])) > 0

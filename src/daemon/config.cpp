@@ -54,11 +54,12 @@ std::vector<AccessRule> read_access_rules(ConfigFile& file) {
 
 void check_access_rules(const ConfigFile& file, const std::vector<AccessRule>& rules) {
   for (size_t index = 0; index < rules.size(); ++index) {
+    const std::string table = fmt::format("access[{}]", index);
     if (rules[index].group.empty())
-      file.reject_value(fmt::format("access[{}].group", index), "expected the name or number of a Unix group");
-    const std::string key = fmt::format("access[{}].write_prefixes", index);
+      file.reject_conflict(table + ".group", table, "expected the name or number of a Unix group");
+    const std::string key = table + ".write_prefixes";
     if (!file.has_key(key))
-      file.reject_value(key, R"(expected key prefixes, such as ["curves/"], or [""] for all keys)");
+      file.reject_conflict(key, table, R"(expected key prefixes, such as ["curves/"], or [""] for all keys)");
     for (const std::string& prefix : rules[index].write_prefixes) {
       if (prefix.size() > kMaxKeySize) file.reject_value(key, fmt::format("a key has at most {} bytes", kMaxKeySize));
       if (prefix.ends_with('*')) file.reject_value(key, R"(a prefix is not a pattern; remove the "*")");
@@ -127,9 +128,10 @@ void read_memory_section(ConfigFile& file, DaemonConfig& config) {
       unset_percentage == 0 ? std::clamp(given_bytes, kMinMemoryBytes, mirror::kMaxFileSize) : kDefaultMemoryBytes;
   file.read_size("memory.total", total_bytes, kMinMemoryBytes, mirror::kMaxFileSize);
   if (given_bytes + unset_percentage > total_bytes) {
-    file.reject_value("memory.total",
-                      fmt::format("{} bytes are too few for the given budgets, which sum to {} bytes{}", total_bytes,
-                                  given_bytes, unset_percentage ? ", and the others" : ""));
+    const Budget& largest = *std::ranges::max_element(budgets, {}, [](const Budget& budget) { return budget.bytes; });
+    file.reject_conflict("memory.total", largest.key,
+                         fmt::format("{} bytes are too few for the given budgets, which sum to {} bytes{}", total_bytes,
+                                     given_bytes, unset_percentage ? ", and the others" : ""));
   }
   for (const Budget& budget : budgets) {
     if (budget.bytes == 0) budget.bytes = (total_bytes - given_bytes) * budget.percentage / unset_percentage;
@@ -186,7 +188,7 @@ SecuritySettings read_network_sections(ConfigFile& file, DaemonConfig& config) {
 std::optional<TlsFiles> check_tls_files(const ConfigFile& file, const TlsFiles& tls) {
   if (tls.ca_file.empty() && tls.certificate_file.empty() && tls.key_file.empty()) return std::nullopt;
   for (const auto& [key, member] : kTlsKeys) {
-    if ((tls.*member).empty()) file.reject_value(key, "[tls] needs ca_file, certificate_file and key_file");
+    if ((tls.*member).empty()) file.reject_conflict(key, "tls", "[tls] needs ca_file, certificate_file and key_file");
   }
   return tls;
 }
@@ -224,7 +226,8 @@ void check_peer_addresses(const ConfigFile& file, const transport::TransportOpti
   };
   AddressKind kind = check_address("peer.listen", options.listen_address);
   if (!options.advertised_address.empty()) kind = check_address("peer.advertise", options.advertised_address);
-  if (kind.is_wildcard) file.reject_value("peer.advertise", "other nodes cannot connect to a wildcard address");
+  if (kind.is_wildcard)
+    file.reject_conflict("peer.advertise", "peer.listen", "other nodes cannot connect to a wildcard address");
   if (!options.advertised_address.empty() && !kind.has_port) {
     file.reject_value("peer.advertise", "other nodes cannot connect to port 0");
   }
@@ -267,9 +270,9 @@ void check_node_settings(const ConfigFile& file, const DaemonConfig& config) {
                                                  config.socket_path.size(), sizeof(sockaddr_un::sun_path) - 1));
   }
   if (config.node.node_lease >= config.node.cluster.ownership_lease) {
-    file.reject_value("protocol.suspicion_timeout",
-                      fmt::format("{} ms is not below cluster.ownership_lease, which is {} ms",
-                                  config.node.node_lease / 1ms, config.node.cluster.ownership_lease / 1ms));
+    file.reject_conflict("protocol.suspicion_timeout", "cluster.ownership_lease",
+                         fmt::format("{} ms is not below cluster.ownership_lease, which is {} ms",
+                                     config.node.node_lease / 1ms, config.node.cluster.ownership_lease / 1ms));
   }
   if (!config.admin_address.empty()) classify_address(file, "admin.listen", config.admin_address);
 }

@@ -138,6 +138,11 @@ void ConfigFile::reject_value(const std::string& key, std::string_view reason) c
   throw std::runtime_error(fmt::format("{}: {} is not set: {}", path_.string(), key, reason));
 }
 
+void ConfigFile::reject_conflict(const std::string& key, const std::string& cause_key, std::string_view reason) const {
+  if (has_key(key)) reject_value(key, reason);
+  reject_value(cause_key, fmt::format("{} is not set: {}", key, reason));
+}
+
 const toml::node* ConfigFile::find_node(const std::string& key) {
   const size_t dot_index = key.find('.');
   known_names_by_section_[key.substr(0, key.find_first_of(".["))].insert(key.substr(dot_index + 1));

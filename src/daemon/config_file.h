@@ -55,6 +55,9 @@ class ConfigFile {
   // Fails if the file has a key that no read method has asked for.
   void reject_unknown_keys() const;
   [[noreturn]] void reject_value(const std::string& key, std::string_view reason) const;
+  // The same, but if key is absent, the error has the line and value of cause_key, which conflicts with its default.
+  [[noreturn]] void reject_conflict(const std::string& key, const std::string& cause_key,
+                                    std::string_view reason) const;
   void reject_removed_key(const std::string& key, const std::string& reason) const {
     if (has_key(key)) reject_value(key, "this setting was removed: " + reason);
   }

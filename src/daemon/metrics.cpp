@@ -50,7 +50,7 @@ void add_node_families(Families& families, const Snapshot& snapshot) {
   add_sample(add_family(families, "link_delay_seconds", "Queueing delay to the median peer."),
              convert_to_seconds(snapshot.node.link_delay));
   MetricFamily& congestion =
-      add_family(families, "congested", "1 if this node's link, or many nodes of the cluster, answer late.");
+      add_family(families, "congested", "1 if this node (link), or many nodes (cluster), limit their send rate.");
   add_sample(congestion, snapshot.node.is_link_congested, {{"scope", "link"}});
   add_sample(congestion, snapshot.node.is_cluster_congested, {{"scope", "cluster"}});
   MetricFamily& degradation = add_family(families, "degraded_node", "1 for each slow node.");

@@ -193,11 +193,14 @@ std::optional<std::string> find_readiness_failure(const NodeStatus& status, cons
   }
   if (status.phase != NodePhase::kServing) return get_phase_name(status.phase);
   if (status.has_etcd_regressed) return status.record_problem;
+  if (status.lost_shard_count > 0) {
+    return fmt::format("{} shards have no complete replica and answer data_lost", status.lost_shard_count);
+  }
   if (status.read_only_shard_count > 0) {
     return fmt::format("{} shards refuse writes, because no third node has room for them",
                        status.read_only_shard_count);
   }
-  if (status.leased_shard_count + status.lost_shard_count >= config.cluster.shard_count) return std::nullopt;
+  if (status.leased_shard_count >= config.cluster.shard_count) return std::nullopt;
   return fmt::format("this node has cache leases on {} of {} shards", status.leased_shard_count,
                      config.cluster.shard_count);
 }

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <asio/ip/host_name.hpp>
@@ -76,7 +77,9 @@ class MachineCheck {
       : config_(config), is_running_(is_file_locked(config.socket_path + ".lock")) {
     check_addresses();
     check_memory();
+    check_resource_limits();
     check_directory("node.state_directory", config.state_directory);
+    check_lock_file("node.state_directory", fs::path(config.state_directory) / "lock");
     check_socket();
     check_access_groups();
   }
@@ -115,6 +118,35 @@ class MachineCheck {
                     config_.mirror.memory_bytes, mirror::kProcessOverheadBytes, limit));
   }
 
+  // The mirror is a file, so both limits apply to it.
+  void check_resource_limits() {
+    const uint64_t total_bytes = config_.mirror.memory_bytes;
+    rlimit limit{};
+    getrlimit(RLIMIT_FSIZE, &limit);
+    if (limit.rlim_cur < total_bytes) {
+      problems.errors.push_back(
+          fmt::format("memory.total is {} bytes, but RLIMIT_FSIZE (ulimit -f) is {}", total_bytes, limit.rlim_cur));
+    }
+    getrlimit(RLIMIT_AS, &limit);
+    if (limit.rlim_cur == RLIM_INFINITY) return;
+    add_problem(limit.rlim_cur < total_bytes + mirror::kProcessOverheadBytes,
+                fmt::format("RLIMIT_AS (ulimit -v) is {} bytes, and must cover the {} of memory.total, the daemon's "
+                            "threads and the workers' buffers",
+                            limit.rlim_cur, total_bytes));
+  }
+
+  // check_directory reports a path that cannot be reached.
+  void check_lock_file(const char* key, const fs::path& path) {
+    std::error_code ignored_error;
+    if (!fs::exists(fs::symlink_status(path, ignored_error))) return;
+    if (!FileDescriptor(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW))) add_open_failure(key, path, errno);
+  }
+
+  void add_open_failure(const char* key, const fs::path& path, int error_number) {
+    add_problem(error_number != EACCES, fmt::format("{}: user {} cannot open {}: {}", key, geteuid(), path.string(),
+                                                    std::generic_category().message(error_number)));
+  }
+
   void check_directory(const char* key, const fs::path& directory) {
     const std::error_code error = try_create_entry(directory);
     if (!error) return;
@@ -131,12 +163,15 @@ class MachineCheck {
   void check_socket() {
     const fs::path path = config_.socket_path;
     check_directory("node.socket", path.parent_path());
+    check_lock_file("node.socket", config_.socket_path + ".lock");
     std::error_code ignored_error;
     const fs::file_status status = fs::symlink_status(path, ignored_error);
     const bool contains_state = (config_.state_directory + "/").starts_with(config_.socket_path + "/");
     if (!path.has_filename() || contains_state || (fs::exists(status) && !fs::is_socket(status))) {
       problems.errors.push_back(fmt::format("node.socket: {} is a directory or another kind of file", path.string()));
     }
+    // A start connects to an existing socket before it replaces it.
+    if (fs::is_socket(status) && eaccess(path.c_str(), W_OK) != 0) add_open_failure("node.socket", path, errno);
     if (!is_running_ && is_file_locked(fs::path(config_.state_directory) / "lock")) {
       problems.warnings.push_back("another coblobd is using node.state_directory " + config_.state_directory);
     }

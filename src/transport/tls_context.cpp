@@ -49,6 +49,8 @@ TlsContext create_tls_context(const TlsFiles& files) {
   // An encrypted key fails to load instead of prompting on the terminal.
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
 
+  // An intermediate authority in ca_file is trusted without its root.
+  X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_PARTIAL_CHAIN);
   check_loaded(SSL_CTX_load_verify_file(context, files.ca_file.c_str()), "ca_file", files.ca_file);
   check_loaded(SSL_CTX_use_certificate_chain_file(context, files.certificate_file.c_str()), "certificate_file",
                files.certificate_file);

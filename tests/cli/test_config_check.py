@@ -1,15 +1,17 @@
 """coblobd --check agrees with a start, and both report the state of the certificates."""
 
+import contextlib
 import datetime
 import os
 import re
 import socket
+import stat
 import tempfile
 from pathlib import Path
 
 import pytest
 
-from support.commands import BINARY_DIRECTORY, run_command
+from support.commands import BINARY_DIRECTORY, require_root, run_command
 from support.daemon import run_failing_daemon
 from support.daemon_process import DaemonProcess, write_extra_config
 from support.polling import wait_until
@@ -31,8 +33,8 @@ organizationalUnitName = optional
 """
 
 
-def check_config(path):
-    return run_command(BINARY_DIRECTORY / "coblobd", "--check", "--config", path, check=False, text=True)
+def check_config(path, *launcher):
+    return run_command(*launcher, BINARY_DIRECTORY / "coblobd", "--check", "--config", path, check=False, text=True)
 
 
 def issue_certificate(path, authority=None, start_days=-100, end_days=100, subject="/CN=node", extension=None):
@@ -116,6 +118,44 @@ def test_config_of_another_machine_passes_with_warnings(shared_cluster, addresse
     result = check_config(write_extra_config(shared_cluster, "extra", settings))
     assert result.returncode == 0
     assert re.search("warning: .*another machine.*memory.total", result.stderr)
+
+
+@require_root
+@pytest.mark.parametrize("name", ["worker.sock.lock", "state/lock", "worker.sock"])
+def test_file_of_another_user_gives_a_warning(shared_cluster, name):
+    path = write_extra_config(shared_cluster, "extra")
+    foreign_path = path.parent / name
+    foreign_path.parent.mkdir(exist_ok=True)
+    os.mknod(foreign_path, 0o600 | (stat.S_IFSOCK if name == "worker.sock" else stat.S_IFREG))
+    os.chown(foreign_path, 61001, 61001)
+    result = check_config(path, "setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override")
+    assert f"cannot open {foreign_path}: Permission denied" in result.stderr
+
+
+@pytest.mark.parametrize("resource", ["as", "fsize"])
+def test_resource_limit_below_the_memory_fails_the_check(shared_cluster, resource):
+    path = write_extra_config(shared_cluster, "extra", {"memory.total": "2GiB"})
+    result = check_config(path, "prlimit", f"--{resource}={1 << 30}")
+    assert result.returncode == 1
+    assert f"RLIMIT_{resource.upper()}" in result.stderr
+
+
+def test_intermediate_authority_is_trusted_without_its_root(start_cluster):
+    cluster = start_cluster(node_count=3)
+    issue_certificate(cluster.directory / "root")
+    authority = cluster.directory / "intermediate"
+    issue_certificate(authority, cluster.directory / "root", subject="/CN=issuer", extension="basicConstraints=CA:TRUE")
+    settings = TLS_SETTINGS | {"tls.ca_file": f"{authority}.crt", "cluster.name": "intermediate"}
+    with contextlib.ExitStack() as stack:
+        daemons = []
+        for index in range(3):
+            path = write_extra_config(cluster, f"extra{index}", settings)
+            issue_certificate(path.with_name("tls"), authority)
+            assert check_config(path).stderr == ""
+            daemons.append(stack.enter_context(DaemonProcess(path)))
+        for daemon in daemons:
+            daemon.wait_until_serving()
+        wait_until(lambda: daemons[0].get_status()["is_ready"], "cache leases from all peers")
 
 
 def test_port_in_use_gives_a_warning(shared_cluster):

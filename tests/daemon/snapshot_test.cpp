@@ -54,12 +54,14 @@ TEST_F(SnapshotTest, HistogramBucketsAreCumulativeAndIncludeTheirBound) {
   EXPECT_THAT(metrics, HasSubstr("coblob_write_duration_seconds_bucket{le=\"+Inf\"} 4\n"));
 }
 
-TEST_F(SnapshotTest, ReadinessNeedsALeaseOnEveryShardThatIsNotLost) {
+TEST_F(SnapshotTest, ReadinessNeedsALeaseOnEveryShardAndNoLostShard) {
   protocol::NodeStatus status{.phase = protocol::NodePhase::kServing,
                               .leased_shard_count = config_.node.cluster.shard_count - 1};
   EXPECT_TRUE(find_readiness_failure(status, config_.node, std::nullopt));
-  status.lost_shard_count = 1;
+  ++status.leased_shard_count;
   EXPECT_FALSE(find_readiness_failure(status, config_.node, std::nullopt));
+  status.lost_shard_count = status.read_only_shard_count = 1;
+  EXPECT_THAT(find_readiness_failure(status, config_.node, std::nullopt).value_or(""), HasSubstr("data_lost"));
   status.phase = protocol::NodePhase::kDraining;
   EXPECT_EQ(find_readiness_failure(status, config_.node, std::nullopt), "draining");
 }

@@ -22,6 +22,21 @@ tests:
           - {labels: '{alertname="CoblobReplicaMemoryLow", instance="a"}', value: 1}
           - {labels: '{alertname="CoblobWritesFailing", job="coblob"}', value: 1}
 
+  - name: missing replicas raise an alert while no node is ready, and a starting node does not hide them
+    interval: 1m
+    input_series:
+      - {series: 'coblob_ready{job="coblob", instance="a"}', values: 0+0x20}
+      - {series: 'coblob_responsive_nodes{job="coblob", instance="a"}', values: 3+0x20}
+      - {series: 'coblob_under_replicated_shards{job="coblob", instance="a"}', values: 13+0x20}
+      - {series: 'coblob_ready{job="coblob", instance="starting"}', values: 0+0x20}
+      - {series: 'coblob_responsive_nodes{job="coblob", instance="starting"}', values: 0+0x20}
+      - {series: 'coblob_under_replicated_shards{job="coblob", instance="starting"}', values: 0+0x20}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="CoblobUnderReplicated", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{job="coblob"}', value: 1}
+
   - name: lasting read failures and waits raise alerts, but one failover and ordinary misses do not
     interval: 1m
     input_series:
@@ -90,6 +105,8 @@ tests:
       # A node that is cut off sees missing replicas and nodes that the others do not miss.
       - {series: 'coblob_ready{job="coblob-split", instance="c"}', values: 0+0x40}
       - {series: 'coblob_under_replicated_shards{job="coblob-split", instance="c"}', values: 9+0x40}
+      - {series: 'coblob_responsive_nodes{job="coblob-split", instance="c"}', values: 1+0x40}
+      - {series: 'coblob_responsive_nodes{job="coblob-split", instance="d"}', values: 4+0x40}
       - {series: 'coblob_awaited_nodes{job="coblob-split", instance="c"}', values: 2+0x40}
       - {series: 'coblob_awaited_nodes{job="coblob-split", instance="d"}', values: 0+0x40}
       - {series: 'coblob_takeovers_total{job="coblob-split", instance="d"}', values: 0 8+0x39}
