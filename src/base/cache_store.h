@@ -14,7 +14,7 @@ struct CacheEntry {
   Value value;                   // Null for a cached absence.
   bool is_settled = false;       // A linearizable read may return the entry.
   Time expiry = kDistantFuture;  // The end of its time to live. Workers do not check it.
-  bool is_pushed = false;        // For store_entry: no worker has asked for a new entry, so it is evicted first.
+  bool is_pushed = false;        // No worker has read it, so it is evicted first. A replaced entry keeps its flag.
 };
 
 struct KeyedEntry {

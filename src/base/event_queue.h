@@ -28,6 +28,7 @@ class EventQueue {
     --budget_.queue_count;
   }
 
+  static size_t get_event_bytes(const ChangeEvent& event) { return 64 + event.changed_key.size(); }
   bool empty() const { return events_.empty(); }
 
   void add_event(ChangeEvent event) {
@@ -57,7 +58,6 @@ class EventQueue {
   }
 
  private:
-  static size_t get_event_bytes(const ChangeEvent& event) { return 64 + event.changed_key.size(); }
   void set_byte_count(size_t count) {
     budget_.byte_count = budget_.byte_count + count - std::exchange(byte_count_, count);
   }

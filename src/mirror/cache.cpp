@@ -40,7 +40,8 @@ Cache::Cache(const MirrorConfig& config, MirrorFile& file, Arena& arena, Reclaim
 std::optional<CacheEntry> Cache::find_entry(std::string_view key) const {
   const Entry* entry = index_.find_entry(key, hash_key(key));
   if (entry == nullptr) return std::nullopt;
-  return CacheEntry{entry->version, entry->value, entry->is_settled, entry->expiry};
+  return CacheEntry{entry->version, entry->value, entry->is_settled, entry->expiry,
+                    EvictionPolicy::is_unread_push(*entry)};
 }
 
 bool Cache::store_entry(std::string_view key, const CacheEntry& contents) {

@@ -97,6 +97,7 @@ class Node::Components {
     }
     if (is_tick_due) schedule_tick(tick_interval);
     const Time resume_time = update_send_rates();
+    has_more_work = subscriptions.deliver_pending_events() || has_more_work;
     return has_more_work || router.has_local_messages() ? context.now : std::min(next_tick_time_, resume_time);
   }
 
@@ -304,7 +305,7 @@ class Node::Components {
   }
 
   void handle_message(NodeId /*sender*/, SettledChange& message) { event_sender.queue_event(message); }
-  void handle_message(NodeId sender, EventBatch& message) { subscriptions.handle_events(sender, message); }
+  void handle_message(NodeId sender, EventBatch& message) { subscriptions.handle_events(sender, std::move(message)); }
   void handle_message(NodeId sender, EventBatchReply& message) { event_sender.handle_reply(sender, message); }
   void handle_message(NodeId sender, PrefixRegistration& message) {
     subscribers.handle_registration(sender, std::move(message));

@@ -243,9 +243,13 @@ bool Channel::send_output() {
   while (stream_.send_output()) {
     if (stream_.get_unsent_size() > 0) return true;
     if (file_replies_.empty()) {
-      std::optional<ipc::EventNotice> notice = subscriptions_.take_notice();
-      if (!notice) return true;
-      stream_.queue_frame(ipc::Reply{.payload = std::move(*notice)});
+      // The notices of many subscriptions share one system call.
+      constexpr size_t kMaxNoticeBatchSize = 64 << 10;
+      while (std::optional<ipc::EventNotice> notice = subscriptions_.take_notice()) {
+        stream_.queue_frame(ipc::Reply{.payload = std::move(*notice)});
+        if (stream_.get_unsent_size() >= kMaxNoticeBatchSize) break;
+      }
+      if (stream_.get_unsent_size() == 0) return true;
       continue;
     }
     stream_.queue_descriptor(std::move(file_replies_.back().second));

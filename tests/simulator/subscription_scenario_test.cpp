@@ -296,6 +296,30 @@ TEST_F(SubscriptionScenario, OwnerReplacesALongBacklogOfEventsWithAGap) {
   EXPECT_LT(subscriber_->get_events().size(), 200);
 }
 
+TEST_F(SubscriptionScenario, UnreadPushesEvictNothingFromADirectoryOfFetchedCopies) {
+  constexpr KeyIndex kFetchedCount = 32;
+  config_.node.max_directory_entries = kFetchedCount;
+  for (int index = 1; index <= 100; ++index) config_.keys.push_back(fmt::format("in/{}", index));
+  start_with_subscription();
+  for (KeyIndex key = 0; key < kFetchedCount; ++key) start_read(reader_, {.key = key});
+  for (KeyIndex key = kFetchedCount; key < config_.keys.size(); ++key) expect_push({.key = key});
+  for (KeyIndex key = 0; key < kFetchedCount; ++key)
+    EXPECT_NE(get_daemon(reader_).get_cache().find_readable_entry(key), nullptr) << key;
+}
+
+TEST_F(SubscriptionScenario, UntrackedAbsenceChangesItsVersionOnlyWithItsKey) {
+  start_cluster();
+  const auto read_absence = [this] { return start_read(reader_, {.bypasses_cache = true}).wait_for_outcome().version; };
+  write_key(writer_);
+  const Version version = write_key(writer_, kDelete);
+  EXPECT_EQ(read_absence(), version);
+  write_key(writer_, {.key = kUnsubscribedKey});
+  EXPECT_EQ(read_absence(), version);
+  write_key(writer_);
+  const Version next_version = write_key(writer_, kDelete);
+  EXPECT_EQ(read_absence(), next_version);
+}
+
 TEST_F(SubscriptionScenario, UnreadPushesLeaveFetchedCopiesInTheDirectory) {
   config_.node.max_directory_entries = 16;
   for (int index = 1; index <= 100; ++index) config_.keys.push_back(fmt::format("in/{}", index));

@@ -7,6 +7,7 @@ constexpr double kMaxUtilization = 1.25;
 constexpr size_t kMaxEvictionsPerTick = 128;
 // Pushed entries are evicted first while they exceed one in this many entries.
 constexpr size_t kEntriesPerPushedEntry = 8;
+constexpr Version kEvictionVersion = std::numeric_limits<Version>::max();
 
 }  // namespace
 
@@ -29,20 +30,19 @@ void Directory::serve_fetch(NodeId sender, const FetchRequest& request, const Re
   auto position = request.bypasses_cache ? entries_.end() : register_sharer(sender, request.key, replica);
   FetchReply reply{.id = request.id,
                    .key = request.key,
-                   .version = get_commit_version(replica),
                    .source = context_.config.id,
                    .is_cacheable = position != entries_.end(),
                    .leases = std::move(leases)};
   if (!reply.is_cacheable) position = entries_.find(request.key);
   Entry* entry = position == entries_.end() ? nullptr : &position->second;
-  if (reply.is_cacheable) unmark_pushed_entry(position->second);
+  if (reply.is_cacheable && position->second.is_pushed()) promote_pushed_entry(position->second);
 
   if (const Replica::Blob* blob = replica.find_blob(request.key)) {
     reply.version = blob->version;
     reply.time_to_live = context_.get_time_to_live(blob->expiry);
     if (blob->version != request.known_version) reply.payload = blob->payload;
-  } else if (entry != nullptr) {
-    reply.version = entry->absence_version;
+  } else {
+    reply.version = entry != nullptr ? entry->absence_version : get_untracked_version(request.key, replica);
   }
   if (reply.payload.is_large()) {
     // If the key is overwritten, sender must still find the value here after its first source has failed.
@@ -67,34 +67,36 @@ bool Directory::add_sharer(NodeId sharer, const std::string& key, const Replica&
   return register_sharer(sharer, key, replica) != entries_.end();
 }
 
-Version Directory::get_absence_version(const std::string& key, const Replica& replica) const {
+Version Directory::get_absence_version(const std::string& key, const Replica& replica) {
   const auto position = entries_.find(key);
-  return position != entries_.end() ? position->second.absence_version : get_commit_version(replica);
+  return position != entries_.end() ? position->second.absence_version : get_untracked_version(key, replica);
 }
 
 void Directory::add_subscriber(NodeId subscriber, const std::string& key, const Replica& replica) {
   const size_t entry_count = entries_.size();
-  const auto position = register_sharer(subscriber, key, replica);
-  if (entries_.size() > entry_count)
-    pushed_entries_.emplace(position->second.push_id = context_.allocate_id(), position);
+  const auto position = register_sharer(subscriber, key, replica, /*is_push=*/true);
+  if (entries_.size() > entry_count) mark_pushed_entry(position);
 }
 
 // An accepted loss removes blobs without a log entry, and their absence must be newer than their versions.
-Version Directory::get_commit_version(const Replica& replica) const {
-  return std::max(replica.get_commit().version, make_version(context_.map.get_record(shard_).reset_epoch, 0));
+Version Directory::get_untracked_version(const std::string& key, const Replica& replica) {
+  const ShardRecord& record = context_.map.get_record(shard_);
+  return absence_versions_.get_version(key, record.epoch,
+                                       std::max(replica.get_commit().version, make_version(record.reset_epoch, 0)));
 }
 
-Directory::Entries::iterator Directory::register_sharer(NodeId sharer, const std::string& key, const Replica& replica) {
+Directory::Entries::iterator Directory::register_sharer(NodeId sharer, const std::string& key, const Replica& replica,
+                                                        bool is_push) {
   if (!is_admitted(sharer)) return entries_.end();
   auto position = entries_.lower_bound(key);
   if (position == entries_.end() || position->first != key) {
     // Evicted entries stay until their rounds end, so the hard limit is above the one at which eviction starts.
     const double utilization = get_utilization();
-    if (utilization >= 1) evict_entry();
+    if (utilization >= 1) evict_for_new_entry(is_push);
     if (utilization > kMaxUtilization) return entries_.end();
     position = entries_.try_emplace(position, key);
     key_bytes_ += key.size();
-    position->second.absence_version = get_commit_version(replica);
+    position->second.absence_version = get_untracked_version(key, replica);
   }
   Entry& entry = position->second;
   // A node that has left the roster gets no further lease.
@@ -113,20 +115,64 @@ double Directory::get_utilization() const {
                       static_cast<double>(context_.config.directory_bytes));
 }
 
-void Directory::evict_entry() {
+double Directory::get_utilization_without(size_t entry_count) const {
+  if (entries_.empty()) return 0;
+  return get_utilization() * static_cast<double>(entries_.size() - entry_count) / static_cast<double>(entries_.size());
+}
+
+bool Directory::has_excess_pushes() const { return pushed_entries_.size() * kEntriesPerPushedEntry > entries_.size(); }
+
+// If read entries fill the directory, the share of the pushes lies between its limit and its hard limit.
+void Directory::evict_for_new_entry(bool is_push) {
+  if (has_excess_pushes() && (is_push || get_utilization_without(pushed_entries_.size()) < 1)) {
+    evict_pushed_entry();
+  } else if (!is_push) {
+    evict_next_entry();
+  }
+}
+
+void Directory::evict_next_entry() {
   auto position = entries_.upper_bound(last_evicted_key_);
   if (position == entries_.end()) position = entries_.begin();
   if (position == entries_.end()) return;
-  if (pushed_entries_.size() * kEntriesPerPushedEntry > entries_.size()) {
-    position = pushed_entries_.begin()->second;
-    unmark_pushed_entry(position->second);
-  } else {
-    last_evicted_key_ = position->first;
-  }
-  if (position->second.rounds.empty()) prepare_round(position, std::numeric_limits<Version>::max(), std::nullopt);
+  last_evicted_key_ = position->first;
+  if (position->second.rounds.empty()) prepare_round(position, kEvictionVersion, std::nullopt);
+}
+
+// Only the sharers know whether workers have read a push, so their answers decide whether the entry stays.
+void Directory::evict_pushed_entry() {
+  const auto position = pushed_entries_.begin()->second;
+  if (!position->second.rounds.empty()) return mark_pushed_entry(position);
+  unmark_pushed_entry(position->second);
+  position->second.is_evicting_push = true;
+  ++evicting_push_count_;
+  prepare_round(position, kEvictionVersion, std::nullopt);
+}
+
+void Directory::finish_push_eviction(Entries::iterator position) {
+  Entry& entry = position->second;
+  // A round that a write has taken over says nothing about reads.
+  if (entry.rounds.front().version != kEvictionVersion || entry.sharers.empty()) return mark_pushed_entry(position);
+  promote_pushed_entry(entry);
+}
+
+void Directory::mark_pushed_entry(Entries::iterator position) {
+  unmark_pushed_entry(position->second);
+  pushed_entries_.emplace(position->second.push_id = context_.allocate_id(), position);
+}
+
+void Directory::unmark_pushed_entry(Entry& entry) {
+  pushed_entries_.erase(std::exchange(entry.push_id, 0));
+  if (std::exchange(entry.is_evicting_push, false)) --evicting_push_count_;
+}
+
+void Directory::promote_pushed_entry(Entry& entry) {
+  unmark_pushed_entry(entry);
+  if (get_utilization_without(pushed_entries_.size() + evicting_push_count_) > 1) evict_next_entry();
 }
 
 void Directory::invalidate_key(const std::string& key, Version version, const Payload& successor, Time expiry) {
+  if (!successor.is_present()) absence_versions_.record_delete(key, version);
   const auto position = entries_.find(key);
   if (position == entries_.end()) return;
   Entry& entry = position->second;
@@ -152,15 +198,17 @@ void Directory::prepare_round(Entries::iterator position, Version version, std::
 
 Invalidation Directory::make_invalidation(Entries::const_iterator position) const {
   const auto& [key, entry] = *position;
-  return {context_.config.id,
-          shard_,
-          term_,
-          entry.rounds.back().id,
-          key,
-          entry.rounds.back().version,
-          entry.successor_expiry > context_.now ? entry.successor : std::nullopt,
-          context_.get_time_to_live(entry.successor_expiry),
-          entry.successor_expiry != kDistantFuture ? std::optional(context_.last_lease_cycle) : std::nullopt};
+  return {
+      .owner = context_.config.id,
+      .shard = shard_,
+      .term = term_,
+      .round = entry.rounds.back().id,
+      .key = key,
+      .version = entry.rounds.back().version,
+      .successor = entry.successor_expiry > context_.now ? entry.successor : std::nullopt,
+      .time_to_live = context_.get_time_to_live(entry.successor_expiry),
+      .send_cycle = entry.successor_expiry != kDistantFuture ? std::optional(context_.last_lease_cycle) : std::nullopt,
+      .keeps_read_copies = entry.is_evicting_push && entry.rounds.back().version == kEvictionVersion};
 }
 
 void Directory::send_new_rounds() {
@@ -219,6 +267,7 @@ void Directory::handle_answer(const InvalidationAnswer& answer) {
 
 void Directory::settle_rounds(Entries::iterator position) {
   Entry& entry = position->second;
+  if (entry.is_evicting_push && entry.rounds.front().awaited_nodes.empty()) finish_push_eviction(position);
   auto round = entry.rounds.begin();
   for (; round != entry.rounds.end() && round->awaited_nodes.empty(); ++round) {
     open_rounds_.erase(round->id);
@@ -258,8 +307,10 @@ void Directory::run_timers() {
   barrier_.run_timers();
   send_barrier_replies();
   // The share of this shard falls when the node takes over another.
-  for (size_t count = open_rounds_.size(); count < kMaxEvictionsPerTick && get_utilization() > kMaxUtilization; ++count)
-    evict_entry();
+  for (size_t count = open_rounds_.size();
+       count < kMaxEvictionsPerTick && get_utilization_without(evicting_push_count_) > kMaxUtilization; ++count) {
+    has_excess_pushes() ? evict_pushed_entry() : evict_next_entry();
+  }
   if (open_rounds_.empty()) return;
   send_new_rounds();
   drop_expired_sharers();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/coherence/absence_versions.h"
 #include "protocol/coherence/invalidation_relay.h"
 #include "protocol/coherence/pull_tree.h"
 #include "protocol/coherence/round_monitor.h"
@@ -42,7 +43,7 @@ class Directory {
   // Starts to track a copy of the current state of key. Returns false if sharer may not have one.
   bool add_sharer(NodeId sharer, const std::string& key, const Replica& replica);
   // Returns the version of a copy of key, which must be absent from replica.
-  Version get_absence_version(const std::string& key, const Replica& replica) const;
+  Version get_absence_version(const std::string& key, const Replica& replica);
   // Makes subscriber a target of the round for the write to key that has just committed, if it may have a copy.
   void add_subscriber(NodeId subscriber, const std::string& key, const Replica& replica);
   // Prepares a round for a committed write. Writes to one key share a round until it is sent.
@@ -89,18 +90,32 @@ class Directory {
     std::optional<Payload> successor;  // Of the newest round.
     Time successor_expiry = kDistantFuture;
     std::unique_ptr<PullTree> pull_tree;
-    uint64_t push_id = 0;  // Its key in pushed_entries_, or 0.
+    uint64_t push_id = 0;           // Its key in pushed_entries_, or 0.
+    bool is_evicting_push = false;  // Its first round evicts the copies that no worker has read.
+
+    bool is_pushed() const { return push_id != 0 || is_evicting_push; }
   };
   using Entries = std::map<std::string, Entry>;
 
   // Returns entries_.end() if sharer may not cache key.
-  Entries::iterator register_sharer(NodeId sharer, const std::string& key, const Replica& replica);
-  Version get_commit_version(const Replica& replica) const;
+  Entries::iterator register_sharer(NodeId sharer, const std::string& key, const Replica& replica,
+                                    bool is_push = false);
+  // Returns the version of the absence of a key without an entry.
+  Version get_untracked_version(const std::string& key, const Replica& replica);
 
   // Returns the used fraction of the entry limit or of this shard's share of the memory, whichever is higher.
   double get_utilization() const;
-  void evict_entry();
-  void unmark_pushed_entry(Entry& entry) { pushed_entries_.erase(std::exchange(entry.push_id, 0)); }
+  double get_utilization_without(size_t entry_count) const;
+  bool has_excess_pushes() const;
+  void evict_for_new_entry(bool is_push);
+  void evict_next_entry();
+  void evict_pushed_entry();
+  void finish_push_eviction(Entries::iterator position);
+  // Makes it the newest of pushed_entries_.
+  void mark_pushed_entry(Entries::iterator position);
+  void unmark_pushed_entry(Entry& entry);
+  // A push that was read counts as a fetched entry, and so evicts another one from a full directory.
+  void promote_pushed_entry(Entry& entry);
 
   void prepare_round(Entries::iterator position, Version version, std::optional<Payload> successor);
   Invalidation make_invalidation(Entries::const_iterator position) const;
@@ -122,9 +137,11 @@ class Directory {
   TermBarrier barrier_;
   Entries entries_;
   uint64_t key_bytes_ = 0;  // Of entries_.
+  AbsenceVersions absence_versions_;
   NodeSet admitted_sharers_;
   std::string last_evicted_key_;
-  absl::btree_map<uint64_t, Entries::iterator> pushed_entries_;  // Those that no node has fetched, oldest first.
+  absl::btree_map<uint64_t, Entries::iterator> pushed_entries_;  // Those without a known read, oldest first.
+  size_t evicting_push_count_ = 0;
   absl::btree_map<uint64_t, Entries::iterator> open_rounds_;
   std::vector<uint64_t> sendable_rounds_;
   std::vector<Reply> barrier_replies_;

@@ -264,7 +264,8 @@ bool Sharer::needs_successor(const Invalidation& invalidation) {
 
 InvalidationAnswer Sharer::apply_invalidation(Invalidation& invalidation, Time min_send_time) {
   const std::optional<CacheEntry> cached = cache_.find_entry(invalidation.key);
-  const bool is_kept = (cached && cached->version >= invalidation.version) ||
+  const bool is_in_use = invalidation.keeps_read_copies && cached && !cached->is_pushed;
+  const bool is_kept = (cached && cached->version >= invalidation.version) || is_in_use ||
                        store_successor(invalidation, cached.has_value(), min_send_time);
   push_gate_.record_version(invalidation.key, invalidation.version);
   if (cached && !is_kept) {

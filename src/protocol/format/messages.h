@@ -232,6 +232,7 @@ struct Invalidation {
   std::vector<NodeRoundTrip> chain_round_trips;
   bool is_successor_omitted = false;  // A receiver with an older copy keeps it, and answers with a RefillRequest.
   bool is_urgent = false;             // It and its answer use the connection of the heartbeats.
+  bool keeps_read_copies = false;     // An eviction that applies only to a push that no worker has read.
 };
 
 // Asks for an Invalidation with its successor. The round still awaits the sender.

@@ -4,6 +4,7 @@ namespace coblob::protocol {
 namespace {
 
 constexpr uint64_t kVersionSlotCount = 1 << 16;
+constexpr size_t kMaxRecentKeyCount = 1 << 14;
 
 }  // namespace
 
@@ -11,21 +12,31 @@ bool PushGate::is_push(const Invalidation& invalidation) const {
   if (!subscriptions_.is_subscribed(invalidation.key)) return false;
   const auto owner = owners_.find(invalidation.owner);
   const bool follows_restart = owner != owners_.end() && invalidation.round >= owner->second.min_round;
-  const auto highest = highest_versions_.find(get_slot(invalidation.key));
-  const bool is_newest = highest == highest_versions_.end() || invalidation.version > highest->second;
+  const bool is_newest = invalidation.version > get_highest_version(hash_key(invalidation.key));
   return follows_restart && is_newest && invalidation.term == context_.map.get_record(invalidation.shard).term;
 }
 
 void PushGate::record_version(std::string_view key, Version version) {
   // A directory evicts only entries without a round, so the answer to an eviction covers no push.
   if (version == std::numeric_limits<Version>::max()) return;
-  Version& highest_version = highest_versions_[get_slot(key)];
-  highest_version = std::max(highest_version, version);
+  const uint64_t key_hash = hash_key(key);
+  if (recent_versions_.insert_or_assign(key_hash, std::max(version, get_highest_version(key_hash))).second)
+    recent_key_hashes_.push_back(key_hash);
+  if (recent_key_hashes_.size() <= kMaxRecentKeyCount) return;
+  const auto oldest = recent_versions_.extract(recent_key_hashes_.front());
+  recent_key_hashes_.pop_front();
+  Version& slot_version = slot_versions_[get_slot(oldest.key())];
+  slot_version = std::max(slot_version, oldest.mapped());
 }
 
-uint64_t PushGate::get_slot(std::string_view key) const {
+Version PushGate::get_highest_version(uint64_t key_hash) const {
+  if (const auto recent = recent_versions_.find(key_hash); recent != recent_versions_.end()) return recent->second;
+  const auto slot = slot_versions_.find(get_slot(key_hash));
+  return slot != slot_versions_.end() ? slot->second : 0;
+}
+
+uint64_t PushGate::get_slot(uint64_t key_hash) const {
   const uint32_t shard_count = context_.config.cluster.shard_count;
-  const uint64_t key_hash = hash_key(key);
   return key_hash % (kVersionSlotCount / shard_count + 1) * shard_count + get_shard_of_hash(key_hash, shard_count);
 }
 

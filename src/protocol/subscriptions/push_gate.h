@@ -31,15 +31,19 @@ class PushGate {
     uint64_t min_round = std::numeric_limits<uint64_t>::max();
   };
 
-  uint64_t get_slot(std::string_view key) const;
+  // Returns an upper bound of the recorded versions of the key.
+  Version get_highest_version(uint64_t key_hash) const;
+  uint64_t get_slot(uint64_t key_hash) const;
   Owner& get_owner(NodeId owner);
 
   Context& context_;
   PrefixRegistrar& registrar_;
   const SubscriptionTable& subscriptions_;
-  // The keys of a shard share a few slots, which bounds the memory. An owner sends rounds nearly in the order of their
-  // versions, so another key of the slot rarely turns a push into a miss.
-  absl::flat_hash_map<uint64_t, Version> highest_versions_;
+  // The rounds of different keys arrive out of version order, so recent keys have their own versions. The older keys of
+  // a shard share a few slots, which bounds the memory.
+  absl::flat_hash_map<uint64_t, Version> recent_versions_;  // By key hash.
+  std::deque<uint64_t> recent_key_hashes_;                  // Oldest first.
+  absl::flat_hash_map<uint64_t, Version> slot_versions_;
   absl::btree_map<NodeId, Owner> owners_;
 };
 

@@ -1,6 +1,13 @@
 #include "protocol/subscriptions/subscription_table.h"
 
+#include "base/event_queue.h"
+
 namespace coblob::protocol {
+namespace {
+
+constexpr size_t kMaxPendingEventBytes = 8 << 20;
+
+}  // namespace
 
 SubscriptionId SubscriptionTable::start_subscription(SubscribeOperation operation,
                                                      OperationService::SubscribeCallback callback,
@@ -78,27 +85,51 @@ void SubscriptionTable::deliver_gap(Subscription& subscription) {
   subscription.event_callback(ChangeEvent());
 }
 
-void SubscriptionTable::handle_events(NodeId sender, const EventBatch& batch) {
+void SubscriptionTable::handle_events(NodeId sender, EventBatch batch) {
   router_.send_message(sender, EventBatchReply{batch.id});
   uint64_t& last_id = last_batch_ids_[sender];
   if (batch.id <= last_id) return;
   last_id = batch.id;
-  for (const ChangeEvent& event : batch.events) {
-    // The event of another term could be repeated or out of order.
-    const ShardId shard = context_.get_shard(event.changed_key);
-    const ShardRecord& record = context_.map.get_record(shard);
-    // sender may have lost and regained the shard in terms that this node has missed.
-    const bool has_missed_term = std::ranges::any_of(
-        batch.terms, [&](const ShardTerm& known) { return known.shard == shard && known.term > record.term; });
-    const bool is_current =
-        sender == record.get_owner() && event.version > make_version(record.term, 0) && !has_missed_term;
-    deliver_event(sender, event.changed_key, is_current ? event : ChangeEvent());
-  }
+  if (batch.events.empty()) return;
+  for (const ChangeEvent& event : batch.events) pending_byte_count_ += EventQueue::get_event_bytes(event);
+  pending_batches_.push_back({sender, std::move(batch)});
+  if (pending_byte_count_ > kMaxPendingEventBytes) replace_pending_events_with_gaps();
 }
 
-void SubscriptionTable::deliver_event(NodeId sender, std::string_view key, const ChangeEvent& event) {
+void SubscriptionTable::replace_pending_events_with_gaps() {
+  NodeSet senders;
+  for (const PendingBatch& pending : std::exchange(pending_batches_, {})) senders.insert(pending.sender);
+  for (const NodeId sender : senders.to_vector()) pending_batches_.push_back({sender, {.events = {ChangeEvent()}}});
+  pending_byte_count_ = pending_batches_.size() * EventQueue::get_event_bytes(ChangeEvent());
+}
+
+bool SubscriptionTable::deliver_pending_events() {
+  for (size_t step_count = 0; !pending_batches_.empty() && step_count < kMaxDeliveryStepCount;) {
+    PendingBatch& pending = pending_batches_.front();
+    const ChangeEvent& event = pending.batch.events[pending.next_index++];
+    pending_byte_count_ -= EventQueue::get_event_bytes(event);
+    step_count += 1 + prefixes_.size();
+    step_count += deliver_event(pending.sender, event.changed_key, is_current(pending, event) ? event : ChangeEvent());
+    if (pending.next_index == pending.batch.events.size()) pending_batches_.pop_front();
+  }
+  return !pending_batches_.empty();
+}
+
+// The event of another term could be repeated or out of order.
+bool SubscriptionTable::is_current(const PendingBatch& pending, const ChangeEvent& event) const {
+  const ShardId shard = context_.get_shard(event.changed_key);
+  const ShardRecord& record = context_.map.get_record(shard);
+  // The sender may have lost and regained the shard in terms that this node has missed.
+  const bool has_missed_term = std::ranges::any_of(
+      pending.batch.terms, [&](const ShardTerm& known) { return known.shard == shard && known.term > record.term; });
+  return pending.sender == record.get_owner() && event.version > make_version(record.term, 0) && !has_missed_term;
+}
+
+size_t SubscriptionTable::deliver_event(NodeId sender, std::string_view key, const ChangeEvent& event) {
+  size_t subscription_count = 0;
   for (const auto& [prefix, ids] : prefixes_) {
     if (!key.empty() && !key.starts_with(prefix)) continue;
+    subscription_count += ids.size();
     for (const SubscriptionId id : ids) {
       Subscription& subscription = subscriptions_.at(id);
       if (subscription.callback) continue;
@@ -112,6 +143,7 @@ void SubscriptionTable::deliver_event(NodeId sender, std::string_view key, const
       }
     }
   }
+  return subscription_count;
 }
 
 void SubscriptionTable::run_timers() {

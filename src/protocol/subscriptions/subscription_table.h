@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
 #include <set>
 
 #include "protocol/subscriptions/prefix_registrar.h"
@@ -14,6 +15,9 @@ namespace coblob::protocol {
 // gap comes before any later event of the key.
 class SubscriptionTable {
  public:
+  // A step compares an event with one prefix, or passes it to one subscription.
+  static constexpr size_t kMaxDeliveryStepCount = 16'384;
+
   SubscriptionTable(Context& context, Router& router, PrefixRegistrar& registrar)
       : context_(context), router_(router), registrar_(registrar) {}
 
@@ -27,7 +31,9 @@ class SubscriptionTable {
   // owner has the prefixes, so that a list after the gap and the later events together omit nothing.
   void handle_new_owner(NodeId owner);
   void handle_registration_reply(NodeId sender, const PrefixRegistrationReply& reply);
-  void handle_events(NodeId sender, const EventBatch& batch);
+  void handle_events(NodeId sender, EventBatch batch);
+  // Delivers received events until it has taken kMaxDeliveryStepCount steps. Returns true if more remain.
+  bool deliver_pending_events();
   void run_timers();
   void abort_subscriptions();
   std::vector<PrefixStatus> get_status() const;
@@ -42,10 +48,18 @@ class SubscriptionTable {
     NodeSet owners_with_gaps;  // A gap must precede their next events, even if other owners are still awaited.
   };
 
+  struct PendingBatch {
+    NodeId sender = kNoNode;
+    EventBatch batch;
+    size_t next_index = 0;
+  };
+
+  void replace_pending_events_with_gaps();
+  bool is_current(const PendingBatch& pending, const ChangeEvent& event) const;
   void remove_awaited_owners(const NodeSet& owners, Subscription& subscription);
   void deliver_gap(Subscription& subscription);
-  // An empty key selects all subscriptions.
-  void deliver_event(NodeId sender, std::string_view key, const ChangeEvent& event);
+  // An empty key selects all subscriptions. Returns the number of selected ones.
+  size_t deliver_event(NodeId sender, std::string_view key, const ChangeEvent& event);
   void register_prefixes();
 
   Context& context_;
@@ -54,6 +68,8 @@ class SubscriptionTable {
   std::map<SubscriptionId, Subscription> subscriptions_;  // The IDs are comparable with those of registrations.
   std::map<std::string, std::set<SubscriptionId>> prefixes_;
   absl::btree_map<NodeId, uint64_t> last_batch_ids_;
+  std::deque<PendingBatch> pending_batches_;
+  size_t pending_byte_count_ = 0;
 };
 
 }  // namespace coblob::protocol

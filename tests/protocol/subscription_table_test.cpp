@@ -1,0 +1,76 @@
+#include "protocol/subscriptions/subscription_table.h"
+
+#include "protocol/subscriptions/push_gate.h"
+#include "test_context.h"
+
+namespace coblob::protocol {
+namespace {
+
+class SubscriptionTableTest : public testing::Test {
+ protected:
+  static constexpr NodeId kSender{1};
+
+  void add_subscriptions(size_t subscription_count) {
+    for (size_t index = 0; index < subscription_count; ++index) {
+      table_.start_subscription(
+          {.prefix = "in/"}, [](Status) {},
+          [this](const ChangeEvent& event) { ++(event.is_gap() ? gap_count_ : event_count_); });
+    }
+    table_.handle_registration_reply(kSender, {.id = node_.context.allocate_id()});
+  }
+
+  void receive_events(size_t event_count) {
+    const ChangeEvent event{"in/key", make_version(node_.get_record().term, 1)};
+    table_.handle_events(kSender, {node_.context.allocate_id(), std::vector(event_count, event)});
+  }
+
+  TestNode node_{4};
+  HeapAllocator allocator_;
+  Router router_{node_.context, allocator_};
+  PrefixRegistrar registrar_{node_.context, router_};
+  SubscriptionTable table_{node_.context, router_, registrar_};
+  size_t event_count_ = 0;
+  size_t gap_count_ = 0;
+};
+
+TEST_F(SubscriptionTableTest, FanOutIsSpreadOverCalls) {
+  add_subscriptions(kMaxSubscriptionsPerNode);
+  receive_events(500);
+  EXPECT_TRUE(table_.deliver_pending_events());
+  EXPECT_LT(event_count_, 20'000);
+  while (table_.deliver_pending_events()) continue;
+  EXPECT_EQ(event_count_, 500 * size_t{kMaxSubscriptionsPerNode});
+  EXPECT_EQ(gap_count_, 0);
+}
+
+TEST_F(SubscriptionTableTest, ExcessBacklogBecomesAGap) {
+  add_subscriptions(1);
+  receive_events(100'000);
+  receive_events(100'000);
+  receive_events(3);
+  EXPECT_FALSE(table_.deliver_pending_events());
+  EXPECT_EQ(gap_count_, 1);
+  EXPECT_EQ(event_count_, 3);
+}
+
+TEST_F(SubscriptionTableTest, PushGateRefusesOldVersionsOfRecentAndForgottenKeys) {
+  add_subscriptions(1);
+  PushGate gate(node_.context, registrar_, table_);
+  gate.handle_registration_reply(kSender, {.id = node_.context.allocate_id()});
+  const auto is_push = [&](int index, Version version) {
+    return gate.is_push({kSender, kShard, node_.get_record().term, 1, absl::StrCat("in/", index), version});
+  };
+  for (int index = 0; index < 40'000; ++index) {
+    ASSERT_TRUE(index > 10'000 || is_push(index, 4)) << index;
+    gate.record_version(absl::StrCat("in/", index), 5);
+  }
+  for (int index = 0; index < 40'000; ++index) {
+    ASSERT_FALSE(is_push(index, 5)) << index;
+    gate.record_version(absl::StrCat("in/", index), 3);
+    ASSERT_FALSE(is_push(index, 5)) << index;
+    ASSERT_TRUE(is_push(index, 6)) << index;
+  }
+}
+
+}  // namespace
+}  // namespace coblob::protocol
