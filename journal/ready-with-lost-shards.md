@@ -8,4 +8,4 @@
 
 **Cost.** One lost shard makes every node unready, and `coblob dev wait` waits, until the loss is accepted.
 
-**Test.** `ReadinessNeedsALeaseOnEveryShardAndNoLostShard`.
+**Test.** `ReadinessNeedsALeaseOnEveryShardAndNoLostShard` and `test_loss_of_all_replicas_is_reported_until_it_is_accepted`.

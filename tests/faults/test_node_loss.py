@@ -72,7 +72,12 @@ def test_loss_of_all_replicas_is_reported_until_it_is_accepted(start_cluster):
 
     cluster.restart_nodes(*scenario.victim_indices)
     scenario.wait_until_reported_lost()
-    cluster.wait_until_ready()
+
+    def has_unready_page(index):
+        error = cluster.run_dev("fetch", f"--node={index}", "/ready", check=False).stderr
+        return "status 503" in error and "data_lost" in error
+
+    wait_until(lambda: all(map(has_unready_page, cluster.get_running_indices())), "each /ready to name the loss")
     restarted_client = cluster.connect(min(scenario.victim_indices))
     for operation in (client.get, restarted_client.get, client.delete, client.list):
         with pytest.raises(coblob.DataLostError):
@@ -87,6 +92,7 @@ def test_loss_of_all_replicas_is_reported_until_it_is_accepted(start_cluster):
 
     cluster.run_cli(scenario.survivor_index, "accept-data-loss", "--yes", "--timeout=60")
     cluster.wait_until_replicated(scenario.survivor_index)
+    cluster.wait_until_ready()
     assert client.get_many(scenario.lost_keys) == [None] * len(scenario.lost_keys)
     assert client.put(key, b"new", if_absent=True) > lost_version
     assert restarted_client.get(key) == b"new"

@@ -136,7 +136,7 @@ void Directory::evict_next_entry() {
   if (position == entries_.end()) position = entries_.begin();
   if (position == entries_.end()) return;
   last_evicted_key_ = position->first;
-  if (position->second.rounds.empty()) prepare_round(position, kEvictionVersion, std::nullopt);
+  if (position->second.rounds.empty()) prepare_eviction(position);
 }
 
 // Only the sharers know whether workers have read a push, so their answers decide whether the entry stays.
@@ -146,6 +146,10 @@ void Directory::evict_pushed_entry() {
   unmark_pushed_entry(position->second);
   position->second.is_evicting_push = true;
   ++evicting_push_count_;
+  prepare_eviction(position);
+}
+
+void Directory::prepare_eviction(Entries::iterator position) {
   prepare_round(position, kEvictionVersion, std::nullopt);
 }
 

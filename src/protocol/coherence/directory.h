@@ -110,6 +110,7 @@ class Directory {
   void evict_for_new_entry(bool is_push);
   void evict_next_entry();
   void evict_pushed_entry();
+  void prepare_eviction(Entries::iterator position);
   void finish_push_eviction(Entries::iterator position);
   // Makes it the newest of pushed_entries_.
   void mark_pushed_entry(Entries::iterator position);
