@@ -5,10 +5,12 @@ node lost its shards.
 
 **Cause.** Each batch of events went to all subscriptions in one handler of the control thread.
 
-**Fix.** Batches wait in a queue, and each turn of the control loop takes 16,384 steps of delivery. A backlog of 8 MiB
-becomes one gap per owner. The notices for one worker share system calls. Delaying the acknowledgement instead would
-make the owners repeat their batches.
+**Fix.** Batches wait in a queue, from which the node makes 500,000 deliveries per second. A backlog of 4 s or 8 MiB becomes
+one gap per owner. The notices for one worker share system calls.
+
+**Failed attempt.** Bounding only the work of each turn of the control loop ended the misses. Deliveries still took most of
+the thread, so writes waited for the node, and it was declared slow and lost its shards in three of three runs.
 
 **Cost.** While the daemon is behind, the events of all its subscriptions are late, and all get the gap.
 
-**Test.** `FanOutIsSpreadOverCalls` and `ExcessBacklogBecomesAGap`.
+**Test.** `FanOutIsSpreadOverTime`, `ExcessFanOutBecomesAGap` and `ExcessBacklogBecomesAGap`.

@@ -24,6 +24,12 @@ class SubscriptionTableTest : public testing::Test {
     table_.handle_events(kSender, {node_.context.allocate_id(), std::vector(event_count, event)});
   }
 
+  void deliver_for(Duration duration) {
+    for (const Time end = node_.context.now + duration; node_.context.now < end; node_.context.now += 1ms) {
+      while (table_.deliver_pending_events()) continue;
+    }
+  }
+
   TestNode node_{4};
   HeapAllocator allocator_;
   Router router_{node_.context, allocator_};
@@ -33,12 +39,13 @@ class SubscriptionTableTest : public testing::Test {
   size_t gap_count_ = 0;
 };
 
-TEST_F(SubscriptionTableTest, FanOutIsSpreadOverCalls) {
+TEST_F(SubscriptionTableTest, FanOutIsSpreadOverTime) {
   add_subscriptions(kMaxSubscriptionsPerNode);
   receive_events(500);
-  EXPECT_TRUE(table_.deliver_pending_events());
-  EXPECT_LT(event_count_, 20'000);
-  while (table_.deliver_pending_events()) continue;
+  deliver_for(100ms);
+  EXPECT_GT(event_count_, 0);
+  EXPECT_LT(event_count_, 100'000);
+  deliver_for(2s);
   EXPECT_EQ(event_count_, 500 * size_t{kMaxSubscriptionsPerNode});
   EXPECT_EQ(gap_count_, 0);
 }
@@ -48,9 +55,18 @@ TEST_F(SubscriptionTableTest, ExcessBacklogBecomesAGap) {
   receive_events(100'000);
   receive_events(100'000);
   receive_events(3);
-  EXPECT_FALSE(table_.deliver_pending_events());
+  deliver_for(1s);
   EXPECT_EQ(gap_count_, 1);
   EXPECT_EQ(event_count_, 3);
+}
+
+TEST_F(SubscriptionTableTest, ExcessFanOutBecomesAGap) {
+  add_subscriptions(1000);
+  receive_events(3000);
+  receive_events(1);
+  deliver_for(1s);
+  EXPECT_EQ(gap_count_, 1000);
+  EXPECT_EQ(event_count_, 1000);
 }
 
 TEST_F(SubscriptionTableTest, PushGateRefusesOldVersionsOfRecentAndForgottenKeys) {

@@ -6,6 +6,11 @@ namespace coblob::protocol {
 namespace {
 
 constexpr size_t kMaxPendingEventBytes = 8 << 20;
+constexpr size_t kMaxPendingDeliveryCount = 2'000'000;
+// A step compares an event with one prefix, or passes it to one subscription.
+constexpr size_t kMaxDeliveryStepCount = 16'384;
+
+bool is_selected(std::string_view prefix, std::string_view key) { return key.empty() || key.starts_with(prefix); }
 
 }  // namespace
 
@@ -91,28 +96,50 @@ void SubscriptionTable::handle_events(NodeId sender, EventBatch batch) {
   if (batch.id <= last_id) return;
   last_id = batch.id;
   if (batch.events.empty()) return;
-  for (const ChangeEvent& event : batch.events) pending_byte_count_ += EventQueue::get_event_bytes(event);
-  pending_batches_.push_back({sender, std::move(batch)});
-  if (pending_byte_count_ > kMaxPendingEventBytes) replace_pending_events_with_gaps();
+  queue_batch(sender, std::move(batch));
+  if (pending_byte_count_ > kMaxPendingEventBytes || pending_delivery_count_ > kMaxPendingDeliveryCount)
+    replace_pending_events_with_gaps();
+}
+
+void SubscriptionTable::queue_batch(NodeId sender, EventBatch batch) {
+  PendingBatch pending{sender, std::move(batch)};
+  for (const ChangeEvent& event : pending.batch.events) {
+    pending.byte_count += EventQueue::get_event_bytes(event);
+    pending.delivery_count += count_subscriptions(event.changed_key);
+  }
+  pending_byte_count_ += pending.byte_count;
+  pending_delivery_count_ += pending.delivery_count;
+  pending_batches_.push_back(std::move(pending));
+}
+
+size_t SubscriptionTable::count_subscriptions(std::string_view key) const {
+  size_t subscription_count = 0;
+  for (const auto& [prefix, ids] : prefixes_) subscription_count += is_selected(prefix, key) ? ids.size() : 0;
+  return subscription_count;
 }
 
 void SubscriptionTable::replace_pending_events_with_gaps() {
   NodeSet senders;
   for (const PendingBatch& pending : std::exchange(pending_batches_, {})) senders.insert(pending.sender);
-  for (const NodeId sender : senders.to_vector()) pending_batches_.push_back({sender, {.events = {ChangeEvent()}}});
-  pending_byte_count_ = pending_batches_.size() * EventQueue::get_event_bytes(ChangeEvent());
+  pending_byte_count_ = pending_delivery_count_ = 0;
+  for (const NodeId sender : senders.to_vector()) queue_batch(sender, {.events = {ChangeEvent()}});
 }
 
 bool SubscriptionTable::deliver_pending_events() {
-  for (size_t step_count = 0; !pending_batches_.empty() && step_count < kMaxDeliveryStepCount;) {
+  for (size_t step_count = 0; !pending_batches_.empty() && delivery_budget_.has_tokens(context_.now);) {
+    if (step_count >= kMaxDeliveryStepCount) return true;
     PendingBatch& pending = pending_batches_.front();
     const ChangeEvent& event = pending.batch.events[pending.next_index++];
-    pending_byte_count_ -= EventQueue::get_event_bytes(event);
-    step_count += 1 + prefixes_.size();
-    step_count += deliver_event(pending.sender, event.changed_key, is_current(pending, event) ? event : ChangeEvent());
-    if (pending.next_index == pending.batch.events.size()) pending_batches_.pop_front();
+    const size_t delivery_count = count_subscriptions(event.changed_key);
+    delivery_budget_.take_tokens(delivery_count, context_.now);
+    step_count += 1 + prefixes_.size() + delivery_count;
+    deliver_event(pending.sender, event.changed_key, is_current(pending, event) ? event : ChangeEvent());
+    if (pending.next_index < pending.batch.events.size()) continue;
+    pending_byte_count_ -= pending.byte_count;
+    pending_delivery_count_ -= pending.delivery_count;
+    pending_batches_.pop_front();
   }
-  return !pending_batches_.empty();
+  return false;
 }
 
 // The event of another term could be repeated or out of order.
@@ -125,11 +152,9 @@ bool SubscriptionTable::is_current(const PendingBatch& pending, const ChangeEven
   return pending.sender == record.get_owner() && event.version > make_version(record.term, 0) && !has_missed_term;
 }
 
-size_t SubscriptionTable::deliver_event(NodeId sender, std::string_view key, const ChangeEvent& event) {
-  size_t subscription_count = 0;
+void SubscriptionTable::deliver_event(NodeId sender, std::string_view key, const ChangeEvent& event) {
   for (const auto& [prefix, ids] : prefixes_) {
-    if (!key.empty() && !key.starts_with(prefix)) continue;
-    subscription_count += ids.size();
+    if (!is_selected(prefix, key)) continue;
     for (const SubscriptionId id : ids) {
       Subscription& subscription = subscriptions_.at(id);
       if (subscription.callback) continue;
@@ -143,7 +168,6 @@ size_t SubscriptionTable::deliver_event(NodeId sender, std::string_view key, con
       }
     }
   }
-  return subscription_count;
 }
 
 void SubscriptionTable::run_timers() {

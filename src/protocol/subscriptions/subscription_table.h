@@ -15,9 +15,6 @@ namespace coblob::protocol {
 // gap comes before any later event of the key.
 class SubscriptionTable {
  public:
-  // A step compares an event with one prefix, or passes it to one subscription.
-  static constexpr size_t kMaxDeliveryStepCount = 16'384;
-
   SubscriptionTable(Context& context, Router& router, PrefixRegistrar& registrar)
       : context_(context), router_(router), registrar_(registrar) {}
 
@@ -32,7 +29,7 @@ class SubscriptionTable {
   void handle_new_owner(NodeId owner);
   void handle_registration_reply(NodeId sender, const PrefixRegistrationReply& reply);
   void handle_events(NodeId sender, EventBatch batch);
-  // Delivers received events until it has taken kMaxDeliveryStepCount steps. Returns true if more remain.
+  // Delivers received events with bounded work. Returns true if more can be delivered at once.
   bool deliver_pending_events();
   void run_timers();
   void abort_subscriptions();
@@ -52,14 +49,18 @@ class SubscriptionTable {
     NodeId sender = kNoNode;
     EventBatch batch;
     size_t next_index = 0;
+    size_t byte_count = 0;
+    size_t delivery_count = 0;
   };
 
+  void queue_batch(NodeId sender, EventBatch batch);
+  size_t count_subscriptions(std::string_view key) const;
   void replace_pending_events_with_gaps();
   bool is_current(const PendingBatch& pending, const ChangeEvent& event) const;
   void remove_awaited_owners(const NodeSet& owners, Subscription& subscription);
   void deliver_gap(Subscription& subscription);
-  // An empty key selects all subscriptions. Returns the number of selected ones.
-  size_t deliver_event(NodeId sender, std::string_view key, const ChangeEvent& event);
+  // An empty key selects all subscriptions.
+  void deliver_event(NodeId sender, std::string_view key, const ChangeEvent& event);
   void register_prefixes();
 
   Context& context_;
@@ -70,6 +71,9 @@ class SubscriptionTable {
   absl::btree_map<NodeId, uint64_t> last_batch_ids_;
   std::deque<PendingBatch> pending_batches_;
   size_t pending_byte_count_ = 0;
+  size_t pending_delivery_count_ = 0;
+  // A delivery is one event for one subscription. The rate leaves most of the control thread to writes and leases.
+  congestion::TokenBucket delivery_budget_{500'000, context_.get_heartbeat_interval()};
 };
 
 }  // namespace coblob::protocol
