@@ -6,8 +6,12 @@ within milliseconds, also those of 512 bytes.
 **Cause.** `WriteGateway` checked the budget after the daemon had copied the value, so it could only refuse.
 
 **Fix.** The worker server has the budget. A staged value stays in the worker's memory until its turn, for at most three
-quarters of its timeout. Small values have their own queue. A value of up to 32 KiB arrives inside its request, so while such
-values total half of the budget, the daemon reads one at a time from each socket.
+quarters of its timeout. Small values have their own queue. A value of up to 32 KiB arrives inside its request, so the daemon drops
+one that must wait, and lets the client send it again at its turn.
+
+A model tester broke the first version twice. It stopped reading a socket while small values filled the budget, which also blocked
+that client's reads. And it admitted only a value that fitted, so one stalled write of 4 MiB and one of 76 MiB behind it blocked
+the large writes to all shards.
 
 A value above `memory.staging` also starved at the replicas, which admitted it only while they received no other value. They now
 admit any value while they are below the limit, so its size does not matter. A queue on each replica would deadlock when two

@@ -15,6 +15,9 @@ at its turn, so that it does not pull an overwritten value. It keeps its reserva
 without an active pull, or an unavailable shard would block the others. An uncached read gets a private copy unless a quarter of
 the memory is free. The rereads are uncached.
 
+A model tester found that the first version kept the reservation of a read for 1 s after its timeout, even once the pull had ended.
+It also let each waiting read of a dead owner keep its turn for 4 s.
+
 **Cost.** One more round trip for a read that waited, and one more copy for uncached reads on a full node.
 
 **Tests.** `test_batch_read_stays_within_the_memory_limit` (166 MiB against a limit of 128 without the fix) and

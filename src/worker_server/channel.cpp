@@ -67,10 +67,7 @@ Channel::Channel(Context& context, FileDescriptor socket, std::shared_ptr<Worker
       readiness_(context.io_context, stream_.get_socket()),
       worker_(std::move(worker)) {}
 
-Channel::~Channel() {
-  context_.inline_write_bytes -= inline_bytes_;
-  readiness_.release();
-}
+Channel::~Channel() { readiness_.release(); }
 
 void Channel::receive_input() {
   if (stream_.receive_input()) {
@@ -165,10 +162,8 @@ Outcome Channel::attach_worker(const ipc::AttachRequest& request) {
 bool Channel::is_within_limits() const {
   const size_t weighted_count =
       pending_request_count_ - pending_delete_count_ + pending_delete_count_ / kDeletesPerRequest;
-  // While inline values fill their share of the node's budget, each channel has one at a time.
-  const bool has_inline_room = inline_bytes_ == 0 || context_.inline_write_bytes < context_.options.staging_bytes / 2;
-  return has_inline_room && weighted_count < ipc::kMaxPendingRequestCount &&
-         stream_.get_unsent_size() < kMaxUnsentBytes && file_replies_.empty();
+  return weighted_count < ipc::kMaxPendingRequestCount && stream_.get_unsent_size() < kMaxUnsentBytes &&
+         file_replies_.empty();
 }
 
 void Channel::cancel_read(uint64_t id) {

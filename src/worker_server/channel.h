@@ -7,6 +7,7 @@
 #include "ipc/messages.h"
 #include "worker_server/channel_subscriptions.h"
 #include "worker_server/context.h"
+#include "worker_server/inline_write_gate.h"
 #include "worker_server/staged_write_queue.h"
 
 namespace coblob::worker_server {
@@ -49,14 +50,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // Completes a CancelRequest for the read with id.
   void cancel_read(uint64_t id);
 
+  InlineWriteGate& get_inline_write_gate() { return inline_write_gate_; }
   StagedWriteQueue& get_write_queue() { return write_queue_; }
   // Call it with 1 when a delete starts and with -1 before its reply.
   void add_pending_deletes(int count) { pending_delete_count_ += count; }
-  // The same for the size of a value that arrived inside its write request.
-  void add_inline_bytes(int64_t byte_count) {
-    inline_bytes_ += byte_count;
-    context_.inline_write_bytes += byte_count;
-  }
   // Answers a started request. file accompanies a FilePayload.
   void send_reply(const ipc::Reply& reply, FileDescriptor file = {});
   // Sends the queued replies before the end of the batch if no other reply could share their write.
@@ -90,7 +87,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   uint64_t last_request_id_ = 0;
   size_t pending_request_count_ = 0;
   size_t pending_delete_count_ = 0;  // Part of pending_request_count_.
-  uint64_t inline_bytes_ = 0;
+  InlineWriteGate inline_write_gate_{context_.io_context, context_.inline_write_budget};
   StagedWriteQueue write_queue_{context_.io_context, context_.write_budget};
   std::vector<std::pair<ipc::Reply, FileDescriptor>> file_replies_;  // Each is sent once the output is empty.
 

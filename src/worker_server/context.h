@@ -22,8 +22,8 @@ struct Context {
   ServerCounters counters;
   bool is_shutting_down = false;
   EventBudget event_budget{.max_queue_bytes = 1 << 20};
-  uint64_t inline_write_bytes = 0;
-  ByteBudget write_budget{options.staging_bytes};  // For staged values.
+  ByteBudget inline_write_budget{2 * options.staging_bytes};  // Only its quarter for small values is used.
+  ByteBudget write_budget{options.staging_bytes};             // For staged values.
   CopyPool copy_pool{io_context};
   // The only lasting owners of channels. Handlers and callbacks hold weak references.
   std::unordered_set<std::shared_ptr<Channel>> channels;

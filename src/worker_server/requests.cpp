@@ -100,18 +100,15 @@ void start_body(Channel& channel, uint64_t /*id*/, const ipc::CancelRequest& req
 struct WriteReceipt {
   uint64_t request_id;
   Time receive_time;
-  std::shared_ptr<const void> reservation;  // Of a staged value.
-  int64_t inline_bytes = 0;
+  std::shared_ptr<const void> reservation;
 };
 
 void submit_write(Channel& channel, const WriteReceipt& receipt, WriteOperation operation, Time now) {
   operation.timeout = std::max(operation.timeout - (now - receipt.receive_time), Duration::zero());
   const int delete_count = operation.value ? 0 : 1;
   channel.add_pending_deletes(delete_count);
-  channel.add_inline_bytes(receipt.inline_bytes);
   auto complete = [receipt, delete_count](Channel& channel, const WriteOutcome& outcome) {
     channel.add_pending_deletes(-delete_count);
-    channel.add_inline_bytes(-receipt.inline_bytes);
     channel.send_reply(make_reply(channel, receipt.request_id, outcome));
     const auto& record_latency = channel.get_context().options.record_write_latency;
     if (record_latency) record_latency(outcome.status, read_clock() - receipt.receive_time);
@@ -147,17 +144,29 @@ CopyPool::Copy create_copy_from_worker(Channel& channel, const WriteReceipt& rec
   return {staged.size, copy_range, bind_to_channel(channel, std::move(complete)), value};
 }
 
+void refuse_waiting_write(Channel& channel, uint64_t id, Status status) {
+  channel.send_reply(make_failure_reply(
+      id, Outcome(status, "earlier writes used this node's memory.staging for most of the timeout")));
+}
+
 void start_staged_write(Channel& channel, const WriteReceipt& receipt, ipc::WriteRequest request) {
-  if (!receipt.reservation) {
-    const Outcome failure(Status::kResourceExhausted,
-                          "earlier writes used this node's memory.staging for three quarters of the timeout");
-    return channel.send_reply(make_failure_reply(receipt.request_id, failure));
-  }
+  if (!receipt.reservation) return refuse_waiting_write(channel, receipt.request_id, Status::kResourceExhausted);
   const uint64_t size = request.staged_value->size;
   auto create_copy = [receipt, request = std::move(request)](Channel& channel) mutable {
     return std::optional(create_copy_from_worker(channel, receipt, std::move(request)));
   };
   channel.get_context().copy_pool.queue_copy(size, bind_to_channel(channel, std::move(create_copy)));
+}
+
+void start_inline_write(Channel& channel, WriteReceipt receipt, WriteOperation operation, Duration max_wait) {
+  const uint64_t size = operation.value ? operation.value->size() : 0;
+  if (size > 0) receipt.reservation = channel.get_inline_write_gate().reserve_bytes(size);
+  if (size == 0 || receipt.reservation)
+    return submit_write(channel, receipt, std::move(operation), receipt.receive_time);
+  // The client repeats a request after kUnavailable.
+  channel.get_inline_write_gate().wait_for_turn(size, max_wait, [&channel, id = receipt.request_id](bool has_turn) {
+    refuse_waiting_write(channel, id, has_turn ? Status::kUnavailable : Status::kResourceExhausted);
+  });
 }
 
 // Answers the request and returns false unless the worker may write the keys that start with key.
@@ -179,15 +188,11 @@ bool authorize_write(Channel& channel, uint64_t id, std::string_view key) {
 void start_body(Channel& channel, uint64_t id, ipc::WriteRequest& request, Time now) {
   ++channel.get_context().counters.write_requests;
   if (!authorize_write(channel, id, request.operation.key)) return;
-  if (!request.staged_value) {
-    const Value& value = request.operation.value;
-    const WriteReceipt receipt{id, now, nullptr, value ? static_cast<int64_t>(value->size()) : 0};
-    return submit_write(channel, receipt, std::move(request.operation), now);
-  }
+  const Duration max_wait = request.operation.timeout - request.operation.timeout / 4;
+  if (!request.staged_value) return start_inline_write(channel, {id, now}, std::move(request.operation), max_wait);
   const uint64_t size = request.staged_value->size;
-  const Duration timeout = request.operation.timeout;
   channel.get_write_queue().queue_write(
-      size, timeout - timeout / 4,
+      size, max_wait,
       [&channel, id, now, request = std::move(request)](std::shared_ptr<const void> reservation) mutable {
         start_staged_write(channel, {id, now, std::move(reservation)}, std::move(request));
       });

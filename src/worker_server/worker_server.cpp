@@ -115,6 +115,7 @@ void WorkerServer::flush() {
   auto& channels = listener_->context.channels_to_flush;
   for (const std::shared_ptr<Channel>& channel : channels) channel->flush();
   channels.clear();
+  listener_->context.inline_write_budget.grant_waiting_reservations();
   listener_->context.write_budget.grant_waiting_reservations();
 }
 

@@ -1,11 +1,14 @@
 """Reads, writes and listings beyond a node's memory wait for it."""
 
+import asyncio
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import coblob
+import coblob.asyncio
 from support.daemon import get_peak_mebibytes
 from support.placement import Placement
 from support.polling import wait_until
@@ -113,3 +116,30 @@ def test_owner_frees_deleted_values_that_were_read(start_cluster):
         assert len(reader.get(key)) == 4 * MIB
         writer.delete(key)
     assert get_peak_mebibytes(cluster, members[0]) <= 64 + 64
+
+
+def test_small_writes_beyond_the_staging_memory_wait_and_block_no_read(start_cluster):
+    cluster = start_cluster(node_count=3, memory="64MiB")
+    clients = [cluster.connect(0, timeout=120) for _ in range(32)]
+    clients[0].put("curve", b"value")
+    cluster.terminate_nodes(2)
+    for client in clients:
+        for index in range(200):
+            client.put_async(f"key/{index}", bytes(30_000))
+    assert asyncio.run(coblob.asyncio.Client(clients[-1]).get("curve", timeout=20)) == b"value"
+    cluster.restart_nodes(2)
+    for client in clients:
+        client.flush()
+    assert get_peak_mebibytes(cluster, 0) <= 64 + 64
+
+
+def test_stalled_write_blocks_no_larger_write_to_another_shard(start_cluster):
+    cluster = start_cluster(memory="256MiB")
+    placement = Placement(cluster.get_status())
+    [stalled_key] = placement.find_keys(1, lambda members: members[0] == 4)
+    [other_key] = placement.find_keys(1, lambda members: 4 not in members)
+    cluster.signal_etcd(signal.SIGSTOP)
+    cluster.kill_nodes(4)
+    cluster.connect(0, timeout=120).put_async(stalled_key, bytes(MIB))
+    wait_until(lambda: cluster.get_status()["memory"]["staging"]["used_bytes"], "the start of the stalled write")
+    assert cluster.connect(0, timeout=20).put(other_key, bytes(19 * MIB)) > 0

@@ -331,6 +331,37 @@ TEST_F(LargeValueScenario, AbandonedWriteIsNotOrderedAfterALaterOne) {
   EXPECT_EQ(read_version(reader_), later_version);
 }
 
+TEST_F(LargeValueScenario, AbandonedPullReturnsItsBudgetWhenItEnds) {
+  config_.node.staging_bytes = kValueSize;
+  config_.keys = {"a", "b"};
+  start_limited_cluster();
+  for (const KeyIndex key : {0, 1}) write_key(writer_, {.key = key, .value_size = kValueSize});
+  EXPECT_EQ(start_read(reader_, {.timeout = 400ms}).wait_for_outcome().status, Status::kTimeout);
+  run_for(200ms);
+  EXPECT_LT(measure_completion(start_read(reader_, {.key = 1})), 0.6);
+}
+
+TEST_F(LargeValueScenario, ReadsOfADeadOwnerLeaveTheBudgetToOthers) {
+  config_.node.staging_bytes = kValueSize;
+  config_.node.cluster.shard_count = 2;
+  for (KeyIndex key = 1; key < 20; ++key) config_.keys.push_back('k' + std::to_string(key));
+  start_limited_cluster();
+  for (KeyIndex key = 0; key < config_.keys.size(); ++key) write_key(writer_, {.key = key, .value_size = kValueSize});
+  const auto& other_members = cluster_->get_assignment(ShardId{1}).members;
+  const NodeId reader = (protocol::NodeSet(spares_) - protocol::NodeSet(other_members)).to_vector().front();
+  KeyIndex other_key = 0;
+  for (KeyIndex key = 0; key < config_.keys.size(); ++key) {
+    if (cluster_->context.get_shard(key) == kShard) {
+      start_read(reader, {.key = key, .timeout = 60s});
+    } else {
+      other_key = key;
+    }
+  }
+  set_etcd_reachable(false);
+  crash_node(owner_);
+  EXPECT_LT(measure_completion(start_read(reader, {.key = other_key})), 3);
+}
+
 TEST_F(LargeValueScenario, ReadsBeyondTheBudgetPullInTurn) {
   config_.node.staging_bytes = kValueSize;
   config_.keys = {"a", "b", "c"};

@@ -198,6 +198,7 @@ bool Sharer::reserve_pull(Fetches::iterator position, const Payload& payload) {
     fetch.reservation = pull_budget_.reserve_bytes(size, [this, position] {
       release_window(position->second);
       queue_fetch(position);
+      check_reservation(position->second);
     });
   }
   return fetch.reservation->is_granted();
@@ -212,8 +213,7 @@ void Sharer::cancel_pull(Fetch& fetch) {
 
 // A read that is repeated after its timeout continues the pull.
 void Sharer::abandon_pull(const Fetch& fetch) {
-  resolver_.retain_handle(fetch.pull, kMaxRetryTimeout);
-  resolver_.retain_handle(fetch.reservation, kMaxRetryTimeout);
+  resolver_.retain_pull(fetch.pull, kMaxRetryTimeout, [reservation = fetch.reservation] {});
   std::erase_if(abandoned_reservations_, [](const auto& entry) { return entry.second.expired(); });
   abandoned_reservations_[fetch.pull->id] = fetch.reservation;
 }
@@ -223,7 +223,10 @@ void Sharer::check_reservation(Fetch& fetch) {
   const bool is_unused = fetch.reservation && fetch.reservation->is_granted() && !(fetch.pull && fetch.pull->callback);
   fetch.reservation_expiry =
       is_unused ? std::min(fetch.reservation_expiry, context_.now + kValueRetention) : kDistantFuture;
-  if (context_.now < fetch.reservation_expiry) return;
+  if (!is_unused) return;
+  const bool is_owner_responsive = context_.detector.is_responsive(context_.map.get_record(fetch.shard).get_owner());
+  const bool awaits_first_reply = is_owner_responsive && (fetch.is_queued || (fetch.id != 0 && fetch.retry_count <= 1));
+  if (context_.now < fetch.reservation_expiry && (fetch.pull || awaits_first_reply)) return;
   cancel_pull(fetch);
   fetch.reservation.reset();
 }

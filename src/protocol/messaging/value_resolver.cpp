@@ -36,20 +36,23 @@ void ValueResolver::cancel_unused_pull(ValueId id) {
 void ValueResolver::forward_pull(ForwardedPull request) {
   const Duration retention = kMaxRetryTimeout;
   if (resolve_payload(request.payload)) return retain_value(request.payload.value, retention);
-  pull_and_retain(request.payload, {request.source, request.source}, retention, [] {});
+  retain_pull(pull_payload(request.payload, {request.source, request.source}, nullptr), retention, [] {});
 }
 
-void ValueResolver::pull_and_retain(const Payload& payload, Sources sources, Duration duration,
-                                    std::function<void()> handle_value) {
-  auto pull = std::make_shared<PullHandle>();
-  auto finish = [this, duration, handle = pull.get(), handle_value = std::move(handle_value)](const Value& value) {
+void ValueResolver::retain_pull(const PullHandle& handle, Duration duration, std::function<void()> handle_value) {
+  if (handle->value) return retain_value(handle->value, duration);
+  const auto pull = pulls_.find(handle->id);
+  if (pull == pulls_.end()) return;
+  const auto request = std::make_shared<Request>(Request{handle->id});
+  request->callback = [this, duration, &request = *request,
+                       handle_value = std::move(handle_value)](const Value& value) {
     if (!value) return;
-    handle->reset();  // Otherwise it would keep value outside of the limit.
+    request.value.reset();  // Otherwise it would keep value outside of the limit.
     retain_value(value, duration);
     handle_value();
   };
-  *pull = pull_payload(payload, std::move(sources), std::move(finish));
-  retain_handle(std::move(pull), duration);
+  pull->second.requests.push_back(request);
+  retained_handles_.emplace(context_.now + duration, request);
 }
 
 void ValueResolver::handle_query(NodeId sender, const SourceQuery& query) {

@@ -47,7 +47,7 @@ class ValueResolver {
       if (resolve_payload(item.payload)) continue;
       const auto redeliver = [this, sender, message] { router_.post_message(sender, message); };
       const NodeSet members(context_.map.get_record(message.shard).get_nodes());
-      pull_and_retain(item.payload, {sender, sender, members}, kValueRetention, redeliver);
+      retain_pull(pull_payload(item.payload, {sender, sender, members}, nullptr), kValueRetention, redeliver);
       return false;
     }
     return true;
@@ -61,10 +61,9 @@ class ValueResolver {
   void retain_value(const Value& value, Duration duration) {
     retained_values_.add_value(value, context_.now + duration);
   }
-  // Keeps a PullHandle or its reservation for duration.
-  void retain_handle(std::shared_ptr<const void> handle, Duration duration) {
-    retained_handles_.emplace(context_.now + duration, std::move(handle));
-  }
+  // Continues the pull of handle for at most duration, and then retains its value for as long. handle_value runs if
+  // the value arrives, and is destroyed when the pull ends.
+  void retain_pull(const PullHandle& handle, Duration duration, std::function<void()> handle_value);
 
   void run_timers();
 
@@ -82,8 +81,6 @@ class ValueResolver {
   // When all pulls of a node are slow, its own link is the cause, and each change of a source costs a connection.
   static constexpr uint64_t kSearchesPerSecond = 32;
 
-  // The pull lasts for at most duration, and its value is then retained for as long.
-  void pull_and_retain(const Payload& payload, Sources sources, Duration duration, std::function<void()> handle_value);
   uint64_t get_received_size(const Pull& pull);
   void start_transfer(Pull& pull, NodeId source);
   void handle_failure(Pull& pull);
@@ -97,7 +94,7 @@ class ValueResolver {
   std::map<ValueId, Pull> pulls_;
   std::multimap<ValueId, Time> offer_expiries_;  // An offer counts as an upload until its pull can have started.
   congestion::TokenBucket search_budget_{kSearchesPerSecond, kResponseTimeout};
-  std::multimap<Time, std::shared_ptr<const void>> retained_handles_;
+  std::multimap<Time, PullHandle> retained_handles_;
   RetainedValues retained_values_{context_.config.staging_bytes};
 };
 
