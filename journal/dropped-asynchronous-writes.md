@@ -5,7 +5,7 @@ A model tester found thousands of `put_async` writes absent, with exit code 0 an
 | Trigger | Cause | Fix |
 |---|---|---|
 | A write in an `atexit` handler that runs after the package's | Nothing waited a second time | After that handler, each asynchronous write waits for its outcome and prints a failure |
-| A thread of a `multiprocessing` child outlives the target | The child runs its finalizers before it joins its threads | The finalizer starts a thread that joins the others and then waits for the writes |
+| A thread of a `multiprocessing` child outlives the target | The child runs its finalizers before it joins its threads | The main thread waits for the writes [after it has joined the others](child-exit-thread.md) |
 | A forkserver child writes during the import of its main module | The child then discards the finalizer | It is registered again after the fork |
 | `asyncio.run` ends while a task awaits `gather` of the futures | The cancellation reached the futures, which aborted their writes without a report | Cancelling such a future ends only the wait |
 

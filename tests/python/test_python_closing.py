@@ -11,7 +11,8 @@ from support.commands import run_command
 WRITE_COUNT = 2000
 OVERSIZED_BYTE_COUNT = 32 << 20
 SCRIPT_PREAMBLE = f"""
-import asyncio, atexit, contextlib, ctypes, multiprocessing, threading
+import asyncio, atexit, contextlib, ctypes, multiprocessing, signal, threading
+from concurrent.futures import ThreadPoolExecutor
 last_exit_handlers = []
 atexit.register(lambda: [handler() for handler in last_exit_handlers])
 import coblob
@@ -36,6 +37,21 @@ def start_late_thread(has_early_write):
     if has_early_write:
         client.put_async("0", b"value")
     threading.Thread(target=lambda: (threading.main_thread().join(), start_writes(client))).start()
+
+def start_writes_with_idle_executor():
+    global executor
+    executor = ThreadPoolExecutor()
+    start_writes(executor.submit(leak_client).result())
+
+def join_other_threads():
+    threading.main_thread().join()
+    for thread in set(threading.enumerate()) - {{threading.current_thread()}}:
+        thread.join()
+
+def start_writes_and_joining_thread():
+    signal.alarm(70)  # Ends a deadlocked child.
+    start_writes(leak_client())
+    threading.Thread(target=join_other_threads).start()
 
 def run_child(start_method, target, *arguments):
     if __name__ == "__main__":
@@ -79,6 +95,8 @@ PRINTING_ENDINGS = {
     "interpreter_finalization": "finalizer = WritingFinalizer()",
     "late_thread_in_child": "run_child('fork', start_late_thread, True)",
     "first_write_in_late_thread_in_child": "run_child('forkserver', start_late_thread, False)",
+    "child_of_executor_thread": "asyncio.run(asyncio.to_thread(run_child, 'fork', start_writes_with_idle_executor))",
+    "joining_thread_in_child": "run_child('fork', start_writes_and_joining_thread)",
     "write_during_import_in_child": (
         "client = leak_client(); client.put_async('0', b'value');run_child('forkserver', start_writes_of_global_client)"
     ),
@@ -108,11 +126,17 @@ def test_writes_complete_and_their_failure_is_reported_once(cluster, client, end
     assert result.returncode == (ending in RAISING_ENDINGS)
 
 
-def test_exit_handler_that_imports_the_package(cluster, client):
+@pytest.mark.parametrize(
+    "ending",
+    ["atexit.register(start_writes)", "multiprocessing.get_context('fork').Process(target=start_thread).start()"],
+)
+def test_exit_handler_that_imports_the_package(cluster, client, ending):
     script = f"""
-import atexit, ctypes, threading
+import atexit, ctypes, multiprocessing, threading
 
-@atexit.register
+def start_thread():
+    threading.Thread(target=lambda: (threading.main_thread().join(), start_writes())).start()
+
 def start_writes():
     import coblob
     client = coblob.connect(timeout=60)
@@ -120,6 +144,8 @@ def start_writes():
     for index in range({WRITE_COUNT}):
         client.put_async(str(index), b"value")
     client.put_async("failing", bytes({OVERSIZED_BYTE_COUNT}))
+
+{ending}
 """
     result = run_command(sys.executable, "-c", script, env=cluster.make_environment(2), text=True, timeout=90)
     assert result.stderr.count("(key 'failing')") == 1
