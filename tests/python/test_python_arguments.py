@@ -32,6 +32,19 @@ def test_other_duration_types(client, key, ttl):
     assert 3000 < client.stat(key).ttl <= 3600
 
 
+class TimedeltaWithZeroBaseFields(datetime.timedelta):
+    """Like a Timedelta of pandas 2 with the unit s or ms."""
+
+    def total_seconds(self):
+        return 3600.0
+
+
+@pytest.mark.parametrize("duration", [TimedeltaWithZeroBaseFields(), pd.Timedelta(hours=1).as_unit("s")])
+def test_timedelta_subclass_is_not_taken_as_zero(client, key, duration):
+    client.put(key, b"value", ttl=duration, timeout=duration)
+    assert 3000 < client.stat(key).ttl <= 3600
+
+
 def test_longest_timedelta(client, key):
     client.put(key, b"value", ttl=datetime.timedelta.max, timeout=datetime.timedelta.max)
     assert client.get(key) == b"value"
