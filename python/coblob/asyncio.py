@@ -332,7 +332,9 @@ class Client:
         """
         start_epoch = self._calls.get_flush_epoch()
         await self._wait_for_writes(timeout)
-        self._calls.raise_write_failure(start_epoch)
+        task = asyncio.current_task()
+        is_flush_task = task is not None and getattr(task.get_coro(), "cr_code", None) is _FLUSH_CODE
+        self._calls.raise_write_failure(start_epoch, is_flush_task)
 
     async def _wait_for_writes(self, timeout: Seconds) -> None:
         await _run_call(self._calls.wait_for_writes(timeout))
@@ -344,6 +346,9 @@ class Client:
             call.take_result()  # Raises the refusal, since a write that starts never finishes at once.
         assert future is not None
         return future
+
+
+_FLUSH_CODE = Client.flush.__code__
 
 
 async def connect(socket_path: str | bytes | os.PathLike[str] | None = None, *, timeout: Seconds = None) -> Client:

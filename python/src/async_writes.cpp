@@ -14,6 +14,8 @@ void WriteFailureLog::finish_write(const std::shared_ptr<AsyncWrite>& write, con
   failures_by_writer_.merge(write->reserved_map_node);
   WriterFailures& failures = failures_by_writer_.at(write->writer);
   if (failures.report.failure_count++ == 0) failures.report.failure = write;
+  failures.max_sequence_number = std::max(failures.max_sequence_number, write->sequence_number);
+  failures.is_reported_to_flush_task = false;
   if (std::exchange(failures.is_covered_by_close, false)) failures.unretrieved_writes.clear();
   failures.remove_retrieved_prefix();
   if (failures.has_abandoned_failure()) return;
@@ -33,9 +35,11 @@ FlushReport WriteFailureLog::take_flush_report(const Caller& caller, uint64_t st
     if (!caller.is_inherited) {
       report = failures.report;
       failures_by_writer_.erase(entry);
-    } else if (failures.report.failure_count > 0) {
+    } else if (caller.write_count >= failures.max_sequence_number &&
+               (failures.report.failure_count > 0 || (caller.is_flush_task && !failures.is_reported_to_flush_task))) {
       // asyncio.wait_for and to_thread flush on behalf of the writer, but a background task does not. So the failure
-      // remains for a flush by the writer itself.
+      // remains for a flush by the writer itself, and for one flush task.
+      failures.is_reported_to_flush_task = caller.is_flush_task;
       report = {failures.report.failure, std::exchange(failures.report.failure_count, 0)};
       failures.unretrieved_writes.clear();
     }

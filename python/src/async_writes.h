@@ -19,7 +19,9 @@ using WriterId = std::weak_ptr<const void>;
 
 struct Caller {
   WriterId writer;
-  bool is_inherited = false;  // The caller has started no write, and writer is the thread or task that created it.
+  bool is_inherited = false;   // The caller has started no write, and writer is the thread or task that created it.
+  uint64_t write_count = 0;    // Of writer. If is_inherited, at the time when the caller's context was copied.
+  bool is_flush_task = false;  // The caller is a task that runs only flush, like that of asyncio.wait_for.
 };
 
 struct AsyncWrite;
@@ -36,17 +38,20 @@ struct WriterFailures {
 
   FlushReport report;
   std::list<std::shared_ptr<AsyncWrite>> unretrieved_writes;
+  uint64_t max_sequence_number = 0;  // Of the failed writes.
   bool is_covered_by_close = false;
+  bool is_reported_to_flush_task = false;
 };
 
 using FailuresByWriter = std::map<WriterId, WriterFailures, std::owner_less<>>;
 
 struct AsyncWrite {
-  explicit AsyncWrite(WriterId writer_id) : writer(std::move(writer_id)) {}
+  explicit AsyncWrite(const Caller& caller) : writer(caller.writer), sequence_number(caller.write_count) {}
 
   std::string key;
   bool is_text_key = false;
   WriterId writer;
+  uint64_t sequence_number;                // Among the writes of writer, from 1.
   Outcome outcome;                         // Valid once the write has finished.
   uint64_t failure_index = 0;              // Orders the failures of a client.
   std::atomic<bool> is_retrieved = false;  // The application has received the outcome.

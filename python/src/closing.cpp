@@ -16,8 +16,10 @@ void raise_write_failure(const std::shared_ptr<AsyncWrite>& write) {
   if (write) throw_error(write->outcome, decode_key(write->key, write->is_text_key));
 }
 
-void raise_flush_failure(const BoundClient& self, uint64_t start_epoch) {
-  const auto [write, failure_count] = self.get_failure_log()->take_flush_report(get_caller(), start_epoch);
+void raise_flush_failure(const BoundClient& self, uint64_t start_epoch, bool is_flush_task = false) {
+  Caller caller = get_caller();
+  caller.is_flush_task = is_flush_task;
+  const auto [write, failure_count] = self.get_failure_log()->take_flush_report(caller, start_epoch);
   if (failure_count <= 1) return raise_write_failure(write);
   const std::string message =
       std::string(write->outcome.get_message()) + "; the first of " + std::to_string(failure_count) + " failed writes";
@@ -128,8 +130,8 @@ void bind_closing(nb::module_& module, nb::class_<BoundClient>& client_class, nb
            })
       .def("get_flush_epoch",
            [](const CallFactory& self) { return self.get_bound_client().get_failure_log()->get_flush_epoch(); })
-      .def("raise_write_failure", [](const CallFactory& self, uint64_t start_epoch) {
-        raise_flush_failure(self.get_bound_client(), start_epoch);
+      .def("raise_write_failure", [](const CallFactory& self, uint64_t start_epoch, bool is_flush_task) {
+        raise_flush_failure(self.get_bound_client(), start_epoch, is_flush_task);
       });
 }
 

@@ -8,31 +8,43 @@ namespace {
 // The address of the writer's context. A task copies the variables of its creator to a context with another address.
 using ContextAddress = std::shared_ptr<const PyObject*>;
 
-// Its value is a capsule of a ContextAddress.
+// Each write replaces it, so a copy of the context keeps the write_count of its creation.
+struct WriterState {
+  ContextAddress address;
+  uint64_t write_count = 0;
+};
+
+// Its value is a capsule of a WriterState.
 PyObject* get_writer_variable() {
   static PyObject* const variable = steal_or_throw(PyContextVar_New("coblob_writer", nullptr)).release().ptr();
   return variable;
 }
 
-}  // namespace
-
-Caller get_caller() {
+WriterState get_writer_state() {
   PyObject* value = nullptr;
   if (PyContextVar_Get(get_writer_variable(), nullptr, &value) < 0) throw nb::python_error();
   if (value == nullptr) return {};
-  const auto capsule = nb::steal<nb::capsule>(value);
-  const ContextAddress& address = *static_cast<ContextAddress*>(capsule.data());
-  return {address, *address != PyThreadState_Get()->context};
+  return *static_cast<WriterState*>(nb::steal<nb::capsule>(value).data());
 }
 
-WriterId register_writer() {
-  if (const Caller caller = get_caller(); !caller.writer.expired() && !caller.is_inherited) return caller.writer;
-  const auto address = std::make_shared<const PyObject*>();
-  const nb::capsule capsule(new ContextAddress(address),
-                            [](void* data) noexcept { delete static_cast<ContextAddress*>(data); });
+bool is_inherited(const WriterState& state) { return state.address && *state.address != PyThreadState_Get()->context; }
+
+}  // namespace
+
+Caller get_caller() {
+  const WriterState state = get_writer_state();
+  return {.writer = state.address, .is_inherited = is_inherited(state), .write_count = state.write_count};
+}
+
+Caller register_writer() {
+  WriterState state = get_writer_state();
+  if (!state.address || is_inherited(state)) state = {.address = std::make_shared<const PyObject*>()};
+  ++state.write_count;
+  const nb::capsule capsule(new WriterState(state),
+                            [](void* data) noexcept { delete static_cast<WriterState*>(data); });
   steal_or_throw(PyContextVar_Set(get_writer_variable(), capsule.ptr()));
-  *address = PyThreadState_Get()->context;  // A thread has no context until it sets a variable.
-  return address;
+  *state.address = PyThreadState_Get()->context;  // A thread has no context until it sets a variable.
+  return {.writer = state.address, .write_count = state.write_count};
 }
 
 }  // namespace coblob::python

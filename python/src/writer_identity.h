@@ -6,7 +6,7 @@
 namespace coblob::python {
 
 Caller get_caller();
-// Returns the caller's own ID, which its first write creates.
-WriterId register_writer();
+// Counts a write, and returns the caller with its own ID, which its first write creates.
+Caller register_writer();
 
 }  // namespace coblob::python

@@ -68,6 +68,27 @@ def test_background_flush_does_not_hide_a_failure_from_its_writer(async_client):
     asyncio.run(write_and_flush())
 
 
+@pytest.mark.parametrize("is_created_before_write", [False, True])
+def test_background_flush_does_not_hide_a_failure_from_wait_for(async_client, is_created_before_write):
+    async def flush_in_background():
+        with raises_for_key("key"):
+            await (asyncio.wait_for(async_client.flush(), 60) if is_created_before_write else async_client.flush())
+        await async_client.flush()
+
+    async def write_and_flush():
+        async_client.put_async("key", b"" if is_created_before_write else OVERSIZED_VALUE)
+        task = asyncio.create_task(flush_in_background())
+        if is_created_before_write:
+            async_client.put_async("key", OVERSIZED_VALUE)
+        await task
+        with raises_for_key("key"):
+            await asyncio.wait_for(async_client.flush(), 60)
+        await asyncio.wait_for(async_client.flush(), 60)
+        await async_client.close()
+
+    asyncio.run(write_and_flush())
+
+
 def test_all_flushes_that_wait_for_a_write_raise_its_failure(cluster, async_client):
     async def start_write():
         async_client.put_async("key", OVERSIZED_VALUE)
