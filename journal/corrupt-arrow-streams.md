@@ -10,7 +10,7 @@ all. An ordinary Polars join sufficed.
 | An unreadable `pd.cut` column | IPC cannot describe a dictionary of an extension type, and `to_pandas` ignores the logical type of categories | An extension type around a plain dictionary. It also keeps periods and time zones |
 | Addresses for a Polars `Object` column | Polars exports the pointers | Refused by name |
 | Changed pandas objects | pyarrow coerces them to one type | Compared after the conversion, and refused by name |
-| Changed or unreadable pandas labels | pyarrow records them as text | The pandas metadata gets their values and dtype. The rest is refused by name |
+| Changed or unreadable pandas labels | pyarrow records them as text | The pandas metadata gets their values and dtype. See also [pandas-labels-refused.md](pandas-labels-refused.md) |
 | No categories in an empty table | No batch was written, and so no dictionary | Empty chunks are written |
 
 The common cause was that nothing checked the stream. It is now read back and compared with the input before `publish`.

@@ -57,7 +57,7 @@ def import_pandas_frame(frame: Any) -> pa.Table:
     import pandas as pd
 
     frame = decode_categorical_labels(frame)
-    table = record_index_names(record_labels(_convert_frame(frame), frame.columns), frame)
+    table = _convert_frame(frame)
     # The table has the levels of the index after the columns, unless the index is a range.
     row_index = frame.index.set_names([None] * frame.index.nlevels)  # An integer name would hide a level number.
     sources = [column for _, column in frame.items()]
@@ -71,7 +71,8 @@ def import_pandas_frame(frame: Any) -> pa.Table:
                 table = table.set_column(index, name, _wrap_categorical(column, source.dtype.categories))
         else:
             _check_objects(name, source.dtype.categories, column.chunk(0).dictionary)
-    return table
+    # record_labels calls to_pandas, which raises for interval categories without _CategoricalType.
+    return record_index_names(record_labels(table, frame.columns), frame)
 
 
 def _needs_categorical_type(dtype: Any) -> bool:
@@ -84,6 +85,8 @@ def _needs_categorical_type(dtype: Any) -> bool:
 def _convert_frame(frame: Any) -> pa.Table:
     """The columns for _wrap_categorical get integer categories, because older versions of pyarrow refuse periods."""
     frame = frame.copy(deep=False)
+    # pyarrow avoids a duplicate field name for a level of the index only if the name of the level is text.
+    frame.index = frame.index.set_names([None if name is None else str(name) for name in frame.index.names])
     for index, dtype in enumerate(frame.dtypes):
         if _needs_categorical_type(dtype):
             frame.isetitem(index, frame.iloc[:, index].array.rename_categories(range(len(dtype.categories))))

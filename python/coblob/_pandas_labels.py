@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import importlib.util
 import json
+from collections.abc import Callable
 from typing import Any
 
 import pyarrow as pa
@@ -31,17 +33,33 @@ def record_labels(table: pa.Table, labels: Any) -> pa.Table:
     """Return table with pandas metadata that restores labels, or raise TypeError."""
     if (labels.inferred_type == "string" and not labels.hasnans) or not _find_changed_labels(table, labels):
         return table
-    metadata = table.schema.pandas_metadata
-    for column, label in zip(metadata["columns"], labels, strict=False):  # The levels of the index follow.
-        column["name"] = repr(tuple(map(_encode_label, label))) if labels.nlevels > 1 else _encode_label(label)
-    for description, level in zip(metadata["column_indexes"], getattr(labels, "levels", [labels]), strict=True):
-        numpy_type = "date32[day][pyarrow]" if level.inferred_type == "date" else str(level.dtype)
-        description.update(pandas_type="object", numpy_type=numpy_type)  # to_pandas casts the names to numpy_type.
-    table = _replace_pandas_metadata(table, metadata)
+    levels = getattr(labels, "levels", [labels])
+    dtypes = ["date32[day][pyarrow]" if level.inferred_type == "date" else str(level.dtype) for level in levels]
+    table = _write_labels(table, labels, _encode_label, dtypes)
+    if not _find_changed_labels(table, labels):  # With built-in dtypes, a reader does not need this package.
+        return table
+    from coblob._pandas_label_dtype import LabelDtype, serialize_label
+
+    table = _write_labels(table, labels, serialize_label, [LabelDtype.name] * labels.nlevels)
     for label in _find_changed_labels(table, labels):
         with name_column_in_errors(label):
             raise TypeError("to_pandas cannot restore this label; pass frame.rename(columns=str)")
     return table
+
+
+def register_label_dtype(schema: pa.Schema) -> None:
+    """Register LabelDtype if schema uses it. Importing pandas is slow, and a reader need not have it."""
+    if b'"coblob.pandas_label"' in (schema.metadata or {}).get(b"pandas", b"") and importlib.util.find_spec("pandas"):
+        importlib.import_module("coblob._pandas_label_dtype")
+
+
+def _write_labels(table: pa.Table, labels: Any, encode: Callable[[object], object], dtypes: list[str]) -> pa.Table:
+    metadata = table.schema.pandas_metadata
+    for column, label in zip(metadata["columns"], labels, strict=False):  # The levels of the index follow.
+        column["name"] = repr(tuple(map(encode, label))) if labels.nlevels > 1 else encode(label)
+    for description, dtype in zip(metadata["column_indexes"], dtypes, strict=True):
+        description.update(pandas_type="object", numpy_type=dtype)  # to_pandas casts the names to numpy_type.
+    return _replace_pandas_metadata(table, metadata)
 
 
 def record_index_names(table: pa.Table, frame: Any) -> pa.Table:
@@ -75,7 +93,7 @@ def _find_changed_labels(table: pa.Table, labels: Any) -> list[object]:
 
     try:
         restored_labels = table.slice(0, 0).to_pandas().columns
-    except (AssertionError, NotImplementedError, SyntaxError, TypeError, ValueError):
+    except (AssertionError, KeyError, NotImplementedError, SyntaxError, TypeError, ValueError):
         return list(labels)
     return [
         label

@@ -15,6 +15,7 @@ if int(pa.__version__.partition(".")[0]) < 21:  # pip checks the version only if
 from coblob._arrow_import import import_table
 from coblob._arrow_stream import serialize_table
 from coblob._formats import create_buffer, describe_value, load_result, make_absent_view_error
+from coblob._pandas_labels import register_label_dtype
 
 if TYPE_CHECKING:
     from collections.abc import Coroutine
@@ -65,8 +66,10 @@ def load_table(view: View) -> pa.Table:
         raise make_absent_view_error()
     open_reader = pa.ipc.open_file if view[: len(_FILE_MAGIC)] == _FILE_MAGIC else pa.ipc.open_stream
     try:
-        return open_reader(pa.py_buffer(view)).read_all()
+        table = open_reader(pa.py_buffer(view)).read_all()
     except (pa.ArrowInvalid, OSError) as error:
         raise ValueError(
             f"{describe_value(view)}, and is no complete Arrow IPC stream or file; store it with put_table"
         ) from error
+    register_label_dtype(table.schema)
+    return table

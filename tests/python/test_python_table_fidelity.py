@@ -76,6 +76,9 @@ PANDAS_FRAMES = {
     "qcut": QUARTILES,
     "empty_qcut": QUARTILES[:0],
     "groupby_qcut": QUARTILES.groupby("quartile", observed=False).sum(),
+    "qcut_aggregate": QUARTILES.groupby("quartile", observed=False).agg({"exposure": ["sum", "mean"]}),
+    "qcut_index_and_integer_labels": QUARTILES[:8].set_index("quartile").set_axis([2020], axis=1),
+    "qcut_with_nested_labels": pd.concat({1: QUARTILES}, axis=1),
     "qcut_level": QUARTILES.set_index(["exposure", "quartile"], drop=False)[:8],
     "cut_timestamps": pd.DataFrame({"bin": pd.cut(pd.date_range("2020", periods=4), 2)}),
     "period_categories": pd.DataFrame({"month": pd.Categorical(pd.period_range("2020", periods=3, freq="M"))}),
@@ -89,8 +92,16 @@ PANDAS_FRAMES = {
     "timedelta_labels": pd.DataFrame({pd.Timedelta(days=1): [1]}),
     "mixed_labels": pd.DataFrame({"id": [1], 2020: [2], 0.5: [3]}),
     "nested_mixed_labels": pd.DataFrame({("id", ""): [1], ("price", 2020): [2]}),
+    "interval_labels": pd.DataFrame({pd.Interval(0, 1): [1]}),
+    "nested_interval_labels": pd.DataFrame({("price", pd.Interval(-np.inf, 0.1)): [1]}),
+    "nested_zoned_labels": pd.DataFrame({("price", pd.Timestamp("2020", tz="Asia/Tokyo")): [1]}),
+    "date_and_text_labels": pd.DataFrame({"id": [1], DATE: [2]}),
+    "temporal_and_text_labels": pd.DataFrame(
+        np.eye(5), columns=["id", pd.Timestamp(TIMESTAMP), TIMESTAMP.time(), pd.Period("2020-01"), pd.Timedelta(-1)]
+    ),
     "range_level": QUARTILES[:8].set_index("quartile", append=True),
     "integer_index_name": pd.DataFrame(np.eye(3)).set_index(0),
+    "index_name_equal_to_integer_label": pd.DataFrame(np.eye(3)).set_index(0, drop=False),
     "integer_range_name": pd.DataFrame({"price": [1.5]}).rename_axis(7),
     "no_columns": pd.DataFrame(index=[3, 1]),
     "objects": pd.DataFrame(
@@ -118,6 +129,14 @@ def test_new_process_reads_interval_categories(shared_cluster, client, key):
     script = f"import coblob.arrow; print(coblob.arrow.get_table(coblob.connect(), {key!r}).to_pandas().quartile)"
     result = run_command(sys.executable, "-c", script, env=shared_cluster.make_environment(0), text=True)
     assert result.stdout == f"{QUARTILES.quartile}\n"
+
+
+def test_new_process_reads_interval_labels(shared_cluster, client, key):
+    frame = pd.crosstab(QUARTILES.exposure, QUARTILES.quartile)
+    put_table(client, key, frame)
+    script = f"import coblob.arrow; print(list(coblob.arrow.get_table(coblob.connect(), {key!r}).to_pandas()))"
+    result = run_command(sys.executable, "-c", script, env=shared_cluster.make_environment(0), text=True)
+    assert result.stdout == f"{list(frame)}\n"
 
 
 @pytest.mark.parametrize("values", ["price", ["price"]])
@@ -150,8 +169,7 @@ def make_object_frame(*values):
         (make_object_frame(datetime.time(1, tzinfo=UTC)), "'refused'"),
         (make_object_frame(1 << 70), "'refused'"),
         (make_object_frame("text", b"bytes"), "'refused'"),
-        (pd.DataFrame({pd.Interval(0, 1): [1]}), "Interval"),
-        (pd.DataFrame({"id": [1], DATE: [2]}), "datetime.date"),
+        (pd.DataFrame({"id": [1], uuid.UUID(int=1): [2]}), "UUID"),
     ],
 )
 def test_refusal_names_the_column_and_keeps_the_previous_value(client, key, table, column_name):
