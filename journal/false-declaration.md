@@ -12,6 +12,12 @@ declarations are two mistakes. One command makes both.
 **Fix.** Only a member that has stopped or restarted ends such a membership. Otherwise the shard answers `data_lost`, so no
 declaration starts a second owner by itself.
 
+**A bug in the first fix.** A model tester found that it lost acknowledged deletes and conditional puts when both members
+really were destroyed. The accepted loss treated their membership as a gap, and so dropped the uncommitted entries of the
+removed member, which had been cut off before it learned of their commit. Once the loss is accepted, the declarations
+now end the membership, and the recovery takes that member's whole log.
+`AcknowledgedDeleteSurvivesTheDestructionOfBothMembers` shows it.
+
 **Cost.** If both members really are destroyed, the operator must also run `accept-data-loss`. The salvage keeps every
 acknowledged write, under new versions.
 

@@ -45,6 +45,14 @@ class TwoMemberScenario : public LossScenario {
     expect_readable_version(node, written_version, kWrittenKey);
   }
 
+  void declare_both_members() {
+    run_for(10s);
+    Node& node = get_daemon(reader_).get_node();
+    ASSERT_TRUE(node.declare_destroyed({node.get_node_name(owner_), node.get_node_name(first_backup_)},
+                                       get_daemon(reader_).read_clock()));
+    run_for(10s);
+  }
+
   static constexpr Duration kPartitionDuration = 100s;
   Version old_version_ = 0;
   Version stable_version_ = 0;
@@ -137,11 +145,7 @@ TEST_F(TwoMemberScenario, DeclarationOfBothMembersNeedsAnAcceptedLoss) {
   writer_ = start_successor(writer_);
   reader_ = start_successor(reader_);
   partition_nodes({owner_, first_backup_});
-  run_for(10s);
-  Node& node = get_daemon(reader_).get_node();
-  ASSERT_TRUE(node.declare_destroyed({node.get_node_name(owner_), node.get_node_name(first_backup_)},
-                                     get_daemon(reader_).read_clock()));
-  run_for(10s);
+  declare_both_members();
   EXPECT_EQ(start_write(writer_).wait_for_outcome().status, Status::kDataLost);
   expect_readable_version(owner_, old_version_);
 
@@ -149,6 +153,22 @@ TEST_F(TwoMemberScenario, DeclarationOfBothMembersNeedsAnAcceptedLoss) {
   crash_node(first_backup_);
   lose_nodes_and_salvage({});
   expect_salvaged_write(old_version_);
+}
+
+// second_backup_ is removed before it learns of the commit.
+TEST_F(TwoMemberScenario, AcknowledgedDeleteSurvivesTheDestructionOfBothMembers) {
+  MessageHold& replies = hold_messages<AppendReply>(first_backup_, owner_);
+  const auto write = start_write(owner_, kDelete);
+  partition_nodes({second_backup_}, 5s);
+  replies.release_messages();
+  finish_write(write);
+  ASSERT_EQ(get_record().members.size(), 2);
+  for (const NodeId member : {owner_, first_backup_}) cluster_->crash_daemon(get_daemon(member), CrashKind::kHost);
+  writer_ = start_successor(writer_);
+  reader_ = start_successor(reader_);
+  declare_both_members();
+  lose_nodes_and_salvage({});
+  EXPECT_EQ(read_status(), "not_found");
 }
 
 }  // namespace

@@ -39,9 +39,10 @@ NodeSet HolderStates::select_holders(const std::vector<NodeId>& nodes, HolderSta
   return holders;
 }
 
-bool HolderStates::has_membership_ended(const Membership& membership) const {
+bool HolderStates::has_membership_ended(const Membership& membership, bool is_loss_accepted) const {
   const NodeSet stopped_nodes = (NodeSet(membership.nodes) & map_.get_ended_nodes()) - map_.get_displaced_nodes();
   // A declaration can be a mistake, also if it names all members.
+  if (is_loss_accepted && stopped_nodes.size() == membership.nodes.size()) return true;
   return membership.is_fenced || !map_.get_destroyed_nodes().contains_all(stopped_nodes);
 }
 

@@ -31,7 +31,8 @@ class HolderStates {
   // Returns those of nodes that are in state.
   NodeSet select_holders(const std::vector<NodeId>& nodes, HolderState state) const;
   // True if the members can never again obtain an ownership lease from each other, and so serve no read.
-  bool has_membership_ended(const Membership& membership) const;
+  // Declarations alone count only if is_loss_accepted.
+  bool has_membership_ended(const Membership& membership, bool is_loss_accepted) const;
 
   // True if a responsive node has been a member since the shard was last fully replicated, and so has all its data.
   bool has_original_member(const ShardRecord& record) const;

@@ -154,7 +154,7 @@ bool LogRecovery::has_all_commits(const Recovery& recovery, const ShardRecord& r
     }
     silent_holders -= record.include_predecessors(membership->nodes);
     // The two can serve reads for as long as they reach each other.
-    const bool have_ended = context_.holders.has_membership_ended(*membership);
+    const bool have_ended = context_.holders.has_membership_ended(*membership, record.is_loss_accepted);
     if (members.size() == kReplicaCount || !have_ended || !silent_holders.empty()) return false;
   }
   return true;
