@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import Any
+from typing import Any, NoReturn
 
 import pyarrow as pa
 
@@ -24,7 +24,17 @@ def import_table(table: object) -> pa.Table:
         return _import_polars_frame(table)
     if not hasattr(table, "__arrow_c_stream__"):
         raise TypeError(f"table must be a pyarrow.Table, a RecordBatch or a DataFrame, not {type(table).__name__}")
-    return pa.table(table)
+    imported_table = pa.table(table)
+    if type(table).__module__.startswith("polars."):  # Such as the result of collect_batches, which has no dtypes.
+        for field in imported_table.schema:
+            if pa.types.is_fixed_size_binary(field.type):  # Polars exports only the dtype Object as this type.
+                _raise_object_error(field.name)
+    return imported_table
+
+
+def _raise_object_error(name: str) -> NoReturn:
+    with name_column_in_errors(name):
+        raise TypeError("the dtype Object holds pointers, which are not valid in another process")
 
 
 def _import_polars_frame(frame: Any) -> pa.Table:
@@ -32,8 +42,7 @@ def _import_polars_frame(frame: Any) -> pa.Table:
 
     for name, dtype in frame.schema.items():
         if dtype == pl.Object:
-            with name_column_in_errors(name):
-                raise TypeError("the dtype Object holds pointers, which are not valid in another process")
+            _raise_object_error(name)
     try:
         return pa.table(frame)
     except pa.ArrowException:

@@ -8,10 +8,10 @@ from typing import Any
 import pyarrow as pa
 
 from coblob._arrow_errors import name_column_in_errors
-from coblob._pandas_labels import decode_categorical_labels, record_index_names, record_labels
+from coblob._pandas_labels import decode_categorical_labels, record_index_names, record_labels, replace_pandas_metadata
 
 # Results of pandas.api.types.infer_dtype for which pyarrow converts each object exactly, or raises.
-_EXACT_OBJECT_KINDS = {"boolean", "bytes", "decimal", "empty", "floating", "integer", "string"}
+_EXACT_OBJECT_KINDS = {"boolean", "bytes", "decimal", "empty", "integer", "string"}
 
 
 class _CategoricalType(pa.ExtensionType):  # type: ignore[misc]
@@ -66,6 +66,12 @@ def import_pandas_frame(frame: Any) -> pa.Table:
         column = table.column(index)
         if not isinstance(source.dtype, pd.CategoricalDtype):
             _check_objects(name, source, column)
+            is_level = index >= len(frame.columns)
+            if (is_level or pd.api.types.is_object_dtype(source.dtype)) and any(
+                map(_has_rounded_integers, column.chunks)
+            ):
+                with name_column_in_errors(name):
+                    table = _record_nullable_dtype(table, index, is_level)
         elif _needs_categorical_type(source.dtype):
             with name_column_in_errors(name):
                 table = table.set_column(index, name, _wrap_categorical(column, source.dtype.categories))
@@ -73,6 +79,27 @@ def import_pandas_frame(frame: Any) -> pa.Table:
             _check_objects(name, source.dtype.categories, column.chunk(0).dictionary)
     # record_labels calls to_pandas, which raises for interval categories without _CategoricalType.
     return record_index_names(record_labels(table, frame.columns), frame)
+
+
+def _has_rounded_integers(array: pa.Array) -> bool:
+    """to_pandas converts integers with nulls to float64, unless the metadata names a nullable dtype."""
+    if isinstance(array, pa.StructArray):
+        return any(_has_rounded_integers(array.field(index)) for index in range(array.type.num_fields))
+    if pa.types.is_list(array.type):
+        return _has_rounded_integers(array.flatten())
+    if not pa.types.is_integer(array.type) or not 0 < array.null_count < len(array):
+        return False
+    values = array.drop_null().to_numpy()
+    return max(int(values.max()), -int(values.min())) > 2**53
+
+
+def _record_nullable_dtype(table: pa.Table, index: int, is_level: bool) -> pa.Table:
+    data_type = table.field(index).type
+    if is_level or not pa.types.is_integer(data_type):  # to_pandas ignores the dtype of a level of the index.
+        raise TypeError("to_pandas rounds its integers beyond 2**53 because others are missing; pass a pyarrow.Table")
+    metadata = table.schema.pandas_metadata
+    metadata["columns"][index]["numpy_type"] = "Int64" if pa.types.is_signed_integer(data_type) else "UInt64"
+    return replace_pandas_metadata(table, metadata)
 
 
 def _needs_categorical_type(dtype: Any) -> bool:
@@ -117,7 +144,8 @@ def _check_objects(name: str, values: Any, converted: pa.Array | pa.ChunkedArray
 
     if not pd.api.types.is_object_dtype(values.dtype) or pd.api.types.infer_dtype(values) in _EXACT_OBJECT_KINDS:
         return
-    if set(map(type, values)) <= {datetime.date, type(None)}:  # For infer_dtype, a datetime is a date too.
+    # For infer_dtype, a datetime is a date too, and a numpy.longdouble is a float.
+    if set(map(type, values)) - {type(None)} in ({datetime.date}, {float}):
         return
     with name_column_in_errors(name):
         for value, scalar in zip(values, converted, strict=True):

@@ -59,7 +59,7 @@ def _write_labels(table: pa.Table, labels: Any, encode: Callable[[object], objec
         column["name"] = repr(tuple(map(encode, label))) if labels.nlevels > 1 else encode(label)
     for description, dtype in zip(metadata["column_indexes"], dtypes, strict=True):
         description.update(pandas_type="object", numpy_type=dtype)  # to_pandas casts the names to numpy_type.
-    return _replace_pandas_metadata(table, metadata)
+    return replace_pandas_metadata(table, metadata)
 
 
 def record_index_names(table: pa.Table, frame: Any) -> pa.Table:
@@ -73,10 +73,10 @@ def record_index_names(table: pa.Table, frame: Any) -> pa.Table:
         if description["name"] != name:
             with name_column_in_errors(name):
                 raise TypeError("to_pandas cannot restore this index name; pass frame.rename_axis(index=str)")
-    return _replace_pandas_metadata(table, metadata)
+    return replace_pandas_metadata(table, metadata)
 
 
-def _replace_pandas_metadata(table: pa.Table, metadata: object) -> pa.Table:
+def replace_pandas_metadata(table: pa.Table, metadata: object) -> pa.Table:
     return table.replace_schema_metadata(table.schema.metadata | {b"pandas": json.dumps(metadata)})
 
 

@@ -152,6 +152,21 @@ def test_pivot_on_dates_keeps_its_labels(client, key):
     assert get_table(client, key).to_pandas().to_dict() == {DATE: {0: 1.5}}
 
 
+@pytest.mark.parametrize("value", [2**53 + 1, -(2**53) - 1, np.uint64(2**64 - 1)])
+def test_large_integer_object_beside_none_is_not_rounded(client, key, value):
+    put_table(client, key, pd.DataFrame({"id": pd.Series([value, None], dtype=object)}))
+    column = get_table(client, key).to_pandas()["id"]
+    assert (int(column[0]), pd.isna(column[1])) == (int(value), True)
+
+
+def test_polars_batches_with_objects_are_refused(client, key):
+    frame = pl.DataFrame({"id": [b"12345678"], "refused": [uuid.UUID(int=1)]})
+    put_table(client, key, frame.select("id").lazy().collect_batches())
+    with pytest.raises(TypeError, match="cannot store column 'refused'"):
+        put_table(client, key, frame.lazy().collect_batches())
+    assert get_table(client, key).to_pydict() == {"id": [b"12345678"]}
+
+
 def make_object_frame(*values):
     return pd.DataFrame({"id": 1, "refused": pd.Series(values, dtype=object)})
 
@@ -167,6 +182,10 @@ def make_object_frame(*values):
         (make_object_frame(["text"], [b"bytes"]), "'refused'"),
         (make_object_frame(TIMESTAMP, TIMESTAMP.replace(tzinfo=UTC)), "'refused'"),
         (make_object_frame(datetime.time(1, tzinfo=UTC)), "'refused'"),
+        (make_object_frame(np.longdouble(1) / 3, 1.0), "'refused'"),
+        (make_object_frame([2**53 + 1, None]), "'refused'"),
+        (make_object_frame({"id": 2**53 + 1}, {"id": None}), "'refused'"),
+        (make_object_frame(2**53 + 1, None).set_index("refused"), "'refused'"),
         (make_object_frame(1 << 70), "'refused'"),
         (make_object_frame("text", b"bytes"), "'refused'"),
         (pd.DataFrame({"id": [1], uuid.UUID(int=1): [2]}), "UUID"),
