@@ -46,6 +46,7 @@ std::vector<LeaseSummary> filter_summaries(std::vector<LeaseSummary> summaries, 
 void LeaseTree::handle_announcement(NodeId sender, LeaseAnnouncement announcement) {
   const NodeId root = announcement.root;
   if (has_left_ || context_.map.get_ended_nodes().contains(root)) return;
+  discard_reports_after_stall();
   Tree& tree = trees_[root];
   if (announcement.cycle <= tree.last_cycle) return;
   finish_aggregation(root, tree);
@@ -54,6 +55,7 @@ void LeaseTree::handle_announcement(NodeId sender, LeaseAnnouncement announcemen
   tree.last_announcement_time = context_.now;
   context_.health.record_verdict(root, announcement.verdict);
   apply_summaries(tree, announcement);
+  if (context_.now < forwarding_start_ && root != context_.config.id) announcement.children = {};
   const NodeSet children = std::exchange(announcement.children, {});
   const NodeSet requesters = get_reporters(announcement.summaries);
   tree.aggregation = Aggregation{make_report_(announcement.cycle, requesters), children & requesters,
@@ -96,8 +98,10 @@ Time LeaseTree::get_time_before(const LeaseCycle& cycle) const {
 }
 
 void LeaseTree::handle_report(const LeaseReport& report) {
+  discard_reports_after_stall();
   if (const auto found = trees_.find(report.root); found != trees_.end()) {
     Tree& tree = found->second;
+    if (report.summary.cycle < tree.min_report_cycle) return;
     if (!tree.aggregation || tree.aggregation->summary.cycle != report.summary.cycle) {
       if (report.root == context_.config.id || has_left_) return send_report(report.root, tree, report.summary);
       // On a slow network all reports are late, and the root could not receive them one by one.
@@ -108,6 +112,19 @@ void LeaseTree::handle_report(const LeaseReport& report) {
     tree.aggregation->awaited_children -= report.summary.reporters;
     if (tree.aggregation->awaited_children.empty()) finish_aggregation(report.root, tree);
   }
+}
+
+// What this node has collected or queued during a stall can name a node that has failed since. The owners would list
+// that node again when its guardians no longer testify, and a successor would wait for the cache lease.
+void LeaseTree::discard_reports_after_stall() {
+  if (context_.now - std::exchange(last_event_time_, context_.now) <= context_.config.node_lease) return;
+  for (auto& [root, tree] : trees_) {
+    tree.aggregation.reset();
+    tree.late_summaries.clear();
+    tree.min_report_cycle = tree.last_cycle + 1;
+  }
+  new_summaries_.clear();
+  forwarding_start_ = context_.now + context_.get_heartbeat_interval();
 }
 
 void LeaseTree::finish_aggregation(NodeId root, Tree& tree) {
@@ -135,6 +152,7 @@ void LeaseTree::send_report(NodeId root, const Tree& tree, LeaseSummary summary)
 
 void LeaseTree::run_timers() {
   if (has_left_) return;
+  discard_reports_after_stall();
   for (auto& [root, tree] : trees_) {
     if (tree.aggregation && context_.now >= tree.aggregation->deadline) finish_aggregation(root, tree);
     if (context_.now >= tree.late_deadline) send_late_reports(root, tree);
@@ -170,6 +188,7 @@ void LeaseTree::update_root_role() {
     if (!context_.detector.has_exited(node) && !context_.health.is_slow(node) && --eligible_count == 0) return;
   }
   root_vacancy_start_.reset();
+  new_summaries_.clear();  // Those of an earlier period as a root can name a node that has failed since.
   next_cycle_time_ = context_.now;
 }
 

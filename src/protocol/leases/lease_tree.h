@@ -47,6 +47,7 @@ class LeaseTree {
   struct Tree {
     NodeId parent = kNoNode;
     uint64_t last_cycle = 0;
+    uint64_t min_report_cycle = 0;  // Earlier cycles began before a stall of this node.
     Time last_announcement_time;
     std::map<uint64_t, Cycle> cycles;
     std::optional<Aggregation> aggregation;
@@ -55,6 +56,7 @@ class LeaseTree {
   };
 
   void apply_summaries(Tree& tree, const LeaseAnnouncement& announcement);
+  void discard_reports_after_stall();
   void finish_aggregation(NodeId root, Tree& tree);
   void send_late_reports(NodeId root, Tree& tree);
   void send_report(NodeId root, const Tree& tree, LeaseSummary summary);
@@ -78,6 +80,8 @@ class LeaseTree {
   HealthJudge judge_{context_};
   std::map<NodeId, Tree> trees_;
   bool has_left_ = false;
+  Time last_event_time_ = context_.now;
+  Time forwarding_start_ = kDistantPast;  // An announcement that arrives earlier was queued during a stall.
 
   std::optional<Time> root_vacancy_start_;
   Time next_cycle_time_ = kDistantFuture;
