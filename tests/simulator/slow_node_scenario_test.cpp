@@ -12,9 +12,11 @@ class SlowNodeScenario : public testing::Test {
   static constexpr HostIndex kSlowHost = 5;
   static constexpr uint64_t kBytesPerMegabit = 125'000;
 
-  void start_load(double write_scale, const delay_trace::TraceOptions& trace = {}) {
-    simulation_.emplace(
-        LoadConfig{.node_count = kNodeCount, .trace = trace, .groups = make_reference_groups(kNodeCount, write_scale)});
+  void start_load(double write_scale, const delay_trace::TraceOptions& trace = {}, uint64_t seed = 0) {
+    LoadConfig config{
+        .node_count = kNodeCount, .trace = trace, .groups = make_reference_groups(kNodeCount, write_scale)};
+    config.seed = seed;
+    simulation_.emplace(std::move(config));
     simulation_->exclude_host(kSlowHost);
     simulation_->run_for(500ms);
   }
@@ -32,22 +34,36 @@ class SlowNodeScenario : public testing::Test {
     return *std::ranges::find(nodes, simulation_->get_daemon(kSlowHost).get_id(), &protocol::PeerStatus::id);
   }
 
-  static void expect_unaffected_hosts(const LoadReport& report) {
+  static void expect_unaffected_hosts(const LoadReport& report, Duration max_stall = 2s) {
     std::fputs(format_load_report(report).c_str(), stdout);
     EXPECT_GE(report.get_served_fraction(), 0.99);
     EXPECT_EQ(report.get_failed_write_count(), 0);
     for (const char* group : {"curves", "positions", "intermediates"})
-      EXPECT_LT(report.writes.at(group).longest_stall / 1ms, 2000) << group;
+      EXPECT_LT(report.writes.at(group).longest_stall / 1ms, max_stall / 1ms) << group;
   }
 
   std::optional<LoadSimulation> simulation_;
 };
 
-TEST_F(SlowNodeScenario, NodeWithTooLittleBandwidthHandsOverItsShards) {
-  start_load(1);
+class SeededSlowNodeScenario : public SlowNodeScenario, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededSlowNodeScenario, testing::Range(0, 9));
+
+TEST_P(SeededSlowNodeScenario, NodeWithTooLittleBandwidthHandsOverItsShards) {
+  start_load(1, {}, GetParam());
   get_network().limit_bandwidth(kSlowHost, {100 * kBytesPerMegabit, 200ms, 1h});
   expect_unaffected_hosts(simulation_->run_for(4s));
   EXPECT_EQ(get_slow_host_status().replica_count, 0);
+}
+
+// Full queues in both directions look like a long path. The first verdict would end during the last 10 s.
+TEST_F(SlowNodeScenario, LinkAtFiveMegabitsDelaysWritesOnlyOnce) {
+  start_load(1);
+  get_network().limit_bandwidth(kSlowHost, {5 * kBytesPerMegabit, 200ms, 1h});
+  expect_unaffected_hosts(simulation_->run_for(4s), 3s);
+  EXPECT_EQ(get_slow_host_status().replica_count, 0);
+  expect_unaffected_hosts(simulation_->run_for(10s));
+  for (HostIndex host = 0; host < kNodeCount; ++host)
+    EXPECT_LE(get_counters(host).slow_sharer_exclusions, 1) << "host " << host;
 }
 
 // The median round trip of the trace raises the backlog limit to its maximum.

@@ -78,7 +78,8 @@ void HealthJudge::judge_node(const NodeDelays& delays, Duration elapsed, Suspect
                        suspect.has_saturated_link ? "; its link is saturated" : "");
   }
   suspect.slowness.record_failure(kMaxLateTime, now);
-  if (!stays_backlogged) return;
+  // A link that stays saturated without refills would get its backlog again with them.
+  if (!stays_backlogged && !suspect.has_saturated_link) return;
   if (!suspect.backlog.is_active(now)) ++context_.counters.slow_sharer_exclusions;
   suspect.backlog.record_failure(kMaxLateTime, now);
 }
@@ -112,8 +113,9 @@ Duration HealthJudge::update_allowed_wait(const NodeDelays& delays, Duration wai
                                           Duration elapsed, Suspect& suspect) const {
   const Time now = context_.now;
   const Duration max_wait = get_fallback_timeout(context_.config);
-  // Only a delay that all peers measure explains a wait. Retransmissions on a saturated link delay some of them.
-  const Duration path_delay = std::min(delays.min_round_trip, delays.round_trips.first);
+  // Only a delay that all peers measure explains a wait, and only if it is not the queue of a saturated link.
+  const Duration path_delay =
+      suspect.has_saturated_link ? Duration::zero() : std::min(delays.min_round_trip, delays.round_trips.first);
   // After a large rise of the round trip, TCP needs many round trips to regain its rate.
   const bool has_long_path = path_delay > kMinBacklogLimit;
   if (has_long_path && suspect.late_time > kMinBacklogLimit) suspect.catch_up_end = now + kMaxLateTime;
