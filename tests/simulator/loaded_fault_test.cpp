@@ -16,6 +16,11 @@ bool is_long_run() {
   return value != nullptr && std::string_view(value) == "1";
 }
 
+void expect_no_violation(Cluster& cluster) {
+  cluster.checker.check_histories();
+  EXPECT_EQ(cluster.context.get_violation().value_or(Violation()).description, "");
+}
+
 class LoadedFaultTest : public testing::Test {
  protected:
   explicit LoadedFaultTest(uint32_t node_count = is_long_run() ? 400 : 40, size_t start_slot = 0)
@@ -23,10 +28,7 @@ class LoadedFaultTest : public testing::Test {
     simulation_.run_for(1s);
   }
 
-  void TearDown() override {
-    cluster_.checker.check_histories();
-    EXPECT_EQ(cluster_.context.get_violation().value_or(Violation()).description, "");
-  }
+  void TearDown() override { expect_no_violation(cluster_); }
 
   // Returns a member of the hottest key's shard, and omits its host from the reports. It also shares every hot key.
   Daemon& exclude_member(size_t member_index = 0) {
@@ -117,8 +119,7 @@ TEST(PacketOverloadTest, EndsWhenThePacketRateSufficesAgain) {
   const LoadReport report = simulation.run_for(1s);
   fmt::print("{}", format_load_report(report));
   EXPECT_GE(report.get_served_fraction(), 0.99);
-  cluster.checker.check_histories();
-  EXPECT_EQ(cluster.context.get_violation().value_or(Violation()).description, "");
+  expect_no_violation(cluster);
 }
 
 // Otherwise a rolling restart would prolong the timeouts of a recovery for as long as it lasts.
@@ -148,8 +149,7 @@ class OverloadRecoveryTest : public testing::Test {
     const LoadReport report = simulation_.run_for(3s);
     fmt::print("{}", format_load_report(report));
     EXPECT_GE(report.get_served_fraction(), 0.99);
-    cluster_.checker.check_histories();
-    EXPECT_EQ(cluster_.context.get_violation().value_or(Violation()).description, "");
+    expect_no_violation(cluster_);
   }
 
   LoadSimulation simulation_{{.node_count = 64}};
@@ -174,30 +174,41 @@ TEST_F(OverloadRecoveryTest, ReplacesACrashedOwner) {
 }
 
 // Pauses the owner of the hottest key, and reports the 3 s that follow recovery_time.
-LoadReport measure_load_after_pause(uint32_t node_count, uint64_t packets_per_second, Duration recovery_time) {
-  LoadSimulation simulation({.node_count = node_count});
+LoadReport measure_load_after_pause(const LoadConfig& config, uint64_t packets_per_second, Duration recovery_time) {
+  LoadSimulation simulation(config);
   simulation.run_for(1s);
   simulation.get_cluster().network.limit_packet_rate({packets_per_second, 500ms});
   const HostIndex host = simulation.get_member_host(kHottestKey);
   simulation.exclude_host(host);
   simulation.get_daemon(host).get_loop().pause_now(60s);
-  simulation.run_for(recovery_time);
+  EXPECT_GE(simulation.run_for(recovery_time).get_served_fraction(), 0.95);
   LoadReport report = simulation.run_for(3s);
+  expect_no_violation(simulation.get_cluster());
   fmt::print("{}", format_load_report(report));
   return report;
 }
 
 // The load needs about 950 packets per second on the busiest host. A new owner exchanges several with each node.
 TEST(PacketOverloadTest, TakeoverCausesNoFurtherTakeovers) {
-  const LoadReport report = measure_load_after_pause(/*node_count=*/144, /*packets_per_second=*/4500, 3s);
+  const LoadReport report = measure_load_after_pause({.node_count = 144}, /*packets_per_second=*/4500, 3s);
   EXPECT_GE(report.get_served_fraction(), 0.99);
   EXPECT_LT(report.record_change_count, 8);
 }
 
 // At twice the normal packet rate of the busiest host, each takeover overloads its new owner.
-TEST(PacketOverloadTest, CascadeOfTakeoversEnds) {
-  const LoadReport report = measure_load_after_pause(/*node_count=*/100, /*packets_per_second=*/2000, 17s);
-  EXPECT_GE(report.get_served_fraction(), 0.99);
+void expect_end_of_cascade(uint64_t seed) {
+  LoadConfig config{.node_count = 100};
+  config.seed = seed;
+  EXPECT_GE(measure_load_after_pause(config, /*packets_per_second=*/2000, 17s).get_served_fraction(), 0.99);
+}
+
+TEST(PacketOverloadTest, CascadeOfTakeoversEnds) { expect_end_of_cascade(0); }
+
+TEST(PacketOverloadTest, CascadeOfTakeoversEndsWithOtherSeeds) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    expect_end_of_cascade(seed);
+  }
 }
 
 // From this slot, several machines are 250 to 450 ms late.

@@ -5,6 +5,8 @@ namespace {
 
 constexpr size_t kMaxBatchesPerEvent = 8;
 constexpr size_t kMaxPacedRequests = 32;
+// Batches double this many times, so that many copies take few round trips.
+constexpr uint32_t kMaxBatchDoublings = 4;
 
 }  // namespace
 
@@ -14,6 +16,8 @@ void Revalidator::start_revalidation(ShardId shard) {
   Check& check = checks_[shard];
   check = {.needs_answer = check.needs_answer,
            .is_paced = context_.detector.is_recovering() && !leases_.has_lease(shard)};
+  // The new owner sends a TermNotice when it can answer. The requests of all nodes would only delay that.
+  if (is_large_cluster() && leases_.has_lease(shard)) check.send_time = context_.now + kMaxRetryTimeout;
   next_send_time_ = kDistantPast;
 }
 
@@ -27,6 +31,8 @@ void Revalidator::handle_term_notice(NodeId sender, const TermNotice& notice) {
   if (notice.is_urgent) leases_.cancel_suspended_lease(shard);
   const TermNoticeAnswer answer{shard, record.term, notice.is_urgent};
   const auto check = checks_.find(shard);
+  if (check != checks_.end() && check->second.wait_start == kDistantFuture)
+    next_send_time_ = check->second.send_time = kDistantPast;
   if (check == checks_.end() || !leases_.has_lease(shard)) return router_.send_message(sender, answer);
   if (record.term == context_.map.get_record(shard).term) check->second.needs_answer = true;
 }
@@ -58,12 +64,21 @@ void Revalidator::handle_reply(RevalidationReply& reply, const std::function<voi
     copies.erase(copies.begin(), copies.begin() + std::ssize(reply.is_tracked));
     check.request.id = copies.empty() ? 0 : context_.allocate_id();
     if (check.is_paced) context_.detector.extend_recovery();
+    ++check.reply_count;
+    check.first_reply_time = std::min(check.first_reply_time, context_.now);
+    // The shard's writes must not wait for a time that grows with the number of copies.
+    if (context_.now - check.first_reply_time >= kMaxRetryTimeout && check.reply_count > kMaxBatchDoublings &&
+        std::exchange(check.needs_answer, false)) {
+      leases_.cancel_suspended_lease(reply.shard);
+      send_answer(reply.shard);
+    }
     check.queue_time = Duration::zero();
     check.retry_count = 0;
     check.send_time = kDistantPast;
     leases_.record_direct_grants(reply.leases, std::exchange(check.first_send_time, context_.now));
   } else {
-    check.send_time = context_.now + context_.get_backoff(check.retry_count);
+    const bool awaits_notice = is_large_cluster() && leases_.has_lease(reply.shard);
+    check.send_time = context_.now + (awaits_notice ? kResponseTimeout : context_.get_backoff(check.retry_count));
   }
   next_send_time_ = std::min(next_send_time_, check.send_time);
 }
@@ -80,8 +95,7 @@ bool Revalidator::send_batches() {
       if (check.request.id == 0 && !take_batch(shard, check)) {
         --batch_count;  // Each event visits all checks, so thousands of empty shards must not take as many events.
         leases_.resume_shard(shard);
-        const ShardRecord& record = context_.map.get_record(shard);
-        if (check.needs_answer) router_.send_message(record.get_owner(), TermNoticeAnswer{shard, record.term});
+        if (check.needs_answer) send_answer(shard);
         checks_.erase(current);
         continue;
       }
@@ -98,19 +112,24 @@ bool Revalidator::send_batches() {
   return has_due_batches;
 }
 
+void Revalidator::send_answer(ShardId shard) {
+  const ShardRecord& record = context_.map.get_record(shard);
+  router_.send_message(record.get_owner(), TermNoticeAnswer{shard, record.term});
+}
+
 void Revalidator::send_request(Check& check) {
   const NodeId owner = context_.map.get_record(check.request.shard).get_owner();
   // A running owner that is this late is overloaded by the requests of all nodes, as its successors would be.
   check.wait_start = std::min(check.wait_start, context_.now);
   const Duration queue_time = check.queue_time + (context_.now - check.wait_start);
   if (queue_time > context_.detector.get_responsiveness_timeout() && !check.is_paced &&
-      context_.detector.is_responsive(owner) &&
-      context_.map.get_sorted_roster().size() >= context_.config.relay_min_sharers) {
+      context_.detector.is_responsive(owner) && is_large_cluster()) {
     check.is_paced = true;
     context_.detector.extend_recovery();
   }
   router_.send_request(owner, check.request, check.retry_count);
-  check.send_time = context_.now + context_.get_retry_timeout(check.retry_count++);
+  // Behind the requests of all other nodes, the first timeout is four times as long.
+  check.send_time = context_.now + context_.get_retry_timeout(check.retry_count++ + (is_large_cluster() ? 2 : 0));
 }
 
 void Revalidator::send_paced_requests(std::vector<Check*> waiting_checks) {
@@ -137,7 +156,8 @@ void Revalidator::send_paced_requests(std::vector<Check*> waiting_checks) {
 }
 
 bool Revalidator::take_batch(ShardId shard, Check& check) {
-  std::vector<KeyedEntry> entries = cache_.take_marked_entries(shard, context_.config.revalidation_batch_size);
+  const size_t batch_size = context_.config.revalidation_batch_size << std::min(check.reply_count, kMaxBatchDoublings);
+  std::vector<KeyedEntry> entries = cache_.take_marked_entries(shard, batch_size);
   if (entries.empty()) return false;
   check.request = {shard, context_.map.get_record(shard).term, context_.allocate_id()};
   check.first_send_time = context_.now;

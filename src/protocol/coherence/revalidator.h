@@ -36,12 +36,17 @@ class Revalidator {
     Duration queue_time{};             // How late the refusals of the current batch were in total.
     Time send_time = kDistantPast;
     uint32_t retry_count = 0;
+    uint32_t reply_count = 0;  // Without refusals, like first_reply_time.
+    Time first_reply_time = kDistantFuture;
     bool needs_answer = false;  // The owner has sent a TermNotice.
     bool is_paced = false;      // It has started a recovery, or has started without a lease during one.
     bool has_reader = false;
     bool is_refused = false;  // The owner cannot serve the shard, which must not delay its other shards.
   };
 
+  // True if the requests of all nodes can overload one owner.
+  bool is_large_cluster() const { return context_.map.get_sorted_roster().size() >= context_.config.relay_min_sharers; }
+  void send_answer(ShardId shard);
   void send_request(Check& check);
   // Sends some of the requests of waiting_checks, within a window that has at most one for each owner.
   void send_paced_requests(std::vector<Check*> waiting_checks);

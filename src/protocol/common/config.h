@@ -48,7 +48,7 @@ struct NodeConfig {
   uint32_t max_directory_entries = 1 << 18;    // Per owned shard.
   uint32_t max_inline_value_size = 128 << 10;  // Larger values travel through Environment::pull_value.
 
-  uint32_t revalidation_batch_size = 256;
+  uint32_t revalidation_batch_size = 256;  // Of the first batch; later ones are up to 16 times as large.
 
   bool refill = true;               // Invalidations carry the new value.
   uint32_t relay_depth = 1;         // Relay levels of a wide invalidation: 0 is direct, 1 is a grid.

@@ -119,9 +119,17 @@ void Router::send_waiting_retries() {
   }
 }
 
+bool Router::postpone_probe(NodeId peer) {
+  const auto found = late_links_.find(peer);
+  if (found == late_links_.end()) return false;
+  LateLink& link = found->second;
+  link.silence_start = std::min(link.silence_start, context_.now);
+  return context_.now - link.silence_start < link.round_trip;
+}
+
 void Router::report_late_answer(NodeId peer) {
   if (peer == context_.config.id || suspect_links_.contains(peer) || context_.map.get_ended_nodes().contains(peer) ||
-      !probe_budget_.has_tokens(context_.now)) {
+      postpone_probe(peer) || !probe_budget_.has_tokens(context_.now)) {
     return;
   }
   probe_budget_.take_tokens(get_probe_slowdown(), context_.now);
@@ -129,6 +137,7 @@ void Router::report_late_answer(NodeId peer) {
 }
 
 void Router::run_timers() {
+  std::erase_if(late_links_, [this](const auto& entry) { return entry.second.expiry <= context_.now; });
   send_waiting_retries();
   for (auto next = suspect_links_.begin(); next != suspect_links_.end();) {
     const auto current = next++;
@@ -162,10 +171,13 @@ void Router::accept_message(NodeId sender, NodeId forwarder, Message message) {
   // This node's messages to itself are local. A forged one could make it its own parent in a lease tree.
   if (sender == context_.config.id) return;
   context_.detector.record_frame(sender);
+  if (const auto link = late_links_.find(sender); link != late_links_.end() && forwarder == kNoNode)
+    link->second.silence_start = kDistantFuture;
   retry_window_.release_slot(sender);
   if (retry_window_.has_waiting_peers()) send_waiting_retries();
   if (const auto* probe = std::get_if<LinkProbe>(&message)) return handle_probe(sender, forwarder, *probe);
-  if (forwarder != kNoNode && get_forwarder(sender) == kNoNode && !context_.health.is_slow(forwarder)) {
+  if (forwarder != kNoNode && get_forwarder(sender) == kNoNode && !context_.health.is_slow(forwarder) &&
+      !late_links_.contains(sender)) {
     Link& link = suspect_links_[sender];
     link.forwarder = forwarder;
     send_probes(sender, link);
@@ -174,14 +186,18 @@ void Router::accept_message(NodeId sender, NodeId forwarder, Message message) {
 }
 
 void Router::handle_probe(NodeId sender, NodeId forwarder, const LinkProbe& probe) {
+  const Time send_time = std::min(Time(probe.send_time), context_.now);
   if (!probe.is_reply) {
     const Message reply = LinkProbe{true, probe.send_time};
     encode_message(reply);
     send_encoded(sender, forwarder, reply);
   } else if (forwarder == kNoNode) {
     suspect_links_.erase(sender);
+    // The link works, and its queue explains the late answers. Further probes and detours would sustain that queue.
+    const Duration round_trip = context_.now - std::max(send_time, context_.now - kMaxRetryTimeout / 2);
+    if (round_trip >= kResponseTimeout / 2)
+      late_links_[sender] = {round_trip, context_.now + kLateLinkRoundTrips * round_trip};
   } else if (const auto link = suspect_links_.find(sender); link != suspect_links_.end()) {
-    const Time send_time = std::min(Time(probe.send_time), context_.now);
     if (send_time < context_.now - context_.get_retry_timeout(1)) return;
     link->second.answered_forwarder = forwarder;
     // A detour doubles the bytes of a link, so the direct probe gets more time the longer the queues are.

@@ -54,6 +54,13 @@ class Router {
     Time switch_time;  // When answered_forwarder comes into use, unless the direct link answers.
   };
 
+  // A direct link that has returned a probe late. Only silence for another round_trip causes the next probe.
+  struct LateLink {
+    Duration round_trip{};
+    Time expiry;
+    Time silence_start = kDistantFuture;  // The first report of a late answer since the link delivered a frame.
+  };
+
   struct WaitingRetry {
     Time expiry;
     std::shared_ptr<const Message> message;
@@ -63,11 +70,15 @@ class Router {
   static constexpr size_t kRetryWindowSize = 48;
   // From all nodes together, if each has a late request at that peer.
   static constexpr int kProbesPerSecondAtPeer = 400;
+  // A LateLink expires after this many of its round trips.
+  static constexpr int kLateLinkRoundTrips = 8;
 
   // In an overload, a detour only adds to the load.
   int get_probe_slowdown() const { return context_.detector.has_widespread_silence() ? 4 : 1; }
   // Returns true if a request that has waited for wait should cause a probe. All nodes may be waiting for its peer.
   bool draw_probe(Duration wait);
+  // Records a late answer, and returns true if the round trip of a LateLink to peer explains it.
+  bool postpone_probe(NodeId peer);
   void send_retry(const std::vector<NodeId>& destinations, Message message);
   void send_waiting_retries();
   Time get_retry_deadline() const { return context_.now + context_.get_retry_timeout(2); }
@@ -85,6 +96,7 @@ class Router {
   std::deque<Envelope> local_queue_;
   std::string encoded_message_;
   std::map<NodeId, Link> suspect_links_;
+  std::map<NodeId, LateLink> late_links_;
   congestion::RetryWindow retry_window_{kRetryWindowSize};
   std::map<NodeId, std::deque<WaitingRetry>> waiting_retries_;
   NodeSet known_peers_;

@@ -140,6 +140,8 @@ void Heartbeats::send_lapse_queries() {
   // The silent nodes are more likely late than down.
   if (context_.detector.is_recovering() && context_.detector.has_widespread_silence()) return;
   for (const NodeId node : context_.proofs.take_due_queries()) {
+    // The answers of a responsive node are in the queue of this node's link, to which the queries would add.
+    if (context_.detector.is_responsive(node) && context_.health.get_link_delay() >= kMinReportedDelay) continue;
     // The node may have had another view of who is responsive, so one more neighbor on each side is asked.
     const NodeSet guardians =
         find_guardians(context_.map, node, context_.detector.get_responsive_nodes(), kGuardianCount + 2);

@@ -1,0 +1,75 @@
+// How long a write waits after the crash of its owner (P7). Times are simulated.
+#include "protocol/runtime/context.h"
+#include "scenario.h"
+
+namespace coblob::simulator {
+namespace {
+
+class WriteStallScenario : public Scenario {
+ protected:
+  int64_t measure_stall_milliseconds() {
+    const TrueTime start_time = get_time();
+    crash_node(owner_);
+    write_key(writer_, {.timeout = 10s});
+    return (get_time() - start_time) / 1ms;
+  }
+
+  // Caches key_count absences on reader_ and the spares, whose round trips then take 10 ms.
+  void start_with_copies(KeyIndex key_count) {
+    config_.node.refill = true;
+    config_.node.revalidation_batch_size = 1;
+    for (KeyIndex key = 1; key < key_count; ++key) config_.keys.push_back(fmt::format("k{:04}", key));
+    start_cluster();
+    for (const NodeId node : {reader_, spares_[0], spares_[1], spares_[2]}) {
+      Client client(*cluster_, get_daemon(node).get_host());
+      for (KeyIndex key = 0; key < key_count; ++key) {
+        Future<ReadOutcome> read(cluster_->context);
+        client.read_key({.key = key}, read.get_callback());
+        ASSERT_EQ(read.wait_for_outcome().status, Status::kNotFound);
+      }
+      cluster_->network.delay_host(get_daemon(node).get_host(), 10ms, 1h);
+    }
+  }
+};
+
+// The guardians of reader_ testify for only 4 N after its pause.
+TEST_F(WriteStallScenario, ResumedRootDoesNotListAFailedNodeAgain) {
+  start_with_cached_value();
+  const NodeId root = spares_.back();
+  const std::vector<NodeId>& roster = get_daemon(root).get_node().get_context().map.get_ranked_roster();
+  ASSERT_LT(std::ranges::find(roster, root) - roster.begin(), 3);
+  get_daemon(reader_).get_loop().pause_now(1h);
+  get_daemon(root).get_loop().pause_now(3400ms);
+  run_for(3600ms);
+  EXPECT_LT(measure_stall_milliseconds(), 1000);
+}
+
+// The same node replaces the root during both of its pauses.
+TEST_F(WriteStallScenario, FormerRootDoesNotNameAFailedNodeAgain) {
+  start_with_cached_value();
+  const protocol::Context& state = get_daemon(writer_).get_node().get_context();
+  Daemon& root = get_daemon(state.map.get_ranked_roster().front());
+  root.get_loop().pause_now(2s);
+  run_for(4s);
+  get_daemon(reader_).get_loop().pause_now(1h);
+  run_for(4s);
+  root.get_loop().pause_now(2s);
+  EXPECT_FALSE(cluster_->context.run_until([&] { return state.detector.is_responsive(reader_); }, 4s));
+}
+
+TEST_F(WriteStallScenario, RevalidationBatchesGrow) {
+  start_with_copies(400);
+  EXPECT_LT(measure_stall_milliseconds(), 1000);
+  EXPECT_NE(get_daemon(reader_).get_cache().find_readable_entry(399), nullptr);
+}
+
+TEST_F(WriteStallScenario, WriteDoesNotAwaitALongRevalidation) {
+  start_with_copies(4000);
+  EXPECT_LT(measure_stall_milliseconds(), 1300);
+  EXPECT_FALSE(get_daemon(reader_).get_cache().has_lease(kShard));
+  run_for(3s);
+  EXPECT_NE(get_daemon(reader_).get_cache().find_readable_entry(3999), nullptr);
+}
+
+}  // namespace
+}  // namespace coblob::simulator
