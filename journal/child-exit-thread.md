@@ -12,7 +12,7 @@ The package now wraps `threading._shutdown`, the last step of a child, and waits
 that function raises. It needs no thread and no finalizer. If the package is imported after that step has begun, each
 asynchronous write waits for its outcome.
 
-The cost is a dependency on two private names of CPython, tested only with 3.11. Waiting in a finalizer needs neither, but
+The cost is a dependency on two private names of CPython, tested with 3.10, 3.11 and 3.14. Waiting in a finalizer needs neither, but
 `put_async` would then block, also an event loop, for the whole life of a child whose work runs in threads.
 
 Tests: the endings `child_of_executor_thread` and `joining_thread_in_child` in `tests/python/test_python_closing.py`.
