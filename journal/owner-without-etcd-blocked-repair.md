@@ -11,6 +11,10 @@ Its drains and its records of full replication had the same dependency, and so h
 **Fix.** `RecordProposer` sends a swap that etcd has not answered within a retry timeout to a random responsive peer, which
 proposes it and returns the stored record. It sends no copy while etcd confirms the node's other swaps.
 
+**A bug in the first fix.** A model tester found that such a node then never exited on SIGTERM. It handed over its shards
+through peers, the balancer did not know of the drain and returned them, and each change counted as progress. Changes now
+count only once etcd lists the node as draining, so it saves its replicas after `drain_timeout` (`DrainWithoutEtcdEnds`).
+
 **Rejected.** A takeover by a backup that suspects the other backup would cover only this case, and would start terms
 whenever two members disagree about a third.
 

@@ -63,5 +63,16 @@ TEST_F(StalledFailoverScenario, IncompleteOwnerHandsOverToACompleteBackup) {
   expect_write_within(2 * config_.node.node_lease);
 }
 
+using UnannouncedDrainScenario = Scenario;
+
+TEST_F(UnannouncedDrainScenario, DrainWithoutEtcdEnds) {
+  config_.node.cluster.shard_count = 64;
+  start_cluster();
+  cluster_->metadata.set_outage(get_daemon(owner_).get_host(), 1h);
+  cluster_->drain_daemon(get_daemon(owner_));
+  run_for(2 * config_.node.drain_timeout);
+  EXPECT_FALSE(get_daemon(owner_).is_running());
+}
+
 }  // namespace
 }  // namespace coblob::simulator

@@ -5,7 +5,9 @@ namespace coblob::protocol {
 void Drain::run_timers() {
   if (finish_time_ != kDistantFuture) return;
   const Duration lease = context_.config.node_lease;
-  if (std::exchange(seen_change_count_, table_.get_change_count()) != table_.get_change_count())
+  // Until etcd says that this node is draining, the balancer returns each shard that it hands over.
+  if (context_.map.get_draining_nodes().contains(context_.config.id) &&
+      std::exchange(seen_change_count_, table_.get_change_count()) != table_.get_change_count())
     progress_time_ = context_.now;
   const Duration idle_time = context_.now - progress_time_;
   const bool is_stalled =
