@@ -205,7 +205,7 @@ void expect_end_of_cascade(uint64_t seed) {
 TEST(PacketOverloadTest, CascadeOfTakeoversEnds) { expect_end_of_cascade(0); }
 
 TEST(PacketOverloadTest, CascadeOfTakeoversEndsWithOtherSeeds) {
-  for (uint64_t seed = 1; seed <= 8; ++seed) {
+  for (uint64_t seed = 1; seed <= (is_long_run() ? 8U : 4U); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     expect_end_of_cascade(seed);
   }
