@@ -15,6 +15,7 @@
 #include "platform/clock.h"
 #include "platform/system_error.h"
 #include "platform/vm_clock.h"
+#include "protocol/runtime/context.h"
 
 namespace coblob::daemon {
 namespace {
@@ -134,7 +135,7 @@ void Daemon::request_node_id() {
 void Daemon::start_node(const NodeIdAllocation& allocation) {
   const NodeId id = config_.node.id = allocation.id;
   config_.node.history = allocation.history;
-  config_.node.last_record = load_last_record(config_);
+  load_last_record(config_);
   config_.node.address = transport_.get_address();
   config_.node.random_seed = draw_random_number();
   transport_.start(
@@ -218,9 +219,12 @@ void Daemon::remove_obsolete_file() {
 void Daemon::store_own_record() {
   const MetadataItem& record = node_->get_stored_record();
   if (node_->get_cluster_id() == 0) return;
+  const uint64_t cluster_id = node_->get_cluster_id();
+  const Epoch epoch = node_->get_context().map.get_record(ShardId{}).epoch;
   if (record_write_.valid()) record_write_.get();
-  if (node_->get_phase() != NodePhase::kServing) return save_last_record(config_, record);
-  record_write_ = std::async(std::launch::async | std::launch::deferred, save_last_record, config_, record);
+  if (node_->get_phase() != NodePhase::kServing) return save_last_record(config_, record, cluster_id, epoch);
+  record_write_ =
+      std::async(std::launch::async | std::launch::deferred, save_last_record, config_, record, cluster_id, epoch);
 }
 
 void Daemon::handle_stop_signal() {

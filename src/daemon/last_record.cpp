@@ -2,27 +2,30 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/codec.h"
 #include "daemon/buffered_file.h"
 #include "daemon/saved_file.h"
 
 namespace coblob::daemon {
 namespace {
 
-// A saved file without replicas, whose two records are the token of the history and the node's record.
+// A saved file without replicas, whose records are the token of the history, the node's record and an epoch.
 std::filesystem::path get_last_record_path(const DaemonConfig& config) {
   return std::filesystem::path(config.state_directory) / protocol::kLastRecordFileName;
 }
 
 }  // namespace
 
-void save_last_record(const DaemonConfig& config, const MetadataItem& record) {
+void save_last_record(const DaemonConfig& config, const MetadataItem& record, uint64_t cluster_id, Epoch epoch) {
   const std::filesystem::path path = get_last_record_path(config);
   const std::filesystem::path temporary_path = std::filesystem::path(path).replace_extension("tmp");
   try {
     const BufferedFile output(temporary_path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, "w");
-    write_saved_file(output.get_stream(), {config.transport.cluster_name,
-                                           config.node.name,
-                                           {.records = {{"history", config.node.history.token}, record}}});
+    write_saved_file(output.get_stream(),
+                     {config.transport.cluster_name,
+                      config.node.name,
+                      {.cluster_id = cluster_id,
+                       .records = {{"history", config.node.history.token}, record, {"epoch", encode_object(epoch)}}}});
     check_system_call(std::fflush(output.get_stream()), "write");
     check_system_call(fsync(fileno(output.get_stream())), "fsync");
     std::filesystem::rename(temporary_path, path);
@@ -31,18 +34,20 @@ void save_last_record(const DaemonConfig& config, const MetadataItem& record) {
   }
 }
 
-MetadataItem load_last_record(const DaemonConfig& config) {
+void load_last_record(DaemonConfig& config) {
   const std::filesystem::path path = get_last_record_path(config);
   try {
-    if (!std::filesystem::exists(path)) return {};
+    if (!std::filesystem::exists(path)) return;
     const BufferedFile input(path, O_RDONLY, "r");
     const SavedFile file = read_saved_records(input.get_stream(), std::filesystem::file_size(path));
     const std::vector<MetadataItem>& records = file.state.records;
-    if (records.size() == 2 && records.front().value == config.node.history.token) return records.back();
+    if (records.size() != 3) return;
+    if (records[0].value == config.node.history.token) config.node.last_record = records[1];
+    config.node.last_cluster_id = file.state.cluster_id;
+    config.node.last_epoch = decode_object<Epoch>(as_byte_span(records[2].value)).value_or(kNoEpoch);
   } catch (const std::runtime_error& error) {
     spdlog::warn("cannot read {}, with which this start would detect a restored etcd: {}", path.string(), error.what());
   }
-  return {};
 }
 
 }  // namespace coblob::daemon

@@ -7,9 +7,9 @@
 namespace coblob::daemon {
 
 // Blocks. Only logs a failure.
-void save_last_record(const DaemonConfig& config, const MetadataItem& record);
+void save_last_record(const DaemonConfig& config, const MetadataItem& record, uint64_t cluster_id, Epoch epoch);
 
-// Returns the stored record if it is from config.node.history, and otherwise an empty item.
-MetadataItem load_last_record(const DaemonConfig& config);
+// Sets config.node.last_cluster_id and last_epoch, and last_record if it is from config.node.history.
+void load_last_record(DaemonConfig& config);
 
 }  // namespace coblob::daemon

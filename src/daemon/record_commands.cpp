@@ -31,6 +31,20 @@ class RecordWriter {
   explicit RecordWriter(const etcd::EtcdOptions& options)
       : prefix_(options.key_prefix), client_(io_context_, options) {}
 
+  // The lookup of a name can outlast several requests, and only a read is safe to repeat.
+  void wait_for_endpoint() {
+    constexpr int kMaxReadCount = 6;
+    bool has_answer = false;
+    for (int count = 0; count < kMaxReadCount && !has_answer; ++count) {
+      ++pending_count_;
+      client_.read_metadata(0, {}, [&](const std::optional<MetadataChanges>& changes) {
+        has_answer = changes.has_value();
+        --pending_count_;
+      });
+      wait_for_requests();
+    }
+  }
+
   void initialize_node_counter(NodeId last_node_id) {
     ++pending_count_;
     client_.initialize_node_counter(last_node_id, [this](std::optional<HistoryId> history) {
@@ -99,6 +113,7 @@ void restore_records(const DaemonConfig& config, const std::vector<std::string>&
   const protocol::RestoredRecords restored = protocol::restore_records(states, destroyed_names);
   const std::span items(restored.items);
   RecordWriter writer(config.etcd);
+  writer.wait_for_endpoint();
   writer.initialize_node_counter(restored.last_node_id);
   writer.create_items(items.first(items.size() - 1));
   writer.create_items(items.last(1));

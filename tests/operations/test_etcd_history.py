@@ -223,3 +223,30 @@ def test_rebuild_can_be_repeated_and_follow_refused_starts(start_cluster, start_
     restore_all_records(cluster)
     cluster.restart_nodes(0, 1, 2)
     check_blobs(cluster.connect(timeout=60), blobs)
+
+
+def test_restore_refuses_to_ignore_the_newest_records(start_cluster):
+    cluster = start_cluster(node_count=4, settings=SETTINGS)
+    stop_without_etcd(cluster)
+    cluster.restart_nodes(0, 1, 2)
+    store_blobs(cluster.connect(timeout=60))
+    stop_without_etcd(cluster)
+    with pytest.raises(AssertionError, match="has newer shard records"):
+        rebuild_etcd(cluster, destroyed_indices=[0, 1, 2])
+    assert not Etcd(cluster).read_items()
+
+
+def test_drained_node_refuses_a_backup_from_before_a_rebuild(start_cluster, start_daemon, tmp_path):
+    cluster = start_cluster(node_count=4)
+    etcd = Etcd(cluster)
+    cluster.terminate_nodes(0, 1, 2, 3)
+    etcd.back_up_data(tmp_path / "backup")
+    rebuild_etcd(cluster)
+    cluster.restart_nodes(0, 1, 2, 3)
+    cluster.wait_until_ready()
+    cluster.wait_until_replicated()
+    cluster.terminate_nodes(3)
+    cluster.terminate_nodes(0, 1, 2)
+    assert not get_saved_file(cluster, 3).exists()
+    etcd.restore_data(tmp_path / "backup")
+    assert "restored from an older state" in start_daemon(cluster.get_node(3)["config"]).wait_for_refusal()

@@ -100,6 +100,21 @@ class MergedRecords {
            check_descent(node->second, {registration->id, registration->token}) == Descent::kConfirmed;
   }
 
+  // Such a file is either from a restored etcd or the only current one, and only the operator knows which.
+  void refuse_newer_records(const NamedState& named) const {
+    if (named.state.cluster_id != cluster_.cluster_id) return;
+    for (const MetadataItem& item : named.state.records) {
+      const Record record = decode_record(item);
+      const auto* update = std::get_if<ShardUpdate>(&record);
+      if (update == nullptr || update->shard >= map_.get_shards().size() ||
+          update->record.epoch <= map_.get_record(update->shard).epoch)
+        continue;
+      refuse_restore("--destroyed ", named.node_name,
+                     ": its file has newer shard records than the other files. If it joined a cluster after etcd lost "
+                     "its data, omit its file. Otherwise do not pass it to --destroyed");
+    }
+  }
+
   void declare_destroyed(const std::string& name) {
     const auto node = nodes_.find(name);
     if (node == nodes_.end()) refuse_restore("--destroyed ", name, ": the cluster has no node with this name");
@@ -169,10 +184,10 @@ RestoredRecords restore_records(std::vector<NamedState> states, const std::vecto
   std::ranges::copy_if(states, std::back_inserter(used_states),
                        [&](const NamedState& named) { return named.state.cluster_id != 0 && !is_destroyed(named); });
   const MergedRecords trusted_records(used_states);
-  std::vector<std::string> ignored_names;
+  std::vector<const NamedState*> ignored_states;
   for (NamedState& named : states) {
     if (named.state.cluster_id == 0 || (is_destroyed(named) && !trusted_records.has_registration(named))) {
-      ignored_names.push_back(named.node_name);
+      ignored_states.push_back(&named);
     } else if (is_destroyed(named)) {
       named.state.node_id = kNoNode;  // Its records count, but not its replicas.
       used_states.push_back(std::move(named));
@@ -180,10 +195,11 @@ RestoredRecords restore_records(std::vector<NamedState> states, const std::vecto
   }
   MergedRecords records(used_states);
   require_one_history(used_states);
+  for (const NamedState* named : ignored_states) records.refuse_newer_records(*named);
   for (const std::string& name : destroyed_names) records.declare_destroyed(name);
   records.require_all_nodes();
   RestoredRecords restored = records.encode_records();
-  restored.ignored_names = std::move(ignored_names);
+  for (const NamedState* named : ignored_states) restored.ignored_names.push_back(named->node_name);
   return restored;
 }
 

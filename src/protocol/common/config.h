@@ -29,6 +29,9 @@ struct NodeConfig {
   uint64_t random_seed = 0;  // Differs for each incarnation.
   HistoryId history;         // The history of etcd that gave id.
   MetadataItem last_record;  // The record that an earlier run of this node stored in that history, if any.
+  // The cluster of that run, and the epoch of its first shard. Unlike last_record, they also hold in other histories.
+  uint64_t last_cluster_id = 0;
+  Epoch last_epoch = kNoEpoch;
 
   ClusterSettings cluster;
   uint32_t expected_node_count = 3;  // The cluster is created when this many nodes, at least 3, have registered.

@@ -206,6 +206,15 @@ void Admission::verify_marks() {
 bool Admission::verify_saved_knowledge() {
   const RecordMark last_mark = get_record_mark(context_.config.last_record);
   if (!verify_item(last_mark.key, std::bind_front(find_file_fault, last_mark, kLastRecordFileName))) return false;
+  const std::string cluster_key(kClusterKey);
+  if (find_cluster_fault(context_.config.last_cluster_id, "", result_.snapshot.find_item(cluster_key)).empty()) {
+    const RecordMark shard_mark{get_shard_key(ShardId{}), context_.config.last_epoch};
+    const auto find_fault = [shard_mark](const MetadataItem& item) {
+      const bool is_older = shard_mark.rank > std::max<uint64_t>(get_record_mark(item).rank, kFirstEpoch);
+      return is_older ? find_file_fault(shard_mark, kLastRecordFileName, item) : "";
+    };
+    if (!verify_item(shard_mark.key, find_fault)) return false;
+  }
   if (saved_.cluster_id == 0) return true;
   return verify_item(std::string(kClusterKey),
                      std::bind_front(find_cluster_fault, saved_.cluster_id, "the saved replicas")) &&
