@@ -13,6 +13,9 @@ receives bytes of a large value, or waits for its own rate limit. After the firs
 `drain_timeout` to return. A drain that leaves shards behind logs a warning, which counts those for which it knows no
 complete replica on a remaining node. The exit code stays 0, because a stop of the whole cluster ends in the same way.
 
+A third model tester found that the drains still ended at once if one of only three remaining nodes restarted. Once copies
+have begun, one remaining node now suffices (`DrainOutlastsARestartOfARemainingNode`).
+
 Counting the pages that the draining node serves would not suffice: the joiner may copy from another holder, or have
 the shard in its queue.
 

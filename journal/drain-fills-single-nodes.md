@@ -14,6 +14,11 @@ margin, and the fourth pass of a drain has none, so a drain still ends if the sh
 owner asks the same spare first, and each page reduces the reservation at once. Moves for balance keep the whole margin:
 when they could lower it too, they filled the remaining node of a rack to 95%.
 
+**A bug in the first fix.** A model tester found that this margin left 7 of 48 shards in two racks, although the last node of
+the third had room for all. For a move that adds a failure domain, the margin is now at most half of what each node of that
+domain would have free with its share of all shards. A domain that cannot hold them all keeps the whole margin
+(`LastNodeOfAFailureDomainTakesAllShardsIfTheyFit`).
+
 **Cost.** A drain of a well-filled cluster asks more spares. It can put a replica into a failure domain that already has one,
 until the balancer finds room in another. A drain that fits only after the balancer has made room, as of one of six nodes at
 80%, can now end with a saved file.

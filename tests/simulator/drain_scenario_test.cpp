@@ -72,6 +72,18 @@ TEST_F(DrainScenario, DrainOutlastsAPauseOfTheRemainingNodes) {
   expect_complete_drain();
 }
 
+TEST_F(DrainScenario, DrainOutlastsARestartOfARemainingNode) {
+  config_.initial_host_count = config_.node.expected_node_count = 6;
+  config_.node.backfill_bytes_per_second = 8;
+  start_with_values(100);
+  drain_members();
+  run_for(3s);
+  crash_node(writer_);
+  run_for(2s);
+  cluster_->start_daemon(get_daemon(writer_).get_host());
+  expect_complete_drain();
+}
+
 TEST_F(DrainScenario, StalledDrainEndsAndReportsTheOnlyCopy) {
   start_with_values(100);
   hold_messages<protocol::BackfillPage>(kAnyNode, kAnyNode);

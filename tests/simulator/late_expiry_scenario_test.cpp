@@ -94,6 +94,8 @@ TEST_F(LateExpiryScenario, PutsDoNotStarveExpiries) {
   for (int count = 0; count < 1000; ++count) write_next_key();
   ASSERT_TRUE(cluster_->context.run_until([&] { return finished_count == kKeyCount; }, 60s));
   EXPECT_LT(get_daemon(owner_).get_status().replica_blob_count, kKeyCount / 3);
+  run_for(4s);
+  EXPECT_EQ(get_daemon(owner_).get_status().replica_blob_count, 0);
 }
 
 }  // namespace

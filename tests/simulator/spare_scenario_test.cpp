@@ -148,5 +148,13 @@ TEST_F(SpareScenario, ReplicasReturnToARestartedFailureDomain) {
   RecoveryChecks(*cluster_).check_stability();
 }
 
+TEST_F(SpareScenario, LastNodeOfAFailureDomainTakesAllShardsIfTheyFit) {
+  start_cluster(6, 3, 45);
+  drain_hosts({0});
+  cluster_->context.run_for(60s);
+  EXPECT_EQ(count_separated_shards(), config_.node.cluster.shard_count);
+  RecoveryChecks(*cluster_).check_stability();
+}
+
 }  // namespace
 }  // namespace coblob::simulator

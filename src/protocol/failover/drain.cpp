@@ -25,14 +25,16 @@ void Drain::run_timers() {
   }
 }
 
-// Once copies have begun, a silent node has drain_timeout to continue them.
+// Once copies have begun, they continue on any remaining node, and a silent or restarting one has drain_timeout to
+// return.
 bool Drain::has_enough_targets() const {
   const NodeSet nodes = backfill_time_ ? context_.map.get_roster() - context_.map.get_draining_nodes()
                                        : context_.detector.get_available_nodes();
   const auto is_target = [this](NodeId node) {
     return node != context_.config.id && !context_.detector.has_exited(node);
   };
-  return std::cmp_greater_equal(std::ranges::count_if(nodes.to_vector(), is_target), kReplicaCount);
+  return std::cmp_greater_equal(std::ranges::count_if(nodes.to_vector(), is_target),
+                                backfill_time_ ? 1 : kReplicaCount);
 }
 
 void Drain::log_remaining_shards() const {

@@ -177,6 +177,9 @@ std::optional<std::vector<NodeId>> Reconfigurator::fill_membership(ShardId id, c
   SpareRequest request =
       make_spare_request(id, change.member_without_memory != kNoNode ? SparePurpose::kThirdCopy : SparePurpose::kMove);
   request.refused_pass_count = change.refused_pass_count;
+  request.adds_failure_domain = change.move && change.move->to != kNoNode &&
+                                get_placement_conflicts(context_.map, change.move->to, nodes).same_domain_count <
+                                    get_placement_conflicts(context_.map, change.move->from, nodes).same_domain_count;
   change.lacks_second_copy = nodes.size() == 1;
   for (; nodes.size() < kReplicaCount && !unasked_spares.empty(); unasked_spares.erase(nodes.back())) {
     if (lacks_member) request.purpose = nodes.size() == 1 ? change.second_member_purpose : SparePurpose::kThirdCopy;

@@ -380,7 +380,8 @@ struct SpareRequest {
   Epoch epoch = kNoEpoch;
   uint64_t shard_bytes = 0;
   SparePurpose purpose = SparePurpose::kMove;
-  uint8_t refused_pass_count = 0;  // How often all spares have refused a move. See SpareMemory::get_write_headroom.
+  uint8_t refused_pass_count = 0;    // How often all spares have refused a move. See SpareMemory::get_write_headroom.
+  bool adds_failure_domain = false;  // The move separates two members that share one.
 };
 
 struct SpareReply {

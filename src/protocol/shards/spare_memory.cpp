@@ -47,8 +47,22 @@ uint64_t SpareMemory::get_write_headroom(const SpareRequest& request) const {
     return 0;
   }
   const double free_share = 1 - static_cast<double>(capacity.used_bytes) / static_cast<double>(capacity.limit_bytes);
-  return static_cast<uint64_t>(free_share * static_cast<double>(context_.config.replica_bytes)) >>
-         (request.refused_pass_count + 1);
+  const uint64_t budget = context_.config.replica_bytes;
+  auto free_bytes = static_cast<uint64_t>(free_share * static_cast<double>(budget));
+  // A small failure domain must be fuller than the mean. Filling one that cannot hold all shards would only fail
+  // writes.
+  if (request.adds_failure_domain) {
+    const uint64_t share_bytes = capacity.used_bytes / kReplicaCount / count_domain_nodes();
+    if (share_bytes < budget) free_bytes = std::min(free_bytes, budget - share_bytes);
+  }
+  return free_bytes >> (request.refused_pass_count + 1);
+}
+
+size_t SpareMemory::count_domain_nodes() const {
+  return 1 + std::ranges::count_if(context_.detector.get_available_nodes().to_vector(), [this](NodeId node) {
+           return node != context_.config.id &&
+                  context_.map.find_node(node)->failure_domain == context_.config.failure_domain;
+         });
 }
 
 uint64_t SpareMemory::get_limit_bytes(SparePurpose purpose) const {

@@ -34,6 +34,8 @@ class SpareMemory {
   };
 
   uint64_t get_write_headroom(const SpareRequest& request) const;
+  // Counts this node and the available ones of its failure domain.
+  size_t count_domain_nodes() const;
   uint64_t get_limit_bytes(SparePurpose purpose) const;
   // True if byte_count fits instead of the present reservation and the retired replicas of the shard.
   bool has_memory(ShardId id, uint64_t byte_count, SparePurpose purpose) const;
