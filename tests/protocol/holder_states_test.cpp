@@ -48,7 +48,7 @@ constexpr auto kHolderCases = std::to_array<HolderCase>({
     {"one declaration", [](TestNode& n) { n.declare_destroyed({1}); },
      "gone", false},
     {"two declarations", [](TestNode& n) { n.declare_destroyed({1, 2}); },
-     "gone", true},
+     "gone", false},
     {"declared saved file", [](TestNode& n) { n.set_node_state(1, NodeState::kStoppedWithSavedState); n.declare_destroyed({1}); },
      "gone", false},
     {"return after a declaration", [](TestNode& n) { n.declare_destroyed({1}); n.register_successor(1, 6, {1}); n.set_responsive({5, 6}); },
@@ -63,8 +63,18 @@ TEST(HolderStatesTest, OnlyRecordsMakeAHolderGone) {
     row.arrange(node);
     const HolderStates& holders = node.context.holders;
     EXPECT_STREQ(get_holder_state_name(holders.get_holder_state(NodeId{1})), row.expected_state);
-    EXPECT_EQ(holders.has_membership_ended({kFirstEpoch, to_nodes({1, 2})}), row.expects_ended_membership);
+    EXPECT_EQ(holders.has_membership_ended({kFirstEpoch, to_nodes({1, 2})}, /*is_loss_accepted=*/false),
+              row.expects_ended_membership);
   }
+}
+
+TEST(HolderStatesTest, AcceptedLossEndsAMembershipOnceAllItsMembersAreDeclared) {
+  TestNode node(5);
+  const Membership membership{kFirstEpoch, to_nodes({1, 2})};
+  node.declare_destroyed({1});
+  EXPECT_FALSE(node.context.holders.has_membership_ended(membership, /*is_loss_accepted=*/true));
+  node.declare_destroyed({2});
+  EXPECT_TRUE(node.context.holders.has_membership_ended(membership, /*is_loss_accepted=*/true));
 }
 
 TEST(HolderStatesTest, ShardIsOrphanedOnlyWhenRemovedMembersAreGoneToo) {
