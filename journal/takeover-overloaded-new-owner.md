@@ -13,7 +13,8 @@ those queues. After about ten seconds the roots declared them slow, and their su
 | Lapse queries about its own peers, whose heartbeats were in its queue | 500 | With a queue on its own link, a node asks about no responsive node. |
 
 With seeds 0 to 8, every second now serves about 98% or more of the reads, no node is declared slow, and reads are normal after at most 8 s.
-The longest write still takes 4 to 6 s.
+The longest write still takes 4 to 6 s. Of the seeds 11 to 17, which we had not used before, seed 11 still has a chain of slow
+verdicts, and serves 97-98% after 17 s.
 
 **Attempts that were dropped.**
 
@@ -22,7 +23,7 @@ The longest write still takes 4 to 6 s.
 | Fewer revalidations alone | Worse, because fewer runs entered the recovery that suspends verdicts. |
 | No forwarder for 1 s after a direct answer | The probes alone kept the owner above its limit. |
 | No probe at all for eight late round trips | On the recorded delays of 400 machines, the longest write took 2.3 s instead of 1.1 s. |
-| No verdict for 3 s after a node gains a shard | No effect once the traffic was fixed. |
+| No verdict for 3 s after a node gains a shard | No effect on seeds 0 to 8. It ends the chain of seed 11, but was not tried on the recorded delays of 400 machines. |
 | No balancing during a recovery | The balancer's handovers are what relieves the new owner. |
 | Half the heartbeats to late peers | Reads were normal about 3 s sooner. It was not needed, and heartbeats also feed the congestion controller. |
 
