@@ -268,10 +268,8 @@ void Daemon::save_replicas(std::string_view label) {
                      node_->export_state_without_replicas(coblob::read_clock())};
       if (file.state.incarnations.empty()) return store_own_record();
       if (label == kRollbackLabel) file.state.rolled_back_incarnations.push_back(config_.node.id);
-      if (label.empty() && state_directory_.is_file_in_use() && node_->has_loaded_unreplaced_blobs())
-        state_directory_.keep_file("outdated", "it has old replicas of shards that lack three responsive copies");
       const std::vector<protocol::ReplicaSource> sources = node_->make_replica_sources();
-      state_directory_.save_file(file, sources, label);
+      state_directory_.save_file(file, sources, label, node_->has_loaded_unreplaced_blobs());
       return spdlog::info("saved {} replicas to {}", sources.size(), path);
     } catch (const std::exception& error) {
       if (std::exchange(last_error, error.what()) == error.what()) continue;

@@ -86,13 +86,18 @@ SavedFile StateDirectory::load_file(ValueAllocator& allocator) {
 }
 
 void StateDirectory::save_file(const SavedFile& file, std::span<const protocol::ReplicaSource> sources,
-                               std::string_view label) {
+                               std::string_view label, bool keeps_loaded_file) {
   if (removal_.valid()) removal_.get();
   try {
     std::filesystem::create_directories(directory_);
     write_temporary_file(file, sources);
-    if (saved_path_.empty() && label.empty() && !has_loaded_file())
-      keep_file("unloaded", "this daemon did not load it");
+    if (saved_path_.empty() && label.empty()) {
+      if (!has_loaded_file()) {
+        keep_file("unloaded", "this daemon did not load it");
+      } else if (keeps_loaded_file) {
+        keep_file("outdated", "it has old replicas of shards that lack three responsive copies");
+      }
+    }
     std::string path = saved_path_;
     if (path.empty()) path = label.empty() ? file_path_.string() : make_labeled_path(label);
     check_system_call(rename(temporary_path_.c_str(), path.c_str()), "rename");

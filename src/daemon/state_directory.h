@@ -35,14 +35,11 @@ class StateDirectory {
 
   // Replaces the file atomically and durably, or throws std::system_error and leaves no partial file.
   // A file that this object did not load is kept under another name. With a label, the new file gets another name,
-  // so that only an operator loads it.
+  // so that only an operator loads it. keeps_loaded_file also keeps the loaded file, once the new one is complete.
   void save_file(const SavedFile& file, std::span<const protocol::ReplicaSource> sources = {},
-                 std::string_view label = {});
+                 std::string_view label = {}, bool keeps_loaded_file = false);
   // Gives the file a second name with label, and returns that path. Throws std::system_error.
   std::string keep_copy(std::string_view label) const;
-
-  // Renames the file if it exists, and logs reason. Throws std::system_error.
-  void keep_file(std::string_view label, std::string_view reason);
 
   // Treats the file as one that was not loaded.
   void release_file() { loaded_fingerprint_.reset(); }
@@ -50,6 +47,8 @@ class StateDirectory {
   void start_removal();
 
  private:
+  // Renames the file if it exists, and logs reason. Throws std::system_error.
+  void keep_file(std::string_view label, std::string_view reason);
   bool has_loaded_file() const;
   void recover_temporary_file() const;
   void sync_directory() const;
