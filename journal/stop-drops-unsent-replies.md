@@ -10,6 +10,6 @@ Found by a model tester on 0.3.0.
 **Fix.** At a stop, it enlarges the socket's buffer, from which the worker can read after the exit. It waits for output that
 still does not fit, within the 5 s that it gives the last operations.
 
-**Cost.** A worker that reads nothing can delay a stop by those 5 s.
+**Cost.** A worker that does not read its replies can delay a stop by those 5 s.
 
 **Test.** `RestartTest.OrderlyStopDeliversItsRepliesToABlockedWorker`.

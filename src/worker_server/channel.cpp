@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -26,6 +27,11 @@ bool has_many_pages(int descriptor) {
   constexpr blkcnt_t kBlocksPerMebibyte = 2048;
   struct stat status {};
   return fstat(descriptor, &status) == 0 && status.st_blocks > 4 * kBlocksPerMebibyte;
+}
+
+bool has_unread_bytes(int socket) {
+  int byte_count = 0;
+  return ioctl(socket, FIONREAD, &byte_count) == 0 && byte_count > 0;
 }
 
 }  // namespace
@@ -90,6 +96,7 @@ void Channel::process_frames() {
     if (!frame && !stream_.is_input_malformed()) return;
     is_valid = frame && process_frame(*frame);
   }
+  if (stream_.has_input()) update_reply_end_offset();
   stream_.discard_input();
   if (is_valid) return;
   // The count thins out the log, which a faulty worker could otherwise flood.
@@ -159,6 +166,15 @@ Outcome Channel::attach_worker(const ipc::AttachRequest& request) {
   }
 }
 
+bool Channel::is_idle() const {
+  if (has_failed_) return true;
+  if (pending_request_count_ > 0 || !file_replies_.empty()) return false;
+  if (stream_.get_unsent_size() == 0) return true;
+  // Unsent notices need no wait, because a reconnection reports a gap. Only a request needs the ShutdownNotice.
+  return stream_.get_total_sent_size() >= reply_end_offset_ && !stream_.has_input() &&
+         !has_unread_bytes(stream_.get_socket());
+}
+
 bool Channel::is_within_limits() const {
   const size_t weighted_count =
       pending_request_count_ - pending_delete_count_ + pending_delete_count_ / kDeletesPerRequest;
@@ -185,6 +201,7 @@ void Channel::send_reply(const ipc::Reply& reply, FileDescriptor file) {
     file_replies_.emplace_back(reply, std::move(file));
   } else {
     stream_.queue_frame(reply);
+    update_reply_end_offset();
   }
   schedule_flush();
 }
@@ -238,6 +255,8 @@ bool Channel::send_output() {
   while (stream_.send_output()) {
     if (stream_.get_unsent_size() > 0) return true;
     if (file_replies_.empty()) {
+      // Events would take the buffer space of the last replies, and the reconnection reports a gap anyway.
+      if (context_.is_shutting_down) return true;
       // The notices of many subscriptions share one system call.
       constexpr size_t kMaxNoticeBatchSize = 64 << 10;
       while (std::optional<ipc::EventNotice> notice = subscriptions_.take_notice()) {
@@ -249,6 +268,7 @@ bool Channel::send_output() {
     }
     stream_.queue_descriptor(std::move(file_replies_.back().second));
     stream_.queue_frame(file_replies_.back().first);
+    update_reply_end_offset();
     file_replies_.pop_back();
   }
   return false;

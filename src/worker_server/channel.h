@@ -39,9 +39,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   const Worker& get_worker() const { return *worker_; }
   ChannelSubscriptions& get_subscriptions() { return subscriptions_; }
   bool has_failed() const { return has_failed_; }
-  bool is_idle() const {
-    return has_failed_ || (pending_request_count_ == 0 && stream_.get_unsent_size() == 0 && file_replies_.empty());
-  }
+  // True if the worker can learn the outcome of each request that it has sent, even if the daemon exits now.
+  bool is_idle() const;
 
   // A stop is requested once the worker cancels the read, or no reply can reach it.
   std::stop_token add_waiting_read(uint64_t id) { return waiting_reads_[id].get_token(); }
@@ -70,6 +69,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool process_attach_request(ByteSpan frame);
   Outcome attach_worker(const ipc::AttachRequest& request);
   void send_change_notice(uint64_t key_hash);
+  void update_reply_end_offset() { reply_end_offset_ = stream_.get_total_sent_size() + stream_.get_unsent_size(); }
   bool is_within_limits() const;
   bool send_output();
   void wait_for_socket(asio::posix::descriptor_base::wait_type type, bool& is_waiting, void (Channel::*handle)());
@@ -85,6 +85,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::unordered_map<uint64_t, std::stop_source> waiting_reads_;
 
   uint64_t last_request_id_ = 0;
+  // The output offset after the last reply, or after the ShutdownNotice if that answers a discarded request.
+  uint64_t reply_end_offset_ = 0;
   size_t pending_request_count_ = 0;
   size_t pending_delete_count_ = 0;  // Part of pending_request_count_.
   InlineWriteGate inline_write_gate_{context_.io_context, context_.inline_write_budget};
