@@ -12,6 +12,11 @@ can be renamed over.
 A mount point is written in place, and an unreadable directory is synced with `syncfs`. `get` does not use a temporary
 file, because that needs a writable directory and breaks hard links.
 
-**Cost.** A copy-on-write file system, or one without `fallocate`, can still fill up during the write.
+**Failed attempt.** `get` first overwrote its file without truncating it, to keep the reserved space. A signal then left the
+bytes of two values at the full size, and a closed pipe ended a `snapshot` between two files. Files are now truncated, and
+written before any other output while signals are blocked.
+
+**Cost.** Another process can take the space between the truncation and the write.
+A copy-on-write file system, or one without `fallocate`, can still fill up during the write.
 
 **Test.** `tests/cli/test_output_files.py`.

@@ -116,10 +116,10 @@ class OperationService {
 
   virtual ~OperationService() = default;
   // now is read after the worker's request was received.
-  // Soon after a stop is requested through stop_token, the read ends without its callback.
+  // Soon after a stop is requested through stop_token, a read or a listing ends without its callback.
   virtual void start_read(ReadOperation operation, Time now, ReadCallback callback, std::stop_token stop_token) = 0;
   virtual void start_write(WriteOperation operation, Time now, WriteCallback callback) = 0;
-  virtual void start_list(ListOperation operation, Time now, ListCallback callback) = 0;
+  virtual void start_list(ListOperation operation, Time now, ListCallback callback, std::stop_token stop_token) = 0;
   // callback gets kOk once all owners push the writes under the prefix to this node. event_callback then runs for each
   // event until end_subscription. Any other status ends the subscription.
   virtual SubscriptionId start_subscription(SubscribeOperation operation, Time now, SubscribeCallback callback,

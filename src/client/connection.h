@@ -68,6 +68,8 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   bool start_call(const CallPointer& call, std::function<void()> callback);
   void cancel_call(BackgroundCall& call, const char* cause = "the call was cancelled");
   void run_call(const CallPointer& call);
+  // True in a WriteCallback, where run_call would wait for its own thread.
+  bool is_in_callback();
   // See the methods of SubscriptionCall.
   std::optional<Result<SubscriptionEvent>> take_event(SubscriptionCall& call);
   void close_subscription(SubscriptionCall& call);

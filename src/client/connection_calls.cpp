@@ -28,6 +28,11 @@ void DaemonConnection::close_subscription(SubscriptionCall& call) {
   if (state_->background_thread.joinable()) send_async_requests(Time::max());
 }
 
+bool DaemonConnection::is_in_callback() {
+  const Lock lock(mutex_);
+  return is_background_thread();
+}
+
 void DaemonConnection::run_call(const CallPointer& call) {
   struct Completion {
     std::condition_variable wakeup;

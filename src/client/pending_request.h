@@ -31,7 +31,12 @@ struct PendingRequest : boost::intrusive::list_base_hook<> {
   explicit PendingRequest(ipc::RequestBody body) : body(std::move(body)) {}
 
   bool is_write() const { return std::holds_alternative<ipc::WriteRequest>(body); }
-  bool is_read() const { return std::holds_alternative<ipc::ReadRequest>(body); }
+  // True if the request can wait for other nodes and changes no blob, so that the daemon can cancel it.
+  bool is_read() const {
+    return std::holds_alternative<ipc::ReadRequest>(body) || std::holds_alternative<ipc::ListRequest>(body) ||
+           std::holds_alternative<ipc::PrefixDeletionRequest>(body) ||
+           std::holds_alternative<ipc::SubscribeRequest>(body);
+  }
   size_t get_value_size() const;
   void set_staged_value(std::shared_ptr<StagingExtent> extent);
   void set_deadline(Time time);

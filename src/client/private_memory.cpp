@@ -1,5 +1,8 @@
 #include "client/private_memory.h"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -36,6 +39,50 @@ struct MappingAllocator {
   }
 };
 
+// Blocks of one size. Freed blocks beyond kMaxRetainedBytes return their whole pages to the kernel.
+class BlockPool {
+ public:
+  explicit BlockPool(size_t block_size)
+      : block_size_(block_size),
+        pool_(block_size, std::max<size_t>(kMinChunkSize / block_size, 1), kMaxChunkSize / block_size) {}
+
+  // Returns null on failure.
+  void* allocate_block() {
+    void* address = pool_.malloc();
+    if (address == nullptr) return nullptr;
+    used_bytes_ += block_size_;
+    peak_bytes_ = std::max(peak_bytes_, used_bytes_);
+    retained_bytes_ -= std::min(retained_bytes_, block_size_);
+    return address;
+  }
+
+  void free_block(void* address) {
+    if (retained_bytes_ < kMaxRetainedBytes) {
+      retained_bytes_ += block_size_;
+    } else {
+      release_pages(address);
+    }
+    pool_.free(address);
+    used_bytes_ -= block_size_;
+  }
+
+  bool is_empty_after_burst() const { return used_bytes_ == 0 && peak_bytes_ > kMaxRetainedBytes; }
+
+ private:
+  void release_pages(void* address) const {
+    const auto page_size = static_cast<size_t>(sysconf(_SC_PAGESIZE));
+    size_t size = block_size_;
+    if (std::align(page_size, page_size, address, size) != nullptr)
+      madvise(address, round_down(size, page_size), MADV_DONTNEED);
+  }
+
+  size_t block_size_;
+  boost::pool<MappingAllocator> pool_;
+  size_t used_bytes_ = 0;
+  size_t peak_bytes_ = 0;
+  size_t retained_bytes_ = 0;
+};
+
 // Blocks are aligned to kValueAlignment. The pools of std::pmr cannot be locked for a fork, and in libstdc++ 12 they
 // crash after some failures of their upstream resource.
 class PrivatePool final : public std::pmr::memory_resource {
@@ -43,11 +90,10 @@ class PrivatePool final : public std::pmr::memory_resource {
   std::mutex mutex;
 
  private:
-  using BlockPool = boost::pool<MappingAllocator>;
-
   void* do_allocate(size_t size, size_t /*alignment*/) override {
     const std::lock_guard lock(mutex);
-    void* address = size > kMaxPooledBlockSize ? MappingAllocator::malloc(size) : get_block_pool(size).malloc();
+    void* address =
+        size > kMaxPooledBlockSize ? MappingAllocator::malloc(size) : get_block_pool(size)->allocate_block();
     if (address == nullptr) throw std::bad_alloc();
     used_bytes_ += size;
     peak_bytes_ = std::max(peak_bytes_, used_bytes_);
@@ -55,19 +101,25 @@ class PrivatePool final : public std::pmr::memory_resource {
   }
   void do_deallocate(void* address, size_t size, size_t /*alignment*/) override {
     const std::lock_guard lock(mutex);
-    size > kMaxPooledBlockSize ? MappingAllocator::free(static_cast<char*>(address))
-                               : get_block_pool(size).free(address);
+    if (size > kMaxPooledBlockSize) {
+      MappingAllocator::free(static_cast<char*>(address));
+    } else {
+      std::optional<BlockPool>& pool = get_block_pool(size);
+      pool->free_block(address);
+      if (pool->is_empty_after_burst()) pool.reset();
+    }
     used_bytes_ -= size;
     if (used_bytes_ != 0 || std::exchange(peak_bytes_, 0) <= kMaxRetainedBytes) return;
     for (std::optional<BlockPool>& pool : block_pools_) pool.reset();
   }
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
 
-  BlockPool& get_block_pool(size_t size) {
+  // The result has a value.
+  std::optional<BlockPool>& get_block_pool(size_t size) {
     const size_t block_size = std::bit_ceil(std::max(size, kValueAlignment));
     std::optional<BlockPool>& pool = block_pools_[std::countr_zero(block_size)];
-    return pool ? *pool
-                : pool.emplace(block_size, std::max<size_t>(kMinChunkSize / block_size, 1), kMaxChunkSize / block_size);
+    if (!pool) pool.emplace(block_size);
+    return pool;
   }
 
   std::array<std::optional<BlockPool>, std::bit_width(kMaxPooledBlockSize)> block_pools_;

@@ -234,7 +234,8 @@ Result<View> Client::wait_for_change(std::string_view key, uint64_t known_versio
     {
       Result<View> result = ReadPath::read_mirror(*this, hashed_key, {});
       if (is_failure(result)) {
-        if (deadline.get_time() - read_clock() < client::kMaxReplyMargin && !deadline.is_interrupted()) {
+        if (deadline.get_time() - read_clock() < client::kMaxReplyMargin && !deadline.is_interrupted() &&
+            !connection_->is_in_callback()) {
           return finish_short_wait(*this, {key, known_version}, deadline);
         }
         result = read_from_daemon(*connection_, key, {}, deadline);

@@ -73,8 +73,8 @@ void ClockMonitor::start_write(WriteOperation operation, Time now, WriteCallback
   node_->start_write(std::move(operation), check_reading(now), std::move(callback));
 }
 
-void ClockMonitor::start_list(ListOperation operation, Time now, ListCallback callback) {
-  node_->start_list(std::move(operation), check_reading(now), std::move(callback));
+void ClockMonitor::start_list(ListOperation operation, Time now, ListCallback callback, std::stop_token stop_token) {
+  node_->start_list(std::move(operation), check_reading(now), std::move(callback), std::move(stop_token));
 }
 
 SubscriptionId ClockMonitor::start_subscription(SubscribeOperation operation, Time now, SubscribeCallback callback,

@@ -93,7 +93,8 @@ struct UnsubscribeRequest {
   uint64_t handle = 0;
 };
 
-// Has no reply of its own. If the ReadRequest with request_id still waits, the daemon answers it with kTimeout.
+// Has no reply of its own. If the read, listing or subscription with request_id still waits, the daemon answers it with
+// kTimeout.
 struct CancelRequest {
   uint64_t request_id = 0;
 };

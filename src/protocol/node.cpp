@@ -454,14 +454,14 @@ void Node::start_write(WriteOperation operation, Time now, WriteCallback callbac
   components_->write_gateway.start_write(std::move(operation), std::move(callback));
 }
 
-void Node::start_list(ListOperation operation, Time now, ListCallback callback) {
+void Node::start_list(ListOperation operation, Time now, ListCallback callback, std::stop_token stop_token) {
   components_->context.now = now;
   if (operation.limit == 0 || operation.limit > kMaxListLimit || operation.prefix.size() > kMaxKeySize ||
       operation.start_after.size() > kMaxKeySize) {
     return callback({{Status::kInvalidArgument}});
   }
   if (!components_->is_running()) return callback({{Status::kUnavailable}});
-  components_->list_gateway.start_list(std::move(operation), std::move(callback));
+  components_->list_gateway.start_list(std::move(operation), std::move(callback), std::move(stop_token));
 }
 
 SubscriptionId Node::start_subscription(SubscribeOperation operation, Time now, SubscribeCallback callback,

@@ -113,7 +113,10 @@ void Daemon::submit_write(WriteOperation operation, Callback<WriteOutcome> callb
 }
 
 void Daemon::submit_list(ListOperation operation, Callback<ListOutcome> callback) {
-  submit_operation(&protocol::Node::start_list, std::move(operation), std::move(callback), Status::kUnavailable);
+  const auto start_list = [](protocol::Node& node, ListOperation list, Time now, Callback<ListOutcome> finish) {
+    node.start_list(std::move(list), now, std::move(finish), {});
+  };
+  submit_operation(start_list, std::move(operation), std::move(callback), Status::kUnavailable);
 }
 
 void Daemon::deliver_frame(NodeId sender, std::string frame) {

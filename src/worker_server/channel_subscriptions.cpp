@@ -11,8 +11,10 @@ void ChannelSubscriptions::start_subscription(uint64_t request_id, ipc::Subscrib
   if (!subscriptions_.try_emplace(handle, context_.event_budget).second) return send_status(request_id, Status::kOk);
   const auto complete = [this, request_id, handle](Channel&, Status status) {
     if (status != Status::kOk) subscriptions_.erase(handle);
-    send_status(request_id, status);
+    if (channel_.remove_waiting_read(request_id)) send_status(request_id, status);
   };
+  // A cancellation only frees the request's slot. An UnsubscribeRequest follows it.
+  channel_.add_waiting_read(request_id);
   const auto queue = [this, handle](Channel&, const ChangeEvent& event) { queue_event(handle, event); };
   const SubscriptionId id = context_.service.start_subscription(
       {std::move(request.operation.prefix), request.operation.timeout, request.is_resumed}, now,

@@ -200,11 +200,13 @@ void start_body(Channel& channel, uint64_t id, ipc::WriteRequest& request, Time 
 
 void start_body(Channel& channel, uint64_t id, ipc::ListRequest& request, Time now) {
   auto complete = [id](Channel& channel, const LocalListOutcome& outcome) {
+    if (!channel.remove_waiting_read(id)) return;
     const ListOutcome& page = outcome;
     channel.send_reply(
         describe_limiting_node(channel, {.id = id, .status = page.status, .payload = page}, outcome.limiting_node));
   };
-  channel.get_context().service.start_list(std::move(request.operation), now, bind_to_channel(channel, complete));
+  channel.get_context().service.start_list(std::move(request.operation), now, bind_to_channel(channel, complete),
+                                           channel.add_waiting_read(id));
 }
 
 void start_body(Channel& channel, uint64_t id, ipc::PrefixDeletionRequest& request, Time now) {

@@ -2,6 +2,8 @@
 
 import io
 import os
+import signal
+import subprocess
 import tarfile
 import uuid
 
@@ -70,6 +72,32 @@ def test_export_into_an_unreadable_directory(run_with_mounts, key, tmp_path):
     launcher = "setpriv --bounding-set=-dac_override,-dac_read_search --inh-caps=-dac_override,-dac_read_search"
     run_with_mounts(f"mkdir -m 300 drop; cp $(command -v coblob) .; {launcher} ./coblob export {key} -o drop/file")
     run_coblob("import", "--check", tmp_path / "drop/file")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_interrupted_get_never_mixes_two_values(start_cluster, tmp_path, signal_number):
+    cluster = start_cluster(node_count=3, memory="512MiB")
+    size, path = 32 << 20, tmp_path / "file"
+    cluster.run_cli(0, "put", "--timeout=60", "key", "-", input=b"N" * size)
+    for _ in range(5):
+        path.write_bytes(b"O" * size)
+        command = [BINARY_DIRECTORY / "coblob", "get", "--timeout=60", "key", "-o", path]
+        with path.open("rb") as file, subprocess.Popen(command, env=cluster.make_environment(0)) as process:
+            while os.pread(file.fileno(), 1, 0) != b"N" and process.poll() is None:
+                pass
+            process.send_signal(signal_number)
+        contents = path.read_bytes()
+        old_count, new_count = contents.count(b"O"), contents.count(b"N")
+        assert old_count == 0
+        assert new_count == size or signal_number == signal.SIGKILL
+
+
+def test_failure_of_standard_output_leaves_a_whole_snapshot(shared_cluster, key, tmp_path):
+    (tmp_path / "old").write_bytes(b"previous")
+    script = f"{BINARY_DIRECTORY}/coblob snapshot --get {key} old --get {key} new >/dev/full"
+    result = run_command("sh", "-c", script, env=shared_cluster.make_environment(0), cwd=tmp_path, check=False)
+    assert result.returncode == 1
+    assert (tmp_path / "old").read_bytes() == (tmp_path / "new").read_bytes() == VALUE
 
 
 def test_export_keeps_the_setgid_bit(shared_cluster, key, tmp_path):

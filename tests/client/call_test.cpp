@@ -212,6 +212,15 @@ TEST_F(CallTest, DestructorPrintsAFailure) {
   EXPECT_THAT(::testing::internal::GetCapturedStderr(), HasSubstr("coblob: an asynchronous write failed: a replica"));
 }
 
+TEST_F(CallTest, ShortWaitInACallbackReturns) {
+  std::promise<Outcome> outcome;
+  ASSERT_OK(client_.put_async("key", {}, [&](const Outcome&) {
+    outcome.set_value(client_.wait_for_change("uncached", 0, 20ms).get_outcome());
+  }));
+  EXPECT_FALSE(outcome.get_future().get().is_ok());
+  ASSERT_OK(client_.flush());
+}
+
 TEST_F(CallTest, CloseInACallbackCompletesTheOtherWrites) {
   Client client = connect_client();
   run_command("set_holding 1");

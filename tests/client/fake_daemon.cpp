@@ -38,7 +38,7 @@ class FakeService final : public OperationService {
 
   void end_subscription(SubscriptionId) override {}
 
-  void start_list(ListOperation operation, Time now, ListCallback callback) override {
+  void start_list(ListOperation operation, Time now, ListCallback callback, std::stop_token /*stop_token*/) override {
     LocalListOutcome outcome;
     for (const auto& [key, blob] : blobs_) {
       if (!key.starts_with(operation.prefix) || key <= operation.start_after) continue;

@@ -67,7 +67,7 @@ class MemoryCluster {
     node.start_write({"expiring", std::make_shared<HeapBuffer>(0), WriteCondition::kIfAbsent, 0,
                       std::chrono::milliseconds(100), kTimeout},
                      now_, [](const WriteOutcome&) {});
-    node.start_list({.limit = 2, .timeout = kTimeout}, now_, [](const ListOutcome&) {});
+    node.start_list({.limit = 2, .timeout = kTimeout}, now_, [](const ListOutcome&) {}, {});
   }
 
   void run_until_serving() {

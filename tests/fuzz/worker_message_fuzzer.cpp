@@ -43,7 +43,7 @@ class CheckingService final : public OperationService {
 
   void end_subscription(SubscriptionId) override {}
 
-  void start_list(ListOperation operation, Time, ListCallback callback) override {
+  void start_list(ListOperation operation, Time, ListCallback callback, std::stop_token /*stop_token*/) override {
     require(operation.limit > 0 && operation.limit <= kMaxListLimit, "limit is in range");
     callback({});
   }

@@ -20,7 +20,7 @@ void start_operation(protocol::Node& node, const ReadOperation& operation, Time 
 }
 
 void start_operation(protocol::Node& node, const ListOperation& operation, Time now, const auto& callback) {
-  node.start_list(operation, now, callback);
+  node.start_list(operation, now, callback, {});
 }
 
 }  // namespace

@@ -69,6 +69,23 @@ TEST_F(SubscriptionTableTest, ExcessFanOutBecomesAGap) {
   EXPECT_EQ(event_count_, 1000);
 }
 
+TEST_F(SubscriptionTableTest, SilentOwnerWithholdsNoGapOfAnother) {
+  add_subscriptions(1);
+  const NodeId other_owner{2};
+  table_.handle_new_owner(kSender);
+  table_.handle_new_owner(other_owner);
+  table_.handle_registration_reply(other_owner, {.id = node_.context.allocate_id()});
+  table_.run_timers();
+  EXPECT_EQ(gap_count_, 0);
+  node_.set_responsive({2, 3, 4, 5});
+  table_.run_timers();
+  table_.run_timers();
+  EXPECT_EQ(gap_count_, 1);
+  table_.handle_events(other_owner, {node_.context.allocate_id(), {ChangeEvent()}});
+  deliver_for(1s);
+  EXPECT_EQ(gap_count_, 2);
+}
+
 TEST_F(SubscriptionTableTest, PushGateRefusesOldVersionsOfRecentAndForgottenKeys) {
   add_subscriptions(1);
   PushGate gate(node_.context, registrar_, table_);

@@ -65,11 +65,8 @@ void put_blob(const Client& client, const WriteArguments& arguments) {
 void get_blob(const Client& client, const GetArguments& arguments) {
   const Result<View> view = client.get(arguments.key, arguments.options);
   check_key_outcome(view, arguments.key);
-  OutputReservation reservation;
-  reservation.reserve_file(arguments.output_path, view->size());
-  reservation.keep_files();
-  if (arguments.should_print_version) fmt::print("{}\n", view->version());
-  write_value(arguments.output_path, view->get_text());
+  const std::string heading = arguments.should_print_version ? fmt::format("{}\n", view->version()) : "";
+  write_values({{arguments.output_path, view->get_text(), heading}});
 }
 
 void print_blob_info(const Client& client, const StatArguments& arguments) {
@@ -128,15 +125,14 @@ void save_snapshot(const Client& client, const KeysAndPaths& requests) {
   for (const auto& [key, path] : requests) keys.push_back(key);
   const std::vector<Result<View>> views = *check_outcome(client.get_snapshot(keys));
   for (size_t index = 0; index < views.size(); ++index) check_key_outcome(views[index], requests[index].first);
-  OutputReservation reservation;
-  for (size_t index = 0; index < views.size(); ++index)
-    reservation.reserve_file(requests[index].second, views[index]->size());
-  reservation.keep_files();
+  std::vector<OutputValue> outputs;
   for (size_t index = 0; index < views.size(); ++index) {
     const auto& [key, path] = requests[index];
-    fmt::print("{}\t{}\t{}\n", views[index]->version(), views[index]->size(), absl::CHexEscape(key));
-    write_value(path, views[index]->get_text());
+    const View& view = *views[index];
+    outputs.push_back(
+        {path, view.get_text(), fmt::format("{}\t{}\t{}\n", view.version(), view.size(), absl::CHexEscape(key))});
   }
+  write_values(outputs);
 }
 
 CLI::Option* add_if_version_option(CLI::App& command, WriteOptions& options) {

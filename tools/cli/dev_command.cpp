@@ -86,7 +86,8 @@ void wait_until_ready(const DevArguments& arguments) {
 }
 
 void print_admin_page(const DevArguments& arguments) {
-  write_value("-", arguments.open_cluster().fetch_admin_page(arguments.node_indices.front(), arguments.admin_path));
+  write_values(
+      {{"-", arguments.open_cluster().fetch_admin_page(arguments.node_indices.front(), arguments.admin_path)}});
 }
 
 void isolate_nodes(const DevArguments& arguments) {

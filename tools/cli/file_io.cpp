@@ -1,11 +1,14 @@
 #include "cli/file_io.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <csignal>
 #include <cstdio>
 #include <memory>
 
@@ -26,16 +29,50 @@ Stream open_stream(const std::string& path, const char* mode, std::FILE* standar
   return stream;
 }
 
-Stream open_without_truncation(const std::string& path) {
-  const int descriptor = check_system_call(open(path.c_str(), O_WRONLY | O_CLOEXEC), "cannot open " + path);
-  Stream stream(fdopen(descriptor, "wb"), std::fclose);
-  if (!stream) throw_errno("cannot open " + path);
-  return stream;
+// False for standard output, an open descriptor, a pipe or a device.
+bool is_file_path(const std::string& path) {
+  std::error_code ignored_error;
+  return path != "-" && !std::filesystem::is_other(path, ignored_error) && !open_descriptor_link(path);
 }
 
-bool is_named_regular_file(const std::string& path) {
-  std::error_code ignored_error;
-  return path != "-" && std::filesystem::is_regular_file(path, ignored_error) && !open_descriptor_link(path);
+void write_value(const std::string& path, std::string_view value) {
+  if (path != "-" && std::filesystem::is_regular_file(path) && open_descriptor_link(path)) {
+    OutputFile output(path);
+    output.write_bytes(value);
+    return output.commit_file();
+  }
+  Stream stream = open_stream(path, "wb", stdout);
+  const bool is_written = value.empty() || std::fwrite(value.data(), value.size(), 1, stream.get()) == 1;
+  if (!is_written || stream.get_deleter()(stream.release()) != 0) {
+    throw_errno("cannot write " + (path == "-" ? "standard output" : path));
+  }
+}
+
+// After a failure, no file has been changed or created.
+void reserve_files(const std::vector<OutputValue>& files) {
+  std::vector<std::filesystem::path> created_paths;
+  const absl::Cleanup remove_created_files = [&] {
+    for (const std::filesystem::path& path : created_paths) unlink(path.c_str());
+  };
+  for (const auto& [path, value, heading] : files) {
+    const bool is_absent = access(path.c_str(), F_OK) != 0;
+    const FileDescriptor file(
+        check_system_call(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, DEFFILEMODE), "cannot open " + path));
+    if (is_absent) created_paths.push_back(std::filesystem::canonical(path));
+    reserve_disk_space(file, value.size(), "cannot write " + path);
+  }
+  created_paths.clear();
+}
+
+// Each file is truncated before its write, so that SIGKILL can leave a short file but never the bytes of two values.
+void write_files(const std::vector<OutputValue>& files) {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
+  const absl::Cleanup unblock_signals = [&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); };
+  reserve_files(files);
+  for (const OutputValue& file : files) write_value(file.path, file.value);
 }
 
 void check_value_size(const std::string& name, size_t size) {
@@ -64,35 +101,15 @@ std::string read_value(const std::string& path) {
   return value;
 }
 
-OutputReservation::~OutputReservation() {
-  for (const std::filesystem::path& path : created_paths_) unlink(path.c_str());
-}
-
-void OutputReservation::reserve_file(const std::string& path, size_t size) {
-  if (path == "-") return;
-  const bool is_absent = access(path.c_str(), F_OK) != 0;
-  if (!is_absent && !is_named_regular_file(path) && !std::filesystem::is_directory(path)) return;
-  const FileDescriptor file(
-      check_system_call(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, DEFFILEMODE), "cannot open " + path));
-  if (is_absent) created_paths_.push_back(std::filesystem::canonical(path));
-  reserve_disk_space(file, size, "cannot write " + path);
-}
-
-void write_value(const std::string& path, std::string_view value) {
-  flush_standard_output();  // path can be another name of standard output.
-  const bool is_overwritten = is_named_regular_file(path);
-  if (path != "-" && !is_overwritten && std::filesystem::is_regular_file(path)) {
-    OutputFile output(path);
-    output.write_bytes(value);
-    return output.commit_file();
+void write_values(const std::vector<OutputValue>& outputs) {
+  std::vector<OutputValue> files;
+  std::ranges::copy_if(outputs, std::back_inserter(files), is_file_path, &OutputValue::path);
+  write_files(files);
+  for (const OutputValue& output : outputs) {
+    fmt::print("{}", output.heading);
+    flush_standard_output();  // output.path can be another name of standard output.
+    if (!is_file_path(output.path)) write_value(output.path, output.value);
   }
-  // Truncating first would release the reserved space.
-  Stream stream = is_overwritten ? open_without_truncation(path) : open_stream(path, "wb", stdout);
-  const bool is_written = value.empty() || std::fwrite(value.data(), value.size(), 1, stream.get()) == 1;
-  if (!is_written || stream.get_deleter()(stream.release()) != 0) {
-    throw_errno("cannot write " + (path == "-" ? "standard output" : path));
-  }
-  if (is_overwritten) check_system_call(truncate(path.c_str(), std::ssize(value)), "cannot write " + path);
 }
 
 void flush_standard_output() {

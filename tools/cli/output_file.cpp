@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/limits.h>
 #include <linux/magic.h>
+#include <sys/resource.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
@@ -61,6 +62,9 @@ FileDescriptor open_descriptor_link(const std::string& path) {
 }
 
 void reserve_disk_space(const FileDescriptor& file, uint64_t size, const std::string& operation) {
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  if (size > limit.rlim_cur) throw std::system_error(EFBIG, std::generic_category(), operation);
   if (size == 0 || fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size)) == 0) return;
   if (errno == ENOSPC || errno == EDQUOT || errno == EFBIG) throw_errno(operation);
 }

@@ -2,13 +2,15 @@
 
 namespace coblob::protocol {
 
-void ListGateway::start_list(ListOperation operation, OperationService::ListCallback callback) {
+void ListGateway::start_list(ListOperation operation, OperationService::ListCallback callback,
+                             std::stop_token stop_token) {
   if (lists_.size() >= context_.config.max_pending_operations) return callback({{Status::kResourceExhausted}});
   const uint64_t id = context_.allocate_id();
   PendingList& list = lists_[id];
   list.deadline = context_.get_deadline(operation.timeout);
   list.operation = std::move(operation);
   list.callback = std::move(callback);
+  list.stop_token = std::move(stop_token);
   if (list.operation.is_exact) {
     list.awaited_shards = {context_.get_shard(list.operation.prefix)};
     return send_requests(id, list);
@@ -67,6 +69,7 @@ void ListGateway::run_timers() {
   const auto is_orphaned = [this](ShardId shard) {
     return context_.holders.is_orphaned(context_.map.get_record(shard));
   };
+  std::erase_if(lists_, [](const auto& entry) { return entry.second.stop_token.stop_requested(); });
   for (auto next = lists_.begin(); next != lists_.end();) {
     auto& [id, list] = *next++;
     if (context_.now >= list.deadline) {

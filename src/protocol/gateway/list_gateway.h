@@ -12,7 +12,7 @@ class ListGateway {
  public:
   ListGateway(Context& context, Router& router) : context_(context), router_(router) {}
 
-  void start_list(ListOperation operation, OperationService::ListCallback callback);
+  void start_list(ListOperation operation, OperationService::ListCallback callback, std::stop_token stop_token);
   void handle_reply(ListReply reply);
   void start_waiting_lists() { budget_.grant_waiting_reservations(); }
   void run_timers();
@@ -22,6 +22,7 @@ class ListGateway {
   struct PendingList {
     ListOperation operation;
     OperationService::ListCallback callback;
+    std::stop_token stop_token;
     Time deadline;
     ByteBudget::Handle reservation;
     Time retry_time = kDistantFuture;

@@ -161,7 +161,7 @@ void SubscriptionTable::deliver_event(NodeId sender, std::string_view key, const
       if (!event.is_gap()) {
         if (subscription.owners_with_gaps.contains(sender)) deliver_gap(subscription);
         subscription.event_callback(event);
-      } else if (subscription.awaited_owners.empty()) {
+      } else if (key.empty() || subscription.awaited_owners.empty()) {
         deliver_gap(subscription);
       } else {
         subscription.owners_with_gaps.insert(sender);
@@ -170,11 +170,18 @@ void SubscriptionTable::deliver_event(NodeId sender, std::string_view key, const
   }
 }
 
+// The gaps of several owners merge while replies are awaited, but an unresponsive owner may never reply.
+bool SubscriptionTable::has_withheld_gap(const Subscription& subscription) const {
+  return !subscription.callback && !subscription.awaited_owners.contains_all(subscription.owners_with_gaps) &&
+         (subscription.awaited_owners & context_.detector.get_responsive_nodes()).empty();
+}
+
 void SubscriptionTable::run_timers() {
   for (auto next = subscriptions_.begin(); next != subscriptions_.end();) {
     auto& [id, subscription] = *next++;
     if (!subscription.awaited_owners.empty())
       remove_awaited_owners(subscription.awaited_owners - context_.map.get_owners(), subscription);
+    if (has_withheld_gap(subscription)) deliver_gap(subscription);
     if (subscription.callback && context_.now >= subscription.deadline) end_subscription(id);
   }
   if (last_batch_ids_.size() > 2 * context_.map.get_sorted_roster().size()) {

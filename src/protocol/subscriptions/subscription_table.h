@@ -58,6 +58,7 @@ class SubscriptionTable {
   void replace_pending_events_with_gaps();
   bool is_current(const PendingBatch& pending, const ChangeEvent& event) const;
   void remove_awaited_owners(const NodeSet& owners, Subscription& subscription);
+  bool has_withheld_gap(const Subscription& subscription) const;
   void deliver_gap(Subscription& subscription);
   // An empty key selects all subscriptions.
   void deliver_event(NodeId sender, std::string_view key, const ChangeEvent& event);
