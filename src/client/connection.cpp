@@ -256,7 +256,9 @@ void DaemonConnection::cancel_request(PendingRequest& request, std::string_view 
   } else if (is_closed_) {
     request.finish_request(make_failure(Status::kUnavailable, close_cause_));
   } else if (find_active_session() == nullptr && !connection_failure_) {
-    request.finish_request(connection_failure_);
+    const bool is_timeout = request.has_short_timeout && connection_failure_.get_status() == Status::kUnavailable;
+    request.finish_request(is_timeout ? make_failure(Status::kTimeout, connection_failure_.get_message())
+                                      : connection_failure_);
   } else if (!request.outcome) {
     request.finish_request(request.outcome);
   } else {

@@ -64,6 +64,7 @@ void RetainedPages::copy_pinned_pages(const std::vector<PageRange>& pinned_range
         const uint64_t offset = std::max(pinned->begin, begin);
         std::memcpy(copy.data() + (offset - begin), mapping_.data() + offset, std::min(pinned->end, end) - offset);
       }
+      copy.make_read_only();
       std::move(copy).move_over(mapping_.data() + begin);
     }
   }

@@ -24,7 +24,7 @@ class RetainedPages {
   std::vector<PageRange> find_pinned_ranges(const WorkerRegion& region) const;
   // Replaces the other pages with zero pages, except in short gaps, which bounds the number of mappings.
   void discard_unpinned_pages(const std::vector<PageRange>& pinned_ranges);
-  // Replaces all retained pages with private ones, of which only the pinned ones use memory.
+  // Replaces all retained pages with private, read-only ones, of which only the pinned ones use memory.
   void copy_pinned_pages(const std::vector<PageRange>& pinned_ranges) const;
   // Frees the address space of the discarded pages from min_offset on. Only the first call has an effect.
   void unmap_discarded_pages(uint64_t min_offset);

@@ -131,6 +131,8 @@ void Mapping::unmap_range(size_t offset, size_t size) noexcept {
   if (size != 0) munmap(data() + offset, size);
 }
 
+void Mapping::make_read_only() const { check_system_call(mprotect(data(), size(), PROT_READ), "mprotect"); }
+
 void Mapping::disable_huge_pages() const noexcept { madvise(data(), size(), MADV_NOHUGEPAGE); }
 
 void Mapping::Unmapper::operator()(std::byte* address) const {

@@ -57,6 +57,7 @@ class Mapping {
   // Leaves the pages mapped beyond the destruction of this object.
   void release_ownership() noexcept { address_.get_deleter().is_disabled = true; }
   bool is_owner() const noexcept { return !address_.get_deleter().is_disabled; }
+  void make_read_only() const;
   // Keeps a sparse mapping from using memory for its unwritten pages.
   void disable_huge_pages() const noexcept;
 

@@ -1,4 +1,6 @@
 // A client through pauses, crashes and restarts of its daemon.
+#include <sys/syscall.h>
+
 #include <future>
 
 #include "client_fixture.h"
@@ -16,8 +18,8 @@ TEST_F(RestartTest, IdleClientUnmapsADeadDaemonAndKeepsItsViews) {
   daemon_->stop_process(SIGKILL);
   EXPECT_TRUE(wait_until([] { return !is_mirror_mapped(); }));
   EXPECT_EQ(count_descriptors(getpid(), "coblob-mirror"), 0U);
-  EXPECT_STATUS(client_.get("key", {.timeout = 100ms}), Status::kUnavailable, socket_path_);
-  EXPECT_STATUS(client_.put("refused", "value", {.timeout = 100ms}), Status::kUnavailable, socket_path_);
+  EXPECT_STATUS(client_.get("key", {.timeout = 1s}), Status::kUnavailable, socket_path_);
+  EXPECT_STATUS(client_.put("refused", "value", {.timeout = 1s}), Status::kUnavailable, socket_path_);
 
   std::promise<Outcome> async_outcome;
   ASSERT_OK(
@@ -31,6 +33,38 @@ TEST_F(RestartTest, IdleClientUnmapsADeadDaemonAndKeepsItsViews) {
   EXPECT_TRUE(client_.get("async")->get_text() == value);
   EXPECT_STATUS(client_.get("refused"), Status::kNotFound);
   EXPECT_TRUE(view.get_text() == value);
+}
+
+TEST_F(RestartTest, ShortTimeoutWithoutADaemonGivesTimeout) {
+  daemon_->stop_process(SIGKILL);
+  ASSERT_TRUE(
+      wait_until([this] { return client_.get("key", {.timeout = 200ms}).get_status() == Status::kUnavailable; }));
+  EXPECT_STATUS(client_.get("key", {.timeout = 100ms}), Status::kTimeout, socket_path_);
+  EXPECT_STATUS(client_.put("key", "value", {.timeout = 100ms}), Status::kTimeout, socket_path_);
+  EXPECT_STATUS(client_.stat("key", 100ms), Status::kTimeout, socket_path_);
+  EXPECT_STATUS(client_.subscribe("key", 100ms), Status::kTimeout);
+  EXPECT_STATUS(client_.wait_for_change("key", 0, 100ms), Status::kTimeout);
+  EXPECT_STATUS(client_.wait_for_change("key", 0, 0ms), Status::kTimeout);
+  Outcome async_outcome;
+  ASSERT_OK(client_.put_async("key", {}, [&](const Outcome& outcome) { async_outcome = outcome; }, {.timeout = 100ms}));
+  ASSERT_OK(client_.flush());
+  EXPECT_STATUS(async_outcome, Status::kTimeout, socket_path_);
+  daemon_->restart_process();
+  EXPECT_STATUS(client_.get("key"), Status::kNotFound);
+}
+
+TEST_F(RestartTest, ViewsStayReadOnlyAfterAForkAndAfterTheDaemonExits) {
+  ASSERT_OK(client_.put("key", make_value(200'000, 1)));
+  const View view = get_cached_view(client_, "key");
+  // A system call gives EFAULT where a store would raise SIGSEGV.
+  const auto is_read_only = [&view] {
+    return syscall(SYS_getrandom, view.get_text().data(), size_t{1}, 0) < 0 && errno == EFAULT;
+  };
+  EXPECT_TRUE(is_read_only());
+  EXPECT_EQ(ChildProcess([&] { EXPECT_TRUE(is_read_only()); }).wait_for_exit(), 0);
+  daemon_->stop_process(SIGKILL);
+  ASSERT_TRUE(wait_until([] { return !is_mirror_mapped(); }));
+  EXPECT_TRUE(is_read_only());
 }
 
 // The socket takes only the first writes. Those are unknown after the crash; the others go to the next daemon.
