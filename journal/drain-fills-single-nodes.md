@@ -19,8 +19,10 @@ the third had room for all. For a move that adds a failure domain, the margin is
 domain would have free with its share of all shards. A domain that cannot hold them all keeps the whole margin
 (`LastNodeOfAFailureDomainTakesAllShardsIfTheyFit`).
 
+The margin also kept the balancer from making room for the drain of one of six nodes at 80%, which ended with a saved file.
+While a node drains, the other moves for balance now leave only a quarter of it.
+
 **Cost.** A drain of a well-filled cluster asks more spares. It can put a replica into a failure domain that already has one,
-until the balancer finds room in another. A drain that fits only after the balancer has made room, as of one of six nodes at
-80%, can now end with a saved file.
+until the balancer finds room in another.
 
 **Tests.** `SpareScenario.RollingRestartLeavesMemoryForWrites` and `DrainUsesTheMemoryForWritesIfItMust`.

@@ -18,7 +18,8 @@ neither rule decides blocks only its key, and the listings that include it.
 lets a retry fail while the third node's log still has the write.
 
 **Cost.** 8 bytes in each `Append` and 12 in each reply. A saved replica with uncommitted entries has a trailer after its
-header. In a file of an earlier release such entries are undecided.
+header. In a file of an earlier release such entries are undecided. So are those of a rolled-back file, whose
+owner may have committed them after the snapshot; a model tester noticed that by reading the first fix.
 
 **Tests.** `tests/simulator/two_member_scenario_test.cpp`; mutations `undecided_key_is_served` and
 `backup_takes_its_tail_for_unpublished`.

@@ -236,6 +236,10 @@ void Checker::check_rejection(const WriteRecord& write, const WriteOutcome& outc
 }
 
 void Checker::record_state(KeyIndex key, Version version, bool is_present, const WriteRecord* write) {
+  if (is_present && is_salvaged_version(version) && !salvaged_versions_.contains({context_.get_shard(key), version})) {
+    context_.report_violation("unexplained_value", "key={:?} has version {} without a salvage", get_key_name(key),
+                              format_version(version));
+  }
   keys_[key].highest_version = std::max(keys_[key].highest_version, version);
   keys_[key].history.add_state(version, is_present, write);
 }
@@ -263,7 +267,6 @@ void Checker::record_salvaged_version(WriteRecord& write, Version version) {
   const VersionFloor floor = keys_[key].has_lost_writes ? keys_[key].retained : keys_[key].settled;
   if (write.has_version()) check_freshness("a salvage", key, floor, std::max(write.version, write.salvaged_version));
   write.salvaged_version = version;
-  write.request.condition = WriteCondition::kNone;  // It applied to the first version.
   check_failed_write(write);
   record_state(key, version, true, &write);
 }

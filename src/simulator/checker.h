@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "simulator/key_history.h"
 #include "simulator/simulated_cache.h"
@@ -56,6 +57,8 @@ class Checker {
   // Records that an operator accepted the loss of the shard of key: each write above retained may be undone. A failed
   // write must still never appear, and new versions must still exceed all earlier ones.
   void allow_loss(KeyIndex key, VersionFloor retained = {});
+  // Records that the blobs of shard may have version, without a write.
+  void record_salvage(ShardId shard, Version version) { salvaged_versions_.emplace(shard, version); }
   // The checks that need the whole history.
   void check_histories() const;
 
@@ -88,6 +91,7 @@ class Checker {
   std::vector<KeyState> keys_;
   std::vector<NodeView> nodes_;  // Indexed by NodeId.
   std::deque<WriteRecord> writes_;
+  std::set<std::pair<ShardId, Version>> salvaged_versions_;
   std::map<std::pair<ShardId, Version>, uint32_t> write_ids_;
 };
 

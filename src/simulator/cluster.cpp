@@ -205,6 +205,8 @@ void Cluster::observe_metadata(const MetadataItem& item) {
       return context.report_violation("invalid_record", "{} follows epoch {}", format_metadata(item),
                                       assignment.get_epoch());
     }
+    if (record.is_loss_accepted && record.reset_epoch == record.epoch)
+      checker.record_salvage(shard, make_version(record.epoch, 0));
     if (record.term == record.epoch) {
       assignment.ownership_start = context.get_time();
       if (assignment.get_epoch() != 0) ++context.coverage.owner_changes;

@@ -13,6 +13,11 @@ TrueTime get_earliest_removal(const WriteRecord& write) {
   return write.start_time + time_to_live - time_to_live / protocol::kClockDriftDivisor;
 }
 
+// A condition applies only to the first version of a value.
+WriteCondition get_condition(const WriteRecord& write, Version version) {
+  return is_salvaged_version(version) ? WriteCondition::kNone : write.request.condition;
+}
+
 bool is_undecided(const WriteRecord& write) { return write.status == Status::kOutcomeUnknown && !write.has_version(); }
 
 }  // namespace
@@ -68,7 +73,7 @@ KeyHistory::Changes KeyHistory::find_unexplained_changes() const {
     const Change change{state.first_observed, version};
     const bool has_write = state.write != nullptr;
     const bool follows_absence =
-        has_write ? state.write->request.condition == WriteCondition::kIfAbsent : !state.is_present;
+        has_write ? get_condition(*state.write, version) == WriteCondition::kIfAbsent : !state.is_present;
     const bool has_expired = previous.write != nullptr && get_earliest_removal(*previous.write) <= change.deadline;
     if (follows_absence && previous.is_present && !has_expired) changes.removals.push_back(change);
 
@@ -94,7 +99,7 @@ void KeyHistory::match_changes(std::vector<Change> changes, std::vector<TrueTime
 void KeyHistory::check_conditions() const {
   Version current_version = 0;
   for (const auto& [version, state] : states_) {
-    if (state.write != nullptr && state.write->request.condition == WriteCondition::kIfVersion &&
+    if (state.write != nullptr && get_condition(*state.write, version) == WriteCondition::kIfVersion &&
         (current_version == 0 || state.write->request.expected_version != current_version)) {
       context_.report_violation("condition_ignored", "version {} of key={:?} expected version {} but replaced {}",
                                 format_version(version), context_.config.keys[key_],

@@ -1,5 +1,7 @@
 #include "simulator/recovery_checks.h"
 
+#include "protocol/runtime/context.h"
+
 #include <algorithm>
 
 namespace coblob::simulator {
@@ -71,6 +73,27 @@ void RecoveryChecks::accept_data_loss(const std::map<KeyIndex, VersionFloor>& re
   }
   context_.write_trace("cluster: n{} accepts the loss of {} shards", daemon.get_id(), status.lost_shard_count);
   context_.coverage.accepted_losses += status.lost_shard_count;
+  repeat_loss_acceptance(daemon);
+}
+
+void RecoveryChecks::confirm_declarations() {
+  if (context_.get_violation()) return;
+  Daemon& daemon = draw_daemon();
+  const protocol::Context& node_context = daemon.get_node().get_context();
+  const auto is_declared = [&](const protocol::Membership& membership) {
+    return membership.nodes.size() < protocol::kReplicaCount &&
+           node_context.map.get_destroyed_nodes().contains_all(protocol::NodeSet(membership.nodes));
+  };
+  bool has_lost_shard = false;
+  for (const auto& [shard, revision, record] : node_context.map.get_shards()) {
+    if (!node_context.holders.is_lost(record)) continue;
+    if (std::ranges::none_of(record.history, is_declared)) return;
+    has_lost_shard = true;
+  }
+  if (has_lost_shard) repeat_loss_acceptance(daemon);
+}
+
+void RecoveryChecks::repeat_loss_acceptance(Daemon& daemon) {
   const auto accept_loss = [this, &daemon] {
     daemon.get_loop().post_handler([&daemon](Time now) { std::ignore = daemon.get_node().accept_data_loss(now); });
     return is_fully_replicated();

@@ -17,6 +17,8 @@ class RecoveryChecks {
   // Checks that lost shards answer data_lost, and accepts their loss as an operator would.
   // The salvage must keep the states of retained_floors, or newer ones.
   void accept_data_loss(const std::map<KeyIndex, VersionFloor>& retained_floors = {});
+  // Accepts the loss if each lost shard had two members that are both declared destroyed. No write may be undone.
+  void confirm_declarations();
   // Starts conditional writes of key on several hosts, of which at most one can succeed, and returns at once.
   void start_competing_writes(KeyIndex key);
   // Checks that degraded nodes are readmitted, and that the records then stop changing.
@@ -26,6 +28,7 @@ class RecoveryChecks {
 
  private:
   bool is_fully_replicated();
+  void repeat_loss_acceptance(Daemon& daemon);
   Daemon& draw_daemon();
   ReadOutcome read_key(const Daemon& daemon, const ClientRead& request);
   void write_key(const ClientWrite& request);

@@ -1,7 +1,6 @@
 #include "simulator/simulation.h"
 
 #include "protocol/common/check.h"
-#include "protocol/runtime/context.h"
 #include "simulator/fault_injector.h"
 #include "simulator/isolation_monitor.h"
 #include "simulator/lapse_monitor.h"
@@ -79,22 +78,7 @@ class Simulation {
       recovery_.poll_full_replication(kOperatorDelay);
     }
     if (may_lose_data) return recovery_.accept_data_loss();
-    if (!has_declared_read_only_membership()) return;
-    std::map<KeyIndex, VersionFloor> settled_floors;
-    for (KeyIndex key = 0; key < context_.get_key_count(); ++key)
-      settled_floors[key] = cluster_.checker.get_operation_start(kNoNode, key).settled;
-    recovery_.accept_data_loss(settled_floors);
-  }
-
-  // Such a shard needs an accepted loss, although it lacks no write.
-  bool has_declared_read_only_membership() {
-    const protocol::ClusterMap& map = cluster_.get_running_daemons().front()->get_node().get_context().map;
-    return std::ranges::any_of(map.get_shards(), [&](const protocol::ShardUpdate& update) {
-      return std::ranges::any_of(update.record.history, [&](const protocol::Membership& membership) {
-        return membership.nodes.size() < protocol::kReplicaCount &&
-               map.get_destroyed_nodes().contains_all(protocol::NodeSet(membership.nodes));
-      });
-    });
+    recovery_.confirm_declarations();
   }
 
   void check_recovery() {

@@ -187,12 +187,26 @@ TEST_F(CheckerTest, RejectsListWithWrongSize) {
   EXPECT_EQ(get_violation_kind(), "malformed_list");
 }
 
+TEST_F(CheckerTest, NewVersionOfAValueNeedsASalvage) {
+  read_version(make_version(Epoch{2}, 0), &acknowledge_write(1));
+  EXPECT_EQ(get_violation_kind(), "unexplained_value");
+}
+
+TEST_F(CheckerTest, SalvageDoesNotExcuseAnIgnoredCondition) {
+  acknowledge_write(2);
+  const WriteRecord& write = acknowledge_write(3, {.condition = WriteCondition::kIfVersion, .expected_version = 1});
+  checker_.record_salvage(context_.get_shard(0), make_version(Epoch{2}, 0));
+  read_version(make_version(Epoch{2}, 0), &write);
+  EXPECT_EQ(get_violation_kind(), "condition_ignored");
+}
+
 TEST_F(CheckerTest, SalvageMustKeepTheRetainedWrite) {
   const WriteRecord& older_write = acknowledge_write(1);
   const WriteRecord& retained_write = acknowledge_write(2);
   const VersionFloor retained = checker_.get_operation_start(kFirstNode, 0).settled;
   acknowledge_write(3);
   checker_.allow_loss(0, retained);
+  for (const Epoch epoch : {Epoch{2}, Epoch{3}}) checker_.record_salvage(context_.get_shard(0), make_version(epoch, 0));
   read_version(make_version(Epoch{2}, 0), &retained_write);
   EXPECT_EQ(get_violation_kind(), "none");
   read_version(make_version(Epoch{3}, 0), &older_write);

@@ -106,6 +106,11 @@ TEST_F(SpareScenario, RollingRestartLeavesMemoryForWrites) {
 }
 
 TEST_F(SpareScenario, DrainUsesTheMemoryForWritesIfItMust) {
+  start_cluster(6, 6, 80);
+  EXPECT_LE(drain_hosts({0}), config_.node.replica_bytes);
+}
+
+TEST_F(SpareScenario, SafeStopUsesTheMemoryForWritesIfItMust) {
   start_cluster(4, 4, 71);
   ASSERT_EQ(cluster_->find_running_daemon(0)->get_status().stop_consequence, "");
   EXPECT_LE(drain_hosts({0}), config_.node.replica_bytes);

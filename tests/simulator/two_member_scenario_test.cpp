@@ -95,6 +95,24 @@ TEST_F(TwoMemberScenario, SavedReplicaOfTheOwnerShowsThatAnEntryIsUnpublished) {
   expect_versions(restart_from_saved_file(owner_), old_version_);
 }
 
+TEST_F(TwoMemberScenario, RolledBackReplicaOfTheOwnerDoesNotHideAnAcknowledgedEntry) {
+  MessageHold& replies = hold_messages<AppendReply>(kAnyNode, owner_);
+  const auto write = start_write(first_backup_, {.key = kWrittenKey});
+  SavedState snapshot = get_daemon(owner_).get_node().export_state(get_daemon(owner_).read_clock());
+  snapshot.rolled_back_incarnations = {owner_};
+  run_for(1s);
+  hold_messages<Heartbeat>(owner_, kAnyNode);
+  replies.release_messages();
+  finish_write(write);
+  partition_nodes({second_backup_});
+  crash_node(owner_);
+  cluster_->set_saved_file(get_daemon(owner_).get_host(), snapshot);
+  start_successor(owner_);
+  run_for(15s);
+  expect_readable_version(first_backup_, stable_version_, kStableKey);
+  EXPECT_NE(start_read(first_backup_, {.key = kWrittenKey}).wait_for_outcome().version, old_version_);
+}
+
 TEST_F(TwoMemberScenario, OwnerAndBackupRecoverWithAnUnpublishedEntry) {
   start_uncommitted_write();
   for (const NodeId node : {owner_, first_backup_}) stop_node(node);

@@ -180,6 +180,10 @@ std::optional<std::vector<NodeId>> Reconfigurator::fill_membership(ShardId id, c
   request.adds_failure_domain = change.move && change.move->to != kNoNode &&
                                 get_placement_conflicts(context_.map, change.move->to, nodes).same_domain_count <
                                     get_placement_conflicts(context_.map, change.move->from, nodes).same_domain_count;
+  // A drain may fit only after moves to emptier nodes have made room on the spares of its shards.
+  if (change.move && change.move->to != kNoNode && !request.adds_failure_domain &&
+      !context_.map.get_draining_nodes().empty())
+    request.refused_pass_count = kMaxRefusedPassCount - 1;
   change.lacks_second_copy = nodes.size() == 1;
   for (; nodes.size() < kReplicaCount && !unasked_spares.empty(); unasked_spares.erase(nodes.back())) {
     if (lacks_member) request.purpose = nodes.size() == 1 ? change.second_member_purpose : SparePurpose::kThirdCopy;

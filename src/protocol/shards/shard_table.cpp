@@ -13,6 +13,8 @@ bool ShardTable::load_replica(SavedReplica saved) {
   ShardId id{};
   std::unique_ptr<Replica> replica = Replica::load_state(context_, std::move(saved), id);
   if (!replica || id >= context_.config.cluster.shard_count) return false;
+  // An owner may have committed more entries after the snapshot.
+  if (!rolled_back_incarnations_.empty()) replica->set_tail_origin({});
   get_or_add_shard(id).retire_replica(std::move(replica));
   return true;
 }
