@@ -54,11 +54,16 @@ Outcome DaemonConnection::open_session(Deadline& deadline) try {
     return outcome;
   const Result<Duration> clock_offset = attachment.measure_clock_offset(deadline);
   if (!clock_offset) return clock_offset.get_outcome();
+  // The mutex keeps a fork from inheriting a mapping that attachment does not own.
+  const uint64_t cluster_id = mirror::read_cluster_id(attachment.mirror_file.get());
   lock.unlock();
-  if (Outcome outcome = check_cluster_id(mirror::read_cluster_id(attachment.mirror_file.get())); !outcome)
-    return outcome;
-  auto reader = std::make_shared<mirror::MirrorReader>(attachment.mirror_file.get(), attachment.region_file.get(),
-                                                       *clock_offset, attachment.vm_clock_file.get());
+  if (Outcome outcome = check_cluster_id(cluster_id); !outcome) return outcome;
+  lock.lock();
+  std::shared_ptr<mirror::MirrorReader>& reader = attachment.reader;
+  reader = std::make_shared<mirror::MirrorReader>(attachment.mirror_file.get(), attachment.region_file.get(),
+                                                  *clock_offset, attachment.vm_clock_file.get());
+  lock.unlock();
+  reader->populate_page_tables();
 
   lock.lock();
   if (is_closed_) return make_failure(Status::kUnavailable, close_cause_);

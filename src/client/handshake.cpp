@@ -70,6 +70,7 @@ void Attachment::close_descriptors() {
   if (async_stream) async_stream->take_socket();
   if (blocking_stream) blocking_stream->take_socket();
   for (FileDescriptor* file : {&region_file, &mirror_file, &vm_clock_file}) file->reset();
+  reader.reset();
 }
 
 Result<Duration> Attachment::measure_clock_offset(Deadline& deadline) {

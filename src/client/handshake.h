@@ -5,6 +5,7 @@
 
 #include "client/deadline.h"
 #include "ipc/frame_stream.h"
+#include "mirror/reader.h"
 
 namespace coblob::client {
 
@@ -23,7 +24,8 @@ struct Attachment {
   std::optional<ipc::FrameStream> async_stream;
   std::optional<ipc::FrameStream> blocking_stream;
   FileDescriptor mirror_file;
-  FileDescriptor vm_clock_file;  // Invalid if the daemon has none.
+  FileDescriptor vm_clock_file;                  // Invalid if the daemon has none.
+  std::shared_ptr<mirror::MirrorReader> reader;  // The only owner, so that a forked child can unmap the mirror.
 };
 
 }  // namespace coblob::client

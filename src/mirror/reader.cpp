@@ -57,7 +57,6 @@ MirrorReader::MirrorReader(int mirror_descriptor, int region_descriptor, Duratio
     vm_clock_ = reinterpret_cast<const VmClockPage*>(vm_clock_mapping_.data());
   }
   populate_region();
-  populate_page_tables();
 }
 
 uint32_t MirrorReader::register_thread() noexcept {

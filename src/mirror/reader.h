@@ -31,7 +31,7 @@ inline void release_view_pin(Pin* pin) noexcept {
 // child.
 class MirrorReader : public MirrorLookup {
  public:
-  // Maps both files and populates the page tables; the caller may then close the descriptors. The daemon must attach
+  // Maps both files, without populate_page_tables; the caller may then close the descriptors. The daemon must attach
   // the region before the first lookup. clock_offset is an upper bound of the daemon's clock minus this process's.
   // vm_clock_descriptor is that of the MirrorWriter. Throws std::runtime_error, for example if the layouts differ.
   MirrorReader(int mirror_descriptor, int region_descriptor, Duration clock_offset = {}, int vm_clock_descriptor = -1);

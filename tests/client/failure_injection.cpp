@@ -14,6 +14,7 @@ namespace {
 std::atomic<bool> is_injecting = false;
 std::atomic<bool> is_failure_persistent = false;
 std::atomic<int> remaining_operation_count = 0;
+std::atomic<std::chrono::milliseconds> file_mapping_delay;
 std::shared_ptr<std::atomic<uint64_t>> injected_failure_count;
 
 bool should_fail(int error_number) {
@@ -34,6 +35,8 @@ void start_injection(FailurePoint point) {
 }
 
 void stop_injection() { is_injecting = false; }
+
+void set_file_mapping_delay(std::chrono::milliseconds delay) { file_mapping_delay = delay; }
 
 void run_at_each_failure_point(const std::function<void(FailurePoint)>& scenario) {
   if (!injected_failure_count) injected_failure_count = create_shared_counter();
@@ -67,7 +70,9 @@ extern "C" {
 
 void* mmap(void* address, size_t size, int protection, int flags, int descriptor, off_t offset) noexcept {
   if (should_fail(ENOMEM)) return MAP_FAILED;
-  return reinterpret_cast<void*>(syscall(SYS_mmap, address, size, protection, flags, descriptor, offset));
+  void* result = reinterpret_cast<void*>(syscall(SYS_mmap, address, size, protection, flags, descriptor, offset));
+  if (descriptor >= 0) std::this_thread::sleep_for(coblob::test::file_mapping_delay.load());
+  return result;
 }
 
 void* mremap(void* address, size_t size, size_t new_size, int flags, ...) noexcept {

@@ -1,6 +1,7 @@
 // Fails the allocations, mappings, descriptors and thread starts of this process, on all its threads.
 #pragma once
 
+#include <chrono>
 #include <functional>
 
 namespace coblob::test {
@@ -14,6 +15,9 @@ struct FailurePoint {
 // A forked child continues the count of its parent.
 void start_injection(FailurePoint point);
 void stop_injection();
+
+// Each later mmap of a file waits for delay before it returns.
+void set_file_mapping_delay(std::chrono::milliseconds delay);
 
 // Runs scenario with each FailurePoint until it no longer reaches that index.
 void run_at_each_failure_point(const std::function<void(FailurePoint)>& scenario);

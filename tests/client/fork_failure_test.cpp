@@ -189,6 +189,20 @@ TEST_F(ForkFailureTest, ChildClosesTheSocketOfAnUnfinishedHandshake) {
   resume_daemon();
 }
 
+TEST_F(ForkFailureTest, ChildUnmapsTheMirrorOfAnUnfinishedHandshake) {
+  client_.close();
+  std::atomic<bool> is_connected = false;
+  set_file_mapping_delay(100ms);
+  const std::jthread connector([&] {
+    connect_client({.timeout = 60s});
+    is_connected = true;
+  });
+  while (!is_connected && !HasFailure()) {
+    EXPECT_EQ(ChildProcess([] { EXPECT_FALSE(is_mirror_mapped()); }).wait_for_exit(), 0);
+  }
+  set_file_mapping_delay(0ms);
+}
+
 using MappingCountTest = ClientFixture;
 
 TEST_F(MappingCountTest, ViewsOfAnExitedDaemonShareMappings) {
