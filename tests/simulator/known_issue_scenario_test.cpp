@@ -1,12 +1,12 @@
 // Open bugs of the README. Each test fails once its bug is fixed.
 #include <gtest/gtest-spi.h>
 
-#include "scenario.h"
+#include "loss_scenario.h"
 
 namespace coblob::simulator {
 namespace {
 
-using KnownIssueScenario = Scenario;
+using KnownIssueScenario = LossScenario;
 
 TEST_F(KnownIssueScenario, StuckAppendsDelayAWriteByOneNodeLease) {
   start_with_cached_value();
@@ -34,6 +34,24 @@ TEST_F(KnownIssueScenario, WritesStopWaitingForALateSharer) {
   count_delayed_writes(20s);
   const int delayed_write_count = count_delayed_writes(20s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delayed_write_count, 0), "delayed_write_count");
+}
+
+// Both backups restart during their takeover, so neither knows that a third node has held the last entry.
+TEST_F(KnownIssueScenario, TwoMembersServeAKeyAfterAnInterruptedTakeover) {
+  config_.initial_host_count = config_.node.expected_node_count = 5;
+  start_cluster();
+  drain_nodes({writer_, reader_});
+  hold_messages<protocol::Heartbeat>(owner_, kAnyNode);
+  const Version version = write_key(owner_);
+  hold_messages<protocol::Append>(first_backup_, kAnyNode);
+  stop_node(owner_);
+  change_members({first_backup_, second_backup_});
+  for (const NodeId node : get_record().get_nodes()) stop_node(node);
+  restart_from_saved_file(first_backup_);
+  const NodeId node = restart_from_saved_file(second_backup_);
+  run_for(15s);
+  const Version served_version = start_read(node).wait_for_outcome().version;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served_version, version), "served_version");
 }
 
 }  // namespace

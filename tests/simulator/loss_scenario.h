@@ -39,6 +39,17 @@ class LossScenario : public Scenario {
 
   NodeId start_successor(NodeId node) { return cluster_->start_daemon(get_daemon(node).get_host()).get_id(); }
 
+  // Saves the replicas of node without a drain, so that it handles no further message.
+  void stop_node(NodeId node) {
+    Daemon& daemon = get_daemon(node);
+    daemon.get_loop().post_handler([&daemon](Time now) { daemon.get_node().stop(now); });
+  }
+
+  NodeId restart_from_saved_file(NodeId node) {
+    wait_until([&] { return !get_daemon(node).is_running(); });
+    return start_successor(node);
+  }
+
   // The joiner takes new entries, and copies nothing until the returned hold ends.
   MessageHold& replace_second_backup() {
     MessageHold& pages = hold_messages<protocol::BackfillPage>(kAnyNode, kAnyNode);

@@ -27,17 +27,6 @@ class TwoMemberScenario : public LossScenario {
     return start_write(first_backup_, {.key = kWrittenKey, .timeout = 2 * kPartitionDuration});
   }
 
-  // Saves the replicas of node without a drain, so that it handles no further message.
-  void stop_node(NodeId node) {
-    Daemon& daemon = get_daemon(node);
-    daemon.get_loop().post_handler([&daemon](Time now) { daemon.get_node().stop(now); });
-  }
-
-  NodeId restart_from_saved_file(NodeId node) {
-    wait_until([&] { return !get_daemon(node).is_running(); });
-    return start_successor(node);
-  }
-
   void expect_versions(NodeId node, Version written_version) {
     run_for(15s);
     EXPECT_EQ(get_record().members.size(), 2);
