@@ -32,11 +32,22 @@ struct HistoryId {
   friend bool operator==(const HistoryId&, const HistoryId&) = default;
 };
 
+// The random value and the revision of a key that a daemon stores with the increment of the node counter. An etcd
+// without it may have given the same node ID to another daemon. The next daemon with node_name replaces it.
+struct AllocationProof {
+  std::string node_name;
+  std::string token;
+  Revision revision = 0;
+
+  friend bool operator==(const AllocationProof&, const AllocationProof&) = default;
+};
+
 // What a request requires of etcd.
 struct MetadataGuard {
   HistoryId history;
   std::string witness_key;  // Must have witness_revision or a later one, which an older snapshot lacks.
   Revision witness_revision = 0;
+  std::optional<AllocationProof> allocation_proof;
   // The rest applies only to a swap.
   std::optional<Revision> max_item_revision;  // No item may have a later revision.
   std::string registration_key;               // Unless it is empty, its value must start with registration_prefix.
@@ -54,14 +65,16 @@ struct SwapResult {
 struct NodeIdAllocation {
   NodeId id = kNoNode;
   HistoryId history;
+  AllocationProof proof;
 };
 
 // Every item that was modified after the requested revision, as of `revision`.
 struct MetadataChanges {
   Revision revision = 0;
   std::vector<MetadataItem> items;
-  NodeId last_node_id = kNoNode;  // Only in a read of all items: the node counter, read after them.
-  HistoryId history;              // Only in a read from etcd.
+  NodeId last_node_id = kNoNode;        // Only in a read of all items: the node counter, read after them.
+  HistoryId history;                    // Only in a read from etcd.
+  bool lacks_allocation_proof = false;  // The guard of the read has one that etcd does not hold.
 
   // Returns an item with revision 0 if there is none with key.
   MetadataItem find_item(const std::string& key) const {

@@ -124,7 +124,7 @@ bool Daemon::run_until_stopped() {
 }
 
 void Daemon::request_node_id() {
-  environment_.allocate_node_id([this](std::optional<NodeIdAllocation> allocation, Time /*now*/) {
+  environment_.allocate_node_id(config_.node.name, [this](std::optional<NodeIdAllocation> allocation, Time /*now*/) {
     if (stage_ != ShutdownStage::kNone) return;
     if (allocation) return start_node(*allocation);
     node_id_retry_timer_.expires_after(Duration(draw_random_number() % kMaxNodeIdRetryDelay.count()));
@@ -136,6 +136,7 @@ void Daemon::start_node(const NodeIdAllocation& allocation) {
   const NodeId id = config_.node.id = allocation.id;
   config_.node.history = allocation.history;
   load_last_record(config_);
+  config_.node.allocation_proof = allocation.proof;
   config_.node.address = transport_.get_address();
   config_.node.random_seed = draw_random_number();
   transport_.start(

@@ -43,8 +43,9 @@ void NetworkEnvironment::swap_metadata(MetadataItem item, const MetadataGuard& g
   metadata_.swap_metadata(std::move(item), guard, adapt_etcd_callback(std::move(callback)));
 }
 
-void NetworkEnvironment::allocate_node_id(std::function<void(std::optional<NodeIdAllocation>, Time)> callback) {
-  metadata_.allocate_node_id(std::string(protocol::kClusterKey), adapt_etcd_callback(std::move(callback)));
+void NetworkEnvironment::allocate_node_id(const std::string& node_name,
+                                          std::function<void(std::optional<NodeIdAllocation>, Time)> callback) {
+  metadata_.allocate_node_id(node_name, std::string(protocol::kClusterKey), adapt_etcd_callback(std::move(callback)));
 }
 
 void NetworkEnvironment::write_log(protocol::LogLevel level, std::string_view text) {

@@ -40,7 +40,8 @@ class NetworkEnvironment final : public protocol::Environment {
   void record_invalidation_latency(Duration latency) override { invalidation_latencies_.record_duration(latency); }
 
   // The callback gets nullopt if the request fails.
-  void allocate_node_id(std::function<void(std::optional<NodeIdAllocation>, Time)> callback);
+  void allocate_node_id(const std::string& node_name,
+                        std::function<void(std::optional<NodeIdAllocation>, Time)> callback);
 
   const LatencyHistogram& get_invalidation_latencies() const { return invalidation_latencies_; }
   uint64_t get_etcd_failure_count() const { return etcd_failure_count_; }

@@ -10,6 +10,7 @@ struct MetadataClient::Components {
       : options(std::move(etcd_options)), gateway(io_context, options), batcher(io_context, options, gateway) {}
 
   const EtcdOptions options;
+  const std::string allocation_token = draw_token();
   Gateway gateway;
   SwapBatcher batcher;
 };
@@ -19,16 +20,18 @@ MetadataClient::MetadataClient(asio::io_context& io_context, EtcdOptions options
 
 MetadataClient::~MetadataClient() = default;
 
-void MetadataClient::allocate_node_id(const std::string& preferred_key, Callback<NodeIdAllocation> callback) {
+void MetadataClient::allocate_node_id(const std::string& node_name, const std::string& preferred_key,
+                                      Callback<NodeIdAllocation> callback) {
   const EtcdOptions& options = components_->options;
   // A duplicate request would skip a number, so the next endpoint is tried only after a timeout.
   components_->gateway.run_operation<NodeIdAllocation>(
-      [&options, preferred_key](Endpoint& endpoint) {
-        return increment_node_counter(endpoint, options, preferred_key);
+      [&options, preferred_key, proof = AllocationProof{node_name, components_->allocation_token}](Endpoint& endpoint) {
+        return increment_node_counter(endpoint, options, preferred_key, proof);
       },
       [](const NodeIdAllocation& allocation) { return allocation.id != kNoNode; }, options.write_timeout,
-      [this, preferred_key, callback = std::move(callback)](std::optional<NodeIdAllocation> allocation) {
-        if (allocation && allocation->id == kNoNode && !preferred_key.empty()) return allocate_node_id("", callback);
+      [this, node_name, preferred_key, callback = std::move(callback)](std::optional<NodeIdAllocation> allocation) {
+        if (allocation && allocation->id == kNoNode && !preferred_key.empty())
+          return allocate_node_id(node_name, "", callback);
         callback(std::move(allocation));
       });
 }
@@ -46,11 +49,11 @@ void MetadataClient::read_metadata(Revision since_revision, const MetadataGuard&
                                    Callback<MetadataChanges> callback) {
   const EtcdOptions& options = components_->options;
   components_->gateway.run_operation<MetadataChanges>(
-      [&options, since_revision, key = guard.witness_key](Endpoint& endpoint) {
-        return read_changes(endpoint, options, since_revision, key);
+      [&options, since_revision, guard](Endpoint& endpoint) {
+        return read_changes(endpoint, options, since_revision, guard);
       },
       [guard](const MetadataChanges& changes) {
-        return changes.history == guard.history &&
+        return changes.history == guard.history && !changes.lacks_allocation_proof &&
                changes.find_item(guard.witness_key).revision >= guard.witness_revision;
       },
       options.read_hedge_delay, std::move(callback));

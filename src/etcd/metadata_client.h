@@ -25,7 +25,8 @@ class MetadataClient {
 
   // Takes the next number from the cluster's counter, which starts at 1. A failed request may skip a number. An
   // endpoint without an item of preferred_key is used only if no endpoint that answers has one.
-  void allocate_node_id(const std::string& preferred_key, Callback<NodeIdAllocation> callback);
+  void allocate_node_id(const std::string& node_name, const std::string& preferred_key,
+                        Callback<NodeIdAllocation> callback);
   // Starts a history whose counter continues after last_node_id. The result has revision 0 if etcd has an item of
   // this cluster.
   void initialize_node_counter(NodeId last_node_id, Callback<HistoryId> callback);

@@ -99,12 +99,26 @@ std::string encode_history_key(const EtcdOptions& options) {
   return absl::Base64Escape(options.key_prefix + kHistoryKey);
 }
 
-std::string draw_history_token() {
-  std::random_device device;
-  return fmt::format("{:08x}{:08x}", device(), device());
+std::string encode_proof_key(const EtcdOptions& options, const AllocationProof& proof) {
+  return absl::Base64Escape(options.key_prefix + "node_allocations/" + proof.node_name);
 }
 
-// Returns what an operation of encode_range_operation or encode_swap_operation has read.
+json encode_proof_creation(const EtcdOptions& options, const AllocationProof& proof) {
+  const std::string key = encode_proof_key(options, proof);
+  return {{"request_txn",
+           {{"compare", json::array({encode_value_comparison(key, "EQUAL", proof.token)})},
+            {"success", json::array({encode_range_operation(key)})},
+            {"failure", json::array({encode_put_operation(key, proof.token), encode_range_operation(key)})}}}};
+}
+
+json encode_proof_comparisons(const EtcdOptions& options, const std::optional<AllocationProof>& proof) {
+  if (!proof) return json::array();
+  const std::string key = encode_proof_key(options, *proof);
+  return json::array({encode_value_comparison(key, "EQUAL", proof->token),
+                      encode_revision_comparison({{"key", key}}, "EQUAL", proof->revision)});
+}
+
+// Returns what an operation of encode_range_operation, or the last one of a nested transaction, has read.
 const json& get_last_range(const json& operation_response) {
   if (!operation_response.contains("response_txn")) return operation_response.at("response_range");
   const json& responses = operation_response.at("response_txn").at("responses");
@@ -123,7 +137,8 @@ json encode_item_requirement(const EtcdOptions& options, const std::string& key,
 
 json encode_guard(const EtcdOptions& options, const MetadataGuard& guard) {
   const std::string history_key = encode_history_key(options);
-  json comparisons = json::array({encode_revision_comparison({{"key", history_key}}, "EQUAL", guard.history.revision)});
+  json comparisons = encode_proof_comparisons(options, guard.allocation_proof);
+  comparisons.push_back(encode_revision_comparison({{"key", history_key}}, "EQUAL", guard.history.revision));
   if (guard.history.revision != 0)
     comparisons.push_back(encode_value_comparison(history_key, "EQUAL", guard.history.token));
   if (!guard.registration_key.empty()) {
@@ -150,16 +165,24 @@ json encode_counter_range(const EtcdOptions& options) {
 
 }  // namespace
 
-NodeIdAllocation increment_node_counter(Endpoint& endpoint, const EtcdOptions& options,
-                                        const std::string& required_key) {
+std::string draw_token() {
+  std::random_device device;
+  return fmt::format("{:08x}{:08x}", device(), device());
+}
+
+NodeIdAllocation increment_node_counter(Endpoint& endpoint, const EtcdOptions& options, const std::string& required_key,
+                                        AllocationProof proof) {
   const json put = encode_put_operation(absl::Base64Escape(options.key_prefix + kCounterKey), "");
-  const json history_creation = encode_swap_operation(options.key_prefix, {kHistoryKey, draw_history_token()});
-  json request = {{"success", json::array({put, encode_counter_range(options), history_creation})}};
+  const json history_creation = encode_swap_operation(options.key_prefix, {kHistoryKey, draw_token()});
+  json request = {{"success", json::array({put, encode_counter_range(options), history_creation,
+                                           encode_proof_creation(options, proof)})}};
   if (!required_key.empty()) request["compare"] = json::array({encode_item_requirement(options, required_key, 1)});
   const json response = post_transaction(endpoint, request, options.write_timeout);
   if (!response.value("succeeded", false)) return {};
   const json& responses = response.at("responses");
-  return {decode_node_counter(get_last_range(responses.at(1)), options), decode_history(responses.at(2))};
+  proof.revision = decode_items(get_last_range(responses.at(3)), "").at(0).revision;
+  return {decode_node_counter(get_last_range(responses.at(1)), options), decode_history(responses.at(2)),
+          std::move(proof)};
 }
 
 HistoryId initialize_node_counter(Endpoint& endpoint, const EtcdOptions& options, NodeId last_node_id) {
@@ -168,8 +191,8 @@ HistoryId initialize_node_counter(Endpoint& endpoint, const EtcdOptions& options
       encode_put_operation(absl::Base64Escape(options.key_prefix + kCounterBaseKey), std::to_string(last_node_id));
   const json request = {
       {"compare", json::array({encode_revision_comparison(encode_prefix_range(get_item_prefix(options)), "EQUAL", 0)})},
-      {"success", json::array({put, encode_put_operation(history_key, draw_history_token()),
-                               encode_range_operation(history_key)})}};
+      {"success",
+       json::array({put, encode_put_operation(history_key, draw_token()), encode_range_operation(history_key)})}};
   const json response = post_transaction(endpoint, request, options.write_timeout);
   return response.value("succeeded", false) ? decode_history(response.at("responses").at(2)) : HistoryId();
 }
@@ -177,17 +200,21 @@ HistoryId initialize_node_counter(Endpoint& endpoint, const EtcdOptions& options
 // A transaction without a put is a linearizable read, so a member that has lost its quorum fails and the caller moves
 // to another one.
 MetadataChanges read_changes(Endpoint& endpoint, const EtcdOptions& options, Revision since_revision,
-                             const std::string& extra_key) {
+                             const MetadataGuard& guard) {
   const std::string item_prefix = get_item_prefix(options);
   json operations = json::array({encode_range_operation(encode_history_key(options)),
-                                 encode_range_operation(absl::Base64Escape(item_prefix + extra_key))});
+                                 encode_range_operation(absl::Base64Escape(item_prefix + guard.witness_key))});
   MetadataChanges changes;
   const auto read_operations = [&] {
-    json response = post_transaction(endpoint, {{"success", operations}}, options.read_timeout);
+    json request = {{"success", operations}};
+    if (guard.allocation_proof)
+      request.update({{"compare", encode_proof_comparisons(options, guard.allocation_proof)}, {"failure", operations}});
+    json response = post_transaction(endpoint, request, options.read_timeout);
     json& responses = response.at("responses");
     changes = {.revision = decode_revision(response),
                .items = decode_items(get_last_range(responses.at(1)), item_prefix),
-               .history = decode_history(responses.at(0))};
+               .history = decode_history(responses.at(0)),
+               .lacks_allocation_proof = !response.value("succeeded", false)};
     return std::move(responses);
   };
   // etcd loads the whole range before it filters by revision, so a cheaper read first checks for any change.

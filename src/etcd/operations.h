@@ -1,7 +1,7 @@
 // Blocking requests to etcd's v3 JSON gateway. Each throws an exception derived from std::exception on failure.
 //
-// Under key_prefix, "metadata/KEY" holds the item KEY, the version of "node_counter" is the last NodeId, and "history"
-// is the HistoryId.
+// Under key_prefix, "metadata/KEY" holds the item KEY, the version of "node_counter" is the last NodeId, "history" is
+// the HistoryId, and "node_allocations/NAME" is the last AllocationProof of a node name.
 #pragma once
 
 #include "base/metadata.h"
@@ -10,13 +10,15 @@
 
 namespace coblob::etcd {
 
+std::string draw_token();
+
 // Starts a history if etcd has none. Returns kNoNode, and changes nothing, if required_key is not empty and has no
-// item.
-NodeIdAllocation increment_node_counter(Endpoint& endpoint, const EtcdOptions& options,
-                                        const std::string& required_key);
+// item. All attempts of one daemon pass the same proof, without a revision, so that a late one does not replace it.
+NodeIdAllocation increment_node_counter(Endpoint& endpoint, const EtcdOptions& options, const std::string& required_key,
+                                        AllocationProof proof);
 
 MetadataChanges read_changes(Endpoint& endpoint, const EtcdOptions& options, Revision since_revision,
-                             const std::string& extra_key);
+                             const MetadataGuard& guard);
 // Starts a new history. Returns one with revision 0, and changes nothing, if etcd has an item.
 HistoryId initialize_node_counter(Endpoint& endpoint, const EtcdOptions& options, NodeId last_node_id);
 

@@ -28,10 +28,11 @@ Daemon& Cluster::start_daemon(HostIndex host, std::optional<HostIndex> name_host
   Host& state = hosts_[host];
   protocol::NodeConfig config = context.config.node;
   if (!has_wrong_metadata) metadata.set_last_node_id(static_cast<NodeId>(daemons_.size()));
-  const NodeIdAllocation allocation = metadata.allocate_node_id();
+  config.name = get_host_name(name_host.value_or(host));
+  const NodeIdAllocation allocation = metadata.allocate_node_id(config.name);
   config.id = allocation.id;
   config.history = allocation.history;
-  config.name = get_host_name(name_host.value_or(host));
+  config.allocation_proof = allocation.proof;
   config.address = get_host_name(host);
   config.failure_domain = fmt::format("d{}", host % context.config.failure_domain_count);
   if (host % 2 == 1) config.node_lease = context.config.short_node_lease.value_or(config.node_lease);

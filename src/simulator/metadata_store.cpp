@@ -20,13 +20,14 @@ void MetadataStore::read_changes(HostIndex host, Revision since_revision, const 
     schedule_timeout([callback = std::move(callback)] { callback(std::nullopt); });
     return;
   }
-  schedule_transfer([this, host, since_revision, extra_key = guard.witness_key, callback = std::move(callback)] {
+  schedule_transfer([this, host, since_revision, guard, callback = std::move(callback)] {
     Revision revision = std::min(data_.revision, hosts_[host].read_limit.value_or(data_.revision));
     if (context_.random.draw_bool(context_.rates.stale_metadata_probability)) {
       revision -= context_.random.draw_index(std::min(revision, kMaxRevisionLag));
     }
-    schedule_transfer(
-        [callback, changes = collect_changes(since_revision, extra_key, revision)] { callback(changes); });
+    MetadataChanges changes = collect_changes(since_revision, guard.witness_key, revision);
+    changes.lacks_allocation_proof = lacks_allocation_proof(guard);
+    schedule_transfer([callback, changes = std::move(changes)] { callback(changes); });
   });
 }
 
@@ -48,15 +49,24 @@ void MetadataStore::swap_item(HostIndex host, MetadataItem item, const MetadataG
 SwapResult MetadataStore::apply_guarded_swap(const MetadataItem& item, const MetadataGuard& guard) {
   const auto read_item = [this](const std::string& key) { return apply_swap({.key = key, .revision = kMaxRevision}); };
   const bool has_passed_guard =
-      guard.history == data_.history_id && read_item(guard.witness_key).revision >= guard.witness_revision &&
+      guard.history == data_.history_id && !lacks_allocation_proof(guard) &&
+      read_item(guard.witness_key).revision >= guard.witness_revision &&
       read_item(guard.registration_key).value.starts_with(guard.registration_prefix) &&
       (!guard.max_item_revision || collect_changes(*guard.max_item_revision, "", data_.revision).items.empty());
   return {has_passed_guard ? apply_swap(item) : read_item(item.key), data_.history_id, has_passed_guard};
 }
 
-NodeIdAllocation MetadataStore::allocate_node_id() {
+bool MetadataStore::lacks_allocation_proof(const MetadataGuard& guard) const {
+  if (!guard.allocation_proof) return false;
+  const auto found = data_.allocation_proofs.find(guard.allocation_proof->node_name);
+  return found == data_.allocation_proofs.end() || found->second != *guard.allocation_proof;
+}
+
+NodeIdAllocation MetadataStore::allocate_node_id(const std::string& node_name) {
   if (data_.history_id == HistoryId()) data_.history_id = {std::to_string(++history_count_), data_.revision};
-  return {++data_.last_node_id, data_.history_id};
+  const AllocationProof proof{node_name, std::to_string(++allocation_count_), data_.revision};
+  data_.allocation_proofs[node_name] = proof;
+  return {++data_.last_node_id, data_.history_id, proof};
 }
 
 void MetadataStore::replace_data(Data data) {

@@ -20,6 +20,7 @@ class MetadataStore {
     Revision revision = 1;
     NodeId last_node_id = kNoNode;
     HistoryId history_id;
+    std::map<std::string, AllocationProof> allocation_proofs;
   };
 
   MetadataStore(Context& context, ChangeObserver observer);
@@ -38,7 +39,7 @@ class MetadataStore {
   // Forgets all transactions after revision. Later ones get revisions above next_revision. The node counter stays.
   void restore_snapshot(Revision revision, Revision next_revision);
   void set_last_node_id(NodeId node) { data_.last_node_id = node; }
-  NodeIdAllocation allocate_node_id();
+  NodeIdAllocation allocate_node_id(const std::string& node_name);
   const Data& get_data() const { return data_; }
   void replace_data(Data data);
 
@@ -49,6 +50,7 @@ class MetadataStore {
   };
 
   SwapResult apply_guarded_swap(const MetadataItem& item, const MetadataGuard& guard);
+  bool lacks_allocation_proof(const MetadataGuard& guard) const;
   bool draw_failure(HostIndex host);
   void schedule_transfer(Scheduler::Action action);
   void schedule_timeout(Scheduler::Action action);
@@ -59,6 +61,7 @@ class MetadataStore {
   std::vector<HostAccess> hosts_;
   Data data_;
   uint32_t history_count_ = 0;
+  uint32_t allocation_count_ = 0;
 };
 
 }  // namespace coblob::simulator

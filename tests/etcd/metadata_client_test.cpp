@@ -48,8 +48,11 @@ class BlockingClient {
 
   std::vector<std::optional<NodeId>> allocate_node_ids(size_t count) {
     return collect_results<NodeId>(count, [&](size_t, auto callback) {
-      client->allocate_node_id("cluster", [this, callback](std::optional<NodeIdAllocation> allocation) {
-        if (allocation) guard.history = allocation->history;
+      client->allocate_node_id("node", "cluster", [this, callback](std::optional<NodeIdAllocation> allocation) {
+        if (allocation) {
+          guard.history = allocation->history;
+          allocation_proof = allocation->proof;
+        }
         callback(allocation ? std::optional(allocation->id) : std::nullopt);
       });
     });
@@ -68,6 +71,7 @@ class BlockingClient {
   asio::io_context io_context;
   std::optional<MetadataClient> client;
   MetadataGuard guard;
+  AllocationProof allocation_proof;
 
  private:
   template <typename Result, typename Starter>
@@ -123,10 +127,11 @@ TEST_P(MetadataClientTest, ReadsOnlyLaterChangesOfItsOwnCluster) {
   const Revision second = client_.swap_item({"b", "2"}).value().revision;
   EXPECT_THAT(client_.read_changes(0),
               Optional(FieldsAre(second, ElementsAre(FieldsAre("a", "1", first), FieldsAre("b", "2", second)), 5,
-                                 client_.guard.history)));
-  EXPECT_THAT(client_.read_changes(first),
-              Optional(FieldsAre(second, ElementsAre(FieldsAre("b", "2", second)), kNoNode, client_.guard.history)));
-  EXPECT_THAT(client_.read_changes(second), Optional(FieldsAre(second, IsEmpty(), kNoNode, client_.guard.history)));
+                                 client_.guard.history, false)));
+  EXPECT_THAT(client_.read_changes(first), Optional(FieldsAre(second, ElementsAre(FieldsAre("b", "2", second)), kNoNode,
+                                                              client_.guard.history, false)));
+  EXPECT_THAT(client_.read_changes(second),
+              Optional(FieldsAre(second, IsEmpty(), kNoNode, client_.guard.history, false)));
 }
 
 TEST_P(MetadataClientTest, BatchesSwapsWithinTheLimitsOfEtcd) {
@@ -209,15 +214,30 @@ TEST(EtcdGuardTest, SwapStoresNothingUnlessEachConditionHolds) {
   for (const MetadataGuard& guard :
        {MetadataGuard(), MetadataGuard{{"other", history.revision}},
         MetadataGuard{{history.token, history.revision + 1}}, MetadataGuard{history, "witness", revision + 1},
-        MetadataGuard{history, "absent", revision}, MetadataGuard{history, "witness", revision, revision - 1},
-        MetadataGuard{history, "", 0, {}, "witness", "1\xfe"}, MetadataGuard{history, "", 0, {}, "witness", "2"},
-        MetadataGuard{history, "", 0, {}, "absent", "1"}}) {
+        MetadataGuard{history, "absent", revision}, MetadataGuard{history, "witness", revision, {}, revision - 1},
+        MetadataGuard{history, "", 0, {}, {}, "witness", "1\xfe"},
+        MetadataGuard{history, "", 0, {}, {}, "witness", "2"}, MetadataGuard{history, "", 0, {}, {}, "absent", "1"}}) {
     client.guard = guard;
     EXPECT_FALSE(client.swap_item({"key", "value"}));
     EXPECT_EQ(client.read_changes(0).value().revision, revision);
   }
-  client.guard = {history, "witness", revision, revision, "witness", "1\xff"};
+  client.guard = {history, "witness", revision, {}, revision, "witness", "1\xff"};
   EXPECT_THAT(client.swap_item({"key", "value"}), Optional(FieldsAre("key", "value", revision + 1)));
+}
+
+TEST(EtcdGuardTest, OnlyAnotherDaemonReplacesTheAllocationProof) {
+  TestEtcd etcd(1, /*use_tls=*/false);
+  BlockingClient client(etcd.get_options());
+  ASSERT_TRUE(client.wait_for_response());
+  ASSERT_THAT(client.allocate_node_ids(1), ElementsAre(1));
+  client.guard.allocation_proof = client.allocation_proof;
+  ASSERT_THAT(client.allocate_node_ids(1), ElementsAre(2));
+  EXPECT_FALSE(client.read_changes(0).value().lacks_allocation_proof);
+  EXPECT_TRUE(client.swap_item({"first", "value"}));
+
+  ASSERT_THAT(BlockingClient(etcd.get_options()).allocate_node_ids(1), ElementsAre(3));
+  EXPECT_TRUE(client.read_changes(0).value().lacks_allocation_proof);
+  EXPECT_FALSE(client.swap_item({"second", "value"}));
 }
 
 TEST(EtcdGuardTest, SkipsAnEndpointThatHasLostItsData) {

@@ -3,6 +3,7 @@
 import pytest
 
 from support.daemon import check_blobs, get_saved_file, store_blobs, wait_for_log
+from support.daemon_process import write_extra_config
 from support.etcd import Etcd
 from support.polling import wait_until
 from support.rebuild import rebuild_etcd, restore_all_records
@@ -250,3 +251,26 @@ def test_drained_node_refuses_a_backup_from_before_a_rebuild(start_cluster, star
     assert not get_saved_file(cluster, 3).exists()
     etcd.restore_data(tmp_path / "backup")
     assert "restored from an older state" in start_daemon(cluster.get_node(3)["config"]).wait_for_refusal()
+
+
+def test_id_from_a_restored_member_is_not_registered_in_the_current_etcd(start_cluster, start_daemon, tmp_path):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    etcd = Etcd(cluster)
+    etcd.back_up_data(tmp_path / "backup")
+    cluster.terminate_nodes(0, 1, 2)
+    cluster.restart_nodes(0, 1, 2)
+    cluster.wait_until_ready()
+    # Only the etcd of this cluster is used.
+    restored_cluster = start_cluster(node_count=3)
+    restored_cluster.kill_nodes(0, 1, 2)
+    Etcd(restored_cluster).restore_data(tmp_path / "backup")
+
+    endpoints = [source.read_description()["etcd"][0]["url"] for source in (restored_cluster, cluster)]
+    daemon = start_daemon(write_extra_config(cluster, "extra", {"etcd.endpoints": endpoints}))
+    key = "metadata/nodes/extra"
+    wait_until(lambda: daemon.process.poll() is not None or etcd.read_items(key), "the daemon to exit or register")
+    assert etcd.read_items(key) == {}
+    assert "restored from an older state" in daemon.wait_for_refusal()
+
+    Etcd(restored_cluster).kill_member()
+    start_daemon(write_extra_config(cluster, "extra", {"etcd.endpoints": endpoints})).wait_until_serving()

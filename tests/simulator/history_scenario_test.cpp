@@ -127,6 +127,26 @@ TEST_F(HistoryScenario, NodeOfARestoredEtcdIsRejected) {
   EXPECT_EQ(read_version(reader_), version);
 }
 
+TEST_F(HistoryScenario, IdFromARestoredEtcdIsNotRegisteredInTheCurrentOne) {
+  start_cluster();
+  const MetadataStore::Data snapshot = cluster_->metadata.get_data();
+  restart_node(reader_);
+  run_for(2s);
+  const HostIndex host = get_daemon(spares_[0]).get_host();
+  const std::string key = protocol::get_node_key(get_host_name(host));
+  crash_node(spares_[0]);
+  load_wrong_data(snapshot);
+  // The current data returns while the probes of the admission get no answer.
+  cluster_->network.isolate_host(host, 20s);
+  const Daemon& daemon = cluster_->start_daemon(host);
+  run_for(100ms);
+  put_current_data_back();
+  run_for(10s);
+  EXPECT_FALSE(daemon.is_running());
+  EXPECT_EQ(protocol::decode_node_record(cluster_->metadata.get_data().histories.at(key).back()).value().id,
+            spares_[0]);
+}
+
 TEST_F(HistoryScenario, EarlierReleaseThatRegistersDuringTheAdmissionIsDetected) {
   start_cluster();
   const auto register_without_token = [this](NodeId node) {

@@ -28,6 +28,7 @@ struct NodeConfig {
   std::string failure_domain;
   uint64_t random_seed = 0;  // Differs for each incarnation.
   HistoryId history;         // The history of etcd that gave id.
+  AllocationProof allocation_proof;
   MetadataItem last_record;  // The record that an earlier run of this node stored in that history, if any.
   // The cluster of that run, and the epoch of its first shard. Unlike last_record, they also hold in other histories.
   uint64_t last_cluster_id = 0;

@@ -38,9 +38,23 @@ std::string find_epoch_fault(Epoch log_epoch, const MetadataItem& item) {
   return describe_regression(item, known, "the saved file");
 }
 
+// A member that was restored alone has the history of the others, but its own node counter.
+MetadataGuard make_admission_guard(const Context& context, const RecordMark& witness) {
+  MetadataGuard guard = make_guard(context, witness);
+  guard.allocation_proof = context.config.allocation_proof;
+  return guard;
+}
+
+std::string describe_lost_allocation(const NodeConfig& config) {
+  return absl::StrCat("etcd does not hold the allocation of node ID ", config.id,
+                      ": a newer daemon has started with node.name '", config.name,
+                      "', or etcd or one of its members was restored from an older state");
+}
+
 MetadataGuard make_registration_guard(const Context& context, const MetadataChanges& snapshot) {
   const auto newest = std::ranges::max_element(snapshot.items, {}, &MetadataItem::revision);
-  MetadataGuard guard = make_guard(context, newest != snapshot.items.end() ? get_record_mark(*newest) : RecordMark());
+  MetadataGuard guard =
+      make_admission_guard(context, newest != snapshot.items.end() ? get_record_mark(*newest) : RecordMark());
   // A daemon of an earlier release exits if it starts after a record with a token. Until there is one, such a daemon
   // can register after the snapshot, and so without being probed.
   for (const MetadataItem& item : snapshot.items) {
@@ -63,7 +77,7 @@ std::optional<Admission::Result> Admission::poll_result() {
 void Admission::read_snapshot() {
   stage_ = Stage::kReading;
   attempt_id_ = context_.allocate_id();
-  context_.environment.read_metadata(0, make_guard(context_, {}),
+  context_.environment.read_metadata(0, make_admission_guard(context_, {}),
                                      [this](std::optional<MetadataChanges> snapshot, Time now) {
                                        context_.now = now;
                                        if (snapshot) return check_snapshot(std::move(*snapshot));
@@ -73,6 +87,7 @@ void Admission::read_snapshot() {
 
 void Admission::check_snapshot(MetadataChanges snapshot) {
   if (snapshot.history != context_.config.history) return context_.report_failure(kOtherHistoryCause);
+  if (snapshot.lacks_allocation_proof) return context_.report_failure(describe_lost_allocation(context_.config));
   result_ = {std::move(snapshot)};
   result_.guard = make_registration_guard(context_, result_.snapshot);
   std::ranges::sort(result_.snapshot.items, {}, &MetadataItem::key);
@@ -193,10 +208,10 @@ void Admission::verify_marks() {
   if (greeting_->history != context_.config.history) return context_.report_failure(kOtherHistoryCause);
   // In a busy cluster the peer's record is usually newer than the snapshot.
   const RecordMark& mark = greeting_->witness;
-  context_.environment.read_metadata(kMaxRevision, make_guard(context_, mark),
+  context_.environment.read_metadata(kMaxRevision, make_admission_guard(context_, mark),
                                      [this, mark](std::optional<MetadataChanges> changes, Time now) {
                                        context_.now = now;
-                                       if (!changes) return schedule_retry();
+                                       if (!changes || changes->lacks_allocation_proof) return schedule_retry();
                                        const MetadataItem item = changes->find_item(mark.key);
                                        if (check_item(item, std::bind_front(find_mark_fault, mark, "a running node")))
                                          stage_ = Stage::kPassed;
@@ -269,7 +284,7 @@ bool Admission::verify_item(const std::string& key, const FaultFinder& find_faul
 
 bool Admission::check_item(const MetadataItem& read_item, const FaultFinder& find_fault) {
   if (find_fault(read_item).empty()) return true;
-  context_.environment.swap_metadata(make_reading_swap(read_item.key), make_guard(context_, {}),
+  context_.environment.swap_metadata(make_reading_swap(read_item.key), make_admission_guard(context_, {}),
                                      [this, find_fault](std::optional<SwapResult> result, Time now) {
                                        context_.now = now;
                                        if (result) context_.report_failure(find_fault(result->item));
