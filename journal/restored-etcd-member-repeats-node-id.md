@@ -13,8 +13,8 @@ it. Nothing tied an ID to the etcd that gave it, so a timeout or a hedged reques
 request of the admission, and the registration, requires that value and its revision. The daemon therefore judges the etcd
 that gave its ID, and exits if that is outdated or if only other ones answer.
 
-**Cost.** One more etcd key per node name. A daemon whose first endpoint is the restored member exits until that member is
-stopped. Of two daemons that start together with one name, the first exits unless it has already registered.
+**Cost.** One more etcd key per node name.
+Of two daemons that start together with one name, the first exits unless it has already registered.
 
-**Tests.** `test_id_from_a_restored_member_is_not_registered_in_the_current_etcd` in `tests/operations/test_etcd_history.py`,
+**Tests.** `test_starting_nodes_skip_a_restored_member` in `tests/operations/test_etcd_history.py`,
 `HistoryScenario.IdFromARestoredEtcdIsNotRegisteredInTheCurrentOne` and `EtcdGuardTest.OnlyAnotherDaemonReplacesTheAllocationProof`.

@@ -40,6 +40,12 @@ Gateway::~Gateway() {
   }
 }
 
+void Gateway::prefer_endpoint(const std::string& url) {
+  for (size_t index = 0; index < endpoints_.size(); ++index) {
+    if (endpoints_[index].get_url() == url) preferred_index_ = index;
+  }
+}
+
 void Gateway::start_request(std::function<std::any(Endpoint&)> operation,
                             std::function<bool(const std::any&)> is_expected, Duration hedge_delay,
                             std::function<void(std::any)> callback) {

@@ -38,6 +38,9 @@ class Gateway {
         });
   }
 
+  // Makes the next operation start at the endpoint with url, if there is one.
+  void prefer_endpoint(const std::string& url);
+
   const std::string& get_last_error() const { return last_error_; }
 
  private:

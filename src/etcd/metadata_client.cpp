@@ -20,20 +20,41 @@ MetadataClient::MetadataClient(asio::io_context& io_context, EtcdOptions options
 
 MetadataClient::~MetadataClient() = default;
 
+// A majority includes a current endpoint if only one is outdated, and does not wait for a silent minority. Revisions of
+// different histories are not comparable, so the first history counts.
+void MetadataClient::select_newest_endpoint(const std::string& preferred_key, Callback<MetadataItem> callback) {
+  const EtcdOptions& options = components_->options;
+  const auto newest = std::make_shared<NewestItem>();
+  components_->gateway.run_operation<NewestItem>(
+      [&options, preferred_key](Endpoint& endpoint) { return read_newest_item(endpoint, options, preferred_key); },
+      [&options, newest, answer_count = std::make_shared<size_t>()](const NewestItem& answer) {
+        const bool is_comparable = newest->item.revision == 0 || answer.history == newest->history;
+        if (is_comparable && answer.item.revision > newest->item.revision) *newest = answer;
+        ++*answer_count;
+        return newest->item.revision != 0 && 2 * *answer_count > options.endpoints.size();
+      },
+      options.read_hedge_delay,
+      [this, newest, callback = std::move(callback)](const std::optional<NewestItem>& answer) {
+        components_->gateway.prefer_endpoint(newest->endpoint_url);
+        callback(answer ? std::optional(newest->item) : std::nullopt);
+      });
+}
+
 void MetadataClient::allocate_node_id(const std::string& node_name, const std::string& preferred_key,
                                       Callback<NodeIdAllocation> callback) {
-  const EtcdOptions& options = components_->options;
-  // A duplicate request would skip a number, so the next endpoint is tried only after a timeout.
-  components_->gateway.run_operation<NodeIdAllocation>(
-      [&options, preferred_key, proof = AllocationProof{node_name, components_->allocation_token}](Endpoint& endpoint) {
-        return increment_node_counter(endpoint, options, preferred_key, proof);
-      },
-      [](const NodeIdAllocation& allocation) { return allocation.id != kNoNode; }, options.write_timeout,
-      [this, node_name, preferred_key, callback = std::move(callback)](std::optional<NodeIdAllocation> allocation) {
-        if (allocation && allocation->id == kNoNode && !preferred_key.empty())
-          return allocate_node_id(node_name, "", callback);
-        callback(std::move(allocation));
-      });
+  auto increment_counter = [this, node_name,
+                            callback = std::move(callback)](const std::optional<MetadataItem>& witness) {
+    if (!witness) return callback(std::nullopt);
+    const EtcdOptions& options = components_->options;
+    const AllocationProof proof{node_name, components_->allocation_token};
+    // A duplicate request would skip a number, so the next endpoint is tried only after a timeout.
+    components_->gateway.run_operation<NodeIdAllocation>(
+        [&options, item = *witness, proof](Endpoint& endpoint) {
+          return increment_node_counter(endpoint, options, item, proof);
+        },
+        [](const NodeIdAllocation& /*allocation*/) { return true; }, options.write_timeout, callback);
+  };
+  select_newest_endpoint(preferred_key, std::move(increment_counter));
 }
 
 void MetadataClient::initialize_node_counter(NodeId last_node_id, Callback<HistoryId> callback) {

@@ -24,7 +24,8 @@ class MetadataClient {
   ~MetadataClient();
 
   // Takes the next number from the cluster's counter, which starts at 1. A failed request may skip a number. An
-  // endpoint without an item of preferred_key is used only if no endpoint that answers has one.
+  // endpoint without an item of preferred_key is used only if no endpoint that answers has one. Of a majority of
+  // the endpoints, only those with the newest item are used.
   void allocate_node_id(const std::string& node_name, const std::string& preferred_key,
                         Callback<NodeIdAllocation> callback);
   // Starts a history whose counter continues after last_node_id. The result has revision 0 if etcd has an item of
@@ -37,6 +38,9 @@ class MetadataClient {
   const std::string& get_last_error() const;
 
  private:
+  // Returns the newest item of the selected endpoint, or one with revision 0 if none has preferred_key.
+  void select_newest_endpoint(const std::string& preferred_key, Callback<MetadataItem> callback);
+
   struct Components;
   std::unique_ptr<Components> components_;
 };

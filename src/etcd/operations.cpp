@@ -170,15 +170,30 @@ std::string draw_token() {
   return fmt::format("{:08x}{:08x}", device(), device());
 }
 
-NodeIdAllocation increment_node_counter(Endpoint& endpoint, const EtcdOptions& options, const std::string& required_key,
+NewestItem read_newest_item(Endpoint& endpoint, const EtcdOptions& options, const std::string& required_key) {
+  const std::string item_prefix = get_item_prefix(options);
+  json range = encode_prefix_range(item_prefix);
+  range.update({{"sort_target", "MOD"}, {"sort_order", "DESCEND"}, {"limit", "1"}, {"keys_only", true}});
+  const json request = {
+      {"compare", json::array({encode_item_requirement(options, required_key, 1)})},
+      {"success", json::array({json{{"request_range", range}}, encode_range_operation(encode_history_key(options))})}};
+  const json response = post_transaction(endpoint, request, options.read_timeout);
+  if (!response.value("succeeded", false)) return {};
+  const json& responses = response.at("responses");
+  return {decode_items(get_last_range(responses.at(0)), item_prefix).at(0), decode_history(responses.at(1)),
+          endpoint.get_url()};
+}
+
+NodeIdAllocation increment_node_counter(Endpoint& endpoint, const EtcdOptions& options, const MetadataItem& witness,
                                         AllocationProof proof) {
   const json put = encode_put_operation(absl::Base64Escape(options.key_prefix + kCounterKey), "");
   const json history_creation = encode_swap_operation(options.key_prefix, {kHistoryKey, draw_token()});
   json request = {{"success", json::array({put, encode_counter_range(options), history_creation,
                                            encode_proof_creation(options, proof)})}};
-  if (!required_key.empty()) request["compare"] = json::array({encode_item_requirement(options, required_key, 1)});
+  if (witness.revision != 0)
+    request["compare"] = json::array({encode_item_requirement(options, witness.key, witness.revision)});
   const json response = post_transaction(endpoint, request, options.write_timeout);
-  if (!response.value("succeeded", false)) return {};
+  if (!response.value("succeeded", false)) throw std::runtime_error("it lacks a record that another endpoint has");
   const json& responses = response.at("responses");
   proof.revision = decode_items(get_last_range(responses.at(3)), "").at(0).revision;
   return {decode_node_counter(get_last_range(responses.at(1)), options), decode_history(responses.at(2)),

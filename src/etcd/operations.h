@@ -10,11 +10,20 @@
 
 namespace coblob::etcd {
 
+struct NewestItem {
+  MetadataItem item;  // Without its value.
+  HistoryId history;
+  std::string endpoint_url;
+};
+
 std::string draw_token();
 
-// Starts a history if etcd has none. Returns kNoNode, and changes nothing, if required_key is not empty and has no
-// item. All attempts of one daemon pass the same proof, without a revision, so that a late one does not replace it.
-NodeIdAllocation increment_node_counter(Endpoint& endpoint, const EtcdOptions& options, const std::string& required_key,
+// The item has revision 0 if required_key has no item.
+NewestItem read_newest_item(Endpoint& endpoint, const EtcdOptions& options, const std::string& required_key);
+
+// Starts a history if etcd has none. Throws, and changes nothing, if the key of witness has a lower
+// revision. All attempts of one daemon pass the same proof, without a revision, so that a late one does not replace it.
+NodeIdAllocation increment_node_counter(Endpoint& endpoint, const EtcdOptions& options, const MetadataItem& witness,
                                         AllocationProof proof);
 
 MetadataChanges read_changes(Endpoint& endpoint, const EtcdOptions& options, Revision since_revision,

@@ -3,7 +3,7 @@
 import pytest
 
 from support.daemon import check_blobs, get_saved_file, store_blobs, wait_for_log
-from support.daemon_process import write_extra_config
+from support.daemon_process import copy_config, write_extra_config
 from support.etcd import Etcd
 from support.polling import wait_until
 from support.rebuild import rebuild_etcd, restore_all_records
@@ -253,7 +253,7 @@ def test_drained_node_refuses_a_backup_from_before_a_rebuild(start_cluster, star
     assert "restored from an older state" in start_daemon(cluster.get_node(3)["config"]).wait_for_refusal()
 
 
-def test_id_from_a_restored_member_is_not_registered_in_the_current_etcd(start_cluster, start_daemon, tmp_path):
+def test_starting_nodes_skip_a_restored_member(start_cluster, start_daemon, tmp_path):
     cluster = start_cluster(node_count=3, settings=SETTINGS)
     etcd = Etcd(cluster)
     etcd.back_up_data(tmp_path / "backup")
@@ -267,10 +267,8 @@ def test_id_from_a_restored_member_is_not_registered_in_the_current_etcd(start_c
 
     endpoints = [source.read_description()["etcd"][0]["url"] for source in (restored_cluster, cluster)]
     daemon = start_daemon(write_extra_config(cluster, "extra", {"etcd.endpoints": endpoints}))
-    key = "metadata/nodes/extra"
-    wait_until(lambda: daemon.process.poll() is not None or etcd.read_items(key), "the daemon to exit or register")
-    assert etcd.read_items(key) == {}
-    assert "restored from an older state" in daemon.wait_for_refusal()
+    daemon.wait_until_serving()
+    assert wait_until(daemon.get_status, "a status")["id"] > max(cluster.get_status(index)["id"] for index in range(3))
 
-    Etcd(restored_cluster).kill_member()
-    start_daemon(write_extra_config(cluster, "extra", {"etcd.endpoints": endpoints})).wait_until_serving()
+    cluster.terminate_nodes(0)
+    start_daemon(copy_config(cluster, 0, {"etcd.endpoints": endpoints})).wait_until_serving()
