@@ -3,6 +3,7 @@
 import hashlib
 import json
 import shutil
+import struct
 import time
 from pathlib import Path
 
@@ -10,7 +11,7 @@ import pytest
 
 from support.daemon import get_saved_file
 from support.etcd import Etcd, Item
-from support.placement import get_required_distance, wait_until_spread
+from support.placement import Placement, get_required_distance, wait_until_spread
 from support.polling import wait_until
 from support.rebuild import rebuild_etcd
 
@@ -21,6 +22,19 @@ YEAR_SECONDS = 365 * 24 * 3600
 
 def read_json_lines(path):
     return {row.pop("key"): row for row in map(json.loads, path.read_text().splitlines())}
+
+
+def decode_placement(items):
+    """Return the Placement of the shards that have a record. All items have record format 2."""
+    status = {"nodes": [], "shards": []}
+    for key, item in items.items():
+        if key.startswith("metadata/nodes/"):
+            [node_id] = struct.unpack_from("<xI", item.value)
+            status["nodes"].append({"id": node_id, "name": key.removeprefix("metadata/nodes/")})
+        elif key.startswith("metadata/shards/"):
+            [member_count] = struct.unpack_from("<17xI", item.value)
+            status["shards"].append({"members": struct.unpack_from("<21x" + "I4x" * member_count, item.value)})
+    return Placement(status)
 
 
 class UpgradedCluster:
@@ -76,6 +90,7 @@ def test_golden_files_exist(release, data_set_count):
 def test_upgrade_spreads_the_replicas_that_neighbors_hold(start_cluster, preload_library):
     upgrade = UpgradedCluster(start_cluster, preload_library, "0.1.0/planned_stop", downtime_seconds=600)
     node_count = len(upgrade.indices)
+    assert decode_placement(upgrade.items).get_min_distance(node_count) == 1
     wait_until_spread(upgrade.cluster, node_count, get_required_distance(node_count))
     upgrade.check_blobs(0)
 
