@@ -2,6 +2,7 @@
 
 import pytest
 
+import coblob
 from support.daemon import check_blobs, get_saved_file, store_blobs, wait_for_log
 from support.daemon_process import copy_config, write_extra_config
 from support.etcd import Etcd
@@ -272,3 +273,27 @@ def test_starting_nodes_skip_a_restored_member(start_cluster, start_daemon, tmp_
 
     cluster.terminate_nodes(0)
     start_daemon(copy_config(cluster, 0, {"etcd.endpoints": endpoints})).wait_until_serving()
+
+
+def test_rebuild_from_an_outdated_file_reports_the_loss(start_cluster):
+    cluster = start_cluster(node_count=4, settings=SETTINGS)
+    old_blobs = store_blobs(cluster.connect(), seed=1)
+    cluster.terminate_nodes(0, 1, 2, 3)
+    cluster.restart_nodes(0, 1, 2)
+    new_blobs = store_blobs(cluster.connect(timeout=60), seed=2)
+    cluster.kill_nodes(0, 1, 2)
+    output = rebuild_etcd(cluster)
+    cluster.restart_nodes(0, 1, 2, 3)
+    client = cluster.connect(3, timeout=60)
+    for key in old_blobs:
+        with pytest.raises(coblob.DataLostError):
+            client.get(key)
+    assert "accept-data-loss" in output
+
+    cluster.run_cli(3, "accept-data-loss", "--yes", "--timeout=60s")
+    cluster.wait_until_replicated(3)
+    salvaged_keys = [entry.key for entry in client.list()]
+    assert salvaged_keys
+    for key in salvaged_keys:
+        assert bytes(client.get(key)) == old_blobs[key][1]
+        assert client.put(key, b"value") > new_blobs[key][0]

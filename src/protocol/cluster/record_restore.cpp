@@ -87,6 +87,8 @@ class MergedRecords {
       if (node != nodes_.end() && state.node_id >= node->second.id) {
         node->second.state = NodeState::kStoppedWithSavedState;
         saved_nodes_.insert(node->second.id);
+        const std::optional<NodeRecord> registration = find_registration(state, name);
+        if (registration && registration->state == NodeState::kActive) has_stop_without_etcd_ = true;
       }
     }
   }
@@ -118,7 +120,10 @@ class MergedRecords {
   void declare_destroyed(const std::string& name) {
     const auto node = nodes_.find(name);
     if (node == nodes_.end()) refuse_restore("--destroyed ", name, ": the cluster has no node with this name");
-    if (!is_accounted_for(node->second)) removals_[node->second.id].node = node->second;
+    if (!is_accounted_for(node->second)) {
+      removals_[node->second.id].node = node->second;
+      declared_nodes_.push_back(node->second.id);
+    }
     for (auto& [id, removal] : removals_) removal.is_destroyed = removal.is_destroyed || removal.node.name == name;
   }
 
@@ -142,10 +147,17 @@ class MergedRecords {
     if (epoch > kMaxEpoch) refuse_restore("the next epoch, ", epoch, ", exceeds the limit of ", kMaxEpoch);
     for (ShardUpdate update : map_.get_shards()) {
       update.revision = 0;
+      if (may_be_outdated()) {
+        update.record.epoch = Epoch{epoch - 1};
+        update.record =
+            update.record.make_successor({declared_nodes_.begin(), declared_nodes_.begin() + kReplicaCount});
+        update.record.is_loss_accepted = false;
+      }
       update.record.epoch = epoch;
       restored.items.push_back(encode_record(update));
     }
     restored.items.push_back(encode_record(cluster_));
+    restored.are_shards_lost = may_be_outdated();
     return restored;
   }
 
@@ -166,11 +178,16 @@ class MergedRecords {
            (removal != removals_.end() && removal->second.is_destroyed);
   }
 
+  // If all files were saved while etcd had its data, the declared nodes can have moved any shard to themselves since.
+  bool may_be_outdated() const { return !has_stop_without_etcd_ && declared_nodes_.size() >= kReplicaCount; }
+
   ClusterRecord cluster_;
   ClusterMap map_;
   std::map<std::string, NodeRecord> nodes_;
   std::map<NodeId, RemovalRecord> removals_;
   NodeSet saved_nodes_;
+  std::vector<NodeId> declared_nodes_;
+  bool has_stop_without_etcd_ = false;
   NodeId last_node_id_ = kNoNode;
 };
 
