@@ -23,7 +23,7 @@ verdicts, and serves 97-98% after 17 s.
 | Fewer revalidations alone | Worse, because fewer runs entered the recovery that suspends verdicts. |
 | No forwarder for 1 s after a direct answer | The probes alone kept the owner above its limit. |
 | No probe at all for eight late round trips | On the recorded delays of 400 machines, the longest write took 2.3 s instead of 1.1 s. |
-| No verdict for 3 s after a node gains a shard | No effect on seeds 0 to 8. It ends the chain of seed 11, but was not tried on the recorded delays of 400 machines. |
+| No verdict for 3 s after a node gains a shard | Kept. No effect on seeds 0 to 8, but it ends a chain of verdicts with seed 11. `NewOwnerOfALargeClusterGetsTimeForTheRevalidations` tests it. |
 | No balancing during a recovery | The balancer's handovers are what relieves the new owner. |
 | Half the heartbeats to late peers | Reads were normal about 3 s sooner. It was not needed, and heartbeats also feed the congestion controller. |
 

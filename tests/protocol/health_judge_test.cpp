@@ -65,6 +65,23 @@ void check_verdicts(std::initializer_list<JudgeCase> cases) {
   }
 }
 
+TEST(HealthJudgeTest, NewOwnerOfALargeClusterGetsTimeForTheRevalidations) {
+  TestNode root(1);
+  root.context.map.apply_nodes(make_node_records(40, 40));
+  HealthJudge judge(root.context);
+  const NodeSet& roster = root.context.map.get_roster();
+  const auto find_slow_nodes = [&](const JudgedPhase& phase) {
+    for (const Time end_time = root.context.now + phase.duration; root.context.now < end_time; root.context.now += 80ms)
+      judge.record_report(make_phase_report(phase, roster), roster);
+    return to_numbers(judge.make_verdict().slow_nodes);
+  };
+  EXPECT_EQ(find_slow_nodes({1s}), Numbers{});
+  root.change_members({2, 1, 3});
+  const JudgedPhase backlog{.duration = 2500ms, .round_trip = 300ms, .write_wait = 2s, .full_queue_count = 2};
+  EXPECT_EQ(find_slow_nodes(backlog), Numbers{});
+  EXPECT_EQ(find_slow_nodes(backlog), Numbers{2});
+}
+
 TEST(HealthJudgeTest, LateNodeIsSlowOnlyIfItStaysFarWorseThanTheMedian) {
   check_verdicts({
       {"somewhat slower than the others", {{60s, 90ms, 200ms}}, {}, {}},

@@ -41,6 +41,7 @@ void HealthJudge::record_report(const HealthReport& report, const NodeSet& repor
     capacity_ = report.capacity;
   const Duration elapsed =
       std::min(context_.now - std::exchange(last_report_time_, context_.now), kMinBacklogLimit / 4);
+  update_new_owners();
   // A root that hears few nodes is itself the one with the problem.
   if (2 * reporters.size() <= responsive_nodes.size()) return;
 
@@ -55,13 +56,27 @@ void HealthJudge::record_report(const HealthReport& report, const NodeSet& repor
   for (auto next = suspects_.begin(); next != suspects_.end();) {
     auto& [node, suspect] = *next;
     const auto delays = std::ranges::lower_bound(report.delays, node, {}, &NodeDelays::node);
-    const bool is_reported = delays != report.delays.end() && delays->node == node;
+    const bool is_reported =
+        delays != report.delays.end() && delays->node == node && term_start_times_.get_time(node) == kDistantPast;
     const bool has_exited = context_.detector.has_exited(node);
     if (!has_exited) judge_node(is_reported ? *delays : NodeDelays{node}, elapsed, suspect);
     const bool has_no_history = suspect.slowness.is_obsolete(context_.now) && context_.now >= suspect.catch_up_end &&
                                 suspect.tolerated_wait + suspect.late_time + suspect.backlog_time == Duration::zero();
     next = has_exited || has_no_history ? suspects_.erase(next) : std::next(next);
   }
+}
+
+// In a large cluster the revalidations of all nodes delay a new owner, as they would delay its successor.
+void HealthJudge::update_new_owners() {
+  const std::vector<NodeId>& owners = context_.map.get_shard_owners();
+  NodeSet new_owners;
+  for (size_t shard = 0; shard < shard_owners_.size(); ++shard) {
+    if (owners[shard] != shard_owners_[shard]) new_owners.insert(owners[shard]);
+  }
+  shard_owners_ = owners;
+  if (context_.map.get_sorted_roster().size() >= context_.config.relay_min_sharers)
+    term_start_times_.raise_times(new_owners, context_.now);
+  term_start_times_.erase_times_before(context_.now - get_fallback_timeout(context_.config));
 }
 
 void HealthJudge::judge_node(const NodeDelays& delays, Duration elapsed, Suspect& suspect) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "protocol/common/node_times.h"
 #include "protocol/health/relapse_backoff.h"
 #include "protocol/runtime/context.h"
 
@@ -34,6 +35,7 @@ class HealthJudge {
     Duration write_wait{};
   };
 
+  void update_new_owners();
   void judge_node(const NodeDelays& delays, Duration elapsed, Suspect& suspect);
   bool is_late(const NodeDelays& delays) const;
   // The two rules. Each returns true if the node is slow by it.
@@ -45,6 +47,8 @@ class HealthJudge {
 
   Context& context_;
   std::map<NodeId, Suspect> suspects_;
+  std::vector<NodeId> shard_owners_;  // At the last report.
+  NodeTimes term_start_times_;        // Of the nodes that have recently gained a shard.
   Medians medians_;
   // Until then, waits result from more congested links than there can be slow nodes, so no move would end them.
   Time saturation_end_ = kDistantPast;
