@@ -2,10 +2,11 @@
 
 import os
 import signal
+import time
 from pathlib import Path
 
 import coblob
-from support.daemon import get_saved_file, send_signal
+from support.daemon import get_peak_mebibytes, get_saved_file, send_signal
 from support.polling import wait_until
 
 MIB = 1 << 20
@@ -24,6 +25,14 @@ def store_large_blobs(cluster, blob_count, blob_size):
     return values
 
 
+def store_long_keys(cluster, key_count, key_size):
+    with coblob.connect(cluster.get_socket(1), timeout=60) as client:
+        for index in range(key_count):
+            client.put_async(f"{index}/".ljust(key_size, "k"), b"v")
+            if index % 1000 == 0:
+                client.flush()
+
+
 def check_values(cluster, index, values):
     client = cluster.connect(index, timeout=60)
     assert [key for key, value in values.items() if bytes(client.get(key)) != value] == []
@@ -32,11 +41,7 @@ def check_values(cluster, index, values):
 def test_save_does_not_copy_the_keys(start_cluster):
     key_count, key_size = 40_000, 1000
     cluster = start_cluster(node_count=3, memory="256MiB")
-    with coblob.connect(cluster.get_socket(1), timeout=60) as client:
-        for index in range(key_count):
-            client.put_async(f"{index}/".ljust(key_size, "k"), b"v")
-            if index % 1000 == 0:
-                client.flush()
+    store_long_keys(cluster, key_count, key_size)
     initial_peak_bytes = read_peak_memory(cluster, 0)
 
     send_signal(cluster, 0, signal.SIGTERM)
@@ -44,6 +49,20 @@ def test_save_does_not_copy_the_keys(start_cluster):
     _, _, usage = os.wait4(cluster.get_node(0)["pid"], 0)
     assert get_saved_file(cluster, 0).stat().st_size > key_count * key_size
     assert (usage.ru_maxrss << 10) - initial_peak_bytes < key_count * key_size / 4
+
+
+def test_first_node_of_a_start_does_not_copy_all_keys_at_once(start_cluster):
+    key_count, key_size = 120_000, 1000
+    cluster = start_cluster(node_count=3, memory="512MiB")
+    store_long_keys(cluster, key_count, key_size)
+    cluster.terminate_nodes(0, 1, 2)
+    cluster.restart_nodes(0)
+    loaded_mebibytes = get_peak_mebibytes(cluster, 0)
+    time.sleep(4)  # After protocol.rebalance_delay, node 0 takes over all shards.
+    cluster.restart_nodes(1, 2)
+    cluster.wait_until_replicated()
+    assert cluster.get_status(0)["replica_blob_count"] == key_count
+    assert (get_peak_mebibytes(cluster, 0) - loaded_mebibytes) * MIB < key_count * key_size / 2
 
 
 def test_restarts_in_a_degraded_cluster_add_no_copies(start_cluster):

@@ -5,6 +5,9 @@ namespace {
 
 // An owner's own replica is exempt, because its shard is unavailable until the copy ends.
 constexpr size_t kMaxConcurrentTransfers = 4;
+// A copy doubles the keys and the index of a retired replica until it ends. Beyond this size of retired replicas, the
+// owners that have one share kMaxConcurrentTransfers slots of their own.
+constexpr uint64_t kMaxDuplicatedBytes = uint64_t{16} << 20;
 constexpr uint32_t kMaxRetriesPerSource = 5;
 
 const Replica* find_complete_retired_replica(const LocalShard& shard) {
@@ -215,13 +218,28 @@ void Backfill::report_progress() {
 }
 
 void Backfill::start_transfers() {
-  size_t active_count = std::ranges::count_if(transfers_, [](const auto& entry) { return !entry.second.is_stalled; });
+  size_t active_count = 0;
+  size_t duplicate_count = 0;
+  uint64_t total_duplicated_bytes = 0;
+  for (const auto& [id, transfer] : transfers_) {
+    if (transfer.is_stalled) continue;
+    ++active_count;
+    duplicate_count += transfer.duplicated_bytes > 0 ? 1 : 0;
+    total_duplicated_bytes += transfer.duplicated_bytes;
+  }
   for (; !waiting_shards_.empty(); waiting_shards_.pop_back()) {
     const auto [complete_replica_count, id] = waiting_shards_.back();
     const LocalShard* shard = table_.find_shard(id);
     if (shard == nullptr || shard->get_replica() == nullptr || shard->is_complete()) continue;
     if (complete_replica_count > 0 && active_count++ >= kMaxConcurrentTransfers) break;
+    const uint64_t duplicated_bytes = complete_replica_count == 0 ? spare_memory_.get_retired_bytes(id) : 0;
+    if (duplicated_bytes > 0 && duplicate_count++ >= kMaxConcurrentTransfers &&
+        total_duplicated_bytes >= kMaxDuplicatedBytes) {
+      break;
+    }
+    total_duplicated_bytes += duplicated_bytes;
     Transfer& transfer = transfers_[id];
+    transfer.duplicated_bytes = duplicated_bytes;
     transfer.join_epoch = context_.map.get_record(id).get_join_epoch(context_.config.id);
     transfer.request = {.shard = id, .base = shard->get_replica()->get_base()};
     transfer.source = context_.config.id;

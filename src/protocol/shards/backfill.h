@@ -20,7 +20,8 @@ class Backfill {
 
  private:
   struct Transfer {
-    Epoch join_epoch = kNoEpoch;  // Identifies the replica being filled.
+    Epoch join_epoch = kNoEpoch;    // Identifies the replica being filled.
+    uint64_t duplicated_bytes = 0;  // Of an owner's retired replicas, which stay until the copy ends.
     size_t source_index = 0;
     NodeId source = kNoNode;
     NodeSet refusing_sources;  // Since the last page.

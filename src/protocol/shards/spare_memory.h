@@ -23,6 +23,7 @@ class SpareMemory {
   bool is_awaiting_memory(ShardId id) const;
   // Returns the size of a shard of which this node has data, even if its active replica is incomplete or missing.
   uint64_t estimate_shard_bytes(ShardId id) const;
+  uint64_t get_retired_bytes(ShardId id) const;
   void run_timers();
 
  private:
@@ -41,7 +42,6 @@ class SpareMemory {
   bool has_memory(ShardId id, uint64_t byte_count, SparePurpose purpose) const;
   // Returns the memory that third copies must leave free. shard_bytes is the size of one shard.
   uint64_t estimate_second_copy_bytes(uint64_t shard_bytes) const;
-  uint64_t get_retired_bytes(ShardId id) const;
   void update_retired_excess(ShardId id);
   void set_reserved_bytes(ShardId id, Reservation& reservation, uint64_t byte_count);
   // Returns false if the reservation has ended.
