@@ -11,7 +11,8 @@ one that must wait, and lets the client send it again at its turn.
 
 A model tester broke the first version twice. It stopped reading a socket while small values filled the budget, which also blocked
 that client's reads. And it admitted only a value that fitted, so one stalled write of 4 MiB and one of 76 MiB behind it blocked
-the large writes to all shards.
+the large writes to all shards. Another tester broke the second version: small values had only half of the budget, and the client
+repeated a dropped write behind all its later ones, so that 1% of them timed out under a sustained load.
 
 A value above `memory.staging` also starved at the replicas, which admitted it only while they received no other value. They now
 admit any value while they are below the limit, so its size does not matter. A queue on each replica would deadlock when two

@@ -29,8 +29,9 @@ pollfd Channel::get_poll_request() const {
 
 void Channel::queue_request(RequestPointer request) {
   request->channel = shared_from_this();
-  request->request_id = 0;
   request->queue_time = read_clock();
+  // A repeated request is older than all that have never been sent.
+  if (std::exchange(request->request_id, 0) != 0) return queued_requests_.prepend_request(std::move(request));
   queued_requests_.push_request(std::move(request));
 }
 

@@ -25,6 +25,10 @@ class RequestQueue {
     requests_.push_back(*request);
     requests_.back().queue_reference = std::move(request);
   }
+  void prepend_request(RequestPointer request) {
+    requests_.push_front(*request);
+    requests_.front().queue_reference = std::move(request);
+  }
   RequestPointer remove_request(PendingRequest& request) {
     requests_.erase(requests_.iterator_to(request));
     return std::move(request.queue_reference);

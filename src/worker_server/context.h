@@ -22,7 +22,7 @@ struct Context {
   ServerCounters counters;
   bool is_shutting_down = false;
   EventBudget event_budget{.max_queue_bytes = 1 << 20};
-  ByteBudget inline_write_budget{2 * options.staging_bytes};  // Only its quarter for small values is used.
+  ByteBudget inline_write_budget{4 * options.staging_bytes};  // Only its quarter for small values is used.
   ByteBudget write_budget{options.staging_bytes};             // For staged values.
   CopyPool copy_pool{io_context};
   // The only lasting owners of channels. Handlers and callbacks hold weak references.

@@ -143,3 +143,28 @@ def test_stalled_write_blocks_no_larger_write_to_another_shard(start_cluster):
     cluster.connect(0, timeout=120).put_async(stalled_key, bytes(MIB))
     wait_until(lambda: cluster.get_status()["memory"]["staging"]["used_bytes"], "the start of the stalled write")
     assert cluster.connect(0, timeout=20).put(other_key, bytes(19 * MIB)) > 0
+
+
+def test_small_writes_that_wait_are_not_repeated_behind_all_later_ones(start_cluster):
+    cluster = start_cluster(node_count=3, memory="32MiB")
+    client = cluster.connect(0, timeout=120)
+    cluster.pause_nodes(0, 1, 2)
+    writes = [client.put_async("key", bytes(30_000)) for _ in range(10_000)]
+    cluster.resume_nodes(0, 1, 2)
+    versions = [write.result() for write in writes]
+    median_version = sorted(versions)[len(versions) // 2]
+    assert sum(version > median_version for version in versions[:1000]) < 100
+
+
+def test_stalled_small_writes_within_the_staging_memory_block_no_other_shard(start_cluster):
+    cluster = start_cluster(memory="64MiB")
+    placement = Placement(cluster.get_status())
+    [stalled_key] = placement.find_keys(1, lambda members: members[0] == 4)
+    [other_key] = placement.find_keys(1, lambda members: 4 not in members)
+    cluster.signal_etcd(signal.SIGSTOP)
+    cluster.kill_nodes(4)
+    client = cluster.connect(0, timeout=120)
+    for _ in range(150):
+        client.put_async(stalled_key, bytes(30_000))
+    wait_until(lambda: cluster.get_status()["memory"]["staging"]["used_bytes"] > 3 * MIB, "the stalled writes")
+    assert cluster.connect(0, timeout=20).put(other_key, b"value") > 0
