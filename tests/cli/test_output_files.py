@@ -100,6 +100,26 @@ def test_failure_of_standard_output_leaves_a_whole_snapshot(shared_cluster, key,
     assert (tmp_path / "old").read_bytes() == (tmp_path / "new").read_bytes() == VALUE
 
 
+@pytest.mark.parametrize("command", ["export {} -o", "get {} -o", "snapshot --get {}", "put {}"])
+@pytest.mark.parametrize("directory", ["/dev/fd", "/proc/thread-self/fd"])
+def test_descriptor_that_was_not_inherited_is_refused(shared_cluster, key, command, directory):
+    for descriptor in range(3, 12):
+        result = shared_cluster.run_cli(0, *command.format(key).split(), f"{directory}/{descriptor}", check=False)
+        assert result.returncode == 1, descriptor
+        assert f"{directory}/{descriptor}".encode() in result.stderr
+    assert shared_cluster.run_cli(0, "get", key).stdout == VALUE
+
+
+@pytest.mark.parametrize("command", ["get {} --print-version -o", "snapshot --get {}"])
+def test_file_that_also_receives_the_version_is_refused(shared_cluster, key, tmp_path, command):
+    (tmp_path / "file").write_bytes(b"previous")
+    script = f"{BINARY_DIRECTORY}/coblob {command.format(key)} file 1<>file"
+    result = run_command("sh", "-c", script, env=shared_cluster.make_environment(0), cwd=tmp_path, check=False)
+    assert result.returncode == 1
+    assert b"file is also standard output" in result.stderr
+    assert (tmp_path / "file").read_bytes() == b"previous"
+
+
 def test_export_keeps_the_setgid_bit(shared_cluster, key, tmp_path):
     path = tmp_path / "file"
     path.touch()

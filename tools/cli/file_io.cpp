@@ -24,6 +24,7 @@ using Stream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
 Stream open_stream(const std::string& path, const char* mode, std::FILE* standard_stream) {
   if (path == "-") return {standard_stream, std::fflush};
+  check_descriptor_inherited(path);
   Stream stream(std::fopen(path.c_str(), mode), std::fclose);
   if (!stream) throw_errno("cannot open " + path);
   return stream;
@@ -33,6 +34,13 @@ Stream open_stream(const std::string& path, const char* mode, std::FILE* standar
 bool is_file_path(const std::string& path) {
   std::error_code ignored_error;
   return path != "-" && !std::filesystem::is_other(path, ignored_error) && !open_descriptor_link(path);
+}
+
+bool is_standard_output_file(const std::string& path) {
+  struct stat file {};
+  struct stat standard_output {};
+  return stat(path.c_str(), &file) == 0 && fstat(STDOUT_FILENO, &standard_output) == 0 &&
+         file.st_dev == standard_output.st_dev && file.st_ino == standard_output.st_ino;
 }
 
 void write_value(const std::string& path, std::string_view value) {
@@ -104,6 +112,10 @@ std::string read_value(const std::string& path) {
 void write_values(const std::vector<OutputValue>& outputs) {
   std::vector<OutputValue> files;
   std::ranges::copy_if(outputs, std::back_inserter(files), is_file_path, &OutputValue::path);
+  for (const OutputValue& file : files) {
+    if (file.heading.empty() || !is_standard_output_file(file.path)) continue;
+    throw std::runtime_error(file.path + " is also standard output, which receives the version; give - as the file");
+  }
   write_files(files);
   for (const OutputValue& output : outputs) {
     fmt::print("{}", output.heading);

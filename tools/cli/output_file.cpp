@@ -52,7 +52,18 @@ std::filesystem::path follow_links(const std::string& path) {
 
 }  // namespace
 
+void check_descriptor_inherited(const std::string& path) {
+  const std::filesystem::path link = follow_links(path);
+  if (!is_symlink(link)) return;
+  const std::filesystem::path directory = link.parent_path();
+  if (!equivalent(directory, "/proc/self/fd") && !equivalent(directory, "/proc/thread-self/fd")) return;
+  // The client sets FD_CLOEXEC on all its descriptors, and an inherited one cannot have it.
+  if ((fcntl(std::stoi(link.filename()), F_GETFD) & FD_CLOEXEC) == 0) return;
+  throw std::system_error(EBADF, std::generic_category(), "cannot open " + path);
+}
+
 FileDescriptor open_descriptor_link(const std::string& path) {
+  check_descriptor_inherited(path);
   const std::filesystem::path link = follow_links(path);
   if (!is_symlink(link)) return {};
   const int descriptor = equivalent(link.parent_path(), "/proc/self/fd")

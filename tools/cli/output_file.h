@@ -8,6 +8,10 @@
 
 namespace coblob::cli {
 
+// Throws std::system_error if path is a link to a descriptor that this process opened itself. A /dev/fd/3 that the
+// caller left closed would otherwise be a file of the client.
+void check_descriptor_inherited(const std::string& path);
+
 // If path is a link to an open file, such as /dev/stdout or /dev/fd/3, returns a descriptor that continues that file.
 // Opening the path instead would write from offset 0. Otherwise the result is empty.
 FileDescriptor open_descriptor_link(const std::string& path);
