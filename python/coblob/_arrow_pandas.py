@@ -12,6 +12,7 @@ from coblob._pandas_labels import decode_categorical_labels, record_index_names,
 
 # Results of pandas.api.types.infer_dtype for which pyarrow converts each object exactly, or raises.
 _EXACT_OBJECT_KINDS = {"boolean", "bytes", "decimal", "empty", "integer", "string"}
+_ROUNDING_MESSAGE = "to_pandas rounds its integers beyond 2**53 because others are missing; pass a pyarrow.Table"
 
 
 class _CategoricalType(pa.ExtensionType):  # type: ignore[misc]
@@ -56,6 +57,9 @@ pa.register_extension_type(_CategoricalType(pa.dictionary(pa.int8(), pa.int64())
 def import_pandas_frame(frame: Any) -> pa.Table:
     import pandas as pd
 
+    _check_coded_integers(frame.columns)
+    if isinstance(frame.index, pd.MultiIndex):
+        _check_coded_integers(frame.index)
     frame = decode_categorical_labels(frame)
     table = _convert_frame(frame)
     # The table has the levels of the index after the columns, unless the index is a range.
@@ -67,11 +71,14 @@ def import_pandas_frame(frame: Any) -> pa.Table:
         if not isinstance(source.dtype, pd.CategoricalDtype):
             _check_objects(name, source, column)
             is_level = index >= len(frame.columns)
-            if (is_level or pd.api.types.is_object_dtype(source.dtype)) and any(
-                map(_has_rounded_integers, column.chunks)
-            ):
+            is_unparsable = _is_unparsable_arrow_dtype(source.dtype)
+            if is_unparsable:
+                table = _record_dtype(table, index, "object")
+            if is_level or is_unparsable or pd.api.types.is_object_dtype(source.dtype):
                 with name_column_in_errors(name):
-                    table = _record_nullable_dtype(table, index, is_level)
+                    _check_nested_timestamps(column.type)
+                    if any(map(_has_rounded_integers, column.chunks)):
+                        table = _record_nullable_dtype(table, index, is_level)
         elif _needs_categorical_type(source.dtype):
             with name_column_in_errors(name):
                 table = table.set_column(index, name, _wrap_categorical(column, source.dtype.categories))
@@ -81,11 +88,54 @@ def import_pandas_frame(frame: Any) -> pa.Table:
     return record_index_names(record_labels(table, frame.columns), frame)
 
 
+def _check_coded_integers(axis: Any) -> None:
+    """pandas decodes the integers of a MultiIndex or a CategoricalIndex to float64 if an entry is missing."""
+    import pandas as pd
+
+    if isinstance(axis, pd.CategoricalIndex):
+        axis = pd.MultiIndex([axis.categories], [axis.codes], names=axis.names)
+    if not isinstance(axis, pd.MultiIndex):
+        return
+    for level, codes in zip(axis.levels, axis.codes, strict=True):
+        if level.dtype.kind in "iu" and -1 in codes:
+            with name_column_in_errors(level.name):
+                if _has_rounded_integers(pa.array(level.to_numpy()).take(pa.array(codes, mask=codes < 0))):
+                    raise TypeError(_ROUNDING_MESSAGE)
+
+
+def _is_unparsable_arrow_dtype(dtype: Any) -> bool:
+    """to_pandas parses the name of each dtype, which fails for most Arrow types with parameters, such as lists."""
+    import pandas as pd
+
+    if not isinstance(dtype, pd.ArrowDtype):
+        return False
+    try:
+        pd.api.types.pandas_dtype(str(dtype))
+    except (NotImplementedError, TypeError, ValueError):
+        return True
+    return False
+
+
+def _check_nested_timestamps(data_type: pa.DataType, is_in_struct: bool = False) -> None:
+    """to_pandas converts a nested timestamp to datetime.datetime below a struct, and otherwise to numpy.datetime64."""
+    is_in_struct = is_in_struct or pa.types.is_struct(data_type)
+    for index in range(data_type.num_fields):
+        child_type = data_type.field(index).type
+        if not isinstance(child_type, pa.TimestampType | pa.DurationType):
+            _check_nested_timestamps(child_type, is_in_struct)
+        elif is_in_struct and child_type.unit == "ns":
+            raise TypeError(f"to_pandas converts {child_type} in a dict to integers; pass a pyarrow.Table")
+        elif not is_in_struct and pa.types.is_timestamp(child_type) and child_type.tz:
+            raise TypeError("to_pandas drops the time zone of timestamps in a list; pass a pyarrow.Table")
+
+
 def _has_rounded_integers(array: pa.Array) -> bool:
     """to_pandas converts integers with nulls to float64, unless the metadata names a nullable dtype."""
     if isinstance(array, pa.StructArray):
         return any(_has_rounded_integers(array.field(index)) for index in range(array.type.num_fields))
-    if pa.types.is_list(array.type):
+    if isinstance(array, pa.MapArray):
+        return _has_rounded_integers(array.items)
+    if isinstance(array, pa.lib.BaseListArray):
         return _has_rounded_integers(array.flatten())
     if not pa.types.is_integer(array.type) or not 0 < array.null_count < len(array):
         return False
@@ -96,9 +146,13 @@ def _has_rounded_integers(array: pa.Array) -> bool:
 def _record_nullable_dtype(table: pa.Table, index: int, is_level: bool) -> pa.Table:
     data_type = table.field(index).type
     if is_level or not pa.types.is_integer(data_type):  # to_pandas ignores the dtype of a level of the index.
-        raise TypeError("to_pandas rounds its integers beyond 2**53 because others are missing; pass a pyarrow.Table")
+        raise TypeError(_ROUNDING_MESSAGE)
+    return _record_dtype(table, index, "Int64" if pa.types.is_signed_integer(data_type) else "UInt64")
+
+
+def _record_dtype(table: pa.Table, index: int, dtype_name: str) -> pa.Table:
     metadata = table.schema.pandas_metadata
-    metadata["columns"][index]["numpy_type"] = "Int64" if pa.types.is_signed_integer(data_type) else "UInt64"
+    metadata["columns"][index]["numpy_type"] = dtype_name
     return replace_pandas_metadata(table, metadata)
 
 

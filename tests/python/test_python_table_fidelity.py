@@ -19,6 +19,7 @@ SEEDS = range(400)
 DATE = datetime.date(2020, 1, 2)
 TIMESTAMP = datetime.datetime(2020, 1, 2, 3, 4)
 UTC = datetime.timezone.utc
+LARGE_ID_INDEX = pd.MultiIndex.from_tuples([(2**53 + 1, 1), (None, 2)], names=["refused", "leg"])
 
 
 class StreamExport:
@@ -159,6 +160,30 @@ def test_large_integer_object_beside_none_is_not_rounded(client, key, value):
     assert (int(column[0]), pd.isna(column[1])) == (int(value), True)
 
 
+def make_arrow_frame(values, data_type=None):
+    return pa.table({"column": pa.array(values, data_type)}).to_pandas(types_mapper=pd.ArrowDtype)
+
+
+@pytest.mark.parametrize(
+    ("value", "data_type"),
+    [
+        ([1], pa.list_(pa.int64())),
+        ([1.5], pa.large_list(pa.float64())),
+        ({"id": 2**53 + 1}, None),
+        ({"time": TIMESTAMP.replace(tzinfo=UTC)}, None),
+        ([("id", 1)], pa.map_(pa.string(), pa.int64())),
+        (1, pa.decimal128(5, 2)),
+        (b"id", pa.binary(2)),
+        ("usd", pa.dictionary(pa.int8(), pa.string())),
+    ],
+)
+def test_arrow_dtype_with_parameters_is_readable(client, key, value, data_type):
+    frame = make_arrow_frame([value, None], data_type)
+    put_table(client, key, frame)
+    assert get_table(client, key).to_pandas()["column"][0] == value
+    pd.testing.assert_frame_equal(get_table(client, key).to_pandas(types_mapper=pd.ArrowDtype), frame)
+
+
 def test_polars_batches_with_objects_are_refused(client, key):
     frame = pl.DataFrame({"id": [b"12345678"], "refused": [uuid.UUID(int=1)]})
     put_table(client, key, frame.select("id").lazy().collect_batches())
@@ -186,6 +211,15 @@ def make_object_frame(*values):
         (make_object_frame([2**53 + 1, None]), "'refused'"),
         (make_object_frame({"id": 2**53 + 1}, {"id": None}), "'refused'"),
         (make_object_frame(2**53 + 1, None).set_index("refused"), "'refused'"),
+        (pd.DataFrame({"price": [1, 2]}, LARGE_ID_INDEX), "'refused'"),
+        (pd.DataFrame([[1, 2]], columns=LARGE_ID_INDEX), "'refused'"),
+        (pd.DataFrame([[1, 2]], columns=pd.Categorical.from_codes([0, -1], [2**53 + 1])), "None"),
+        (make_object_frame([TIMESTAMP.replace(tzinfo=UTC)]), "'refused'"),
+        (make_object_frame({"time": np.datetime64(1, "ns")}), "'refused'"),
+        (make_arrow_frame([[TIMESTAMP.replace(tzinfo=UTC)]]), "'column'"),
+        (make_arrow_frame([[2**53 + 1, None]], pa.large_list(pa.int64())), "'column'"),
+        (make_arrow_frame([[(1, 2**53 + 1), (2, None)]], pa.map_(pa.int8(), pa.int64())), "'column'"),
+        (make_object_frame({"delay": np.timedelta64(1, "ns")}), "'refused'"),
         (make_object_frame(1 << 70), "'refused'"),
         (make_object_frame("text", b"bytes"), "'refused'"),
         (pd.DataFrame({"id": [1], uuid.UUID(int=1): [2]}), "UUID"),
