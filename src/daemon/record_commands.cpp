@@ -119,10 +119,11 @@ void restore_records(const DaemonConfig& config, const std::vector<std::string>&
   writer.create_items(items.last(1));
   for (const std::string& name : restored.ignored_names)
     fmt::print("Ignored the file of node {}, which may have started after etcd lost its data.\n", name);
-  if (restored.are_shards_lost) {
+  if (!restored.lost_shards.empty()) {
     fmt::print(
-        "All files are from before etcd lost its data, and the destroyed nodes may have had later writes. All shards "
-        "are lost until you run `coblob accept-data-loss`.\n");
+        "All files are from before etcd lost its data, and the destroyed nodes may have had later writes. {} shards "
+        "are lost until you run `coblob accept-data-loss`.\n",
+        restored.lost_shards.size());
   }
   fmt::print("Restored {} records from {} files. Start all nodes.\n", items.size(),
              paths.size() - restored.ignored_names.size());

@@ -1,6 +1,7 @@
 #include "simulator/mistake_phase.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/cluster/record_restore.h"
 #include "protocol/format/messages.h"
@@ -34,6 +35,7 @@ void MistakePhase::run_episodes(const std::function<void()>& stop_workload) {
     }
     cluster_.are_failures_expected = false;
     start_stopped_hosts();
+    if (std::exchange(has_restore_reported_loss_, false)) accept_loss_after_restore(stop_workload);
     recovery_.wait_for_full_replication();
     cluster_.is_loss_impossible = false;
   }
@@ -176,11 +178,32 @@ void MistakePhase::restore_records(const std::vector<bool>& has_current_file) {
   }
   restart_etcd({}, /*is_wrong=*/false);
   try {
-    for (const MetadataItem& item : protocol::restore_records(states, destroyed_names).items)
-      cluster_.metadata.apply_swap(item);
+    const protocol::RestoredRecords restored = protocol::restore_records(states, destroyed_names);
+    const auto is_declared = [&](NodeId node) {
+      return std::ranges::count(destroyed_names, get_host_name(cluster_.get_daemon(node).get_host())) != 0;
+    };
+    for (const ShardId shard : restored.lost_shards) {
+      if (destroyed_names.size() < protocol::kReplicaCount ||
+          std::ranges::none_of(cluster_.get_assignment(shard).update.record.get_data_holders(), is_declared))
+        context_.report_violation("data_lost", "the restore loses shard={}, which the declared nodes cannot write",
+                                  shard);
+    }
+    has_restore_reported_loss_ = !restored.lost_shards.empty();
+    for (const MetadataItem& item : restored.items) cluster_.metadata.apply_swap(item);
   } catch (const std::runtime_error& error) {
     context_.report_violation("restore_refused", "{}", error.what());
   }
+}
+
+// The files cannot show that a declared holder never started again. None did, so the salvage must keep every write.
+void MistakePhase::accept_loss_after_restore(const std::function<void()>& stop_workload) {
+  stop_workload();
+  context_.run_for(5s);
+  cluster_.checker.check_histories();
+  std::map<KeyIndex, VersionFloor> retained_floors;
+  for (KeyIndex key = 0; key < context_.get_key_count(); ++key)
+    retained_floors[key] = cluster_.checker.get_operation_start(kNoNode, key).settled;
+  recovery_.accept_data_loss(retained_floors);
 }
 
 void MistakePhase::accept_loss_during_partition() {

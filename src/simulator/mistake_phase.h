@@ -26,6 +26,7 @@ class MistakePhase {
   MetadataStore::Data restart_etcd(MetadataStore::Data data, bool is_wrong);
   void stop_foreign_daemons();
   void restore_records(const std::vector<bool>& has_current_file);
+  void accept_loss_after_restore(const std::function<void()>& stop_workload);
   void accept_loss_during_partition();
   void accept_loss_after_unrecorded_stops();
   void accept_loss_during_slow_recovery();
@@ -52,6 +53,7 @@ class MistakePhase {
   Random& random_;
   FaultInjector& injector_;
   RecoveryChecks& recovery_;
+  bool has_restore_reported_loss_ = false;
 };
 
 }  // namespace coblob::simulator

@@ -297,3 +297,13 @@ def test_rebuild_from_an_outdated_file_reports_the_loss(start_cluster):
     for key in salvaged_keys:
         assert bytes(client.get(key)) == old_blobs[key][1]
         assert client.put(key, b"value") > new_blobs[key][0]
+
+
+def test_rebuild_keeps_shards_whose_replicas_are_all_saved(start_cluster):
+    cluster = start_cluster(node_count=3, settings=SETTINGS | {"protocol.rebalance_delay": "600s"})
+    blobs = store_blobs(cluster.connect())
+    cluster.kill_nodes(*cluster.add_nodes(3))
+    cluster.terminate_nodes(0, 1, 2)
+    assert "accept-data-loss" not in rebuild_etcd(cluster)
+    cluster.restart_nodes(0, 1, 2)
+    check_blobs(cluster.connect(timeout=60), blobs)

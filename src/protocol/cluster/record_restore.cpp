@@ -87,6 +87,7 @@ class MergedRecords {
       if (node != nodes_.end() && state.node_id >= node->second.id) {
         node->second.state = NodeState::kStoppedWithSavedState;
         saved_nodes_.insert(node->second.id);
+        saved_nodes_ |= NodeSet(node->second.predecessors);
         const std::optional<NodeRecord> registration = find_registration(state, name);
         if (registration && registration->state == NodeState::kActive) has_stop_without_etcd_ = true;
       }
@@ -147,7 +148,8 @@ class MergedRecords {
     if (epoch > kMaxEpoch) refuse_restore("the next epoch, ", epoch, ", exceeds the limit of ", kMaxEpoch);
     for (ShardUpdate update : map_.get_shards()) {
       update.revision = 0;
-      if (may_be_outdated()) {
+      if (may_be_outdated(update.record)) {
+        restored.lost_shards.push_back(update.shard);
         update.record.epoch = Epoch{epoch - 1};
         update.record =
             update.record.make_successor({declared_nodes_.begin(), declared_nodes_.begin() + kReplicaCount});
@@ -157,7 +159,6 @@ class MergedRecords {
       restored.items.push_back(encode_record(update));
     }
     restored.items.push_back(encode_record(cluster_));
-    restored.are_shards_lost = may_be_outdated();
     return restored;
   }
 
@@ -178,14 +179,18 @@ class MergedRecords {
            (removal != removals_.end() && removal->second.is_destroyed);
   }
 
-  // If all files were saved while etcd had its data, the declared nodes can have moved any shard to themselves since.
-  bool may_be_outdated() const { return !has_stop_without_etcd_ && declared_nodes_.size() >= kReplicaCount; }
+  // If all files were saved while etcd had its data, the declared nodes can have moved a shard to themselves since,
+  // unless each of its replicas is in one of the files.
+  bool may_be_outdated(const ShardRecord& record) const {
+    return !has_stop_without_etcd_ && declared_nodes_.size() >= kReplicaCount &&
+           !saved_nodes_.contains_all(NodeSet(record.get_data_holders()));
+  }
 
   ClusterRecord cluster_;
   ClusterMap map_;
   std::map<std::string, NodeRecord> nodes_;
   std::map<NodeId, RemovalRecord> removals_;
-  NodeSet saved_nodes_;
+  NodeSet saved_nodes_;  // With the predecessors whose replicas they loaded.
   std::vector<NodeId> declared_nodes_;
   bool has_stop_without_etcd_ = false;
   NodeId last_node_id_ = kNoNode;

@@ -12,7 +12,7 @@ struct RestoredRecords {
   NodeId last_node_id = kNoNode;           // Later incarnations need higher IDs.
   std::vector<MetadataItem> items;         // The cluster record is last, and must be stored after all others.
   std::vector<std::string> ignored_names;  // The nodes whose states may be from another history of etcd.
-  bool are_shards_lost = false;            // The destroyed nodes may have had later writes to any shard.
+  std::vector<ShardId> lost_shards;        // The destroyed nodes may have had later writes to these.
 };
 
 struct NamedState {
