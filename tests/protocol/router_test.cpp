@@ -82,5 +82,25 @@ TEST(RouterTest, ForwardsOnlyThroughANodeThatIsFasterThanTheDirectLink) {
   }
 }
 
+TEST(RouterTest, AdoptsAForwarderAfterAPauseOfThePeer) {
+  const NodeId peer{2};
+  const NodeId forwarder{3};
+  for (const bool has_queue : {false, true}) {
+    SCOPED_TRACE(has_queue);
+    TestNode node(1);
+    HeapAllocator allocator;
+    Router router(node.context, allocator);
+    for (const Duration round_trip : {500ms, has_queue ? 500ms : 1ms}) {
+      const Message reply = LinkProbe{true, node.context.now.time_since_epoch()};
+      node.context.now += round_trip;
+      ASSERT_TRUE(router.receive_frame(peer, as_byte_span(encode_object(reply))));
+      EXPECT_EQ(node.context.counters.messages_sent, 1) << "only the first late reply causes another probe";
+    }
+    const Message request = forward_to_first_node(peer, Append());
+    ASSERT_TRUE(router.receive_frame(forwarder, as_byte_span(encode_object(request))));
+    EXPECT_EQ(router.get_forwarder(peer), has_queue ? kNoNode : forwarder);
+  }
+}
+
 }  // namespace
 }  // namespace coblob::protocol

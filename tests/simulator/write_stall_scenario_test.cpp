@@ -14,11 +14,11 @@ class WriteStallScenario : public Scenario {
     return (get_time() - start_time) / 1ms;
   }
 
-  // Caches key_count absences on reader_ and the spares, whose round trips then take 10 ms.
-  void start_with_copies(KeyIndex key_count) {
+  // Caches key_count absences on reader_ and the spares, whose round trips then take round_trip.
+  void start_with_copies(KeyIndex key_count, Duration round_trip = 10ms, size_t key_size = 5) {
     config_.node.refill = true;
     config_.node.revalidation_batch_size = 1;
-    for (KeyIndex key = 1; key < key_count; ++key) config_.keys.push_back(fmt::format("k{:04}", key));
+    for (KeyIndex key = 1; key < key_count; ++key) config_.keys.push_back(fmt::format("k{:0{}}", key, key_size - 1));
     start_cluster();
     for (const NodeId node : {reader_, spares_[0], spares_[1], spares_[2]}) {
       Client client(*cluster_, get_daemon(node).get_host());
@@ -27,8 +27,22 @@ class WriteStallScenario : public Scenario {
         client.read_key({.key = key}, read.get_callback());
         ASSERT_EQ(read.wait_for_outcome().status, Status::kNotFound);
       }
-      cluster_->network.delay_host(get_daemon(node).get_host(), 10ms, 1h);
+      cluster_->network.delay_host(get_daemon(node).get_host(), round_trip, 1h);
     }
+  }
+
+  // Crashes owner_, and returns the largest number of copies in a RevalidationRequest.
+  size_t measure_max_batch_size() {
+    size_t max_batch_size = 0;
+    MessageHold& observer = hold_matching_messages([&](const RoutedMessage& routed) {
+      if (const auto* request = std::get_if<protocol::RevalidationRequest>(&routed.message))
+        max_batch_size = std::max(max_batch_size, request->copies.size());
+      return false;
+    });
+    crash_node(owner_);
+    run_for(3s);
+    observer.stop_holding();
+    return max_batch_size;
   }
 };
 
@@ -61,6 +75,16 @@ TEST_F(WriteStallScenario, RevalidationBatchesGrow) {
   start_with_copies(400);
   EXPECT_LT(measure_stall_milliseconds(), 1000);
   EXPECT_NE(get_daemon(reader_).get_cache().find_readable_entry(399), nullptr);
+}
+
+TEST_F(WriteStallScenario, LongKeysLimitRevalidationBatches) {
+  start_with_copies(100, /*round_trip=*/10ms, /*key_size=*/100);
+  EXPECT_EQ(measure_max_batch_size(), 2);
+}
+
+TEST_F(WriteStallScenario, LateRepliesLimitRevalidationBatches) {
+  start_with_copies(100, /*round_trip=*/60ms);
+  EXPECT_EQ(measure_max_batch_size(), 1);
 }
 
 TEST_F(WriteStallScenario, WriteDoesNotAwaitALongRevalidation) {

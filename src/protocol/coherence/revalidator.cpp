@@ -7,6 +7,15 @@ constexpr size_t kMaxBatchesPerEvent = 8;
 constexpr size_t kMaxPacedRequests = 32;
 // Batches double this many times, so that many copies take few round trips.
 constexpr uint32_t kMaxBatchDoublings = 4;
+// A later reply halves the batch, so that the batches of all sharers pass the owner's link within the retry timeout.
+constexpr Duration kMaxDoublingRoundTrip = kResponseTimeout / 8;
+// Multiplied by revalidation_batch_size, this is the total key size at which a batch stops growing.
+constexpr size_t kBatchBytesPerKey = 256;
+
+uint32_t get_next_chunk_count(uint32_t chunk_count, Duration round_trip) {
+  if (round_trip > kMaxDoublingRoundTrip) return std::max(chunk_count / 2, 1U);
+  return std::min(chunk_count * 2, 1U << kMaxBatchDoublings);
+}
 
 }  // namespace
 
@@ -41,9 +50,8 @@ void Revalidator::handle_reply(RevalidationReply& reply, const std::function<voi
   const auto found = checks_.find(reply.shard);
   if (found == checks_.end() || found->second.request.id != reply.id || reply.id == 0) return;
   Check& check = found->second;
-  const Time due_time =
-      std::min(std::exchange(check.wait_start, kDistantFuture), context_.now) + context_.health.get_round_trip();
-  check.queue_time += std::max(context_.now - due_time, Duration::zero());
+  const Duration round_trip = context_.now - std::min(std::exchange(check.wait_start, kDistantFuture), context_.now);
+  check.queue_time += std::max(round_trip - context_.health.get_round_trip(), Duration::zero());
   std::vector<CachedCopy>& copies = check.request.copies;
   check.is_refused = reply.is_tracked.empty();
   if (!check.is_refused && reply.is_tracked.size() <= copies.size()) {
@@ -65,6 +73,7 @@ void Revalidator::handle_reply(RevalidationReply& reply, const std::function<voi
     check.request.id = copies.empty() ? 0 : context_.allocate_id();
     if (check.is_paced) context_.detector.extend_recovery();
     ++check.reply_count;
+    check.chunk_count = get_next_chunk_count(check.chunk_count, round_trip);
     check.first_reply_time = std::min(check.first_reply_time, context_.now);
     // The shard's writes must not wait for a time that grows with the number of copies.
     if (context_.now - check.first_reply_time >= kMaxRetryTimeout && check.reply_count > kMaxBatchDoublings &&
@@ -156,13 +165,22 @@ void Revalidator::send_paced_requests(std::vector<Check*> waiting_checks) {
 }
 
 bool Revalidator::take_batch(ShardId shard, Check& check) {
-  const size_t batch_size = context_.config.revalidation_batch_size << std::min(check.reply_count, kMaxBatchDoublings);
-  std::vector<KeyedEntry> entries = cache_.take_marked_entries(shard, batch_size);
-  if (entries.empty()) return false;
-  check.request = {shard, context_.map.get_record(shard).term, context_.allocate_id()};
+  const size_t chunk_size = context_.config.revalidation_batch_size;
+  std::vector<CachedCopy> copies;
+  size_t key_bytes = 0;
+  for (size_t chunk_count = 1; chunk_count <= check.chunk_count; ++chunk_count) {
+    for (auto& [key, entry] : cache_.take_marked_entries(shard, chunk_size)) {
+      key_bytes += key.size();
+      copies.push_back({std::move(key), entry.version, context_.get_time_to_live(entry.expiry)});
+    }
+    // Stops after the last marked entry, or if another chunk of the mean size would exceed the byte limit.
+    if (copies.size() < chunk_count * chunk_size ||
+        key_bytes + key_bytes / chunk_count > chunk_size * kBatchBytesPerKey)
+      break;
+  }
+  if (copies.empty()) return false;
+  check.request = {shard, context_.map.get_record(shard).term, context_.allocate_id(), std::move(copies)};
   check.first_send_time = context_.now;
-  for (auto& [key, entry] : entries)
-    check.request.copies.push_back({std::move(key), entry.version, context_.get_time_to_live(entry.expiry)});
   return true;
 }
 

@@ -36,6 +36,7 @@ class Revalidator {
     Duration queue_time{};             // How late the refusals of the current batch were in total.
     Time send_time = kDistantPast;
     uint32_t retry_count = 0;
+    uint32_t chunk_count = 1;  // The limit of the next batch, in units of revalidation_batch_size.
     uint32_t reply_count = 0;  // Without refusals, like first_reply_time.
     Time first_reply_time = kDistantFuture;
     bool needs_answer = false;  // The owner has sent a TermNotice.

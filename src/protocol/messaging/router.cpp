@@ -195,8 +195,15 @@ void Router::handle_probe(NodeId sender, NodeId forwarder, const LinkProbe& prob
     suspect_links_.erase(sender);
     // The link works, and its queue explains the late answers. Further probes and detours would sustain that queue.
     const Duration round_trip = context_.now - std::max(send_time, context_.now - kMaxRetryTimeout / 2);
-    if (round_trip >= kResponseTimeout / 2)
-      late_links_[sender] = {round_trip, context_.now + kLateLinkRoundTrips * round_trip};
+    const LateLink late_link{round_trip, context_.now + kLateLinkRoundTrips * round_trip};
+    if (round_trip < kResponseTimeout / 2) {
+      late_links_.erase(sender);
+    } else if (late_links_.insert_or_assign(sender, late_link).second) {
+      // If a pause of either node has delayed the reply, and not a queue, a second probe returns promptly.
+      const Message second_probe = LinkProbe{false, context_.now.time_since_epoch()};
+      encode_message(second_probe);
+      send_encoded(sender, kNoNode, second_probe);
+    }
   } else if (const auto link = suspect_links_.find(sender); link != suspect_links_.end()) {
     if (send_time < context_.now - context_.get_retry_timeout(1)) return;
     link->second.answered_forwarder = forwarder;
