@@ -37,7 +37,7 @@ TEST_F(FailoverScenario, RestartedDaemonIgnoresStaleRecords) {
   const Version old_version = start_without_etcd();
   const HostIndex host = get_daemon(reader_).get_host();
   cluster_->metadata.set_read_limit(host, cluster_->metadata.get_revision());
-  hold_messages<ShardUpdate>(kAnyNode, owner_);
+  hold_records(owner_);
   change_members({first_backup_, second_backup_, reader_});
   start_write(first_backup_);
   EXPECT_GT(read_version(reader_), old_version);

@@ -178,5 +178,33 @@ TEST_F(TwoMemberScenario, AcknowledgedDeleteSurvivesTheDestructionOfBothMembers)
   EXPECT_EQ(read_status(), "not_found");
 }
 
+// The two members are new incarnations, so their membership shares no node with that of the entry's source.
+TEST_F(TwoMemberScenario, RecoveryKeepsWhatTwoRestartedMembersHaveCommitted) {
+  hold_messages<AppendReply>(first_backup_, owner_);
+  start_write(owner_, {.key = kStableKey});
+  hold_messages<Append>(owner_, first_backup_);
+  change_members(get_record().get_nodes());
+  run_for(20ms);
+  start_write(owner_);
+  run_for(400ms);
+  for (const NodeId node : {first_backup_, second_backup_, owner_}) stop_node(node);
+  const NodeId first = restart_from_saved_file(first_backup_);
+  const NodeId second = restart_from_saved_file(second_backup_);
+  run_for(15s);
+  const Version version = read_version(second, {.is_linearizable = true});
+  ASSERT_GT(version, old_version_);
+
+  MessageHold& replies = hold_messages<LogReply>(second, kAnyNode);
+  hold_messages<SpareRequest>(second, kAnyNode);
+  crash_node(first);
+  const NodeId successor = restart_from_saved_file(first);
+  const NodeId spare = start_successor(writer_);
+  run_for(50ms);
+  change_members({successor, second, spare});
+  run_for(100ms);
+  replies.release_messages();
+  EXPECT_EQ(read_version(successor), version);
+}
+
 }  // namespace
 }  // namespace coblob::simulator

@@ -146,12 +146,11 @@ bool LogRecovery::has_all_commits(const Recovery& recovery, const ShardRecord& r
     if (recovery.newest_tail.log_epoch >= std::exchange(next_first_epoch, membership->first_epoch)) return true;
     const NodeSet members(membership->nodes);
     if (!(members & respondents).empty()) continue;
-    // Two members commit only entries that one of them received from an earlier fellow member, which still has them.
+    // Two members commit only entries that one of them received from an earlier member, which still has them. After a
+    // recovery, that member need not have shared a membership with either.
     NodeSet silent_holders;
-    for (auto earlier = membership; earlier != record.history.rend(); ++earlier) {
-      if ((NodeSet(earlier->nodes) & members).empty()) break;
+    for (auto earlier = membership; earlier != record.history.rend(); ++earlier)
       silent_holders |= NodeSet(earlier->nodes) - respondents;
-    }
     silent_holders -= record.include_predecessors(membership->nodes);
     // The two can serve reads for as long as they reach each other.
     const bool have_ended = context_.holders.has_membership_ended(*membership, record.is_loss_accepted);
