@@ -9,8 +9,8 @@
 namespace coblob {
 
 // Limits the bytes of unfinished operations on one thread. The excess waits in order of arrival. Small reservations
-// have their own queue and share, so they pass large ones and neither kind starves. A queue below its share grants one
-// of any size, so that a stalled operation blocks the others only if it fills that share.
+// have their own queue and share, so they pass large ones and neither kind starves. A queue that is at most half full
+// grants one of any size, so that a small stalled operation does not block a large one and all behind it.
 class ByteBudget {
   struct Queue;
 
@@ -32,7 +32,8 @@ class ByteBudget {
     friend ByteBudget;
 
     bool try_grant() {
-      is_granted_ = queue_->granted_bytes == 0 || queue_->granted_bytes < queue_->max_bytes;
+      is_granted_ =
+          queue_->granted_bytes <= queue_->max_bytes / 2 || queue_->granted_bytes + size_ <= queue_->max_bytes;
       if (is_granted_) queue_->granted_bytes += size_;
       return is_granted_;
     }

@@ -131,10 +131,10 @@ TEST_F(RestartTest, OrderlyStopDeliversItsRepliesToABlockedWorker) {
   std::promise<void> restart;
   const std::shared_future<void> has_restarted = restart.get_future();
   std::vector<Status> statuses(1000, Status::kTimeout);
-  for (size_t index = 0; index < statuses.size(); ++index) {
-    const auto record_status = [&, index](const Outcome& outcome) {
+  for (Status& status : statuses) {
+    const auto record_status = [&](const Outcome& outcome) {
       has_restarted.wait();
-      statuses[index] = outcome.get_status();
+      status = outcome.get_status();
     };
     EXPECT_STATUS(client_.put_async("key", get_bytes("value"), record_status, {.timeout = 120s}), Status::kOk);
     // Replies that are sent one at a time fill the socket after a few hundred.

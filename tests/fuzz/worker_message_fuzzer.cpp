@@ -72,7 +72,12 @@ class ServerHarness {
               "earlier input does not prevent an attach");
     }
     for (uint64_t id = 1; id <= requests.size(); ++id) {
+      const bool has_reply = !std::holds_alternative<ipc::CancelRequest>(requests[id - 1]);
       stream.queue_frame(ipc::Request{id, std::move(requests[id - 1])});
+      if (!has_reply) {
+        require(stream.send_output(), "a cancellation can be sent");
+        continue;
+      }
       auto reply = receive_reply<ipc::Reply>(stream);
       while (std::holds_alternative<ipc::EventNotice>(reply.payload)) reply = receive_reply<ipc::Reply>(stream);
       require(reply.id == id, "a reply has the ID of its request");
