@@ -26,6 +26,9 @@ add_test(NAME simulator_mutations_apply
 if(CMAKE_BUILD_TYPE STREQUAL "Release")
   add_executable(scale_test known_overload_issues_test.cpp loaded_fault_test.cpp scale_test.cpp slow_node_scenario_test.cpp)
   target_link_libraries(scale_test PRIVATE coblob_simulation GTest::gtest_main)
+  # A known issue of the README. Any change of the protocol can hide it from this seed.
+  add_test(NAME simulator_late_term_notice COMMAND coblob_simulator --seed 86722)
+  set_tests_properties(simulator_late_term_notice PROPERTIES PASS_REGULAR_EXPRESSION "unbounded_delay: 1 seeds")
   include(GoogleTest)
   gtest_add_tests(TARGET scale_test)
 endif()
