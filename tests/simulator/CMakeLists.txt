@@ -4,20 +4,40 @@ coblob_add_test(simulator_test SOURCES checker_test.cpp seed_runner_test.cpp tra
 coblob_add_test(load_simulation_test SOURCES delay_trace_test.cpp load_simulation_test.cpp subscription_scale_test.cpp
   LIBRARIES coblob_simulation)
 coblob_add_test(scenario_test SHARD_COUNT 6
-  SOURCES backfill_scenario_test.cpp coherence_scenario_test.cpp expiry_scenario_test.cpp failover_scenario_test.cpp
-  latency_scenario_test.cpp lease_scenario_test.cpp load_scenario_test.cpp record_scenario_test.cpp
-  full_memory_scenario_test.cpp loss_scenario_test.cpp read_wait_scenario_test.cpp
-  known_issue_scenario_test.cpp large_value_scenario_test.cpp saved_replica_scenario_test.cpp drain_scenario_test.cpp spare_scenario_test.cpp
-  large_value_scenario_test.cpp saved_replica_scenario_test.cpp
-  full_memory_scenario_test.cpp loss_scenario_test.cpp read_wait_scenario_test.cpp salvage_scenario_test.cpp
-  late_expiry_scenario_test.cpp stalled_failover_scenario_test.cpp rollback_scenario_test.cpp
-  large_value_scenario_test.cpp two_member_scenario_test.cpp
-  backup_read_scenario_test.cpp recovery_scenario_test.cpp
-  node_lease_scenario_test.cpp restart_scenario_test.cpp
-  replaced_node_scenario_test.cpp history_scenario_test.cpp stale_term_scenario_test.cpp term_barrier_scenario_test.cpp
-  replaced_node_scenario_test.cpp stale_term_scenario_test.cpp term_barrier_scenario_test.cpp
-  stop_assessment_scenario_test.cpp write_result_scenario_test.cpp
-  revalidation_scenario_test.cpp subscription_scenario_test.cpp
+  SOURCES
+  backfill_scenario_test.cpp
+  backup_read_scenario_test.cpp
+  coherence_scenario_test.cpp
+  drain_scenario_test.cpp
+  expiry_scenario_test.cpp
+  failover_scenario_test.cpp
+  full_memory_scenario_test.cpp
+  history_scenario_test.cpp
+  known_issue_scenario_test.cpp
+  large_value_scenario_test.cpp
+  late_expiry_scenario_test.cpp
+  latency_scenario_test.cpp
+  lease_scenario_test.cpp
+  load_scenario_test.cpp
+  loss_scenario_test.cpp
+  node_lease_scenario_test.cpp
+  read_wait_scenario_test.cpp
+  record_scenario_test.cpp
+  recovery_scenario_test.cpp
+  replaced_node_scenario_test.cpp
+  restart_scenario_test.cpp
+  revalidation_scenario_test.cpp
+  rollback_scenario_test.cpp
+  salvage_scenario_test.cpp
+  saved_replica_scenario_test.cpp
+  spare_scenario_test.cpp
+  stale_term_scenario_test.cpp
+  stalled_failover_scenario_test.cpp
+  stop_assessment_scenario_test.cpp
+  subscription_scenario_test.cpp
+  term_barrier_scenario_test.cpp
+  two_member_scenario_test.cpp
+  write_result_scenario_test.cpp
   write_stall_scenario_test.cpp
   scenario.cpp LIBRARIES coblob_simulation)
 add_test(NAME simulator_seeds COMMAND coblob_simulator --count 300)
@@ -26,9 +46,6 @@ add_test(NAME simulator_mutations_apply
 if(CMAKE_BUILD_TYPE STREQUAL "Release")
   add_executable(scale_test known_overload_issues_test.cpp loaded_fault_test.cpp scale_test.cpp slow_node_scenario_test.cpp)
   target_link_libraries(scale_test PRIVATE coblob_simulation GTest::gtest_main)
-  # A known issue of the README. Any change of the protocol can hide it from this seed.
-  add_test(NAME simulator_late_term_notice COMMAND coblob_simulator --seed 86722)
-  set_tests_properties(simulator_late_term_notice PROPERTIES PASS_REGULAR_EXPRESSION "unbounded_delay: 1 seeds")
   include(GoogleTest)
   gtest_add_tests(TARGET scale_test)
 endif()

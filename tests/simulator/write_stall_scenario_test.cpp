@@ -71,6 +71,34 @@ TEST_F(WriteStallScenario, FormerRootDoesNotNameAFailedNodeAgain) {
   EXPECT_FALSE(cluster_->context.run_until([&] { return state.detector.is_responsive(reader_); }, 4s));
 }
 
+// reader_ returns before its lapse is proved. Its next periodic notice is due after 1.9 s.
+TEST_F(WriteStallScenario, SharerThatReturnsGetsItsTermNoticeAtOnce) {
+  start_with_cached_value();
+  hold_messages<protocol::LapseAnswer>(kAnyNode, first_backup_);
+  hold_messages<protocol::LapseAnswer>(kAnyNode, second_backup_);
+  partition_nodes({reader_}, 950ms);
+  const TrueTime start_time = get_time();
+  change_members({first_backup_, owner_, second_backup_});
+  write_key(writer_);
+  EXPECT_LT((get_time() - start_time) / 1ms, 1400);
+}
+
+// With a wide barrier, each new answer postpones the next notice.
+TEST_F(WriteStallScenario, LapseOfTheOwnerPostponesNoTermNotice) {
+  config_.node.relay_min_sharers = 1;
+  start_with_cached_value();
+  MessageHold& notices = hold_messages<protocol::TermNotice>(kAnyNode, reader_);
+  MessageHold& testimonies = hold_messages<protocol::LapseAnswer>(kAnyNode, kAnyNode);
+  const TrueTime start_time = get_time();
+  crash_node(owner_);
+  const auto write = start_write(writer_);
+  run_for(900ms);
+  notices.stop_holding();
+  testimonies.release_messages();
+  finish_write(write);
+  EXPECT_LT((get_time() - start_time) / 1ms, 1300);
+}
+
 TEST_F(WriteStallScenario, RevalidationBatchesGrow) {
   start_with_copies(400);
   EXPECT_LT(measure_stall_milliseconds(), 1000);

@@ -35,6 +35,7 @@ void TermBarrier::send_first_notices() {
 void TermBarrier::handle_answer(NodeId sender) {
   if (!awaited_) return;
   if (awaited_->owners.contains(sender)) fence_time_ = context_.now;
+  has_new_answer_ = has_new_answer_ || awaited_->sharers.contains(sender);
   awaited_->owners.erase(sender);
   awaited_->sharers.erase(sender);
 }
@@ -45,11 +46,12 @@ void TermBarrier::run_timers() {
   if (awaited_) drop_lapsed_nodes();
   const Time last_lease_time = awaited_ && awaited_->owners.empty() ? std::min(fence_time_, horizon_) : horizon_;
   if (context_.now >= last_lease_time + add_drift(context_.config.cluster.cache_lease)) awaited_ = TermReaders();
-  if (!awaited_ || context_.now < next_notice_time_) return;
+  if (!awaited_) return;
+  notify_returned_sharers();
+  if (context_.now < next_notice_time_) return;
 
   // While the answers of many sharers keep arriving, the others are in the same queue.
-  const size_t awaited_count = awaited_->sharers.size();
-  if (std::exchange(last_awaited_count_, awaited_count) > awaited_count && is_wide()) {
+  if (std::exchange(has_new_answer_, false) && is_wide()) {
     next_notice_time_ = context_.now + context_.get_retry_timeout(notice_count_);
     return;
   }
@@ -66,6 +68,16 @@ void TermBarrier::run_timers() {
     router_.multicast_retry(other_targets, TermNotice{context_.map.get_update(shard_)});
   }
   next_notice_time_ = context_.now + context_.get_retry_timeout(notice_count_++);
+}
+
+// The backoff must not outlast the silence that caused it. Many silent sharers indicate an overload instead.
+void TermBarrier::notify_returned_sharers() {
+  const NodeSet& responsive_nodes = context_.detector.get_responsive_nodes();
+  const NodeSet silent_sharers = std::exchange(silent_sharers_, awaited_->sharers - responsive_nodes);
+  if (notice_count_ == 0 || context_.detector.is_recovering() || context_.detector.has_widespread_silence()) return;
+  const NodeSet returned_sharers = silent_sharers & responsive_nodes & awaited_->sharers;
+  if (!returned_sharers.empty())
+    router_.multicast_retry(returned_sharers.to_vector(), TermNotice{context_.map.get_update(shard_)});
 }
 
 // A joiner that takes over before the first heartbeat of its owner counts each node as an earlier owner. After a

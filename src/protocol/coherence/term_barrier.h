@@ -32,6 +32,7 @@ class TermBarrier {
   bool is_wide() const { return awaited_->sharers.size() >= context_.config.relay_min_sharers; }
   void await_possible_readers();
   void drop_lapsed_nodes();
+  void notify_returned_sharers();
 
   Context& context_;
   Router& router_;
@@ -44,7 +45,8 @@ class TermBarrier {
   Time fence_time_;  // The owners that have left awaited_ granted nothing after this time.
   Time next_notice_time_ = kDistantPast;
   uint32_t notice_count_ = 0;
-  size_t last_awaited_count_ = 0;  // When a notice was last due.
+  bool has_new_answer_ = false;  // Since a notice was last due.
+  NodeSet silent_sharers_;
 };
 
 }  // namespace coblob::protocol
