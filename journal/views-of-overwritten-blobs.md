@@ -1,14 +1,30 @@
-# Views of overwritten blobs exceed the memory limit
+# Views of overwritten blobs exceeded the memory limit
 
 **Found by** the first version of `tests/faults/test_nearly_full_cluster.py`. Its readers kept views of all blobs from one
 `get_many` while writers replaced them. Daemons reached 359 MiB against a limit of 320, and one sample showed 108 MiB of pins
 against a budget of 13.
 
-**Cause.** A view of a replica or of a cached copy is free when it is opened. It counts only once the value is replaced or
-evicted, and then it cannot be revoked. The budget only refuses further pins.
+**Cause.** A view of a replica or of a cached copy was free when it was opened. It counted only once the value was replaced or
+evicted, and then it could not be revoked. Also, a private copy of a large value was a mapping of a file that the daemon had
+written, so the kernel charged it to the daemon's cgroup.
 
-**Open.** Private copies for all large misses on a node with little free memory would not cover views of replicas, and would
-multiply each value by the workers that read it. The remaining option is to count retained pins in the admission of
-writes, but then a paused worker could delay other nodes' writes.
+**Fix.** `PinLimit` bounds the distinct pinned bytes when a view is opened, by what the eviction of all cached copies can repay:
+`memory.pins` plus `memory.cache`. A hit cannot know what other workers pin, so it uses a share of the free bytes from the last
+scan, and asks the daemon beyond that. The daemon pins a value that is already pinned at no cost. Workers copy a file reply.
 
-**Test.** `tests/known_issues/test_views_exceed_memory.py`, which is expected to fail.
+| Option | Verdict |
+|---|---|
+| Private copies for all large misses on a full node | Not built: it does not cover hits. |
+| Count retained pins in the admission of writes | Not built: a paused worker would make other nodes' writes fail. |
+| A private copy as soon as a worker exceeds its share | Not built: 32 workers that read one model would each copy it. |
+| Charge cached replicas to the cache budget | Not built: it lowers the hit rate of small clusters, also without open views. |
+| Decide a miss by the last scan and the daemon's own pins | Failed: it lacked the hits since that scan, and admitted twice the limit. A miss beyond the worker's share now scans first. |
+
+**Cost.** Open views beyond 35% of the total (by default) are private copies, even if their blobs never change. A node that stores
+more than that scans the pins every 50 ms, also without writes.
+
+**Remaining.** The first pin of each thread is inlined in applications and has no check. The next scan refuses all further pins, so
+threads can exceed the limit by one value each within 50 ms.
+
+**Test.** `tests/faults/test_open_views.py` reached 367 MiB of 320 without the fix. `PinLimitTest` covers the sharing, and
+`test_nearly_full_cluster.py` holds all its views again.

@@ -45,11 +45,11 @@ std::string describe_failure(Status status, const std::string& node_name, bool i
                      is_local ? ", or than its memory.staging and protocol.max_pending_operations permit" : "");
 }
 
-void log_pin_refusal(int process_id, uint64_t retained_bytes) {
+void log_pin_refusal(int process_id, uint64_t byte_count) {
   spdlog::warn(
-      "the open views of worker process {} keep {} bytes of old values, so its reads are now private copies; "
+      "the open views of worker process {} keep {} bytes, so its reads are now private copies; "
       "release the views, or raise memory.pins",
-      process_id, retained_bytes);
+      process_id, byte_count);
 }
 
 // glibc sorts freed chunks only in an allocation that no bin can serve, 10,000 at a time. Without one in each batch,

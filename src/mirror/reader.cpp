@@ -87,6 +87,15 @@ Pin* MirrorReader::acquire_spare_pin(Location location) noexcept {
   }
 }
 
+bool MirrorReader::reserve_pinned_bytes(uint64_t size) noexcept {
+  const uint64_t max_bytes = region_->max_pinned_bytes.load(std::memory_order_acquire);
+  if (max_bytes == 0 || size == 0 || (region_->estimated_pinned_bytes += size) <= max_bytes) return true;
+  uint64_t pinned_bytes = size;
+  visit_pins(*region_, [&](uint32_t /*index*/, Location location) { pinned_bytes += get_size(location); });
+  region_->estimated_pinned_bytes = pinned_bytes;
+  return pinned_bytes <= max_bytes;
+}
+
 LookupResult MirrorReader::retry_lookup(HashedKey key, LookupOptions options, PinnedValue& value) noexcept {
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     if (is_clock_disrupted()) continue;  // The hypervisor may be in the middle of an update that keeps the marker.

@@ -93,6 +93,8 @@ class MirrorReader : public MirrorLookup {
   uint32_t get_thread_index() noexcept;
   [[gnu::cold]] uint32_t register_thread() noexcept;
   Pin* acquire_spare_pin(Location location) noexcept;
+  // Counts a new pin of size bytes against WorkerRegion::max_pinned_bytes. Returns false if it does not fit.
+  bool reserve_pinned_bytes(uint64_t size) noexcept;
   template <typename HasExpired>
   Attempt attempt_with_any_pin(HashedKey key, LookupOptions options, HasExpired has_expired,
                                PinnedValue& value) noexcept;
@@ -134,7 +136,9 @@ template <typename HasExpired>
                                                                                        LookupOptions options,
                                                                                        HasExpired has_expired,
                                                                                        PinnedValue& value) noexcept {
-  const auto acquire_pin = [this](Location location) { return acquire_spare_pin(location); };
+  const auto acquire_pin = [this, options](Location location) {
+    return options.is_transient || reserve_pinned_bytes(get_size(location)) ? acquire_spare_pin(location) : nullptr;
+  };
   return attempt_lookup(key, options, get_thread_index(), has_expired, acquire_pin, value);
 }
 

@@ -23,9 +23,11 @@ void Reclaimer::request_scan(uint64_t min_bytes) {
   is_scan_requested_ = true;
 }
 
-void Reclaimer::request_periodic_scan() {
+void Reclaimer::request_periodic_scan(bool is_forced) {
   scan_debt_ -= std::min(scan_debt_, kScanCountPerPeriod);
-  if (scan_debt_ == 0) request_scan(0);
+  if (scan_debt_ != 0) return;
+  request_scan(0);
+  if (is_forced) force_scan();
 }
 
 bool Reclaimer::run_step(size_t max_count) {

@@ -32,8 +32,8 @@ class Reclaimer {
   void retire_location(Location location);
   // Requests a scan if at least min_bytes have been retired since the last request.
   void request_scan(uint64_t min_bytes);
-  // Requests a scan if any bytes are retired. After a long scan, it ignores some calls.
-  void request_periodic_scan();
+  // Requests a scan if any bytes are retired, or if is_forced. After a long scan, it ignores some calls.
+  void request_periodic_scan(bool is_forced);
   // Requests a scan even if nothing is retired, which updates the WorkerRegistry's statistics.
   void force_scan() { is_scan_requested_ = true; }
   // Frees up to max_count extents, and scans a proportional number of pins. Returns true if more steps must follow.

@@ -38,7 +38,9 @@ uint64_t WorkerRegistry::attach_worker(int region_descriptor, int process_id,
   populate_pages(&worker.get_region(), 1, MADV_POPULATE_READ);
   populate_pages(worker.get_region().read_logs.data(), sizeof(ReadLog), MADV_POPULATE_READ);
   populate_pages(&worker.get_region().thread_count, kFirstSparePin * sizeof(PinLine), MADV_POPULATE_READ);
-  workers_.emplace(next_worker_id_, std::move(worker));
+  worker.is_pin_refused = is_pin_limit_active_ && pin_limit_.is_exceeded();
+  worker.get_region().is_pin_refused = worker.is_pin_refused;
+  publish_pin_limit(workers_.emplace(next_worker_id_, std::move(worker)).first->second);
   return next_worker_id_++;
 }
 
@@ -52,12 +54,48 @@ void WorkerRegistry::detach_worker(uint64_t worker_id, ReadVisitor visit) {
   visit_backlogs(backlogs, kMaxSamplesPerDetach, visit);
 }
 
+bool WorkerRegistry::set_stored_bytes(uint64_t stored_bytes) {
+  const bool is_active = stored_bytes > pin_limit_.get_max_bytes();
+  return std::exchange(is_pin_limit_active_, is_active) != is_active;
+}
+
+bool WorkerRegistry::needs_scan(uint64_t worker_id, uint64_t size) const {
+  const auto worker = workers_.find(worker_id);
+  return is_pin_limit_active_ && worker != workers_.end() &&
+         worker->second.pins.written_bytes + size > pin_limit_.get_share(workers_.size());
+}
+
+void WorkerRegistry::report_first_refusal(Worker& worker, uint64_t byte_count) const {
+  if (!std::exchange(worker.was_pin_refused, true) && report_refusal_) report_refusal_(worker.process_id, byte_count);
+}
+
+// Each store would take a cache line from the worker, so an inactive limit is written only once.
+void WorkerRegistry::publish_pin_limit(const Worker& worker) const {
+  WorkerRegion& region = worker.get_region();
+  if (is_pin_limit_active_) {
+    // A worker counts only under a limit.
+    if (region.max_pinned_bytes == 0) region.estimated_pinned_bytes = UINT64_MAX / 2;
+    region.max_pinned_bytes = pin_limit_.get_worker_limit(worker.pins.view_bytes, workers_.size());
+  } else if (region.max_pinned_bytes != 0) {
+    region.max_pinned_bytes = 0;
+  }
+}
+
 bool WorkerRegistry::write_reserved_pin(uint64_t worker_id, uint32_t pin_index, Location location) {
   const auto worker = workers_.find(worker_id);
   if (worker == workers_.end() || pin_index >= kMaxPinCount) return false;
-  if (worker->second.is_pin_refused) {
+  PinTotals& pins = worker->second.pins;
+  const bool exceeds_limit =
+      is_pin_limit_active_ && !pin_limit_.has_room(location, pins.view_bytes + pins.written_bytes, workers_.size());
+  if (exceeds_limit) report_first_refusal(worker->second, pins.pinned_bytes);
+  if (worker->second.is_pin_refused || exceeds_limit) {
     ++private_copy_count_;
     return false;
+  }
+  if (is_pin_limit_active_) {
+    pin_limit_.record_new_pin(location);
+    pins.written_bytes += get_size(location);
+    worker->second.get_region().estimated_pinned_bytes += get_size(location);
   }
   Location expected = kEmptyLocation;
   return worker->second.get_region().pin_lines[pin_index].pin.compare_exchange_strong(expected, location);
@@ -67,6 +105,7 @@ void WorkerRegistry::start_scan() {
   // Orders the index updates before the scan. It pairs with the pin in MirrorLookup::attempt_lookup.
   std::atomic_thread_fence(std::memory_order_seq_cst);
   scanned_worker_id_ = 0;
+  pin_limit_.start_scan();
 }
 
 // Workers are scanned in the order of their attachment, including those that attach meanwhile. So a pin that a parent
@@ -78,14 +117,18 @@ bool WorkerRegistry::continue_scan(size_t max_pin_count, PinVisitor visit) {
     if (std::exchange(scanned_worker_id_, worker_id) != worker_id) {
       scanned_pin_index_ = 0;
       scanned_pins_.locations.clear();
-      scanned_pins_.pin_count = scanned_pins_.pinned_bytes = scanned_pins_.retained_bytes = 0;
+      scanned_pins_.written_bytes = 0;
+      scanned_pins_.pin_count = scanned_pins_.pinned_bytes = scanned_pins_.retained_bytes = scanned_pins_.view_bytes =
+          0;
     }
     if (scanned_count >= max_pin_count) return true;
     const uint32_t end_index =
         std::min<uint64_t>(std::max(scanned_pin_index_, kFirstSparePin) + max_pin_count - scanned_count, kMaxPinCount);
     const auto visit_pin = [&](uint32_t /*index*/, Location location) {
       ++scanned_pins_.pin_count;
+      scanned_pins_.view_bytes += get_size(location);
       if (!scanned_pins_.locations.insert(location).second) return;
+      pin_limit_.record_scanned_pin(location);
       scanned_pins_.pinned_bytes += get_size(location);
       if (visit(location)) scanned_pins_.retained_bytes += get_size(location);
     };
@@ -96,6 +139,8 @@ bool WorkerRegistry::continue_scan(size_t max_pin_count, PinVisitor visit) {
     if (end_index < pin_count) return true;
     std::swap(worker.pins, scanned_pins_);
   }
+  pin_limit_.finish_scan();
+  for (const auto& [id, worker] : workers_) publish_pin_limit(worker);
   return false;
 }
 
@@ -103,17 +148,17 @@ bool WorkerRegistry::continue_scan(size_t max_pin_count, PinVisitor visit) {
 void WorkerRegistry::apply_pin_budget(uint64_t retained_bytes) {
   const uint64_t pin_budget = get_pin_budget_();
   const bool is_exceeded = retained_bytes > pin_budget;
-  if (!is_exceeded && !header_.is_pin_budget_exceeded) return;
+  const bool refuses_all = is_pin_limit_active_ && pin_limit_.is_exceeded();
+  if (!is_exceeded && !refuses_all && !header_.is_pin_budget_exceeded) return;
   const uint64_t retaining_count = std::count_if(workers_.begin(), workers_.end(),
                                                  [](const auto& item) { return item.second.pins.retained_bytes != 0; });
   for (auto& [id, worker] : workers_) {
-    worker.is_pin_refused = is_exceeded && worker.pins.retained_bytes * retaining_count > pin_budget;
+    const bool exceeds_share = is_exceeded && worker.pins.retained_bytes * retaining_count > pin_budget;
+    worker.is_pin_refused = exceeds_share || refuses_all;
     worker.get_region().is_pin_refused = worker.is_pin_refused;
-    if (worker.is_pin_refused && !std::exchange(worker.was_pin_refused, true) && report_refusal_) {
-      report_refusal_(worker.process_id, worker.pins.retained_bytes);
-    }
+    if (exceeds_share) report_first_refusal(worker, worker.pins.retained_bytes);
   }
-  header_.is_pin_budget_exceeded = is_exceeded;
+  header_.is_pin_budget_exceeded = is_exceeded || refuses_all;
 }
 
 bool WorkerRegistry::is_pinned(Location location) const {

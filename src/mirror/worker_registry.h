@@ -7,6 +7,7 @@
 #include <map>
 
 #include "mirror/layout.h"
+#include "mirror/pin_limit.h"
 #include "mirror/statistics.h"
 #include "platform/shared_memory.h"
 
@@ -20,8 +21,8 @@ class WorkerRegistry {
   // Receives an unvalidated location of a pin, and returns whether it is retired.
   using PinVisitor = absl::FunctionRef<bool(Location location)>;
 
-  WorkerRegistry(MirrorHeader& header, std::function<uint64_t()> get_pin_budget)
-      : header_(header), get_pin_budget_(std::move(get_pin_budget)) {}
+  WorkerRegistry(MirrorHeader& header, PinLimit pin_limit, std::function<uint64_t()> get_pin_budget)
+      : header_(header), pin_limit_(std::move(pin_limit)), get_pin_budget_(std::move(get_pin_budget)) {}
 
   void set_refusal_listener(std::function<void(int process_id, uint64_t retained_bytes)> listener) {
     report_refusal_ = std::move(listener);
@@ -31,6 +32,11 @@ class WorkerRegistry {
   // Visits a sample of the worker's last reads.
   void detach_worker(uint64_t worker_id, ReadVisitor visit);
 
+  // The PinLimit applies only while stored_bytes exceeds it. Returns true if that has changed, which needs a scan.
+  bool set_stored_bytes(uint64_t stored_bytes);
+  bool is_pin_limit_active() const { return is_pin_limit_active_; }
+  // True if the figures of the last scan are too old to decide on a new pin of size bytes.
+  bool needs_scan(uint64_t worker_id, uint64_t size) const;
   bool write_reserved_pin(uint64_t worker_id, uint32_t pin_index, Location location);
   // If a location has left the index before start_scan, and that scan does not visit it, no worker can use it again.
   void start_scan();
@@ -56,6 +62,8 @@ class WorkerRegistry {
     uint64_t pin_count = 0;
     uint64_t pinned_bytes = 0;
     uint64_t retained_bytes = 0;
+    uint64_t view_bytes = 0;     // Unlike pinned_bytes, it counts each pin of a value.
+    uint64_t written_bytes = 0;  // Of the pins that the daemon has written since the scan.
   };
 
   struct Worker {
@@ -76,11 +84,15 @@ class WorkerRegistry {
     uint64_t read_count;
   };
 
+  void report_first_refusal(Worker& worker, uint64_t byte_count) const;
+  void publish_pin_limit(const Worker& worker) const;
   void deliver_changes();
   static void take_backlogs(Worker& worker, std::vector<Backlog>& backlogs);
   static void visit_backlogs(std::span<const Backlog> backlogs, uint64_t max_sample_count, ReadVisitor visit);
 
   MirrorHeader& header_;
+  PinLimit pin_limit_;
+  bool is_pin_limit_active_ = false;
   std::function<uint64_t()> get_pin_budget_;
   std::function<void(int, uint64_t)> report_refusal_;
   std::map<uint64_t, Worker> workers_;

@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 constexpr Duration kPeriodicWorkInterval = 50ms;
 constexpr Duration kMaxMaintenanceTime = 500us;
 constexpr int kMaxReclamationStepsForStatistics = 3;
+constexpr int kMaxImmediateScanSteps = 3;
+constexpr int kScanIntervalPerScanTime = 4;
 
 }  // namespace
 
@@ -20,7 +22,8 @@ struct MirrorWriter::Components {
   Components(const MirrorConfig& config, FileDescriptor vm_clock_file)
       : file(std::make_shared<MirrorFile>(config)),
         leases(*file, std::move(vm_clock_file)),
-        workers(file->get_header(), [this, config] { return get_pin_budget(config); }),
+        workers(file->get_header(), PinLimit(config.pin_bytes + config.cache_bytes, config.pin_bytes),
+                [this, config] { return get_pin_budget(config); }),
         reclaimer(*file, workers, config.poison_freed_values, [this](Extent extent) { free_extent(extent); }),
         arena(file, reclaimer),
         limiter(*file, arena, config.cache_bytes),
@@ -33,6 +36,20 @@ struct MirrorWriter::Components {
     return config.pin_bytes + (free_bytes >= config.memory_bytes / 32 ? config.cache_bytes : 0);
   }
 
+  // Updates the figures of the pins, unless there are so many that the maintenance must finish the scan.
+  void scan_pins() {
+    reclaimer.force_scan();
+    const Time start_time = read_clock();
+    if (start_time < next_immediate_scan_time) return;
+    int step = 0;
+    while (step < kMaxImmediateScanSteps && reclaimer.run_step(Reclaimer::kMaxCountPerStep)) ++step;
+    if (step > 0) next_immediate_scan_time = start_time + (read_clock() - start_time) * kScanIntervalPerScanTime;
+  }
+
+  void update_pin_limit() {
+    if (workers.set_stored_bytes(arena.get_occupied_bytes())) scan_pins();
+  }
+
   void free_extent(Extent extent) {
     extent.offset < file->get_header().arena_offset ? cache.get_hot_zone().free_extent(extent)
                                                     : arena.free_extent(extent);
@@ -40,12 +57,13 @@ struct MirrorWriter::Components {
 
   bool run_maintenance(Time now) {
     cache.finish_batch();
+    update_pin_limit();
     if (now >= next_periodic_work_time) {
       next_periodic_work_time = now + kPeriodicWorkInterval;
       limiter.run_periodic_work(now);
       cache.run_periodic_work(now);
       arena.collect_released_blocks();
-      reclaimer.request_periodic_scan();
+      reclaimer.request_periodic_scan(workers.is_pin_limit_active());
     }
     if (!run_maintenance_step(now)) return false;
     for (const Time deadline = read_clock() + kMaxMaintenanceTime; read_clock() < deadline;) {
@@ -72,6 +90,7 @@ struct MirrorWriter::Components {
   Cache cache;
   Compactor compactor;
   Time next_periodic_work_time;
+  Time next_immediate_scan_time;
 };
 
 MirrorWriter::MirrorWriter(const MirrorConfig& config, FileDescriptor vm_clock_file)
@@ -154,8 +173,10 @@ void MirrorWriter::detach_worker(WorkerId worker) {
 
 bool MirrorWriter::pin_value(WorkerId worker, uint32_t pin_index, const Value& value) {
   const std::shared_ptr<Block> block = components_->arena.find_block(value);
-  return block && block->is_resident() &&
-         components_->workers.write_reserved_pin(worker, pin_index, block->get_location());
+  if (!block || !block->is_resident()) return false;
+  components_->update_pin_limit();
+  if (components_->workers.needs_scan(worker, block->size())) components_->scan_pins();
+  return components_->workers.write_reserved_pin(worker, pin_index, block->get_location());
 }
 
 bool MirrorWriter::has_unused_memory() const {

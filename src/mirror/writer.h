@@ -52,8 +52,9 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
   void set_private_memory_source(std::function<uint64_t()> read_bytes);
   // Returns how many more bytes of replicas fit beside a large heap, or UINT64_MAX if only their budget limits them.
   uint64_t get_replica_growth_limit() const;
-  // listener is called the first time that each worker exceeds the pin budget. It must not call this MirrorWriter.
-  void set_pin_refusal_listener(std::function<void(int process_id, uint64_t retained_bytes)> listener);
+  // listener is called the first time that each worker exceeds the pin budget or the PinLimit. It must not call this
+  // MirrorWriter.
+  void set_pin_refusal_listener(std::function<void(int process_id, uint64_t byte_count)> listener);
 
   void publish_cluster_id(uint64_t cluster_id);
   // A read-only descriptor of the mirror file, for MirrorReader.

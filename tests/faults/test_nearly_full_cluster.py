@@ -40,10 +40,8 @@ def test_load_and_staggered_restart_stay_within_the_memory_limit(start_cluster):
     assert len(large_keys) >= 30
 
     def read_blobs(client, _):
-        # Views of all these blobs at once would exceed the limit: see known_issues/test_views_exceed_memory.py.
-        client.prefetch(large_keys)
-        for key in large_keys:
-            assert client.get(key) == blobs[key][1]
+        for key, view in zip(large_keys, client.get_many(large_keys)):
+            assert view == blobs[key][1]
 
     def write_blobs(client, index):
         writes = {key: client.put_async(key, blobs[key][1]) for key in large_keys[index::NODE_COUNT]}

@@ -2,6 +2,7 @@
 #include <sys/wait.h>
 
 #include <fstream>
+#include <list>
 #include <thread>
 
 #include "test_mirror.h"
@@ -91,6 +92,58 @@ TEST(Pin, BudgetRefusesOnlyViewsOfTheWorkerThatExceedsIt) {
   release_pin(value.pin);
   mirror.finish_maintenance();
   EXPECT_EQ(retaining_worker.look_up("key"), LookupResult::kFound);
+}
+
+// 40 cached values of 1 MiB that are also replicas, of which workers may pin 16.
+class PinLimitTest : public testing::Test {
+ protected:
+  PinLimitTest() {
+    for (uint64_t index = 0; index < 40; ++index) {
+      replicas_.push_back(mirror_.writer.allocate_value(kMiB));
+      mirror_.writer.store_entry(make_key(index), {1, replicas_.back()});
+    }
+    // A new value is charged at first, so some were evicted.
+    for (uint64_t index = 0; index < 40; ++index) mirror_.writer.store_entry(make_key(index), {1, replicas_[index]});
+    mirror_.finish_maintenance();
+  }
+
+  // Returns false if a worker would get a private copy.
+  bool open_view(TestWorker& worker, uint64_t index) {
+    return worker.pin_value(make_key(index)).pin != nullptr ||
+           mirror_.writer.pin_value(worker.id, *worker.reader.reserve_pin(), replicas_[index]);
+  }
+
+  TestMirror mirror_{{.memory_bytes = 64 * kMiB, .cache_bytes = 12 * kMiB, .pin_bytes = 4 * kMiB}};
+  std::vector<Value> replicas_;
+};
+
+TEST_F(PinLimitTest, CountsEachValueOnceAndKeepsAReserve) {
+  for (uint64_t index = 0; index < 40; ++index) EXPECT_EQ(open_view(mirror_.worker, index), index < 16) << index;
+  mirror_.finish_maintenance();
+  TestWorker other(mirror_.writer);
+  EXPECT_TRUE(open_view(other, 20));
+  EXPECT_TRUE(open_view(other, 21));
+  EXPECT_FALSE(open_view(other, 22));
+  for (uint64_t index = 0; index < 16; ++index) EXPECT_TRUE(open_view(other, index)) << index;
+  EXPECT_EQ(other.look_up(make_key(22), {.is_transient = true}), LookupResult::kFound);
+}
+
+TEST_F(PinLimitTest, DoesNotCountClosedViews) {
+  ASSERT_TRUE(open_view(mirror_.worker, 0));
+  for (uint64_t index = 1; index < 40; ++index) {
+    EXPECT_EQ(mirror_.worker.look_up(make_key(index)), LookupResult::kFound) << index;
+    const uint32_t pin_index = *mirror_.worker.reader.reserve_pin();
+    EXPECT_TRUE(mirror_.writer.pin_value(mirror_.worker.id, pin_index, replicas_[index])) << index;
+    release_pin(mirror_.worker.reader.get_pinned_value(pin_index).pin);
+  }
+}
+
+TEST_F(PinLimitTest, CoversTheFirstPinOfEachWorker) {
+  std::list<TestWorker> workers;
+  for (uint64_t index = 0; index < 40; ++index) {
+    EXPECT_EQ(open_view(workers.emplace_back(mirror_.writer), index), index <= 20) << index;
+    mirror_.finish_maintenance();
+  }
 }
 
 TEST(Pin, HandsOverAValueThatIsNotCached) {

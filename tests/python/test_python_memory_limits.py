@@ -63,7 +63,7 @@ def test_views_are_copied_only_beyond_the_borrowed_memory(start_cluster):
         assert is_shared(model)
     assert cluster.get_status()["mirror"]["private_copy_count"] == 0
 
-    models = [replace_model(count) for count in range(1, 6)]
+    models = [replace_model(count) for count in range(1, 5)]
     assert not is_shared(models[-1])
     assert cluster.get_status()["mirror"]["private_copy_count"] >= 2
     assert "\ncoblob_private_copies_total " in cluster.fetch_page(0, "/metrics")

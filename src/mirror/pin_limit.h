@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "mirror/layout.h"
+
+namespace coblob::mirror {
+
+// Limits the distinct bytes that all workers pin. A pin cannot be revoked and any value can be replaced, so each pinned
+// byte needs room beside full replicas.
+class PinLimit {
+ public:
+  // Above max_bytes, workers that pin little still share reserve_bytes.
+  PinLimit(uint64_t max_bytes, uint64_t reserve_bytes) : max_bytes_(max_bytes), reserve_bytes_(reserve_bytes) {}
+
+  uint64_t get_max_bytes() const { return max_bytes_; }
+
+  void start_scan() {
+    scanned_ = {};
+    scanned_.locations.reserve(pinned_.locations.size());
+  }
+  void record_scanned_pin(Location location) { scanned_.add_location(location); }
+  void finish_scan() {
+    pinned_ = std::exchange(scanned_, {});
+    scanned_free_bytes_ = get_free_bytes();
+  }
+  // Of a pin that the daemon writes, which a running scan may have passed.
+  void record_new_pin(Location location) {
+    scanned_.add_location(location);
+    pinned_.add_location(location);
+  }
+
+  // worker_bytes is what the requesting worker pins already.
+  bool has_room(Location location, uint64_t worker_bytes, uint64_t worker_count) const {
+    const uint64_t size = get_size(location);
+    return pinned_.locations.contains(location) || size <= get_free_bytes() || pinned_.byte_count <= reserve_bytes_ ||
+           worker_bytes + size <= reserve_bytes_ / worker_count;
+  }
+  // Until the next scan, each worker may add this much with hits and as much with misses.
+  uint64_t get_share(uint64_t worker_count) const { return scanned_free_bytes_ / (2 * worker_count); }
+  // Returns how much a worker may pin without the daemon.
+  uint64_t get_worker_limit(uint64_t worker_bytes, uint64_t worker_count) const {
+    return std::max({worker_bytes + get_share(worker_count), reserve_bytes_ / worker_count, uint64_t{1}});
+  }
+  // The first pin of a thread ignores get_worker_limit, so very many threads can cause this.
+  bool is_exceeded() const { return pinned_.byte_count > std::max(max_bytes_, pinned_.max_size) + reserve_bytes_; }
+
+ private:
+  struct LocationSet {
+    void add_location(Location location) {
+      if (!locations.insert(location).second) return;
+      byte_count += get_size(location);
+      max_size = std::max(max_size, get_size(location));
+    }
+
+    absl::flat_hash_set<Location> locations;
+    uint64_t byte_count = 0;
+    uint64_t max_size = 0;
+  };
+
+  uint64_t get_free_bytes() const { return max_bytes_ - std::min(max_bytes_, pinned_.byte_count); }
+
+  uint64_t max_bytes_;
+  uint64_t reserve_bytes_;
+  uint64_t scanned_free_bytes_ = 0;  // At the end of the last scan.
+  LocationSet pinned_;
+  LocationSet scanned_;
+};
+
+}  // namespace coblob::mirror
