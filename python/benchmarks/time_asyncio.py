@@ -44,7 +44,10 @@ async def time_expression(expression: str, variables: dict[str, Any]) -> float:
 
 
 async def compare(name: str, measures: Sequence[Callable[[], Awaitable[float]]], round_count: int) -> None:
-    print_row(name, [[await measure() for measure in measures] for _ in range(round_count)])
+    async def measure_round() -> list[float]:
+        return [await measure() for measure in measures]
+
+    print_row(name, [await measure_round() for _ in range(round_count)])
 
 
 async def time_calls(client: coblob.asyncio.Client, prefix: str, key_count: int, size: int, round_count: int) -> None:

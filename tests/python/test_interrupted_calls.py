@@ -45,7 +45,7 @@ def test_cancelled_reads_do_not_block_later_calls(shared_cluster, key):
             version = await client.put(key, b"value")
             for _ in range(3):
                 reads = [client.get(key, min_version=version + 1, timeout=600) for _ in range(300)]
-                with pytest.raises(TimeoutError):
+                with pytest.raises(asyncio.TimeoutError):
                     await asyncio.wait_for(asyncio.gather(*reads), 0.1)
             await client.put(key + "other", b"other")
             assert bytes(await client.get(key + "other")) == b"other"

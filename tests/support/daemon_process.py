@@ -4,8 +4,9 @@ import json
 import os
 import subprocess
 import tempfile
-import tomllib
 from pathlib import Path
+
+import tomli
 
 from support.commands import BINARY_DIRECTORY, run_coblob
 from support.polling import wait_until
@@ -13,7 +14,7 @@ from support.polling import wait_until
 
 def read_settings(config_path):
     """Return a config file as {"SECTION.KEY": value}, without its access rules."""
-    sections = tomllib.loads(Path(config_path).read_text())
+    sections = tomli.loads(Path(config_path).read_text())
     sections.pop("access", None)
     return {f"{section}.{key}": value for section, values in sections.items() for key, value in values.items()}
 
