@@ -13,3 +13,23 @@ the longest small write of eight seeds fell from 2.2-5.9 s to 1.4-1.9 s.
 **Cost.** A node with both a long path and a saturated link loses its shards sooner.
 
 **Tests.** `LinkAtFiveMegabitsDelaysWritesOnlyOnce`. `NodeWithTooLittleBandwidthHandsOverItsShards` now runs nine seeds.
+
+## The real link still stalled writes
+
+On real processes with 66% idle CPU time, small writes still took 9.9 s, and over 1.8 s in every later second. The simulator lets an
+urgent frame wait only in the queue. Real TCP loses such frames on a full link: the roots measured round trips of 0.6 to 5 s on the
+connections of the heartbeats. So even an invalidation without a value took seconds. An owner excluded the node after P, its lease ran
+out after L more, the round ended, the exclusion ended with it, and the next write began the same wait.
+
+**First attempt.** Withhold the leases while the link counts as saturated. Writes took 0.1 s for five seconds, and then stalled
+again: that sign compares heartbeats with appends, and a node without shards gets no appends.
+
+**Fix.** The verdict of a root also names the slow nodes whose round trip exceeds N, and no owner grants them a cache lease. That lasts
+until the round trip has been under N/2 for L/2, and four times as long after each relapse. The first exclusion is shorter than a lease,
+so a node that recovers at once loses no hit. Withholding a lease is always safe: an owner stops waiting only when its grants have expired.
+
+**Cost.** Such a node fetches every read from the owner, also of blobs that nobody writes. A node that is late by less than N keeps
+its copies, as guarantees.md promises, so writes still wait for its round trip.
+
+**Tests.** `WritesStopWaitingForANodeThatIsLaterThanANodeLease` (1,548 ms without the fix, 46 ms with it) and
+`SlowNodeThatAnswersWithinANodeLeaseKeepsItsCacheLeases`.

@@ -66,6 +66,30 @@ TEST_F(SlowNodeScenario, LinkAtFiveMegabitsDelaysWritesOnlyOnce) {
     EXPECT_LE(get_counters(host).slow_sharer_exclusions, 1) << "host " << host;
 }
 
+// A real link that drops most packets delays the heartbeats by seconds, and the invalidations with them.
+TEST_F(SlowNodeScenario, WritesStopWaitingForANodeThatIsLaterThanANodeLease) {
+  start_load(0.1);
+  // A sudden delay of over N would end the node lease.
+  for (const Duration delay : {200ms, 400ms, 600ms, 800ms}) {
+    get_network().delay_host(kSlowHost, delay, 1h);
+    simulation_->run_for(1s);
+  }
+  get_network().delay_host(kSlowHost, 1s, 20s);
+  simulation_->run_for(10s);
+  expect_unaffected_hosts(simulation_->run_for(10s), 100ms);
+
+  simulation_->run_for(4s);
+  EXPECT_TRUE(simulation_->get_daemon(kSlowHost).get_cache().has_common_lease());
+}
+
+TEST_F(SlowNodeScenario, SlowNodeThatAnswersWithinANodeLeaseKeepsItsCacheLeases) {
+  start_load(0.1);
+  get_network().delay_host(kSlowHost, 600ms, 1h);
+  simulation_->run_for(12s);
+  EXPECT_EQ(get_slow_host_status().replica_count, 0);
+  EXPECT_TRUE(simulation_->get_daemon(kSlowHost).get_cache().has_common_lease());
+}
+
 // The median round trip of the trace raises the backlog limit to its maximum.
 TEST_F(SlowNodeScenario, NodeWithASaturatedLinkHandsOverItsShardsDespiteJitter) {
   start_load(1, {COBLOB_RECORDED_TRACE});

@@ -164,10 +164,11 @@ void PeerHealth::record_verdict(NodeId root, HealthVerdict verdict) {
 }
 
 void PeerHealth::combine_verdicts() {
-  backlogged_nodes_ = slow_nodes_ = NodeSet();
+  excluded_nodes_ = backlogged_nodes_ = slow_nodes_ = NodeSet();
   for (const auto& [root, timed] : verdicts_) {
     slow_nodes_ |= timed.verdict.slow_nodes;
     backlogged_nodes_ |= timed.verdict.backlogged_nodes;
+    excluded_nodes_ |= timed.verdict.excluded_nodes;
   }
 }
 

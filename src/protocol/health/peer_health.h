@@ -64,6 +64,7 @@ class PeerHealth {
   const NodeSet& get_slow_nodes() const { return slow_nodes_; }
   bool is_slow(NodeId node) const { return slow_nodes_.contains(node); }
   const NodeSet& get_backlogged_nodes() const { return backlogged_nodes_; }
+  const NodeSet& get_excluded_nodes() const { return excluded_nodes_; }
   const Capacity& get_capacity() const { return capacity_; }
 
  private:
@@ -106,6 +107,7 @@ class PeerHealth {
   std::map<NodeId, TimedVerdict> verdicts_;  // By root.
   NodeSet slow_nodes_;
   NodeSet backlogged_nodes_;
+  NodeSet excluded_nodes_;
   Capacity capacity_;
 };
 

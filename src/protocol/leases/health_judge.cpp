@@ -93,6 +93,10 @@ void HealthJudge::judge_node(const NodeDelays& delays, Duration elapsed, Suspect
                        suspect.has_saturated_link ? "; its link is saturated" : "");
   }
   suspect.slowness.record_failure(kMaxLateTime, now);
+  // Even an invalidation without a value takes a round trip, so a write would wait longer than for a dead node. The
+  // leases that the node holds outlast a first exclusion, unless it stays late.
+  if (delays.round_trips.second > context_.config.node_lease / (suspect.exclusion.is_active(now) ? 2 : 1))
+    suspect.exclusion.record_failure(context_.config.cluster.cache_lease / 2, now);
   // A link that stays saturated without refills would get its backlog again with them.
   if (!stays_backlogged && !suspect.has_saturated_link) return;
   if (!suspect.backlog.is_active(now)) ++context_.counters.slow_sharer_exclusions;
@@ -152,6 +156,7 @@ HealthVerdict HealthJudge::make_verdict() const {
     if (!suspect.slowness.is_active(context_.now)) continue;
     verdict.slow_nodes.insert(node);
     if (suspect.backlog.is_active(context_.now)) verdict.backlogged_nodes.insert(node);
+    if (suspect.exclusion.is_active(context_.now)) verdict.excluded_nodes.insert(node);
   }
   return verdict;
 }

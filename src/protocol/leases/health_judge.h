@@ -29,6 +29,7 @@ class HealthJudge {
     Time catch_up_end = kDistantPast;  // Until then, it may still have the backlog of a long delay that has ended.
     RelapseBackoff slowness;
     RelapseBackoff backlog;
+    RelapseBackoff exclusion;
   };
   struct Medians {
     Duration round_trip{};

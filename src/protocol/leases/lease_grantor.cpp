@@ -49,6 +49,7 @@ NodeSet LeaseGrantor::record_grants(const NodeSet& requesters, Time ownership_ti
   }
   sharers -= listing_times_.get_nodes_since(ownership_time);
   sharers -= late_sharers_;
+  sharers -= context_.health.get_excluded_nodes();
   // The requests that were queued during a pause can be from nodes that failed too long ago for a proof.
   const bool is_resuming = context_.now > last_tick_time_ + context_.config.node_lease ||
                            context_.now < context_.detector.get_resume_time() + context_.get_heartbeat_interval();
