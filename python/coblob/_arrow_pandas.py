@@ -33,6 +33,19 @@ class _CategoricalType(pa.ExtensionType):  # type: ignore[misc]
     def __arrow_ext_deserialize__(cls, storage_type: pa.DictionaryType, serialized: bytes) -> _CategoricalType:
         return cls(storage_type, serialized.decode())
 
+    def __eq__(self, other: object) -> bool:
+        """pyarrow compares only the storage types, so concat_tables would mix periods of days and months."""
+        return isinstance(other, _CategoricalType) and self._get_parameters() == other._get_parameters()
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
+
+    def __hash__(self) -> int:
+        return hash(self._get_parameters())
+
+    def _get_parameters(self) -> tuple[pa.DataType, str]:
+        return self.storage_type, self._category_dtype
+
     def to_pandas_dtype(self) -> _CategoricalType:
         """pyarrow calls __from_arrow__ of the result."""
         return self
@@ -77,15 +90,50 @@ def import_pandas_frame(frame: Any) -> pa.Table:
             if is_level or is_unparsable or pd.api.types.is_object_dtype(source.dtype):
                 with name_column_in_errors(name):
                     _check_nested_timestamps(column.type)
-                    if any(map(_has_rounded_integers, column.chunks)):
+                    if _has_rounded_integers(column):
                         table = _record_nullable_dtype(table, index, is_level)
         elif _needs_categorical_type(source.dtype):
             with name_column_in_errors(name):
                 table = table.set_column(index, name, _wrap_categorical(column, source.dtype.categories))
         else:
             _check_objects(name, source.dtype.categories, column.chunk(0).dictionary)
+    # to_pandas raises for an empty chunk of zoned intervals. Only that of a dictionary holds any data.
+    if table.num_rows == 0 and not any(isinstance(source.dtype, pd.CategoricalDtype) for source in sources):
+        table = pa.Table.from_batches([], table.schema)
+    _check_columns(table, len(frame.columns))
     # record_labels calls to_pandas, which raises for interval categories without _CategoricalType.
-    return record_index_names(record_labels(table, frame.columns), frame)
+    table = record_index_names(record_labels(table, frame.columns), frame)
+    _check_shape(table, frame)
+    return table
+
+
+def _check_columns(table: pa.Table, first_level_index: int) -> None:
+    """Refuse the types that Arrow stores and to_pandas then changes or cannot convert."""
+    has_multi_index = table.num_columns > first_level_index + 1
+    for index, (name, column) in enumerate(zip(table.column_names, table.columns, strict=True)):
+        data_type = column.type
+        if pa.types.is_primitive(data_type) and not _has_time_zone(data_type):
+            continue
+        with name_column_in_errors(name):
+            if pa.types.is_dictionary(data_type) and _has_time_zone(data_type.value_type):
+                raise TypeError("to_pandas drops the time zone of its categories; pass a pyarrow.Table")
+            if has_multi_index and index >= first_level_index and pa.types.is_nested(data_type):
+                raise TypeError("to_pandas cannot restore a MultiIndex with nested values; pass frame.reset_index()")
+            column[:1].to_pandas()
+
+
+def _check_shape(table: pa.Table, frame: Any) -> None:
+    """Refuse any other frame whose metadata to_pandas cannot apply."""
+    try:
+        restored = table.slice(0, 1).to_pandas()
+    except Exception as error:
+        raise TypeError(f"to_pandas cannot restore this frame: {error}; pass a pyarrow.Table") from error
+    if (len(restored.columns), restored.index.nlevels) != (len(frame.columns), frame.index.nlevels):
+        raise TypeError(f"to_pandas cannot tell the index from the columns among the fields {table.column_names}")
+
+
+def _has_time_zone(data_type: pa.DataType) -> bool:
+    return pa.types.is_timestamp(data_type) and data_type.tz is not None
 
 
 def _check_coded_integers(axis: Any) -> None:
@@ -99,7 +147,7 @@ def _check_coded_integers(axis: Any) -> None:
     for level, codes in zip(axis.levels, axis.codes, strict=True):
         if level.dtype.kind in "iu" and -1 in codes:
             with name_column_in_errors(level.name):
-                if _has_rounded_integers(pa.array(level.to_numpy()).take(pa.array(codes, mask=codes < 0))):
+                if _has_rounded_integers(pa.chunked_array([level.to_numpy()]).take(pa.array(codes, mask=codes < 0))):
                     raise TypeError(_ROUNDING_MESSAGE)
 
 
@@ -125,22 +173,29 @@ def _check_nested_timestamps(data_type: pa.DataType, is_in_struct: bool = False)
             _check_nested_timestamps(child_type, is_in_struct)
         elif is_in_struct and child_type.unit == "ns":
             raise TypeError(f"to_pandas converts {child_type} in a dict to integers; pass a pyarrow.Table")
-        elif not is_in_struct and pa.types.is_timestamp(child_type) and child_type.tz:
+        elif not is_in_struct and _has_time_zone(child_type):
             raise TypeError("to_pandas drops the time zone of timestamps in a list; pass a pyarrow.Table")
 
 
-def _has_rounded_integers(array: pa.Array) -> bool:
-    """to_pandas converts integers with nulls to float64, unless the metadata names a nullable dtype."""
-    if isinstance(array, pa.StructArray):
-        return any(_has_rounded_integers(array.field(index)) for index in range(array.type.num_fields))
-    if isinstance(array, pa.MapArray):
-        return _has_rounded_integers(array.items)
-    if isinstance(array, pa.lib.BaseListArray):
-        return _has_rounded_integers(array.flatten())
-    if not pa.types.is_integer(array.type) or not 0 < array.null_count < len(array):
+def _has_rounded_integers(column: pa.ChunkedArray) -> bool:
+    """to_pandas converts integers with a null in any chunk to float64, unless the metadata names a nullable dtype."""
+    if pa.types.is_nested(column.type):
+        children = zip(*map(_list_children, column.chunks), strict=True)
+        return any(_has_rounded_integers(pa.chunked_array(chunks)) for chunks in children)
+    if not pa.types.is_integer(column.type) or not 0 < column.null_count < len(column):
         return False
-    values = array.drop_null().to_numpy()
+    values = column.drop_null().to_numpy()
     return max(int(values.max()), -int(values.min())) > 2**53
+
+
+def _list_children(array: pa.Array) -> list[pa.Array]:
+    if isinstance(array, pa.StructArray):
+        return [array.field(index) for index in range(array.type.num_fields)]
+    if isinstance(array, pa.MapArray):
+        return [array.items]
+    if isinstance(array, pa.FixedSizeListArray):  # flatten omits the nulls that pad a null row.
+        return [array.values.slice(array.offset * array.type.list_size, len(array) * array.type.list_size)]
+    return [array.flatten()] if isinstance(array, pa.lib.BaseListArray) else []
 
 
 def _record_nullable_dtype(table: pa.Table, index: int, is_level: bool) -> pa.Table:
@@ -159,8 +214,12 @@ def _record_dtype(table: pa.Table, index: int, dtype_name: str) -> pa.Table:
 def _needs_categorical_type(dtype: Any) -> bool:
     import pandas as pd
 
-    category_dtypes = (pd.IntervalDtype, pd.PeriodDtype, pd.DatetimeTZDtype)
-    return isinstance(dtype, pd.CategoricalDtype) and isinstance(dtype.categories.dtype, category_dtypes)
+    if not isinstance(dtype, pd.CategoricalDtype):
+        return False
+    category_dtype = dtype.categories.dtype
+    if isinstance(category_dtype, pd.ArrowDtype):
+        return _has_time_zone(category_dtype.pyarrow_dtype)
+    return isinstance(category_dtype, pd.IntervalDtype | pd.PeriodDtype | pd.DatetimeTZDtype)
 
 
 def _convert_frame(frame: Any) -> pa.Table:
@@ -183,6 +242,8 @@ def _convert_frame(frame: Any) -> pa.Table:
 
 def _wrap_categorical(column: pa.ChunkedArray, categories: Any) -> pa.Array:
     entries = pa.array(categories)
+    if isinstance(entries, pa.ChunkedArray):
+        entries = entries.combine_chunks()
     indices = pa.concat_arrays([chunk.indices for chunk in column.chunks])
     storage = pa.DictionaryArray.from_arrays(indices, getattr(entries, "storage", entries), ordered=column.type.ordered)
     data_type = _CategoricalType(storage.type, str(categories.dtype))

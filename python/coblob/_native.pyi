@@ -110,7 +110,7 @@ class Client:
 _Result_co = TypeVar("_Result_co", covariant=True)
 _Views = list[View | None]
 
-def finish_writes_at_exit(client: Client, /) -> None: ...
+def finish_writes_at_exit() -> None: ...
 def mark_process_exiting() -> None:
     """Make each later asynchronous write of this process wait for its outcome and print a failure."""
 

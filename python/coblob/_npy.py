@@ -54,6 +54,19 @@ def _rename_extension_dtypes(descr: Any, dtype: np.dtype[Any], get_name: Callabl
     ]
 
 
+def _convert_names(descr: Any) -> Any:
+    """The header is the repr of descr, and must be a literal. That of a subclass such as numpy.str_ is none."""
+    if isinstance(descr, list):
+        return [_convert_names(item) for item in descr]
+    if isinstance(descr, tuple):
+        return tuple(map(_convert_names, descr))
+    if isinstance(descr, str):
+        return str.__str__(descr)
+    if descr is not None and type(descr) not in (bool, bytes, float, int):
+        raise TypeError(f"the .npy format cannot describe the field title {descr!r}")
+    return descr
+
+
 def _format_raw_dtype(dtype: np.dtype[Any]) -> str:
     return f"|V{dtype.itemsize}"
 
@@ -72,7 +85,7 @@ def format_header(shape: tuple[int, ...], dtype: np.dtype[Any], is_fortran_order
 @functools.lru_cache(maxsize=1024)
 def _encode_header(shape: tuple[int, ...], dtype: np.dtype[Any], is_fortran_order: bool) -> bytes:
     _check_dtype(dtype)
-    descr = npy_format.dtype_to_descr(dtype)
+    descr = _convert_names(npy_format.dtype_to_descr(dtype))
     raw_descr = _rename_extension_dtypes(descr, dtype, _format_raw_dtype)
     named_descr = _rename_extension_dtypes(descr, dtype, _format_named_dtype)
     text = f"{{'descr': {raw_descr!r}, 'fortran_order': {is_fortran_order}, 'shape': {shape}, }}"

@@ -31,6 +31,10 @@ def decode_categorical_labels(frame: Any) -> Any:
 
 def record_labels(table: pa.Table, labels: Any) -> pa.Table:
     """Return table with pandas metadata that restores labels, or raise TypeError."""
+    for name in labels.names:
+        if isinstance(name, tuple):  # The metadata is JSON, which has only lists.
+            with name_column_in_errors(name):
+                raise TypeError("to_pandas cannot restore this name of the labels; pass frame.rename_axis(columns=str)")
     if (labels.inferred_type == "string" and not labels.hasnans) or not _find_changed_labels(table, labels):
         return table
     levels = getattr(labels, "levels", [labels])

@@ -1,20 +1,16 @@
 """Completes the asynchronous writes at the exit of the process, which need not finalize a client."""
 
 import atexit
-import os
 import sys
 import threading
-import weakref
 
-from coblob._native import Client, finish_writes_at_exit, mark_process_exiting
+from coblob._native import finish_writes_at_exit, mark_process_exiting
 
-_clients: weakref.WeakValueDictionary[int, Client] = weakref.WeakValueDictionary()
 _join_threads = threading._shutdown  # type: ignore[attr-defined]
 
 
-def register_client(client: Client) -> None:
-    """The first asynchronous write of client in each process calls this."""
-    _clients[id(client)] = client
+def detect_exit() -> None:
+    """The first asynchronous write of each client in each process calls this."""
     main_thread = threading.main_thread()
     if threading.current_thread() is main_thread and not main_thread.is_alive():
         _finish_writes()  # The caller is an atexit handler. If it has imported this module, ours never runs.
@@ -41,13 +37,10 @@ def _join_threads_and_finish_writes() -> None:
 
 def _finish_writes() -> None:
     mark_process_exiting()
-    for reference in _clients.valuerefs():  # Unlike an iteration, it allows another thread to register a client.
-        if (client := reference()) is not None:
-            finish_writes_at_exit(client)
+    finish_writes_at_exit()
 
 
 atexit.register(_finish_writes)
-os.register_at_fork(after_in_child=_clients.clear)
 threading._shutdown = _join_threads_and_finish_writes  # type: ignore[attr-defined]
 if _is_multiprocessing_child() and (
     sys.modules["multiprocessing.util"].is_exiting() or threading._SHUTTING_DOWN  # type: ignore[attr-defined]

@@ -30,7 +30,10 @@ FlushReport WriteFailureLog::take_flush_report(const Caller& caller, uint64_t st
     ++flush_epoch_;
   }
   FlushReport report{.failure = start_epoch == flush_epoch_ ? nullptr : first_failure_of_previous_epoch_};
-  if (const auto entry = failures_by_writer_.find(caller.writer); entry != failures_by_writer_.end()) {
+  const bool has_new_failure = report.failure && !report.failure->is_retrieved;
+  // An entry without a count has been raised before, and must not replace a failure that has not.
+  if (const auto entry = failures_by_writer_.find(caller.writer);
+      entry != failures_by_writer_.end() && (entry->second.report.failure_count > 0 || !has_new_failure)) {
     WriterFailures& failures = entry->second;
     if (!caller.is_inherited) {
       report = failures.report;
@@ -48,7 +51,7 @@ FlushReport WriteFailureLog::take_flush_report(const Caller& caller, uint64_t st
   return report;
 }
 
-std::shared_ptr<AsyncWrite> WriteFailureLog::take_first_unretrieved_failure(const WriterId& writer) {
+std::shared_ptr<AsyncWrite> WriteFailureLog::take_first_unretrieved_failure(const Caller& caller) {
   const std::lock_guard lock(mutex_);
   first_failure_ = nullptr;
   std::shared_ptr<AsyncWrite> first;
@@ -58,7 +61,12 @@ std::shared_ptr<AsyncWrite> WriteFailureLog::take_first_unretrieved_failure(cons
     const std::shared_ptr<AsyncWrite>& write = failures.unretrieved_writes.front();
     if (!first || write->failure_index < first->failure_index) first = write;
   };
-  if (const auto entry = failures_by_writer_.extract(writer)) include_failures(entry.mapped());
+  if (const auto entry = failures_by_writer_.find(caller.writer); entry != failures_by_writer_.end()) {
+    include_failures(entry->second);
+    // The failures of the caller's creator remain for the creator's own flush.
+    entry->second.unretrieved_writes.clear();
+    if (!caller.is_inherited) failures_by_writer_.erase(entry);
+  }
   const bool has_own_failure = first != nullptr;
   for (auto& entry : failures_by_writer_) {
     if (!std::exchange(entry.second.is_covered_by_close, true) && !has_own_failure) include_failures(entry.second);

@@ -70,9 +70,9 @@ class WriteFailureLog {
   // Reports the failures of caller's writes since its last flush, or else the first failure of any write since the last
   // flush that ended before this one began. start_epoch is the result of get_flush_epoch at that time.
   FlushReport take_flush_report(const Caller& caller, uint64_t start_epoch);
-  // Returns the first failure that neither a flush nor the result of its write has reported, or null. One of writer has
+  // Returns the first failure that neither a flush nor the result of its write has reported, or null. One of caller has
   // priority. Later calls return one of the remaining failures only to its own writer.
-  std::shared_ptr<AsyncWrite> take_first_unretrieved_failure(const WriterId& writer);
+  std::shared_ptr<AsyncWrite> take_first_unretrieved_failure(const Caller& caller);
 
  private:
   void remove_expired_writers();

@@ -13,6 +13,8 @@ struct BoundClient {
 
   // Returns the log of this process.
   const std::shared_ptr<WriteFailureLog>& get_failure_log() const;
+  // Makes the exit of this process wait for the asynchronous writes. Afterwards, failure_log is that of this process.
+  void register_for_exit() const;
   // Call it after starting an asynchronous write. If the exit handler has run, nothing else would wait for that write.
   void finish_writes_if_exiting() const;
 

@@ -12,6 +12,18 @@ using namespace nb::literals;
 
 pid_t exiting_process_id = 0;  // Guarded by the GIL. A forked child does not inherit the exit of its parent.
 
+struct RegisteredClient {
+  std::shared_ptr<client::DaemonConnection> connection;
+  std::shared_ptr<WriteFailureLog> failure_log;
+};
+
+// The clients with asynchronous writes, each until its finalizer has waited for them. A weak reference would expire
+// before that, and the exit does not wait for the finalizer in a daemon thread. Guarded by the GIL.
+std::map<const BoundClient*, RegisteredClient>& get_registered_clients() {
+  static auto* const clients = new std::map<const BoundClient*, RegisteredClient>();
+  return *clients;
+}
+
 void raise_write_failure(const std::shared_ptr<AsyncWrite>& write) {
   if (write) throw_error(write->outcome, decode_key(write->key, write->is_text_key));
 }
@@ -36,7 +48,7 @@ void print_write_failure(const std::shared_ptr<AsyncWrite>& write) {
 void close_client(BoundClient& self, const Seconds& seconds) {
   const Timeout timeout = convert_duration(seconds);
   call_without_gil([&] { return self.client.close(timeout); });
-  raise_write_failure(self.get_failure_log()->take_first_unretrieved_failure(get_caller().writer));
+  raise_write_failure(self.get_failure_log()->take_first_unretrieved_failure(get_caller()));
 }
 
 void close_and_print_failure(BoundClient& self) {
@@ -54,17 +66,21 @@ void check_barrier(const Outcome& outcome) {
   if (outcome.get_status() == Status::kTimeout) throw_error(outcome);
 }
 
-void wait_for_writes(const BoundClient& self, Timeout timeout) {
+void wait_for_writes(client::DaemonConnection& connection, Timeout timeout) {
   const auto barrier = std::make_shared<client::WriteBarrierCall>(timeout);
-  check_barrier(call_without_gil([&] { return client::run_call(self.client, barrier); }));
+  check_barrier(call_without_gil([&] {
+    connection.run_call(barrier);
+    return barrier->get_outcome();
+  }));
 }
 
 void flush_writes(const BoundClient& self, const Seconds& seconds) {
   const Timeout timeout = convert_duration(seconds);
-  const Time deadline = client::ClientAccess::get_connection(self.client).create_deadline(timeout).get_time();
+  client::DaemonConnection& connection = client::ClientAccess::get_connection(self.client);
+  const Time deadline = connection.create_deadline(timeout).get_time();
   const uint64_t start_epoch = self.get_failure_log()->get_flush_epoch();
   std::ignore = call_checked([&] { return self.client.flush(timeout); });
-  wait_for_writes(self, std::max(deadline - read_clock(), Duration()));  // Those of an asyncio client remain.
+  wait_for_writes(connection, std::max(deadline - read_clock(), Duration()));  // Those of an asyncio client remain.
   raise_flush_failure(self, start_epoch);
 }
 
@@ -76,9 +92,17 @@ PreparedCall prepare_write_barrier(const CallFactory& factory, const Seconds& ti
           }};
 }
 
-void finish_writes_at_exit(const BoundClient& self) {
-  wait_for_writes(self, {});
-  print_write_failure(self.get_failure_log()->take_first_unretrieved_failure({}));
+void finish_writes(client::DaemonConnection& connection, WriteFailureLog& failure_log) {
+  wait_for_writes(connection, {});
+  print_write_failure(failure_log.take_first_unretrieved_failure({}));
+}
+
+void finish_writes_at_exit() {
+  // A copy, because other threads change the map during each wait.
+  for (const auto& [address, registered] : std::map(get_registered_clients())) {
+    if (registered.failure_log->get_process_id() == getpid())
+      finish_writes(*registered.connection, *registered.failure_log);
+  }
 }
 
 }  // namespace
@@ -90,6 +114,15 @@ BoundClient::~BoundClient() {
   } catch (nb::python_error& error) {
     error.discard_as_unraisable("the finalizer of coblob.Client");
   }
+  get_registered_clients().erase(this);
+}
+
+void BoundClient::register_for_exit() const {
+  get_failure_log();
+  if (is_registered_for_exit || Py_IsInitialized() == 0) return;
+  get_registered_clients()[this] = {client::ClientAccess::get_connection(client).shared_from_this(), failure_log};
+  nb::module_::import_("coblob._process_exit").attr("detect_exit")();
+  is_registered_for_exit = true;
 }
 
 const std::shared_ptr<WriteFailureLog>& BoundClient::get_failure_log() const {
@@ -103,7 +136,8 @@ const std::shared_ptr<WriteFailureLog>& BoundClient::get_failure_log() const {
 }
 
 void BoundClient::finish_writes_if_exiting() const {
-  if (exiting_process_id == failure_log->get_process_id() || Py_IsInitialized() == 0) finish_writes_at_exit(*this);
+  if (exiting_process_id == failure_log->get_process_id() || Py_IsInitialized() == 0)
+    finish_writes(client::ClientAccess::get_connection(client), *get_failure_log());
 }
 
 void bind_closing(nb::module_& module, nb::class_<BoundClient>& client_class, nb::class_<CallFactory>& factory_class) {

@@ -89,11 +89,7 @@ std::shared_ptr<AsyncWrite> create_async_write(const BoundClient& self, nb::hand
   auto write = std::make_shared<AsyncWrite>(register_writer());
   write->key = Key(key).get_bytes();
   write->is_text_key = PyUnicode_Check(key.ptr());
-  self.get_failure_log();
-  if (!self.is_registered_for_exit && Py_IsInitialized() != 0) {
-    nb::module_::import_("coblob._process_exit").attr("register_client")(nb::find(self));
-    self.is_registered_for_exit = true;
-  }
+  self.register_for_exit();
   if (self.waiting_close_count > 0) throw_error(Outcome(Status::kUnavailable, "the client is being closed"), key);
   return write;
 }

@@ -11,7 +11,7 @@ from support.commands import run_command
 WRITE_COUNT = 2000
 OVERSIZED_BYTE_COUNT = 32 << 20
 SCRIPT_PREAMBLE = f"""
-import asyncio, atexit, contextlib, ctypes, multiprocessing, signal, threading
+import asyncio, atexit, contextlib, ctypes, multiprocessing, signal, threading, time, weakref
 from concurrent.futures import ThreadPoolExecutor
 last_exit_handlers = []
 atexit.register(lambda: [handler() for handler in last_exit_handlers])
@@ -53,6 +53,13 @@ def start_writes_and_joining_thread():
     start_writes(leak_client())
     threading.Thread(target=join_other_threads).start()
 
+def finalize_client_in_daemon_thread():
+    clients = [start_writes(coblob.connect())]
+    reference = weakref.ref(clients[0])
+    threading.Thread(target=clients.clear, daemon=True).start()
+    while reference() is not None:
+        time.sleep(0.001)
+
 def run_child(start_method, target, *arguments):
     if __name__ == "__main__":
         child = multiprocessing.get_context(start_method).Process(target=target, args=arguments)
@@ -88,6 +95,7 @@ PRINTING_ENDINGS = {
     "finalizer": "start_writes(coblob.connect())",
     "exception_in_block": "with contextlib.suppress(ZeroDivisionError), start_writes(coblob.connect()): 1 / 0",
     "exit": "start_writes_and_leak_client()",
+    "exit_during_finalizer": "finalize_client_in_daemon_thread()",
     "exit_handler": "atexit.register(start_writes_and_leak_client)",
     "child_exit": "multiprocessing.get_context('fork').Process(target=start_writes_and_leak_client).start()",
     "last_exit_handler": "last_exit_handlers.append(lambda: start_writes(leak_client()))",

@@ -95,6 +95,17 @@ def test_renaming_the_fields_of_a_result_changes_no_other_result(client, key):
     assert get_array(client, key).dtype.descr == np.dtype(fields).descr
 
 
+def test_field_names_of_a_str_subclass_are_readable(client, key):
+    array = np.ones(2, [(np.str_("usd"), "f8"), ((np.str_("title"), np.str_("eur")), [(np.str_("bid"), "f4")])])
+    put_array(client, key, array)
+    assert get_array(client, key).dtype == array.dtype
+
+
+def test_field_title_that_is_no_literal_is_refused(client, key):
+    with pytest.raises(TypeError, match="title"):
+        put_array(client, key, np.ones(2, [((range(2), "usd"), "f8")]))
+
+
 def test_put_array_stores_renamed_nested_fields(client, key):
     array = np.zeros(1, [("best", [("buy", "f8"), ("sell", "f8")])])
     put_array(client, key, array)

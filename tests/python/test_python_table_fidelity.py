@@ -10,6 +10,7 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
+from dateutil.tz import tzoffset
 
 from coblob.arrow import get_table, put_table
 from random_tables import EXCLUDED_TEXT, format_table, make_polars_frame, make_table
@@ -84,6 +85,7 @@ PANDAS_FRAMES = {
     "cut_timestamps": pd.DataFrame({"bin": pd.cut(pd.date_range("2020", periods=4), 2)}),
     "period_categories": pd.DataFrame({"month": pd.Categorical(pd.period_range("2020", periods=3, freq="M"))}),
     "zoned_categories": pd.DataFrame({"day": pd.Categorical([pd.Timestamp("2020", tz="Asia/Tokyo")])}),
+    "empty_zoned_intervals": pd.DataFrame({"span": pd.interval_range(pd.Timestamp("2020", tz="UTC"), periods=2)})[:0],
     "empty_categorical": pd.DataFrame({"rating": pd.Categorical([], ["B", "A", "AA"], ordered=True)}),
     "integer_labels": pd.DataFrame(np.eye(3)),
     "timestamp_labels": pd.DataFrame(np.eye(2), columns=pd.to_datetime(["2020-01-01", "2020-03-01"])),
@@ -160,6 +162,37 @@ def test_large_integer_object_beside_none_is_not_rounded(client, key, value):
     assert (int(column[0]), pd.isna(column[1])) == (int(value), True)
 
 
+def test_categories_of_an_arrow_dtype_keep_their_time_zone(client, key):
+    timestamp = pd.Timestamp("2020-01-01 09:00", tz="Asia/Tokyo")
+    put_table(client, key, make_arrow_frame([timestamp]).astype("category"))
+    assert get_table(client, key).to_pandas()["column"][0].isoformat() == timestamp.isoformat()
+
+
+def test_categoricals_of_different_dtypes_have_different_types(client, key):
+    def store_periods(frequency):
+        put_table(client, key, pd.DataFrame({"period": pd.Categorical([pd.Period("2020", frequency)])}))
+        return get_table(client, key)
+
+    assert pa.concat_tables([store_periods("D"), store_periods("D")]).num_rows == 2
+    with pytest.raises(pa.ArrowInvalid):
+        pa.concat_tables([store_periods("M"), store_periods("D")])
+
+
+def test_column_with_the_field_name_of_the_index_is_exact_or_refused(client, key):
+    frame = pd.DataFrame({"price": [1.5, 2.5, 3.5], "__index_level_0__": [7, 8, 9]}, index=[2, 0, 1])
+    client.put(key, b"previous")
+    try:
+        put_table(client, key, frame)
+    except TypeError:  # pyarrow 21 gives the index the same field name.
+        assert client.get(key) == b"previous"
+    else:
+        pd.testing.assert_frame_equal(get_table(client, key).to_pandas(), frame)
+
+
+def make_chunked_frame(*chunks):
+    return pa.table({"column": pa.chunked_array(chunks)}).to_pandas(types_mapper=pd.ArrowDtype)
+
+
 def make_arrow_frame(values, data_type=None):
     return pa.table({"column": pa.array(values, data_type)}).to_pandas(types_mapper=pd.ArrowDtype)
 
@@ -220,6 +253,14 @@ def make_object_frame(*values):
         (make_arrow_frame([[2**53 + 1, None]], pa.large_list(pa.int64())), "'column'"),
         (make_arrow_frame([[(1, 2**53 + 1), (2, None)]], pa.map_(pa.int8(), pa.int64())), "'column'"),
         (make_object_frame({"delay": np.timedelta64(1, "ns")}), "'refused'"),
+        (make_chunked_frame([2**53 + 1], [1, None]).set_index("column"), "'column'"),
+        (make_chunked_frame([[2**53 + 1]], [[1, None]]), "'column'"),
+        (make_arrow_frame([[2**53 + 1], None], pa.list_(pa.int64(), 1)), "'column'"),
+        (make_chunked_frame(pa.array([TIMESTAMP.replace(tzinfo=UTC)]).dictionary_encode()), "'column'"),
+        (make_object_frame(("usd", "eur")).astype("category"), "'refused'"),
+        (make_object_frame(("usd", "eur")).set_index(["id", "refused"]), "'refused'"),
+        (pd.DataFrame({"refused": pd.to_datetime(["2020"]).tz_localize(tzoffset("BRST", -7200))}), "'refused'"),
+        (pd.DataFrame({"usd": [1.5]}).rename_axis(columns=[("currency", "")]), r"\('currency'"),
         (make_object_frame(1 << 70), "'refused'"),
         (make_object_frame("text", b"bytes"), "'refused'"),
         (pd.DataFrame({"id": [1], uuid.UUID(int=1): [2]}), "UUID"),

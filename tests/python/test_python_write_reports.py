@@ -89,6 +89,32 @@ def test_background_flush_does_not_hide_a_failure_from_wait_for(async_client, is
     asyncio.run(write_and_flush())
 
 
+def test_repeated_failure_does_not_hide_a_new_one(async_client):
+    async def start_write():
+        async_client.put_async("new", OVERSIZED_VALUE)
+
+    async def write_and_flush():
+        async_client.put_async("old", OVERSIZED_VALUE)
+        with raises_for_key("old"):
+            await asyncio.create_task(async_client.flush())
+        await asyncio.create_task(start_write())
+        with raises_for_key("new"):
+            await async_client.flush()
+
+    asyncio.run(write_and_flush())
+
+
+def test_close_in_a_child_task_does_not_hide_a_failure_from_its_writer(async_client):
+    async def write_and_flush():
+        async_client.put_async("key", OVERSIZED_VALUE)
+        with raises_for_key("key"):
+            await asyncio.create_task(async_client.close())
+        with raises_for_key("key"):
+            await async_client.flush()
+
+    asyncio.run(write_and_flush())
+
+
 def test_all_flushes_that_wait_for_a_write_raise_its_failure(cluster, async_client):
     async def start_write():
         async_client.put_async("key", OVERSIZED_VALUE)

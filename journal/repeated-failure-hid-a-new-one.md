@@ -1,0 +1,14 @@
+# Two more ways in which flush hid a failure
+
+**Found by** a model tester.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| `wait_for(flush())` raises a failure, and then a child task's write fails. No later `flush` raised the second one. A regression of [an earlier fix](background-flush-hid-failure.md). | The repetition of the first failure replaced the report, after the epoch of the second had ended | A failure that was never raised goes first |
+| A task that has started no write calls `close`. Its creator's `flush` then succeeded although its write had failed. | `close` removed the creator's entry | It removes only the caller's own |
+
+**Not changed.** If two handlers write in child tasks and then flush, the first `flush` raises the failure, whichever handler
+calls it. A task that has started no write has no identity that its children could name. The failure is raised once, as in 0.3.0; the manual's
+summary claimed more than its rules, and now says to whom a write belongs.
+
+**Tests.** `test_repeated_failure_does_not_hide_a_new_one` and `test_close_in_a_child_task_does_not_hide_a_failure_from_its_writer`.
