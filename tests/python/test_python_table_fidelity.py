@@ -85,7 +85,6 @@ PANDAS_FRAMES = {
     "cut_timestamps": pd.DataFrame({"bin": pd.cut(pd.date_range("2020", periods=4), 2)}),
     "period_categories": pd.DataFrame({"month": pd.Categorical(pd.period_range("2020", periods=3, freq="M"))}),
     "zoned_categories": pd.DataFrame({"day": pd.Categorical([pd.Timestamp("2020", tz="Asia/Tokyo")])}),
-    "empty_zoned_intervals": pd.DataFrame({"span": pd.interval_range(pd.Timestamp("2020", tz="UTC"), periods=2)})[:0],
     "empty_categorical": pd.DataFrame({"rating": pd.Categorical([], ["B", "A", "AA"], ordered=True)}),
     "integer_labels": pd.DataFrame(np.eye(3)),
     "timestamp_labels": pd.DataFrame(np.eye(2), columns=pd.to_datetime(["2020-01-01", "2020-03-01"])),
@@ -160,6 +159,13 @@ def test_large_integer_object_beside_none_is_not_rounded(client, key, value):
     put_table(client, key, pd.DataFrame({"id": pd.Series([value, None], dtype=object)}))
     column = get_table(client, key).to_pandas()["id"]
     assert (int(column[0]), pd.isna(column[1])) == (int(value), True)
+
+
+@pytest.mark.skipif(pd.__version__.startswith("2.1."), reason="pandas 2.1 cannot convert zoned intervals to Arrow")
+def test_empty_frame_of_zoned_intervals_is_readable(client, key):
+    frame = pd.DataFrame({"span": pd.interval_range(pd.Timestamp("2020", tz="UTC"), periods=2)})[:0]
+    put_table(client, key, frame)
+    pd.testing.assert_frame_equal(get_table(client, key).to_pandas(), frame)
 
 
 def test_categories_of_an_arrow_dtype_keep_their_time_zone(client, key):
