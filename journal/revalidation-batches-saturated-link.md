@@ -9,7 +9,7 @@ in one shard. After its owner crashed, its writes took 4.3 to 5.7 s, and those o
 **Fix.** A batch stops growing at about 64 KiB of keys. It doubles only after a reply within 31 ms, and is halved otherwise, down to
 256 copies. The same writes take 1.1 s and 0.06 s.
 
-**Cost.** Batches do not grow if the round trip exceeds 31 ms. These keys need about 2 s on that link, so sharers still end their old
-lease after 1 s, and miss for about 0.6 s.
+**Cost.** Batches do not grow if the round trip exceeds 31 ms. These keys need about 2 s on that link, so sharers still ended their old
+lease after 1 s, and missed for about 0.6 s, until [that cut-off was replaced](revalidation-cut-off-caused-misses.md).
 
 **Tests.** `LongKeysLimitRevalidationBatches` and `LateRepliesLimitRevalidationBatches`.

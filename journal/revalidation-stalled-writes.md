@@ -10,4 +10,6 @@ The sharer decides this, because the owner cannot tell many copies from its own 
 
 **Cost.** Such a sharer's reads of the shard are misses until its last batch. One batch occupies the control thread up to 16 times as long.
 
+That cut-off caused misses, and was [replaced](revalidation-cut-off-caused-misses.md).
+
 **Tests.** `RevalidationBatchesGrow` and `WriteDoesNotAwaitALongRevalidation`, whose writes took 4 s without the fix.

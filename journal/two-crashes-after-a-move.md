@@ -16,7 +16,8 @@ old backups until it learns the new record.
 
 **Limits.** A joiner that has run for less than L does not know all replaced incarnations, and waits for the rest of it.
 Guardians testify for four node leases, so a node that has been silent for longer, or is displaced or declared, still costs
-P + L in this case.
+P + L in this case. `JoinerWithoutAListDoesNotAwaitALongSilentNode` expects that failure. Silence alone is no proof, because the
+node may get leases from an owner and from guardians that the joiner does not hear.
 
 **Tests.** `JoinerWithoutAListAwaitsOnlyTheLapses`, `JoinerWithoutAListAwaitsTheWorkersOfAReplacedDaemon`; mutation
 `joiner_without_a_list_awaits_only_the_roster`.

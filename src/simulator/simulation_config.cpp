@@ -54,6 +54,7 @@ void draw_node_limits(Random& random, protocol::NodeConfig& node) {
   if (random.draw_bool(0.3)) node.max_directory_entries = random.draw_integer(1, 4);
   if (random.draw_bool(0.5)) node.max_inline_value_size = random.draw_element({4, 32, 56});
   node.revalidation_batch_size = random.draw_element({1, 2, 256});
+  if (node.revalidation_batch_size < 256) node.max_revalidation_wait = Duration::zero();
 }
 
 // These settings cause refusals or change the failover time, so Profile::kNodeFaults keeps their defaults.

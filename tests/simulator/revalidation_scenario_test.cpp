@@ -96,5 +96,125 @@ TEST_F(RevalidationScenario, ValuesThatExceedOneReplyReplaceAllCopies) {
   expect_replaced_copies({.value_size = config_.node.max_inline_value_size});
 }
 
+// reader_ revalidates one copy in each round trip of 40 ms. It reaches kLastKey after about 2.5 s.
+class ProlongedRevalidationScenario : public RevalidationScenario {
+ protected:
+  static constexpr KeyIndex kLastKey = 63;
+  static constexpr KeyIndex kUncachedKey = kLastKey + 1;
+
+  void start_with_copies() {
+    config_.node.revalidation_batch_size = 1;
+    for (KeyIndex key = 1; key <= kUncachedKey; ++key) config_.keys.push_back(fmt::format("k{:02}", key));
+    start_cluster();
+    for (KeyIndex key = 0; key <= kUncachedKey; ++key) write_key(writer_, {.key = key});
+    for (KeyIndex key = 0; key <= kLastKey; ++key) read_version(reader_, {.key = key});
+    cluster_->network.delay_host(get_daemon(reader_).get_host(), 40ms, 1h);
+  }
+
+  void hand_over_shard() {
+    change_members({first_backup_, owner_, second_backup_});
+    run_for(400ms);
+  }
+
+  // Returns a write of kLastKey that owner_ has published, but of which reader_ does not learn.
+  Future<WriteOutcome> start_unsettled_write(ClientWrite request = {}) {
+    hold_messages<Invalidation>(owner_, reader_);
+    request.key = kLastKey;
+    return start_write(writer_, request);
+  }
+
+  template <typename Outcome>
+  void expect_prompt_replacement(const Future<Outcome>& operation) {
+    run_for(300ms);
+    ASSERT_TRUE(operation.is_ready());
+    ASSERT_TRUE(has_copy(kLastKey));
+    EXPECT_GE(start_read(reader_, {.key = kLastKey}).wait_for_outcome().version, operation.wait_for_outcome().version);
+  }
+};
+
+TEST_F(ProlongedRevalidationScenario, WriteReplacesAnUncheckedCopy) {
+  start_with_copies();
+  hand_over_shard();
+  for (const ClientWrite& request : {ClientWrite{.key = kLastKey}, ClientWrite{.key = kLastKey, .value_size = {}}})
+    expect_prompt_replacement(start_write(writer_, request));
+}
+
+TEST_F(ProlongedRevalidationScenario, RetryOfAnEarlierTermReplacesAnUncheckedCopy) {
+  start_with_copies();
+  const auto write = start_unsettled_write();
+  hand_over_shard();
+  expect_prompt_replacement(write);
+}
+
+TEST_F(ProlongedRevalidationScenario, LinearizableReadReplacesAnUncheckedCopy) {
+  start_with_copies();
+  start_unsettled_write(kDelete);
+  hold_messages<WriteRequest>(writer_, kAnyNode);
+  hand_over_shard();
+  expect_prompt_replacement(start_read(spares_[0], {.key = kLastKey, .is_linearizable = true}));
+}
+
+TEST_F(ProlongedRevalidationScenario, WriteAwaitsTheAnswerToItsCheck) {
+  start_with_copies();
+  hand_over_shard();
+  MessageHold& checks = hold_messages<Invalidation>(kAnyNode, reader_);
+  const auto first_write = start_write(writer_, {.key = kLastKey});
+  const auto second_write = start_write(spares_[0], {.key = kLastKey});
+  run_for(300ms);
+  EXPECT_FALSE(first_write.is_ready() || second_write.is_ready());
+  checks.release_messages();
+  expect_prompt_replacement(second_write);
+}
+
+TEST_F(ProlongedRevalidationScenario, WriteAwaitsASharerThatMissedTheTerm) {
+  start_with_copies();
+  read_version(spares_[0], {.key = kLastKey});
+  set_etcd_reachable(false);
+  MessageHold& records = hold_records(spares_[0]);
+  hand_over_shard();
+  const auto write = start_write(first_backup_, {.key = kLastKey});
+  run_for(300ms);
+  EXPECT_FALSE(write.is_ready());
+  records.release_messages();
+  finish_write(write);
+}
+
+TEST_F(ProlongedRevalidationScenario, ListingAwaitsTheLastBatch) {
+  start_with_copies();
+  start_unsettled_write(kDelete);
+  hold_messages<WriteRequest>(writer_, kAnyNode);
+  hand_over_shard();
+  Future<ListOutcome> listing(cluster_->context);
+  Client client(*cluster_, get_daemon(first_backup_).get_host());
+  client.list_keys({.limit = 100, .timeout = kDefaultTimeout}, listing.get_callback());
+  run_for(1s);
+  EXPECT_FALSE(listing.is_ready());
+  EXPECT_EQ(listing.wait_for_outcome().status, Status::kOk);
+}
+
+TEST_F(ProlongedRevalidationScenario, FetchThatRacesACheckStaysTracked) {
+  start_with_copies();
+  hand_over_shard();
+  MessageHold& replies = hold_messages<FetchReply>(kAnyNode, reader_);
+  hold_messages<BackupReadReply>(kAnyNode, reader_);
+  start_read(reader_, {.key = kUncachedKey});
+  replies.wait_for_message();
+  read_version(spares_[0], {.key = kUncachedKey, .is_linearizable = true});
+  replies.release_messages();
+  run_for(100ms);
+  ASSERT_TRUE(has_copy(kUncachedKey));
+  const Version version = write_key(writer_, {.key = kUncachedKey});
+  EXPECT_EQ(read_version(reader_, {.key = kUncachedKey}), version);
+}
+
+TEST_F(ProlongedRevalidationScenario, SuccessorAwaitsTheSharerAgain) {
+  start_with_copies();
+  hand_over_shard();
+  write_key(writer_, {.key = kLastKey});
+  change_members({second_backup_, first_backup_, owner_});
+  run_for(400ms);
+  expect_prompt_replacement(start_write(writer_, {.key = kLastKey}));
+}
+
 }  // namespace
 }  // namespace coblob::simulator

@@ -31,6 +31,18 @@ class WriteStallScenario : public Scenario {
     }
   }
 
+  // Crashes owner_ and writes the last key, which reader_ must be able to read from its cache at all times.
+  void expect_hits_and_short_stall() {
+    const KeyIndex key = config_.keys.size() - 1;
+    const auto is_miss = [&] { return get_daemon(reader_).get_cache().find_readable_entry(key) == nullptr; };
+    crash_node(owner_);
+    const auto write = start_write(writer_, {.key = key, .timeout = 10s});
+    EXPECT_FALSE(cluster_->context.run_until(is_miss, 1s));
+    EXPECT_TRUE(write.is_ready());
+    EXPECT_FALSE(cluster_->context.run_until(is_miss, config_.node.cluster.cache_lease));
+    EXPECT_EQ(read_version(reader_, {.key = key}), finish_write(write));
+  }
+
   // Crashes owner_, and returns the largest number of copies in a RevalidationRequest.
   size_t measure_max_batch_size() {
     size_t max_batch_size = 0;
@@ -117,10 +129,15 @@ TEST_F(WriteStallScenario, LateRepliesLimitRevalidationBatches) {
 
 TEST_F(WriteStallScenario, WriteDoesNotAwaitALongRevalidation) {
   start_with_copies(4000);
-  EXPECT_LT(measure_stall_milliseconds(), 1300);
-  EXPECT_FALSE(get_daemon(reader_).get_cache().has_lease(kShard));
-  run_for(3s);
-  EXPECT_NE(get_daemon(reader_).get_cache().find_readable_entry(3999), nullptr);
+  expect_hits_and_short_stall();
+}
+
+TEST_F(WriteStallScenario, LongKeysOnASlowLinkStayHitsThroughAFailover) {
+  constexpr uint64_t kBytesPerSecond = 2'000'000;
+  start_with_copies(1000, /*round_trip=*/1ms, /*key_size=*/1000);
+  for (const NodeId node : {first_backup_, second_backup_})
+    cluster_->network.limit_bandwidth(get_daemon(node).get_host(), {kBytesPerSecond, 200ms, get_time() + 1h});
+  expect_hits_and_short_stall();
 }
 
 }  // namespace

@@ -94,15 +94,21 @@ Directory::Entries::iterator Directory::register_sharer(NodeId sharer, const std
     const double utilization = get_utilization();
     if (utilization >= 1) evict_for_new_entry(is_push);
     if (utilization > kMaxUtilization) return entries_.end();
-    position = entries_.try_emplace(position, key);
-    key_bytes_ += key.size();
-    position->second.absence_version = get_untracked_version(key, replica);
+    position = insert_entry(position, key, replica);
   }
   Entry& entry = position->second;
   // A node that has left the roster gets no further lease.
   const NodeSet ended_sharers = entry.sharers - context_.map.get_roster();
   if (!ended_sharers.empty()) entry.sharers -= ended_sharers - services_.grantor.get_lease_holders();
   entry.sharers.insert(sharer);
+  return position;
+}
+
+Directory::Entries::iterator Directory::insert_entry(Entries::iterator hint, const std::string& key,
+                                                     const Replica& replica) {
+  const auto position = entries_.try_emplace(hint, key);
+  key_bytes_ += key.size();
+  position->second.absence_version = get_untracked_version(key, replica);
   return position;
 }
 
@@ -185,7 +191,7 @@ void Directory::invalidate_key(const std::string& key, Version version, const Pa
   prepare_round(position, version, context_.config.refill ? std::optional(successor) : std::nullopt);
 }
 
-void Directory::prepare_round(Entries::iterator position, Version version, std::optional<Payload> successor) {
+Directory::Round& Directory::open_round(Entries::iterator position) {
   Entry& entry = position->second;
   if (entry.rounds.empty() || entry.rounds.back().is_sent()) {
     Round round{.id = context_.allocate_id()};
@@ -195,9 +201,48 @@ void Directory::prepare_round(Entries::iterator position, Version version, std::
     open_rounds_.emplace(round.id, position);
     entry.rounds.push_back(std::move(round));
   }
-  entry.rounds.back().version = version;
-  entry.rounds.back().awaited_nodes |= std::exchange(entry.sharers, {});
+  return entry.rounds.back();
+}
+
+void Directory::prepare_round(Entries::iterator position, Version version, std::optional<Payload> successor) {
+  Entry& entry = position->second;
+  Round& round = open_round(position);
+  round.version = version;
+  round.awaited_nodes |= std::exchange(entry.sharers, {});
   entry.successor = std::move(successor);
+}
+
+void Directory::check_awaited_keys(const Replica& replica) {
+  if (barrier_replies_.empty() || barrier_.is_open() || !barrier_.awaits_only_revalidations()) return;
+  for (Reply& reply : std::exchange(barrier_replies_, {})) {
+    if (reply.key && !check_replies_.contains(*reply.key) && prepare_key_check(*reply.key, replica))
+      check_replies_.try_emplace(*reply.key);
+    send_after_barrier(std::move(reply));
+  }
+}
+
+// The round has the current version, so a fetch that was served before it can still fill a cache. The entry therefore
+// keeps its sharers, and the answers to the round must not cover an eviction.
+bool Directory::prepare_key_check(const std::string& key, const Replica& replica) {
+  auto position = entries_.find(key);
+  if (position == entries_.end()) position = insert_entry(position, key, replica);
+  Entry& entry = position->second;
+  if (!entry.rounds.empty() && entry.rounds.back().version == kEvictionVersion) return false;
+  const Replica::Blob* blob = replica.find_blob(key);
+  Round& round = open_round(position);
+  round.version = blob != nullptr ? blob->version : entry.absence_version;
+  round.awaited_nodes |= barrier_.get_awaited_nodes().value_or(TermReaders()).sharers;
+  round.checks_key = true;
+  if (context_.config.refill) entry.successor = blob != nullptr ? blob->payload : Payload();
+  entry.successor_expiry = blob != nullptr ? blob->expiry : kDistantFuture;
+  return true;
+}
+
+void Directory::finish_key_check(const std::string& key) {
+  const auto check = check_replies_.extract(key);
+  if (!check) return;
+  checked_keys_.insert(check.key());
+  for (Reply& reply : check.mapped()) send_after_barrier(std::move(reply));
 }
 
 Invalidation Directory::make_invalidation(Entries::const_iterator position) const {
@@ -213,6 +258,12 @@ Invalidation Directory::make_invalidation(Entries::const_iterator position) cons
       .time_to_live = context_.get_time_to_live(entry.successor_expiry),
       .send_cycle = entry.successor_expiry != kDistantFuture ? std::optional(context_.last_lease_cycle) : std::nullopt,
       .keeps_read_copies = entry.is_evicting_push && entry.rounds.back().version == kEvictionVersion};
+}
+
+Invalidation Directory::make_invalidation_without_value(Entries::const_iterator position) const {
+  Invalidation invalidation = make_invalidation(position);
+  invalidation.is_successor_omitted = std::exchange(invalidation.successor, std::nullopt).has_value();
+  return invalidation;
 }
 
 void Directory::send_new_rounds() {
@@ -232,6 +283,11 @@ void Directory::send_round(Entries::iterator position) {
   // A node that cannot take its refills fetches what it needs at its own pace.
   const NodeSet unrefilled_sharers = round.awaited_nodes & services_.monitor.get_unrefilled_sharers();
   drop_copies(position, unrefilled_sharers);
+  // Few targets of a check have an older copy.
+  if (round.checks_key) {
+    return services_.router.multicast_message((round.awaited_nodes - unrefilled_sharers).to_vector(),
+                                              make_invalidation_without_value(position));
+  }
   invalidation.relay_depth = services_.relay.choose_relay_depth(invalidation, target_count);
   if (invalidation.relay_depth > 0) {
     invalidation.relay_timeout = services_.monitor.get_resend_timeout() * 2 / 3;
@@ -275,6 +331,7 @@ void Directory::settle_rounds(Entries::iterator position) {
   auto round = entry.rounds.begin();
   for (; round != entry.rounds.end() && round->awaited_nodes.empty(); ++round) {
     open_rounds_.erase(round->id);
+    if (round->checks_key) finish_key_check(position->first);
     if (round->is_sent()) services_.monitor.record_latency(context_.now - round->start_time);
     for (Reply& reply : round->replies) send_after_barrier(std::move(reply));
   }
@@ -304,6 +361,8 @@ void Directory::send_first_term_notices() {
 
 void Directory::send_barrier_replies() {
   if (!barrier_.is_open()) return;
+  while (!check_replies_.empty()) finish_key_check(check_replies_.begin()->first);
+  checked_keys_.clear();
   for (Reply& reply : std::exchange(barrier_replies_, {})) send_after_barrier(std::move(reply));
 }
 
@@ -378,17 +437,16 @@ void Directory::resend_late_round(Entries::iterator position) {
   }
   drop_copies(position, unrefilled_sharers);
   // The value is usually in a queue, to which a second copy would only add.
-  Invalidation invalidation = make_invalidation(position);
-  invalidation.is_successor_omitted = std::exchange(invalidation.successor, std::nullopt).has_value();
-  services_.router.multicast_retry((late_sharers - unrefilled_sharers).to_vector(), std::move(invalidation));
+  services_.router.multicast_retry((late_sharers - unrefilled_sharers).to_vector(),
+                                   make_invalidation_without_value(position));
 }
 
 void Directory::send_when_settled(const std::string& key, NodeId destination, Message message) {
+  Reply reply{destination, std::move(message)};
+  if (!barrier_.is_open()) reply.key = key;
   const auto position = entries_.find(key);
-  if (position == entries_.end() || position->second.rounds.empty()) {
-    return send_after_barrier({destination, std::move(message)});
-  }
-  position->second.rounds.back().replies.push_back({destination, std::move(message)});
+  if (position == entries_.end() || position->second.rounds.empty()) return send_after_barrier(std::move(reply));
+  position->second.rounds.back().replies.push_back(std::move(reply));
 }
 
 void Directory::send_when_all_settled(NodeId destination, Message message) {
@@ -405,7 +463,12 @@ void Directory::send_shard_replies() {
 }
 
 void Directory::send_after_barrier(Reply reply) {
-  if (!barrier_.is_open()) return barrier_replies_.push_back(std::move(reply));
+  // The events of a key must stay in order.
+  if (const auto check = reply.key ? check_replies_.find(*reply.key) : check_replies_.end();
+      check != check_replies_.end())
+    return check->second.push_back(std::move(reply));
+  if (!barrier_.is_open() && !(reply.key && checked_keys_.contains(*reply.key)))
+    return barrier_replies_.push_back(std::move(reply));
   services_.router.send_message(reply.destination, std::move(reply.message));
 }
 

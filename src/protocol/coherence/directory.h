@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/coherence/absence_versions.h"
 #include "protocol/coherence/invalidation_relay.h"
 #include "protocol/coherence/pull_tree.h"
@@ -62,6 +64,11 @@ class Directory {
   void send_first_term_notices();
   const TermBarrier& get_barrier() const { return barrier_; }
   void handle_term_answer(NodeId sender);
+  // See TermBarrier. Requires that sharer is admitted.
+  void record_prolonged_revalidation(NodeId sharer) { barrier_.record_prolonged_revalidation(sharer); }
+  // If the barrier awaits only revalidations, prepares a round to those sharers for each key whose reply waits for it.
+  // Requires that replica has committed all entries of earlier terms.
+  void check_awaited_keys(const Replica& replica);
   NodeSet get_sharers(const std::string& key) const;
   // Returns the sharers that must get no further lease, so that the rounds which wait for them end.
   NodeSet get_late_sharers() const;
@@ -71,6 +78,7 @@ class Directory {
   struct Reply {
     NodeId destination = kNoNode;
     Message message;
+    std::optional<std::string> key;  // Set if the barrier was closed, and message reveals no other key.
   };
   struct Round {
     uint64_t id = 0;
@@ -80,6 +88,7 @@ class Directory {
     Time first_resend_time = kDistantFuture;
     Time last_send_time = kDistantFuture;
     std::vector<Reply> replies;
+    bool checks_key = false;  // It also awaits all sharers that the barrier awaits.
 
     bool is_sent() const { return start_time != kDistantFuture; }
   };
@@ -118,11 +127,19 @@ class Directory {
   // A push that was read counts as a fetched entry, and so evicts another one from a full directory.
   void promote_pushed_entry(Entry& entry);
 
+  Entries::iterator insert_entry(Entries::iterator hint, const std::string& key, const Replica& replica);
+  // Returns false if the key cannot be checked yet.
+  bool prepare_key_check(const std::string& key, const Replica& replica);
+  void finish_key_check(const std::string& key);
+  // Returns the newest round, after adding one if that has been sent.
+  Round& open_round(Entries::iterator position);
   void prepare_round(Entries::iterator position, Version version, std::optional<Payload> successor);
   Invalidation make_invalidation(Entries::const_iterator position) const;
   void settle_rounds(Entries::iterator position);
   void drop_expired_sharers();
   void send_round(Entries::iterator position);
+  // A sharer that needs the omitted value asks for it.
+  Invalidation make_invalidation_without_value(Entries::const_iterator position) const;
   // Sends the newest round without its value, ahead of the data that waits for sharers.
   void drop_copies(Entries::const_iterator position, const NodeSet& sharers);
   void resend_late_round(Entries::iterator position);
@@ -146,6 +163,8 @@ class Directory {
   absl::btree_map<uint64_t, Entries::iterator> open_rounds_;
   std::vector<uint64_t> sendable_rounds_;
   std::vector<Reply> barrier_replies_;
+  std::map<std::string, std::vector<Reply>> check_replies_;  // By the key of each unfinished check.
+  std::set<std::string> checked_keys_;  // While the barrier is closed: no node reads an untracked copy of these.
   std::deque<std::pair<uint64_t, Reply>> shard_replies_;  // Each waits for the rounds with lower IDs.
 };
 

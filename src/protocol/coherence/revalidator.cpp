@@ -72,15 +72,8 @@ void Revalidator::handle_reply(RevalidationReply& reply, const std::function<voi
     copies.erase(copies.begin(), copies.begin() + std::ssize(reply.is_tracked));
     check.request.id = copies.empty() ? 0 : context_.allocate_id();
     if (check.is_paced) context_.detector.extend_recovery();
-    ++check.reply_count;
     check.chunk_count = get_next_chunk_count(check.chunk_count, round_trip);
     check.first_reply_time = std::min(check.first_reply_time, context_.now);
-    // The shard's writes must not wait for a time that grows with the number of copies.
-    if (context_.now - check.first_reply_time >= kMaxRetryTimeout && check.reply_count > kMaxBatchDoublings &&
-        std::exchange(check.needs_answer, false)) {
-      leases_.cancel_suspended_lease(reply.shard);
-      send_answer(reply.shard);
-    }
     check.queue_time = Duration::zero();
     check.retry_count = 0;
     check.send_time = kDistantPast;
@@ -136,6 +129,7 @@ void Revalidator::send_request(Check& check) {
     check.is_paced = true;
     context_.detector.extend_recovery();
   }
+  check.request.is_prolonged = check.first_reply_time <= context_.now - context_.config.max_revalidation_wait;
   router_.send_request(owner, check.request, check.retry_count);
   // Behind the requests of all other nodes, the first timeout is four times as long.
   check.send_time = context_.now + context_.get_retry_timeout(check.retry_count++ + (is_large_cluster() ? 2 : 0));

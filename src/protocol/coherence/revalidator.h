@@ -36,11 +36,10 @@ class Revalidator {
     Duration queue_time{};             // How late the refusals of the current batch were in total.
     Time send_time = kDistantPast;
     uint32_t retry_count = 0;
-    uint32_t chunk_count = 1;  // The limit of the next batch, in units of revalidation_batch_size.
-    uint32_t reply_count = 0;  // Without refusals, like first_reply_time.
-    Time first_reply_time = kDistantFuture;
-    bool needs_answer = false;  // The owner has sent a TermNotice.
-    bool is_paced = false;      // It has started a recovery, or has started without a lease during one.
+    uint32_t chunk_count = 1;                // The limit of the next batch, in units of revalidation_batch_size.
+    Time first_reply_time = kDistantFuture;  // Without refusals.
+    bool needs_answer = false;               // The owner has sent a TermNotice.
+    bool is_paced = false;                   // It has started a recovery, or has started without a lease during one.
     bool has_reader = false;
     bool is_refused = false;  // The owner cannot serve the shard, which must not delay its other shards.
   };

@@ -34,10 +34,26 @@ void TermBarrier::send_first_notices() {
 
 void TermBarrier::handle_answer(NodeId sender) {
   if (!awaited_) return;
-  if (awaited_->owners.contains(sender)) fence_time_ = context_.now;
+  fence_owner(sender);
   has_new_answer_ = has_new_answer_ || awaited_->sharers.contains(sender);
-  awaited_->owners.erase(sender);
   awaited_->sharers.erase(sender);
+}
+
+void TermBarrier::record_prolonged_revalidation(NodeId sharer) {
+  if (!awaited_ || !awaited_->sharers.contains(sharer)) return;
+  fence_owner(sharer);
+  revalidation_times_.raise_times(NodeSet(std::vector{sharer}), context_.now);
+}
+
+bool TermBarrier::awaits_only_revalidations() const {
+  return awaited_ && awaited_->owners.empty() &&
+         revalidation_times_.get_nodes_since(kDistantPast).contains_all(awaited_->sharers);
+}
+
+// A node that knows this term neither serves nor grants anything in an earlier one.
+void TermBarrier::fence_owner(NodeId node) {
+  if (awaited_->owners.contains(node)) fence_time_ = context_.now;
+  awaited_->owners.erase(node);
 }
 
 void TermBarrier::run_timers() {
@@ -56,9 +72,10 @@ void TermBarrier::run_timers() {
     return;
   }
 
-  const bool is_urgent = notice_count_ >= kNoticesBeforeUrgency && awaited_->sharers.size() < kReplicaCount;
+  const NodeSet late_sharers = awaited_->sharers - revalidation_times_.get_nodes_since(context_.now - kMaxRetryTimeout);
+  const bool is_urgent = notice_count_ >= kNoticesBeforeUrgency && late_sharers.size() < kReplicaCount;
   const NodeSet urgent_targets =
-      is_urgent ? awaited_->sharers : awaited_->sharers & context_.health.get_backlogged_nodes();
+      (is_urgent ? late_sharers : NodeSet()) | (awaited_->sharers & context_.health.get_backlogged_nodes());
   router_.multicast_message(urgent_targets.to_vector(), TermNotice{context_.map.get_update(shard_), true});
   const std::vector<NodeId> other_targets = (awaited_->sharers - urgent_targets).to_vector();
   if (notice_count_ == 0) {

@@ -21,6 +21,10 @@ class TermBarrier {
   // Returns nullopt while any node may be reading.
   const std::optional<TermReaders>& get_awaited_nodes() const { return awaited_; }
   void handle_answer(NodeId sender);
+  // Reports that sharer, which knows the term, still reads unchecked copies while it revalidates many of them.
+  void record_prolonged_revalidation(NodeId sharer);
+  // True if each awaited node is such a sharer. A state of an earlier term is then readable only in their caches.
+  bool awaits_only_revalidations() const;
   // Reports that the owner can answer revalidations. The notices to many sharers wait for this, at most
   // kMaxRetryTimeout.
   void send_first_notices();
@@ -30,6 +34,7 @@ class TermBarrier {
 
  private:
   bool is_wide() const { return awaited_->sharers.size() >= context_.config.relay_min_sharers; }
+  void fence_owner(NodeId node);
   void await_possible_readers();
   void drop_lapsed_nodes();
   void notify_returned_sharers();
@@ -47,6 +52,7 @@ class TermBarrier {
   uint32_t notice_count_ = 0;
   bool has_new_answer_ = false;  // Since a notice was last due.
   NodeSet silent_sharers_;
+  NodeTimes revalidation_times_;  // Of the last request of each prolonged revalidation.
 };
 
 }  // namespace coblob::protocol

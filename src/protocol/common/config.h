@@ -53,6 +53,8 @@ struct NodeConfig {
   uint32_t max_inline_value_size = 128 << 10;  // Larger values travel through Environment::pull_value.
 
   uint32_t revalidation_batch_size = 256;  // Of the first batch; later ones are up to 16 times as large.
+  Duration max_revalidation_wait =
+      kResponseTimeout / 2;  // From the first reply. Then writes stop awaiting the batches.
 
   bool refill = true;               // Invalidations carry the new value.
   uint32_t relay_depth = 1;         // Relay levels of a wide invalidation: 0 is direct, 1 is a grid.

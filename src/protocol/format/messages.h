@@ -195,6 +195,7 @@ struct RevalidationRequest {
   Epoch term = kNoEpoch;
   uint64_t id = 0;
   std::vector<CachedCopy> copies;
+  bool is_prolonged = false;  // The sender has too many copies for writes to await its last batch.
 };
 
 // The mean round trip from node to its median peer, as node itself has measured it.

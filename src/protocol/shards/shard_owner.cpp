@@ -98,6 +98,7 @@ void ShardOwner::serve_fetch(NodeId sender, const FetchRequest& request, std::ve
 void ShardOwner::serve_revalidation(NodeId sender, const RevalidationRequest& request, std::vector<ShardTerm> leases) {
   COBLOB_CHECK(can_serve_reads(), "shard ", shard_);
   if (!admit_sharer(sender)) return router_.send_message(sender, RevalidationReply{shard_, request.id});
+  if (request.is_prolonged) directory_.record_prolonged_revalidation(sender);
   RevalidationReply reply{shard_, request.id, {}, std::move(leases)};
   uint64_t refill_bytes = 0;
   for (const auto& [key, version, time_to_live] : request.copies) {
@@ -316,6 +317,8 @@ void ShardOwner::send_batches() {
   order_expiries(0);
   replicator_.send_new_entries();
   if (!directory_.get_barrier().is_open() && can_grant_leases()) directory_.send_first_term_notices();
+  if (!directory_.get_barrier().is_open() && can_serve_reads() && replicator_.count_inherited_entries() == 0)
+    directory_.check_awaited_keys(replica_);
   directory_.send_new_rounds();
 }
 

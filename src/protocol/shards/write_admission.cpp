@@ -227,9 +227,10 @@ bool WriteAdmission::update_readiness(Stage& stage) {
   if (stage.sharer_deadline == kDistantFuture) {
     stage.sharer_deadline = context_.now + std::min((stage.attempt.deadline - context_.now) / 2, kValueRetention);
   }
-  // A new owner learns of the sharers only as they revalidate.
-  const bool are_sharers_known = owner->get_directory().get_barrier().is_open();
-  return (are_sharers_known && stage.awaited_sharers.empty()) || context_.now >= stage.sharer_deadline;
+  // A new owner learns of the sharers only as they revalidate. A write does not await those with many copies.
+  const TermBarrier& barrier = owner->get_directory().get_barrier();
+  const bool has_awaited_revalidations = barrier.is_open() || barrier.awaits_only_revalidations();
+  return (has_awaited_revalidations && stage.awaited_sharers.empty()) || context_.now >= stage.sharer_deadline;
 }
 
 void WriteAdmission::check_stage(ValueId id, Stage& stage) {
