@@ -4,6 +4,7 @@
 
 | Frame | Result | Now |
 |---|---|---|
+| A `PeriodIndex` or `IntervalIndex`, read in a process that has not converted one | Integers or dicts: pandas registers their Arrow types lazily, which tests in the writer's process cannot see | `get_table` registers them |
 | Integers beyond 2**53 in one chunk and a null in another, as the index or in lists; a fixed-size list with a null row | Rounded. The check looked at each chunk alone. | Refused |
 | Categories that are zoned timestamps of an `ArrowDtype` | The zone was dropped | Stored exactly |
 | A dictionary of zoned timestamps, or zoned objects as categories | The same | Refused |

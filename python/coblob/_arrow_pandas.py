@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import datetime
+import importlib.util
+import re
 from typing import Any
 
 import pyarrow as pa
@@ -67,6 +69,24 @@ class _CategoricalType(pa.ExtensionType):  # type: ignore[misc]
 pa.register_extension_type(_CategoricalType(pa.dictionary(pa.int8(), pa.int64()), "period[D]"))
 
 
+def register_index_types(schema: pa.Schema) -> bool:
+    """Return True if the stream must be parsed again, because its index has a type that pandas had not registered.
+
+    pandas registers its periods and intervals at its first conversion of one. Without that, to_pandas returns the
+    storage of such an index, such as integers.
+    """
+    if not re.search(rb'"(interval|period)\[', (schema.metadata or {}).get(b"pandas", b"")):
+        return False
+    index_names = schema.pandas_metadata["index_columns"]
+    type_names = [(field.metadata or {}).get(b"ARROW:extension:name") for field in schema if field.name in index_names]
+    if {b"pandas.interval", b"pandas.period"}.isdisjoint(type_names) or not importlib.util.find_spec("pandas"):
+        return False
+    import pandas as pd
+
+    pa.array(pd.array([], "period[D]"))
+    return True
+
+
 def import_pandas_frame(frame: Any) -> pa.Table:
     import pandas as pd
 
@@ -87,7 +107,7 @@ def import_pandas_frame(frame: Any) -> pa.Table:
             is_unparsable = _is_unparsable_arrow_dtype(source.dtype)
             if is_unparsable:
                 table = _record_dtype(table, index, "object")
-            if is_level or is_unparsable or pd.api.types.is_object_dtype(source.dtype):
+            if is_level or is_unparsable or source.dtype == object:
                 with name_column_in_errors(name):
                     _check_nested_timestamps(column.type)
                     if _has_rounded_integers(column):
@@ -257,7 +277,7 @@ def _check_objects(name: str, values: Any, converted: pa.Array | pa.ChunkedArray
     """pyarrow infers one type for all objects of a column, and coerces the others to it."""
     import pandas as pd
 
-    if not pd.api.types.is_object_dtype(values.dtype) or pd.api.types.infer_dtype(values) in _EXACT_OBJECT_KINDS:
+    if values.dtype != object or pd.api.types.infer_dtype(values) in _EXACT_OBJECT_KINDS:
         return
     # For infer_dtype, a datetime is a date too, and a numpy.longdouble is a float.
     if set(map(type, values)) - {type(None)} in ({datetime.date}, {float}):

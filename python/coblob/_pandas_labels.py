@@ -98,7 +98,7 @@ def _find_changed_labels(table: pa.Table, labels: Any) -> list[object]:
     try:
         restored_labels = table.slice(0, 0).to_pandas().columns
     except (AssertionError, KeyError, NotImplementedError, SyntaxError, TypeError, ValueError):
-        return list(labels)
+        return list(labels) or [labels.name]  # The dtype of no labels can fail too.
     return [
         label
         for label, restored in zip(labels, restored_labels, strict=True)

@@ -13,6 +13,7 @@ if int(pa.__version__.partition(".")[0]) < 21:  # pip checks the version only if
     raise ImportError(f"coblob.arrow needs pyarrow 21 or later, not {pa.__version__}")
 
 from coblob._arrow_import import import_table
+from coblob._arrow_pandas import register_index_types
 from coblob._arrow_stream import serialize_table
 from coblob._formats import create_buffer, describe_value, load_result, make_absent_view_error
 from coblob._pandas_labels import register_label_dtype
@@ -71,5 +72,7 @@ def load_table(view: View) -> pa.Table:
         raise ValueError(
             f"{describe_value(view)}, and is no complete Arrow IPC stream or file; store it with put_table"
         ) from error
+    if register_index_types(table.schema):
+        table = open_reader(pa.py_buffer(view)).read_all()
     register_label_dtype(table.schema)
     return table

@@ -133,6 +133,14 @@ def test_new_process_reads_interval_categories(shared_cluster, client, key):
     assert result.stdout == f"{QUARTILES.quartile}\n"
 
 
+@pytest.mark.parametrize("index", [pd.period_range("2020", periods=2, freq="M"), pd.interval_range(0, 2)])
+def test_new_process_reads_an_index_of_an_extension_type(shared_cluster, client, key, index):
+    put_table(client, key, pd.DataFrame({"price": [1.5, 2.5]}, index))
+    script = f"import coblob.arrow; print(list(coblob.arrow.get_table(coblob.connect(), {key!r}).to_pandas().index))"
+    result = run_command(sys.executable, "-c", script, env=shared_cluster.make_environment(0), text=True)
+    assert result.stdout == f"{list(index)}\n"
+
+
 def test_new_process_reads_interval_labels(shared_cluster, client, key):
     frame = pd.crosstab(QUARTILES.exposure, QUARTILES.quartile)
     put_table(client, key, frame)
@@ -147,6 +155,17 @@ def test_pivot_on_a_categorical_keeps_its_labels(client, key, values):
     expected = frame.pivot(index="id", columns="currency", values=values)
     put_table(client, key, expected)
     assert get_table(client, key).to_pandas().to_dict() == expected.to_dict()
+
+
+def test_empty_pivot_on_periods_is_readable(client, key):
+    frame = pd.DataFrame({"month": [pd.Period("2020-01")], "book": "x", "price": 1.5})[:0]
+    put_table(client, key, frame.pivot(index="book", columns="month", values="price"))
+    assert get_table(client, key).to_pandas().shape == (0, 0)
+
+
+def test_string_views_of_pandas_are_stored(client, key):
+    put_table(client, key, make_arrow_frame(["usd"], pa.string_view()))
+    assert get_table(client, key).to_pydict() == {"column": ["usd"]}
 
 
 def test_pivot_on_dates_keeps_its_labels(client, key):
