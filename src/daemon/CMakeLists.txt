@@ -23,7 +23,7 @@ add_library(coblob_daemon STATIC
 target_compile_definitions(coblob_daemon PUBLIC COBLOB_VERSION="${PROJECT_VERSION}")
 target_link_libraries(coblob_daemon
   PUBLIC coblob_config coblob_etcd coblob_saved_file
-  PRIVATE coblob_protocol absl::strings nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::prometheus)
+  PRIVATE coblob_mirror_writer coblob_protocol absl::strings nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::prometheus)
 
 if(TARGET coblob_protocol AND TARGET coblob_worker_server)
   add_library(coblobd_objects OBJECT

@@ -80,7 +80,7 @@ Daemon::Daemon(DaemonConfig config, const AccessControl& access_control)
       metadata_(loop_.get_io_context(), config_.etcd),
       environment_(
           transport_, metadata_, [this] { return read_clock(); },
-          [this] { return mirror_.get_replica_growth_limit(); }),
+          mirror_),
       node_id_retry_timer_(loop_.get_io_context()) {
   if (!config_.admin_address.empty()) {
     http_server_.emplace(loop_.get_io_context(), config_.admin_address,
@@ -89,6 +89,7 @@ Daemon::Daemon(DaemonConfig config, const AccessControl& access_control)
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // Their shadow memory is private memory too.
   mirror_.set_private_memory_source([this] { return read_private_memory(statm_file_.get()); });
 #endif
+  mirror_.set_replica_size_source([this] { return node_ ? node_->get_context().blob_bytes : 0; });
   mirror_.set_pin_refusal_listener(log_pin_refusal);
   loaded_file_ = state_directory_.load_file(mirror_);
   state_directory_.warn_about_free_space(config_.node.replica_bytes);

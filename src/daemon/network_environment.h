@@ -2,6 +2,7 @@
 
 #include "daemon/latency_histogram.h"
 #include "etcd/metadata_client.h"
+#include "mirror/writer.h"
 #include "protocol/common/environment.h"
 #include "transport/transport.h"
 
@@ -12,11 +13,11 @@ class NetworkEnvironment final : public protocol::Environment {
  public:
   // read_node_clock gives the time for the callbacks.
   NetworkEnvironment(transport::Transport& transport, etcd::MetadataClient& metadata,
-                     std::function<Time()> read_node_clock, std::function<uint64_t()> get_free_memory)
+                     std::function<Time()> read_node_clock, mirror::MirrorWriter& mirror)
       : transport_(transport),
         metadata_(metadata),
         read_node_clock_(std::move(read_node_clock)),
-        get_free_memory_(std::move(get_free_memory)) {}
+        mirror_(mirror) {}
 
   void add_peer(NodeId peer, const std::string& address) override { transport_.add_peer(peer, address); }
   void remove_peer(NodeId peer) override { transport_.remove_peer(peer); }
@@ -26,7 +27,9 @@ class NetworkEnvironment final : public protocol::Environment {
   Value find_shared_value(ValueId id) override { return transport_.find_shared_value(id); }
   void pull_value(ValueId id, size_t size, NodeId source, std::function<void(Value, Time)> callback) override;
   void probe_address(const std::string& address, std::function<void(ProbeResult, Time)> callback) override;
-  uint64_t get_free_memory_bytes() override { return get_free_memory_(); }
+  uint64_t get_free_memory_bytes() override { return mirror_.get_replica_growth_limit(); }
+  Status make_room(size_t size) override { return mirror_.make_room(size); }
+  bool has_memory_shortage() override { return mirror_.has_memory_shortage(); }
   WallTime read_wall_clock() override { return std::chrono::system_clock::now().time_since_epoch(); }
   void read_metadata(Revision since_revision, const MetadataGuard& guard,
                      std::function<void(std::optional<MetadataChanges>, Time)> callback) override;
@@ -54,7 +57,7 @@ class NetworkEnvironment final : public protocol::Environment {
   transport::Transport& transport_;
   etcd::MetadataClient& metadata_;
   std::function<Time()> read_node_clock_;
-  std::function<uint64_t()> get_free_memory_;
+  mirror::MirrorWriter& mirror_;
   LatencyHistogram invalidation_latencies_;
   uint64_t etcd_failure_count_ = 0;
   Time next_etcd_warning_time_{};

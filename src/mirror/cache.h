@@ -30,6 +30,7 @@ class Cache {
   void republish_block(const Block& block);
   // Returns how many bytes the cache gives up for the daemon's private memory.
   uint64_t get_evictable_bytes() const;
+  uint64_t get_charged_bytes() const { return policy_.get_charged_bytes(); }
   // Evicts a bounded number of entries. Returns true if more must follow.
   bool evict_entries();
   // Collects the reads of the workers. Call it often enough that their read logs rarely wrap around.

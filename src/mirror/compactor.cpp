@@ -7,6 +7,7 @@ using namespace std::chrono_literals;
 
 constexpr size_t kBytesPerStep = 128 << 10;
 constexpr size_t kMinSizeForPinCheck = 64 << 10;
+constexpr size_t kMinSizeForMemoryCheck = 8 << 20;  // Smaller blocks must move at the limit too, to free pages.
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kDelayAfterFailedSweep = 1s;
 constexpr Duration kDelayPerFreeExtent = 100us;  // Limits futile sweeps to about 1% of a core.
@@ -64,12 +65,17 @@ bool Compactor::pack_next_block(Time now) {
 
 bool Compactor::is_movable(const Block& block) const {
   return !block.is_address_locked() &&
-         (block.size() < kMinSizeForPinCheck || !workers_.is_pinned(block.get_location()));
+         (block.size() < kMinSizeForPinCheck || !workers_.is_pinned(block.get_location())) && make_room_for_copy(block);
+}
+
+// A block exists twice while it moves.
+bool Compactor::make_room_for_copy(const Block& block) const {
+  return block.size() < kMinSizeForMemoryCheck || limiter_.make_room(block.size());
 }
 
 // block is the first of the overflow queue, and stays there while a sweep makes room for it.
 void Compactor::place_block(Block& block, Time now) {
-  if (!block.is_address_locked()) {
+  if (!block.is_address_locked() && make_room_for_copy(block)) {
     if (start_move(block)) return overflow_queue_.pop_front();
     const uint64_t free_bytes = arena_.get_free_extents().get_free_bytes() + arena_.get_reclaimable_bytes() + gap_.size;
     if (free_bytes >= get_extent_size(block.size()) && now >= next_sweep_time_) {

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "mirror/arena.h"
+#include "mirror/memory_limiter.h"
 
 namespace coblob::mirror {
 
@@ -17,8 +18,8 @@ namespace coblob::mirror {
 class Compactor {
  public:
   // on_block_moved must remove the block's previous location from the index.
-  Compactor(Arena& arena, const WorkerRegistry& workers, std::function<void(Block&)> on_block_moved)
-      : arena_(arena), workers_(workers), on_block_moved_(std::move(on_block_moved)) {}
+  Compactor(Arena& arena, MemoryLimiter& limiter, const WorkerRegistry& workers, std::function<void(Block&)> on_block_moved)
+      : arena_(arena), limiter_(limiter), workers_(workers), on_block_moved_(std::move(on_block_moved)) {}
 
   // Returns false if there is nothing to do at this time.
   bool run_step(Time now);
@@ -44,6 +45,7 @@ class Compactor {
   bool start_move(Block& block);
   void start_move_to(Block& block, uint64_t offset);
   bool is_movable(const Block& block) const;
+  bool make_room_for_copy(const Block& block) const;
   Time get_time_after_futile_pass(Time now) const;
   void continue_move();
   bool continue_sweep();
@@ -52,6 +54,7 @@ class Compactor {
   void release_gap(uint64_t next_offset);
 
   Arena& arena_;
+  MemoryLimiter& limiter_;
   const WorkerRegistry& workers_;
   std::function<void(Block&)> on_block_moved_;
   std::optional<Move> move_;

@@ -6,17 +6,23 @@ namespace {
 // A pass takes time even if the free pages of the heap have already been returned.
 constexpr int kTrimIntervalPerTrimTime = 50;
 constexpr uint64_t kMinBytesForPacking = 4 * kHugePageSize;
+constexpr int kShortagePeriodCount = 20;  // Of run_periodic_work. Longer than the interval of a caller's retries.
 
 }  // namespace
 
 void MemoryLimiter::run_periodic_work(Time now) {
+  if (shortage_period_count_ != 0) --shortage_period_count_;
+  if (awaited_period_count_ != 0 && --awaited_period_count_ == 0) awaited_size_ = 0;
   if (!read_private_bytes_) return;
-  if (!trimmer_.is_running() && now >= next_trim_time_ && get_free_bytes() <= (is_heap_large_ ? kMaxValueSize : 0)) {
+  if (!trimmer_.is_running() && now >= next_trim_time_ && get_free_bytes() <= (is_heap_large_ ? kMaxValueSize : awaited_size_)) {
     trimmer_.start_pass();
     next_trim_time_ = now;
   }
-  private_bytes_ = read_private_bytes_();
-  is_heap_large_ = private_bytes_ > arena_.get_overflow_bytes() + cache_bytes_ + kProcessOverheadBytes / 2;
+  const uint64_t private_bytes = read_private_bytes_();
+  const uint64_t min_heap_bytes = private_bytes - std::min(private_bytes, arena_.get_overflow_bytes());
+  // The measurement lacks the pages of overflowed values that are not written yet, so the estimate falls slowly.
+  heap_bytes_ = std::clamp(heap_bytes_ - heap_bytes_ / 64, min_heap_bytes, private_bytes);
+  is_heap_large_ = min_heap_bytes > cache_bytes_ + kProcessOverheadBytes / 2;
 }
 
 bool MemoryLimiter::continue_trim() {
@@ -29,12 +35,59 @@ bool MemoryLimiter::continue_trim() {
 
 uint64_t MemoryLimiter::get_free_bytes() const {
   // Without this reserve for fragmentation, a full node would pack its arena continuously.
-  const uint64_t usable_bytes = get_limit() - file_.get_size() / 32 + file_.get_committed_arena_bytes();
-  return usable_bytes - std::min(usable_bytes, get_used_bytes() + arena_.get_occupied_bytes());
+  const uint64_t usable_bytes = get_limit() - file_.get_size() / 32;
+  return usable_bytes - std::min(usable_bytes, get_bytes_outside_arena() + arena_.get_occupied_bytes());
 }
 
-bool MemoryLimiter::release_page() {
-  return is_limit_exceeded() && arena_.get_free_extents().has_large_extent(
+// The committer adds to the committed bytes meanwhile, so the order of the loads makes each result an upper bound.
+uint64_t MemoryLimiter::get_used_bytes() const {
+  const uint64_t pending_bytes = file_.get_pending_arena_bytes();
+  return pending_bytes + file_.get_committed_bytes() + get_private_bytes();
+}
+
+uint64_t MemoryLimiter::get_bytes_outside_arena() const {
+  const uint64_t arena_bytes = file_.get_committed_arena_bytes();
+  return file_.get_committed_bytes() - arena_bytes + get_private_bytes();
+}
+
+bool MemoryLimiter::has_room(uint64_t size) const {
+  if (get_used_bytes() + size <= get_hard_limit()) return true;
+  const std::optional<Extent> extent = arena_.get_free_extents().find_best_fit(get_extent_size(size), arena_.get_used_end());
+  return extent && file_.is_committed({extent->offset, size});
+}
+
+bool MemoryLimiter::make_room(uint64_t size) {
+  if (!has_room(size)) {
+    if (get_bytes_outside_arena() + arena_.get_occupied_bytes() + size > get_hard_limit()) return false;
+    while (!has_room(size)) {
+      if (!release_free_page()) return false;
+    }
+  }
+  if (size >= awaited_size_) awaited_size_ = 0;
+  return true;
+}
+
+bool MemoryLimiter::exceeds_capacity(uint64_t size, uint64_t replica_bytes) const {
+  return size + replica_bytes > get_limit();
+}
+
+void MemoryLimiter::record_shortage(uint64_t size, uint64_t cached_bytes) {
+  shortage_period_count_ = kShortagePeriodCount;
+  const uint64_t needed_bytes = get_bytes_outside_arena() + arena_.get_occupied_bytes() + size;
+  if (size < awaited_size_ || needed_bytes > get_hard_limit() + cached_bytes) return;
+  awaited_size_ = size;
+  awaited_period_count_ = kShortagePeriodCount;
+}
+
+bool MemoryLimiter::needs_eviction() const {
+  return awaited_size_ != 0 &&
+         get_bytes_outside_arena() + arena_.get_occupied_bytes() + awaited_size_ + kMinBytesForPacking > get_hard_limit();
+}
+
+bool MemoryLimiter::release_page() { return is_limit_exceeded() && release_free_page(); }
+
+bool MemoryLimiter::release_free_page() {
+  return arena_.get_free_extents().has_large_extent(
                                     kHugePageSize, [this](Extent extent) { return file_.release_page(extent); });
 }
 

@@ -33,16 +33,37 @@ class MemoryLimiter {
   // True if the limit is exceeded, and partly used pages have much free space.
   bool needs_packing() const;
 
+  // Returns true if the pages of a new value of size bytes fit at once. It may release free pages for them.
+  bool make_room(uint64_t size);
+  // True if the value would not fit beside replica_bytes even on an idle node.
+  bool exceeds_capacity(uint64_t size, uint64_t replica_bytes) const;
+  // Reports a value for which make_room has failed. For a while, the maintenance then makes room for it, if the
+  // eviction of cached_bytes can be enough.
+  void record_shortage(uint64_t size, uint64_t cached_bytes);
+  bool has_shortage() const { return shortage_period_count_ != 0; }
+  // True if that value needs the memory of further cached copies.
+  bool needs_eviction() const;
+
  private:
-  uint64_t get_used_bytes() const { return file_.get_committed_bytes() + private_bytes_; }
+  uint64_t get_private_bytes() const { return read_private_bytes_ ? heap_bytes_ + arena_.get_overflow_bytes() : 0; }
+  uint64_t get_used_bytes() const;
+  // Of the index, the hot zone and the private memory.
+  uint64_t get_bytes_outside_arena() const;
+  // For new values. The rest of the overhead is for the growth of the heap between two measurements.
+  uint64_t get_hard_limit() const { return file_.get_size() + kProcessOverheadBytes * 3 / 4; }
+  bool has_room(uint64_t size) const;
+  bool release_free_page();
   uint64_t get_limit() const { return file_.get_size() + kProcessOverheadBytes / 2; }
-  bool is_limit_exceeded() const { return get_used_bytes() > get_limit(); }
+  bool is_limit_exceeded() const { return get_used_bytes() > get_limit() || (awaited_size_ != 0 && !has_room(awaited_size_)); }
 
   MirrorFile& file_;
   const Arena& arena_;
   const uint64_t cache_bytes_;
   std::function<uint64_t()> read_private_bytes_;
-  uint64_t private_bytes_ = 0;
+  uint64_t heap_bytes_ = 0;    // The private memory without the overflowed values.
+  uint64_t awaited_size_ = 0;  // Of the largest value for which the maintenance makes room.
+  int awaited_period_count_ = 0;
+  int shortage_period_count_ = 0;
   bool is_heap_large_ = false;
   HeapTrimmer trimmer_;
   Time next_trim_time_;

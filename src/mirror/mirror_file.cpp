@@ -103,6 +103,16 @@ uint64_t MirrorFile::get_committed_bytes() const {
   return committed_bytes;
 }
 
+uint64_t MirrorFile::get_pending_arena_bytes() const {
+  const uint64_t finished_end = std::max(committer_.get_finished_end(kArenaPart), get_header().arena_offset);
+  return std::max(requested_ends_[kArenaPart], finished_end) - finished_end;
+}
+
+bool MirrorFile::is_committed(Extent extent) const {
+  const uint64_t begin = round_down(extent.offset, kHugePageSize);
+  return !committer_.has_released_page({begin, round_up(extent.get_end(), kHugePageSize) - begin});
+}
+
 bool MirrorFile::release_page(Extent free_extent) {
   return !is_preallocated_ && committer_.release_page(round_up(free_extent.offset, kHugePageSize),
                                                       round_down(free_extent.get_end(), kHugePageSize));

@@ -28,6 +28,10 @@ class MirrorFile {
   Extent get_large_tier() const;
   uint64_t get_committed_bytes() const;
   uint64_t get_committed_arena_bytes() const { return committer_.get_committed_bytes(kArenaPart); }
+  // Of the arena's pages that are requested and not committed yet.
+  uint64_t get_pending_arena_bytes() const;
+  // True if a write to an extent below the arena's used end needs no new page.
+  bool is_committed(Extent extent) const;
   uint64_t get_huge_page_bytes() const { return committer_.get_huge_page_bytes(); }
 
   // Both return at once. The daemon may write to the memory before it is committed, at the cost of page faults.

@@ -29,11 +29,13 @@ class PageCommitter {
   // Blocks until no request is left.
   void wait_until_idle();
 
-  // These two are for the arena and the control thread. release_page frees the last committed page from begin up to
+  // These three are for the arena and the control thread. release_page frees the last committed page from begin up to
   // end, and returns false if there is none. restore_pages starts to commit the released pages of a range again.
   bool release_page(uint64_t begin, uint64_t end);
   void restore_pages(uint64_t begin, uint64_t end);
+  bool has_released_page(Extent pages) const;
 
+  uint64_t get_finished_end(FilePart part) const { return progress_[part].finished_end; }
   uint64_t get_committed_bytes(FilePart part) const { return progress_[part].committed_bytes; }
   uint64_t get_huge_page_bytes() const { return huge_page_bytes_; }
 
@@ -52,7 +54,6 @@ class PageCommitter {
   // Releases the lock meanwhile. Returns false if no requested page of part is left.
   bool commit_batch(Lock& lock, FilePart part, uint64_t max_size);
   void publish_end(FilePart part);
-  bool has_released_page(Extent pages) const;
   std::byte* get_address(uint64_t offset) const { return reinterpret_cast<std::byte*>(&header_) + offset; }
   void commit_pages(Extent pages);
   bool collapse_pages(Extent pages);

@@ -28,7 +28,7 @@ struct MirrorWriter::Components {
         arena(file, reclaimer),
         limiter(*file, arena, config.cache_bytes),
         cache(config, *file, arena, reclaimer, workers, limiter),
-        compactor(arena, workers, [this](const Block& block) { cache.republish_block(block); }) {}
+        compactor(arena, limiter, workers, [this](const Block& block) { cache.republish_block(block); }) {}
 
   // Pins cannot be revoked. So they borrow no more than the eviction of all copies would free for replicas.
   uint64_t get_pin_budget(const MirrorConfig& config) const {
@@ -48,6 +48,15 @@ struct MirrorWriter::Components {
 
   void update_pin_limit() {
     if (workers.set_stored_bytes(arena.get_occupied_bytes())) scan_pins();
+  }
+
+  Status make_room(size_t size) {
+    if (limiter.make_room(size)) return Status::kOk;
+    if (limiter.exceeds_capacity(size, read_replica_bytes ? read_replica_bytes() : 0)) return Status::kOutOfMemory;
+    for (int step = 0; step < kMaxImmediateScanSteps && arena.reclaim_extents();) ++step;
+    if (limiter.make_room(size)) return Status::kOk;
+    limiter.record_shortage(size, cache.get_charged_bytes());
+    return Status::kResourceExhausted;
   }
 
   void free_extent(Extent extent) {
@@ -89,6 +98,7 @@ struct MirrorWriter::Components {
   MemoryLimiter limiter;
   Cache cache;
   Compactor compactor;
+  std::function<uint64_t()> read_replica_bytes;
   Time next_periodic_work_time;
   Time next_immediate_scan_time;
 };
@@ -98,7 +108,15 @@ MirrorWriter::MirrorWriter(const MirrorConfig& config, FileDescriptor vm_clock_f
 
 MirrorWriter::~MirrorWriter() = default;
 
-MutableValue MirrorWriter::allocate_value(size_t size) { return components_->arena.allocate_block(size); }
+MutableValue MirrorWriter::allocate_value(size_t size) {
+  // Even a caller that cannot wait must not add its pages to free ones.
+  if (size >= kHugePageSize) components_->limiter.make_room(size);
+  return components_->arena.allocate_block(size);
+}
+
+Status MirrorWriter::make_room(size_t size) { return components_->make_room(size); }
+
+bool MirrorWriter::has_memory_shortage() const { return components_->limiter.has_shortage(); }
 
 std::optional<CacheEntry> MirrorWriter::find_entry(std::string_view key) { return components_->cache.find_entry(key); }
 
@@ -141,6 +159,10 @@ bool MirrorWriter::run_maintenance(Time now) {
 
 void MirrorWriter::set_private_memory_source(std::function<uint64_t()> read_bytes) {
   components_->limiter.set_private_memory_source(std::move(read_bytes));
+}
+
+void MirrorWriter::set_replica_size_source(std::function<uint64_t()> read_bytes) {
+  components_->read_replica_bytes = std::move(read_bytes);
 }
 
 uint64_t MirrorWriter::get_replica_growth_limit() const {

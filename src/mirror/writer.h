@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/cache_store.h"
+#include "coblob/result.h"
 #include "mirror/config.h"
 #include "mirror/statistics.h"
 #include "platform/file_descriptor.h"
@@ -22,6 +23,13 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
   ~MirrorWriter() override;
 
   MutableValue allocate_value(size_t size) override;
+
+  // Call it before allocate_value for a value that can wait. Returns kOk if size more bytes keep the daemon within its
+  // memory limit, kOutOfMemory if they can never fit beside the replicas, and otherwise kResourceExhausted. The
+  // maintenance then evicts what it can, so call it again.
+  Status make_room(size_t size);
+  // True for about a second after make_room has returned kResourceExhausted.
+  bool has_memory_shortage() const;
 
   std::optional<CacheEntry> find_entry(std::string_view key) override;
   // A value that is not in the arena is copied there. Workers miss on a large one until run_maintenance has done so.
@@ -50,6 +58,8 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
 
   // run_maintenance then counts the result of read_bytes against MirrorConfig::memory_bytes.
   void set_private_memory_source(std::function<uint64_t()> read_bytes);
+  // read_bytes returns the size of the committed blobs, for make_room.
+  void set_replica_size_source(std::function<uint64_t()> read_bytes);
   // Returns how many more bytes of replicas fit beside a large heap, or UINT64_MAX if only their budget limits them.
   uint64_t get_replica_growth_limit() const;
   // listener is called the first time that each worker exceeds the pin budget or the PinLimit. It must not call this

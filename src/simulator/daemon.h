@@ -65,6 +65,7 @@ class Daemon final : public protocol::Environment {
   void cancel_pull(ValueId id) override { transfers.cancel_pull(id); }
   TransferState get_transfer_state(ValueId id) override { return transfers.get_transfer_state(id); }
   void probe_address(const std::string& address, std::function<void(ProbeResult, Time)> callback) override;
+  Status make_room(size_t size) override;
   WallTime read_wall_clock() override;
   void read_metadata(Revision since_revision, const MetadataGuard& guard,
                      std::function<void(std::optional<MetadataChanges>, Time)> callback) override;
@@ -112,6 +113,7 @@ class Daemon final : public protocol::Environment {
   std::map<uint64_t, PendingOperation> pending_operations_;
   Time min_operation_deadline_ = kDistantFuture;  // No deadline in pending_operations_ is earlier.
   uint64_t next_operation_id_ = 0;
+  uint64_t memory_request_count_ = 0;
   std::unique_ptr<protocol::Node> node_;
 };
 

@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include <random>
+
 #include "ipc/memory_file.h"
 #include "platform/clock.h"
 #include "platform/shared_memory.h"
@@ -101,7 +103,30 @@ struct WriteReceipt {
   uint64_t request_id;
   Time receive_time;
   std::shared_ptr<const void> reservation;
+  std::shared_ptr<const ipc::WriteRequest> staged_request;  // Without its value, which the staging file keeps.
 };
+
+Duration get_max_wait(const WriteOperation& operation) { return operation.timeout - operation.timeout / 4; }
+
+void start_staged_write(Channel& channel, const WriteReceipt& receipt);
+
+// Returns false if the write has waited too long.
+bool restart_staged_write(Channel& channel, const WriteReceipt& receipt, Duration delay) {
+  Context& context = channel.get_context();
+  const Duration max_delay = receipt.receive_time + get_max_wait(receipt.staged_request->operation) - read_clock();
+  if (max_delay <= Duration::zero() || context.is_shutting_down) return false;
+  const auto timer = std::make_shared<asio::steady_timer>(context.io_context, std::min(delay, max_delay / 2));
+  timer->async_wait(bind_to_channel(channel, [timer, receipt](Channel& channel, std::error_code /*error*/) {
+    start_staged_write(channel, receipt);
+  }));
+  return true;
+}
+
+// Long enough for the retry of another node's write, and random, so that two nodes do not restart together.
+Duration draw_restart_delay() {
+  std::random_device random;
+  return Duration(std::uniform_int_distribution<Duration::rep>(0, 2 * kResponseTimeout.count())(random));
+}
 
 void submit_write(Channel& channel, const WriteReceipt& receipt, WriteOperation operation, Time now) {
   operation.timeout = std::max(operation.timeout - (now - receipt.receive_time), Duration::zero());
@@ -109,6 +134,11 @@ void submit_write(Channel& channel, const WriteReceipt& receipt, WriteOperation 
   channel.add_pending_deletes(delete_count);
   auto complete = [receipt, delete_count](Channel& channel, const WriteOutcome& outcome) {
     channel.add_pending_deletes(-delete_count);
+    // The write has had no effect, and has released its value for one that waits.
+    if ((outcome.status == Status::kResourceExhausted || outcome.status == Status::kUnavailable) && receipt.staged_request &&
+        channel.get_context().mirror.has_memory_shortage() && restart_staged_write(channel, receipt, draw_restart_delay())) {
+      return;
+    }
     channel.send_reply(make_reply(channel, receipt.request_id, outcome));
     const auto& record_latency = channel.get_context().options.record_write_latency;
     if (record_latency) record_latency(outcome.status, read_clock() - receipt.receive_time);
@@ -127,7 +157,8 @@ Outcome verify_staged_copy(int staging_file, const ipc::StagedValue& staged, std
   return {};
 }
 
-CopyPool::Copy create_copy_from_worker(Channel& channel, const WriteReceipt& receipt, ipc::WriteRequest request) {
+CopyPool::Copy create_copy_from_worker(Channel& channel, const WriteReceipt& receipt) {
+  ipc::WriteRequest request = *receipt.staged_request;
   const ipc::StagedValue staged = *request.staged_value;
   const std::shared_ptr<FileDescriptor> file = channel.get_worker().staging_file;
   const MutableValue value = channel.get_context().mirror.allocate_value(staged.size);
@@ -149,11 +180,21 @@ void refuse_waiting_write(Channel& channel, uint64_t id, Status status) {
       id, Outcome(status, "earlier writes used this node's memory.staging for most of the timeout")));
 }
 
-void start_staged_write(Channel& channel, const WriteReceipt& receipt, ipc::WriteRequest request) {
+void start_staged_write(Channel& channel, const WriteReceipt& receipt) {
   if (!receipt.reservation) return refuse_waiting_write(channel, receipt.request_id, Status::kResourceExhausted);
-  const uint64_t size = request.staged_value->size;
-  auto create_copy = [receipt, request = std::move(request)](Channel& channel) mutable {
-    return std::optional(create_copy_from_worker(channel, receipt, std::move(request)));
+  const uint64_t size = receipt.staged_request->staged_value->size;
+  auto create_copy = [receipt, size](Channel& channel) -> std::optional<CopyPool::Copy> {
+    constexpr std::chrono::milliseconds kMemoryPollInterval{5};
+    Status status = channel.get_context().mirror.make_room(size);
+    if (status == Status::kOk) return create_copy_from_worker(channel, receipt);
+    if (channel.get_context().is_shutting_down) status = Status::kUnavailable;  // The client tries the next daemon.
+    if (status != Status::kResourceExhausted || !restart_staged_write(channel, receipt, kMemoryPollInterval)) {
+      const char* others = status == Status::kOutOfMemory ? "its replicas" : "its replicas, open views and transfers";
+      channel.send_reply(make_failure_reply(
+          receipt.request_id,
+          Outcome(status, fmt::format("this node's memory.total has no room for {} bytes beside {}", size, others))));
+    }
+    return std::nullopt;
   };
   channel.get_context().copy_pool.queue_copy(size, bind_to_channel(channel, std::move(create_copy)));
 }
@@ -188,13 +229,13 @@ bool authorize_write(Channel& channel, uint64_t id, std::string_view key) {
 void start_body(Channel& channel, uint64_t id, ipc::WriteRequest& request, Time now) {
   ++channel.get_context().counters.write_requests;
   if (!authorize_write(channel, id, request.operation.key)) return;
-  const Duration max_wait = request.operation.timeout - request.operation.timeout / 4;
+  const Duration max_wait = get_max_wait(request.operation);
   if (!request.staged_value) return start_inline_write(channel, {id, now}, std::move(request.operation), max_wait);
   const uint64_t size = request.staged_value->size;
   channel.get_write_queue().queue_write(
       size, max_wait,
-      [&channel, id, now, request = std::move(request)](std::shared_ptr<const void> reservation) mutable {
-        start_staged_write(channel, {id, now, std::move(reservation)}, std::move(request));
+      [&channel, id, now, request = std::make_shared<const ipc::WriteRequest>(std::move(request))](std::shared_ptr<const void> reservation) {
+        start_staged_write(channel, {id, now, std::move(reservation), request});
       });
 }
 

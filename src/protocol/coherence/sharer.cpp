@@ -112,8 +112,17 @@ void Sharer::handle_fetch_reply(NodeId sender, FetchReply reply) {
   if (reply.version == fetch.known_entry.version) reply.payload = make_payload(fetch.known_entry.value);
   if (!resolver_.resolve_payload(reply.payload)) {
     fetch.retry_time = kDistantFuture;
-    if (reserve_pull(position, reply.payload)) pull_fetched_value(sender, fetch, std::move(reply));
-    return;
+    if (!reserve_pull(position, reply.payload)) return;
+    const Status status = resolver_.make_room(reply.payload);
+    if (status == Status::kOk) return pull_fetched_value(sender, fetch, std::move(reply));
+    // A later read may follow a write of a smaller value.
+    if (status == Status::kOutOfMemory) {
+      pending_read_count_ -= std::erase_if(fetch.reads, [&](const PendingRead& read) {
+        if (read.id < fetch.id) read.callback({.status = status, .limiting_node = context_.config.id});
+        return read.id < fetch.id;
+      });
+    }
+    return delay_fetch(fetch);
   }
   cancel_pull(fetch);
   fetch.successor.reset();

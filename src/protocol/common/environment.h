@@ -8,6 +8,7 @@
 #include "base/metadata.h"
 #include "base/probe_result.h"
 #include "base/value.h"
+#include "coblob/result.h"
 
 namespace coblob::protocol {
 
@@ -64,6 +65,11 @@ class Environment {
 
   // Limits the growth of the replicas if the process has less memory left than NodeConfig::replica_bytes permits.
   virtual uint64_t get_free_memory_bytes() { return UINT64_MAX; }
+  // Returns kOk if the process has the memory for a pull of size bytes that starts now, kResourceExhausted if it may
+  // have it later, and kOutOfMemory if the value can never fit beside the replicas.
+  virtual Status make_room(size_t /*size*/) { return Status::kOk; }
+  // True if a value has recently had to wait for memory.
+  virtual bool has_memory_shortage() { return false; }
   virtual WallTime read_wall_clock() = 0;
   virtual void write_log(LogLevel level, std::string_view text) = 0;
   // Reports the time from the start of an invalidation round until it settled.

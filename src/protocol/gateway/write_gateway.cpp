@@ -1,6 +1,12 @@
 #include "protocol/gateway/write_gateway.h"
 
 namespace coblob::protocol {
+namespace {
+
+// The worker's staging file keeps a value of this size until its write ends, so the caller can start that write again.
+constexpr size_t kMinRestartableSize = 64 << 10;
+
+}  // namespace
 
 WriteGateway::WriteGateway(Context& context, Router& router)
     : context_(context),
@@ -114,7 +120,9 @@ void WriteGateway::handle_refusal(const WriteRefusal& refusal) {
   const bool is_permanent = refusal.status == Status::kOutOfMemory || refusal.status == Status::kDataLost;
   // Another attempt would wait in the same queue, and its refusal could miss the deadline.
   const bool is_hopeless = refusal.status == Status::kResourceExhausted && is_too_late_to_admit(write);
-  if ((is_permanent || is_hopeless) && attempts.empty()) fail_write(position);
+  // Two nodes that each keep their own value could otherwise never receive the other's.
+  const bool releases_memory = write.request.payload.size >= kMinRestartableSize && context_.environment.has_memory_shortage();
+  if ((is_permanent || is_hopeless || releases_memory) && attempts.empty()) fail_write(position);
 }
 
 void WriteGateway::run_timers() {

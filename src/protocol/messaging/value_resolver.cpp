@@ -8,6 +8,10 @@ bool ValueResolver::resolve_payload(Payload& payload) {
   return payload.value != nullptr;
 }
 
+Status ValueResolver::make_room(const Payload& payload) {
+  return pulls_.contains(payload.id) ? Status::kOk : context_.environment.make_room(payload.size);
+}
+
 ValueResolver::PullHandle ValueResolver::pull_payload(const Payload& payload, Sources sources, Callback callback) {
   Pull& pull = pulls_.try_emplace(payload.id, Pull{payload}).first->second;
   auto request = std::make_shared<Request>(Request{payload.id, std::move(callback)});
@@ -36,6 +40,7 @@ void ValueResolver::cancel_unused_pull(ValueId id) {
 void ValueResolver::forward_pull(ForwardedPull request) {
   const Duration retention = kMaxRetryTimeout;
   if (resolve_payload(request.payload)) return retain_value(request.payload.value, retention);
+  if (make_room(request.payload) != Status::kOk) return;
   retain_pull(pull_payload(request.payload, {request.source, request.source}, nullptr), retention, [] {});
 }
 

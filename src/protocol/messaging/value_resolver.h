@@ -34,6 +34,8 @@ class ValueResolver {
   // Sets payload.value if this node has the bytes. Returns false if they must be pulled.
   bool resolve_payload(Payload& payload);
 
+  // Call it just before pull_payload. See Environment::make_room.
+  Status make_room(const Payload& payload);
   // Starts or joins the pull of payload. The callback runs later, and gets null if no source can continue the pull.
   [[nodiscard]] PullHandle pull_payload(const Payload& payload, Sources sources, Callback callback);
   // Frees the memory of a pull without a handle before the next tick.
@@ -41,10 +43,12 @@ class ValueResolver {
 
   // Resolves the payloads of items, which are part of message. If one is missing, returns false, pulls it from sender
   // or a member of the shard, and then delivers the message again. The pull lasts while the message is repeated.
+  // With waits_for_memory, only a repetition that finds the memory for the value starts the pull.
   template <typename MessageType, typename Item>
-  bool resolve_or_redeliver(NodeId sender, const MessageType& message, std::vector<Item>& items) {
+  bool resolve_or_redeliver(NodeId sender, const MessageType& message, std::vector<Item>& items, bool waits_for_memory = false) {
     for (Item& item : items) {
       if (resolve_payload(item.payload)) continue;
+      if (waits_for_memory && make_room(item.payload) != Status::kOk) return false;
       const auto redeliver = [this, sender, message] { router_.post_message(sender, message); };
       const NodeSet members(context_.map.get_record(message.shard).get_nodes());
       retain_pull(pull_payload(item.payload, {sender, sender, members}, nullptr), kValueRetention, redeliver);

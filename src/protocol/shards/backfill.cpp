@@ -109,7 +109,7 @@ void Backfill::handle_page(NodeId sender, BackfillPage page) {
   transfer.retry_count = 0;
   transfer.source_change_count = 0;
   transfer.is_stalled = false;
-  if (!resolver_.resolve_or_redeliver(sender, page, page.blobs)) {
+  if (!resolver_.resolve_or_redeliver(sender, page, page.blobs, /*waits_for_memory=*/true)) {
     transfer.resolved_bytes = 0;
     for (const BlobState& blob : page.blobs) {
       transfer.awaited_value = blob.payload.id;

@@ -27,6 +27,8 @@ void StagedValues::handle_request(NodeId sender, StageRequest request) {
     if (!has_room(request.payload)) return router_.send_message(sender, StageReply{id, Status::kResourceExhausted});
     ValueResolver::PullHandle pull;
     if (!resolver_.resolve_payload(request.payload)) {
+      if (const Status status = resolver_.make_room(request.payload); status != Status::kOk)
+        return router_.send_message(sender, StageReply{id, status});
       pull = resolver_.pull_payload(request.payload, {request.source, id.origin, std::move(request.members)},
                                     [this, id](const Value& value) { finish_pull(id, value); });
     }
