@@ -92,11 +92,33 @@ def test_interrupted_get_never_mixes_two_values(start_cluster, tmp_path, signal_
         assert new_count == size or signal_number == signal.SIGKILL
 
 
-def test_failure_of_standard_output_leaves_a_whole_snapshot(shared_cluster, key, tmp_path):
+@pytest.mark.parametrize("command", ["get {0} --print-version -o old", "snapshot --get {0} old --get {0} new"])
+@pytest.mark.parametrize("redirection", [">/dev/full", ">&-", "1</dev/null"])
+def test_unwritable_standard_output_changes_no_file(shared_cluster, key, tmp_path, command, redirection):
     (tmp_path / "old").write_bytes(b"previous")
-    script = f"{BINARY_DIRECTORY}/coblob snapshot --get {key} old --get {key} new >/dev/full"
+    script = f"{BINARY_DIRECTORY}/coblob {command.format(key)} {redirection}"
     result = run_command("sh", "-c", script, env=shared_cluster.make_environment(0), cwd=tmp_path, check=False)
     assert result.returncode == 1
+    assert b"cannot write standard output" in result.stderr
+    assert os.listdir(tmp_path) == ["old"]
+    assert (tmp_path / "old").read_bytes() == b"previous"
+
+
+@require_root
+def test_standard_output_on_a_full_disk_changes_no_file(run_with_mounts, key):
+    result = run_with_mounts(f"""
+        mkdir disk; mount -t tmpfs -o size=4k none disk; head -c 4096 /dev/zero > disk/log; echo previous > file
+        coblob snapshot --get {key} file >> disk/log || head -c 100 file""")
+    assert b"No space left" in result.stderr
+    assert result.stdout == b"previous\n"
+
+
+def test_failure_of_a_later_output_leaves_a_whole_snapshot(shared_cluster, key, tmp_path):
+    (tmp_path / "old").write_bytes(b"previous")
+    arguments = ["snapshot", "--get", key, "old", "--get", key, "/dev/full", "--get", key, "new"]
+    result = shared_cluster.run_cli(0, *arguments, cwd=tmp_path, check=False)
+    assert result.returncode == 1
+    assert b"the regular files have their new values" in result.stderr
     assert (tmp_path / "old").read_bytes() == (tmp_path / "new").read_bytes() == VALUE
 
 

@@ -83,6 +83,27 @@ void write_files(const std::vector<OutputValue>& files) {
   for (const OutputValue& file : files) write_value(file.path, file.value);
 }
 
+// Throws if a write of size bytes is known to fail. A pipe or a socket gives no such knowledge.
+void check_standard_output(size_t size) {
+  const std::string operation = "cannot write standard output";
+  struct stat attributes {};
+  check_system_call(fstat(STDOUT_FILENO, &attributes), operation);
+  if (S_ISFIFO(attributes.st_mode) || S_ISSOCK(attributes.st_mode)) return;
+  check_system_call(write(STDOUT_FILENO, "", 0), operation);
+  if (!S_ISREG(attributes.st_mode)) return;
+  const bool is_appending = (fcntl(STDOUT_FILENO, F_GETFL) & O_APPEND) != 0;
+  const off_t offset = is_appending ? attributes.st_size : lseek(STDOUT_FILENO, 0, SEEK_CUR);
+  reserve_disk_space(FileDescriptor(check_system_call(dup(STDOUT_FILENO), operation)), offset + size, operation);
+}
+
+void write_streams(const std::vector<OutputValue>& outputs) {
+  for (const OutputValue& output : outputs) {
+    fmt::print("{}", output.heading);
+    flush_standard_output();  // output.path can be another name of standard output.
+    if (!is_file_path(output.path)) write_value(output.path, output.value);
+  }
+}
+
 void check_value_size(const std::string& name, size_t size) {
   if (size <= kMaxValueSize) return;
   throw StatusError(Status::kInvalidArgument, fmt::format("{} exceeds the maximum value size of {} bytes ({} MiB)",
@@ -116,11 +137,16 @@ void write_values(const std::vector<OutputValue>& outputs) {
     if (file.heading.empty() || !is_standard_output_file(file.path)) continue;
     throw std::runtime_error(file.path + " is also standard output, which receives the version; give - as the file");
   }
+  if (files.empty()) return write_streams(outputs);
+  size_t printed_size = 0;
+  for (const auto& [path, value, heading] : outputs) printed_size += heading.size() + (path == "-" ? value.size() : 0);
+  if (printed_size != 0) check_standard_output(printed_size);
+  // A reader of a heading may open its file at once.
   write_files(files);
-  for (const OutputValue& output : outputs) {
-    fmt::print("{}", output.heading);
-    flush_standard_output();  // output.path can be another name of standard output.
-    if (!is_file_path(output.path)) write_value(output.path, output.value);
+  try {
+    write_streams(outputs);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("{}; the regular files have their new values", error.what()));
   }
 }
 

@@ -15,8 +15,8 @@ struct OutputValue {
 
 // Throws StatusError as soon as the input is known to exceed kMaxValueSize.
 std::string read_value(const std::string& path);
-// Writes the regular files first and together: none changes unless all can be opened and have disk space, and signals
-// wait until the last is complete. The headings, pipes and devices follow in order.
+// Writes the regular files first and together: none changes unless they and standard output can be written and have
+// disk space, and signals wait until the last is complete. The headings, pipes and devices follow in order.
 void write_values(const std::vector<OutputValue>& outputs);
 // Throws if any write to standard output has failed.
 void flush_standard_output();
