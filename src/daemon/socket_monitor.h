@@ -20,13 +20,14 @@ class SocketMonitor {
   const std::optional<std::string>& get_failure() const { return failure_; }
 
  private:
+  void restore_directory() const;
   void restore_lock();
 
   const std::string resource_name_;
   const std::filesystem::path lock_path_;
   FileDescriptor lock_;
   std::optional<FileIdentity> lock_identity_;
-  const std::filesystem::perms directory_permissions_;
+  struct stat directory_attributes_ {};
   Time next_check_time_;
   std::optional<std::string> failure_;
 };

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from support.commands import BINARY_DIRECTORY, run_coblob
+from support.commands import BINARY_DIRECTORY, require_root, run_coblob
 from support.daemon import get_saved_file, run_failing_daemon, wait_for_log
 from support.daemon_process import write_extra_config
 from support.polling import wait_until
@@ -147,6 +147,23 @@ def test_removed_socket_is_restored(start_cluster, start_daemon):
     wait_until(lambda: daemon.read_log().count("was removed, and is restored") == 2, "two warnings")
     error = run_failing_daemon(write_extra_config(cluster, "second", {"node.socket": str(daemon.socket)}))
     assert "another coblobd is using node.socket" in error
+
+
+@require_root
+def test_restored_socket_directory_keeps_its_owner_and_group(start_cluster, start_daemon):
+    cluster = start_cluster(node_count=3)
+    config = write_extra_config(cluster, "extra", {"node.socket": "run/a.sock"})
+    directory = config.parent / "run"
+    directory.mkdir()
+    os.chown(directory, 61001, 61002)
+    directory.chmod(0o2750)
+    daemon = start_daemon(config)
+    daemon.wait_until_serving()
+    directory.rename(directory.with_name("removed"))
+    wait_until(daemon.get_status, "a connection to the restored socket")
+    attributes = directory.stat()
+    assert (attributes.st_uid, attributes.st_gid, attributes.st_mode & 0o7777) == (61001, 61002, 0o2750)
+    assert daemon.socket.stat().st_gid == 61002
 
 
 def test_socket_that_cannot_be_restored_fails_readiness(start_cluster):
