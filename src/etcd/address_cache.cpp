@@ -45,8 +45,12 @@ AddressCache::AddressCache(std::string host) : state_(std::make_shared<State>())
 std::string AddressCache::find_addresses(Duration timeout) {
   State& state = *state_;
   std::unique_lock lock(state.mutex);
-  if (!state.is_lookup_running) std::thread(&State::run_lookup, state_).detach();
-  state.is_lookup_running = true;
+  try {
+    if (!state.is_lookup_running) std::thread(&State::run_lookup, state_).detach();
+    state.is_lookup_running = true;
+  } catch (const std::system_error& error) {
+    state.error = fmt::format("cannot start a thread: {}", error.what());
+  }
   state.state_changed.wait_for(lock, timeout, [&state, count = state.interruption_count] {
     return !state.addresses.empty() || !state.is_lookup_running || state.interruption_count != count;
   });
