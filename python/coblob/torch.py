@@ -6,8 +6,9 @@ functions that take a client return coroutines.
 
 from __future__ import annotations
 
-import math
-from typing import TYPE_CHECKING, Any, overload
+import ctypes
+import mmap
+from typing import TYPE_CHECKING, Any, cast, overload
 
 import numpy as np
 import torch
@@ -17,9 +18,8 @@ from coblob._safetensors import DTYPE_NAMES
 from coblob.numpy import load_array, load_arrays
 
 if TYPE_CHECKING:
-    from collections.abc import Coroutine
+    from collections.abc import Coroutine, Sequence
 
-    from numpy.typing import NDArray
     from typing_extensions import Unpack
 
     from coblob import Client, View, asyncio
@@ -27,7 +27,8 @@ if TYPE_CHECKING:
 
 __all__ = ["get_tensor", "get_tensors", "load_tensor", "load_tensors"]
 
-_ALIGNMENT = 64
+_LIBC = ctypes.CDLL(None)
+_MIN_HUGE_PAGE_ALLOCATION_SIZE = 4 << 20
 
 
 @overload
@@ -42,23 +43,15 @@ def get_tensors(client: Client | asyncio.Client, key: Key, **options: Unpack[Rea
 
 
 def load_tensors(view: View) -> dict[str, torch.Tensor]:
-    """Return writable copies of the arrays of the safetensors file in view. They share one allocation."""
+    """Return writable copies of the arrays of the safetensors file in view."""
     arrays = load_arrays(view)
-    # A large allocation of NumPy gets huge pages. One per tensor would spend most of the time in page faults.
-    file = _copy_aligned(view)
+    file = np.frombuffer(cast("bytes", view), np.uint8)
+    file_address = file.ctypes.data
     tensors = {}
     for name in arrays:
         shape, format_dtype, offset = arrays._describe_array(name)
         dtype = _get_torch_dtype(DTYPE_NAMES.get(format_dtype, format_dtype), f"array {name!r}")
-        element_count = math.prod(shape)
-        if element_count == 0:
-            tensors[name] = torch.empty(shape, dtype=dtype, device="cpu")
-            continue
-        data = file[offset : offset + element_count * dtype.itemsize]
-        if offset % dtype.itemsize != 0:  # Only in a file of another writer.
-            data = _copy_aligned(data)
-        # Unlike view, resize_ gives a tensor that is no view of another, and so allows every in-place operation.
-        tensors[name] = torch.frombuffer(data, dtype=dtype).resize_(shape)
+        tensors[name] = _copy_to_tensor(file_address + offset, shape, dtype)
     return tensors
 
 
@@ -77,10 +70,8 @@ def load_tensor(view: View) -> torch.Tensor:
     """Return a writable copy of the array of the .npy file in view."""
     array = load_array(view)
     dtype = _get_torch_dtype(array.dtype.name, "the array")
-    array = array.astype(array.dtype if array.dtype.isnative else array.dtype.newbyteorder())
-    if array.dtype.type.__module__ == "ml_dtypes":  # from_numpy refuses these.
-        return torch.from_numpy(array.view(f"i{array.itemsize}")).view(dtype)
-    return torch.from_numpy(array)
+    array = array.astype(array.dtype if array.dtype.isnative else array.dtype.newbyteorder(), order="C", copy=False)
+    return _copy_to_tensor(array.ctypes.data, array.shape, dtype)
 
 
 def _get_torch_dtype(dtype_name: str, subject: str) -> torch.dtype:
@@ -90,9 +81,13 @@ def _get_torch_dtype(dtype_name: str, subject: str) -> torch.dtype:
     return dtype
 
 
-def _copy_aligned(source: Any) -> NDArray[np.uint8]:
-    allocation = np.empty(len(source) + _ALIGNMENT, np.uint8)
-    offset = -allocation.ctypes.data % _ALIGNMENT
-    copy = allocation[offset : offset + len(source)]
-    copy[:] = np.frombuffer(source, np.uint8)
-    return copy
+def _copy_to_tensor(address: int, shape: Sequence[int], dtype: torch.dtype) -> torch.Tensor:
+    # Only a storage that PyTorch allocates can grow. On any other, resize_ fails and leaves a shape that exceeds it.
+    tensor = torch.empty(shape, dtype=dtype, device="cpu")
+    destination, size = tensor.data_ptr(), tensor.numel() * tensor.element_size()
+    if size >= _MIN_HUGE_PAGE_ALLOCATION_SIZE:  # The copy would otherwise spend most of its time in page faults.
+        padding = -destination % mmap.PAGESIZE
+        _LIBC.madvise(ctypes.c_void_p(destination + padding), ctypes.c_size_t(size - padding), mmap.MADV_HUGEPAGE)
+    if destination != 0:  # An empty or fake tensor has no memory.
+        ctypes.memmove(destination, address, size)
+    return tensor

@@ -1,4 +1,5 @@
 import asyncio
+import io
 import json
 import sys
 import warnings
@@ -71,6 +72,24 @@ def test_write_to_a_tensor_changes_only_that_tensor(client, key, length):
     assert tensors["a"].mul_(2).sum() == get_tensor(client, key + "single").mul_(2).sum() == 2 * length
     for tensor in (tensors["b"], get_tensors(client, key + "set")["a"], get_tensor(client, key + "single")):
         assert tensor.sum() == length
+
+
+def test_resize_grows_only_its_own_tensor(client, key):
+    put_arrays(client, key + "set", {"a": torch.ones(4), "b": torch.ones(4)})
+    put_array(client, key + "single", torch.ones(4))
+    tensors = get_tensors(client, key + "set")
+    for tensor in (tensors["a"], get_tensor(client, key + "single")):
+        tensor.resize_(8)[4:] = 2
+        assert tensor.tolist() == [1] * 4 + [2] * 4
+    assert tensors["b"].tolist() == [1] * 4
+
+
+@pytest.mark.parametrize("array", [np.arange(6.0).reshape(2, 3).T, np.arange(6, dtype=">i4")])
+def test_array_in_another_element_or_byte_order_is_converted(client, key, array):
+    file = io.BytesIO()
+    np.save(file, array)
+    client.put(key, file.getvalue())
+    assert get_tensor(client, key).tolist() == array.tolist()
 
 
 def test_misaligned_array_of_another_writer_is_aligned(client, key):
