@@ -165,7 +165,7 @@ const std::shared_ptr<StagingArea>& DaemonConnection::get_staging_area() {
 
 Result<std::shared_ptr<StagingExtent>> DaemonConnection::allocate_extent(size_t value_size) try {
   if (Outcome outcome = ipc::validate_value_size(value_size); !outcome) return outcome;
-  Lock lock(mutex_);
+  Lock lock = lock_for_async_call();
   if (is_closed_) return Outcome(Status::kUnavailable, close_cause_);
   const std::shared_ptr<StagingArea> area = get_staging_area();
   lock.unlock();
@@ -281,7 +281,7 @@ Outcome DaemonConnection::start_requests(std::span<const RequestPointer> request
     value_bytes += request->get_value_size();
   }
 
-  const Lock lock(mutex_);
+  const Lock lock = lock_for_async_call();
   if (Outcome outcome = admit_async_requests(requests.size(), value_bytes); !outcome) return outcome;
   register_async_requests(requests);
   state_->async_bytes += value_bytes;

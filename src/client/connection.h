@@ -122,10 +122,17 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   struct ForkRegistry;
   void register_for_fork();
   void unregister_for_fork();
+  // Returns a lock that is as good as one of mutex_ for starting a request, without waiting for a fork's handshake.
+  Lock lock_for_async_call();
+  void begin_fork();
   void prepare_fork();
-  bool pin_views_for_child(Session& session);
+  bool pin_views_for_child(Session& session, Lock& fork_lock);
   void resume_in_parent();
   void resume_in_child();
+  // In a child without a background thread, unmaps each mirror whose views are small enough to copy. Returns how many
+  // bytes of views must be released before another one is, or kNoExcess.
+  uint64_t release_inherited_mirrors();
+  static constexpr uint64_t kNoExcess = UINT64_MAX / 2;
 
   // The part that a forked child abandons, because it belongs to threads that the child does not have.
   struct ThreadState {
@@ -150,6 +157,12 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   const std::string socket_path_;
   const ClientOptions options_;
   std::atomic<mirror::MirrorReader*> newest_reader_{nullptr};
+
+  // A fork holds mutex_ while it waits for the daemon. Meanwhile, fork_mutex_ guards the members below in its stead.
+  // The lock order is fork_start_mutex_, mutex_, fork_mutex_.
+  std::mutex fork_start_mutex_;  // Keeps a fork from taking mutex_ ahead of an asynchronous call.
+  std::mutex fork_mutex_;
+  bool is_forking_ = false;  // Guarded by fork_mutex_.
 
   std::mutex mutex_;
   std::vector<std::shared_ptr<mirror::MirrorReader>> readers_;  // Never removed: cached reads take no lock.

@@ -20,11 +20,16 @@ struct DaemonConnection::ForkRegistry {
     return *registry;
   }
 
-  ForkRegistry() { pthread_atfork(prepare_fork, resume_in_parent, resume_in_child); }
+  ForkRegistry() {
+    mirror::set_forked_release_listener(record_view_release);
+    pthread_atfork(prepare_fork, resume_in_parent, resume_in_child);
+  }
 
   static void prepare_fork() {
     get_instance().mutex.lock();
+    for (DaemonConnection* connection : get_instance().connections) connection->begin_fork();
     for (DaemonConnection* connection : get_instance().connections) connection->prepare_fork();
+    for (DaemonConnection* connection : get_instance().connections) connection->fork_mutex_.lock();
     lock_private_memory();
   }
 
@@ -38,11 +43,31 @@ struct DaemonConnection::ForkRegistry {
     unlock_private_memory();
     StagingArea::disown_all_areas();
     for (DaemonConnection* connection : get_instance().connections) connection->resume_in_child();
+    get_instance().release_inherited_mirrors();
     get_instance().mutex.unlock();
+  }
+
+  // The caller may hold the mutex of a connection, so this waits for no lock.
+  static void record_view_release(uint64_t byte_count) noexcept {
+    ForkRegistry& registry = get_instance();
+    if (registry.release_threshold >= kNoExcess || (registry.released_bytes += byte_count) < registry.release_threshold)
+      return;
+    if (const Lock lock(registry.mutex, std::try_to_lock); lock) registry.release_inherited_mirrors();
+  }
+
+  void release_inherited_mirrors() {
+    const uint64_t start_bytes = released_bytes;
+    uint64_t excess_bytes = kNoExcess;
+    for (DaemonConnection* connection : connections)
+      excess_bytes = std::min(excess_bytes, connection->release_inherited_mirrors());
+    release_threshold = start_bytes + excess_bytes;
   }
 
   std::mutex mutex;
   std::vector<DaemonConnection*> connections;
+  // Of inherited views. Counting the remaining ones at each release would take quadratic time.
+  std::atomic<uint64_t> released_bytes = 0;
+  std::atomic<uint64_t> release_threshold = kNoExcess;
 };
 
 void retain_until_exit(std::shared_ptr<void> object) noexcept {
@@ -74,15 +99,29 @@ void DaemonConnection::connect_after_fork() {
   if (const Lock lock(mutex_, std::try_to_lock); lock) std::ignore = require_background_thread();
 }
 
-void DaemonConnection::prepare_fork() {
+DaemonConnection::Lock DaemonConnection::lock_for_async_call() {
+  if (Lock lock(mutex_, std::try_to_lock); lock) return lock;
+  const Lock start_lock(fork_start_mutex_);
+  if (Lock fork_lock(fork_mutex_); is_forking_) return fork_lock;
+  return Lock(mutex_);
+}
+
+void DaemonConnection::begin_fork() {
+  const Lock start_lock(fork_start_mutex_);
   mutex_.lock();
+  const Lock fork_lock(fork_mutex_);
+  is_forking_ = true;
+}
+
+void DaemonConnection::prepare_fork() {
+  Lock fork_lock(fork_mutex_);
   for (Session& session : sessions_) {
-    if (!pin_views_for_child(session)) session.reader->lend_pins_to_child();
+    if (!pin_views_for_child(session, fork_lock)) session.reader->lend_pins_to_child();
   }
 }
 
-bool DaemonConnection::pin_views_for_child(Session& session) try {
-  Attachment attachment{.region_file = session.reader->prepare_fork()};
+bool DaemonConnection::pin_views_for_child(Session& session, Lock& fork_lock) try {
+  Attachment attachment{.lock = &fork_lock, .region_file = session.reader->prepare_fork()};
   if (!attachment.region_file) return false;
   if (session.is_mirror_released || !session.reader->has_pins() || !session.has_daemon()) return true;
   const ClientOptions options{.timeout = std::chrono::seconds(1)};
@@ -101,6 +140,8 @@ void DaemonConnection::resume_in_parent() {
     session.reader->resume_in_parent();
     session.child_socket.reset();
   }
+  is_forking_ = false;
+  fork_mutex_.unlock();
   mutex_.unlock();
 }
 
@@ -130,7 +171,27 @@ void DaemonConnection::resume_in_child() {
     }
     if (session.is_mirror_released) session.pin_socket.reset();
   }
+  std::construct_at(&fork_start_mutex_);  // Another thread of the parent may hold it.
+  is_forking_ = false;
+  fork_mutex_.unlock();
   mutex_.unlock();
+}
+
+uint64_t DaemonConnection::release_inherited_mirrors() {
+  if (!needs_background_thread_) return kNoExcess;
+  const Lock lock(mutex_, std::try_to_lock);
+  if (!lock) return 0;
+  uint64_t excess_bytes = kNoExcess;
+  for (Session& session : sessions_) {
+    if (!session.is_retired || session.is_mirror_released) continue;
+    const uint64_t view_bytes = session.reader->count_view_bytes();
+    if (view_bytes <= kMaxCopiedBytesWithoutDaemon) {
+      session.retire_session(kMaxCopiedBytesWithoutDaemon);
+    } else {
+      excess_bytes = std::min(excess_bytes, view_bytes - kMaxCopiedBytesWithoutDaemon);
+    }
+  }
+  return excess_bytes;
 }
 
 }  // namespace coblob::client

@@ -19,6 +19,8 @@ FileDescriptor create_worker_region();
 Mapping map_worker_region(int descriptor);
 
 void release_forked_pin(PinLine& line) noexcept;
+// listener then receives the size of each value that release_forked_pin has released. Call it before the first fork.
+void set_forked_release_listener(void (*listener)(uint64_t byte_count) noexcept);
 
 // Releases a pin that may have been held during a fork.
 inline void release_view_pin(Pin* pin) noexcept {
@@ -86,6 +88,7 @@ class MirrorReader : public MirrorLookup {
   // Call it after the daemon has exited. Makes all lookups miss and unmaps the mirror file. Pinned values keep their
   // addresses, as private copies. Returns false, and keeps the arena mapped, while they exceed max_copied_bytes.
   bool release_mirror(size_t max_copied_bytes = size_t{64} << 20);
+  uint64_t count_view_bytes() const noexcept;
 
  private:
   enum SuspensionFlag : uint32_t { kForking = 1, kReleased = 2 };

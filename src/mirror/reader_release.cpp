@@ -7,16 +7,21 @@ namespace {
 
 // It is higher than in every ancestor process, and only changes while the process has one thread.
 uint32_t process_generation = 1;
+std::atomic<void (*)(uint64_t) noexcept> forked_release_listener = nullptr;
 
 }  // namespace
 
 void release_forked_pin(PinLine& line) noexcept {
   if (line.owner_generation != process_generation) return;
+  const uint64_t byte_count = get_size(line.pin.load());
   LoanState expected = LoanState::kLent;
   if (line.loan_state != expected || !line.loan_state.compare_exchange_strong(expected, LoanState::kReleased)) {
     release_pin(&line.pin);
   }
+  if (const auto listener = forked_release_listener.load()) listener(byte_count);
 }
+
+void set_forked_release_listener(void (*listener)(uint64_t byte_count) noexcept) { forked_release_listener = listener; }
 
 FileDescriptor MirrorReader::prepare_fork() {
   if (!owns_region_) return {};
@@ -27,7 +32,10 @@ FileDescriptor MirrorReader::prepare_fork() {
   FileDescriptor file = create_worker_region();
   child_region_mapping_ = map_worker_region(file.get());
   auto& copy = *reinterpret_cast<WorkerRegion*>(child_region_mapping_.data());
-  visit_pins(*region_, [&](uint32_t index, Location location) { copy.pin_lines[index].pin = location; });
+  visit_pins(*region_, [&](uint32_t index, Location location) {
+    copy.pin_lines[index].pin = location;
+    copy.pin_lines[index].owner_generation = process_generation + 1;
+  });
   copy.pin_count = region_->pin_count.load();
   copy.thread_count = region_->thread_count.load();
   return file;
@@ -116,16 +124,20 @@ bool MirrorReader::release_mirror(size_t max_copied_bytes) {
   if (is_file_unmapped_) return true;
   // The pages exceed the views if these are small and scattered, and the reverse if many views show one value.
   uint64_t page_bytes = 0;
-  uint64_t view_bytes = 0;
   for (const PageRange& range : pinned_ranges) page_bytes += range.end - range.begin;
-  visit_pins(*region_, [&](uint32_t /*index*/, Location location) { view_bytes += get_size(location); });
-  if (std::min(page_bytes, view_bytes) > max_copied_bytes && !is_borrowing_) return false;
+  if (std::min(page_bytes, count_view_bytes()) > max_copied_bytes && !is_borrowing_) return false;
 
   // A mapping of one page keeps the whole file in memory, so pinned pages become private copies.
   retained_pages_->copy_pinned_pages(pinned_ranges);
   is_file_unmapped_ = true;
   if (std::exchange(is_borrowing_, false)) --region_->borrower_count;
   return true;
+}
+
+uint64_t MirrorReader::count_view_bytes() const noexcept {
+  uint64_t byte_count = 0;
+  visit_pins(*region_, [&](uint32_t /*index*/, Location location) { byte_count += get_size(location); });
+  return byte_count;
 }
 
 }  // namespace coblob::mirror

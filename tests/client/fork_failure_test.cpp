@@ -152,6 +152,49 @@ TEST_F(ForkFailureTest, IdleChildDoesNotKeepTheMirror) {
   EXPECT_EQ(child.wait_for_exit(), 0);
 }
 
+TEST_F(ForkFailureTest, IdleChildReleasesTheMirrorWithItsLargeViews) {
+  put_large_value();
+  ASSERT_OK(client_.put("key", value_));
+  View large_view = get_cached_view(client_, "large");
+  std::array views{get_cached_view(client_, "key"), get_cached_view(client_, "key")};
+  ChildProcess child([&] {
+    views[0] = {};
+    EXPECT_TRUE(is_mirror_mapped());
+    large_view = {};
+    EXPECT_FALSE(is_mirror_mapped());
+    EXPECT_TRUE(views[1].get_text() == value_);
+    EXPECT_STATUS(client_.get("key", {.timeout = 20s}), Status::kOk);
+  });
+  EXPECT_EQ(child.wait_for_exit(), 0);
+}
+
+TEST_F(ForkFailureTest, AsynchronousCallsDoNotWaitForAForkThatAwaitsTheDaemon) {
+  ASSERT_OK(client_.put("key", value_));
+  const std::array clients{connect_client({.timeout = 60s}), connect_client({.timeout = 60s})};
+  const std::array views{get_cached_view(clients[0], "key"), get_cached_view(clients[1], "key")};
+  const size_t socket_count = count_descriptors(getpid(), "socket:");
+  pause_daemon();
+  std::atomic<bool> has_forked = false;
+  std::jthread forking_thread([&] {
+    ChildProcess child([&] { EXPECT_TRUE(views[0].get_text() == value_ && views[1].get_text() == value_); });
+    has_forked = true;
+    EXPECT_EQ(child.wait_for_exit(), 0);
+  });
+  EXPECT_TRUE(wait_until([&] { return has_forked || count_descriptors(getpid(), "socket:") > socket_count; }));
+  const auto start_time = std::chrono::steady_clock::now();
+  for (const Client& client : clients) {
+    EXPECT_STATUS(client.put_async("small", {}, nullptr), Status::kOk);
+    EXPECT_STATUS(client.put_async("large", std::as_bytes(std::span(value_)), nullptr), Status::kOk);
+    EXPECT_STATUS(client.remove_async("absent", nullptr), Status::kOk);
+  }
+  // The fork waits 1 s for each client.
+  EXPECT_LT((std::chrono::steady_clock::now() - start_time) / 1ms, 1500);
+  forking_thread.join();
+  resume_daemon();
+  for (const Client& client : clients) EXPECT_STATUS(client.flush(), Status::kOk);
+  EXPECT_TRUE(client_.get("large")->get_text() == value_);
+}
+
 TEST_F(ForkFailureTest, ChildNeedsNoAddressSpaceForASecondMirror) {
   put_large_value();
   ASSERT_OK(client_.put("key", value_));

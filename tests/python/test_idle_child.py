@@ -1,7 +1,5 @@
 import sys
 
-import pytest
-
 from support.commands import run_command
 
 # Prints whether the child still maps the mirror.
@@ -21,7 +19,6 @@ os.wait()
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a child has no background thread before its first call")
 def test_idle_child_unmaps_a_dead_daemon_after_releasing_large_views(start_cluster):
     cluster = start_cluster(node_count=3, memory="1GiB")
     command = [sys.executable, "-c", WORKER_PROGRAM, cluster.get_node(0)["pid"]]
