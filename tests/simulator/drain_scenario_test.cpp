@@ -93,5 +93,32 @@ TEST_F(DrainScenario, StalledDrainEndsAndReportsTheOnlyCopy) {
               testing::AllOf(testing::SizeIs(3), testing::Each(testing::HasSubstr("only copy of 1 of them"))));
 }
 
+TEST_F(DrainScenario, DrainOutlastsAGracefulRestartOfARemainingNode) {
+  config_.initial_host_count = config_.node.expected_node_count = 6;
+  config_.node.backfill_bytes_per_second = 8;
+  start_with_values(100);
+  drain_members();
+  run_for(3s);
+  const NodeId target = get_record().members.back().node;
+  ASSERT_THAT(target, testing::Not(testing::AnyOf(owner_, first_backup_, second_backup_)));
+  cluster_->drain_daemon(get_daemon(target));
+  ASSERT_TRUE(cluster_->context.run_until([&] { return !get_daemon(target).is_running(); }, 600s));
+  run_for(2s);
+  const NodeId successor = cluster_->start_daemon(get_daemon(target).get_host()).get_id();
+  if (reader_ == target) reader_ = successor;
+  expect_complete_drain();
+}
+
+TEST_F(DrainScenario, SilentNodeDoesNotDelayAStaggeredStop) {
+  config_.node.backfill_bytes_per_second = 8;
+  start_with_values(100);
+  get_daemon(reader_).get_loop().pause_now(1h);
+  run_for(2s);
+  drain_members();
+  run_for(1s);
+  for (Daemon* daemon : cluster_->get_running_daemons()) cluster_->drain_daemon(*daemon);
+  EXPECT_LT(wait_for_exits(), config_.node.drain_timeout / 2);
+}
+
 }  // namespace
 }  // namespace coblob::simulator

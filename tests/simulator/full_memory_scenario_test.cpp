@@ -1,4 +1,6 @@
 // Failures in a cluster whose remaining nodes have no memory for three copies.
+#include <gtest/gtest-spi.h>
+
 #include "scenario.h"
 #include "simulator/recovery_checks.h"
 
@@ -99,6 +101,21 @@ INSTANTIATE_TEST_SUITE_P(TwoCrashes, FullMemoryScenario,
                                          FullClusterCase{5, 80, {2, 4}, CrashKind::kHost, true},
                                          FullClusterCase{5, 96, {3, 4}, CrashKind::kProcess, false},
                                          FullClusterCase{4, 96, {1, 2}, CrashKind::kProcess, false}));
+
+// A known issue of the README.
+using FullMemoryIssue = FullMemoryScenario;
+
+TEST_P(FullMemoryIssue, DeletesFreeTheMemoryForARepair) {
+  int refused_delete_count = 0;
+  for (const KeyIndex key : std::span(stored_keys_).first(20)) {
+    const Future<WriteOutcome> write(cluster_.context);
+    client_.write_key({.key = key, .value_size = std::nullopt}, write.get_callback());
+    if (write.wait_for_outcome().status != Status::kOk) ++refused_delete_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_delete_count, 0), "refused_delete_count");
+}
+
+INSTANTIATE_TEST_SUITE_P(TwoCrashes, FullMemoryIssue, testing::Values(FullClusterCase{5, 80, {3, 4}}));
 
 }  // namespace
 }  // namespace coblob::simulator

@@ -12,12 +12,14 @@ class SpareScenario : public testing::Test {
   static constexpr uint32_t kValueSize = 676;
   static constexpr uint64_t kBlobBytes = 1000;  // With its key and overhead.
 
-  void start_cluster(uint32_t node_count, uint32_t domain_count, uint32_t fill_percent, uint32_t shards_per_node = 8) {
-    config_.initial_host_count = config_.max_host_count = config_.node.expected_node_count = node_count;
+  void start_cluster(uint32_t node_count, uint32_t domain_count, uint32_t fill_percent, uint32_t shards_per_node = 8,
+                     KeyIndex absent_key_count = 0) {
+    config_.initial_host_count = config_.node.expected_node_count = node_count;
+    config_.max_host_count = node_count + extra_host_count_;
     config_.failure_domain_count = domain_count;
     config_.node.cluster.shard_count = shards_per_node * node_count;
     config_.node.replica_bytes = protocol::kReplicaCount * kKeyCount * kBlobBytes * 100 / fill_percent / node_count;
-    for (KeyIndex key = 0; key < kKeyCount; ++key) config_.keys.push_back(fmt::format("{:04}", key));
+    for (KeyIndex key = 0; key < kKeyCount + absent_key_count; ++key) config_.keys.push_back(fmt::format("{:04}", key));
     cluster_ = std::make_unique<Cluster>(
         config_, std::getenv("COBLOB_SIMULATOR_TRACE") != nullptr ? print_trace_line : TraceSink());
     start_hosts(0, node_count);
@@ -74,6 +76,7 @@ class SpareScenario : public testing::Test {
     return count;
   }
 
+  uint32_t extra_host_count_ = 0;
   SimulationConfig config_;
   std::unique_ptr<Cluster> cluster_;
 };
@@ -159,6 +162,78 @@ TEST_F(SpareScenario, LastNodeOfAFailureDomainTakesAllShardsIfTheyFit) {
   cluster_->context.run_for(60s);
   EXPECT_EQ(count_separated_shards(), config_.node.cluster.shard_count);
   RecoveryChecks(*cluster_).check_stability();
+}
+
+class FullDrainScenario : public SpareScenario, public testing::WithParamInterface<uint64_t> {};
+
+// The shards fit into the 96% only if they are packed well.
+TEST_P(FullDrainScenario, DrainFinishesIfARepairWould) {
+  config_.seed = GetParam();
+  extra_host_count_ = 1;
+  start_cluster(6, 6, 80);
+  EXPECT_LE(drain_hosts({static_cast<HostIndex>(GetParam() % 6)}), config_.node.replica_bytes * 9 / 8);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FullDrainScenario, testing::Range<uint64_t>(0, 12));
+
+TEST_F(SpareScenario, CrashOfADrainingNodeRestoresTheWriteMargin) {
+  extra_host_count_ = 1;
+  start_cluster(6, 6, 40);
+  Daemon& daemon = *cluster_->find_running_daemon(0);
+  cluster_->drain_daemon(daemon);
+  const protocol::ClusterMap& map = cluster_->find_running_daemon(1)->get_node().get_context().map;
+  ASSERT_TRUE(cluster_->context.run_until([&] { return !map.get_draining_nodes().empty(); }, 1s));
+  cluster_->crash_daemon(daemon, CrashKind::kProcess);
+  cluster_->context.run_for(10s);
+  ASSERT_FALSE(map.get_draining_nodes().empty());
+
+  std::set<int> refused_pass_counts;
+  cluster_->set_frame_interceptor([&](NodeId sender, NodeId receiver, const std::string& frame) {
+    const RoutedMessage routed = decode_frame(sender, receiver, frame);
+    if (const auto* request = std::get_if<protocol::SpareRequest>(&routed.message))
+      refused_pass_counts.insert(request->refused_pass_count);
+    return false;
+  });
+  cluster_->start_daemon(6);
+  cluster_->context.run_for(30s);
+  cluster_->set_frame_interceptor(nullptr);
+  EXPECT_EQ(refused_pass_counts, std::set{0});
+}
+
+TEST_F(SpareScenario, LastNodeOfAFailureDomainDoesNotLimitTheCapacity) {
+  start_cluster(6, 3, 48, 8, kKeyCount / 4);
+  drain_hosts({0});
+  cluster_->context.run_for(60s);
+  Client client(*cluster_, 1);
+  int failure_count = 0;
+  for (KeyIndex key = kKeyCount; key < config_.keys.size(); ++key) {
+    const Future<WriteOutcome> write(cluster_->context);
+    client.write_key({.key = key, .value_size = kValueSize}, write.get_callback());
+    if (write.wait_for_outcome().status != Status::kOk) ++failure_count;
+    cluster_->context.run_for(50ms);
+  }
+  EXPECT_EQ(failure_count, 0);
+  EXPECT_GE(count_separated_shards(), config_.node.cluster.shard_count * 2 / 3);
+  cluster_->context.run_for(30s);
+  RecoveryChecks(*cluster_).check_stability();
+}
+
+TEST_F(SpareScenario, ReplacedNodesDoNotSeparateNeighbors) {
+  constexpr HostIndex kHostCount = 16;
+  start_cluster(kHostCount, 1, 20, 4);
+  for (HostIndex host = 1; host < kHostCount; host += 2) {
+    cluster_->crash_daemon(*cluster_->find_running_daemon(host), CrashKind::kProcess);
+    cluster_->context.run_for(3s);
+  }
+  cluster_->context.run_for(60s);
+  int neighbor_count = 0;
+  for (ShardId shard{}; shard < config_.node.cluster.shard_count; ++shard) {
+    std::set<HostIndex> hosts;
+    for (const NodeId member : cluster_->get_assignment(shard).members)
+      hosts.insert(cluster_->get_daemon(member).get_host());
+    for (const HostIndex host : hosts) neighbor_count += hosts.contains((host + 2) % kHostCount) ? 1 : 0;
+  }
+  EXPECT_EQ(neighbor_count, 0);
 }
 
 }  // namespace

@@ -39,5 +39,34 @@ TEST_F(Scenario, StatusNamesTheConsequenceOfAStopWithoutEtcd) {
   EXPECT_EQ(get_daemon(owner_).get_status().stop_consequence, "");
 }
 
+class UnevenShardScenario : public Scenario, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(UnevenShardScenario, SafeStopLeavesNoSavedFile) {
+  config_.seed = GetParam();
+  config_.initial_host_count = config_.node.expected_node_count = 6;
+  config_.node.cluster.shard_count = 6 + GetParam() % 7;
+  config_.node.replica_bytes = 100'000;
+  config_.keys.clear();
+  for (int key = 0; key < 100; ++key) config_.keys.push_back(fmt::format("{}", key));
+  start_cluster();
+  run_for(10s);
+  std::map<ShardId, KeyIndex> keys;
+  for (KeyIndex key = 0; key < config_.keys.size(); ++key) keys[cluster_->context.get_shard(key)] = key;
+  std::mt19937_64 random(GetParam());
+  for (const auto& [shard, key] : keys) {
+    const uint32_t value_size = random() % 4 == 0 ? 30'000 + random() % 30'000 : 1'000 + random() % 20'000;
+    start_write(writer_, {.key = key, .value_size = value_size}).wait_for_outcome();
+  }
+  run_for(3s);
+  Daemon& daemon = get_daemon(owner_);
+  const bool is_safe = daemon.get_status().is_safe_to_stop;
+  cluster_->drain_daemon(daemon);
+  ASSERT_TRUE(cluster_->context.run_until([&] { return !daemon.is_running(); }, 60s));
+  EXPECT_FALSE(is_safe && cluster_->has_saved_file(daemon.get_host()));
+}
+
+// With these sizes, the shards fit in some orders but not in all.
+INSTANTIATE_TEST_SUITE_P(Seeds, UnevenShardScenario, testing::Values(44, 59, 73, 96, 106, 131, 184, 191));
+
 }  // namespace
 }  // namespace coblob::simulator

@@ -85,10 +85,16 @@ const NodeRecord* ClusterMap::find_node_by_name(const std::string& name) const {
   return found == ids_by_name_.end() ? nullptr : find_node(found->second);
 }
 
+void ClusterMap::set_replaced_nodes(const NodeSet& nodes) {
+  if (nodes.contains_all(replaced_nodes_) && replaced_nodes_.contains_all(nodes)) return;
+  replaced_nodes_ = nodes;
+  name_order_.clear();
+}
+
 const std::vector<NodeId>& ClusterMap::get_name_order() const {
   if (!name_order_.empty()) return name_order_;
-  std::vector<const NodeRecord*> records(sorted_roster_.size());
-  std::ranges::transform(sorted_roster_, records.begin(), [this](NodeId node) { return find_node(node); });
+  std::vector<const NodeRecord*> records;
+  for (const NodeId node : (roster_ - replaced_nodes_).to_vector()) records.push_back(find_node(node));
   std::ranges::stable_sort(records, [](const NodeRecord* left, const NodeRecord* right) {
     const int order = strverscmp(left->failure_domain.c_str(), right->failure_domain.c_str());
     return (order != 0 ? order : strverscmp(left->name.c_str(), right->name.c_str())) < 0;
@@ -102,8 +108,8 @@ const std::vector<NodeId>& ClusterMap::get_name_order() const {
 }
 
 size_t ClusterMap::get_name_distance(NodeId first, NodeId second) const {
-  if (!roster_.contains(first) || !roster_.contains(second)) return SIZE_MAX;
   const size_t node_count = get_name_order().size();
+  if (!name_indexes_.contains(first) || !name_indexes_.contains(second)) return SIZE_MAX;
   const size_t distance = (name_indexes_.at(first) + node_count - name_indexes_.at(second)) % node_count;
   return std::min(distance, node_count - distance);
 }

@@ -74,9 +74,12 @@ class ClusterMap {
   std::string get_node_name(NodeId node) const;
   // Returns the newest incarnation with name, or null.
   const NodeRecord* find_node_by_name(const std::string& name) const;
-  // The roster by failure domain and then by name, with numbers compared by value. Neighbors often share a rack.
+  // nodes have crashed and hold no shard. Only placement depends on this, so nodes need not agree on it.
+  void set_replaced_nodes(const NodeSet& nodes);
+  // The roster without the replaced nodes, by failure domain and then by name, with numbers compared by value.
+  // Neighbors often share a rack.
   const std::vector<NodeId>& get_name_order() const;
-  // Returns how far apart two nodes are in the cycle of get_name_order, or SIZE_MAX if one is not in the roster.
+  // Returns how far apart two nodes are in the cycle of get_name_order, or SIZE_MAX if one is not in it.
   size_t get_name_distance(NodeId first, NodeId second) const;
 
  private:
@@ -107,6 +110,7 @@ class ClusterMap {
   NodeSet stopped_nodes_;
   NodeSet destroyed_nodes_;
   NodeSet displaced_nodes_;
+  NodeSet replaced_nodes_;
   std::map<NodeId, RemovalRecord> removals_;
   mutable std::vector<NodeId> name_order_;  // Computed on demand.
   mutable std::unordered_map<NodeId, size_t> name_indexes_;

@@ -51,7 +51,7 @@ std::vector<NodeId> place_initial_members(const ClusterMap& map, uint32_t shard_
 
 PlacementConflicts get_placement_conflicts(const ClusterMap& map, NodeId candidate, const std::vector<NodeId>& nodes) {
   constexpr size_t kNodesPerMinDistance = 8;
-  const size_t node_count = map.get_sorted_roster().size();
+  const size_t node_count = map.get_name_order().size();
   const size_t min_distance =
       node_count < kNodesPerMinDistance ? 0 : std::max<size_t>(node_count / kNodesPerMinDistance, 2);
   const NodeRecord* candidate_record = map.find_node(candidate);

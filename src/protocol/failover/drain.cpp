@@ -9,6 +9,8 @@ void Drain::run_timers() {
   if (context_.map.get_draining_nodes().contains(context_.config.id) &&
       std::exchange(seen_change_count_, table_.get_change_count()) != table_.get_change_count())
     progress_time_ = context_.now;
+  seen_targets_ |= context_.detector.get_available_nodes();
+  seen_targets_.erase(context_.config.id);
   const Duration idle_time = context_.now - progress_time_;
   const bool is_stalled =
       context_.now - std::max(progress_time_, backfill_time_.value_or(progress_time_)) >= context_.config.drain_timeout;
@@ -26,15 +28,15 @@ void Drain::run_timers() {
 }
 
 // Once copies have begun, they continue on any remaining node, and a silent or restarting one has drain_timeout to
-// return.
+// return. A node that never had enough targets does not wait, because it may be the one whose restart the others await.
 bool Drain::has_enough_targets() const {
-  const NodeSet nodes = backfill_time_ ? context_.map.get_roster() - context_.map.get_draining_nodes()
-                                       : context_.detector.get_available_nodes();
+  const bool is_copying = backfill_time_ && seen_targets_.size() >= kReplicaCount;
+  const NodeSet nodes = is_copying ? (seen_targets_ & context_.map.get_roster()) - context_.map.get_draining_nodes()
+                                   : context_.detector.get_available_nodes();
   const auto is_target = [this](NodeId node) {
     return node != context_.config.id && !context_.detector.has_exited(node);
   };
-  return std::cmp_greater_equal(std::ranges::count_if(nodes.to_vector(), is_target),
-                                backfill_time_ ? 1 : kReplicaCount);
+  return std::cmp_greater_equal(std::ranges::count_if(nodes.to_vector(), is_target), is_copying ? 1 : kReplicaCount);
 }
 
 void Drain::log_remaining_shards() const {

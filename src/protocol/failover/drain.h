@@ -23,6 +23,7 @@ class Drain {
   Context& context_;
   ShardTable& table_;
   LeaseTree& lease_tree_;
+  NodeSet seen_targets_;  // The other nodes that were available at some time during this drain.
   uint64_t seen_change_count_ = 0;
   Time progress_time_;                 // Of the last change of a record.
   std::optional<Time> backfill_time_;  // Of the last BackfillProgress.

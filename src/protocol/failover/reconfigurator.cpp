@@ -152,6 +152,24 @@ bool Reconfigurator::finish_pass(PendingChange& change, const NodeSet& candidate
   return have_all_answered;
 }
 
+SpareRequest Reconfigurator::prepare_move_request(ShardId id, PendingChange& change, const std::vector<NodeId>& nodes) {
+  // If the drain timed out, the repair after it would take the same memory, while the shard has only two replicas.
+  if (context_.now - change.start_time >= context_.config.drain_timeout / 2 &&
+      !(NodeSet(context_.map.get_record(id).get_nodes()) & context_.map.get_draining_nodes()).empty())
+    change.uses_repair_memory = true;
+  const bool is_repair = change.member_without_memory != kNoNode || change.uses_repair_memory;
+  SpareRequest request = make_spare_request(id, is_repair ? SparePurpose::kThirdCopy : SparePurpose::kMove);
+  request.refused_pass_count = change.refused_pass_count;
+  request.adds_failure_domain = change.move && change.move->to != kNoNode &&
+                                get_placement_conflicts(context_.map, change.move->to, nodes).same_domain_count <
+                                    get_placement_conflicts(context_.map, change.move->from, nodes).same_domain_count;
+  // A drain may fit only after moves to emptier nodes have made room on the spares of its shards.
+  if (change.move && change.move->to != kNoNode && !request.adds_failure_domain &&
+      !(context_.map.get_draining_nodes() & context_.detector.get_responsive_nodes()).empty())
+    request.refused_pass_count = kMaxRefusedPassCount - 1;
+  return request;
+}
+
 // A spare must consent, so a node that reaches only etcd cannot evict healthy members.
 std::optional<std::vector<NodeId>> Reconfigurator::fill_membership(ShardId id, const SpareSearch& search) {
   PendingChange& change = get_change(id);
@@ -174,17 +192,8 @@ std::optional<std::vector<NodeId>> Reconfigurator::fill_membership(ShardId id, c
   change.next_request_time = context_.now + timeout;
   NodeSet unasked_spares = candidates - change.asked_spares;
   if (unasked_spares.empty()) return finish_pass(change, candidates) ? std::optional(nodes) : std::nullopt;
-  SpareRequest request =
-      make_spare_request(id, change.member_without_memory != kNoNode ? SparePurpose::kThirdCopy : SparePurpose::kMove);
-  request.refused_pass_count = change.refused_pass_count;
-  request.adds_failure_domain = change.move && change.move->to != kNoNode &&
-                                get_placement_conflicts(context_.map, change.move->to, nodes).same_domain_count <
-                                    get_placement_conflicts(context_.map, change.move->from, nodes).same_domain_count;
-  // A drain may fit only after moves to emptier nodes have made room on the spares of its shards.
-  if (change.move && change.move->to != kNoNode && !request.adds_failure_domain &&
-      !context_.map.get_draining_nodes().empty())
-    request.refused_pass_count = kMaxRefusedPassCount - 1;
-  change.lacks_second_copy = nodes.size() == 1;
+  SpareRequest request = prepare_move_request(id, change, nodes);
+  change.lacks_second_copy = lacks_member && nodes.size() == 1;
   for (; nodes.size() < kReplicaCount && !unasked_spares.empty(); unasked_spares.erase(nodes.back())) {
     if (lacks_member) request.purpose = nodes.size() == 1 ? change.second_member_purpose : SparePurpose::kThirdCopy;
     // A slow node is better than none.
@@ -218,6 +227,7 @@ void Reconfigurator::resume_change(ShardId id, const PendingChange& change) {
   // A takeover has already waited for its turn, and a move gets a new timeout.
   get_change(id).move = change.move;
   get_change(id).refused_pass_count = change.refused_pass_count;
+  get_change(id).uses_repair_memory = change.uses_repair_memory;
   get_change(id).reserved_spares = change.accepted_spares;
   if (!table_.is_owner(id) && !change.move) get_change(id).start_time = change.start_time;
   next_proposal_times_.erase(id);

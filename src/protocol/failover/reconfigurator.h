@@ -42,7 +42,8 @@ class Reconfigurator {
     NodeSet accepted_spares;
     uint32_t pass_count = 0;  // How often all spares have been asked and some did not answer.
     uint8_t refused_pass_count = 0;
-    NodeSet reserved_spares;  // They accepted before the intent, and still reserve the memory.
+    bool uses_repair_memory = false;  // For the replacement of a draining member.
+    NodeSet reserved_spares;          // They accepted before the intent, and still reserve the memory.
     NodeId member_without_memory = kNoNode;
     bool lacks_second_copy = false;
     SparePurpose second_member_purpose = SparePurpose::kSecondCopy;
@@ -58,6 +59,8 @@ class Reconfigurator {
   void run_search(ShardId id, const SpareSearch& search);
   // Lets the spares that have not accepted be asked again. Returns true if all candidates had answered.
   static bool finish_pass(PendingChange& change, const NodeSet& candidates);
+  // Decides how much memory a spare that joins nodes must have, unless the shard lacks a member.
+  SpareRequest prepare_move_request(ShardId id, PendingChange& change, const std::vector<NodeId>& nodes);
   // Proposes the members once enough spares have accepted. Returns them if all have answered and too few accepted.
   std::optional<std::vector<NodeId>> fill_membership(ShardId id, const SpareSearch& search);
   bool needs_intent(const ShardRecord& record, const std::vector<NodeId>& nodes) const;

@@ -39,6 +39,42 @@ std::string find_unplaceable_shard(const Context& context, ShardTable& table, si
   return "";
 }
 
+// A drain moves the shards in any order and to any spare that consents, in the end with the memory for repairs.
+// Describes a shard for which the other shards could leave no room on any node.
+std::string find_blockable_shard(const Context& context, ShardTable& table) {
+  std::vector<std::pair<ShardId, uint64_t>> shards;
+  uint64_t total_bytes = 0;
+  for (const auto& [id, shard] : table.get_shards()) {
+    const Replica* replica = shard.get_replica();
+    if (replica == nullptr || replica->get_byte_count() == 0) continue;
+    shards.emplace_back(id, replica->get_byte_count());
+    total_bytes += replica->get_byte_count();
+  }
+  const std::vector<NodeMemory>& nodes = context.health.get_capacity().emptiest_nodes;
+  const auto is_spare = [&](NodeId node, ShardId id) {
+    return node != context.config.id && !context.map.get_record(id).has_member(node);
+  };
+  std::map<NodeId, uint64_t> max_incoming_bytes;
+  for (const auto& [id, byte_count] : shards) {
+    for (const NodeMemory& memory : nodes)
+      max_incoming_bytes[memory.node] += is_spare(memory.node, id) ? byte_count : 0;
+  }
+  for (const auto& [id, byte_count] : shards) {
+    bool has_certain_spare = false;
+    uint64_t blocking_bytes = 0;  // The least that the spares must receive before all of them refuse this shard.
+    for (const NodeMemory& memory : nodes) {
+      if (!is_spare(memory.node, id)) continue;
+      has_certain_spare = has_certain_spare || memory.free_repair_bytes >= max_incoming_bytes[memory.node];
+      blocking_bytes += subtract_saturating(memory.free_repair_bytes + 1, byte_count);
+    }
+    if (!has_certain_spare && blocking_bytes <= total_bytes - byte_count) {
+      return absl::StrCat("its other shards can take the memory.replicas that shard ", id, " needs for ", byte_count,
+                          " bytes on another node");
+    }
+  }
+  return "";
+}
+
 std::string find_memory_shortage(const Context& context, ShardTable& table, size_t other_node_count) {
   const Capacity& capacity = context.health.get_capacity();
   const uint64_t other_bytes = subtract_saturating(
@@ -49,8 +85,9 @@ std::string find_memory_shortage(const Context& context, ShardTable& table, size
     return absl::StrCat("the replicas take ", capacity.used_bytes, " bytes, but memory.replicas of the other nodes is ",
                         other_bytes, " bytes");
   }
-  return find_unplaceable_shard(context, table, other_node_count,
-                                other_bytes - capacity.used_bytes + context.replica_bytes);
+  const std::string shortage = find_unplaceable_shard(context, table, other_node_count,
+                                                      other_bytes - capacity.used_bytes + context.replica_bytes);
+  return shortage.empty() ? find_blockable_shard(context, table) : shortage;
 }
 
 }  // namespace

@@ -8,9 +8,14 @@
 
 namespace coblob::protocol {
 
+// Concurrent writes can overdraw a budget slightly. Without headroom, a full shard that loses a member would find no
+// spare and stay read-only, which also refuses the deletes that would make it fit.
+constexpr uint64_t get_repair_limit_bytes(uint64_t budget) { return budget + budget / 8; }
+
 struct NodeMemory {
   NodeId node = kNoNode;
   uint64_t free_bytes = 0;
+  uint64_t free_repair_bytes = 0;  // Up to get_repair_limit_bytes.
 };
 
 // The resources of the nodes that reported.

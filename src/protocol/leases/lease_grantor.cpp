@@ -9,8 +9,9 @@ Capacity get_own_capacity(const Context& context) {
   if (context.map.get_draining_nodes().contains(context.config.id)) {
     capacity.draining_limit_bytes = capacity.limit_bytes;
   } else {
-    capacity.emptiest_nodes = {
-        {context.config.id, capacity.limit_bytes - std::min(capacity.limit_bytes, capacity.used_bytes)}};
+    const auto get_free_bytes = [&](uint64_t limit) { return limit - std::min(limit, capacity.used_bytes); };
+    capacity.emptiest_nodes = {{context.config.id, get_free_bytes(capacity.limit_bytes),
+                                get_free_bytes(get_repair_limit_bytes(capacity.limit_bytes))}};
   }
   capacity.etcd_read_age = context.now - context.etcd_read_time;
   capacity.has_etcd_read_failed = context.has_etcd_read_failed;
@@ -67,6 +68,9 @@ void LeaseGrantor::record_ended_term(ShardId shard, Epoch term) {
 void LeaseGrantor::update_responsive_nodes() {
   report_times_.erase_times_before(context_.now - context_.detector.get_responsiveness_timeout());
   context_.detector.set_lease_requesters(report_times_.get_nodes_since(kDistantPast));
+  // The initial placement needs all nodes.
+  if (context_.map.get_cluster_id() != 0)
+    context_.map.set_replaced_nodes(context_.map.get_roster() - context_.detector.get_expected_nodes());
 }
 
 std::optional<NodeSet> LeaseGrantor::get_possible_readers() const {

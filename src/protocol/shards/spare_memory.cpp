@@ -3,9 +3,9 @@
 namespace coblob::protocol {
 namespace {
 
-// Concurrent writes can overdraw a budget slightly. Without headroom, a full shard that loses a member would find no
-// spare and stay read-only, which also refuses the deletes that would make it fit.
-constexpr int kRepairHeadroomDivisor = 8;
+// A move that adds a failure domain leaves this part of the budget free, unless the cluster has less. It exceeds the
+// part at which a node gives up shards (balancer.cpp), so that they do not return at once.
+constexpr int kMinWriteHeadroomDivisor = 12;
 
 }  // namespace
 
@@ -53,7 +53,8 @@ uint64_t SpareMemory::get_write_headroom(const SpareRequest& request) const {
   // writes.
   if (request.adds_failure_domain) {
     const uint64_t share_bytes = capacity.used_bytes / kReplicaCount / count_domain_nodes();
-    if (share_bytes < budget) free_bytes = std::min(free_bytes, budget - share_bytes);
+    if (share_bytes < budget)
+      free_bytes = std::min(free_bytes, std::max(budget - share_bytes, 2 * (budget / kMinWriteHeadroomDivisor)));
   }
   return free_bytes >> (request.refused_pass_count + 1);
 }
@@ -67,7 +68,7 @@ size_t SpareMemory::count_domain_nodes() const {
 
 uint64_t SpareMemory::get_limit_bytes(SparePurpose purpose) const {
   const uint64_t budget = context_.config.replica_bytes;
-  return budget + (purpose == SparePurpose::kMove ? 0 : budget / kRepairHeadroomDivisor);
+  return purpose == SparePurpose::kMove ? budget : get_repair_limit_bytes(budget);
 }
 
 bool SpareMemory::has_memory(ShardId id, uint64_t byte_count, SparePurpose purpose) const {
