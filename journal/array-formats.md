@@ -67,7 +67,8 @@ PyTorch has no read-only tensor, so `get_tensors` copies. Median milliseconds wi
 | Floor: a copy to a reused buffer | 0.001 | 0.03 | 0.36 | 23 | 16 |
 
 Page faults dominate, and NumPy requests huge pages. The cost is that the storage cannot grow: `resize_` raises, and
-PyTorch 2.16 then leaves the tensor with the new shape, as for any `frombuffer` tensor.
+PyTorch 2.16 then leaves the tensor with the new shape, as for any `frombuffer` tensor. That choice was
+[later reversed](failed-tensor-resize.md).
 
 A copy-on-write mapping of the mirror would share the weights between workers. It was not built: its unwritten pages
 follow the file, and a client that closes or forks may replace its views with copies and release their pins, after which

@@ -22,3 +22,17 @@ the shard in its queue.
 **Cost.** A drain takes as long as its copies, without a limit; a second signal ends it.
 
 **Tests.** `DrainScenario.*`.
+
+## Two more faults in the end of a drain
+
+A model tester suspected both, and the simulator showed them.
+
+| Trigger | Effect | Cause | Fix |
+|---|---|---|---|
+| One of three remaining nodes is restarted with SIGTERM | The other drains ended with a saved file | It waited for `drain_timeout` like them, so they all gave up before it could return | A node that has not seen three targets during its drain stops at once, as before the first fix |
+| A staggered stop of all nodes, while one has been silent | The stop lasted as long as the copies among the stopping nodes, 34 s in the test | The silent node counted as a remaining one | Only nodes that were available during the drain count |
+
+**Cost.** If a staggered stop leaves fewer than three nodes, the last nodes to stop no longer wait for their copies. They save
+their replicas.
+
+**Tests.** `DrainOutlastsAGracefulRestartOfARemainingNode` and `SilentNodeDoesNotDelayAStaggeredStop`.

@@ -27,3 +27,22 @@ still end with a saved file, against 5 of 12 without any margin and 3 of 12 with
 until the balancer finds room in another.
 
 **Tests.** `SpareScenario.RollingRestartLeavesMemoryForWrites` and `DrainUsesTheMemoryForWritesIfItMust`.
+
+## A drain to 96% ended with a saved file
+
+**Symptom.** In the simulator, 6 of 24 drains of one of six nodes at 80%.
+
+**Cause.** Each node had less than one shard free at the end, although their sum sufficed. After the drain had given up, the
+repair placed the same shard in the eighth that it may exceed the limit by, while the shard had only two replicas.
+
+**Fix.** After half of `drain_timeout`, the owner asks for the memory of a repair. All 24 drains then finished, with the fullest
+node at 98-102%. The delay lets the balancer make room first.
+
+**Cost.** A drain that cannot finish lasts up to 5 s longer.
+
+**Test.** `FullDrainScenario`.
+
+## A crashed draining node kept the margin low
+
+Its record says `draining` until it returns, so all later moves for balance left only a quarter of the margin. Only a responsive
+draining node now counts (`CrashOfADrainingNodeRestoresTheWriteMargin`). A model tester suspected this.

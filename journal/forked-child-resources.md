@@ -9,6 +9,14 @@ A model tester found three faults in a forked child.
 | `get_cached` never succeeded | Only other calls started the thread | A miss starts it |
 
 The copy costs each child time and memory. A thread in each child would avoid that, but breaks children that call `unshare`
-or close all descriptors. A child with more than 64 MiB of views still needs one call before it notices the exit.
+or close all descriptors.
 
 Tests: `IdleChildDoesNotKeepTheMirror`, `ChildNeedsNoAddressSpaceForASecondMirror` and `GetCachedConnectsAChild`.
+
+## A child that released its large views
+
+It kept the mirror until its first call, because only the fork and the background thread copied views. The release of an inherited
+view now repeats the step of the fork once the remaining views total at most 64 MiB. It needs no thread, and a byte count
+keeps it from visiting all pins at each release. That one release takes as long as the copy.
+
+Tests: `IdleChildReleasesTheMirrorWithItsLargeViews` and `tests/python/test_idle_child.py`.

@@ -20,3 +20,9 @@ written before any other output while signals are blocked.
 A copy-on-write file system, or one without `fallocate`, can still fill up during the write.
 
 **Test.** `tests/cli/test_output_files.py`.
+
+## Standard output failed after the files had changed
+
+A model tester saw `get --print-version -o` and `snapshot` replace their files and then exit 1. They now first check that standard
+output is writable and, if it is a file, has room. Printing first would let a script read a version and then the old file. So a pipe or a
+device can still fail afterwards, and the error then says that the files have their new values.

@@ -11,3 +11,7 @@ starts another lookup. A longer timeout would instead have made every new connec
 **Cost.** After etcd's address changes, requests go to the old one until a lookup has finished.
 
 **Test.** `test_daemon_starts_although_each_lookup_outlasts_the_etcd_timeout`.
+
+A model tester suspected that a thread limit fails that lookup, and with it a connection whose addresses are known. It did. The known
+addresses are now used (`KnownAddressesNeedNoThread`). Each request to etcd needs a thread too, so at a limit that leaves none, the
+node behaves as in an outage of etcd.
