@@ -26,3 +26,15 @@ A copy-on-write file system, or one without `fallocate`, can still fill up durin
 A model tester saw `get --print-version -o` and `snapshot` replace their files and then exit 1. They now first check that standard
 output is writable and, if it is a file, has room. Printing first would let a script read a version and then the old file. So a pipe or a
 device can still fail afterwards, and the error then says that the files have their new values.
+
+## Two faults of the reservation
+
+A model tester found both.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A refused `get -o` left an ext4 disk full | The blocks of a failed `fallocate` stay behind the end of the file | A failure releases all reservations |
+| On a full disk with another writer, `FILE` was left short | The truncation frees the reservation | Replacing a file needs a margin: the size of the value, at most 4 MiB |
+
+No call shortens a file and keeps its blocks. Overwriting without a truncation is the failed attempt above, and zeroing first would let
+SIGKILL leave a file of the right size. A writer that takes more than the margin during the write still leaves a short file and exit code 1.

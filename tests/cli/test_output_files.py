@@ -61,6 +61,25 @@ def test_full_disk_leaves_the_file_of_another_user_unchanged(run_with_mounts, ke
 
 
 @require_root
+def test_get_does_not_truncate_a_file_whose_space_another_writer_could_take(run_with_mounts, key):
+    result = run_with_mounts(f"""
+        mkdir disk; mount -t tmpfs -o size=640k none disk; cd disk; head -c {len(VALUE)} /dev/zero > file
+        coblob get {key} -o file || cat file
+        rm file; coblob get {key} -o file""")
+    assert b"No space left" in result.stderr
+    assert result.stdout == bytes(len(VALUE))
+
+
+@require_root
+def test_refused_snapshot_releases_its_disk_space(run_with_mounts, key):
+    result = run_with_mounts(f"""
+        mkdir disk; mount -t tmpfs -o size=1500k none disk; cd disk; echo previous | tee first > second
+        touch -d @1000 first second
+        coblob snapshot --get {key} first --get {key} second || stat -c '%s %b %Y' first second""")
+    assert result.stdout == b"9 8 1000\n" * 2
+
+
+@require_root
 def test_export_to_a_bind_mounted_file(run_with_mounts, key, tmp_path):
     run_with_mounts(f"touch host container; mount --bind host container; coblob export {key} -o container")
     run_coblob("import", "--check", tmp_path / "host")

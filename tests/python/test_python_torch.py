@@ -35,6 +35,8 @@ def make_file(header, data):
 
 @pytest.mark.parametrize("dtype_name", DTYPE_NAMES)
 def test_tensors_keep_their_dtype_shape_and_elements(client, key, dtype_name):
+    if not hasattr(torch, dtype_name):
+        pytest.skip(f"PyTorch {torch.__version__} has no dtype {dtype_name}")
     matrix = (2 ** torch.arange(6)).reshape(2, 3).to(getattr(torch, dtype_name))
     expected = {
         "matrix": matrix,

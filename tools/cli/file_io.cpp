@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -19,6 +20,9 @@
 
 namespace coblob::cli {
 namespace {
+
+// A truncation frees the reserved space, so the disk needs room for what other processes write until the file is whole.
+constexpr size_t kMaxTruncationMargin = 4 << 20;
 
 using Stream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
@@ -59,7 +63,10 @@ void write_value(const std::string& path, std::string_view value) {
 // After a failure, no file has been changed or created.
 void reserve_files(const std::vector<OutputValue>& files) {
   std::vector<std::filesystem::path> created_paths;
-  const absl::Cleanup remove_created_files = [&] {
+  std::vector<std::pair<std::string, struct stat>> reserved_files;
+  absl::Cleanup undo_reservations = [&] {
+    for (const auto& [path, attributes] : reserved_files)
+      release_disk_space(FileDescriptor(open(path.c_str(), O_WRONLY | O_CLOEXEC)), attributes);
     for (const std::filesystem::path& path : created_paths) unlink(path.c_str());
   };
   for (const auto& [path, value, heading] : files) {
@@ -67,9 +74,13 @@ void reserve_files(const std::vector<OutputValue>& files) {
     const FileDescriptor file(
         check_system_call(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, DEFFILEMODE), "cannot open " + path));
     if (is_absent) created_paths.push_back(std::filesystem::canonical(path));
-    reserve_disk_space(file, value.size(), "cannot write " + path);
+    struct stat attributes {};
+    check_system_call(fstat(file.get(), &attributes), "cannot open " + path);
+    reserve_disk_space(file, value.size(), "cannot write " + path,
+                       attributes.st_size == 0 ? 0 : std::min(value.size(), kMaxTruncationMargin));
+    reserved_files.emplace_back(path, attributes);
   }
-  created_paths.clear();
+  std::move(undo_reservations).Cancel();
 }
 
 // Each file is truncated before its write, so that SIGKILL can leave a short file but never the bytes of two values.
@@ -90,10 +101,12 @@ void check_standard_output(size_t size) {
   check_system_call(fstat(STDOUT_FILENO, &attributes), operation);
   if (S_ISFIFO(attributes.st_mode) || S_ISSOCK(attributes.st_mode)) return;
   check_system_call(write(STDOUT_FILENO, "", 0), operation);
-  if (!S_ISREG(attributes.st_mode)) return;
-  const bool is_appending = (fcntl(STDOUT_FILENO, F_GETFL) & O_APPEND) != 0;
-  const off_t offset = is_appending ? attributes.st_size : lseek(STDOUT_FILENO, 0, SEEK_CUR);
-  reserve_disk_space(FileDescriptor(check_system_call(dup(STDOUT_FILENO), operation)), offset + size, operation);
+  // Other processes may append to this file, so a reservation could not be undone.
+  struct statvfs disk {};
+  if (!S_ISREG(attributes.st_mode) || fstatvfs(STDOUT_FILENO, &disk) != 0 || disk.f_blocks == 0) return;
+  const uint64_t unused_block_bytes = (disk.f_frsize - attributes.st_size % disk.f_frsize) % disk.f_frsize;
+  if (size > disk.f_bfree * disk.f_frsize + unused_block_bytes)
+    throw std::system_error(ENOSPC, std::generic_category(), operation);
 }
 
 void write_streams(const std::vector<OutputValue>& outputs) {

@@ -10,6 +10,7 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <utility>
 
@@ -72,12 +73,26 @@ FileDescriptor open_descriptor_link(const std::string& path) {
   return FileDescriptor(check_system_call(descriptor, "cannot open " + path));
 }
 
-void reserve_disk_space(const FileDescriptor& file, uint64_t size, const std::string& operation) {
+void reserve_disk_space(const FileDescriptor& file, uint64_t size, const std::string& operation, uint64_t margin) {
   rlimit limit{};
   getrlimit(RLIMIT_FSIZE, &limit);
   if (size > limit.rlim_cur) throw std::system_error(EFBIG, std::generic_category(), operation);
-  if (size == 0 || fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size)) == 0) return;
-  if (errno == ENOSPC || errno == EDQUOT || errno == EFBIG) throw_errno(operation);
+  struct stat attributes {};
+  check_system_call(fstat(file.get(), &attributes), operation);
+  const auto reserved_size = static_cast<off_t>(std::min<uint64_t>(size + margin, limit.rlim_cur));
+  if (size == 0 || fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, reserved_size) == 0) return;
+  const int error = errno;
+  if (error != ENOSPC && error != EDQUOT && error != EFBIG) return;
+  release_disk_space(file, attributes);  // ext4 keeps the part that it has allocated.
+  throw std::system_error(error, std::generic_category(), operation);
+}
+
+void release_disk_space(const FileDescriptor& file, const struct stat& attributes) {
+  struct stat current {};
+  // Another process may have written the file meanwhile.
+  if (fstat(file.get(), &current) != 0 || current.st_size != attributes.st_size) return;
+  const std::array times{attributes.st_atim, attributes.st_mtim};
+  if (ftruncate(file.get(), attributes.st_size) == 0) futimens(file.get(), times.data());
 }
 
 OutputFile::OutputFile(const std::string& path) : name_(path == "-" ? "standard output" : path) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -16,9 +18,11 @@ void check_descriptor_inherited(const std::string& path);
 // Opening the path instead would write from offset 0. Otherwise the result is empty.
 FileDescriptor open_descriptor_link(const std::string& path);
 
-// Allocates the first size bytes of file without changing its contents, if its file system supports that. Throws
-// std::system_error with the text operation if they do not fit.
-void reserve_disk_space(const FileDescriptor& file, uint64_t size, const std::string& operation);
+// Allocates the first size + margin bytes of file without changing its contents, if its file system supports that.
+// Throws std::system_error with the text operation if they do not fit.
+void reserve_disk_space(const FileDescriptor& file, uint64_t size, const std::string& operation, uint64_t margin = 0);
+// Undoes reserve_disk_space. attributes are from before that call.
+void release_disk_space(const FileDescriptor& file, const struct stat& attributes);
 
 // A large output that appears under its name only when it is complete and durable. Until then it is
 // PATH.partial-XXXXXX, which an exception or a stop signal removes. It gets the owner and the permissions of the file
