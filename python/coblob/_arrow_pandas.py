@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from coblob._arrow_errors import name_column_in_errors
 from coblob._pandas_labels import decode_categorical_labels, record_index_names, record_labels, replace_pandas_metadata
+from coblob._pandas_numpy_times import check_numpy_times
 
 # Results of pandas.api.types.infer_dtype for which pyarrow converts each object exactly, or raises.
 _EXACT_OBJECT_KINDS = {"boolean", "bytes", "decimal", "empty", "integer", "string"}
@@ -93,6 +94,7 @@ def import_pandas_frame(frame: Any) -> pa.Table:
     _check_coded_integers(frame.columns)
     if isinstance(frame.index, pd.MultiIndex):
         _check_coded_integers(frame.index)
+    check_numpy_times(frame)
     frame = decode_categorical_labels(frame)
     table = _convert_frame(frame)
     # The table has the levels of the index after the columns, unless the index is a range.

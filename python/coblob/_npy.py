@@ -72,7 +72,11 @@ def _format_raw_dtype(dtype: np.dtype[Any]) -> str:
 
 
 def _format_named_dtype(dtype: np.dtype[Any]) -> str:
-    return dtype.name if dtype.type.__module__ == "ml_dtypes" and dtype.isnative else _format_raw_dtype(dtype)
+    if dtype.type.__module__ != "ml_dtypes":
+        return _format_raw_dtype(dtype)
+    if not dtype.isnative:
+        raise TypeError(f"the .npy format cannot describe {dtype.name} with swapped bytes")
+    return dtype.name
 
 
 def format_header(shape: tuple[int, ...], dtype: np.dtype[Any], is_fortran_order: bool) -> bytes:

@@ -101,6 +101,11 @@ def test_field_names_of_a_str_subclass_are_readable(client, key):
     assert get_array(client, key).dtype == array.dtype
 
 
+def test_bfloat16_with_swapped_bytes_is_refused(client, key):
+    with pytest.raises(TypeError, match="swapped bytes"):
+        put_array(client, key, np.ones(2, ml_dtypes.bfloat16).view(np.dtype(ml_dtypes.bfloat16).newbyteorder()))
+
+
 def test_field_title_that_is_no_literal_is_refused(client, key):
     with pytest.raises(TypeError, match="title"):
         put_array(client, key, np.ones(2, [((range(2), "usd"), "f8")]))
