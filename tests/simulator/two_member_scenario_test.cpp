@@ -68,6 +68,25 @@ TEST_F(TwoMemberScenario, CrashOfTheOwnerPublishesNoEntryOfTwoNodes) {
   EXPECT_FALSE(write.is_ready());
 }
 
+// Only the first owner knows that the entry is unpublished, and it is now a backup.
+TEST_F(TwoMemberScenario, HandoverToAFailedMemberLeavesAllKeysReadable) {
+  start_uncommitted_write();
+  change_members({second_backup_, first_backup_, owner_});
+  change_members({first_backup_, owner_});
+  expect_versions(owner_, old_version_);
+}
+
+TEST_F(TwoMemberScenario, HandoverToAFailedMemberHidesNoAcknowledgedEntry) {
+  MessageHold& heartbeats = hold_messages<Heartbeat>(owner_, kAnyNode);
+  const Version version = write_key(owner_, {.key = kWrittenKey});
+  partition_nodes({second_backup_});
+  change_members({second_backup_, first_backup_, owner_});
+  change_members({first_backup_, owner_});
+  heartbeats.stop_holding();
+  expect_versions(owner_, version);
+  EXPECT_EQ(read_version(first_backup_, {.is_linearizable = true}), version);
+}
+
 TEST_F(TwoMemberScenario, AllKeysStayReadableThroughRestartsOfBothMembers) {
   start_uncommitted_write();
   run_for(5s);

@@ -150,7 +150,9 @@ uint64_t Replicator::get_committable_index() const {
   uint64_t index = replica_.get_last_index();
   for (const Backup& backup : backups_) index = std::min(index, backup.acknowledged_index.value_or(0));
   if (has_all_backups()) return index;
-  return can_commit_inherited_entries() ? std::min(index, get_last_inherited_index()) : 0;
+  // The only backup may know of commits that this node has missed, above all as the former owner.
+  const uint64_t known_commit_index = get_confirmed_index();
+  return std::min({index, get_last_inherited_index(), can_commit_inherited_entries() ? index : known_commit_index});
 }
 
 uint64_t Replicator::get_confirmed_index() const {

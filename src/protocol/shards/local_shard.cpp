@@ -112,6 +112,9 @@ void LocalShard::synchronize_replica(Backup& backup, const Append& append) {
   if (!backup.replica || !backup.replica->has_reached(append.commit)) {
     retire_replica(std::exchange(backup.replica, create_replica(append.commit)));
   }
+  // A former owner is the only node that knows which of the new owner's entries it has not published.
+  if (const uint64_t index = backup.replica->get_tail_origin().max_commit_index; index != UINT64_MAX)
+    discarded_bound_ = {backup.replica->get_log_epoch(), index};
   backup.replica->commit_through(append.commit.index);
   backup.replica->discard_log();
   backup.replica->set_log_epoch(append.epoch);
@@ -141,7 +144,8 @@ Replica* LocalShard::get_replica() const {
 
 CommitBound LocalShard::get_retired_bound() const {
   const auto newest = std::ranges::max_element(retired_replicas_, {}, &Replica::get_log_epoch);
-  if (newest == retired_replicas_.end()) return {};
+  if (newest == retired_replicas_.end() || (*newest)->get_log_epoch() <= discarded_bound_.epoch)
+    return discarded_bound_;
   return {(*newest)->get_log_epoch(), (*newest)->get_tail_origin().max_commit_index};
 }
 

@@ -82,7 +82,7 @@ class LocalShard {
   bool is_complete() const { return get_replica() != nullptr && get_replica()->is_complete(); }
   // Those of earlier memberships and incarnations, oldest first. They take no entries.
   const std::vector<std::unique_ptr<Replica>>& get_retired_replicas() const { return retired_replicas_; }
-  // Returns what the retired replica with the newest log knows about the commits up to its epoch.
+  // Returns what the newest log that this node has retired or discarded knows about the commits up to its epoch.
   CommitBound get_retired_bound() const;
   // Returns the retired replicas and then the active one.
   std::vector<Replica*> get_replicas() const;
@@ -118,6 +118,7 @@ class LocalShard {
   std::variant<FormerMember, Backup, Recovering, Owner> role_;
   mutable uint32_t handle_count_ = 0;
   std::vector<std::unique_ptr<Replica>> retired_replicas_;
+  CommitBound discarded_bound_;  // Of the newest log that a synchronization has discarded and that had a bound.
   GrantKnowledge grants_;
   RepairState repair_state_;
   ReadLease read_lease_;
