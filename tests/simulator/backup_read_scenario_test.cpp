@@ -120,6 +120,49 @@ TEST_F(BackupReadScenario, ReplyDropsAnOlderCopy) {
   EXPECT_EQ(get_daemon(reader_).get_cache().find_readable_entry(0), nullptr);
 }
 
+class BackupRefillScenario : public BackupReadScenario {
+ protected:
+  BackupRefillScenario() { config_.node.refill = true; }
+
+  // Makes reader_ get a write from a backup while it has an older copy. Returns the hold of its invalidation.
+  MessageHold& read_newer_value(const ClientWrite& request = {}) {
+    read_version(reader_);
+    hold_fetches();
+    MessageHold& invalidations = hold_messages<Invalidation>(kAnyNode, reader_);
+    start_write(writer_, request);
+    wait_for_heartbeats();
+    new_version_ = read_version(reader_, {.min_version = old_version_ + 1});
+    return invalidations;
+  }
+
+  Version get_cached_version() {
+    const CacheEntry* entry = get_daemon(reader_).get_cache().find_readable_entry(0);
+    return entry != nullptr ? entry->version : 0;
+  }
+
+  Version new_version_ = 0;
+};
+
+TEST_F(BackupRefillScenario, ReplyReplacesAnOlderCopyAndStaysTracked) {
+  MessageHold& invalidations = read_newer_value();
+  EXPECT_EQ(get_cached_version(), new_version_);
+  invalidations.release_messages();
+  run_for(kStepDuration);
+  const Version version = write_key(writer_);
+  EXPECT_EQ(get_cached_version(), version);
+}
+
+TEST_F(BackupRefillScenario, ReplyWithATimeToLiveDropsAnOlderCopy) {
+  read_newer_value({.time_to_live = 1h});
+  EXPECT_EQ(get_cached_version(), 0);
+}
+
+TEST_F(BackupRefillScenario, ReplyCreatesNoCopy) {
+  hold_fetches();
+  EXPECT_EQ(read_version(reader_), old_version_);
+  EXPECT_EQ(get_cached_version(), 0);
+}
+
 TEST_F(BackupReadScenario, RemovalThatIsAnsweredDelaysNoWrite) {
   change_members({owner_, second_backup_, spares_[0]});
   write_key(writer_, {.timeout = 50ms});

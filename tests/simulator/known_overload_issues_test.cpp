@@ -34,15 +34,17 @@ TEST(KnownOverloadIssue, LateNodeStallsWritesLongerThanADeadOne) {
   expect_excessive_stall(simulation, 8s);
 }
 
-TEST(KnownOverloadIssue, SaturatedLinksDropCachedCopies) {
+TEST(KnownOverloadIssue, SaturatedLinksDelayCachedReads) {
   constexpr uint32_t kNodeCount = 20;
   constexpr uint64_t kBytesPerSecond = 2'000'000;
   LoadSimulation simulation({.node_count = kNodeCount, .groups = make_reference_groups(kNodeCount, 1)});
   Cluster& cluster = simulation.get_cluster();
   for (HostIndex host = 0; host < kNodeCount; host += 2)
     cluster.network.limit_bandwidth(host, {kBytesPerSecond, 600ms, 1h});
-  const double wait_seconds = to_seconds(simulation.run_for(6s).get_total_reads().dropped_copy_wait);
-  fmt::print("workers waited {} s for dropped copies\n", wait_seconds);
+  const HostReads reads = simulation.run_for(6s).get_total_reads();
+  const double wait_seconds = to_seconds(reads.get_cached_read_wait());
+  fmt::print("cached reads waited {} s, {} s of them for dropped copies\n", wait_seconds,
+             to_seconds(reads.dropped_copy_wait));
   EXPECT_EQ(cluster.context.get_violation().value_or(Violation()).description, "");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wait_seconds, 0), "wait_seconds");
 }

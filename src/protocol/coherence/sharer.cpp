@@ -175,7 +175,11 @@ void Sharer::handle_backup_reply(const BackupReadReply& reply) {
   if (reply.status == Status::kNotFound) fetch.hedge = {};
   if (reply.status != Status::kOk) return;
   const CacheEntry entry{reply.version, reply.value};
-  // The owner does not track this copy. An older one must be neither kept nor stored later.
+  // The owner tracks only a key that is already cached.
+  const std::optional<CacheEntry> cached = cache_.find_entry(reply.key);
+  if (cached && cached->version < entry.version && context_.config.refill && !reply.has_time_to_live)
+    store_copy(reply.key, entry);
+  // An older copy must be neither kept nor stored later.
   fill_cache(reply.key, entry, false);
   push_gate_.record_version(reply.key, entry.version);
   fetch.min_cacheable_version = std::max(fetch.min_cacheable_version, entry.version);

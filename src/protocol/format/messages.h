@@ -169,7 +169,8 @@ struct BackupReadReply {
   std::string key;
   Status status = Status::kUnavailable;
   Version version = 0;
-  Value value;  // Never cacheable.
+  Value value;  // It can replace an older copy, but creates none.
+  bool has_time_to_live = false;
 };
 
 // Ends the read lease of a removed backup. All commits of the shard wait for the answer.

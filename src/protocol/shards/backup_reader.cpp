@@ -50,6 +50,7 @@ bool BackupReader::answer_request(NodeId sender, const WaitingRequest& waiting) 
       reply.status = Status::kOk;
       reply.version = version;
       reply.value = blob->payload.value;
+      reply.has_time_to_live = blob->expiry != kDistantFuture;
     }
   }
   router_.send_message(sender, std::move(reply));
