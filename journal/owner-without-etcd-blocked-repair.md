@@ -23,3 +23,14 @@ by a peer too.
 
 **Tests.** `OwnerWithoutEtcdReplacesACrashedBackup`, `BackupsWithoutEtcdReplaceACrashedOwner`; mutation
 `proposal_needs_a_connection_to_etcd`.
+
+## Most nodes without etcd
+
+A model tester saw a write wait 3.5 s when a node failed while 6 of 8 were cut off from etcd. In the simulator, with 9 of 12 cut
+off, four seeds stalled writes for 7.7 to 10 s, failed three, and let cache leases expire. Each request went to a new random peer, so
+each of the several swaps of a failover had to find a connected one again, with a backoff.
+
+A node now keeps the peer that has stored a record, and otherwise tries one more peer in each retry timeout, none twice. The same
+seeds stall for 2.3 to 3.8 s, with no failure and no miss (`CrashWithPartialEtcdOutage`). That still exceeds N
+(`PartialEtcdOutageDelaysAFailover`, expected to fail). Sending to eight peers at once was rejected without a run, because a stalled
+etcd would get eight copies of each swap. A first version, in which only the first proposal searched, took up to 5.7 s.

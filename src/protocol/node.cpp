@@ -247,7 +247,10 @@ class Node::Components {
   void handle_message(NodeId /*sender*/, Forwarded& /*message*/) {}
   void handle_message(NodeId /*sender*/, LinkProbe& /*message*/) {}
   void handle_message(NodeId /*sender*/, RevisionNotice& /*message*/) {}
-  void handle_message(NodeId /*sender*/, ShardUpdate& message) { context.map.apply_shard(message); }
+  void handle_message(NodeId sender, ShardUpdate& message) {
+    proposer.record_update(sender, message);
+    context.map.apply_shard(message);
+  }
   void handle_message(NodeId sender, LeaseAnnouncement& message) {
     lease_tree.handle_announcement(sender, std::move(message));
   }

@@ -25,9 +25,10 @@ void RecordProposer::run_timers() {
     const ShardRecord& record = context_.map.get_record(shard);
     if (record.epoch >= proposal.record.epoch) {
       complete_proposal(shard, encode_object(record) == encode_object(proposal.record));
-    } else if (context_.now < proposal.request_time) {
-      continue;
-    } else if (context_.has_etcd_regressed || (proposal.has_failed && proposal.request_count > 0)) {
+    } else if (context_.now < proposal.request_time &&
+               (proposal.request_count == 0 || context_.now < proxy_deadline_)) {
+      continue;  // One proposal at a time tries further proxies, so that a stalled etcd gets few copies.
+    } else if (context_.has_etcd_regressed || (proposal.has_failed && proposal.request_count >= kMaxRequestCount)) {
       complete_proposal(shard, false);
     } else if (proposal.has_failed || !is_etcd_answering) {
       send_request(shard, proposal);
@@ -37,11 +38,30 @@ void RecordProposer::run_timers() {
 
 void RecordProposer::send_request(ShardId shard, Proposal& proposal) {
   proposal.request_time = context_.now + context_.get_retry_timeout(proposal.request_count++);
-  std::vector<NodeId> peers = context_.detector.get_responsive_nodes().to_vector();
-  std::erase(peers, context_.config.id);
-  if (peers.empty()) return;
-  router_.send_urgent_message(peers[context_.random() % peers.size()],
-                              SwapRequest{context_.map.get_update(shard), proposal.record});
+  if (!context_.detector.is_responsive(proxy_) || context_.now >= proxy_deadline_) choose_next_proxy();
+  if (proxy_ == kNoNode) return;
+  proxy_deadline_ = std::min(proxy_deadline_, context_.now + context_.get_retry_timeout(0));
+  router_.send_urgent_message(proxy_, SwapRequest{context_.map.get_update(shard), proposal.record});
+}
+
+void RecordProposer::choose_next_proxy() {
+  NodeSet peers = context_.detector.get_responsive_nodes();
+  peers.erase(context_.config.id);
+  if (tried_proxies_.contains_all(peers)) tried_proxies_ = {};
+  const std::vector<NodeId> candidates = (peers - tried_proxies_).to_vector();
+  proxy_ = candidates.empty() ? kNoNode : candidates[context_.random() % candidates.size()];
+  if (proxy_ != kNoNode) tried_proxies_.insert(proxy_);
+  proxy_deadline_ = kDistantFuture;
+}
+
+void RecordProposer::record_update(NodeId sender, const ShardUpdate& update) {
+  const auto found = proposals_.find(update.shard);
+  if (found == proposals_.end() || found->second.request_count == 0 ||
+      update.record.epoch < found->second.record.epoch || !tried_proxies_.contains(sender)) {
+    return;
+  }
+  proxy_ = sender;
+  proxy_deadline_ = kDistantFuture;
 }
 
 void RecordProposer::handle_request(NodeId sender, const SwapRequest& request) {

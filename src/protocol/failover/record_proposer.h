@@ -19,6 +19,8 @@ class RecordProposer {
   // Like MetadataSync::swap_shard_record. Requires that the previous proposal for shard has completed.
   void propose_record(ShardId shard, const ShardRecord& record, Callback on_completion);
   void handle_request(NodeId sender, const SwapRequest& request);
+  // Reports a record from sender, which may be its answer to a SwapRequest.
+  void record_update(NodeId sender, const ShardUpdate& update);
   void run_timers();
 
  private:
@@ -31,16 +33,23 @@ class RecordProposer {
     bool has_failed = false;  // The direct swap has ended without an answer.
   };
 
+  // After a failed direct swap. The caller then plans again.
+  static constexpr uint32_t kMaxRequestCount = 3;
+
   void handle_result(ShardId shard, uint64_t id, Epoch epoch, bool is_stored);
   void send_request(ShardId shard, Proposal& proposal);
+  void choose_next_proxy();
   void complete_proposal(ShardId shard, bool is_stored) { proposals_.extract(shard).mapped().on_completion(is_stored); }
 
   Context& context_;
   Router& router_;
   MetadataSync& metadata_;
   std::map<ShardId, Proposal> proposals_;
-  std::set<ShardId> requested_shards_;   // Those with a swap in flight for another node.
-  Time last_store_time_ = kDistantPast;  // When etcd last confirmed a direct swap.
+  std::set<ShardId> requested_shards_;    // Those with a swap in flight for another node.
+  Time last_store_time_ = kDistantPast;   // When etcd last confirmed a direct swap.
+  NodeId proxy_ = kNoNode;                // Gets the SwapRequests.
+  Time proxy_deadline_ = kDistantFuture;  // It is replaced unless it stores a record by then.
+  NodeSet tried_proxies_;                 // No peer is chosen twice until all have been.
 };
 
 }  // namespace coblob::protocol
