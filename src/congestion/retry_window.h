@@ -16,6 +16,8 @@ class RetryWindow {
  public:
   explicit RetryWindow(size_t slot_count) : slot_count_(slot_count) {}
 
+  void set_slot_count(size_t slot_count) { slot_count_ = slot_count; }
+
   // Returns true if peer holds a slot, or has obtained a free one for which no other peer waits.
   bool acquire_slot(NodeId peer, Time deadline) {
     if (waiting_peers_.empty() && deadlines_.size() < slot_count_) deadlines_.try_emplace(peer, deadline);

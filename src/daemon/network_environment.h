@@ -23,6 +23,10 @@ class NetworkEnvironment final : public protocol::Environment {
   void remove_peer(NodeId peer) override { transport_.remove_peer(peer); }
   void send_frame(NodeId peer, ByteSpan frame) override { transport_.send_frame(peer, frame); }
   void send_urgent_frame(NodeId peer, ByteSpan frame) override { transport_.send_urgent_frame(peer, frame); }
+  void send_optional_frame(NodeId peer, ByteSpan frame, bool is_urgent) override {
+    transport_.send_optional_frame(peer, frame, is_urgent);
+  }
+  bool are_handshakes_late() override { return transport_.are_handshakes_late(); }
   void share_value(ValueId id, const Value& value) override { transport_.share_value(id, value); }
   Value find_shared_value(ValueId id) override { return transport_.find_shared_value(id); }
   void pull_value(ValueId id, size_t size, NodeId source, std::function<void(Value, Time)> callback) override;

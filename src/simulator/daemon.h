@@ -55,6 +55,7 @@ class Daemon final : public protocol::Environment {
   void remove_peer(NodeId peer) override;
   void send_frame(NodeId peer, ByteSpan frame) override { queue_frame(peer, frame, false); }
   void send_urgent_frame(NodeId peer, ByteSpan frame) override { queue_frame(peer, frame, true); }
+  bool are_handshakes_late() override { return has_late_handshakes; }
   void share_value(ValueId id, const Value& value) override;
   Value find_shared_value(ValueId id) override { return transfers.find_shared_value(id); }
   void pull_value(ValueId id, size_t size, NodeId source, std::function<void(Value, Time)> callback) override {
@@ -79,6 +80,7 @@ class Daemon final : public protocol::Environment {
   uint32_t wire_version = protocol::kWireVersion;  // In the answer to a probe.
   std::function<void(std::string_view)> log_observer;
   bool is_declared_destroyed = false;
+  bool has_late_handshakes = false;
   bool is_foreign = false;                         // See Cluster::has_wrong_metadata.
   std::map<NodeId, HostIndex> foreign_peer_hosts;  // The addresses that a foreign daemon knows.
   absl::flat_hash_set<const Daemon*> greeted_peers;

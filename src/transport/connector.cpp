@@ -1,5 +1,7 @@
 #include "transport/connector.h"
 
+#include <netinet/tcp.h>
+
 #include <asio/use_awaitable.hpp>
 
 #include "base/codec.h"
@@ -11,6 +13,9 @@ namespace coblob::transport {
 namespace {
 
 constexpr size_t kMaxTlsThreadCount = 2;
+// A peer whose kernel answers gets this many connect timeouts for a handshake. It is short of CPU time, and a repeated
+// handshake would discard the work of both sides and wait in the same queue.
+constexpr int kBusyPeerTimeoutFactor = 6;
 
 // A copy of what one handshake needs, because it can run on another thread or outlive the Connector.
 struct HandshakeParameters {
@@ -19,6 +24,7 @@ struct HandshakeParameters {
   uint32_t wire_version;
   TlsContext tls_context;
   Duration timeout;
+  std::shared_ptr<std::atomic<Time>> start_time;  // Of a HandshakeMonitor::Handshake. Only for the initiator.
 };
 
 HandshakeParameters make_parameters(const TransportContext& context, const TlsContext& tls_context, Role role) {
@@ -31,8 +37,18 @@ HandshakeParameters make_parameters(const TransportContext& context, const TlsCo
           options.wire_version, tls_context, options.connect_timeout};
 }
 
+// Makes the kernel end the connection when the peer's kernel is silent for timeout. A zero timeout disables that.
+void set_liveness_timeout(Stream& stream, Duration timeout) {
+  stream.set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / std::chrono::milliseconds(1)));
+  for (const int name : {TCP_KEEPIDLE, TCP_KEEPINTVL}) stream.set_option(IPPROTO_TCP, name, 1);
+  stream.set_option(SOL_SOCKET, SO_KEEPALIVE, timeout > Duration::zero() ? 1 : 0);
+}
+
 asio::awaitable<PeerStream> exchange_hellos(StreamPointer stream, HandshakeParameters local) {
-  AsyncStream async_stream(co_await asio::this_coro::executor, *stream, local.timeout);
+  const bool is_probe = local.hello.channel == Channel::kProbe;
+  set_liveness_timeout(*stream, local.timeout);
+  AsyncStream async_stream(co_await asio::this_coro::executor, *stream,
+                           (is_probe ? 1 : kBusyPeerTimeoutFactor) * local.timeout);
   if (local.tls_context) {
     stream->start_tls(*local.tls_context, local.role);
     co_await async_stream.complete_tls_handshake();
@@ -47,13 +63,13 @@ asio::awaitable<PeerStream> exchange_hellos(StreamPointer stream, HandshakeParam
   if (!is_initiator) co_await async_stream.write_all(as_byte_span(local_bytes));
 
   PeerStream peer{.wire_version = prefix.wire_version};
-  const bool is_probe = local.hello.channel == Channel::kProbe;
   if (is_probe && prefix.wire_version != local.wire_version) co_return peer;
   peer.hello = decode_hello(prefix, as_byte_span(hello_bytes), local.wire_version);
   if (!is_probe) check_hello_pair(is_initiator ? local.hello : peer.hello, is_initiator ? peer.hello : local.hello);
   const Channel channel = is_initiator ? local.hello.channel : peer.hello.channel;
   peer.is_probe = channel == Channel::kProbe;
   if (!peer.is_probe) peer.round_trip = read_tcp_state(stream->get_descriptor()).min_round_trip;
+  set_liveness_timeout(*stream, Duration::zero());
   peer.stream = std::move(stream);
   co_return peer;
 }
@@ -65,6 +81,7 @@ asio::awaitable<PeerStream> initiate_connection(std::string address, Duration co
   FileDescriptor socket =
       co_await connect_to_endpoints(std::move(endpoints), connect_timeout, std::move(is_cancelled), std::move(budget));
   auto stream = std::make_unique<Stream>(std::move(socket), std::move(address));
+  *local.start_time = read_clock();
   co_return co_await exchange_hellos(std::move(stream), std::move(local));
 }
 
@@ -88,8 +105,13 @@ void Connector::connect_to_peer(NodeId peer, const std::string& address, Channel
   // The caller of a probe waits for its failure. The others use their own timers.
   const Duration timeout =
       channel == Channel::kProbe ? context_.options.stall_timeout : context_.options.connect_timeout;
+  const auto handshake = monitor_.add_handshake(peer);
+  local.start_time = handshake->start_time;
   run_handshake(initiate_connection(address, timeout, std::move(is_cancelled), budget_, std::move(local)), address,
-                std::move(callback));
+                [this, handshake, callback = std::move(callback)](TaskResult<PeerStream> result) {
+                  monitor_.finish_handshake(handshake, result.value.round_trip, read_clock());
+                  callback(std::move(result));
+                });
 }
 
 void Connector::accept_peer(FileDescriptor socket, const std::string& remote_address, Callback callback) {

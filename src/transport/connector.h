@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "transport/context.h"
+#include "transport/handshake_monitor.h"
 #include "transport/hello.h"
 #include "transport/stream.h"
 #include "transport/task_pool.h"
@@ -30,6 +31,7 @@ class Connector {
   void connect_to_peer(NodeId peer, const std::string& address, Channel channel, Callback callback,
                        CancellationFlag is_cancelled = nullptr);
   void accept_peer(FileDescriptor socket, const std::string& remote_address, Callback callback);
+  const HandshakeMonitor& get_monitor() const { return monitor_; }
 
  private:
   // Replaces result by an error if TransportHandlers::find_peer_fault rejects the peer.
@@ -39,6 +41,7 @@ class Connector {
   TransportContext& context_;
   TlsContext tls_context_;  // Null without TLS.
   std::shared_ptr<ConnectBudget> budget_ = std::make_shared<ConnectBudget>();
+  HandshakeMonitor monitor_{context_.options.connect_timeout};
   TaskPool pool_;
 };
 

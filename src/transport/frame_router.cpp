@@ -20,6 +20,9 @@ constexpr std::chrono::milliseconds kProbeInterval{5};
 constexpr int kProbeCount = 3;
 // In an overload most connections stall, and their handshakes would sustain it.
 constexpr size_t kReconnectWindowSize = 8;
+// Optional frames ask about late peers, and the handshakes for them make more peers late. The window admits the
+// guardians of a failed node at once, and has one slot while handshakes are late. See journal/connection-storm.md.
+constexpr size_t kOptionalWindowSize = 8;
 // A peer may queue this much even when others have used up max_total_queue_bytes.
 constexpr size_t kReservedQueueBytes = size_t{64} << 10;
 
@@ -50,6 +53,8 @@ struct FrameRouter::Peer {
   std::list<std::string> batches;  // Each holds whole frames, so it can go to any connection.
   size_t queued_bytes = 0;
   bool is_unflushed = false;
+  bool has_only_optional_frames = false;  // In batches.
+  std::optional<Time> optional_deadline;  // Set while it waits for optional_window_.
 
   bool is_connecting = false;
   CancellationFlag is_connect_cancelled;
@@ -66,6 +71,7 @@ FrameRouter::FrameRouter(TransportContext& context, Connector& connector, Channe
       connector_(connector),
       channel_(channel),
       reconnect_window_(kReconnectWindowSize),
+      optional_window_(kOptionalWindowSize),
       reconnect_timer_(context.io_context) {}
 
 FrameRouter::~FrameRouter() = default;
@@ -79,6 +85,7 @@ void FrameRouter::add_peer(NodeId id, const std::string& address) {
 void FrameRouter::remove_peer(NodeId id) {
   if (Peer* peer = find_peer(id)) clear_queue(*peer);
   reconnect_window_.remove_peer(id);
+  optional_window_.remove_peer(id);
   peers_.erase(id);
 }
 
@@ -97,7 +104,7 @@ void FrameRouter::accept_stream(PeerStream accepted) {
   attach_stream(peer, std::move(accepted.stream), Role::kAcceptor);
 }
 
-void FrameRouter::send_frame(NodeId id, ByteSpan frame) {
+void FrameRouter::send_frame(NodeId id, ByteSpan frame, bool is_optional) {
   TransportStatistics& statistics = context_.statistics;
   Peer* peer = find_peer(id);
   const bool is_oversized = frame.size() > context_.options.max_frame_size;
@@ -108,6 +115,7 @@ void FrameRouter::send_frame(NodeId id, ByteSpan frame) {
     ++statistics.dropped_frame_count;
     return;
   }
+  peer->has_only_optional_frames = is_optional && (peer->batches.empty() || peer->has_only_optional_frames);
   const size_t size = kFrameHeaderSize + frame.size();
   if (peer->batches.empty() || peer->batches.back().size() + size > kMaxControlWriteSize) peer->batches.emplace_back();
   append_frame(peer->batches.back(), frame);
@@ -125,11 +133,14 @@ void FrameRouter::flush() {
     peer->is_unflushed = false;
     if (peer->sending_connection != nullptr) {
       peer->sending_connection->flush();
+    } else if (peer->has_only_optional_frames) {
+      request_optional_connect(*peer);
     } else {
       schedule_connect(*peer);
     }
   }
   unflushed_peers_.clear();
+  if (optional_window_.has_waiting_peers()) start_optional_connects();
 }
 
 std::string FrameRouter::take_batch(const FrameConnection& connection) {
@@ -197,6 +208,7 @@ void FrameRouter::attach_stream(Peer& peer, StreamPointer stream, Role role) {
       std::make_shared<FrameConnection>(context_, static_cast<Owner&>(*this), peer.id, std::move(stream));
   close_stalled_connections(peer);
   peer.cancel_connect();
+  optional_window_.release_slot(peer.id);
   peer.has_logged_failure = peer.is_unreachable = false;
   auto& slot = role == Role::kInitiator ? peer.initiated_connection : peer.accepted_connection;
   if (slot) slot->close();
@@ -205,6 +217,30 @@ void FrameRouter::attach_stream(Peer& peer, StreamPointer stream, Role role) {
   peer.remaining_probe_count = 0;
   connection->start();
   connection->flush();
+}
+
+void FrameRouter::request_optional_connect(Peer& peer) {
+  if (peer.is_connecting || peer.optional_deadline) return;
+  peer.optional_deadline = read_clock() + kMaxRetryTimeout;
+  optional_window_.add_waiting_peer(peer.id);
+}
+
+void FrameRouter::start_optional_connects() {
+  const Time now = read_clock();
+  const bool is_overloaded = connector_.get_monitor().is_overloaded(now);
+  optional_window_.set_slot_count(is_overloaded ? 1 : kOptionalWindowSize);
+  const Time slot_deadline = now + (is_overloaded ? context_.options.connect_timeout : kMaxRetryTimeout);
+  while (const std::optional<NodeId> id = optional_window_.admit_next_peer(now, slot_deadline)) {
+    Peer& peer = *peers_.at(*id);
+    const Time deadline = *std::exchange(peer.optional_deadline, std::nullopt);
+    const bool is_waiting = peer.sending_connection == nullptr && !peer.is_connecting && !peer.batches.empty();
+    if (is_waiting && now < deadline) {
+      schedule_connect(peer);
+      continue;
+    }
+    if (is_waiting) clear_queue(peer);
+    optional_window_.release_slot(*id);
+  }
 }
 
 void FrameRouter::schedule_connect(Peer& peer) {
@@ -249,6 +285,7 @@ void FrameRouter::start_connect(Peer& peer) {
                              peer.lifetime.guard([this, &peer](TaskResult<PeerStream> result) {
                                peer.is_connecting = false;
                                reconnect_window_.release_slot(peer.id);
+                               optional_window_.release_slot(peer.id);
                                start_waiting_connects();
                                if (!result.error) {
                                  attach_stream(peer, std::move(result.value.stream), Role::kInitiator);

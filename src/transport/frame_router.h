@@ -24,7 +24,7 @@ class FrameRouter final : FrameConnection::Owner {
   // Makes the sender of hello reachable without add_peer.
   void learn_address(const Hello& hello);
   void accept_stream(PeerStream accepted);
-  void send_frame(NodeId id, ByteSpan frame);
+  void send_frame(NodeId id, ByteSpan frame, bool is_optional = false);
   void flush();
 
  private:
@@ -40,6 +40,9 @@ class FrameRouter final : FrameConnection::Owner {
   void clear_queue(Peer& peer);
   void close_stalled_connections(Peer& peer);
   void attach_stream(Peer& peer, StreamPointer stream, Role role);
+  // Calls schedule_connect when optional_window_ has a slot.
+  void request_optional_connect(Peer& peer);
+  void start_optional_connects();
   void schedule_connect(Peer& peer);
   // Calls start_connect now, or when reconnect_window_ has a slot if peer has timed out.
   void request_connect(Peer& peer);
@@ -53,6 +56,7 @@ class FrameRouter final : FrameConnection::Owner {
   absl::flat_hash_map<NodeId, std::unique_ptr<Peer>> peers_;
   std::vector<NodeId> unflushed_peers_;
   congestion::RetryWindow reconnect_window_;
+  congestion::RetryWindow optional_window_;
   asio::steady_timer reconnect_timer_;
   bool is_reconnect_timer_set_ = false;
   Lifetime lifetime_;

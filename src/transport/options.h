@@ -23,7 +23,7 @@ struct TransportOptions {
   size_t max_bulk_thread_count = 4;
 
   // These two only free resources, so they exceed any queueing delay.
-  Duration connect_timeout = std::chrono::seconds(5);           // For TCP, and again for the handshake.
+  Duration connect_timeout = std::chrono::seconds(5);           // For TCP, and for silence in the handshake.
   Duration acknowledgement_timeout = std::chrono::seconds(10);  // TCP_USER_TIMEOUT of control connections.
   // After this much silence, a pull fails and a control connection gets a replacement. Both allow for the round trip.
   Duration stall_timeout = std::chrono::milliseconds(500);

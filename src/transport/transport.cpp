@@ -64,6 +64,12 @@ void Transport::send_frame(NodeId peer, ByteSpan frame) { components_->router.se
 
 void Transport::send_urgent_frame(NodeId peer, ByteSpan frame) { components_->urgent_router.send_frame(peer, frame); }
 
+void Transport::send_optional_frame(NodeId peer, ByteSpan frame, bool is_urgent) {
+  (is_urgent ? components_->urgent_router : components_->router).send_frame(peer, frame, /*is_optional=*/true);
+}
+
+bool Transport::are_handshakes_late() const { return components_->connector.get_monitor().is_overloaded(read_clock()); }
+
 void Transport::flush() {
   components_->urgent_router.flush();
   components_->router.flush();

@@ -32,6 +32,9 @@ class Transport {
   void send_frame(NodeId peer, ByteSpan frame);
   // The same on a connection of its own, for small frames that must not wait behind a backlog.
   void send_urgent_frame(NodeId peer, ByteSpan frame);
+  // Like those, but a new connection for such frames waits for a slot, and the frames are dropped if that takes 1 s.
+  void send_optional_frame(NodeId peer, ByteSpan frame, bool is_urgent);
+  bool are_handshakes_late() const;
   // Makes one write for each peer that has new frames. Never blocks.
   void flush();
 

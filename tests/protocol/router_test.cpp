@@ -82,6 +82,26 @@ TEST(RouterTest, ForwardsOnlyThroughANodeThatIsFasterThanTheDirectLink) {
   }
 }
 
+TEST(RouterTest, OnlyMessagesAboutLatePeersAreOptional) {
+  TestNode node(1);
+  HeapAllocator allocator;
+  Router router(node.context, allocator);
+  const auto relay_message = [&](const Message& message) {
+    const Message forwarded = Forwarded{NodeId{2}, NodeId{3}, encode_object(message)};
+    ASSERT_TRUE(router.receive_frame(NodeId{2}, as_byte_span(encode_object(forwarded))));
+  };
+  router.report_late_answer(NodeId{2});  // Directly and through a forwarder.
+  router.send_message(NodeId{2}, LapseQuery());
+  router.send_urgent_message(NodeId{2}, SwapRequest());
+  relay_message(LinkProbe());
+  EXPECT_EQ(node.environment.optional_frame_count, 5);
+  router.send_message(NodeId{2}, Heartbeat());
+  router.send_message(NodeId{2}, Append());
+  relay_message(Heartbeat());
+  EXPECT_EQ(node.environment.optional_frame_count, 5);
+  EXPECT_EQ(node.context.counters.messages_sent, 8);
+}
+
 TEST(RouterTest, AdoptsAForwarderAfterAPauseOfThePeer) {
   const NodeId peer{2};
   const NodeId forwarder{3};

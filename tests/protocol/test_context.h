@@ -36,6 +36,7 @@ class NullEnvironment final : public Environment {
   void add_peer(NodeId, const std::string&) override {}
   void remove_peer(NodeId) override {}
   void send_frame(NodeId, ByteSpan) override {}
+  void send_optional_frame(NodeId, ByteSpan, bool) override { ++optional_frame_count; }
   void share_value(ValueId, const Value&) override {}
   Value find_shared_value(ValueId) override { return nullptr; }
   void pull_value(ValueId id, size_t, NodeId, std::function<void(Value, Time)> callback) override {
@@ -52,6 +53,7 @@ class NullEnvironment final : public Environment {
   void record_invalidation_latency(Duration) override {}
 
   std::map<ValueId, std::function<void(Value, Time)>> pull_callbacks;  // Of the pulls that were not cancelled.
+  uint64_t optional_frame_count = 0;
 };
 
 // The view of one of five responsive nodes with default settings. The only shard has the members 1, 2 and 3.

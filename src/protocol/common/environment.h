@@ -34,6 +34,13 @@ class Environment {
   virtual void send_frame(NodeId peer, ByteSpan frame) = 0;
   // Like send_frame, but frame does not queue behind frames from that method.
   virtual void send_urgent_frame(NodeId peer, ByteSpan frame) { send_frame(peer, frame); }
+  // Like those, for a frame that only investigates a late peer and will be repeated. It can be dropped if it needs a
+  // new connection, whose handshake would make more peers late in an overload.
+  virtual void send_optional_frame(NodeId peer, ByteSpan frame, bool is_urgent) {
+    is_urgent ? send_urgent_frame(peer, frame) : send_frame(peer, frame);
+  }
+  // True while new connections to running peers take longer than kResponseTimeout.
+  virtual bool are_handshakes_late() { return false; }
 
   // Lets peers pull value for as long as something else on this node references it (a weak reference).
   virtual void share_value(ValueId id, const Value& value) = 0;

@@ -19,6 +19,10 @@ bool is_marked_urgent(const Message& message) {
       message);
 }
 
+bool is_encoded_probe(const std::string& frame) {
+  return !frame.empty() && static_cast<uint8_t>(frame.front()) == Message(LinkProbe()).index();
+}
+
 }  // namespace
 
 void Router::send_message(NodeId destination, Message message) {
@@ -59,7 +63,10 @@ bool Router::receive_frame(NodeId sender, ByteSpan frame) {
   if (forwarded == nullptr) {
     accept_message(sender, kNoNode, std::move(*message));
   } else if (forwarded->destination != context_.config.id) {
-    if (forwarded->origin == sender) send_frame(forwarded->destination, encode_object(*message), forwarded->is_urgent);
+    if (forwarded->origin == sender) {
+      send_frame(forwarded->destination, encode_object(*message),
+                 {.is_urgent = forwarded->is_urgent, .is_optional = is_encoded_probe(forwarded->frame)});
+    }
   } else {
     std::optional<Message> inner_message = decode_message(as_byte_span(forwarded->frame));
     if (!inner_message) return false;
@@ -253,16 +260,20 @@ void Router::send_encoded(NodeId destination, NodeId forwarder, const Message& m
       holds_any_of<LeaseAnnouncement, LeaseReport, Heartbeat, LinkProbe, MoveProposal, RemovalNotice, RemovalAnswer>(
           message) ||
       is_marked_urgent(message);
-  if (forwarder == kNoNode) return send_frame(destination, encoded_message_, is_urgent);
+  // These go to nodes with which this one has no other business, and their number grows with that of the late nodes.
+  const FrameClass frame_class{is_urgent, holds_any_of<LapseQuery, LinkProbe, SwapRequest>(message)};
+  if (forwarder == kNoNode) return send_frame(destination, encoded_message_, frame_class);
   send_frame(forwarder, encode_object(Message(Forwarded{context_.config.id, destination, encoded_message_, is_urgent})),
-             is_urgent);
+             frame_class);
 }
 
-void Router::send_frame(NodeId peer, const std::string& frame, bool is_urgent) {
+void Router::send_frame(NodeId peer, const std::string& frame, FrameClass frame_class) {
+  const auto [is_urgent, is_optional] = frame_class;
   if (context_.map.get_ended_nodes().contains(peer)) return;
   register_peer(peer);
   ++context_.counters.messages_sent;
   context_.counters.message_bytes_sent += frame.size();
+  if (is_optional) return context_.environment.send_optional_frame(peer, as_byte_span(frame), is_urgent);
   if (is_urgent) return context_.environment.send_urgent_frame(peer, as_byte_span(frame));
   context_.environment.send_frame(peer, as_byte_span(frame));
 }

@@ -61,6 +61,11 @@ class Router {
     Time silence_start = kDistantFuture;  // The first report of a late answer since the link delivered a frame.
   };
 
+  struct FrameClass {
+    bool is_urgent = false;
+    bool is_optional = false;  // See Environment::send_optional_frame.
+  };
+
   struct WaitingRetry {
     Time expiry;
     std::shared_ptr<const Message> message;
@@ -89,7 +94,7 @@ class Router {
   NodeId choose_forwarder(NodeId peer);
   void encode_message(const Message& message);
   void send_encoded(NodeId destination, NodeId forwarder, const Message& message, bool is_urgent = false);
-  void send_frame(NodeId peer, const std::string& frame, bool is_urgent);
+  void send_frame(NodeId peer, const std::string& frame, FrameClass frame_class);
 
   Context& context_;
   ValueAllocator& allocator_;

@@ -1,0 +1,55 @@
+// The connections that a starting cluster needs while its handshakes are late.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "protocol/format/messages.h"
+#include "simulator/cluster.h"
+
+namespace coblob::simulator {
+namespace {
+
+constexpr HostIndex kStartingHostCount = 100;
+
+// The first frame on each link arrives after handshake_duration. Returns the links that carried lease announcements.
+size_t count_tree_links(Duration handshake_duration) {
+  SimulationConfig config{.initial_host_count = kStartingHostCount,
+                          .max_host_count = kStartingHostCount,
+                          .failure_domain_count = kStartingHostCount,
+                          .keys = {"k"}};
+  config.node.expected_node_count = kStartingHostCount;
+  config.node.cluster.shard_count = kStartingHostCount;
+  Cluster cluster(config, {});
+  std::set<std::pair<NodeId, NodeId>> links;
+  std::set<std::pair<NodeId, NodeId>> tree_links;
+  cluster.set_frame_interceptor([&](NodeId sender, NodeId receiver, const std::string& frame) {
+    const std::pair<NodeId, NodeId> link = std::minmax(sender, receiver);
+    if (links.insert(link).second) {
+      const HostIndex first_host = cluster.get_daemon(sender).get_host();
+      const HostIndex second_host = cluster.get_daemon(receiver).get_host();
+      cluster.network.stall_link(first_host, second_host, handshake_duration);
+      cluster.network.stall_link(second_host, first_host, handshake_duration);
+    }
+    if (static_cast<uint8_t>(frame.front()) == protocol::Message(protocol::LeaseAnnouncement()).index())
+      tree_links.insert(link);
+    return false;
+  });
+  for (HostIndex host = 0; host < kStartingHostCount; ++host)
+    cluster.start_daemon(host).has_late_handshakes = handshake_duration > kResponseTimeout;
+  const auto have_all_leases = [&] {
+    return std::ranges::all_of(cluster.get_running_daemons(),
+                               [](Daemon* daemon) { return daemon->get_cache().has_lease(ShardId{0}); });
+  };
+  EXPECT_TRUE(cluster.context.poll_until(have_all_leases, 30s));
+  EXPECT_EQ(cluster.context.get_violation().value_or(Violation()).description, "");
+  fmt::print("{} tree links after {:.1f} s\n", tree_links.size(), to_seconds(cluster.context.get_time()));
+  return tree_links.size();
+}
+
+// At most six nodes become roots, and each tree has one link for each node.
+TEST(ConnectionStormTest, LateHandshakesCauseNoFurtherRootsOrLeaders) {
+  EXPECT_LE(count_tree_links(3s), 6 * kStartingHostCount);
+}
+
+}  // namespace
+}  // namespace coblob::simulator

@@ -1,0 +1,118 @@
+#include "test_network.h"
+#include "transport/handshake_monitor.h"
+
+namespace coblob::transport {
+namespace {
+
+class OverloadTest : public NetworkTest {
+ protected:
+  std::vector<TestNode*> add_peers(size_t count, bool is_paused) {
+    std::vector<TestNode*> peers;
+    while (peers.size() < count) {
+      peers.push_back(&add_node());
+      peers.back()->is_paused = is_paused;
+    }
+    return peers;
+  }
+
+  static void send_optional_frames(TestNode& sender, const std::vector<TestNode*>& peers) {
+    for (const TestNode* peer : peers)
+      sender.transport->send_optional_frame(peer->id, as_byte_span("optional"), /*is_urgent=*/false);
+  }
+
+  // A paused node accepts no socket, so these are the sender's.
+  bool wait_for_socket_count(size_t count) {
+    return run_until([count] { return list_tcp_sockets(/*is_listening=*/false).size() == count; }, 10s);
+  }
+
+  // Repeats the frames, as the protocol does.
+  void expect_optional_delivery(TestNode& sender, const std::vector<TestNode*>& peers) {
+    EXPECT_TRUE(run_until([&] {
+      std::vector<TestNode*> remaining_peers = peers;
+      std::erase_if(remaining_peers, [](const TestNode* peer) { return !peer->frames.empty(); });
+      if (sender.get_statistics().queued_bytes == 0) send_optional_frames(sender, remaining_peers);
+      return remaining_peers.empty();
+    }));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, OverloadTest, testing::Bool(), get_security_name);
+
+TEST_P(OverloadTest, OptionalFramesOpenOneConnectionWhileHandshakesAreLate) {
+  TestNode& sender = add_node();
+  const std::vector<TestNode*> required_peers = add_peers(3, /*is_paused=*/true);
+  const std::vector<TestNode*> optional_peers = add_peers(12, /*is_paused=*/true);
+  for (const TestNode* peer : required_peers) sender.send_frame(peer->id, "required");
+  ASSERT_TRUE(run_until([&] { return sender.transport->are_handshakes_late(); }));
+  for (int round = 0; round < 3; ++round) {
+    send_optional_frames(sender, optional_peers);
+    run_for(100ms);
+  }
+  ASSERT_TRUE(wait_for_socket_count(required_peers.size() + 1));
+
+  sender.send_frame(optional_peers.back()->id, "required");
+  send_optional_frames(sender, optional_peers);
+  ASSERT_TRUE(wait_for_socket_count(required_peers.size() + 2));
+
+  for (TestNode& node : nodes_) node.is_paused = false;
+  expect_optional_delivery(sender, optional_peers);
+  EXPECT_TRUE(run_until([&] {
+    return testing::Value(optional_peers.back()->frames, testing::Contains(testing::Pair(sender.id, "required")));
+  }));
+}
+
+TEST_P(OverloadTest, HandshakeWithABusyPeerOutlastsTheConnectTimeout) {
+  TransportOptions options = make_options();
+  options.connect_timeout = 1500ms;
+  TestNode& sender = add_node(options);
+  TestNode& receiver = *add_peers(1, /*is_paused=*/true).front();
+  sender.send_frame(receiver.id, "ping");
+  run_for(options.connect_timeout + 200ms);
+  receiver.is_paused = false;
+  EXPECT_TRUE(run_until([&] { return !receiver.frames.empty(); }, 10s));
+}
+
+TEST_P(OverloadTest, HandshakeEndsWhenThePeerIsCutOff) {
+  TransportOptions options = make_options();
+  options.connect_timeout = 2s;
+  TestNode& sender = add_node(options);
+  const TestNode& receiver = *add_peers(1, /*is_paused=*/true).front();
+  sender.send_frame(receiver.id, "ping");
+  run_for(100ms);
+  for (const int descriptor : list_tcp_sockets(/*is_listening=*/false)) set_packet_filter(descriptor, true);
+  // The timeout for a busy peer would take six times as long.
+  EXPECT_TRUE(run_until([&] { return !sender.warnings.empty(); }, 5 * options.connect_timeout));
+  EXPECT_THAT(sender.warnings, testing::HasSubstr("timed out"));
+}
+
+TEST(HandshakeMonitorTest, DetectsOnlyLateHandshakesWithThreeRunningPeers) {
+  HandshakeMonitor monitor(5s);
+  Time now(1h);
+  const auto start_handshake = [&](uint32_t peer) {
+    const auto handshake = monitor.add_handshake(NodeId{peer});
+    *handshake->start_time = now;
+    return handshake;
+  };
+  const auto complete_handshakes = [&](Duration duration, Duration round_trip) {
+    const auto handshakes = {start_handshake(1), start_handshake(2), start_handshake(3)};
+    now += duration;
+    for (const auto handshake : handshakes) monitor.finish_handshake(handshake, round_trip, now);
+  };
+  complete_handshakes(600ms, 300ms);
+  EXPECT_FALSE(monitor.is_overloaded(now)) << "a long path";
+  complete_handshakes(600ms, 1ms);
+  EXPECT_TRUE(monitor.is_overloaded(now));
+  EXPECT_FALSE(monitor.is_overloaded(now + 5s));
+  complete_handshakes(2ms, 1ms);
+  EXPECT_FALSE(monitor.is_overloaded(now));
+
+  for (uint32_t peer = 10; peer < 20; ++peer) monitor.add_handshake(NodeId{peer});
+  for (const uint32_t peer : {1, 1, 2, 2}) start_handshake(peer);
+  EXPECT_FALSE(monitor.is_overloaded(now += 1s)) << "ten unreachable and two paused peers";
+  start_handshake(3);
+  EXPECT_TRUE(monitor.is_overloaded(now += 1s));
+  complete_handshakes(2ms, 1ms);
+  EXPECT_FALSE(monitor.is_overloaded(now));
+}
+
+}  // namespace
+}  // namespace coblob::transport
