@@ -17,6 +17,7 @@ struct LoadGroup {
   double write_zipf_exponent = 0;
   // A write stands for deleting a key and creating another: its readers evict the key, and miss after the write ends.
   bool creates_keys = false;
+  bool is_absent = false;  // The keys are not loaded, so their readers cache absences.
 };
 
 // Returns the groups of workloads/reference.toml with their read rates, fewer keys, small weights and tables, and the

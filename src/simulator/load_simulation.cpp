@@ -67,7 +67,9 @@ void LoadSimulation::load_keys() {
     return std::ranges::all_of(cluster_.get_running_daemons(),
                                [](Daemon* daemon) { return daemon->get_cache().has_lease(ShardId{0}); });
   });
-  for (KeyIndex key = 0; key < keys_.size(); ++key) start_write(keys_[key].writer, key);
+  for (KeyIndex key = 0; key < keys_.size(); ++key) {
+    if (!keys_[key].group->is_absent) start_write(keys_[key].writer, key);
+  }
   wait_for_setup_step("writing the keys", [this] { return pending_writes_.empty(); });
   wait_for_setup_step("filling the caches", [this] {
     return std::ranges::count_if(readers_, &BlockingReaders::preload_cache) == config_.node_count;

@@ -270,6 +270,10 @@ TIMING_FAULTS = [
     Fault("delay_node", [1], 80 * SECOND, 90 * SECOND, delay=0.3 * SECOND),
     *(Fault("pause_node", [node], 100 * SECOND, 110 * SECOND) for node in (0, 1, 4)),
     Fault("terminate_several", [0, 1, 4], 120 * SECOND, 130 * SECOND),
+    Fault("limit_one_link", [1], 140 * SECOND, 150 * SECOND),
+    Fault("drop_packets", [1], 160 * SECOND, 170 * SECOND),
+    Fault("limit_cpu", [1], 180 * SECOND, 190 * SECOND),
+    Fault("delay_node", [1], 200 * SECOND, 210 * SECOND, delay=1 * SECOND),
 ]
 PUSHED = [make_call("subscribe", 0, key="unique/", node=3), make_put(1, 10, key=UNIQUE.key)]
 
@@ -288,7 +292,17 @@ def make_miss(start, state, **options):
         ("write_delayed", [], make_put(81, 10, end=84.4), make_put(81, 10, end=84.6)),
         ("write_delayed", [], make_put(101, 10, end=107.4), make_put(101, 10, end=107.6)),
         ("write_delayed", [], make_put(121, 10, end=122.2), make_put(121, 10, end=122.3)),
+        ("write_delayed", [], make_put(141, 10, end=147.4), make_put(141, 10, end=147.6)),
+        ("write_delayed", [], make_put(161, 10, end=167.4), make_put(161, 10, end=167.6)),
+        ("write_delayed", [], make_put(181, 10, end=187.4), make_put(181, 10, end=187.6)),
+        ("write_delayed", [], make_put(201, 10, end=208.4), make_put(201, 10, end=208.6)),
         ("cached_read_missed", CACHED, make_miss(61, CONSTANT), make_miss(11, CONSTANT)),
+        (
+            "cached_read_missed",
+            [CACHED[0], make_read(135, CONSTANT, key=CONSTANT.key, node=2)],
+            make_read(141, CONSTANT, key=CONSTANT.key, node=2),
+            make_miss(141, CONSTANT),
+        ),
         ("cached_read_missed", CACHED, make_miss(61, CONSTANT), make_miss(41, CONSTANT, status="timeout", timeout=1)),
         (
             "cached_absence_missed",

@@ -1,7 +1,6 @@
 """The checks that need a bound on the round trip, which includes the time that processes wait for a core."""
 
 import itertools
-import math
 
 from call_history import CACHE_LEASE, NODE_LEASE, OWNERSHIP_LEASE, group_by
 from subscription_checks import split_subscriptions
@@ -27,6 +26,7 @@ PROVABLE_FAULTS = {
     "terminate_one",
 }
 LINK_FAULTS = {"cut_links", "cut_links_one_way"}
+SLOW_NODE_FAULTS = {"delay_node", "limit_one_link", "drop_packets", "limit_cpu"}
 DRAINS = {"terminate_one", "terminate_several"}
 
 
@@ -51,14 +51,15 @@ def count_failed_nodes(faults):
 def get_max_write_duration(faults, max_round_trip):
     """Return the bound of P7 for a write that overlaps faults."""
     kinds = {fault.kind for fault in faults}
+    # A slow node must not cost more than one that is unreachable without a proof, and its own round trip.
+    delay = sum(fault.delay for fault in faults)
+    max_duration = get_max_write_delay(OWNERSHIP_LEASE + CACHE_LEASE + delay, max_round_trip)
     if kinds == {"delay_node"} and all(fault.delay for fault in faults):
-        return get_max_write_delay(0, max_round_trip + sum(fault.delay for fault in faults))
-    if any(fault.is_slowdown for fault in faults):
-        return math.inf
+        return min(max_duration, get_max_write_delay(0, max_round_trip + delay))
     failure_count = count_failed_nodes(faults)
     if kinds <= PROVABLE_FAULTS | DRAINS and failure_count <= MAX_PROVABLE_FAILURE_COUNT:
         return get_max_write_delay(max(1, failure_count) * NODE_LEASE, max_round_trip)
-    return get_max_write_delay(OWNERSHIP_LEASE + CACHE_LEASE, max_round_trip)
+    return max_duration
 
 
 def check_write_delays(history, keys):
@@ -68,11 +69,11 @@ def check_write_delays(history, keys):
 
 
 def check_cached_reads(history, keys):
-    """A healthy node keeps serving its copies while two other nodes fail or are late, or while links are cut."""
+    """A healthy node keeps serving its copies while two other nodes fail or are slow, or while links are cut."""
     names = {"constant": "cached_read_missed"}
     if history.has_refills:
         names |= {"absent": "cached_absence_missed", "replaced": "replaced_copy_missed"}
-    tolerated_kinds = PROVABLE_FAULTS | LINK_FAULTS | DRAINS | {"delay_node"}
+    tolerated_kinds = PROVABLE_FAULTS | LINK_FAULTS | DRAINS | SLOW_NODE_FAULTS
     # KeyHistory.observations lacks the misses that end in a timeout.
     reads = (call for call in history.calls if call.operation == "get" and call.key.partition("/")[0] in names)
     for calls in group_by(reads, lambda call: (call.client, call.key)).values():
