@@ -1,8 +1,10 @@
 #include "congestion/controller.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <iostream>
 
 #include "delay_trace/delay_trace.h"
 
@@ -141,6 +143,21 @@ TEST(ControllerTest, NoPeriodicJitterKeepsALimit) {
       }
     }
   }
+}
+
+// A known issue of the README. The bound is that of JitterDoesNotLimitALoadThatTheLinkCarries.
+TEST(KnownCongestionIssue, NewJitterPassesForAFullLink) {
+  Duration longest_backlog{};
+  for (const Duration period : {400ms, 700ms, 1000ms, 1500ms}) {
+    for (const Duration height : {40ms, 100ms, 200ms}) {
+      LinkModel model;
+      model.run_for(10s);
+      model.get_jitter = [=](Duration time) { return time % period < 300ms ? height : 0ms; };
+      longest_backlog = std::max(longest_backlog, model.run_for(30s).longest_backlog);
+    }
+  }
+  std::cout << "longest backlog " << longest_backlog / 1ms << " ms\n";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest_backlog / 1ms, 1000), "longest_backlog");
 }
 
 // A lost packet lets heartbeats overtake an append, as a full queue does.
