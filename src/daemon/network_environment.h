@@ -14,10 +14,7 @@ class NetworkEnvironment final : public protocol::Environment {
   // read_node_clock gives the time for the callbacks.
   NetworkEnvironment(transport::Transport& transport, etcd::MetadataClient& metadata,
                      std::function<Time()> read_node_clock, mirror::MirrorWriter& mirror)
-      : transport_(transport),
-        metadata_(metadata),
-        read_node_clock_(std::move(read_node_clock)),
-        mirror_(mirror) {}
+      : transport_(transport), metadata_(metadata), read_node_clock_(std::move(read_node_clock)), mirror_(mirror) {}
 
   void add_peer(NodeId peer, const std::string& address) override { transport_.add_peer(peer, address); }
   void remove_peer(NodeId peer) override { transport_.remove_peer(peer); }

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "protocol/format/messages.h"
 #include "simulator/load_simulation.h"
 
 namespace coblob::simulator {
@@ -201,6 +202,30 @@ INSTANTIATE_TEST_SUITE_P(Faults, TimingPromisesTest,
 TEST(KnownTimingIssue, PartialEtcdOutageDelaysAFailover) {
   const LoadReport report = measure_fault(crash_host_with_partial_etcd_outage, 0);
   EXPECT_NONFATAL_FAILURE(expect_bounded_writes(report, kMaxStallWithProof), "P7");
+}
+
+// A known issue of the README: link probes use only the connection of the heartbeats, which still works.
+TEST(KnownTimingIssue, StalledDataConnectionFailsWrites) {
+  const FaultFunction drop_direct_writes = [](LoadSimulation& simulation, HostIndex owner_host) {
+    const NodeId owner = simulation.get_daemon(owner_host).get_id();
+    const NodeId writer = simulation.get_daemon((owner_host + 1) % kTimingNodeCount).get_id();
+    simulation.get_cluster().set_frame_interceptor([=](NodeId sender, NodeId receiver, const std::string& frame) {
+      return sender == writer && receiver == owner &&
+             static_cast<uint8_t>(frame.front()) == protocol::Message(protocol::WriteRequest()).index();
+    });
+  };
+  const uint64_t failed_count = measure_fault(drop_direct_writes, 0).get_failed_write_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0), "failed_count");
+}
+
+// A known issue of the README. The last two hosts replay the latest of the 400 recorded machines.
+TEST(KnownTimingIssue, RecordedSlowMachinesStallTheWritesOfOthers) {
+  LoadSimulation simulation({.node_count = kTimingNodeCount, .trace = {COBLOB_RECORDED_TRACE, 3900}});
+  for (const HostIndex host : {kTimingNodeCount - 2, kTimingNodeCount - 1}) simulation.exclude_host(host);
+  const int64_t stall_milliseconds = simulation.run_for(25s).get_longest_write_stall() / 1ms;
+  fmt::print("longest write stall {} ms\n", stall_milliseconds);
+  EXPECT_EQ(simulation.get_cluster().context.get_violation().value_or(Violation()).description, "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall_milliseconds, kMaxStallWithProof / 1ms), "stall_milliseconds");
 }
 
 TEST(TimingChecksTest, DetectDroppedCopies) {
