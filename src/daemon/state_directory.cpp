@@ -29,15 +29,22 @@ bool has_fingerprint(const std::filesystem::path& path, const std::optional<File
 
 }  // namespace
 
+void sync_state_directory(const std::filesystem::path& directory) {
+  const FileDescriptor file(open(directory.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file || fsync(file.get()) != 0) throw_errno("syncing node.state_directory " + directory.string());
+}
+
 StateDirectory::StateDirectory(std::filesystem::path directory, std::string cluster_name, std::string node_name)
     : directory_(std::move(directory)),
       file_path_(get_saved_file_path(directory_)),
       temporary_path_(directory_ / "replicas.tmp"),
+      complete_path_(directory_ / "replicas.new"),
       cluster_name_(std::move(cluster_name)),
       node_name_(std::move(node_name)),
       lock_(acquire_lock_file(directory_ / "lock", "node.state_directory " + directory_.string())) {
+  if (std::filesystem::exists(complete_path_)) recover_complete_file();
   if (std::filesystem::exists(temporary_path_)) recover_temporary_file();
-  sync_directory();  // No save could finish without this.
+  sync_state_directory(directory_);  // No save could finish without this.
 }
 
 // A complete file is not loaded, because it may be that of a failed check.
@@ -51,9 +58,18 @@ void StateDirectory::recover_temporary_file() const {
   } catch (const std::runtime_error& error) {
     spdlog::warn("cannot verify {}: {}", temporary_path_.string(), error.what());
   }
-  const std::string path = make_labeled_path("interrupted");
-  std::filesystem::rename(temporary_path_, path);
-  spdlog::warn("the file of an interrupted save is kept as {}", path);
+  keep_interrupted_file(temporary_path_);
+}
+
+void StateDirectory::recover_complete_file() const {
+  if (std::filesystem::exists(file_path_)) return keep_interrupted_file(complete_path_);
+  std::filesystem::rename(complete_path_, file_path_);
+}
+
+void StateDirectory::keep_interrupted_file(const std::filesystem::path& path) const {
+  const std::string new_path = make_labeled_path("interrupted");
+  std::filesystem::rename(path, new_path);
+  spdlog::warn("the file of an interrupted save is kept as {}", new_path);
 }
 
 void StateDirectory::warn_about_free_space(uint64_t replica_bytes) const {
@@ -91,7 +107,10 @@ void StateDirectory::save_file(const SavedFile& file, std::span<const protocol::
   try {
     std::filesystem::create_directories(directory_);
     write_temporary_file(file, sources);
-    if (saved_path_.empty() && label.empty()) {
+    const bool is_first_loadable_file = saved_path_.empty() && label.empty();
+    if (is_first_loadable_file) {
+      // A start after a crash between the next renames finds this file instead of none.
+      std::filesystem::rename(temporary_path_, complete_path_);
       if (!has_loaded_file()) {
         keep_file("unloaded", "this daemon did not load it");
       } else if (keeps_loaded_file) {
@@ -100,18 +119,14 @@ void StateDirectory::save_file(const SavedFile& file, std::span<const protocol::
     }
     std::string path = saved_path_;
     if (path.empty()) path = label.empty() ? file_path_.string() : make_labeled_path(label);
-    check_system_call(rename(temporary_path_.c_str(), path.c_str()), "rename");
+    check_system_call(rename((is_first_loadable_file ? complete_path_ : temporary_path_).c_str(), path.c_str()), "rename");
     saved_path_ = std::move(path);
   } catch (const std::system_error&) {
     unlink(temporary_path_.c_str());
+    if (access(file_path_.c_str(), F_OK) == 0) unlink(complete_path_.c_str());
     throw;
   }
-  sync_directory();
-}
-
-void StateDirectory::sync_directory() const {
-  const FileDescriptor directory(open(directory_.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!directory || fsync(directory.get()) != 0) throw_errno("syncing node.state_directory " + directory_.string());
+  sync_state_directory(directory_);
 }
 
 std::string StateDirectory::keep_copy(std::string_view label) const {

@@ -13,6 +13,9 @@ inline std::filesystem::path get_saved_file_path(const std::filesystem::path& di
   return directory / "replicas.bin";
 }
 
+// Makes the renames in directory durable. Throws std::system_error.
+void sync_state_directory(const std::filesystem::path& directory);
+
 // The size and the checksum of a saved file. A copy can have the inode number and the times of the file that it
 // replaces.
 using FileFingerprint = std::pair<uint64_t, uint64_t>;
@@ -51,7 +54,8 @@ class StateDirectory {
   void keep_file(std::string_view label, std::string_view reason);
   bool has_loaded_file() const;
   void recover_temporary_file() const;
-  void sync_directory() const;
+  void recover_complete_file() const;
+  void keep_interrupted_file(const std::filesystem::path& path) const;
   std::string make_labeled_path(std::string_view label) const;
   void check_file_owner(const SavedFile& file) const;
   void quarantine_file(std::string_view damage) const;
@@ -60,6 +64,7 @@ class StateDirectory {
   std::filesystem::path directory_;
   std::filesystem::path file_path_;
   std::filesystem::path temporary_path_;
+  std::filesystem::path complete_path_;  // Of a file that replaces file_path_, while the previous one is renamed.
   std::string cluster_name_;
   std::string node_name_;
   FileDescriptor lock_;

@@ -1,3 +1,5 @@
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -203,6 +205,40 @@ TEST_F(SavedFileTest, FileOfAnInterruptedSaveIsKeptOnlyIfComplete) {
   ASSERT_THAT(list_file_names(),
               testing::ElementsAre("lock", "replicas.bin", testing::StartsWith("replicas.bin.interrupted-")));
   EXPECT_EQ(read_file(directory_ / list_file_names().back()), bytes);
+}
+
+// Calls a function for each log message.
+class CallbackSink : public spdlog::sinks::base_sink<std::mutex> {
+ public:
+  explicit CallbackSink(std::function<void()> callback) : callback_(std::move(callback)) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& /*message*/) override { callback_(); }
+  void flush_() override {}
+
+  std::function<void()> callback_;
+};
+
+TEST_F(SavedFileTest, CrashAfterTheRenameOfTheOutdatedFileLeavesTheNewOne) {
+  const std::filesystem::path crash_directory = directory_ / "crash";
+  const SavedFile expected = make_saved_file(7);
+  save_sample_file();
+  StateDirectory directory = open_directory();
+  directory.load_file(allocator_);
+  // The only message of the save follows that rename.
+  std::vector<spdlog::sink_ptr>& sinks = spdlog::default_logger()->sinks();
+  sinks.push_back(std::make_shared<CallbackSink>([&] {
+    const std::vector<std::string> names = list_file_names();
+    std::filesystem::create_directory(crash_directory);
+    for (const std::string& name : names) std::filesystem::copy_file(directory_ / name, crash_directory / name);
+  }));
+  directory.save_file(expected, {}, {}, /*keeps_loaded_file=*/true);
+  sinks.pop_back();
+  ASSERT_TRUE(std::filesystem::exists(crash_directory));
+  ASSERT_FALSE(std::filesystem::exists(get_saved_file_path(crash_directory)));
+
+  const SavedFile actual = StateDirectory(crash_directory, "cluster", "node").load_file(allocator_);
+  EXPECT_TRUE(encode_object(actual.state) == encode_object(expected.state));
 }
 
 TEST_F(SavedFileTest, SaveRecreatesARemovedDirectory) {
