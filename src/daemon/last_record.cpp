@@ -5,6 +5,8 @@
 #include "base/codec.h"
 #include "daemon/buffered_file.h"
 #include "daemon/saved_file.h"
+#include "daemon/state_directory.h"
+#include "protocol/format/record_format.h"
 
 namespace coblob::daemon {
 namespace {
@@ -12,6 +14,13 @@ namespace {
 // A saved file without replicas, whose records are the token of the history, the node's record and an epoch.
 std::filesystem::path get_last_record_path(const DaemonConfig& config) {
   return std::filesystem::path(config.state_directory) / protocol::kLastRecordFileName;
+}
+
+std::optional<protocol::SavedState> read_last_record_file(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path)) return std::nullopt;
+  const BufferedFile input(path, O_RDONLY, "r");
+  SavedFile file = read_saved_records(input.get_stream(), std::filesystem::file_size(path));
+  return file.state.records.size() == 3 ? std::optional(std::move(file.state)) : std::nullopt;
 }
 
 }  // namespace
@@ -29,21 +38,33 @@ void save_last_record(const DaemonConfig& config, const MetadataItem& record, ui
     check_system_call(std::fflush(output.get_stream()), "write");
     check_system_call(fsync(fileno(output.get_stream())), "fsync");
     std::filesystem::rename(temporary_path, path);
+    sync_state_directory(config.state_directory);
   } catch (const std::runtime_error& error) {
     spdlog::warn("cannot write {}, with which the next start detects a restored etcd: {}", path.string(), error.what());
+  }
+}
+
+std::optional<protocol::LastStart> load_last_start(const DaemonConfig& config) {
+  const std::filesystem::path path = get_last_record_path(config);
+  try {
+    const std::optional<protocol::SavedState> state = read_last_record_file(path);
+    std::optional<protocol::NodeRecord> node = state ? protocol::decode_node_record(state->records[1]) : std::nullopt;
+    return node ? std::optional(protocol::LastStart{state->cluster_id, std::move(*node)}) : std::nullopt;
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("cannot read {}: {}; move it away, and pass node {} to --destroyed if it has "
+                                         "crashed since its last save",
+                                         path.string(), error.what(), config.node.name));
   }
 }
 
 void load_last_record(DaemonConfig& config) {
   const std::filesystem::path path = get_last_record_path(config);
   try {
-    if (!std::filesystem::exists(path)) return;
-    const BufferedFile input(path, O_RDONLY, "r");
-    const SavedFile file = read_saved_records(input.get_stream(), std::filesystem::file_size(path));
-    const std::vector<MetadataItem>& records = file.state.records;
-    if (records.size() != 3) return;
+    const std::optional<protocol::SavedState> state = read_last_record_file(path);
+    if (!state) return;
+    const std::vector<MetadataItem>& records = state->records;
     if (records[0].value == config.node.history.token) config.node.last_record = records[1];
-    config.node.last_cluster_id = file.state.cluster_id;
+    config.node.last_cluster_id = state->cluster_id;
     config.node.last_epoch = decode_object<Epoch>(as_byte_span(records[2].value)).value_or(kNoEpoch);
   } catch (const std::runtime_error& error) {
     spdlog::warn("cannot read {}, with which this start would detect a restored etcd: {}", path.string(), error.what());

@@ -3,11 +3,15 @@
 #pragma once
 
 #include "daemon/config.h"
+#include "protocol/cluster/record_restore.h"
 
 namespace coblob::daemon {
 
 // Blocks. Only logs a failure.
 void save_last_record(const DaemonConfig& config, const MetadataItem& record, uint64_t cluster_id, Epoch epoch);
+
+// Returns nullopt if there is no file. Throws std::runtime_error if it is unreadable.
+std::optional<protocol::LastStart> load_last_start(const DaemonConfig& config);
 
 // Sets config.node.last_cluster_id and last_epoch, and last_record if it is from config.node.history.
 void load_last_record(DaemonConfig& config);

@@ -5,10 +5,13 @@
 #include <asio/executor_work_guard.hpp>
 #include <span>
 
+#include "base/codec.h"
 #include "daemon/buffered_file.h"
+#include "daemon/last_record.h"
 #include "daemon/state_directory.h"
 #include "etcd/metadata_client.h"
 #include "protocol/cluster/record_restore.h"
+#include "protocol/format/record_format.h"
 
 namespace coblob::daemon {
 namespace {
@@ -23,6 +26,27 @@ SavedFile load_records(const std::filesystem::path& path, const std::string& clu
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("cannot read the records of {}: {}", path.string(), error.what()));
   }
+}
+
+// An exported file can end with an item that has this key and an ExportedStart.
+constexpr std::string_view kLastStartKey = "last_start";
+
+struct ExportedStart {
+  uint64_t cluster_id = 0;
+  std::string key;
+  std::string value;
+};
+
+MetadataItem encode_last_start(const protocol::LastStart& start) {
+  const MetadataItem item = protocol::encode_record(start.node);
+  return {std::string(kLastStartKey), encode_object(ExportedStart{start.cluster_id, item.key, item.value})};
+}
+
+protocol::LastStart decode_last_start(const MetadataItem& item, const std::string& path) {
+  const std::optional<ExportedStart> start = decode_object<ExportedStart>(as_byte_span(item.value));
+  const auto node = start ? protocol::decode_node_record({start->key, start->value}) : std::nullopt;
+  if (!node) throw std::runtime_error(fmt::format("cannot read the records of {}: its last start is malformed", path));
+  return {start->cluster_id, *node};
 }
 
 // Calls etcd synchronously.
@@ -92,7 +116,13 @@ class RecordWriter {
 }  // namespace
 
 void export_records(const DaemonConfig& config, const std::string& output_path) {
-  const SavedFile file = load_records(get_saved_file_path(config.state_directory), config.transport.cluster_name);
+  const std::filesystem::path path = get_saved_file_path(config.state_directory);
+  const std::optional<protocol::LastStart> start = load_last_start(config);
+  SavedFile file = start && !std::filesystem::exists(path)
+                       ? SavedFile{config.transport.cluster_name, config.node.name, {.node_id = start->node.id}}
+                       : load_records(path, config.transport.cluster_name);
+  const size_t record_count = file.state.records.size();
+  if (start) file.state.records.push_back(encode_last_start(*start));
   try {
     const BufferedFile output(output_path, O_WRONLY | O_CREAT | O_EXCL, "w");
     write_saved_file(output.get_stream(), file);
@@ -100,17 +130,27 @@ void export_records(const DaemonConfig& config, const std::string& output_path) 
   } catch (const std::system_error& error) {
     throw std::runtime_error(fmt::format("cannot create {}: {}", output_path, error.what()));
   }
-  fmt::print("Exported {} records of node {} to {}.\n", file.state.records.size(), file.node_name, output_path);
+  if (record_count == 0) {
+    fmt::print("Node {} has no saved file. Exported its last start to {}.\n", file.node_name, output_path);
+  } else {
+    fmt::print("Exported {} records of node {} to {}.\n", record_count, file.node_name, output_path);
+  }
 }
 
 void restore_records(const DaemonConfig& config, const std::vector<std::string>& paths,
                      const std::vector<std::string>& destroyed_names) {
   std::vector<protocol::NamedState> states;
+  std::vector<protocol::LastStart> last_starts;
   for (const std::string& path : paths) {
     SavedFile file = load_records(path, config.transport.cluster_name);
+    if (std::vector<MetadataItem>& records = file.state.records; !records.empty() && records.back().key == kLastStartKey) {
+      last_starts.push_back(decode_last_start(records.back(), path));
+      records.pop_back();
+      if (records.empty()) continue;
+    }
     states.push_back({std::move(file.node_name), std::move(file.state)});
   }
-  const protocol::RestoredRecords restored = protocol::restore_records(states, destroyed_names);
+  const protocol::RestoredRecords restored = protocol::restore_records(states, destroyed_names, last_starts);
   const std::span items(restored.items);
   RecordWriter writer(config.etcd);
   writer.wait_for_endpoint();
@@ -121,12 +161,12 @@ void restore_records(const DaemonConfig& config, const std::vector<std::string>&
     fmt::print("Ignored the file of node {}, which may have started after etcd lost its data.\n", name);
   if (!restored.lost_shards.empty()) {
     fmt::print(
-        "All files are from before etcd lost its data, and the destroyed nodes may have had later writes. {} shards "
-        "are lost until you run `coblob accept-data-loss`.\n",
-        restored.lost_shards.size());
+        "Nodes {} have no current saved file, and may have had later writes than the files. {} shards are lost until "
+        "you run `coblob accept-data-loss`.\n",
+        fmt::join(restored.crashed_names, " "), restored.lost_shards.size());
   }
   fmt::print("Restored {} records from {} files. Start all nodes.\n", items.size(),
-             paths.size() - restored.ignored_names.size());
+             states.size() - restored.ignored_names.size());
 }
 
 }  // namespace coblob::daemon

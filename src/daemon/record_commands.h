@@ -10,7 +10,8 @@ namespace coblob::daemon {
 
 // Both throw std::runtime_error, naming the cause.
 
-// Copies the records of the node's saved file to a new file, which has the same format but no replicas.
+// Copies the records of the node's saved file and its last start to a new file, which has the same format but no
+// replicas. One of the two may be missing.
 void export_records(const DaemonConfig& config, const std::string& output_path);
 // Merges the records of the files and stores them in etcd, which must have no key of the cluster.
 void restore_records(const DaemonConfig& config, const std::vector<std::string>& paths,

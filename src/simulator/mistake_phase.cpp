@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/cluster/lineage.h"
 #include "protocol/cluster/record_restore.h"
 #include "protocol/format/messages.h"
 #include "simulator/protocol_inspection.h"
@@ -13,6 +14,15 @@ namespace {
 constexpr Duration kExitTimeout = 60s;
 // etcd restarts to load other data.
 constexpr Duration kEtcdRestartTime = 600ms;
+
+bool is_recorded_as_drained(const std::vector<protocol::NamedState>& states, const std::string& name) {
+  std::pair newest(kNoNode, protocol::NodeState::kActive);
+  for (const protocol::NamedState& named : states) {
+    if (const std::optional<protocol::NodeRecord> node = protocol::find_registration(named.state, name))
+      newest = std::max(newest, std::pair(node->id, node->state));
+  }
+  return newest.second == protocol::NodeState::kStopped;
+}
 
 }  // namespace
 
@@ -25,7 +35,7 @@ void MistakePhase::run_episodes(const std::function<void()>& stop_workload) {
     if (context_.get_violation()) break;
     cluster_.are_failures_expected = true;
     if (count == 1 && random_.draw_bool(0.4)) {
-      (this->*random_.draw_element({&MistakePhase::declare_loss, &MistakePhase::salvage_removed_replica}))(
+      (this->*random_.draw_element({&MistakePhase::declare_loss, &MistakePhase::salvage_removed_replica, &MistakePhase::restore_outdated_file}))(
           stop_workload);
     } else {
       (this->*random_.draw_element({&MistakePhase::duplicate_names, &MistakePhase::regress_etcd,
@@ -172,9 +182,18 @@ void MistakePhase::restore_records(const std::vector<bool>& has_current_file) {
   if (context_.get_violation()) return;
   std::vector<protocol::NamedState> states;
   std::vector<std::string> destroyed_names;
+  std::vector<protocol::NamedState> current_states;
   for (HostIndex host = 0; host < has_current_file.size(); ++host) {
-    if (cluster_.has_saved_file(host)) states.push_back({get_host_name(host), cluster_.get_saved_file(host)});
-    if (!has_current_file[host] || !cluster_.has_saved_file(host)) destroyed_names.push_back(get_host_name(host));
+    if (!cluster_.has_saved_file(host)) continue;
+    states.push_back({get_host_name(host), cluster_.get_saved_file(host)});
+    if (has_current_file[host]) current_states.push_back(states.back());
+  }
+  // A drained host is not declared, so it must not count as one of three crashes.
+  for (HostIndex host = 0; host < has_current_file.size(); ++host) {
+    const std::string name = get_host_name(host);
+    const bool is_drained = is_recorded_as_drained(current_states, name) && is_recorded_as_drained(states, name);
+    if (cluster_.has_saved_file(host) ? !has_current_file[host] : !is_drained)
+      destroyed_names.push_back(name);
   }
   restart_etcd({}, /*is_wrong=*/false);
   try {
@@ -204,6 +223,40 @@ void MistakePhase::accept_loss_after_restore(const std::function<void()>& stop_w
   for (KeyIndex key = 0; key < context_.get_key_count(); ++key)
     retained_floors[key] = cluster_.checker.get_operation_start(kNoNode, key).settled;
   recovery_.accept_data_loss(retained_floors);
+}
+
+// One node saves its replicas, the others continue without it, and then they crash and etcd loses its data.
+void MistakePhase::restore_outdated_file(const std::function<void()>& stop_workload) {
+  const HostIndex saved_host = draw_member_hosts(1).front();
+  context_.write_trace("cluster: etcd is rebuilt from an outdated file of h{}", saved_host);
+  if (random_.draw_bool(0.5)) {
+    cluster_.metadata.set_outage(saved_host, kExitTimeout);
+    stop_hosts({saved_host});
+  } else {
+    stop_hosts(get_running_hosts());
+    if (!cluster_.has_saved_file(saved_host)) return;
+    for (HostIndex host = 0; host < context_.config.initial_host_count; ++host) {
+      if (host != saved_host) cluster_.start_daemon(host);
+    }
+  }
+  context_.run_for(random_.draw_duration(4s, 10s));
+  for (const HostIndex host : get_running_hosts()) {
+    cluster_.crash_daemon(*cluster_.find_running_daemon(host), CrashKind::kProcess);
+    cluster_.delete_saved_file(host);
+  }
+  std::vector<std::string> destroyed_names;
+  for (HostIndex host = 0; host < context_.config.initial_host_count; ++host) {
+    if (host != saved_host) destroyed_names.push_back(get_host_name(host));
+  }
+  restart_etcd({}, /*is_wrong=*/false);
+  const protocol::NamedState state{get_host_name(saved_host), cluster_.get_saved_file(saved_host)};
+  for (const MetadataItem& item : protocol::restore_records({state}, destroyed_names).items)
+    cluster_.metadata.apply_swap(item);
+  start_stopped_hosts();
+  context_.run_for(5s);
+  stop_workload();
+  context_.run_for(10s);
+  recovery_.accept_data_loss();
 }
 
 void MistakePhase::accept_loss_during_partition() {

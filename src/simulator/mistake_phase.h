@@ -27,6 +27,7 @@ class MistakePhase {
   void stop_foreign_daemons();
   void restore_records(const std::vector<bool>& has_current_file);
   void accept_loss_after_restore(const std::function<void()>& stop_workload);
+  void restore_outdated_file(const std::function<void()>& stop_workload);
   void accept_loss_during_partition();
   void accept_loss_after_unrecorded_stops();
   void accept_loss_during_slow_recovery();

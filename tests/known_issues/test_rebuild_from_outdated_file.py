@@ -1,43 +1,33 @@
-"""A rebuild of etcd cannot always tell that its only file is outdated."""
+"""The saved files of nodes that were declared destroyed look like those of a cluster that never ran again."""
 
 import contextlib
 
 import pytest
 
 import coblob
-from support.daemon import store_blobs
-from support.etcd import Etcd
+from support.placement import Placement
+from support.polling import wait_until
 from support.rebuild import rebuild_etcd
 
 
-def check_rebuild_after_three_crashes(cluster):
-    """Node 3 stays off while the others overwrite all blobs."""
-    cluster.restart_nodes(0, 1, 2)
-    blobs = store_blobs(cluster.connect(timeout=60), seed=2)
-    cluster.kill_nodes(0, 1, 2)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost etcd knew of the false declaration")
+def test_rebuild_from_the_files_of_falsely_declared_nodes_serves_no_old_value(start_cluster):
+    settings = {"cluster.shard_count": 1, "protocol.drain_timeout": "1s", "protocol.rebalance_delay": "600s"}
+    cluster = start_cluster(node_count=6, settings=settings)
+    cluster.connect().put("key", b"old", timeout=60)
+    member_indices = Placement(cluster.get_status()).shard_members[0]
+    other_indices = sorted(set(range(6)) - set(member_indices))
+    cluster.kill_nodes(*other_indices)
+    cluster.terminate_nodes(*member_indices)
+    cluster.restart_nodes(*other_indices)
+    writer_index = other_indices[0]
+    wait_until(lambda: cluster.get_status(writer_index)["responsive_node_count"] == 3, "three responsive nodes")
+    cluster.run_cli(writer_index, "declare-destroyed", *(f"node{index}" for index in member_indices), "--yes")
+    cluster.run_cli(writer_index, "accept-data-loss", "--yes", "--timeout=60s")
+    cluster.connect(writer_index).put("key", b"new", timeout=60)
+    cluster.kill_nodes(*other_indices)
+
     rebuild_etcd(cluster)
-    cluster.restart_nodes(0, 1, 2, 3)
-    client = cluster.connect(3, timeout=60)
-    for key, (version, _) in blobs.items():
-        with contextlib.suppress(coblob.DataLostError):
-            assert client.get(key).version == version
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rebuild takes the outdated records as current")
-def test_rebuild_from_a_file_of_an_earlier_outage_serves_no_old_value(start_cluster):
-    cluster = start_cluster(node_count=4, settings={"protocol.drain_timeout": "1s"})
-    etcd = Etcd(cluster)
-    store_blobs(cluster.connect(), seed=1)
-    etcd.kill_member()
-    cluster.terminate_nodes(0, 1, 2, 3)
-    etcd.restart_member()
-    check_rebuild_after_three_crashes(cluster)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a node that the file knows as drained does not count as a crash")
-def test_rebuild_after_the_return_of_a_drained_node_serves_no_old_value(start_cluster):
-    cluster = start_cluster(node_count=4)
-    store_blobs(cluster.connect(), seed=1)
-    cluster.terminate_nodes(0)
-    cluster.terminate_nodes(1, 2, 3)
-    check_rebuild_after_three_crashes(cluster)
+    cluster.restart_nodes(*member_indices)
+    with contextlib.suppress(coblob.DataLostError):
+        assert cluster.connect(member_indices[0]).get("key", timeout=60) == b"new"

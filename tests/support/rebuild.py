@@ -13,6 +13,14 @@ def run_record_command(cluster, index, *arguments, **options):
     return run_command(BINARY_DIRECTORY / "coblobd", "--config", config_path, *arguments, text=True, **options)
 
 
+def export_all_records(cluster):
+    """Export the records of each node that has a saved file or knows its last start, and return the paths."""
+    output_directory = Path(tempfile.mkdtemp(dir=cluster.directory))
+    for index in (node["index"] for node in cluster.read_description()["nodes"]):
+        run_record_command(cluster, index, "--export-records", output_directory / f"node{index}.records", check=False)
+    return sorted(output_directory.iterdir())
+
+
 def restore_all_records(cluster, destroyed_indices=()):
     """Restore the records of all saved files, and return the output. Nodes without a file count as destroyed."""
     output_directory = Path(tempfile.mkdtemp(dir=cluster.directory))

@@ -71,6 +71,12 @@ std::map<std::string, KnownItem> merge_items(const std::vector<NamedState>& stat
   return items;
 }
 
+NodeSet get_saved_incarnations(const NodeRecord& node) {
+  NodeSet incarnations(node.predecessors);
+  incarnations.insert(node.id);
+  return incarnations;
+}
+
 // The newest known records.
 class MergedRecords {
  public:
@@ -86,10 +92,7 @@ class MergedRecords {
       const auto node = nodes_.find(name);
       if (node != nodes_.end() && state.node_id >= node->second.id) {
         node->second.state = NodeState::kStoppedWithSavedState;
-        saved_nodes_.insert(node->second.id);
-        saved_nodes_ |= NodeSet(node->second.predecessors);
-        const std::optional<NodeRecord> registration = find_registration(state, name);
-        if (registration && registration->state == NodeState::kActive) has_stop_without_etcd_ = true;
+        saved_nodes_ |= get_saved_incarnations(node->second);
       }
     }
   }
@@ -119,13 +122,23 @@ class MergedRecords {
   }
 
   void declare_destroyed(const std::string& name) {
-    const auto node = nodes_.find(name);
-    if (node == nodes_.end()) refuse_restore("--destroyed ", name, ": the cluster has no node with this name");
-    if (!is_accounted_for(node->second)) {
+    // A node that these records lack, or list as drained or destroyed, may have started since.
+    crashed_nodes_.try_emplace(name, kNoNode);
+    if (const auto node = nodes_.find(name); node != nodes_.end() && !is_accounted_for(node->second)) {
       removals_[node->second.id].node = node->second;
-      declared_nodes_.push_back(node->second.id);
+      crashed_nodes_[name] = node->second.id;
     }
     for (auto& [id, removal] : removals_) removal.is_destroyed = removal.is_destroyed || removal.node.name == name;
+  }
+
+  // A start that these records lack saved no file. It may have loaded the file of an earlier start and left it behind.
+  void add_last_start(const LastStart& start) {
+    if (start.cluster_id != cluster_.cluster_id) return;
+    if (const auto node = nodes_.find(start.node.name); node != nodes_.end()) {
+      if (check_descent(node->second, {start.node.id, start.node.token}) != Descent::kRefuted) return;
+      reloaded_nodes_ |= get_saved_incarnations(node->second);
+    }
+    crashed_nodes_.try_emplace(start.node.name, kNoNode);
   }
 
   void require_all_nodes() const {
@@ -140,6 +153,8 @@ class MergedRecords {
 
   RestoredRecords encode_records() const {
     RestoredRecords restored{NodeId{last_node_id_ + kRestoreMargin}};
+    for (const auto& [name, id] : crashed_nodes_) restored.crashed_names.push_back(name);
+    const std::vector<NodeId> crashed_members = select_crashed_members(restored.last_node_id);
     for (const auto& [id, removal] : removals_) restored.items.push_back(encode_record(removal));
     for (const auto& [name, node] : nodes_) restored.items.push_back(encode_record(node));
     Epoch epoch = kNoEpoch;
@@ -151,8 +166,7 @@ class MergedRecords {
       if (may_be_outdated(update.record)) {
         restored.lost_shards.push_back(update.shard);
         update.record.epoch = Epoch{epoch - 1};
-        update.record =
-            update.record.make_successor({declared_nodes_.begin(), declared_nodes_.begin() + kReplicaCount});
+        update.record = update.record.make_successor(crashed_members);
         update.record.is_loss_accepted = false;
       }
       update.record.epoch = epoch;
@@ -179,11 +193,22 @@ class MergedRecords {
            (removal != removals_.end() && removal->second.is_destroyed);
   }
 
-  // If all files were saved while etcd had its data, the declared nodes can have moved a shard to themselves since,
-  // unless each of its replicas is in one of the files.
+  // A commit that no file knows needs three crashed nodes, one of which held the shard. No file can rule it out: even
+  // an etcd that was down or empty at its save can have returned.
   bool may_be_outdated(const ShardRecord& record) const {
-    return !has_stop_without_etcd_ && declared_nodes_.size() >= kReplicaCount &&
-           !saved_nodes_.contains_all(NodeSet(record.get_data_holders()));
+    return crashed_nodes_.size() >= kReplicaCount &&
+           !(saved_nodes_ - reloaded_nodes_).contains_all(NodeSet(record.get_data_holders()));
+  }
+
+  // Returns the members of a lost shard. Unused IDs up to last_node_id stand for the starts that these records lack:
+  // a drained incarnation would prove to a recovery that the members committed nothing.
+  std::vector<NodeId> select_crashed_members(NodeId last_node_id) const {
+    std::vector<NodeId> members;
+    for (const auto& [name, id] : crashed_nodes_) {
+      if (id != kNoNode && members.size() < kReplicaCount) members.push_back(id);
+    }
+    for (uint32_t offset = 0; members.size() < kReplicaCount; ++offset) members.push_back(NodeId{last_node_id - offset});
+    return members;
   }
 
   ClusterRecord cluster_;
@@ -191,14 +216,15 @@ class MergedRecords {
   std::map<std::string, NodeRecord> nodes_;
   std::map<NodeId, RemovalRecord> removals_;
   NodeSet saved_nodes_;  // With the predecessors whose replicas they loaded.
-  std::vector<NodeId> declared_nodes_;
-  bool has_stop_without_etcd_ = false;
+  NodeSet reloaded_nodes_;                       // A start that these records lack may have loaded their replicas.
+  std::map<std::string, NodeId> crashed_nodes_;  // With the incarnation that this restore declares, or kNoNode.
   NodeId last_node_id_ = kNoNode;
 };
 
 }  // namespace
 
-RestoredRecords restore_records(std::vector<NamedState> states, const std::vector<std::string>& destroyed_names) {
+RestoredRecords restore_records(std::vector<NamedState> states, const std::vector<std::string>& destroyed_names,
+                                const std::vector<LastStart>& last_starts) {
   const auto is_destroyed = [&](const NamedState& named) {
     return std::ranges::count(destroyed_names, named.node_name) != 0;
   };
@@ -219,6 +245,7 @@ RestoredRecords restore_records(std::vector<NamedState> states, const std::vecto
   require_one_history(used_states);
   for (const NamedState* named : ignored_states) records.refuse_newer_records(*named);
   for (const std::string& name : destroyed_names) records.declare_destroyed(name);
+  for (const LastStart& start : last_starts) records.add_last_start(start);
   records.require_all_nodes();
   RestoredRecords restored = records.encode_records();
   for (const NamedState* named : ignored_states) restored.ignored_names.push_back(named->node_name);

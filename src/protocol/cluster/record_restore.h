@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/format/records.h"
 #include "protocol/format/saved_state.h"
 
 namespace coblob::protocol {
@@ -12,7 +13,8 @@ struct RestoredRecords {
   NodeId last_node_id = kNoNode;           // Later incarnations need higher IDs.
   std::vector<MetadataItem> items;         // The cluster record is last, and must be stored after all others.
   std::vector<std::string> ignored_names;  // The nodes whose states may be from another history of etcd.
-  std::vector<ShardId> lost_shards;        // The destroyed nodes may have had later writes to these.
+  std::vector<std::string> crashed_names;  // The nodes that may have run after all states were saved.
+  std::vector<ShardId> lost_shards;        // Those nodes may have had later writes to these.
 };
 
 struct NamedState {
@@ -20,10 +22,18 @@ struct NamedState {
   SavedState state;  // Its replicas are not used.
 };
 
+// The last incarnation of a node that joined a cluster. The node knows it also after a crash or a complete drain.
+struct LastStart {
+  uint64_t cluster_id = 0;
+  NodeRecord node;
+};
+
 // Merges the records that the nodes knew when they stopped. A record can have had an effect only if its members knew
 // it, so the result is current if each node that did not stop empty is in states or in destroyed_names.
 // Ignores the state of a node that knew no cluster, or that is in destroyed_names and whose start no other state knows.
 // Throws std::runtime_error, naming the nodes, if that is not so or if two states contradict each other.
-RestoredRecords restore_records(std::vector<NamedState> states, const std::vector<std::string>& destroyed_names);
+// Each of destroyed_names counts as a crash, and so does each of last_starts that no state knows.
+RestoredRecords restore_records(std::vector<NamedState> states, const std::vector<std::string>& destroyed_names,
+                                const std::vector<LastStart>& last_starts = {});
 
 }  // namespace coblob::protocol

@@ -1,0 +1,140 @@
+"""A rebuild of etcd reports the loss of each shard that three crashed nodes may have written after the last save."""
+
+import re
+import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import coblob
+from support.cluster import pause_process
+from support.daemon import check_blobs, get_saved_file, store_blobs, wait_for_log
+from support.etcd import Etcd
+from support.polling import wait_until
+from support.rebuild import export_all_records, rebuild_etcd, run_record_command
+
+SETTINGS = {"protocol.drain_timeout": "1s", "protocol.rebalance_delay": "1s"}
+
+
+def rebuild_with_missing_nodes_declared(cluster):
+    """Export the records of all nodes, and declare only those that the restore names as missing."""
+    paths = export_all_records(cluster)
+    Etcd(cluster).delete_keys()
+    result = run_record_command(cluster, 0, "--restore-records", *paths, check=False)
+    if result.returncode != 0:
+        names = re.search(r"are missing: ([^.]*)\.", result.stderr)[1].split()
+        result = run_record_command(cluster, 0, "--restore-records", *paths, "--destroyed", *names)
+    return result.stdout
+
+
+def overwrite_blobs_and_crash(cluster, *indices):
+    blobs = store_blobs(cluster.connect(indices[0], timeout=30), seed=2)
+    cluster.kill_nodes(*indices)
+    return blobs
+
+
+def check_loss_and_salvage(cluster, indices, old_blobs, new_blobs):
+    cluster.restart_nodes(*indices)
+    client = cluster.connect(indices[-1], timeout=30)
+    for key in new_blobs:
+        with pytest.raises(coblob.DataLostError):
+            client.get(key)
+    cluster.run_cli(indices[-1], "accept-data-loss", "--yes", "--timeout=60s")
+    salvaged_keys = [entry.key for entry in client.list()]
+    assert salvaged_keys
+    for key in salvaged_keys:
+        view = client.get(key)
+        assert bytes(view) == old_blobs[key][1]
+        assert view.version > new_blobs[key][0]
+
+
+def test_file_of_an_earlier_etcd_outage(start_cluster):
+    cluster = start_cluster(node_count=4, settings=SETTINGS)
+    etcd = Etcd(cluster)
+    old_blobs = store_blobs(cluster.connect(), seed=1)
+    etcd.kill_member()
+    cluster.terminate_nodes(0, 1, 2, 3)
+    etcd.restart_member()
+    cluster.restart_nodes(0, 1, 2)
+    new_blobs = overwrite_blobs_and_crash(cluster, 0, 1, 2)
+    rebuild_etcd(cluster)
+    check_loss_and_salvage(cluster, range(4), old_blobs, new_blobs)
+
+
+# The first declares each node without a saved file and uses no last start, as after the loss of those disks.
+@pytest.mark.parametrize("rebuild", [rebuild_etcd, rebuild_with_missing_nodes_declared])
+@pytest.mark.parametrize("unknown_start", ["return_from_drain", "new_node"])
+def test_file_lacks_the_start_of_a_crashed_node(start_cluster, rebuild, unknown_start):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    old_blobs = store_blobs(cluster.connect(), seed=1)
+    if unknown_start == "return_from_drain":
+        cluster.terminate_nodes(*cluster.add_nodes())
+        assert not get_saved_file(cluster, 3).exists()
+        wait_until(lambda: cluster.get_status(2)["node_count"] == 3, "node 2 to learn of the stop")
+    cluster.terminate_nodes(0, 1, 2)
+    cluster.restart_nodes(0, 1)
+    if unknown_start == "return_from_drain":
+        cluster.restart_nodes(3)
+    else:
+        cluster.add_nodes()
+    cluster.wait_until_replicated()
+    wait_until(lambda: not any(get_saved_file(cluster, index).exists() for index in (0, 1)), "the removal of the files")
+    new_blobs = overwrite_blobs_and_crash(cluster, 0, 1, 3)
+    assert "accept-data-loss" in rebuild(cluster)
+    check_loss_and_salvage(cluster, range(4), old_blobs, new_blobs)
+
+
+def test_crashed_nodes_left_the_files_that_they_had_loaded(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    old_blobs = store_blobs(cluster.connect(), seed=1)
+    cluster.terminate_nodes(0, 1, 2)
+    for index in range(3):
+        shutil.copy(get_saved_file(cluster, index), tmp_path / str(index))
+    cluster.restart_nodes(0, 1, 2)
+    new_blobs = overwrite_blobs_and_crash(cluster, 0, 1, 2)
+    # As after a crash before the last shard had three copies again.
+    for index in range(3):
+        shutil.copy(tmp_path / str(index), get_saved_file(cluster, index))
+    rebuild_with_missing_nodes_declared(cluster)
+    check_loss_and_salvage(cluster, range(3), old_blobs, new_blobs)
+
+
+def test_two_crashes_and_a_drained_node_lose_nothing(start_cluster):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    blobs = store_blobs(cluster.connect())
+    cluster.terminate_nodes(*cluster.add_nodes())
+    wait_until(lambda: cluster.get_status(2)["node_count"] == 3, "node 2 to learn of the stop")
+    Etcd(cluster).kill_member()
+    cluster.kill_nodes(0, 1)
+    cluster.terminate_nodes(2)
+    Etcd(cluster).restart_member()
+    assert "accept-data-loss" not in rebuild_with_missing_nodes_declared(cluster)
+    cluster.restart_nodes(0, 1, 2, 3)
+    check_blobs(cluster.connect(timeout=30), blobs)
+
+
+def test_acceptance_outlasts_a_node_that_is_silent_during_the_salvage(start_cluster):
+    cluster = start_cluster(node_count=3, settings=SETTINGS | {"cluster.shard_count": 1})
+    store_blobs(cluster.connect(), blob_count=10)
+    cluster.terminate_nodes(0, 1, 2)
+    for index in (1, 2):
+        get_saved_file(cluster, index).unlink()
+    paths = export_all_records(cluster)
+    Etcd(cluster).delete_keys()
+    run_record_command(cluster, 0, "--restore-records", *paths, "--destroyed", "node1", "node2", "joined_later")
+    cluster.restart_nodes(0, 1, 2)
+    wait_until(lambda: cluster.get_status()["lost_shard_count"] == 1, "a lost shard")
+    wait_until(lambda: len(cluster.get_status()["shards"][0]["members"]) == 3, "three members")
+    pause_process(cluster.read_description()["etcd"][0]["pid"])
+    with ThreadPoolExecutor() as executor:
+        acceptance = executor.submit(cluster.run_cli, 0, "accept-data-loss", "--yes", "--timeout=60s", text=True)
+        wait_for_log(cluster, 0, "an operator accepted the loss")
+        cluster.pause_nodes(1)
+        wait_until(lambda: cluster.get_status()["awaited_nodes"], "an awaited node")
+        # The command repeats its request every 100 ms.
+        time.sleep(0.5)
+        cluster.resume_nodes(1)
+        cluster.signal_etcd(signal.SIGCONT)
+        assert 'salvaged from "node0"' in acceptance.result().stdout
