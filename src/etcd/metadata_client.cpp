@@ -4,6 +4,42 @@
 #include "etcd/swap_batcher.h"
 
 namespace coblob::etcd {
+namespace {
+
+// The newest items of the endpoints that have answered. Revisions of different histories are not comparable.
+class EndpointSurvey {
+ public:
+  void add_answer(const NewestItem& answer) {
+    ++answer_count_;
+    if (answer.item.revision == 0) return;
+    const auto vote = std::ranges::find_if(votes_, [&](const Vote& entry) { return entry.newest.history == answer.history; });
+    if (vote == votes_.end()) return votes_.push_back({answer, 1});
+    ++vote->endpoint_count;
+    if (answer.item.revision > vote->newest.item.revision) vote->newest = answer;
+  }
+
+  // A majority includes a current endpoint if only one is outdated, and does not wait for a silent minority. If the
+  // answers differ in their history, only a majority for one of them ends the survey early.
+  bool is_decided(size_t endpoint_count) const {
+    return !votes_.empty() && 2 * (votes_.size() == 1 ? answer_count_ : get_leading_vote().endpoint_count) > endpoint_count;
+  }
+
+  NewestItem select_newest_item() const { return votes_.empty() ? NewestItem() : get_leading_vote().newest; }
+
+ private:
+  struct Vote {
+    NewestItem newest;
+    size_t endpoint_count = 0;
+  };
+
+  // The history that answered first wins a tie.
+  const Vote& get_leading_vote() const { return *std::ranges::max_element(votes_, {}, &Vote::endpoint_count); }
+
+  std::vector<Vote> votes_;
+  size_t answer_count_ = 0;
+};
+
+}  // namespace
 
 struct MetadataClient::Components {
   Components(asio::io_context& io_context, EtcdOptions etcd_options)
@@ -20,30 +56,27 @@ MetadataClient::MetadataClient(asio::io_context& io_context, EtcdOptions options
 
 MetadataClient::~MetadataClient() = default;
 
-// A majority includes a current endpoint if only one is outdated, and does not wait for a silent minority. Revisions of
-// different histories are not comparable, so the first history counts.
-void MetadataClient::select_newest_endpoint(const std::string& preferred_key, Callback<MetadataItem> callback) {
+void MetadataClient::select_newest_endpoint(const std::string& preferred_key, Callback<NewestItem> callback) {
   const EtcdOptions& options = components_->options;
-  const auto newest = std::make_shared<NewestItem>();
+  const auto survey = std::make_shared<EndpointSurvey>();
   components_->gateway.run_operation<NewestItem>(
       [&options, preferred_key](Endpoint& endpoint) { return read_newest_item(endpoint, options, preferred_key); },
-      [&options, newest, answer_count = std::make_shared<size_t>()](const NewestItem& answer) {
-        const bool is_comparable = newest->item.revision == 0 || answer.history == newest->history;
-        if (is_comparable && answer.item.revision > newest->item.revision) *newest = answer;
-        ++*answer_count;
-        return newest->item.revision != 0 && 2 * *answer_count > options.endpoints.size();
+      [&options, survey](const NewestItem& answer) {
+        survey->add_answer(answer);
+        return survey->is_decided(options.endpoints.size());
       },
       options.read_hedge_delay,
-      [this, newest, callback = std::move(callback)](const std::optional<NewestItem>& answer) {
-        components_->gateway.prefer_endpoint(newest->endpoint_url);
-        callback(answer ? std::optional(newest->item) : std::nullopt);
+      [this, survey, callback = std::move(callback)](const std::optional<NewestItem>& answer) {
+        const NewestItem newest = survey->select_newest_item();
+        components_->gateway.prefer_endpoint(newest.endpoint_url);
+        callback(answer ? std::optional(newest) : std::nullopt);
       });
 }
 
 void MetadataClient::allocate_node_id(const std::string& node_name, const std::string& preferred_key,
                                       Callback<NodeIdAllocation> callback) {
   auto increment_counter = [this, node_name,
-                            callback = std::move(callback)](const std::optional<MetadataItem>& witness) {
+                            callback = std::move(callback)](const std::optional<NewestItem>& witness) {
     if (!witness) return callback(std::nullopt);
     const EtcdOptions& options = components_->options;
     const AllocationProof proof{node_name, components_->allocation_token};

@@ -10,6 +10,8 @@
 
 namespace coblob::etcd {
 
+struct NewestItem;
+
 // The metadata of one cluster, through etcd's v3 JSON gateway. Requests run on their own threads.
 //
 // Control thread only, which is the only thread that runs io_context. Each callback runs exactly once, as a later
@@ -25,7 +27,7 @@ class MetadataClient {
 
   // Takes the next number from the cluster's counter, which starts at 1. A failed request may skip a number. An
   // endpoint without an item of preferred_key is used only if no endpoint that answers has one. Of a majority of
-  // the endpoints, only those with the newest item are used.
+  // the endpoints, only those with the most frequent history and its newest item are used.
   void allocate_node_id(const std::string& node_name, const std::string& preferred_key,
                         Callback<NodeIdAllocation> callback);
   // Starts a history whose counter continues after last_node_id. The result has revision 0 if etcd has an item of
@@ -39,7 +41,7 @@ class MetadataClient {
 
  private:
   // Returns the newest item of the selected endpoint, or one with revision 0 if none has preferred_key.
-  void select_newest_endpoint(const std::string& preferred_key, Callback<MetadataItem> callback);
+  void select_newest_endpoint(const std::string& preferred_key, Callback<NewestItem> callback);
 
   struct Components;
   std::unique_ptr<Components> components_;

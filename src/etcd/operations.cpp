@@ -184,14 +184,18 @@ NewestItem read_newest_item(Endpoint& endpoint, const EtcdOptions& options, cons
           endpoint.get_url()};
 }
 
-NodeIdAllocation increment_node_counter(Endpoint& endpoint, const EtcdOptions& options, const MetadataItem& witness,
+NodeIdAllocation increment_node_counter(Endpoint& endpoint, const EtcdOptions& options, const NewestItem& witness,
                                         AllocationProof proof) {
   const json put = encode_put_operation(absl::Base64Escape(options.key_prefix + kCounterKey), "");
   const json history_creation = encode_swap_operation(options.key_prefix, {kHistoryKey, draw_token()});
   json request = {{"success", json::array({put, encode_counter_range(options), history_creation,
                                            encode_proof_creation(options, proof)})}};
-  if (witness.revision != 0)
-    request["compare"] = json::array({encode_item_requirement(options, witness.key, witness.revision)});
+  if (const MetadataItem& item = witness.item; item.revision != 0) {
+    // Another daemon can create the history of an etcd that an earlier release has filled.
+    request["compare"] = witness.history.revision != 0
+                             ? encode_guard(options, {witness.history, item.key, item.revision})
+                             : json::array({encode_item_requirement(options, item.key, item.revision)});
+  }
   const json response = post_transaction(endpoint, request, options.write_timeout);
   if (!response.value("succeeded", false)) throw std::runtime_error("it lacks a record that another endpoint has");
   const json& responses = response.at("responses");

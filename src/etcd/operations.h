@@ -21,9 +21,9 @@ std::string draw_token();
 // The item has revision 0 if required_key has no item.
 NewestItem read_newest_item(Endpoint& endpoint, const EtcdOptions& options, const std::string& required_key);
 
-// Starts a history if etcd has none. Throws, and changes nothing, if the key of witness has a lower
-// revision. All attempts of one daemon pass the same proof, without a revision, so that a late one does not replace it.
-NodeIdAllocation increment_node_counter(Endpoint& endpoint, const EtcdOptions& options, const MetadataItem& witness,
+// Starts a history if etcd has none. Throws, and changes nothing, if witness has an item and etcd has another history
+// or a lower revision of it. All attempts of one daemon pass the same proof, without a revision, so that a late one does not replace it.
+NodeIdAllocation increment_node_counter(Endpoint& endpoint, const EtcdOptions& options, const NewestItem& witness,
                                         AllocationProof proof);
 
 MetadataChanges read_changes(Endpoint& endpoint, const EtcdOptions& options, Revision since_revision,

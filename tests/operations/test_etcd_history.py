@@ -275,6 +275,22 @@ def test_starting_nodes_skip_a_restored_member(start_cluster, start_daemon, tmp_
     start_daemon(copy_config(cluster, 0, {"etcd.endpoints": endpoints})).wait_until_serving()
 
 
+def test_start_skips_an_endpoint_from_before_a_rebuild(start_cluster, start_daemon, tmp_path):
+    cluster, other_cluster = start_cluster(node_count=3), start_cluster(node_count=3)
+    Etcd(cluster).back_up_data(tmp_path / "backup")
+    cluster.terminate_nodes(0, 1, 2)
+    rebuild_etcd(cluster)
+    cluster.restart_nodes(0, 1, 2)
+    cluster.wait_until_ready()
+    other_cluster.kill_nodes(0, 1, 2)
+    Etcd(other_cluster).restore_data(tmp_path / "backup")
+    endpoints = [source.read_description()["etcd"][0]["url"] for source in (other_cluster, cluster, cluster)]
+    cluster.terminate_nodes(0)
+    old_items = Etcd(other_cluster).read_items()
+    start_daemon(copy_config(cluster, 0, {"etcd.endpoints": endpoints})).wait_until_serving()
+    assert Etcd(other_cluster).read_items() == old_items
+
+
 def test_rebuild_from_an_outdated_file_reports_the_loss(start_cluster):
     cluster = start_cluster(node_count=4, settings=SETTINGS)
     old_blobs = store_blobs(cluster.connect(), seed=1)
