@@ -16,12 +16,11 @@ nlohmann::json run_admin_command(const Client& client, std::string_view command)
   return nlohmann::json::parse(*check_outcome(client.run_admin_command(command)));
 }
 
-// Repeats command until the count that get_pending_count finds in its reply is 0.
-void repeat_admin_command(const Client& client, const std::string& command, std::chrono::nanoseconds timeout,
-                          const std::function<uint32_t(const nlohmann::json&)>& get_pending_count,
-                          std::string_view pending_text) {
+// Repeats run_command until the count that it returns is 0.
+void repeat_admin_command(const std::function<uint32_t()>& run_command, std::chrono::nanoseconds timeout,
+                          const std::string& pending_text) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
-  while (const uint32_t count = get_pending_count(run_admin_command(client, command))) {
+  while (const uint32_t count = run_command()) {
     if (std::chrono::steady_clock::now() > deadline)
       throw StatusError(Status::kTimeout, fmt::format("{} {}; repeat the command", count, pending_text));
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
@@ -56,10 +55,9 @@ void declare_destroyed(const ConnectionOptions& connection, const std::vector<st
   constexpr size_t kMaxNamesPerCommand = 15;  // Of up to 255 bytes each.
   for (size_t start = 0; start < names.size(); start += kMaxNamesPerCommand) {
     const auto group = std::span(names).subspan(start, std::min(kMaxNamesPerCommand, names.size() - start));
-    repeat_admin_command(
-        client, fmt::format("declare_destroyed {}", fmt::join(group, " ")), connection.client.timeout,
-        [](const nlohmann::json& reply) -> uint32_t { return reply.at("pending_node_count"); },
-        "records are not yet stored in etcd");
+    const std::string command = fmt::format("declare_destroyed {}", fmt::join(group, " "));
+    repeat_admin_command([&]() -> uint32_t { return run_admin_command(client, command).at("pending_node_count"); },
+                         connection.client.timeout, "records are not yet stored in etcd");
     fmt::print("Declared destroyed: {}.\n", fmt::join(group, " "));
   }
   fmt::print("{}\n", kWarning);
@@ -79,15 +77,22 @@ void accept_data_loss(const ConnectionOptions& connection, bool is_confirmed) {
   }
   std::set<uint32_t> lost_shards;
   nlohmann::json salvage_sources;
-  const auto record_reply = [&](const nlohmann::json& reply) -> uint32_t {
+  uint32_t pending_count = 0;
+  std::string pending_text;
+  const auto request_acceptance = [&] {
+    Result<std::string> result = client.run_admin_command("accept_data_loss");
+    pending_text = "shards are not yet back in service";
+    // The daemon refuses while a holder is silent, but a salvage that has begun continues without this command.
+    if (result.get_status() == Status::kPermissionDenied && !lost_shards.empty()) {
+      pending_text += fmt::format(", and {}", result.get_message());
+      return std::max(pending_count, 1U);
+    }
+    const auto reply = nlohmann::json::parse(*check_outcome(std::move(result)));
     lost_shards.merge(reply.at("lost_shards").get<std::set<uint32_t>>());
     salvage_sources = reply.at("salvage_sources");
-    return reply.at("accepted_shard_count");
+    return pending_count = reply.at("accepted_shard_count");
   };
-  const auto accept_losses = [&] {
-    repeat_admin_command(client, "accept_data_loss", connection.client.timeout, record_reply,
-                         "shards are not yet back in service");
-  };
+  const auto accept_losses = [&] { repeat_admin_command(request_acceptance, connection.client.timeout, pending_text); };
   accept_losses();
   // The owner of another shard may still be asking its holders.
   const auto deadline = std::chrono::steady_clock::now() + connection.client.timeout;
