@@ -52,4 +52,19 @@ bool HolderStates::has_original_member(const ShardRecord& record) const {
   });
 }
 
+void HolderStates::set_record_readable(ShardId shard, bool is_readable) {
+  if (is_readable) {
+    unreadable_shards_.erase(shard);
+  } else if (shard < map_.get_shards().size()) {
+    unreadable_shards_.insert(shard);
+  }
+}
+
+bool HolderStates::may_be_superseded(const ShardRecord& record) const {
+  return std::ranges::any_of(unreadable_shards_, [&](ShardId shard) {
+    const ShardRecord& known = map_.get_record(shard);
+    return known.epoch == record.epoch && known.get_nodes() == record.get_nodes();
+  });
+}
+
 }  // namespace coblob::protocol

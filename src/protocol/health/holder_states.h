@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 
 #include "protocol/detector/failure_detector.h"
 
@@ -43,13 +44,20 @@ class HolderStates {
   }
   // True if no holder is left to take over. Otherwise the owner asks them all, and sets ShardRecord::is_lost.
   bool is_orphaned(const ShardRecord& record) const {
-    return !may_have_data(record.get_owner()) && get_possible_sources(record).empty();
+    return !may_have_data(record.get_owner()) && get_possible_sources(record).empty() && !may_be_superseded(record);
   }
   bool is_lost(const ShardRecord& record) const { return record.is_lost || is_orphaned(record); }
 
+  void set_record_readable(ShardId shard, bool is_readable);
+  // The newest record of these shards in etcd is unreadable, so the map may have an earlier one.
+  const std::set<ShardId>& get_unreadable_shards() const { return unreadable_shards_; }
+
  private:
+  bool may_be_superseded(const ShardRecord& record) const;
+
   const ClusterMap& map_;
   const FailureDetector& detector_;
+  std::set<ShardId> unreadable_shards_;
 };
 
 }  // namespace coblob::protocol

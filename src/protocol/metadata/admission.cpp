@@ -92,6 +92,7 @@ void Admission::check_snapshot(MetadataChanges snapshot) {
   result_.guard = make_registration_guard(context_, result_.snapshot);
   std::ranges::sort(result_.snapshot.items, {}, &MetadataItem::key);
   greeting_.reset();
+  record_count_ = 0;
   recorded_nodes_ = shard_nodes_ = other_nodes_ = NodeSet();
   unprobed_nodes_.clear();
   NodeSet removed_nodes;
@@ -130,6 +131,7 @@ void Admission::start_probes(const NodeSet& removed_nodes) {
 
 void Admission::check_record(const MetadataItem& item, std::vector<NodeRecord>& running_nodes, NodeSet& removed_nodes) {
   Record record = decode_record(item);
+  if (!std::holds_alternative<UnknownRecord>(record)) ++record_count_;
   const bool is_own_key = item.key == get_node_key(context_.config.name);
   if (is_own_key) result_.name_revision = item.revision;
   if (const auto* unreadable = std::get_if<UnreadableRecord>(&record)) {
@@ -214,8 +216,21 @@ void Admission::verify_marks() {
                                        if (!changes || changes->lacks_allocation_proof) return schedule_retry();
                                        const MetadataItem item = changes->find_item(mark.key);
                                        if (check_item(item, std::bind_front(find_mark_fault, mark, "a running node")))
-                                         stage_ = Stage::kPassed;
+                                         verify_record_count();
                                      });
+}
+
+// Without its record, a shard would seem to have its initial members, and a node to have ended.
+void Admission::verify_record_count() {
+  if (record_count_ >= greeting_->record_count) {
+    stage_ = Stage::kPassed;
+  } else if (result_.snapshot.revision < greeting_->revision) {
+    schedule_retry();
+  } else {
+    context_.report_failure(absl::StrCat("etcd has lost data: it has ", record_count_, " records, but the running node '",
+                                         greeting_->node_name, "' knows ", greeting_->record_count,
+                                         ". Put the deleted keys back, or rebuild etcd with `coblobd --restore-records`"));
+  }
 }
 
 bool Admission::verify_saved_knowledge() {

@@ -55,6 +55,7 @@ class Admission {
   void handle_probe(const NodeRecord& node, const ProbeResult& probe);
   void continue_probes();
   void verify_marks();
+  void verify_record_count();
   bool verify_saved_knowledge();
   bool verify_node_id();
   bool verify_saved_identity();
@@ -74,6 +75,7 @@ class Admission {
   size_t pending_probe_count_ = 0;
   NodeSet required_probes_;  // The pending probes that one answer from another node does not replace.
   std::optional<Greeting> greeting_;
+  uint32_t record_count_ = 0;  // As MetadataSync::get_record_count, for the snapshot.
   NodeSet recorded_nodes_;
   NodeSet shard_nodes_;  // The incarnations that the shards name.
   NodeSet other_nodes_;  // The known incarnations of other names.

@@ -10,7 +10,9 @@ Greeting make_greeting(const Context& context, const MetadataSync& metadata) {
           .cluster_id = context.map.get_cluster_id(),
           .history = context.config.history,
           .registration = metadata.get_registration(),
-          .witness = metadata.get_witness()};
+          .witness = metadata.get_witness(),
+          .revision = context.map.get_revision(),
+          .record_count = metadata.get_record_count()};
 }
 
 std::string find_greeting_fault(const Context& context, const MetadataSync& metadata, NodeId peer,

@@ -12,6 +12,8 @@ struct Greeting {
   HistoryId history;
   RecordMark registration;  // Has rank 0 until the node has registered.
   RecordMark witness;
+  Revision revision = 0;
+  uint32_t record_count = 0;  // Up to revision. No record is ever deleted.
 };
 
 Greeting make_greeting(const Context& context, const MetadataSync& metadata);

@@ -39,6 +39,7 @@ void MetadataSync::run_timers() {
     delayed_read_time_ = kDistantFuture;
     if (!is_current()) next_read_time_ = kDistantPast;
   }
+  if (context_.has_joined && context_.now >= next_missed_record_request_time_) request_missed_record();
   if (is_read_in_flight_ || registration_.revision == 0) return;
   if (context_.now >= next_isolation_check_time_) {
     next_isolation_check_time_ = context_.now + kIoRetryDelay;
@@ -51,6 +52,20 @@ void MetadataSync::run_timers() {
     }
   }
   if (context_.now >= next_read_time_) read_changes();
+}
+
+// A running owner of the known record would redirect this node.
+void MetadataSync::request_missed_record() {
+  const ClusterMap& map = context_.map;
+  for (const ShardId shard : context_.holders.get_unreadable_shards()) {
+    if (context_.detector.is_responsive(map.get_record(shard).get_owner())) continue;
+    std::vector<NodeId> peers = context_.detector.get_responsive_nodes().to_vector();
+    std::erase(peers, context_.config.id);
+    if (peers.empty()) return;
+    next_missed_record_request_time_ = context_.now + get_poll_interval();
+    router_.send_message(peers[context_.random() % peers.size()], MetadataRequest{});
+    return;
+  }
 }
 
 void MetadataSync::record_peer_revision(NodeId peer, Revision revision) {
@@ -79,6 +94,11 @@ void MetadataSync::handle_reply(MetadataReply reply) {
   if (!reply.regressed_mark) next_request_time_ = kDistantPast;
   if (reply.regressed_mark && !regression_.is_verified(*reply.regressed_mark))
     regression_.verify_mark(*reply.regressed_mark);
+  for (const MetadataItem& item : reply.changes.items) {
+    if (!context_.has_joined || !unreadable_items_.contains(item.key)) continue;
+    const Record record = decode_record(item);
+    if (const auto* update = std::get_if<ShardUpdate>(&record)) context_.map.apply_shard(*update);
+  }
   if (reply.since_revision <= context_.map.get_revision()) apply_changes(std::move(reply.changes));
   // A node joins only after its own read, because its peers may know an etcd that has since lost its data.
   if (!context_.has_joined && context_.map.get_cluster_id() != 0) next_read_time_ = kDistantPast;
@@ -246,7 +266,7 @@ bool MetadataSync::apply_changes(MetadataChanges changes) {
     revision = std::max(revision, item.revision);
     std::optional<Record> record = accept_item(item);
     if (!record) continue;
-    items_[item.key] = item;
+    if (items_.insert_or_assign(item.key, item).second && !std::holds_alternative<UnknownRecord>(*record)) ++record_count_;
     if (item.revision > newest_item_.revision && !std::holds_alternative<UnknownRecord>(*record)) newest_item_ = item;
     if (auto* node = std::get_if<NodeRecord>(&*record)) nodes.push_back(std::move(*node));
     if (auto* removal = std::get_if<RemovalRecord>(&*record)) removals.push_back(std::move(*removal));
@@ -277,6 +297,8 @@ bool MetadataSync::is_consistent(const MetadataItem& item) const {
 std::optional<Record> MetadataSync::accept_item(const MetadataItem& item) {
   Record record = decode_record(item);
   const bool is_new = item.revision > get_key_revision(item.key);
+  if (const std::optional<ShardId> shard = is_new ? parse_shard_key(item.key) : std::nullopt)
+    context_.holders.set_record_readable(*shard, !std::holds_alternative<UnreadableRecord>(record));
   if (const auto* unreadable = std::get_if<UnreadableRecord>(&record)) {
     if (!is_new) return std::nullopt;
     unreadable_items_[item.key] = item;

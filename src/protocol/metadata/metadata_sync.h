@@ -55,6 +55,8 @@ class MetadataSync {
     return context_.has_etcd_regressed ? regression_.get_lost_mark() : get_record_mark(newest_item_);
   }
   const RecordMark& get_registration() const { return registration_; }
+  // Counts the keys up to the map's revision, except those of an unknown kind.
+  uint32_t get_record_count() const { return record_count_; }
   // True if this node knows all changes up to the revision of mark, and mark is not among them.
   bool contradicts_mark(const RecordMark& mark) const;
   // Returns what is wrong with the records in etcd, or an empty string.
@@ -70,6 +72,8 @@ class MetadataSync {
   void request_delayed_read(Revision revision);
   Duration get_poll_interval();
   void announce_revision();
+  // Asks a peer for the last readable value of a shard record that this node may have missed.
+  void request_missed_record();
 
   // Returns false, and changes nothing, if an item contradicts a known record.
   bool apply_changes(MetadataChanges changes);
@@ -86,6 +90,7 @@ class MetadataSync {
   Revision required_revision_ = 0;             // The highest revision that a transaction of this node has returned.
   std::map<std::string, MetadataItem> items_;  // The newest readable value of each key, up to the map's revision.
   std::map<std::string, MetadataItem> unreadable_items_;
+  uint32_t record_count_ = 0;
   // Only a read that has checked the previous one replaces it, so a later transaction cannot hide a loss.
   MetadataItem newest_item_;
   RecordMark newest_swap_result_;
@@ -95,6 +100,7 @@ class MetadataSync {
   Time delayed_read_time_ = kDistantFuture;
   Time next_isolation_check_time_ = kDistantPast;
   Time next_request_time_ = kDistantPast;
+  Time next_missed_record_request_time_ = kDistantPast;
 
   RegressionDetector regression_{context_, [this] { handle_regression_change(); }};
 };
