@@ -250,6 +250,23 @@ TEST_F(LateSwapScenario, SpareRestartsCleanlyTwice) {
   expect_readable_version(reader_, version_);
 }
 
+TEST_F(LateSwapScenario, NamedSpareRestartsCleanlyTwelveTimes) {
+  drain_nodes({spares_[0]});
+  const HostIndex holder_host = get_daemon(first_backup_).get_host();
+  cluster_->network.isolate_host(holder_host, 200s);
+  cluster_->metadata.set_outage(holder_host, 200s);
+  crash_members_and_apply_swap();
+  for (int count = 0; count < 12; ++count) {
+    const NodeId successor = start_successor(spares_[0]);
+    run_for(200ms);
+    drain_nodes({successor});
+  }
+  ASSERT_EQ(read_status(), "unavailable");
+  start_successor(spares_[0]);
+  run_for(200s);
+  expect_readable_version(reader_, version_);
+}
+
 TEST_F(LateSwapScenario, SpareDrainsWhileItCannotReachEtcd) {
   cluster_->metadata.set_outage(get_daemon(spares_[0]).get_host(), 1h);
   drain_nodes({spares_[0]});
