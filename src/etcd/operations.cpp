@@ -248,6 +248,9 @@ MetadataChanges read_changes(Endpoint& endpoint, const EtcdOptions& options, Rev
   const json responses = read_operations();
   std::erase_if(changes.items, [&](const MetadataItem& item) { return item.revision > since_revision; });
   std::ranges::move(decode_items(get_last_range(responses.at(2)), item_prefix), std::back_inserter(changes.items));
+  // The count precedes the filter by revision.
+  const json& items = get_last_range(responses.at(2));
+  changes.key_count = items.contains("count") ? decode_integer<uint64_t>(items, "count") : 0;
   if (since_revision == 0) changes.last_node_id = decode_node_counter(get_last_range(responses.at(3)), options);
   return changes;
 }

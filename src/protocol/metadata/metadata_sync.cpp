@@ -216,12 +216,36 @@ void MetadataSync::handle_changes(MetadataChanges changes, const RecordMark& wit
   }
   const bool has_read_cluster = std::ranges::count(changes.items, kClusterKey, &MetadataItem::key) != 0;
   const Revision previous_revision = context_.map.get_revision();
+  const std::optional<uint64_t> key_count = changes.revision >= previous_revision ? changes.key_count : std::nullopt;
   if (!apply_changes(std::move(changes))) return;
+  if (key_count && *key_count < items_.size()) find_deleted_record();
   if ((knew_cluster || has_read_cluster) && context_.map.get_revision() >= registration_.revision &&
       context_.failure_reason.empty()) {
     context_.has_joined = true;
   }
   if (context_.has_joined && context_.map.get_revision() > previous_revision) announce_revision();
+}
+
+void MetadataSync::find_deleted_record() {
+  if (std::exchange(is_full_read_in_flight_, true)) return;
+  context_.environment.read_metadata(
+      0, make_guard(context_, get_witness()), [this](std::optional<MetadataChanges> changes, Time now) {
+        context_.now = now;
+        is_full_read_in_flight_ = false;
+        if (!changes) return;
+        std::ranges::sort(changes->items, {}, &MetadataItem::key);
+        // A key of an unknown kind may be deleted.
+        std::erase_if(items_, [&](const auto& entry) {
+          const MetadataItem& item = entry.second;
+          if (item.revision > changes->revision ||
+              std::ranges::binary_search(changes->items, item.key, {}, &MetadataItem::key)) {
+            return false;
+          }
+          if (std::holds_alternative<UnknownRecord>(decode_record(item))) return true;
+          regression_.verify_mark(get_record_mark(item));
+          return false;
+        });
+      });
 }
 
 // A read scans all records, and a failover has many writers. One of them reads first, and the others get its result by

@@ -69,6 +69,8 @@ class MetadataSync {
   void read_changes();
   // Ignores changes that are stale or contradict a known record.
   void handle_changes(MetadataChanges changes, const RecordMark& witness, bool knew_cluster);
+  // Reads all items, and verifies the first known record that they lack.
+  void find_deleted_record();
   void request_delayed_read(Revision revision);
   Duration get_poll_interval();
   void announce_revision();
@@ -96,6 +98,7 @@ class MetadataSync {
   RecordMark newest_swap_result_;
 
   bool is_read_in_flight_ = false;
+  bool is_full_read_in_flight_ = false;
   Time next_read_time_ = kDistantFuture;
   Time delayed_read_time_ = kDistantFuture;
   Time next_isolation_check_time_ = kDistantPast;
