@@ -66,7 +66,7 @@ An import replaced newer values and restarted each time to live, so it revived a
   would make an interrupted import impossible to repeat. A pipe cannot be checked beforehand, so a conflict does not stop
   the other blobs. 30,000 blobs of 512 bytes take 0.1-0.2 s if they are absent, and 0.3-0.4 s if they are present.
 - The header of format 1 already had the time, so the format stays. The export adds its elapsed time to each time to live.
-  A blob from 0.2.0 expires early by up to the duration of its export and one second.
+  [An archive of 0.2.0](old-archive-expired-early.md) lacks that.
 - A rename is atomic but changes the owner. The temporary file therefore gets the attributes of the previous one, and is
   copied into it only if `fchown` fails. Hard links are not preserved, because `cp -al` rotates backups with them.
 - A member in the wrong position can mean damage or a repacked archive. Searching the rest of the input for the expected

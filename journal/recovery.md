@@ -92,6 +92,10 @@ Each incarnation now answers for its eight newest predecessors. With real daemon
 100 of 100 blobs readable; the report for 0.2.0 had none. Random seeds found this defect once in 100,000, so its mutation relies on
 a scripted scenario.
 
+The limit of eight applies only while no record names the predecessor. Once one does, the successor is a holder and its saved file
+carries the evidence, as `NamedSpareRestartsCleanlyTwelveTimes` shows. To lose it, a swap must be delayed over nine restarts in
+which the shard's record does not change, and its proposer must then crash too.
+
 ## Two crashes in a full cluster
 
 Five nodes at 80% lose two. Shards with two survivors asked for third copies first and took all repair headroom. Shards with one

@@ -1,0 +1,28 @@
+"""A daemon of the previous release cannot read the node records of this one."""
+
+import pytest
+
+from support.cli_blobs import put_blob
+from support.commands import PREVIOUS_BINARY_DIRECTORY, require_previous_release
+from support.placement import Placement
+from support.polling import wait_until
+
+pytestmark = require_previous_release
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes the upgraded nodes as gone")
+def test_daemon_that_was_paused_during_the_upgrade_reports_no_loss(start_cluster, start_daemon):
+    settings = {"protocol.drain_timeout": "1s", "cluster.shard_count": 1, "protocol.rebalance_delay": "1s"}
+    cluster = start_cluster(PREVIOUS_BINARY_DIRECTORY, node_count=4, settings=settings)
+    member_indices = Placement(cluster.get_status()).shard_members[0]
+    [paused_index] = set(range(4)) - set(member_indices)
+    put_blob(cluster, 0, "key", b"value")
+    cluster.pause_nodes(paused_index)
+    cluster.terminate_nodes(*member_indices)
+    daemons = [start_daemon(cluster.get_node(index)["config"]) for index in member_indices]
+    for daemon in daemons:
+        daemon.wait_until_serving()
+    wait_until(lambda: daemons[0].get_status()["under_replicated_shard_count"] == 0, "full replication")
+    cluster.resume_nodes(paused_index)
+    wait_until(lambda: cluster.get_status(paused_index)["record_problem"], "the daemon to read etcd")
+    assert cluster.get_status(paused_index)["lost_shard_count"] == 0
