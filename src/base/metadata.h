@@ -48,7 +48,7 @@ struct MetadataGuard {
   std::string witness_key;  // Must have witness_revision or a later one, which an older snapshot lacks.
   Revision witness_revision = 0;
   std::optional<AllocationProof> allocation_proof;
-  // The rest applies only to a swap.
+  // The rest applies only to a swap, except that a read returns the item of registration_key.
   std::optional<Revision> max_item_revision;  // No item may have a later revision.
   std::string registration_key;               // Unless it is empty, its value must start with registration_prefix.
   std::string registration_prefix;
@@ -76,6 +76,7 @@ struct MetadataChanges {
   HistoryId history;                    // Only in a read from etcd.
   bool lacks_allocation_proof = false;  // The guard of the read has one that etcd does not hold.
   std::optional<uint64_t> key_count;    // Of all items, also the unchanged ones. A read from etcd may have it.
+  std::optional<MetadataItem> registration;  // The item of MetadataGuard::registration_key, also if it is unchanged.
 
   // Returns an item with revision 0 if there is none with key.
   MetadataItem find_item(const std::string& key) const {

@@ -11,7 +11,7 @@
 namespace coblob::daemon {
 namespace {
 
-// A saved file without replicas, whose records are the token of the history, the node's record and an epoch.
+// A saved file without replicas, whose records are the token of the history, the node's record and the epochs.
 std::filesystem::path get_last_record_path(const DaemonConfig& config) {
   return std::filesystem::path(config.state_directory) / protocol::kLastRecordFileName;
 }
@@ -34,7 +34,7 @@ void save_last_record(const DaemonConfig& config, const MetadataItem& record, ui
                      {config.transport.cluster_name,
                       config.node.name,
                       {.cluster_id = cluster_id,
-                       .records = {{"history", config.node.history.token}, record, {"epoch", encode_object(epoch)}}}});
+                       .records = {{"history", config.node.history.token}, record, {"epochs", encode_object(std::vector{epoch})}}}});
     check_system_call(std::fflush(output.get_stream()), "write");
     check_system_call(fsync(fileno(output.get_stream())), "fsync");
     std::filesystem::rename(temporary_path, path);
@@ -65,7 +65,7 @@ void load_last_record(DaemonConfig& config) {
     const std::vector<MetadataItem>& records = state->records;
     if (records[0].value == config.node.history.token) config.node.last_record = records[1];
     config.node.last_cluster_id = state->cluster_id;
-    config.node.last_epoch = decode_object<Epoch>(as_byte_span(records[2].value)).value_or(kNoEpoch);
+    config.node.last_epochs = decode_object<std::vector<Epoch>>(as_byte_span(records[2].value)).value_or(std::vector<Epoch>());
   } catch (const std::runtime_error& error) {
     spdlog::warn("cannot read {}, with which this start would detect a restored etcd: {}", path.string(), error.what());
   }

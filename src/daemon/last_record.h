@@ -13,7 +13,7 @@ void save_last_record(const DaemonConfig& config, const MetadataItem& record, ui
 // Returns nullopt if there is no file. Throws std::runtime_error if it is unreadable.
 std::optional<protocol::LastStart> load_last_start(const DaemonConfig& config);
 
-// Sets config.node.last_cluster_id and last_epoch, and last_record if it is from config.node.history.
+// Sets config.node.last_cluster_id and last_epochs, and last_record if it is from config.node.history.
 void load_last_record(DaemonConfig& config);
 
 }  // namespace coblob::daemon

@@ -223,6 +223,9 @@ MetadataChanges read_changes(Endpoint& endpoint, const EtcdOptions& options, Rev
   const std::string item_prefix = get_item_prefix(options);
   json operations = json::array({encode_range_operation(encode_history_key(options)),
                                  encode_range_operation(absl::Base64Escape(item_prefix + guard.witness_key))});
+  if (!guard.registration_key.empty())
+    operations.push_back(encode_range_operation(absl::Base64Escape(item_prefix + guard.registration_key)));
+  const size_t range_index = operations.size();
   MetadataChanges changes;
   const auto read_operations = [&] {
     json request = {{"success", operations}};
@@ -234,6 +237,10 @@ MetadataChanges read_changes(Endpoint& endpoint, const EtcdOptions& options, Rev
                .items = decode_items(get_last_range(responses.at(1)), item_prefix),
                .history = decode_history(responses.at(0)),
                .lacks_allocation_proof = !response.value("succeeded", false)};
+    if (!guard.registration_key.empty()) {
+      const std::vector<MetadataItem> found = decode_items(get_last_range(responses.at(2)), item_prefix);
+      changes.registration = found.empty() ? MetadataItem{guard.registration_key} : found.front();
+    }
     return std::move(responses);
   };
   // etcd loads the whole range before it filters by revision, so a cheaper read first checks for any change.
@@ -247,11 +254,11 @@ MetadataChanges read_changes(Endpoint& endpoint, const EtcdOptions& options, Rev
   if (since_revision == 0) operations.push_back(encode_counter_range(options));
   const json responses = read_operations();
   std::erase_if(changes.items, [&](const MetadataItem& item) { return item.revision > since_revision; });
-  std::ranges::move(decode_items(get_last_range(responses.at(2)), item_prefix), std::back_inserter(changes.items));
+  const json& items = get_last_range(responses.at(range_index));
+  std::ranges::move(decode_items(items, item_prefix), std::back_inserter(changes.items));
   // The count precedes the filter by revision.
-  const json& items = get_last_range(responses.at(2));
   changes.key_count = items.contains("count") ? decode_integer<uint64_t>(items, "count") : 0;
-  if (since_revision == 0) changes.last_node_id = decode_node_counter(get_last_range(responses.at(3)), options);
+  if (since_revision == 0) changes.last_node_id = decode_node_counter(get_last_range(responses.at(range_index + 1)), options);
   return changes;
 }
 

@@ -26,6 +26,9 @@ void MetadataStore::read_changes(HostIndex host, Revision since_revision, const 
       revision -= context_.random.draw_index(std::min(revision, kMaxRevisionLag));
     }
     MetadataChanges changes = collect_changes(since_revision, guard.witness_key, revision);
+    const MetadataChanges all_items = collect_changes(0, {}, revision);
+    changes.key_count = all_items.items.size();
+    if (!guard.registration_key.empty()) changes.registration = all_items.find_item(guard.registration_key);
     changes.lacks_allocation_proof = lacks_allocation_proof(guard);
     schedule_transfer([callback, changes = std::move(changes)] { callback(changes); });
   });

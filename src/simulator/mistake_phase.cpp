@@ -103,7 +103,14 @@ void MistakePhase::damage_shard_record() {
 }
 
 void MistakePhase::regress_etcd() {
+  const bool is_snapshot_of_full_stop = random_.draw_bool(0.3);
+  if (is_snapshot_of_full_stop) stop_hosts(get_running_hosts());
   MetadataStore::Data snapshot = cluster_.metadata.get_data();
+  if (is_snapshot_of_full_stop) {
+    start_stopped_hosts();
+    context_.run_for(2s);
+    recovery_.wait_for_full_replication();
+  }
   snapshot.revision += random_.draw_element({0, 1'000'000});
   HostIndex restarted_host = 0;
   for (uint32_t count = random_.draw_integer(1, 3); count > 0; --count) {

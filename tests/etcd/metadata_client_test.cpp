@@ -127,11 +127,13 @@ TEST_P(MetadataClientTest, ReadsOnlyLaterChangesOfItsOwnCluster) {
   const Revision second = client_.swap_item({"b", "2"}).value().revision;
   EXPECT_THAT(client_.read_changes(0),
               Optional(FieldsAre(second, ElementsAre(FieldsAre("a", "1", first), FieldsAre("b", "2", second)), 5,
-                                 client_.guard.history, false)));
+                                 client_.guard.history, false, 2U, std::nullopt)));
   EXPECT_THAT(client_.read_changes(first), Optional(FieldsAre(second, ElementsAre(FieldsAre("b", "2", second)), kNoNode,
-                                                              client_.guard.history, false)));
+                                                              client_.guard.history, false, 2U, std::nullopt)));
   EXPECT_THAT(client_.read_changes(second),
-              Optional(FieldsAre(second, IsEmpty(), kNoNode, client_.guard.history, false)));
+              Optional(FieldsAre(second, IsEmpty(), kNoNode, client_.guard.history, false, std::nullopt, std::nullopt)));
+  client_.guard.registration_key = "a";
+  EXPECT_THAT(client_.read_changes(second).value().registration, Optional(FieldsAre("a", "1", first)));
 }
 
 TEST_P(MetadataClientTest, BatchesSwapsWithinTheLimitsOfEtcd) {

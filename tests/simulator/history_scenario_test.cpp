@@ -114,6 +114,85 @@ TEST_F(HistoryScenario, NodeChangesNoRestoredEtcdThatHasOvertakenItsWitness) {
   expect_failover_only_on_current_data(snapshot);
 }
 
+TEST_F(HistoryScenario, NodeRefusesTheSnapshotOfAFullStopWhileOthersRun) {
+  start_cluster();
+  const std::vector<Daemon*> daemons = cluster_->get_running_daemons();
+  for (Daemon* daemon : daemons) cluster_->drain_daemon(*daemon);
+  run_for(30s);
+  ASSERT_TRUE(cluster_->get_running_daemons().empty());
+  const MetadataStore::Data snapshot = cluster_->metadata.get_data();
+  const HostIndex late_host = get_daemon(owner_).get_host();
+  for (const Daemon* daemon : daemons) {
+    if (daemon->get_host() != late_host) cluster_->start_daemon(daemon->get_host());
+  }
+  run_for(30s);
+  load_wrong_data(snapshot);
+  const Daemon& late_daemon = cluster_->start_daemon(late_host);
+  run_for(5s);
+  EXPECT_FALSE(late_daemon.is_running());
+}
+
+class OvertakenHistoryScenario : public HistoryScenario {
+ protected:
+  // Loads snapshot, after other nodes have replaced the shard's members and overtaken each record except that of
+  // unchanged_key.
+  void load_overtaking_data(MetadataStore::Data snapshot, const std::string& unchanged_key) {
+    snapshot.revision = cluster_->metadata.get_revision() + 100;
+    protocol::ShardRecord record = get_record().make_successor({spares_[0], spares_[1], spares_[2]});
+    record.clear_history();
+    MetadataItem item = protocol::encode_record(protocol::ShardUpdate{kShard, ++snapshot.revision, record});
+    snapshot.histories[item.key].push_back(item);
+    for (const auto& [key, history] : cluster_->metadata.get_data().histories) {
+      if (key == unchanged_key || key == item.key || history.back() == snapshot.histories[key].back()) continue;
+      snapshot.histories[key].push_back({key, history.back().value, ++snapshot.revision});
+    }
+    cluster_->metadata.replace_data(std::move(snapshot));
+  }
+
+  void expect_refusal(NodeId node, Epoch epoch) {
+    run_for(20s);
+    EXPECT_TRUE(get_daemon(node).get_status().has_etcd_regressed);
+    EXPECT_EQ(get_daemon(node).get_node().get_context().map.get_record(kShard).epoch, epoch);
+  }
+
+  // Returns the new incarnation, and the key of its record.
+  std::pair<NodeId, std::string> restart_spare() {
+    const HostIndex host = get_daemon(spares_[3]).get_host();
+    crash_node(spares_[3]);
+    const NodeId node = cluster_->start_daemon(host).get_id();
+    run_for(2s);
+    return {node, protocol::get_node_key(get_host_name(host))};
+  }
+};
+
+TEST_F(OvertakenHistoryScenario, NodeReadsNothingFromAnEtcdWithoutItsRegistration) {
+  start_cluster();
+  const MetadataStore::Data snapshot = cluster_->metadata.get_data();
+  const auto [node, key] = restart_spare();
+  take_outdated_snapshot();
+  const Epoch epoch = get_record().epoch;
+  set_etcd_reachable(false);
+  cluster_->metadata.set_outage(get_daemon(node).get_host(), {});
+  load_wrong_data(cluster_->metadata.get_data());
+  load_overtaking_data(snapshot, key);
+  expect_refusal(node, epoch);
+}
+
+TEST_F(OvertakenHistoryScenario, NodeKeepsRefusingAnEtcdThatLacksAnyRecord) {
+  start_cluster();
+  const MetadataStore::Data snapshot = cluster_->metadata.get_data();
+  const std::string key = restart_spare().second;
+  take_outdated_snapshot();
+  const Epoch epoch = get_record().epoch;
+  set_etcd_reachable(false);
+  cluster_->metadata.set_outage(get_daemon(owner_).get_host(), {});
+  load_wrong_data(snapshot);
+  expect_refusal(owner_, epoch);
+  cluster_->metadata.replace_data(current_data_);
+  load_overtaking_data(snapshot, key);
+  expect_refusal(owner_, epoch);
+}
+
 TEST_F(HistoryScenario, NodeOfARestoredEtcdIsRejected) {
   const Version version = start_with_cached_value();
   load_wrong_data(take_outdated_snapshot());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/metadata.h"
 #include "base/timeouts.h"
@@ -30,9 +31,9 @@ struct NodeConfig {
   HistoryId history;         // The history of etcd that gave id.
   AllocationProof allocation_proof;
   MetadataItem last_record;  // The record that an earlier run of this node stored in that history, if any.
-  // The cluster of that run, and the epoch of its first shard. Unlike last_record, they also hold in other histories.
+  // The cluster of that run, and the epoch of each shard. Unlike last_record, they also hold in other histories.
   uint64_t last_cluster_id = 0;
-  Epoch last_epoch = kNoEpoch;
+  std::vector<Epoch> last_epochs;
 
   ClusterSettings cluster;
   uint32_t expected_node_count = 3;  // The cluster is created when this many nodes, at least 3, have registered.

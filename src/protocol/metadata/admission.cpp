@@ -115,6 +115,10 @@ void Admission::start_probes(const NodeSet& removed_nodes) {
     probe_node(node);
   };
   std::erase_if(unprobed_nodes_, [&](const NodeRecord& node) { return removed_nodes.contains(node.id); });
+  const auto is_stopped = [](const NodeRecord& node) { return node.state >= NodeState::kStopped; };
+  std::vector<NodeRecord> stopped_nodes;
+  std::ranges::copy_if(unprobed_nodes_, std::back_inserter(stopped_nodes), is_stopped);
+  std::erase_if(unprobed_nodes_, is_stopped);
   // A node without a token has an earlier release. Those that started last are the likeliest to be running.
   const auto earlier_nodes = std::partition(unprobed_nodes_.begin(), unprobed_nodes_.end(),
                                             [](const NodeRecord& node) { return node.token != 0; });
@@ -124,12 +128,15 @@ void Admission::start_probes(const NodeSet& removed_nodes) {
   unprobed_nodes_.erase(earlier_nodes, unprobed_nodes_.end());
   std::ranges::shuffle(unprobed_nodes_, context_.random);
   unprobed_nodes_.resize(std::min(unprobed_nodes_.size(), kMaxProbedNodes));
+  // If etcd was restored from a snapshot of a stopped cluster, the running nodes are among these. They are probed last.
+  std::ranges::sample(stopped_nodes, std::inserter(unprobed_nodes_, unprobed_nodes_.begin()), kMaxProbedNodes,
+                      context_.random);
   const std::optional<NodeRecord>& holder = result_.name_holder;
   if (holder && holder->state < NodeState::kStopped && !removed_nodes.contains(holder->id)) require_probe(*holder);
   continue_probes();
 }
 
-void Admission::check_record(const MetadataItem& item, std::vector<NodeRecord>& running_nodes, NodeSet& removed_nodes) {
+void Admission::check_record(const MetadataItem& item, std::vector<NodeRecord>& nodes, NodeSet& removed_nodes) {
   Record record = decode_record(item);
   if (!std::holds_alternative<UnknownRecord>(record)) ++record_count_;
   const bool is_own_key = item.key == get_node_key(context_.config.name);
@@ -149,7 +156,7 @@ void Admission::check_record(const MetadataItem& item, std::vector<NodeRecord>& 
       return;
     }
     for (const Incarnation& incarnation : get_lineage(*node)) other_nodes_.insert(incarnation.id);
-    if (node->state < NodeState::kStopped) running_nodes.push_back(std::move(*node));
+    nodes.push_back(std::move(*node));
   } else if (const auto* update = std::get_if<ShardUpdate>(&record)) {
     shard_nodes_ |= update->record.include_predecessors(update->record.get_data_holders());
     if (result_.snapshot.items.front().key != kClusterKey) context_.report_failure(kIncompleteRestoreCause);
@@ -188,8 +195,9 @@ void Admission::handle_probe(const NodeRecord& node, const ProbeResult& probe) {
 }
 
 void Admission::continue_probes() {
-  for (; !greeting_ && pending_probe_count_ < kMaxPendingProbes && !unprobed_nodes_.empty();
-       unprobed_nodes_.pop_back()) {
+  for (; !greeting_ && !unprobed_nodes_.empty(); unprobed_nodes_.pop_back()) {
+    // Stopped nodes are probed all at once, so that machines that are off delay a start by only one timeout.
+    if (pending_probe_count_ >= kMaxPendingProbes && unprobed_nodes_.back().state < NodeState::kStopped) break;
     probe_node(unprobed_nodes_.back());
   }
   if (required_probes_.empty() && (pending_probe_count_ == 0 || greeting_)) verify_marks();
@@ -238,12 +246,14 @@ bool Admission::verify_saved_knowledge() {
   if (!verify_item(last_mark.key, std::bind_front(find_file_fault, last_mark, kLastRecordFileName))) return false;
   const std::string cluster_key(kClusterKey);
   if (find_cluster_fault(context_.config.last_cluster_id, "", result_.snapshot.find_item(cluster_key)).empty()) {
-    const RecordMark shard_mark{get_shard_key(ShardId{}), context_.config.last_epoch};
+    for (ShardId shard{}; shard < context_.config.last_epochs.size(); ++shard) {
+    const RecordMark shard_mark{get_shard_key(shard), context_.config.last_epochs[shard]};
     const auto find_fault = [shard_mark](const MetadataItem& item) {
       const bool is_older = shard_mark.rank > std::max<uint64_t>(get_record_mark(item).rank, kFirstEpoch);
       return is_older ? find_file_fault(shard_mark, kLastRecordFileName, item) : "";
     };
     if (!verify_item(shard_mark.key, find_fault)) return false;
+    }
   }
   if (saved_.cluster_id == 0) return true;
   return verify_item(std::string(kClusterKey),

@@ -49,7 +49,7 @@ class Admission {
 
   void read_snapshot();
   void check_snapshot(MetadataChanges snapshot);
-  void check_record(const MetadataItem& item, std::vector<NodeRecord>& running_nodes, NodeSet& removed_nodes);
+  void check_record(const MetadataItem& item, std::vector<NodeRecord>& nodes, NodeSet& removed_nodes);
   void start_probes(const NodeSet& removed_nodes);
   void probe_node(const NodeRecord& node);
   void handle_probe(const NodeRecord& node, const ProbeResult& probe);

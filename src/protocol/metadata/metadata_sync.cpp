@@ -118,7 +118,7 @@ void MetadataSync::swap_record(MetadataItem proposal, SwapCallback callback) {
               result->item.revision != 0)
             accept_item(result->item);
           handle_failed_guard(witness);
-        } else if (result && regression_.check_transaction_result(*result, known)) {
+        } else if (result && regression_.check_transaction_result(*result, known) && !needs_full_read_) {
           item = std::move(result->item);
         }
         if (item && item->revision != 0) {
@@ -196,29 +196,35 @@ void MetadataSync::read_changes() {
   next_read_time_ = kDistantFuture;
   const RecordMark witness = get_witness();
   const bool knew_cluster = context_.map.get_cluster_id() != 0;
+  MetadataGuard guard = make_guard(context_, witness);
+  guard.registration_key = registration_.key;
   context_.environment.read_metadata(
-      context_.map.get_revision(), make_guard(context_, witness),
-      [this, witness, knew_cluster](std::optional<MetadataChanges> changes, Time now) {
+      needs_full_read_ ? 0 : context_.map.get_revision(), guard,
+      [this, witness, knew_cluster, is_full_read = needs_full_read_](std::optional<MetadataChanges> changes, Time now) {
         context_.now = now;
         is_read_in_flight_ = false;
         context_.etcd_read_time = now;
         context_.has_etcd_read_failed = !changes;
-        if (changes && !context_.has_etcd_regressed) handle_changes(std::move(*changes), witness, knew_cluster);
+        if (changes && !context_.has_etcd_regressed) handle_changes(std::move(*changes), witness, knew_cluster, is_full_read);
         if (!is_current() && context_.has_joined) request_delayed_read(required_revision_);
         const bool is_joining = !context_.has_joined && (!is_current() || context_.map.get_cluster_id() != 0);
         next_read_time_ = std::min(next_read_time_, now + (is_joining ? kIoRetryDelay : get_poll_interval()));
       });
 }
 
-void MetadataSync::handle_changes(MetadataChanges changes, const RecordMark& witness, bool knew_cluster) {
+void MetadataSync::handle_changes(MetadataChanges changes, const RecordMark& witness, bool knew_cluster, bool is_full_read) {
   if (changes.history != context_.config.history || !is_plausible_successor(changes.find_item(witness.key), witness)) {
     return regression_.verify_mark(witness);
   }
+  if (changes.registration && !is_in_own_lineage(context_, *changes.registration))
+    return regression_.verify_mark(registration_);
+  if (needs_full_read_ && (!is_full_read || !verify_known_records(changes.items))) return;
   const bool has_read_cluster = std::ranges::count(changes.items, kClusterKey, &MetadataItem::key) != 0;
   const Revision previous_revision = context_.map.get_revision();
   const std::optional<uint64_t> key_count = changes.revision >= previous_revision ? changes.key_count : std::nullopt;
   if (!apply_changes(std::move(changes))) return;
-  if (key_count && *key_count < items_.size()) find_deleted_record();
+  needs_full_read_ = key_count && *key_count < items_.size();
+  if (needs_full_read_ && !is_full_read) next_read_time_ = kDistantPast;
   if ((knew_cluster || has_read_cluster) && context_.map.get_revision() >= registration_.revision &&
       context_.failure_reason.empty()) {
     context_.has_joined = true;
@@ -226,26 +232,22 @@ void MetadataSync::handle_changes(MetadataChanges changes, const RecordMark& wit
   if (context_.has_joined && context_.map.get_revision() > previous_revision) announce_revision();
 }
 
-void MetadataSync::find_deleted_record() {
-  if (std::exchange(is_full_read_in_flight_, true)) return;
-  context_.environment.read_metadata(
-      0, make_guard(context_, get_witness()), [this](std::optional<MetadataChanges> changes, Time now) {
-        context_.now = now;
-        is_full_read_in_flight_ = false;
-        if (!changes) return;
-        std::ranges::sort(changes->items, {}, &MetadataItem::key);
-        // A key of an unknown kind may be deleted.
-        std::erase_if(items_, [&](const auto& entry) {
-          const MetadataItem& item = entry.second;
-          if (item.revision > changes->revision ||
-              std::ranges::binary_search(changes->items, item.key, {}, &MetadataItem::key)) {
-            return false;
-          }
-          if (std::holds_alternative<UnknownRecord>(decode_record(item))) return true;
-          regression_.verify_mark(get_record_mark(item));
-          return false;
-        });
-      });
+bool MetadataSync::verify_known_records(std::vector<MetadataItem> items) {
+  std::ranges::sort(items, {}, &MetadataItem::key);
+  for (auto entry = items_.begin(); entry != items_.end();) {
+    const MetadataItem& known = entry->second;
+    const auto item = std::ranges::lower_bound(items, known.key, {}, &MetadataItem::key);
+    const bool is_present = item != items.end() && item->key == known.key;
+    if (std::holds_alternative<UnknownRecord>(decode_record(known))) {
+      entry = is_present ? std::next(entry) : items_.erase(entry);
+    } else if (is_present && is_plausible_successor(*item, get_record_mark(known))) {
+      ++entry;
+    } else {
+      regression_.verify_mark(get_record_mark(known));
+      return false;
+    }
+  }
+  return true;
 }
 
 // A read scans all records, and a failover has many writers. One of them reads first, and the others get its result by
@@ -348,6 +350,8 @@ void MetadataSync::check_own_membership() {
 
 void MetadataSync::handle_regression_change() {
   if (context_.has_etcd_regressed) return announce_revision();
+  // Nodes that run on the restored etcd may have overtaken only the one record that was verified.
+  needs_full_read_ = true;
   next_read_time_ = kDistantPast;
 }
 

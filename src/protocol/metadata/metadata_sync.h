@@ -68,9 +68,9 @@ class MetadataSync {
   void handle_failed_guard(const RecordMark& witness);
   void read_changes();
   // Ignores changes that are stale or contradict a known record.
-  void handle_changes(MetadataChanges changes, const RecordMark& witness, bool knew_cluster);
-  // Reads all items, and verifies the first known record that they lack.
-  void find_deleted_record();
+  void handle_changes(MetadataChanges changes, const RecordMark& witness, bool knew_cluster, bool is_full_read);
+  // items are all that etcd has. Returns false, and asks etcd again, if they lack a known record.
+  bool verify_known_records(std::vector<MetadataItem> items);
   void request_delayed_read(Revision revision);
   Duration get_poll_interval();
   void announce_revision();
@@ -98,7 +98,7 @@ class MetadataSync {
   RecordMark newest_swap_result_;
 
   bool is_read_in_flight_ = false;
-  bool is_full_read_in_flight_ = false;
+  bool needs_full_read_ = false;  // No read is applied until one of all items has passed verify_known_records.
   Time next_read_time_ = kDistantFuture;
   Time delayed_read_time_ = kDistantFuture;
   Time next_isolation_check_time_ = kDistantPast;

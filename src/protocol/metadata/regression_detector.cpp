@@ -1,5 +1,7 @@
 #include "protocol/metadata/regression_detector.h"
 
+#include "protocol/cluster/lineage.h"
+
 namespace coblob::protocol {
 namespace {
 
@@ -12,6 +14,13 @@ MetadataItem make_reading_swap(std::string key) { return {.key = std::move(key),
 
 MetadataGuard make_guard(const Context& context, const RecordMark& witness) {
   return {context.config.history, witness.key, witness.revision};
+}
+
+bool is_in_own_lineage(const Context& context, const MetadataItem& item) {
+  if (item.key != get_node_key(context.config.name)) return true;
+  const std::optional<NodeRecord> node = decode_node_record(item);
+  return node ? check_descent(*node, {context.config.id, get_incarnation_token(context.config)}) != Descent::kRefuted
+              : item.revision != 0;
 }
 
 std::string describe_declaration(const std::string& node_name) {
@@ -61,7 +70,7 @@ void RegressionDetector::verify_mark(RecordMark mark) {
 
 bool RegressionDetector::check_transaction_result(const SwapResult& result, const RecordMark& mark) {
   const bool is_same_history = result.history == context_.config.history;
-  if (is_same_history && is_plausible_successor(result.item, mark)) return true;
+  if (is_same_history && is_plausible_successor(result.item, mark) && is_in_own_lineage(context_, result.item)) return true;
   if (std::exchange(context_.has_etcd_regressed, true)) return false;
   lost_mark_ = mark;
   verified_mark_ = {};

@@ -13,6 +13,10 @@ MetadataItem make_reading_swap(std::string key);
 // Returns the guard that only an etcd with this node's history and with the revision of witness passes.
 MetadataGuard make_guard(const Context& context, const RecordMark& witness);
 
+// False if item has this node's key, and is missing or is the record of neither this incarnation nor a successor. Another
+// branch of a restored etcd can overtake any revision and rank, but never has this node's token.
+bool is_in_own_lineage(const Context& context, const MetadataItem& item);
+
 inline constexpr std::string_view kOtherHistoryCause =
     "etcd was emptied, rebuilt or filled with copied keys: it does not hold the data on which a node started. "
     "Put the current etcd data back, or rebuild it with `coblobd --restore-records`";
