@@ -238,6 +238,31 @@ def test_restore_refuses_to_ignore_the_newest_records(start_cluster):
     assert not Etcd(cluster).read_items()
 
 
+def test_restore_refuses_a_file_of_another_branch_with_unused_ids(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=4, settings=SETTINGS)
+    etcd = Etcd(cluster)
+    blobs = store_blobs(cluster.connect())
+    stop_without_etcd(cluster)
+    etcd.back_up_data(tmp_path / "backup")
+    cluster.restart_nodes(0, 1, 2)
+    cluster.wait_until_ready()
+    stop_without_etcd(cluster)
+    etcd.restore_data(tmp_path / "backup")
+    # As after many restarts on the restored etcd.
+    for _ in range(20):
+        etcd.put_value("node_counter", b"")
+    register_node(cluster, 3)
+    wait_until(lambda: cluster.get_status(3)["phase"] == "serving", "node 3 to join")
+    stop_without_etcd(cluster)
+    with pytest.raises(AssertionError, match="know different starts and stops"):
+        rebuild_etcd(cluster)
+
+    get_saved_file(cluster, 3).unlink()
+    rebuild_etcd(cluster)
+    cluster.restart_nodes(0, 1, 2)
+    check_blobs(cluster.connect(timeout=60), blobs)
+
+
 def test_drained_node_refuses_a_backup_from_before_a_rebuild(start_cluster, start_daemon, tmp_path):
     cluster = start_cluster(node_count=4)
     etcd = Etcd(cluster)

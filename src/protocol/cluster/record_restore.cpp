@@ -55,6 +55,35 @@ void require_one_history(const std::vector<NamedState>& states) {
   }
 }
 
+// A node that has joined knows the node records of etcd as of one revision. So of two such nodes in one history, one
+// knows all that the other does, however far another branch has advanced its IDs and epochs.
+void require_ordered_knowledge(const std::vector<NamedState>& states) {
+  struct Knowledge {
+    std::string node_name;
+    std::map<std::string, uint64_t> ranks;
+    uint64_t rank_sum = 0;
+  };
+  std::vector<Knowledge> knowledge;
+  for (const auto& [node_name, state] : states) {
+    if (std::ranges::count(state.records, kClusterKey, &MetadataItem::key) == 0) continue;
+    Knowledge& known = knowledge.emplace_back(Knowledge{node_name});
+    for (const MetadataItem& item : state.records) {
+      if (!decode_node_record(item)) continue;
+      // A key's later items are the node's own records from after that revision.
+      const auto [entry, is_first] = known.ranks.try_emplace(item.key, get_record_mark(item).rank);
+      if (is_first) known.rank_sum += entry->second;
+    }
+  }
+  std::ranges::sort(knowledge, {}, &Knowledge::rank_sum);
+  for (size_t index = 1; index < knowledge.size(); ++index) {
+    Knowledge& later = knowledge[index];
+    for (const auto& [key, rank] : knowledge[index - 1].ranks) {
+      if (later.ranks[key] < rank)
+        refuse_contradiction(knowledge[index - 1].node_name, later.node_name, "starts and stops of nodes");
+    }
+  }
+}
+
 std::map<std::string, KnownItem> merge_items(const std::vector<NamedState>& states) {
   std::map<std::string, KnownItem> items;
   for (const auto& [node_name, state] : states) {
@@ -243,6 +272,7 @@ RestoredRecords restore_records(std::vector<NamedState> states, const std::vecto
   }
   MergedRecords records(used_states);
   require_one_history(used_states);
+  require_ordered_knowledge(used_states);
   for (const NamedState* named : ignored_states) records.refuse_newer_records(*named);
   for (const std::string& name : destroyed_names) records.declare_destroyed(name);
   for (const LastStart& start : last_starts) records.add_last_start(start);
