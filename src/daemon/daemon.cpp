@@ -222,11 +222,12 @@ void Daemon::store_own_record() {
   const MetadataItem& record = node_->get_stored_record();
   if (node_->get_cluster_id() == 0) return;
   const uint64_t cluster_id = node_->get_cluster_id();
-  const Epoch epoch = node_->get_context().map.get_record(ShardId{}).epoch;
+  std::vector<Epoch> epochs;
+  for (const protocol::ShardUpdate& update : node_->get_context().map.get_shards()) epochs.push_back(update.record.epoch);
   if (record_write_.valid()) record_write_.get();
-  if (node_->get_phase() != NodePhase::kServing) return save_last_record(config_, record, cluster_id, epoch);
+  if (node_->get_phase() != NodePhase::kServing) return save_last_record(config_, record, cluster_id, epochs);
   record_write_ =
-      std::async(std::launch::async | std::launch::deferred, save_last_record, config_, record, cluster_id, epoch);
+      std::async(std::launch::async | std::launch::deferred, save_last_record, config_, record, cluster_id, epochs);
 }
 
 void Daemon::handle_stop_signal() {

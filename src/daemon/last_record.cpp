@@ -25,7 +25,7 @@ std::optional<protocol::SavedState> read_last_record_file(const std::filesystem:
 
 }  // namespace
 
-void save_last_record(const DaemonConfig& config, const MetadataItem& record, uint64_t cluster_id, Epoch epoch) {
+void save_last_record(const DaemonConfig& config, const MetadataItem& record, uint64_t cluster_id, const std::vector<Epoch>& epochs) {
   const std::filesystem::path path = get_last_record_path(config);
   const std::filesystem::path temporary_path = std::filesystem::path(path).replace_extension("tmp");
   try {
@@ -34,7 +34,7 @@ void save_last_record(const DaemonConfig& config, const MetadataItem& record, ui
                      {config.transport.cluster_name,
                       config.node.name,
                       {.cluster_id = cluster_id,
-                       .records = {{"history", config.node.history.token}, record, {"epochs", encode_object(std::vector{epoch})}}}});
+                       .records = {{"history", config.node.history.token}, record, {"epochs", encode_object(epochs)}}}});
     check_system_call(std::fflush(output.get_stream()), "write");
     check_system_call(fsync(fileno(output.get_stream())), "fsync");
     std::filesystem::rename(temporary_path, path);
