@@ -15,7 +15,7 @@ from support.etcd import Etcd
 from support.polling import wait_until
 from support.rebuild import export_all_records, rebuild_etcd, run_record_command
 
-SETTINGS = {"protocol.drain_timeout": "1s", "protocol.rebalance_delay": "1s"}
+SETTINGS = {"protocol.rebalance_delay": "1s"}
 
 
 def rebuild_with_missing_nodes_declared(cluster):
@@ -27,6 +27,15 @@ def rebuild_with_missing_nodes_declared(cluster):
         names = re.search(r"are missing: ([^.]*)\.", result.stderr)[1].split()
         result = run_record_command(cluster, 0, "--restore-records", *paths, "--destroyed", *names)
     return result.stdout
+
+
+def add_and_drain_node(cluster):
+    [index] = cluster.add_nodes()
+    cluster.wait_until_ready()
+    wait_until(lambda: cluster.get_status(2)["node_count"] == 4, "node 2 to learn of the start")
+    cluster.terminate_nodes(index)
+    assert not get_saved_file(cluster, index).exists()
+    wait_until(lambda: cluster.get_status(2)["node_count"] == 3, "node 2 to learn of the stop")
 
 
 def overwrite_blobs_and_crash(cluster, *indices):
@@ -51,7 +60,7 @@ def check_loss_and_salvage(cluster, indices, old_blobs, new_blobs):
 
 
 def test_file_of_an_earlier_etcd_outage(start_cluster):
-    cluster = start_cluster(node_count=4, settings=SETTINGS)
+    cluster = start_cluster(node_count=4, settings=SETTINGS | {"protocol.drain_timeout": "1s"})
     etcd = Etcd(cluster)
     old_blobs = store_blobs(cluster.connect(), seed=1)
     etcd.kill_member()
@@ -70,9 +79,7 @@ def test_file_lacks_the_start_of_a_crashed_node(start_cluster, rebuild, unknown_
     cluster = start_cluster(node_count=3, settings=SETTINGS)
     old_blobs = store_blobs(cluster.connect(), seed=1)
     if unknown_start == "return_from_drain":
-        cluster.terminate_nodes(*cluster.add_nodes())
-        assert not get_saved_file(cluster, 3).exists()
-        wait_until(lambda: cluster.get_status(2)["node_count"] == 3, "node 2 to learn of the stop")
+        add_and_drain_node(cluster)
     cluster.terminate_nodes(0, 1, 2)
     cluster.restart_nodes(0, 1)
     if unknown_start == "return_from_drain":
@@ -104,8 +111,7 @@ def test_crashed_nodes_left_the_files_that_they_had_loaded(start_cluster, tmp_pa
 def test_two_crashes_and_a_drained_node_lose_nothing(start_cluster):
     cluster = start_cluster(node_count=3, settings=SETTINGS)
     blobs = store_blobs(cluster.connect())
-    cluster.terminate_nodes(*cluster.add_nodes())
-    wait_until(lambda: cluster.get_status(2)["node_count"] == 3, "node 2 to learn of the stop")
+    add_and_drain_node(cluster)
     Etcd(cluster).kill_member()
     cluster.kill_nodes(0, 1)
     cluster.terminate_nodes(2)
