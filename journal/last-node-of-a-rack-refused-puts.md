@@ -7,12 +7,12 @@ was 96% full. In the simulator, 416 of the next 500 puts failed with `out_of_mem
 
 **Cause.** The balancer separates failure domains without knowing the memory, and nothing took shards from a node that then filled up.
 
-**Fix.** A node with more than the mean count of replicas and less than a 16th of its memory free proposes to move one of its
-backups, one at a time, while the cluster is under 75% full and no node drains. It never puts three replicas into one domain. A move
-that adds a domain leaves a 12th free, so the shard does not return. A larger margin alone would only postpone the refusals, and an
-earlier one left shards in two racks although they [fitted](drain-fills-single-nodes.md).
+**An attempt that was undone.** A node with more than the mean count of replicas and less than a 16th of its memory free moved
+its backups away, one at a time, while the cluster was under 75% full. No put failed. But up to a third of the shards then had two replicas in
+one rack, although there were enough racks. That trades the promise of distinct failure domains for puts that fail with a clear status and
+lose nothing. A larger margin alone would only postpone the refusals, and an earlier one left shards in two racks although they
+[fitted](drain-fills-single-nodes.md).
 
-**Cost.** Those shards have two replicas in one rack, as they already had when the rack could not hold all shards. Puts that fill
-the last 16th faster than one shard moves still fail until it has moved.
+**Open.** With three racks, both cannot hold. The manual's sizing now says that the smallest domain limits the capacity.
 
-**Test.** `LastNodeOfAFailureDomainDoesNotLimitTheCapacity`.
+**Test.** `LastNodeOfAFailureDomainDoesNotLimitTheCapacity` is expected to fail.

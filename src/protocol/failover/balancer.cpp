@@ -15,8 +15,6 @@ constexpr int kMaxBackupMovesPerRun = 64;
 // For all slow nodes together: this many handovers, and twice as many replacements of a backup.
 constexpr int kMaxHandoversPerEvacuation = 8;
 constexpr int kEvacuationsPerRun = 4;
-// A node with less than this part of its replica memory free is nearly full.
-constexpr int kMinFreeMemoryDivisor = 16;
 
 // Counts at most kReplicaCount.
 size_t count_failure_domains(const ClusterMap& map, const std::vector<NodeId>& nodes) {
@@ -34,44 +32,9 @@ void Balancer::run_timers(bool is_elected) {
   evacuated_nodes_ = context_.health.get_slow_nodes();
   next_run_time_ = context_.now + context_.get_retry_timeout(0);
   record_failures();
-  release_excess_shard();
   if (!is_elected) return availability_starts_.clear();
   evacuate_slow_nodes();
   if (run_count_++ % kEvacuationsPerRun == 0) balance_shards();
-}
-
-// The nodes of a small failure domain hold more than the mean count of replicas, and would refuse the puts of all their
-// shards while the cluster has room. Runs on every node, because only the node knows its memory.
-void Balancer::release_excess_shard() {
-  const NodeId self = context_.config.id;
-  const Capacity& capacity = context_.health.get_capacity();
-  const uint64_t budget = context_.config.replica_bytes;
-  // In a fuller cluster or during a drain, the target could become nearly full too.
-  if (context_.replica_bytes <= budget - budget / kMinFreeMemoryDivisor || capacity.draining_limit_bytes != 0 ||
-      capacity.used_bytes >= capacity.limit_bytes / 4 * 3) {
-    return;
-  }
-  const NodeSet nodes = context_.get_healthy_nodes();
-  if (nodes.size() <= kReplicaCount ||
-      std::cmp_less_equal(context_.map.get_load(self).replica_count,
-                          context_.map.get_shards().size() * kReplicaCount / nodes.size() + 1)) {
-    return;
-  }
-  std::vector<ShardId> backup_shards;
-  for (const auto& [shard, revision, record] : context_.map.get_shards()) {
-    // An unfinished move has not freed its memory yet.
-    if (!record.is_fully_replicated() && std::ranges::count(record.get_data_holders(), self) != 0) return;
-    if (record.has_member(self) && record.get_owner() != self) backup_shards.push_back(shard);
-  }
-  if (backup_shards.empty()) return;
-  const ShardId shard = backup_shards[context_.random() % backup_shards.size()];
-  const ShardRecord& record = context_.map.get_record(shard);
-  std::vector<NodeId> other_nodes = record.get_nodes();
-  std::erase(other_nodes, self);
-  const NodeId target = choose_spare(context_.map, shard, other_nodes, nodes - NodeSet(record.get_nodes()));
-  // The shard must still survive the loss of a failure domain.
-  if (get_placement_conflicts(context_.map, target, other_nodes).same_domain_count > 1) return;
-  router_.send_message(record.get_owner(), MoveProposal{shard, record.epoch, self, target});
 }
 
 // Runs on every node, because any can become the balancer.

@@ -6,8 +6,7 @@
 namespace coblob::protocol {
 
 // Evens out the counts of replicas and of owned shards, and separates replicas that share a failure domain or are
-// neighbors in name order. It also takes the shards of slow nodes away, and returns them one at a time. A node that
-// its failure domain makes nearly full gives up shards itself. It only sends
+// neighbors in name order. It also takes the shards of slow nodes away, and returns them one at a time. It only sends
 // proposals to members, so neither a missing nor a second balancer does harm.
 class Balancer {
  public:
@@ -25,7 +24,6 @@ class Balancer {
   using Plan = std::map<NodeId, NodePlan>;
 
   void record_failures();
-  void release_excess_shard();
   void evacuate_slow_nodes();
   NodeId choose_successor(ShardId shard) const;
   void balance_shards();

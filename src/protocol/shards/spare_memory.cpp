@@ -1,13 +1,6 @@
 #include "protocol/shards/spare_memory.h"
 
 namespace coblob::protocol {
-namespace {
-
-// A move that adds a failure domain leaves this part of the budget free, unless the cluster has less. It exceeds the
-// part at which a node gives up shards (balancer.cpp), so that they do not return at once.
-constexpr int kMinWriteHeadroomDivisor = 12;
-
-}  // namespace
 
 bool SpareMemory::reserve_memory(const SpareRequest& request) {
   const uint64_t shard_bytes = std::min(request.shard_bytes, get_limit_bytes(SparePurpose::kSecondCopy));
@@ -53,8 +46,7 @@ uint64_t SpareMemory::get_write_headroom(const SpareRequest& request) const {
   // writes.
   if (request.adds_failure_domain) {
     const uint64_t share_bytes = capacity.used_bytes / kReplicaCount / count_domain_nodes();
-    if (share_bytes < budget)
-      free_bytes = std::min(free_bytes, std::max(budget - share_bytes, 2 * (budget / kMinWriteHeadroomDivisor)));
+    if (share_bytes < budget) free_bytes = std::min(free_bytes, budget - share_bytes);
   }
   return free_bytes >> (request.refused_pass_count + 1);
 }
