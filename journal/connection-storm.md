@@ -28,6 +28,10 @@ is new, and it admits the six guardians of a failed node at once.
 | 64 | Not ready after 31 s; 300 descriptors per node | Ready after 13 s; 81 descriptors |
 | 80 | Not run | Not ready after 25 s; 108 descriptors, before swap requests were optional |
 
+The tester's case, 400 nodes on 16 cores, ran once, while other builds and tests used those cores. It had 37 sockets per node after 63 s
+instead of 683, but **was not ready**, with no idle CPU time. The handshake threads have a lower priority than the control threads, and
+got little of it. It remains to be run on an idle machine.
+
 **Failed attempts.** No queries or forwarders during widespread silence: the silence varies around that threshold, and 16 silent nodes
 already have all others as guardians. Counting only completed handshakes as late: too few complete. We first missed the probes of `LossHandler`.
 
