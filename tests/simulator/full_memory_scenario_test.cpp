@@ -72,6 +72,28 @@ class FullMemoryScenario : public testing::TestWithParam<FullClusterCase> {
   std::vector<KeyIndex> stored_keys_;
 };
 
+using ShardSizeScenario = Scenario;
+
+// The two remaining members cannot commit the overwrite, so a spare that refused its size would do so forever.
+TEST_F(ShardSizeScenario, UncommittedOverwriteDoesNotEnlargeTheShard) {
+  start_cluster();
+  write_key(writer_, {.value_size = 1000});
+  run_for(1s);
+  const uint64_t stored_bytes = get_daemon(owner_).get_status().replica_bytes;
+  uint64_t max_requested_bytes = 0;
+  hold_matching_messages([&](const RoutedMessage& routed) {
+    if (const auto* request = std::get_if<protocol::SpareRequest>(&routed.message))
+      max_requested_bytes = std::max(max_requested_bytes, request->shard_bytes);
+    return false;
+  });
+  MessageHold& appends = hold_messages<protocol::Append>(owner_, second_backup_);
+  const Future<WriteOutcome> write = start_write(writer_, {.value_size = 1000});
+  appends.wait_for_message();
+  crash_node(second_backup_);
+  finish_write(write);
+  EXPECT_EQ(max_requested_bytes, stored_bytes);
+}
+
 TEST_P(FullMemoryScenario, AllBlobsStayReadable) {
   std::map<ShardId, size_t> blob_counts;
   for (const KeyIndex key : stored_keys_) {

@@ -1,6 +1,23 @@
 #include "protocol/shards/spare_memory.h"
 
+#include <absl/container/flat_hash_set.h>
+
 namespace coblob::protocol {
+namespace {
+
+// Returns the size of the blobs once the log has committed. Two members cannot commit it, so counting both the entries
+// and the blobs that they replace could keep a shard that fits from ever getting its third member.
+uint64_t compute_settled_bytes(const Replica& replica) {
+  uint64_t byte_count = replica.get_blob_bytes() - replica.get_replaced_bytes();
+  absl::flat_hash_set<std::string_view> keys;
+  for (auto entry = replica.get_log().rbegin(); entry != replica.get_log().rend(); ++entry) {
+    if (entry->outcome.status == Status::kOk && keys.insert(entry->key).second)
+      byte_count += Replica::get_footprint(entry->key, entry->payload);
+  }
+  return byte_count;
+}
+
+}  // namespace
 
 bool SpareMemory::reserve_memory(const SpareRequest& request) {
   const uint64_t shard_bytes = std::min(request.shard_bytes, get_limit_bytes(SparePurpose::kSecondCopy));
@@ -74,7 +91,7 @@ bool SpareMemory::has_memory(ShardId id, uint64_t byte_count, SparePurpose purpo
 
 uint64_t SpareMemory::estimate_shard_bytes(ShardId id) const {
   const LocalShard& shard = *table_.find_shard(id);
-  const uint64_t active_bytes = shard.get_replica() != nullptr ? shard.get_replica()->get_byte_count() : 0;
+  const uint64_t active_bytes = shard.get_replica() != nullptr ? compute_settled_bytes(*shard.get_replica()) : 0;
   if (shard.is_complete()) return active_bytes;
   const auto reservation = reservations_.find(id);
   return std::max(
