@@ -9,22 +9,25 @@ evicted, and then it could not be revoked. Also, a private copy of a large value
 written, so the kernel charged it to the daemon's cgroup.
 
 **Fix.** `PinLimit` bounds the distinct pinned bytes when a view is opened, by what the eviction of all cached copies can repay:
-`memory.pins` plus `memory.cache`. A hit cannot know what other workers pin, so it uses a share of the free bytes from the last
-scan, and asks the daemon beyond that. The daemon pins a value that is already pinned at no cost. Workers copy a file reply.
+`memory.pins` plus `memory.cache`. A hit cannot know what other workers pin, so it applies the limit to its own worker,
+and copies beyond it. The daemon pins a value that is already pinned at no cost. Workers copy a file reply.
 
 | Option | Verdict |
 |---|---|
 | Private copies for all large misses on a full node | Not built: it does not cover hits. |
 | Count retained pins in the admission of writes | Not built: a paused worker would make other nodes' writes fail. |
 | A private copy as soon as a worker exceeds its share | Not built: 32 workers that read one model would each copy it. |
+| A miss beyond a worker's share of the free bytes | Undone: a model tester found that with 32 clients, a cached 8 MiB blob always missed. |
+| File replies without a limit | Failed: a model tester's paused workers left 1,376 MiB of them in their sockets. A channel now waits until its files are read. |
 | Charge cached replicas to the cache budget | Not built: it lowers the hit rate of small clusters, also without open views. |
 | Decide a miss by the last scan and the daemon's own pins | Failed: it lacked the hits since that scan, and admitted twice the limit. A miss beyond the worker's share now scans first. |
 
 **Cost.** Open views beyond 35% of the total (by default) are private copies, even if their blobs never change. A node that stores
 more than that scans the pins every 50 ms, also without writes.
 
-**Remaining.** The first pin of each thread is inlined in applications and has no check. The next scan refuses all further pins, so
-threads can exceed the limit by one value each within 50 ms.
+**Remaining.** Several workers can exceed the limit with hits between two scans. Large writes then wait for the views and fail
+(`tests/known_issues/test_views_of_several_workers.py`), and small ones can exceed the memory limit. Each paused worker also keeps
+one file reply, which no budget counts.
 
 **Test.** `tests/faults/test_open_views.py` reached 367 MiB of 320 without the fix. `PinLimitTest` covers the sharing, and
 `test_nearly_full_cluster.py` holds all its views again.

@@ -36,13 +36,9 @@ class PinLimit {
     return pinned_.locations.contains(location) || size <= get_free_bytes() || pinned_.byte_count <= reserve_bytes_ ||
            worker_bytes + size <= reserve_bytes_ / worker_count;
   }
-  // Until the next scan, each worker may add this much with hits and as much with misses.
+  // Until the next scan, the daemon may pin this much for each worker.
   uint64_t get_share(uint64_t worker_count) const { return scanned_free_bytes_ / (2 * worker_count); }
-  // Returns how much a worker may pin without the daemon.
-  uint64_t get_worker_limit(uint64_t worker_bytes, uint64_t worker_count) const {
-    return std::max({worker_bytes + get_share(worker_count), reserve_bytes_ / worker_count, uint64_t{1}});
-  }
-  // The first pin of a thread ignores get_worker_limit, so very many threads can cause this.
+  // A hit knows only the pins of its own worker, so several workers can cause this between two scans.
   bool is_exceeded() const { return pinned_.byte_count > std::max(max_bytes_, pinned_.max_size) + reserve_bytes_; }
 
  private:

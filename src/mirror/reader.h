@@ -139,10 +139,13 @@ template <typename HasExpired>
                                                                                        LookupOptions options,
                                                                                        HasExpired has_expired,
                                                                                        PinnedValue& value) noexcept {
-  const auto acquire_pin = [this, options](Location location) {
-    return options.is_transient || reserve_pinned_bytes(get_size(location)) ? acquire_spare_pin(location) : nullptr;
+  bool is_refused = false;
+  const auto acquire_pin = [this, options, &is_refused](Location location) {
+    is_refused = !options.is_transient && !reserve_pinned_bytes(get_size(location));
+    return is_refused ? nullptr : acquire_spare_pin(location);
   };
-  return attempt_lookup(key, options, get_thread_index(), has_expired, acquire_pin, value);
+  const Attempt attempt = attempt_lookup(key, options, get_thread_index(), has_expired, acquire_pin, value);
+  return is_refused ? Attempt::kPinRefused : attempt;
 }
 
 [[gnu::always_inline]] inline LookupResult MirrorReader::find_value(HashedKey key, LookupOptions options,

@@ -75,7 +75,7 @@ void WorkerRegistry::publish_pin_limit(const Worker& worker) const {
   if (is_pin_limit_active_) {
     // A worker counts only under a limit.
     if (region.max_pinned_bytes == 0) region.estimated_pinned_bytes = UINT64_MAX / 2;
-    region.max_pinned_bytes = pin_limit_.get_worker_limit(worker.pins.view_bytes, workers_.size());
+    region.max_pinned_bytes = pin_limit_.get_max_bytes() + worker.pins.view_bytes - worker.pins.pinned_bytes;
   } else if (region.max_pinned_bytes != 0) {
     region.max_pinned_bytes = 0;
   }
@@ -140,7 +140,11 @@ bool WorkerRegistry::continue_scan(size_t max_pin_count, PinVisitor visit) {
     std::swap(worker.pins, scanned_pins_);
   }
   pin_limit_.finish_scan();
-  for (const auto& [id, worker] : workers_) publish_pin_limit(worker);
+  for (auto& [id, worker] : workers_) {
+    publish_pin_limit(worker);
+    if (is_pin_limit_active_ && worker.get_region().private_copy_count != 0)
+      report_first_refusal(worker, worker.pins.pinned_bytes);
+  }
   return false;
 }
 

@@ -182,6 +182,21 @@ bool Channel::is_within_limits() const {
          file_replies_.empty();
 }
 
+bool Channel::reserve_file_bytes(uint64_t size) {
+  constexpr uint64_t kMaxUnreadFileBytes = 1 << 20;
+  if (unread_file_bytes_ >= kMaxUnreadFileBytes) {
+    int unread_size = 0;
+    if (!file_replies_.empty() || stream_.get_unsent_size() != 0 ||
+        (ioctl(stream_.get_socket(), TIOCOUTQ, &unread_size) == 0 && unread_size != 0)) {
+      return false;
+    }
+    unread_file_bytes_ = 0;
+  }
+  unread_file_bytes_ += size;
+  last_file_time_ = read_clock();
+  return true;
+}
+
 void Channel::cancel_read(uint64_t id) {
   --pending_request_count_;
   const auto entry = waiting_reads_.extract(id);

@@ -53,6 +53,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   StagedWriteQueue& get_write_queue() { return write_queue_; }
   // Call it with 1 when a delete starts and with -1 before its reply.
   void add_pending_deletes(int count) { pending_delete_count_ += count; }
+  // A file reply is the daemon's memory until the worker has read it. Returns false while earlier ones are unread.
+  bool reserve_file_bytes(uint64_t size);
+  Time get_last_file_time() const { return last_file_time_; }
   // Answers a started request. file accompanies a FilePayload.
   void send_reply(const ipc::Reply& reply, FileDescriptor file = {});
   // Sends the queued replies before the end of the batch if no other reply could share their write.
@@ -84,6 +87,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   ChannelSubscriptions subscriptions_{context_, *this};
   std::unordered_map<uint64_t, std::stop_source> waiting_reads_;
 
+  uint64_t unread_file_bytes_ = 0;
+  Time last_file_time_;
   uint64_t last_request_id_ = 0;
   // The output offset after the last reply, or after the ShutdownNotice if that answers a discarded request.
   uint64_t reply_end_offset_ = 0;

@@ -14,7 +14,7 @@ def make_value(key, generation):
     return f"{key} {generation}".encode().ljust(4 * MIB)
 
 
-@pytest.mark.parametrize(("is_cached", "worker_count"), [(False, 1), (True, 1), (True, 5)])
+@pytest.mark.parametrize(("is_cached", "worker_count"), [(False, 1), (True, 1), (False, 5)])
 def test_views_of_overwritten_blobs_stay_within_the_memory_limit(start_cluster, is_cached, worker_count):
     cluster = start_cluster(node_count=3, memory="256MiB", settings={"memory.replicas": "200MiB"})
     workers = [cluster.connect(0, timeout=60) for _ in range(worker_count)]

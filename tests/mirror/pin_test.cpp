@@ -109,6 +109,7 @@ class PinLimitTest : public testing::Test {
 
   // Returns false if a worker would get a private copy.
   bool open_view(TestWorker& worker, uint64_t index) {
+    if (worker.look_up(make_key(index)) == LookupResult::kPinRefused) return false;
     return worker.pin_value(make_key(index)).pin != nullptr ||
            mirror_.writer.pin_value(worker.id, *worker.reader.reserve_pin(), replicas_[index]);
   }
@@ -121,11 +122,20 @@ TEST_F(PinLimitTest, CountsEachValueOnceAndKeepsAReserve) {
   for (uint64_t index = 0; index < 40; ++index) EXPECT_EQ(open_view(mirror_.worker, index), index < 16) << index;
   mirror_.finish_maintenance();
   TestWorker other(mirror_.writer);
+  // Only misses are decided by the pins of all workers.
+  for (uint64_t index = 0; index < 40; ++index) mirror_.writer.erase_entry(make_key(index));
   EXPECT_TRUE(open_view(other, 20));
   EXPECT_TRUE(open_view(other, 21));
   EXPECT_FALSE(open_view(other, 22));
   for (uint64_t index = 0; index < 16; ++index) EXPECT_TRUE(open_view(other, index)) << index;
-  EXPECT_EQ(other.look_up(make_key(22), {.is_transient = true}), LookupResult::kFound);
+}
+
+TEST_F(PinLimitTest, NeverTurnsAHitIntoAMiss) {
+  std::list<TestWorker> idle_workers;
+  for (int count = 0; count < 32; ++count) idle_workers.emplace_back(mirror_.writer);
+  mirror_.finish_maintenance();
+  for (uint64_t index = 0; index < 16; ++index) EXPECT_NE(mirror_.worker.pin_value(make_key(index)).pin, nullptr);
+  EXPECT_EQ(mirror_.worker.look_up(make_key(16)), LookupResult::kPinRefused);
 }
 
 TEST_F(PinLimitTest, DoesNotCountClosedViews) {
