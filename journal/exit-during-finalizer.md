@@ -8,4 +8,7 @@ the interpreter does not wait for a daemon thread.
 
 **Fix.** A native registry has each client's connection and failure log until its finalizer has finished.
 
-**Test.** The ending `exit_during_finalizer` in `tests/python/test_python_closing.py`.
+A second model tester found that the finalizer could take the failure first, and was then ended by the exit while it printed:
+SIGABRT in 6 of 211 runs. The exit now waits for that report.
+
+**Tests.** The endings `exit_during_finalizer` and `exit_during_report` in `tests/python/test_python_closing.py`.

@@ -10,7 +10,7 @@
 | A dictionary of zoned timestamps, or zoned objects as categories | The same | Refused |
 | Tuples in a categorical or a `MultiIndex`; a tuple as the name of the labels; a named `tzoffset` | `to_pandas` raised | Refused |
 | Objects that mix `numpy.datetime64` or `timedelta64` with numbers | pyarrow crashed with SIGSEGV, or stored the duration as an integer | Refused |
-| An empty frame of zoned intervals | `to_pandas` raised; 0.3.0 read it | Stored exactly, unless it also has a categorical |
+| An empty frame of zoned intervals | `to_pandas` raised; 0.3.0 read it | Stored exactly, unless it also has a categorical or an `ArrowDtype`. The first fix removed the empty chunk of a list view too, and pyarrow aborted. |
 | A column `__index_level_0__` with pyarrow 21 | The index became a column | Refused |
 | `concat_tables` of categoricals of days and of months | The periods changed, because the types compared equal | The types differ |
 

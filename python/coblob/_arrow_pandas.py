@@ -119,8 +119,9 @@ def import_pandas_frame(frame: Any) -> pa.Table:
                 table = table.set_column(index, name, _wrap_categorical(column, source.dtype.categories))
         else:
             _check_objects(name, source.dtype.categories, column.chunk(0).dictionary)
-    # to_pandas raises for an empty chunk of zoned intervals. Only that of a dictionary holds any data.
-    if table.num_rows == 0 and not any(isinstance(source.dtype, pd.CategoricalDtype) for source in sources):
+    # to_pandas raises for an empty chunk of zoned intervals. Dictionaries and list views need theirs.
+    needs_chunk = any(isinstance(source.dtype, pd.ArrowDtype | pd.CategoricalDtype) for source in sources)
+    if table.num_rows == 0 and not needs_chunk:
         table = pa.Table.from_batches([], table.schema)
     _check_columns(table, len(frame.columns))
     # record_labels calls to_pandas, which raises for interval categories without _CategoricalType.
@@ -134,12 +135,16 @@ def _check_columns(table: pa.Table, first_level_index: int) -> None:
     has_multi_index = table.num_columns > first_level_index + 1
     for index, (name, column) in enumerate(zip(table.column_names, table.columns, strict=True)):
         data_type = column.type
+        is_level = index >= first_level_index
+        if is_level and pa.types.is_time64(data_type):  # to_pandas ignores its dtype, and refuses nanoseconds.
+            with name_column_in_errors(name):
+                column.to_pandas()
         if pa.types.is_primitive(data_type) and not _has_time_zone(data_type):
             continue
         with name_column_in_errors(name):
             if pa.types.is_dictionary(data_type) and _has_time_zone(data_type.value_type):
                 raise TypeError("to_pandas drops the time zone of its categories; pass a pyarrow.Table")
-            if has_multi_index and index >= first_level_index and pa.types.is_nested(data_type):
+            if has_multi_index and is_level and pa.types.is_nested(data_type):
                 raise TypeError("to_pandas cannot restore a MultiIndex with nested values; pass frame.reset_index()")
             column[:1].to_pandas()
 

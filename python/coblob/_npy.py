@@ -62,9 +62,10 @@ def _convert_names(descr: Any) -> Any:
         return tuple(map(_convert_names, descr))
     if isinstance(descr, str):
         return str.__str__(descr)
-    if descr is not None and type(descr) not in (bool, bytes, float, int):
-        raise TypeError(f"the .npy format cannot describe the field title {descr!r}")
-    return descr
+    try:
+        return ast.literal_eval(repr(descr))
+    except (SyntaxError, ValueError) as error:
+        raise TypeError(f"the .npy format cannot describe the field title {descr!r}") from error
 
 
 def _format_raw_dtype(dtype: np.dtype[Any]) -> str:

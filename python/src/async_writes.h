@@ -74,6 +74,8 @@ class WriteFailureLog {
   // priority. Later calls return one of the remaining failures only to its own writer.
   std::shared_ptr<AsyncWrite> take_first_unretrieved_failure(const Caller& caller);
 
+  size_t printing_thread_count = 0;  // Those that have taken a failure and still print it. The GIL guards it.
+
  private:
   void remove_expired_writers();
 

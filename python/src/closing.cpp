@@ -1,8 +1,11 @@
 // The ways in which a client waits for its asynchronous writes and reports their failure.
+#include <thread>
+
 #include "blocking.h"
 #include "calls.h"
 #include "client/async_write_calls.h"
 #include "client/connection.h"
+#include "client/scope_exit.h"
 #include "writer_identity.h"
 
 namespace coblob::python {
@@ -39,8 +42,11 @@ void raise_flush_failure(const BoundClient& self, uint64_t start_epoch, bool is_
 }
 
 // Imports nothing, so it also works while the interpreter is finalized.
-void print_write_failure(const std::shared_ptr<AsyncWrite>& write) {
+void print_write_failure(WriteFailureLog& failure_log) {
+  const std::shared_ptr<AsyncWrite> write = failure_log.take_first_unretrieved_failure({});
   if (!write) return;
+  ++failure_log.printing_thread_count;
+  const client::ScopeExit finish_printing([&] { --failure_log.printing_thread_count; });
   PySys_FormatStderr("coblob: an asynchronous write failed: %s (key %R)\n", write->outcome.get_message(),
                      decode_key(write->key, write->is_text_key).ptr());
 }
@@ -53,7 +59,7 @@ void close_client(BoundClient& self, const Seconds& seconds) {
 
 void close_and_print_failure(BoundClient& self) {
   call_without_gil([&] { return self.client.close(); });
-  print_write_failure(self.get_failure_log()->take_first_unretrieved_failure({}));
+  print_write_failure(*self.get_failure_log());
 }
 
 // The failure of a write does not replace the exception of the block.
@@ -94,14 +100,19 @@ PreparedCall prepare_write_barrier(const CallFactory& factory, const Seconds& ti
 
 void finish_writes(client::DaemonConnection& connection, WriteFailureLog& failure_log) {
   wait_for_writes(connection, {});
-  print_write_failure(failure_log.take_first_unretrieved_failure({}));
+  print_write_failure(failure_log);
 }
 
 void finish_writes_at_exit() {
   // A copy, because other threads change the map during each wait.
   for (const auto& [address, registered] : std::map(get_registered_clients())) {
-    if (registered.failure_log->get_process_id() == getpid())
-      finish_writes(*registered.connection, *registered.failure_log);
+    if (registered.failure_log->get_process_id() != getpid()) continue;
+    finish_writes(*registered.connection, *registered.failure_log);
+    // The exit would end a daemon thread in the middle of its report.
+    while (registered.failure_log->printing_thread_count > 0) {
+      const GilRelease release;
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
   }
 }
 

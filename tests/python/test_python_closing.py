@@ -11,7 +11,7 @@ from support.commands import run_command
 WRITE_COUNT = 2000
 OVERSIZED_BYTE_COUNT = 32 << 20
 SCRIPT_PREAMBLE = f"""
-import asyncio, atexit, contextlib, ctypes, multiprocessing, signal, threading, time, weakref
+import asyncio, atexit, contextlib, ctypes, multiprocessing, signal, sys, threading, time, weakref
 from concurrent.futures import ThreadPoolExecutor
 last_exit_handlers = []
 atexit.register(lambda: [handler() for handler in last_exit_handlers])
@@ -60,6 +60,23 @@ def finalize_client_in_daemon_thread():
     while reference() is not None:
         time.sleep(0.001)
 
+class SlowStream:
+    def __init__(self):
+        self.write_start = threading.Event()
+
+    def write(self, text):
+        self.write_start.set()
+        time.sleep(0.3)
+        return sys.__stderr__.write(text)
+
+    def flush(self):
+        pass
+
+def print_failure_in_daemon_thread():
+    sys.stderr = SlowStream()
+    finalize_client_in_daemon_thread()
+    sys.stderr.write_start.wait()
+
 def run_child(start_method, target, *arguments):
     if __name__ == "__main__":
         child = multiprocessing.get_context(start_method).Process(target=target, args=arguments)
@@ -96,6 +113,7 @@ PRINTING_ENDINGS = {
     "exception_in_block": "with contextlib.suppress(ZeroDivisionError), start_writes(coblob.connect()): 1 / 0",
     "exit": "start_writes_and_leak_client()",
     "exit_during_finalizer": "finalize_client_in_daemon_thread()",
+    "exit_during_report": "print_failure_in_daemon_thread()",
     "exit_handler": "atexit.register(start_writes_and_leak_client)",
     "child_exit": "multiprocessing.get_context('fork').Process(target=start_writes_and_leak_client).start()",
     "last_exit_handler": "last_exit_handlers.append(lambda: start_writes(leak_client()))",

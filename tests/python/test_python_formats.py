@@ -106,9 +106,10 @@ def test_bfloat16_with_swapped_bytes_is_refused(client, key):
         put_array(client, key, np.ones(2, ml_dtypes.bfloat16).view(np.dtype(ml_dtypes.bfloat16).newbyteorder()))
 
 
-def test_field_title_that_is_no_literal_is_refused(client, key):
+@pytest.mark.parametrize("title", [range(2), float("inf")])
+def test_field_title_that_is_no_literal_is_refused(client, key, title):
     with pytest.raises(TypeError, match="title"):
-        put_array(client, key, np.ones(2, [((range(2), "usd"), "f8")]))
+        put_array(client, key, np.ones(2, [((title, "usd"), "f8")]))
 
 
 def test_put_array_stores_renamed_nested_fields(client, key):

@@ -163,6 +163,11 @@ def test_empty_pivot_on_periods_is_readable(client, key):
     assert get_table(client, key).to_pandas().shape == (0, 0)
 
 
+def test_empty_frame_of_list_views_is_readable(client, key):
+    put_table(client, key, make_arrow_frame([None], pa.list_view(pa.int64()))[:0])
+    assert get_table(client, key).to_pandas().shape == (0, 1)
+
+
 def test_string_views_of_pandas_are_stored(client, key):
     put_table(client, key, make_arrow_frame(["usd"], pa.string_view()))
     assert get_table(client, key).to_pydict() == {"column": ["usd"]}
@@ -289,6 +294,7 @@ def make_object_frame(*values):
         (make_object_frame(np.datetime64(1, "s"), np.int64(1)), "'refused'"),
         (make_object_frame({"a": np.ones(1, "M8[s]")}, {"a": [np.int32(1)]}), "'refused'"),
         (make_object_frame(1, np.timedelta64(5, "ns")), "'refused'"),
+        (make_arrow_frame([0, 1], pa.time64("ns")).set_index("column"), "'column'"),
         (make_object_frame(1 << 70), "'refused'"),
         (make_object_frame("text", b"bytes"), "'refused'"),
         (pd.DataFrame({"id": [1], uuid.UUID(int=1): [2]}), "UUID"),
