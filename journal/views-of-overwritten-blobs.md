@@ -25,8 +25,9 @@ and copies beyond it. The daemon pins a value that is already pinned at no cost.
 **Cost.** Open views beyond 35% of the total (by default) are private copies, even if their blobs never change. A node that stores
 more than that scans the pins every 50 ms, also without writes.
 
-**Remaining.** Several workers can exceed the limit with hits between two scans. Large writes then wait for the views and fail
-(`tests/known_issues/test_views_of_several_workers.py`), and small ones can exceed the memory limit. Each paused worker also keeps
+**Remaining.** Several workers can exceed the limit with hits between two scans. Writes then stop at the memory limit
+(`tests/known_issues/test_views_of_several_workers.py`). For that, a full member must consent to a small overwrite too; without
+this, `test_excess_views_stop_writes_at_the_memory_limit` reached 372 MiB of 320. Each paused worker also keeps
 one file reply, which no budget counts.
 
 **Test.** `tests/faults/test_open_views.py` reached 367 MiB of 320 without the fix. `PinLimitTest` covers the sharing, and

@@ -20,9 +20,10 @@ constexpr int kScanIntervalPerScanTime = 4;
 
 struct MirrorWriter::Components {
   Components(const MirrorConfig& config, FileDescriptor vm_clock_file)
-      : file(std::make_shared<MirrorFile>(config)),
+      : max_view_bytes(config.pin_bytes + config.cache_bytes),
+        file(std::make_shared<MirrorFile>(config)),
         leases(*file, std::move(vm_clock_file)),
-        workers(file->get_header(), PinLimit(config.pin_bytes + config.cache_bytes, config.pin_bytes),
+        workers(file->get_header(), PinLimit(max_view_bytes, config.pin_bytes),
                 [this, config] { return get_pin_budget(config); }),
         reclaimer(*file, workers, config.poison_freed_values, [this](Extent extent) { free_extent(extent); }),
         arena(file, reclaimer),
@@ -90,6 +91,7 @@ struct MirrorWriter::Components {
            is_collecting || is_trimming;
   }
 
+  const uint64_t max_view_bytes;
   std::shared_ptr<MirrorFile> file;
   LeaseTable leases;
   WorkerRegistry workers;
@@ -167,7 +169,8 @@ void MirrorWriter::set_replica_size_source(std::function<uint64_t()> read_bytes)
 
 uint64_t MirrorWriter::get_replica_growth_limit() const {
   const MemoryLimiter& limiter = components_->limiter;
-  return limiter.is_heap_large() ? limiter.get_free_bytes() + components_->cache.get_evictable_bytes() : UINT64_MAX;
+  const bool has_excess_views = components_->reclaimer.get_retained_bytes() > components_->max_view_bytes;
+  return limiter.is_heap_large() || has_excess_views ? limiter.get_free_bytes() + components_->cache.get_evictable_bytes() : UINT64_MAX;
 }
 
 void MirrorWriter::set_pin_refusal_listener(std::function<void(int, uint64_t)> listener) {

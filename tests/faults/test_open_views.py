@@ -1,10 +1,13 @@
 """Open views neither take the daemon above its memory limit nor make writes fail."""
 
+import contextlib
 from pathlib import Path
 
 import pytest
 
+import coblob
 from support.daemon import get_peak_mebibytes
+from support.views import open_excess_views
 
 MIB = 1 << 20
 KEYS = [f"key/{index}" for index in range(45)]
@@ -36,3 +39,16 @@ def test_views_of_overwritten_blobs_stay_within_the_memory_limit(start_cluster, 
     assert all(view == make_value(key, 0) for key, view in views.items())
     # The daemon's cgroup would be charged for the files in which it sends private copies.
     assert "coblob-value" not in Path("/proc/self/maps").read_text()
+
+
+@pytest.mark.parametrize("value_size", [100_000, 4 * MIB])
+def test_excess_views_stop_writes_at_the_memory_limit(start_cluster, value_size):
+    cluster, keys, views = open_excess_views(start_cluster, value_size)
+    client = cluster.connect(1, timeout=60)
+    with contextlib.suppress(coblob.ResourceExhaustedError, coblob.OutcomeUnknownError):
+        for key in keys:
+            client.put(key, bytes(value_size), timeout=3)
+    assert get_peak_mebibytes(cluster, 0) <= 256 + 64
+    views.clear()
+    for key in keys[-10:]:
+        assert client.put(key, bytes(value_size)) > 0

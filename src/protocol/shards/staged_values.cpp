@@ -23,7 +23,8 @@ void StagedValues::handle_request(NodeId sender, StageRequest request) {
         request.reserved_bytes > table_.get_settled_free_bytes()) {
       return router_.send_message(sender, StageReply{id, Status::kOutOfMemory});
     }
-    if (request.source == kNoNode) return router_.send_message(sender, StageReply{id, Status::kOk});
+    if (request.source == kNoNode)
+      return router_.send_message(sender, StageReply{id, context_.environment.make_room(request.payload.size)});
     if (!has_room(request.payload)) return router_.send_message(sender, StageReply{id, Status::kResourceExhausted});
     ValueResolver::PullHandle pull;
     if (!resolver_.resolve_payload(request.payload)) {

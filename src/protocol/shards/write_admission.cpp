@@ -136,7 +136,10 @@ void WriteAdmission::order_or_stage(ShardOwner& owner, ReceivedAttempt attempt) 
   }
   const uint64_t growth_bytes = owner.get_growth_bytes(attempt.request);
   // The known free memory of a backup can be out of date, so only the backup itself refuses a write.
-  if (attempt.request.payload.is_large() || growth_bytes > owner.get_replicator().get_free_bytes()) {
+  const uint64_t free_bytes = owner.get_replicator().get_free_bytes();
+  // An overwrite frees nothing if a view keeps the old value, so a full member must consent to that too.
+  const bool needs_consent = growth_bytes > free_bytes || (free_bytes == 0 && attempt.request.payload.is_present());
+  if (attempt.request.payload.is_large() || needs_consent) {
     return start_stage(owner, std::move(attempt), growth_bytes);
   }
   owner.order_write(std::move(attempt.request));
