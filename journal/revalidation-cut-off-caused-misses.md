@@ -34,7 +34,8 @@ mark each request after the first.
 wait without a bound. As in 0.3.0, reads miss if the revalidation outlasts that lease.
 
 **Cost.** During a prolonged revalidation, the first write of a key takes up to two more round trips and a message to each such sharer.
-A listing waits for the last batch, as in 0.3.0, at most until the old leases end. A request has one more byte.
+A listing waits for the last batch of three or more such sharers, at most until the old leases end. With fewer, that was
+[a regression](distant-sharer-stalled-listings.md). A request has one more byte.
 
 **Tests.** `LongKeysOnASlowLinkStayHitsThroughAFailover`, `WriteDoesNotAwaitALongRevalidation` and the `ProlongedRevalidationScenario`s;
 the mutations `key_check_*` and `listing_skips_revalidations`.

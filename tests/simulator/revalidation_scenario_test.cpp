@@ -184,11 +184,28 @@ TEST_F(ProlongedRevalidationScenario, ListingAwaitsTheLastBatch) {
   start_unsettled_write(kDelete);
   hold_messages<WriteRequest>(writer_, kAnyNode);
   hand_over_shard();
+  hold_messages<TermNotice>(kAnyNode, reader_);
   Future<ListOutcome> listing(cluster_->context);
   Client client(*cluster_, get_daemon(first_backup_).get_host());
   client.list_keys({.limit = 100, .timeout = kDefaultTimeout}, listing.get_callback());
   run_for(1s);
   EXPECT_FALSE(listing.is_ready());
+  EXPECT_EQ(listing.wait_for_outcome().status, Status::kOk);
+}
+
+TEST_F(ProlongedRevalidationScenario, ListingEndsTheOldLeaseOfTheSharer) {
+  start_with_copies();
+  start_unsettled_write(kDelete);
+  hold_messages<WriteRequest>(writer_, kAnyNode);
+  hand_over_shard();
+  run_for(600ms);
+  ASSERT_TRUE(get_daemon(reader_).get_cache().has_lease(kShard));
+  Future<ListOutcome> listing(cluster_->context);
+  Client client(*cluster_, get_daemon(first_backup_).get_host());
+  client.list_keys({.limit = 100, .timeout = kDefaultTimeout}, listing.get_callback());
+  run_for(200ms);
+  EXPECT_TRUE(listing.is_ready());
+  EXPECT_FALSE(get_daemon(reader_).get_cache().has_lease(kShard));
   EXPECT_EQ(listing.wait_for_outcome().status, Status::kOk);
 }
 

@@ -467,6 +467,7 @@ void Directory::send_after_barrier(Reply reply) {
   if (const auto check = reply.key ? check_replies_.find(*reply.key) : check_replies_.end();
       check != check_replies_.end())
     return check->second.push_back(std::move(reply));
+  if (!barrier_.is_open() && !reply.key) barrier_.record_waiting_listing();
   if (!barrier_.is_open() && !(reply.key && checked_keys_.contains(*reply.key)))
     return barrier_replies_.push_back(std::move(reply));
   services_.router.send_message(reply.destination, std::move(reply.message));

@@ -50,6 +50,12 @@ bool TermBarrier::awaits_only_revalidations() const {
          revalidation_times_.get_nodes_since(kDistantPast).contains_all(awaited_->sharers);
 }
 
+void TermBarrier::record_waiting_listing() {
+  if (!std::exchange(has_waiting_listing_, true) && notice_count_ >= kNoticesBeforeUrgency && awaited_ &&
+      awaited_->sharers.size() < kReplicaCount)
+    next_notice_time_ = kDistantPast;
+}
+
 // A node that knows this term neither serves nor grants anything in an earlier one.
 void TermBarrier::fence_owner(NodeId node) {
   if (awaited_->owners.contains(node)) fence_time_ = context_.now;
@@ -72,7 +78,9 @@ void TermBarrier::run_timers() {
     return;
   }
 
-  const NodeSet late_sharers = awaited_->sharers - revalidation_times_.get_nodes_since(context_.now - kMaxRetryTimeout);
+  NodeSet late_sharers = awaited_->sharers;
+  if (!has_waiting_listing_ || late_sharers.size() >= kReplicaCount)
+    late_sharers = late_sharers - revalidation_times_.get_nodes_since(context_.now - kMaxRetryTimeout);
   const bool is_urgent = notice_count_ >= kNoticesBeforeUrgency && late_sharers.size() < kReplicaCount;
   const NodeSet urgent_targets =
       (is_urgent ? late_sharers : NodeSet()) | (awaited_->sharers & context_.health.get_backlogged_nodes());

@@ -25,6 +25,8 @@ class TermBarrier {
   void record_prolonged_revalidation(NodeId sharer);
   // True if each awaited node is such a sharer. A state of an earlier term is then readable only in their caches.
   bool awaits_only_revalidations() const;
+  // Reports that a listing waits for the barrier. A prolonged revalidation then prevents no urgent notice.
+  void record_waiting_listing();
   // Reports that the owner can answer revalidations. The notices to many sharers wait for this, at most
   // kMaxRetryTimeout.
   void send_first_notices();
@@ -51,6 +53,7 @@ class TermBarrier {
   Time next_notice_time_ = kDistantPast;
   uint32_t notice_count_ = 0;
   bool has_new_answer_ = false;  // Since a notice was last due.
+  bool has_waiting_listing_ = false;
   NodeSet silent_sharers_;
   NodeTimes revalidation_times_;  // Of the last request of each prolonged revalidation.
 };
