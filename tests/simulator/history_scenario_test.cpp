@@ -250,5 +250,35 @@ TEST_F(HistoryScenario, EarlierReleaseThatRegistersDuringTheAdmissionIsDetected)
   EXPECT_EQ(cluster_->metadata.get_revision(), revision);
 }
 
+// The retry of the first record has another state, and fails its guard because of the record itself.
+TEST_F(HistoryScenario, InitialMemberStopsBeforeItLearnsOfItsRegistration) {
+  config_.node.expected_node_count = protocol::kReplicaCount;
+  cluster_ = std::make_unique<Cluster>(config_, TraceSink());
+  Daemon& daemon = cluster_->start_daemon(0);
+  run_for(150us);  // The snapshot is in transit.
+  cluster_->metadata.set_outage(0, 1h);
+  cluster_->network.isolate_host(0, 5s);
+  run_for(10ms);
+  const std::vector<MetadataItem> records = daemon.get_node().export_state(daemon.read_clock()).records;
+  ASSERT_EQ(records.size(), 1);
+  const protocol::NodeConfig& config = daemon.get_node().get_context().config;
+  cluster_->metadata.apply_swap(
+      protocol::encode_record(protocol::NodeRecord{.id = config.id,
+                                                   .name = config.name,
+                                                   .address = config.address,
+                                                   .failure_domain = config.failure_domain,
+                                                   .token = protocol::get_incarnation_token(config)}));
+  for (const HostIndex host : {1, 2}) cluster_->start_daemon(host);
+  run_for(5s);
+  ASSERT_TRUE(get_record().has_member(daemon.get_id()));
+  for (const HostIndex host : {1, 2}) crash_node(cluster_->find_running_daemon(host)->get_id());
+  cluster_->metadata.set_outage(0, {});
+  cluster_->drain_daemon(daemon);
+  run_for(3s);
+  for (const HostIndex host : {0, 1, 2}) cluster_->start_daemon(host);
+  run_for(20s);
+  EXPECT_TRUE(cluster_->reports_full_replication(*cluster_->find_running_daemon(0)));
+}
+
 }  // namespace
 }  // namespace coblob::simulator

@@ -161,7 +161,10 @@ void Registration::swap_before_registration(MetadataItem proposal,
     context_.now = now;
     if (!result) return callback(std::nullopt);
     // An earlier attempt that stored the value makes this one fail MetadataGuard::max_item_revision.
-    if (result->has_passed_guard || (result->history == context_.config.history && result->item.value == value))
+    // That attempt can have had another NodeState.
+    const std::optional<NodeRecord> node = decode_node_record(result->item);
+    const bool is_stored = result->item.value == value || (node && node->token == own_record_.token);
+    if (result->has_passed_guard || (result->history == context_.config.history && is_stored))
       return callback(result->item);
     admitted_.reset();
     has_proposed_record_ = false;
