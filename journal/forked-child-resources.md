@@ -20,3 +20,9 @@ view now repeats the step of the fork once the remaining views total at most 64 
 keeps it from visiting all pins at each release. That one release takes as long as the copy.
 
 Tests: `IdleChildReleasesTheMirrorWithItsLargeViews` and `tests/python/test_idle_child.py`.
+
+## A child of a process with two clients never released its views
+
+A model tester found this in the fix for idle children: 200 MiB stayed pinned after a delete. Each reader raised the process's generation
+in the child, so with two readers it no longer matched the pins, and their releases were ignored. All readers now set the same value
+(`ChildOfAProcessWithTwoClientsReleasesItsViews`).

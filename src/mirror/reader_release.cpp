@@ -7,6 +7,7 @@ namespace {
 
 // It is higher than in every ancestor process, and only changes while the process has one thread.
 uint32_t process_generation = 1;
+uint32_t child_generation = 1;  // Only prepare_fork sets it, and one fork runs at a time.
 std::atomic<void (*)(uint64_t) noexcept> forked_release_listener = nullptr;
 
 }  // namespace
@@ -24,6 +25,7 @@ void release_forked_pin(PinLine& line) noexcept {
 void set_forked_release_listener(void (*listener)(uint64_t byte_count) noexcept) { forked_release_listener = listener; }
 
 FileDescriptor MirrorReader::prepare_fork() {
+  child_generation = process_generation + 1;
   if (!owns_region_) return {};
   suspension_flags_ |= kForking;
   visit_pins(*region_, [this](uint32_t index, Location /*location*/) {
@@ -34,7 +36,7 @@ FileDescriptor MirrorReader::prepare_fork() {
   auto& copy = *reinterpret_cast<WorkerRegion*>(child_region_mapping_.data());
   visit_pins(*region_, [&](uint32_t index, Location location) {
     copy.pin_lines[index].pin = location;
-    copy.pin_lines[index].owner_generation = process_generation + 1;
+    copy.pin_lines[index].owner_generation = child_generation;
   });
   copy.pin_count = region_->pin_count.load();
   copy.thread_count = region_->thread_count.load();
@@ -68,7 +70,7 @@ void MirrorReader::resume_in_parent() noexcept {
 }
 
 void MirrorReader::resume_in_child() noexcept {
-  ++process_generation;
+  process_generation = child_generation;  // The same for each reader of the process.
   owns_region_ = has_lent_pins_ = false;
   is_borrowing_ = std::exchange(is_child_borrowing_, false);
   if (!is_borrowing_) adopt_child_region();

@@ -168,6 +168,18 @@ TEST_F(ForkFailureTest, IdleChildReleasesTheMirrorWithItsLargeViews) {
   EXPECT_EQ(child.wait_for_exit(), 0);
 }
 
+TEST_F(ForkFailureTest, ChildOfAProcessWithTwoClientsReleasesItsViews) {
+  put_large_value();
+  const Client second_client = connect_client({});
+  View large_view = get_cached_view(client_, "large");
+  ChildProcess child([&] {
+    EXPECT_TRUE(is_mirror_mapped());
+    large_view = {};
+    EXPECT_FALSE(is_mirror_mapped());
+  });
+  EXPECT_EQ(child.wait_for_exit(), 0);
+}
+
 TEST_F(ForkFailureTest, AsynchronousCallsDoNotWaitForAForkThatAwaitsTheDaemon) {
   ASSERT_OK(client_.put("key", value_));
   const std::array clients{connect_client({.timeout = 60s}), connect_client({.timeout = 60s})};
