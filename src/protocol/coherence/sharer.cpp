@@ -98,6 +98,22 @@ void Sharer::delay_fetch(Fetch& fetch) {
   fetch.retry_time = context_.now + context_.get_backoff(fetch.refusal_count++);
 }
 
+void Sharer::start_fetched_pull(Fetches::iterator position, NodeId sender, FetchReply reply) {
+  Fetch& fetch = position->second;
+  fetch.retry_time = kDistantFuture;
+  if (!reserve_pull(position, reply.payload)) return;
+  const Status status = resolver_.make_room(reply.payload);
+  if (status == Status::kOk) return pull_fetched_value(sender, fetch, std::move(reply));
+  // A later read may follow a write of a smaller value.
+  if (status == Status::kOutOfMemory) {
+    pending_read_count_ -= std::erase_if(fetch.reads, [&](const PendingRead& read) {
+      if (read.id < fetch.id) read.callback({.status = status, .limiting_node = context_.config.id});
+      return read.id < fetch.id;
+    });
+  }
+  delay_fetch(fetch);
+}
+
 void Sharer::handle_fetch_reply(NodeId sender, FetchReply reply) {
   const auto position = fetches_.find(reply.key);
   if (position == fetches_.end() || position->second.id != reply.id) return;
@@ -110,20 +126,7 @@ void Sharer::handle_fetch_reply(NodeId sender, FetchReply reply) {
     hedger_.record_round_trip(sender, context_.now - fetch.first_send_time);
   fetch.hedge = {};
   if (reply.version == fetch.known_entry.version) reply.payload = make_payload(fetch.known_entry.value);
-  if (!resolver_.resolve_payload(reply.payload)) {
-    fetch.retry_time = kDistantFuture;
-    if (!reserve_pull(position, reply.payload)) return;
-    const Status status = resolver_.make_room(reply.payload);
-    if (status == Status::kOk) return pull_fetched_value(sender, fetch, std::move(reply));
-    // A later read may follow a write of a smaller value.
-    if (status == Status::kOutOfMemory) {
-      pending_read_count_ -= std::erase_if(fetch.reads, [&](const PendingRead& read) {
-        if (read.id < fetch.id) read.callback({.status = status, .limiting_node = context_.config.id});
-        return read.id < fetch.id;
-      });
-    }
-    return delay_fetch(fetch);
-  }
+  if (!resolver_.resolve_payload(reply.payload)) return start_fetched_pull(position, sender, std::move(reply));
   cancel_pull(fetch);
   fetch.successor.reset();
   const ByteBudget::Handle reservation = std::exchange(fetch.reservation, nullptr);

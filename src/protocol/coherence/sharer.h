@@ -102,6 +102,8 @@ class Sharer {
   void delay_fetch(Fetch& fetch);
   // Returns false if the pull must wait. The fetch is then repeated at its turn, because the reply may be outdated.
   bool reserve_pull(Fetches::iterator position, const Payload& payload);
+  // Pulls the value of reply once the budget and the memory have room for it.
+  void start_fetched_pull(Fetches::iterator position, NodeId sender, FetchReply reply);
   void cancel_pull(Fetch& fetch);
   void abandon_pull(const Fetch& fetch);
   void check_reservation(Fetch& fetch);
