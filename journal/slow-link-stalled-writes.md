@@ -24,12 +24,16 @@ out after L more, the round ended, the exclusion ended with it, and the next wri
 **First attempt.** Withhold the leases while the link counts as saturated. Writes took 0.1 s for five seconds, and then stalled
 again: that sign compares heartbeats with appends, and a node without shards gets no appends.
 
-**Fix.** The verdict of a root also names the slow nodes whose round trip exceeds N, and no owner grants them a cache lease. That lasts
+**Fix.** The verdict of a root also names the slow nodes whose link has been saturated since they became slow and whose round
+trip exceeds 750 ms, and no owner grants them a cache lease. That lasts
 until the round trip has been under N/2 for L/2, and four times as long after each relapse. The first exclusion is shorter than a lease,
 so a node that recovers at once loses no hit. Withholding a lease is always safe: an owner stops waiting only when its grants have expired.
 
-**Cost.** Such a node fetches every read from the owner, also of blobs that nobody writes. A node that is late by less than N keeps
-its copies, as guarantees.md promises, so writes still wait for its round trip.
+**Second attempt.** The rule first applied to any slow node, and was renewed only with its verdict. A model tester found that a node
+that is only late then lost its hits, which guarantees.md promises, and that another node's crash lifted the exclusion for 5 s. Requiring
+a backlog instead of a saturated link did not help, because a node that is 1 s late gets that verdict too.
 
-**Tests.** `WritesStopWaitingForANodeThatIsLaterThanANodeLease` (1,548 ms without the fix, 46 ms with it) and
-`SlowNodeThatAnswersWithinANodeLeaseKeepsItsCacheLeases`.
+**Cost.** Such a node fetches every read from the owner, also of blobs that nobody writes. A node that is only late keeps its copies, so
+writes still wait for its round trip.
+
+**Tests.** `WritesStopWaitingForAFullLinkThatIsLaterThanANodeLease` and `SlowNodeThatIsOnlyLateKeepsItsCacheLeases`.

@@ -29,6 +29,15 @@ class SlowNodeScenario : public testing::Test {
   Network& get_network() { return simulation_->get_cluster().network; }
   protocol::NodeCounters get_counters(HostIndex host) { return simulation_->get_daemon(host).get_status().counters; }
 
+  // Reaches 1 s after 4 s, and keeps it for duration. A sudden delay of over N would end the node lease.
+  void delay_slow_host_gradually(Duration duration) {
+    for (const Duration delay : {200ms, 400ms, 600ms, 800ms}) {
+      get_network().delay_host(kSlowHost, delay, 1h);
+      simulation_->run_for(1s);
+    }
+    get_network().delay_host(kSlowHost, 1s, duration);
+  }
+
   protocol::PeerStatus get_slow_host_status() {
     const std::vector<protocol::PeerStatus> nodes = simulation_->get_daemon(0).get_status().nodes;
     return *std::ranges::find(nodes, simulation_->get_daemon(kSlowHost).get_id(), &protocol::PeerStatus::id);
@@ -67,24 +76,21 @@ TEST_F(SlowNodeScenario, LinkAtFiveMegabitsDelaysWritesOnlyOnce) {
 }
 
 // A real link that drops most packets delays the heartbeats by seconds, and the invalidations with them.
-TEST_F(SlowNodeScenario, WritesStopWaitingForANodeThatIsLaterThanANodeLease) {
+TEST_F(SlowNodeScenario, WritesStopWaitingForAFullLinkThatIsLaterThanANodeLease) {
   start_load(0.1);
-  // A sudden delay of over N would end the node lease.
-  for (const Duration delay : {200ms, 400ms, 600ms, 800ms}) {
-    get_network().delay_host(kSlowHost, delay, 1h);
-    simulation_->run_for(1s);
-  }
-  get_network().delay_host(kSlowHost, 1s, 20s);
+  get_network().limit_bandwidth(kSlowHost, {5 * kBytesPerMegabit, 200ms, 30s});
+  simulation_->run_for(3s);
+  delay_slow_host_gradually(23s);
   simulation_->run_for(10s);
   expect_unaffected_hosts(simulation_->run_for(10s), 100ms);
 
-  simulation_->run_for(4s);
+  simulation_->run_for(7s);
   EXPECT_TRUE(simulation_->get_daemon(kSlowHost).get_cache().has_common_lease());
 }
 
-TEST_F(SlowNodeScenario, SlowNodeThatAnswersWithinANodeLeaseKeepsItsCacheLeases) {
+TEST_F(SlowNodeScenario, SlowNodeThatIsOnlyLateKeepsItsCacheLeases) {
   start_load(0.1);
-  get_network().delay_host(kSlowHost, 600ms, 1h);
+  delay_slow_host_gradually(1h);
   simulation_->run_for(12s);
   EXPECT_EQ(get_slow_host_status().replica_count, 0);
   EXPECT_TRUE(simulation_->get_daemon(kSlowHost).get_cache().has_common_lease());

@@ -59,7 +59,7 @@ struct HealthReport {
 struct HealthVerdict {
   NodeSet slow_nodes;        // They lose their shards and relay nothing.
   NodeSet backlogged_nodes;  // The slow nodes that cannot keep up. They get refills only while they answer in time.
-  NodeSet excluded_nodes;    // The slow nodes whose round trip exceeds N. They get no cache leases.
+  NodeSet excluded_nodes;    // The slow nodes that are very late on a saturated link. They get no cache leases.
   Capacity capacity;
 };
 

@@ -82,6 +82,7 @@ void HealthJudge::update_new_owners() {
 void HealthJudge::judge_node(const NodeDelays& delays, Duration elapsed, Suspect& suspect) {
   const bool stays_backlogged = update_backlog(delays, elapsed, suspect);
   const bool stays_late = update_lateness(delays, elapsed, suspect);
+  update_exclusion(delays, suspect);
   if (!stays_backlogged && !stays_late) return;
 
   const Time now = context_.now;
@@ -93,14 +94,21 @@ void HealthJudge::judge_node(const NodeDelays& delays, Duration elapsed, Suspect
                        suspect.has_saturated_link ? "; its link is saturated" : "");
   }
   suspect.slowness.record_failure(kMaxLateTime, now);
-  // Even an invalidation without a value takes a round trip, so a write would wait longer than for a dead node. The
-  // leases that the node holds outlast a first exclusion, unless it stays late.
-  if (delays.round_trips.second > context_.config.node_lease / (suspect.exclusion.is_active(now) ? 2 : 1))
-    suspect.exclusion.record_failure(context_.config.cluster.cache_lease / 2, now);
   // A link that stays saturated without refills would get its backlog again with them.
   if (!stays_backlogged && !suspect.has_saturated_link) return;
   if (!suspect.backlog.is_active(now)) ++context_.counters.slow_sharer_exclusions;
   suspect.backlog.record_failure(kMaxLateTime, now);
+}
+
+// A saturated link loses even the invalidations without a value, so a write would wait longer
+// than for a dead node. The leases that the node holds outlast a first exclusion, unless it stays late.
+void HealthJudge::update_exclusion(const NodeDelays& delays, Suspect& suspect) const {
+  const Time now = context_.now;
+  // A node without shards gets no appends, which has_saturated_link needs.
+  suspect.was_saturated = suspect.slowness.is_active(now) && (suspect.was_saturated || suspect.has_saturated_link);
+  const Duration max_round_trip = context_.config.node_lease / (suspect.exclusion.is_active(now) ? 2 : 1);
+  if (suspect.was_saturated && delays.round_trips.second > max_round_trip)
+    suspect.exclusion.record_failure(context_.config.cluster.cache_lease / 2, now);
 }
 
 bool HealthJudge::is_late(const NodeDelays& delays) const {

@@ -25,6 +25,7 @@ class HealthJudge {
     Duration backlog_time{};
     bool has_held_up_writes = false;  // Since late_time was zero.
     bool has_saturated_link = false;  // Since no write waited for it.
+    bool was_saturated = false;       // Since it became slow.
     Duration tolerated_wait{};
     Time catch_up_end = kDistantPast;  // Until then, it may still have the backlog of a long delay that has ended.
     RelapseBackoff slowness;
@@ -38,6 +39,7 @@ class HealthJudge {
 
   void update_new_owners();
   void judge_node(const NodeDelays& delays, Duration elapsed, Suspect& suspect);
+  void update_exclusion(const NodeDelays& delays, Suspect& suspect) const;
   bool is_late(const NodeDelays& delays) const;
   // The two rules. Each returns true if the node is slow by it.
   bool update_lateness(const NodeDelays& delays, Duration elapsed, Suspect& suspect) const;
