@@ -171,6 +171,8 @@ TEST_F(ForkFailureTest, IdleChildReleasesTheMirrorWithItsLargeViews) {
 TEST_F(ForkFailureTest, ChildOfAProcessWithTwoClientsReleasesItsViews) {
   put_large_value();
   const Client second_client = connect_client({});
+  ASSERT_OK(client_.put("key", value_));
+  const View small_view = get_cached_view(client_, "key");  // Both together are too large to be copied at the fork.
   View large_view = get_cached_view(client_, "large");
   ChildProcess child([&] {
     EXPECT_TRUE(is_mirror_mapped());

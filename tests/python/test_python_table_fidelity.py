@@ -295,6 +295,8 @@ def make_object_frame(*values):
         (make_object_frame({"a": np.ones(1, "M8[s]")}, {"a": [np.int32(1)]}), "'refused'"),
         (make_object_frame(1, np.timedelta64(5, "ns")), "'refused'"),
         (make_arrow_frame([0, 1], pa.time64("ns")).set_index("column"), "'column'"),
+        (make_object_frame({"a": np.datetime64(1, "s")}, {b"a": np.int64(1)}), "'refused'"),
+        (make_object_frame({1: np.datetime64(1, "s"), 2: np.int64(1)}.values()), "'refused'"),
         (make_object_frame(1 << 70), "'refused'"),
         (make_object_frame("text", b"bytes"), "'refused'"),
         (pd.DataFrame({"id": [1], uuid.UUID(int=1): [2]}), "UUID"),
