@@ -46,6 +46,7 @@ TEST(KnownOverloadIssue, SaturatedLinksDelayCachedReads) {
   fmt::print("cached reads waited {} s, {} s of them for dropped copies\n", wait_seconds,
              to_seconds(reads.dropped_copy_wait));
   EXPECT_EQ(cluster.context.get_violation().value_or(Violation()).description, "");
+  EXPECT_EQ(to_seconds(reads.dropped_copy_wait), 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wait_seconds, 0), "wait_seconds");
 }
 
