@@ -110,6 +110,7 @@ void finish_writes_at_exit() {
     finish_writes(*registered.connection, *registered.failure_log);
     // The exit would end a daemon thread in the middle of its report.
     while (registered.failure_log->printing_thread_count > 0) {
+      if (PyErr_CheckSignals() < 0) throw nb::python_error();
       const GilRelease release;
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
