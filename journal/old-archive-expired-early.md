@@ -1,14 +1,12 @@
-# Blobs from an archive of 0.2.0 expired early
+# Blobs from an archive of 0.2.0 expire early
 
-A documented limit of 0.3.0.
+A documented limit of 0.3.0, and still open.
 
 **Cause.** 0.2.0 stored each time to live as of its listing, but only the start of the export, in whole seconds. All tar members
-have that time too. The import counted from it.
+have that time too. The import counts from it.
 
-**Fix.** The archive has no upper bound for a listing, but its file has: the status change time. The import recognizes 0.2.0 by a
-time without a fraction, and counts from that of the file plus 1 s, or from its own start for a pipe. The modification time
-would be tighter after a copy, but a download can backdate it.
+**Failed attempt.** The import counted from the status change time of the file, which is the only upper bound for a listing.
+A model tester showed that any copy of an archive then revived its expired blobs, however old. That is worse than an error of the
+export's duration, so the change was undone. The modification time has the same fault, and a download can also backdate it.
 
-**Cost.** Such blobs expire late, by up to the age of the archive when it was last copied.
-
-**Test.** `test_time_to_live_of_release_0_2_0_counts_from_the_end_of_the_export`.
+**Test.** The expected failure `tests/known_issues/test_old_archive_expires_early.py`.

@@ -85,8 +85,8 @@ def write_members(members):
     return output.getvalue()
 
 
-def set_export_time(archive, timestamp, time_format="%FT%T.%fZ"):
-    text = datetime.datetime.fromtimestamp(timestamp, datetime.timezone.utc).strftime(time_format)
+def set_export_time(archive, timestamp):
+    text = datetime.datetime.fromtimestamp(timestamp, datetime.timezone.utc).strftime("%FT%TZ")
     members, checksum = [], 0
     for name, contents in read_members(archive):
         if name.endswith(".tsv"):
@@ -137,28 +137,6 @@ def test_archive_of_format_1_stays_readable(shared_cluster):
     store.run_cli("import", "--overwrite", "-", input=set_export_time(path.read_bytes(), time.time()))
     assert store.read_blobs() == {b"empty": b"", b"\0\xff/..": b"expires"}
     assert 80_000 < store.client.stat(b"golden/\0\xff/..").ttl < 86_400
-
-
-@pytest.mark.parametrize("source", ["pipe", "file"])
-def test_time_to_live_of_release_0_2_0_counts_from_the_end_of_the_export(store, tmp_path, source):
-    store.client.put(store.prefix + b"key", b"", ttl=1000)
-    # That release wrote whole seconds. This export took 2,000 s, and listed the key at its end.
-    start_time = time.time() - 2000
-    path = tmp_path / "archive.tar"
-    path.write_bytes(set_export_time(store.export_and_delete(), start_time, "%FT%TZ"))
-    end_time = time.time()
-    os.utime(path, (start_time + 1, start_time + 1))
-    if source == "pipe":
-        store.run_cli("import", "-", input=path.read_bytes())
-    else:
-        time.sleep(2)
-        store.run_cli("import", path)
-    assert store.read_blobs().keys() == {b"key"}
-    ttl = store.client.stat(store.prefix + b"key").ttl
-    [listed_ttl] = re.findall(rb"\t0\t(\d+)\t", path.read_bytes())
-    assert ttl + time.time() >= end_time + int(listed_ttl) / 1e9
-    if source == "file":
-        assert ttl <= int(listed_ttl) / 1e9 - 0.5
 
 
 @pytest.mark.parametrize("options", [[], ["--if-absent"], ["--overwrite"]])

@@ -2,12 +2,10 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/time/clock.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/key_hash.h"
@@ -63,23 +61,12 @@ IndexEntry parse_index_line(absl::string_view line) {
   return entry;
 }
 
-// Returns a time that is not before the end of the export. Unlike the modification time, no copy can backdate st_ctim.
-absl::Time get_latest_end_time(int descriptor, absl::Time start_time) {
-  constexpr absl::Duration kTimestampResolution = absl::Seconds(1);
-  struct stat attributes {};
-  if (fstat(descriptor, &attributes) != 0 || !S_ISREG(attributes.st_mode)) return std::max(absl::Now(), start_time);
-  const absl::Time change_time = absl::TimeFromTimespec(attributes.st_ctim) + kTimestampResolution;
-  // A time before start_time is from a wrong clock, or from a file system without timestamps.
-  return std::max(change_time > start_time ? std::min(change_time, absl::Now()) : absl::Now(), start_time);
-}
-
-// Release 0.2.0 wrote whole seconds, and each time to live as of its listing, at an unrecorded time of the export.
-std::chrono::system_clock::time_point find_export_time(const std::string& header, int descriptor) {
+std::chrono::system_clock::time_point parse_export_time(const std::string& header) {
   for (absl::string_view line : absl::StrSplit(header, '\n')) {
     absl::Time time;
     if (absl::ConsumePrefix(&line, "time\t") && absl::ParseTime(absl::RFC3339_full, line, &time, nullptr) &&
         time >= absl::UnixEpoch()) {
-      return absl::ToChronoTime(absl::StrContains(line, '.') ? time : get_latest_end_time(descriptor, time));
+      return absl::ToChronoTime(time);
     }
   }
   throw ArchiveError(fmt::format("{} has no valid time", kHeaderName));
@@ -127,7 +114,7 @@ bool has_end_marker(int descriptor, uint64_t file_size) {
   return pread(descriptor, name.data(), name.size() - 1, offset) > 0 && std::string_view(name.data()) == kEndMarkerName;
 }
 
-ArchiveReader::ArchiveReader(int descriptor) : tar_(descriptor) { read_archive_header(descriptor); }
+ArchiveReader::ArchiveReader(int descriptor) : tar_(descriptor) { read_archive_header(); }
 
 std::optional<IndexEntry> ArchiveReader::read_blob(std::string* value) {
   while (entries_.empty()) {
@@ -200,7 +187,7 @@ std::string ArchiveReader::read_metadata(const TarReader::Member& member) {
   return text;
 }
 
-void ArchiveReader::read_archive_header(int descriptor) {
+void ArchiveReader::read_archive_header() {
   const TarReader::Member member = read_member_header();
   check_member_name(member, kHeaderName);
   const std::string text = read_metadata(member);
@@ -208,7 +195,7 @@ void ArchiveReader::read_archive_header(int descriptor) {
     throw ArchiveError(fmt::format("the archive has \"{:.20}\", but this release reads only format 1",
                                    absl::CHexEscape(text.substr(0, text.find('\n')))));
   }
-  export_time_ = find_export_time(text, descriptor);
+  export_time_ = parse_export_time(text);
 }
 
 bool ArchiveReader::read_index() {

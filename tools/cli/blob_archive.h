@@ -54,7 +54,6 @@ class ArchiveReader {
   std::optional<IndexEntry> read_blob(std::string* value);
   const BlobTotals& get_totals() const { return totals_; }
   uint64_t get_offset() const { return tar_.get_offset(); }
-  // Each IndexEntry::ttl counts from this time or, in an archive of release 0.2.0, from an earlier one.
   std::chrono::system_clock::time_point get_export_time() const { return export_time_; }
 
  private:
@@ -65,7 +64,7 @@ class ArchiveReader {
   // Throws unless the name of member starts with expected_name.
   void check_member_name(const TarReader::Member& member, const std::string& expected_name);
   std::string read_metadata(const TarReader::Member& member);
-  void read_archive_header(int descriptor);
+  void read_archive_header();
   // Returns false if it has read the end marker instead.
   bool read_index();
   void read_value(const IndexEntry& entry, std::string* value);
