@@ -561,8 +561,8 @@ std::string Node::get_greeting() const {
   return encode_object(make_greeting(components_->context, components_->metadata));
 }
 
-std::string Node::find_peer_fault(NodeId peer, ByteSpan greeting) const {
-  return find_greeting_fault(components_->context, components_->metadata, peer, greeting);
+std::string Node::find_peer_fault(NodeId peer, ByteSpan greeting) {
+  return check_greeting(components_->context, components_->metadata, peer, greeting);
 }
 
 uint64_t Node::get_cluster_id() const { return components_->context.map.get_cluster_id(); }

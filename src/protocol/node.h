@@ -77,7 +77,8 @@ class Node final : public OperationService {
   // Returns what this node sends in each handshake, and answers to a peer's Environment::probe_address.
   std::string get_greeting() const;
   // Returns why no frame or value may pass between this node and the peer that sent greeting, or an empty string.
-  std::string find_peer_fault(NodeId peer, ByteSpan greeting) const;
+  // The node fails if greeting shows that it has followed a restored etcd.
+  std::string find_peer_fault(NodeId peer, ByteSpan greeting);
   uint64_t get_cluster_id() const;                // 0 until the node has read the cluster record.
   const MetadataItem& get_stored_record() const;  // This node's own, as etcd last confirmed it.
   NodePhase get_phase() const;

@@ -1,5 +1,7 @@
 """Node IDs and revisions count only in the history of etcd that gave them out."""
 
+import shutil
+
 import pytest
 
 import coblob
@@ -348,3 +350,30 @@ def test_rebuild_keeps_shards_whose_replicas_are_all_saved(start_cluster):
     assert "accept-data-loss" not in rebuild_etcd(cluster)
     cluster.restart_nodes(0, 1, 2)
     check_blobs(cluster.connect(timeout=60), blobs)
+
+
+def test_start_ignores_another_cluster_at_the_address_of_a_drained_node(start_cluster, start_daemon):
+    cluster, other_cluster = start_cluster(node_count=4), start_cluster(node_count=3)
+    blobs = store_blobs(cluster.connect(), blob_count=10)
+    cluster.terminate_nodes(3)
+    settings = {"peer.listen": cluster.get_node(3)["peer_address"]}
+    start_daemon(write_extra_config(other_cluster, "extra", settings)).wait_until_serving()
+    cluster.terminate_nodes(0, 1, 2)
+    for daemon in [start_daemon(cluster.get_node(index)["config"]) for index in range(3)]:
+        daemon.wait_until_serving()
+    check_blobs(cluster.connect(timeout=60), blobs)
+
+
+def test_copies_of_saved_files_start_a_separate_cluster(start_cluster, start_daemon):
+    cluster, separate_cluster = start_cluster(node_count=3), start_cluster(node_count=3)
+    blobs = store_blobs(cluster.connect(), blob_count=10)
+    separate_cluster.kill_nodes(0, 1, 2)
+    cluster.terminate_nodes(0, 1, 2)
+    for index in range(3):
+        shutil.copy(get_saved_file(cluster, index), get_saved_file(separate_cluster, index))
+    cluster.restart_nodes(0, 1, 2)
+    cluster.wait_until_ready()
+    rebuild_etcd(separate_cluster)
+    for daemon in [start_daemon(separate_cluster.get_node(index)["config"]) for index in range(3)]:
+        daemon.wait_until_serving()
+    check_blobs(separate_cluster.connect(timeout=60), blobs)

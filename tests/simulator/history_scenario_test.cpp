@@ -1,4 +1,8 @@
 // An etcd that is emptied or restored gives out used node IDs and revisions.
+#include <gtest/gtest-spi.h>
+
+#include "protocol/cluster/lineage.h"
+#include "protocol/cluster/record_restore.h"
 #include "protocol/format/record_format.h"
 #include "protocol/runtime/context.h"
 #include "scenario.h"
@@ -114,7 +118,10 @@ TEST_F(HistoryScenario, NodeChangesNoRestoredEtcdThatHasOvertakenItsWitness) {
   expect_failover_only_on_current_data(snapshot);
 }
 
-TEST_F(HistoryScenario, NodeRefusesTheSnapshotOfAFullStopWhileOthersRun) {
+// The parameter is the number of drained nodes that never started again.
+class FullStopScenario : public HistoryScenario, public testing::WithParamInterface<uint32_t> {};
+
+TEST_P(FullStopScenario, NodeRefusesTheSnapshotOfAFullStopWhileOthersRun) {
   start_cluster();
   const std::vector<Daemon*> daemons = cluster_->get_running_daemons();
   for (Daemon* daemon : daemons) cluster_->drain_daemon(*daemon);
@@ -127,10 +134,21 @@ TEST_F(HistoryScenario, NodeRefusesTheSnapshotOfAFullStopWhileOthersRun) {
   }
   run_for(30s);
   load_wrong_data(snapshot);
+  for (uint32_t index = 0; index < GetParam(); ++index) {
+    const NodeId id{snapshot.last_node_id + 1 + index};
+    cluster_->metadata.set_last_node_id(id);
+    cluster_->metadata.apply_swap(protocol::encode_record(protocol::NodeRecord{.id = id,
+                                                                               .name = absl::StrCat("retired", index),
+                                                                               .address = get_host_name(late_host),
+                                                                               .state = protocol::NodeState::kStopped,
+                                                                               .token = 1}));
+  }
   const Daemon& late_daemon = cluster_->start_daemon(late_host);
   run_for(5s);
-  EXPECT_FALSE(late_daemon.is_running());
+  ASSERT_FALSE(late_daemon.is_running());
 }
+
+INSTANTIATE_TEST_SUITE_P(RetiredNodes, FullStopScenario, testing::Values(0, 2000));
 
 class OvertakenHistoryScenario : public HistoryScenario {
  protected:
@@ -191,6 +209,98 @@ TEST_F(OvertakenHistoryScenario, NodeKeepsRefusingAnEtcdThatLacksAnyRecord) {
   cluster_->metadata.replace_data(current_data_);
   load_overtaking_data(snapshot, key);
   expect_refusal(owner_, epoch);
+}
+
+// The branches differ only in the shard's record.
+class ShardForkScenario : public OvertakenHistoryScenario {
+ protected:
+  // Replaces second_backup_, and returns a record with a higher epoch from a branch in which that did not happen.
+  MetadataItem fork_shard_record(bool keeps_replaced_member) {
+    start_cluster();
+    snapshot_ = cluster_->metadata.get_data();
+    protocol::ShardRecord record = get_record();
+    change_members({owner_, first_backup_, spares_[0]});
+    run_for(5s);
+    while (record.epoch <= get_record().epoch + 1)
+      record = record.make_successor({second_backup_, spares_[1], spares_[2]});
+    if (!keeps_replaced_member) {
+      record = record.make_successor({spares_[1], spares_[2], spares_[3]});
+      record = record.make_successor({spares_[1], spares_[3], reader_});
+      record = record.make_successor({spares_[3], reader_, writer_});
+    }
+    record.clear_history();
+    return protocol::encode_record(protocol::ShardUpdate{kShard, cluster_->metadata.get_revision() + 1, record});
+  }
+
+  bool is_fork_adopted(const MetadataItem& item) {
+    const Epoch epoch = get_record().epoch;
+    set_etcd_reachable(false);
+    cluster_->metadata.set_outage(get_daemon(owner_).get_host(), {});
+    load_wrong_data(snapshot_);
+    expect_refusal(owner_, epoch);
+    snapshot_.revision = item.revision;
+    snapshot_.histories[item.key].push_back(item);
+    cluster_->metadata.replace_data(snapshot_);
+    const protocol::Context& context = get_daemon(owner_).get_node().get_context();
+    return cluster_->context.poll_until([&] { return context.map.get_record(kShard).epoch != epoch; }, 20s);
+  }
+
+  bool is_fork_merged(const MetadataItem& item) {
+    std::vector<protocol::NamedState> states;
+    for (Daemon* daemon : cluster_->get_running_daemons()) {
+      protocol::SavedState state{.cluster_id = daemon->get_node().get_cluster_id(), .node_id = daemon->get_id()};
+      for (const auto& [key, history] : cluster_->metadata.get_data().histories)
+        state.records.push_back(key == item.key && daemon->get_id() == spares_[1] ? item : history.back());
+      states.push_back({get_host_name(daemon->get_host()), std::move(state)});
+    }
+    try {
+      protocol::restore_records(states, {});
+      return true;
+    } catch (const std::runtime_error& error) {
+      EXPECT_TRUE(std::string_view(error.what()).find("different versions of record") != std::string_view::npos)
+          << error.what();
+      return false;
+    }
+  }
+
+  MetadataStore::Data snapshot_;
+};
+
+TEST_F(ShardForkScenario, ForkWithAReplacedMemberIsRefused) {
+  const MetadataItem item = fork_shard_record(/*keeps_replaced_member=*/true);
+  EXPECT_FALSE(is_fork_merged(item));
+  EXPECT_FALSE(is_fork_adopted(item));
+}
+
+// A known issue: this record can also follow the current one.
+TEST_F(ShardForkScenario, ForkWithOnlyNewMembersIsRefused) {
+  const MetadataItem item = fork_shard_record(/*keeps_replaced_member=*/false);
+  const bool is_merged = is_fork_merged(item);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_merged), "is_merged");
+  const bool is_adopted = is_fork_adopted(item);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_adopted), "is_adopted");
+}
+
+TEST_F(HistoryScenario, StartThatDidNotJoinHidesNoCrashFromTheRebuild) {
+  start_cluster();
+  protocol::SavedState state{.cluster_id = get_daemon(owner_).get_node().get_cluster_id()};
+  for (const auto& [key, history] : cluster_->metadata.get_data().histories) state.records.push_back(history.back());
+  const auto get_name = [this](NodeId node) { return get_host_name(get_daemon(node).get_host()); };
+  std::vector<protocol::NamedState> states;
+  for (const Daemon* daemon : cluster_->get_running_daemons()) {
+    state.node_id = daemon->get_id();
+    if (!get_record().has_member(state.node_id)) states.push_back({get_name(state.node_id), state});
+  }
+  // All members have crashed. The owner has then registered again, and stopped before its first read.
+  protocol::NodeRecord node = protocol::find_registration(state, get_name(owner_)).value();
+  node.ancestors = protocol::get_lineage(node);
+  node.id = NodeId{cluster_->metadata.get_data().last_node_id + 1};
+  ++node.token;
+  states.push_back(
+      {node.name, {.cluster_id = state.cluster_id, .node_id = node.id, .records = {protocol::encode_record(node)}}});
+  const protocol::RestoredRecords restored =
+      protocol::restore_records(states, {get_name(first_backup_), get_name(second_backup_)});
+  EXPECT_EQ(std::ranges::count(restored.lost_shards, kShard), 1);
 }
 
 TEST_F(HistoryScenario, NodeOfARestoredEtcdIsRejected) {

@@ -14,9 +14,6 @@
 namespace coblob::protocol {
 namespace {
 
-// Skips the epochs and node IDs that only destroyed nodes can have known.
-constexpr uint32_t kRestoreMargin = 1 << 14;
-
 struct KnownItem {
   MetadataItem item;
   RecordMark mark;
@@ -55,6 +52,17 @@ void require_one_history(const std::vector<NamedState>& states) {
   }
 }
 
+// Returns the node records of etcd as of one revision, by name. There are none unless a start that led to state joined.
+std::map<std::string, NodeRecord> get_joined_records(const SavedState& state) {
+  std::map<std::string, NodeRecord> nodes;
+  if (std::ranges::count(state.records, kClusterKey, &MetadataItem::key) == 0) return nodes;
+  for (const MetadataItem& item : state.records) {
+    // A key's later items are the node's own records from after that revision.
+    if (const std::optional<NodeRecord> node = decode_node_record(item)) nodes.try_emplace(node->name, *node);
+  }
+  return nodes;
+}
+
 // A node that has joined knows the node records of etcd as of one revision. So of two such nodes in one history, one
 // knows all that the other does, however far another branch has advanced its IDs and epochs.
 void require_ordered_knowledge(const std::vector<NamedState>& states) {
@@ -65,14 +73,9 @@ void require_ordered_knowledge(const std::vector<NamedState>& states) {
   };
   std::vector<Knowledge> knowledge;
   for (const auto& [node_name, state] : states) {
-    if (std::ranges::count(state.records, kClusterKey, &MetadataItem::key) == 0) continue;
     Knowledge& known = knowledge.emplace_back(Knowledge{node_name});
-    for (const MetadataItem& item : state.records) {
-      if (!decode_node_record(item)) continue;
-      // A key's later items are the node's own records from after that revision.
-      const auto [entry, is_first] = known.ranks.try_emplace(item.key, get_record_mark(item).rank);
-      if (is_first) known.rank_sum += entry->second;
-    }
+    for (const auto& [name, node] : get_joined_records(state))
+      known.rank_sum += known.ranks[name] = get_record_mark(encode_record(node)).rank;
   }
   std::ranges::sort(knowledge, {}, &Knowledge::rank_sum);
   for (size_t index = 1; index < knowledge.size(); ++index) {
@@ -170,6 +173,25 @@ class MergedRecords {
     crashed_nodes_.try_emplace(start.node.name, kNoNode);
   }
 
+  // A start that only registered saves a file, but knows nothing about what its crashed ancestors have done.
+  void add_hidden_crashes(const std::vector<NamedState>& states) {
+    std::map<std::string, NodeId> first_unknown_ids;  // Of the first incarnation whose end no joined node has seen.
+    for (const NamedState& named : states) {
+      for (const auto& [name, node] : get_joined_records(named.state)) {
+        const NodeId id{node.state >= NodeState::kStopped ? node.id + 1 : node.id};
+        first_unknown_ids[name] = std::max(first_unknown_ids[name], id);
+      }
+    }
+    for (const auto& [name, node] : nodes_) {
+      const NodeSet saved_incarnations = get_saved_incarnations(node);
+      for (const Incarnation& ancestor : node.ancestors) {
+        if (ancestor.id < first_unknown_ids[name] || saved_incarnations.contains(ancestor.id)) continue;
+        crashed_nodes_.try_emplace(name, kNoNode);
+        reloaded_nodes_ |= saved_incarnations;
+      }
+    }
+  }
+
   void require_all_nodes() const {
     std::vector<std::string> missing_names;
     for (const auto& [name, node] : nodes_) {
@@ -236,7 +258,8 @@ class MergedRecords {
     for (const auto& [name, id] : crashed_nodes_) {
       if (id != kNoNode && members.size() < kReplicaCount) members.push_back(id);
     }
-    for (uint32_t offset = 0; members.size() < kReplicaCount; ++offset) members.push_back(NodeId{last_node_id - offset});
+    for (uint32_t offset = 0; members.size() < kReplicaCount; ++offset)
+      members.push_back(NodeId{last_node_id - offset});
     return members;
   }
 
@@ -244,7 +267,7 @@ class MergedRecords {
   ClusterMap map_;
   std::map<std::string, NodeRecord> nodes_;
   std::map<NodeId, RemovalRecord> removals_;
-  NodeSet saved_nodes_;  // With the predecessors whose replicas they loaded.
+  NodeSet saved_nodes_;                          // With the predecessors whose replicas they loaded.
   NodeSet reloaded_nodes_;                       // A start that these records lack may have loaded their replicas.
   std::map<std::string, NodeId> crashed_nodes_;  // With the incarnation that this restore declares, or kNoNode.
   NodeId last_node_id_ = kNoNode;
@@ -276,6 +299,7 @@ RestoredRecords restore_records(std::vector<NamedState> states, const std::vecto
   for (const NamedState* named : ignored_states) records.refuse_newer_records(*named);
   for (const std::string& name : destroyed_names) records.declare_destroyed(name);
   for (const LastStart& start : last_starts) records.add_last_start(start);
+  records.add_hidden_crashes(used_states);
   records.require_all_nodes();
   RestoredRecords restored = records.encode_records();
   for (const NamedState* named : ignored_states) restored.ignored_names.push_back(named->node_name);

@@ -8,6 +8,9 @@
 
 namespace coblob::protocol {
 
+// Skips the epochs and node IDs that only destroyed nodes can have known.
+inline constexpr uint32_t kRestoreMargin = 1 << 14;
+
 // The contents of an empty etcd with which a stopped cluster restarts from its saved states.
 struct RestoredRecords {
   NodeId last_node_id = kNoNode;           // Later incarnations need higher IDs.

@@ -295,7 +295,17 @@ RecordMark get_record_mark(const MetadataItem& item) {
   const Record record = decode_record(item);
   // A restore stores the cluster record in the current format, which changes its bytes.
   const auto* cluster = std::get_if<ClusterRecord>(&record);
-  return {item.key, get_rank(record), cluster != nullptr ? cluster->cluster_id : hash_key(item.value), item.revision};
+  const auto* update = std::get_if<ShardUpdate>(&record);
+  return {item.key, get_rank(record), cluster != nullptr ? cluster->cluster_id : hash_key(item.value), item.revision,
+          update != nullptr ? update->record.members : std::vector<ShardMember>()};
+}
+
+// A member is in each record from its join epoch on, which another branch of a restored etcd can contradict.
+bool RecordMark::covers(const RecordMark& earlier) const {
+  if (rank <= earlier.rank) return earlier.rank == 0 || (rank == earlier.rank && value_hash == earlier.value_hash);
+  return earlier.members.empty() || std::ranges::all_of(members, [&](const ShardMember& member) {
+           return member.join_epoch > earlier.rank || std::ranges::count(earlier.members, member) != 0;
+         });
 }
 
 bool is_plausible_successor(const MetadataItem& item, const RecordMark& known) {

@@ -46,12 +46,11 @@ struct RecordMark {
   std::string key;
   uint64_t rank = 0;  // Rises with each change of the record. 0 if the record is absent or unreadable.
   uint64_t value_hash = 0;
-  Revision revision = 0;  // 0 if unknown.
+  Revision revision = 0;             // 0 if unknown.
+  std::vector<ShardMember> members;  // Of a shard record; empty if unknown.
 
   // True if this is `earlier` or can have followed it.
-  bool covers(const RecordMark& earlier) const {
-    return rank > earlier.rank || earlier.rank == 0 || (rank == earlier.rank && value_hash == earlier.value_hash);
-  }
+  bool covers(const RecordMark& earlier) const;
   friend bool operator==(const RecordMark&, const RecordMark&) = default;
 };
 

@@ -54,6 +54,8 @@ struct ShardTerm {
 struct ShardMember {
   NodeId node = kNoNode;
   Epoch join_epoch = kNoEpoch;  // The node has been a member in every epoch from this one.
+
+  friend bool operator==(const ShardMember&, const ShardMember&) = default;
 };
 
 // A set of members that lasted from first_epoch until the next Membership began.

@@ -1,2 +1,2 @@
 coblob_add_protocol_library(metadata DEPENDS messaging
-  SOURCES admission.cpp greeting.cpp metadata_sync.cpp registration.cpp regression_detector.cpp saved_identity.cpp)
+  SOURCES admission.cpp branch_arbiter.cpp greeting.cpp metadata_sync.cpp registration.cpp regression_detector.cpp saved_identity.cpp)

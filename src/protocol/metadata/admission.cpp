@@ -129,8 +129,12 @@ void Admission::start_probes(const NodeSet& removed_nodes) {
   std::ranges::shuffle(unprobed_nodes_, context_.random);
   unprobed_nodes_.resize(std::min(unprobed_nodes_.size(), kMaxProbedNodes));
   // If etcd was restored from a snapshot of a stopped cluster, the running nodes are among these. They are probed last.
-  std::ranges::sample(stopped_nodes, std::inserter(unprobed_nodes_, unprobed_nodes_.begin()), kMaxProbedNodes,
-                      context_.random);
+  // Names that were retired have no saved file, or have older IDs.
+  std::ranges::sort(stopped_nodes, std::greater(), [](const NodeRecord& node) {
+    return std::pair(node.state == NodeState::kStoppedWithSavedState, node.id);
+  });
+  stopped_nodes.resize(std::min(stopped_nodes.size(), kMaxProbedNodes));
+  unprobed_nodes_.insert(unprobed_nodes_.begin(), stopped_nodes.begin(), stopped_nodes.end());
   const std::optional<NodeRecord>& holder = result_.name_holder;
   if (holder && holder->state < NodeState::kStopped && !removed_nodes.contains(holder->id)) require_probe(*holder);
   continue_probes();
@@ -178,6 +182,7 @@ void Admission::handle_probe(const NodeRecord& node, const ProbeResult& probe) {
   required_probes_.erase(node.id);
   if (node.name == context_.config.name) result_.is_name_holder_displaced = probe.state == ProbeResult::State::kSilent;
   if (probe.state != ProbeResult::State::kAnswered) return;
+  if (node.state >= NodeState::kStopped && !may_follow_snapshot(probe)) return;
   if (probe.wire_version != kWireVersion) {
     return context_.report_failure(absl::StrCat(
         "the running node '", node.name, "' at ", node.address, " has peer message version ", probe.wire_version,
@@ -192,6 +197,16 @@ void Admission::handle_probe(const NodeRecord& node, const ProbeResult& probe) {
   }
   // A daemon that waits for a new cluster on other etcd data knows nothing about this one.
   if (greeting->history == context_.config.history || greeting->cluster_id != 0) greeting_ = greeting;
+}
+
+// The address of a stopped node may now belong to another cluster, also to the one from whose files this one was
+// rebuilt. A snapshot keeps the history, and a rebuild after it keeps the cluster ID and raises the node IDs.
+bool Admission::may_follow_snapshot(const ProbeResult& probe) const {
+  const std::optional<Greeting> greeting = decode_object<Greeting>(as_byte_span(probe.greeting));
+  if (!greeting) return false;
+  if (greeting->history == context_.config.history) return true;
+  return greeting->node_id > context_.config.id &&
+         find_cluster_fault(greeting->cluster_id, "", result_.snapshot.find_item(std::string(kClusterKey))).empty();
 }
 
 void Admission::continue_probes() {
@@ -235,9 +250,10 @@ void Admission::verify_record_count() {
   } else if (result_.snapshot.revision < greeting_->revision) {
     schedule_retry();
   } else {
-    context_.report_failure(absl::StrCat("etcd has lost data: it has ", record_count_, " records, but the running node '",
-                                         greeting_->node_name, "' knows ", greeting_->record_count,
-                                         ". Put the deleted keys back, or rebuild etcd with `coblobd --restore-records`"));
+    context_.report_failure(
+        absl::StrCat("etcd has lost data: it has ", record_count_, " records, but the running node '",
+                     greeting_->node_name, "' knows ", greeting_->record_count,
+                     ". Put the deleted keys back, or rebuild etcd with `coblobd --restore-records`"));
   }
 }
 
@@ -247,12 +263,12 @@ bool Admission::verify_saved_knowledge() {
   const std::string cluster_key(kClusterKey);
   if (find_cluster_fault(context_.config.last_cluster_id, "", result_.snapshot.find_item(cluster_key)).empty()) {
     for (ShardId shard{}; shard < context_.config.last_epochs.size(); ++shard) {
-    const RecordMark shard_mark{get_shard_key(shard), context_.config.last_epochs[shard]};
-    const auto find_fault = [shard_mark](const MetadataItem& item) {
-      const bool is_older = shard_mark.rank > std::max<uint64_t>(get_record_mark(item).rank, kFirstEpoch);
-      return is_older ? find_file_fault(shard_mark, kLastRecordFileName, item) : "";
-    };
-    if (!verify_item(shard_mark.key, find_fault)) return false;
+      const RecordMark shard_mark{get_shard_key(shard), context_.config.last_epochs[shard]};
+      const auto find_fault = [shard_mark](const MetadataItem& item) {
+        const bool is_older = shard_mark.rank > std::max<uint64_t>(get_record_mark(item).rank, kFirstEpoch);
+        return is_older ? find_file_fault(shard_mark, kLastRecordFileName, item) : "";
+      };
+      if (!verify_item(shard_mark.key, find_fault)) return false;
     }
   }
   if (saved_.cluster_id == 0) return true;

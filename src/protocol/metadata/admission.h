@@ -53,6 +53,8 @@ class Admission {
   void start_probes(const NodeSet& removed_nodes);
   void probe_node(const NodeRecord& node);
   void handle_probe(const NodeRecord& node, const ProbeResult& probe);
+  // True if the daemon that answered probe can have started on a later state of this etcd.
+  bool may_follow_snapshot(const ProbeResult& probe) const;
   void continue_probes();
   void verify_marks();
   void verify_record_count();

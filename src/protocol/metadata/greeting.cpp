@@ -3,20 +3,64 @@
 #include "protocol/cluster/lineage.h"
 
 namespace coblob::protocol {
+namespace {
+
+std::string find_branch_fault(const Context& context, const MetadataSync& metadata, NodeId peer,
+                              const Greeting& greeting) {
+  const std::string subject = absl::StrCat("node '", greeting.node_name, "' ");
+  if (const NodeRecord* record = context.map.find_node(peer); record != nullptr && record->token != greeting.token) {
+    return absl::StrCat(subject, "has ID ", peer, ", which a restored etcd has also given to node '", record->name,
+                        "'");
+  }
+  const NodeRecord* name_holder = context.map.find_node_by_name(greeting.node_name);
+  if (name_holder != nullptr && name_holder->id > peer &&
+      check_descent(*name_holder, {peer, greeting.token}) == Descent::kRefuted) {
+    return absl::StrCat(subject, "got ID ", peer, " from a restored etcd, in a start that this node's records lack");
+  }
+  for (const RecordMark* mark : {&greeting.registration, &greeting.witness, &greeting.branch.shard_mark}) {
+    if (!metadata.contradicts_mark(*mark)) continue;
+    return absl::StrCat(subject, "knows a record '", mark->key, "' of revision ", mark->revision,
+                        " that this node's records lack; one of the two uses a restored etcd");
+  }
+  return "";
+}
+
+// has_fault is true if this node's records contradict greeting.
+void arbitrate_branches(Context& context, MetadataSync& metadata, const Greeting& greeting, bool has_fault) {
+  BranchArbiter& arbiter = metadata.get_branch_arbiter();
+  const BranchReport& peer = greeting.branch;
+  const RecordMark& own_mark = arbiter.get_shard_mark();
+  const bool is_peer_refuted = metadata.contradicts_mark(peer.shard_mark);
+  const bool is_refuted = own_mark.rank != 0 && peer.refuted_mark == own_mark;
+  if (is_peer_refuted) arbiter.record_refuted_mark(peer.shard_mark);
+  if (!has_fault && !is_refuted) return;
+  const bool lacks_peer_mark = is_peer_refuted || peer.shard_mark.revision > context.map.get_revision();
+  const bool peer_lacks_own_mark = is_refuted || own_mark.revision > greeting.revision;
+  if ((lacks_peer_mark && arbiter.is_peer_mark_from_outage(peer)) ||
+      (peer_lacks_own_mark && arbiter.is_own_mark_from_regression(peer))) {
+    context.report_failure(absl::StrCat(
+        "this node has followed an etcd that was restored from an older state, and node '", greeting.node_name,
+        "' knows the shard records that were lost. Put the current etcd data back, or rebuild it with `coblobd "
+        "--restore-records` without the file of this node"));
+  }
+}
+
+}  // namespace
 
 Greeting make_greeting(const Context& context, const MetadataSync& metadata) {
   return {.node_name = context.config.name,
+          .node_id = context.config.id,
           .token = get_incarnation_token(context.config),
           .cluster_id = context.map.get_cluster_id(),
           .history = context.config.history,
           .registration = metadata.get_registration(),
           .witness = metadata.get_witness(),
           .revision = context.map.get_revision(),
-          .record_count = metadata.get_record_count()};
+          .record_count = metadata.get_record_count(),
+          .branch = metadata.get_branch_arbiter().make_report()};
 }
 
-std::string find_greeting_fault(const Context& context, const MetadataSync& metadata, NodeId peer,
-                                ByteSpan encoded_greeting) {
+std::string check_greeting(Context& context, MetadataSync& metadata, NodeId peer, ByteSpan encoded_greeting) {
   const std::optional<Greeting> greeting = decode_object<Greeting>(encoded_greeting);
   if (!greeting) return "malformed greeting";
   const std::string subject = absl::StrCat("node '", greeting->node_name, "' ");
@@ -28,21 +72,9 @@ std::string find_greeting_fault(const Context& context, const MetadataSync& meta
   if (greeting->history != context.config.history) {
     return subject + "started on other etcd data than this node; etcd was emptied, rebuilt or replaced in between";
   }
-  if (const NodeRecord* record = context.map.find_node(peer); record != nullptr && record->token != greeting->token) {
-    return absl::StrCat(subject, "has ID ", peer, ", which a restored etcd has also given to node '", record->name,
-                        "'");
-  }
-  const NodeRecord* name_holder = context.map.find_node_by_name(greeting->node_name);
-  if (name_holder != nullptr && name_holder->id > peer &&
-      check_descent(*name_holder, {peer, greeting->token}) == Descent::kRefuted) {
-    return absl::StrCat(subject, "got ID ", peer, " from a restored etcd, in a start that this node's records lack");
-  }
-  for (const RecordMark* mark : {&greeting->registration, &greeting->witness}) {
-    if (!metadata.contradicts_mark(*mark)) continue;
-    return absl::StrCat(subject, "knows a record '", mark->key, "' of revision ", mark->revision,
-                        " that this node's records lack; one of the two uses a restored etcd");
-  }
-  return "";
+  std::string fault = find_branch_fault(context, metadata, peer, *greeting);
+  arbitrate_branches(context, metadata, *greeting, !fault.empty());
+  return fault;
 }
 
 }  // namespace coblob::protocol

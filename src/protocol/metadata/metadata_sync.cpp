@@ -205,14 +205,17 @@ void MetadataSync::read_changes() {
         is_read_in_flight_ = false;
         context_.etcd_read_time = now;
         context_.has_etcd_read_failed = !changes;
-        if (changes && !context_.has_etcd_regressed) handle_changes(std::move(*changes), witness, knew_cluster, is_full_read);
+        if (!changes) arbiter_.record_failed_read();
+        if (changes && !context_.has_etcd_regressed)
+          handle_changes(std::move(*changes), witness, knew_cluster, is_full_read);
         if (!is_current() && context_.has_joined) request_delayed_read(required_revision_);
         const bool is_joining = !context_.has_joined && (!is_current() || context_.map.get_cluster_id() != 0);
         next_read_time_ = std::min(next_read_time_, now + (is_joining ? kIoRetryDelay : get_poll_interval()));
       });
 }
 
-void MetadataSync::handle_changes(MetadataChanges changes, const RecordMark& witness, bool knew_cluster, bool is_full_read) {
+void MetadataSync::handle_changes(MetadataChanges changes, const RecordMark& witness, bool knew_cluster,
+                                  bool is_full_read) {
   if (changes.history != context_.config.history || !is_plausible_successor(changes.find_item(witness.key), witness)) {
     return regression_.verify_mark(witness);
   }
@@ -223,6 +226,7 @@ void MetadataSync::handle_changes(MetadataChanges changes, const RecordMark& wit
   const Revision previous_revision = context_.map.get_revision();
   const std::optional<uint64_t> key_count = changes.revision >= previous_revision ? changes.key_count : std::nullopt;
   if (!apply_changes(std::move(changes))) return;
+  arbiter_.record_applied_read(2 * get_mean_poll_interval());
   needs_full_read_ = key_count && *key_count < items_.size();
   if (needs_full_read_ && !is_full_read) next_read_time_ = kDistantPast;
   if ((knew_cluster || has_read_cluster) && context_.map.get_revision() >= registration_.revision &&
@@ -258,10 +262,14 @@ void MetadataSync::request_delayed_read(Revision revision) {
   delayed_read_time_ = std::min(delayed_read_time_, context_.now + Duration(context_.random() % max_delay.count()));
 }
 
-Duration MetadataSync::get_poll_interval() {
+Duration MetadataSync::get_mean_poll_interval() const {
   const auto node_count =
       static_cast<int64_t>(std::max<size_t>(context_.map.get_sorted_roster().size(), kReplicaCount));
-  const Duration mean = context_.has_joined ? 250ms * node_count : 100ms + 20ms * context_.config.expected_node_count;
+  return context_.has_joined ? 250ms * node_count : 100ms + 20ms * context_.config.expected_node_count;
+}
+
+Duration MetadataSync::get_poll_interval() {
+  const Duration mean = get_mean_poll_interval();
   return mean / 2 + Duration(context_.random() % mean.count());
 }
 
@@ -292,7 +300,8 @@ bool MetadataSync::apply_changes(MetadataChanges changes) {
     revision = std::max(revision, item.revision);
     std::optional<Record> record = accept_item(item);
     if (!record) continue;
-    if (items_.insert_or_assign(item.key, item).second && !std::holds_alternative<UnknownRecord>(*record)) ++record_count_;
+    if (items_.insert_or_assign(item.key, item).second && !std::holds_alternative<UnknownRecord>(*record))
+      ++record_count_;
     if (item.revision > newest_item_.revision && !std::holds_alternative<UnknownRecord>(*record)) newest_item_ = item;
     if (auto* node = std::get_if<NodeRecord>(&*record)) nodes.push_back(std::move(*node));
     if (auto* removal = std::get_if<RemovalRecord>(&*record)) removals.push_back(std::move(*removal));
@@ -308,6 +317,10 @@ bool MetadataSync::apply_changes(MetadataChanges changes) {
   // The records that follow this node's removal would make it discard its replicas.
   if (!context_.failure_reason.empty()) return true;
   for (const ShardUpdate& update : updates) map.apply_shard(update);
+  if (context_.has_joined && !updates.empty()) {
+    const ShardId shard = std::ranges::max_element(updates, {}, &ShardUpdate::revision)->shard;
+    arbiter_.record_shard_mark(get_record_mark(items_.at(get_shard_key(shard))));
+  }
   if (revision > map.get_revision()) map.set_revision(revision);
   return true;
 }
@@ -349,7 +362,11 @@ void MetadataSync::check_own_membership() {
 }
 
 void MetadataSync::handle_regression_change() {
-  if (context_.has_etcd_regressed) return announce_revision();
+  if (context_.has_etcd_regressed) {
+    arbiter_.record_regression();
+    return announce_revision();
+  }
+  arbiter_.record_recovery(regression_.has_exact_recovery());
   // Nodes that run on the restored etcd may have overtaken only the one record that was verified.
   needs_full_read_ = true;
   next_read_time_ = kDistantPast;

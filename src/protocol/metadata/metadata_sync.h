@@ -6,6 +6,7 @@
 
 #include "protocol/format/record_format.h"
 #include "protocol/messaging/router.h"
+#include "protocol/metadata/branch_arbiter.h"
 #include "protocol/metadata/regression_detector.h"
 
 namespace coblob::protocol {
@@ -61,6 +62,8 @@ class MetadataSync {
   bool contradicts_mark(const RecordMark& mark) const;
   // Returns what is wrong with the records in etcd, or an empty string.
   std::string describe_problem() const;
+  BranchArbiter& get_branch_arbiter() { return arbiter_; }
+  const BranchArbiter& get_branch_arbiter() const { return arbiter_; }
 
  private:
   MetadataItem get_known_item(const std::string& key) const;
@@ -72,6 +75,7 @@ class MetadataSync {
   // items are all that etcd has. Returns false, and asks etcd again, if they lack a known record.
   bool verify_known_records(std::vector<MetadataItem> items);
   void request_delayed_read(Revision revision);
+  Duration get_mean_poll_interval() const;
   Duration get_poll_interval();
   void announce_revision();
   // Asks a peer for the last readable value of a shard record that this node may have missed.
@@ -105,6 +109,7 @@ class MetadataSync {
   Time next_request_time_ = kDistantPast;
   Time next_missed_record_request_time_ = kDistantPast;
 
+  BranchArbiter arbiter_{context_};
   RegressionDetector regression_{context_, [this] { handle_regression_change(); }};
 };
 

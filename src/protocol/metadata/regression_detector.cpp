@@ -1,6 +1,7 @@
 #include "protocol/metadata/regression_detector.h"
 
 #include "protocol/cluster/lineage.h"
+#include "protocol/cluster/record_restore.h"
 
 namespace coblob::protocol {
 namespace {
@@ -47,7 +48,27 @@ void RegressionDetector::check_own_declaration() {
                                        if (removal != nullptr && removal->is_destroyed &&
                                            removal->node.token == get_incarnation_token(context_.config))
                                          context_.report_failure(describe_declaration(context_.config.name));
+                                       if (changes->history != context_.config.history && context_.has_joined)
+                                         check_rebuild();
                                      });
+}
+
+// A rebuild requires that each node has stopped or is declared destroyed, also one whose start no file knew. It raises
+// all epochs by kRestoreMargin, which distinguishes it from copied keys and from an earlier history.
+void RegressionDetector::check_rebuild() {
+  constexpr ShardId kShard{};
+  MetadataGuard guard = make_guard(context_, {get_shard_key(kShard)});
+  guard.registration_key = kClusterKey;
+  context_.environment.read_metadata(kMaxRevision, guard, [this](std::optional<MetadataChanges> changes, Time now) {
+    context_.now = now;
+    if (!changes || changes->history == context_.config.history || !changes->registration) return;
+    const Record record = decode_record(*changes->registration);
+    const auto* cluster = std::get_if<ClusterRecord>(&record);
+    const uint64_t epoch = get_record_mark(changes->find_item(get_shard_key(kShard))).rank;
+    if (cluster != nullptr && cluster->cluster_id == context_.map.get_cluster_id() &&
+        epoch > context_.map.get_record(kShard).epoch + kRestoreMargin / 2)
+      context_.report_failure("etcd was rebuilt with `coblobd --restore-records` while this node was running");
+  });
 }
 
 void RegressionDetector::verify_mark(RecordMark mark) {
@@ -63,6 +84,7 @@ void RegressionDetector::verify_mark(RecordMark mark) {
                                        verified_mark_ = mark;
                                        if (mark == lost_mark_ && std::exchange(context_.has_etcd_regressed, false)) {
                                          context_.write_log(LogLevel::kInfo, "etcd has the current records again");
+                                         has_exact_recovery_ = get_record_mark(result->item) == mark;
                                          on_change_();
                                        }
                                      });
@@ -70,7 +92,8 @@ void RegressionDetector::verify_mark(RecordMark mark) {
 
 bool RegressionDetector::check_transaction_result(const SwapResult& result, const RecordMark& mark) {
   const bool is_same_history = result.history == context_.config.history;
-  if (is_same_history && is_plausible_successor(result.item, mark) && is_in_own_lineage(context_, result.item)) return true;
+  if (is_same_history && is_plausible_successor(result.item, mark) && is_in_own_lineage(context_, result.item))
+    return true;
   if (std::exchange(context_.has_etcd_regressed, true)) return false;
   lost_mark_ = mark;
   verified_mark_ = {};

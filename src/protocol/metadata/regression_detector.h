@@ -13,8 +13,8 @@ MetadataItem make_reading_swap(std::string key);
 // Returns the guard that only an etcd with this node's history and with the revision of witness passes.
 MetadataGuard make_guard(const Context& context, const RecordMark& witness);
 
-// False if item has this node's key, and is missing or is the record of neither this incarnation nor a successor. Another
-// branch of a restored etcd can overtake any revision and rank, but never has this node's token.
+// False if item has this node's key, and is missing or is the record of neither this incarnation nor a successor.
+// Another branch of a restored etcd can overtake any revision and rank, but never has this node's token.
 bool is_in_own_lineage(const Context& context, const MetadataItem& item);
 
 inline constexpr std::string_view kOtherHistoryCause =
@@ -42,14 +42,18 @@ class RegressionDetector {
   // These describe the loss while Context::has_etcd_regressed is set.
   const RecordMark& get_lost_mark() const { return lost_mark_; }
   const std::string& get_cause() const { return cause_; }
+  // True if the last regression ended with the lost record itself, not with a later one.
+  bool has_exact_recovery() const { return has_exact_recovery_; }
 
  private:
   void check_own_declaration();
+  void check_rebuild();
 
   Context& context_;
   std::function<void()> on_change_;
   bool is_verification_in_flight_ = false;
   bool is_declaration_read_in_flight_ = false;
+  bool has_exact_recovery_ = false;
   RecordMark verified_mark_;
   RecordMark lost_mark_;
   std::string cause_;
