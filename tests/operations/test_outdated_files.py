@@ -15,7 +15,8 @@ from support.etcd import Etcd
 from support.polling import wait_until
 from support.rebuild import export_all_records, rebuild_etcd, run_record_command
 
-SETTINGS = {"protocol.rebalance_delay": "1s"}
+# After a restart or an accepted loss, a shard waits for both leases.
+SETTINGS = {"protocol.rebalance_delay": "1s", "cluster.cache_lease": "250ms", "cluster.ownership_lease": "1s"}
 
 
 def rebuild_with_missing_nodes_declared(cluster):
@@ -106,6 +107,18 @@ def test_crashed_nodes_left_the_files_that_they_had_loaded(start_cluster, tmp_pa
         shutil.copy(tmp_path / str(index), get_saved_file(cluster, index))
     rebuild_with_missing_nodes_declared(cluster)
     check_loss_and_salvage(cluster, range(3), old_blobs, new_blobs)
+
+
+def test_declared_node_whose_start_no_file_knows_exits(start_cluster):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    cluster.terminate_nodes(0, 1, 2)
+    paths = export_all_records(cluster)
+    [index] = cluster.add_nodes()
+    wait_until(lambda: cluster.get_status(index)["phase"] == "serving", "the node to join")
+    Etcd(cluster).delete_keys()
+    run_record_command(cluster, 0, "--restore-records", *paths, "--destroyed", f"node{index}")
+    assert cluster.wait_for_exit_code(index) == 1
+    assert "etcd was rebuilt" in cluster.read_log(index)
 
 
 def test_two_crashes_and_a_drained_node_lose_nothing(start_cluster):
