@@ -15,13 +15,15 @@ running nodes logged `etcd has the current records again` and discarded replicas
 
 **Cost.** If no running node answers, a stopped node whose machine is off delays a start by one probe timeout. Each poll reads one more key.
 
-**Still open.** Three nodes that were cut off from all others and from etcd since the snapshot take over shards on the restored etcd.
-On real processes, one or two such nodes served nothing and refused etcd once they reached a peer, but three served 40 of 40 old
-values. They receive exactly what they would if the others had lost etcd instead, and must then take over, so no rule prevents
-it. They also continue after the partition ends, because each side only rejects the other. Stopping the side that agrees with
-etcd was considered and not built: after the current data is put back, that is the side with the current blobs. A node that
-registered before the snapshot can also still follow a branch that overtakes every record which it knows to have changed since.
-Nor can a rebuild detect a branch whose rival recorded no start or stop after the snapshot, unless an ID or an epoch collides.
+**Bugs of the first fix**, found by a second model tester:
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| No node started once another cluster used the address of a drained node. Copies of saved files could not start a separate cluster while the original ran. | The admission trusted whoever answered at a stopped node's address. | Such an answer counts only if it has this history, or this cluster ID and a higher node ID, as after a rebuild. | `test_start_ignores_another_cluster_at_the_address_of_a_drained_node`, `test_copies_of_saved_files_start_a_separate_cluster` |
+| With 60 retired names, 56 of 60 reads were stale. | The 24 stopped nodes were a uniform sample. | Those with a saved file come first, and then the highest IDs. | `FullStopScenario` |
+
+**Still open.** If no other node runs, nodes that have been stopped since the snapshot see exactly what they would after a planned
+stop in which the others failed to return. `tests/known_issues/test_snapshot_without_running_nodes.py` shows it.
+See also [the partition across a restore](partition-across-a-restore.md) and [forks of a shard record](fork-of-a-shard-record.md).
 
 **Tests.** `test_restore_refuses_a_file_of_another_branch_with_unused_ids`, `NodeRefusesTheSnapshotOfAFullStopWhileOthersRun` and `OvertakenHistoryScenario`. Random seeds now also restore such a snapshot.
-The expected failure `tests/known_issues/test_partition_across_a_restore.py` shows the rest.
