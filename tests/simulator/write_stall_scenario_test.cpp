@@ -140,5 +140,22 @@ TEST_F(WriteStallScenario, LongKeysOnASlowLinkStayHitsThroughAFailover) {
   expect_hits_and_short_stall();
 }
 
+// The joiners become the neighbors of reader_ in the cycle of guardians, but cannot testify.
+TEST_F(WriteStallScenario, JoinersDoNotHideTheGuardiansOfACrashedSharer) {
+  config_.max_host_count = 60;
+  start_with_cached_value();
+  cluster_->crash_daemon(get_daemon(reader_), CrashKind::kHost);
+  const auto write = start_write(writer_);
+  run_for(650ms);
+  MessageHold& queries = hold_messages<protocol::LapseQuery>(owner_, kAnyNode);
+  for (HostIndex host = config_.initial_host_count; host < config_.max_host_count; ++host) cluster_->start_daemon(host);
+  run_for(1s);
+  ASSERT_FALSE(write.is_ready());
+  queries.stop_holding();
+  run_for(300ms);
+  EXPECT_TRUE(write.is_ready());
+  finish_write(write);
+}
+
 }  // namespace
 }  // namespace coblob::simulator

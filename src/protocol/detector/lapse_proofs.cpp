@@ -46,6 +46,14 @@ std::vector<NodeId> LapseProofs::take_due_queries() {
   return nodes;
 }
 
+NodeSet LapseProofs::get_witnesses(NodeId node) const {
+  NodeSet witnesses;
+  if (const auto found = inquiries_.find(node); found != inquiries_.end()) {
+    for (const auto& [guardian, testimony] : found->second.testimonies) witnesses.insert(guardian);
+  }
+  return witnesses;
+}
+
 bool LapseProofs::record_answer(NodeId guardian, const LapseAnswer& answer) {
   const auto found = inquiries_.find(answer.query.node);
   const Time query_time(answer.query.send_time);

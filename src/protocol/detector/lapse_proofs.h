@@ -24,6 +24,8 @@ class LapseProofs {
   bool prove_lapse(NodeId node, Time min_time, Purpose purpose = Purpose::kSettlement);
   // Returns the nodes whose guardians should be queried now, within a budget.
   std::vector<NodeId> take_due_queries();
+  // Returns the guardians that have answered a query about node.
+  NodeSet get_witnesses(NodeId node) const;
   // Returns true if answer completes a proof.
   bool record_answer(NodeId guardian, const LapseAnswer& answer);
   // Reports that the clock stood still, so that the round trips of the pending queries are unknown.

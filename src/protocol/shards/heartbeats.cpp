@@ -143,8 +143,10 @@ void Heartbeats::send_lapse_queries() {
     // The answers of a responsive node are in the queue of this node's link, to which the queries would add.
     if (context_.detector.is_responsive(node) && context_.health.get_link_delay() >= kMinReportedDelay) continue;
     // The node may have had another view of who is responsive, so one more neighbor on each side is asked.
-    const NodeSet guardians =
-        find_guardians(context_.map, node, context_.detector.get_responsive_nodes(), kGuardianCount + 2);
+    const NodeSet& responsive_nodes = context_.detector.get_responsive_nodes();
+    NodeSet guardians = find_guardians(context_.map, node, responsive_nodes, kGuardianCount + 2);
+    // Nodes that have started since the last query can be nearer than a guardian.
+    guardians |= context_.proofs.get_witnesses(node) & responsive_nodes;
     router_.multicast_message(guardians.to_vector(), LapseQuery{node, context_.now.time_since_epoch()});
   }
 }
