@@ -1,4 +1,6 @@
 // The copies of reader_ stay readable while a new owner checks them, whatever was written meanwhile.
+#include <gtest/gtest-spi.h>
+
 #include "scenario.h"
 
 namespace coblob::simulator {
@@ -190,6 +192,24 @@ TEST_F(ProlongedRevalidationScenario, ListingAwaitsTheLastBatch) {
   client.list_keys({.limit = 100, .timeout = kDefaultTimeout}, listing.get_callback());
   run_for(1s);
   EXPECT_FALSE(listing.is_ready());
+  EXPECT_EQ(listing.wait_for_outcome().status, Status::kOk);
+}
+
+// A known issue of the README.
+TEST_F(ProlongedRevalidationScenario, ListingDoesNotAwaitThreeSharers) {
+  config_.initial_host_count = config_.node.expected_node_count = 8;
+  start_with_copies();
+  for (const Daemon* daemon : cluster_->get_running_daemons()) {
+    if (get_record().has_member(daemon->get_id())) continue;
+    for (KeyIndex key = 0; key <= kLastKey; ++key) read_version(daemon->get_id(), {.key = key});
+    cluster_->network.delay_host(daemon->get_host(), 40ms, 1h);
+  }
+  hand_over_shard();
+  Future<ListOutcome> listing(cluster_->context);
+  Client client(*cluster_, get_daemon(first_backup_).get_host());
+  client.list_keys({.limit = 100, .timeout = kDefaultTimeout}, listing.get_callback());
+  run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(listing.is_ready()), "listing.is_ready()");
   EXPECT_EQ(listing.wait_for_outcome().status, Status::kOk);
 }
 
