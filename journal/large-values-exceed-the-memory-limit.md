@@ -31,6 +31,18 @@ Peak MiB above `memory.total` with one writer and two readers on each node, in o
 **Cost.** Near the limit, large writes and reads wait, and a write can be copied several times. A value that cannot fit beside the
 replicas and the open views now fails instead.
 
-**Test.** `tests/faults/test_large_values.py` reached 204 of 128, 204 of 192 and 352 of 320 MiB without the fix. The simulator
-refuses every third pull of a node with little staging memory, during the faults. Doing so for the whole run failed 4 of 3,000 seeds
-with writes that never succeeded, probably because their three members refused in turn.
+**Test.** `tests/faults/test_large_values.py` reached 204 of 128, 204 of 192 and 352 of 320 MiB without the fix.
+
+**Simulator.** It refuses every third pull of a node with little staging memory, until all faults end. The first version stopped
+these refusals early, after untraced failures. With refusals that never end, 4 of 3,000 seeds fail as `no_progress`:
+
+| Seed | All faults end | The failing write | Attempts | Refusing member, in rotation |
+|---|---|---|---|---|
+| 583 | 3.4 s | 10.0-17.6 s | 34 | 4, 2, 1 |
+| 647 | 4.0 s | 17.8-25.4 s | 34 | 2, 4, 1 |
+| 653 | 2.3 s | 24.0-31.7 s | 32 | 4, 3, 5 |
+| 1398 | 8.1 s | 17.2-24.9 s | 34 | 5, 2, 4 |
+
+In each trace it is the final check's write, and no other value is staged. The three counters are out of phase, so the injected fault
+hits one member in every attempt, and the write correctly ends as `resource_exhausted`. The checker demanded progress "without
+faults" during a fault that never ended. The other members release their copies on purpose, because keeping them deadlocks two writes.

@@ -77,6 +77,7 @@ class Context {
 
   const SimulationConfig config;
   FaultRates rates;  // Currently in effect.
+  bool has_stopped_faults = false;
   Scheduler scheduler;
   Random random;
   Coverage coverage;

@@ -222,12 +222,13 @@ void Daemon::probe_address(const std::string& address, std::function<void(ProbeR
   context_.scheduler.schedule_action(delay, std::bind_front(bind_to_loop(std::move(callback)), result));
 }
 
-// A daemon with almost no staging memory also lacks the memory for every third pull, early in the run.
+// A daemon with almost no staging memory also lacks the memory for every third pull, until all faults end.
 Status Daemon::make_room(size_t /*size*/) {
   constexpr uint64_t kMaxScarceStagingBytes = 64;
   const bool is_scarce = node_ && node_->get_context().config.staging_bytes <= kMaxScarceStagingBytes;
-  const bool is_fault_phase = context_.get_time() - TrueTime() < context_.config.fault_phase_duration;
-  return is_scarce && is_fault_phase && ++memory_request_count_ % 3 == 0 ? Status::kResourceExhausted : Status::kOk;
+  if (!is_scarce || context_.has_stopped_faults || ++memory_request_count_ % 3 != 0) return Status::kOk;
+  context_.write_trace("n{} has no memory for a pull", get_id());
+  return Status::kResourceExhausted;
 }
 
 WallTime Daemon::read_wall_clock() { return kWallClockStart + context_.get_time() + wall_clock_error; }

@@ -450,6 +450,7 @@ void FaultInjector::stop_faults() {
   context_.write_trace("cluster: all faults end");
   is_stopped_ = true;
   context_.rates = {};
+  context_.has_stopped_faults = true;
   cluster_.network.restore_links();
   for (HostIndex host = 0; host < hosts_.size(); ++host) cluster_.metadata.set_outage(host, {});
   for (Daemon* daemon : cluster_.get_running_daemons()) daemon->get_loop().end_pause();
