@@ -16,7 +16,7 @@ constexpr const char* kConnectionLost = "the connection to the daemon was lost";
 }  // namespace
 
 bool Channel::has_requests() const {
-  return !queued_requests_.empty() ||
+  return !queued_requests_.empty() || !deferred_requests_.empty() ||
          std::ranges::any_of(sent_attempts_, [](const auto& entry) { return entry.second.request != nullptr; });
 }
 
@@ -30,6 +30,7 @@ pollfd Channel::get_poll_request() const {
 void Channel::queue_request(RequestPointer request) {
   request->channel = shared_from_this();
   request->queue_time = read_clock();
+  request->is_deferred = false;
   // A repeated request is older than all that have never been sent.
   if (std::exchange(request->request_id, 0) != 0) return queued_requests_.prepend_request(std::move(request));
   queued_requests_.push_request(std::move(request));
@@ -37,7 +38,7 @@ void Channel::queue_request(RequestPointer request) {
 
 void Channel::cancel_request(PendingRequest& request, Status read_status, std::string_view cause) {
   if (request.request_id == 0) {
-    queued_requests_.remove_request(request);
+    (request.is_deferred ? deferred_requests_ : queued_requests_).remove_request(request);
   } else {
     SentAttempt& attempt = sent_attempts_.at(request.request_id);
     attempt.request = nullptr;
@@ -50,6 +51,16 @@ void Channel::cancel_request(PendingRequest& request, Status read_status, std::s
 
 // Reads can wait for an hour. They never take the last slot, so the daemon keeps reading and sees a CancelRequest.
 bool Channel::is_read_window_full() const { return sent_read_count_ + 1 >= ipc::kMaxPendingRequestCount; }
+
+RequestPointer Channel::take_next_request() {
+  if (!is_read_window_full()) return (deferred_requests_.empty() ? queued_requests_ : deferred_requests_).pop_request();
+  while (RequestPointer request = queued_requests_.pop_request()) {
+    if (request->is_write()) return request;
+    request->is_deferred = true;
+    deferred_requests_.push_request(std::move(request));
+  }
+  return nullptr;
+}
 
 void Channel::encode_cancellations() try {
   if (!cancellation_time_ || (!is_read_window_full() && read_clock() < *cancellation_time_)) return;
@@ -70,10 +81,12 @@ void Channel::send_requests() {
       while (has_hung_up() && !has_failed_) receive_replies();
       return fail_channel(kConnectionLost);
     }
-    if (has_output() || queued_requests_.empty() || is_read_window_full()) return;
+    RequestPointer request = has_output() ? nullptr : take_next_request();
+    if (!request) return;
     const Time now = read_clock();
-    while (!queued_requests_.empty() && !is_read_window_full() && stream_.get_unsent_size() < kMaxEncodedSize) {
-      encode_request(queued_requests_.pop_request(), now);
+    while (request) {
+      encode_request(std::move(request), now);
+      request = stream_.get_unsent_size() < kMaxEncodedSize ? take_next_request() : nullptr;
     }
   }
 }
@@ -224,6 +237,7 @@ void Channel::retire_attempt(SentAttempt& attempt) {
 }
 
 void Channel::return_queued_requests() {
+  while (!deferred_requests_.empty()) return_request(deferred_requests_.pop_request());
   while (!queued_requests_.empty()) return_request(queued_requests_.pop_request());
 }
 

@@ -68,6 +68,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   };
 
   bool is_read_window_full() const;
+  // Returns null if no request may be sent.
+  RequestPointer take_next_request();
   void encode_cancellations();
   void encode_request(RequestPointer request, Time now);
   void process_frame(ByteSpan frame, Time now);
@@ -86,6 +88,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   ChannelEvents* events_;
 
   RequestQueue queued_requests_;
+  RequestQueue deferred_requests_;  // They found the read window full, and must not block the writes behind them.
   std::unordered_map<uint64_t, SentAttempt> sent_attempts_;
   size_t sent_read_count_ = 0;
   std::optional<Time> cancellation_time_;  // Set if an attempt needs a CancelRequest.

@@ -57,6 +57,15 @@ def test_hit_does_not_suspend(client, async_client, key):
 
 
 @run_in_event_loop
+async def test_waiting_reads_do_not_block_the_write_that_they_await(async_client, key):
+    version = await async_client.put(key, b"old")
+    reads = [asyncio.create_task(async_client.get(key, min_version=version + 1, timeout=60)) for _ in range(300)]
+    await asyncio.sleep(0.1)
+    await async_client.put(key, b"new", timeout=10)
+    assert [bytes(view) for view in await asyncio.gather(*reads)] == [b"new"] * len(reads)
+
+
+@run_in_event_loop
 async def test_waits_need_no_thread(async_client, remote_client, key):
     keys = [f"{key}{index}" for index in range(1000)]
     await async_client.get_many(keys)
