@@ -188,12 +188,13 @@ bool Channel::reserve_file_bytes(uint64_t size) {
     int unread_size = 0;
     if (!file_replies_.empty() || stream_.get_unsent_size() != 0 ||
         (ioctl(stream_.get_socket(), TIOCOUTQ, &unread_size) == 0 && unread_size != 0)) {
+      file_wait_start_ = std::min(file_wait_start_, read_clock());
       return false;
     }
     unread_file_bytes_ = 0;
   }
   unread_file_bytes_ += size;
-  last_file_time_ = read_clock();
+  file_wait_start_ = kDistantFuture;
   return true;
 }
 

@@ -55,7 +55,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void add_pending_deletes(int count) { pending_delete_count_ += count; }
   // A file reply is the daemon's memory until the worker has read it. Returns false while earlier ones are unread.
   bool reserve_file_bytes(uint64_t size);
-  Time get_last_file_time() const { return last_file_time_; }
+  // Since then, all calls of reserve_file_bytes have failed.
+  Time get_file_wait_start() const { return file_wait_start_; }
   // Answers a started request. file accompanies a FilePayload.
   void send_reply(const ipc::Reply& reply, FileDescriptor file = {});
   // Sends the queued replies before the end of the batch if no other reply could share their write.
@@ -88,7 +89,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::unordered_map<uint64_t, std::stop_source> waiting_reads_;
 
   uint64_t unread_file_bytes_ = 0;
-  Time last_file_time_;
+  Time file_wait_start_ = kDistantFuture;
   uint64_t last_request_id_ = 0;
   // The output offset after the last reply, or after the ShutdownNotice if that answers a discarded request.
   uint64_t reply_end_offset_ = 0;

@@ -58,19 +58,19 @@ std::optional<CopyPool::Copy> create_copy_to_worker(Channel& channel, const ipc:
   return CopyPool::Copy{size, copy_range, bind_to_channel(channel, complete)};
 }
 
-void send_file(Channel& channel, const ipc::Reply& reply, const ReadOutcome& outcome, Time start_time) {
-  auto create_copy = [reply, outcome, start_time](Channel& channel) -> std::optional<CopyPool::Copy> {
+void send_file(Channel& channel, const ipc::Reply& reply, const ReadOutcome& outcome) {
+  auto create_copy = [reply, outcome](Channel& channel) -> std::optional<CopyPool::Copy> {
     constexpr std::chrono::milliseconds kPollInterval{2};
     if (channel.has_failed()) return std::nullopt;
     if (channel.reserve_file_bytes(outcome.value->size())) return create_copy_to_worker(channel, reply, outcome);
     // A paused worker must not keep the value or its part of the budget for reads. Its client repeats the request.
-    if (read_clock() > std::max(start_time, channel.get_last_file_time()) + kResponseTimeout) {
+    if (read_clock() > channel.get_file_wait_start() + kResponseTimeout) {
       channel.send_reply({reply.id, Status::kTimeout});
       return std::nullopt;
     }
     const auto timer = std::make_shared<asio::steady_timer>(channel.get_context().io_context, kPollInterval);
-    timer->async_wait(bind_to_channel(channel, [timer, reply, outcome, start_time](Channel& channel, std::error_code /*error*/) {
-      send_file(channel, reply, outcome, start_time);
+    timer->async_wait(bind_to_channel(channel, [timer, reply, outcome](Channel& channel, std::error_code /*error*/) {
+      send_file(channel, reply, outcome);
     }));
     return std::nullopt;
   };
@@ -89,7 +89,7 @@ void send_value(Channel& channel, ipc::Reply reply, const ReadOutcome& outcome, 
     channel.send_reply(reply);
   } else {
     reply.payload = ipc::FilePayload{value->size()};
-    send_file(channel, reply, outcome, read_clock());
+    send_file(channel, reply, outcome);
   }
 }
 

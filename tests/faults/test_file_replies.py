@@ -1,0 +1,34 @@
+"""A paused worker keeps one of the daemon's file replies, and delays no other worker."""
+
+import time
+
+from support.paused_workers import SMALL_VIEW_LIMIT_SETTINGS, count_unread_files, pause_reading_workers
+
+MIB = 1 << 20
+
+
+def store_blobs_and_open_view(client, keys):
+    for key in keys:
+        client.put(key, bytes(MIB))
+    client.put("pinned", bytes(8 * MIB))
+    return client.get("pinned")
+
+
+def test_paused_worker_keeps_one_file_reply(start_cluster):
+    cluster = start_cluster(node_count=3, memory="256MiB", settings=SMALL_VIEW_LIMIT_SETTINGS)
+    keys = [f"key/{index}" for index in range(40)]
+    _view = store_blobs_and_open_view(cluster.connect(0, timeout=60), keys)
+    with pause_reading_workers(cluster, keys, worker_count=1) as [worker]:
+        time.sleep(1)
+        assert count_unread_files(worker) == 1
+
+
+def test_paused_worker_does_not_keep_the_budget_for_reads(start_cluster):
+    cluster = start_cluster(memory="512MiB", settings={**SMALL_VIEW_LIMIT_SETTINGS, "memory.staging": "1MiB"})
+    client = cluster.connect(0, timeout=60)
+    paused_keys = [f"paused/{index}" for index in range(200)]
+    other_keys = [f"other/{index}" for index in range(20)]
+    _view = store_blobs_and_open_view(client, paused_keys + other_keys)
+    with pause_reading_workers(cluster, paused_keys, worker_count=1):
+        # A wait of 250 ms for each of the 80 values of other nodes would take 20 s.
+        assert [len(view) for view in client.get_many(other_keys, timeout=10)] == [MIB] * len(other_keys)

@@ -1,0 +1,63 @@
+"""Workers that stop reading their sockets while the daemon sends them private copies."""
+
+import contextlib
+import re
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from support.daemon import send_signal
+from support.polling import wait_until
+
+# One open view of 8 MiB exceeds the limit on views, so the daemon answers further misses with files.
+SMALL_VIEW_LIMIT_SETTINGS = {"memory.pins": "1MiB", "memory.cache": "4MiB", "protocol.suspicion_timeout": "1900ms"}
+WORKER_SCRIPT = """
+import sys
+import coblob
+client = coblob.connect(sys.argv[1], timeout=60)
+print(flush=True)
+sys.stdin.readline()
+print(flush=True)
+assert all(view is not None for view in client.get_many(sys.argv[2:]))
+"""
+
+
+def count_unread_files(worker):
+    descriptions = "".join(path.read_text() for path in Path(f"/proc/{worker.pid}/fdinfo").iterdir())
+    return sum(map(int, re.findall(r"scm_fds:\s*(\d+)", descriptions)))
+
+
+def is_sleeping(worker):
+    return "State:\tS" in Path(f"/proc/{worker.pid}/status").read_text()
+
+
+@contextlib.contextmanager
+def pause_reading_workers(cluster, keys, worker_count):
+    """Yield stopped workers of node 0 that have requested keys and have an unread file. Their reads must succeed later."""
+    command = [sys.executable, "-c", WORKER_SCRIPT, str(cluster.get_socket(0)), *keys]
+    with contextlib.ExitStack() as stack:
+        workers = []
+        for _ in range(worker_count):
+            workers.append(stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)))
+            stack.callback(workers[-1].kill)
+        for worker in workers:
+            worker.stdout.readline()
+        send_signal(cluster, 0, signal.SIGSTOP)
+        try:
+            for worker in workers:
+                worker.stdin.write(b"\n")
+            for worker in workers:
+                worker.stdout.readline()
+            time.sleep(0.1)
+            wait_until(lambda: all(map(is_sleeping, workers)), "the workers to wait for their replies")
+            for worker in workers:
+                worker.send_signal(signal.SIGSTOP)
+        finally:
+            send_signal(cluster, 0, signal.SIGCONT)
+        wait_until(lambda: all(map(count_unread_files, workers)), "a file reply to each worker")
+        yield workers
+        for worker in workers:
+            worker.send_signal(signal.SIGCONT)
+        assert [worker.wait(60) for worker in workers] == [0] * worker_count
