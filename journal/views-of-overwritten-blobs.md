@@ -9,8 +9,8 @@ evicted, and then it could not be revoked. Also, a private copy of a large value
 written, so the kernel charged it to the daemon's cgroup.
 
 **Fix.** `PinLimit` bounds the distinct pinned bytes when a view is opened, by what the eviction of all cached copies can repay:
-`memory.pins` plus `memory.cache`. A hit cannot know what other workers pin, so it applies the limit to its own worker,
-and copies beyond it. The daemon pins a value that is already pinned at no cost. Workers copy a file reply.
+`memory.pins` plus `memory.cache`. A hit cannot know what other workers pin, so it uses the free bytes and the pin filter
+of the last scan, and copies beyond them. The daemon pins a value that is already pinned at no cost. Workers copy a file reply.
 
 | Option | Verdict |
 |---|---|
@@ -18,6 +18,7 @@ and copies beyond it. The daemon pins a value that is already pinned at no cost.
 | Count retained pins in the admission of writes | Not built: a paused worker would make other nodes' writes fail. |
 | A private copy as soon as a worker exceeds its share | Not built: 32 workers that read one model would each copy it. |
 | A miss beyond a worker's share of the free bytes | Undone: a model tester found that with 32 clients, a cached 8 MiB blob always missed. |
+| The whole limit for each worker's hits | Undone: a model tester's two workers, 2 s apart, exceeded it together and made writes fail (`HitsRespectTheScannedPinsOfOtherWorkersAndShareThem`). |
 | File replies without a limit | Failed: a model tester's paused workers left 1,376 MiB of them in their sockets. A channel now waits until its files are read. |
 | Charge cached replicas to the cache budget | Not built: it lowers the hit rate of small clusters, also without open views. |
 | Decide a miss by the last scan and the daemon's own pins | Failed: it lacked the hits since that scan, and admitted twice the limit. A miss beyond the worker's share now scans first. |
@@ -28,7 +29,7 @@ more than that scans the pins every 50 ms, also without writes.
 **Remaining.** Several workers can exceed the limit with hits between two scans. Writes then stop at the memory limit
 (`tests/known_issues/test_views_of_several_workers.py`). For that, a full member must consent to a small overwrite too; without
 this, `test_excess_views_stop_writes_at_the_memory_limit` reached 372 MiB of 320. Each paused worker also keeps
-one file reply, which no budget counts.
+one file reply, which no budget counts (`test_paused_workers_keep_file_replies.py`). Counting it would let a paused worker delay others.
 
 **Test.** `tests/faults/test_open_views.py` reached 367 MiB of 320 without the fix. `PinLimitTest` covers the sharing, and
 `test_nearly_full_cluster.py` holds all its views again.

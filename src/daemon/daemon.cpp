@@ -41,7 +41,7 @@ std::string describe_failure(Status status, const std::string& node_name, bool i
     return fmt::format("node {} was unreachable, or the key's shard had too few replicas, until the timeout",
                        node_name);
   }
-  return fmt::format("more is written than node {} or its link can carry{}", node_name,
+  return fmt::format("more is written than node {} or its link can carry{}, or open views use its memory", node_name,
                      is_local ? ", or than its memory.staging and protocol.max_pending_operations permit" : "");
 }
 

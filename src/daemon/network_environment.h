@@ -30,6 +30,7 @@ class NetworkEnvironment final : public protocol::Environment {
   void probe_address(const std::string& address, std::function<void(ProbeResult, Time)> callback) override;
   uint64_t get_free_memory_bytes() override { return mirror_.get_replica_growth_limit(); }
   Status make_room(size_t size) override { return mirror_.make_room(size); }
+  bool is_blocked_by_views(size_t size) override { return mirror_.is_blocked_by_views(size); }
   bool has_memory_shortage() override { return mirror_.has_memory_shortage(); }
   WallTime read_wall_clock() override { return std::chrono::system_clock::now().time_since_epoch(); }
   void read_metadata(Revision since_revision, const MetadataGuard& guard,

@@ -173,6 +173,16 @@ void Cache::republish_block(const Block& block) {
   if (const Entry* entry = index_.get_entry_at(block.slot_index)) index_.publish_entry(*entry);
 }
 
+size_t Cache::count_value_references(const Block& block) const {
+  const Entry* entry = index_.get_entry_at(block.slot_index);
+  return entry != nullptr && entry->value.get() == &block ? entry->value.use_count() : 0;
+}
+
+void Cache::evict_value(const Block& block) {
+  remove_entry(*index_.get_entry_at(block.slot_index));
+  ++eviction_count_;
+}
+
 bool Cache::is_value_shared(const EvictionItem& item) const {
   const std::shared_ptr<Block>& value = static_cast<const Entry&>(item).value;
   return item.value_bytes > item.metadata_bytes && value.use_count() > 1 && value.get() != incoming_block_;

@@ -28,6 +28,10 @@ class Cache {
 
   HotZone& get_hot_zone() { return hot_zone_; }
   void republish_block(const Block& block);
+  // Returns 0 if block is not the value of an entry.
+  size_t count_value_references(const Block& block) const;
+  // block must be the value of an entry.
+  void evict_value(const Block& block);
   // Returns how many bytes the cache gives up for the daemon's private memory.
   uint64_t get_evictable_bytes() const;
   uint64_t get_charged_bytes() const { return policy_.get_charged_bytes(); }

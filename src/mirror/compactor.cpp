@@ -52,6 +52,7 @@ bool Compactor::pack_next_block(Time now) {
   Block* block = arena_.find_block_below(packing_offset_);
   if (block == nullptr) {
     packing_offset_ = UINT64_MAX;
+    is_packing_requested_ = false;
     next_packing_time_ = get_time_after_futile_pass(now);
     return false;
   }
@@ -75,7 +76,10 @@ bool Compactor::make_room_for_copy(const Block& block) const {
 
 // block is the first of the overflow queue, and stays there while a sweep makes room for it.
 void Compactor::place_block(Block& block, Time now) {
-  if (!block.is_address_locked() && make_room_for_copy(block)) {
+  if (!block.is_address_locked() && !make_room_for_copy(block)) {
+    release_gap(0);
+    on_move_refused_(block);
+  } else if (!block.is_address_locked()) {
     if (start_move(block)) return overflow_queue_.pop_front();
     const uint64_t free_bytes = arena_.get_free_extents().get_free_bytes() + arena_.get_reclaimable_bytes() + gap_.size;
     if (free_bytes >= get_extent_size(block.size()) && now >= next_sweep_time_) {

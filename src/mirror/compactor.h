@@ -18,8 +18,9 @@ namespace coblob::mirror {
 class Compactor {
  public:
   // on_block_moved must remove the block's previous location from the index.
-  Compactor(Arena& arena, MemoryLimiter& limiter, const WorkerRegistry& workers, std::function<void(Block&)> on_block_moved)
-      : arena_(arena), limiter_(limiter), workers_(workers), on_block_moved_(std::move(on_block_moved)) {}
+  // on_move_refused gets an overflowed block that does not fit in the memory twice.
+  Compactor(Arena& arena, MemoryLimiter& limiter, const WorkerRegistry& workers, std::function<void(Block&)> on_block_moved, std::function<void(Block&)> on_move_refused)
+      : arena_(arena), limiter_(limiter), workers_(workers), on_block_moved_(std::move(on_block_moved)), on_move_refused_(std::move(on_move_refused)) {}
 
   // Returns false if there is nothing to do at this time.
   bool run_step(Time now);
@@ -27,6 +28,9 @@ class Compactor {
   // Starts to move the next block, from the end of the arena downward, to a free extent below it, so that whole pages
   // become free. Call it only after run_step has returned false. Returns false for a while after the first block.
   bool pack_next_block(Time now);
+  // Makes is_packing_requested true until pack_next_block has reached the first block.
+  void request_packing() { is_packing_requested_ = true; }
+  bool is_packing_requested() const { return is_packing_requested_; }
 
   uint64_t get_moved_bytes() const { return moved_bytes_; }
 
@@ -57,7 +61,9 @@ class Compactor {
   MemoryLimiter& limiter_;
   const WorkerRegistry& workers_;
   std::function<void(Block&)> on_block_moved_;
+  std::function<void(Block&)> on_move_refused_;
   std::optional<Move> move_;
+  bool is_packing_requested_ = false;
   Extent gap_;  // While its size is 0, its offset is where the sweep looks for the next gap.
   // A pointer in these is valid only if Arena::is_overflowed is true for it.
   std::deque<Block*> overflow_queue_;

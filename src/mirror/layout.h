@@ -25,6 +25,17 @@ uint64_t read_cluster_id(int mirror_descriptor);
 // A lease deadline in the header or the lease table.
 using SharedDeadline = std::atomic<Duration>;
 
+// The pin filter follows the lease table. It is a Bloom filter, with one bit per value, of the pins in the last scan.
+// A further pin of such a value needs no memory. It is valid only while WorkerRegion::max_pinned_bytes is set.
+inline constexpr int kPinFilterIndexBits = 18;
+inline constexpr size_t kPinFilterWordCount = (size_t{1} << kPinFilterIndexBits) / 64;
+using PinFilter = std::array<std::atomic<uint64_t>, kPinFilterWordCount>;
+
+constexpr uint64_t get_pin_filter_offset(uint32_t shard_count) { return kLeaseTableOffset + shard_count * sizeof(uint64_t); }
+constexpr uint64_t get_pin_filter_bit(Location location) {
+  return (get_offset(location) / kCacheLineSize + (get_size(location) << 35)) * 0x9e3779b97f4a7c15 >> (64 - kPinFilterIndexBits);
+}
+
 // Calls visit(index, location) for each occupied pin from begin_index up to end_index. Returns how many it has loaded.
 template <typename Visitor>
 uint32_t visit_pins(const WorkerRegion& region, Visitor visit, uint32_t begin_index = 0,

@@ -71,6 +71,11 @@ bool MemoryLimiter::exceeds_capacity(uint64_t size, uint64_t replica_bytes) cons
   return size + replica_bytes > get_limit();
 }
 
+uint64_t MemoryLimiter::get_view_capacity(uint64_t replica_bytes) const {
+  const uint64_t metadata_bytes = file_.get_committed_bytes() - std::min(file_.get_committed_bytes(), file_.get_committed_arena_bytes()) + heap_bytes_;
+  return get_limit() - std::min(get_limit(), metadata_bytes + replica_bytes + arena_.get_max_extent_size());
+}
+
 void MemoryLimiter::record_shortage(uint64_t size, uint64_t cached_bytes) {
   shortage_period_count_ = kShortagePeriodCount;
   const uint64_t needed_bytes = get_bytes_outside_arena() + arena_.get_occupied_bytes() + size;

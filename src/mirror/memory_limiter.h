@@ -37,6 +37,8 @@ class MemoryLimiter {
   bool make_room(uint64_t size);
   // True if the value would not fit beside replica_bytes even on an idle node.
   bool exceeds_capacity(uint64_t size, uint64_t replica_bytes) const;
+  // Returns how many bytes views may keep beside replica_bytes, so that the largest value so far can still be replaced.
+  uint64_t get_view_capacity(uint64_t replica_bytes) const;
   // Reports a value for which make_room has failed. For a while, the maintenance then makes room for it, if the
   // eviction of cached_bytes can be enough.
   void record_shortage(uint64_t size, uint64_t cached_bytes);

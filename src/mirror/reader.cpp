@@ -2,6 +2,9 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <bit>
+
 #include "platform/futex.h"
 #include "platform/system_error.h"
 
@@ -87,13 +90,46 @@ Pin* MirrorReader::acquire_spare_pin(Location location) noexcept {
   }
 }
 
-bool MirrorReader::reserve_pinned_bytes(uint64_t size) noexcept {
+bool MirrorReader::reserve_pinned_bytes(Location location) noexcept {
+  const uint64_t size = get_size(location);
   const uint64_t max_bytes = region_->max_pinned_bytes.load(std::memory_order_acquire);
   if (max_bytes == 0 || size == 0 || (region_->estimated_pinned_bytes += size) <= max_bytes) return true;
-  uint64_t pinned_bytes = size;
-  visit_pins(*region_, [&](uint32_t /*index*/, Location location) { pinned_bytes += get_size(location); });
-  region_->estimated_pinned_bytes = pinned_bytes;
-  return pinned_bytes <= max_bytes;
+  const auto& filter = *reinterpret_cast<const PinFilter*>(reinterpret_cast<const std::byte*>(header_) + get_pin_filter_offset(shard_count_));
+  const uint64_t bit = get_pin_filter_bit(location);
+  if ((filter[bit / 64].load(std::memory_order_relaxed) >> (bit % 64) & 1) != 0) return true;
+  if (bytes_until_recount_.fetch_sub(static_cast<int64_t>(size)) > static_cast<int64_t>(size)) return false;
+  uint64_t pinned_bytes = 0;
+  uint64_t pin_digest = 0;
+  bool is_pinned = false;
+  const uint32_t loaded_count = visit_pins(*region_, [&](uint32_t /*index*/, Location pinned_location) {
+    pinned_bytes += get_size(pinned_location);
+    pin_digest = (std::rotl(pin_digest, 29) ^ static_cast<uint64_t>(pinned_location)) * 0x9e3779b97f4a7c15;
+    is_pinned |= pinned_location == location;
+  });
+  const uint64_t added_bytes = is_pinned ? 0 : size;
+  if (pinned_bytes + added_bytes > max_bytes) pinned_bytes = std::min(pinned_bytes, count_distinct_bytes(pin_digest));
+  const bool has_room = is_pinned || pinned_bytes + added_bytes <= max_bytes;
+  region_->estimated_pinned_bytes = pinned_bytes + (has_room ? added_bytes : 0);
+  // Near the limit, the copies must cost as much as a recount before the next one.
+  bytes_until_recount_ = static_cast<int64_t>(loaded_count * sizeof(PinLine)) - static_cast<int64_t>(max_bytes - std::min(max_bytes, pinned_bytes));
+  return has_room;
+}
+
+uint64_t MirrorReader::count_distinct_bytes(uint64_t pin_digest) noexcept try {
+  if (const uint64_t byte_count = distinct_bytes_; byte_count + pin_digest == distinct_bytes_checksum_) return byte_count;
+  std::vector<Location> locations;
+  visit_pins(*region_, [&](uint32_t /*index*/, Location location) {
+    if (locations.empty() || locations.back() != location) locations.push_back(location);
+  });
+  std::ranges::sort(locations);
+  locations.erase(std::unique(locations.begin(), locations.end()), locations.end());
+  uint64_t byte_count = 0;
+  for (const Location location : locations) byte_count += get_size(location);
+  distinct_bytes_ = byte_count;
+  distinct_bytes_checksum_ = byte_count + pin_digest;
+  return byte_count;
+} catch (const std::bad_alloc&) {
+  return UINT64_MAX;
 }
 
 LookupResult MirrorReader::retry_lookup(HashedKey key, LookupOptions options, PinnedValue& value) noexcept {

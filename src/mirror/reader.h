@@ -96,8 +96,10 @@ class MirrorReader : public MirrorLookup {
   uint32_t get_thread_index() noexcept;
   [[gnu::cold]] uint32_t register_thread() noexcept;
   Pin* acquire_spare_pin(Location location) noexcept;
-  // Counts a new pin of size bytes against WorkerRegion::max_pinned_bytes. Returns false if it does not fit.
-  bool reserve_pinned_bytes(uint64_t size) noexcept;
+  // Counts a new pin of location against WorkerRegion::max_pinned_bytes. Returns false if it does not fit.
+  bool reserve_pinned_bytes(Location location) noexcept;
+  // Returns the size of the distinct pinned values. pin_digest identifies the pins, so that refusals reuse the result.
+  uint64_t count_distinct_bytes(uint64_t pin_digest) noexcept;
   template <typename HasExpired>
   Attempt attempt_with_any_pin(HashedKey key, LookupOptions options, HasExpired has_expired,
                                PinnedValue& value) noexcept;
@@ -116,6 +118,10 @@ class MirrorReader : public MirrorLookup {
   Mapping region_mapping_;
   Mapping vm_clock_mapping_;
   std::array<std::atomic<uint64_t>, kFilePartCount> populated_ends_{};
+  std::atomic<int64_t> bytes_until_recount_{0};
+  // The last result of count_distinct_bytes, and its sum with pin_digest, which also detects concurrent stores.
+  std::atomic<uint64_t> distinct_bytes_{0};
+  std::atomic<uint64_t> distinct_bytes_checksum_{0};
   std::optional<RetainedPages> retained_pages_;
   bool is_file_unmapped_ = false;
   bool owns_region_ = true;    // Otherwise region_ is that of an ancestor process.
@@ -141,7 +147,7 @@ template <typename HasExpired>
                                                                                        PinnedValue& value) noexcept {
   bool is_refused = false;
   const auto acquire_pin = [this, options, &is_refused](Location location) {
-    is_refused = !options.is_transient && !reserve_pinned_bytes(get_size(location));
+    is_refused = !options.is_transient && !reserve_pinned_bytes(location);
     return is_refused ? nullptr : acquire_spare_pin(location);
   };
   const Attempt attempt = attempt_lookup(key, options, get_thread_index(), has_expired, acquire_pin, value);

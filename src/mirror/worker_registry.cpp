@@ -75,7 +75,7 @@ void WorkerRegistry::publish_pin_limit(const Worker& worker) const {
   if (is_pin_limit_active_) {
     // A worker counts only under a limit.
     if (region.max_pinned_bytes == 0) region.estimated_pinned_bytes = UINT64_MAX / 2;
-    region.max_pinned_bytes = pin_limit_.get_max_bytes() + worker.pins.view_bytes - worker.pins.pinned_bytes;
+    region.max_pinned_bytes = pin_limit_.get_worker_limit(worker.pins.pinned_bytes, workers_.size());
   } else if (region.max_pinned_bytes != 0) {
     region.max_pinned_bytes = 0;
   }
@@ -140,6 +140,10 @@ bool WorkerRegistry::continue_scan(size_t max_pin_count, PinVisitor visit) {
     std::swap(worker.pins, scanned_pins_);
   }
   pin_limit_.finish_scan();
+  if (is_pin_limit_active_) {
+    std::byte* filter = reinterpret_cast<std::byte*>(&header_) + get_pin_filter_offset(header_.shard_count);
+    pin_limit_.publish_filter(*reinterpret_cast<PinFilter*>(filter));
+  }
   for (auto& [id, worker] : workers_) {
     publish_pin_limit(worker);
     if (is_pin_limit_active_ && worker.get_region().private_copy_count != 0)

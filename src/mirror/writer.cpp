@@ -29,7 +29,8 @@ struct MirrorWriter::Components {
         arena(file, reclaimer),
         limiter(*file, arena, config.cache_bytes),
         cache(config, *file, arena, reclaimer, workers, limiter),
-        compactor(arena, limiter, workers, [this](const Block& block) { cache.republish_block(block); }) {}
+        compactor(arena, limiter, workers, [this](const Block& block) { cache.republish_block(block); },
+ [this](const Block& block) { handle_refused_move(block); }) {}
 
   // Pins cannot be revoked. So they borrow no more than the eviction of all copies would free for replicas.
   uint64_t get_pin_budget(const MirrorConfig& config) const {
@@ -47,17 +48,31 @@ struct MirrorWriter::Components {
     if (step > 0) next_immediate_scan_time = start_time + (read_clock() - start_time) * kScanIntervalPerScanTime;
   }
 
+  uint64_t get_replica_bytes() const { return read_replica_bytes ? read_replica_bytes() : 0; }
+
   void update_pin_limit() {
+    workers.set_pin_capacity(limiter.get_view_capacity(get_replica_bytes()));
     if (workers.set_stored_bytes(arena.get_occupied_bytes())) scan_pins();
   }
 
   Status make_room(size_t size) {
     if (limiter.make_room(size)) return Status::kOk;
-    if (limiter.exceeds_capacity(size, read_replica_bytes ? read_replica_bytes() : 0)) return Status::kOutOfMemory;
+    if (limiter.exceeds_capacity(size, get_replica_bytes())) return Status::kOutOfMemory;
     for (int step = 0; step < kMaxImmediateScanSteps && arena.reclaim_extents();) ++step;
     if (limiter.make_room(size)) return Status::kOk;
     limiter.record_shortage(size, cache.get_charged_bytes());
     return Status::kResourceExhausted;
+  }
+
+  // No hit can read an overflowed block. One that only the cache keeps needs no second copy: the next miss fetches it
+  // into a free extent.
+  void handle_refused_move(const Block& block) {
+    const size_t reference_count = cache.count_value_references(block);
+    if (reference_count == 0) return;
+    const bool has_extent = arena.get_free_extents().find_best_fit(get_extent_size(block.size()), file->get_size()).has_value();
+    if (!has_extent) compactor.request_packing();
+    if (reference_count > 1) return limiter.record_shortage(block.size(), cache.get_charged_bytes());
+    if (has_extent) cache.evict_value(block);
   }
 
   void free_extent(Extent extent) {
@@ -87,7 +102,7 @@ struct MirrorWriter::Components {
     const bool is_collecting = arena.collect_released_blocks();
     const bool is_trimming = limiter.continue_trim();
     return limiter.release_page() || cache.evict_entries() || compactor.run_step(now) ||
-           (limiter.needs_packing() && compactor.pack_next_block(now)) || cache.get_hot_zone().continue_large_copy() ||
+           ((limiter.needs_packing() || compactor.is_packing_requested()) && compactor.pack_next_block(now)) || cache.get_hot_zone().continue_large_copy() ||
            is_collecting || is_trimming;
   }
 
@@ -117,6 +132,10 @@ MutableValue MirrorWriter::allocate_value(size_t size) {
 }
 
 Status MirrorWriter::make_room(size_t size) { return components_->make_room(size); }
+
+bool MirrorWriter::is_blocked_by_views(size_t size) const {
+  return components_->limiter.exceeds_capacity(size, components_->get_replica_bytes() + components_->reclaimer.get_retained_bytes());
+}
 
 bool MirrorWriter::has_memory_shortage() const { return components_->limiter.has_shortage(); }
 

@@ -1,12 +1,13 @@
 """Open views neither take the daemon above its memory limit nor make writes fail."""
 
-import contextlib
+import time
 from pathlib import Path
 
 import pytest
 
 import coblob
 from support.daemon import get_peak_mebibytes
+from support.polling import wait_until
 from support.views import open_excess_views
 
 MIB = 1 << 20
@@ -17,7 +18,7 @@ def make_value(key, generation):
     return f"{key} {generation}".encode().ljust(4 * MIB)
 
 
-@pytest.mark.parametrize(("is_cached", "worker_count"), [(False, 1), (True, 1), (False, 5)])
+@pytest.mark.parametrize(("is_cached", "worker_count"), [(False, 1), (True, 1), (False, 5), (True, 5)])
 def test_views_of_overwritten_blobs_stay_within_the_memory_limit(start_cluster, is_cached, worker_count):
     cluster = start_cluster(node_count=3, memory="256MiB", settings={"memory.replicas": "200MiB"})
     workers = [cluster.connect(0, timeout=60) for _ in range(worker_count)]
@@ -30,6 +31,7 @@ def test_views_of_overwritten_blobs_stay_within_the_memory_limit(start_cluster, 
     for index, worker in enumerate(workers):
         keys = KEYS[index::worker_count]
         views.update(zip(keys, worker.get_many(keys)))
+        cluster.get_status(0)  # It scans the pins. Hits of several workers between two scans are a known issue.
     for key in KEYS:
         client.put(key, make_value(key, 1))
     for key in KEYS:
@@ -45,10 +47,53 @@ def test_views_of_overwritten_blobs_stay_within_the_memory_limit(start_cluster, 
 def test_excess_views_stop_writes_at_the_memory_limit(start_cluster, value_size):
     cluster, keys, views = open_excess_views(start_cluster, value_size)
     client = cluster.connect(1, timeout=60)
-    with contextlib.suppress(coblob.ResourceExhaustedError, coblob.OutcomeUnknownError):
+    with pytest.raises((coblob.ResourceExhaustedError, coblob.OutcomeUnknownError)):
         for key in keys:
             client.put(key, bytes(value_size), timeout=3)
     assert get_peak_mebibytes(cluster, 0) <= 256 + 64
     views.clear()
     for key in keys[-10:]:
         assert client.put(key, bytes(value_size)) > 0
+
+
+def test_views_leave_room_to_overwrite_the_largest_blob(start_cluster):
+    cluster = start_cluster(node_count=3, memory="512MiB")
+    reader, writer = cluster.connect(0, timeout=60), cluster.connect(1, timeout=30)
+    writer.put("large", bytes(128 * MIB))
+    keys = [f"key/{index}" for index in range(37)]
+    for key in keys:
+        writer.put(key, bytes(4 * MIB))
+    views = reader.get_many(keys)
+    for key in keys[:8]:
+        writer.put(key, bytes(4 * MIB))
+        views.append(reader.get(key))
+    for key in keys:
+        writer.put(key, bytes(4 * MIB))
+    assert writer.put("large", bytes(128 * MIB)) > 0
+    assert get_peak_mebibytes(cluster, 0) <= 512 + 64
+
+
+def test_write_does_not_wait_for_a_sharer_whose_views_leave_no_room(start_cluster):
+    settings = {"memory.replicas": "240MiB", "memory.cache": "8MiB", "memory.pins": "1MiB", "memory.staging": "1MiB"}
+    cluster = start_cluster(node_count=4, memory="256MiB", settings=settings)
+    sharer, writer = cluster.connect(0, timeout=60), cluster.connect(1, timeout=60)
+    writer.put("viewed", bytes(180 * MIB))
+    _view = sharer.get("viewed")
+    writer.delete("viewed")
+    wait_until(lambda: cluster.get_status(0)["replica_blob_count"] == 0, "the delete to commit")
+    for key in KEYS:
+        writer.put(key, b"small")
+        writer.put(key, b"small")  # The first put has now committed on all members.
+        if cluster.get_status(0)["replica_blob_count"] == 0:
+            break
+        writer.delete(key)
+
+    def measure_put():
+        writer.put(key, b"small")
+        sharer.get(key)
+        start_time = time.monotonic()
+        writer.put(key, bytes(128 * MIB))
+        return time.monotonic() - start_time
+
+    # The owner waits for 4 s if the sharer does not answer.
+    assert any(measure_put() < 4 for _ in range(3))

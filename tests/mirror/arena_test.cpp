@@ -136,6 +136,46 @@ TEST(MemoryLimit, OnlyALargeHeapLimitsTheReplicas) {
   EXPECT_EQ(mirror.writer.get_replica_growth_limit(), 0U);
 }
 
+// Returns replica_count values of 1 MiB, with a cached value after each of the first 75.
+std::vector<Value> interleave_replicas_and_copies(TestMirror& mirror, size_t replica_count, uint64_t heap_bytes) {
+  mirror.writer.set_private_memory_source([heap_bytes] { return heap_bytes; });
+  mirror.finish_maintenance();
+  std::vector<Value> replicas;
+  while (replicas.size() < replica_count) {
+    replicas.push_back(make_filled_value(mirror.writer, kMiB, replicas.size()));
+    if (replicas.size() <= 75) mirror.store_uninitialized(make_key(replicas.size()), kMiB);
+  }
+  while (mirror.writer.get_committed_bytes() < (replica_count + 75) * kMiB) std::this_thread::yield();
+  return replicas;
+}
+
+constexpr MirrorConfig kFullNodeConfig{.memory_bytes = 256 * kMiB, .cache_bytes = 100 * kMiB};
+
+TEST(MemoryLimit, CachedValueThatDoesNotFitTwiceBecomesAHit) {
+  TestMirror mirror(kFullNodeConfig);
+  const std::vector<Value> replicas = interleave_replicas_and_copies(mirror, 110, 40 * kMiB);
+  for (size_t index = 1; index <= 75; ++index) mirror.writer.erase_entry(make_key(index));
+  mirror.store_uninitialized("large", 90 * kMiB);
+  ASSERT_EQ(mirror.writer.collect_statistics().overflow_bytes, 90 * kMiB);
+  for (int count = 0; count < 5; ++count) mirror.finish_maintenance();
+  if (!mirror.writer.find_entry("large")) mirror.store_uninitialized("large", 90 * kMiB);  // The next miss.
+  EXPECT_EQ(mirror.worker.look_up("large"), LookupResult::kFound);
+  expect_resident_and_intact(mirror.writer, replicas);
+}
+
+TEST(MemoryLimit, CacheIsEvictedForTheMoveOfACachedReplica) {
+  TestMirror mirror(kFullNodeConfig);
+  std::vector<Value> replicas = interleave_replicas_and_copies(mirror, 90, 0);
+  replicas.push_back(make_filled_value(mirror.writer, 80 * kMiB, replicas.size()));
+  ASSERT_EQ(mirror.writer.collect_statistics().overflow_bytes, 80 * kMiB);
+  for (int count = 0; count < 10; ++count) {
+    mirror.writer.store_entry("large", {1, replicas.back()});
+    mirror.finish_maintenance();
+  }
+  EXPECT_EQ(mirror.worker.look_up("large"), LookupResult::kFound);
+  expect_resident_and_intact(mirror.writer, replicas);
+}
+
 TEST(Compaction, KeepsAWriteMadeDuringAMove) {
   TestMirror mirror({.memory_bytes = 256 * kMiB});
   Value first_value = mirror.writer.allocate_value(128 * kMiB);

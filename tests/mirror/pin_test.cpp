@@ -138,6 +138,23 @@ TEST_F(PinLimitTest, NeverTurnsAHitIntoAMiss) {
   EXPECT_EQ(mirror_.worker.look_up(make_key(16)), LookupResult::kPinRefused);
 }
 
+TEST_F(PinLimitTest, CountsRepeatedViewsOnceBetweenTwoScans) {
+  for (uint64_t index = 0; index < 16; ++index) {
+    for (int count = 0; count < 50; ++count) ASSERT_NE(mirror_.worker.pin_value(make_key(index)).pin, nullptr) << index;
+  }
+  EXPECT_EQ(mirror_.worker.look_up(make_key(16)), LookupResult::kPinRefused);
+  EXPECT_EQ(mirror_.worker.look_up(make_key(0)), LookupResult::kFound);
+}
+
+TEST_F(PinLimitTest, HitsRespectTheScannedPinsOfOtherWorkersAndShareThem) {
+  for (uint64_t index = 0; index < 12; ++index) ASSERT_TRUE(open_view(mirror_.worker, index));
+  TestWorker other(mirror_.writer);
+  mirror_.finish_maintenance();
+  for (uint64_t index = 20; index < 24; ++index) EXPECT_NE(other.pin_value(make_key(index)).pin, nullptr) << index;
+  EXPECT_EQ(other.look_up(make_key(24)), LookupResult::kPinRefused);
+  for (uint64_t index = 0; index < 12; ++index) EXPECT_NE(other.pin_value(make_key(index)).pin, nullptr) << index;
+}
+
 TEST_F(PinLimitTest, DoesNotCountClosedViews) {
   ASSERT_TRUE(open_view(mirror_.worker, 0));
   for (uint64_t index = 1; index < 40; ++index) {
@@ -154,6 +171,29 @@ TEST_F(PinLimitTest, CoversTheFirstPinOfEachWorker) {
     EXPECT_EQ(open_view(workers.emplace_back(mirror_.writer), index), index <= 20) << index;
     mirror_.finish_maintenance();
   }
+}
+
+TEST(Pin, RefusalsAtTheLimitShareOneRecount) {
+  constexpr uint64_t kValueSize = 4 * kKiB;
+  constexpr uint64_t kViewCount = 4096;
+  TestMirror mirror({.memory_bytes = 128 * kMiB, .cache_bytes = 15 * kMiB, .pin_bytes = kMiB});
+  std::vector<Value> replicas;
+  while (replicas.size() < kViewCount + 100) {
+    replicas.push_back(mirror.writer.allocate_value(kValueSize));
+    mirror.writer.store_entry(make_key(replicas.size() - 1), {1, replicas.back()});
+  }
+  for (size_t index = 0; index < replicas.size(); ++index) mirror.writer.store_entry(make_key(index), {1, replicas[index]});
+  mirror.finish_maintenance();
+  std::vector<PinnedValue> views;
+  for (uint64_t index = 0; index < kViewCount; ++index) views.push_back(mirror.worker.pin_value(make_key(index)));
+  const std::string key = make_key(kViewCount + 1);
+  ASSERT_EQ(mirror.worker.look_up(key), LookupResult::kPinRefused);
+  for (size_t index = 1; index < 100; ++index) release_pin(views[index].pin);
+  // Only a recount notices the closed views.
+  uint64_t refusal_count = 0;
+  while (refusal_count < kViewCount && mirror.worker.look_up(key) == LookupResult::kPinRefused) ++refusal_count;
+  EXPECT_GE(refusal_count, 16U);
+  EXPECT_LE(refusal_count, 256U);
 }
 
 TEST(Pin, HandsOverAValueThatIsNotCached) {

@@ -164,7 +164,7 @@ struct WorkerRegion {
   std::atomic<uint32_t> has_watch_bits;      // Set before the first bit, and never cleared.
   std::atomic<uint64_t> private_copy_count;  // The hits that were copied because of is_pin_refused.
   std::atomic<uint32_t> borrower_count;      // The forked processes that rely on the lent pins.
-  // Set by the daemon, unless it is 0: a worker asks the daemon for a spare pin that takes its pins above this size.
+  // Set by the daemon, unless it is 0: a worker copies a value that would take its distinct pinned bytes above this.
   std::atomic<uint64_t> max_pinned_bytes;
   std::atomic<uint64_t> estimated_pinned_bytes;  // Both sides add new pins. Only a recount subtracts released ones.
   alignas(kCacheLineSize) std::array<std::atomic<uint32_t>, kChangeBucketCount> bucket_waiter_counts;

@@ -75,6 +75,8 @@ class Environment {
   // Returns kOk if the process has the memory for a pull of size bytes that starts now, kResourceExhausted if it may
   // have it later, and kOutOfMemory if the value can never fit beside the replicas.
   virtual Status make_room(size_t /*size*/) { return Status::kOk; }
+  // True if make_room fails until workers close their views, which a paused worker never does.
+  virtual bool is_blocked_by_views(size_t /*size*/) { return false; }
   // True if a value has recently had to wait for memory.
   virtual bool has_memory_shortage() { return false; }
   virtual WallTime read_wall_clock() = 0;
