@@ -7,5 +7,6 @@ between, the next start kept the new file as `interrupted`, because a temporary 
 
 **Fix.** A complete file that is meant to be loaded is first renamed to `replicas.new`. A start without `replicas.bin` uses it.
 A hard link instead of the first rename would make every save fail on a file system without links.
+A model tester then noticed that `--export-records` ignored that file. It now reads it too.
 
-**Test.** `CrashAfterTheRenameOfTheOutdatedFileLeavesTheNewOne`.
+**Tests.** `CrashAfterTheRenameOfTheOutdatedFileLeavesTheNewOne` and `test_export_reads_the_file_of_a_save_that_lacks_its_last_rename`.

@@ -7,7 +7,8 @@
 **Cause.** A node looked only for a removal record with its ID and token, which the rebuild cannot write for a start that it does not know.
 
 **Fix.** A rebuild requires that every node has stopped or is declared. So a node now exits if etcd has another history, its
-cluster ID, and an epoch that only the margin of a rebuild explains.
+cluster ID, and an epoch that only the margin of a rebuild explains. The command also prints each declared name that no file knows,
+because a misspelled one counts as a crash.
 
 **Cost.** One more small read for each retry while etcd has another history.
 

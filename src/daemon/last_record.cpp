@@ -25,16 +25,18 @@ std::optional<protocol::SavedState> read_last_record_file(const std::filesystem:
 
 }  // namespace
 
-void save_last_record(const DaemonConfig& config, const MetadataItem& record, uint64_t cluster_id, const std::vector<Epoch>& epochs) {
+void save_last_record(const DaemonConfig& config, const MetadataItem& record, uint64_t cluster_id,
+                      const std::vector<Epoch>& epochs) {
   const std::filesystem::path path = get_last_record_path(config);
   const std::filesystem::path temporary_path = std::filesystem::path(path).replace_extension("tmp");
   try {
     const BufferedFile output(temporary_path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, "w");
-    write_saved_file(output.get_stream(),
-                     {config.transport.cluster_name,
-                      config.node.name,
-                      {.cluster_id = cluster_id,
-                       .records = {{"history", config.node.history.token}, record, {"epochs", encode_object(epochs)}}}});
+    write_saved_file(
+        output.get_stream(),
+        {config.transport.cluster_name,
+         config.node.name,
+         {.cluster_id = cluster_id,
+          .records = {{"history", config.node.history.token}, record, {"epochs", encode_object(epochs)}}}});
     check_system_call(std::fflush(output.get_stream()), "write");
     check_system_call(fsync(fileno(output.get_stream())), "fsync");
     std::filesystem::rename(temporary_path, path);
@@ -51,9 +53,10 @@ std::optional<protocol::LastStart> load_last_start(const DaemonConfig& config) {
     std::optional<protocol::NodeRecord> node = state ? protocol::decode_node_record(state->records[1]) : std::nullopt;
     return node ? std::optional(protocol::LastStart{state->cluster_id, std::move(*node)}) : std::nullopt;
   } catch (const std::runtime_error& error) {
-    throw std::runtime_error(fmt::format("cannot read {}: {}; move it away, and pass node {} to --destroyed if it has "
-                                         "crashed since its last save",
-                                         path.string(), error.what(), config.node.name));
+    throw std::runtime_error(
+        fmt::format("cannot read {}: {}; move it away, and pass node {} to --destroyed if it has "
+                    "crashed since its last save",
+                    path.string(), error.what(), config.node.name));
   }
 }
 
@@ -65,7 +68,8 @@ void load_last_record(DaemonConfig& config) {
     const std::vector<MetadataItem>& records = state->records;
     if (records[0].value == config.node.history.token) config.node.last_record = records[1];
     config.node.last_cluster_id = state->cluster_id;
-    config.node.last_epochs = decode_object<std::vector<Epoch>>(as_byte_span(records[2].value)).value_or(std::vector<Epoch>());
+    config.node.last_epochs =
+        decode_object<std::vector<Epoch>>(as_byte_span(records[2].value)).value_or(std::vector<Epoch>());
   } catch (const std::runtime_error& error) {
     spdlog::warn("cannot read {}, with which this start would detect a restored etcd: {}", path.string(), error.what());
   }

@@ -116,7 +116,11 @@ class RecordWriter {
 }  // namespace
 
 void export_records(const DaemonConfig& config, const std::string& output_path) {
-  const std::filesystem::path path = get_saved_file_path(config.state_directory);
+  std::filesystem::path path = get_saved_file_path(config.state_directory);
+  // The next start loads this file.
+  if (const auto complete_path = get_complete_file_path(config.state_directory);
+      !std::filesystem::exists(path) && std::filesystem::exists(complete_path))
+    path = complete_path;
   const std::optional<protocol::LastStart> start = load_last_start(config);
   SavedFile file = start && !std::filesystem::exists(path)
                        ? SavedFile{config.transport.cluster_name, config.node.name, {.node_id = start->node.id}}
@@ -143,7 +147,8 @@ void restore_records(const DaemonConfig& config, const std::vector<std::string>&
   std::vector<protocol::LastStart> last_starts;
   for (const std::string& path : paths) {
     SavedFile file = load_records(path, config.transport.cluster_name);
-    if (std::vector<MetadataItem>& records = file.state.records; !records.empty() && records.back().key == kLastStartKey) {
+    if (std::vector<MetadataItem>& records = file.state.records;
+        !records.empty() && records.back().key == kLastStartKey) {
       last_starts.push_back(decode_last_start(records.back(), path));
       records.pop_back();
       if (records.empty()) continue;
@@ -159,6 +164,8 @@ void restore_records(const DaemonConfig& config, const std::vector<std::string>&
   writer.create_items(items.last(1));
   for (const std::string& name : restored.ignored_names)
     fmt::print("Ignored the file of node {}, which may have started after etcd lost its data.\n", name);
+  for (const std::string& name : restored.unknown_names)
+    fmt::print("No file knows node {}, which counts as a crash. If it is misspelled, repeat the rebuild.\n", name);
   if (!restored.lost_shards.empty()) {
     fmt::print(
         "Nodes {} have no current saved file, and may have had later writes than the files. {} shards are lost until "

@@ -38,7 +38,7 @@ StateDirectory::StateDirectory(std::filesystem::path directory, std::string clus
     : directory_(std::move(directory)),
       file_path_(get_saved_file_path(directory_)),
       temporary_path_(directory_ / "replicas.tmp"),
-      complete_path_(directory_ / "replicas.new"),
+      complete_path_(get_complete_file_path(directory_)),
       cluster_name_(std::move(cluster_name)),
       node_name_(std::move(node_name)),
       lock_(acquire_lock_file(directory_ / "lock", "node.state_directory " + directory_.string())) {
@@ -119,7 +119,8 @@ void StateDirectory::save_file(const SavedFile& file, std::span<const protocol::
     }
     std::string path = saved_path_;
     if (path.empty()) path = label.empty() ? file_path_.string() : make_labeled_path(label);
-    check_system_call(rename((is_first_loadable_file ? complete_path_ : temporary_path_).c_str(), path.c_str()), "rename");
+    check_system_call(rename((is_first_loadable_file ? complete_path_ : temporary_path_).c_str(), path.c_str()),
+                      "rename");
     saved_path_ = std::move(path);
   } catch (const std::system_error&) {
     unlink(temporary_path_.c_str());

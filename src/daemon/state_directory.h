@@ -13,6 +13,11 @@ inline std::filesystem::path get_saved_file_path(const std::filesystem::path& di
   return directory / "replicas.bin";
 }
 
+// A save gives its file this name before it renames the previous one.
+inline std::filesystem::path get_complete_file_path(const std::filesystem::path& directory) {
+  return directory / "replicas.new";
+}
+
 // Makes the renames in directory durable. Throws std::system_error.
 void sync_state_directory(const std::filesystem::path& directory);
 

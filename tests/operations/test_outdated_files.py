@@ -116,9 +116,21 @@ def test_declared_node_whose_start_no_file_knows_exits(start_cluster):
     [index] = cluster.add_nodes()
     wait_until(lambda: cluster.get_status(index)["phase"] == "serving", "the node to join")
     Etcd(cluster).delete_keys()
-    run_record_command(cluster, 0, "--restore-records", *paths, "--destroyed", f"node{index}")
+    result = run_record_command(cluster, 0, "--restore-records", *paths, "--destroyed", f"node{index}")
+    assert f"No file knows node node{index}" in result.stdout
     assert cluster.wait_for_exit_code(index) == 1
     assert "etcd was rebuilt" in cluster.read_log(index)
+
+
+def test_export_reads_the_file_of_a_save_that_lacks_its_last_rename(start_cluster):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    blobs = store_blobs(cluster.connect(), blob_count=10)
+    cluster.terminate_nodes(0, 1, 2)
+    for path in (get_saved_file(cluster, index) for index in range(3)):
+        path.rename(path.with_suffix(".new"))
+    assert "from 3 files" in rebuild_with_missing_nodes_declared(cluster)
+    cluster.restart_nodes(0, 1, 2)
+    check_blobs(cluster.connect(timeout=30), blobs)
 
 
 def test_two_crashes_and_a_drained_node_lose_nothing(start_cluster):

@@ -129,6 +129,8 @@ class MergedRecords {
     }
   }
 
+  bool has_node(const std::string& name) const { return nodes_.contains(name); }
+
   // True if these records list the incarnation that saved named.
   bool has_registration(const NamedState& named) const {
     const std::optional<NodeRecord> registration = find_registration(named.state, named.node_name);
@@ -302,6 +304,10 @@ RestoredRecords restore_records(std::vector<NamedState> states, const std::vecto
   records.add_hidden_crashes(used_states);
   records.require_all_nodes();
   RestoredRecords restored = records.encode_records();
+  for (const std::string& name : destroyed_names) {
+    const auto has_name = [&](const LastStart& start) { return start.node.name == name; };
+    if (!records.has_node(name) && std::ranges::none_of(last_starts, has_name)) restored.unknown_names.push_back(name);
+  }
   for (const NamedState* named : ignored_states) restored.ignored_names.push_back(named->node_name);
   return restored;
 }

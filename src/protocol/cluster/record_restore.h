@@ -18,6 +18,7 @@ struct RestoredRecords {
   std::vector<std::string> ignored_names;  // The nodes whose states may be from another history of etcd.
   std::vector<std::string> crashed_names;  // The nodes that may have run after all states were saved.
   std::vector<ShardId> lost_shards;        // Those nodes may have had later writes to these.
+  std::vector<std::string> unknown_names;  // Of declared nodes that neither the records nor a last start name.
 };
 
 struct NamedState {
