@@ -156,8 +156,17 @@ def test_acceptance_outlasts_a_node_that_is_silent_during_the_salvage(start_clus
     Etcd(cluster).delete_keys()
     run_record_command(cluster, 0, "--restore-records", *paths, "--destroyed", "node1", "node2", "joined_later")
     cluster.restart_nodes(0, 1, 2)
+
+    # After a change of members the owner can withdraw the loss, and needs etcd to report it again.
+    def is_loss_stable():
+        epoch = cluster.get_status()["shards"][0]["epoch"]
+        time.sleep(0.5)
+        status = cluster.get_status()
+        [shard] = status["shards"]
+        return shard["epoch"] == epoch and len(shard["members"]) == 3 and status["lost_shard_count"] == 1
+
     wait_until(lambda: cluster.get_status()["lost_shard_count"] == 1, "a lost shard")
-    wait_until(lambda: len(cluster.get_status()["shards"][0]["members"]) == 3, "three members")
+    wait_until(is_loss_stable, "a lost shard with three members")
     pause_process(cluster.read_description()["etcd"][0]["pid"])
     with ThreadPoolExecutor() as executor:
         acceptance = executor.submit(cluster.run_cli, 0, "accept-data-loss", "--yes", "--timeout=60s", text=True)
