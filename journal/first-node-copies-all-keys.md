@@ -12,4 +12,5 @@ index of a loaded replica until it ends.
 
 **Cost.** The shards of that node become available one after another.
 
-**Test.** `test_first_node_of_a_start_does_not_copy_all_keys_at_once`, which failed in two of three runs without the fix.
+**Test.** `test_first_node_of_a_start_does_not_copy_all_keys_at_once`, which starts the nodes one at a time. Its first version started two
+together, so node 0 won only 1 to 24 of the 24 shards, and it sometimes passed without the fix.

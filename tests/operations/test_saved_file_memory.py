@@ -58,8 +58,15 @@ def test_first_node_of_a_start_does_not_copy_all_keys_at_once(start_cluster):
     cluster.terminate_nodes(0, 1, 2)
     cluster.restart_nodes(0)
     loaded_mebibytes = get_peak_mebibytes(cluster, 0)
-    time.sleep(4)  # After protocol.rebalance_delay, node 0 takes over all shards.
-    cluster.restart_nodes(1, 2)
+    # After protocol.rebalance_delay, node 0 takes over all shards once it has a second member. If the third returned
+    # at the same time, the former owners would race with it.
+    time.sleep(4)
+    cluster.restart_nodes(1)
+    wait_until(
+        lambda: sum(cluster.get_status(index)["owned_shard_count"] for index in range(2)) == cluster.get_status(0)["shard_count"],
+        "an owner for each shard",
+    )
+    cluster.restart_nodes(2)
     cluster.wait_until_replicated()
     assert cluster.get_status(0)["replica_blob_count"] == key_count
     assert (get_peak_mebibytes(cluster, 0) - loaded_mebibytes) * MIB < key_count * key_size / 2
