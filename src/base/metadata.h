@@ -72,10 +72,10 @@ struct NodeIdAllocation {
 struct MetadataChanges {
   Revision revision = 0;
   std::vector<MetadataItem> items;
-  NodeId last_node_id = kNoNode;        // Only in a read of all items: the node counter, read after them.
-  HistoryId history;                    // Only in a read from etcd.
-  bool lacks_allocation_proof = false;  // The guard of the read has one that etcd does not hold.
-  std::optional<uint64_t> key_count;    // Of all items, also the unchanged ones. A read from etcd may have it.
+  NodeId last_node_id = kNoNode;             // Only in a read of all items: the node counter, read after them.
+  HistoryId history;                         // Only in a read from etcd.
+  bool lacks_allocation_proof = false;       // The guard of the read has one that etcd does not hold.
+  std::optional<uint64_t> key_count;         // Of all items, also the unchanged ones. A read from etcd may have it.
   std::optional<MetadataItem> registration;  // The item of MetadataGuard::registration_key, also if it is unchanged.
 
   // Returns an item with revision 0 if there is none with key.

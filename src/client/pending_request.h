@@ -70,7 +70,7 @@ struct PendingRequest : boost::intrusive::list_base_hook<> {
   std::shared_ptr<Channel> channel;
   uint64_t request_id = 0;                          // 0 until the channel encodes the request.
   std::shared_ptr<PendingRequest> queue_reference;  // This object, while it is in a RequestQueue.
-  bool is_deferred = false;  // It is in its channel's queue of requests that wait for a slot.
+  bool is_deferred = false;                         // It is in its channel's queue of requests that wait for a slot.
   Time queue_time;
   Time attempt_deadline;
   Time retry_time;

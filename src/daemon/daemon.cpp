@@ -79,8 +79,7 @@ Daemon::Daemon(DaemonConfig config, const AccessControl& access_control)
       transport_(loop_.get_io_context(), config_.transport, mirror_),
       metadata_(loop_.get_io_context(), config_.etcd),
       environment_(
-          transport_, metadata_, [this] { return read_clock(); },
-          mirror_),
+          transport_, metadata_, [this] { return read_clock(); }, mirror_),
       node_id_retry_timer_(loop_.get_io_context()) {
   if (!config_.admin_address.empty()) {
     http_server_.emplace(loop_.get_io_context(), config_.admin_address,
@@ -223,7 +222,8 @@ void Daemon::store_own_record() {
   if (node_->get_cluster_id() == 0) return;
   const uint64_t cluster_id = node_->get_cluster_id();
   std::vector<Epoch> epochs;
-  for (const protocol::ShardUpdate& update : node_->get_context().map.get_shards()) epochs.push_back(update.record.epoch);
+  for (const protocol::ShardUpdate& update : node_->get_context().map.get_shards())
+    epochs.push_back(update.record.epoch);
   if (record_write_.valid()) record_write_.get();
   if (node_->get_phase() != NodePhase::kServing) return save_last_record(config_, record, cluster_id, epochs);
   record_write_ =

@@ -8,7 +8,8 @@
 namespace coblob::daemon {
 
 // Blocks. Only logs a failure.
-void save_last_record(const DaemonConfig& config, const MetadataItem& record, uint64_t cluster_id, const std::vector<Epoch>& epochs);
+void save_last_record(const DaemonConfig& config, const MetadataItem& record, uint64_t cluster_id,
+                      const std::vector<Epoch>& epochs);
 
 // Returns nullopt if there is no file. Throws std::runtime_error if it is unreadable.
 std::optional<protocol::LastStart> load_last_start(const DaemonConfig& config);

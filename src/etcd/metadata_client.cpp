@@ -12,7 +12,8 @@ class EndpointSurvey {
   void add_answer(const NewestItem& answer) {
     ++answer_count_;
     if (answer.item.revision == 0) return;
-    const auto vote = std::ranges::find_if(votes_, [&](const Vote& entry) { return entry.newest.history == answer.history; });
+    const auto vote =
+        std::ranges::find_if(votes_, [&](const Vote& entry) { return entry.newest.history == answer.history; });
     if (vote == votes_.end()) return votes_.push_back({answer, 1});
     ++vote->endpoint_count;
     if (answer.item.revision > vote->newest.item.revision) vote->newest = answer;
@@ -21,7 +22,8 @@ class EndpointSurvey {
   // A majority includes a current endpoint if only one is outdated, and does not wait for a silent minority. If the
   // answers differ in their history, only a majority for one of them ends the survey early.
   bool is_decided(size_t endpoint_count) const {
-    return !votes_.empty() && 2 * (votes_.size() == 1 ? answer_count_ : get_leading_vote().endpoint_count) > endpoint_count;
+    return !votes_.empty() &&
+           2 * (votes_.size() == 1 ? answer_count_ : get_leading_vote().endpoint_count) > endpoint_count;
   }
 
   NewestItem select_newest_item() const { return votes_.empty() ? NewestItem() : get_leading_vote().newest; }
@@ -75,8 +77,7 @@ void MetadataClient::select_newest_endpoint(const std::string& preferred_key, Ca
 
 void MetadataClient::allocate_node_id(const std::string& node_name, const std::string& preferred_key,
                                       Callback<NodeIdAllocation> callback) {
-  auto increment_counter = [this, node_name,
-                            callback = std::move(callback)](const std::optional<NewestItem>& witness) {
+  auto increment_counter = [this, node_name, callback = std::move(callback)](const std::optional<NewestItem>& witness) {
     if (!witness) return callback(std::nullopt);
     const EtcdOptions& options = components_->options;
     const AllocationProof proof{node_name, components_->allocation_token};

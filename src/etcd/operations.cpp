@@ -258,7 +258,8 @@ MetadataChanges read_changes(Endpoint& endpoint, const EtcdOptions& options, Rev
   std::ranges::move(decode_items(items, item_prefix), std::back_inserter(changes.items));
   // The count precedes the filter by revision.
   changes.key_count = items.contains("count") ? decode_integer<uint64_t>(items, "count") : 0;
-  if (since_revision == 0) changes.last_node_id = decode_node_counter(get_last_range(responses.at(range_index + 1)), options);
+  if (since_revision == 0)
+    changes.last_node_id = decode_node_counter(get_last_range(responses.at(range_index + 1)), options);
   return changes;
 }
 

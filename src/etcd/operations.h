@@ -22,7 +22,8 @@ std::string draw_token();
 NewestItem read_newest_item(Endpoint& endpoint, const EtcdOptions& options, const std::string& required_key);
 
 // Starts a history if etcd has none. Throws, and changes nothing, if witness has an item and etcd has another history
-// or a lower revision of it. All attempts of one daemon pass the same proof, without a revision, so that a late one does not replace it.
+// or a lower revision of it. All attempts of one daemon pass the same proof, without a revision, so that a late one
+// does not replace it.
 NodeIdAllocation increment_node_counter(Endpoint& endpoint, const EtcdOptions& options, const NewestItem& witness,
                                         AllocationProof proof);
 

@@ -192,7 +192,8 @@ bool Cache::is_value_shared(const EvictionItem& item) const {
 uint64_t Cache::get_evictable_bytes() const { return std::max(policy_.get_charged_bytes(), budget_ / 4) - budget_ / 4; }
 
 bool Cache::has_too_many_entries() const {
-  return policy_.is_over_budget() || index_.is_overloaded() || (policy_.get_charged_bytes() != 0 && limiter_.needs_eviction()) ||
+  return policy_.is_over_budget() || index_.is_overloaded() ||
+         (policy_.get_charged_bytes() != 0 && limiter_.needs_eviction()) ||
          (get_evictable_bytes() != 0 && limiter_.get_free_bytes() == 0);
 }
 

@@ -19,8 +19,13 @@ class Compactor {
  public:
   // on_block_moved must remove the block's previous location from the index.
   // on_move_refused gets an overflowed block that does not fit in the memory twice.
-  Compactor(Arena& arena, MemoryLimiter& limiter, const WorkerRegistry& workers, std::function<void(Block&)> on_block_moved, std::function<void(Block&)> on_move_refused)
-      : arena_(arena), limiter_(limiter), workers_(workers), on_block_moved_(std::move(on_block_moved)), on_move_refused_(std::move(on_move_refused)) {}
+  Compactor(Arena& arena, MemoryLimiter& limiter, const WorkerRegistry& workers,
+            std::function<void(Block&)> on_block_moved, std::function<void(Block&)> on_move_refused)
+      : arena_(arena),
+        limiter_(limiter),
+        workers_(workers),
+        on_block_moved_(std::move(on_block_moved)),
+        on_move_refused_(std::move(on_move_refused)) {}
 
   // Returns false if there is nothing to do at this time.
   bool run_step(Time now);

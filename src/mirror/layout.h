@@ -31,9 +31,12 @@ inline constexpr int kPinFilterIndexBits = 18;
 inline constexpr size_t kPinFilterWordCount = (size_t{1} << kPinFilterIndexBits) / 64;
 using PinFilter = std::array<std::atomic<uint64_t>, kPinFilterWordCount>;
 
-constexpr uint64_t get_pin_filter_offset(uint32_t shard_count) { return kLeaseTableOffset + shard_count * sizeof(uint64_t); }
+constexpr uint64_t get_pin_filter_offset(uint32_t shard_count) {
+  return kLeaseTableOffset + shard_count * sizeof(uint64_t);
+}
 constexpr uint64_t get_pin_filter_bit(Location location) {
-  return (get_offset(location) / kCacheLineSize + (get_size(location) << 35)) * 0x9e3779b97f4a7c15 >> (64 - kPinFilterIndexBits);
+  return (get_offset(location) / kCacheLineSize + (get_size(location) << 35)) * 0x9e3779b97f4a7c15 >>
+         (64 - kPinFilterIndexBits);
 }
 
 // Calls visit(index, location) for each occupied pin from begin_index up to end_index. Returns how many it has loaded.

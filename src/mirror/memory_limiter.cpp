@@ -14,7 +14,8 @@ void MemoryLimiter::run_periodic_work(Time now) {
   if (shortage_period_count_ != 0) --shortage_period_count_;
   if (awaited_period_count_ != 0 && --awaited_period_count_ == 0) awaited_size_ = 0;
   if (!read_private_bytes_) return;
-  if (!trimmer_.is_running() && now >= next_trim_time_ && get_free_bytes() <= (is_heap_large_ ? kMaxValueSize : awaited_size_)) {
+  if (!trimmer_.is_running() && now >= next_trim_time_ &&
+      get_free_bytes() <= (is_heap_large_ ? kMaxValueSize : awaited_size_)) {
     trimmer_.start_pass();
     next_trim_time_ = now;
   }
@@ -52,7 +53,8 @@ uint64_t MemoryLimiter::get_bytes_outside_arena() const {
 
 bool MemoryLimiter::has_room(uint64_t size) const {
   if (get_used_bytes() + size <= get_hard_limit()) return true;
-  const std::optional<Extent> extent = arena_.get_free_extents().find_best_fit(get_extent_size(size), arena_.get_used_end());
+  const std::optional<Extent> extent =
+      arena_.get_free_extents().find_best_fit(get_extent_size(size), arena_.get_used_end());
   return extent && file_.is_committed({extent->offset, size});
 }
 
@@ -72,7 +74,9 @@ bool MemoryLimiter::exceeds_capacity(uint64_t size, uint64_t replica_bytes) cons
 }
 
 uint64_t MemoryLimiter::get_view_capacity(uint64_t replica_bytes) const {
-  const uint64_t metadata_bytes = file_.get_committed_bytes() - std::min(file_.get_committed_bytes(), file_.get_committed_arena_bytes()) + heap_bytes_;
+  const uint64_t metadata_bytes = file_.get_committed_bytes() -
+                                  std::min(file_.get_committed_bytes(), file_.get_committed_arena_bytes()) +
+                                  heap_bytes_;
   return get_limit() - std::min(get_limit(), metadata_bytes + replica_bytes + arena_.get_max_extent_size());
 }
 
@@ -86,14 +90,15 @@ void MemoryLimiter::record_shortage(uint64_t size, uint64_t cached_bytes) {
 
 bool MemoryLimiter::needs_eviction() const {
   return awaited_size_ != 0 &&
-         get_bytes_outside_arena() + arena_.get_occupied_bytes() + awaited_size_ + kMinBytesForPacking > get_hard_limit();
+         get_bytes_outside_arena() + arena_.get_occupied_bytes() + awaited_size_ + kMinBytesForPacking >
+             get_hard_limit();
 }
 
 bool MemoryLimiter::release_page() { return is_limit_exceeded() && release_free_page(); }
 
 bool MemoryLimiter::release_free_page() {
-  return arena_.get_free_extents().has_large_extent(
-                                    kHugePageSize, [this](Extent extent) { return file_.release_page(extent); });
+  return arena_.get_free_extents().has_large_extent(kHugePageSize,
+                                                    [this](Extent extent) { return file_.release_page(extent); });
 }
 
 bool MemoryLimiter::needs_packing() const {

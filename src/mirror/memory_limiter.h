@@ -56,7 +56,9 @@ class MemoryLimiter {
   bool has_room(uint64_t size) const;
   bool release_free_page();
   uint64_t get_limit() const { return file_.get_size() + kProcessOverheadBytes / 2; }
-  bool is_limit_exceeded() const { return get_used_bytes() > get_limit() || (awaited_size_ != 0 && !has_room(awaited_size_)); }
+  bool is_limit_exceeded() const {
+    return get_used_bytes() > get_limit() || (awaited_size_ != 0 && !has_room(awaited_size_));
+  }
 
   MirrorFile& file_;
   const Arena& arena_;

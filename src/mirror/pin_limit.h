@@ -13,10 +13,13 @@ namespace coblob::mirror {
 class PinLimit {
  public:
   // Above max_bytes, workers that pin little still share reserve_bytes.
-  PinLimit(uint64_t max_bytes, uint64_t reserve_bytes) : max_bytes_(max_bytes), usable_bytes_(max_bytes), reserve_bytes_(reserve_bytes) {}
+  PinLimit(uint64_t max_bytes, uint64_t reserve_bytes)
+      : max_bytes_(max_bytes), usable_bytes_(max_bytes), reserve_bytes_(reserve_bytes) {}
 
   // Lowers the limit for new pins so that byte_count also holds the reserve.
-  void set_capacity(uint64_t byte_count) { usable_bytes_ = std::min(max_bytes_, std::max(byte_count, 2 * reserve_bytes_) - reserve_bytes_); }
+  void set_capacity(uint64_t byte_count) {
+    usable_bytes_ = std::min(max_bytes_, std::max(byte_count, 2 * reserve_bytes_) - reserve_bytes_);
+  }
   uint64_t get_max_bytes() const { return usable_bytes_; }
 
   void start_scan() {
@@ -42,7 +45,8 @@ class PinLimit {
   }
   // Returns how much a worker that pinned worker_bytes in the last scan may pin with hits, beside the filter's values.
   uint64_t get_worker_limit(uint64_t worker_bytes, uint64_t worker_count) const {
-    return std::max({std::min(usable_bytes_, worker_bytes + get_free_bytes()), reserve_bytes_ / worker_count, uint64_t{1}});
+    return std::max(
+        {std::min(usable_bytes_, worker_bytes + get_free_bytes()), reserve_bytes_ / worker_count, uint64_t{1}});
   }
   // Stores only the changed words, because each store takes a cache line from the workers.
   void publish_filter(PinFilter& filter) const {

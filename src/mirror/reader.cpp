@@ -94,7 +94,8 @@ bool MirrorReader::reserve_pinned_bytes(Location location) noexcept {
   const uint64_t size = get_size(location);
   const uint64_t max_bytes = region_->max_pinned_bytes.load(std::memory_order_acquire);
   if (max_bytes == 0 || size == 0 || (region_->estimated_pinned_bytes += size) <= max_bytes) return true;
-  const auto& filter = *reinterpret_cast<const PinFilter*>(reinterpret_cast<const std::byte*>(header_) + get_pin_filter_offset(shard_count_));
+  const auto& filter = *reinterpret_cast<const PinFilter*>(reinterpret_cast<const std::byte*>(header_) +
+                                                           get_pin_filter_offset(shard_count_));
   const uint64_t bit = get_pin_filter_bit(location);
   if ((filter[bit / 64].load(std::memory_order_relaxed) >> (bit % 64) & 1) != 0) return true;
   if (bytes_until_recount_.fetch_sub(static_cast<int64_t>(size)) > static_cast<int64_t>(size)) return false;
@@ -111,12 +112,14 @@ bool MirrorReader::reserve_pinned_bytes(Location location) noexcept {
   const bool has_room = is_pinned || pinned_bytes + added_bytes <= max_bytes;
   region_->estimated_pinned_bytes = pinned_bytes + (has_room ? added_bytes : 0);
   // Near the limit, the copies must cost as much as a recount before the next one.
-  bytes_until_recount_ = static_cast<int64_t>(loaded_count * sizeof(PinLine)) - static_cast<int64_t>(max_bytes - std::min(max_bytes, pinned_bytes));
+  bytes_until_recount_ = static_cast<int64_t>(loaded_count * sizeof(PinLine)) -
+                         static_cast<int64_t>(max_bytes - std::min(max_bytes, pinned_bytes));
   return has_room;
 }
 
 uint64_t MirrorReader::count_distinct_bytes(uint64_t pin_digest) noexcept try {
-  if (const uint64_t byte_count = distinct_bytes_; byte_count + pin_digest == distinct_bytes_checksum_) return byte_count;
+  if (const uint64_t byte_count = distinct_bytes_; byte_count + pin_digest == distinct_bytes_checksum_)
+    return byte_count;
   std::vector<Location> locations;
   visit_pins(*region_, [&](uint32_t /*index*/, Location location) {
     if (locations.empty() || locations.back() != location) locations.push_back(location);

@@ -29,8 +29,9 @@ struct MirrorWriter::Components {
         arena(file, reclaimer),
         limiter(*file, arena, config.cache_bytes),
         cache(config, *file, arena, reclaimer, workers, limiter),
-        compactor(arena, limiter, workers, [this](const Block& block) { cache.republish_block(block); },
- [this](const Block& block) { handle_refused_move(block); }) {}
+        compactor(
+            arena, limiter, workers, [this](const Block& block) { cache.republish_block(block); },
+            [this](const Block& block) { handle_refused_move(block); }) {}
 
   // Pins cannot be revoked. So they borrow no more than the eviction of all copies would free for replicas.
   uint64_t get_pin_budget(const MirrorConfig& config) const {
@@ -69,7 +70,8 @@ struct MirrorWriter::Components {
   void handle_refused_move(const Block& block) {
     const size_t reference_count = cache.count_value_references(block);
     if (reference_count == 0) return;
-    const bool has_extent = arena.get_free_extents().find_best_fit(get_extent_size(block.size()), file->get_size()).has_value();
+    const bool has_extent =
+        arena.get_free_extents().find_best_fit(get_extent_size(block.size()), file->get_size()).has_value();
     if (!has_extent) compactor.request_packing();
     if (reference_count > 1) return limiter.record_shortage(block.size(), cache.get_charged_bytes());
     if (has_extent) cache.evict_value(block);
@@ -102,8 +104,8 @@ struct MirrorWriter::Components {
     const bool is_collecting = arena.collect_released_blocks();
     const bool is_trimming = limiter.continue_trim();
     return limiter.release_page() || cache.evict_entries() || compactor.run_step(now) ||
-           ((limiter.needs_packing() || compactor.is_packing_requested()) && compactor.pack_next_block(now)) || cache.get_hot_zone().continue_large_copy() ||
-           is_collecting || is_trimming;
+           ((limiter.needs_packing() || compactor.is_packing_requested()) && compactor.pack_next_block(now)) ||
+           cache.get_hot_zone().continue_large_copy() || is_collecting || is_trimming;
   }
 
   const uint64_t max_view_bytes;
@@ -134,7 +136,8 @@ MutableValue MirrorWriter::allocate_value(size_t size) {
 Status MirrorWriter::make_room(size_t size) { return components_->make_room(size); }
 
 bool MirrorWriter::is_blocked_by_views(size_t size) const {
-  return components_->limiter.exceeds_capacity(size, components_->get_replica_bytes() + components_->reclaimer.get_retained_bytes());
+  return components_->limiter.exceeds_capacity(
+      size, components_->get_replica_bytes() + components_->reclaimer.get_retained_bytes());
 }
 
 bool MirrorWriter::has_memory_shortage() const { return components_->limiter.has_shortage(); }
@@ -189,7 +192,9 @@ void MirrorWriter::set_replica_size_source(std::function<uint64_t()> read_bytes)
 uint64_t MirrorWriter::get_replica_growth_limit() const {
   const MemoryLimiter& limiter = components_->limiter;
   const bool has_excess_views = components_->reclaimer.get_retained_bytes() > components_->max_view_bytes;
-  return limiter.is_heap_large() || has_excess_views ? limiter.get_free_bytes() + components_->cache.get_evictable_bytes() : UINT64_MAX;
+  return limiter.is_heap_large() || has_excess_views
+             ? limiter.get_free_bytes() + components_->cache.get_evictable_bytes()
+             : UINT64_MAX;
 }
 
 void MirrorWriter::set_pin_refusal_listener(std::function<void(int, uint64_t)> listener) {

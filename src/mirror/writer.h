@@ -62,7 +62,8 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
   void set_private_memory_source(std::function<uint64_t()> read_bytes);
   // read_bytes returns the size of the committed blobs, for make_room.
   void set_replica_size_source(std::function<uint64_t()> read_bytes);
-  // Returns how many more bytes of replicas fit beside a large heap or views above their limit, or UINT64_MAX if only their budget limits them.
+  // Returns how many more bytes of replicas fit beside a large heap or views above their limit, or UINT64_MAX if only
+  // their budget limits them.
   uint64_t get_replica_growth_limit() const;
   // listener is called the first time that each worker exceeds the pin budget or the PinLimit. It must not call this
   // MirrorWriter.

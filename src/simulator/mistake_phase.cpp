@@ -35,8 +35,8 @@ void MistakePhase::run_episodes(const std::function<void()>& stop_workload) {
     if (context_.get_violation()) break;
     cluster_.are_failures_expected = true;
     if (count == 1 && random_.draw_bool(0.4)) {
-      (this->*random_.draw_element({&MistakePhase::declare_loss, &MistakePhase::salvage_removed_replica, &MistakePhase::restore_outdated_file}))(
-          stop_workload);
+      (this->*random_.draw_element({&MistakePhase::declare_loss, &MistakePhase::salvage_removed_replica,
+                                    &MistakePhase::restore_outdated_file}))(stop_workload);
     } else {
       (this->*random_.draw_element({&MistakePhase::duplicate_names, &MistakePhase::regress_etcd,
                                     &MistakePhase::damage_shard_record, &MistakePhase::accept_loss_during_partition,
@@ -199,8 +199,7 @@ void MistakePhase::restore_records(const std::vector<bool>& has_current_file) {
   for (HostIndex host = 0; host < has_current_file.size(); ++host) {
     const std::string name = get_host_name(host);
     const bool is_drained = is_recorded_as_drained(current_states, name) && is_recorded_as_drained(states, name);
-    if (cluster_.has_saved_file(host) ? !has_current_file[host] : !is_drained)
-      destroyed_names.push_back(name);
+    if (cluster_.has_saved_file(host) ? !has_current_file[host] : !is_drained) destroyed_names.push_back(name);
   }
   restart_etcd({}, /*is_wrong=*/false);
   try {

@@ -153,8 +153,9 @@ void submit_write(Channel& channel, const WriteReceipt& receipt, WriteOperation 
   auto complete = [receipt, delete_count](Channel& channel, const WriteOutcome& outcome) {
     channel.add_pending_deletes(-delete_count);
     // The write has had no effect, and has released its value for one that waits.
-    if ((outcome.status == Status::kResourceExhausted || outcome.status == Status::kUnavailable) && receipt.staged_request &&
-        channel.get_context().mirror.has_memory_shortage() && restart_staged_write(channel, receipt, draw_restart_delay())) {
+    if ((outcome.status == Status::kResourceExhausted || outcome.status == Status::kUnavailable) &&
+        receipt.staged_request && channel.get_context().mirror.has_memory_shortage() &&
+        restart_staged_write(channel, receipt, draw_restart_delay())) {
       return;
     }
     channel.send_reply(make_reply(channel, receipt.request_id, outcome));
@@ -252,7 +253,8 @@ void start_body(Channel& channel, uint64_t id, ipc::WriteRequest& request, Time 
   const uint64_t size = request.staged_value->size;
   channel.get_write_queue().queue_write(
       size, max_wait,
-      [&channel, id, now, request = std::make_shared<const ipc::WriteRequest>(std::move(request))](std::shared_ptr<const void> reservation) {
+      [&channel, id, now, request = std::make_shared<const ipc::WriteRequest>(std::move(request))](
+          std::shared_ptr<const void> reservation) {
         start_staged_write(channel, {id, now, std::move(reservation), request});
       });
 }

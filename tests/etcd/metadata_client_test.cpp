@@ -130,8 +130,8 @@ TEST_P(MetadataClientTest, ReadsOnlyLaterChangesOfItsOwnCluster) {
                                  client_.guard.history, false, 2U, std::nullopt)));
   EXPECT_THAT(client_.read_changes(first), Optional(FieldsAre(second, ElementsAre(FieldsAre("b", "2", second)), kNoNode,
                                                               client_.guard.history, false, 2U, std::nullopt)));
-  EXPECT_THAT(client_.read_changes(second),
-              Optional(FieldsAre(second, IsEmpty(), kNoNode, client_.guard.history, false, std::nullopt, std::nullopt)));
+  EXPECT_THAT(client_.read_changes(second), Optional(FieldsAre(second, IsEmpty(), kNoNode, client_.guard.history, false,
+                                                               std::nullopt, std::nullopt)));
   client_.guard.registration_key = "a";
   EXPECT_THAT(client_.read_changes(second).value().registration, Optional(FieldsAre("a", "1", first)));
 }

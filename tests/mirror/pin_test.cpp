@@ -182,7 +182,8 @@ TEST(Pin, RefusalsAtTheLimitShareOneRecount) {
     replicas.push_back(mirror.writer.allocate_value(kValueSize));
     mirror.writer.store_entry(make_key(replicas.size() - 1), {1, replicas.back()});
   }
-  for (size_t index = 0; index < replicas.size(); ++index) mirror.writer.store_entry(make_key(index), {1, replicas[index]});
+  for (size_t index = 0; index < replicas.size(); ++index)
+    mirror.writer.store_entry(make_key(index), {1, replicas[index]});
   mirror.finish_maintenance();
   std::vector<PinnedValue> views;
   for (uint64_t index = 0; index < kViewCount; ++index) views.push_back(mirror.worker.pin_value(make_key(index)));

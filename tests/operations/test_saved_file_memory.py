@@ -63,7 +63,10 @@ def test_first_node_of_a_start_does_not_copy_all_keys_at_once(start_cluster):
     time.sleep(4)
     cluster.restart_nodes(1)
     wait_until(
-        lambda: sum(cluster.get_status(index)["owned_shard_count"] for index in range(2)) == cluster.get_status(0)["shard_count"],
+        lambda: (
+            sum(cluster.get_status(index)["owned_shard_count"] for index in range(2))
+            == cluster.get_status(0)["shard_count"]
+        ),
         "an owner for each shard",
     )
     cluster.restart_nodes(2)

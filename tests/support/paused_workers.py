@@ -40,7 +40,9 @@ def pause_reading_workers(cluster, keys, worker_count):
     with contextlib.ExitStack() as stack:
         workers = []
         for _ in range(worker_count):
-            workers.append(stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)))
+            workers.append(
+                stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0))
+            )
             stack.callback(workers[-1].kill)
         for worker in workers:
             worker.stdout.readline()

@@ -17,7 +17,8 @@ void PreloadedValues::handle_request(NodeId sender, PreloadRequest request) {
   preload.expiry = context_.now + kValueRetention;
   if (resolver_.resolve_payload(preload.payload)) return router_.send_message(sender, StageReply{id});
   if (const Status status = resolver_.make_room(preload.payload); status != Status::kOk) {
-    const bool is_blocked = status == Status::kOutOfMemory || context_.environment.is_blocked_by_views(preload.payload.size);
+    const bool is_blocked =
+        status == Status::kOutOfMemory || context_.environment.is_blocked_by_views(preload.payload.size);
     release_value(id);
     // The write must not wait for a node that may never hold its value. The invalidation drops that node's copy.
     if (is_blocked) router_.send_message(sender, StageReply{id});

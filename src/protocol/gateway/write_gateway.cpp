@@ -121,7 +121,8 @@ void WriteGateway::handle_refusal(const WriteRefusal& refusal) {
   // Another attempt would wait in the same queue, and its refusal could miss the deadline.
   const bool is_hopeless = refusal.status == Status::kResourceExhausted && is_too_late_to_admit(write);
   // Two nodes that each keep their own value could otherwise never receive the other's.
-  const bool releases_memory = write.request.payload.size >= kMinRestartableSize && context_.environment.has_memory_shortage();
+  const bool releases_memory =
+      write.request.payload.size >= kMinRestartableSize && context_.environment.has_memory_shortage();
   if ((is_permanent || is_hopeless || releases_memory) && attempts.empty()) fail_write(position);
 }
 

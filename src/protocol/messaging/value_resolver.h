@@ -45,7 +45,8 @@ class ValueResolver {
   // or a member of the shard, and then delivers the message again. The pull lasts while the message is repeated.
   // With waits_for_memory, only a repetition that finds the memory for the value starts the pull.
   template <typename MessageType, typename Item>
-  bool resolve_or_redeliver(NodeId sender, const MessageType& message, std::vector<Item>& items, bool waits_for_memory = false) {
+  bool resolve_or_redeliver(NodeId sender, const MessageType& message, std::vector<Item>& items,
+                            bool waits_for_memory = false) {
     for (Item& item : items) {
       if (resolve_payload(item.payload)) continue;
       if (waits_for_memory && make_room(item.payload) != Status::kOk) return false;
