@@ -33,6 +33,10 @@ so a node that recovers at once loses no hit. Withholding a lease is always safe
 that is only late then lost its hits, which guarantees.md promises, and that another node's crash lifted the exclusion for 5 s. Requiring
 a backlog instead of a saturated link did not help, because a node that is 1 s late gets that verdict too.
 
+**Open.** Only a root that saw the saturation while the node still got appends excludes it. A model tester restarted the node, or all roots,
+and writes took 1.6 to 2.8 s again. A fix needs a sign of saturation without appends, such as the node's own rate limit in its heartbeats
+(`WritesStopWaitingForAFullLinkOfANodeWithoutShards`).
+
 **Cost.** Such a node fetches every read from the owner, also of blobs that nobody writes. A node that is only late keeps its copies, so
 writes still wait for its round trip.
 

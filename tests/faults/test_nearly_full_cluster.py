@@ -40,7 +40,7 @@ def test_load_and_staggered_restart_stay_within_the_memory_limit(start_cluster):
     assert len(large_keys) >= 30
 
     def read_blobs(client, _):
-        for key, view in zip(large_keys, client.get_many(large_keys)):
+        for key, view in zip(large_keys, client.get_many(large_keys), strict=True):
             assert view == blobs[key][1]
 
     def write_blobs(client, index):

@@ -30,7 +30,7 @@ def test_views_of_overwritten_blobs_stay_within_the_memory_limit(start_cluster, 
     views = {}
     for index, worker in enumerate(workers):
         keys = KEYS[index::worker_count]
-        views.update(zip(keys, worker.get_many(keys)))
+        views.update(zip(keys, worker.get_many(keys), strict=True))
         cluster.get_status(0)  # It scans the pins. Hits of several workers between two scans are a known issue.
     for key in KEYS:
         client.put(key, make_value(key, 1))

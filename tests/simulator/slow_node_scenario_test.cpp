@@ -1,4 +1,5 @@
 // One bad machine, or a slow network, under the reference load on 16 nodes. Times are simulated.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulator/load_simulation.h"
@@ -86,6 +87,18 @@ TEST_F(SlowNodeScenario, WritesStopWaitingForAFullLinkThatIsLaterThanANodeLease)
 
   simulation_->run_for(7s);
   EXPECT_TRUE(simulation_->get_daemon(kSlowHost).get_cache().has_common_lease());
+}
+
+// A known issue of the README. The roots recognize a saturated link by its appends, which this node no longer gets.
+TEST_F(SlowNodeScenario, WritesStopWaitingForAFullLinkOfANodeWithoutShards) {
+  start_load(0.1);
+  delay_slow_host_gradually(1h);
+  simulation_->run_for(8s);
+  ASSERT_EQ(get_slow_host_status().replica_count, 0);
+  get_network().limit_bandwidth(kSlowHost, {5 * kBytesPerMegabit, 200ms, 1h});
+  simulation_->run_for(10s);
+  const int64_t stall_milliseconds = simulation_->run_for(5s).writes.at("curves").longest_stall / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_milliseconds, 100), "stall_milliseconds");
 }
 
 TEST_F(SlowNodeScenario, SlowNodeThatIsOnlyLateKeepsItsCacheLeases) {

@@ -35,7 +35,7 @@ def is_sleeping(worker):
 
 @contextlib.contextmanager
 def pause_reading_workers(cluster, keys, worker_count):
-    """Yield stopped workers of node 0 that have requested keys and have an unread file. Their reads must succeed later."""
+    """Yield stopped workers of node 0 with an unread file reply for keys. Their reads must succeed later."""
     command = [sys.executable, "-c", WORKER_SCRIPT, str(cluster.get_socket(0)), *keys]
     with contextlib.ExitStack() as stack:
         workers = []

@@ -8,7 +8,7 @@ WORKER_COUNT = 5
 
 
 def open_excess_views(start_cluster, value_size):
-    """Return a cluster of 256 MiB nodes, the keys of 180 MiB of blobs, and views of them that node 0 could not refuse."""
+    """Return a cluster of 256 MiB nodes, the keys of 180 MiB of blobs, and views that node 0 could not refuse."""
     settings = {"memory.replicas": "200MiB", "protocol.suspicion_timeout": "1900ms"}
     cluster = start_cluster(node_count=3, memory="256MiB", settings=settings)
     workers = [cluster.connect(0, timeout=60) for _ in range(WORKER_COUNT)]
