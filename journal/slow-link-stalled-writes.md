@@ -26,12 +26,13 @@ again: that sign compares heartbeats with appends, and a node without shards get
 
 **Fix.** The verdict of a root also names the slow nodes whose link has been saturated since they became slow and whose round
 trip exceeds 750 ms, and no owner grants them a cache lease. That lasts
-until the round trip has been under N/2 for L/2, and four times as long after each relapse. The first exclusion is shorter than a lease,
+until the round trip has been shorter for L/2, and four times as long after each relapse. The first exclusion is shorter than a lease,
 so a node that recovers at once loses no hit. Withholding a lease is always safe: an owner stops waiting only when its grants have expired.
 
 **Second attempt.** The rule first applied to any slow node, and was renewed only with its verdict. A model tester found that a node
 that is only late then lost its hits, which guarantees.md promises, and that another node's crash lifted the exclusion for 5 s. Requiring
-a backlog instead of a saturated link did not help, because a node that is 1 s late gets that verdict too.
+a backlog instead of a saturated link did not help, because a node that is 1 s late gets that verdict too. An exclusion also continued at
+any round trip above 375 ms, so a node that was 700 ms late and wrongly judged saturated lost its leases for good (4 of 13 runs).
 
 **Open.** Only a root that saw the saturation while the node still got appends excludes it. A model tester restarted the node, or all roots,
 and writes took 1.6 to 2.8 s again. A fix needs a sign of saturation without appends, such as the node's own rate limit in its heartbeats

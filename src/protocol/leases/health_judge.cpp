@@ -106,8 +106,7 @@ void HealthJudge::update_exclusion(const NodeDelays& delays, Suspect& suspect) c
   const Time now = context_.now;
   // A node without shards gets no appends, which has_saturated_link needs.
   suspect.was_saturated = suspect.slowness.is_active(now) && (suspect.was_saturated || suspect.has_saturated_link);
-  const Duration max_round_trip = context_.config.node_lease / (suspect.exclusion.is_active(now) ? 2 : 1);
-  if (suspect.was_saturated && delays.round_trips.second > max_round_trip)
+  if (suspect.was_saturated && delays.round_trips.second > context_.config.node_lease)
     suspect.exclusion.record_failure(context_.config.cluster.cache_lease / 2, now);
 }
 
