@@ -120,6 +120,56 @@ TEST_F(SubscriptionScenario, GapPrecedesTheFirstEventOfANewTerm) {
   EXPECT_EQ(events[1].version, version);
 }
 
+// The former owner can acknowledge writes until its successor knows the term, which an earlier reply does not show.
+TEST_F(SubscriptionScenario, ReplyToARegistrationOfAnEarlierTermDoesNotEndTheGap) {
+  start_with_subscription();
+  change_members({first_backup_, owner_, second_backup_});
+  run_for(kStepDuration);
+  MessageHold& early_replies = hold_messages<PrefixRegistrationReply>(owner_, reader_);
+  change_members({owner_, first_backup_, second_backup_});
+  early_replies.wait_for_message();
+  early_replies.stop_holding();
+  hold_messages<PrefixRegistration>(reader_, owner_);
+  change_members({first_backup_, owner_, second_backup_});
+  run_for(kStepDuration);
+  change_members({owner_, first_backup_, second_backup_});
+  run_for(kStepDuration);
+  early_replies.release_messages();
+  run_for(kStepDuration);
+  const size_t event_count = subscriber_->get_events().size();
+  write_key(writer_);
+  run_for(kStepDuration);
+  ASSERT_EQ(subscriber_->get_events().size(), event_count + 2);
+  EXPECT_TRUE(subscriber_->get_events()[event_count].is_gap());
+}
+
+TEST_F(SubscriptionScenario, GapFollowsTheCommitsOfMembersThatMissedTheirReplacement) {
+  start_cluster();
+  for (const NodeId member : {owner_, first_backup_, second_backup_}) {
+    cluster_->metadata.set_outage(get_daemon(member).get_host(), 1h);
+    hold_records(member);
+  }
+  MessageHold& log_requests = hold_messages<LogRequest>(spares_[0], kAnyNode);
+  change_members({spares_[0], spares_[1], spares_[2]});
+  const Epoch term = get_record().term;
+  reader_ = spares_[0];
+  const ClusterMap& map = get_daemon(reader_).get_node().get_context().map;
+  ASSERT_TRUE(cluster_->context.run_until([&] { return map.get_record(kShard).term == term; }, 5s));
+  subscribe_reader();
+  const auto unreported_write = start_write(owner_);
+  run_for(kStepDuration);
+  log_requests.stop_holding();
+  log_requests.release_messages();
+  const Version version = write_key(spares_[0]);
+  run_for(kStepDuration);
+  ASSERT_LT(unreported_write.wait_for_outcome().version, make_version(term, 0));
+  ASSERT_EQ(get_record().term, term);
+  const std::vector<ChangeEvent>& events = subscriber_->get_events();
+  ASSERT_EQ(events.size(), 2);
+  EXPECT_TRUE(events[0].is_gap());
+  EXPECT_EQ(events[1].version, version);
+}
+
 TEST_F(SubscriptionScenario, EventOfAReturningOwnerRevealsTheMissedTerm) {
   start_with_subscription();
   set_etcd_reachable(false);

@@ -42,6 +42,11 @@ ShardOwner::ShardOwner(const OwnerServices& services, ShardId shard, Replica& re
       directory_(services, shard, std::move(earlier_grants)) {
   for (const LogEntry& entry : replica.get_log()) open_requests_.emplace(entry.request.origin, entry.request.sequence);
   replicator_.start_epoch();
+  // The former members could commit without this node until it recovered their log, also after it had answered a
+  // registration.
+  const ShardRecord& record = context_.map.get_record(shard);
+  if (record.get_join_epoch(context_.config.id) >= record.term && !subscribers_.get_subscribers().empty())
+    router_.send_message(context_.config.id, SettledChange{ChangeEvent(), subscribers_.get_subscribers()});
 }
 
 // A successor outwaits the cache leases that this node could have granted, so fetches are safe for as long.

@@ -15,6 +15,7 @@ class SubscriberIndex {
   void handle_registration(NodeId sender, PrefixRegistration registration);
   // Takes one search for each distinct prefix size.
   NodeSet find_subscribers(std::string_view key) const;
+  const NodeSet& get_subscribers() const { return subscribers_; }
   // True if the registration of subscriber names that term of shard.
   bool knows_term(NodeId subscriber, ShardId shard, Epoch term) const;
   size_t get_prefix_count() const { return prefixes_.size(); }

@@ -65,10 +65,14 @@ void SubscriptionTable::handle_new_owner(NodeId owner) {
     subscription.awaited_owners.insert(owner);
     subscription.owners_with_gaps.insert(owner);
   }
+  min_registration_ids_[owner] = context_.allocate_id();
   registrar_.repeat_registration(owner);
 }
 
 void SubscriptionTable::handle_registration_reply(NodeId sender, const PrefixRegistrationReply& reply) {
+  // An earlier registration does not name the newest term of sender, which may not know that term yet.
+  const auto min_id = min_registration_ids_.find(sender);
+  if (min_id != min_registration_ids_.end() && reply.id < min_id->second) return;
   const NodeSet owners({sender});
   for (auto& [id, subscription] : subscriptions_) {
     if (id < reply.id && subscription.awaited_owners.contains(sender)) remove_awaited_owners(owners, subscription);
@@ -184,9 +188,9 @@ void SubscriptionTable::run_timers() {
     if (has_withheld_gap(subscription)) deliver_gap(subscription);
     if (subscription.callback && context_.now >= subscription.deadline) end_subscription(id);
   }
-  if (last_batch_ids_.size() > 2 * context_.map.get_sorted_roster().size()) {
-    absl::erase_if(last_batch_ids_,
-                   [this](const auto& entry) { return context_.map.get_ended_nodes().contains(entry.first); });
+  for (auto* ids : {&last_batch_ids_, &min_registration_ids_}) {
+    if (ids->size() > 2 * context_.map.get_sorted_roster().size())
+      absl::erase_if(*ids, [this](const auto& entry) { return context_.map.get_ended_nodes().contains(entry.first); });
   }
 }
 

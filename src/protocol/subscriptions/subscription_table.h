@@ -70,6 +70,7 @@ class SubscriptionTable {
   std::map<SubscriptionId, Subscription> subscriptions_;  // The IDs are comparable with those of registrations.
   std::map<std::string, std::set<SubscriptionId>> prefixes_;
   absl::btree_map<NodeId, uint64_t> last_batch_ids_;
+  absl::btree_map<NodeId, uint64_t> min_registration_ids_;  // By owner. Lower ones precede its newest term.
   std::deque<PendingBatch> pending_batches_;
   size_t pending_byte_count_ = 0;
   size_t pending_delivery_count_ = 0;
