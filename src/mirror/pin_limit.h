@@ -48,6 +48,11 @@ class PinLimit {
     return std::max(
         {std::min(usable_bytes_, worker_bytes + get_free_bytes()), reserve_bytes_ / worker_count, uint64_t{1}});
   }
+  // As in has_room, one value of any size fits while all workers pin at most the reserve. Returns the pinned bytes at
+  // which that ends for a worker that pinned worker_bytes in the last scan.
+  uint64_t get_oversize_threshold(uint64_t worker_bytes) const {
+    return pinned_.byte_count <= reserve_bytes_ ? worker_bytes + reserve_bytes_ - pinned_.byte_count + 1 : 0;
+  }
   // Stores only the changed words, because each store takes a cache line from the workers.
   void publish_filter(PinFilter& filter) const {
     for (size_t index = 0; index < kPinFilterWordCount; ++index) {

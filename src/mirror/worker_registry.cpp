@@ -75,6 +75,7 @@ void WorkerRegistry::publish_pin_limit(const Worker& worker) const {
   if (is_pin_limit_active_) {
     // A worker counts only under a limit.
     if (region.max_pinned_bytes == 0) region.estimated_pinned_bytes = UINT64_MAX / 2;
+    region.oversize_threshold_bytes = pin_limit_.get_oversize_threshold(worker.pins.pinned_bytes);
     region.max_pinned_bytes = pin_limit_.get_worker_limit(worker.pins.pinned_bytes, workers_.size());
   } else if (region.max_pinned_bytes != 0) {
     region.max_pinned_bytes = 0;

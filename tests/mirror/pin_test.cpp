@@ -173,6 +173,25 @@ TEST_F(PinLimitTest, CoversTheFirstPinOfEachWorker) {
   }
 }
 
+TEST(Pin, AdmitsOneHitAboveTheLimitBesideSmallViews) {
+  TestMirror mirror({.memory_bytes = 128 * kMiB, .cache_bytes = 36 * kMiB, .pin_bytes = 4 * kMiB});
+  const std::array<uint64_t, 3> sizes = {5, 10 * kMiB, 10 * kMiB};
+  for (uint64_t index = 0; index < sizes.size(); ++index)
+    mirror.writer.store_entry(make_key(index), {1, mirror.writer.allocate_value(sizes[index])});
+  // Replicas that fill the node lower the limit to pin_bytes.
+  mirror.writer.set_replica_size_source([] { return 192 * kMiB; });
+  mirror.finish_maintenance();
+  ASSERT_NE(mirror.worker.pin_value(make_key(0)).pin, nullptr);
+  mirror.finish_maintenance();
+  ASSERT_NE(mirror.worker.pin_value(make_key(1)).pin, nullptr);
+  EXPECT_EQ(mirror.worker.look_up(make_key(2)), LookupResult::kPinRefused);
+
+  TestWorker other(mirror.writer);
+  mirror.finish_maintenance();
+  ASSERT_NE(other.pin_value(make_key(0)).pin, nullptr);
+  EXPECT_EQ(other.look_up(make_key(2)), LookupResult::kPinRefused);
+}
+
 TEST(Pin, RefusalsAtTheLimitShareOneRecount) {
   constexpr uint64_t kValueSize = 4 * kKiB;
   constexpr uint64_t kViewCount = 4096;
