@@ -20,7 +20,8 @@ one node that started on a restored etcd stop the cluster.
 **Cost.** The greeting is larger. A current node that could not read etcd from before a restore until after the current data was put
 back also exits if it meets such nodes. It keeps its replicas, and can start again.
 
-**Still open**, by reading: the outages are known only to the process, so nodes that restarted during the partition continue. So do
+**Still open**, by reading: the outages are known only to the process, so nodes that restarted during the partition continue, as do those
+whose [peers restarted](fork-after-a-restart.md). So do
 those whose outage had no failed read and lasted under two poll intervals, those whose peers changed no shard record, and those whose records [contradict none](fork-of-a-shard-record.md).
 
 **Tests.** `tests/operations/test_forked_cluster.py`. The expected failure `tests/known_issues/test_partition_across_a_restore.py`
