@@ -31,7 +31,8 @@ def test_views_of_overwritten_blobs_stay_within_the_memory_limit(start_cluster, 
     for index, worker in enumerate(workers):
         keys = KEYS[index::worker_count]
         views.update(zip(keys, worker.get_many(keys), strict=True))
-        cluster.get_status(0)  # It scans the pins. Hits of several workers between two scans are a known issue.
+        # It scans the pins. known_issues/test_views_of_several_workers.py has this workload without the scans.
+        cluster.get_status(0)
     for key in KEYS:
         client.put(key, make_value(key, 1))
     for key in KEYS:
@@ -87,13 +88,11 @@ def test_write_does_not_wait_for_a_sharer_whose_views_leave_no_room(start_cluste
         if cluster.get_status(0)["replica_blob_count"] == 0:
             break
         writer.delete(key)
-
-    def measure_put():
-        writer.put(key, b"small")
-        sharer.get(key)
-        start_time = time.monotonic()
-        writer.put(key, bytes(128 * MIB))
-        return time.monotonic() - start_time
-
+    else:
+        pytest.fail("node 0 is a member of the shard of every key")
+    writer.put(key, b"small")
+    sharer.get(key)
+    start_time = time.monotonic()
+    writer.put(key, bytes(128 * MIB))
     # The owner waits for 4 s if the sharer does not answer.
-    assert any(measure_put() < 4 for _ in range(3))
+    assert time.monotonic() - start_time < 4
