@@ -12,3 +12,17 @@ a violation or a failed call.
 | Daemon CPU, cores per node | 0.474, 0.458, 0.445 | 0.464, 0.468, 0.465 |
 
 Only the median of the deletes is outside the range of c0bff55. They now wait until both backups know of their commit.
+
+## With the later fixes
+
+Two more series of three alternating pairs, near the end of the fixes. The host was contended, except in the third pair of the first series.
+No run had a violation.
+
+| In order of the runs | c0bff55 | 0.4.0 |
+|---|---|---|
+| Wait for the host's CPUs, s | 196, 477, 0; 245, 172, 89 | 336, 114, 1; 54, 50, 34 |
+| Reads within 1 µs, % | 94.71, 95.83, 99.22; 97.90, 97.69, 98.47 | 97.46, 99.09, 99.29; 98.75, 98.72, 98.77 |
+| Put p50, ms | 9.83, 26.5, 1.10; 4.52, 3.11, 2.23 | 5.83, 1.23, 1.11; 1.38, 1.44, 1.36 |
+| Delete p50, ms | 8.78, 23.9, 0.98; 4.03, 2.79, 2.02 | 5.90, 1.21, 1.08; 1.34, 1.41, 1.33 |
+
+The differences follow the contention, so they show no gain. The one quiet pair agrees with the table above.
