@@ -109,7 +109,8 @@ bool MirrorReader::reserve_pinned_bytes(Location location) noexcept {
   });
   const uint64_t added_bytes = is_pinned ? 0 : size;
   if (pinned_bytes + added_bytes > max_bytes) pinned_bytes = std::min(pinned_bytes, count_distinct_bytes(pin_digest));
-  const bool has_room = is_pinned || pinned_bytes + added_bytes <= max_bytes || pinned_bytes < region_->oversize_threshold_bytes;
+  const bool has_room =
+      is_pinned || pinned_bytes + added_bytes <= max_bytes || pinned_bytes < region_->oversize_threshold_bytes;
   region_->estimated_pinned_bytes = pinned_bytes + (has_room ? added_bytes : 0);
   // Near the limit, the copies must cost as much as a recount before the next one.
   bytes_until_recount_ = static_cast<int64_t>(loaded_count * sizeof(PinLine)) -
