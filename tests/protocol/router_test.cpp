@@ -1,5 +1,6 @@
 #include "protocol/messaging/router.h"
 
+#include "protocol/format/message_validation.h"
 #include "test_context.h"
 
 namespace coblob::protocol {
@@ -7,6 +8,11 @@ namespace {
 
 Forwarded forward_to_first_node(uint32_t origin, const Message& message) {
   return {NodeId{origin}, NodeId{1}, encode_object(message)};
+}
+
+TEST(MessageValidationTest, ForwardedPullNamesALargeValue) {
+  EXPECT_FALSE(is_valid_message(ForwardedPull{Payload(), NodeId{2}}, 1));
+  EXPECT_TRUE(is_valid_message(ForwardedPull{{.id = {NodeId{2}, 1}, .size = 1 << 20}, NodeId{2}}, 1));
 }
 
 TEST(RouterTest, DeliversOnlyValidMessagesOfOtherNodes) {

@@ -15,6 +15,7 @@ bool is_consistent(const LapseAnswer& answer) { return answer.is_valid(); }
 bool is_consistent(const Heartbeat& heartbeat) { return is_valid_grant_duration(heartbeat.node_lease_grant); }
 bool is_consistent(const ChangeEvent& event) { return event.changed_key.size() <= kMaxKeySize; }
 bool is_consistent(const PrefixRegistration& message) { return message.prefixes.size() <= kMaxPrefixesPerNode; }
+bool is_consistent(const ForwardedPull& pull) { return pull.payload.is_large(); }
 bool is_consistent(const WriteResult& result) { return is_logged_status(result.outcome.status); }
 bool is_consistent(const WriteReply& reply) { return is_logged_status(reply.outcome.status); }
 bool is_consistent(const BackupReadReply& reply) { return (reply.status == Status::kOk) == (reply.value != nullptr); }
