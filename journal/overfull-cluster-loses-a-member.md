@@ -5,5 +5,32 @@
 **Symptom.** `memory.replicas` is 1,432 bytes, and two nodes hold 2,023. A late swap removes the third from three shards, and it refuses
 to rejoin two of them for lack of memory. A key of one expires. Two members cannot commit its delete, so its reads stay `unavailable`.
 
-**Open.** It is the known issue that a shard without a third member refuses deletes, here without a lasting fault. We did not trace why the
-nodes exceed their limit by more than an eighth, and tried no fix.
+## Writes exceeded the limit
+
+No repair was involved: the nodes were full 20 ms after the first write. The trace shows the first two causes, and reading found the others.
+
+| Cause | Fix |
+|---|---|
+| Each member reported its whole free memory, and every owner spent it without asking. 200 concurrent puts to 18 shards reached 288%. | A member reports a *write allowance*: its free memory, at most an eighth of the budget, divided by its replica count. An owner subtracts its uncommitted entries, and asks for consent beyond that. |
+| The consent to a small write reserved nothing, so concurrent writes all got the same bytes. | It reserves them until the entry arrives, as for a large value. |
+| An overwrite needed no memory, even if its key was deleted before it was ordered and another put had taken the room. | The growth counts from the end of the log, and the owner asks again if it has risen. |
+| A spare counted neither reserved nor uncommitted writes. | It counts them, except for [overwrites](uncommitted-overwrites-in-replica-memory.md). |
+
+**A bug in the first fix.** Only 5 of those 200 puts succeeded, because each reserved memory on one member and got `out_of_memory` from
+another. A write that lacks only reserved memory now gets `resource_exhausted`, which its origin retries.
+
+**What remains.** A patched simulator reported committed blobs above nine eighths at any instant in 38 of 2,000 seeds before, and in 13 with the
+first fix; a blob there is up to half of the budget. We traced five. In two, a shard grew after its spare had learned its size. In three, the
+trace suggests a put that took the memory of a delete whose commit was still on its way, which ends with that commit.
+
+## The member did not rejoin
+
+It held both shards as retired replicas, which stay until the shard has three copies. So its refusal saved nothing, and lasted forever.
+It now consents if the shard is no larger than its retired replica, once all spares have been asked in vain. It must not consent earlier,
+because a spare with room lets it free that replica.
+
+**Cost.** A put that adds bytes takes one more round trip once its shard's uncommitted entries exceed the allowance: with 32 GiB and 24
+replicas per node, 94 MiB. `used_bytes` of a node that rejoins can be above nine eighths, because it omitted the retired replica before.
+
+**Tests.** `ReplicaBudgetScenario`. Four of its six tests fail without the change. The other two need the new consent, and fail with
+their mutations in `mutations.toml`.

@@ -287,6 +287,7 @@ class Node::Components {
   void handle_message(NodeId sender, StageReply& message) { admission.handle_stage_reply(sender, message); }
   void handle_message(NodeId /*sender*/, StageCancellation& message) {
     staged_values.release_value(message.id);
+    staged_values.release_reservation(message.id);
     preloaded_values.release_value(message.id);
   }
   void handle_message(NodeId sender, SourceQuery& message) { resolver.handle_query(sender, message); }
@@ -370,10 +371,15 @@ class Node::Components {
     if (message.synchronization) context.map.apply_shard(*message.synchronization);
     if (!resolver.resolve_or_redeliver(sender, message, message.entries)) return;
     std::vector<Value> values;
+    std::vector<ValueId> reserved_ids;
     for (const LogEntry& entry : message.entries) {
       if (Value value = staged_values.release_value(entry.payload.id)) values.push_back(std::move(value));
+      if (const ValueId id = get_stage_id(entry.request); staged_values.has_reservation(id)) reserved_ids.push_back(id);
     }
-    if (table.handle_append(sender, std::move(message))) return;
+    if (table.handle_append(sender, std::move(message))) {
+      for (const ValueId id : reserved_ids) staged_values.release_reservation(id);
+      return;
+    }
     // The owner will repeat these entries, and a second pull would hold up the appends that follow them in turn.
     for (const Value& value : values) resolver.retain_value(value, kValueRetention);
   }

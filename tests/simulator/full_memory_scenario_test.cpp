@@ -94,6 +94,130 @@ TEST_F(ShardSizeScenario, UncommittedOverwriteDoesNotEnlargeTheShard) {
   EXPECT_EQ(max_requested_bytes, stored_bytes);
 }
 
+class ReplicaBudgetScenario : public Scenario {
+ protected:
+  static constexpr KeyIndex kKeyCount = 200;
+  static constexpr uint32_t kValueSize = 676;
+  static constexpr uint64_t kBlobBytes = 1000;  // With its key and overhead.
+  static constexpr KeyIndex kMaxBlobCount = 8;
+
+  void SetUp() override {
+    config_.node.replica_bytes = kMaxBlobCount * kBlobBytes;
+    config_.node.rebalance_delay = 1h;
+    config_.keys.clear();
+    for (KeyIndex key = 0; key < kKeyCount; ++key) config_.keys.push_back(fmt::format("{:04}", key));
+  }
+
+  static ClientWrite make_put(KeyIndex key) { return {.key = key, .value_size = kValueSize}; }
+  void put_blobs(ShardId shard, size_t blob_count) {
+    for (const KeyIndex key : std::span(cluster_->context.get_shard_keys(shard)).first(blob_count))
+      write_key(writer_, make_put(key));
+    run_for(1s);
+  }
+  uint64_t get_used_bytes(NodeId node) { return get_daemon(node).get_status().replica_bytes; }
+  void wait_for_full_replication() { RecoveryChecks(*cluster_).wait_for_full_replication(); }
+};
+
+TEST_F(ReplicaBudgetScenario, OwnersDoNotSpendTheSameFreeMemory) {
+  config_.node.cluster.shard_count = 18;
+  start_cluster();
+  std::vector<Future<WriteOutcome>> writes;
+  Client client(*cluster_, 0);
+  for (KeyIndex key = 0; key < kKeyCount; ++key)
+    client.write_key(make_put(key), writes.emplace_back(cluster_->context).get_callback());
+  for (const Future<WriteOutcome>& write : writes) write.wait_for_outcome();
+  run_for(1s);
+  for (Daemon* daemon : cluster_->get_running_daemons())
+    EXPECT_LE(get_used_bytes(daemon->get_id()), config_.node.replica_bytes * 9 / 8);
+  // No write fails because of the reservation of another one that failed.
+  for (KeyIndex key = 0; key < kKeyCount; ++key) {
+    const Status status = writes[key].wait_for_outcome().status;
+    if (status == Status::kOk) continue;
+    ASSERT_STREQ(get_status_name(status), "out_of_memory");
+    ASSERT_STREQ(get_status_name(start_write(writer_, make_put(key)).wait_for_outcome().status), "out_of_memory");
+  }
+}
+
+TEST_F(ReplicaBudgetScenario, ConsentToASmallWriteReservesItsMemory) {
+  start_cluster();
+  put_blobs(kShard, kMaxBlobCount - 2);
+  write_key(writer_, {.key = 10, .value_size = kValueSize / 2});
+  MessageHold& replies = hold_messages<protocol::StageReply>(second_backup_, owner_);
+  // Each is above the write allowance, and the members have room for one.
+  const auto first_write = start_write(writer_, {.key = 11, .value_size = kValueSize + 100});
+  const auto second_write = start_write(writer_, {.key = 12, .value_size = kValueSize + 100});
+  replies.release_messages();
+  finish_write(first_write);
+  EXPECT_STREQ(get_status_name(second_write.wait_for_outcome().status), "out_of_memory");
+}
+
+TEST_F(ReplicaBudgetScenario, ReservationEndsWithItsWrite) {
+  start_cluster();
+  // Both are above the write allowance, and the second one fails.
+  write_key(writer_, {.key = 0, .value_size = kValueSize + kBlobBytes});
+  const auto write = start_write(
+      writer_,
+      {.key = 1, .value_size = 2 * kBlobBytes, .condition = WriteCondition::kIfVersion, .expected_version = 1});
+  EXPECT_STREQ(get_status_name(write.wait_for_outcome().status), "version_mismatch");
+  for (const NodeId member : get_record().get_nodes()) EXPECT_EQ(get_used_bytes(member), 2 * kBlobBytes);
+}
+
+TEST_F(ReplicaBudgetScenario, OverwriteOfAKeyThatIsDeletedMeanwhileNeedsMemory) {
+  start_cluster();
+  put_blobs(kShard, kMaxBlobCount);
+  std::optional<ValueId> overwrite_id;
+  MessageHold& replies = hold_matching_messages([&](const RoutedMessage& routed) {
+    const auto* reply = std::get_if<protocol::StageReply>(&routed.message);
+    if (reply != nullptr && !overwrite_id) overwrite_id = reply->id;
+    return reply != nullptr && reply->id == overwrite_id;
+  });
+  const Future<WriteOutcome> overwrite = start_write(writer_, make_put(0));
+  write_key(reader_, kDelete);
+  write_key(reader_, make_put(kMaxBlobCount));
+  replies.release_messages();
+  EXPECT_STREQ(get_status_name(overwrite.wait_for_outcome().status), "out_of_memory");
+}
+
+TEST_F(ReplicaBudgetScenario, SpareCountsTheWritesThatItHasConsentedTo) {
+  start_cluster();
+  std::vector<bool> answers;
+  hold_matching_messages([&](const RoutedMessage& routed) {
+    if (const auto* reply = std::get_if<protocol::SpareReply>(&routed.message)) answers.push_back(reply->is_accepted);
+    return false;
+  });
+  const auto send_to_spare = [this](protocol::Message message) {
+    deliver_message(*cluster_, {.origin = owner_, .destination = spares_.front(), .message = std::move(message)});
+    run_for(kStepDuration);
+  };
+  const ValueId id{writer_, 1};
+  const protocol::SpareRequest request{kShard, get_record().epoch, 5 * kBlobBytes, protocol::SparePurpose::kThirdCopy};
+  send_to_spare(protocol::StageRequest{{nullptr, id, 5 * kBlobBytes}, kNoNode, 5 * kBlobBytes});
+  send_to_spare(request);
+  send_to_spare(protocol::StageCancellation{id});
+  send_to_spare(request);
+  EXPECT_EQ(answers, (std::vector{false, true}));
+}
+
+TEST_F(ReplicaBudgetScenario, RemovedMemberRejoinsAShardThatItStillHolds) {
+  constexpr ShardId kOtherShard{1};
+  config_.initial_host_count = config_.node.expected_node_count = 5;
+  config_.node.cluster.shard_count = 2;
+  start_cluster();
+  const protocol::ShardRecord other_record = cluster_->get_assignment(kOtherShard).update.record;
+  cluster_->store_record(kOtherShard, other_record.make_successor({writer_, reader_, second_backup_}));
+  wait_for_full_replication();
+  put_blobs(kShard, 4);
+  MessageHold& requests = hold_messages<protocol::SpareRequest>(owner_, kAnyNode);
+  change_members({owner_, first_backup_});
+  run_for(1s);
+  // Now no node has room for another copy of kShard.
+  put_blobs(kOtherShard, kMaxBlobCount);
+  requests.stop_holding();
+  wait_for_full_replication();
+  EXPECT_TRUE(get_record().has_member(second_backup_));
+  write_key(writer_, {.key = cluster_->context.get_shard_keys(kShard).front(), .value_size = std::nullopt});
+}
+
 TEST_P(FullMemoryScenario, AllBlobsStayReadable) {
   std::map<ShardId, size_t> blob_counts;
   for (const KeyIndex key : stored_keys_) {

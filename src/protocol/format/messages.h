@@ -120,7 +120,7 @@ struct Heartbeat {
   bool needs_reply = false;
   Revision sender_revision = 0;
   WallTime sender_wall_time{};
-  uint64_t free_bytes = 0;
+  uint64_t write_allowance = 0;  // See Context::get_write_allowance.
   std::vector<OwnershipRequest> requests;
   std::vector<ShardTerm> grants;
   NodeSet listed_sharers;  // With requests: see LeaseGrantor::get_listed_sharers.
@@ -356,7 +356,7 @@ struct AppendReply {
   Epoch epoch = kNoEpoch;
   uint64_t last_index = 0;
   bool is_complete = false;
-  uint64_t free_bytes = 0;
+  uint64_t write_allowance = 0;  // See Context::get_write_allowance.
   uint64_t commit_index = 0;
   CommitBound retired_bound;  // From the sender's newest retired replica.
 };

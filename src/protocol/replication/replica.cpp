@@ -54,6 +54,7 @@ void Replica::release_budget() {
   if (!std::exchange(uses_budget_, false)) return;
   context_.replica_bytes -= byte_count_;
   context_.blob_bytes -= blob_bytes_;
+  --context_.active_replica_count;
 }
 
 void Replica::adjust_byte_count(uint64_t added, uint64_t removed) {
@@ -145,10 +146,11 @@ Replica::KeyState Replica::get_latest_state(const std::string& key) const {
     return candidate.outcome.status == Status::kOk && candidate.key == key;
   });
   if (entry != log_.rend()) {
-    return entry->payload.is_present() ? KeyState{entry->version, log_expiries_[log_.rend() - entry - 1]} : KeyState();
+    if (!entry->payload.is_present()) return {};
+    return {entry->version, log_expiries_[log_.rend() - entry - 1], get_footprint(key, entry->payload)};
   }
   const Blob* blob = find_blob(key);
-  return blob != nullptr ? KeyState{blob->version, blob->expiry} : KeyState();
+  return blob != nullptr ? KeyState{blob->version, blob->expiry, get_footprint(key, blob->payload)} : KeyState();
 }
 
 ListOutcome Replica::list_keys(const ListRequest& request) const {

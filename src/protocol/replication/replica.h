@@ -26,11 +26,14 @@ class Replica {
   struct KeyState {
     Version version = 0;  // 0 if the key is absent.
     Time expiry = kDistantFuture;
+    uint64_t footprint = 0;
   };
 
   using Expiries = absl::btree_set<std::pair<Time, std::string>>;
 
-  Replica(Context& context, LogPosition base) : context_(context), base_(base), commit_(base) {}
+  Replica(Context& context, LogPosition base) : context_(context), base_(base), commit_(base) {
+    ++context_.active_replica_count;
+  }
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
   ~Replica();
@@ -40,10 +43,11 @@ class Replica {
   uint64_t get_byte_count() const { return byte_count_; }
   // Excludes the uncommitted entries.
   uint64_t get_blob_bytes() const { return blob_bytes_; }
+  uint64_t get_log_bytes() const { return byte_count_ - blob_bytes_; }
   size_t get_blob_count() const { return blobs_.size(); }
   // Returns how many bytes of committed blobs the uncommitted entries replace or delete.
   uint64_t get_replaced_bytes() const;
-  // Stops counting this replica in Context::replica_bytes and Context::blob_bytes.
+  // Stops counting this replica in Context::replica_bytes, blob_bytes and active_replica_count.
   void release_budget();
 
   // The newest epoch whose owner's log this replica has taken.

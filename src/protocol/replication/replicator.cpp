@@ -26,9 +26,9 @@ void Replicator::start_epoch() {
     if (member.node == context_.config.id) continue;
     const auto previous = std::ranges::find(previous_backups, member.node, &Backup::node);
     if (previous == previous_backups.end()) {
-      backups_.push_back({member.node, proposal_time, context_.get_free_replica_bytes()});
+      backups_.push_back({member.node, proposal_time, context_.get_write_allowance()});
     } else {
-      backups_.push_back({member.node, previous->granted_request_time, previous->free_bytes});
+      backups_.push_back({member.node, previous->granted_request_time, previous->write_allowance});
     }
     backups_.back().path = context_.congestion.get_path(member.node);
   }
@@ -105,7 +105,7 @@ void Replicator::handle_reply(NodeId sender, const AppendReply& reply) {
     return;
   if (inherited_epoch_ != kNoEpoch && reply.retired_bound.epoch >= inherited_epoch_)
     limit_inherited_entries(reply.retired_bound.index);
-  backup->free_bytes = reply.free_bytes;
+  backup->write_allowance = reply.write_allowance;
   backup->is_complete = backup->is_complete || reply.is_complete;
   const bool has_progressed = backup->acknowledged_index < reply.last_index;
   if (has_progressed) {
@@ -180,14 +180,14 @@ bool Replicator::can_commit_inherited_entries() const {
          !record.has_member(context_.map.get_successor(log_source_));
 }
 
-void Replicator::record_ownership_grant(NodeId backup, Time request_time, uint64_t free_bytes) {
+void Replicator::record_ownership_grant(NodeId backup, Time request_time, uint64_t write_allowance) {
   const auto found = std::ranges::find(backups_, backup, &Backup::node);
   if (found == backups_.end()) return;
   // The backoff must not outlast the silence that caused it.
   if (found->resend_count > 0 && found->granted_request_time + context_.get_retry_timeout(1) < request_time)
     found->resend_time = context_.now;
   found->granted_request_time = std::max(found->granted_request_time, request_time);
-  found->free_bytes = free_bytes;
+  found->write_allowance = write_allowance;
 }
 
 Time Replicator::get_ownership_time() const {
@@ -195,10 +195,10 @@ Time Replicator::get_ownership_time() const {
   return context_.node_lease.covers_request(request_time) ? request_time : kDistantPast;
 }
 
-uint64_t Replicator::get_free_bytes() const {
-  uint64_t free_bytes = context_.get_free_replica_bytes();
-  for (const Backup& backup : backups_) free_bytes = std::min(free_bytes, backup.free_bytes);
-  return free_bytes;
+uint64_t Replicator::get_write_allowance() const {
+  uint64_t write_allowance = context_.get_write_allowance();
+  for (const Backup& backup : backups_) write_allowance = std::min(write_allowance, backup.write_allowance);
+  return write_allowance;
 }
 
 NodeSet Replicator::get_complete_members() const {

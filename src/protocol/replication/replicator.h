@@ -40,7 +40,7 @@ class Replicator {
   // False if the shard has two members, and no third node is known to have held those entries.
   bool can_commit_inherited_entries() const;
 
-  void record_ownership_grant(NodeId backup, Time request_time, uint64_t free_bytes);
+  void record_ownership_grant(NodeId backup, Time request_time, uint64_t write_allowance);
   // Reports that this node proposes the next record at time or later. A node that joins by it outwaits a whole
   // ownership lease if it takes over (LocalShard::create_replica), which counts as its first grant.
   void record_proposal(Time time) { first_proposal_time_ = first_proposal_time_.value_or(time); }
@@ -48,8 +48,8 @@ class Replicator {
   // It is kDistantPast if the node lease has lapsed since.
   Time get_ownership_time() const;
 
-  // Returns the smallest free replica budget among the members.
-  uint64_t get_free_bytes() const;
+  // Returns the smallest Context::get_write_allowance among the members.
+  uint64_t get_write_allowance() const;
   // Returns the members that are known to have a complete replica in this epoch.
   NodeSet get_complete_members() const;
 
@@ -63,7 +63,7 @@ class Replicator {
   struct Backup {
     NodeId node = kNoNode;
     Time granted_request_time = kDistantPast;
-    uint64_t free_bytes = 0;
+    uint64_t write_allowance = 0;
     std::optional<uint64_t> sent_index;          // Unset until the synchronizing Append is sent.
     std::optional<uint64_t> acknowledged_index;  // Unset until it is answered.
     uint64_t sent_commit_index = 0;

@@ -68,6 +68,13 @@ struct Context {
                     environment.get_free_memory_bytes());
   }
 
+  // Returns how many bytes of uncommitted entries each shard's owner may order without this node's consent. Owners
+  // learn of it late, so together they can exceed the budget by the sum of their allowances.
+  uint64_t get_write_allowance() const {
+    const uint64_t max_excess_bytes = get_repair_limit_bytes(config.replica_bytes) - config.replica_bytes;
+    return std::min(get_free_replica_bytes(), max_excess_bytes) / std::max(active_replica_count, 1U);
+  }
+
   void release_replica_bytes(uint64_t byte_count) {
     COBLOB_CHECK(byte_count <= replica_bytes, byte_count, " of ", replica_bytes, " bytes");
     replica_bytes -= byte_count;
@@ -121,6 +128,7 @@ struct Context {
   uint64_t blob_bytes = 0;     // The committed blobs of the active replicas.
   Time etcd_read_time = now;   // When the last read of this node ended.
   bool has_etcd_read_failed = false;
+  uint32_t active_replica_count = 0;
   uint32_t directory_count = 0;
   uint64_t last_id = 0;
   LeaseCycle last_lease_cycle;

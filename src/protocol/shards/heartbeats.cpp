@@ -60,7 +60,7 @@ void Heartbeats::handle_echo(NodeId sender, Peer& peer, const Heartbeat& heartbe
   }
   for (const ShardTerm& grant : heartbeat.grants) {
     if (const OwnerHandle owner = table_.activate_owner(grant.shard, grant.term)) {
-      owner->get_replicator().record_ownership_grant(sender, request_time, heartbeat.free_bytes);
+      owner->get_replicator().record_ownership_grant(sender, request_time, heartbeat.write_allowance);
     }
   }
 }
@@ -161,7 +161,7 @@ void Heartbeats::send_heartbeat(NodeId node, const Peer& peer, bool needs_reply)
                       .echo_number = received_numbers_[node],
                       .sender_revision = context_.get_advertised_revision(),
                       .sender_wall_time = context_.environment.read_wall_clock(),
-                      .free_bytes = context_.get_free_replica_bytes(),
+                      .write_allowance = context_.get_write_allowance(),
                       .grants = peer.grants,
                       .node_lease_request = context_.node_lease.make_request(node, peer.receive_time, round_trip),
                       .node_lease_grant = peer.node_lease_grant,

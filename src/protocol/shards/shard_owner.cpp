@@ -215,9 +215,16 @@ bool ShardOwner::has_log_space() const {
 }
 
 uint64_t ShardOwner::get_growth_bytes(const WriteRequest& request) const {
-  const Replica::Blob* blob = replica_.find_blob(request.key);
   const uint64_t new_bytes = Replica::get_footprint(request.key, request.payload);
-  return new_bytes - std::min(new_bytes, blob != nullptr ? Replica::get_footprint(request.key, blob->payload) : 0);
+  return new_bytes - std::min(new_bytes, replica_.get_latest_state(request.key).footprint);
+}
+
+bool ShardOwner::has_memory(const WriteRequest& request, uint64_t reserved_bytes) const {
+  const uint64_t allowance = replicator_.get_write_allowance();
+  const uint64_t available_bytes = reserved_bytes + allowance - std::min(allowance, replica_.get_log_bytes());
+  // The first condition only saves the search of the log.
+  return Replica::get_footprint(request.key, request.payload) <= available_bytes ||
+         get_growth_bytes(request) <= available_bytes;
 }
 
 Status ShardOwner::order_write(WriteRequest request) {

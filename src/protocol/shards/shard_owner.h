@@ -35,8 +35,10 @@ class ShardOwner {
   // Returns kOk if the shard takes writes, apart from memory and has_log_space.
   Status get_write_status() const;
   bool has_log_space() const;
-  // Returns by how much request would increase the size of each replica.
+  // Returns by how much request would increase the size that each replica has once its log has committed.
   uint64_t get_growth_bytes(const WriteRequest& request) const;
+  // True if request needs no memory beyond reserved_bytes and the write allowances of the members.
+  bool has_memory(const WriteRequest& request, uint64_t reserved_bytes) const;
   // Returns the status that the write has if it commits.
   Status order_write(WriteRequest request);
   // Returns the nodes that would get the value of a write to key.

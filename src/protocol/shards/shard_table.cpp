@@ -149,7 +149,7 @@ void ShardTable::send_append_reply(ShardId id) {
                           replica.get_log_epoch(),
                           replica.get_last_index(),
                           replica.is_complete(),
-                          context_.get_free_replica_bytes(),
+                          context_.get_write_allowance(),
                           replica.get_commit().index,
                           shards_.at(id).get_retired_bound()};
   // Reads from the backups wait for the commit, so the reply passes the data that is queued for a late owner.
@@ -191,12 +191,12 @@ Status ShardTable::redirect_request(NodeId sender, ShardId id) {
   return is_owner(id) && context_.map.get_record(id).is_lost ? Status::kDataLost : Status::kUnavailable;
 }
 
-uint64_t ShardTable::get_settled_free_bytes() const {
-  uint64_t used_bytes = context_.replica_bytes;
+uint64_t ShardTable::count_replaced_bytes() const {
+  uint64_t byte_count = 0;
   for (const auto& [id, shard] : shards_) {
-    if (const Replica* replica = shard.get_replica()) used_bytes -= replica->get_replaced_bytes();
+    if (const Replica* replica = shard.get_replica()) byte_count += replica->get_replaced_bytes();
   }
-  return context_.get_free_replica_bytes(used_bytes);
+  return byte_count;
 }
 
 std::vector<ShardTerm> ShardTable::grant_direct_leases(NodeId sharer, ShardId shard) {

@@ -53,8 +53,8 @@ class ShardTable {
   bool is_owner(ShardId id) const { return owned_shards_.contains(id); }
   // Sends the shard's record to a node whose request this one cannot serve, and returns the status for the refusal.
   Status redirect_request(NodeId sender, ShardId id);
-  // Returns the free replica budget as it will be when the uncommitted entries have committed.
-  uint64_t get_settled_free_bytes() const;
+  // Returns the sum of Replica::get_replaced_bytes over the active replicas.
+  uint64_t count_replaced_bytes() const;
   // Increases whenever the record of a local shard changes.
   uint64_t get_change_count() const { return change_count_; }
 

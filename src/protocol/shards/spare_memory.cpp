@@ -26,7 +26,12 @@ bool SpareMemory::reserve_memory(const SpareRequest& request) {
       (request.purpose == SparePurpose::kThirdCopy ? estimate_second_copy_bytes(shard_bytes) : 0);
   // Since the last tick, the reservations have only shrunk. Visiting them for each request would take quadratic time.
   if (!has_counted_loaded_replicas_ || !has_memory(request.shard, needed_bytes, request.purpose)) update_reservations();
-  const bool is_reserved = shard_bytes == 0 || has_memory(request.shard, needed_bytes, request.purpose);
+  // A spare with room is better, because its copy frees the retired replicas.
+  const bool is_last_resort = request.purpose == SparePurpose::kLeaseGrantor ||
+                              (request.purpose == SparePurpose::kThirdCopy && request.refused_pass_count > 0);
+  // They stay for as long as the shard lacks a member, so a refusal would save nothing.
+  const bool holds_shard = is_last_resort && request.shard_bytes <= get_retired_bytes(request.shard);
+  const bool is_reserved = shard_bytes == 0 || holds_shard || has_memory(request.shard, needed_bytes, request.purpose);
   // A refusal keeps the reservation of an earlier consent, which its receiver may still use.
   if (!is_reserved && request.purpose != SparePurpose::kLeaseGrantor) return false;
   Reservation& reservation = reservations_[request.shard];
@@ -82,11 +87,25 @@ uint64_t SpareMemory::get_limit_bytes(SparePurpose purpose) const {
 
 bool SpareMemory::has_memory(ShardId id, uint64_t byte_count, SparePurpose purpose) const {
   const auto replaced = reservations_.find(id);
-  const uint64_t used_bytes =
-      context_.blob_bytes + reserved_bytes_ - (replaced != reservations_.end() ? replaced->second.reserved_bytes : 0);
+  const uint64_t replaced_bytes = replaced != reservations_.end() ? replaced->second.reserved_bytes : 0;
   // Retired replicas stay until their shards have three copies, so they must not keep their holder from rejoining.
-  const uint64_t other_bytes = used_bytes + (get_retired_bytes(id) > 0 ? 0 : retired_excess_bytes_);
-  return other_bytes + byte_count <= get_limit_bytes(purpose) || (other_bytes == 0 && purpose != SparePurpose::kMove);
+  const uint64_t retired_bytes = get_retired_bytes(id) > 0 ? 0 : retired_excess_bytes_;
+  const auto fits_beside = [&](uint64_t used_bytes) {
+    const uint64_t other_bytes = used_bytes - replaced_bytes + retired_bytes;
+    return other_bytes + byte_count <= get_limit_bytes(purpose) || (other_bytes == 0 && purpose != SparePurpose::kMove);
+  };
+  // The upper and the lower bound usually decide without a visit to all logs.
+  return fits_beside(context_.replica_bytes) || (fits_beside(context_.blob_bytes + reserved_bytes_) &&
+                                                 fits_beside(context_.replica_bytes - count_overwrite_bytes()));
+}
+
+uint64_t SpareMemory::count_overwrite_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [id, shard] : table_.get_shards()) {
+    if (const Replica* replica = shard.get_replica(); replica != nullptr && replica->get_log_bytes() > 0)
+      byte_count += replica->get_byte_count() - std::max(replica->get_blob_bytes(), compute_settled_bytes(*replica));
+  }
+  return byte_count;
 }
 
 uint64_t SpareMemory::estimate_shard_bytes(ShardId id) const {

@@ -14,34 +14,60 @@ bool StagedValues::has_room(const Payload& payload) const {
   return values_.size() < kMaxValueCount && byte_count_ < max_bytes && 2 * origin_bytes < max_bytes;
 }
 
+Status StagedValues::reserve_memory(ValueId id, uint64_t byte_count, Time expiry) {
+  if (byte_count == 0) return Status::kOk;
+  Reservation& reservation = reservations_[id];
+  reservation.expiry = expiry;
+  const uint64_t missing_bytes = byte_count - std::min(byte_count, reservation.byte_count);
+  if (missing_bytes > context_.get_free_replica_bytes()) {
+    // An acknowledged delete may still be uncommitted here.
+    const uint64_t used_bytes = context_.replica_bytes - table_.count_replaced_bytes();
+    if (byte_count > context_.get_free_replica_bytes(used_bytes - reserved_bytes_)) return Status::kOutOfMemory;
+    // Another member may refuse the writes that have reserved the memory, so the origin must try again.
+    if (missing_bytes > context_.get_free_replica_bytes(used_bytes)) return Status::kResourceExhausted;
+  }
+  reservation.byte_count += missing_bytes;
+  reserved_bytes_ += missing_bytes;
+  context_.replica_bytes += missing_bytes;
+  return Status::kOk;
+}
+
+void StagedValues::release_reservation(ValueId id) {
+  const auto entry = reservations_.extract(id);
+  if (entry.empty()) return;
+  reserved_bytes_ -= entry.mapped().byte_count;
+  context_.release_replica_bytes(entry.mapped().byte_count);
+}
+
+Status StagedValues::start_pull(StageRequest& request) {
+  const ValueId id = request.payload.id;
+  if (!has_room(request.payload)) return Status::kResourceExhausted;
+  ValueResolver::PullHandle pull;
+  if (!resolver_.resolve_payload(request.payload)) {
+    if (const Status status = resolver_.make_room(request.payload); status != Status::kOk) return status;
+    pull = resolver_.pull_payload(request.payload, {request.source, id.origin, std::move(request.members)},
+                                  [this, id](const Value& value) { finish_pull(id, value); });
+  }
+  byte_count_ += request.payload.size;
+  values_[id] = {std::move(request.payload), std::move(pull)};
+  values_[id].meter = PullMeter(context_.environment.get_transfer_totals().received_bytes, context_.now);
+  return Status::kOk;
+}
+
 void StagedValues::handle_request(NodeId sender, StageRequest request) {
   const ValueId id = request.payload.id;
   if (!request.payload.is_large()) return;
-  if (!values_.contains(id)) {
-    // An acknowledged delete may still be uncommitted here.
-    if (request.reserved_bytes > context_.get_free_replica_bytes() &&
-        request.reserved_bytes > table_.get_settled_free_bytes()) {
-      return router_.send_message(sender, StageReply{id, Status::kOutOfMemory});
-    }
-    if (request.source == kNoNode)
-      return router_.send_message(sender, StageReply{id, context_.environment.make_room(request.payload.size)});
-    if (!has_room(request.payload)) return router_.send_message(sender, StageReply{id, Status::kResourceExhausted});
-    ValueResolver::PullHandle pull;
-    if (!resolver_.resolve_payload(request.payload)) {
-      if (const Status status = resolver_.make_room(request.payload); status != Status::kOk)
-        return router_.send_message(sender, StageReply{id, status});
-      pull = resolver_.pull_payload(request.payload, {request.source, id.origin, std::move(request.members)},
-                                    [this, id](const Value& value) { finish_pull(id, value); });
-    }
-    byte_count_ += request.payload.size;
-    context_.replica_bytes += request.reserved_bytes;
-    values_[id] = {std::move(request.payload), std::move(pull), request.reserved_bytes};
-    values_[id].meter = PullMeter(context_.environment.get_transfer_totals().received_bytes, context_.now);
-  }
+  // The owner repeats its request until it orders or cancels the write.
+  const Time expiry = context_.now + 2 * kMaxRetryTimeout;
+  const bool has_consented = has_reservation(id);
+  Status status = reserve_memory(id, request.reserved_bytes, expiry);
+  if (status == Status::kOk && !values_.contains(id))
+    status = request.source == kNoNode ? context_.environment.make_room(request.payload.size) : start_pull(request);
+  if (status != Status::kOk && !has_consented) release_reservation(id);
+  if (status != Status::kOk || !values_.contains(id)) return router_.send_message(sender, StageReply{id, status});
   StagedValue& staged = values_.at(id);
   staged.owner = sender;
-  // The owner repeats its request until it orders or cancels the write.
-  staged.expiry = context_.now + 2 * kMaxRetryTimeout;
+  staged.expiry = expiry;
   staged.meter.set_peer_rate(request.peer_bytes_per_second);
   if (staged.payload.value) router_.send_message(sender, StageReply{id, Status::kOk, staged.meter.get_rate()});
 }
@@ -52,7 +78,9 @@ void StagedValues::finish_pull(ValueId id, const Value& value) {
   staged.meter.record_completion(staged.payload.size, context_.now);
   router_.send_message(staged.owner,
                        StageReply{id, value ? Status::kOk : Status::kUnavailable, staged.meter.get_rate()});
-  if (!value) release_value(id);
+  if (value) return;
+  release_value(id);
+  release_reservation(id);
 }
 
 Value StagedValues::release_value(ValueId id) {
@@ -60,17 +88,20 @@ Value StagedValues::release_value(ValueId id) {
   if (entry.empty()) return nullptr;
   StagedValue& staged = entry.mapped();
   byte_count_ -= staged.payload.size;
-  context_.release_replica_bytes(staged.reserved_bytes);
   staged.pull.reset();
   resolver_.cancel_unused_pull(id);
   return staged.payload.value;
 }
 
 void StagedValues::run_timers() {
+  for (auto next = reservations_.begin(); next != reservations_.end();) {
+    const auto current = next++;
+    if (context_.now >= current->second.expiry) release_reservation(current->first);
+  }
   for (auto next = values_.begin(); next != values_.end();) {
     const auto current = next++;
     if (context_.now < current->second.expiry) continue;
-    // The reservation ends, but a late append should not have to pull the value again.
+    // A late append should not have to pull the value again.
     if (const Value value = release_value(current->first)) resolver_.retain_value(value, kValueRetention / 2);
   }
   Duration backlog{};

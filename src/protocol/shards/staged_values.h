@@ -6,7 +6,9 @@
 
 namespace coblob::protocol {
 
-// The large values that this node receives as a replica before their writes are ordered, with their reservations.
+inline ValueId get_stage_id(const RequestId& request) { return {request.origin, request.sequence}; }
+
+// What this node keeps as a replica for writes that have not reached its log: reserved memory, and large values.
 class StagedValues {
  public:
   // Each pull has a connection, whose buffers are outside of staging_bytes.
@@ -19,20 +21,29 @@ class StagedValues {
   // One writer gets half of that limit, because it may be slow.
   bool has_room(const Payload& payload) const;
   void handle_request(NodeId sender, StageRequest request);
-  // Ends the reservation and the pull. Returns the value, or null if it has not arrived.
+  // Ends the pull. Returns the value, or null if it has not arrived.
   Value release_value(ValueId id);
+  bool has_reservation(ValueId id) const { return reservations_.contains(id); }
+  void release_reservation(ValueId id);
   void run_timers();
 
  private:
   struct StagedValue {
     Payload payload;
     ValueResolver::PullHandle pull;
-    uint64_t reserved_bytes = 0;
     NodeId owner = kNoNode;
     Time expiry;
     PullMeter meter;
   };
 
+  struct Reservation {
+    uint64_t byte_count = 0;
+    Time expiry;
+  };
+
+  // Raises the reservation of id to byte_count.
+  Status reserve_memory(ValueId id, uint64_t byte_count, Time expiry);
+  Status start_pull(StageRequest& request);
   void finish_pull(ValueId id, const Value& value);
 
   Context& context_;
@@ -40,7 +51,9 @@ class StagedValues {
   ValueResolver& resolver_;
   const ShardTable& table_;
   std::map<ValueId, StagedValue> values_;
-  uint64_t byte_count_ = 0;
+  std::map<ValueId, Reservation> reservations_;
+  uint64_t reserved_bytes_ = 0;  // Their sum, which is part of Context::replica_bytes.
+  uint64_t byte_count_ = 0;      // Of values_.
 };
 
 }  // namespace coblob::protocol

@@ -9,8 +9,6 @@ constexpr size_t kSharersPerMissingSharer = 32;
 constexpr ptrdiff_t kMaxCopyingStageCount = StagedValues::kMaxValueCount / 4;
 constexpr uint64_t kMaxQueuedBytes = 64 << 20;
 
-ValueId get_stage_id(const RequestId& request) { return {request.origin, request.sequence}; }
-
 }  // namespace
 
 void WriteAdmission::handle_request(WriteRequest request) {
@@ -134,23 +132,21 @@ void WriteAdmission::order_or_stage(ShardOwner& owner, ReceivedAttempt attempt) 
     shorten_sharer_waits();
     return refuse_request(attempt.request, Status::kResourceExhausted, context_.config.id);
   }
-  const uint64_t growth_bytes = owner.get_growth_bytes(attempt.request);
-  // The known free memory of a backup can be out of date, so only the backup itself refuses a write.
-  const uint64_t free_bytes = owner.get_replicator().get_free_bytes();
-  // An overwrite frees nothing if a view keeps the old value, so a full member must consent to that too.
-  const bool needs_consent = growth_bytes > free_bytes || (free_bytes == 0 && attempt.request.payload.is_present());
-  if (attempt.request.payload.is_large() || needs_consent) {
-    return start_stage(owner, std::move(attempt), growth_bytes);
-  }
+  // The known allowance of a backup can be out of date, so only the backup itself refuses a write. An overwrite frees
+  // nothing if a view keeps the old value, so a full member must consent to that too.
+  const bool needs_consent =
+      !owner.has_memory(attempt.request, 0) ||
+      (owner.get_replicator().get_write_allowance() == 0 && attempt.request.payload.is_present());
+  if (attempt.request.payload.is_large() || needs_consent) return start_stage(owner, std::move(attempt));
   owner.order_write(std::move(attempt.request));
 }
 
-void WriteAdmission::start_stage(ShardOwner& owner, ReceivedAttempt attempt, uint64_t reserved_bytes) {
+void WriteAdmission::start_stage(ShardOwner& owner, ReceivedAttempt attempt) {
   const ValueId id = get_stage_id(attempt.request.request);
   Stage& stage = stages_[id];
   stage.members = context_.map.get_record(attempt.request.shard).get_nodes();
   stage.awaited_members = NodeSet(stage.members);
-  stage.reserved_bytes = reserved_bytes;
+  stage.reserved_bytes = owner.get_growth_bytes(attempt.request);
   stage.attempt = std::move(attempt);
   stage.parents = {stage.members.back()};
   send_stage_requests(id, stage);
@@ -236,16 +232,28 @@ bool WriteAdmission::update_readiness(Stage& stage) {
   return (has_awaited_revalidations && stage.awaited_sharers.empty()) || context_.now >= stage.sharer_deadline;
 }
 
+bool WriteAdmission::raise_reservation(ValueId id, Stage& stage) {
+  const WriteRequest& request = stage.attempt.request;
+  const OwnerHandle owner = table_.activate_owner(request.shard, request.term);
+  if (!owner || owner->has_memory(request, stage.reserved_bytes)) return false;
+  // This suffices whatever happens to the key.
+  stage.reserved_bytes = Replica::get_footprint(request.key, request.payload);
+  stage.awaited_members = NodeSet(stage.members);
+  send_stage_requests(id, stage);
+  return true;
+}
+
 void WriteAdmission::check_stage(ValueId id, Stage& stage) {
   stage.awaited_sharers &= context_.detector.get_responsive_nodes() - context_.health.get_slow_nodes();
   const std::vector<NodeId> members = context_.map.get_record(stage.attempt.request.shard).get_nodes();
   if (members != stage.members) {
     // The origin's next attempt continues the pulls of the remaining members and of the sharers.
-    router_.multicast_message((NodeSet(stage.members) - NodeSet(members)).to_vector(), StageCancellation{id});
+    const NodeSet pulling_members = stage.attempt.request.payload.is_large() ? NodeSet(members) : NodeSet();
+    router_.multicast_message((NodeSet(stage.members) - pulling_members).to_vector(), StageCancellation{id});
     refuse_request(stage.attempt.request, Status::kUnavailable);
     stages_.erase(id);
   } else if (update_readiness(stage)) {
-    finish_stage(id, Status::kOk);
+    if (!raise_reservation(id, stage)) finish_stage(id, Status::kOk);
   } else if (context_.now >= stage.attempt.deadline) {
     finish_stage(id, Status::kResourceExhausted,
                  (stage.awaited_members.empty() ? stage.awaited_sharers : stage.awaited_members).to_vector().front());
@@ -258,6 +266,7 @@ void WriteAdmission::finish_stage(ValueId id, Status status, NodeId limiting_nod
   Stage stage = std::move(stages_.extract(id).mapped());
   WriteRequest& request = stage.attempt.request;
   const bool is_large = request.payload.is_large();
+  staged_values_.release_reservation(id);
   if (is_large) request.payload.value = staged_values_.release_value(id);
   if (status == Status::kOk && is_large && !request.payload.value) status = Status::kUnavailable;
   if (status != Status::kOk) {
@@ -269,7 +278,8 @@ void WriteAdmission::finish_stage(ValueId id, Status status, NodeId limiting_nod
       return;  // The append and the invalidation release the value. After a failed condition, neither names it.
     }
   }
-  if (is_large) router_.multicast_message((stage.sharers | NodeSet(stage.members)).to_vector(), StageCancellation{id});
+  if (is_large || stage.reserved_bytes > 0)
+    router_.multicast_message((stage.sharers | NodeSet(stage.members)).to_vector(), StageCancellation{id});
 }
 
 void WriteAdmission::run_timers() {

@@ -38,7 +38,7 @@ class WriteAdmission {
     NodeId parent;
   };
 
-  // Asks the members for memory. For a large value it also copies the bytes.
+  // Reserves memory at the members. For a large value it also copies the bytes.
   struct Stage {
     ReceivedAttempt attempt;
     std::vector<NodeId> members;
@@ -65,13 +65,15 @@ class WriteAdmission {
   bool has_stage_room(const Payload& payload) const;
   void shorten_sharer_waits();
   void order_or_stage(ShardOwner& owner, ReceivedAttempt attempt);
-  void start_stage(ShardOwner& owner, ReceivedAttempt attempt, uint64_t reserved_bytes);
+  void start_stage(ShardOwner& owner, ReceivedAttempt attempt);
   bool needs_preloads(const Stage& stage) const;
   void add_new_sharers(const ShardOwner& owner, Stage& stage);
   void send_preload_requests(const Stage& stage, size_t first_index);
   void send_stage_requests(ValueId id, Stage& stage);
   // Returns true if the write can be ordered.
   bool update_readiness(Stage& stage);
+  // Asks the members for more memory, and returns true, if the key has shrunk since they reserved some for the write.
+  bool raise_reservation(ValueId id, Stage& stage);
   void check_stage(ValueId id, Stage& stage);
   void finish_stage(ValueId id, Status status, NodeId limiting_node = kNoNode);
 
