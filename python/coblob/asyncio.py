@@ -66,8 +66,8 @@ class _WriteFuture(asyncio.Future[Any]):
     def result(self) -> Any:
         try:
             return super().result()
-        except coblob.Error:
-            self.call.mark_retrieved()
+        except coblob.Error as error:
+            self.call.mark_retrieved(error)
             raise
 
     def __await__(self) -> Generator[Any, None, Any]:

@@ -55,6 +55,7 @@ struct AsyncWrite {
   Outcome outcome;                         // Valid once the write has finished.
   uint64_t failure_index = 0;              // Orders the failures of a client.
   std::atomic<bool> is_retrieved = false;  // The application has received the outcome.
+  bool is_printed = false;                 // The GIL guards it.
   // The nodes for the log are allocated before the write starts, so that recording its failure cannot fail.
   FailuresByWriter reserved_map_node{{writer, WriterFailures()}};
   std::list<std::shared_ptr<AsyncWrite>> reserved_list_node{nullptr};

@@ -7,6 +7,7 @@
 
 #include "calls.h"
 #include "client/connection.h"
+#include "failure_reports.h"
 #include "platform/standard_streams.h"
 
 namespace coblob::python {
@@ -91,8 +92,8 @@ void bind_call_scheduling(nb::module_& module) {
   nb::class_<PreparedCall>(module, "PreparedCall", nb::is_final())
       .def("cancel", cancel_prepared_call)
       .def("mark_retrieved",
-           [](const PreparedCall& self) {
-             if (self.async_write) self.async_write->is_retrieved = true;
+           [](const PreparedCall& self, nb::handle error) {
+             if (self.async_write) record_raised_failure(self.async_write, error);
            })
       .def("discard_result", [](PreparedCall& self) { self.take_result = nullptr; })
       .def("take_result", [](PreparedCall& self) { return std::exchange(self.take_result, nullptr)(); });

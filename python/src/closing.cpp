@@ -6,6 +6,7 @@
 #include "client/async_write_calls.h"
 #include "client/connection.h"
 #include "client/scope_exit.h"
+#include "failure_reports.h"
 #include "writer_identity.h"
 
 namespace coblob::python {
@@ -13,7 +14,9 @@ namespace {
 
 using namespace nb::literals;
 
-pid_t exiting_process_id = 0;  // Guarded by the GIL. A forked child does not inherit the exit of its parent.
+// The GIL guards these. A forked child does not inherit the exit of its parent.
+pid_t exiting_process_id = 0;
+const PyThreadState* exiting_thread = nullptr;
 
 struct RegisteredClient {
   std::shared_ptr<client::DaemonConnection> connection;
@@ -27,39 +30,35 @@ std::map<const BoundClient*, RegisteredClient>& get_registered_clients() {
   return *clients;
 }
 
-void raise_write_failure(const std::shared_ptr<AsyncWrite>& write) {
-  if (write) throw_error(write->outcome, decode_key(write->key, write->is_text_key));
-}
-
 void raise_flush_failure(const BoundClient& self, uint64_t start_epoch, bool is_flush_task = false) {
   Caller caller = get_caller();
   caller.is_flush_task = is_flush_task;
   const auto [write, failure_count] = self.get_failure_log()->take_flush_report(caller, start_epoch);
-  if (failure_count <= 1) return raise_write_failure(write);
+  if (!write) return;
+  if (failure_count <= 1) raise_write_failure(write, write->outcome);
   const std::string message =
       std::string(write->outcome.get_message()) + "; the first of " + std::to_string(failure_count) + " failed writes";
-  throw_error(Outcome(write->outcome.get_status(), message), decode_key(write->key, write->is_text_key));
+  raise_write_failure(write, Outcome(write->outcome.get_status(), message));
 }
 
-// Imports nothing, so it also works while the interpreter is finalized.
-void print_write_failure(WriteFailureLog& failure_log) {
+void print_first_failure(WriteFailureLog& failure_log) {
   const std::shared_ptr<AsyncWrite> write = failure_log.take_first_unretrieved_failure({});
   if (!write) return;
   ++failure_log.printing_thread_count;
   const client::ScopeExit finish_printing([&] { --failure_log.printing_thread_count; });
-  PySys_FormatStderr("coblob: an asynchronous write failed: %s (key %R)\n", write->outcome.get_message(),
-                     decode_key(write->key, write->is_text_key).ptr());
+  print_write_failure(*write);
 }
 
 void close_client(BoundClient& self, const Seconds& seconds) {
   const Timeout timeout = convert_duration(seconds);
   call_without_gil([&] { return self.client.close(timeout); });
-  raise_write_failure(self.get_failure_log()->take_first_unretrieved_failure(get_caller()));
+  if (const std::shared_ptr<AsyncWrite> write = self.get_failure_log()->take_first_unretrieved_failure(get_caller()))
+    raise_write_failure(write, write->outcome);
 }
 
 void close_and_print_failure(BoundClient& self) {
   call_without_gil([&] { return self.client.close(); });
-  print_write_failure(*self.get_failure_log());
+  print_first_failure(*self.get_failure_log());
 }
 
 // The failure of a write does not replace the exception of the block.
@@ -100,7 +99,7 @@ PreparedCall prepare_write_barrier(const CallFactory& factory, const Seconds& ti
 
 void finish_writes(client::DaemonConnection& connection, WriteFailureLog& failure_log) {
   wait_for_writes(connection, {});
-  print_write_failure(failure_log);
+  print_first_failure(failure_log);
 }
 
 void finish_writes_at_exit() {
@@ -115,6 +114,7 @@ void finish_writes_at_exit() {
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
   }
+  print_unhandled_failures();
 }
 
 }  // namespace
@@ -148,14 +148,15 @@ const std::shared_ptr<WriteFailureLog>& BoundClient::get_failure_log() const {
 }
 
 void BoundClient::finish_writes_if_exiting() const {
-  if (exiting_process_id == failure_log->get_process_id() || Py_IsInitialized() == 0)
-    finish_writes(client::ClientAccess::get_connection(client), *get_failure_log());
+  if (exiting_process_id != failure_log->get_process_id() && Py_IsInitialized() != 0) return;
+  finish_writes(client::ClientAccess::get_connection(client), *get_failure_log());
+  if (exiting_thread == PyThreadState_Get()) print_unhandled_failures();
 }
 
 void bind_closing(nb::module_& module, nb::class_<BoundClient>& client_class, nb::class_<CallFactory>& factory_class) {
   const auto timeout = "timeout"_a = nb::none();
   module.def("finish_writes_at_exit", finish_writes_at_exit);
-  module.def("mark_process_exiting", [] { exiting_process_id = getpid(); });
+  module.def("mark_process_exiting", [] { exiting_process_id = getpid(); exiting_thread = PyThreadState_Get(); });
   client_class.def("__exit__", exit_context)
       .def("close", close_client, nb::kw_only(), timeout,
            "Wait for the asynchronous writes, end other calls and disconnect. Views and Buffers stay valid.\n\n"

@@ -4,6 +4,7 @@
 #include "calls.h"
 #include "client/async_write_calls.h"
 #include "client/single_requests.h"
+#include "failure_reports.h"
 #include "writer_identity.h"
 
 namespace coblob::python {
@@ -24,8 +25,7 @@ struct PendingWrite {
   bool is_done() const { return wait_for_outcome(0ms); }
 
   uint64_t retrieve_version() const {
-    write->is_retrieved = true;
-    check_outcome(write->outcome, decode_key(write->key, write->is_text_key));
+    if (!write->outcome) raise_write_failure(write, write->outcome);
     return write->outcome.get_version();
   }
 

@@ -1,6 +1,7 @@
 """However a client, its event loop or its process ends, an asynchronous write completes or is reported."""
 
 import asyncio
+import re
 import sys
 
 import pytest
@@ -77,6 +78,36 @@ def print_failure_in_daemon_thread():
     finalize_client_in_daemon_thread()
     sys.stderr.write_start.wait()
 
+def exit_while_daemon_thread_raises(call):
+    has_raised = threading.Event()
+
+    def run_call():
+        try:
+            call(start_writes(coblob.connect(timeout=60)))
+        finally:
+            has_raised.set()
+            threading.Event().wait()  # The exit ends the thread before it prints the traceback.
+
+    threading.Thread(target=run_call, daemon=True).start()
+    has_raised.wait()
+
+def flush_in_loop(client):
+    asyncio.run(coblob.asyncio.Client(client).flush())
+
+def flush_in_daemon_thread_after_late_write():
+    client = leak_client()
+
+    def run_flushes():
+        try:
+            while True:
+                client.flush()
+                time.sleep(0.001)
+        finally:
+            threading.Event().wait()
+
+    threading.Thread(target=run_flushes, daemon=True).start()
+    last_exit_handlers.append(lambda: start_writes(client))
+
 def run_child(start_method, target, *arguments):
     if __name__ == "__main__":
         child = multiprocessing.get_context(start_method).Process(target=target, args=arguments)
@@ -114,6 +145,11 @@ PRINTING_ENDINGS = {
     "exit": "start_writes_and_leak_client()",
     "exit_during_finalizer": "finalize_client_in_daemon_thread()",
     "exit_during_report": "print_failure_in_daemon_thread()",
+    "flush_in_daemon_thread": "exit_while_daemon_thread_raises(coblob.Client.flush)",
+    "close_in_daemon_thread": "exit_while_daemon_thread_raises(coblob.Client.close)",
+    "asyncio_flush_in_daemon_thread": "exit_while_daemon_thread_raises(flush_in_loop)",
+    "flush_in_daemon_thread_of_child": "run_child('fork', exit_while_daemon_thread_raises, coblob.Client.flush)",
+    "flush_in_daemon_thread_after_late_write": "flush_in_daemon_thread_after_late_write()",
     "exit_handler": "atexit.register(start_writes_and_leak_client)",
     "child_exit": "multiprocessing.get_context('fork').Process(target=start_writes_and_leak_client).start()",
     "last_exit_handler": "last_exit_handlers.append(lambda: start_writes(leak_client()))",
@@ -176,6 +212,48 @@ def start_writes():
     result = run_command(sys.executable, "-c", script, env=cluster.make_environment(2), text=True, timeout=90)
     assert result.stderr.count("(key 'failing')") == 1
     assert len(client.list()) == WRITE_COUNT
+
+
+@pytest.mark.parametrize("call", ["start_write(client).result()", "asyncio.run(await_write())"])
+def test_exit_prints_only_the_failure_that_a_daemon_thread_has_not_handled(cluster, call):
+    script = f"""
+import asyncio, os, sys, threading, coblob
+
+client, barrier, errors = coblob.connect(timeout=60), threading.Barrier(3), []
+
+def start_write(client):
+    return client.put_async(threading.current_thread().name, bytes({OVERSIZED_BYTE_COUNT}))
+
+async def await_write():
+    await start_write(coblob.asyncio.Client(client))
+
+def wait_forever():
+    barrier.wait()
+    threading.Event().wait()
+
+def run_write(handle_error, finish):
+    try:
+        {call}
+    except coblob.OutOfMemoryError as error:
+        handle_error(error)
+    finish()
+
+def start_thread(name, *arguments):
+    thread = threading.Thread(target=run_write, name=name, args=arguments, daemon=True)
+    thread.start()
+    return thread
+
+start_thread("ended", errors.append, list).join()
+run_write(errors.append, list)
+start_thread("handled", str, wait_forever)
+start_thread("unhandled", lambda error: wait_forever(), list)
+barrier.wait()
+if os.fork() == 0:
+    sys.exit()
+os.wait()
+"""
+    result = run_command(sys.executable, "-c", script, env=cluster.make_environment(2), text=True, timeout=90)
+    assert re.findall(r"\(key '(\w+)'\)", result.stderr) == ["unhandled"]
 
 
 def test_close_raises_only_a_failure_that_was_not_retrieved(client):
