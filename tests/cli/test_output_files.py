@@ -1,5 +1,6 @@
 """Commands write unusual destinations correctly, and a failure leaves existing files unchanged."""
 
+import fcntl
 import io
 import os
 import signal
@@ -10,6 +11,7 @@ import uuid
 import pytest
 
 from support.commands import BINARY_DIRECTORY, require_root, run_coblob, run_command
+from support.polling import wait_until
 
 VALUE = bytes(200_000) + b"middle" + bytes(400_000)
 
@@ -130,6 +132,53 @@ def test_standard_output_on_a_full_disk_changes_no_file(run_with_mounts, key):
         coblob snapshot --get {key} file >> disk/log || head -c 100 file""")
     assert b"No space left" in result.stderr
     assert result.stdout == b"previous\n"
+
+
+@require_root
+@pytest.mark.parametrize("command", ["get {} --print-version -o", "snapshot --get {}"])
+def test_disk_without_room_for_both_file_and_standard_output_changes_no_file(run_with_mounts, key, command):
+    result = run_with_mounts(f"""
+        mkdir disk; mount -t tmpfs -o size={len(VALUE)} none disk; cd disk; touch file
+        coblob {command.format(key)} file > log || stat -c '%s %b' file log
+        coblob get {key} -o file""")
+    assert b"cannot write standard output: No space left" in result.stderr
+    assert result.stdout == b"0 0\n" * 2
+
+
+@pytest.mark.parametrize("command", ["get {} --print-version -o", "snapshot --get {}"])
+@pytest.mark.parametrize("fault", ["closed_pipe", "read_end", "full_nonblocking_pipe", "file_size_limit"])
+def test_failing_standard_output_changes_no_file(shared_cluster, key, tmp_path, command, fault):
+    (tmp_path / "file").write_bytes(b"previous")
+    arguments = [BINARY_DIRECTORY / "coblob", *command.format(key).split(), tmp_path / "file"]
+    reader, writer = map(open, os.pipe(), ["rb", "wb"])
+    with reader, writer, (tmp_path / "log").open("ab") as log:
+        if fault == "closed_pipe":
+            reader.close()
+        elif fault == "full_nonblocking_pipe":
+            os.set_blocking(writer.fileno(), False)
+            os.write(writer.fileno(), bytes(4 << 20))
+        elif fault == "file_size_limit":
+            log.truncate(8 << 30)
+            arguments = ["prlimit", f"--fsize={8 << 30}", *arguments]
+        output = {"read_end": reader, "file_size_limit": log}.get(fault, writer)
+        result = subprocess.run(arguments, env=shared_cluster.make_environment(0), stdout=output, stderr=subprocess.PIPE, check=False)
+    assert (tmp_path / "file").read_bytes() == b"previous"
+    assert result.returncode == 1
+    assert b"cannot write standard output" in result.stderr
+
+
+@pytest.mark.parametrize("command", ["get {} --print-version -o", "snapshot --get {}"])
+def test_reader_that_leaves_after_the_file_has_changed_is_no_failure(shared_cluster, key, tmp_path, command):
+    path = tmp_path / "file"
+    path.write_bytes(b"previous")
+    arguments = [BINARY_DIRECTORY / "coblob", *command.format(key).split(), path]
+    read_end, write_end = os.pipe()
+    os.write(write_end, bytes(fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ)))  # Blocks the write of the version.
+    with subprocess.Popen(arguments, env=shared_cluster.make_environment(0), stdout=write_end) as process:
+        os.close(write_end)
+        with open(read_end, "rb"):
+            wait_until(lambda: path.read_bytes() == VALUE, "the new value in the file")
+    assert process.returncode == 0
 
 
 def test_failure_of_a_later_output_leaves_a_whole_snapshot(shared_cluster, key, tmp_path):

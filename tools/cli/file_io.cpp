@@ -3,6 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
+#include <stdio_ext.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -60,8 +63,45 @@ void write_value(const std::string& path, std::string_view value) {
   }
 }
 
-// After a failure, no file has been changed or created.
-void reserve_files(const std::vector<OutputValue>& files) {
+// Returns 0, or the error with which a write of size bytes to standard output, a regular file, would fail.
+int reserve_standard_output_file(const struct stat& attributes, size_t size) {
+  const bool is_appending = (fcntl(STDOUT_FILENO, F_GETFL) & O_APPEND) != 0;
+  const off_t offset = is_appending ? attributes.st_size : lseek(STDOUT_FILENO, 0, SEEK_CUR);
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  if (offset + size > limit.rlim_cur) return EFBIG;
+  // Other processes may append to this file, so the blocks of a failed fallocate could not be released.
+  struct statvfs disk {};
+  if (fstatvfs(STDOUT_FILENO, &disk) == 0 && disk.f_blocks != 0) {
+    const uint64_t unused_block_bytes = (disk.f_frsize - attributes.st_size % disk.f_frsize) % disk.f_frsize;
+    if (size > disk.f_bfree * disk.f_frsize + unused_block_bytes) return ENOSPC;
+  }
+  if (fallocate(STDOUT_FILENO, FALLOC_FL_KEEP_SIZE, offset, static_cast<off_t>(size)) == 0) return 0;
+  return errno == ENOSPC || errno == EDQUOT || errno == EFBIG ? errno : 0;
+}
+
+// Returns 0, or the error with which a write to standard output, a pipe, socket or device, would fail now.
+int probe_standard_output_stream() {
+  pollfd request{.fd = STDOUT_FILENO, .events = POLLOUT};
+  if (poll(&request, 1, 0) < 0) return errno;
+  if ((request.revents & (POLLERR | POLLHUP)) != 0) return EPIPE;
+  return (request.revents & POLLOUT) == 0 && (fcntl(STDOUT_FILENO, F_GETFL) & O_NONBLOCK) != 0 ? EAGAIN : 0;
+}
+
+// Throws if a write of size bytes is known to fail.
+void reserve_standard_output(size_t size) {
+  const std::string operation = "cannot write standard output";
+  struct stat attributes {};
+  check_system_call(fstat(STDOUT_FILENO, &attributes), operation);
+  // A socket could send an empty message.
+  if (!S_ISSOCK(attributes.st_mode)) check_system_call(write(STDOUT_FILENO, "", 0), operation);
+  const int error =
+      S_ISREG(attributes.st_mode) ? reserve_standard_output_file(attributes, size) : probe_standard_output_stream();
+  if (error != 0) throw std::system_error(error, std::generic_category(), operation);
+}
+
+// Also reserves printed_size bytes of standard output. After a failure, no file has been changed or created.
+void reserve_files(const std::vector<OutputValue>& files, size_t printed_size) {
   std::vector<std::filesystem::path> created_paths;
   std::vector<std::pair<std::string, struct stat>> reserved_files;
   absl::Cleanup undo_reservations = [&] {
@@ -80,33 +120,19 @@ void reserve_files(const std::vector<OutputValue>& files) {
                        attributes.st_size == 0 ? 0 : std::min(value.size(), kMaxTruncationMargin));
     reserved_files.emplace_back(path, attributes);
   }
+  if (printed_size != 0) reserve_standard_output(printed_size);  // It may share a disk with the files.
   std::move(undo_reservations).Cancel();
 }
 
 // Each file is truncated before its write, so that SIGKILL can leave a short file but never the bytes of two values.
-void write_files(const std::vector<OutputValue>& files) {
+void write_files(const std::vector<OutputValue>& files, size_t printed_size) {
   sigset_t all_signals;
   sigset_t previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
   const absl::Cleanup unblock_signals = [&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); };
-  reserve_files(files);
+  reserve_files(files, printed_size);
   for (const OutputValue& file : files) write_value(file.path, file.value);
-}
-
-// Throws if a write of size bytes is known to fail. A pipe or a socket gives no such knowledge.
-void check_standard_output(size_t size) {
-  const std::string operation = "cannot write standard output";
-  struct stat attributes {};
-  check_system_call(fstat(STDOUT_FILENO, &attributes), operation);
-  if (S_ISFIFO(attributes.st_mode) || S_ISSOCK(attributes.st_mode)) return;
-  check_system_call(write(STDOUT_FILENO, "", 0), operation);
-  // Other processes may append to this file, so a reservation could not be undone.
-  struct statvfs disk {};
-  if (!S_ISREG(attributes.st_mode) || fstatvfs(STDOUT_FILENO, &disk) != 0 || disk.f_blocks == 0) return;
-  const uint64_t unused_block_bytes = (disk.f_frsize - attributes.st_size % disk.f_frsize) % disk.f_frsize;
-  if (size > disk.f_bfree * disk.f_frsize + unused_block_bytes)
-    throw std::system_error(ENOSPC, std::generic_category(), operation);
 }
 
 void write_streams(const std::vector<OutputValue>& outputs) {
@@ -114,6 +140,19 @@ void write_streams(const std::vector<OutputValue>& outputs) {
     fmt::print("{}", output.heading);
     flush_standard_output();  // output.path can be another name of standard output.
     if (!is_file_path(output.path)) write_value(output.path, output.value);
+  }
+}
+
+// A reader that has left since reserve_standard_output is no failure: had it left a moment later, it would have
+// discarded the same lines from the buffer of the pipe.
+void print_headings(const std::vector<OutputValue>& files) {
+  std::signal(SIGPIPE, SIG_IGN);
+  try {
+    write_streams(files);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::broken_pipe) throw;
+    __fpurge(stdout);
+    std::clearerr(stdout);
   }
 }
 
@@ -153,11 +192,10 @@ void write_values(const std::vector<OutputValue>& outputs) {
   if (files.empty()) return write_streams(outputs);
   size_t printed_size = 0;
   for (const auto& [path, value, heading] : outputs) printed_size += heading.size() + (path == "-" ? value.size() : 0);
-  if (printed_size != 0) check_standard_output(printed_size);
   // A reader of a heading may open its file at once.
-  write_files(files);
+  write_files(files, printed_size);
   try {
-    write_streams(outputs);
+    files.size() == outputs.size() ? print_headings(files) : write_streams(outputs);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}; the regular files have their new values", error.what()));
   }
