@@ -3,8 +3,10 @@
 import atexit
 import sys
 import threading
+import traceback
 
 from coblob._native import finish_writes_at_exit, mark_process_exiting
+from coblob.errors import Error
 
 _join_threads = threading._shutdown  # type: ignore[attr-defined]
 
@@ -40,7 +42,23 @@ def _finish_writes() -> None:
     finish_writes_at_exit()
 
 
+def _print_uncaught_exception(arguments: threading.ExceptHookArgs) -> None:
+    """Like the default threading.excepthook, but prints an Error of a daemon thread without the lock of sys.stderr.
+
+    The failure of a write wakes such a thread and the exit together. CPython aborts if it ends a holder of that lock.
+    """
+    thread, error, stream = arguments.thread, arguments.exc_value, sys.__stderr__
+    if not (isinstance(error, Error) and thread and thread.daemon and stream and sys.stderr is stream):
+        threading.__excepthook__(arguments)
+        return
+    text = f"Exception in thread {thread.name}:\n" + "".join(traceback.format_exception(error))
+    with open(stream.fileno(), "w", encoding=stream.encoding, errors=stream.errors, closefd=False) as file:
+        file.write(text)
+
+
 atexit.register(_finish_writes)
+if threading.excepthook is threading.__excepthook__:
+    threading.excepthook = _print_uncaught_exception
 threading._shutdown = _join_threads_and_finish_writes  # type: ignore[attr-defined]
 if _is_multiprocessing_child() and (
     sys.modules["multiprocessing.util"].is_exiting() or threading._SHUTTING_DOWN  # type: ignore[attr-defined]

@@ -256,6 +256,21 @@ os.wait()
     assert re.findall(r"\(key '(\w+)'\)", result.stderr) == ["unhandled"]
 
 
+def test_traceback_of_a_daemon_thread_does_not_lock_standard_error(cluster):
+    script = f"""
+import sys, threading, coblob
+client = coblob.connect(timeout=60)
+client.put_async("failing", bytes({OVERSIZED_BYTE_COUNT}))
+sys.stderr.write = None  # The exit aborts if it ends a thread within this method.
+thread = threading.Thread(target=client.flush, name="flusher", daemon=True)
+thread.start()
+thread.join()
+"""
+    result = run_command(sys.executable, "-c", script, env=cluster.make_environment(2), text=True, timeout=90)
+    assert result.stderr.startswith("Exception in thread flusher:\nTraceback")
+    assert result.stderr.endswith("(key 'failing')\n")
+
+
 def test_close_raises_only_a_failure_that_was_not_retrieved(client):
     writes = [client.put_async(f"key{index}", bytes(OVERSIZED_BYTE_COUNT)) for index in range(3)]
     client.delete_async("absent")
