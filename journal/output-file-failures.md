@@ -24,8 +24,13 @@ A copy-on-write file system, or one without `fallocate`, can still fill up durin
 ## Standard output failed after the files had changed
 
 A model tester saw `get --print-version -o` and `snapshot` replace their files and then exit 1. They now first check that standard
-output is writable and, if it is a file, has room. Printing first would let a script read a version and then the old file. So a pipe or a
-device can still fail afterwards, and the error then says that the files have their new values.
+output is writable and, if it is a file, has room. Printing first would let a script read a version and then the old file. 
+A second model tester found that this check passed a closed pipe, and a disk with room for either the file or the version.
+It now runs while the files hold their reservations, allocates the space of a file, and polls a pipe. A reader that leaves after the
+check is no failure, since the version would otherwise have been discarded from the pipe's buffer.
+
+Restoring the old contents after a failure was rejected: a reader may already have a version, and the old file can be of any size. So a
+`snapshot` that streams one of its values can still fail after its files have changed, as can a device, and the error says so.
 
 ## Two faults of the reservation
 

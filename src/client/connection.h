@@ -12,6 +12,7 @@ namespace coblob::client {
 // Views up to these totals become private copies, which frees the connection or the memory of an exited daemon.
 inline constexpr size_t kMaxCopiedBytesWithDaemon = size_t{1} << 20;
 inline constexpr size_t kMaxCopiedBytesWithoutDaemon = size_t{64} << 20;
+inline constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(200);
 
 // The attachment to one daemon process. A retired session takes no requests and serves no reads. It keeps its channels
 // while they have requests or views need the daemon to honor their pins, and it ends with its last view.
@@ -127,7 +128,12 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   void begin_fork();
   void prepare_fork();
   bool pin_views_for_child(Session& session, Lock& fork_lock);
+  void finish_fork_preparation();
   void resume_in_parent();
+  // In a child without a background thread, a temporary thread reclaims the pins that it has lent to its own child.
+  bool needs_reclaiming_thread() const;
+  void start_reclaiming_thread();
+  void run_reclaiming_thread();
   void resume_in_child();
   // In a child without a background thread, unmaps each mirror whose views are small enough to copy. Returns how many
   // bytes of views must be released before another one is, or kNoExcess.
@@ -141,6 +147,7 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
     std::thread background_thread;
     std::thread::id background_thread_id;  // While it runs, also once it is detached.
     Attachment* attachment = nullptr;      // During open_session.
+    bool has_reclaiming_thread = false;
     FileDescriptor wake_event;
     Time wake_time;  // Of the background thread, if no event comes first.
     std::condition_variable state_changed;

@@ -3,9 +3,9 @@
 #include <sys/eventfd.h>
 
 #include <boost/container/static_vector.hpp>
-#include <csignal>
 
 #include "client/connection.h"
+#include "client/signal_blocker.h"
 #include "platform/standard_streams.h"
 
 namespace coblob::client {
@@ -13,24 +13,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kMaintenanceInterval = 200ms;
 constexpr Duration kReconnectTimeout = 10s;
 // run_maintenance reads the replies of any older ones.
 constexpr size_t kMaxPolledSessionCount = 16;
-
-// Signals are for the threads of the application, so a thread that starts in this scope blocks them all.
-class SignalBlocker {
- public:
-  SignalBlocker() {
-    sigset_t all_signals;
-    sigfillset(&all_signals);
-    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask_);
-  }
-  ~SignalBlocker() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
-
- private:
-  sigset_t previous_mask_{};
-};
 
 }  // namespace
 

@@ -10,6 +10,7 @@
 
 #include "client/connection.h"
 #include "client/private_memory.h"
+#include "client/signal_blocker.h"
 
 namespace coblob::client {
 
@@ -29,7 +30,7 @@ struct DaemonConnection::ForkRegistry {
     get_instance().mutex.lock();
     for (DaemonConnection* connection : get_instance().connections) connection->begin_fork();
     for (DaemonConnection* connection : get_instance().connections) connection->prepare_fork();
-    for (DaemonConnection* connection : get_instance().connections) connection->fork_mutex_.lock();
+    for (DaemonConnection* connection : get_instance().connections) connection->finish_fork_preparation();
     lock_private_memory();
   }
 
@@ -37,6 +38,7 @@ struct DaemonConnection::ForkRegistry {
     unlock_private_memory();
     for (DaemonConnection* connection : get_instance().connections) connection->resume_in_parent();
     get_instance().mutex.unlock();
+    get_instance().run_requested_release();
   }
 
   static void resume_in_child() {
@@ -52,10 +54,25 @@ struct DaemonConnection::ForkRegistry {
     ForkRegistry& registry = get_instance();
     if (registry.release_threshold >= kNoExcess || (registry.released_bytes += byte_count) < registry.release_threshold)
       return;
-    if (const Lock lock(registry.mutex, std::try_to_lock); lock) registry.release_inherited_mirrors();
+    registry.request_release();
+  }
+
+  void request_release() {
+    is_release_requested = true;
+    run_requested_release();
+  }
+
+  // Each holder of mutex calls it after unlocking, on behalf of the threads that have found mutex locked.
+  void run_requested_release() {
+    while (is_release_requested) {
+      const Lock lock(mutex, std::try_to_lock);
+      if (!lock) return;
+      release_inherited_mirrors();
+    }
   }
 
   void release_inherited_mirrors() {
+    is_release_requested = false;
     const uint64_t start_bytes = released_bytes;
     uint64_t excess_bytes = kNoExcess;
     for (DaemonConnection* connection : connections)
@@ -68,6 +85,7 @@ struct DaemonConnection::ForkRegistry {
   // Of inherited views. Counting the remaining ones at each release would take quadratic time.
   std::atomic<uint64_t> released_bytes = 0;
   std::atomic<uint64_t> release_threshold = kNoExcess;
+  std::atomic<bool> is_release_requested = false;
 };
 
 void retain_until_exit(std::shared_ptr<void> object) noexcept {
@@ -85,13 +103,19 @@ void retain_until_exit(std::shared_ptr<void> object) noexcept {
 }
 
 void DaemonConnection::register_for_fork() {
-  const std::lock_guard lock(ForkRegistry::get_instance().mutex);
-  ForkRegistry::get_instance().connections.push_back(this);
+  ForkRegistry& registry = ForkRegistry::get_instance();
+  Lock lock(registry.mutex);
+  registry.connections.push_back(this);
+  lock.unlock();
+  registry.run_requested_release();
 }
 
 void DaemonConnection::unregister_for_fork() {
-  const std::lock_guard lock(ForkRegistry::get_instance().mutex);
-  std::erase(ForkRegistry::get_instance().connections, this);
+  ForkRegistry& registry = ForkRegistry::get_instance();
+  Lock lock(registry.mutex);
+  std::erase(registry.connections, this);
+  lock.unlock();
+  registry.run_requested_release();
 }
 
 void DaemonConnection::connect_after_fork() {
@@ -135,17 +159,51 @@ bool DaemonConnection::pin_views_for_child(Session& session, Lock& fork_lock) tr
   return false;
 }
 
+void DaemonConnection::finish_fork_preparation() {
+  fork_mutex_.lock();
+  if (staging_area_) staging_area_->prepare_fork();
+}
+
 void DaemonConnection::resume_in_parent() {
+  if (staging_area_) staging_area_->resume_in_parent();
   for (Session& session : sessions_) {
     session.reader->resume_in_parent();
     session.child_socket.reset();
   }
+  start_reclaiming_thread();
   is_forking_ = false;
   fork_mutex_.unlock();
   mutex_.unlock();
 }
 
+bool DaemonConnection::needs_reclaiming_thread() const {
+  return needs_background_thread_ &&
+         std::ranges::any_of(sessions_, [](const Session& session) { return session.reader->has_lent_pins(); });
+}
+
+// The background thread would need a descriptor, whose lack is the usual cause of a loan, and would connect.
+void DaemonConnection::start_reclaiming_thread() try {
+  if (state_->has_reclaiming_thread || !needs_reclaiming_thread()) return;
+  const SignalBlocker blocker;
+  std::thread(&DaemonConnection::run_reclaiming_thread, shared_from_this()).detach();
+  state_->has_reclaiming_thread = true;
+} catch (const std::exception&) {
+  // The next fork tries again, and the next call starts the background thread.
+}
+
+void DaemonConnection::run_reclaiming_thread() {
+  for (bool is_needed = true; is_needed;) {
+    std::this_thread::sleep_for(kMaintenanceInterval);
+    Lock lock(mutex_);
+    for (const Session& session : sessions_) session.reader->reclaim_lent_pins();
+    is_needed = state_->has_reclaiming_thread = needs_reclaiming_thread();
+    lock.unlock();
+    ForkRegistry::get_instance().request_release();
+  }
+}
+
 void DaemonConnection::resume_in_child() {
+  if (staging_area_) staging_area_->resume_in_child();
   // The requests of the parent are never destroyed: their callbacks and condition variables belong to its threads.
   state_->wake_event.reset();
   if (state_->attachment != nullptr) state_->attachment->close_descriptors();

@@ -30,6 +30,18 @@ StagingArea::StagingArea() : file_(create_memory_file("coblob-staging", ipc::kSt
   next_token_ = std::uniform_int_distribution<uint64_t>(uint64_t{1} << 62, uint64_t{1} << 63)(device);
 }
 
+void StagingArea::resume_in_child() noexcept {
+  file_.reset();
+  for (const std::shared_ptr<StagingWindow>& window : windows_) {
+    try {
+      if (window->buffer_count == 0) window->mapping.replace_with_zero_pages(0, window->mapping.size());
+    } catch (const std::exception&) {
+      // The window only keeps memory.
+    }
+  }
+  mutex_.unlock();
+}
+
 std::shared_ptr<StagingExtent> StagingArea::allocate_extent(size_t value_size) {
   const size_t size = get_extent_size(value_size);
   const std::lock_guard lock(mutex_);
@@ -68,8 +80,10 @@ std::shared_ptr<StagingWindow> StagingArea::find_or_map_window(Extent extent) {
   unmap_unused_windows();
   const uint64_t offset = round_down(extent.offset, kWindowAlignment);
   const uint64_t size = round_up(extent.get_end(), kWindowAlignment) - offset;
-  return windows_.emplace_back(std::make_shared<StagingWindow>(
-      StagingWindow{offset, Mapping::map_file(file_.get(), size, Mapping::Access::kReadWrite, offset)}));
+  auto window = std::make_shared<StagingWindow>();
+  window->offset = offset;
+  window->mapping = Mapping::map_file(file_.get(), size, Mapping::Access::kReadWrite, offset);
+  return windows_.emplace_back(std::move(window));
 }
 
 void StagingArea::unmap_unused_windows() {
@@ -116,7 +130,9 @@ StagingExtent::StagingExtent(std::shared_ptr<StagingArea> area, std::shared_ptr<
 }
 
 StagingExtent::~StagingExtent() {
-  if (area_->is_owned()) area_->free_extent(offset_, value_size_);
+  if (!area_->is_owned()) return;
+  if (is_buffer_) --window_->buffer_count;
+  area_->free_extent(offset_, value_size_);
 }
 
 std::span<std::byte> StagingExtent::get_bytes() const {
@@ -134,6 +150,8 @@ std::error_code StagingExtent::write_value(ByteSpan value) {
 }
 
 std::error_code StagingExtent::clear_bytes() {
+  is_buffer_ = true;
+  ++window_->buffer_count;
   const std::error_code error = populate_pages();
   if (!error && reused_size_ != 0) std::memset(get_bytes().data(), 0, reused_size_ - kHeaderSize);
   return error;
@@ -162,6 +180,7 @@ std::error_code StagingExtent::populate_pages() {
 }
 
 void StagingExtent::revoke_token() {
+  if (!area_->is_owned()) return;
   get_token() = area_->next_token_++;
   // Orders the store of the token before every later store to the bytes.
   std::atomic_thread_fence(std::memory_order_release);

@@ -1,6 +1,7 @@
 // The sparse memory file through which a worker hands large values to its daemon.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <set>
@@ -18,6 +19,7 @@ class StagingExtent;
 struct StagingWindow {
   uint64_t offset;
   Mapping mapping;
+  std::atomic<size_t> buffer_count = 0;  // Of the extents whose bytes the application can access.
 
   std::byte* get_address(uint64_t file_offset) const { return mapping.data() + (file_offset - offset); }
 };
@@ -30,6 +32,12 @@ class StagingArea : public std::enable_shared_from_this<StagingArea> {
 
   // Marks all existing areas as the parent's. Call it in a forked child.
   static void disown_all_areas() { ++fork_depth_; }
+
+  // Call prepare_fork before a fork, and one of the resume methods afterwards.
+  void prepare_fork() { mutex_.lock(); }
+  void resume_in_parent() { mutex_.unlock(); }
+  // Releases the file, except for the windows of buffers. The threads and requests of the parent would keep it forever.
+  void resume_in_child() noexcept;
 
   int get_descriptor() const { return file_.get(); }
   // Returns null if the file has no room. Throws std::system_error.
@@ -50,7 +58,7 @@ class StagingArea : public std::enable_shared_from_this<StagingArea> {
   static inline uint32_t fork_depth_ = 0;
 
   const uint32_t creator_fork_depth_ = fork_depth_;
-  const FileDescriptor file_;
+  FileDescriptor file_;
   std::atomic<uint64_t> next_token_;
 
   std::mutex mutex_;
@@ -76,7 +84,7 @@ class StagingExtent {
   std::span<std::byte> get_bytes() const;
   ipc::StagedValue get_reference() const;
 
-  // One of these two must initialize a new extent. After clear_bytes, a write takes no page fault.
+  // One of these two must initialize a new extent. clear_bytes is for a Buffer: a write then takes no page fault.
   std::error_code write_value(ByteSpan value);
   std::error_code clear_bytes();
   // Makes the daemon discard every unfinished copy of a reference given out so far.
@@ -92,6 +100,7 @@ class StagingExtent {
   uint64_t offset_;
   size_t value_size_;
   size_t reused_size_;
+  bool is_buffer_ = false;
 };
 
 }  // namespace coblob::client

@@ -79,6 +79,7 @@ class MirrorReader : public MirrorLookup {
   void lend_pins_to_child() noexcept;
   // Call it periodically. Completes the releases that a loan has deferred.
   void reclaim_lent_pins() noexcept;
+  bool has_lent_pins() const noexcept { return has_lent_pins_; }
   void resume_in_parent() noexcept;
   // Replaces the region at the same address, so inherited Pin pointers stay valid.
   void resume_in_child() noexcept;

@@ -142,6 +142,66 @@ TEST_F(ForkFailureTest, LentPinsAreReleasedOnceTheChildHasCopies) {
   EXPECT_TRUE(wait_until([&] { return bytes != value_; }));
 }
 
+TEST_F(ForkFailureTest, IdleChildReclaimsTheLentPins) {
+  put_large_value();
+  ASSERT_OK(client_.put("key", value_));
+  std::array views{get_cached_view(client_, "large"), get_cached_view(client_, "key")};
+  ChildProcess child([&] {
+    const rlim_t previous_limit = set_soft_limit(RLIMIT_NOFILE, 3);
+    const ChildProcess grandchild(pause);
+    set_soft_limit(RLIMIT_NOFILE, previous_limit);
+    views[0] = {};
+    EXPECT_TRUE(wait_until([] { return !is_mirror_mapped(); }));
+    EXPECT_TRUE(views[1].get_text() == value_);
+  });
+  EXPECT_EQ(child.wait_for_exit(), 0);
+}
+
+TEST_F(ForkFailureTest, IdleChildReleasesTheMirrorDespiteAConcurrentFork) {
+  put_large_value();
+  ASSERT_OK(client_.put("key", value_));
+  std::array views{get_cached_view(client_, "large"), get_cached_view(client_, "key")};
+  ChildProcess child([&] {
+    const size_t socket_count = count_descriptors(getpid(), "socket:");
+    pause_daemon();
+    std::atomic<bool> has_forked = false;
+    std::jthread forking_thread([&] {
+      ChildProcess grandchild([&] { EXPECT_TRUE(views[1].get_text() == value_); });
+      has_forked = true;
+      EXPECT_EQ(grandchild.wait_for_exit(), 0);
+    });
+    EXPECT_TRUE(wait_until([&] { return has_forked || count_descriptors(getpid(), "socket:") > socket_count; }));
+    views[0] = {};
+    resume_daemon();
+    forking_thread.join();
+    EXPECT_TRUE(wait_until([] { return !is_mirror_mapped(); }));
+    EXPECT_TRUE(views[1].get_text() == value_);
+  });
+  EXPECT_EQ(child.wait_for_exit(), 0);
+}
+
+TEST_F(ForkFailureTest, ChildDoesNotKeepTheStagingFileOfAnUnfinishedWrite) {
+  const Client client = connect_client({.timeout = 60s});
+  pause_daemon();
+  ASSERT_OK(client.put_async("key", get_bytes(value_), nullptr));
+  ChildProcess child([] {
+    EXPECT_EQ(count_descriptors(getpid(), "coblob-staging"), 0);
+    std::ifstream maps("/proc/self/maps");
+    EXPECT_EQ(std::string(std::istreambuf_iterator<char>(maps), {}).find("coblob-staging"), std::string::npos);
+  });
+  EXPECT_EQ(child.wait_for_exit(), 0);
+  resume_daemon();
+  ASSERT_OK(client.flush());
+  EXPECT_TRUE(client.get("key")->get_text() == value_);
+}
+
+TEST_F(ForkFailureTest, InheritedBufferStaysMapped) {
+  Buffer buffer = *client_.create_buffer(value_.size());
+  std::memcpy(buffer.data(), value_.data(), value_.size());
+  EXPECT_EQ(ChildProcess([&] { ASSERT_OK(client_.publish("key", buffer)); }).wait_for_exit(), 0);
+  EXPECT_TRUE(client_.get("key")->get_text() == value_);
+}
+
 TEST_F(ForkFailureTest, IdleChildDoesNotKeepTheMirror) {
   ASSERT_OK(client_.put("key", value_));
   const View view = get_cached_view(client_, "key");
