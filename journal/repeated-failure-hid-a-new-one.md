@@ -12,3 +12,16 @@ calls it. A task that has started no write has no identity that its children cou
 summary claimed more than its rules, and now says to whom a write belongs.
 
 **Tests.** `test_repeated_failure_does_not_hide_a_new_one` and `test_close_in_a_child_task_does_not_hide_a_failure_from_its_writer`.
+
+## Failed attempt for the writes of child tasks
+
+asyncio records no creator of a task, and copying a context runs no code, so the creator is unknown. A prototype treated every task that
+existed at the write as a possible creator, and raised the failure of an ended writer in the next `flush` of each. It passed
+`tests/known_issues/test_flush_of_child_task_writes.py`, but was not kept. With 100 handlers that each write in a child task, and one failed write:
+
+| Call | Current code | Prototype |
+|---|---|---|
+| `flush()` | 1 handler raises, not the creator | All 100 raise |
+| `wait_for(flush())`, Python 3.11 | 1 handler raises, not the creator | The same as the current code, because this `flush` runs in a new task |
+
+Not tried: a task factory would record the creators, but replaces the application's and misses the tasks that precede the client's first call.
