@@ -14,8 +14,14 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReconnectTimeout = 10s;
+constexpr Duration kOverlayStepInterval = 100us;  // Lets the calling threads take the mutex.
 // run_maintenance reads the replies of any older ones.
 constexpr size_t kMaxPolledSessionCount = 16;
+
+size_t get_max_copied_bytes(const Session& retired_session) {
+  if (!retired_session.has_daemon()) return kMaxCopiedBytesWithoutDaemon;
+  return retired_session.reader->has_overlay_requests() ? SIZE_MAX : kMaxCopiedBytesWithDaemon;
+}
 
 }  // namespace
 
@@ -80,6 +86,9 @@ void DaemonConnection::run_background_thread() {
     Time wake_time = std::min(maintenance_time, state_->calls.get_wake_time());
     if (!state_->events.returned_requests.empty()) wake_time = std::min(wake_time, read_clock() + kRetryInterval);
     if (!state_->async_requests.empty()) wake_time = std::min(wake_time, state_->async_requests.begin()->first);
+    const Session* session = find_active_session();
+    if (session != nullptr && session->reader->run_overlay_step())
+      wake_time = std::min(wake_time, read_clock() + kOverlayStepInterval);
     wait_for_events(lock, wake_time);
   }
   state_->background_thread_id = {};
@@ -92,7 +101,7 @@ void DaemonConnection::update_sessions(bool is_maintenance_due) {
   for (Session& session : sessions_) {
     session.reader->reclaim_lent_pins();
     if (&session == active_session || (session.is_retired && !is_maintenance_due)) continue;
-    session.retire_session(session.has_daemon() ? kMaxCopiedBytesWithDaemon : kMaxCopiedBytesWithoutDaemon);
+    session.retire_session(get_max_copied_bytes(session));
     if (session.is_mirror_released && std::ranges::none_of(session.channels, &Channel::has_requests)) {
       for (const std::shared_ptr<Channel>& channel : session.channels) channel->fail_channel({});
       session.channels.clear();
@@ -196,6 +205,7 @@ void DaemonConnection::run_maintenance(Lock& lock) {
 
   const Session* session = find_active_session();
   mirror::MirrorReader* reader = session != nullptr ? session->reader.get() : nullptr;
+  if (reader != nullptr) reader->remove_unused_overlays();
   const std::shared_ptr<StagingArea> staging_area = staging_area_;
   lock.unlock();
   if (reader != nullptr) reader->populate_page_tables();

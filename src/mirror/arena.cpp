@@ -140,7 +140,14 @@ uint64_t Arena::get_referenced_bytes() const {
 }
 
 uint64_t Arena::get_occupied_bytes() const {
-  return resident_bytes_ - std::min(resident_bytes_, blocks_->get_released_bytes()) + reclaimer_.get_retained_bytes();
+  return resident_bytes_ - std::min(resident_bytes_, blocks_->get_released_bytes()) +
+         reclaimer_.get_retained_memory_bytes();
+}
+
+bool Arena::release_unused_page() const {
+  return std::ranges::any_of(reclaimer_.get_overlays().get_overlaid_locations(),
+                             [this](Location location) { return file_.release_page(get_overlay_pages(location)); }) ||
+         free_extents_.has_large_extent(kHugePageSize, [this](Extent extent) { return file_.release_page(extent); });
 }
 
 uint64_t Arena::get_spare_bytes() const {

@@ -37,8 +37,10 @@ class Arena {
 
   // Of the extents that collect_released_blocks will free unless they are pinned.
   uint64_t get_reclaimable_bytes() const { return blocks_->get_released_bytes() + reclaimer_.get_unscanned_bytes(); }
-  // Of the resident blocks and the retained extents.
+  // Of the resident blocks and the retained extents, without the pages under overlays.
   uint64_t get_occupied_bytes() const;
+  // Returns one page of a free extent, or under overlays, to the kernel. Returns false if none is committed.
+  bool release_unused_page() const;
   uint64_t get_overflow_bytes() const { return overflow_bytes_; }
   uint64_t get_used_end() const { return used_end_; }
   uint64_t get_used_bytes() const { return used_end_ - file_.get_header().arena_offset; }

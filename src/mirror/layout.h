@@ -3,8 +3,10 @@
 
 #include <stdexcept>
 
+#include "base/extent_allocator.h"
 #include "coblob/detail/mirror_layout.h"
 #include "platform/clock.h"
+#include "platform/shared_memory.h"
 
 namespace coblob::mirror {
 
@@ -37,6 +39,15 @@ constexpr uint64_t get_pin_filter_offset(uint32_t shard_count) {
 constexpr uint64_t get_pin_filter_bit(Location location) {
   return (get_offset(location) / kCacheLineSize + (get_size(location) << 35)) * 0x9e3779b97f4a7c15 >>
          (64 - kPinFilterIndexBits);
+}
+
+// Per worker. An overlay costs three of the 65,530 mappings that vm.max_map_count permits by default.
+inline constexpr uint32_t kMaxOverlayCount = 1024;
+
+// Returns the huge pages that hold only bytes of the value at location. The result may be empty.
+constexpr Extent get_overlay_pages(Location location) {
+  const uint64_t begin = round_up(get_offset(location), kHugePageSize);
+  return {begin, std::max(begin, round_down(get_offset(location) + get_size(location), kHugePageSize)) - begin};
 }
 
 // Calls visit(index, location) for each occupied pin from begin_index up to end_index. Returns how many it has loaded.

@@ -62,7 +62,7 @@ bool MemoryLimiter::make_room(uint64_t size) {
   if (!has_room(size)) {
     if (get_bytes_outside_arena() + arena_.get_occupied_bytes() + size > get_hard_limit()) return false;
     while (!has_room(size)) {
-      if (!release_free_page()) return false;
+      if (!arena_.release_unused_page()) return false;
     }
   }
   if (size >= awaited_size_) awaited_size_ = 0;
@@ -73,11 +73,11 @@ bool MemoryLimiter::exceeds_capacity(uint64_t size, uint64_t replica_bytes) cons
   return size + replica_bytes > get_limit();
 }
 
-uint64_t MemoryLimiter::get_view_capacity(uint64_t replica_bytes) const {
+uint64_t MemoryLimiter::get_view_capacity(uint64_t replica_bytes, uint64_t value_size) const {
   const uint64_t metadata_bytes = file_.get_committed_bytes() -
                                   std::min(file_.get_committed_bytes(), file_.get_committed_arena_bytes()) +
                                   heap_bytes_;
-  return get_limit() - std::min(get_limit(), metadata_bytes + replica_bytes + arena_.get_max_extent_size());
+  return get_limit() - std::min(get_limit(), metadata_bytes + replica_bytes + value_size);
 }
 
 void MemoryLimiter::record_shortage(uint64_t size, uint64_t cached_bytes) {
@@ -94,12 +94,7 @@ bool MemoryLimiter::needs_eviction() const {
              get_hard_limit();
 }
 
-bool MemoryLimiter::release_page() { return is_limit_exceeded() && release_free_page(); }
-
-bool MemoryLimiter::release_free_page() {
-  return arena_.get_free_extents().has_large_extent(kHugePageSize,
-                                                    [this](Extent extent) { return file_.release_page(extent); });
-}
+bool MemoryLimiter::release_page() { return is_limit_exceeded() && arena_.release_unused_page(); }
 
 bool MemoryLimiter::needs_packing() const {
   return is_limit_exceeded() && file_.get_committed_arena_bytes() >

@@ -37,8 +37,8 @@ class MemoryLimiter {
   bool make_room(uint64_t size);
   // True if the value would not fit beside replica_bytes even on an idle node.
   bool exceeds_capacity(uint64_t size, uint64_t replica_bytes) const;
-  // Returns how many bytes views may keep beside replica_bytes, so that the largest value so far can still be replaced.
-  uint64_t get_view_capacity(uint64_t replica_bytes) const;
+  // Returns how many bytes views may keep beside replica_bytes, so that a further value of value_size bytes fits.
+  uint64_t get_view_capacity(uint64_t replica_bytes, uint64_t value_size) const;
   // Reports a value for which make_room has failed. For a while, the maintenance then makes room for it, if the
   // eviction of cached_bytes can be enough.
   void record_shortage(uint64_t size, uint64_t cached_bytes);
@@ -54,7 +54,6 @@ class MemoryLimiter {
   // For new values. The rest of the overhead is for the growth of the heap between two measurements.
   uint64_t get_hard_limit() const { return file_.get_size() + kProcessOverheadBytes * 3 / 4; }
   bool has_room(uint64_t size) const;
-  bool release_free_page();
   uint64_t get_limit() const { return file_.get_size() + kProcessOverheadBytes / 2; }
   bool is_limit_exceeded() const {
     return get_used_bytes() > get_limit() || (awaited_size_ != 0 && !has_room(awaited_size_));

@@ -40,7 +40,9 @@ class MirrorFile {
   // Both return at once, with the end of the committed pages.
   uint64_t commit_small_tiers(uint64_t end);
   uint64_t commit_large_tier(uint64_t end);
-  // Returns to the kernel one huge page that lies within a free extent of the arena. False if none is committed.
+  // False if all pages stay allocated.
+  bool can_release_pages() const { return !is_preallocated_; }
+  // Returns to the kernel one huge page that lies within an unused extent of the arena. False if none is committed.
   bool release_page(Extent free_extent);
   // Call it before a write to an extent of the arena.
   void restore_pages(Extent extent);

@@ -8,6 +8,7 @@
 #include "coblob/detail/mirror_lookup.h"
 #include "mirror/layout.h"
 #include "mirror/retained_pages.h"
+#include "mirror/view_overlays.h"
 #include "platform/clock.h"
 #include "platform/shared_memory.h"
 #include "platform/vm_clock.h"
@@ -28,7 +29,7 @@ inline void release_view_pin(Pin* pin) noexcept {
   line.owner_generation.load(std::memory_order_relaxed) == 0 ? release_pin(pin) : release_forked_pin(line);
 }
 
-// Thread-safe, but the caller serializes the fork methods and release_mirror.
+// Thread-safe, but the caller serializes the overlay methods, the fork methods and release_mirror.
 // Destroy it only when has_pins() is false and no thread is in one of its methods, and never after a fork, in the
 // child.
 class MirrorReader : public MirrorLookup {
@@ -69,6 +70,12 @@ class MirrorReader : public MirrorLookup {
 
   // Maps the pages that the daemon has committed since the last call, so that hits take no page fault.
   void populate_page_tables() noexcept;
+
+  // See ViewOverlays. Call the second periodically. Neither may follow release_mirror or resume_in_child.
+  bool run_overlay_step() noexcept { return overlays_.run_step(*region_, mirror_mapping_); }
+  void remove_unused_overlays() noexcept { overlays_.remove_unused_overlays(*region_, mirror_mapping_); }
+  // True if the daemon needs, or has needed, the pages of one of the views.
+  bool has_overlay_requests() const noexcept { return owns_region_ && has_overlay_records(*region_); }
 
   // Call it before fork, and one of the resume methods afterwards, even if it throws. Makes all lookups miss. Returns a
   // new region with a copy of the pins, unless this process has no region of its own. Before the fork, either the
@@ -124,6 +131,7 @@ class MirrorReader : public MirrorLookup {
   std::atomic<uint64_t> distinct_bytes_{0};
   std::atomic<uint64_t> distinct_bytes_checksum_{0};
   std::optional<RetainedPages> retained_pages_;
+  ViewOverlays overlays_;
   bool is_file_unmapped_ = false;
   bool owns_region_ = true;    // Otherwise region_ is that of an ancestor process.
   bool is_borrowing_ = false;  // This process counts in the borrower_count of region_.

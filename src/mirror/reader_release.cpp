@@ -110,6 +110,7 @@ bool MirrorReader::release_inherited_mirror(size_t max_copied_bytes) noexcept {
 
 std::vector<PageRange> MirrorReader::discard_unpinned_pages() {
   released_cluster_id_ = get_cluster_id();
+  overlays_.release_file_mappings();
   if ((suspension_flags_.fetch_or(kReleased) & kReleased) == 0) {
     for (size_t bucket = 0; bucket < kChangeBucketCount && region_->waiter_count != 0; ++bucket) {
       if (region_->bucket_waiter_counts[bucket] != 0) wake_futex_waiters(header_->change_counts[bucket]);

@@ -40,6 +40,9 @@ class Reclaimer {
   bool run_step(size_t max_count);
 
   uint64_t get_retained_bytes() const { return retained_bytes_; }
+  const OverlayRegistry& get_overlays() const { return workers_.get_overlays(); }
+  // The retained bytes that need the daemon's memory, unlike the pages under overlays.
+  uint64_t get_retained_memory_bytes() const { return retained_bytes_ - get_overlays().get_overlaid_bytes(); }
   // Of the extents that the next steps free unless they are pinned.
   uint64_t get_unscanned_bytes() const { return retired_bytes_ - retained_bytes_; }
 

@@ -107,6 +107,7 @@ void WorkerRegistry::start_scan() {
   std::atomic_thread_fence(std::memory_order_seq_cst);
   scanned_worker_id_ = 0;
   pin_limit_.start_scan();
+  overlays_.start_scan();
 }
 
 // Workers are scanned in the order of their attachment, including those that attach meanwhile. So a pin that a parent
@@ -118,6 +119,7 @@ bool WorkerRegistry::continue_scan(size_t max_pin_count, PinVisitor visit) {
     if (std::exchange(scanned_worker_id_, worker_id) != worker_id) {
       scanned_pin_index_ = 0;
       scanned_pins_.locations.clear();
+      scanned_pins_.overlay_candidates.clear();
       scanned_pins_.written_bytes = 0;
       scanned_pins_.pin_count = scanned_pins_.pinned_bytes = scanned_pins_.retained_bytes = scanned_pins_.view_bytes =
           0;
@@ -131,15 +133,24 @@ bool WorkerRegistry::continue_scan(size_t max_pin_count, PinVisitor visit) {
       if (!scanned_pins_.locations.insert(location).second) return;
       pin_limit_.record_scanned_pin(location);
       scanned_pins_.pinned_bytes += get_size(location);
-      if (visit(location)) scanned_pins_.retained_bytes += get_size(location);
+      if (!visit(location)) return;
+      scanned_pins_.retained_bytes += get_size(location);
+      if (get_offset(location) >= header_.arena_offset && get_overlay_pages(location).size != 0)
+        scanned_pins_.overlay_candidates.insert(location);
     };
-    const WorkerRegion& region = worker.get_region();
+    WorkerRegion& region = worker.get_region();
     const uint32_t pin_count = region.get_pin_count();
     scanned_count += kPinsPerWorker + visit_pins(region, visit_pin, scanned_pin_index_, end_index);
     scanned_pin_index_ = end_index;
     if (end_index < pin_count) return true;
     std::swap(worker.pins, scanned_pins_);
+    if (overlays_.scan_worker(region, worker.overlay_records, worker.pins.overlay_candidates, visit) &&
+        worker.report_change) {
+      worker.report_change(0);  // A change notice is only a hint, so it can wake the worker's background thread.
+      has_reported_change_ = true;
+    }
   }
+  overlays_.finish_scan();
   pin_limit_.finish_scan();
   if (is_pin_limit_active_) {
     std::byte* filter = reinterpret_cast<std::byte*>(&header_) + get_pin_filter_offset(header_.shard_count);

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "mirror/layout.h"
+#include "mirror/overlay_registry.h"
 #include "mirror/pin_limit.h"
 #include "mirror/statistics.h"
 #include "platform/shared_memory.h"
@@ -44,6 +45,7 @@ class WorkerRegistry {
   // Scans about max_pin_count pins. Returns false when the scan is complete.
   bool continue_scan(size_t max_pin_count, PinVisitor visit);
   void apply_pin_budget(uint64_t retained_bytes);
+  OverlayRegistry& get_overlays() { return overlays_; }
   // Only a hint, from the last scan.
   bool is_pinned(Location location) const;
 
@@ -60,6 +62,7 @@ class WorkerRegistry {
  private:
   struct PinTotals {
     absl::flat_hash_set<Location> locations;
+    absl::flat_hash_set<Location> overlay_candidates;  // Those that are retained and have pages for an overlay.
     uint64_t pin_count = 0;
     uint64_t pinned_bytes = 0;
     uint64_t retained_bytes = 0;
@@ -74,6 +77,7 @@ class WorkerRegistry {
     bool is_pin_refused = false;
     bool was_pin_refused = false;
     PinTotals pins;
+    OverlayRegistry::WorkerRecords overlay_records;
     std::array<uint64_t, kMaxReadLogCount> drained_read_counts{};
 
     WorkerRegion& get_region() const { return *reinterpret_cast<WorkerRegion*>(mapping.data()); }
@@ -93,6 +97,7 @@ class WorkerRegistry {
 
   MirrorHeader& header_;
   PinLimit pin_limit_;
+  OverlayRegistry overlays_;
   bool is_pin_limit_active_ = false;
   std::function<uint64_t()> get_pin_budget_;
   std::function<void(int, uint64_t)> report_refusal_;

@@ -52,7 +52,7 @@ struct MirrorWriter::Components {
   uint64_t get_replica_bytes() const { return read_replica_bytes ? read_replica_bytes() : 0; }
 
   void update_pin_limit() {
-    workers.set_pin_capacity(limiter.get_view_capacity(get_replica_bytes()));
+    workers.set_pin_capacity(limiter.get_view_capacity(get_replica_bytes(), arena.get_max_extent_size()));
     if (workers.set_stored_bytes(arena.get_occupied_bytes())) scan_pins();
   }
 
@@ -62,8 +62,18 @@ struct MirrorWriter::Components {
     for (int step = 0; step < kMaxImmediateScanSteps && arena.reclaim_extents();) ++step;
     if (limiter.make_room(size)) return Status::kOk;
     limiter.record_shortage(size, cache.get_charged_bytes());
+    if (reclaimer.get_retained_memory_bytes() > limiter.get_view_capacity(get_replica_bytes(), size))
+      request_overlays();
     return Status::kResourceExhausted;
   }
+
+  // Each worker pays for its own overlay, so they are only for values that cannot fit otherwise.
+  void request_overlays() {
+    if (file->can_release_pages()) workers.get_overlays().request_overlays();
+  }
+
+  bool has_excess_views() const { return reclaimer.get_retained_memory_bytes() > max_view_bytes; }
+  uint64_t get_available_bytes() const { return limiter.get_free_bytes() + cache.get_evictable_bytes(); }
 
   // No hit can read an overflowed block. One that only the cache keeps needs no second copy: the next miss fetches it
   // into a free extent.
@@ -90,6 +100,7 @@ struct MirrorWriter::Components {
       limiter.run_periodic_work(now);
       cache.run_periodic_work(now);
       arena.collect_released_blocks();
+      if (has_excess_views() && get_available_bytes() < file->get_size() / 8) request_overlays();
       reclaimer.request_periodic_scan(workers.is_pin_limit_active());
     }
     if (!run_maintenance_step(now)) return false;
@@ -137,7 +148,7 @@ Status MirrorWriter::make_room(size_t size) { return components_->make_room(size
 
 bool MirrorWriter::is_blocked_by_views(size_t size) const {
   return components_->limiter.exceeds_capacity(
-      size, components_->get_replica_bytes() + components_->reclaimer.get_retained_bytes());
+      size, components_->get_replica_bytes() + components_->reclaimer.get_retained_memory_bytes());
 }
 
 bool MirrorWriter::has_memory_shortage() const { return components_->limiter.has_shortage(); }
@@ -190,11 +201,8 @@ void MirrorWriter::set_replica_size_source(std::function<uint64_t()> read_bytes)
 }
 
 uint64_t MirrorWriter::get_replica_growth_limit() const {
-  const MemoryLimiter& limiter = components_->limiter;
-  const bool has_excess_views = components_->reclaimer.get_retained_bytes() > components_->max_view_bytes;
-  return limiter.is_heap_large() || has_excess_views
-             ? limiter.get_free_bytes() + components_->cache.get_evictable_bytes()
-             : UINT64_MAX;
+  const bool is_limited = components_->limiter.is_heap_large() || components_->has_excess_views();
+  return is_limited ? components_->get_available_bytes() : UINT64_MAX;
 }
 
 void MirrorWriter::set_pin_refusal_listener(std::function<void(int, uint64_t)> listener) {

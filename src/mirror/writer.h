@@ -28,7 +28,8 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
   // memory limit, kOutOfMemory if they can never fit beside the replicas, and otherwise kResourceExhausted. The
   // maintenance then evicts what it can, so call it again.
   Status make_room(size_t size);
-  // True if a value of size bytes cannot fit beside the replicas until views of replaced or evicted values close.
+  // True if a value of size bytes cannot fit beside the replicas until views of replaced or evicted values close,
+  // or their workers have copied them.
   bool is_blocked_by_views(size_t size) const;
   // True for about a second after make_room has returned kResourceExhausted.
   bool has_memory_shortage() const;

@@ -112,6 +112,14 @@ Mapping Mapping::map_anonymous(size_t size) {
   return {-1, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE};
 }
 
+Mapping Mapping::duplicate_range(size_t offset, size_t size) const {
+  void* address = mremap(data() + offset, 0, size, MREMAP_MAYMOVE);
+  if (address == MAP_FAILED) throw_errno("mremap");
+  Mapping duplicate;
+  duplicate.address_ = {static_cast<std::byte*>(address), Unmapper{size}};
+  return duplicate;
+}
+
 void Mapping::move_over(std::byte* destination) && {
   if (!try_move_over(destination)) throw_errno("mremap");
 }

@@ -46,6 +46,8 @@ class Mapping {
   std::byte* data() const { return address_.get(); }
   size_t size() const { return address_ ? address_.get_deleter().size : 0; }
 
+  // Maps a page-aligned range of a shared mapping a second time. It needs no descriptor.
+  Mapping duplicate_range(size_t offset, size_t size) const;
   // Atomically replaces the pages at destination, which another Mapping owns, with this mapping.
   void move_over(std::byte* destination) &&;
   // The same, but after a failure it returns false and this mapping is unchanged.

@@ -8,7 +8,7 @@ import pytest
 import coblob
 from support.daemon import get_peak_mebibytes
 from support.polling import wait_until
-from support.views import open_excess_views
+from support.views import find_remote_key, open_excess_views
 
 MIB = 1 << 20
 KEYS = [f"key/{index}" for index in range(45)]
@@ -44,7 +44,7 @@ def test_views_of_overwritten_blobs_stay_within_the_memory_limit(start_cluster, 
     assert "coblob-value" not in Path("/proc/self/maps").read_text()
 
 
-@pytest.mark.parametrize("value_size", [100_000, 4 * MIB])
+@pytest.mark.parametrize("value_size", [100_000, MIB])
 def test_excess_views_stop_writes_at_the_memory_limit(start_cluster, value_size):
     cluster, keys, views = open_excess_views(start_cluster, value_size)
     client = cluster.connect(1, timeout=60)
@@ -55,6 +55,15 @@ def test_excess_views_stop_writes_at_the_memory_limit(start_cluster, value_size)
     views.clear()
     for key in keys[-10:]:
         assert client.put(key, bytes(value_size)) > 0
+
+
+def test_excess_views_of_large_values_fail_no_write(start_cluster):
+    cluster, keys, views = open_excess_views(start_cluster, 4 * MIB)
+    client = cluster.connect(0, timeout=30)
+    for key in keys:
+        client.put(key, make_value(key, 1))
+    assert get_peak_mebibytes(cluster, 0) <= 256 + 64
+    assert all(bytes(view) == bytes(4 * MIB) for worker_views in views for view in worker_views)
 
 
 def test_views_leave_room_to_overwrite_the_largest_blob(start_cluster):
@@ -82,14 +91,7 @@ def test_write_does_not_wait_for_a_sharer_whose_views_leave_no_room(start_cluste
     _view = sharer.get("viewed")
     writer.delete("viewed")
     wait_until(lambda: cluster.get_status(0)["replica_blob_count"] == 0, "the delete to commit")
-    for key in KEYS:
-        writer.put(key, b"small")
-        writer.put(key, b"small")  # The first put has now committed on all members.
-        if cluster.get_status(0)["replica_blob_count"] == 0:
-            break
-        writer.delete(key)
-    else:
-        pytest.fail("node 0 is a member of the shard of every key")
+    key = find_remote_key(cluster, writer)
     writer.put(key, b"small")
     sharer.get(key)
     start_time = time.monotonic()

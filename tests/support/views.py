@@ -1,10 +1,41 @@
-"""Views that exceed a node's limit on pinned bytes."""
+"""Views that take the memory of a node."""
 
 import signal
 
 from support.daemon import send_signal
+from support.polling import wait_until
 
+MIB = 1 << 20
 WORKER_COUNT = 5
+
+
+def find_remote_key(cluster, writer):
+    """Return an absent key of whose shard node 0 is no member. Node 0 must have no other blob."""
+    for key in (f"key/{index}" for index in range(45)):
+        writer.put(key, b"small")
+        writer.put(key, b"small")  # The first put has now committed on all members.
+        is_remote = cluster.get_status(0)["replica_blob_count"] == 0
+        writer.delete(key)
+        if is_remote:
+            return key
+        wait_until(lambda: cluster.get_status(0)["replica_blob_count"] == 0, "the delete to commit")
+    raise AssertionError("node 0 is a member of the shard of every key")
+
+
+def replace_large_blob_beside_views(start_cluster, view_size, timeout):
+    """Overwrite 136 MiB on full nodes of 512 MiB, beside earlier views of 172 MiB. Return the cluster and the views."""
+    cluster = start_cluster(node_count=3, memory="512MiB")
+    client = cluster.connect(0, timeout=60)
+    keys = [f"key/{index}" for index in range(172 * MIB // view_size)]
+    for key in keys:
+        client.put(key, key.encode().ljust(view_size))
+    views = dict(zip(keys, client.get_many(keys), strict=True))
+    for key in keys:
+        client.delete(key)
+    for key in ["large", "other"]:
+        client.put(key, bytes(136 * MIB))
+    client.put("large", bytes(136 * MIB), timeout=timeout)
+    return cluster, views
 
 
 def open_excess_views(start_cluster, value_size):

@@ -137,6 +137,10 @@ inline constexpr uint32_t kFirstSparePin = kMaxReadLogCount;
 // kLent: a forked child relies on this pin. kReleased: also, the owner's view has ended.
 enum class LoanState : uint32_t { kNone, kLent, kReleased };
 
+// The daemon sets kRequested, and may withdraw it. The worker sets the later states, and kNone once it maps the mirror
+// file there again. In every state but kNone, the daemon does not reuse the value's extent.
+enum class OverlayState : uint32_t { kNone, kRequested, kCopying, kMapped };
+
 // A thread normally uses the pin and the read log of the same index, so it writes to one PinLine of its own.
 struct alignas(kCacheLineSize) PinLine {
   Pin pin;
@@ -144,6 +148,9 @@ struct alignas(kCacheLineSize) PinLine {
   // The daemon uses neither of these.
   std::atomic<uint32_t> owner_generation;  // From a fork on, it identifies the process that may release the pin.
   std::atomic<LoanState> loan_state;
+  // A request to map a private copy over the pages of a retained value. It is independent of this line's pin.
+  std::atomic<Location> overlay_location;
+  std::atomic<OverlayState> overlay_state;
 };
 
 // A ring of the index slots of the latest hits.
@@ -159,11 +166,12 @@ struct WorkerRegion {
   uint32_t get_pin_count() const { return std::min(pin_count.load(), kMaxPinCount); }
 
   uint32_t layout_version;
-  std::atomic<uint32_t> waiter_count;        // The sum of bucket_waiter_counts.
-  std::atomic<uint32_t> is_pin_refused;      // Set by the daemon on the workers that exceed the pin budget.
-  std::atomic<uint32_t> has_watch_bits;      // Set before the first bit, and never cleared.
-  std::atomic<uint64_t> private_copy_count;  // The hits that were copied because of is_pin_refused.
-  std::atomic<uint32_t> borrower_count;      // The forked processes that rely on the lent pins.
+  std::atomic<uint32_t> waiter_count;           // The sum of bucket_waiter_counts.
+  std::atomic<uint32_t> is_pin_refused;         // Set by the daemon on the workers that exceed the pin budget.
+  std::atomic<uint32_t> has_watch_bits;         // Set before the first bit, and never cleared.
+  std::atomic<uint64_t> private_copy_count;     // The hits that were copied because of is_pin_refused.
+  std::atomic<uint32_t> borrower_count;         // The forked processes that rely on the lent pins.
+  std::atomic<uint32_t> overlay_request_count;  // The daemon increments it after each OverlayState::kRequested.
   // Set by the daemon, unless it is 0: a worker copies a value that would take its distinct pinned bytes above this.
   std::atomic<uint64_t> max_pinned_bytes;
   std::atomic<uint64_t> estimated_pinned_bytes;  // Both sides add new pins. Only a recount subtracts released ones.
