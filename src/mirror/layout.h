@@ -50,7 +50,14 @@ constexpr Extent get_overlay_pages(Location location) {
   return {begin, std::max(begin, round_down(get_offset(location) + get_size(location), kHugePageSize)) - begin};
 }
 
-// Calls visit(index, location) for each occupied pin from begin_index up to end_index. Returns how many it has loaded.
+static_assert(kTransientSizeOffset + 1 == kMaxValueSize);
+constexpr bool is_transient_pin(Location pin_value) { return get_size(pin_value) > kMaxValueSize; }
+constexpr Location get_pinned_location(Location pin_value) {
+  return is_transient_pin(pin_value) ? Location{static_cast<uint64_t>(pin_value) - kTransientSizeOffset} : pin_value;
+}
+
+// Calls visit(index, location, is_transient) for each occupied pin from begin_index up to end_index. Returns how many
+// it has loaded.
 template <typename Visitor>
 uint32_t visit_pins(const WorkerRegion& region, Visitor visit, uint32_t begin_index = 0,
                     uint32_t end_index = kMaxPinCount) {
@@ -58,8 +65,8 @@ uint32_t visit_pins(const WorkerRegion& region, Visitor visit, uint32_t begin_in
   for (const auto& [begin, end] :
        {std::pair{0U, region.get_thread_count()}, {kFirstSparePin, region.get_pin_count()}}) {
     for (uint32_t index = std::max(begin, begin_index); index < std::min(end, end_index); ++index, ++loaded_count) {
-      const Location location = region.pin_lines[index].pin.load();
-      if (location != Location::kNone) visit(index, location);
+      const Location pin_value = region.pin_lines[index].pin.load();
+      if (pin_value != Location::kNone) visit(index, get_pinned_location(pin_value), is_transient_pin(pin_value));
     }
   }
   return loaded_count;

@@ -102,11 +102,13 @@ bool MirrorReader::reserve_pinned_bytes(Location location) noexcept {
   uint64_t pinned_bytes = 0;
   uint64_t pin_digest = 0;
   bool is_pinned = false;
-  const uint32_t loaded_count = visit_pins(*region_, [&](uint32_t /*index*/, Location pinned_location) {
-    pinned_bytes += get_size(pinned_location);
-    pin_digest = (std::rotl(pin_digest, 29) ^ static_cast<uint64_t>(pinned_location)) * 0x9e3779b97f4a7c15;
-    is_pinned |= pinned_location == location;
-  });
+  const uint32_t loaded_count =
+      visit_pins(*region_, [&](uint32_t /*index*/, Location pinned_location, bool is_transient) {
+        if (is_transient) return;
+        pinned_bytes += get_size(pinned_location);
+        pin_digest = (std::rotl(pin_digest, 29) ^ static_cast<uint64_t>(pinned_location)) * 0x9e3779b97f4a7c15;
+        is_pinned |= pinned_location == location;
+      });
   const uint64_t added_bytes = is_pinned ? 0 : size;
   if (pinned_bytes + added_bytes > max_bytes) pinned_bytes = std::min(pinned_bytes, count_distinct_bytes(pin_digest));
   const bool has_room =
@@ -122,8 +124,8 @@ uint64_t MirrorReader::count_distinct_bytes(uint64_t pin_digest) noexcept try {
   if (const uint64_t byte_count = distinct_bytes_; byte_count + pin_digest == distinct_bytes_checksum_)
     return byte_count;
   std::vector<Location> locations;
-  visit_pins(*region_, [&](uint32_t /*index*/, Location location) {
-    if (locations.empty() || locations.back() != location) locations.push_back(location);
+  visit_pins(*region_, [&](uint32_t /*index*/, Location location, bool is_transient) {
+    if (!is_transient && (locations.empty() || locations.back() != location)) locations.push_back(location);
   });
   std::ranges::sort(locations);
   locations.erase(std::unique(locations.begin(), locations.end()), locations.end());
@@ -178,7 +180,7 @@ PinnedValue MirrorReader::get_pinned_value(uint32_t pin_index) const noexcept {
 bool MirrorReader::has_pins() const noexcept {
   if (!can_track_views()) return false;
   bool is_found = false;
-  visit_pins(*region_, [&](uint32_t /*index*/, Location /*location*/) { is_found = true; });
+  visit_pins(*region_, [&](uint32_t /*index*/, Location /*location*/, bool /*is_transient*/) { is_found = true; });
   return is_found;
 }
 

@@ -14,7 +14,7 @@ std::atomic<void (*)(uint64_t) noexcept> forked_release_listener = nullptr;
 
 void release_forked_pin(PinLine& line) noexcept {
   if (line.owner_generation != process_generation) return;
-  const uint64_t byte_count = get_size(line.pin.load());
+  const uint64_t byte_count = get_size(get_pinned_location(line.pin.load()));
   LoanState expected = LoanState::kLent;
   if (line.loan_state != expected || !line.loan_state.compare_exchange_strong(expected, LoanState::kReleased)) {
     release_pin(&line.pin);
@@ -28,13 +28,13 @@ FileDescriptor MirrorReader::prepare_fork() {
   child_generation = process_generation + 1;
   if (!owns_region_) return {};
   suspension_flags_ |= kForking;
-  visit_pins(*region_, [this](uint32_t index, Location /*location*/) {
+  visit_pins(*region_, [this](uint32_t index, Location /*location*/, bool /*is_transient*/) {
     region_->pin_lines[index].owner_generation = process_generation;
   });
   FileDescriptor file = create_worker_region();
   child_region_mapping_ = map_worker_region(file.get());
   auto& copy = *reinterpret_cast<WorkerRegion*>(child_region_mapping_.data());
-  visit_pins(*region_, [&](uint32_t index, Location location) {
+  visit_pins(*region_, [&](uint32_t index, Location location, bool /*is_transient*/) {
     copy.pin_lines[index].pin = location;
     copy.pin_lines[index].owner_generation = child_generation;
   });
@@ -49,7 +49,7 @@ void MirrorReader::lend_pins_to_child() noexcept {
   ++region_->borrower_count;
   if (!owns_region_) return;
   has_lent_pins_ = true;
-  visit_pins(*region_, [this](uint32_t index, Location /*location*/) {
+  visit_pins(*region_, [this](uint32_t index, Location /*location*/, bool /*is_transient*/) {
     LoanState expected = LoanState::kNone;
     region_->pin_lines[index].loan_state.compare_exchange_strong(expected, LoanState::kLent);
   });
@@ -139,7 +139,8 @@ bool MirrorReader::release_mirror(size_t max_copied_bytes) {
 
 uint64_t MirrorReader::count_view_bytes() const noexcept {
   uint64_t byte_count = 0;
-  visit_pins(*region_, [&](uint32_t /*index*/, Location location) { byte_count += get_size(location); });
+  visit_pins(*region_,
+             [&](uint32_t /*index*/, Location location, bool /*is_transient*/) { byte_count += get_size(location); });
   return byte_count;
 }
 

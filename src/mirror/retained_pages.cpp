@@ -16,7 +16,7 @@ constexpr uint64_t kMinCopyStepSize = uint64_t{1} << 20;
 std::vector<PageRange> RetainedPages::find_pinned_ranges(const WorkerRegion& region) const {
   const size_t page_size = getpagesize();
   std::vector<PageRange> ranges;
-  visit_pins(region, [&](uint32_t /*index*/, Location location) {
+  visit_pins(region, [&](uint32_t /*index*/, Location location, bool /*is_transient*/) {
     if (get_size(location) == 0) return;
     const uint64_t offset = get_offset(location);
     const PageRange range{round_down(offset, page_size), round_up(offset + get_size(location), page_size)};

@@ -71,7 +71,7 @@ void ViewOverlays::remove_unused_overlays(WorkerRegion& region, const Mapping& m
   if (overlays_.empty()) return;
   std::ranges::sort(overlays_, {}, &Overlay::location);
   std::array<bool, kMaxOverlayCount> is_pinned_by_line{};
-  visit_pins(region, [&](uint32_t /*index*/, Location location) {
+  visit_pins(region, [&](uint32_t /*index*/, Location location, bool /*is_transient*/) {
     const auto overlay = std::ranges::lower_bound(overlays_, location, {}, &Overlay::location);
     if (overlay != overlays_.end() && overlay->location == location) is_pinned_by_line[overlay->line_index] = true;
   });

@@ -112,6 +112,17 @@ TEST_F(OverlayTest, KeepsThePagesUntilEachWorkerHasAnOverlay) {
   EXPECT_TRUE(get_text(other_view) == text_);
 }
 
+TEST_F(OverlayTest, KeepsThePagesForACopyInProgress) {
+  TestWorker other(mirror_.writer);
+  PinnedValue value;
+  ASSERT_EQ(other.reader.find_value(make_hashed_key("key"), {.is_transient = true}, value), LookupResult::kFound);
+  ASSERT_FALSE(make_room());
+  run_overlay_steps(mirror_.worker);
+  EXPECT_FALSE(make_room());
+  release_pin(value.pin);
+  EXPECT_TRUE(make_room());
+}
+
 TEST_F(OverlayTest, KeepsThePagesForAChildThatWasForkedDuringTheCopy) {
   ASSERT_FALSE(make_room());
   ASSERT_TRUE(mirror_.worker.reader.run_overlay_step());

@@ -155,6 +155,31 @@ TEST_F(PinLimitTest, HitsRespectTheScannedPinsOfOtherWorkersAndShareThem) {
   for (uint64_t index = 0; index < 12; ++index) EXPECT_NE(other.pin_value(make_key(index)).pin, nullptr) << index;
 }
 
+TEST_F(PinLimitTest, CopyInProgressAdmitsNoViewOfItsValue) {
+  for (uint64_t index = 0; index < 16; ++index) ASSERT_TRUE(open_view(mirror_.worker, index));
+  const std::string key = make_key(16);
+  PinnedValue copied_value;
+  ASSERT_EQ(mirror_.worker.reader.find_value(make_hashed_key(key), {.is_transient = true}, copied_value),
+            LookupResult::kFound);
+  EXPECT_EQ(mirror_.worker.look_up(key), LookupResult::kPinRefused);
+  mirror_.finish_maintenance();
+  release_pin(copied_value.pin);
+  EXPECT_EQ(mirror_.worker.look_up(key), LookupResult::kPinRefused);
+}
+
+TEST(Pin, TransientPinKeepsTheBytesOfAnySize) {
+  for (const uint64_t size : {uint64_t{1}, uint64_t{2}, kMiB, uint64_t{kMaxValueSize}}) {
+    TestMirror mirror({.memory_bytes = 512 * kMiB, .cache_bytes = 300 * kMiB});
+    ASSERT_TRUE(mirror.store_uninitialized("key", size));
+    PinnedValue value;
+    ASSERT_EQ(mirror.worker.reader.find_value(make_hashed_key("key"), {.is_transient = true}, value),
+              LookupResult::kFound);
+    EXPECT_EQ(value.size, size);
+    mirror.writer.erase_entry("key");
+    EXPECT_EQ(mirror.writer.collect_statistics().retained_bytes, get_extent_size(size));
+  }
+}
+
 TEST_F(PinLimitTest, DoesNotCountClosedViews) {
   ASSERT_TRUE(open_view(mirror_.worker, 0));
   for (uint64_t index = 1; index < 40; ++index) {

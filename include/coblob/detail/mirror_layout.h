@@ -128,6 +128,13 @@ constexpr uint64_t get_home_slot(uint64_t key_hash, uint64_t bucket_count) {
 // A hazard pointer: the daemon does not reuse the bytes at the location that it holds. Location::kNone is free.
 using Pin = std::atomic<Location>;
 
+// A *transient* pin lasts only while its value is copied, so it is no view. It holds its location with a size that no
+// value has. A value of one byte has no such size, and counts as a view.
+inline constexpr uint64_t kTransientSizeOffset = (uint64_t{1} << (kLocationSizeBits - 1)) - 1;
+constexpr Location make_transient_pin(Location location) {
+  return get_size(location) > 1 ? Location{static_cast<uint64_t>(location) + kTransientSizeOffset} : location;
+}
+
 inline constexpr uint32_t kMaxPinCount = 65'536;
 inline constexpr uint32_t kMaxReadLogCount = 64;
 inline constexpr uint32_t kReadLogLength = 4096;

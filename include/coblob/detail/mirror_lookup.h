@@ -281,8 +281,9 @@ class alignas(kCacheLineSize) MirrorLookup {
     // The pin and the loads after it are sequentially consistent. So either the daemon's scan, which follows its change
     // of the slot and a fence, sees the pin, or the state check sees the change. prepare_fork relies on the same order.
     Pin* pin = &region_->pin_lines[thread_index].pin;
-    if (!try_acquire_pin(*pin, location)) [[unlikely]] {
-      pin = acquire_spare_pin(location);
+    const Location pin_value = options.is_transient ? make_transient_pin(location) : location;
+    if (!try_acquire_pin(*pin, pin_value)) [[unlikely]] {
+      pin = acquire_spare_pin(pin_value);
       if (pin == nullptr) return Attempt::kMiss;
     }
     const Attempt attempt = validate_entry(probe, version, options);
