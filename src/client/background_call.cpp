@@ -8,7 +8,8 @@ void BackgroundCall::send_request(RequestPointer request, size_t tag, Duration m
   if (is_aborted_ || is_finished_) return;
   if (Outcome outcome = ipc::validate_request(request->body); !outcome) return finish_call(std::move(outcome));
   request->call = shared_from_this();
-  request->set_deadline(std::max(deadline_, read_clock() + min_timeout));
+  request->set_deadline(deadline_);  // The call's own deadline decides whether a failure shows an outage.
+  request->deadline = std::max(deadline_, read_clock() + min_timeout);
   requests_.emplace(request, tag);
   has_sent_write_ = has_sent_write_ || request->is_write();
   scheduler_->queue_request(std::move(request));

@@ -63,7 +63,7 @@ void PendingRequest::prepare_attempt(Time now) {
   const Duration remaining = std::max(deadline - now, Duration::zero());
   const Duration timeout = remaining - std::min(remaining / 8, kMaxReplyMargin);
   attempt_deadline = now + timeout;
-  can_detect_outage = can_detect_outage || remaining > kMaxReplyMargin;
+  can_detect_outage = can_detect_outage || (!has_short_timeout && remaining > kMaxReplyMargin);
   const auto set_timeout = [timeout](auto& body) {
     if constexpr (requires { body.operation; }) body.operation.timeout = std::min(timeout, ipc::kMaxRequestTimeout);
   };

@@ -1,3 +1,4 @@
+import contextlib
 import math
 import pickle
 
@@ -179,3 +180,12 @@ def test_errors_can_be_pickled(error_type):
     error = pickle.loads(pickle.dumps(original))
     assert (type(error), error.key, error.version, str(error)) == (error_type, "a\n", 7, r"cause (key 'a\n')")
     assert getattr(coblob, error_type.__name__) is error_type
+
+
+def test_short_timeout_of_delete_prefix_never_gives_unavailable(start_cluster):
+    client = start_cluster(node_count=3).connect(timeout=60)
+    for index in range(500):
+        client.put(f"{index}/key", b"")
+        # Some of these timeouts expire between the listing and the transmission of the delete.
+        with contextlib.suppress(coblob.TimeoutError, coblob.OutcomeUnknownError):
+            client.delete_prefix(f"{index}/", timeout=20e-6 * 1.012**index)
