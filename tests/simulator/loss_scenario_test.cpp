@@ -3,6 +3,7 @@
 
 #include "loss_scenario.h"
 #include "protocol/format/record_format.h"
+#include "simulator/recovery_checks.h"
 
 namespace coblob::simulator {
 namespace {
@@ -128,6 +129,76 @@ TEST_F(LossScenario, SalvageKeepsTheWritesOnBothSidesOfAGap) {
   EXPECT_EQ(read_status(1), "not_found");
   expect_salvaged_write(new_version, 2);
   EXPECT_EQ(read_status(3), "not_found");
+}
+
+class ReportedLossScenario : public LossScenario {
+ protected:
+  void expect_lasting_loss() {
+    EXPECT_FALSE(cluster_->context.run_until([this] { return !get_record().is_lost; }, 10s));
+    EXPECT_EQ(read_status(), "data_lost");
+  }
+
+  // Only a joiner survives, which has copied nothing. Returns the saved file that the first backup could have written.
+  protocol::SavedState lose_complete_members() {
+    config_.node.rebalance_delay = 1h;
+    version_ = start_with_cached_value();
+    run_for(1s);
+    MessageHold& pages = hold_messages<BackfillPage>(kAnyNode, kAnyNode);
+    change_members({owner_, first_backup_, spares_[0]});
+    run_for(kStepDuration);
+    SavedState state = get_daemon(first_backup_).get_node().export_state(get_daemon(first_backup_).read_clock());
+    restart_node(owner_);
+    restart_node(second_backup_);
+    crash_node(first_backup_);
+    pages.stop_holding();
+    run_for(5s);
+    RecoveryChecks(*cluster_).declare_destroyed({get_daemon(first_backup_).get_host()});
+    run_for(10s);
+    EXPECT_EQ(read_status(), "data_lost");
+    return state;
+  }
+
+  // The new owner has asked no holder yet.
+  void replace_owner() {
+    std::vector<NodeId> members = get_record().get_nodes();
+    members.front() = (NodeSet(spares_) - NodeSet(members)).to_vector().front();
+    change_members(members);
+  }
+
+  Version version_ = 0;
+};
+
+TEST_F(ReportedLossScenario, NewBackupDoesNotWithdrawTheLoss) {
+  lose_complete_members();
+  const Epoch epoch = get_record().epoch;
+  restart_node(get_record().members.back().node);
+  expect_lasting_loss();
+  EXPECT_GT(get_record().epoch, epoch);
+}
+
+TEST_F(ReportedLossScenario, NewOwnerDoesNotWithdrawTheLoss) {
+  lose_complete_members();
+  MessageHold& pages = hold_messages<BackfillPage>(kAnyNode, kAnyNode);
+  replace_owner();
+  expect_lasting_loss();
+  pages.stop_holding();
+  expect_lasting_loss();
+}
+
+TEST_F(ReportedLossScenario, NewOwnerAwaitsASilentHolder) {
+  lose_complete_members();
+  get_daemon(get_record().get_owner()).get_loop().pause_now(1h);
+  replace_owner();
+  run_for(10s);
+  EXPECT_EQ(read_status(), "unavailable");
+}
+
+TEST_F(ReportedLossScenario, ReturningReplicaEndsTheLoss) {
+  SavedState state = lose_complete_members();
+  cluster_->set_saved_file(get_daemon(first_backup_).get_host(), std::move(state));
+  start_successor(first_backup_);
+  run_for(10s);
+  expect_readable_version(reader_, version_);
 }
 
 TEST_F(LossScenario, SalvageWaitsForASavedFile) {

@@ -116,7 +116,8 @@ class Planner {
 
   void update_replication_state() {
     if (record_.is_loss_accepted) return advance_salvage();
-    const bool is_lost = shard_.has_exhausted_sources;
+    // A new member or owner makes the answers incomplete, which is no sign that the data has returned.
+    const bool is_lost = shard_.has_exhausted_sources || shard_.is_querying_sources;
     const bool is_replicated = !record_.history.empty() && shard_.complete_replica_count == kReplicaCount;
     const bool needs_sequence_reset =
         shard_.commit_version >= make_version(record_.epoch, uint64_t{1} << (kVersionSequenceBits - 1));

@@ -29,6 +29,7 @@ struct ShardObservation {
   // Only an owner knows these.
   NodeSet complete_members;
   bool has_exhausted_sources = false;  // See LogRecovery.
+  bool is_querying_sources = false;    // See LogRecovery. Only set if the record says that the shard is lost.
   std::vector<NodeId> salvage_sources;
   NodeId member_without_memory = kNoNode;
   std::optional<AwaitedReplica> awaited_replica;

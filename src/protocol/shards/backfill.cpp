@@ -109,6 +109,7 @@ void Backfill::handle_page(NodeId sender, BackfillPage page) {
   transfer.retry_count = 0;
   transfer.source_change_count = 0;
   transfer.is_stalled = false;
+  transfer.has_received_page = true;
   if (!resolver_.resolve_or_redeliver(sender, page, page.blobs, /*waits_for_memory=*/true)) {
     transfer.resolved_bytes = 0;
     for (const BlobState& blob : page.blobs) {
@@ -158,6 +159,11 @@ bool Backfill::has_exhausted_sources(ShardId id) const {
   if (found == transfers_.end() || !is_current(id, found->second)) return false;
   const NodeSet sources = context_.holders.get_possible_sources(context_.map.get_record(id));
   return found->second.refusing_sources.contains_all(sources | found->second.possible_sources);
+}
+
+bool Backfill::has_found_source(ShardId id) const {
+  const auto found = transfers_.find(id);
+  return found != transfers_.end() && is_current(id, found->second) && found->second.has_received_page;
 }
 
 bool Backfill::is_current(ShardId id, const Transfer& transfer) const {

@@ -15,6 +15,8 @@ class Backfill {
   void handle_page(NodeId sender, BackfillPage page);
   // True if every holder that may have data has answered that it cannot lower the base of this node's replica.
   bool has_exhausted_sources(ShardId id) const;
+  // True if a holder has sent a page for the present base of this node's replica.
+  bool has_found_source(ShardId id) const;
   void send_paced_messages();
   void run_timers();
 
@@ -29,6 +31,7 @@ class Backfill {
     BackfillRequest request;
     uint64_t source_base_index = 0;
     bool is_awaiting_page = false;
+    bool has_received_page = false;
     size_t source_change_count = 0;  // Since the last page.
     bool is_stalled = false;         // No responsive source has sent a page, so the transfer takes no slot.
     uint32_t retry_count = 0;

@@ -130,6 +130,11 @@ bool LogRecovery::has_exhausted_sources(ShardId id) const {
          has_all_replies(found->second, record) && !has_all_commits(found->second, record);
 }
 
+bool LogRecovery::is_querying_sources(ShardId id) const {
+  return !backfill_.has_found_source(id) && context_.detector.get_responsive_nodes().contains_all(
+                                                context_.holders.get_possible_sources(context_.map.get_record(id)));
+}
+
 bool LogRecovery::has_all_replies(const Recovery& recovery, const ShardRecord& record) const {
   return recovery.respondents.contains_all(context_.holders.get_possible_sources(record));
 }

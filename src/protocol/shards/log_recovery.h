@@ -19,6 +19,9 @@ class LogRecovery {
   void handle_reply(NodeId sender, LogReply reply);
   // True if this owner lacks data of the shard, and every holder that is not gone has answered that it does too.
   bool has_exhausted_sources(ShardId id) const;
+  // True if no holder has offered the data that this owner lacks, and all are responsive, so that they will soon
+  // answer.
+  bool is_querying_sources(ShardId id) const;
   // Returns ShardRecord::salvage_sources for the reset of an owned shard.
   std::vector<NodeId> get_salvage_sources(ShardId id) const;
   void run_timers();
