@@ -15,4 +15,9 @@ lose nothing. A larger margin alone would only postpone the refusals, and an ear
 
 **Open.** With three racks, both cannot hold. The manual's sizing now says that the smallest domain limits the capacity.
 
-**Test.** `LastNodeOfAFailureDomainDoesNotLimitTheCapacity` is expected to fail.
+**Fixed: the status.** `coblob status` showed a third of all free memory: 1,704 kB in the simulator, of which 222 kB could be written. It now
+shows what fits until the fullest node is full, from that node's free memory and its share of the shards. While a new node is still receiving
+shards, the figure is too low.
+
+**Tests.** `ReportedCapacityFitsOnTheLastNodeOfAFailureDomain` fails with the earlier formula. `LastNodeOfAFailureDomainDoesNotLimitTheCapacity` is
+expected to fail.

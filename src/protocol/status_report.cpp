@@ -37,6 +37,16 @@ void scan_shards(const Context& context, StatusDetail detail, NodeStatus& status
   status.awaited_nodes = find_awaited_nodes(context);
 }
 
+// Keys cannot avoid the shards of the fullest node, so the free memory of the others helps only until that one is full.
+uint64_t estimate_writable_bytes(const Context& context) {
+  const Capacity& capacity = context.health.get_capacity();
+  const uint64_t free_bytes =
+      (capacity.limit_bytes - std::min(capacity.used_bytes, capacity.limit_bytes)) / kReplicaCount;
+  const int replica_count = context.map.get_load(capacity.fullest_node).replica_count;
+  if (replica_count == 0) return free_bytes;
+  return std::min(free_bytes, capacity.min_free_bytes / replica_count * context.config.cluster.shard_count);
+}
+
 }  // namespace
 
 NodeStatus build_status_report(const Context& context, ShardTable& table, const LeaseHolder& leases,
@@ -62,6 +72,7 @@ NodeStatus build_status_report(const Context& context, ShardTable& table, const 
                     .hot_keys = monitor.get_hot_keys()};
   if (map.get_cluster_id() == 0) return status;
   if (const NodeRecord* fullest = map.find_node(status.capacity.fullest_node)) status.fullest_node_name = fullest->name;
+  status.writable_bytes = estimate_writable_bytes(context);
 
   // Every hot write waits for this thread, so a summary of a healthy cluster does not scan the shards.
   if (detail == StatusDetail::kFull || map.has_degraded_records() ||

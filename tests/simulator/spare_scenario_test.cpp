@@ -202,6 +202,22 @@ TEST_F(SpareScenario, CrashOfADrainingNodeRestoresTheWriteMargin) {
   EXPECT_EQ(refused_pass_counts, std::set{0});
 }
 
+TEST_F(SpareScenario, ReportedCapacityFitsOnTheLastNodeOfAFailureDomain) {
+  start_cluster(6, 3, 45, 8, kKeyCount / 4);
+  drain_hosts({0});
+  cluster_->context.run_for(60s);
+  const uint64_t writable_bytes = cluster_->find_running_daemon(1)->get_status().writable_bytes;
+  Client client(*cluster_, 1);
+  uint64_t written_bytes = 0;
+  for (KeyIndex key = kKeyCount; key < config_.keys.size(); ++key, written_bytes += kBlobBytes) {
+    const Future<WriteOutcome> write(cluster_->context);
+    client.write_key({.key = key, .value_size = kValueSize}, write.get_callback());
+    if (write.wait_for_outcome().status != Status::kOk) break;
+  }
+  EXPECT_GT(written_bytes, 0U);
+  EXPECT_NEAR(writable_bytes, written_bytes, kBlobBytes);
+}
+
 // A known issue of the README.
 TEST_F(SpareScenario, LastNodeOfAFailureDomainDoesNotLimitTheCapacity) {
   start_cluster(6, 3, 48, 8, kKeyCount / 4);

@@ -55,11 +55,9 @@ std::string format_table(const json& rows, size_t max_row_count, const std::vect
 std::string format_capacity(const json& capacity) {
   constexpr uint64_t kCopyCount = 3;
   const uint64_t used_bytes = capacity.at("used_bytes");
-  const uint64_t limit_bytes = capacity.at("limit_bytes");
-  if (limit_bytes == 0) return "";
+  if (capacity.at("limit_bytes") == 0) return "";
   return fmt::format("Capacity      {} of blobs stored, {} free; the fullest node, {}, has {} free\n",
-                     format_bytes(used_bytes / kCopyCount),
-                     format_bytes((limit_bytes - std::min(used_bytes, limit_bytes)) / kCopyCount),
+                     format_bytes(used_bytes / kCopyCount), format_bytes(capacity.at("writable_bytes")),
                      format_name(capacity.at("fullest_node")), format_bytes(capacity.at("min_free_bytes")));
 }
 

@@ -134,6 +134,7 @@ struct NodeStatus {
   std::string stop_consequence;  // Empty if stopping this node affects nobody.
   Capacity capacity;
   std::string fullest_node_name;
+  uint64_t writable_bytes = 0;  // Of further blobs, each counted once, if they spread evenly over the shards.
   uint64_t replica_bytes = 0;
   uint64_t replica_blob_count = 0;
   uint64_t staging_bytes = 0;
