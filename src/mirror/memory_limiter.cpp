@@ -82,6 +82,10 @@ uint64_t MemoryLimiter::get_view_capacity(uint64_t replica_bytes, uint64_t value
 
 void MemoryLimiter::record_shortage(uint64_t size, uint64_t cached_bytes) {
   shortage_period_count_ = kShortagePeriodCount;
+  request_room(size, cached_bytes);
+}
+
+void MemoryLimiter::request_room(uint64_t size, uint64_t cached_bytes) {
   const uint64_t needed_bytes = get_bytes_outside_arena() + arena_.get_occupied_bytes() + size;
   if (size < awaited_size_ || needed_bytes > get_hard_limit() + cached_bytes) return;
   awaited_size_ = size;

@@ -39,8 +39,9 @@ class MemoryLimiter {
   bool exceeds_capacity(uint64_t size, uint64_t replica_bytes) const;
   // Returns how many bytes views may keep beside replica_bytes, so that a further value of value_size bytes fits.
   uint64_t get_view_capacity(uint64_t replica_bytes, uint64_t value_size) const;
-  // Reports a value for which make_room has failed. For a while, the maintenance then makes room for it, if the
-  // eviction of cached_bytes can be enough.
+  // For a while, the maintenance makes room for size bytes, if the eviction of cached_bytes can be enough.
+  void request_room(uint64_t size, uint64_t cached_bytes);
+  // As request_room, for an operation that waits because make_room has failed. Also sets has_shortage for a while.
   void record_shortage(uint64_t size, uint64_t cached_bytes);
   bool has_shortage() const { return shortage_period_count_ != 0; }
   // True if that value needs the memory of further cached copies.

@@ -83,7 +83,7 @@ struct MirrorWriter::Components {
     const bool has_extent =
         arena.get_free_extents().find_best_fit(get_extent_size(block.size()), file->get_size()).has_value();
     if (!has_extent) compactor.request_packing();
-    if (reference_count > 1) return limiter.record_shortage(block.size(), cache.get_charged_bytes());
+    if (reference_count > 1) return limiter.request_room(block.size(), cache.get_charged_bytes());
     if (has_extent) cache.evict_value(block);
   }
 

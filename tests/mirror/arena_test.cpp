@@ -163,6 +163,18 @@ TEST(MemoryLimit, CachedValueThatDoesNotFitTwiceBecomesAHit) {
   expect_resident_and_intact(mirror.writer, replicas);
 }
 
+// A shortage makes refused writes release their values and start again, which cannot help this move.
+TEST(MemoryLimit, CachedReplicaThatDoesNotFitTwiceCausesNoShortage) {
+  TestMirror mirror(kFullNodeConfig);
+  const std::vector<Value> replicas = interleave_replicas_and_copies(mirror, 110, 40 * kMiB);
+  for (size_t index = 1; index <= 75; ++index) mirror.writer.erase_entry(make_key(index));
+  const Value large_replica = mirror.writer.allocate_value(90 * kMiB);
+  ASSERT_TRUE(mirror.writer.store_entry("large", {1, large_replica}));
+  for (int count = 0; count < 30; ++count) mirror.finish_maintenance();
+  ASSERT_EQ(mirror.writer.collect_statistics().overflow_bytes, 90 * kMiB);
+  EXPECT_FALSE(mirror.writer.has_memory_shortage());
+}
+
 TEST(MemoryLimit, CacheIsEvictedForTheMoveOfACachedReplica) {
   TestMirror mirror(kFullNodeConfig);
   std::vector<Value> replicas = interleave_replicas_and_copies(mirror, 90, 0);
