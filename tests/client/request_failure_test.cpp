@@ -1,5 +1,8 @@
 // Requests that lose an allocation, or whose thread unwinds.
+#include <gtest/gtest-spi.h>
+
 #include <map>
+#include <thread>
 
 #include "client_fixture.h"
 #include "failure_injection.h"
@@ -191,6 +194,36 @@ TEST_F(RequestFailureTest, InterruptedReadsFreeTheirSlots) {
   EXPECT_STATUS(client.stat("key"), Status::kNotFound);
   run_command("set_holding 0");
   check_client(client);
+}
+
+TEST_F(RequestFailureTest, InterruptedReadsFreeTheirSlotsBesideAWaitingWrite) {
+  bool should_interrupt = true;
+  const Client client = connect_client({.timeout = 20s, .should_interrupt = [&] { return should_interrupt; }});
+  run_command("set_holding 1");
+  EXPECT_STATUS(client.put("key", "value", {.timeout = 1h}), Status::kOutcomeUnknown);
+  EXPECT_STATUS(client.get_many(std::vector<std::string_view>(256, "key")).back(), Status::kTimeout);
+  should_interrupt = false;
+  EXPECT_STATUS(client.stat("absent"), Status::kNotFound);
+  run_command("set_holding 0");
+  check_client(client);
+}
+
+// A known issue of the README.
+TEST_F(RequestFailureTest, InterruptedWritesFreeTheirSlots) {
+  std::atomic<bool> should_interrupt = false;
+  const Client client = connect_client({.timeout = 1h, .should_interrupt = [&] { return should_interrupt.load(); }});
+  run_command("set_holding 1");
+  std::vector<std::jthread> writers;
+  writers.reserve(256);
+  for (int count = 0; count < 256; ++count)
+    writers.emplace_back([&] { EXPECT_STATUS(client.put("key", "value"), Status::kOutcomeUnknown); });
+  EXPECT_TRUE(wait_until([this] { return run_command("held_count") == "256"; }));
+  should_interrupt = true;
+  writers.clear();
+  should_interrupt = false;
+  const Status status = client.stat("absent", 2s).get_status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, Status::kNotFound), "status");
+  run_command("set_holding 0");
 }
 
 TEST_F(RequestFailureTest, ShortTimeoutNeverGivesUnavailable) {
