@@ -61,7 +61,8 @@ Outcome DaemonConnection::open_session(Deadline& deadline) try {
   lock.lock();
   std::shared_ptr<mirror::MirrorReader>& reader = attachment.reader;
   reader = std::make_shared<mirror::MirrorReader>(attachment.mirror_file.get(), attachment.region_file.get(),
-                                                  *clock_offset, attachment.vm_clock_file.get());
+                                                  attachment.ledger_file.get(), *clock_offset,
+                                                  attachment.vm_clock_file.get());
   lock.unlock();
   reader->populate_page_tables();
 

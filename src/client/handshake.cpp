@@ -60,8 +60,10 @@ Outcome Attachment::attach_worker(const std::string& socket_path, int staging_fi
 
   mirror_file = stream.take_descriptor();
   FileDescriptor blocking_socket = stream.take_descriptor();
+  ledger_file = stream.take_descriptor();
   vm_clock_file = stream.take_descriptor();
-  if (!blocking_socket) throw std::system_error(EMFILE, std::generic_category(), "cannot receive descriptors");
+  if (!blocking_socket || !ledger_file)
+    throw std::system_error(EMFILE, std::generic_category(), "cannot receive descriptors");
   blocking_stream.emplace(std::move(blocking_socket), ipc::kMaxReplySize, get_socket_buffer_resource());
   return {};
 }
@@ -69,7 +71,7 @@ Outcome Attachment::attach_worker(const std::string& socket_path, int staging_fi
 void Attachment::close_descriptors() {
   if (async_stream) async_stream->take_socket();
   if (blocking_stream) blocking_stream->take_socket();
-  for (FileDescriptor* file : {&region_file, &mirror_file, &vm_clock_file}) file->reset();
+  for (FileDescriptor* file : {&region_file, &mirror_file, &ledger_file, &vm_clock_file}) file->reset();
   reader.reset();
 }
 

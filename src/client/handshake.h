@@ -24,6 +24,7 @@ struct Attachment {
   std::optional<ipc::FrameStream> async_stream;
   std::optional<ipc::FrameStream> blocking_stream;
   FileDescriptor mirror_file;
+  FileDescriptor ledger_file;
   FileDescriptor vm_clock_file;                  // Invalid if the daemon has none.
   std::shared_ptr<mirror::MirrorReader> reader;  // The only owner, so that a forked child can unmap the mirror.
 };

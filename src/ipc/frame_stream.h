@@ -44,7 +44,7 @@ class FrameStream {
   }
 
   // The descriptor arrives no later than the next queued frame. At most kMaxDescriptorCount may be unsent.
-  static constexpr size_t kMaxDescriptorCount = 3;
+  static constexpr size_t kMaxDescriptorCount = 4;
   void queue_descriptor(FileDescriptor descriptor) { output_descriptors_.push_back(std::move(descriptor)); }
 
   // Sends as much as the socket accepts. Returns false if the connection has failed.

@@ -15,9 +15,10 @@
 namespace coblob::ipc {
 
 // Increment it with every change to the encoding. The two attach messages never change.
-inline constexpr uint32_t kProtocolVersion = 4;
+inline constexpr uint32_t kProtocolVersion = 5;
 // A daemon also accepts the versions from this one on, which only lack some requests.
 inline constexpr uint32_t kMinProtocolVersion = 2;
+inline constexpr uint32_t kMinProtocolVersionWithLedger = 5;
 
 // Larger values travel through a memory file.
 inline constexpr size_t kMaxInlineValueSize = size_t{32} << 10;
@@ -35,7 +36,8 @@ struct AttachRequest {
   uint32_t protocol_version = kProtocolVersion;
 };
 
-// Descriptors, with kOk: the mirror file, the socket of the second channel and, if there is one, the VMClock device.
+// Descriptors, with kOk: the mirror file, the socket of the second channel, the PinLedger from
+// kMinProtocolVersionWithLedger on and, if there is one, the VMClock device.
 struct AttachReply {
   Status status = Status::kOk;
   std::string message;

@@ -27,20 +27,6 @@ uint64_t read_cluster_id(int mirror_descriptor);
 // A lease deadline in the header or the lease table.
 using SharedDeadline = std::atomic<Duration>;
 
-// The pin filter follows the lease table. It is a Bloom filter, with one bit per value, of the pins in the last scan.
-// A further pin of such a value needs no memory. It is valid only while WorkerRegion::max_pinned_bytes is set.
-inline constexpr int kPinFilterIndexBits = 18;
-inline constexpr size_t kPinFilterWordCount = (size_t{1} << kPinFilterIndexBits) / 64;
-using PinFilter = std::array<std::atomic<uint64_t>, kPinFilterWordCount>;
-
-constexpr uint64_t get_pin_filter_offset(uint32_t shard_count) {
-  return kLeaseTableOffset + shard_count * sizeof(uint64_t);
-}
-constexpr uint64_t get_pin_filter_bit(Location location) {
-  return (get_offset(location) / kCacheLineSize + (get_size(location) << 35)) * 0x9e3779b97f4a7c15 >>
-         (64 - kPinFilterIndexBits);
-}
-
 // Per worker. An overlay costs three of the 65,530 mappings that vm.max_map_count permits by default.
 inline constexpr uint32_t kMaxOverlayCount = 1024;
 

@@ -48,7 +48,7 @@ uint64_t compute_max_bucket_count(const MirrorConfig& config) {
 }
 
 uint64_t get_hot_zone_offset(uint32_t shard_count) {
-  return round_up(get_pin_filter_offset(shard_count) + sizeof(PinFilter), kMaxPageSize);
+  return round_up(kLeaseTableOffset + shard_count * sizeof(SharedDeadline), kMaxPageSize);
 }
 
 // In a small file, the header, the hot zone and the start of the index share one huge page.

@@ -37,7 +37,7 @@ FileDescriptor create_worker_region() {
   return file;
 }
 
-MirrorReader::MirrorReader(int mirror_descriptor, int region_descriptor, Duration clock_offset,
+MirrorReader::MirrorReader(int mirror_descriptor, int region_descriptor, int ledger_descriptor, Duration clock_offset,
                            int vm_clock_descriptor) {
   clock_offset_ = clock_offset;
   boot_clock_offset_ = clock_offset - get_clock_origin();
@@ -47,6 +47,7 @@ MirrorReader::MirrorReader(int mirror_descriptor, int region_descriptor, Duratio
       Mapping::map_file(mirror_descriptor, get_sealed_file_size(mirror_descriptor), Mapping::Access::kReadOnly);
   retained_pages_.emplace(mirror_mapping_);
   region_mapping_ = map_worker_region(region_descriptor);
+  ledger_mapping_ = Mapping::map_file(ledger_descriptor, sizeof(PinLedger), Mapping::Access::kReadWrite);
   header_ = reinterpret_cast<const MirrorHeader*>(mirror_mapping_.data());
   slots_ = reinterpret_cast<const IndexSlot*>(mirror_mapping_.data() + header_->index_offset);
   region_ = reinterpret_cast<WorkerRegion*>(region_mapping_.data());
@@ -93,11 +94,13 @@ Pin* MirrorReader::acquire_spare_pin(Location location) noexcept {
 bool MirrorReader::reserve_pinned_bytes(Location location) noexcept {
   const uint64_t size = get_size(location);
   const uint64_t max_bytes = region_->max_pinned_bytes.load(std::memory_order_acquire);
-  if (max_bytes == 0 || size == 0 || (region_->estimated_pinned_bytes += size) <= max_bytes) return true;
-  const auto& filter = *reinterpret_cast<const PinFilter*>(reinterpret_cast<const std::byte*>(header_) +
-                                                           get_pin_filter_offset(shard_count_));
-  const uint64_t bit = get_pin_filter_bit(location);
-  if ((filter[bit / 64].load(std::memory_order_relaxed) >> (bit % 64) & 1) != 0) return true;
+  if (max_bytes == 0 || size == 0) return true;
+  const uint64_t granted_bytes = region_->granted_bytes.load(std::memory_order_relaxed);
+  const uint64_t estimated_bytes = region_->estimated_pinned_bytes += size;
+  if (estimated_bytes <= granted_bytes) return true;
+  const std::optional<uint64_t> bit = PinLedger::find_bit(location, mirror_mapping_.size());
+  if (get_ledger().has_bit(bit)) return true;
+  if (estimated_bytes <= std::min(max_bytes, max_uncounted_bytes_.load()) && claim_pinned_bytes(bit, size)) return true;
   if (bytes_until_recount_.fetch_sub(static_cast<int64_t>(size)) > static_cast<int64_t>(size)) return false;
   uint64_t pinned_bytes = 0;
   uint64_t pin_digest = 0;
@@ -110,14 +113,28 @@ bool MirrorReader::reserve_pinned_bytes(Location location) noexcept {
         is_pinned |= pinned_location == location;
       });
   const uint64_t added_bytes = is_pinned ? 0 : size;
-  if (pinned_bytes + added_bytes > max_bytes) pinned_bytes = std::min(pinned_bytes, count_distinct_bytes(pin_digest));
-  const bool has_room =
-      is_pinned || pinned_bytes + added_bytes <= max_bytes || pinned_bytes < region_->oversize_threshold_bytes;
-  region_->estimated_pinned_bytes = pinned_bytes + (has_room ? added_bytes : 0);
+  if (pinned_bytes + added_bytes > granted_bytes)
+    pinned_bytes = std::min(pinned_bytes, count_distinct_bytes(pin_digest));
+  const uint64_t total_bytes = pinned_bytes + added_bytes;
+  const bool has_room = is_pinned || total_bytes <= granted_bytes ||
+                        (total_bytes <= max_bytes ? claim_pinned_bytes(bit, std::min(size, total_bytes - granted_bytes))
+                                                  : pinned_bytes < region_->oversize_threshold_bytes);
+  region_->estimated_pinned_bytes = has_room ? total_bytes : pinned_bytes;
+  // A claim without a recount can be for views that have closed, which takes that much from the other workers.
+  const uint64_t recount_cost = loaded_count * sizeof(PinLine);
+  max_uncounted_bytes_ = total_bytes + total_bytes / 8 + recount_cost;
   // Near the limit, the copies must cost as much as a recount before the next one.
-  bytes_until_recount_ = static_cast<int64_t>(loaded_count * sizeof(PinLine)) -
-                         static_cast<int64_t>(max_bytes - std::min(max_bytes, pinned_bytes));
+  const bool is_claim_refused = !has_room && total_bytes <= max_bytes;
+  const uint64_t free_bytes = is_claim_refused ? 0 : max_bytes - std::min(max_bytes, pinned_bytes);
+  bytes_until_recount_ = static_cast<int64_t>(recount_cost) - static_cast<int64_t>(free_bytes);
   return has_room;
+}
+
+bool MirrorReader::claim_pinned_bytes(std::optional<uint64_t> bit, uint64_t byte_count) noexcept {
+  PinLedger& ledger = get_ledger();
+  if (!ledger.claim_bytes(byte_count)) return ledger.has_bit(bit);
+  ledger.set_bit(bit) ? region_->granted_bytes += byte_count : ledger.claimed_bytes -= byte_count;
+  return true;
 }
 
 uint64_t MirrorReader::count_distinct_bytes(uint64_t pin_digest) noexcept try {

@@ -7,6 +7,7 @@
 #include "base/key_hash.h"
 #include "coblob/detail/mirror_lookup.h"
 #include "mirror/layout.h"
+#include "mirror/pin_ledger.h"
 #include "mirror/retained_pages.h"
 #include "mirror/view_overlays.h"
 #include "platform/clock.h"
@@ -34,10 +35,11 @@ inline void release_view_pin(Pin* pin) noexcept {
 // child.
 class MirrorReader : public MirrorLookup {
  public:
-  // Maps both files, without populate_page_tables; the caller may then close the descriptors. The daemon must attach
+  // Maps the files, without populate_page_tables; the caller may then close the descriptors. The daemon must attach
   // the region before the first lookup. clock_offset is an upper bound of the daemon's clock minus this process's.
   // vm_clock_descriptor is that of the MirrorWriter. Throws std::runtime_error, for example if the layouts differ.
-  MirrorReader(int mirror_descriptor, int region_descriptor, Duration clock_offset = {}, int vm_clock_descriptor = -1);
+  MirrorReader(int mirror_descriptor, int region_descriptor, int ledger_descriptor, Duration clock_offset = {},
+               int vm_clock_descriptor = -1);
 
   // Lock-free, with a bounded number of steps and no system call.
   LookupResult find_value(HashedKey key, LookupOptions options, PinnedValue& value) noexcept;
@@ -106,6 +108,9 @@ class MirrorReader : public MirrorLookup {
   Pin* acquire_spare_pin(Location location) noexcept;
   // Counts a new pin of location against WorkerRegion::max_pinned_bytes. Returns false if it does not fit.
   bool reserve_pinned_bytes(Location location) noexcept;
+  // Takes byte_count bytes for a pin from the PinLedger, unless another worker has claimed the value with that bit.
+  bool claim_pinned_bytes(std::optional<uint64_t> bit, uint64_t byte_count) noexcept;
+  PinLedger& get_ledger() const noexcept { return *reinterpret_cast<PinLedger*>(ledger_mapping_.data()); }
   // Returns the size of the distinct pinned values. pin_digest identifies the pins, so that refusals reuse the result.
   uint64_t count_distinct_bytes(uint64_t pin_digest) noexcept;
   template <typename HasExpired>
@@ -124,9 +129,11 @@ class MirrorReader : public MirrorLookup {
   Duration clock_offset_{};
   Mapping mirror_mapping_;
   Mapping region_mapping_;
+  Mapping ledger_mapping_;
   Mapping vm_clock_mapping_;
   std::array<std::atomic<uint64_t>, kFilePartCount> populated_ends_{};
   std::atomic<int64_t> bytes_until_recount_{0};
+  std::atomic<uint64_t> max_uncounted_bytes_{0};  // Up to this estimate, a claim needs no recount.
   // The last result of count_distinct_bytes, and its sum with pin_digest, which also detects concurrent stores.
   std::atomic<uint64_t> distinct_bytes_{0};
   std::atomic<uint64_t> distinct_bytes_checksum_{0};

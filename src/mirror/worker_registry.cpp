@@ -62,7 +62,8 @@ bool WorkerRegistry::set_stored_bytes(uint64_t stored_bytes) {
 bool WorkerRegistry::needs_scan(uint64_t worker_id, uint64_t size) const {
   const auto worker = workers_.find(worker_id);
   return is_pin_limit_active_ && worker != workers_.end() &&
-         worker->second.pins.written_bytes + size > pin_limit_.get_share(workers_.size());
+         (worker->second.pins.written_bytes + size > pin_limit_.get_share(workers_.size()) ||
+          pin_limit_.is_claimed(size));
 }
 
 void WorkerRegistry::report_first_refusal(Worker& worker, uint64_t byte_count) const {
@@ -76,6 +77,7 @@ void WorkerRegistry::publish_pin_limit(const Worker& worker) const {
     // A worker counts only under a limit.
     if (region.max_pinned_bytes == 0) region.estimated_pinned_bytes = UINT64_MAX / 2;
     region.oversize_threshold_bytes = pin_limit_.get_oversize_threshold(worker.pins.pinned_bytes);
+    region.granted_bytes = pin_limit_.get_worker_grant(worker.pins.pinned_bytes, workers_.size());
     region.max_pinned_bytes = pin_limit_.get_worker_limit(worker.pins.pinned_bytes, workers_.size());
   } else if (region.max_pinned_bytes != 0) {
     region.max_pinned_bytes = 0;
@@ -160,10 +162,7 @@ bool WorkerRegistry::continue_scan(size_t max_pin_count, PinVisitor visit) {
   }
   overlays_.finish_scan();
   pin_limit_.finish_scan();
-  if (is_pin_limit_active_) {
-    std::byte* filter = reinterpret_cast<std::byte*>(&header_) + get_pin_filter_offset(header_.shard_count);
-    pin_limit_.publish_filter(*reinterpret_cast<PinFilter*>(filter));
-  }
+  if (is_pin_limit_active_) pin_limit_.publish_ledger();
   for (auto& [id, worker] : workers_) {
     publish_pin_limit(worker);
     if (is_pin_limit_active_ && worker.get_region().private_copy_count != 0)

@@ -36,6 +36,7 @@ class WorkerRegistry {
   // The PinLimit applies only while stored_bytes exceeds it. Returns true if that has changed, which needs a scan.
   bool set_stored_bytes(uint64_t stored_bytes);
   void set_pin_capacity(uint64_t byte_count) { pin_limit_.set_capacity(byte_count); }
+  int get_ledger_descriptor() const { return pin_limit_.get_ledger_descriptor(); }
   bool is_pin_limit_active() const { return is_pin_limit_active_; }
   // True if the figures of the last scan are too old to decide on a new pin of size bytes.
   bool needs_scan(uint64_t worker_id, uint64_t size) const;

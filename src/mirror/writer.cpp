@@ -23,7 +23,7 @@ struct MirrorWriter::Components {
       : max_view_bytes(config.pin_bytes + config.cache_bytes),
         file(std::make_shared<MirrorFile>(config)),
         leases(*file, std::move(vm_clock_file)),
-        workers(file->get_header(), PinLimit(max_view_bytes, config.pin_bytes),
+        workers(file->get_header(), PinLimit(max_view_bytes, config.pin_bytes, file->get_size()),
                 [this, config] { return get_pin_budget(config); }),
         reclaimer(*file, workers, config.poison_freed_values, [this](Extent extent) { free_extent(extent); }),
         arena(file, reclaimer),
@@ -214,6 +214,8 @@ void MirrorWriter::publish_cluster_id(uint64_t cluster_id) {
 }
 
 int MirrorWriter::get_descriptor() const { return components_->file->get_descriptor(); }
+
+int MirrorWriter::get_ledger_descriptor() const { return components_->workers.get_ledger_descriptor(); }
 
 int MirrorWriter::get_vm_clock_descriptor() const { return components_->leases.get_vm_clock_descriptor(); }
 

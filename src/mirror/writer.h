@@ -73,6 +73,8 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
   void publish_cluster_id(uint64_t cluster_id);
   // A read-only descriptor of the mirror file, for MirrorReader.
   int get_descriptor() const;
+  // The file of the PinLedger, for MirrorReader.
+  int get_ledger_descriptor() const;
   // The VMClock device, for MirrorReader, or -1.
   int get_vm_clock_descriptor() const;
   // When it has grown, workers should call MirrorReader::populate_page_tables.

@@ -61,12 +61,16 @@ FileDescriptor create_memory_file(const char* name, size_t size) {
   return file;
 }
 
+void forbid_further_seals(int descriptor) {
+  check_system_call(fcntl(descriptor, F_ADD_SEALS, F_SEAL_SEAL), "sealing a memory file");
+}
+
 FileDescriptor create_read_only_descriptor(int descriptor) {
   const std::string path = "/proc/self/fd/" + std::to_string(descriptor);
   FileDescriptor file =
       create_descriptor([&path] { return open(path.c_str(), O_RDONLY | O_CLOEXEC); }, "opening " + path);
   check_system_call(fchmod(descriptor, 0), "fchmod of a memory file");
-  check_system_call(fcntl(descriptor, F_ADD_SEALS, F_SEAL_SEAL), "sealing a memory file");
+  forbid_further_seals(descriptor);
   return file;
 }
 

@@ -17,6 +17,9 @@ constexpr size_t round_up(size_t size, size_t alignment) { return round_down(siz
 // Creates a sparse, close-on-exec memory file whose size is sealed.
 FileDescriptor create_memory_file(const char* name, size_t size);
 
+// Keeps the processes that receive a writable descriptor of a memory file from sealing it against writes.
+void forbid_further_seals(int descriptor);
+
 // Returns a read-only descriptor of a memory file, and removes the permission to open that file again through /proc.
 // Unlike F_SEAL_FUTURE_WRITE, this lets the writer free pages.
 FileDescriptor create_read_only_descriptor(int descriptor);

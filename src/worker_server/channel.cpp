@@ -140,6 +140,8 @@ Outcome Channel::attach_worker(const ipc::AttachRequest& request) {
     FileDescriptor staging_file = stream_.take_descriptor();
     auto [daemon_socket, worker_socket] = ipc::create_socket_pair();
     FileDescriptor mirror_file(check_system_call(fcntl(context_.mirror.get_descriptor(), F_DUPFD_CLOEXEC, 0), "dup"));
+    FileDescriptor ledger_file(
+        check_system_call(fcntl(context_.mirror.get_ledger_descriptor(), F_DUPFD_CLOEXEC, 0), "dup"));
     const int vm_clock = context_.mirror.get_vm_clock_descriptor();
     FileDescriptor vm_clock_file(vm_clock < 0 ? -1 : check_system_call(fcntl(vm_clock, F_DUPFD_CLOEXEC, 0), "dup"));
     if (is_reserved_descriptor(mirror_file.get())) return make_descriptor_limit_failure();
@@ -155,6 +157,8 @@ Outcome Channel::attach_worker(const ipc::AttachRequest& request) {
     worker_ = std::move(worker);
     stream_.queue_descriptor(std::move(mirror_file));
     stream_.queue_descriptor(std::move(worker_socket));
+    if (request.protocol_version >= ipc::kMinProtocolVersionWithLedger)
+      stream_.queue_descriptor(std::move(ledger_file));
     if (vm_clock_file) stream_.queue_descriptor(std::move(vm_clock_file));
     return {};
   } catch (const mirror::LayoutMismatchError& error) {

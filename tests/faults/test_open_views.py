@@ -8,9 +8,10 @@ import pytest
 import coblob
 from support.daemon import get_peak_mebibytes
 from support.polling import wait_until
-from support.views import find_remote_key, open_excess_views
+from support.views import find_remote_key, open_excess_views, open_views_between_scans
 
 MIB = 1 << 20
+SMALL_VIEW_COUNT = 50_000
 KEYS = [f"key/{index}" for index in range(45)]
 
 
@@ -31,8 +32,6 @@ def test_views_of_overwritten_blobs_stay_within_the_memory_limit(start_cluster, 
     for index, worker in enumerate(workers):
         keys = KEYS[index::worker_count]
         views.update(zip(keys, worker.get_many(keys), strict=True))
-        # It scans the pins. known_issues/test_views_of_several_workers.py has this workload without the scans.
-        cluster.get_status(0)
     for key in KEYS:
         client.put(key, make_value(key, 1))
     for key in KEYS:
@@ -55,6 +54,34 @@ def test_excess_views_stop_writes_at_the_memory_limit(start_cluster, value_size)
     views.clear()
     for key in keys[-10:]:
         assert client.put(key, bytes(value_size)) > 0
+
+
+def test_views_that_workers_open_between_two_scans_fail_no_write(start_cluster):
+    cluster, keys, _views = open_views_between_scans(start_cluster, MIB, closes_shared_views=False)
+    client = cluster.connect(0, timeout=30)
+    for key in keys:
+        client.put(key, bytes(MIB))
+    assert get_peak_mebibytes(cluster, 0) <= 256 + 64
+
+
+def test_many_small_views_do_not_lift_the_limit_on_views(start_cluster):
+    cluster = start_cluster(node_count=3, memory="512MiB", settings={"memory.cache": "40MiB", "memory.pins": "4MiB"})
+    small_reader, large_reader = cluster.connect(0, timeout=60), cluster.connect(0, timeout=60)
+    small_keys = [f"small/{index}" for index in range(SMALL_VIEW_COUNT)]
+    for start in range(0, SMALL_VIEW_COUNT, 5000):
+        for key in small_keys[start : start + 5000]:
+            small_reader.put_async(key, bytes(64))
+        small_reader.flush()
+    _small_views = small_reader.get_many(small_keys)
+    large_keys = [f"large/{index}" for index in range(400)]
+    for key in large_keys:
+        large_reader.put(key, bytes(MIB // 2))
+    for key in large_keys * 3:
+        large_reader.get(key)
+    cluster.get_status(0)  # It scans the pins.
+    _large_views = large_reader.get_many(large_keys)
+    pinned_bytes = max(worker["pinned_bytes"] for worker in cluster.get_status(0)["workers"])
+    assert pinned_bytes <= 44 * MIB
 
 
 def test_excess_views_of_large_values_fail_no_write(start_cluster):

@@ -65,7 +65,8 @@ TEST_F(VmClockTest, UnfinishedUpdateCountsAsADisruption) {
 }
 
 TEST_F(VmClockTest, ReaderWithoutTheDeviceIsRefused) {
-  EXPECT_THROW(MirrorReader(writer_->get_descriptor(), create_worker_region().get()), std::system_error);
+  EXPECT_THROW(MirrorReader(writer_->get_descriptor(), create_worker_region().get(), writer_->get_ledger_descriptor()),
+               std::system_error);
 }
 
 TEST_F(VmClockTest, OtherLayoutIsRefused) {

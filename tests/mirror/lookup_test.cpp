@@ -136,7 +136,8 @@ TEST(Lookup, EndsWhenTheDaemonDiedDuringAnUpdate) {
   IndexSlot& slot = slots[get_home_slot(hash_key("k"), file.get_header().bucket_count)];
   slot.key[0] = 'k';
   slot.state = slot_state::kWriting | 1;
-  MirrorReader reader(file.get_descriptor(), create_worker_region().get());
+  MirrorReader reader(file.get_descriptor(), create_worker_region().get(),
+                      create_memory_file("ledger", sizeof(PinLedger)).get());
   PinnedValue value;
   EXPECT_EQ(reader.find_value(make_hashed_key("k"), {}, value), LookupResult::kMiss);
 }
@@ -228,7 +229,7 @@ TEST(ChangeNotification, ReachesManyWorkersWithTheNextMaintenance) {
   for (int index = 0; index < 20; ++index) {
     const FileDescriptor region = create_worker_region();
     mirror.writer.attach_worker(region.get(), index, [&](uint64_t hash) { reported_hashes.push_back(hash); });
-    readers.emplace_back(mirror.writer.get_descriptor(), region.get())
+    readers.emplace_back(mirror.writer.get_descriptor(), region.get(), mirror.writer.get_ledger_descriptor())
         .set_watch_bit(get_watch_bit(key_hash), index < 5);
   }
   auto waiter = std::async(std::launch::async, [&] { readers.back().wait_for_change(key_hash, 0, 60s); });
@@ -270,8 +271,9 @@ TEST(Attach, RefusesAnotherLayoutVersionAndNamesBoth) {
               HasSubstr("daemon uses version " + std::to_string(daemon_version))));
   };
   EXPECT_THAT([&] { writer.attach_worker(file.get(), 1); }, names_versions(version, kLayoutVersion));
-  EXPECT_THAT([&] { const MirrorReader reader(file.get(), create_worker_region().get()); },
-              names_versions(kLayoutVersion, version));
+  EXPECT_THAT(
+      [&] { const MirrorReader reader(file.get(), create_worker_region().get(), writer.get_ledger_descriptor()); },
+      names_versions(kLayoutVersion, version));
 }
 
 TEST(Attach, RefusesATruncatedRegion) {

@@ -3,6 +3,7 @@
 
 #include <fstream>
 #include <list>
+#include <set>
 #include <thread>
 
 #include "test_mirror.h"
@@ -177,6 +178,57 @@ TEST(Pin, TransientPinKeepsTheBytesOfAnySize) {
     EXPECT_EQ(value.size, size);
     mirror.writer.erase_entry("key");
     EXPECT_EQ(mirror.writer.collect_statistics().retained_bytes, get_extent_size(size));
+  }
+}
+
+TEST_F(PinLimitTest, HitsOfSeveralWorkersShareTheLimitBetweenTwoScans) {
+  std::list<TestWorker> workers;
+  for (int count = 0; count < 4; ++count) workers.emplace_back(mirror_.writer);
+  mirror_.finish_maintenance();
+  std::vector<uint64_t> pinned_indexes;
+  uint64_t index = 0;
+  for (TestWorker& worker : workers) {
+    for (int count = 0; count < 10; ++count, ++index) {
+      if (worker.pin_value(make_key(index)).pin != nullptr) pinned_indexes.push_back(index);
+    }
+  }
+  // Each thread's first pin needs no claim.
+  EXPECT_EQ(pinned_indexes.size(), 16 + workers.size());
+}
+
+TEST_F(PinLimitTest, WorkersClaimTheSameValuesOnceBetweenTwoScans) {
+  std::list<TestWorker> workers;
+  for (int count = 0; count < 8; ++count) workers.emplace_back(mirror_.writer);
+  mirror_.finish_maintenance();
+  for (uint64_t index = 0; index < 16; ++index) {
+    for (TestWorker& worker : workers) EXPECT_NE(worker.pin_value(make_key(index)).pin, nullptr) << index;
+  }
+}
+
+TEST_F(PinLimitTest, ClosedViewsLeaveTheLimitToOtherWorkers) {
+  TestWorker other(mirror_.writer);
+  mirror_.finish_maintenance();
+  ASSERT_TRUE(open_view(other, 0));
+  for (uint64_t index = 1; index < 40; ++index) ASSERT_EQ(other.look_up(make_key(index)), LookupResult::kFound);
+  for (uint64_t index = 20; index < 36; ++index) EXPECT_NE(mirror_.worker.pin_value(make_key(index)).pin, nullptr);
+}
+
+TEST(PinLedger, ValuesThatDoNotOverlapHaveDistinctBits) {
+  std::mt19937_64 random;
+  for (const uint64_t file_size : {16 * kMiB, 1024 * kMiB, 3000 * kMiB}) {
+    std::set<uint64_t> bits;
+    for (uint64_t offset = kCacheLineSize, size = 1; offset + size <= file_size;) {
+      if (const auto bit = PinLedger::find_bit(make_location(offset, size), file_size)) {
+        ASSERT_LT(*bit, PinLedger::kBitCount);
+        ASSERT_TRUE(bits.insert(*bit).second) << offset;
+      } else {
+        ASSERT_LT(size, file_size >> 18);
+      }
+      offset += get_extent_size(size);
+      size = draw_log_uniform(random, 1, file_size / 1024.0);
+    }
+    EXPECT_GT(bits.size(), 1000U);
+    EXPECT_FALSE(PinLedger::find_bit(make_location(file_size, kMiB), file_size));
   }
 }
 

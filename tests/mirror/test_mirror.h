@@ -34,7 +34,8 @@ struct TestWorker {
   explicit TestWorker(MirrorWriter& writer, int process_id = 1, Duration clock_offset = {})
       : region(create_worker_region()),
         id(writer.attach_worker(region.get(), process_id)),
-        reader(writer.get_descriptor(), region.get(), clock_offset, writer.get_vm_clock_descriptor()) {}
+        reader(writer.get_descriptor(), region.get(), writer.get_ledger_descriptor(), clock_offset,
+               writer.get_vm_clock_descriptor()) {}
 
   // The pin is null unless the key was found.
   PinnedValue pin_value(std::string_view key) {

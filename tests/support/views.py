@@ -1,12 +1,17 @@
 """Views that take the memory of a node."""
 
 import signal
+from pathlib import Path
 
 from support.daemon import send_signal
 from support.polling import wait_until
 
 MIB = 1 << 20
 WORKER_COUNT = 5
+
+
+def is_stopped(cluster, index):
+    return "State:\tT" in Path(f"/proc/{cluster.get_node(index)['pid']}/status").read_text()
 
 
 def find_remote_key(cluster, writer):
@@ -38,19 +43,34 @@ def replace_large_blob_beside_views(start_cluster, view_size, timeout):
     return cluster, views
 
 
-def open_excess_views(start_cluster, value_size):
-    """Return a cluster of 256 MiB nodes, the keys of 180 MiB of blobs, and views that node 0 could not refuse."""
+def open_views_between_scans(start_cluster, value_size, closes_shared_views):
+    """Return a cluster of 256 MiB nodes, the keys of 180 MiB of blobs, and the views that five workers have opened
+    while node 0 was paused. With closes_shared_views, they exceed the node's limit."""
     settings = {"memory.replicas": "200MiB", "protocol.suspicion_timeout": "1900ms"}
     cluster = start_cluster(node_count=3, memory="256MiB", settings=settings)
     workers = [cluster.connect(0, timeout=60) for _ in range(WORKER_COUNT)]
-    keys = [f"key/{index}" for index in range((180 << 20) // value_size)]
+    keys = [f"key/{index}" for index in range(180 * MIB // value_size)]
     for key in keys:
         workers[0].put(key, bytes(value_size))
     for key in keys * 3:
         workers[0].get(key)
+    shared_keys = keys[::WORKER_COUNT] if closes_shared_views else []
+    shared_views = [worker.get_many(shared_keys) for worker in workers]
+
+    def is_scanned():
+        sizes = [worker["pinned_bytes"] for worker in cluster.get_status(0)["workers"]]
+        return sizes.count(len(shared_keys) * value_size) >= WORKER_COUNT
+
+    wait_until(is_scanned, "a scan of the shared views")
     send_signal(cluster, 0, signal.SIGSTOP)
     try:
+        wait_until(lambda: is_stopped(cluster, 0), "node 0 to stop")
+        shared_views.clear()
         views = [worker.get_many(keys[index::WORKER_COUNT]) for index, worker in enumerate(workers)]
     finally:
         send_signal(cluster, 0, signal.SIGCONT)
     return cluster, keys, views
+
+
+def open_excess_views(start_cluster, value_size):
+    return open_views_between_scans(start_cluster, value_size, closes_shared_views=True)

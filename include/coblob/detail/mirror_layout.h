@@ -184,6 +184,8 @@ struct WorkerRegion {
   std::atomic<uint64_t> estimated_pinned_bytes;  // Both sides add new pins. Only a recount subtracts released ones.
   // Set with max_pinned_bytes: a worker that pins fewer bytes than this may pin one further value of any size.
   std::atomic<uint64_t> oversize_threshold_bytes;
+  // Set with max_pinned_bytes: a worker claims its pinned bytes above this in the PinLedger, and adds them here.
+  std::atomic<uint64_t> granted_bytes;
   alignas(kCacheLineSize) std::array<std::atomic<uint32_t>, kChangeBucketCount> bucket_waiter_counts;
   std::array<std::atomic<uint64_t>, kWatchBitCount / 64> watch_bits;
   std::array<ReadLog, kMaxReadLogCount> read_logs;
