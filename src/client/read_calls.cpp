@@ -16,9 +16,8 @@ constexpr Duration kMinLeaseCheckInterval = 1ms;
 Result<View> look_up_key(mirror::MirrorReader& reader, mirror::HashedKey key, mirror::LookupOptions options) {
   mirror::PinnedValue value;
   const mirror::LookupResult result = reader.find_value(key, options, value);
-  if (result == mirror::LookupResult::kFound) return {make_pinned_view(value), value.version};
-  if (result == mirror::LookupResult::kAbsent) return Outcome(Status::kNotFound, value.version);
-  return Outcome(Status::kUnavailable);
+  return result == mirror::LookupResult::kPinRefused ? copy_cached_value(reader, key, options)
+                                                     : make_lookup_result(result, value);
 }
 
 }  // namespace

@@ -123,17 +123,12 @@ mirror::MirrorReader& ReadPath::refresh_reader(const Client& client) {
 
 [[gnu::flatten]] Result<View> ReadPath::read_mirror(const Client& client, HashedKey key, const ReadOptions& options) {
   mirror::PinnedValue value;
-  for (bool is_transient = false;; is_transient = true) {
-    const LookupResult result = find_value(client, key, make_lookup_options(options, is_transient), value);
-    if (result == LookupResult::kFound) [[likely]] {
-      View view = client::make_pinned_view(value);
-      if (is_transient) [[unlikely]]
-        static_cast<mirror::MirrorReader*>(client.reader_.load())->count_private_copy();
-      return {is_transient ? client::copy_to_view(view.get_bytes(), value.version) : std::move(view), value.version};
-    }
-    if (result == LookupResult::kAbsent) return Outcome(Status::kNotFound, value.version);
-    if (result == LookupResult::kMiss || is_transient) return Outcome(Status::kUnavailable);
+  const LookupResult result = find_value(client, key, make_lookup_options(options), value);
+  if (result == LookupResult::kPinRefused) [[unlikely]] {
+    auto& reader = *static_cast<mirror::MirrorReader*>(client.reader_.load());
+    return client::copy_cached_value(reader, key, make_lookup_options(options));
   }
+  return client::make_lookup_result(result, value);
 }
 
 [[gnu::noinline, gnu::cold]] Result<View> ReadPath::read_after_miss(const Client& client, std::string_view key,

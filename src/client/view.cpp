@@ -23,6 +23,16 @@ View make_value_view(Value value, Version version) {
 
 View copy_to_view(ByteSpan bytes, Version version) { return make_value_view(copy_to_private_value(bytes), version); }
 
+Result<View> copy_cached_value(mirror::MirrorReader& reader, mirror::HashedKey key, mirror::LookupOptions options) {
+  options.is_transient = true;
+  mirror::PinnedValue value;
+  const mirror::LookupResult result = reader.find_value(key, options, value);
+  Result<View> source = make_lookup_result(result, value);
+  if (!source) return source;
+  reader.count_private_copy();
+  return {copy_to_view(source->get_bytes(), value.version), value.version};
+}
+
 // The kernel charges the file's pages to the daemon's cgroup, so the view must not keep them.
 View load_file_to_view(int descriptor, size_t size, Version version) {
   const MutableValue copy = PrivateAllocator().allocate_value(size);

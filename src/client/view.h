@@ -22,6 +22,16 @@ inline View make_pinned_view(const mirror::PinnedValue& value) {
   return ViewAccess::make_view({value.data, value.size, value.version, reinterpret_cast<uintptr_t>(value.pin)});
 }
 
+// Returns kUnavailable if the daemon must answer.
+inline Result<View> make_lookup_result(mirror::LookupResult result, const mirror::PinnedValue& value) {
+  if (result == mirror::LookupResult::kFound) [[likely]]
+    return {make_pinned_view(value), value.version};
+  if (result == mirror::LookupResult::kAbsent) return Outcome(Status::kNotFound, value.version);
+  return Outcome(Status::kUnavailable);
+}
+// Repeats a lookup that gave kPinRefused, and returns a private copy or the failure of make_lookup_result.
+Result<View> copy_cached_value(mirror::MirrorReader& reader, mirror::HashedKey key, mirror::LookupOptions options);
+
 // value is from a PrivateAllocator.
 View make_value_view(Value value, Version version);
 View copy_to_view(ByteSpan bytes, Version version);

@@ -1,11 +1,13 @@
 """Open views neither take the daemon above its memory limit nor make writes fail."""
 
+import asyncio
 import time
 from pathlib import Path
 
 import pytest
 
 import coblob
+import coblob.asyncio
 from support.daemon import get_peak_mebibytes
 from support.polling import wait_until
 from support.views import find_remote_key, open_excess_views, open_views_between_scans
@@ -125,3 +127,20 @@ def test_write_does_not_wait_for_a_sharer_whose_views_leave_no_room(start_cluste
     writer.put(key, bytes(128 * MIB))
     # The owner waits for 4 s if the sharer does not answer.
     assert time.monotonic() - start_time < 4
+
+
+def test_asyncio_batch_copies_cached_blobs_at_the_limit_without_the_daemon(start_cluster):
+    cluster = start_cluster(node_count=3, memory="256MiB")
+    client = cluster.connect(0, timeout=60)
+    keys = KEYS[:30]
+    for key in keys:
+        client.put(key, make_value(key, 0))
+
+    def reads_only_hits():
+        miss_count = client.miss_count
+        views = asyncio.run(coblob.asyncio.Client(client).get_many(keys))
+        assert [bytes(view[:16]) for view in map(memoryview, views)] == [make_value(key, 0)[:16] for key in keys]
+        return client.miss_count == miss_count
+
+    wait_until(reads_only_hits, "a batch without a miss")
+    assert cluster.get_status(0)["mirror"]["private_copy_count"] > 0
