@@ -26,7 +26,21 @@ of the last scan, and copies beyond them. The daemon pins a value that is alread
 **Cost.** Open views beyond 35% of the total (by default) are private copies, even if their blobs never change. A node that stores
 more than that scans the pins every 50 ms, also without writes.
 
-**Remaining.** Several workers can exceed the limit with hits between two scans. Writes then stop at the memory limit
+**Second fix: claims.** Several workers exceeded the limit with hits between two scans, because each could use all free bytes. Five sequential `get_many`
+calls were enough. A hit now also claims its bytes in the `PinLedger`, which all workers write, and sets the value's bit there, so that workers which
+open the same model claim it once. A worker claims only what exceeds its pins of the last scan and its share of the reserve. The ledger is a further
+descriptor in the attach reply, in worker protocol version 5.
+
+| Option | Verdict |
+|---|---|
+| An equal share of the free bytes for each worker | Not built: beside 31 idle workers, one batch would be mostly copies. |
+| Return each claim when its view closes | Not built: every view would write a cache line that all workers share, and another worker may rely on the bit. |
+
+A claim outlasts its view until the next scan. So the limit applies to the sum of the workers' peaks within 50 ms, and beyond that views are copies.
+`PinLimitTest.HitsOfSeveralWorkersShareTheLimitBetweenTwoScans` and `test_views_that_workers_open_between_two_scans_fail_no_write` show the fix.
+
+**Remaining.** A worker may reuse the bytes of the views that it has closed since the last scan, although other workers pinned the same values. Without that
+credit, each read at the limit would be a copy. Unless the values get [overlays](views-block-large-values.md), writes then stop at the memory limit
 (`tests/known_issues/test_views_of_several_workers.py`). For that, a full member must consent to a small overwrite too; without
 this, `test_excess_views_stop_writes_at_the_memory_limit` reached 372 MiB of 320. Each paused worker also keeps
 one file reply, which no budget counts (`test_paused_workers_keep_file_replies.py`). Counting it would let a paused worker delay others.
