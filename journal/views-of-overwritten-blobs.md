@@ -45,5 +45,9 @@ credit, each read at the limit would be a copy. Unless the values get [overlays]
 this, `test_excess_views_stop_writes_at_the_memory_limit` reached 372 MiB of 320. Each paused worker also keeps
 one file reply, which no budget counts (`test_paused_workers_keep_file_replies.py`). Counting it would let a paused worker delay others.
 
+A model tester also passed the limit with one thread, at 448 of 358 MiB: a hit that takes the thread's own pin checks only the refusal that follows an excess
+(`tests/known_issues/test_first_view_of_a_thread.py`). With overlays, the overwrites succeed, but a small put meanwhile got `out_of_memory`. No fix was tried,
+for lack of time. Applications inline that path, and clients of 0.3.0 would take a further state of `is_pin_refused` as a refusal.
+
 **Test.** `tests/faults/test_open_views.py` reached 367 MiB of 320 without the fix. `PinLimitTest` covers the sharing, and
 `test_nearly_full_cluster.py` holds all its views again.

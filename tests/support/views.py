@@ -1,17 +1,9 @@
 """Views that take the memory of a node."""
 
-import signal
-from pathlib import Path
-
-from support.daemon import send_signal
 from support.polling import wait_until
 
 MIB = 1 << 20
 WORKER_COUNT = 5
-
-
-def is_stopped(cluster, index):
-    return "State:\tT" in Path(f"/proc/{cluster.get_node(index)['pid']}/status").read_text()
 
 
 def find_remote_key(cluster, writer):
@@ -62,13 +54,12 @@ def open_views_between_scans(start_cluster, value_size, closes_shared_views):
         return sizes.count(len(shared_keys) * value_size) >= WORKER_COUNT
 
     wait_until(is_scanned, "a scan of the shared views")
-    send_signal(cluster, 0, signal.SIGSTOP)
+    cluster.pause_nodes(0)
     try:
-        wait_until(lambda: is_stopped(cluster, 0), "node 0 to stop")
         shared_views.clear()
         views = [worker.get_many(keys[index::WORKER_COUNT]) for index, worker in enumerate(workers)]
     finally:
-        send_signal(cluster, 0, signal.SIGCONT)
+        cluster.resume_nodes(0)
     return cluster, keys, views
 
 
