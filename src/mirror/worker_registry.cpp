@@ -112,6 +112,21 @@ void WorkerRegistry::start_scan() {
   overlays_.start_scan();
 }
 
+void WorkerRegistry::scan_pin(Location location, bool is_transient, PinVisitor visit) {
+  // The PinLimit would admit any view of a value that it counts, so a transient pin only retains its value.
+  if (!is_transient) {
+    ++scanned_pins_.pin_count;
+    scanned_pins_.view_bytes += get_size(location);
+    if (!scanned_pins_.locations.insert(location).second) return;
+    pin_limit_.record_scanned_pin(location);
+    scanned_pins_.pinned_bytes += get_size(location);
+  }
+  if (!visit(location)) return;
+  if (!is_transient) scanned_pins_.retained_bytes += get_size(location);
+  if (get_offset(location) >= header_.arena_offset && get_overlay_pages(location).size != 0)
+    scanned_pins_.overlay_candidates.insert(location);
+}
+
 // Workers are scanned in the order of their attachment, including those that attach meanwhile. So a pin that a parent
 // releases after a fork is seen in the parent's region or in the child's.
 bool WorkerRegistry::continue_scan(size_t max_pin_count, PinVisitor visit) {
@@ -129,24 +144,8 @@ bool WorkerRegistry::continue_scan(size_t max_pin_count, PinVisitor visit) {
     if (scanned_count >= max_pin_count) return true;
     const uint32_t end_index =
         std::min<uint64_t>(std::max(scanned_pin_index_, kFirstSparePin) + max_pin_count - scanned_count, kMaxPinCount);
-    const auto retain_location = [&](Location location) {
-      if (!visit(location)) return false;
-      if (get_offset(location) >= header_.arena_offset && get_overlay_pages(location).size != 0)
-        scanned_pins_.overlay_candidates.insert(location);
-      return true;
-    };
     const auto visit_pin = [&](uint32_t /*index*/, Location location, bool is_transient) {
-      // The PinLimit would admit any view of a value that it counts.
-      if (is_transient) {
-        retain_location(location);
-        return;
-      }
-      ++scanned_pins_.pin_count;
-      scanned_pins_.view_bytes += get_size(location);
-      if (!scanned_pins_.locations.insert(location).second) return;
-      pin_limit_.record_scanned_pin(location);
-      scanned_pins_.pinned_bytes += get_size(location);
-      if (retain_location(location)) scanned_pins_.retained_bytes += get_size(location);
+      scan_pin(location, is_transient, visit);
     };
     WorkerRegion& region = worker.get_region();
     const uint32_t pin_count = region.get_pin_count();

@@ -91,6 +91,7 @@ class WorkerRegistry {
   };
 
   void report_first_refusal(Worker& worker, uint64_t byte_count) const;
+  void scan_pin(Location location, bool is_transient, PinVisitor visit);
   void publish_pin_limit(const Worker& worker) const;
   void deliver_changes();
   static void take_backlogs(Worker& worker, std::vector<Backlog>& backlogs);
