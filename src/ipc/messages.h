@@ -24,7 +24,7 @@ inline constexpr uint32_t kMinProtocolVersionWithLedger = 5;
 inline constexpr size_t kMaxInlineValueSize = size_t{32} << 10;
 inline constexpr size_t kMaxRequestSize = size_t{64} << 10;
 inline constexpr size_t kMaxReplySize = size_t{64} << 20;
-// The daemon does not read a channel that has this many unanswered requests.
+// The daemon does not read a channel that has this many unanswered requests. Up to 255 waiting reads do not count.
 inline constexpr size_t kMaxPendingRequestCount = 256;
 inline constexpr size_t kMaxCommandSize = 4096;
 inline constexpr uint64_t kStagingFileSize = uint64_t{4} << 30;
