@@ -9,6 +9,7 @@ valid, and was never asked again. The owner and then its successors waited for t
 
 **Fix.** A query also goes to each responsive node that has answered an earlier one. The conditions of a proof are unchanged.
 
-**Limit.** Nodes that start before the first query can still hide a guardian. The wait is then P + L, as with a third failure.
+Nodes that started before the first query could still hide a guardian. So a query also goes to the neighbors among the nodes
+that had joined when the silent node was last heard. That costs up to six more queries, and only after such a start.
 
-**Test.** `JoinersDoNotHideTheGuardiansOfACrashedSharer`, which failed without the fix.
+**Tests.** `JoinersDoNotHideTheGuardiansOfACrashedSharer` and `EarlyJoinersDoNotHideTheGuardiansOfACrashedSharer`, which each failed without their fix.

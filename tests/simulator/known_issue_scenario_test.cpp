@@ -17,21 +17,6 @@ TEST_F(KnownIssueScenario, StuckAppendsDelayAWriteByOneNodeLease) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(write_milliseconds, 1000), "write_milliseconds");
 }
 
-// The joiners become the neighbors of reader_ in the cycle of guardians before any guardian has answered a query.
-TEST_F(KnownIssueScenario, EarlyJoinersDoNotHideTheGuardiansOfACrashedSharer) {
-  config_.max_host_count = 60;
-  start_with_cached_value();
-  MessageHold& queries = hold_messages<protocol::LapseQuery>(owner_, kAnyNode);
-  cluster_->crash_daemon(get_daemon(reader_), CrashKind::kHost);
-  const auto write = start_write(writer_, {.timeout = 10s});
-  for (HostIndex host = config_.initial_host_count; host < config_.max_host_count; ++host) cluster_->start_daemon(host);
-  run_for(700ms);
-  queries.stop_holding();
-  run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(write.is_ready()), "write.is_ready()");
-  finish_write(write);
-}
-
 TEST_F(KnownIssueScenario, WritesStopWaitingForALateSharer) {
   config_.node.refill = true;
   start_with_cached_value();

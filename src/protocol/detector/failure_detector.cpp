@@ -18,14 +18,24 @@ constexpr int kRecoveryTimeoutFactor = 3;
 void FailureDetector::record_refusal(NodeId peer) {
   if (!refused_nodes_.contains(peer)) last_refusal_time_ = now_;
   refused_nodes_.insert(peer);
+  if (responsive_nodes_.contains(peer)) last_heard_times_.raise_times(NodeSet({peer}), now_);
   responsive_nodes_.erase(peer);
+}
+
+NodeSet FailureDetector::get_later_joiners(NodeId node) const {
+  const Time last_heard_time = is_responsive(node) ? kDistantPast : last_heard_times_.get_time(node);
+  return last_heard_time != kDistantPast ? join_times_.get_nodes_since(last_heard_time) : NodeSet();
 }
 
 void FailureDetector::set_lease_requesters(const NodeSet& nodes) {
   // A node that still requests leases long after the last refusal is running.
   if (now_ - last_refusal_time_ > 2 * get_responsiveness_timeout()) refused_nodes_ -= nodes;
-  responsive_nodes_ = (nodes & map_.get_roster()) - refused_nodes_;
+  const NodeSet previous_nodes = std::exchange(responsive_nodes_, (nodes & map_.get_roster()) - refused_nodes_);
   responsive_nodes_.insert(config_.id);
+  last_heard_times_.raise_times(previous_nodes - responsive_nodes_, now_ - get_responsiveness_timeout());
+  join_times_.raise_times(responsive_nodes_ - heard_nodes_, now_);
+  for (NodeTimes* times : {&last_heard_times_, &join_times_})
+    times->erase_times_before(now_ - config_.cluster.cache_lease);
   heard_nodes_ -= long_silent_nodes_;
   heard_nodes_ |= responsive_nodes_;
   if (responsive_nodes_.size() > 1) replaced_nodes_ = map_.get_roster() - heard_nodes_ - map_.get_members();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/common/node_times.h"
 #include "protocol/detector/lapse_proofs.h"
 
 namespace coblob::protocol {
@@ -34,6 +35,8 @@ class FailureDetector {
   // The nodes of the roster that take part in lease cycles.
   const NodeSet& get_responsive_nodes() const { return responsive_nodes_; }
   bool is_responsive(NodeId node) const { return responsive_nodes_.contains(node); }
+  // Returns the nodes that were first heard after node, which has recently fallen silent, was last heard.
+  NodeSet get_later_joiners(NodeId node) const;
   // The responsive nodes that can take shards.
   NodeSet get_available_nodes() const { return (responsive_nodes_ & map_.get_roster()) - map_.get_draining_nodes(); }
   // True if the process of node has exited, as opposed to being silent.
@@ -74,6 +77,9 @@ class FailureDetector {
   NodeSet long_silent_nodes_;  // Silent for a whole period, while at least half of the nodes were responsive.
   NodeSet heard_nodes_;        // Responsive at some time, and not long silent since.
   NodeSet replaced_nodes_;     // Neither heard nor a member of any shard.
+  // Both only for a cache lease, after which nobody needs a proof.
+  NodeTimes join_times_;        // When each node entered heard_nodes_.
+  NodeTimes last_heard_times_;  // Of the nodes that have left responsive_nodes_.
 };
 
 }  // namespace coblob::protocol

@@ -145,7 +145,9 @@ void Heartbeats::send_lapse_queries() {
     // The node may have had another view of who is responsive, so one more neighbor on each side is asked.
     const NodeSet& responsive_nodes = context_.detector.get_responsive_nodes();
     NodeSet guardians = find_guardians(context_.map, node, responsive_nodes, kGuardianCount + 2);
-    // Nodes that have started since the last query can be nearer than a guardian.
+    // Nodes that have started since the node was last heard can be nearer than a guardian.
+    if (const NodeSet joiners = context_.detector.get_later_joiners(node); !joiners.empty())
+      guardians |= find_guardians(context_.map, node, responsive_nodes - joiners, kGuardianCount + 2);
     guardians |= context_.proofs.get_witnesses(node) & responsive_nodes;
     router_.multicast_message(guardians.to_vector(), LapseQuery{node, context_.now.time_since_epoch()});
   }
