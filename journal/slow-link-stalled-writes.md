@@ -34,11 +34,36 @@ that is only late then lost its hits, which guarantees.md promises, and that ano
 a backlog instead of a saturated link did not help, because a node that is 1 s late gets that verdict too. An exclusion also continued at
 any round trip above 375 ms, so a node that was 700 ms late and wrongly judged saturated lost its leases for good (4 of 13 runs).
 
-**Open.** Only a root that saw the saturation while the node still got appends excludes it. A model tester restarted the node, or all roots,
-and writes took 1.6 to 2.8 s again. A fix needs a sign of saturation without appends, such as the node's own rate limit in its heartbeats
-(`WritesStopWaitingForAFullLinkOfANodeWithoutShards`).
+## The sign of saturation was wrong in both directions
 
-**Cost.** Such a node fetches every read from the owner, also of blobs that nobody writes. A node that is only late keeps its copies, so
-writes still wait for its round trip.
+**Found by** a model tester, and by logging each report at a root of real daemons. The exclusion needed heartbeats that overtake appends.
 
-**Tests.** `WritesStopWaitingForAFullLinkThatIsLaterThanANodeLease` and `SlowNodeThatIsOnlyLateKeepsItsCacheLeases`.
+- A node without shards gets no appends. After a restart of that node or of the roots, writes took 1.6 to 2.8 s again. The same
+  happened without a restart if the node lost its shards to failovers before two peers had seen the sign.
+- After a step of the round trip to 700 ms, TCP's window lags, so heartbeats overtake appends without any bandwidth limit. That node
+  lost its leases for 6 s, or for good.
+- The round trip of the full link varied between 0.45 and 2.7 s, and stayed below 750 ms for up to 1.4 s of the 2 s that end an exclusion.
+
+**Rejected.** The spread of the round trips among the peers: on the full link, all often measured the same to within 1 ms. The node's own
+rate limit: it cannot drain what its peers send, and a step of the delay starts a drain too. The count of retransmissions: the step
+caused four on each connection.
+
+**Fix.** The kernel knows the difference. After the step, the receiver reported each retransmitted segment as a duplicate (D-SACK);
+on the full link it did not report about 1-2% of all segments. `LossDetector` counts a retransmission as a loss once later bytes are acknowledged
+without such a report. A node is excluded if two peers have lost a packet on the connection of its heartbeats within 4 s, while its round trip exceeds
+750 ms. The exclusion continues down to 375 ms. The same sign counts as a saturated link for the backlog verdict. On ten real nodes, four peers
+reported losses about 3 s after the limit began, and none in any of 645 reports about the node that was 700 ms late.
+
+**The first seconds.** With only that, three of four runs on 16 nodes still had a write of 4.7 to 8.1 s that ended 9 s after the limit began.
+Two causes were found. The owners repeated each urgent invalidation several times a second, on the connection in which the term notices of the
+handovers waited, so those took P + L. An excluded node now gets each one once. In the one run of four that still failed, the link delivered
+nothing for 4 s, so the losses were confirmed 6 s after its start. The node lease had lapsed by then, and a delayed request had obtained new leases.
+A node with a backlog is therefore also excluded for L after a proved lapse, while it is that late.
+
+**Cost.** An excluded node fetches every read from the owner, also of blobs that nobody writes. A node that is only late keeps its copies, so
+writes still wait for its round trip. A slow node that is over 750 ms late and loses packets for another reason is excluded too, and so can be
+one whose kernel has `net.ipv4.tcp_dsack` disabled.
+
+**Tests.** `WritesStopWaitingForAFullLinkThatIsLaterThanANodeLease`, `WritesStopWaitingForAFullLinkOfANodeWithoutShards`,
+`SlowNodeThatIsOnlyLateKeepsItsCacheLeases`, `ExcludesOnlyAVeryLateNodeThatLosesPackets`, `ExcludesABackloggedNodeOnlyShortlyAfterALapse`,
+`ExcludedNodeGetsEachUrgentInvalidationOnce`, `LossDetectorTest` and `ReportsALostPacketOfAnUrgentFrame`.

@@ -24,6 +24,7 @@ class NetworkEnvironment final : public protocol::Environment {
     transport_.send_optional_frame(peer, frame, is_urgent);
   }
   bool are_handshakes_late() override { return transport_.are_handshakes_late(); }
+  bool has_lost_packets(NodeId peer, Duration interval) override { return transport_.has_lost_packets(peer, interval); }
   void share_value(ValueId id, const Value& value) override { transport_.share_value(id, value); }
   Value find_shared_value(ValueId id) override { return transport_.find_shared_value(id); }
   void pull_value(ValueId id, size_t size, NodeId source, std::function<void(Value, Time)> callback) override;

@@ -184,6 +184,10 @@ void Daemon::share_value(ValueId id, const Value& value) {
 
 void Daemon::remove_peer(NodeId peer) { set_peer_known(peer, false); }
 
+bool Daemon::has_lost_packets(NodeId peer, Duration interval) {
+  return !is_foreign && cluster_.network.has_lost_packets(host_, cluster_.get_daemon(peer).get_host(), interval);
+}
+
 void Daemon::set_peer_known(NodeId peer, bool is_known) {
   if (peer >= known_peers_.size()) known_peers_.resize(peer + 1);
   known_peers_[peer] = is_known;

@@ -56,6 +56,7 @@ class Daemon final : public protocol::Environment {
   void send_frame(NodeId peer, ByteSpan frame) override { queue_frame(peer, frame, false); }
   void send_urgent_frame(NodeId peer, ByteSpan frame) override { queue_frame(peer, frame, true); }
   bool are_handshakes_late() override { return has_late_handshakes; }
+  bool has_lost_packets(NodeId peer, Duration interval) override;
   void share_value(ValueId id, const Value& value) override;
   Value find_shared_value(ValueId id) override { return transfers.find_shared_value(id); }
   void pull_value(ValueId id, size_t size, NodeId source, std::function<void(Value, Time)> callback) override {

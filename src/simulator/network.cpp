@@ -14,28 +14,36 @@ Network::Network(Context& context)
       interfaces_(context.config.max_host_count) {}
 
 void Network::transmit_frame(HostIndex source, HostIndex destination, FrameInfo frame, Scheduler::Action deliver) {
+  const size_t link_index = get_link_index(source, destination);
+  const Link& link = links_[link_index];
+  if (!frame.is_urgent && context_.get_time() < link.data_cut_end && frame.size >= link.min_cut_size) return;
   if (packet_limiter_.has_limit()) {
     deliver = [=, this, deliver = std::move(deliver)]() mutable {
       packet_limiter_.transmit_frame({source, destination, frame.is_urgent}, std::move(deliver));
     };
   }
   if (is_limited(destination)) {
-    deliver = [this, destination, frame, deliver = std::move(deliver)] {
-      context_.scheduler.schedule_action(enqueue_frame(destination, &Interface::ingress_end, frame), deliver);
+    deliver = [this, destination, link_index, frame, deliver = std::move(deliver)] {
+      context_.scheduler.schedule_action(enqueue_frame(destination, &Interface::ingress_end, link_index, frame),
+                                         deliver);
     };
   }
-  propagate_frame(source, destination, frame.message_type, enqueue_frame(source, &Interface::egress_end, frame),
-                  std::move(deliver));
+  propagate_frame(source, destination, frame.message_type,
+                  enqueue_frame(source, &Interface::egress_end, link_index, frame), std::move(deliver));
 }
 
-Duration Network::enqueue_frame(HostIndex host, TrueTime Interface::*end_time, const FrameInfo& frame) {
+Duration Network::enqueue_frame(HostIndex host, TrueTime Interface::*end_time, size_t link_index,
+                                const FrameInfo& frame) {
   if (!is_limited(host)) return Duration::zero();
   Interface& interface = interfaces_[host];
   const TrueTime now = context_.get_time();
   const Duration transmission((frame.size + kHeaderBytes) * std::nano::den / interface.limit.bytes_per_second);
   interface.*end_time = std::min(std::max(interface.*end_time, now) + transmission, interface.limit.end_time);
   const Duration delay = interface.*end_time - now;
-  return frame.is_urgent ? std::min(delay, interface.limit.queue_length + transmission) : delay;
+  const Duration full_queue_delay = interface.limit.queue_length + transmission;
+  if (!frame.is_urgent || delay <= full_queue_delay) return delay;
+  links_[link_index].packet_loss_time = now;
+  return full_queue_delay;
 }
 
 Duration Network::get_transfer_time(HostIndex source, HostIndex destination, size_t size) const {
@@ -110,10 +118,20 @@ void Network::stall_link(HostIndex source, HostIndex destination, Duration durat
   link.last_arrival = std::max(link.last_arrival, context_.get_time() + duration);
 }
 
+void Network::cut_data_connection(HostIndex source, HostIndex destination, Duration duration, size_t min_size) {
+  Link& link = links_[get_link_index(source, destination)];
+  link.data_cut_end = context_.get_time() + duration;
+  link.min_cut_size = min_size;
+}
+
 void Network::restore_links() {
   links_.assign(links_.size(), {});
   interfaces_.assign(interfaces_.size(), {});
   filters_.clear();
+}
+
+bool Network::has_lost_packets(HostIndex source, HostIndex destination, Duration interval) const {
+  return links_[get_link_index(source, destination)].packet_loss_time > context_.get_time() - interval;
 }
 
 bool Network::is_cut(HostIndex source, HostIndex destination) const {

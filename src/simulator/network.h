@@ -40,6 +40,8 @@ class Network {
   void isolate_host(HostIndex host, Duration duration);
   // Holds what source sends to destination for duration and then delivers it in order, as TCP does after loss.
   void stall_link(HostIndex source, HostIndex destination, Duration duration);
+  // Loses the frames of at least min_size bytes that source sends to destination for duration, unless they are urgent.
+  void cut_data_connection(HostIndex source, HostIndex destination, Duration duration, size_t min_size);
   // Adds lateness to each round trip of host for duration, half in each direction. Frames keep their order.
   void delay_host(HostIndex host, Duration lateness, Duration duration);
   // Gives each host the row with its index, modulo the row count. A row's median delay applies until start_replay, so
@@ -53,6 +55,8 @@ class Network {
   Duration get_transfer_time(HostIndex source, HostIndex destination, size_t size) const;
   void restore_links();
 
+  // True if an urgent frame from source to destination has met a full queue within the last interval.
+  bool has_lost_packets(HostIndex source, HostIndex destination, Duration interval) const;
   bool is_cut(HostIndex source, HostIndex destination) const;
   // True if the link has been cut without interruption from start until now.
   bool is_cut_since(HostIndex source, HostIndex destination, TrueTime start) const;
@@ -62,6 +66,9 @@ class Network {
     TrueTime cut_start{};
     TrueTime cut_end{};
     TrueTime last_arrival{};
+    std::optional<TrueTime> packet_loss_time;
+    TrueTime data_cut_end{};
+    size_t min_cut_size = 0;
   };
 
   struct Interface {
@@ -76,7 +83,7 @@ class Network {
   // Returns what host adds to a round trip now.
   Duration get_host_delay(HostIndex host) const;
   // Returns how long frame takes to pass one direction of the interface of host.
-  Duration enqueue_frame(HostIndex host, TrueTime Interface::*end_time, const FrameInfo& frame);
+  Duration enqueue_frame(HostIndex host, TrueTime Interface::*end_time, size_t link_index, const FrameInfo& frame);
   void propagate_frame(HostIndex source, HostIndex destination, uint8_t message_type, Duration egress_delay,
                        Scheduler::Action deliver);
   size_t get_link_index(HostIndex source, HostIndex destination) const {

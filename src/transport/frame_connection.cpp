@@ -54,6 +54,7 @@ void FrameConnection::configure_socket() {
                       context_.options.acknowledgement_timeout / std::chrono::milliseconds(1));
   // Queueing disciplines with priority bands send control frames before bulk bytes.
   stream_->set_option(SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
+  loss_detector_ = LossDetector(read_tcp_state(stream_->get_descriptor()));
   watcher_.emplace(context_.io_context, stream_->get_descriptor());
   asio::post(context_.io_context, bind_step(&FrameConnection::read_frames));
 }
@@ -106,6 +107,7 @@ void FrameConnection::check_progress() {
   is_check_scheduled_ = false;
   const TcpState state = read_tcp_state(stream_->get_descriptor());
   path_->record_round_trip(state.smoothed_round_trip);
+  if (loss_detector_.detect_loss(state)) owner_.report_packet_loss(*this);
   const bool was_stalled = is_stalled();
   if (std::exchange(acknowledged_bytes_, state.acknowledged_bytes) != state.acknowledged_bytes)
     stalled_check_count_ = 0;

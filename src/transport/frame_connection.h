@@ -7,6 +7,7 @@
 #include "transport/context.h"
 #include "transport/edge_watcher.h"
 #include "transport/framing.h"
+#include "transport/loss_detector.h"
 #include "transport/stream.h"
 
 namespace coblob::transport {
@@ -23,6 +24,8 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
     virtual void remove_connection(const FrameConnection& connection) = 0;
     // Reports the result of each check of is_stalled, while it is true and once afterwards.
     virtual void report_stall_state(const FrameConnection& connection) = 0;
+    // Reports that the network has lost a segment of connection, which TCP has repeated.
+    virtual void report_packet_loss(const FrameConnection& connection) = 0;
 
    protected:
     ~Owner() = default;
@@ -68,6 +71,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   bool is_check_scheduled_ = false;
   uint64_t acknowledged_bytes_ = 0;  // At the last check.
   int stalled_check_count_ = 0;
+  LossDetector loss_detector_;
 };
 
 }  // namespace coblob::transport

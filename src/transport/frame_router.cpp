@@ -49,6 +49,7 @@ struct FrameRouter::Peer {
   std::shared_ptr<FrameConnection> initiated_connection;
   std::shared_ptr<FrameConnection> accepted_connection;
   FrameConnection* sending_connection = nullptr;  // The newer one.
+  Time packet_loss_time = kDistantPast;
 
   std::list<std::string> batches;  // Each holds whole frames, so it can go to any connection.
   size_t queued_bytes = 0;
@@ -92,6 +93,11 @@ void FrameRouter::remove_peer(NodeId id) {
 const std::string* FrameRouter::find_address(NodeId id) const {
   const Peer* peer = find_peer(id);
   return peer != nullptr ? &peer->address : nullptr;
+}
+
+Time FrameRouter::get_packet_loss_time(NodeId id) const {
+  const Peer* peer = find_peer(id);
+  return peer != nullptr ? peer->packet_loss_time : kDistantPast;
 }
 
 void FrameRouter::learn_address(const Hello& hello) {
@@ -172,6 +178,10 @@ void FrameRouter::report_stall_state(const FrameConnection& connection) {
   } else {
     peer.cancel_connect();
   }
+}
+
+void FrameRouter::report_packet_loss(const FrameConnection& connection) {
+  peers_.at(connection.get_peer())->packet_loss_time = read_clock();
 }
 
 void FrameRouter::close_stalled_connections(Peer& peer) {

@@ -20,6 +20,8 @@ class FrameRouter final : FrameConnection::Owner {
   void remove_peer(NodeId id);
   // Returns null for an unknown peer.
   const std::string* find_address(NodeId id) const;
+  // Returns when a lost packet to that peer was last detected, or kDistantPast.
+  Time get_packet_loss_time(NodeId id) const;
 
   // Makes the sender of hello reachable without add_peer.
   void learn_address(const Hello& hello);
@@ -33,6 +35,7 @@ class FrameRouter final : FrameConnection::Owner {
   std::string take_batch(const FrameConnection& connection) override;
   void remove_connection(const FrameConnection& connection) override;
   void report_stall_state(const FrameConnection& connection) override;
+  void report_packet_loss(const FrameConnection& connection) override;
 
   Peer* find_peer(NodeId id) const;
   Peer& find_or_create_peer(NodeId id);

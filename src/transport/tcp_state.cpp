@@ -1,7 +1,9 @@
 #include "transport/tcp_state.h"
 
+#include <linux/sockios.h>
 #include <linux/tcp.h>  // It conflicts with netinet/tcp.h, whose tcp_info lacks the newer fields.
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -21,6 +23,9 @@ constexpr int kMaxRetransmissionTimeoutMilliseconds = 2000;
 }  // namespace
 
 TcpState read_tcp_state(int descriptor) {
+  // First, so that an acknowledgement between the two calls cannot lower the sum of both byte counts.
+  int unacknowledged_bytes = 0;
+  if (ioctl(descriptor, SIOCOUTQ, &unacknowledged_bytes) != 0) throw_socket_error(errno);
   tcp_info info{};
   socklen_t size = sizeof info;
   if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) throw_socket_error(errno);
@@ -28,6 +33,9 @@ TcpState read_tcp_state(int descriptor) {
   return {.smoothed_round_trip = std::chrono::microseconds(info.tcpi_rtt),
           .min_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),
           .acknowledged_bytes = info.tcpi_bytes_acked,
+          .unacknowledged_bytes = static_cast<uint64_t>(unacknowledged_bytes),
+          .retransmission_count = info.tcpi_total_retrans,
+          .duplicate_count = info.tcpi_dsack_dups,
           .has_unacknowledged_bytes = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
           .is_awaiting_peer = info.tcpi_unacked > 0 || info.tcpi_probes > 0};
 }

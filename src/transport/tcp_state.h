@@ -9,6 +9,9 @@ struct TcpState {
   Duration smoothed_round_trip{};
   Duration min_round_trip{};
   uint64_t acknowledged_bytes = 0;
+  uint64_t unacknowledged_bytes = 0;  // Includes those that have not been sent.
+  uint64_t retransmission_count = 0;  // Of segments.
+  uint64_t duplicate_count = 0;       // The segments that the peer reports to have received twice.
   bool has_unacknowledged_bytes = false;
   bool is_awaiting_peer = false;  // A segment or a probe is unacknowledged.
 };

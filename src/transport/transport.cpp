@@ -70,6 +70,10 @@ void Transport::send_optional_frame(NodeId peer, ByteSpan frame, bool is_urgent)
 
 bool Transport::are_handshakes_late() const { return components_->connector.get_monitor().is_overloaded(read_clock()); }
 
+bool Transport::has_lost_packets(NodeId peer, Duration interval) const {
+  return components_->urgent_router.get_packet_loss_time(peer) > read_clock() - interval;
+}
+
 void Transport::flush() {
   components_->urgent_router.flush();
   components_->router.flush();

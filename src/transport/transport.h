@@ -35,6 +35,8 @@ class Transport {
   // Like those, but a new connection for such frames waits for a slot, and the frames are dropped if that takes 1 s.
   void send_optional_frame(NodeId peer, ByteSpan frame, bool is_urgent);
   bool are_handshakes_late() const;
+  // True if the connection for urgent frames has detected a lost packet to peer within the last interval.
+  bool has_lost_packets(NodeId peer, Duration interval) const;
   // Makes one write for each peer that has new frames. Never blocks.
   void flush();
 

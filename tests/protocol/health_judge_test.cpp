@@ -18,6 +18,7 @@ struct JudgedPhase {
   Duration min_round_trip = round_trip;
   uint32_t congested_link_count = 0;
   int full_queue_count = 0;  // Of the witnesses.
+  int lossy_path_count = 0;
 };
 
 struct JudgeCase {
@@ -26,6 +27,7 @@ struct JudgeCase {
   Numbers expected_slow_nodes;
   Numbers expected_backlogged_nodes;
   Duration root_round_trip{};
+  Numbers expected_excluded_nodes;
 };
 
 HealthReport make_phase_report(const JudgedPhase& phase, const NodeSet& roster) {
@@ -40,7 +42,8 @@ HealthReport make_phase_report(const JudgedPhase& phase, const NodeSet& roster) 
                              {phase.round_trip},
                              {phase.write_wait},
                              phase.min_round_trip,
-                             full_queue_count}}});
+                             full_queue_count,
+                             index < phase.lossy_path_count ? 1U : 0U}}});
     }
   }
   return report;
@@ -62,6 +65,7 @@ void check_verdicts(std::initializer_list<JudgeCase> cases) {
     }
     EXPECT_EQ(to_numbers(judge.make_verdict().slow_nodes), row.expected_slow_nodes);
     EXPECT_EQ(to_numbers(judge.make_verdict().backlogged_nodes), row.expected_backlogged_nodes);
+    EXPECT_EQ(to_numbers(judge.make_verdict().excluded_nodes), row.expected_excluded_nodes);
   }
 }
 
@@ -137,6 +141,37 @@ TEST(HealthJudgeTest, BacklogLimitOfASaturatedLinkIgnoresTheMedianRoundTrip) {
        {},
        8ms},
   });
+}
+
+TEST(HealthJudgeTest, ExcludesOnlyAVeryLateNodeThatLosesPackets) {
+  const JudgedPhase lossy{.duration = 500ms, .round_trip = 1s, .write_wait = 1s, .lossy_path_count = 2};
+  const JudgedPhase overtaken_appends{.duration = 500ms, .round_trip = 1s, .write_wait = 1s, .full_queue_count = 2};
+  check_verdicts({
+      {"full link without appends", {lossy}, {2}, {2}, {}, {2}},
+      {"TCP adapts to a longer path", {overtaken_appends, {5s, 1s, 1s}}, {2}, {2}},
+      {"one lossy path", {{.duration = 5s, .round_trip = 1s, .write_wait = 1s, .lossy_path_count = 1}}, {2}, {}},
+      {"less late", {{.duration = 9s, .round_trip = 700ms, .write_wait = 700ms, .lossy_path_count = 2}}, {2}, {}},
+      {"the exclusion ends the losses, but not the queues", {lossy, {5s, 500ms}}, {2}, {2}, {}, {2}},
+      {"the link recovers", {lossy, {2100ms}}, {2}, {2}},
+  });
+}
+
+TEST(HealthJudgeTest, ExcludesABackloggedNodeOnlyShortlyAfterALapse) {
+  TestNode root(1);
+  HealthJudge judge(root.context);
+  const NodeSet& roster = root.context.map.get_roster();
+  Time& now = root.context.now;
+  const auto find_excluded_nodes = [&](Duration duration) {
+    const HealthReport report = make_phase_report({.round_trip = 1s, .write_wait = 2s, .full_queue_count = 2}, roster);
+    for (const Time end_time = now + duration; now < end_time; now += 80ms) judge.record_report(report, roster);
+    return to_numbers(judge.make_verdict().excluded_nodes);
+  };
+  EXPECT_EQ(find_excluded_nodes(1s), Numbers{});
+  root.context.proofs.prove_lapse(NodeId{2}, kDistantPast);
+  for (const NodeId guardian : to_nodes({3, 4, 5}))
+    root.context.proofs.record_answer(guardian, {{NodeId{2}, now.time_since_epoch()}, -1s, kProofSize});
+  EXPECT_EQ(find_excluded_nodes(5s), Numbers{2});
+  EXPECT_EQ(find_excluded_nodes(2s), Numbers{});
 }
 
 TEST(HealthJudgeTest, EachRelapseLastsLonger) {

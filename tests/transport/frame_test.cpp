@@ -178,6 +178,26 @@ TEST_P(FrameTest, StalledConnectionIsReplacedWithoutTornFrames) {
   EXPECT_THAT(sender.refused_peers, IsEmpty());
 }
 
+TEST_P(FrameTest, ReportsALostPacketOfAnUrgentFrame) {
+  TransportOptions options = make_options();
+  options.stall_timeout = 500ms;
+  TestNode& sender = add_node(options);
+  TestNode& receiver = add_node();
+  sender.transport->send_urgent_frame(receiver.id, as_byte_span("ping"));
+  ASSERT_TRUE(run_until([&] { return !receiver.frames.empty(); }));
+  EXPECT_FALSE(sender.transport->has_lost_packets(receiver.id, 1h));
+
+  EXPECT_TRUE(run_until([&] {
+    for (const bool should_drop : {true, false}) {
+      for (const int descriptor : list_tcp_sockets(false)) set_packet_filter(descriptor, should_drop);
+      sender.transport->send_urgent_frame(receiver.id, as_byte_span("ping"));
+      run_for(should_drop ? 20ms : 200ms);
+    }
+    return sender.transport->has_lost_packets(receiver.id, 1h);
+  }));
+  EXPECT_FALSE(sender.transport->has_lost_packets(receiver.id, 0s));
+}
+
 TEST_P(FrameTest, ReconnectsToFewSilentPeersAtATime) {
   constexpr size_t kPeerCount = 64;
   TransportOptions options = make_options();

@@ -295,8 +295,12 @@ void Directory::send_round(Entries::iterator position) {
   services_.relay.send_invalidation(std::move(invalidation), round.awaited_nodes - unrefilled_sharers);
 }
 
-void Directory::drop_copies(Entries::const_iterator position, const NodeSet& sharers) {
+void Directory::drop_copies(Entries::iterator position, NodeSet sharers) {
   if (sharers.empty()) return;
+  // The end of its lease completes the round, and repetitions would fill the link ahead of the term notices.
+  NodeSet& urgent_targets = position->second.rounds.back().urgent_targets;
+  sharers -= urgent_targets & context_.health.get_excluded_nodes();
+  urgent_targets |= sharers;
   Invalidation invalidation = make_invalidation(position);
   invalidation.successor.reset();
   invalidation.is_urgent = true;

@@ -84,6 +84,7 @@ class Directory {
     uint64_t id = 0;
     Version version = 0;
     NodeSet awaited_nodes;             // A superset of those of the key's earlier rounds.
+    NodeSet urgent_targets;            // Those to which drop_copies has sent it.
     Time start_time = kDistantFuture;  // When it was first sent.
     Time first_resend_time = kDistantFuture;
     Time last_send_time = kDistantFuture;
@@ -141,7 +142,7 @@ class Directory {
   // A sharer that needs the omitted value asks for it.
   Invalidation make_invalidation_without_value(Entries::const_iterator position) const;
   // Sends the newest round without its value, ahead of the data that waits for sharers.
-  void drop_copies(Entries::const_iterator position, const NodeSet& sharers);
+  void drop_copies(Entries::iterator position, NodeSet sharers);
   void resend_late_round(Entries::iterator position);
 
   void send_after_barrier(Reply reply);

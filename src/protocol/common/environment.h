@@ -41,6 +41,8 @@ class Environment {
   }
   // True while new connections to running peers take longer than kResponseTimeout.
   virtual bool are_handshakes_late() { return false; }
+  // True if the network has lost a packet of an urgent frame to peer within about the last interval.
+  virtual bool has_lost_packets(NodeId /*peer*/, Duration /*interval*/) { return false; }
 
   // Lets peers pull value for as long as something else on this node references it (a weak reference).
   virtual void share_value(ValueId id, const Value& value) = 0;

@@ -21,6 +21,7 @@ void HealthReport::merge_report(const HealthReport& other) {
     merge_durations(target->write_waits, source.write_waits);
     target->min_round_trip = std::min(target->min_round_trip, source.min_round_trip);
     target->full_queue_count += source.full_queue_count;
+    target->lossy_path_count += source.lossy_path_count;
   }
   capacity.used_bytes += other.capacity.used_bytes;
   capacity.limit_bytes += other.capacity.limit_bytes;

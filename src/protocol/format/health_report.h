@@ -46,6 +46,7 @@ struct NodeDelays {
   // The shortest that a heartbeat peer has measured. Packet loss delays only some connections at a time.
   Duration min_round_trip = Duration::max();
   uint32_t full_queue_count = 0;  // The heartbeat peers for which PeerHealth::has_full_queue holds.
+  uint32_t lossy_path_count = 0;  // The reporters that have recently lost a packet to it.
 };
 
 struct HealthReport {
@@ -59,7 +60,7 @@ struct HealthReport {
 struct HealthVerdict {
   NodeSet slow_nodes;        // They lose their shards and relay nothing.
   NodeSet backlogged_nodes;  // The slow nodes that cannot keep up. They get refills only while they answer in time.
-  NodeSet excluded_nodes;    // The slow nodes that are very late on a saturated link. They get no cache leases.
+  NodeSet excluded_nodes;    // The slow nodes that are very late and lose packets. They get no cache leases.
   Capacity capacity;
 };
 

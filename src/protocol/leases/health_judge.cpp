@@ -104,9 +104,16 @@ void HealthJudge::judge_node(const NodeDelays& delays, Duration elapsed, Suspect
 // than for a dead node. The leases that the node holds outlast a first exclusion, unless it stays late.
 void HealthJudge::update_exclusion(const NodeDelays& delays, Suspect& suspect) const {
   const Time now = context_.now;
-  // A node without shards gets no appends, which has_saturated_link needs.
-  suspect.was_saturated = suspect.slowness.is_active(now) && (suspect.was_saturated || suspect.has_saturated_link);
-  if (suspect.was_saturated && delays.round_trips.second > context_.config.node_lease)
+  // The exclusion itself can end the losses.
+  suspect.was_late_and_lossy =
+      suspect.slowness.is_active(now) && (suspect.was_late_and_lossy || is_late_and_lossy(delays));
+  // A link that delivers almost nothing confirms its losses late. Its node has no lease to lose, and a delayed request
+  // would obtain one that writes must outwait.
+  const bool has_lapsed = suspect.backlog.is_active(now) &&
+                          context_.proofs.get_lapse_time(delays.node) > now - context_.config.cluster.cache_lease;
+  // The round trip of a full link varies between that of its queues and several seconds.
+  const Duration max_round_trip = context_.config.node_lease / (suspect.exclusion.is_active(now) ? 2 : 1);
+  if ((suspect.was_late_and_lossy || has_lapsed) && delays.round_trips.second > max_round_trip)
     suspect.exclusion.record_failure(context_.config.cluster.cache_lease / 2, now);
 }
 
@@ -114,6 +121,10 @@ bool HealthJudge::is_late(const NodeDelays& delays) const {
   const Duration round_trip = delays.round_trips.second;
   return delays.is_answering && round_trip > 2 * kMinReportedDelay &&
          round_trip / kSlownessFactor > medians_.round_trip;
+}
+
+bool HealthJudge::is_late_and_lossy(const NodeDelays& delays) const {
+  return delays.lossy_path_count >= 2 && delays.round_trips.second > context_.config.node_lease;
 }
 
 bool HealthJudge::update_lateness(const NodeDelays& delays, Duration elapsed, Suspect& suspect) const {
@@ -127,7 +138,7 @@ bool HealthJudge::update_lateness(const NodeDelays& delays, Duration elapsed, Su
 bool HealthJudge::update_backlog(const NodeDelays& delays, Duration elapsed, Suspect& suspect) const {
   const Duration write_wait = delays.write_waits.second;
   // The node's rate limit empties the queue of its link, but only moves the backlog into the node.
-  if (delays.full_queue_count >= 2) suspect.has_saturated_link = true;
+  if (delays.full_queue_count >= 2 || is_late_and_lossy(delays)) suspect.has_saturated_link = true;
   if (write_wait == Duration::zero()) suspect.has_saturated_link = false;
   // Jitter does not explain the backlog of a saturated link.
   const Duration limit = suspect.has_saturated_link ? kMinBacklogLimit : context_.health.get_backlog_limit();

@@ -25,7 +25,7 @@ class HealthJudge {
     Duration backlog_time{};
     bool has_held_up_writes = false;  // Since late_time was zero.
     bool has_saturated_link = false;  // Since no write waited for it.
-    bool was_saturated = false;       // Since it became slow.
+    bool was_late_and_lossy = false;  // Since it became slow.
     Duration tolerated_wait{};
     Time catch_up_end = kDistantPast;  // Until then, it may still have the backlog of a long delay that has ended.
     RelapseBackoff slowness;
@@ -41,6 +41,8 @@ class HealthJudge {
   void judge_node(const NodeDelays& delays, Duration elapsed, Suspect& suspect);
   void update_exclusion(const NodeDelays& delays, Suspect& suspect) const;
   bool is_late(const NodeDelays& delays) const;
+  // A sign of a saturated link that needs no appends. Unlike full_queue_count, a longer path never causes it.
+  bool is_late_and_lossy(const NodeDelays& delays) const;
   // The two rules. Each returns true if the node is slow by it.
   bool update_lateness(const NodeDelays& delays, Duration elapsed, Suspect& suspect) const;
   bool update_backlog(const NodeDelays& delays, Duration elapsed, Suspect& suspect) const;

@@ -3,6 +3,9 @@
 namespace coblob::protocol {
 namespace {
 
+// A heartbeat connection sends few packets, so even a full link drops one of them only every few seconds.
+constexpr Duration kPacketLossInterval = 4s;
+
 Capacity get_own_capacity(const Context& context) {
   Capacity capacity{context.replica_bytes, context.config.replica_bytes, context.config.id,
                     context.get_free_replica_bytes(), context.congestion.is_limiting() ? 1U : 0U};
@@ -29,6 +32,8 @@ LeaseSummary LeaseGrantor::grant_leases(uint64_t cycle, const NodeSet& requester
   LeaseSummary report{.cycle = cycle, .withheld = std::move(withheld)};
   report.reporters.insert(context_.config.id);
   report.health = context_.health.make_report();
+  for (NodeDelays& delays : report.health->delays)
+    delays.lossy_path_count = context_.environment.has_lost_packets(delays.node, kPacketLossInterval) ? 1 : 0;
   report.health->capacity = get_own_capacity(context_);
   for (const EndedTerm& ended : ended_terms_) report.withheld.push_back(ended.term);
   if (!excluded.empty()) report.exclusions.push_back({context_.config.id, std::move(excluded)});
