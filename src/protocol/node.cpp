@@ -243,9 +243,10 @@ class Node::Components {
     }
   }
 
-  // The router consumes the first two, and dispatch_message the third.
+  // The router consumes the first three, and dispatch_message the fourth.
   void handle_message(NodeId /*sender*/, Forwarded& /*message*/) {}
   void handle_message(NodeId /*sender*/, LinkProbe& /*message*/) {}
+  void handle_message(NodeId /*sender*/, DataProbe& /*message*/) {}
   void handle_message(NodeId /*sender*/, RevisionNotice& /*message*/) {}
   void handle_message(NodeId sender, ShardUpdate& message) {
     proposer.record_update(sender, message);

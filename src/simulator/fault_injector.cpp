@@ -180,15 +180,21 @@ void FaultInjector::partition_hosts(Duration duration) {
 
 // Affects one direction or both, between host and one or all other hosts.
 void FaultInjector::disturb_links(FaultKind kind, HostIndex host, Duration duration) {
-  const auto disturb_link = kind == FaultKind::kLinkCut ? &Network::cut_link : &Network::stall_link;
+  const bool affects_only_data = kind == FaultKind::kLinkStall && random_.draw_bool(0.3);
+  const auto disturb_link = [&](HostIndex source, HostIndex destination) {
+    if (affects_only_data) return cluster_.network.cut_data_connection(source, destination, duration, 0);
+    if (kind == FaultKind::kLinkCut) return cluster_.network.cut_link(source, destination, duration);
+    cluster_.network.stall_link(source, destination, duration);
+  };
   const uint32_t directions = random_.draw_index(3);
   const bool is_outgoing = directions != 0;
   const bool is_incoming = directions != 1;
   for (const Daemon* peer : random_.draw_bool(0.3) ? cluster_.get_running_daemons() : std::vector{draw_daemon()}) {
-    context_.write_trace("cluster: the fault affects the link with n{}, is_outgoing={} is_incoming={}", peer->get_id(),
-                         is_outgoing, is_incoming);
-    if (is_outgoing) (cluster_.network.*disturb_link)(host, peer->get_host(), duration);
-    if (is_incoming) (cluster_.network.*disturb_link)(peer->get_host(), host, duration);
+    context_.write_trace(
+        "cluster: the fault affects the link with n{}, is_outgoing={} is_incoming={} affects_only_data={}",
+        peer->get_id(), is_outgoing, is_incoming, affects_only_data);
+    if (is_outgoing) disturb_link(host, peer->get_host());
+    if (is_incoming) disturb_link(peer->get_host(), host);
   }
 }
 

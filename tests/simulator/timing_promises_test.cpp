@@ -204,19 +204,37 @@ TEST(KnownTimingIssue, PartialEtcdOutageDelaysAFailover) {
   EXPECT_NONFATAL_FAILURE(expect_bounded_writes(report, kMaxStallWithProof), "P7");
 }
 
-// A known issue of the README: link probes use only the connection of the heartbeats, which still works.
-TEST(KnownTimingIssue, StalledDataConnectionFailsWrites) {
-  const FaultFunction drop_direct_writes = [](LoadSimulation& simulation, HostIndex owner_host) {
-    const NodeId owner = simulation.get_daemon(owner_host).get_id();
-    const NodeId writer = simulation.get_daemon((owner_host + 1) % kTimingNodeCount).get_id();
-    simulation.get_cluster().set_frame_interceptor([=](NodeId sender, NodeId receiver, const std::string& frame) {
-      return sender == writer && receiver == owner &&
-             static_cast<uint8_t>(frame.front()) == protocol::Message(protocol::WriteRequest()).index();
-    });
+struct DataConnectionFault {
+  const char* name;
+  bool is_towards_host;  // Otherwise from it.
+  size_t min_size;
+};
+
+void PrintTo(const DataConnectionFault& fault, std::ostream* stream) { *stream << fault.name; }
+
+class StalledDataConnectionTest : public testing::TestWithParam<DataConnectionFault> {};
+
+// Heartbeats and link probes pass. The other end of the connection counts as healthy.
+TEST_P(StalledDataConnectionTest, CallsUseAForwarder) {
+  const FaultFunction cut_data_connection = [](LoadSimulation& simulation, HostIndex host) {
+    HostIndex source = (host + 1) % kTimingNodeCount;
+    if (!GetParam().is_towards_host) std::swap(source, host);
+    simulation.get_cluster().network.cut_data_connection(source, host, 1h, GetParam().min_size);
   };
-  const uint64_t failed_count = measure_fault(drop_direct_writes, 0).get_failed_write_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0), "failed_count");
+  for (uint64_t seed = 0; seed < 2; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    const LoadReport report = measure_fault(cut_data_connection, seed);
+    expect_only_hits(report);
+    expect_bounded_writes(report, kMaxStallWithProof);
+  }
 }
+
+INSTANTIATE_TEST_SUITE_P(Faults, StalledDataConnectionTest,
+                         testing::Values(DataConnectionFault{"Requests", true, 0},
+                                         DataConnectionFault{"Replies", false, 0},
+                                         DataConnectionFault{"LargeRequests", true, 1400},
+                                         DataConnectionFault{"LargeReplies", false, 1400}),
+                         testing::PrintToStringParamName());
 
 // A known issue of the README. The last two hosts replay the latest of the 400 recorded machines.
 TEST(KnownTimingIssue, RecordedSlowMachinesStallTheWritesOfOthers) {

@@ -26,6 +26,14 @@ struct LinkProbe {
   Duration send_time{};  // Of the request, on its sender's clock.
 };
 
+// Like LinkProbe, but behind the data that waits for the receiver (data_link_monitor.h).
+struct DataProbe {
+  bool is_reply = false;
+  bool requests_detour = false;  // The receiver must send its data through the forwarder of this probe.
+  Duration send_time{};
+  std::string padding;
+};
+
 // Tells a forwarder to pull a large value, which the sender pulls from it in turn. It is repeated meanwhile.
 struct ForwardedPull {
   Payload payload;
@@ -492,6 +500,6 @@ using Message =
                  TermNoticeAnswer, LogRequest, LogReply, BackfillRequest, BackfillPage, BackfillProgress,
                  PayloadRequest, RevalidationRequest, RevalidationReply, RefillRequest, PrefixRegistration,
                  PrefixRegistrationReply, SettledChange, EventBatch, EventBatchReply, BackupReadRequest,
-                 BackupReadReply, RemovalNotice, RemovalAnswer, SwapRequest>;
+                 BackupReadReply, RemovalNotice, RemovalAnswer, SwapRequest, DataProbe>;
 
 }  // namespace coblob::protocol

@@ -1,2 +1,2 @@
 coblob_add_protocol_library(messaging DEPENDS runtime
-  SOURCES retained_values.cpp router.cpp source_selector.cpp value_resolver.cpp)
+  SOURCES data_link_monitor.cpp retained_values.cpp router.cpp source_selector.cpp value_resolver.cpp)

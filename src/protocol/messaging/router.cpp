@@ -19,22 +19,41 @@ bool is_marked_urgent(const Message& message) {
       message);
 }
 
+// Failure detection and leases must not depend on the backlog of data.
+bool is_urgent_message(const Message& message) {
+  return holds_any_of<LeaseAnnouncement, LeaseReport, Heartbeat, LinkProbe, MoveProposal, RemovalNotice, RemovalAnswer>(
+             message) ||
+         is_marked_urgent(message);
+}
+
 bool is_encoded_probe(const std::string& frame) {
-  return !frame.empty() && static_cast<uint8_t>(frame.front()) == Message(LinkProbe()).index();
+  const size_t index = frame.empty() ? std::variant_npos : static_cast<uint8_t>(frame.front());
+  return index == Message(LinkProbe()).index() || index == Message(DataProbe()).index();
 }
 
 }  // namespace
 
+Router::Router(Context& context, ValueAllocator& allocator)
+    : context_(context),
+      allocator_(allocator),
+      data_links_(
+          context,
+          [this](NodeId peer, NodeId forwarder, const Message& probe) {
+            encode_message(probe);
+            send_encoded(peer, forwarder, probe);
+          },
+          [this](NodeId peer) { return choose_forwarder(peer); }) {}
+
 void Router::send_message(NodeId destination, Message message) {
   if (destination == context_.config.id) return post_message(destination, std::move(message));
   encode_message(message);
-  send_encoded(destination, get_forwarder(destination), message);
+  route_encoded(destination, message);
 }
 
 void Router::send_urgent_message(NodeId destination, Message message) {
   if (destination == context_.config.id) return post_message(destination, std::move(message));
   encode_message(message);
-  send_encoded(destination, get_forwarder(destination), message, true);
+  route_encoded(destination, message, true);
 }
 
 void Router::multicast_message(const std::vector<NodeId>& destinations, const Message& message) {
@@ -44,7 +63,7 @@ void Router::multicast_message(const std::vector<NodeId>& destinations, const Me
     if (destination == context_.config.id) {
       post_message(destination, message);
     } else {
-      send_encoded(destination, get_forwarder(destination), message);
+      route_encoded(destination, message);
     }
   }
 }
@@ -85,7 +104,7 @@ void Router::register_peer(NodeId peer) {
 
 void Router::send_request(NodeId destination, Message message, uint32_t retry_count) {
   if (retry_count == 0) return send_message(destination, std::move(message));
-  if (draw_probe(context_.get_retry_timeout(retry_count - 1))) report_late_answer(destination);
+  if (draw_probe(context_.get_retry_timeout(retry_count - 1))) report_late_request(destination);
   send_retry({destination}, std::move(message));
 }
 
@@ -97,7 +116,7 @@ bool Router::draw_probe(Duration wait) {
 }
 
 void Router::multicast_retry(const std::vector<NodeId>& destinations, Message message) {
-  for (const NodeId peer : destinations) report_late_answer(peer);
+  for (const NodeId peer : destinations) report_late_request(peer);
   send_retry(destinations, std::move(message));
 }
 
@@ -143,7 +162,13 @@ void Router::report_late_answer(NodeId peer) {
   send_probes(peer, suspect_links_[peer]);
 }
 
+void Router::report_late_request(NodeId peer) {
+  report_late_answer(peer);
+  if (const auto link = suspect_links_.find(peer); link != suspect_links_.end()) link->second.has_late_request = true;
+}
+
 void Router::run_timers() {
+  data_links_.run_timers();
   std::erase_if(late_links_, [this](const auto& entry) { return entry.second.expiry <= context_.now; });
   send_waiting_retries();
   for (auto next = suspect_links_.begin(); next != suspect_links_.end();) {
@@ -183,8 +208,9 @@ void Router::accept_message(NodeId sender, NodeId forwarder, Message message) {
   retry_window_.release_slot(sender);
   if (retry_window_.has_waiting_peers()) send_waiting_retries();
   if (const auto* probe = std::get_if<LinkProbe>(&message)) return handle_probe(sender, forwarder, *probe);
-  if (forwarder != kNoNode && get_forwarder(sender) == kNoNode && !context_.health.is_slow(forwarder) &&
-      !late_links_.contains(sender)) {
+  if (const auto* probe = std::get_if<DataProbe>(&message)) return data_links_.handle_probe(sender, forwarder, *probe);
+  if (forwarder != kNoNode && get_forwarder(sender, is_urgent_message(message)) == kNoNode &&
+      !context_.health.is_slow(forwarder) && !late_links_.contains(sender)) {
     Link& link = suspect_links_[sender];
     link.forwarder = forwarder;
     send_probes(sender, link);
@@ -199,12 +225,13 @@ void Router::handle_probe(NodeId sender, NodeId forwarder, const LinkProbe& prob
     encode_message(reply);
     send_encoded(sender, forwarder, reply);
   } else if (forwarder == kNoNode) {
-    suspect_links_.erase(sender);
+    const auto link = suspect_links_.extract(sender);
     // The link works, and its queue explains the late answers. Further probes and detours would sustain that queue.
     const Duration round_trip = context_.now - std::max(send_time, context_.now - kMaxRetryTimeout / 2);
     const LateLink late_link{round_trip, context_.now + kLateLinkRoundTrips * round_trip};
     if (round_trip < kResponseTimeout / 2) {
       late_links_.erase(sender);
+      if (link && link.mapped().has_late_request) data_links_.start_check(sender);
     } else if (late_links_.insert_or_assign(sender, late_link).second) {
       // If a pause of either node has delayed the reply, and not a queue, a second probe returns promptly.
       const Message second_probe = LinkProbe{false, context_.now.time_since_epoch()};
@@ -241,9 +268,10 @@ NodeId Router::choose_forwarder(NodeId peer) {
   return candidates.empty() ? kNoNode : candidates[context_.random() % candidates.size()];
 }
 
-NodeId Router::get_forwarder(NodeId peer) const {
+NodeId Router::get_forwarder(NodeId peer, bool is_urgent) const {
   const auto link = suspect_links_.find(peer);
-  return link == suspect_links_.end() ? kNoNode : link->second.forwarder;
+  if (link != suspect_links_.end() && link->second.forwarder != kNoNode) return link->second.forwarder;
+  return is_urgent ? kNoNode : data_links_.get_forwarder(peer);
 }
 
 void Router::encode_message(const Message& message) {
@@ -251,17 +279,16 @@ void Router::encode_message(const Message& message) {
   Encoder(encoded_message_).write(message);
 }
 
+void Router::route_encoded(NodeId destination, const Message& message, bool is_urgent) {
+  send_encoded(destination, get_forwarder(destination, is_urgent || is_urgent_message(message)), message, is_urgent);
+}
+
 void Router::send_encoded(NodeId destination, NodeId forwarder, const Message& message, bool is_urgent) {
   if (holds_any_of<LeaseAnnouncement, LeaseReport, Heartbeat>(message)) ++context_.counters.lease_messages_sent;
   if (holds_any_of<Invalidation, InvalidationAnswer>(message)) ++context_.counters.invalidation_messages_sent;
-  // Failure detection and leases must not depend on the backlog of data.
-  is_urgent =
-      is_urgent ||
-      holds_any_of<LeaseAnnouncement, LeaseReport, Heartbeat, LinkProbe, MoveProposal, RemovalNotice, RemovalAnswer>(
-          message) ||
-      is_marked_urgent(message);
+  is_urgent = is_urgent || is_urgent_message(message);
   // These go to nodes with which this one has no other business, and their number grows with that of the late nodes.
-  const FrameClass frame_class{is_urgent, holds_any_of<LapseQuery, LinkProbe, SwapRequest>(message)};
+  const FrameClass frame_class{is_urgent, holds_any_of<LapseQuery, LinkProbe, DataProbe, SwapRequest>(message)};
   if (forwarder == kNoNode) return send_frame(destination, encoded_message_, frame_class);
   send_frame(forwarder, encode_object(Message(Forwarded{context_.config.id, destination, encoded_message_, is_urgent})),
              frame_class);

@@ -5,6 +5,7 @@
 #include "congestion/retry_window.h"
 #include "congestion/token_bucket.h"
 #include "protocol/format/messages.h"
+#include "protocol/messaging/data_link_monitor.h"
 #include "protocol/runtime/context.h"
 
 namespace coblob::protocol {
@@ -15,10 +16,11 @@ struct Envelope {
 };
 
 // Encodes and routes messages. While the direct link to a peer fails and a third node reaches it, all messages to
-// that peer go through that node, so that leases, fetches and invalidations agree on who is reachable.
+// that peer go through that node, so that leases, fetches and invalidations agree on who is reachable. If only the
+// data connection fails, the urgent messages stay direct.
 class Router {
  public:
-  Router(Context& context, ValueAllocator& allocator) : context_(context), allocator_(allocator) {}
+  Router(Context& context, ValueAllocator& allocator);
 
   // destination may be this node.
   void send_message(NodeId destination, Message message);
@@ -42,8 +44,10 @@ class Router {
   void register_peer(NodeId peer);
   // Compares the direct link to peer with one through a forwarder, within a budget.
   void report_late_answer(NodeId peer);
+  // The same for a request that is not urgent. If the direct link answers promptly, its data connection is checked.
+  void report_late_request(NodeId peer);
   // Returns the node through which peer is reached at present, or kNoNode.
-  NodeId get_forwarder(NodeId peer) const;
+  NodeId get_forwarder(NodeId peer, bool is_urgent = false) const;
   void run_timers();
 
  private:
@@ -52,6 +56,7 @@ class Router {
     NodeId answered_forwarder = kNoNode;  // Returned the current probe.
     Time probe_time = kDistantPast;
     Time switch_time;  // When answered_forwarder comes into use, unless the direct link answers.
+    bool has_late_request = false;
   };
 
   // A direct link that has returned a probe late. Only silence for another round_trip causes the next probe.
@@ -93,6 +98,8 @@ class Router {
   void send_probes(NodeId peer, Link& link);
   NodeId choose_forwarder(NodeId peer);
   void encode_message(const Message& message);
+  // Sends the encoded message through the present forwarder of destination, if there is one.
+  void route_encoded(NodeId destination, const Message& message, bool is_urgent = false);
   void send_encoded(NodeId destination, NodeId forwarder, const Message& message, bool is_urgent = false);
   void send_frame(NodeId peer, const std::string& frame, FrameClass frame_class);
 
@@ -106,6 +113,7 @@ class Router {
   std::map<NodeId, std::deque<WaitingRetry>> waiting_retries_;
   NodeSet known_peers_;
   congestion::TokenBucket probe_budget_{32, 500ms};
+  DataLinkMonitor data_links_;
 };
 
 }  // namespace coblob::protocol

@@ -110,7 +110,7 @@ void ValueResolver::start_transfer(Pull& pull, NodeId source) {
 
 void ValueResolver::handle_failure(Pull& pull) {
   const NodeId source = pull.selector.get_source();
-  router_.report_late_answer(source);
+  router_.report_late_request(source);
   pull.selector.record_failure(get_received_size(pull), context_.now);
   if (source == pull.fallback_source) pull.fallback_source = kNoNode;
   if (pull.fallback_source != kNoNode) return start_transfer(pull, pull.fallback_source);

@@ -132,6 +132,7 @@ void Replicator::run_timers() {
     }
     if (context_.now < backup.resend_time) continue;
     ++backup.resend_count;
+    if (!backup.unanswered_entries.empty()) router_.report_late_request(backup.node);
     backup.resend_time = kDistantFuture;
     // A late answer usually means a queue, so entries are repeated only if the backup refuses an empty Append.
     backup.is_probed = true;
