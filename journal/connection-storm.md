@@ -3,8 +3,8 @@
 Found by a model tester: 400 nodes with TLS on 16 cores were not ready after 63 s, with 683 sockets per node and no idle CPU time.
 Plain TCP needs 76 sockets per node.
 
-**Cause.** We logged the first message on each connection, with 64 to 150 nodes on four cores of a busy machine. A handshake took
-about 5 ms of CPU time on each side. Late handshakes made nodes look silent, and each reaction to silence opened connections:
+**Causes.** We logged the first message on each connection and the CPU time of each thread. The idle nodes take 8 of the cores, and a
+handshake takes about 4.5 ms on each side. Late handshakes made nodes look silent, and each reaction to silence opened connections:
 
 | Reaction | New peers per node, of 80 to 100 |
 |---|---|
@@ -14,29 +14,33 @@ about 5 ms of CPU time on each side. Late handshakes made nodes look silent, and
 | Roots try other leaders, and more nodes become roots. | 10 |
 | A handshake times out after 5 s and starts again. | 10-50 handshakes |
 
-With neither queries nor probes, 100 nodes were ready after 15 s. With either, they were not after 22 s. 150 nodes collapsed even with plain TCP.
+There were also two priority inversions. The control threads, which waited for the handshakes, left them 2 to 3 cores. They left the etcd
+of `coblob dev` a tenth of a core, so its requests timed out, and 33 nodes never joined.
 
-**Fix.** `HandshakeMonitor` detects late handshakes with three peers whose kernels answer. Probes, lapse queries and swap requests are
-*optional* frames, whose new connections pass a window of eight, or of one while handshakes are late. Roots then keep their leaders, and
-at most six nodes become roots. A handshake may take 30 s while the peer's kernel answers. With prompt handshakes only the window of eight
-is new, and it admits the six guardians of a failed node at once.
+**Fix.** `HandshakeMonitor` detects late handshakes, in either direction, with three peers whose kernels answer. A peer that is silent
+while most others answer does not count, because it may be paused. Until 2 s after the last late one,
+the node sends no link probes or lapse queries, counts as recovering, and opens one *optional* connection at a time instead of
+eight. Roots keep their leaders, and at most six nodes become roots. For as long again as that state lasted, from 3 to 15 s, an owner asks
+about silent sharers only while a write waits. A handshake may take 30 s while the peer's kernel answers.
+The handshake threads and the local etcd have the nice value of the control threads.
 
-**Result.** One run each, with other loads on the machine and so with at most 4% idle CPU time:
+**Result.** In one run beside other loads, the 400 nodes were ready after 28 s, with 71 sockets per node.
 
-| Nodes on four cores | Before | After |
-|---|---|---|
-| 64 | Not ready after 31 s; 300 descriptors per node | Ready after 13 s; 81 descriptors |
-| 80 | Not run | Not ready after 25 s; 108 descriptors, before swap requests were optional |
+**Failed attempts,** with 400 nodes on 16 cores:
 
-The tester's case, 400 nodes on 16 cores, ran once, while other builds and tests used those cores. It had 37 sockets per node after 63 s
-instead of 683, but **was not ready**, with no idle CPU time. The handshake threads have a lower priority than the control threads, and
-got little of it. It remains to be run on an idle machine.
+- No queries or forwarders during widespread silence: the silence varies around that threshold, and 16 silent nodes already have all
+  others as guardians.
+- Counting only completed handshakes: too few complete.
+- Only the window of optional connections: 108 sockets per node, and not ready after 63 s. Three paused peers also passed for an
+  overload, which delayed their own failover.
+- Ending the state at the first prompt handshake, or after a fixed 5 s: the few nodes that left it sent their queries, whose handshakes
+  sustained the overload until about 59 s.
+- Not counting any silent peer once half of the nodes were responsive: the queries began too early.
+- Everything but the priority of the handshake threads: false failovers opened more connections, and the nodes were not ready after 65 s.
 
-**Failed attempts.** No queries or forwarders during widespread silence: the silence varies around that threshold, and 16 silent nodes
-already have all others as guardians. Counting only completed handshakes as late: too few complete. We first missed the probes of `LossHandler`.
+**Cost.** While a node's handshakes are late, it proves no lapse and detours around no link, so a failure
+delays its writes by up to P + L. A peer that accepts TCP and stays silent holds a socket for 30 s instead of 5 s.
 
-**Cost.** While a node's handshakes are late, a proof that needs new connections takes longer. A peer that accepts TCP and stays silent
-holds a socket for 30 s instead of 5 s.
-
-**Tests.** `OverloadTest`, `HandshakeMonitorTest`, `OnlyMessagesAboutLatePeersAreOptional`, `LateHandshakesCauseNoFurtherRootsOrLeaders`.
+**Tests.** `OverloadTest`, `HandshakeMonitorTest`, `ConnectionStormTest`, `SilentNodeTest`, `CrashAfterLateHandshakes`, `OnlyMessagesAboutLatePeersAreOptional`, and
+`test_handshake_threads_and_local_etcd_have_the_priority_of_the_control_thread`.
 Nothing was run on separate machines, so it is unknown whether this caused the collapses of 1,000 nodes.

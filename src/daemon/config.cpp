@@ -146,6 +146,8 @@ void read_tuning_sections(ConfigFile& file, DaemonConfig& config) {
       "scheduling.policy", config.scheduling.policy,
       {{"inherit", SchedulingPolicy::kInherit}, {"nice", SchedulingPolicy::kNice}, {"fifo", SchedulingPolicy::kFifo}});
   file.read_integer("scheduling.nice", config.scheduling.nice_increment, -20, 19);
+  if (config.scheduling.policy != SchedulingPolicy::kInherit)
+    config.transport.handshake_nice_increment = config.scheduling.nice_increment;
   file.read_integer("scheduling.busy_poll_microseconds", config.scheduling.busy_poll_microseconds, 0, 1000);
   file.read_choice("log.level", config.log_level,
                    {{"debug", spdlog::level::debug},

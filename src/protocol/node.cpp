@@ -562,6 +562,11 @@ Result<KeyLocation> Node::locate_key(std::string_view key) const {
   return KeyLocation{shard, context.map.get_record(shard).get_nodes(), components_->cache.find_entry(key).has_value()};
 }
 
+bool Node::is_peer_silent(NodeId peer) const {
+  const FailureDetector& detector = components_->context.detector;
+  return !detector.is_responsive(peer) && !detector.has_widespread_silence();
+}
+
 std::string Node::get_node_name(NodeId node) const { return components_->context.map.get_node_name(node); }
 
 std::string Node::get_greeting() const {

@@ -95,7 +95,8 @@ asio::awaitable<PeerStream> accept_connection(FileDescriptor socket, std::string
 Connector::Connector(TransportContext& context)
     : context_(context),
       tls_context_(context.options.tls ? create_tls_context(*context.options.tls) : nullptr),
-      pool_(context.io_context, "tls-handshake", tls_context_ ? kMaxTlsThreadCount : 0) {}
+      pool_(context.io_context, "tls-handshake", tls_context_ ? kMaxTlsThreadCount : 0,
+            context.options.handshake_nice_increment) {}
 
 void Connector::connect_to_peer(NodeId peer, const std::string& address, Channel channel, Callback callback,
                                 CancellationFlag is_cancelled) {
@@ -117,7 +118,11 @@ void Connector::connect_to_peer(NodeId peer, const std::string& address, Channel
 void Connector::accept_peer(FileDescriptor socket, const std::string& remote_address, Callback callback) {
   HandshakeParameters local = make_parameters(context_, tls_context_, Role::kAcceptor);
   run_handshake(accept_connection(std::move(socket), remote_address, std::move(local)), remote_address,
-                std::move(callback));
+                [this, start_time = read_clock(), callback = std::move(callback)](TaskResult<PeerStream> result) {
+                  if (const PeerStream& peer = result.value; peer.round_trip)
+                    monitor_.record_duration(peer.hello.sender, start_time, *peer.round_trip, read_clock());
+                  callback(std::move(result));
+                });
 }
 
 void Connector::check_greeting(TaskResult<PeerStream>& result) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <list>
 #include <memory>
 #include <optional>
@@ -10,7 +11,7 @@
 
 namespace coblob::transport {
 
-// Detects an overload from the handshakes that this node initiates. A dead or unreachable peer accepts no TCP
+// Detects an overload from the duration of handshakes. A dead or unreachable peer accepts no TCP
 // connection, and so does not count. Control thread only.
 class HandshakeMonitor {
  public:
@@ -21,47 +22,49 @@ class HandshakeMonitor {
   };
   using Handle = std::list<Handshake>::iterator;
 
-  // A late handshake counts for memory_duration after its end.
-  explicit HandshakeMonitor(Duration memory_duration) : memory_duration_(memory_duration) {}
+  // The kernel of a paused peer answers too, so a peer for which is_peer_silent returns true does not count.
+  explicit HandshakeMonitor(std::function<bool(NodeId)> is_peer_silent) : is_peer_silent_(std::move(is_peer_silent)) {}
 
   Handle add_handshake(NodeId peer) { return handshakes_.insert(handshakes_.end(), {peer}); }
 
   // round_trip is not set after a failure.
   void finish_handshake(Handle handshake, std::optional<Duration> round_trip, Time now) {
-    const Time start_time = *handshake->start_time;
-    if (now - kResponseTimeout - kRoundTripCount * round_trip.value_or(Duration::zero()) > start_time) {
-      if (now >= expiry_) late_peers_.clear();
-      late_peers_.insert(handshake->peer);
-      expiry_ = now + memory_duration_;
-    } else if (round_trip) {
-      late_peers_.clear();
-      prompt_start_time_ = start_time;
-    }
+    record_duration(handshake->peer, *handshake->start_time, round_trip.value_or(Duration::zero()), now);
     handshakes_.erase(handshake);
   }
 
-  // True if the handshakes with several peers have been late since the last prompt one.
+  // Also for an accepted handshake, whose peer is known only at its end.
+  void record_duration(NodeId peer, Time start_time, Duration round_trip, Time now) {
+    if (!is_late(peer, start_time, now - kRoundTripCount * round_trip)) return;
+    if (now >= expiry_) late_peers_.clear();
+    late_peers_.insert(peer);
+    expiry_ = now + kMemoryDuration;
+  }
+
+  // True if the handshakes with several peers are late, or recently were.
   bool is_overloaded(Time now) const {
     if (now < expiry_ && late_peers_.size() >= kMinLatePeerCount) return true;
     std::set<NodeId> peers = now < expiry_ ? late_peers_ : std::set<NodeId>();
     for (const Handshake& handshake : handshakes_) {
-      const Time start_time = *handshake.start_time;
-      if (start_time > prompt_start_time_ && start_time < now - kResponseTimeout) peers.insert(handshake.peer);
+      if (is_late(handshake.peer, *handshake.start_time, now)) peers.insert(handshake.peer);
     }
     return peers.size() >= kMinLatePeerCount;
   }
 
  private:
-  // Two paused peers must not delay their own failover.
   static constexpr size_t kMinLatePeerCount = 3;
   // One for TLS and one for the Hello.
   static constexpr int kRoundTripCount = 2;
+  static constexpr Duration kMemoryDuration = std::chrono::seconds(2);
 
-  const Duration memory_duration_;
+  bool is_late(NodeId peer, Time start_time, Time end_time) const {
+    return start_time < end_time - kResponseTimeout && !is_peer_silent_(peer);
+  }
+
+  std::function<bool(NodeId)> is_peer_silent_;
   std::list<Handshake> handshakes_;
   std::set<NodeId> late_peers_;
   Time expiry_ = kDistantPast;  // Of late_peers_.
-  Time prompt_start_time_ = kDistantPast;
 };
 
 }  // namespace coblob::transport

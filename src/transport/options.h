@@ -21,6 +21,7 @@ struct TransportOptions {
   size_t max_peer_queue_bytes = size_t{16} << 20;
   size_t max_total_queue_bytes = size_t{256} << 20;
   size_t max_bulk_thread_count = 4;
+  int handshake_nice_increment = 0;  // For the threads of TLS handshakes, on which heartbeats and leases wait.
 
   // These two only free resources, so they exceed any queueing delay.
   Duration connect_timeout = std::chrono::seconds(5);           // For TCP, and for silence in the handshake.
@@ -42,6 +43,8 @@ struct TransportHandlers {
   std::function<std::string()> get_greeting = [] { return ""; };
   // Returns why the peer that sent greeting is rejected, or an empty string.
   std::function<std::string(NodeId peer, ByteSpan greeting)> find_peer_fault = [](NodeId, ByteSpan) { return ""; };
+  // True if peer is silent for a reason of its own, such as a pause. Unlike the others, it can run inside a call.
+  std::function<bool(NodeId peer)> is_peer_silent = [](NodeId) { return false; };
   // Returns the name of a node for a warning.
   std::function<std::string(NodeId node)> get_node_name = [](NodeId node) { return std::to_string(node); };
 };

@@ -1,16 +1,19 @@
 #include "transport/task_pool.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <asio/executor_work_guard.hpp>
 #include <thread>
+#include <tuple>
 
 namespace coblob::transport {
 
 struct TaskPool::Worker {
-  explicit Worker(const char* thread_name)
-      : thread([this, thread_name] {
+  Worker(const char* thread_name, int nice_increment)
+      : thread([this, thread_name, nice_increment] {
+          std::ignore = nice(nice_increment);  // On Linux, this changes only the calling thread.
           pthread_setname_np(pthread_self(), thread_name);
           const auto work_guard = asio::make_work_guard(context);
           context.run();
@@ -22,9 +25,9 @@ struct TaskPool::Worker {
   std::jthread thread;
 };
 
-TaskPool::TaskPool(asio::io_context& control_context, const char* thread_name, size_t thread_count)
+TaskPool::TaskPool(asio::io_context& control_context, const char* thread_name, size_t thread_count, int nice_increment)
     : control_context_(control_context) {
-  while (workers_.size() < thread_count) workers_.push_back(std::make_unique<Worker>(thread_name));
+  while (workers_.size() < thread_count) workers_.push_back(std::make_unique<Worker>(thread_name, nice_increment));
 }
 
 // Tasks post to each other's contexts, so all threads end before any context is destroyed.

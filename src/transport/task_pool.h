@@ -24,7 +24,8 @@ struct TaskResult {
 // With a thread_count of 0, they run on the control thread and may outlive the pool. Control thread only.
 class TaskPool {
  public:
-  TaskPool(asio::io_context& control_context, const char* thread_name, size_t thread_count);
+  // nice_increment is added to the nice value of the threads, if that is permitted.
+  TaskPool(asio::io_context& control_context, const char* thread_name, size_t thread_count, int nice_increment = 0);
   ~TaskPool();
 
   // callback gets a TaskResult<T> as a later event of the control thread, unless the pool is destroyed first.

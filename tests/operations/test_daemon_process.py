@@ -134,6 +134,21 @@ def test_only_the_control_thread_has_a_raised_priority(shared_cluster):
     assert min(priorities) >= 0
 
 
+def test_handshake_threads_and_local_etcd_have_the_priority_of_the_control_thread(start_cluster):
+    cluster = start_cluster(node_count=3, tls=True)
+    if "RLIMIT_NICE" in cluster.read_log(0):
+        pytest.skip("raising the priority is not permitted")
+    pid = cluster.get_node(0)["pid"]
+    thread_ids = []
+    for path in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread may have exited.
+            if (path / "comm").read_text() == "tls-handshake\n":
+                thread_ids.append(int(path.name))
+    assert thread_ids
+    for thread_id in [*thread_ids, cluster.read_description()["etcd"][0]["pid"]]:
+        assert os.getpriority(os.PRIO_PROCESS, thread_id) == os.getpriority(os.PRIO_PROCESS, pid)
+
+
 def test_removed_socket_is_restored(start_cluster, start_daemon):
     cluster = start_cluster(node_count=3)
     daemon = start_daemon(

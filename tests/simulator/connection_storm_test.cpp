@@ -51,5 +51,77 @@ TEST(ConnectionStormTest, LateHandshakesCauseNoFurtherRootsOrLeaders) {
   EXPECT_LE(count_tree_links(3s), 6 * kStartingHostCount);
 }
 
+// An idle cluster with one shard.
+class SilentNodeTest : public testing::Test {
+ protected:
+  static constexpr HostIndex kHostCount = 12;
+
+  SilentNodeTest() {
+    for (HostIndex host = 0; host < kHostCount; ++host) cluster_.start_daemon(host);
+    run_for(5s);
+  }
+
+  static SimulationConfig make_config() {
+    SimulationConfig config{.initial_host_count = kHostCount,
+                            .max_host_count = kHostCount,
+                            .failure_domain_count = kHostCount,
+                            .keys = {"k"}};
+    config.node.expected_node_count = kHostCount;
+    config.node.cluster.shard_count = 1;
+    return config;
+  }
+
+  void run_for(Duration duration) {
+    cluster_.context.poll_until([] { return false; }, duration);
+  }
+
+  void set_late_handshakes(bool are_late) {
+    for (Daemon* daemon : cluster_.get_running_daemons()) daemon->has_late_handshakes = are_late;
+  }
+
+  // Drops the frames of one node for 2 s, and records which others investigate it.
+  void silence_node() {
+    const NodeId silent_node = cluster_.get_running_daemons().back()->get_id();
+    cluster_.set_frame_interceptor([=, this](NodeId sender, NodeId, const std::string& frame) {
+      if (sender == silent_node) return true;
+      const size_t type = static_cast<uint8_t>(frame.front());
+      if (type == protocol::Message(protocol::LinkProbe()).index()) probing_nodes_.insert(sender);
+      if (type == protocol::Message(protocol::LapseQuery()).index()) querying_nodes_.insert(sender);
+      return false;
+    });
+    run_for(2s);
+  }
+
+  Cluster cluster_{make_config(), {}};
+  std::set<NodeId> probing_nodes_;
+  std::set<NodeId> querying_nodes_;
+};
+
+TEST_F(SilentNodeTest, CausesNoProbesOrQueriesWhileHandshakesAreLate) {
+  set_late_handshakes(true);
+  silence_node();
+  EXPECT_EQ(probing_nodes_.size(), 0);
+  EXPECT_EQ(querying_nodes_.size(), 0);
+}
+
+TEST_F(SilentNodeTest, IsQueriedOnlyByTheOtherMembersSoonAfterLateHandshakes) {
+  set_late_handshakes(true);
+  run_for(8s);
+  set_late_handshakes(false);
+  run_for(5s);
+  silence_node();
+  EXPECT_LE(querying_nodes_.size(), 2);
+}
+
+TEST_F(SilentNodeTest, IsInvestigatedByAllLongAfterLateHandshakes) {
+  set_late_handshakes(true);
+  run_for(8s);
+  set_late_handshakes(false);
+  run_for(8s);
+  silence_node();
+  EXPECT_GT(probing_nodes_.size(), 0);
+  EXPECT_EQ(querying_nodes_.size(), kHostCount - 1);
+}
+
 }  // namespace
 }  // namespace coblob::simulator

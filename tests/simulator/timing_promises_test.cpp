@@ -65,6 +65,17 @@ void crash_two_hosts(LoadSimulation& simulation, HostIndex host) {
   crash_host(simulation, host);
 }
 
+// The crash follows the recovery from that overload, but not by as long as the overload lasted.
+void crash_host_after_late_handshakes(LoadSimulation& simulation, HostIndex host) {
+  Cluster& cluster = simulation.get_cluster();
+  const auto set_late_handshakes = [&cluster](bool are_late) {
+    for (Daemon* daemon : cluster.get_running_daemons()) daemon->has_late_handshakes = are_late;
+  };
+  set_late_handshakes(true);
+  cluster.context.scheduler.schedule_action(7s, [=] { set_late_handshakes(false); });
+  cluster.context.scheduler.schedule_action(10500ms, [&simulation, host] { crash_host(simulation, host); });
+}
+
 void drain_host(LoadSimulation& simulation, HostIndex host) {
   simulation.get_cluster().drain_daemon(simulation.get_daemon(host));
 }
@@ -185,6 +196,8 @@ INSTANTIATE_TEST_SUITE_P(Faults, TimingPromisesTest,
                                          TimingFault{"ProcessCrash", kMaxStallWithProof, crash_process},
                                          TimingFault{"HostCrash", kMaxStallWithProof, crash_host},
                                          TimingFault{"TwoHostCrashes", 2 * kMaxStallWithProof, crash_two_hosts},
+                                         TimingFault{"CrashAfterLateHandshakes", kMaxStallWithProof,
+                                                     crash_host_after_late_handshakes},
                                          TimingFault{"Drain", kMaxStallWithProof, drain_host},
                                          TimingFault{"IsolationFromPeers", kMaxStallWithProof, isolate_from_peers},
                                          TimingFault{"Isolation", kMaxStallWithProof, isolate_from_peers_and_etcd},

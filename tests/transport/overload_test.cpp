@@ -84,34 +84,60 @@ TEST_P(OverloadTest, HandshakeEndsWhenThePeerIsCutOff) {
   EXPECT_THAT(sender.warnings, testing::HasSubstr("timed out"));
 }
 
-TEST(HandshakeMonitorTest, DetectsOnlyLateHandshakesWithThreeRunningPeers) {
-  HandshakeMonitor monitor(5s);
-  Time now(1h);
-  const auto start_handshake = [&](uint32_t peer) {
-    const auto handshake = monitor.add_handshake(NodeId{peer});
-    *handshake->start_time = now;
-    return handshake;
-  };
-  const auto complete_handshakes = [&](Duration duration, Duration round_trip) {
-    const auto handshakes = {start_handshake(1), start_handshake(2), start_handshake(3)};
-    now += duration;
-    for (const auto handshake : handshakes) monitor.finish_handshake(handshake, round_trip, now);
-  };
-  complete_handshakes(600ms, 300ms);
-  EXPECT_FALSE(monitor.is_overloaded(now)) << "a long path";
-  complete_handshakes(600ms, 1ms);
-  EXPECT_TRUE(monitor.is_overloaded(now));
-  EXPECT_FALSE(monitor.is_overloaded(now + 5s));
-  complete_handshakes(2ms, 1ms);
-  EXPECT_FALSE(monitor.is_overloaded(now));
+TEST_P(OverloadTest, LateAcceptedHandshakesCount) {
+  TestNode& receiver = *add_peers(1, /*is_paused=*/true).front();
+  for (TestNode* sender : add_peers(3, /*is_paused=*/false)) sender->send_frame(receiver.id, "ping");
+  // The start and the end of a handshake are separate events of the receiver.
+  EXPECT_TRUE(run_until([&] {
+    if (receiver.io_context.poll_one() > 0) run_for(kResponseTimeout + 10ms);
+    return receiver.transport->are_handshakes_late();
+  }));
+}
 
-  for (uint32_t peer = 10; peer < 20; ++peer) monitor.add_handshake(NodeId{peer});
+class HandshakeMonitorTest : public testing::Test {
+ protected:
+  HandshakeMonitor::Handle start_handshake(uint32_t peer) {
+    const auto handshake = monitor_.add_handshake(NodeId{peer});
+    *handshake->start_time = now_;
+    return handshake;
+  }
+
+  void complete_handshakes(Duration duration, Duration round_trip) {
+    const auto handshakes = {start_handshake(1), start_handshake(2), start_handshake(3)};
+    now_ += duration;
+    for (const auto handshake : handshakes) monitor_.finish_handshake(handshake, round_trip, now_);
+  }
+
+  Time now_{1h};
+  std::set<NodeId> silent_peers_;
+  HandshakeMonitor monitor_{[this](NodeId peer) { return silent_peers_.contains(peer); }};
+};
+
+TEST_F(HandshakeMonitorTest, DetectsOnlyLateHandshakesWithThreeRunningPeers) {
+  complete_handshakes(600ms, 300ms);
+  EXPECT_FALSE(monitor_.is_overloaded(now_)) << "a long path";
+  complete_handshakes(600ms, 1ms);
+  EXPECT_TRUE(monitor_.is_overloaded(now_));
+  EXPECT_FALSE(monitor_.is_overloaded(now_ += 2s));
+
+  for (uint32_t peer = 10; peer < 20; ++peer) monitor_.add_handshake(NodeId{peer});
   for (const uint32_t peer : {1, 1, 2, 2}) start_handshake(peer);
-  EXPECT_FALSE(monitor.is_overloaded(now += 1s)) << "ten unreachable and two paused peers";
+  EXPECT_FALSE(monitor_.is_overloaded(now_ += 1s)) << "ten unreachable and two late peers";
   start_handshake(3);
-  EXPECT_TRUE(monitor.is_overloaded(now += 1s));
+  EXPECT_TRUE(monitor_.is_overloaded(now_ += 1s));
+}
+
+TEST_F(HandshakeMonitorTest, PausedPeersAreNoOverload) {
+  silent_peers_ = {NodeId{1}, NodeId{2}, NodeId{3}};
+  complete_handshakes(10s, 1ms);
+  for (const NodeId peer : silent_peers_) start_handshake(peer);
+  EXPECT_FALSE(monitor_.is_overloaded(now_ += 1s));
+}
+
+TEST_F(HandshakeMonitorTest, PromptHandshakeDoesNotEndAnOverload) {
+  complete_handshakes(1s, 1ms);
   complete_handshakes(2ms, 1ms);
-  EXPECT_FALSE(monitor.is_overloaded(now));
+  EXPECT_TRUE(monitor_.is_overloaded(now_));
 }
 
 }  // namespace

@@ -83,9 +83,13 @@ CommandLine make_etcd_command(const ClusterState& state, uint32_t index) {
     peers.push_back(fmt::format("etcd{}={}", peer_index, state.get_etcd_member(peer_index).peer_url));
   }
   const EtcdRecord member = state.get_etcd_member(index);
-  // The HTTP gateway of etcd connects to etcd's own port, which must not go through a proxy.
+  // The HTTP gateway of etcd connects to etcd's own port, which must not go through a proxy. With a lower priority
+  // than the nodes' control threads, etcd would get no CPU time while they wait for it. Without permission, nice
+  // continues.
   CommandLine command = {"env",
                          "NO_PROXY=*",
+                         "nice",
+                         "--adjustment=-10",
                          "etcd",
                          fmt::format("--name=etcd{}", index),
                          fmt::format("--data-dir={}/etcd{}", state.get_data_directory().string(), index),

@@ -12,6 +12,8 @@ namespace {
 constexpr int kStartupTimeoutFactor = 3;
 // During a recovery the owners of hot keys are late, and their successors would get the same requests.
 constexpr int kRecoveryTimeoutFactor = 3;
+// The longest time that late handshakes count, in fallback timeouts.
+constexpr int kLateHandshakesTimeoutFactor = 5;
 
 }  // namespace
 
@@ -57,6 +59,14 @@ void FailureDetector::set_lease_requesters(const NodeSet& nodes) {
     long_silent_nodes_ = std::exchange(silent_in_period_, silent_nodes);
     period_start_ = now_;
   }
+}
+
+void FailureDetector::record_late_handshakes() {
+  const Duration timeout = get_fallback_timeout(config_);
+  if (!had_late_handshakes()) late_handshakes_start_ = now_;
+  late_handshakes_expiry_ =
+      now_ + std::clamp(now_ - late_handshakes_start_, timeout, kLateHandshakesTimeoutFactor * timeout);
+  extend_recovery();
 }
 
 void FailureDetector::set_peers(const NodeSet& nodes) {

@@ -51,6 +51,9 @@ class FailureDetector {
   bool has_widespread_silence() const { return has_widespread_silence_; }
   // True shortly after most nodes were silent or a revalidation was late. All nodes may then be asking the same owners.
   bool is_recovering() const { return now_ < recovery_end_; }
+  // True after late handshakes, for as long again as they lasted. Other nodes may then still be connecting.
+  bool had_late_handshakes() const { return now_ < late_handshakes_expiry_; }
+  void record_late_handshakes();
   void extend_recovery() { recovery_end_ = now_ + get_fallback_timeout(config_); }
 
  private:
@@ -72,6 +75,8 @@ class FailureDetector {
   bool has_widespread_silence_ = false;
   bool has_heard_peers_ = false;  // The silence of a starting cluster needs no recovery.
   Time recovery_end_ = kDistantPast;
+  Time late_handshakes_start_ = kDistantPast;
+  Time late_handshakes_expiry_ = kDistantPast;
   Time period_start_;
   NodeSet silent_in_period_;
   NodeSet long_silent_nodes_;  // Silent for a whole period, while at least half of the nodes were responsive.
