@@ -1,18 +1,19 @@
-# A separate cluster from copied files and the original block each other's start
+# A separate cluster from copied files and the original blocked each other's start
 
-**Open.** Found by a model tester, on real processes. It is a regression: 0.3.0 starts in both cases.
+**Found by** a model tester, on real processes. It was a regression: 0.3.0 starts in both cases.
 
-**Symptom.** A separate cluster is rebuilt from copies of the saved files, and one of its nodes runs at the address of a drained node
-of the original. After a planned stop, none of the original's three nodes starts, and the error advises a rebuild (2 of 2 runs).
+**Symptom.** A separate cluster was rebuilt from copies of the saved files, and one of its nodes ran at the address of a drained node
+of the original. After a planned stop, none of the original's nodes started. With no shared address, the copy's nodes refused to start
+if the running original had been rebuilt twice since.
 
-In a variant, no address is shared, but the running original has been rebuilt twice since the files were copied. None of the copy's
-three nodes starts (2 of 2 runs). It has no test.
+**Cause.** The admission took a daemon with the same cluster ID and a higher node ID for a successor of this cluster, on an etcd that
+a backup has since replaced. Every rebuilt copy has both.
 
-**Cause.** `Admission::may_follow_snapshot` takes a daemon with the same cluster ID and a higher node ID for a successor of this
-cluster. Every rebuilt copy has both.
+**Fix.** The records cannot tell a successor from a copy, but a copy has its own etcd. The greeting has a hash of `etcd.endpoints`,
+and says whether the sender can use its etcd. A daemon with another history is ignored if it has other endpoints and they work.
+Comparing node names would have fixed only the first case.
 
-**Untried fix.** For another history, also require the greeting's `node_name` to equal the name in the probed record. That narrows
-only the first case. No fix was attempted, for lack of time.
+**Cost.** A successor whose endpoints are spelled differently counts only from its next read of etcd. The other cluster still blocks
+the start while its own etcd is down.
 
-**Test.** The expected failure `test_start_ignores_a_copy_of_the_cluster_at_the_address_of_a_drained_node` in
-`tests/known_issues/test_reused_peer_address.py`. It passes if the copy uses another address.
+**Tests.** `tests/operations/test_reused_peer_address.py`.

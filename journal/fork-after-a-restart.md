@@ -1,19 +1,44 @@
-# Forked nodes keep serving if the current nodes have restarted
+# Forked nodes kept serving if the current nodes had restarted
 
-**Open.** Found by a model tester, on real processes, in the fix for a [partition across a restore](partition-across-a-restore.md).
+**Found by** a model tester, on real processes, in the fix for a [partition across a restore](partition-across-a-restore.md).
 
-**Symptom.** Three nodes have followed a restored etcd during a partition. The current nodes are stopped, the current etcd data is put
-back, and the partition ends. All current nodes then exit at their start with "Put the current etcd data back". The forked nodes
-return old values to linearizable reads and acknowledge writes (4 of 4 runs).
+**Symptom.** Three nodes had followed a restored etcd during a partition. The current nodes were stopped, the current etcd data was put
+back, and the partition ended. All current nodes then exited at their start. The forked nodes returned old values to linearizable
+reads and acknowledged writes (4 of 4 runs). They also continued if nodes of both sides had restarted (2 of 2 runs).
 
-In a variant, one forked node restarts, and the current nodes get a rolling restart after the data is back. All three forked nodes
-served old values 15 s after the partition had ended (2 of 2 runs). It has no test.
+**Cause.** The admission trusted the greeting of a forked node, and what `BranchArbiter` knows ends with its process.
 
-**Cause.** `Admission::verify_marks` trusts the first greeting, also from a node that itself refuses this etcd, and a probe never
-reaches `arbitrate_branches`. In the variant, `last_regression_` is lost with the process, and `shard_mark` is then newer than the
-peers' outage.
+**Fix.** The evidence is now in the records. A restore loses only records from before it, and a fork begins after it. So
+`find_forked_shard` takes as the original the branch whose first own record is the older one, by the
+[proposal times](fork-of-a-shard-record.md). Saving the arbiter's state would not survive a crash, and needs wall clocks too.
 
-**Untried fix.** The greeting could say that its sender refuses etcd, so that the admission can prefer a saved file that agrees with
-etcd. The variant needs the arbiter's state to be saved. No fix was attempted, for lack of time.
+| Who compares | With what | Result |
+|---|---|---|
+| A node that refuses etcd | All records in etcd | It exits if it has forked. If etcd has, it stores the key `fork` there. |
+| A starting node with a saved file | The same | It stores that key if etcd has forked. Every node that reads the key exits, and none starts. |
+| A starting node | The last shard record of a probed node | It ignores a node that has forked. |
+| A node that cannot use etcd | The record with which a node that can has refuted its own | It exits if it has forked. |
 
-**Test.** The expected failure `tests/known_issues/test_fork_after_a_restart.py`. It passes if the current nodes keep running.
+The key goes only into an etcd that still has the forked record. Both recoveries replace that etcd's data, so it needs no cleanup.
+Nothing is stopped unless the original has a new member in a shard that both branches changed, and no old member is in both records.
+Otherwise the lost records had no commit that a read could miss.
+
+**Failed attempts.**
+
+- One shard cannot order the branches, because the original may change it only after its data is back. The minimum over all shards
+  can, but only if each has a common ancestor in its list. The comparisons of one shard act only against a node that etcd contradicts
+  or does not answer.
+- The first version compared the first proposal of each branch. In 1 of 40 runs, a node had proposed before its pause and a peer
+  stored that after the restore, so the current nodes exited. Each attempt now gets a new time, and the original's *second* record
+  must precede the fork's first, which holds for any delay.
+
+**Cost.** This is the only write to a restored etcd. While nodes refuse etcd, each reads all records once, and then the cluster
+does so four times a second. An operator who deliberately restores an old etcd with old saved files stops that cluster by starting
+one node with a newer file, and must then rebuild etcd. If wall clocks differ by more than the time between the two branches' first
+records, the wrong side can exit. It saves its replicas.
+
+**Still open.** The order is unknown if any shard of either branch is 32 epochs past their common record. Then, or if no current
+node reaches etcd, only `BranchArbiter` decides, which a restart defeats. Counting unknown shards as lost was rejected: the file of
+a node from a long fork would stop the current cluster.
+
+**Tests.** `tests/operations/test_forked_cluster.py` and `BranchOrder`.

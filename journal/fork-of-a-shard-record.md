@@ -5,13 +5,24 @@
 **Symptom.** A running node that had refused a restored etcd adopted it once the other branch had a higher epoch and revision
 for the shard. `--restore-records` merged the files of both branches.
 
-**Cause.** Only node records have tokens. Any shard record with a higher epoch counted as a successor.
+**Cause.** Only node records had tokens. Any shard record with a higher epoch counted as a successor.
 
-**Fix.** A member is in every record from its join epoch on. A `RecordMark` now has the members, and a record follows another only
-if that has each member which joined by its epoch. Polls, handshakes, the admission and the rebuild all use this comparison.
+**Fix.** Polls, handshakes, the admission and the rebuild share one comparison, which has three parts.
 
-**Still open.** A branch that has replaced all members of each changed shard, in later epochs, contradicts nothing. Random tokens of
-a record's ancestors would detect it within their number, and need a new record format. A read of etcd at the known revision
-fails after a compaction, and cannot help a rebuild. Neither was built.
+| Rule | Detects |
+|---|---|
+| A member is in every record from its join epoch on. | A branch that kept a replaced member, after any number of epochs. This was the first fix. |
+| A record lists the proposal times of its last 32 epochs, and a successor must list that of the known record. | Any branch that is less than 32 epochs ahead. The map also checks records that arrive from peers. |
+| A node that has refused etcd returns to it only for records that list its own. | Any branch, for such a node |
 
-**Tests.** `ForkWithAReplacedMemberIsRefused`, and the expected failure `ForkWithOnlyNewMembersIsRefused`.
+The times serve as tokens, and also [order the branches](fork-after-a-restart.md).
+
+**Cost.** Shard records have format version 4 and up to 273 more bytes, also in messages and saved files. With over about 40,000
+shards, a reply with all records can exceed the frame limit, and the node must read etcd instead. A node that refused etcd, and
+cannot read it while the current data advances a shard by 32 epochs, needs a restart.
+
+**Still open.** A branch that is 32 epochs ahead on each shard that the other changed, and has replaced all members, passes the
+rebuild, and a node that read no etcd meanwhile. Such a record is just what a node meets after a long stop, and only an unbounded
+list could tell them apart. Refusing every unproved successor was rejected: it would refuse each old saved file.
+
+**Tests.** `ShardForkScenario`. `LongForkIsNotMerged` is expected to fail.

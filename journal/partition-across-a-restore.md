@@ -20,9 +20,19 @@ one node that started on a restored etcd stop the cluster.
 **Cost.** The greeting is larger. A current node that could not read etcd from before a restore until after the current data was put
 back also exits if it meets such nodes. It keeps its replicas, and can start again.
 
-**Still open**, by reading: the outages are known only to the process, so nodes that restarted during the partition continue, as do those
-whose [peers restarted](fork-after-a-restart.md). So do
-those whose outage had no failed read and lasted under two poll intervals, those whose peers changed no shard record, and those whose records [contradict none](fork-of-a-shard-record.md).
+**Connections that outlast the partition.** A developer's repeated runs showed no handshake after a short partition in 2 of 70
+runs, and both branches kept serving. A node that cannot use etcd now also sends its greeting with each reply to a request for
+records. `ForkEndsOnTheConnectionsFromBeforeThePartition` tests that.
+
+**During the partition**, the fork now [ends through etcd](fork-after-a-restart.md), at the next poll of a current node and of each forked one.
+
+**No fix is possible** for the time before that. In one run, the other nodes crash at the time of the snapshot and etcd restarts. In
+another, they continue, and are paused when etcd is restored. The three nodes receive the same bytes in both. They must take over in
+the first, in which only two members of the shard have crashed, and any read that they answer is stale in the second.
+
+**One peer can stop a majority**, as a model tester found by reading, if it alone learned a lost shard record during the majority's
+outage. That stays. Its greeting is the same if two unreachable nodes acknowledged writes with it, and then the majority serves stale
+values. The nodes keep their replicas, and start again once that peer is stopped.
 
 **Tests.** `tests/operations/test_forked_cluster.py`. The expected failure `tests/known_issues/test_partition_across_a_restore.py`
-shows the time before the partition ends.
+shows the time before the fork ends.

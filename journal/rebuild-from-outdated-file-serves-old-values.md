@@ -35,9 +35,13 @@ then keeps every write, under new versions. Fewer crashes, and shards whose hold
 second exempted all shards if one node had stopped without etcd. Counting each drained node without evidence was rejected:
 one crash in a cluster that once removed two nodes would report a loss.
 
-**No fix is possible** if the operator omits a node that no file knows and whose disk is gone, or for the files of nodes that
-were falsely declared destroyed, with the loss accepted. Only the lost etcd and the crashed nodes knew of that, so the input
-equals that of `test_rebuild_keeps_shards_whose_replicas_are_all_saved`. Losing all shards whenever three nodes are declared
+**Files of declared nodes.** After a false declaration and an accepted loss, those files looked current. Each node now rewrites
+`last-record.bin` when it learns of a declaration, and the rebuild counts no file of a declared incarnation as current.
+`test_crashed_nodes_know_that_the_saved_nodes_were_declared` tests that.
+
+**No fix is possible** if the operator omits a node that no file knows, or that was declared, and no `last-record.bin` has that fact,
+because those disks are gone or were full. Only the lost etcd and the crashed nodes knew it, so the input
+equals that of `test_rebuild_keeps_shards_whose_replicas_are_all_saved`, which must keep its shards. Losing all shards whenever three nodes are declared
 would fail a whole cluster because of three nodes that died long ago.
 
 **Tests.** `tests/operations/test_outdated_files.py`, two tests in `test_etcd_history.py`, and the simulator's episode

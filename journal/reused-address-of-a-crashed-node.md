@@ -1,16 +1,14 @@
-# Another cluster at the address of a crashed node blocks the start
+# Another cluster at the address of a crashed node blocked the start
 
-**Open.** Found by a model tester, on real processes. 0.3.0 also fails.
+**Found by** a model tester, on real processes. 0.3.0 also fails.
 
-**Symptom.** A node crashes and is replaced, and a daemon of another cluster with the same `cluster.name` then runs at its address.
-After a planned stop, none of the four nodes starts, and the error falsely suggests that etcd has lost data (2 of 2 runs). Another
-`cluster.name` avoids it, unless that cluster runs 0.3.0 (1 of 1 run).
+**Symptom.** A node crashed and was replaced, and a daemon of another cluster with the same `cluster.name`, or of 0.3.0, then ran at its
+address. After a planned stop, none of the four nodes started, and the error falsely suggested that etcd had lost data.
 
-**Cause.** `Admission::handle_probe` ignores another cluster only at the address of a node that is recorded as stopped, and
-`start_probes` skips only nodes that were declared destroyed. The record of a crashed node is neither.
+**Cause.** The admission ignored another cluster only at the address of a node that is recorded as stopped.
 
-**Untried fix.** The tester suggested none. The cause points to extending one of these two filters to crashed nodes, which must
-still detect an etcd that has lost its data while nodes run. No fix was attempted, for lack of time.
+**Fix.** A daemon with another history counts only if it [may use this etcd](copy-of-a-cluster-blocks-the-start.md), or has the
+cluster ID and name of the probed record and no rebuild in between, as when keys were copied to a new etcd. An earlier release does
+not count at the address of a record with a token, because it cannot have registered after that.
 
-**Test.** The expected failure `test_start_ignores_another_cluster_at_the_address_of_a_crashed_node` in
-`tests/known_issues/test_reused_peer_address.py`. It passes if the other cluster uses another address.
+**Tests.** `tests/operations/test_reused_peer_address.py` and `StartIgnoresAnEarlierReleaseAtTheAddressOfANodeWithAToken`.

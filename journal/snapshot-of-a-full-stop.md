@@ -22,8 +22,11 @@ running nodes logged `etcd has the current records again` and discarded replicas
 | No node started once another cluster used the address of a drained node. Copies of saved files could not start a separate cluster while the original ran. | The admission trusted whoever answered at a stopped node's address. | Such an answer counts only if it has this history, or this cluster ID and a higher node ID, as after a rebuild. | `test_start_ignores_another_cluster_at_the_address_of_a_drained_node`, `test_copies_of_saved_files_start_a_separate_cluster` |
 | With 60 retired names, 56 of 60 reads were stale. | The 24 stopped nodes were a uniform sample. | Those with a saved file come first, and then the highest IDs. | `FullStopScenario` |
 
-**Still open.** If no other node runs, nodes that have been stopped since the snapshot see exactly what they would after a planned
-stop in which the others failed to return. `tests/known_issues/test_snapshot_without_running_nodes.py` shows it.
+**No fix is possible** while no other node runs. In one run, all nodes stop, and two of them start while the others stay off. In
+another, the others restart, write and stop in between, and etcd is restored. The two nodes have the same files, read the same
+etcd and get the same refused connections. In the first run they must serve, since two crashes may cost no blob; in the second any
+answer is stale. `tests/known_issues/test_snapshot_without_running_nodes.py` shows it. The first start of a node with a current file
+is the first evidence, and now [ends those nodes](fork-after-a-restart.md).
 See also [the partition across a restore](partition-across-a-restore.md) and [forks of a shard record](fork-of-a-shard-record.md).
 
 **Tests.** `test_restore_refuses_a_file_of_another_branch_with_unused_ids`, `NodeRefusesTheSnapshotOfAFullStopWhileOthersRun` and `OvertakenHistoryScenario`. Random seeds now also restore such a snapshot.

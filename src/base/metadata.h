@@ -52,6 +52,8 @@ struct MetadataGuard {
   std::optional<Revision> max_item_revision;  // No item may have a later revision.
   std::string registration_key;               // Unless it is empty, its value must start with registration_prefix.
   std::string registration_prefix;
+  // Unless it is empty, a swap treats another value of its key like another revision, which branches of etcd repeat.
+  std::string replaced_value;
 
   friend bool operator==(const MetadataGuard&, const MetadataGuard&) = default;
 };

@@ -8,6 +8,7 @@
 #include <asio/ip/host_name.hpp>
 #include <regex>
 
+#include "base/key_hash.h"
 #include "daemon/config_file.h"
 #include "mirror/layout.h"
 #include "platform/dns_name.h"
@@ -172,6 +173,7 @@ SecuritySettings read_network_sections(ConfigFile& file, DaemonConfig& config) {
   file.read_string("peer.advertise", config.transport.advertised_address);
   file.read_boolean("peer.allow_plain_tcp", security.allows_plain_peers);
   file.read_strings("etcd.endpoints", config.etcd.endpoints);
+  for (const std::string& endpoint : config.etcd.endpoints) config.node.etcd_endpoints_hash += hash_key(endpoint);
   file.read_boolean("etcd.allow_plain_tcp", security.allows_plain_etcd);
   file.read_string("admin.listen", config.admin_address);
   for (const auto& [key, member] : kTlsKeys) file.read_path(key, security.tls.*member);

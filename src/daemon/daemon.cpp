@@ -188,7 +188,7 @@ std::optional<Time> Daemon::finish_batch(Time now) {
   if (node_->get_phase() == NodePhase::kFailed) clock_monitor_.stop_node(now);
   keep_lost_blobs();
   if (!worker_server_) return std::nullopt;
-  if (!record_write_.valid() && node_->get_phase() == NodePhase::kServing) store_own_record();
+  if (node_->get_phase() == NodePhase::kServing && is_record_write_due()) store_own_record();
   mirror_.publish_cluster_id(node_->get_cluster_id());
   transport_.flush();
   worker_server_->flush();
@@ -218,6 +218,13 @@ void Daemon::remove_obsolete_file() {
   if (!node_->is_saved_state_needed()) state_directory_.start_removal();
 }
 
+// After a declaration, only this file can tell a rebuild that the saved files of the declared nodes are outdated.
+bool Daemon::is_record_write_due() const {
+  if (!record_write_.valid()) return true;
+  return node_->get_context().map.get_destroyed_nodes().size() != stored_destroyed_count_ &&
+         record_write_.wait_for(0s) != std::future_status::timeout;
+}
+
 void Daemon::store_own_record() {
   const MetadataItem& record = node_->get_stored_record();
   if (node_->get_cluster_id() == 0) return;
@@ -225,10 +232,13 @@ void Daemon::store_own_record() {
   std::vector<Epoch> epochs;
   for (const protocol::ShardUpdate& update : node_->get_context().map.get_shards())
     epochs.push_back(update.record.epoch);
+  const std::vector<NodeId> destroyed_nodes = node_->get_context().map.get_destroyed_nodes().to_vector();
+  stored_destroyed_count_ = destroyed_nodes.size();
   if (record_write_.valid()) record_write_.get();
-  if (node_->get_phase() != NodePhase::kServing) return save_last_record(config_, record, cluster_id, epochs);
-  record_write_ =
-      std::async(std::launch::async | std::launch::deferred, save_last_record, config_, record, cluster_id, epochs);
+  if (node_->get_phase() != NodePhase::kServing)
+    return save_last_record(config_, record, cluster_id, epochs, destroyed_nodes);
+  record_write_ = std::async(std::launch::async | std::launch::deferred, save_last_record, config_, record, cluster_id,
+                             epochs, destroyed_nodes);
 }
 
 void Daemon::handle_stop_signal() {

@@ -41,6 +41,7 @@ class Daemon {
   void remove_obsolete_file();
 
   // Writes on another thread while the node serves.
+  bool is_record_write_due() const;
   void store_own_record();
   void handle_stop_signal();
   void stop_admitting_operations(Time now);
@@ -70,6 +71,7 @@ class Daemon {
   std::optional<HttpServer> http_server_;
   asio::steady_timer node_id_retry_timer_;
   std::future<void> record_write_;
+  size_t stored_destroyed_count_ = 0;
   SavedFile loaded_file_;  // Until the node starts.
   bool has_kept_lost_blobs_ = false;
   WriteStatistics write_statistics_;

@@ -11,7 +11,8 @@
 namespace coblob::daemon {
 namespace {
 
-// A saved file without replicas, whose records are the token of the history, the node's record and the epochs.
+// A saved file without replicas, whose records are the token of the history, the node's record, the epochs and the
+// destroyed nodes.
 std::filesystem::path get_last_record_path(const DaemonConfig& config) {
   return std::filesystem::path(config.state_directory) / protocol::kLastRecordFileName;
 }
@@ -20,23 +21,29 @@ std::optional<protocol::SavedState> read_last_record_file(const std::filesystem:
   if (!std::filesystem::exists(path)) return std::nullopt;
   const BufferedFile input(path, O_RDONLY, "r");
   SavedFile file = read_saved_records(input.get_stream(), std::filesystem::file_size(path));
-  return file.state.records.size() == 3 ? std::optional(std::move(file.state)) : std::nullopt;
+  return file.state.records.size() == 4 ? std::optional(std::move(file.state)) : std::nullopt;
+}
+
+template <typename T>
+std::vector<T> decode_list(const MetadataItem& item) {
+  return decode_object<std::vector<T>>(as_byte_span(item.value)).value_or(std::vector<T>());
 }
 
 }  // namespace
 
 void save_last_record(const DaemonConfig& config, const MetadataItem& record, uint64_t cluster_id,
-                      const std::vector<Epoch>& epochs) {
+                      const std::vector<Epoch>& epochs, const std::vector<NodeId>& destroyed_nodes) {
   const std::filesystem::path path = get_last_record_path(config);
   const std::filesystem::path temporary_path = std::filesystem::path(path).replace_extension("tmp");
   try {
     const BufferedFile output(temporary_path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, "w");
-    write_saved_file(
-        output.get_stream(),
-        {config.transport.cluster_name,
-         config.node.name,
-         {.cluster_id = cluster_id,
-          .records = {{"history", config.node.history.token}, record, {"epochs", encode_object(epochs)}}}});
+    write_saved_file(output.get_stream(), {config.transport.cluster_name,
+                                           config.node.name,
+                                           {.cluster_id = cluster_id,
+                                            .records = {{"history", config.node.history.token},
+                                                        record,
+                                                        {"epochs", encode_object(epochs)},
+                                                        {"destroyed", encode_object(destroyed_nodes)}}}});
     check_system_call(std::fflush(output.get_stream()), "write");
     check_system_call(fsync(fileno(output.get_stream())), "fsync");
     std::filesystem::rename(temporary_path, path);
@@ -51,7 +58,11 @@ std::optional<protocol::LastStart> load_last_start(const DaemonConfig& config) {
   try {
     const std::optional<protocol::SavedState> state = read_last_record_file(path);
     std::optional<protocol::NodeRecord> node = state ? protocol::decode_node_record(state->records[1]) : std::nullopt;
-    return node ? std::optional(protocol::LastStart{state->cluster_id, std::move(*node)}) : std::nullopt;
+    if (!node) return std::nullopt;
+    const std::vector<Epoch> epochs = decode_list<Epoch>(state->records[2]);
+    return protocol::LastStart{state->cluster_id, std::move(*node),
+                               epochs.empty() ? kNoEpoch : std::ranges::max(epochs),
+                               decode_list<NodeId>(state->records[3])};
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
         fmt::format("cannot read {}: {}; move it away, and pass node {} to --destroyed if it has "
@@ -68,8 +79,7 @@ void load_last_record(DaemonConfig& config) {
     const std::vector<MetadataItem>& records = state->records;
     if (records[0].value == config.node.history.token) config.node.last_record = records[1];
     config.node.last_cluster_id = state->cluster_id;
-    config.node.last_epochs =
-        decode_object<std::vector<Epoch>>(as_byte_span(records[2].value)).value_or(std::vector<Epoch>());
+    config.node.last_epochs = decode_list<Epoch>(records[2]);
   } catch (const std::runtime_error& error) {
     spdlog::warn("cannot read {}, with which this start would detect a restored etcd: {}", path.string(), error.what());
   }

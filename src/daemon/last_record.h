@@ -1,5 +1,6 @@
-// The file in which a node keeps its own record when it joins and after a complete drain. Without a saved file, only
-// this tells the next start that etcd is older, and would let it serve the outdated replicas of others.
+// The file in which a node keeps its own record when it joins, after a declaration and after a complete drain. Without
+// a saved file, only this tells the next start that etcd is older, and would let it serve the outdated replicas of
+// others.
 #pragma once
 
 #include "daemon/config.h"
@@ -9,7 +10,7 @@ namespace coblob::daemon {
 
 // Blocks. Only logs a failure.
 void save_last_record(const DaemonConfig& config, const MetadataItem& record, uint64_t cluster_id,
-                      const std::vector<Epoch>& epochs);
+                      const std::vector<Epoch>& epochs, const std::vector<NodeId>& destroyed_nodes);
 
 // Returns nullopt if there is no file. Throws std::runtime_error if it is unreadable.
 std::optional<protocol::LastStart> load_last_start(const DaemonConfig& config);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <asio/executor_work_guard.hpp>
+#include <chrono>
 #include <span>
 
 #include "base/codec.h"
@@ -35,18 +36,21 @@ struct ExportedStart {
   uint64_t cluster_id = 0;
   std::string key;
   std::string value;
+  Epoch max_epoch = kNoEpoch;
+  std::vector<NodeId> destroyed_nodes;
 };
 
 MetadataItem encode_last_start(const protocol::LastStart& start) {
   const MetadataItem item = protocol::encode_record(start.node);
-  return {std::string(kLastStartKey), encode_object(ExportedStart{start.cluster_id, item.key, item.value})};
+  return {std::string(kLastStartKey),
+          encode_object(ExportedStart{start.cluster_id, item.key, item.value, start.max_epoch, start.destroyed_nodes})};
 }
 
 protocol::LastStart decode_last_start(const MetadataItem& item, const std::string& path) {
   const std::optional<ExportedStart> start = decode_object<ExportedStart>(as_byte_span(item.value));
   const auto node = start ? protocol::decode_node_record({start->key, start->value}) : std::nullopt;
   if (!node) throw std::runtime_error(fmt::format("cannot read the records of {}: its last start is malformed", path));
-  return {start->cluster_id, *node};
+  return {start->cluster_id, *node, start->max_epoch, start->destroyed_nodes};
 }
 
 // Calls etcd synchronously.
@@ -155,7 +159,8 @@ void restore_records(const DaemonConfig& config, const std::vector<std::string>&
     }
     states.push_back({std::move(file.node_name), std::move(file.state)});
   }
-  const protocol::RestoredRecords restored = protocol::restore_records(states, destroyed_names, last_starts);
+  const protocol::RestoredRecords restored = protocol::restore_records(
+      states, destroyed_names, last_starts, std::chrono::system_clock::now().time_since_epoch());
   const std::span items(restored.items);
   RecordWriter writer(config.etcd);
   writer.wait_for_endpoint();

@@ -87,10 +87,13 @@ json encode_value_comparison(const std::string& encoded_key, const char* relatio
   return {{"key", encoded_key}, {"target", "VALUE"}, {"result", relation}, {"value", absl::Base64Escape(value)}};
 }
 
-json encode_swap_operation(const std::string& item_prefix, const MetadataItem& item) {
+json encode_swap_operation(const std::string& item_prefix, const MetadataItem& item,
+                           const std::string& replaced_value = {}) {
   const std::string key = absl::Base64Escape(item_prefix + item.key);
+  json comparisons = json::array({encode_revision_comparison({{"key", key}}, "EQUAL", item.revision)});
+  if (!replaced_value.empty()) comparisons.push_back(encode_value_comparison(key, "EQUAL", replaced_value));
   return {{"request_txn",
-           {{"compare", json::array({encode_revision_comparison({{"key", key}}, "EQUAL", item.revision)})},
+           {{"compare", comparisons},
             {"success", json::array({encode_put_operation(key, item.value), encode_range_operation(key)})},
             {"failure", json::array({encode_range_operation(key)})}}}};
 }
@@ -264,11 +267,13 @@ MetadataChanges read_changes(Endpoint& endpoint, const EtcdOptions& options, Rev
 }
 
 std::vector<SwapResult> swap_items(Endpoint& endpoint, const EtcdOptions& options,
-                                   const std::vector<MetadataItem>& items, const MetadataGuard& guard) {
+                                   const std::vector<MetadataItem>& items,
+                                   const std::vector<std::string>& replaced_values, const MetadataGuard& guard) {
   const std::string item_prefix = get_item_prefix(options);
   json request = {{"compare", encode_guard(options, guard)}};
-  for (const MetadataItem& item : items) {
-    request["success"].push_back(encode_swap_operation(item_prefix, item));
+  for (size_t index = 0; index < items.size(); ++index) {
+    const MetadataItem& item = items[index];
+    request["success"].push_back(encode_swap_operation(item_prefix, item, replaced_values[index]));
     request["failure"].push_back(encode_range_operation(absl::Base64Escape(item_prefix + item.key)));
   }
   request["failure"].push_back(encode_range_operation(encode_history_key(options)));

@@ -33,8 +33,9 @@ MetadataChanges read_changes(Endpoint& endpoint, const EtcdOptions& options, Rev
 HistoryId initialize_node_counter(Endpoint& endpoint, const EtcdOptions& options, NodeId last_node_id);
 
 // If etcd passes guard, makes an independent compare-and-swap for each item, all in one transaction. Returns the
-// results in the same order. The keys are distinct.
+// results in the same order. The keys are distinct. replaced_values has the MetadataGuard::replaced_value of each item.
 std::vector<SwapResult> swap_items(Endpoint& endpoint, const EtcdOptions& options,
-                                   const std::vector<MetadataItem>& items, const MetadataGuard& guard);
+                                   const std::vector<MetadataItem>& items,
+                                   const std::vector<std::string>& replaced_values, const MetadataGuard& guard);
 
 }  // namespace coblob::etcd

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <asio/post.hpp>
+#include <utility>
 
 #include "etcd/operations.h"
 
@@ -19,7 +20,8 @@ constexpr size_t kMaxPendingItemCount = 2 * kMaxBatchItemCount;
 
 void SwapBatcher::queue_swap(MetadataItem item, MetadataGuard guard, Callback callback) {
   if (queue_.empty()) asio::post(io_context_, lifetime_.guard([this] { send_batches(); }));
-  queue_.push_back({std::move(item), std::move(guard), std::move(callback)});
+  std::string replaced_value = std::exchange(guard.replaced_value, {});
+  queue_.push_back({std::move(item), std::move(replaced_value), std::move(guard), std::move(callback)});
 }
 
 void SwapBatcher::send_batches() {
@@ -29,25 +31,26 @@ void SwapBatcher::send_batches() {
 
 void SwapBatcher::send_batch() {
   std::vector<MetadataItem> items;
+  std::vector<std::string> replaced_values;
   std::vector<Callback> callbacks;
   const MetadataGuard guard = queue_.front().guard;
   size_t byte_count = 0;
   for (; !queue_.empty() && items.size() < kMaxBatchItemCount; queue_.pop_front()) {
     Swap& swap = queue_.front();
-    byte_count += swap.item.key.size() + swap.item.value.size();
+    byte_count += swap.item.key.size() + swap.item.value.size() + swap.replaced_value.size();
     // etcd rejects a transaction that puts one key twice.
     const bool is_duplicate = std::ranges::find(items, swap.item.key, &MetadataItem::key) != items.end();
     if (is_duplicate || swap.guard != guard || (!items.empty() && byte_count > kMaxBatchBytes)) break;
     items.push_back(std::move(swap.item));
+    replaced_values.push_back(std::move(swap.replaced_value));
     callbacks.push_back(std::move(swap.callback));
   }
   ++pending_batch_count_;
   pending_item_count_ += items.size();
   // A hedged duplicate is harmless: at most one of the attempts finds the expected revision.
   gateway_.run_operation<std::vector<SwapResult>>(
-      [&options = options_, items = std::move(items), guard](Endpoint& endpoint) {
-        return swap_items(endpoint, options, items, guard);
-      },
+      [&options = options_, items = std::move(items), replaced_values = std::move(replaced_values),
+       guard](Endpoint& endpoint) { return swap_items(endpoint, options, items, replaced_values, guard); },
       [](const std::vector<SwapResult>& results) { return results.front().has_passed_guard; },
       options_.swap_hedge_delay,
       [this, callbacks = std::move(callbacks)](auto states) { finish_batch(callbacks, std::move(states)); });

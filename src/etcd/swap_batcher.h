@@ -19,7 +19,8 @@ class SwapBatcher {
  private:
   struct Swap {
     MetadataItem item;
-    MetadataGuard guard;
+    std::string replaced_value;
+    MetadataGuard guard;  // Without replaced_value, so that it can equal that of other swaps.
     Callback callback;
   };
 

@@ -114,14 +114,18 @@ std::vector<Daemon*> Cluster::get_running_daemons() {
 
 void Cluster::store_record(ShardId shard, const protocol::ShardRecord& record) {
   const protocol::ShardUpdate& current = assignments_[shard].update;
-  metadata.apply_swap(protocol::encode_record(protocol::ShardUpdate{shard, current.revision, record}));
+  protocol::ShardUpdate update{shard, current.revision, record};
+  if (!record.proposal_times.empty())
+    update.record.proposal_times.back() = get_daemon(record.get_owner()).read_wall_clock();
+  metadata.apply_swap(protocol::encode_record(update));
   get_daemon(record.get_owner()).deliver_frame(record.members.back().node, encode_object(protocol::Message(current)));
 }
 
 bool Cluster::reports_full_replication(Daemon& daemon) {
   if (daemon.get_loop().is_paused()) return false;
   for (const ShardAssignment& assignment : assignments_) {
-    if (!std::ranges::all_of(assignment.members, [&](NodeId node) { return get_daemon(node).is_running(); })) {
+    if (!std::ranges::all_of(assignment.members,
+                             [&](NodeId node) { return has_daemon(node) && get_daemon(node).is_running(); })) {
       return false;
     }
   }
@@ -148,7 +152,7 @@ void Cluster::route_frame(Daemon& sender, NodeId receiver, std::string frame, bo
 }
 
 Daemon* Cluster::find_destination(const Daemon& sender, NodeId receiver) {
-  Daemon* daemon = receiver <= daemons_.size() ? &get_daemon(receiver) : nullptr;
+  Daemon* daemon = has_daemon(receiver) ? &get_daemon(receiver) : nullptr;
   if (!sender.is_foreign && daemon == nullptr) return nullptr;
   const HostIndex host = sender.is_foreign ? sender.foreign_peer_hosts.at(receiver) : daemon->get_host();
   if (Daemon* foreign = find_foreign_daemon(host); foreign != nullptr && foreign->get_id() == receiver) return foreign;

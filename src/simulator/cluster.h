@@ -60,6 +60,8 @@ class Cluster {
   }
 
   // Daemons stay accessible after they end.
+  // False for the unused IDs that a rebuild of etcd gives to a lost shard.
+  bool has_daemon(NodeId node) const { return node <= daemons_.size(); }
   Daemon& get_daemon(NodeId node) { return *daemons_.at(node - 1); }
   // Returns null if host has never had a daemon.
   Daemon* find_latest_daemon(HostIndex host);

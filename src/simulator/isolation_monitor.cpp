@@ -50,6 +50,7 @@ bool is_isolated_since(Cluster& cluster, Daemon& daemon, TrueTime start) {
 
 // Returns the hosts to which owner can have granted a cache lease since start.
 std::vector<HostIndex> find_possible_lease_holders(Cluster& cluster, ShardId shard, NodeId owner, TrueTime start) {
+  if (!cluster.has_daemon(owner)) return {};
   Daemon& daemon = cluster.get_daemon(owner);
   const TrueTime ownership_lease_start =
       start - protocol::add_drift(cluster.context.config.node.cluster.ownership_lease);

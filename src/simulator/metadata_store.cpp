@@ -56,7 +56,8 @@ SwapResult MetadataStore::apply_guarded_swap(const MetadataItem& item, const Met
       read_item(guard.witness_key).revision >= guard.witness_revision &&
       read_item(guard.registration_key).value.starts_with(guard.registration_prefix) &&
       (!guard.max_item_revision || collect_changes(*guard.max_item_revision, "", data_.revision).items.empty());
-  return {has_passed_guard ? apply_swap(item) : read_item(item.key), data_.history_id, has_passed_guard};
+  const bool has_value = guard.replaced_value.empty() || read_item(item.key).value == guard.replaced_value;
+  return {has_passed_guard && has_value ? apply_swap(item) : read_item(item.key), data_.history_id, has_passed_guard};
 }
 
 bool MetadataStore::lacks_allocation_proof(const MetadataGuard& guard) const {

@@ -205,7 +205,8 @@ void MistakePhase::restore_records(const std::vector<bool>& has_current_file) {
   try {
     const protocol::RestoredRecords restored = protocol::restore_records(states, destroyed_names);
     const auto is_declared = [&](NodeId node) {
-      return std::ranges::count(destroyed_names, get_host_name(cluster_.get_daemon(node).get_host())) != 0;
+      return !cluster_.has_daemon(node) ||
+             std::ranges::count(destroyed_names, get_host_name(cluster_.get_daemon(node).get_host())) != 0;
     };
     for (const ShardId shard : restored.lost_shards) {
       if (destroyed_names.size() < protocol::kReplicaCount ||

@@ -227,6 +227,18 @@ TEST(EtcdGuardTest, SwapStoresNothingUnlessEachConditionHolds) {
   EXPECT_THAT(client.swap_item({"key", "value"}), Optional(FieldsAre("key", "value", revision + 1)));
 }
 
+TEST(EtcdGuardTest, SwapReplacesOnlyTheExpectedValue) {
+  TestEtcd etcd(1, /*use_tls=*/false);
+  BlockingClient client(etcd.get_options());
+  ASSERT_TRUE(client.wait_for_response());
+  const MetadataItem item = client.swap_item({"key", "current"}).value();
+  client.guard.replaced_value = "forked";
+  EXPECT_EQ(client.swap_item({"key", "successor", item.revision}), item);
+  client.guard.replaced_value = item.value;
+  EXPECT_THAT(client.swap_item({"key", "successor", item.revision}),
+              Optional(FieldsAre("key", "successor", item.revision + 1)));
+}
+
 TEST(EtcdGuardTest, OnlyAnotherDaemonReplacesTheAllocationProof) {
   TestEtcd etcd(1, /*use_tls=*/false);
   BlockingClient client(etcd.get_options());

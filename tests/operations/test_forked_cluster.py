@@ -1,4 +1,4 @@
-"""Nodes that took over a shard on a restored etcd exit when they meet the nodes that have the lost records."""
+"""Nodes that took over a shard on a restored etcd exit when they learn of the lost records."""
 
 import contextlib
 
@@ -6,31 +6,98 @@ import pytest
 
 from support.daemon import wait_for_log
 from support.etcd import Etcd
-from support.forked_cluster import replace_etcd_data, start_forked_cluster
+from support.forked_cluster import (
+    replace_etcd_data,
+    restore_etcd_after_full_stop,
+    restore_etcd_during_partition,
+    start_fork,
+)
 from support.polling import wait_until
+
+
+def check_forked_nodes_exit(cluster, indices):
+    for index in indices:
+        assert cluster.wait_for_exit_code(index) == 1
+        assert "has followed an etcd that was restored" in cluster.read_log(index)
+
+
+def check_restarts_are_refused(cluster, start_daemon, indices):
+    for index in indices:
+        assert "etcd was restored" in start_daemon(cluster.get_node(index)["config"]).wait_for_refusal()
+
+
+def check_new_value(cluster, indices):
+    for index in indices:
+        assert cluster.connect(index).get("key", timeout=30) == b"new"
 
 
 @pytest.mark.parametrize("is_current_data_back", [False, True])
 def test_nodes_of_the_restored_branch_exit_after_the_partition(start_cluster, tmp_path, is_current_data_back):
-    cluster, cut_indices, other_indices = start_forked_cluster(start_cluster, tmp_path)
-    cluster.connect(cut_indices[0]).put("forked_key", b"value", timeout=60)
-    cluster.wait_until_replicated(cut_indices[0])
-    for index in other_indices:
-        wait_until(lambda index=index: cluster.get_status(index)["record_problem"], f"node {index} to refuse etcd")
+    cluster, cut_indices, other_indices = restore_etcd_during_partition(start_cluster, tmp_path)
+    cluster.pause_nodes(*other_indices)
+    start_fork(cluster, cut_indices)
+    # No node reads the records of the other branch from etcd, so only the handshakes decide.
+    Etcd(cluster).kill_member()
+    cluster.resume_nodes(*other_indices)
     if is_current_data_back:
-        Etcd(cluster).kill_member()
+        cluster.pause_nodes(*cut_indices)
         replace_etcd_data(cluster, tmp_path / "current")
         for index in other_indices:
             wait_for_log(cluster, index, "etcd has the current records again")
+        Etcd(cluster).kill_member()
+        cluster.resume_nodes(*cut_indices)
 
     cluster.heal_network()
-    for index in cut_indices:
-        assert cluster.wait_for_exit_code(index) == 1
-        assert "has followed an etcd that was restored" in cluster.read_log(index)
+    check_forked_nodes_exit(cluster, cut_indices)
     # systemd restarts them.
+    cluster.restart_etcd()
     for index in cut_indices:
-        with contextlib.suppress(AssertionError):
+        with contextlib.suppress(AssertionError):  # The command fails, and reaps the daemon, if that exits at once.
             cluster.restart_nodes(index)
-        assert cluster.wait_for_exit_code(index) == 1
+        wait_until(lambda index=index: "coblobd: etcd was restored" in cluster.read_log(index), f"node {index} to exit")
+    check_new_value(cluster, other_indices)
+
+
+def test_nodes_of_the_restored_branch_exit_during_the_partition(start_cluster, tmp_path):
+    cluster, cut_indices, other_indices = restore_etcd_during_partition(start_cluster, tmp_path)
+    cluster.pause_nodes(*other_indices)
+    start_fork(cluster, cut_indices)
+    cluster.resume_nodes(*other_indices)
+    check_forked_nodes_exit(cluster, cut_indices)
+    check_new_value(cluster, other_indices)
+
+    Etcd(cluster).kill_member()
+    replace_etcd_data(cluster, tmp_path / "current")
     for index in other_indices:
-        assert cluster.connect(index).get("key", timeout=30) == b"new"
+        wait_for_log(cluster, index, "etcd has the current records again")
+
+
+@pytest.mark.parametrize("do_forked_nodes_reach_etcd", [False, True])
+def test_forked_nodes_exit_after_the_current_nodes_restart(start_cluster, tmp_path, do_forked_nodes_reach_etcd):
+    cluster, cut_indices, other_indices = restore_etcd_during_partition(start_cluster, tmp_path)
+    cluster.terminate_nodes(*other_indices)
+    start_fork(cluster, cut_indices)
+    Etcd(cluster).kill_member()
+    if not do_forked_nodes_reach_etcd:
+        cluster.heal_network()
+        cluster.isolate_nodes(*cut_indices, target="etcd")
+    replace_etcd_data(cluster, tmp_path / "current")
+
+    cluster.restart_nodes(*other_indices)
+    check_forked_nodes_exit(cluster, cut_indices)
+    check_new_value(cluster, other_indices)
+
+
+def test_start_with_a_current_file_ends_the_nodes_that_run_on_a_snapshot(start_cluster, start_daemon, tmp_path):
+    cluster, late_indices, other_indices = restore_etcd_after_full_stop(start_cluster, tmp_path)
+    cluster.restart_nodes(*late_indices)
+    cluster.connect(late_indices[0]).get("key", timeout=30)
+
+    check_restarts_are_refused(cluster, start_daemon, other_indices[:1])
+    check_forked_nodes_exit(cluster, late_indices)
+    check_restarts_are_refused(cluster, start_daemon, late_indices)
+
+    Etcd(cluster).restore_data(tmp_path / "current")
+    check_restarts_are_refused(cluster, start_daemon, late_indices)
+    cluster.restart_nodes(*other_indices)
+    check_new_value(cluster, other_indices)

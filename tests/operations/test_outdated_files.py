@@ -3,6 +3,7 @@
 import re
 import shutil
 import signal
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,9 +13,11 @@ import coblob
 from support.cluster import pause_process
 from support.daemon import check_blobs, get_saved_file, store_blobs, wait_for_log
 from support.etcd import Etcd
+from support.placement import Placement
 from support.polling import wait_until
-from support.rebuild import export_all_records, rebuild_etcd, run_record_command
+from support.rebuild import crash_after_false_declaration, export_all_records, rebuild_etcd, run_record_command
 
+VERSION_SEQUENCE_BITS = 40
 # After a restart or an accepted loss, a shard waits for both leases.
 SETTINGS = {"protocol.rebalance_delay": "1s", "cluster.cache_lease": "250ms", "cluster.ownership_lease": "1s"}
 
@@ -60,16 +63,21 @@ def check_loss_and_salvage(cluster, indices, old_blobs, new_blobs):
         assert view.version > new_blobs[key][0]
 
 
-def test_file_of_an_earlier_etcd_outage(start_cluster):
+@pytest.mark.parametrize("returning_indices", [[], [0, 1, 2]])
+def test_file_of_an_earlier_etcd_outage(start_cluster, returning_indices):
     cluster = start_cluster(node_count=4, settings=SETTINGS | {"protocol.drain_timeout": "1s"})
     etcd = Etcd(cluster)
     old_blobs = store_blobs(cluster.connect(), seed=1)
     etcd.kill_member()
     cluster.terminate_nodes(0, 1, 2, 3)
     etcd.restart_member()
+    old_files = {index: get_saved_file(cluster, index).read_bytes() for index in returning_indices}
     cluster.restart_nodes(0, 1, 2)
     new_blobs = overwrite_blobs_and_crash(cluster, 0, 1, 2)
     rebuild_etcd(cluster)
+    # As if these nodes had been unreachable, and had crashed before they removed their files.
+    for index, content in old_files.items():
+        get_saved_file(cluster, index).write_bytes(content)
     check_loss_and_salvage(cluster, range(4), old_blobs, new_blobs)
 
 
@@ -109,10 +117,43 @@ def test_crashed_nodes_left_the_files_that_they_had_loaded(start_cluster, tmp_pa
     check_loss_and_salvage(cluster, range(3), old_blobs, new_blobs)
 
 
-def test_declared_node_whose_start_no_file_knows_exits(start_cluster):
+def test_second_rebuild_repeats_no_version_of_the_first(start_cluster):
+    cluster = start_cluster(
+        node_count=5, settings=SETTINGS | {"cluster.shard_count": 1, "protocol.drain_timeout": "1s"}
+    )
+    etcd = Etcd(cluster)
+    indices = Placement(cluster.get_status()).shard_members[0]
+    etcd.kill_member()
+    cluster.terminate_nodes(*range(5))
+    etcd.restart_member()
+    rebuild_etcd(cluster)
+    record_file = get_saved_file(cluster, indices[0]).with_name("last-record.bin")
+    record_file.unlink(missing_ok=True)
+    cluster.restart_nodes(*indices)
+    version = cluster.connect(indices[0]).put("key", b"value", timeout=60)
+    wait_until(record_file.exists, "the node to store its start")
+    cluster.kill_nodes(*indices)
+
+    rebuild_with_missing_nodes_declared(cluster)
+    epoch = struct.unpack_from("<I", etcd.read_value("metadata/shards/0"), 1)[0]
+    assert epoch > (version >> VERSION_SEQUENCE_BITS) + 1000
+
+
+def test_crashed_nodes_know_that_the_saved_nodes_were_declared(start_cluster):
+    cluster, member_indices = crash_after_false_declaration(start_cluster)
+    assert "1 shards are lost" in rebuild_with_missing_nodes_declared(cluster)
+    cluster.restart_nodes(*member_indices)
+    with pytest.raises(coblob.DataLostError):
+        cluster.connect(member_indices[0]).get("key", timeout=60)
+
+
+@pytest.mark.parametrize("is_second_rebuild", [False, True])
+def test_declared_node_whose_start_no_file_knows_exits(start_cluster, is_second_rebuild):
     cluster = start_cluster(node_count=3, settings=SETTINGS)
     cluster.terminate_nodes(0, 1, 2)
     paths = export_all_records(cluster)
+    if is_second_rebuild:
+        rebuild_etcd(cluster)
     [index] = cluster.add_nodes()
     wait_until(lambda: cluster.get_status(index)["phase"] == "serving", "the node to join")
     Etcd(cluster).delete_keys()
@@ -157,7 +198,7 @@ def test_acceptance_outlasts_a_node_that_is_silent_during_the_salvage(start_clus
     run_record_command(cluster, 0, "--restore-records", *paths, "--destroyed", "node1", "node2", "joined_later")
     cluster.restart_nodes(0, 1, 2)
 
-    # After a change of members the owner can withdraw the loss, and needs etcd to report it again.
+    # The changes of members need etcd, so they must end before it is paused.
     def is_loss_stable():
         epoch = cluster.get_status()["shards"][0]["epoch"]
         time.sleep(0.5)

@@ -118,6 +118,48 @@ TEST_F(HistoryScenario, NodeChangesNoRestoredEtcdThatHasOvertakenItsWitness) {
   expect_failover_only_on_current_data(snapshot);
 }
 
+TEST_F(HistoryScenario, FailoverReplacesNoRecordOfAnotherBranchWithTheSameRevision) {
+  start_cluster();
+  take_outdated_snapshot();
+  MetadataStore::Data data = cluster_->metadata.get_data();
+  protocol::ShardUpdate update = cluster_->get_assignment(kShard).update;
+  update.record.proposal_times.back() += 1ms;
+  data.histories.at(protocol::get_shard_key(kShard)).back() = protocol::encode_record(update);
+  load_wrong_data(data);
+  cluster_->has_wrong_metadata = false;  // The guard passes, and only the swap fails.
+  crash_node(second_backup_);
+  run_for(5s);
+  EXPECT_EQ(cluster_->metadata.get_revision(), data.revision);
+}
+
+// The simulator's connections outlast any partition.
+TEST_F(HistoryScenario, ForkEndsOnTheConnectionsFromBeforeThePartition) {
+  start_with_cached_value();
+  const MetadataStore::Data snapshot = cluster_->metadata.get_data();
+  const std::vector<NodeId> cut_nodes{second_backup_, spares_[0], spares_[1]};
+  const std::vector<NodeId> other_nodes{owner_, first_backup_, writer_, reader_, spares_[2], spares_[3]};
+  for (const NodeId cut_node : cut_nodes) {
+    for (const NodeId node : other_nodes) {
+      get_daemon(node).greeted_peers.insert(&get_daemon(cut_node));
+      get_daemon(cut_node).greeted_peers.insert(&get_daemon(node));
+    }
+    cluster_->metadata.set_outage(get_daemon(cut_node).get_host(), 15s);
+  }
+  partition_nodes(cut_nodes, 30s);
+  run_for(10s);
+  load_wrong_data(snapshot);
+  run_for(4s);
+  for (const NodeId node : other_nodes) cluster_->metadata.set_outage(get_daemon(node).get_host(), 1h);
+  // The three nodes cannot detect this restore.
+  cluster_->has_wrong_metadata = false;
+  run_for(14s);
+  ASSERT_EQ(get_daemon(spares_[0]).get_node().get_context().map.get_record(kShard).get_owner(), second_backup_);
+  set_etcd_reachable(false);
+  run_for(10s);
+  for (const NodeId node : cut_nodes) EXPECT_FALSE(get_daemon(node).is_running());
+  for (const NodeId node : other_nodes) EXPECT_TRUE(get_daemon(node).is_running());
+}
+
 // The parameter is the number of drained nodes that never started again.
 class FullStopScenario : public HistoryScenario, public testing::WithParamInterface<uint32_t> {};
 
@@ -215,18 +257,22 @@ TEST_F(OvertakenHistoryScenario, NodeKeepsRefusingAnEtcdThatLacksAnyRecord) {
 class ShardForkScenario : public OvertakenHistoryScenario {
  protected:
   // Replaces second_backup_, and returns a record with a higher epoch from a branch in which that did not happen.
-  MetadataItem fork_shard_record(bool keeps_replaced_member) {
+  MetadataItem fork_shard_record(bool keeps_replaced_member, size_t extra_epoch_count = 0) {
     start_cluster();
     snapshot_ = cluster_->metadata.get_data();
     protocol::ShardRecord record = get_record();
     change_members({owner_, first_backup_, spares_[0]});
     run_for(5s);
-    while (record.epoch <= get_record().epoch + 1)
-      record = record.make_successor({second_backup_, spares_[1], spares_[2]});
+    const auto change_fork = [&](const std::vector<NodeId>& members) {
+      record = record.make_successor(members);
+      record.proposal_times.back() = get_daemon(owner_).read_wall_clock();
+    };
+    while (record.epoch <= get_record().epoch + 1 + extra_epoch_count)
+      change_fork({second_backup_, spares_[1], spares_[2]});
     if (!keeps_replaced_member) {
-      record = record.make_successor({spares_[1], spares_[2], spares_[3]});
-      record = record.make_successor({spares_[1], spares_[3], reader_});
-      record = record.make_successor({spares_[3], reader_, writer_});
+      change_fork({spares_[1], spares_[2], spares_[3]});
+      change_fork({spares_[1], spares_[3], reader_});
+      change_fork({spares_[3], reader_, writer_});
     }
     record.clear_history();
     return protocol::encode_record(protocol::ShardUpdate{kShard, cluster_->metadata.get_revision() + 1, record});
@@ -241,8 +287,12 @@ class ShardForkScenario : public OvertakenHistoryScenario {
     snapshot_.revision = item.revision;
     snapshot_.histories[item.key].push_back(item);
     cluster_->metadata.replace_data(snapshot_);
-    const protocol::Context& context = get_daemon(owner_).get_node().get_context();
-    return cluster_->context.poll_until([&] { return context.map.get_record(kShard).epoch != epoch; }, 20s);
+    return cluster_->context.poll_until(
+        [&] {
+          Daemon& daemon = get_daemon(owner_);
+          return !daemon.is_running() || daemon.get_node().get_context().map.get_record(kShard).epoch != epoch;
+        },
+        20s);
   }
 
   bool is_fork_merged(const MetadataItem& item) {
@@ -272,13 +322,30 @@ TEST_F(ShardForkScenario, ForkWithAReplacedMemberIsRefused) {
   EXPECT_FALSE(is_fork_adopted(item));
 }
 
-// A known issue: this record can also follow the current one.
 TEST_F(ShardForkScenario, ForkWithOnlyNewMembersIsRefused) {
   const MetadataItem item = fork_shard_record(/*keeps_replaced_member=*/false);
-  const bool is_merged = is_fork_merged(item);
+  EXPECT_FALSE(is_fork_merged(item));
+  EXPECT_FALSE(is_fork_adopted(item));
+}
+
+// A connection that has outlasted a partition has no handshake.
+TEST_F(ShardForkScenario, ForkFromAConnectedPeerIsIgnored) {
+  const protocol::Record record = protocol::decode_record(fork_shard_record(/*keeps_replaced_member=*/false));
+  set_etcd_reachable(false);
+  get_daemon(owner_).deliver_frame(reader_, encode_object(protocol::Message(std::get<protocol::ShardUpdate>(record))));
+  run_for(kStepDuration);
+  EXPECT_EQ(get_daemon(owner_).get_node().get_context().map.get_record(kShard).epoch, get_record().epoch);
+}
+
+TEST_F(ShardForkScenario, LongForkIsNotAdopted) {
+  EXPECT_FALSE(is_fork_adopted(fork_shard_record(/*keeps_replaced_member=*/false, protocol::kMaxProposalTimeCount)));
+}
+
+// A known issue: this record can also follow the current one.
+TEST_F(ShardForkScenario, LongForkIsNotMerged) {
+  const bool is_merged =
+      is_fork_merged(fork_shard_record(/*keeps_replaced_member=*/false, protocol::kMaxProposalTimeCount));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_merged), "is_merged");
-  const bool is_adopted = is_fork_adopted(item);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_adopted), "is_adopted");
 }
 
 TEST_F(HistoryScenario, StartThatDidNotJoinHidesNoCrashFromTheRebuild) {
@@ -358,6 +425,17 @@ TEST_F(HistoryScenario, EarlierReleaseThatRegistersDuringTheAdmissionIsDetected)
   run_for(2s);
   EXPECT_FALSE(daemon.is_running());
   EXPECT_EQ(cluster_->metadata.get_revision(), revision);
+}
+
+TEST_F(HistoryScenario, StartIgnoresAnEarlierReleaseAtTheAddressOfANodeWithAToken) {
+  start_cluster();
+  const HostIndex host = get_daemon(spares_[0]).get_host();
+  crash_node(spares_[0]);
+  for (Daemon* daemon : cluster_->get_running_daemons()) daemon->wire_version = 4;
+  Daemon& daemon = cluster_->start_daemon(host);
+  run_for(2s);
+  ASSERT_TRUE(daemon.is_running());
+  EXPECT_EQ(daemon.get_node().get_phase(), protocol::NodePhase::kServing);
 }
 
 // The retry of the first record has another state, and fails its guard because of the record itself.

@@ -5,6 +5,7 @@ import time
 
 from support.etcd import Etcd
 from support.placement import Placement
+from support.polling import wait_until
 
 # Twice the mean poll interval of six nodes. A shorter interval between two reads is no outage.
 MIN_OUTAGE_SECONDS = 3
@@ -18,10 +19,11 @@ def replace_etcd_data(cluster, source_directory):
     cluster.restart_etcd()
 
 
-def start_forked_cluster(start_cluster, backup_directory):
+def restore_etcd_during_partition(start_cluster, backup_directory):
     """Return the cluster, the nodes for which "key" is b"old", and those for which it is b"new".
 
-    etcd has the snapshot from before that write. Its current data is in backup_directory / "current".
+    etcd has the snapshot from before that write. Its current data is in backup_directory / "current". The first nodes
+    are paused, and the others refuse etcd.
     """
     cluster = start_cluster(node_count=6, settings={"cluster.shard_count": 1}, namespaces=True)
     cluster.connect().put("key", b"old", timeout=60)
@@ -33,9 +35,9 @@ def start_forked_cluster(start_cluster, backup_directory):
     etcd.kill_member()
     [data_directory] = cluster.directory.glob("data-*/etcd0")
     shutil.copytree(data_directory, backup_directory / "snapshot")
-    cluster.partition_nodes(cut_indices, other_indices)
     # An isolation from etcd can end only together with the partition, which would let queued messages pass.
     cluster.pause_nodes(*cut_indices)
+    cluster.partition_nodes(cut_indices, other_indices)
     resume_time = time.monotonic() + MIN_OUTAGE_SECONDS
     cluster.restart_etcd()
     cluster.connect(other_indices[0]).put("key", b"new", timeout=60)
@@ -45,5 +47,32 @@ def start_forked_cluster(start_cluster, backup_directory):
     shutil.copytree(data_directory, backup_directory / "current")
     replace_etcd_data(cluster, backup_directory / "snapshot")
     time.sleep(max(0, resume_time - time.monotonic()))
-    cluster.resume_nodes(*cut_indices)
+    for index in other_indices:
+        wait_until(lambda index=index: cluster.get_status(index)["record_problem"], f"node {index} to refuse etcd")
     return cluster, cut_indices, other_indices
+
+
+def start_fork(cluster, cut_indices):
+    """Let the paused nodes take over the shard. The others must be paused or stopped, or they would end the fork."""
+    cluster.resume_nodes(*cut_indices)
+    cluster.connect(cut_indices[0]).put("forked_key", b"value", timeout=60)
+    cluster.wait_until_replicated(cut_indices[0])
+
+
+def restore_etcd_after_full_stop(start_cluster, backup_directory):
+    """Like restore_etcd_during_partition, but all nodes are stopped, the first two since the snapshot."""
+    cluster = start_cluster(node_count=5, settings={"cluster.shard_count": 1, "protocol.drain_timeout": "1s"})
+    etcd = Etcd(cluster)
+    cluster.connect().put("key", b"old", timeout=60)
+    late_indices = Placement(cluster.get_status()).shard_members[0][:2]
+    other_indices = sorted(set(range(5)) - set(late_indices))
+    etcd.kill_member()
+    cluster.terminate_nodes(*range(5))
+    etcd.restart_member()
+    etcd.back_up_data(backup_directory / "snapshot")
+    cluster.restart_nodes(*other_indices)
+    cluster.connect(other_indices[0]).put("key", b"new", timeout=60)
+    cluster.terminate_nodes(*other_indices)
+    etcd.back_up_data(backup_directory / "current")
+    etcd.restore_data(backup_directory / "snapshot")
+    return cluster, late_indices, other_indices

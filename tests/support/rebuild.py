@@ -1,11 +1,14 @@
 """The documented procedure that rebuilds etcd from the saved files."""
 
+import struct
 import tempfile
 from pathlib import Path
 
 from support.commands import BINARY_DIRECTORY, run_command
 from support.daemon import get_saved_file
 from support.etcd import Etcd
+from support.placement import Placement
+from support.polling import wait_until
 
 
 def run_record_command(cluster, index, *arguments, **options):
@@ -36,3 +39,26 @@ def restore_all_records(cluster, destroyed_indices=()):
 def rebuild_etcd(cluster, destroyed_indices=()):
     Etcd(cluster).delete_keys()
     return restore_all_records(cluster, destroyed_indices)
+
+
+def crash_after_false_declaration(start_cluster):
+    """Return a stopped cluster, and the nodes in whose files "key" is b"old". The others wrote b"new" and crashed."""
+    settings = {"cluster.shard_count": 1, "protocol.drain_timeout": "1s", "protocol.rebalance_delay": "600s"}
+    cluster = start_cluster(node_count=6, settings=settings)
+    cluster.connect().put("key", b"old", timeout=60)
+    member_indices = Placement(cluster.get_status()).shard_members[0]
+    member_ids = sorted(cluster.get_status()["shards"][0]["members"])
+    other_indices = sorted(set(range(6)) - set(member_indices))
+    cluster.kill_nodes(*other_indices)
+    cluster.terminate_nodes(*member_indices)
+    cluster.restart_nodes(*other_indices)
+    writer_index = other_indices[0]
+    wait_until(lambda: cluster.get_status(writer_index)["responsive_node_count"] == 3, "three responsive nodes")
+    cluster.run_cli(writer_index, "declare-destroyed", *(f"node{index}" for index in member_indices), "--yes")
+    cluster.run_cli(writer_index, "accept-data-loss", "--yes", "--timeout=60s")
+    cluster.connect(writer_index).put("key", b"new", timeout=60)
+    record_file = get_saved_file(cluster, writer_index).with_name("last-record.bin")
+    declared_ids = struct.pack("<4I", 3, *member_ids)
+    wait_until(lambda: record_file.exists() and declared_ids in record_file.read_bytes(), "the stored declaration")
+    cluster.kill_nodes(*other_indices)
+    return cluster, member_indices

@@ -24,7 +24,7 @@ class ClusterMap {
 
   void apply_cluster(const ClusterRecord& cluster);
   void apply_nodes(const std::vector<NodeRecord>& records, const std::vector<RemovalRecord>& removals = {});
-  // Ignores an update that is invalid or not newer.
+  // Ignores an update that is invalid, not newer, or from another branch of a restored etcd.
   void apply_shard(const ShardUpdate& update);
   // Declares that every change up to revision has been applied.
   void set_revision(Revision revision);

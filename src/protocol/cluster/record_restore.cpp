@@ -168,6 +168,10 @@ class MergedRecords {
   // A start that these records lack saved no file. It may have loaded the file of an earlier start and left it behind.
   void add_last_start(const LastStart& start) {
     if (start.cluster_id != cluster_.cluster_id) return;
+    // It may have run after a rebuild that no saved file knows.
+    last_node_id_ = std::max(last_node_id_, start.node.id);
+    last_epoch_ = std::max(last_epoch_, start.max_epoch);
+    reloaded_nodes_ |= NodeSet(start.destroyed_nodes);
     if (const auto node = nodes_.find(start.node.name); node != nodes_.end()) {
       if (check_descent(node->second, {start.node.id, start.node.token}) != Descent::kRefuted) return;
       reloaded_nodes_ |= get_saved_incarnations(node->second);
@@ -204,13 +208,18 @@ class MergedRecords {
                    ". Stop them and pass their files, or pass those without a saved file to --destroyed");
   }
 
-  RestoredRecords encode_records() const {
+  RestoredRecords encode_records(WallTime rebuild_time) const {
     RestoredRecords restored{NodeId{last_node_id_ + kRestoreMargin}};
     for (const auto& [name, id] : crashed_nodes_) restored.crashed_names.push_back(name);
     const std::vector<NodeId> crashed_members = select_crashed_members(restored.last_node_id);
+    // These unused IDs stand for the memberships that no file knows. Any real node might return with an old file, and
+    // so prove to a recovery that its membership committed nothing.
+    std::vector<NodeId> unknown_members(kReplicaCount);
+    for (uint32_t index = 0; index < kReplicaCount; ++index)
+      unknown_members[index] = NodeId{restored.last_node_id - uint32_t{kReplicaCount} - index};
     for (const auto& [id, removal] : removals_) restored.items.push_back(encode_record(removal));
     for (const auto& [name, node] : nodes_) restored.items.push_back(encode_record(node));
-    Epoch epoch = kNoEpoch;
+    Epoch epoch{last_epoch_ + kRestoreMargin};
     for (const ShardUpdate& update : map_.get_shards())
       epoch = std::max(epoch, Epoch{update.record.epoch + kRestoreMargin});
     if (epoch > kMaxEpoch) refuse_restore("the next epoch, ", epoch, ", exceeds the limit of ", kMaxEpoch);
@@ -218,11 +227,13 @@ class MergedRecords {
       update.revision = 0;
       if (may_be_outdated(update.record)) {
         restored.lost_shards.push_back(update.shard);
-        update.record.epoch = Epoch{epoch - 1};
-        update.record = update.record.make_successor(crashed_members);
+        update.record.epoch = Epoch{epoch - 2};
+        update.record = update.record.make_successor(crashed_members).make_successor(unknown_members);
         update.record.is_loss_accepted = false;
       }
       update.record.epoch = epoch;
+      update.record.proposal_times = {rebuild_time};
+      update.record.rebuild_time = rebuild_time;
       restored.items.push_back(encode_record(update));
     }
     restored.items.push_back(encode_record(cluster_));
@@ -253,8 +264,7 @@ class MergedRecords {
            !(saved_nodes_ - reloaded_nodes_).contains_all(NodeSet(record.get_data_holders()));
   }
 
-  // Returns the members of a lost shard. Unused IDs up to last_node_id stand for the starts that these records lack:
-  // a drained incarnation would prove to a recovery that the members committed nothing.
+  // Returns the nodes that a salvage asks besides the known holders, filled up with unused IDs up to last_node_id.
   std::vector<NodeId> select_crashed_members(NodeId last_node_id) const {
     std::vector<NodeId> members;
     for (const auto& [name, id] : crashed_nodes_) {
@@ -269,16 +279,17 @@ class MergedRecords {
   ClusterMap map_;
   std::map<std::string, NodeRecord> nodes_;
   std::map<NodeId, RemovalRecord> removals_;
-  NodeSet saved_nodes_;                          // With the predecessors whose replicas they loaded.
-  NodeSet reloaded_nodes_;                       // A start that these records lack may have loaded their replicas.
+  NodeSet saved_nodes_;     // With the predecessors whose replicas they loaded.
+  NodeSet reloaded_nodes_;  // A start that these records lack may have loaded or replaced their replicas.
   std::map<std::string, NodeId> crashed_nodes_;  // With the incarnation that this restore declares, or kNoNode.
   NodeId last_node_id_ = kNoNode;
+  Epoch last_epoch_ = kNoEpoch;  // Of the last starts.
 };
 
 }  // namespace
 
 RestoredRecords restore_records(std::vector<NamedState> states, const std::vector<std::string>& destroyed_names,
-                                const std::vector<LastStart>& last_starts) {
+                                const std::vector<LastStart>& last_starts, WallTime rebuild_time) {
   const auto is_destroyed = [&](const NamedState& named) {
     return std::ranges::count(destroyed_names, named.node_name) != 0;
   };
@@ -303,7 +314,7 @@ RestoredRecords restore_records(std::vector<NamedState> states, const std::vecto
   for (const LastStart& start : last_starts) records.add_last_start(start);
   records.add_hidden_crashes(used_states);
   records.require_all_nodes();
-  RestoredRecords restored = records.encode_records();
+  RestoredRecords restored = records.encode_records(rebuild_time);
   for (const std::string& name : destroyed_names) {
     const auto has_name = [&](const LastStart& start) { return start.node.name == name; };
     if (!records.has_node(name) && std::ranges::none_of(last_starts, has_name)) restored.unknown_names.push_back(name);

@@ -30,6 +30,8 @@ struct NamedState {
 struct LastStart {
   uint64_t cluster_id = 0;
   NodeRecord node;
+  Epoch max_epoch = kNoEpoch;
+  std::vector<NodeId> destroyed_nodes;  // The declared incarnations that it knew. Their shards can have been reset.
 };
 
 // Merges the records that the nodes knew when they stopped. A record can have had an effect only if its members knew
@@ -38,6 +40,6 @@ struct LastStart {
 // Throws std::runtime_error, naming the nodes, if that is not so or if two states contradict each other.
 // Each of destroyed_names counts as a crash, and so does each of last_starts that no state knows.
 RestoredRecords restore_records(std::vector<NamedState> states, const std::vector<std::string>& destroyed_names,
-                                const std::vector<LastStart>& last_starts = {});
+                                const std::vector<LastStart>& last_starts = {}, WallTime rebuild_time = {});
 
 }  // namespace coblob::protocol

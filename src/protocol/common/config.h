@@ -30,7 +30,8 @@ struct NodeConfig {
   uint64_t random_seed = 0;  // Differs for each incarnation.
   HistoryId history;         // The history of etcd that gave id.
   AllocationProof allocation_proof;
-  MetadataItem last_record;  // The record that an earlier run of this node stored in that history, if any.
+  uint64_t etcd_endpoints_hash = 0;  // Nodes with the same value use the same etcd.
+  MetadataItem last_record;          // The record that an earlier run of this node stored in that history, if any.
   // The cluster of that run, and the epoch of each shard. Unlike last_record, they also hold in other histories.
   uint64_t last_cluster_id = 0;
   std::vector<Epoch> last_epochs;

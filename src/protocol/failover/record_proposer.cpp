@@ -24,7 +24,7 @@ void RecordProposer::run_timers() {
     auto& [shard, proposal] = *next++;
     const ShardRecord& record = context_.map.get_record(shard);
     if (record.epoch >= proposal.record.epoch) {
-      complete_proposal(shard, encode_object(record) == encode_object(proposal.record));
+      complete_proposal(shard, is_same_proposal(record, proposal.record));
     } else if (context_.now < proposal.request_time &&
                (proposal.request_count == 0 || context_.now < proxy_deadline_)) {
       continue;  // One proposal at a time tries further proxies, so that a stalled etcd gets few copies.

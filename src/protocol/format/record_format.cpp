@@ -88,6 +88,12 @@ struct StoredSalvagedShard {
   std::vector<NodeId> salvage_sources;
 };
 
+struct StoredShardWithTimes {
+  StoredSalvagedShard shard;
+  WallTime rebuild_time{};
+  std::vector<WallTime> proposal_times;  // Not empty.
+};
+
 template <typename Stored>
 constexpr uint8_t kStoredVersion = std::is_same_v<Stored, StoredSalvagedShard> ? 3 : kRecordFormatVersion;
 
@@ -96,6 +102,9 @@ constexpr uint8_t kStoredVersion<StoredCluster> = 3;
 
 template <>
 constexpr uint8_t kStoredVersion<StoredNodeWithToken> = 3;
+
+template <>
+constexpr uint8_t kStoredVersion<StoredShardWithTimes> = 4;
 
 template <typename Node>
 constexpr uint8_t kStoredVersion<StoredRemoval<Node>> = kStoredVersion<Node>;
@@ -189,6 +198,17 @@ std::optional<Record> convert_record(const StoredSalvagedShard& stored, const Me
   return update;
 }
 
+std::optional<Record> convert_record(const StoredShardWithTimes& stored, const MetadataItem& item) {
+  std::optional<Record> update = convert_record(stored.shard.shard, item);
+  if (!update || stored.proposal_times.empty()) return std::nullopt;
+  ShardRecord& record = std::get<ShardUpdate>(*update).record;
+  record.is_loss_accepted = stored.shard.is_loss_accepted;
+  record.salvage_sources = stored.shard.salvage_sources;
+  record.rebuild_time = stored.rebuild_time;
+  record.proposal_times = stored.proposal_times;
+  return record.is_valid() ? update : std::nullopt;
+}
+
 std::string quote_key(const std::string& key) { return absl::StrCat("'", absl::CHexEscape(key), "'"); }
 
 template <typename Stored>
@@ -209,10 +229,13 @@ Record decode_stored_record(const MetadataItem& item) {
   return record ? std::move(*record) : UnreadableRecord{subject + " is malformed", true};
 }
 
-template <typename Stored, typename NewerStored>
+template <typename Stored, typename... NewerStored>
 Record decode_either_version(const MetadataItem& item) {
-  const bool is_newer = !item.value.empty() && static_cast<uint8_t>(item.value.front()) > kStoredVersion<Stored>;
-  return is_newer ? decode_stored_record<NewerStored>(item) : decode_stored_record<Stored>(item);
+  if constexpr (sizeof...(NewerStored) != 0) {
+    if (!item.value.empty() && static_cast<uint8_t>(item.value.front()) > kStoredVersion<Stored>)
+      return decode_either_version<NewerStored...>(item);
+  }
+  return decode_stored_record<Stored>(item);
 }
 
 uint64_t get_rank(const Record& record) {
@@ -271,8 +294,16 @@ MetadataItem encode_record(const ShardUpdate& update) {
   for (const auto& [predecessor, successor] : record.successions)
     stored.successions.push_back({predecessor, successor});
   const std::string key = get_shard_key(update.shard);
+  const StoredSalvagedShard salvaged{stored, record.is_loss_accepted, record.salvage_sources};
+  if (!record.proposal_times.empty())
+    return make_item(key, StoredShardWithTimes{salvaged, record.rebuild_time, record.proposal_times}, update.revision);
   if (!record.is_loss_accepted && record.salvage_sources.empty()) return make_item(key, stored, update.revision);
-  return make_item(key, StoredSalvagedShard{stored, record.is_loss_accepted, record.salvage_sources}, update.revision);
+  return make_item(key, salvaged, update.revision);
+}
+
+bool is_same_proposal(ShardRecord first, ShardRecord second) {
+  first.proposal_times = second.proposal_times = {};
+  return encode_object(first) == encode_object(second);
 }
 
 Record decode_record(const MetadataItem& item) {
@@ -280,7 +311,8 @@ Record decode_record(const MetadataItem& item) {
   if (item.key.starts_with(kNodeKeyPrefix)) return decode_either_version<StoredNode, StoredNodeWithToken>(item);
   if (item.key.starts_with(kRemovalKeyPrefix))
     return decode_either_version<StoredRemoval<StoredNode>, StoredRemoval<StoredNodeWithToken>>(item);
-  if (item.key.starts_with(kShardKeyPrefix)) return decode_either_version<StoredShard, StoredSalvagedShard>(item);
+  if (item.key.starts_with(kShardKeyPrefix))
+    return decode_either_version<StoredShard, StoredSalvagedShard, StoredShardWithTimes>(item);
   return UnknownRecord();
 }
 
@@ -295,17 +327,29 @@ RecordMark get_record_mark(const MetadataItem& item) {
   const Record record = decode_record(item);
   // A restore stores the cluster record in the current format, which changes its bytes.
   const auto* cluster = std::get_if<ClusterRecord>(&record);
-  const auto* update = std::get_if<ShardUpdate>(&record);
-  return {item.key, get_rank(record), cluster != nullptr ? cluster->cluster_id : hash_key(item.value), item.revision,
-          update != nullptr ? update->record.members : std::vector<ShardMember>()};
+  RecordMark mark{item.key, get_rank(record), cluster != nullptr ? cluster->cluster_id : hash_key(item.value),
+                  item.revision};
+  if (const auto* update = std::get_if<ShardUpdate>(&record)) {
+    mark.members = update->record.members;
+    mark.proposal_times = update->record.proposal_times;
+  }
+  return mark;
 }
 
-// A member is in each record from its join epoch on, which another branch of a restored etcd can contradict.
+std::optional<WallTime> RecordMark::find_proposal_time(uint64_t epoch) const {
+  return protocol::find_proposal_time(proposal_times, rank, epoch);
+}
+
+// A member is in each record from its join epoch on, which another branch can contradict after any number of epochs.
 bool RecordMark::covers(const RecordMark& earlier) const {
   if (rank <= earlier.rank) return earlier.rank == 0 || (rank == earlier.rank && value_hash == earlier.value_hash);
-  return earlier.members.empty() || std::ranges::all_of(members, [&](const ShardMember& member) {
-           return member.join_epoch > earlier.rank || std::ranges::count(earlier.members, member) != 0;
-         });
+  if (earlier.members.empty()) return true;
+  if (const std::optional<WallTime> time = find_proposal_time(earlier.rank);
+      time && time != earlier.find_proposal_time(earlier.rank))
+    return false;
+  return std::ranges::all_of(members, [&](const ShardMember& member) {
+    return member.join_epoch > earlier.rank || std::ranges::count(earlier.members, member) != 0;
+  });
 }
 
 bool is_plausible_successor(const MetadataItem& item, const RecordMark& known) {

@@ -12,8 +12,10 @@ namespace coblob::protocol {
 
 inline constexpr uint8_t kRecordFormatVersion = 2;
 inline constexpr std::string_view kClusterKey = "cluster";
+// Exists only in an etcd whose shard records have forked from earlier ones. The value names the node that knows those.
+inline constexpr std::string_view kForkKey = "fork";
 
-// A key that this release does not use.
+// A key that this release does not use, or kForkKey.
 struct UnknownRecord {};
 
 struct UnreadableRecord {
@@ -33,6 +35,8 @@ MetadataItem encode_record(const ClusterRecord& cluster);
 MetadataItem encode_record(const NodeRecord& node);
 MetadataItem encode_record(const RemovalRecord& removal);
 MetadataItem encode_record(const ShardUpdate& update);
+// True if the records differ at most in their proposal times, as the attempts of one change do.
+bool is_same_proposal(ShardRecord first, ShardRecord second);
 // Returns the bytes with which the node record of an incarnation starts in all its states.
 std::string encode_node_record_prefix(uint64_t token);
 
@@ -48,7 +52,10 @@ struct RecordMark {
   uint64_t value_hash = 0;
   Revision revision = 0;             // 0 if unknown.
   std::vector<ShardMember> members;  // Of a shard record; empty if unknown.
+  std::vector<WallTime> proposal_times;
 
+  // Returns the proposal time of this shard record or of its ancestor in epoch, if the record lists it.
+  std::optional<WallTime> find_proposal_time(uint64_t epoch) const;
   // True if this is `earlier` or can have followed it.
   bool covers(const RecordMark& earlier) const;
   friend bool operator==(const RecordMark&, const RecordMark&) = default;

@@ -1,6 +1,7 @@
 // The records of a cluster. record_format.h defines how etcd stores them.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,7 @@
 namespace coblob::protocol {
 
 inline constexpr size_t kReplicaCount = 3;
+inline constexpr size_t kMaxProposalTimeCount = 32;
 
 // Written once. A shard without a record of its own is in epoch 1 with its initial members.
 struct ClusterRecord {
@@ -87,6 +89,10 @@ struct ShardRecord {
   bool is_loss_accepted = false;  // The owner salvages what the holders have, and its backups copy that.
   // The nodes whose replicas were salvaged for the reset in reset_epoch, newest replica first.
   std::vector<NodeId> salvage_sources;
+  // When the records of the last epochs were proposed, ending with this one. Each identifies its record among the
+  // branches of a restored etcd. An initial record and those of releases before 0.4.0 count as time 0.
+  std::vector<WallTime> proposal_times;
+  WallTime rebuild_time{};  // Of the last `coblobd --restore-records`, or 0.
 
   NodeId get_owner() const { return members.front().node; }
   std::vector<NodeId> get_nodes() const;
@@ -105,7 +111,7 @@ struct ShardRecord {
   bool is_valid() const;
   void clear_history();
 
-  // Returns the record of the next epoch; nodes.front() is its owner.
+  // Returns the record of the next epoch, whose proposal time is still 0; nodes.front() is its owner.
   ShardRecord make_successor(const std::vector<NodeId>& nodes) const;
   // Returns the successor of a fully replicated record that has the same members, but is not fully replicated.
   ShardRecord make_intent() const;
@@ -115,6 +121,9 @@ struct ShardRecord {
   // sources. The shard stays lost and all holders keep their data, so that another owner can repeat the salvage.
   ShardRecord make_salvage_reset(std::vector<NodeId> sources) const;
 };
+
+// times are the ShardRecord::proposal_times of a record of last_epoch. Returns nullopt if they do not include epoch.
+std::optional<WallTime> find_proposal_time(const std::vector<WallTime>& times, uint64_t last_epoch, uint64_t epoch);
 
 struct ShardUpdate {
   ShardId shard{};

@@ -1,8 +1,12 @@
 #include "protocol/metadata/admission.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 
+#include "protocol/cluster/branch_order.h"
 #include "protocol/cluster/lineage.h"
+#include "protocol/cluster/record_restore.h"
 #include "protocol/metadata/metadata_sync.h"
 
 namespace coblob::protocol {
@@ -11,6 +15,7 @@ namespace {
 // One answer from a running node is enough. These bound the search for it.
 constexpr size_t kMaxPendingProbes = 3;
 constexpr size_t kMaxProbedNodes = 24;
+constexpr uint32_t kFirstWireVersionWithTokens = 5;
 
 std::string find_cluster_fault(uint64_t known_cluster_id, const char* witness, const MetadataItem& item) {
   const Record record = decode_record(item);
@@ -145,7 +150,12 @@ void Admission::check_record(const MetadataItem& item, std::vector<NodeRecord>& 
   if (!std::holds_alternative<UnknownRecord>(record)) ++record_count_;
   const bool is_own_key = item.key == get_node_key(context_.config.name);
   if (is_own_key) result_.name_revision = item.revision;
-  if (const auto* unreadable = std::get_if<UnreadableRecord>(&record)) {
+  if (item.key == kForkKey) {
+    context_.report_failure(absl::StrCat(
+        "etcd was restored from an older state, and node '", absl::CHexEscape(item.value),
+        "' knows the shard records that were lost. Put the current etcd data back, or rebuild it with `coblobd "
+        "--restore-records`"));
+  } else if (const auto* unreadable = std::get_if<UnreadableRecord>(&record)) {
     if (!is_own_key || !unreadable->is_malformed) context_.report_failure(unreadable->cause);
   } else if (const auto* cluster = std::get_if<ClusterRecord>(&record)) {
     context_.report_failure(find_settings_mismatch(*cluster, context_.config.cluster));
@@ -182,31 +192,41 @@ void Admission::handle_probe(const NodeRecord& node, const ProbeResult& probe) {
   required_probes_.erase(node.id);
   if (node.name == context_.config.name) result_.is_name_holder_displaced = probe.state == ProbeResult::State::kSilent;
   if (probe.state != ProbeResult::State::kAnswered) return;
-  if (node.state >= NodeState::kStopped && !may_follow_snapshot(probe)) return;
   if (probe.wire_version != kWireVersion) {
+    // No daemon without a token registers after one with a token, so it belongs to another cluster.
+    if (node.state >= NodeState::kStopped || (node.token != 0 && probe.wire_version < kFirstWireVersionWithTokens))
+      return;
     return context_.report_failure(absl::StrCat(
         "the running node '", node.name, "' at ", node.address, " has peer message version ", probe.wire_version,
         ", but this daemon has version ", kWireVersion, "; stop all nodes before you upgrade them"));
   }
   const std::optional<Greeting> greeting = decode_object<Greeting>(as_byte_span(probe.greeting));
   // A daemon that has not registered, such as this one, has no name yet.
-  if (!greeting || greeting->witness.rank == 0) return;
+  if (!greeting || greeting->witness.rank == 0 || !may_be_own_cluster(node, *greeting)) return;
   if (greeting->node_name == context_.config.name) {
     return context_.report_failure(absl::StrCat("node.name '", greeting->node_name, "' belongs to the daemon at ",
                                                 node.address, ", which is still running"));
   }
+  // A node that followed a restored etcd exits at its next read of the current data.
+  const RecordMark& shard_mark = greeting->branch.shard_mark;
+  if (find_forked_shard({get_record_mark(result_.snapshot.find_item(shard_mark.key))}, {shard_mark})) return;
   // A daemon that waits for a new cluster on other etcd data knows nothing about this one.
   if (greeting->history == context_.config.history || greeting->cluster_id != 0) greeting_ = greeting;
 }
 
-// The address of a stopped node may now belong to another cluster, also to the one from whose files this one was
-// rebuilt. A snapshot keeps the history, and a rebuild after it keeps the cluster ID and raises the node IDs.
-bool Admission::may_follow_snapshot(const ProbeResult& probe) const {
-  const std::optional<Greeting> greeting = decode_object<Greeting>(as_byte_span(probe.greeting));
-  if (!greeting) return false;
-  if (greeting->history == context_.config.history) return true;
-  return greeting->node_id > context_.config.id &&
-         find_cluster_fault(greeting->cluster_id, "", result_.snapshot.find_item(std::string(kClusterKey))).empty();
+// The address of a stopped or crashed node may now belong to another cluster, also to one that was rebuilt from copies
+// of the saved files. A snapshot keeps the history, and a rebuild keeps the cluster ID and raises the node IDs.
+bool Admission::may_be_own_cluster(const NodeRecord& node, const Greeting& greeting) const {
+  if (greeting.history == context_.config.history) return true;
+  const bool has_cluster_id =
+      find_cluster_fault(greeting.cluster_id, "", result_.snapshot.find_item(std::string(kClusterKey))).empty();
+  const bool may_use_this_etcd =
+      greeting.lacks_etcd || greeting.etcd_endpoints_hash == context_.config.etcd_endpoints_hash;
+  if (node.state >= NodeState::kStopped)
+    return may_use_this_etcd && has_cluster_id && greeting.node_id > context_.config.id;
+  // The keys of the peer's etcd may have been copied to this one.
+  return may_use_this_etcd ||
+         (has_cluster_id && greeting.node_name == node.name && greeting.node_id < node.id + kRestoreMargin);
 }
 
 void Admission::continue_probes() {
@@ -220,7 +240,7 @@ void Admission::continue_probes() {
 
 void Admission::verify_marks() {
   stage_ = Stage::kVerifying;
-  if (!verify_saved_knowledge() || !verify_node_id() || !verify_saved_identity()) return;
+  if (!verify_saved_branch() || !verify_saved_knowledge() || !verify_node_id() || !verify_saved_identity()) return;
   if (!greeting_) {
     stage_ = Stage::kPassed;
     return;
@@ -255,6 +275,15 @@ void Admission::verify_record_count() {
                      greeting_->node_name, "' knows ", greeting_->record_count,
                      ". Put the deleted keys back, or rebuild etcd with `coblobd --restore-records`"));
   }
+}
+
+// The nodes that use a restored etcd cannot know what it has lost. The next attempt finds kForkKey, and refuses.
+bool Admission::verify_saved_branch() {
+  const MetadataChanges& snapshot = result_.snapshot;
+  if (!find_cluster_fault(saved_.cluster_id, "", snapshot.find_item(std::string(kClusterKey))).empty()) return true;
+  const std::optional<std::string> key = find_forked_shard(saved_.marks, get_record_marks(snapshot.items));
+  if (key) store_fork_record(context_, snapshot.find_item(*key), [this] { schedule_retry(); });
+  return !key;
 }
 
 bool Admission::verify_saved_knowledge() {

@@ -25,6 +25,11 @@ void BranchArbiter::record_shard_mark(RecordMark mark) {
   shard_mark_time_ = context_.now;
 }
 
+void BranchArbiter::record_refuted_mark(RecordMark mark, RecordMark refuting_mark) {
+  refuted_mark_ = std::move(mark);
+  refuting_mark_ = std::move(refuting_mark);
+}
+
 void BranchArbiter::record_regression() {
   regression_start_time_ = std::exchange(read_time_, std::nullopt).value_or(regression_start_time_);
 }
@@ -35,7 +40,8 @@ void BranchArbiter::record_recovery(bool is_exact) {
 
 BranchReport BranchArbiter::make_report() const {
   const Time now = context_.now;
-  return {shard_mark_, now - shard_mark_time_, refuted_mark_, now - last_regression_.start, now - last_regression_.end};
+  return {shard_mark_,    now - shard_mark_time_,       refuted_mark_,
+          refuting_mark_, now - last_regression_.start, now - last_regression_.end};
 }
 
 bool BranchArbiter::is_peer_mark_from_outage(const BranchReport& peer) const {

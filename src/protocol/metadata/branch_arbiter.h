@@ -12,7 +12,8 @@ namespace coblob::protocol {
 struct BranchReport {
   RecordMark shard_mark;  // The last shard record that the sender has learned since it joined; rank 0 if none.
   Duration shard_mark_age{};
-  RecordMark refuted_mark;  // The last shard_mark of a peer that the sender's records contradict.
+  RecordMark refuted_mark;   // The last shard_mark of a peer that the sender's records contradict.
+  RecordMark refuting_mark;  // The sender's record of that shard.
   // The last interval in which etcd lacked a record of the sender, and after which it had that record again.
   Duration regression_start_age{};
   Duration regression_end_age{};
@@ -28,7 +29,7 @@ class BranchArbiter {
   // An interval between two applied reads is an outage if it contains a failed read or exceeds max_interval.
   void record_applied_read(Duration max_interval);
   void record_shard_mark(RecordMark mark);
-  void record_refuted_mark(RecordMark mark) { refuted_mark_ = std::move(mark); }
+  void record_refuted_mark(RecordMark mark, RecordMark refuting_mark);
   void record_regression();
   // is_exact is true if etcd has the very record that it had lacked, which no other branch can produce.
   void record_recovery(bool is_exact);
@@ -54,6 +55,7 @@ class BranchArbiter {
   RecordMark shard_mark_;
   Time shard_mark_time_ = context_.now;
   RecordMark refuted_mark_;
+  RecordMark refuting_mark_;
   Time regression_start_time_ = context_.now;
   Interval last_regression_{context_.now, context_.now};
 };

@@ -1,5 +1,6 @@
 #include "protocol/metadata/greeting.h"
 
+#include "protocol/cluster/branch_order.h"
 #include "protocol/cluster/lineage.h"
 
 namespace coblob::protocol {
@@ -32,20 +33,24 @@ void arbitrate_branches(Context& context, MetadataSync& metadata, const Greeting
   const RecordMark& own_mark = arbiter.get_shard_mark();
   const bool is_peer_refuted = metadata.contradicts_mark(peer.shard_mark);
   const bool is_refuted = own_mark.rank != 0 && peer.refuted_mark == own_mark;
-  if (is_peer_refuted) arbiter.record_refuted_mark(peer.shard_mark);
+  if (is_peer_refuted)
+    arbiter.record_refuted_mark(peer.shard_mark, get_record_mark(metadata.get_known_item(peer.shard_mark.key)));
   if (!has_fault && !is_refuted) return;
   const bool lacks_peer_mark = is_peer_refuted || peer.shard_mark.revision > context.map.get_revision();
   const bool peer_lacks_own_mark = is_refuted || own_mark.revision > greeting.revision;
-  if ((lacks_peer_mark && arbiter.is_peer_mark_from_outage(peer)) ||
+  // The order on one shard is wrong if the original branch changed it only after its data was put back. Its nodes then
+  // use etcd, and the forked nodes do not.
+  const bool is_later_branch = is_refuted && lacks_etcd(context) && !greeting.lacks_etcd &&
+                               find_forked_shard({peer.refuting_mark}, {own_mark}).has_value();
+  if (is_later_branch || (lacks_peer_mark && arbiter.is_peer_mark_from_outage(peer)) ||
       (peer_lacks_own_mark && arbiter.is_own_mark_from_regression(peer))) {
-    context.report_failure(absl::StrCat(
-        "this node has followed an etcd that was restored from an older state, and node '", greeting.node_name,
-        "' knows the shard records that were lost. Put the current etcd data back, or rebuild it with `coblobd "
-        "--restore-records` without the file of this node"));
+    context.report_failure(describe_fork(absl::StrCat("node '", greeting.node_name, "' knows")));
   }
 }
 
 }  // namespace
+
+bool lacks_etcd(const Context& context) { return context.has_etcd_regressed || context.has_etcd_read_failed; }
 
 Greeting make_greeting(const Context& context, const MetadataSync& metadata) {
   return {.node_name = context.config.name,
@@ -57,6 +62,8 @@ Greeting make_greeting(const Context& context, const MetadataSync& metadata) {
           .witness = metadata.get_witness(),
           .revision = context.map.get_revision(),
           .record_count = metadata.get_record_count(),
+          .etcd_endpoints_hash = context.config.etcd_endpoints_hash,
+          .lacks_etcd = lacks_etcd(context),
           .branch = metadata.get_branch_arbiter().make_report()};
 }
 

@@ -15,8 +15,13 @@ struct Greeting {
   RecordMark witness;
   Revision revision = 0;
   uint32_t record_count = 0;  // Up to revision. No record is ever deleted.
+  uint64_t etcd_endpoints_hash = 0;
+  bool lacks_etcd = false;
   BranchReport branch;
 };
+
+// True if this node refuses its etcd, or its last read has failed.
+bool lacks_etcd(const Context& context);
 
 Greeting make_greeting(const Context& context, const MetadataSync& metadata);
 

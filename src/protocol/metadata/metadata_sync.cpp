@@ -1,6 +1,10 @@
 #include "protocol/metadata/metadata_sync.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
+
+#include "protocol/metadata/greeting.h"
 
 namespace coblob::protocol {
 namespace {
@@ -34,7 +38,13 @@ void MetadataSync::start_sync(MetadataChanges snapshot, const MetadataItem& own_
 }
 
 void MetadataSync::run_timers() {
-  if (context_.has_etcd_regressed) return regression_.run_timers();
+  if (context_.has_etcd_regressed) {
+    if (context_.has_joined && context_.now >= next_comparison_time_) {
+      next_comparison_time_ = context_.now + get_poll_interval();
+      regression_.compare_branches(export_records());
+    }
+    return regression_.run_timers();
+  }
   if (context_.now >= delayed_read_time_) {
     delayed_read_time_ = kDistantFuture;
     if (!is_current()) next_read_time_ = kDistantPast;
@@ -86,11 +96,15 @@ void MetadataSync::handle_request(NodeId sender, const MetadataRequest& request)
     }
   }
   if (context_.has_etcd_regressed) reply.regressed_mark = regression_.get_lost_mark();
+  if (lacks_etcd(context_)) reply.greeting = encode_object(make_greeting(context_, *this));
   router_.send_message(sender, std::move(reply));
 }
 
 void MetadataSync::handle_reply(MetadataReply reply) {
   if (registration_.revision == 0) return;
+  // A connection can outlast a partition, and then has no handshake after a fork.
+  if (const std::optional<Greeting> greeting = decode_object<Greeting>(as_byte_span(reply.greeting)))
+    check_greeting(context_, *this, greeting->node_id, as_byte_span(reply.greeting));
   if (!reply.regressed_mark) next_request_time_ = kDistantPast;
   if (reply.regressed_mark && !regression_.is_verified(*reply.regressed_mark))
     regression_.verify_mark(*reply.regressed_mark);
@@ -105,10 +119,13 @@ void MetadataSync::handle_reply(MetadataReply reply) {
 }
 
 void MetadataSync::swap_record(MetadataItem proposal, SwapCallback callback) {
-  const RecordMark known = get_record_mark(get_known_item(proposal.key));
+  const MetadataItem known_item = get_known_item(proposal.key);
+  const RecordMark known = get_record_mark(known_item);
   const RecordMark witness = std::ranges::max(get_witness(), newest_swap_result_, {}, &RecordMark::revision);
+  MetadataGuard guard = make_swap_guard(witness);
+  if (!known.proposal_times.empty()) guard.replaced_value = known_item.value;
   context_.environment.swap_metadata(
-      std::move(proposal), make_swap_guard(witness),
+      std::move(proposal), guard,
       [this, known, witness, callback = std::move(callback)](std::optional<SwapResult> result, Time now) {
         context_.now = now;
         std::optional<MetadataItem> item;
@@ -149,10 +166,15 @@ void MetadataSync::handle_failed_guard(const RecordMark& witness) {
 
 void MetadataSync::swap_shard_record(ShardId shard, const ShardRecord& record,
                                      std::function<void(bool)> on_completion) {
-  const MetadataItem proposal = encode_record(ShardUpdate{shard, context_.map.get_update(shard).revision, record});
-  swap_record(proposal, [value = proposal.value, on_completion = std::move(on_completion)](const auto& item) {
-    on_completion(item && item->value == value);
-  });
+  ShardUpdate update{shard, context_.map.get_update(shard).revision, record};
+  std::vector<WallTime>& times = update.record.proposal_times;
+  if (!times.empty()) times.back() = context_.environment.read_wall_clock();
+  swap_record(encode_record(update),
+              [record, on_completion = std::move(on_completion)](const std::optional<MetadataItem>& item) {
+                const Record stored = decode_record(item.value_or(MetadataItem()));
+                const auto* update = std::get_if<ShardUpdate>(&stored);
+                on_completion(update != nullptr && is_same_proposal(update->record, record));
+              });
 }
 
 Revision MetadataSync::get_key_revision(const std::string& key) const {
@@ -244,13 +266,14 @@ bool MetadataSync::verify_known_records(std::vector<MetadataItem> items) {
     const bool is_present = item != items.end() && item->key == known.key;
     if (std::holds_alternative<UnknownRecord>(decode_record(known))) {
       entry = is_present ? std::next(entry) : items_.erase(entry);
-    } else if (is_present && is_plausible_successor(*item, get_record_mark(known))) {
+    } else if (is_present && regression_.is_successor(*item, get_record_mark(known))) {
       ++entry;
     } else {
       regression_.verify_mark(get_record_mark(known));
       return false;
     }
   }
+  regression_.record_full_read();
   return true;
 }
 
@@ -298,6 +321,8 @@ bool MetadataSync::apply_changes(MetadataChanges changes) {
   std::vector<ShardUpdate> updates;
   for (const MetadataItem& item : changes.items) {
     revision = std::max(revision, item.revision);
+    if (item.key == kForkKey)
+      context_.report_failure(describe_fork(absl::StrCat("node '", absl::CHexEscape(item.value), "' knows")));
     std::optional<Record> record = accept_item(item);
     if (!record) continue;
     if (items_.insert_or_assign(item.key, item).second && !std::holds_alternative<UnknownRecord>(*record))
@@ -364,6 +389,7 @@ void MetadataSync::check_own_membership() {
 void MetadataSync::handle_regression_change() {
   if (context_.has_etcd_regressed) {
     arbiter_.record_regression();
+    next_comparison_time_ = kDistantPast;
     return announce_revision();
   }
   arbiter_.record_recovery(regression_.has_exact_recovery());

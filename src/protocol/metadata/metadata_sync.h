@@ -24,7 +24,7 @@ std::string describe_newer_daemon(const NodeRecord& node);
 // node copies changes from any peer that reports a higher revision.
 //
 // Each request names this node's history and the newest record that it knows. While etcd contradicts them, it has lost
-// transactions: the node then neither reads nor writes it, as during an outage, and tells its peers.
+// transactions: the node then neither applies nor changes its records, as during an outage, and tells its peers.
 class MetadataSync {
  public:
   // Gets the state of the key after the transaction, or nullopt if the outcome is unknown.
@@ -42,13 +42,15 @@ class MetadataSync {
   // Stores proposal if the key has proposal.revision. Requires !Context::has_etcd_regressed.
   void swap_record(MetadataItem proposal, SwapCallback callback);
   // Replaces the known record of shard if it is still current. The map holds the outcome, if that is known, when
-  // on_completion runs; its argument is true if the record is the proposed one.
+  // on_completion runs; its argument is true if the record is the proposed one. Sets the record's proposal time.
   void swap_shard_record(ShardId shard, const ShardRecord& record, std::function<void(bool)> on_completion);
   // Returns the revision at which this node last saw key, or 0.
   Revision get_key_revision(const std::string& key) const;
   // True if the map includes the results of all transactions of this node.
   bool is_current() const { return context_.map.get_revision() >= required_revision_; }
 
+  // Returns an item with revision 0 if this node knows no readable value of key.
+  MetadataItem get_known_item(const std::string& key) const;
   // Returns the newest readable value of each key.
   std::vector<MetadataItem> export_records() const;
   // Returns a record that etcd covers unless it has lost transactions.
@@ -66,7 +68,6 @@ class MetadataSync {
   const BranchArbiter& get_branch_arbiter() const { return arbiter_; }
 
  private:
-  MetadataItem get_known_item(const std::string& key) const;
   MetadataGuard make_swap_guard(const RecordMark& witness) const;
   void handle_failed_guard(const RecordMark& witness);
   void read_changes();
@@ -107,6 +108,7 @@ class MetadataSync {
   Time delayed_read_time_ = kDistantFuture;
   Time next_isolation_check_time_ = kDistantPast;
   Time next_request_time_ = kDistantPast;
+  Time next_comparison_time_ = kDistantPast;
   Time next_missed_record_request_time_ = kDistantPast;
 
   BranchArbiter arbiter_{context_};

@@ -1,5 +1,6 @@
 #include "protocol/metadata/regression_detector.h"
 
+#include "protocol/cluster/branch_order.h"
 #include "protocol/cluster/lineage.h"
 #include "protocol/cluster/record_restore.h"
 
@@ -24,6 +25,25 @@ bool is_in_own_lineage(const Context& context, const MetadataItem& item) {
               : item.revision != 0;
 }
 
+std::string describe_fork(const std::string& witness) {
+  return absl::StrCat("this node has followed an etcd that was restored from an older state, and ", witness,
+                      " the shard records that were lost. Put the current etcd data back, or rebuild it with `coblobd "
+                      "--restore-records` without the file of this node");
+}
+
+void store_fork_record(Context& context, const MetadataItem& forked_item, std::function<void()> on_completion) {
+  // The current data may have been put back since forked_item was read. A prefix must be shorter than the value.
+  MetadataGuard guard = make_guard(context, {});
+  guard.registration_key = forked_item.key;
+  guard.registration_prefix = forked_item.value.substr(0, forked_item.value.size() - 1);
+  context.environment.swap_metadata(
+      {std::string(kForkKey), context.config.name}, guard,
+      [&context, on_completion = std::move(on_completion)](const std::optional<SwapResult>& /*result*/, Time now) {
+        context.now = now;
+        on_completion();
+      });
+}
+
 std::string describe_declaration(const std::string& node_name) {
   return absl::StrCat("an operator has declared node '", node_name, "' destroyed");
 }
@@ -32,6 +52,24 @@ void RegressionDetector::run_timers() {
   if (!context_.has_etcd_regressed || is_verification_in_flight_ || context_.now < next_verification_time_) return;
   check_own_declaration();
   verify_mark(lost_mark_);
+}
+
+void RegressionDetector::compare_branches(const std::vector<MetadataItem>& own_items) {
+  if (std::exchange(is_comparison_in_flight_, true)) return;
+  context_.environment.read_metadata(
+      0, make_guard(context_, {}),
+      [this, own_marks = get_record_marks(own_items)](std::optional<MetadataChanges> changes, Time now) {
+        context_.now = now;
+        is_comparison_in_flight_ = false;
+        if (!changes || changes->history != context_.config.history ||
+            get_record_mark(changes->find_item(std::string(kClusterKey))).value_hash != context_.map.get_cluster_id())
+          return;
+        const std::vector<RecordMark> stored_marks = get_record_marks(changes->items);
+        if (find_forked_shard(stored_marks, own_marks)) return context_.report_failure(describe_fork("etcd now has"));
+        if (changes->find_item(std::string(kForkKey)).revision != 0) return;
+        if (const std::optional<std::string> key = find_forked_shard(own_marks, stored_marks))
+          store_fork_record(context_, changes->find_item(*key), [] {});
+      });
 }
 
 // A rebuild starts another history, whose nodes may have taken over this one's shards. The token is valid in any.
@@ -54,7 +92,8 @@ void RegressionDetector::check_own_declaration() {
 }
 
 // A rebuild requires that each node has stopped or is declared destroyed, also one whose start no file knew. It raises
-// all epochs by kRestoreMargin, which distinguishes it from copied keys and from an earlier history.
+// all epochs by kRestoreMargin, which distinguishes it from copied keys and from an earlier history. A second rebuild
+// from the same files has the same epochs, but a later time.
 void RegressionDetector::check_rebuild() {
   constexpr ShardId kShard{};
   MetadataGuard guard = make_guard(context_, {get_shard_key(kShard)});
@@ -64,9 +103,12 @@ void RegressionDetector::check_rebuild() {
     if (!changes || changes->history == context_.config.history || !changes->registration) return;
     const Record record = decode_record(*changes->registration);
     const auto* cluster = std::get_if<ClusterRecord>(&record);
-    const uint64_t epoch = get_record_mark(changes->find_item(get_shard_key(kShard))).rank;
-    if (cluster != nullptr && cluster->cluster_id == context_.map.get_cluster_id() &&
-        epoch > context_.map.get_record(kShard).epoch + kRestoreMargin / 2)
+    const Record shard_record = decode_record(changes->find_item(get_shard_key(kShard)));
+    const auto* update = std::get_if<ShardUpdate>(&shard_record);
+    if (cluster == nullptr || cluster->cluster_id != context_.map.get_cluster_id() || update == nullptr) return;
+    const ShardRecord& known = context_.map.get_record(kShard);
+    if (update->record.epoch > known.epoch + kRestoreMargin / 2 ||
+        (update->record.epoch + kRestoreMargin / 2 > known.epoch && update->record.rebuild_time > known.rebuild_time))
       context_.report_failure("etcd was rebuilt with `coblobd --restore-records` while this node was running");
   });
 }
@@ -90,11 +132,18 @@ void RegressionDetector::verify_mark(RecordMark mark) {
                                      });
 }
 
+bool RegressionDetector::is_successor(const MetadataItem& item, const RecordMark& known) const {
+  if (!is_plausible_successor(item, known)) return false;
+  if (!requires_ancestry_ || known.members.empty()) return true;
+  const RecordMark mark = get_record_mark(item);
+  return mark.proposal_times.empty() || mark.find_proposal_time(known.rank).has_value();
+}
+
 bool RegressionDetector::check_transaction_result(const SwapResult& result, const RecordMark& mark) {
   const bool is_same_history = result.history == context_.config.history;
-  if (is_same_history && is_plausible_successor(result.item, mark) && is_in_own_lineage(context_, result.item))
-    return true;
+  if (is_same_history && is_successor(result.item, mark) && is_in_own_lineage(context_, result.item)) return true;
   if (std::exchange(context_.has_etcd_regressed, true)) return false;
+  requires_ancestry_ = true;
   lost_mark_ = mark;
   verified_mark_ = {};
   cause_ = is_same_history ? describe_regression(result.item, mark, "a running node") : std::string(kOtherHistoryCause);

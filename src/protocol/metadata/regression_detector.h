@@ -21,6 +21,11 @@ inline constexpr std::string_view kOtherHistoryCause =
     "etcd was emptied, rebuilt or filled with copied keys: it does not hold the data on which a node started. "
     "Put the current etcd data back, or rebuild it with `coblobd --restore-records`";
 
+std::string describe_fork(const std::string& witness);
+
+// Stores kForkKey, which ends all nodes that use this etcd, provided that it still has forked_item.
+void store_fork_record(Context& context, const MetadataItem& forked_item, std::function<void()> on_completion);
+
 std::string describe_declaration(const std::string& node_name);
 
 // Decides whether etcd has lost transactions, and is the only writer of Context::has_etcd_regressed. A stale read is
@@ -37,6 +42,13 @@ class RegressionDetector {
   // result is from a transaction that started when this node knew mark. Returns false if it is older or of another
   // history.
   bool check_transaction_result(const SwapResult& result, const RecordMark& mark);
+  // Like is_plausible_successor. But from a regression until record_full_read, a shard record must list known as its
+  // ancestor, because the nodes on the restored etcd can advance it by any number of epochs.
+  bool is_successor(const MetadataItem& item, const RecordMark& known) const;
+  // Reports that etcd covers all records of this node.
+  void record_full_read() { requires_ancestry_ = context_.has_etcd_regressed; }
+  // Reads all of etcd, and ends the nodes of the later branch if it has forked from own_items or they from it.
+  void compare_branches(const std::vector<MetadataItem>& own_items);
   void run_timers();
 
   // These describe the loss while Context::has_etcd_regressed is set.
@@ -53,7 +65,9 @@ class RegressionDetector {
   std::function<void()> on_change_;
   bool is_verification_in_flight_ = false;
   bool is_declaration_read_in_flight_ = false;
+  bool is_comparison_in_flight_ = false;
   bool has_exact_recovery_ = false;
+  bool requires_ancestry_ = false;
   RecordMark verified_mark_;
   RecordMark lost_mark_;
   std::string cause_;

@@ -1,6 +1,4 @@
-"""A daemon of the previous release cannot read the node records of this one."""
-
-import pytest
+"""A daemon of the previous release cannot read the records of this one."""
 
 from support.cli_blobs import put_blob
 from support.commands import PREVIOUS_BINARY_DIRECTORY, require_previous_release
@@ -10,7 +8,6 @@ from support.polling import wait_until
 pytestmark = require_previous_release
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes the upgraded nodes as gone")
 def test_daemon_that_was_paused_during_the_upgrade_reports_no_loss(start_cluster, start_daemon):
     settings = {"protocol.drain_timeout": "1s", "cluster.shard_count": 1, "protocol.rebalance_delay": "1s"}
     cluster = start_cluster(PREVIOUS_BINARY_DIRECTORY, node_count=4, settings=settings)
@@ -25,4 +22,6 @@ def test_daemon_that_was_paused_during_the_upgrade_reports_no_loss(start_cluster
     wait_until(lambda: daemons[0].get_status()["under_replicated_shard_count"] == 0, "full replication")
     cluster.resume_nodes(paused_index)
     wait_until(lambda: cluster.get_status(paused_index)["record_problem"], "the daemon to read etcd")
+    result = cluster.run_cli(paused_index, "get", "key", "--timeout=1", check=False)
+    assert b"unavailable" in result.stderr, result
     assert cluster.get_status(paused_index)["lost_shard_count"] == 0

@@ -1,25 +1,19 @@
-"""A daemon of another cluster at the address of a former node prevents the start after a planned stop."""
+"""A daemon of another cluster at the address of a former node prevents no start."""
 
 import shutil
 
 from support.daemon import get_saved_file
 from support.daemon_process import copy_config, write_extra_config
-from support.known_issues import KnownIssueError, expect_known_issue
 from support.placement import Placement
 from support.polling import wait_until
 from support.rebuild import rebuild_etcd
 
 
-def check_first_node_starts(cluster, start_daemon, known_error_text):
+def check_first_node_starts(cluster, start_daemon):
     """Start only node 0, so that no node of its own cluster can answer a probe first."""
-    daemon = start_daemon(cluster.get_node(0)["config"])
-    if not daemon.wait_until_decided():
-        error = daemon.wait_for_refusal()
-        assert known_error_text in error
-        raise KnownIssueError(error)
+    start_daemon(cluster.get_node(0)["config"]).wait_until_serving()
 
 
-@expect_known_issue("the same cluster ID with a higher node ID passes for a rebuild of this cluster")
 def test_start_ignores_a_copy_of_the_cluster_at_the_address_of_a_drained_node(start_cluster, start_daemon):
     cluster, separate_cluster = start_cluster(node_count=4), start_cluster(node_count=4)
     separate_cluster.kill_nodes(0, 1, 2, 3)
@@ -34,10 +28,9 @@ def test_start_ignores_a_copy_of_the_cluster_at_the_address_of_a_drained_node(st
     separate_cluster.restart_nodes(0, 2)
     start_daemon(copy_config(separate_cluster, 1, settings)).wait_until_serving()
 
-    check_first_node_starts(cluster, start_daemon, "--restore-records")
+    check_first_node_starts(cluster, start_daemon)
 
 
-@expect_known_issue("the admission trusts any greeting from the address of a node that is not recorded as stopped")
 def test_start_ignores_another_cluster_at_the_address_of_a_crashed_node(start_cluster, start_daemon):
     cluster, other_cluster = start_cluster(node_count=4), start_cluster(node_count=3)
     cluster.connect().put("key", b"value", timeout=60)
@@ -51,4 +44,19 @@ def test_start_ignores_another_cluster_at_the_address_of_a_crashed_node(start_cl
     start_daemon(write_extra_config(other_cluster, "extra", settings)).wait_until_serving()
     cluster.terminate_nodes(0, 1, 2)
 
-    check_first_node_starts(cluster, start_daemon, "the running nodes belong to cluster")
+    check_first_node_starts(cluster, start_daemon)
+
+
+def test_copy_starts_beside_an_original_that_was_rebuilt_twice(start_cluster, start_daemon):
+    cluster, separate_cluster = start_cluster(node_count=3), start_cluster(node_count=3)
+    separate_cluster.kill_nodes(0, 1, 2)
+    for is_first_rebuild in (True, False):
+        cluster.terminate_nodes(0, 1, 2)
+        for index in range(3) if is_first_rebuild else ():
+            shutil.copy(get_saved_file(cluster, index), get_saved_file(separate_cluster, index))
+        rebuild_etcd(cluster)
+        cluster.restart_nodes(0, 1, 2)
+        cluster.wait_until_ready()
+    rebuild_etcd(separate_cluster)
+
+    check_first_node_starts(separate_cluster, start_daemon)
