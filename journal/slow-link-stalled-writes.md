@@ -58,7 +58,11 @@ reported losses about 3 s after the limit began, and none in any of 645 reports 
 Two causes were found. The owners repeated each urgent invalidation several times a second, on the connection in which the term notices of the
 handovers waited, so those took P + L. An excluded node now gets each one once. In the one run of four that still failed, the link delivered
 nothing for 4 s, so the losses were confirmed 6 s after its start. The node lease had lapsed by then, and a delayed request had obtained new leases.
-A node with a backlog is therefore also excluded for L after a proved lapse, while it is that late.
+A node with a backlog is therefore also excluded for L after a proved lapse, while it is that late. Five runs then ended their last long
+write 6 to 9 s after the limit began; it took 6.2 to 8.2 s. That first stall remains: the verdict needs 2 to 3 s, and the leases L or P + L more.
+
+On 400 simulated nodes with the recorded delays from slots 700, 2200 and 3800, one run each, the longest stall was 1.4, 3.3 and 4.4 s, against
+2.0, 2.8 and 4.4 s for 0.3.0. The record changes were 0, 81 and 82 against 0, 79 and 82, and no write failed.
 
 **Cost.** An excluded node fetches every read from the owner, also of blobs that nobody writes. A node that is only late keeps its copies, so
 writes still wait for its round trip. A slow node that is over 750 ms late and loses packets for another reason is excluded too, and so can be
