@@ -5,10 +5,9 @@ import re
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
-from support.daemon import send_signal
+from support.cluster import get_process_state, pause_process
 from support.polling import wait_until
 
 # One open view of 8 MiB exceeds the limit on views, so the daemon answers further misses with files.
@@ -30,7 +29,9 @@ def count_unread_files(worker):
 
 
 def is_sleeping(worker):
-    return "State:\tS" in Path(f"/proc/{worker.pid}/status").read_text()
+    """Check the main thread first, because it can wake another thread before it sleeps."""
+    paths = [f"/proc/{worker.pid}/stat", *Path(f"/proc/{worker.pid}/task").glob("*/stat")]
+    return all(get_process_state(path) == "S" for path in paths)
 
 
 @contextlib.contextmanager
@@ -46,18 +47,17 @@ def pause_reading_workers(cluster, keys, worker_count):
             stack.callback(workers[-1].kill)
         for worker in workers:
             worker.stdout.readline()
-        send_signal(cluster, 0, signal.SIGSTOP)
+        cluster.pause_nodes(0)
         try:
             for worker in workers:
                 worker.stdin.write(b"\n")
             for worker in workers:
                 worker.stdout.readline()
-            time.sleep(0.1)
             wait_until(lambda: all(map(is_sleeping, workers)), "the workers to wait for their replies")
             for worker in workers:
-                worker.send_signal(signal.SIGSTOP)
+                pause_process(worker.pid)
         finally:
-            send_signal(cluster, 0, signal.SIGCONT)
+            cluster.resume_nodes(0)
         wait_until(lambda: all(map(count_unread_files, workers)), "a file reply to each worker")
         yield workers
         for worker in workers:
