@@ -42,6 +42,7 @@ class Node::Components {
       }
       if (const ShardRecord& record = context.map.get_record(shard); record.term != previous.term)
         subscriptions.handle_new_owner(record.get_owner());
+      metadata.record_shard_change(shard);
       table.apply_record(shard, previous);
     });
   }

@@ -132,6 +132,48 @@ TEST_F(HistoryScenario, FailoverReplacesNoRecordOfAnotherBranchWithTheSameRevisi
   EXPECT_EQ(cluster_->metadata.get_revision(), data.revision);
 }
 
+TEST_F(HistoryScenario, ForkEndsIfEtcdFailedBetweenASwapAndTheNextRead) {
+  start_with_cached_value();
+  const MetadataStore::Data snapshot = cluster_->metadata.get_data();
+  const std::vector<NodeId> cut_nodes{second_backup_, spares_[0], spares_[1]};
+  const std::vector<NodeId> other_nodes{owner_, first_backup_, writer_, reader_, spares_[2], spares_[3]};
+  const auto set_outages = [&](const std::vector<NodeId>& nodes, Duration duration) {
+    for (const NodeId node : nodes) cluster_->metadata.set_outage(get_daemon(node).get_host(), duration);
+  };
+  set_outages(cut_nodes, 15s);
+  partition_nodes(cut_nodes, 45s);
+  const protocol::ClusterMap& map = get_daemon(owner_).get_node().get_context().map;
+  const auto is_repaired = [&] {
+    return !map.get_record(kShard).has_member(second_backup_) && map.get_record(kShard).is_fully_replicated();
+  };
+  Duration elapsed_time{};
+  for (; elapsed_time < 10s && !is_repaired(); elapsed_time += 100us) run_for(100us);
+  set_outages(other_nodes, 1h);
+  run_for(10s - elapsed_time);
+  ASSERT_GT(map.get_update(kShard).revision, map.get_revision());
+
+  load_wrong_data(snapshot);
+  set_outages(other_nodes, {});
+  run_for(4s);
+  set_outages(other_nodes, 1h);
+  cluster_->has_wrong_metadata = false;  // The three nodes cannot detect this restore.
+  run_for(14s);
+  ASSERT_EQ(get_daemon(spares_[0]).get_node().get_context().map.get_record(kShard).get_owner(), second_backup_);
+  set_outages(cut_nodes, 1h);
+  cluster_->metadata.replace_data(current_data_);
+  set_outages(other_nodes, {});
+  run_for(7s);
+  set_etcd_reachable(false);
+  run_for(10s);
+  // The partition ends, and its connections have timed out.
+  for (const std::vector<NodeId>& nodes : {cut_nodes, other_nodes}) {
+    for (const NodeId node : nodes) get_daemon(node).greeted_peers.clear();
+  }
+  run_for(10s);
+  for (const NodeId node : cut_nodes) EXPECT_FALSE(get_daemon(node).is_running());
+  for (const NodeId node : other_nodes) EXPECT_TRUE(get_daemon(node).is_running());
+}
+
 // The simulator's connections outlast any partition.
 TEST_F(HistoryScenario, ForkEndsOnTheConnectionsFromBeforeThePartition) {
   start_with_cached_value();

@@ -198,6 +198,11 @@ bool MetadataSync::contradicts_mark(const RecordMark& mark) const {
          !is_plausible_successor(get_known_item(mark.key), mark);
 }
 
+void MetadataSync::record_shard_change(ShardId shard) {
+  if (context_.has_joined && context_.map.get_update(shard).revision > arbiter_.get_shard_mark().revision)
+    arbiter_.record_shard_mark(get_record_mark(get_known_item(get_shard_key(shard))));
+}
+
 std::string MetadataSync::describe_problem() const {
   if (context_.has_etcd_regressed) return regression_.get_cause();
   if (unreadable_items_.empty()) return "";

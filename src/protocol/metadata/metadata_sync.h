@@ -64,6 +64,8 @@ class MetadataSync {
   bool contradicts_mark(const RecordMark& mark) const;
   // Returns what is wrong with the records in etcd, or an empty string.
   std::string describe_problem() const;
+  // The map can learn a record from a swap or a peer long before a read returns it, if etcd fails in between.
+  void record_shard_change(ShardId shard);
   BranchArbiter& get_branch_arbiter() { return arbiter_; }
   const BranchArbiter& get_branch_arbiter() const { return arbiter_; }
 
