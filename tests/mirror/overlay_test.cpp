@@ -2,6 +2,8 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include <thread>
+
 #include "test_mirror.h"
 
 namespace coblob::mirror {
@@ -17,6 +19,8 @@ class OverlayTest : public testing::Test {
     mirror_.store_text("neighbor", "in the same huge page");
     mirror_.store_text("key", text_);
     view_ = mirror_.worker.pin_value("key");
+    // make_room can release only the pages that the PageCommitter has finished. The daemon retries until it has.
+    while (mirror_.writer.get_committed_bytes() < kViewSize) std::this_thread::yield();
   }
 
   // Returns true if a value of kNewSize bytes fits. Otherwise the workers have a request.
