@@ -50,6 +50,12 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void refuse_pinned_values() { accepts_pinned_values_ = false; }
   // Returns all requests. The socket stays open, because the daemon honors the pins until it is closed.
   void fail_channel(std::string_view cause);
+  // Also closes the socket. A polling thread may keep the Channel alive, and a child that is forked meanwhile would
+  // keep the pins. Such a thread reads nothing from a failed channel, so the descriptor's reuse is harmless.
+  void close_channel() {
+    fail_channel({});
+    stream_.take_socket();
+  }
   // For a forked child, which must not use the channel afterwards.
   void release_reserved_pins();
   FileDescriptor take_socket() { return stream_.take_socket(); }

@@ -103,7 +103,7 @@ void DaemonConnection::update_sessions(bool is_maintenance_due) {
     if (&session == active_session || (session.is_retired && !is_maintenance_due)) continue;
     session.retire_session(get_max_copied_bytes(session));
     if (session.is_mirror_released && std::ranges::none_of(session.channels, &Channel::has_requests)) {
-      for (const std::shared_ptr<Channel>& channel : session.channels) channel->fail_channel({});
+      for (const std::shared_ptr<Channel>& channel : session.channels) channel->close_channel();
       session.channels.clear();
     }
   }

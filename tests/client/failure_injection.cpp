@@ -1,6 +1,7 @@
 #include "failure_injection.h"
 
 #include <dlfcn.h>
+#include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 
@@ -15,6 +16,8 @@ std::atomic<bool> is_injecting = false;
 std::atomic<bool> is_failure_persistent = false;
 std::atomic<int> remaining_operation_count = 0;
 std::atomic<std::chrono::milliseconds> file_mapping_delay;
+std::atomic<bool> are_polls_suspended = false;
+std::atomic<int> suspended_poll_count = 0;
 std::shared_ptr<std::atomic<uint64_t>> injected_failure_count;
 
 bool should_fail(int error_number) {
@@ -24,6 +27,13 @@ bool should_fail(int error_number) {
   ++*injected_failure_count;
   errno = error_number;
   return true;
+}
+
+void wait_while_polls_are_suspended() {
+  if (!are_polls_suspended) return;
+  ++suspended_poll_count;
+  are_polls_suspended.wait(true);
+  --suspended_poll_count;
 }
 
 }  // namespace
@@ -37,6 +47,13 @@ void start_injection(FailurePoint point) {
 void stop_injection() { is_injecting = false; }
 
 void set_file_mapping_delay(std::chrono::milliseconds delay) { file_mapping_delay = delay; }
+
+void set_polls_suspended(bool is_suspended) {
+  are_polls_suspended = is_suspended;
+  are_polls_suspended.notify_all();
+}
+
+int get_suspended_poll_count() { return suspended_poll_count; }
 
 void run_at_each_failure_point(const std::function<void(FailurePoint)>& scenario) {
   if (!injected_failure_count) injected_failure_count = create_shared_counter();
@@ -94,6 +111,12 @@ int socket(int domain, int type, int protocol) noexcept {
 
 int eventfd(unsigned count, int flags) noexcept {
   return should_fail(EMFILE) ? -1 : static_cast<int>(syscall(SYS_eventfd2, count, flags));
+}
+
+int ppoll(pollfd* descriptors, nfds_t count, const timespec* timeout, const sigset_t* signal_mask) {
+  static const auto run_poll = reinterpret_cast<decltype(&ppoll)>(dlsym(RTLD_NEXT, "ppoll"));
+  coblob::test::wait_while_polls_are_suspended();
+  return run_poll(descriptors, count, timeout, signal_mask);
 }
 
 int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*function)(void*),

@@ -306,6 +306,24 @@ TEST_F(ForkFailureTest, ChildClosesTheSocketOfAnUnfinishedHandshake) {
   resume_daemon();
 }
 
+TEST_F(ForkFailureTest, ChildInheritsNoSocketOfAClosedClient) {
+  client_.close();
+  const size_t socket_count = count_descriptors(getpid(), "socket:");
+  Client client = connect_client();
+  ASSERT_OK(client.put("key", "value"));
+  // With an open view, close does not join the background thread.
+  const View view = get_cached_view(client, "key");
+  set_polls_suspended(true);
+  EXPECT_TRUE(wait_until([] { return get_suspended_poll_count() > 0; }));
+  client.close();
+  ChildProcess child([&] {
+    EXPECT_LE(count_descriptors(getpid(), "socket:"), socket_count);
+    EXPECT_EQ(view.get_text(), "value");
+  });
+  EXPECT_EQ(child.wait_for_exit(), 0);
+  set_polls_suspended(false);
+}
+
 TEST_F(ForkFailureTest, ChildUnmapsTheMirrorOfAnUnfinishedHandshake) {
   client_.close();
   std::atomic<bool> is_connected = false;
