@@ -178,6 +178,32 @@ TEST_F(ReplicaBudgetScenario, OverwriteOfAKeyThatIsDeletedMeanwhileNeedsMemory) 
   EXPECT_STREQ(get_status_name(overwrite.wait_for_outcome().status), "out_of_memory");
 }
 
+TEST_F(ReplicaBudgetScenario, OverwriteOfAKeyThatShrinksMeanwhileNeedsOnlyTheDifference) {
+  start_cluster();
+  put_blobs(kShard, kMaxBlobCount);
+  std::optional<ValueId> overwrite_id;
+  MessageHold& replies = hold_matching_messages([&](const RoutedMessage& routed) {
+    const auto* reply = std::get_if<protocol::StageReply>(&routed.message);
+    if (reply != nullptr && !overwrite_id) overwrite_id = reply->id;
+    return reply != nullptr && reply->id == overwrite_id;
+  });
+  const Future<WriteOutcome> overwrite = start_write(writer_, make_put(0));
+  write_key(reader_, {.key = 0, .value_size = kValueSize - 100});
+  replies.release_messages();
+  EXPECT_STREQ(get_status_name(overwrite.wait_for_outcome().status), "ok");
+}
+
+TEST_F(ReplicaBudgetScenario, UncommittedOverwritesOfOneKeyCountOnce) {
+  start_cluster();
+  put_blobs(kShard, kMaxBlobCount);
+  MessageHold& replies = hold_messages<protocol::AppendReply>(second_backup_, owner_);
+  std::vector<Future<WriteOutcome>> writes;
+  for (const uint32_t value_size : {kValueSize, kValueSize - 4, kValueSize})
+    writes.push_back(start_write(writer_, {.key = 0, .value_size = value_size}));
+  replies.release_messages();
+  for (const Future<WriteOutcome>& write : writes) EXPECT_STREQ(get_status_name(write.wait_for_outcome().status), "ok");
+}
+
 TEST_F(ReplicaBudgetScenario, SpareCountsTheWritesThatItHasConsentedTo) {
   start_cluster();
   std::vector<bool> answers;

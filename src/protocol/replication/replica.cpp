@@ -42,10 +42,13 @@ Replica::~Replica() {
 uint64_t Replica::get_replaced_bytes() const {
   absl::flat_hash_set<std::string_view> keys;
   uint64_t byte_count = 0;
-  for (const LogEntry& entry : log_) {
-    const Blob* blob =
-        entry.outcome.status == Status::kOk && keys.insert(entry.key).second ? find_blob(entry.key) : nullptr;
-    if (blob != nullptr) byte_count += get_footprint(entry.key, blob->payload);
+  for (auto entry = log_.rbegin(); entry != log_.rend(); ++entry) {
+    if (entry->outcome.status != Status::kOk) continue;
+    if (!keys.insert(entry->key).second) {
+      byte_count += get_footprint(entry->key, entry->payload);
+    } else if (const Blob* blob = find_blob(entry->key)) {
+      byte_count += get_footprint(entry->key, blob->payload);
+    }
   }
   return byte_count;
 }

@@ -45,7 +45,7 @@ class Replica {
   uint64_t get_blob_bytes() const { return blob_bytes_; }
   uint64_t get_log_bytes() const { return byte_count_ - blob_bytes_; }
   size_t get_blob_count() const { return blobs_.size(); }
-  // Returns how many bytes of committed blobs the uncommitted entries replace or delete.
+  // Returns how many bytes of committed blobs and of earlier entries the uncommitted entries replace or delete.
   uint64_t get_replaced_bytes() const;
   // Stops counting this replica in Context::replica_bytes, blob_bytes and active_replica_count.
   void release_budget();

@@ -1,20 +1,12 @@
 #include "protocol/shards/spare_memory.h"
 
-#include <absl/container/flat_hash_set.h>
-
 namespace coblob::protocol {
 namespace {
 
 // Returns the size of the blobs once the log has committed. Two members cannot commit it, so counting both the entries
 // and the blobs that they replace could keep a shard that fits from ever getting its third member.
 uint64_t compute_settled_bytes(const Replica& replica) {
-  uint64_t byte_count = replica.get_blob_bytes() - replica.get_replaced_bytes();
-  absl::flat_hash_set<std::string_view> keys;
-  for (auto entry = replica.get_log().rbegin(); entry != replica.get_log().rend(); ++entry) {
-    if (entry->outcome.status == Status::kOk && keys.insert(entry->key).second)
-      byte_count += Replica::get_footprint(entry->key, entry->payload);
-  }
-  return byte_count;
+  return replica.get_byte_count() - replica.get_replaced_bytes();
 }
 
 }  // namespace

@@ -236,8 +236,8 @@ bool WriteAdmission::raise_reservation(ValueId id, Stage& stage) {
   const WriteRequest& request = stage.attempt.request;
   const OwnerHandle owner = table_.activate_owner(request.shard, request.term);
   if (!owner || owner->has_memory(request, stage.reserved_bytes)) return false;
-  // This suffices whatever happens to the key.
-  stage.reserved_bytes = Replica::get_footprint(request.key, request.payload);
+  // A member that refuses fails the write, so it must not be asked for more than the write needs.
+  stage.reserved_bytes = owner->get_growth_bytes(request);
   stage.awaited_members = NodeSet(stage.members);
   send_stage_requests(id, stage);
   return true;
