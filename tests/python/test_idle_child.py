@@ -1,3 +1,4 @@
+import os
 import subprocess
 import sys
 
@@ -7,6 +8,7 @@ from support.polling import wait_until
 # A child copies its views during the fork if they total at most 64 MiB.
 BLOB_COUNT = 30
 BLOB_SIZE = 3 << 20
+RELEASE_SECONDS = 3
 
 # Prints whether the child still maps the mirror.
 WORKER_PROGRAM = """
@@ -24,7 +26,8 @@ if os.fork() == 0:
 os.wait()
 """
 
-# Each of the three processes prints a line after it has released its views, and exits when standard input closes.
+# Each of the three processes releases its views when the pipe in the second argument closes, and exits when standard
+# input closes.
 LENDING_PROGRAM = """
 import os, resource, sys, coblob
 client = coblob.connect(timeout=60)
@@ -35,6 +38,8 @@ if pid == 0:
     resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
     pid = os.fork()
     resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+os.write(1, b"forked\\n")
+os.read(int(sys.argv[2]), 1)
 views.clear()
 os.write(1, b"released\\n")
 os.read(0, 1)
@@ -57,9 +62,18 @@ def test_idle_child_releases_its_pins_after_a_fork_at_the_descriptor_limit(start
     client = cluster.connect(1, timeout=60)
     for index in range(BLOB_COUNT):
         client.put(f"key/{index}", bytes(BLOB_SIZE))
-    command = [sys.executable, "-c", LENDING_PROGRAM, str(BLOB_COUNT)]
-    environment = cluster.make_environment(0)
-    with subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as worker:
+
+    def get_retained_bytes():
+        return cluster.get_status(0)["memory"]["pins"]["used_bytes"]
+
+    read_end, write_end = os.pipe()
+    command = [sys.executable, "-c", LENDING_PROGRAM, str(BLOB_COUNT), str(read_end)]
+    options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "pass_fds": [read_end]}
+    with subprocess.Popen(command, env=cluster.make_environment(0), **options) as worker:
+        os.close(read_end)
+        with open(write_end, "wb"):
+            assert [worker.stdout.readline() for _ in range(3)] == [b"forked\n"] * 3
+            client.delete_prefix("key/")
+            wait_until(lambda: get_retained_bytes() >= BLOB_COUNT * BLOB_SIZE, "a scan of the pins")
         assert [worker.stdout.readline() for _ in range(3)] == [b"released\n"] * 3
-        client.delete_prefix("key/")
-        wait_until(lambda: cluster.get_status(0)["memory"]["pins"]["used_bytes"] == 0, "the release of all pins")
+        wait_until(lambda: get_retained_bytes() == 0, "the release of all pins", RELEASE_SECONDS)
