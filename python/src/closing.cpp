@@ -156,7 +156,10 @@ void BoundClient::finish_writes_if_exiting() const {
 void bind_closing(nb::module_& module, nb::class_<BoundClient>& client_class, nb::class_<CallFactory>& factory_class) {
   const auto timeout = "timeout"_a = nb::none();
   module.def("finish_writes_at_exit", finish_writes_at_exit);
-  module.def("mark_process_exiting", [] { exiting_process_id = getpid(); exiting_thread = PyThreadState_Get(); });
+  module.def("mark_process_exiting", [] {
+    exiting_process_id = getpid();
+    exiting_thread = PyThreadState_Get();
+  });
   client_class.def("__exit__", exit_context)
       .def("close", close_client, nb::kw_only(), timeout,
            "Wait for the asynchronous writes, end other calls and disconnect. Views and Buffers stay valid.\n\n"

@@ -161,7 +161,9 @@ def test_failing_standard_output_changes_no_file(shared_cluster, key, tmp_path, 
             log.truncate(8 << 30)
             arguments = ["prlimit", f"--fsize={8 << 30}", *arguments]
         output = {"read_end": reader, "file_size_limit": log}.get(fault, writer)
-        result = subprocess.run(arguments, env=shared_cluster.make_environment(0), stdout=output, stderr=subprocess.PIPE, check=False)
+        result = subprocess.run(
+            arguments, env=shared_cluster.make_environment(0), stdout=output, stderr=subprocess.PIPE, check=False
+        )
     assert (tmp_path / "file").read_bytes() == b"previous"
     assert result.returncode == 1
     assert b"cannot write standard output" in result.stderr
