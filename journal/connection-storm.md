@@ -18,7 +18,7 @@ There were also two priority inversions. The control threads, which waited for t
 of `coblob dev` a tenth of a core, so its requests timed out, and 33 nodes never joined.
 
 **Fix.** `HandshakeMonitor` detects late handshakes, in either direction, with three peers whose kernels answer. A peer that is silent
-while most others answer does not count, because it may be paused. Until 2 s after the last late one,
+while most others answer may be paused, so it counts only once its handshake has succeeded. Until 2 s after the last late one,
 the node sends no link probes or lapse queries, counts as recovering, and opens one *optional* connection at a time instead of
 eight. Roots keep their leaders, and at most six nodes become roots. For as long again as that state lasted, from 3 to 15 s, an owner asks
 about silent sharers only while a write waits. A handshake may take 30 s while the peer's kernel answers.
@@ -36,11 +36,12 @@ The handshake threads and the local etcd have the nice value of the control thre
 - Ending the state at the first prompt handshake, or after a fixed 5 s: the few nodes that left it sent their queries, whose handshakes
   sustained the overload until about 59 s.
 - Not counting any silent peer once half of the nodes were responsive: the queries began too early.
+- Counting every silent peer during widespread silence: a model tester paused 12 of 48 nodes, and the failover took 6 s.
 - Everything but the priority of the handshake threads: false failovers opened more connections, and the nodes were not ready after 65 s.
 
 **Cost.** While a node's handshakes are late, it proves no lapse and detours around no link, so a failure
 delays its writes by up to P + L. A peer that accepts TCP and stays silent holds a socket for 30 s instead of 5 s.
 
-**Tests.** `OverloadTest`, `HandshakeMonitorTest`, `ConnectionStormTest`, `SilentNodeTest`, `CrashAfterLateHandshakes`, `OnlyMessagesAboutLatePeersAreOptional`, and
+**Tests.** `OverloadTest`, `HandshakeMonitorTest`, `ConnectionStormTest`, `SilentNodeTest`, `CrashAfterLateHandshakes`, the expected failure `LateHandshakesDelayAFailover`, `OnlyMessagesAboutLatePeersAreOptional`, and
 `test_handshake_threads_and_local_etcd_have_the_priority_of_the_control_thread`.
 Nothing was run on separate machines, so it is unknown whether this caused the collapses of 1,000 nodes.

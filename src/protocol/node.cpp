@@ -565,7 +565,7 @@ Result<KeyLocation> Node::locate_key(std::string_view key) const {
 
 bool Node::is_peer_silent(NodeId peer) const {
   const FailureDetector& detector = components_->context.detector;
-  return !detector.is_responsive(peer) && !detector.has_widespread_silence();
+  return !detector.is_responsive(peer) && detector.is_half_responsive();
 }
 
 std::string Node::get_node_name(NodeId node) const { return components_->context.map.get_node_name(node); }

@@ -72,7 +72,7 @@ class Node final : public OperationService {
 
   // Answers from this node's records, without a message. Fails until the node has joined the cluster.
   Result<KeyLocation> locate_key(std::string_view key) const;
-  // True if peer is silent, and silence is not widespread.
+  // True if peer is silent while at least half of the nodes are responsive.
   bool is_peer_silent(NodeId peer) const;
   // See ClusterMap::get_node_name.
   std::string get_node_name(NodeId node) const;

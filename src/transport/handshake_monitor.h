@@ -22,20 +22,22 @@ class HandshakeMonitor {
   };
   using Handle = std::list<Handshake>::iterator;
 
-  // The kernel of a paused peer answers too, so a peer for which is_peer_silent returns true does not count.
+  // The kernel of a paused peer answers too, so a peer for which is_peer_silent returns true counts only once its
+  // handshake has succeeded.
   explicit HandshakeMonitor(std::function<bool(NodeId)> is_peer_silent) : is_peer_silent_(std::move(is_peer_silent)) {}
 
   Handle add_handshake(NodeId peer) { return handshakes_.insert(handshakes_.end(), {peer}); }
 
   // round_trip is not set after a failure.
   void finish_handshake(Handle handshake, std::optional<Duration> round_trip, Time now) {
-    record_duration(handshake->peer, *handshake->start_time, round_trip.value_or(Duration::zero()), now);
+    if (round_trip || !is_peer_silent_(handshake->peer))
+      record_duration(handshake->peer, *handshake->start_time, round_trip.value_or(Duration::zero()), now);
     handshakes_.erase(handshake);
   }
 
   // Also for an accepted handshake, whose peer is known only at its end.
   void record_duration(NodeId peer, Time start_time, Duration round_trip, Time now) {
-    if (!is_late(peer, start_time, now - kRoundTripCount * round_trip)) return;
+    if (!is_late(start_time, now - kRoundTripCount * round_trip)) return;
     if (now >= expiry_) late_peers_.clear();
     late_peers_.insert(peer);
     expiry_ = now + kMemoryDuration;
@@ -46,7 +48,7 @@ class HandshakeMonitor {
     if (now < expiry_ && late_peers_.size() >= kMinLatePeerCount) return true;
     std::set<NodeId> peers = now < expiry_ ? late_peers_ : std::set<NodeId>();
     for (const Handshake& handshake : handshakes_) {
-      if (is_late(handshake.peer, *handshake.start_time, now)) peers.insert(handshake.peer);
+      if (is_late(*handshake.start_time, now) && !is_peer_silent_(handshake.peer)) peers.insert(handshake.peer);
     }
     return peers.size() >= kMinLatePeerCount;
   }
@@ -57,9 +59,7 @@ class HandshakeMonitor {
   static constexpr int kRoundTripCount = 2;
   static constexpr Duration kMemoryDuration = std::chrono::seconds(2);
 
-  bool is_late(NodeId peer, Time start_time, Time end_time) const {
-    return start_time < end_time - kResponseTimeout && !is_peer_silent_(peer);
-  }
+  static bool is_late(Time start_time, Time end_time) { return start_time < end_time - kResponseTimeout; }
 
   std::function<bool(NodeId)> is_peer_silent_;
   std::list<Handshake> handshakes_;

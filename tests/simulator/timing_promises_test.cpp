@@ -217,6 +217,23 @@ TEST(KnownTimingIssue, PartialEtcdOutageDelaysAFailover) {
   EXPECT_NONFATAL_FAILURE(expect_bounded_writes(report, kMaxStallWithProof), "P7");
 }
 
+// A known issue of the README: no lapse is proved while handshakes are late.
+TEST(KnownTimingIssue, LateHandshakesDelayAFailover) {
+  const FaultFunction crash_during_late_handshakes = [](LoadSimulation& simulation, HostIndex host) {
+    for (Daemon* daemon : simulation.get_cluster().get_running_daemons()) daemon->has_late_handshakes = true;
+    crash_host(simulation, host);
+  };
+  const LoadReport report = measure_fault(crash_during_late_handshakes, 0);
+  expect_bounded_writes(report, kMaxStallWithoutProof);
+  EXPECT_NONFATAL_FAILURE(expect_bounded_writes(report, kMaxStallWithProof), "P7");
+}
+
+// A known issue of the README. On a real link, lost packets make this stall several times longer.
+TEST(KnownTimingIssue, SuddenlyFullLinkStallsWritesLongerThanADeadOne) {
+  const LoadReport report = measure_fault(limit_link, 0);
+  EXPECT_NONFATAL_FAILURE(expect_bounded_writes(report, kMaxStallWithProof), "P7");
+}
+
 struct DataConnectionFault {
   const char* name;
   bool is_towards_host;  // Otherwise from it.

@@ -129,9 +129,12 @@ TEST_F(HandshakeMonitorTest, DetectsOnlyLateHandshakesWithThreeRunningPeers) {
 
 TEST_F(HandshakeMonitorTest, PausedPeersAreNoOverload) {
   silent_peers_ = {NodeId{1}, NodeId{2}, NodeId{3}};
-  complete_handshakes(10s, 1ms);
-  for (const NodeId peer : silent_peers_) start_handshake(peer);
-  EXPECT_FALSE(monitor_.is_overloaded(now_ += 1s));
+  const auto handshakes = {start_handshake(1), start_handshake(2), start_handshake(3)};
+  EXPECT_FALSE(monitor_.is_overloaded(now_ += 30s));
+  for (const auto handshake : handshakes) monitor_.finish_handshake(handshake, std::nullopt, now_);
+  EXPECT_FALSE(monitor_.is_overloaded(now_));
+  complete_handshakes(1s, 1ms);
+  EXPECT_TRUE(monitor_.is_overloaded(now_)) << "silent peers that run";
 }
 
 TEST_F(HandshakeMonitorTest, PromptHandshakeDoesNotEndAnOverload) {
