@@ -1,6 +1,8 @@
 // Which nodes take the shards of a well-filled cluster when others stop and start.
 #include <gtest/gtest-spi.h>
 
+#include <ctime>
+
 #include "protocol/runtime/context.h"
 #include "scenario.h"
 #include "simulator/recovery_checks.h"
@@ -253,6 +255,39 @@ TEST_F(SpareScenario, ReplacedNodesDoNotSeparateNeighbors) {
     for (const HostIndex host : hosts) neighbor_count += hosts.contains((host + 2) % kHostCount) ? 1 : 0;
   }
   EXPECT_EQ(neighbor_count, 0);
+}
+
+using SpareRequestScenario = Scenario;
+
+// A failover sends a request for each shard of the failed node, so a scan of all shards for each takes quadratic time.
+TEST_F(SpareRequestScenario, RequestsOfOneTickShareOneScanOfTheShards) {
+  constexpr int kRequestCount = 10'000;
+  constexpr int kMaxCpuTimeRatio = 8;
+  config_.node.cluster.shard_count = 4000;
+  start_cluster();
+  set_etcd_reachable(false);
+  int reply_count = 0;
+  hold_matching_messages([&](const RoutedMessage& routed) {
+    const auto* reply = std::get_if<protocol::SpareReply>(&routed.message);
+    if (reply != nullptr && routed.origin == writer_ && reply->shard == kShard) ++reply_count;
+    return false;
+  });
+  const auto measure_cpu_time = [&] {
+    const protocol::SpareRequest request{kShard, get_record().epoch, 1000, protocol::SparePurpose::kThirdCopy};
+    reply_count = 0;
+    const std::clock_t start_time = std::clock();
+    for (int count = 0; count < kRequestCount; ++count)
+      deliver_message(*cluster_, {.origin = owner_, .destination = writer_, .message = request});
+    EXPECT_TRUE(cluster_->context.run_until([&] { return reply_count >= kRequestCount; }, 1s));
+    return std::clock() - start_time;
+  };
+  const std::clock_t healthy_cpu_time = measure_cpu_time();
+  get_daemon(spares_[0]).get_loop().pause_now(1h);
+  const auto& detector = get_daemon(writer_).get_node().get_context().detector;
+  ASSERT_TRUE(cluster_->context.run_until([&] { return !detector.get_responsive_nodes().contains(spares_[0]); }, 5s));
+  const std::clock_t failover_cpu_time = std::min({measure_cpu_time(), measure_cpu_time(), measure_cpu_time()});
+  fmt::print("CPU time in clock ticks: {} and {}\n", healthy_cpu_time, failover_cpu_time);
+  EXPECT_LT(failover_cpu_time, kMaxCpuTimeRatio * healthy_cpu_time);
 }
 
 }  // namespace

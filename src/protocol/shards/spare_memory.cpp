@@ -130,24 +130,35 @@ void SpareMemory::update_retired_excess(ShardId id) {
   retired_excess_bytes_ += retired_excesses_[id];
 }
 
-uint64_t SpareMemory::estimate_second_copy_bytes(uint64_t shard_bytes) const {
+uint64_t SpareMemory::estimate_second_copy_bytes(uint64_t shard_bytes) {
   uint64_t awaited_bytes = 0;
   for (const auto& [id, reservation] : reservations_)
     awaited_bytes += reservation.is_awaiting_memory ? reservation.shard_bytes : 0;
   const NodeSet& responsive_nodes = context_.detector.get_responsive_nodes();
   if (responsive_nodes.contains_all(context_.map.get_members())) return awaited_bytes;
 
+  if (!shard_scan_ || !responsive_nodes.contains_all(shard_scan_->responsive_nodes) ||
+      !shard_scan_->responsive_nodes.contains_all(responsive_nodes)) {
+    shard_scan_ = scan_shards(responsive_nodes);
+  }
+  // Spares and shard sizes are uneven, so this node expects twice the mean count, each as large as its largest shard.
+  const uint64_t node_count = std::max<size_t>(responsive_nodes.size(), 2);
+  return awaited_bytes + (2 * shard_scan_->single_copy_count + node_count - 1) / node_count *
+                             std::max(shard_bytes, shard_scan_->max_shard_bytes);
+}
+
+SpareMemory::ShardScan SpareMemory::scan_shards(const NodeSet& responsive_nodes) const {
+  ShardScan scan{responsive_nodes};
   const auto is_responsive = [&](const ShardMember& member) { return responsive_nodes.contains(member.node); };
-  const uint64_t single_copy_count = std::ranges::count_if(context_.map.get_shards(), [&](const ShardUpdate& update) {
+  scan.single_copy_count = std::ranges::count_if(context_.map.get_shards(), [&](const ShardUpdate& update) {
     return std::ranges::count_if(update.record.members, is_responsive) == 1 &&
            !update.record.has_member(context_.config.id);
   });
-  // Spares and shard sizes are uneven, so this node expects twice the mean count, each as large as its largest shard.
   for (const auto& [id, shard] : table_.get_shards()) {
-    if (const Replica* replica = shard.get_replica()) shard_bytes = std::max(shard_bytes, replica->get_byte_count());
+    if (const Replica* replica = shard.get_replica())
+      scan.max_shard_bytes = std::max(scan.max_shard_bytes, replica->get_byte_count());
   }
-  const uint64_t node_count = std::max<size_t>(responsive_nodes.size(), 2);
-  return awaited_bytes + (2 * single_copy_count + node_count - 1) / node_count * shard_bytes;
+  return scan;
 }
 
 void SpareMemory::set_reserved_bytes(ShardId id, Reservation& reservation, uint64_t byte_count) {
@@ -184,6 +195,7 @@ void SpareMemory::update_reservations() {
 }
 
 void SpareMemory::run_timers() {
+  shard_scan_.reset();
   update_reservations();
   const bool is_report_due = context_.now >= next_report_time_;
   if (is_report_due) next_report_time_ = context_.now + kMaxRetryTimeout;

@@ -33,6 +33,11 @@ class SpareMemory {
     bool is_awaiting_memory = false;
     uint64_t reserved_bytes = 0;  // Part of reserved_bytes_.
   };
+  struct ShardScan {
+    NodeSet responsive_nodes;
+    uint64_t single_copy_count = 0;  // Shards with one responsive member, other than this node.
+    uint64_t max_shard_bytes = 0;    // Among the replicas of this node.
+  };
 
   uint64_t get_write_headroom(const SpareRequest& request) const;
   // Counts this node and the available ones of its failure domain.
@@ -43,7 +48,8 @@ class SpareMemory {
   // Returns the bytes of the uncommitted entries that will not enlarge their replicas.
   uint64_t count_overwrite_bytes() const;
   // Returns the memory that third copies must leave free. shard_bytes is the size of one shard.
-  uint64_t estimate_second_copy_bytes(uint64_t shard_bytes) const;
+  uint64_t estimate_second_copy_bytes(uint64_t shard_bytes);
+  ShardScan scan_shards(const NodeSet& responsive_nodes) const;
   void update_retired_excess(ShardId id);
   void set_reserved_bytes(ShardId id, Reservation& reservation, uint64_t byte_count);
   // Returns false if the reservation has ended.
@@ -60,6 +66,8 @@ class SpareMemory {
   std::map<ShardId, uint64_t> retired_excesses_;
   uint64_t retired_excess_bytes_ = 0;  // Their sum.
   bool has_counted_loaded_replicas_ = false;
+  // Kept until the next tick, because a scan for each request of a failover would take quadratic time.
+  std::optional<ShardScan> shard_scan_;
 };
 
 }  // namespace coblob::protocol
