@@ -13,6 +13,7 @@ coblob_add_test(scenario_test SHARD_COUNT 6
   failover_scenario_test.cpp
   full_memory_scenario_test.cpp
   history_scenario_test.cpp
+  known_delay_scenario_test.cpp
   known_issue_scenario_test.cpp
   large_value_scenario_test.cpp
   late_expiry_scenario_test.cpp
