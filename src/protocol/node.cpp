@@ -373,13 +373,16 @@ class Node::Components {
     if (message.synchronization) context.map.apply_shard(*message.synchronization);
     if (!resolver.resolve_or_redeliver(sender, message, message.entries)) return;
     std::vector<Value> values;
+    std::vector<Value> entry_values;
     std::vector<ValueId> reserved_ids;
     for (const LogEntry& entry : message.entries) {
       if (Value value = staged_values.release_value(entry.payload.id)) values.push_back(std::move(value));
+      if (entry.payload.is_large()) entry_values.push_back(entry.payload.value);
       if (const ValueId id = get_stage_id(entry.request); staged_values.has_reservation(id)) reserved_ids.push_back(id);
     }
     if (table.handle_append(sender, std::move(message))) {
       for (const ValueId id : reserved_ids) staged_values.release_reservation(id);
+      for (const Value& value : entry_values) resolver.end_retention(value);
       return;
     }
     // The owner will repeat these entries, and a second pull would hold up the appends that follow them in turn.

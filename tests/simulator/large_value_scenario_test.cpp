@@ -78,6 +78,32 @@ class LargeValueScenario : public Scenario {
   std::vector<NodeId> sharers_;
 };
 
+// A node with memory for only two versions could not take the next one.
+TEST_F(LargeValueScenario, JoinerFreesReplacedValues) {
+  start_cluster();
+  std::set<ValueId> ids;
+  hold_matching_messages([&](const RoutedMessage& routed) {
+    if (const auto* request = std::get_if<protocol::StageRequest>(&routed.message)) ids.insert(request->payload.id);
+    return false;
+  });
+  // The joiner gets the first value from its backfill, and the second one from an append.
+  write_key(writer_, kLargeWrite);
+  hold_messages<protocol::AppendReply>(second_backup_, owner_);
+  const auto write = start_write(writer_, kLargeWrite);
+  run_for(100ms);
+  const NodeId joiner = spares_.front();
+  MessageHold& replies = hold_messages<protocol::AppendReply>(first_backup_, owner_);
+  change_members({owner_, first_backup_, joiner});
+  run_for(500ms);
+  const std::set<ValueId> replaced_ids = ids;
+  ASSERT_EQ(replaced_ids.size(), 2);
+  for (const ValueId id : replaced_ids) ASSERT_TRUE(get_daemon(joiner).find_shared_value(id));
+  replies.release_messages();
+  finish_write(write);
+  write_key(writer_, kDelete);
+  for (const ValueId id : replaced_ids) EXPECT_FALSE(get_daemon(joiner).find_shared_value(id)) << id.sequence;
+}
+
 TEST_F(LargeValueScenario, RefusedWriteStopsItsTransfersAndDelaysNoOtherWrite) {
   config_.node.staging_bytes = kValueSize;
   start_limited_cluster();

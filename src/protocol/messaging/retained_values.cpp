@@ -15,6 +15,10 @@ void RetainedValues::add_value(const Value& value, Time expiry) {
   if (unchecked_bytes_ > max_bytes_ / 4) release_expired_values(Time::min());
 }
 
+void RetainedValues::release_value(const Value& value) {
+  if (const auto position = positions_.extract(value.get())) entries_.erase(position.mapped());
+}
+
 void RetainedValues::release_expired_values(Time now) {
   unchecked_bytes_ = 0;
   uint64_t exclusive_bytes = 0;

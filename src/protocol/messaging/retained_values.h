@@ -15,6 +15,7 @@ class RetainedValues {
   explicit RetainedValues(uint64_t max_bytes) : max_bytes_(max_bytes) {}
 
   void add_value(const Value& value, Time expiry);
+  void release_value(const Value& value);
   void release_expired_values(Time now);
 
  private:

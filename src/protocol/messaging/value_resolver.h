@@ -66,6 +66,8 @@ class ValueResolver {
   void retain_value(const Value& value, Duration duration) {
     retained_values_.add_value(value, context_.now + duration);
   }
+  // Call it once a replica has taken value, which must then be freed when its key is overwritten.
+  void end_retention(const Value& value) { retained_values_.release_value(value); }
   // Continues the pull of handle for at most duration, and then retains its value for as long. handle_value runs if
   // the value arrives, and is destroyed when the pull ends.
   void retain_pull(const PullHandle& handle, Duration duration, std::function<void()> handle_value);

@@ -125,6 +125,7 @@ void Backfill::handle_page(NodeId sender, BackfillPage page) {
 
   shard.get_replica()->merge_page(page, known_replica, transfer.request.known_version);
   spare_memory_.record_backfill(page.shard);
+  for (const BlobState& blob : page.blobs) resolver_.end_retention(blob.payload.value);
   uint64_t byte_count = 0;
   for (const BlobState& blob : page.blobs) byte_count += blob.key.size() + blob.payload.size;
   context_.counters.backfill_bytes += byte_count;
