@@ -10,11 +10,12 @@ class TwoMemberScenario : public LossScenario {
  protected:
   static constexpr KeyIndex kWrittenKey = 0;
   static constexpr KeyIndex kStableKey = 1;
+  static constexpr KeyIndex kAbsentKey = 2;
 
   // Leaves only the three members running.
   void SetUp() override {
     config_.initial_host_count = config_.node.expected_node_count = 5;
-    config_.keys = {"written", "stable"};
+    config_.keys = {"written", "stable", "absent"};
     start_cluster();
     old_version_ = write_key(writer_, {.key = kWrittenKey});
     stable_version_ = write_key(writer_, {.key = kStableKey});
@@ -160,6 +161,25 @@ TEST_F(TwoMemberScenario, UndecidedEntryBlocksOnlyItsKey) {
   start_successor(owner_);
   run_for(5s);
   expect_readable_version(node, version, kWrittenKey);
+}
+
+// As above, but owner_ has reported an absence at the version of the entry.
+TEST_F(TwoMemberScenario, UndecidedEntryDoesNotLowerTheVersionOfAnAbsence) {
+  hold_messages<Heartbeat>(owner_, kAnyNode);
+  write_key(owner_, {.key = kWrittenKey});
+  const Version version = start_read(second_backup_, {.key = kAbsentKey}).wait_for_outcome().version;
+  ASSERT_GT(version, stable_version_);
+  hold_messages<Append>(first_backup_, kAnyNode);
+  stop_node(owner_);
+  change_members({first_backup_, second_backup_});
+  for (const NodeId node : get_record().get_nodes()) stop_node(node);
+  restart_from_saved_file(first_backup_);
+  const NodeId node = restart_from_saved_file(second_backup_);
+  run_for(15s);
+  ASSERT_EQ(start_read(node, {.key = kWrittenKey}).wait_for_outcome().status, Status::kUnavailable);
+  EXPECT_GE(start_read(node, {.key = kAbsentKey}).wait_for_outcome().version, version);
+  EXPECT_STREQ(get_status_name(start_read(node, {.key = kAbsentKey, .min_version = version}).wait_for_outcome().status),
+               "not_found");
 }
 
 // The two members keep serving reads in their partition.

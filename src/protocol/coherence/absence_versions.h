@@ -21,6 +21,8 @@ class AbsenceVersions {
     delete_versions_.clear();
   }
 
+  void raise_floor(Version version) { min_version_ = std::max(min_version_, version); }
+
   // A new epoch can remove keys without a call of record_delete, so it starts at commit_version.
   Version get_version(std::string_view key, Epoch epoch, Version commit_version) {
     if (std::exchange(epoch_, epoch) != epoch) min_version_ = std::max(min_version_, commit_version);

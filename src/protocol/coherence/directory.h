@@ -46,6 +46,8 @@ class Directory {
   bool add_sharer(NodeId sharer, const std::string& key, const Replica& replica);
   // Returns the version of a copy of key, which must be absent from replica.
   Version get_absence_version(const std::string& key, const Replica& replica);
+  // Requires that each later write of an absent key has a version above version.
+  void raise_absence_floor(Version version) { absence_versions_.raise_floor(version); }
   // Makes subscriber a target of the round for the write to key that has just committed, if it may have a copy.
   void add_subscriber(NodeId subscriber, const std::string& key, const Replica& replica);
   // Prepares a round for a committed write. Writes to one key share a round until it is sent.

@@ -181,6 +181,15 @@ bool Replicator::can_commit_inherited_entries() const {
          !record.has_member(context_.map.get_successor(log_source_));
 }
 
+bool Replicator::pin_inherited_entries() {
+  const auto lacks_entry = [this](const Backup& backup) {
+    return backup.acknowledged_index < get_last_inherited_index();
+  };
+  if (std::ranges::any_of(backups_, lacks_entry)) return false;
+  inherited_epoch_ = kNoEpoch;
+  return true;
+}
+
 void Replicator::record_ownership_grant(NodeId backup, Time request_time, uint64_t write_allowance) {
   const auto found = std::ranges::find(backups_, backup, &Backup::node);
   if (found == backups_.end()) return;

@@ -39,6 +39,9 @@ class Replicator {
   uint64_t count_inherited_entries() const { return get_last_inherited_index() - replica_.get_commit().index; }
   // False if the shard has two members, and no third node is known to have held those entries.
   bool can_commit_inherited_entries() const;
+  // Returns false if a backup lacks one of those entries. Otherwise they count as possibly published until they
+  // commit, also for later owners.
+  bool pin_inherited_entries();
 
   void record_ownership_grant(NodeId backup, Time request_time, uint64_t write_allowance);
   // Reports that this node proposes the next record at time or later. A node that joins by it outwaits a whole
@@ -90,8 +93,9 @@ class Replicator {
   Router& router_;
   const ShardId shard_;
   Replica& replica_;
-  const NodeId log_source_;      // Another node that has held the inherited entries, or kNoNode.
-  const Epoch inherited_epoch_;  // No later epoch before this term has a commit. kNoEpoch after a recovery.
+  const NodeId log_source_;  // Another node that has held the inherited entries, or kNoNode.
+  // No later epoch before this term has a commit. kNoEpoch after a recovery or pin_inherited_entries.
+  Epoch inherited_epoch_;
   std::vector<Backup> backups_;
   uint64_t announced_index_ = 0;
   std::optional<Time> first_proposal_time_;  // In this epoch.

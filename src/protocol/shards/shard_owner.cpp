@@ -69,6 +69,16 @@ bool ShardOwner::is_undecided(const std::string& key) const {
   return has_undecided_write([&](const std::string& written_key) { return written_key == key; });
 }
 
+// An earlier owner may have reported an absence at the version of an inherited entry. This one may do so only if every
+// later owner will inherit that entry too.
+bool ShardOwner::prepare_absence_version(const std::string& key) {
+  const uint64_t entry_count = replicator_.count_inherited_entries();
+  if (entry_count == 0 || replica_.find_blob(key) != nullptr) return true;
+  if (!replicator_.pin_inherited_entries()) return false;
+  directory_.raise_absence_floor(replica_.get_log()[entry_count - 1].version);
+  return true;
+}
+
 bool ShardOwner::can_grant_leases() const {
   return can_serve_reads() &&
          context_.now < replicator_.get_ownership_time() + subtract_drift(context_.config.cluster.ownership_lease);
@@ -95,7 +105,7 @@ bool ShardOwner::admit_sharer(NodeId sharer) {
 void ShardOwner::serve_fetch(NodeId sender, const FetchRequest& request, std::vector<ShardTerm> leases) {
   COBLOB_CHECK(can_serve_reads(), "shard ", shard_);
   if (!request.bypasses_cache) admit_sharer(sender);
-  if (!is_undecided(request.key) && !delete_if_expired(request.key))
+  if (!is_undecided(request.key) && prepare_absence_version(request.key) && !delete_if_expired(request.key))
     return directory_.serve_fetch(sender, request, replica_, std::move(leases));
   router_.send_message(sender, FetchReply{request.id, request.key, Status::kUnavailable});
 }
@@ -110,12 +120,13 @@ void ShardOwner::serve_revalidation(NodeId sender, const RevalidationRequest& re
     if (refill_bytes >= kMaxLogMessageBytes) break;
     const Replica::Blob* blob = replica_.find_blob(key);
     const Time expiry = blob != nullptr ? blob->expiry : kDistantFuture;
+    const bool is_decided = !is_undecided(key) && prepare_absence_version(key);
     const Version current_version = blob != nullptr ? blob->version : directory_.get_absence_version(key, replica_);
     const bool is_refilled = current_version > version && context_.config.refill;
     // A refill of an earlier term may have arrived, and so started its time to live, after any delay.
     const bool is_current =
         current_version == version && context_.get_expiry(time_to_live) - kExpiryTolerance <= expiry;
-    const bool is_tracked = (is_refilled || is_current) && expiry > context_.now && !is_undecided(key) &&
+    const bool is_tracked = (is_refilled || is_current) && expiry > context_.now && is_decided &&
                             directory_.add_sharer(sender, key, replica_);
     reply.is_tracked.push_back(is_tracked ? 1 : 0);
     if (!is_tracked || !is_refilled) continue;
@@ -278,7 +289,9 @@ void ShardOwner::commit_entries() {
   if (replica_.get_log().empty() || read_leases_.has_removed_holder()) return;
   size_t request_count = 0;
   for (const uint64_t index = replicator_.get_committable_index(); replica_.get_commit().index < index;) {
+    const bool is_inherited = replicator_.count_inherited_entries() > 0;
     const LogEntry entry = replica_.commit_next_entry();
+    if (is_inherited) directory_.raise_absence_floor(entry.version);
     ++context_.counters.writes_committed;
     open_requests_.erase({entry.request.origin, entry.request.sequence});
     if (entry.outcome.status == Status::kOk) publish_write(entry);

@@ -77,6 +77,8 @@ class ShardOwner {
   // state before that write nor the one after it is safe to serve.
   bool has_undecided_write(absl::FunctionRef<bool(const std::string&)> matches_key) const;
   bool is_undecided(const std::string& key) const;
+  // Returns false if key is absent and the version of its absence is not known yet.
+  bool prepare_absence_version(const std::string& key);
   // Returns true if sharer may cache the states of this term.
   bool admit_sharer(NodeId sharer);
   void publish_write(const LogEntry& entry);
