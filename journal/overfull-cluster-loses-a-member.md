@@ -19,9 +19,15 @@ No repair was involved: the nodes were full 20 ms after the first write. The tra
 **A bug in the first fix.** Only 5 of those 200 puts succeeded, because each reserved memory on one member and got `out_of_memory` from
 another. A write that lacks only reserved memory now gets `resource_exhausted`, which its origin retries.
 
-**What remains.** A patched simulator reported committed blobs above nine eighths at any instant in 38 of 2,000 seeds before, and in 13 with the
-first fix; a blob there is up to half of the budget. We traced five. In two, a shard grew after its spare had learned its size. In three, the
-trace suggests a put that took the memory of a delete whose commit was still on its way, which ends with that commit.
+**What remained.** A patched simulator reported committed blobs above nine eighths at any instant in 38 of 2,000 seeds before, and in 13 with
+the first fix; a blob there is up to half of the budget. A later measurement gave 15, and 8 after one more fix. Those 8 include exceptions that the
+patch does not know: three traces show joins without a consent, which the simulator forces, and one suggests an empty node. We did not explain three.
+
+| Cause | State | Test |
+|---|---|---|
+| A put took the memory of another shard's uncommitted delete, and committed first. | Fixed: a member answers `resource_exhausted`, which the origin retries, if either order could exceed nine eighths. | `PutWaitsUntilTheDeleteWhoseMemoryItNeedsHasCommitted` reached 150% without it. |
+| A shard grows after its spare has consented. | Open. A check before the proposal would miss the writes during the swap, and starve the moves of growing shards. The joiner would have to refuse its backfill and be replaced; we did not try that. | `ShardThatGrowsDuringAMoveFitsOnItsNewMember`, expected to fail |
+| A write waits for one member for over 2 s, and another member's reservation expires. Its consent still counts (seed 481). | Open. A `StageReply` names no request, so the owner cannot tell its age. That needs a change of the message, which we did not try. | `ConsentEndsWithItsReservation`, expected to fail |
 
 ## The member did not rejoin
 

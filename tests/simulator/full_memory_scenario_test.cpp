@@ -114,6 +114,15 @@ class ReplicaBudgetScenario : public Scenario {
       write_key(writer_, make_put(key));
     run_for(1s);
   }
+  // The shards share only second_backup_.
+  void start_with_two_shards(ShardId other_shard) {
+    config_.initial_host_count = config_.node.expected_node_count = 5;
+    config_.node.cluster.shard_count = 2;
+    start_cluster();
+    const protocol::ShardRecord record = cluster_->get_assignment(other_shard).update.record;
+    cluster_->store_record(other_shard, record.make_successor({writer_, reader_, second_backup_}));
+    wait_for_full_replication();
+  }
   uint64_t get_used_bytes(NodeId node) { return get_daemon(node).get_status().replica_bytes; }
   void wait_for_full_replication() { RecoveryChecks(*cluster_).wait_for_full_replication(); }
 };
@@ -204,6 +213,93 @@ TEST_F(ReplicaBudgetScenario, UncommittedOverwritesOfOneKeyCountOnce) {
   for (const Future<WriteOutcome>& write : writes) EXPECT_STREQ(get_status_name(write.wait_for_outcome().status), "ok");
 }
 
+TEST_F(ReplicaBudgetScenario, AcknowledgedDeleteMakesRoomInAnotherShard) {
+  constexpr ShardId kOtherShard{1};
+  start_with_two_shards(kOtherShard);
+  put_blobs(kShard, kMaxBlobCount);
+  hold_messages<protocol::Heartbeat>(owner_, kAnyNode);
+  write_key(writer_, {.key = cluster_->context.get_shard_keys(kShard).front(), .value_size = std::nullopt});
+  write_key(writer_, make_put(cluster_->context.get_shard_keys(kOtherShard).front()));
+}
+
+TEST_F(ReplicaBudgetScenario, DeleteAboveTheBudgetMakesRoomOnlyBelowIt) {
+  constexpr ShardId kOtherShard{1};
+  config_.node.cluster.shard_count = 2;
+  start_cluster();
+  const protocol::ShardRecord other_record = cluster_->get_assignment(kOtherShard).update.record;
+  cluster_->store_record(kOtherShard, other_record.make_successor({writer_, reader_, spares_.front()}));
+  wait_for_full_replication();
+  put_blobs(kShard, kMaxBlobCount);
+  put_blobs(kOtherShard, 1);
+  // As after a repair, writer_ exceeds its budget by an eighth.
+  change_members({owner_, first_backup_, writer_});
+  wait_for_full_replication();
+  const auto& keys = cluster_->context.get_shard_keys(kShard);
+  write_key(owner_, {.key = keys[0], .value_size = std::nullopt});
+  EXPECT_EQ(get_used_bytes(writer_), config_.node.replica_bytes);
+  EXPECT_STREQ(get_status_name(start_write(owner_, make_put(keys[0])).wait_for_outcome().status), "out_of_memory");
+  write_key(owner_, {.key = keys[1], .value_size = std::nullopt});
+  write_key(owner_, make_put(keys[0]));
+}
+
+TEST_F(ReplicaBudgetScenario, PutWaitsUntilTheDeleteWhoseMemoryItNeedsHasCommitted) {
+  constexpr ShardId kOtherShard{1};
+  constexpr uint32_t kLargeSize = kValueSize + 5 * kBlobBytes;
+  start_with_two_shards(kOtherShard);
+  const KeyIndex key = cluster_->context.get_shard_keys(kShard).front();
+  write_key(writer_, {.key = key, .value_size = kLargeSize});
+  MessageHold& replies = hold_messages<protocol::AppendReply>(first_backup_, owner_);
+  start_write(writer_, {.key = key, .value_size = std::nullopt});
+  const auto put =
+      start_write(writer_, {.key = cluster_->context.get_shard_keys(kOtherShard).front(), .value_size = kLargeSize});
+  run_for(500ms);
+  EXPECT_LE(get_used_bytes(second_backup_), config_.node.replica_bytes * 9 / 8);
+  replies.release_messages();
+  finish_write(put);
+}
+
+// A known issue of the README.
+TEST_F(ReplicaBudgetScenario, ShardThatGrowsDuringAMoveFitsOnItsNewMember) {
+  constexpr ShardId kOtherShard{1};
+  config_.node.cluster.shard_count = 2;
+  start_cluster();
+  const protocol::ShardRecord other_record = cluster_->get_assignment(kOtherShard).update.record;
+  cluster_->store_record(kOtherShard, other_record.make_successor({writer_, reader_, spares_.front()}));
+  wait_for_full_replication();
+  put_blobs(kOtherShard, 5);
+  // writer_ gives the deciding consent while kShard is empty.
+  MessageHold& replies = hold_matching_messages([this](const RoutedMessage& routed) {
+    return std::holds_alternative<protocol::SpareReply>(routed.message) && get_record().is_intent();
+  });
+  deliver_message(*cluster_, {.origin = writer_,
+                              .destination = owner_,
+                              .message = protocol::MoveProposal{kShard, get_record().epoch, second_backup_, writer_}});
+  replies.wait_for_message();
+  write_key(owner_,
+            {.key = cluster_->context.get_shard_keys(kShard).front(), .value_size = kValueSize + 5 * kBlobBytes});
+  replies.release_messages();
+  run_for(2s);
+  const uint64_t used_bytes = get_used_bytes(writer_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(used_bytes, config_.node.replica_bytes * 9 / 8), "used_bytes");
+}
+
+// A known issue of the README.
+TEST_F(ReplicaBudgetScenario, ConsentEndsWithItsReservation) {
+  constexpr ShardId kOtherShard{1};
+  start_with_two_shards(kOtherShard);
+  MessageHold& replies = hold_messages<protocol::StageReply>(first_backup_, owner_);
+  const auto write = start_write(writer_, {.key = cluster_->context.get_shard_keys(kShard).front(),
+                                           .value_size = kValueSize + 5 * kBlobBytes,
+                                           .timeout = 10s});
+  hold_messages<protocol::StageRequest>(owner_, second_backup_);
+  run_for(3s);
+  put_blobs(kOtherShard, 6);
+  replies.release_messages();
+  write.wait_for_outcome();
+  const uint64_t used_bytes = get_used_bytes(second_backup_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(used_bytes, config_.node.replica_bytes * 9 / 8), "used_bytes");
+}
+
 TEST_F(ReplicaBudgetScenario, SpareCountsTheWritesThatItHasConsentedTo) {
   start_cluster();
   std::vector<bool> answers;
@@ -226,12 +322,7 @@ TEST_F(ReplicaBudgetScenario, SpareCountsTheWritesThatItHasConsentedTo) {
 
 TEST_F(ReplicaBudgetScenario, RemovedMemberRejoinsAShardThatItStillHolds) {
   constexpr ShardId kOtherShard{1};
-  config_.initial_host_count = config_.node.expected_node_count = 5;
-  config_.node.cluster.shard_count = 2;
-  start_cluster();
-  const protocol::ShardRecord other_record = cluster_->get_assignment(kOtherShard).update.record;
-  cluster_->store_record(kOtherShard, other_record.make_successor({writer_, reader_, second_backup_}));
-  wait_for_full_replication();
+  start_with_two_shards(kOtherShard);
   put_blobs(kShard, 4);
   MessageHold& requests = hold_messages<protocol::SpareRequest>(owner_, kAnyNode);
   change_members({owner_, first_backup_});

@@ -47,6 +47,8 @@ class Replica {
   size_t get_blob_count() const { return blobs_.size(); }
   // Returns how many bytes of committed blobs and of earlier entries the uncommitted entries replace or delete.
   uint64_t get_replaced_bytes() const;
+  // Returns the size of the blobs once the log has committed.
+  uint64_t compute_settled_bytes() const { return byte_count_ - get_replaced_bytes(); }
   // Stops counting this replica in Context::replica_bytes, blob_bytes and active_replica_count.
   void release_budget();
 

@@ -199,6 +199,15 @@ uint64_t ShardTable::count_replaced_bytes() const {
   return byte_count;
 }
 
+uint64_t ShardTable::count_overwrite_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [id, shard] : shards_) {
+    if (const Replica* replica = shard.get_replica(); replica != nullptr && replica->get_log_bytes() > 0)
+      byte_count += replica->get_byte_count() - std::max(replica->get_blob_bytes(), replica->compute_settled_bytes());
+  }
+  return byte_count;
+}
+
 std::vector<ShardTerm> ShardTable::grant_direct_leases(NodeId sharer, ShardId shard) {
   std::vector<ShardTerm> terms;
   auto next = owned_shards_.find(shard);

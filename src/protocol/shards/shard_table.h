@@ -55,6 +55,8 @@ class ShardTable {
   Status redirect_request(NodeId sender, ShardId id);
   // Returns the sum of Replica::get_replaced_bytes over the active replicas.
   uint64_t count_replaced_bytes() const;
+  // Returns the bytes of the uncommitted entries that will not enlarge their replicas.
+  uint64_t count_overwrite_bytes() const;
   // Increases whenever the record of a local shard changes.
   uint64_t get_change_count() const { return change_count_; }
 

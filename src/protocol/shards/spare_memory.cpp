@@ -1,15 +1,6 @@
 #include "protocol/shards/spare_memory.h"
 
 namespace coblob::protocol {
-namespace {
-
-// Returns the size of the blobs once the log has committed. Two members cannot commit it, so counting both the entries
-// and the blobs that they replace could keep a shard that fits from ever getting its third member.
-uint64_t compute_settled_bytes(const Replica& replica) {
-  return replica.get_byte_count() - replica.get_replaced_bytes();
-}
-
-}  // namespace
 
 bool SpareMemory::reserve_memory(const SpareRequest& request) {
   const uint64_t shard_bytes = std::min(request.shard_bytes, get_limit_bytes(SparePurpose::kSecondCopy));
@@ -88,21 +79,14 @@ bool SpareMemory::has_memory(ShardId id, uint64_t byte_count, SparePurpose purpo
   };
   // The upper and the lower bound usually decide without a visit to all logs.
   return fits_beside(context_.replica_bytes) || (fits_beside(context_.blob_bytes + reserved_bytes_) &&
-                                                 fits_beside(context_.replica_bytes - count_overwrite_bytes()));
+                                                 fits_beside(context_.replica_bytes - table_.count_overwrite_bytes()));
 }
 
-uint64_t SpareMemory::count_overwrite_bytes() const {
-  uint64_t byte_count = 0;
-  for (const auto& [id, shard] : table_.get_shards()) {
-    if (const Replica* replica = shard.get_replica(); replica != nullptr && replica->get_log_bytes() > 0)
-      byte_count += replica->get_byte_count() - std::max(replica->get_blob_bytes(), compute_settled_bytes(*replica));
-  }
-  return byte_count;
-}
-
+// Two members cannot commit their log, so counting both the entries and the blobs that they replace could keep a shard
+// that fits from ever getting its third member.
 uint64_t SpareMemory::estimate_shard_bytes(ShardId id) const {
   const LocalShard& shard = *table_.find_shard(id);
-  const uint64_t active_bytes = shard.get_replica() != nullptr ? compute_settled_bytes(*shard.get_replica()) : 0;
+  const uint64_t active_bytes = shard.get_replica() != nullptr ? shard.get_replica()->compute_settled_bytes() : 0;
   if (shard.is_complete()) return active_bytes;
   const auto reservation = reservations_.find(id);
   return std::max(

@@ -45,8 +45,6 @@ class SpareMemory {
   uint64_t get_limit_bytes(SparePurpose purpose) const;
   // True if byte_count fits instead of the present reservation and the retired replicas of the shard.
   bool has_memory(ShardId id, uint64_t byte_count, SparePurpose purpose) const;
-  // Returns the bytes of the uncommitted entries that will not enlarge their replicas.
-  uint64_t count_overwrite_bytes() const;
   // Returns the memory that third copies must leave free. shard_bytes is the size of one shard.
   uint64_t estimate_second_copy_bytes(uint64_t shard_bytes);
   ShardScan scan_shards(const NodeSet& responsive_nodes) const;

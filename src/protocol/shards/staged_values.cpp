@@ -20,11 +20,15 @@ Status StagedValues::reserve_memory(ValueId id, uint64_t byte_count, Time expiry
   reservation.expiry = expiry;
   const uint64_t missing_bytes = byte_count - std::min(byte_count, reservation.byte_count);
   if (missing_bytes > context_.get_free_replica_bytes()) {
-    // An acknowledged delete may still be uncommitted here.
+    // An acknowledged overwrite may still be uncommitted here.
     const uint64_t used_bytes = context_.replica_bytes - table_.count_replaced_bytes();
     if (byte_count > context_.get_free_replica_bytes(used_bytes - reserved_bytes_)) return Status::kOutOfMemory;
     // Another member may refuse the writes that have reserved the memory, so the origin must try again.
     if (missing_bytes > context_.get_free_replica_bytes(used_bytes)) return Status::kResourceExhausted;
+    // This write can commit before the entries of other shards that free its memory.
+    if (context_.replica_bytes - table_.count_overwrite_bytes() + missing_bytes >
+        get_repair_limit_bytes(context_.config.replica_bytes))
+      return Status::kResourceExhausted;
   }
   reservation.byte_count += missing_bytes;
   reserved_bytes_ += missing_bytes;
