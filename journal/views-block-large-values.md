@@ -42,3 +42,6 @@ an eviction, and without the reserve, small views could block its next read of t
 
 **Tests.** `test_views_leave_room_to_overwrite_the_largest_blob`, `test_write_does_not_wait_for_a_sharer_whose_views_leave_no_room`,
 `tests/faults/test_replaced_large_views.py` and `OverlayTest`.
+
+A model tester found that overlays had disabled the second of these tests, whose view is now in an idle child, and that
+`test_excess_views_of_large_values_fail_no_write` compared its views with zeros, which freed pages also hold.

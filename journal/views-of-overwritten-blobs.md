@@ -36,7 +36,7 @@ descriptor in the attach reply, in worker protocol version 5.
 | An equal share of the free bytes for each worker | Not built: beside 31 idle workers, one batch would be mostly copies. |
 | Return each claim when its view closes | Not built: every view would write a cache line that all workers share, and another worker may rely on the bit. |
 
-A claim outlasts its view until the next scan. So the limit applies to the sum of the workers' peaks within 50 ms, and beyond that views are copies.
+A claim outlasts its view until the next scan, which [causes copies](closed-views-caused-copies.md).
 `PinLimitTest.HitsOfSeveralWorkersShareTheLimitBetweenTwoScans` and `test_views_that_workers_open_between_two_scans_fail_no_write` show the fix.
 
 **Remaining.** A worker may reuse the bytes of the views that it has closed since the last scan, although other workers pinned the same values. Without that

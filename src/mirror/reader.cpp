@@ -98,9 +98,9 @@ bool MirrorReader::reserve_pinned_bytes(Location location) noexcept {
   const uint64_t granted_bytes = region_->granted_bytes.load(std::memory_order_relaxed);
   const uint64_t estimated_bytes = region_->estimated_pinned_bytes += size;
   if (estimated_bytes <= granted_bytes) return true;
-  const std::optional<uint64_t> bit = PinLedger::find_bit(location, mirror_mapping_.size());
-  if (get_ledger().has_bit(bit)) return true;
-  if (estimated_bytes <= std::min(max_bytes, max_uncounted_bytes_.load()) && claim_pinned_bytes(bit, size)) return true;
+  if (get_ledger().has_bit(PinLedger::find_bit(location, mirror_mapping_.size()))) return true;
+  if (estimated_bytes <= std::min(max_bytes, max_uncounted_bytes_.load()) && claim_pinned_bytes(location, size))
+    return true;
   if (bytes_until_recount_.fetch_sub(static_cast<int64_t>(size)) > static_cast<int64_t>(size)) return false;
   uint64_t pinned_bytes = 0;
   uint64_t pin_digest = 0;
@@ -116,9 +116,10 @@ bool MirrorReader::reserve_pinned_bytes(Location location) noexcept {
   if (pinned_bytes + added_bytes > granted_bytes)
     pinned_bytes = std::min(pinned_bytes, count_distinct_bytes(pin_digest));
   const uint64_t total_bytes = pinned_bytes + added_bytes;
-  const bool has_room = is_pinned || total_bytes <= granted_bytes ||
-                        (total_bytes <= max_bytes ? claim_pinned_bytes(bit, std::min(size, total_bytes - granted_bytes))
-                                                  : pinned_bytes < region_->oversize_threshold_bytes);
+  const bool has_room =
+      is_pinned || total_bytes <= granted_bytes ||
+      (total_bytes <= max_bytes ? claim_pinned_bytes(location, std::min(size, total_bytes - granted_bytes))
+                                : pinned_bytes < region_->oversize_threshold_bytes);
   region_->estimated_pinned_bytes = has_room ? total_bytes : pinned_bytes;
   // A claim without a recount can be for views that have closed, which takes that much from the other workers.
   const uint64_t recount_cost = loaded_count * sizeof(PinLine);
@@ -130,7 +131,11 @@ bool MirrorReader::reserve_pinned_bytes(Location location) noexcept {
   return has_room;
 }
 
-bool MirrorReader::claim_pinned_bytes(std::optional<uint64_t> bit, uint64_t byte_count) noexcept {
+bool MirrorReader::claim_pinned_bytes(Location location, uint64_t byte_count) noexcept {
+  // A claim outlasts its view, so it omits the pages that the daemon can free with an overlay.
+  if (get_offset(location) >= header_->arena_offset)
+    byte_count = std::min(byte_count, get_size(location) - get_overlay_pages(location).size);
+  const std::optional<uint64_t> bit = PinLedger::find_bit(location, mirror_mapping_.size());
   PinLedger& ledger = get_ledger();
   if (!ledger.claim_bytes(byte_count)) return ledger.has_bit(bit);
   ledger.set_bit(bit) ? region_->granted_bytes += byte_count : ledger.claimed_bytes -= byte_count;

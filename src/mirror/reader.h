@@ -108,8 +108,8 @@ class MirrorReader : public MirrorLookup {
   Pin* acquire_spare_pin(Location location) noexcept;
   // Counts a new pin of location against WorkerRegion::max_pinned_bytes. Returns false if it does not fit.
   bool reserve_pinned_bytes(Location location) noexcept;
-  // Takes byte_count bytes for a pin from the PinLedger, unless another worker has claimed the value with that bit.
-  bool claim_pinned_bytes(std::optional<uint64_t> bit, uint64_t byte_count) noexcept;
+  // Takes up to byte_count bytes for a pin from the PinLedger, unless another worker has claimed the value at location.
+  bool claim_pinned_bytes(Location location, uint64_t byte_count) noexcept;
   PinLedger& get_ledger() const noexcept { return *reinterpret_cast<PinLedger*>(ledger_mapping_.data()); }
   // Returns the size of the distinct pinned values. pin_digest identifies the pins, so that refusals reuse the result.
   uint64_t count_distinct_bytes(uint64_t pin_digest) noexcept;

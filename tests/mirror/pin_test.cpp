@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 
@@ -211,6 +212,46 @@ TEST_F(PinLimitTest, ClosedViewsLeaveTheLimitToOtherWorkers) {
   ASSERT_TRUE(open_view(other, 0));
   for (uint64_t index = 1; index < 40; ++index) ASSERT_EQ(other.look_up(make_key(index)), LookupResult::kFound);
   for (uint64_t index = 20; index < 36; ++index) EXPECT_NE(mirror_.worker.pin_value(make_key(index)).pin, nullptr);
+}
+
+// Returns how many hits are refused while 8 workers in turn open and close 16 MiB of views, under a limit of 64 MiB.
+size_t count_refusals_after_closed_views(uint64_t value_size) {
+  TestMirror mirror({.memory_bytes = 256 * kMiB, .cache_bytes = 60 * kMiB, .pin_bytes = 4 * kMiB});
+  std::vector<Value> replicas;
+  while (replicas.size() < 128 * kMiB / value_size) {
+    replicas.push_back(mirror.writer.allocate_value(value_size));
+    mirror.writer.store_entry(make_key(replicas.size() - 1), {1, replicas.back()});
+  }
+  // A new value is charged at first, so some were evicted.
+  for (size_t index = 0; index < replicas.size(); ++index)
+    mirror.writer.store_entry(make_key(index), {1, replicas[index]});
+  std::list<TestWorker> workers;
+  while (workers.size() < 8) workers.emplace_back(mirror.writer);
+  mirror.finish_maintenance();
+  size_t refusal_count = 0;
+  size_t index = 0;
+  for (TestWorker& worker : workers) {
+    const PinnedValue first_view = worker.pin_value(make_key(0));  // It takes the thread's own pin.
+    std::vector<Pin*> pins = {first_view.pin};
+    for (uint64_t count = 0; count < 16 * kMiB / value_size; ++count) {
+      const std::string key = make_key(index++);
+      PinnedValue value;
+      const LookupResult result = worker.reader.find_value(make_hashed_key(key), {}, value);
+      EXPECT_NE(result, LookupResult::kMiss) << key;
+      if (result == LookupResult::kFound) pins.push_back(value.pin);
+      refusal_count += result == LookupResult::kPinRefused ? 1 : 0;
+    }
+    std::ranges::for_each(pins, release_pin);
+  }
+  return refusal_count;
+}
+
+TEST(Pin, ClosedViewsOfLargeValuesRefuseNoHit) { EXPECT_EQ(count_refusals_after_closed_views(8 * kMiB), 0U); }
+
+// A known issue: a claim lasts until the next scan.
+TEST(Pin, ClosedViewsOfSmallValuesRefuseHits) {
+  const size_t refusal_count = count_refusals_after_closed_views(kMiB);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0U), "refusal_count");
 }
 
 TEST(PinLedger, ValuesThatDoNotOverlapHaveDistinctBits) {

@@ -1,0 +1,17 @@
+# Claims of closed views turned hits into private copies
+
+**Found by** a model tester, as a regression of the pin ledger. On default nodes with 500 MiB, 32 workers each read four blobs of
+8 MiB, closed them and slept for 10 ms. 9-11% of the reads were copies, and p99 rose from 0.3 ms to 124-340 ms.
+
+**Cause.** A claim lasts until the next scan, so the limit on views applied to the sum of the workers' peaks within 50 ms.
+
+**Fix.** A hit claims only the bytes that an [overlay](views-block-large-values.md) cannot free: on average 2 MiB of a large value.
+The same workload then made no copy in 49,912 reads, with a p99 of 0.27 ms.
+
+**Cost.** Several workers can again exceed the limit with views of large values that they open within one scan interval. If those
+are replaced on a full node, writes wait for the overlays, or fail if the workers make none.
+
+**Open.** Values below about 4 MiB are still claimed almost whole. Returning a claim when its view closes was not built: applications
+inline that release, and it would write a cache line that all workers share.
+
+**Tests.** `Pin.ClosedViewsOfLargeValuesRefuseNoHit`; `Pin.ClosedViewsOfSmallValuesRefuseHits` expects the failure.
