@@ -5,6 +5,7 @@
 
 #include "client/pending_request.h"
 #include "client/watch_table.h"
+#include "platform/clock.h"
 
 namespace coblob::client {
 
@@ -48,6 +49,7 @@ class BackgroundCall : public std::enable_shared_from_this<BackgroundCall> {
 
   CallScheduler& get_scheduler() const { return *scheduler_; }
   size_t get_request_count() const { return requests_.size(); }
+  bool has_expired() const { return read_clock() >= deadline_; }
   bool is_aborted() const { return is_aborted_; }
 
  private:

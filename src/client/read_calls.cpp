@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 // A wait that finds a change first gives its uncached keys this long, so that a busy key cannot hide their changes.
 constexpr Duration kMaxReportDelay = 20ms;
 constexpr Duration kMinLeaseCheckInterval = 1ms;
+constexpr size_t kCopiedBytesPerStep = size_t{1} << 20;
+constexpr Duration kCopyStepInterval = 100us;  // Lets the calling threads take the mutex.
 
 // Returns kUnavailable if the daemon must answer. key is valid.
 Result<View> look_up_key(mirror::MirrorReader& reader, mirror::HashedKey key, mirror::LookupOptions options) {
@@ -23,24 +25,48 @@ Result<View> look_up_key(mirror::MirrorReader& reader, mirror::HashedKey key, mi
 }  // namespace
 
 void BatchReadCall::start_steps() {
-  results_.clear();
   results_.reserve(keys_.size());
-  mirror::MirrorReader& reader = get_scheduler().get_reader();
-  for (const std::string& key : keys_) {
-    if (Outcome outcome = ipc::validate_key(key); !outcome) {
-      results_.emplace_back(std::move(outcome));
-      continue;
-    }
-    results_.push_back(
-        look_up_key(reader, ReadPath::make_hashed_key(key), {options_.min_version, options_.linearizable}));
-    if (is_failure(results_.back())) send_request(create_read_request(key, options_), results_.size() - 1);
+  while (results_.size() < keys_.size()) results_.emplace_back(Outcome(Status::kUnavailable));
+  lookup_count_ = 0;
+  continue_lookups();
+}
+
+void BatchReadCall::continue_lookups() {
+  for (size_t copied_bytes = 0; lookup_count_ < keys_.size(); ++lookup_count_) {
+    // Cached keys are read whatever the timeout.
+    if (copied_bytes >= kCopiedBytesPerStep && !has_expired()) return set_timer(read_clock() + kCopyStepInterval);
+    copied_bytes += look_up_result(lookup_count_);
   }
-  if (get_request_count() == 0) finish_pass(results_);
+  if (is_pass_finished()) finish_pass(results_);
+}
+
+size_t BatchReadCall::look_up_result(size_t index) {
+  Result<View>& result = results_[index];
+  if (Outcome outcome = ipc::validate_key(keys_[index]); !outcome) {
+    result = std::move(outcome);
+    return 0;
+  }
+  mirror::MirrorReader& reader = get_scheduler().get_reader();
+  const mirror::HashedKey key = ReadPath::make_hashed_key(keys_[index]);
+  const mirror::LookupOptions options{options_.min_version, options_.linearizable};
+  View earlier_view = keep_private_copy(std::move(*result));
+  const Version earlier_version = earlier_view.version();
+  mirror::PinnedValue value;
+  const mirror::LookupResult lookup_result = reader.find_value(key, options, value);
+  const bool is_refused = lookup_result == mirror::LookupResult::kPinRefused;
+  result =
+      is_refused ? copy_cached_value(reader, key, options, &earlier_view) : make_lookup_result(lookup_result, value);
+  if (is_failure(result)) send_request(create_read_request(keys_[index], options_), index);
+  return is_refused && result.get_version() != earlier_version ? result->size() : 0;
 }
 
 void BatchReadCall::process_reply(PendingRequest& request, size_t index) {
   results_[index] = take_result(request);
-  if (get_request_count() == 0) finish_pass(results_);
+  if (is_pass_finished()) finish_pass(results_);
+}
+
+void BatchReadCall::process_timer() {
+  if (lookup_count_ < keys_.size()) continue_lookups();
 }
 
 void SnapshotCall::finish_pass(const std::vector<Result<View>>& results) {
@@ -50,9 +76,7 @@ void SnapshotCall::finish_pass(const std::vector<Result<View>>& results) {
   check_.has_seen_change() ? set_timer(read_clock()) : start_steps();
 }
 
-void SnapshotCall::process_timer() {
-  if (get_request_count() == 0) start_steps();
-}
+void SnapshotCall::process_timer() { is_pass_finished() ? start_steps() : BatchReadCall::process_timer(); }
 
 Outcome SnapshotCall::describe_abort(const Outcome& cause) const {
   const bool is_expired = cause.get_status() == Status::kTimeout && check_.has_seen_change();

@@ -6,7 +6,7 @@
 
 namespace coblob::client {
 
-// Client::get_many. The outcome is a failure only if the call could not start.
+// Client::get_many. The outcome is a failure only if the call could not start, or was aborted between its lookups.
 class BatchReadCall : public BackgroundCall {
  public:
   BatchReadCall(std::span<const std::string_view> keys, const ReadOptions& options)
@@ -17,13 +17,21 @@ class BatchReadCall : public BackgroundCall {
  protected:
   void start_steps() override;
   void process_reply(PendingRequest& request, size_t index) override;
+  void process_timer() override;
   // Each key has its result.
   virtual void finish_pass(const std::vector<Result<View>>& /*results*/) { finish_call({}); }
+  bool is_pass_finished() const { return lookup_count_ == keys_.size() && get_request_count() == 0; }
 
  private:
+  // Looks up the remaining keys. After large private copies, it sets a timer to continue, which releases the mutex.
+  void continue_lookups();
+  // Sets results_[index], and returns the number of copied bytes.
+  size_t look_up_result(size_t index);
+
   const std::vector<std::string> keys_;
   const ReadOptions options_;
-  std::vector<Result<View>> results_;
+  std::vector<Result<View>> results_;  // From lookup_count_ on, those of the previous pass.
+  size_t lookup_count_ = 0;
 };
 
 // Client::get_snapshot.

@@ -29,8 +29,9 @@ class ReadPath {
 
   // Makes client use the reader of the newest session, and returns it.
   static mirror::MirrorReader& refresh_reader(const Client& client);
-  // Returns kUnavailable on a miss. A worker above the pin budget gets a private copy.
-  static Result<View> read_mirror(const Client& client, mirror::HashedKey key, const ReadOptions& options);
+  // Returns kUnavailable on a miss. A worker above the pin budget gets the result of copy_cached_value.
+  static Result<View> read_mirror(const Client& client, mirror::HashedKey key, const ReadOptions& options,
+                                  View* earlier_view = nullptr);
   // Completes a read for which find_value gave kMiss or kPinRefused.
   static Result<View> read_after_miss(const Client& client, std::string_view key, const ReadOptions& options);
 

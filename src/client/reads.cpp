@@ -65,9 +65,11 @@ Result<size_t> copy_view(const View& view, std::span<std::byte> destination) {
   return copy_after_miss(client, key.text, destination, options);
 }
 
+// Releases or reuses the views of earlier_results, which is empty or has an element for each key.
 std::vector<Result<View>> read_batch(const Client& client, DaemonConnection& connection,
                                      std::span<const std::string_view> keys, const ReadOptions& options,
-                                     Deadline& deadline, bool bypasses_cache = false) {
+                                     Deadline& deadline, bool bypasses_cache = false,
+                                     std::span<Result<View>> earlier_results = {}) {
   std::vector<Result<View>> results;
   results.reserve(keys.size());
   std::vector<RequestPointer> requests;
@@ -81,12 +83,14 @@ std::vector<Result<View>> read_batch(const Client& client, DaemonConnection& con
     }
     reader.prefetch_values(hashed_keys);
     for (const HashedKey& key : hashed_keys) {
+      View earlier_view =
+          earlier_results.empty() ? View() : client::keep_private_copy(std::move(*earlier_results[results.size()]));
       mirror::PinnedValue value;
       if (ReadPath::find_value(client, key, make_lookup_options(options), value) == LookupResult::kFound) [[likely]] {
         results.emplace_back(client::make_pinned_view(value), value.version);
         continue;
       }
-      results.push_back(ReadPath::read_mirror(client, key, options));
+      results.push_back(ReadPath::read_mirror(client, key, options, &earlier_view));
       if (!is_failure(results.back())) continue;
       missed_indexes.push_back(results.size() - 1);
       requests.push_back(create_read_request(key.text, options));
@@ -121,12 +125,13 @@ mirror::MirrorReader& ReadPath::refresh_reader(const Client& client) {
   return reader;
 }
 
-[[gnu::flatten]] Result<View> ReadPath::read_mirror(const Client& client, HashedKey key, const ReadOptions& options) {
+[[gnu::flatten]] Result<View> ReadPath::read_mirror(const Client& client, HashedKey key, const ReadOptions& options,
+                                                    View* earlier_view) {
   mirror::PinnedValue value;
   const LookupResult result = find_value(client, key, make_lookup_options(options), value);
   if (result == LookupResult::kPinRefused) [[unlikely]] {
     auto& reader = *static_cast<mirror::MirrorReader*>(client.reader_.load());
-    return client::copy_cached_value(reader, key, make_lookup_options(options));
+    return client::copy_cached_value(reader, key, make_lookup_options(options), earlier_view);
   }
   return client::make_lookup_result(result, value);
 }
@@ -192,8 +197,10 @@ Result<std::vector<Result<View>>> Client::get_snapshot(std::span<const std::stri
   Deadline deadline = connection_->create_deadline(timeout);
   if (Outcome outcome = deadline.validate_timeout(); !outcome) return outcome;
   client::SnapshotCheck check;
+  std::vector<Result<View>> results;
   while (true) {
-    std::vector<Result<View>> results = read_batch(*this, *connection_, keys, {.linearizable = true}, deadline);
+    results =
+        read_batch(*this, *connection_, keys, {.linearizable = true}, deadline, /*bypasses_cache=*/false, results);
     if (const std::optional<Outcome> outcome = check.check_pass(results)) {
       if (!*outcome) return *outcome;
       return results;

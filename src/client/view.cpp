@@ -23,12 +23,20 @@ View make_value_view(Value value, Version version) {
 
 View copy_to_view(ByteSpan bytes, Version version) { return make_value_view(copy_to_private_value(bytes), version); }
 
-Result<View> copy_cached_value(mirror::MirrorReader& reader, mirror::HashedKey key, mirror::LookupOptions options) {
+View keep_private_copy(View view) {
+  if ((ViewAccess::get_owner(view) & kPrivateOwnerTag) == 0) view = {};
+  return view;
+}
+
+Result<View> copy_cached_value(mirror::MirrorReader& reader, mirror::HashedKey key, mirror::LookupOptions options,
+                               View* earlier_view) {
   options.is_transient = true;
   mirror::PinnedValue value;
   const mirror::LookupResult result = reader.find_value(key, options, value);
   Result<View> source = make_lookup_result(result, value);
   if (!source) return source;
+  if (earlier_view != nullptr && earlier_view->version() == value.version)
+    return {std::move(*earlier_view), value.version};
   reader.count_private_copy();
   return {copy_to_view(source->get_bytes(), value.version), value.version};
 }

@@ -8,6 +8,7 @@
 namespace coblob::client {
 
 struct ViewAccess {
+  static uintptr_t get_owner(const View& view) { return view.fields_.owner; }
   using Fields = View::Fields;
 
   static View make_view(const Fields& fields) {
@@ -30,7 +31,12 @@ inline Result<View> make_lookup_result(mirror::LookupResult result, const mirror
   return Outcome(Status::kUnavailable);
 }
 // Repeats a lookup that gave kPinRefused, and returns a private copy or the failure of make_lookup_result.
-Result<View> copy_cached_value(mirror::MirrorReader& reader, mirror::HashedKey key, mirror::LookupOptions options);
+// If earlier_view, a view of the same key, has the cached version, the result is moved from it instead.
+Result<View> copy_cached_value(mirror::MirrorReader& reader, mirror::HashedKey key, mirror::LookupOptions options,
+                               View* earlier_view = nullptr);
+
+// Returns view if it is a private copy. Otherwise releases its pin, so that the next lookup can take that one.
+View keep_private_copy(View view);
 
 // value is from a PrivateAllocator.
 View make_value_view(Value value, Version version);

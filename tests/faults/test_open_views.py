@@ -1,6 +1,8 @@
 """Open views neither take the daemon above its memory limit nor make writes fail."""
 
 import asyncio
+import multiprocessing
+import signal
 import time
 from pathlib import Path
 
@@ -92,7 +94,7 @@ def test_excess_views_of_large_values_fail_no_write(start_cluster):
     for key in keys:
         client.put(key, make_value(key, 1))
     assert get_peak_mebibytes(cluster, 0) <= 256 + 64
-    assert all(bytes(view) == bytes(4 * MIB) for worker_views in views for view in worker_views)
+    assert all(bytes(view) == b"v" * (4 * MIB) for worker_views in views for view in worker_views)
 
 
 def test_views_leave_room_to_overwrite_the_largest_blob(start_cluster):
@@ -117,16 +119,25 @@ def test_write_does_not_wait_for_a_sharer_whose_views_leave_no_room(start_cluste
     cluster = start_cluster(node_count=4, memory="256MiB", settings=settings)
     sharer, writer = cluster.connect(0, timeout=60), cluster.connect(1, timeout=60)
     writer.put("viewed", bytes(180 * MIB))
-    _view = sharer.get("viewed")
-    writer.delete("viewed")
-    wait_until(lambda: cluster.get_status(0)["replica_blob_count"] == 0, "the delete to commit")
-    key = find_remote_key(cluster, writer)
-    writer.put(key, b"small")
-    sharer.get(key)
-    start_time = time.monotonic()
-    writer.put(key, bytes(128 * MIB))
-    # The owner waits for 4 s if the sharer does not answer.
-    assert time.monotonic() - start_time < 4
+    view = sharer.get("viewed")
+    # A child that makes no call keeps the view without an overlay.
+    child = multiprocessing.get_context("fork").Process(target=signal.pause, daemon=True)
+    child.start()
+    try:
+        del view
+        writer.delete("viewed")
+        wait_until(lambda: cluster.get_status(0)["replica_blob_count"] == 0, "the delete to commit")
+        key = find_remote_key(cluster, writer)
+        writer.put(key, b"small")
+        sharer.get(key)
+        start_time = time.monotonic()
+        writer.put(key, bytes(128 * MIB))
+        # The owner waits for 4 s if the sharer does not answer.
+        assert time.monotonic() - start_time < 4
+        assert cluster.get_status(0)["memory"]["pins"]["used_bytes"] >= 180 * MIB
+    finally:
+        child.kill()
+        child.join()
 
 
 def test_asyncio_batch_copies_cached_blobs_at_the_limit_without_the_daemon(start_cluster):
@@ -144,3 +155,35 @@ def test_asyncio_batch_copies_cached_blobs_at_the_limit_without_the_daemon(start
 
     wait_until(reads_only_hits, "a batch without a miss")
     assert cluster.get_status(0)["mirror"]["private_copy_count"] > 0
+
+
+@pytest.mark.parametrize("uses_asyncio", [False, True])
+def test_snapshot_at_the_limit_copies_each_blob_once(start_cluster, uses_asyncio):
+    cluster = start_cluster(node_count=3, memory="256MiB", settings={"memory.replicas": "200MiB"})
+    holder, client = cluster.connect(0, timeout=60), cluster.connect(0, timeout=60)
+    keys, held_keys = KEYS[:12], KEYS[12:40]
+    for key in keys + held_keys:
+        client.put(key, make_value(key, 0))
+    _held_views = holder.get_many(held_keys)
+
+    def count_copies():
+        return cluster.get_status(0)["mirror"]["private_copy_count"]
+
+    async def read_snapshot():
+        task = asyncio.create_task(coblob.asyncio.Client(client).get_snapshot(keys))
+        await asyncio.sleep(0)
+        return task.done(), await task
+
+    def check_snapshot_of_hits():
+        copy_count, miss_count = count_copies(), client.miss_count
+        has_finished_at_once, views = (
+            asyncio.run(read_snapshot()) if uses_asyncio else (False, client.get_snapshot(keys))
+        )
+        assert [bytes(view) for view in views] == [make_value(key, 0) for key in keys]
+        if client.miss_count != miss_count:
+            return False
+        assert not has_finished_at_once, "all copies were made in one step, under the mutex of the client"
+        assert 0 < count_copies() - copy_count <= len(keys)
+        return True
+
+    wait_until(check_snapshot_of_hits, "a snapshot without a miss")

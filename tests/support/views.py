@@ -43,7 +43,7 @@ def open_views_between_scans(start_cluster, value_size, closes_shared_views):
     workers = [cluster.connect(0, timeout=60) for _ in range(WORKER_COUNT)]
     keys = [f"key/{index}" for index in range(180 * MIB // value_size)]
     for key in keys:
-        workers[0].put(key, bytes(value_size))
+        workers[0].put(key, b"v" * value_size)  # Freed pages hold zeros.
     for key in keys * 3:
         workers[0].get(key)
     shared_keys = keys[::WORKER_COUNT] if closes_shared_views else []
