@@ -433,12 +433,10 @@ void Directory::resend_late_round(Entries::iterator position) {
   }
 
   NodeSet unrefilled_sharers = late_sharers & services_.monitor.get_unrefilled_sharers();
-  // A sharer that is this late loses its copy. If more than a few are, or all heartbeats, the cause is this node.
-  if (context_.now - std::max(oldest_round.start_time, context_.health.get_last_queue_time()) >= kMaxRetryTimeout &&
-      context_.health.count_awaited_nodes(kMaxRetryTimeout / 2) <=
-          get_slow_node_limit(context_.map.get_sorted_roster().size()) + 1) {
-    unrefilled_sharers |= oldest_round.awaited_nodes;
-  }
+  // A sharer that is this late loses its copy. While more than a few are, or all heartbeats, the cause is elsewhere.
+  const Time wait_start = std::max({oldest_round.start_time, context_.health.get_last_queue_time(),
+                                    services_.monitor.get_last_widespread_wait_time()});
+  if (context_.now - wait_start >= kMaxRetryTimeout) unrefilled_sharers |= oldest_round.awaited_nodes;
   drop_copies(position, unrefilled_sharers);
   // The value is usually in a queue, to which a second copy would only add.
   services_.router.multicast_retry((late_sharers - unrefilled_sharers).to_vector(),
