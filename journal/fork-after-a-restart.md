@@ -14,12 +14,10 @@ reads and acknowledged writes (4 of 4 runs). They also continued if nodes of bot
 
 | Who compares | With what | Result |
 |---|---|---|
-| A node that refuses etcd | All records in etcd | It exits if it has forked. If etcd has, it stores the key `fork` there. |
-| A starting node with a saved file | The same | It stores that key if etcd has forked. Every node that reads the key exits, and none starts. |
+| A node that refuses etcd | All records in etcd | It exits if it has forked. |
 | A starting node | The last shard record of a probed node | It ignores a node that has forked. |
 | A node that cannot use etcd | The record with which a node that can has refuted its own | It exits if it has forked. |
 
-The key goes only into an etcd that still has the forked record. Both recoveries replace that etcd's data, so it needs no cleanup.
 Nothing is stopped unless the original has a new member in a shard that both branches changed, and no old member is in both records.
 Otherwise the lost records had no commit that a read could miss.
 
@@ -31,14 +29,14 @@ Otherwise the lost records had no commit that a read could miss.
 - The first version compared the first proposal of each branch. In 1 of 40 runs, a node had proposed before its pause and a peer
   stored that after the restore, so the current nodes exited. Each attempt now gets a new time, and the original's *second* record
   must precede the fork's first, which holds for any delay.
+- A running or starting node that found the fork in etcd stored the key `fork` there, and all nodes that read it exited. That
+  [stopped healthy clusters](fork-key-stopped-the-current-cluster.md), and was removed.
 
-**Cost.** This is the only write to a restored etcd. While nodes refuse etcd, each reads all records once, and then the cluster
-does so four times a second. An operator who deliberately restores an old etcd with old saved files stops that cluster by starting
-one node with a newer file, and must then rebuild etcd. If wall clocks differ by more than the time between the two branches' first
-records, the wrong side can exit. It saves its replicas.
+**Cost.** While nodes refuse etcd, each reads all records once, and then the cluster does so four times a second. If wall clocks differ
+by more than the time between the two branches' first records, current nodes can exit while etcd has the fork. They save their replicas.
 
-**Still open.** The order is unknown if any shard of either branch is 32 epochs past their common record. Then, or if no current
-node reaches etcd, only `BranchArbiter` decides, which a restart defeats. Counting unknown shards as lost was rejected: the file of
-a node from a long fork would stop the current cluster.
+**Still open.** The order is unknown if any shard of either branch is 32 epochs past their common record, which a model tester reached
+with one rolling restart, or if the original has only one record of its own in each shard. Then, or while etcd has the forked data,
+only `BranchArbiter` decides, which a restart defeats.
 
 **Tests.** `tests/operations/test_forked_cluster.py` and `BranchOrder`.

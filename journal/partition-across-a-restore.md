@@ -24,9 +24,9 @@ back also exits if it meets such nodes. It keeps its replicas, and can start aga
 runs, and both branches kept serving. A node that cannot use etcd now also sends its greeting with each reply to a request for
 records. `ForkEndsOnTheConnectionsFromBeforeThePartition` tests that.
 
-**During the partition**, the fork now [ends through etcd](fork-after-a-restart.md), at the next poll of a current node and of each forked one.
+**During the partition**, ending the fork through etcd [was unsafe](fork-key-stopped-the-current-cluster.md).
 
-**No fix is possible** for the time before that. In one run, the other nodes crash at the time of the snapshot and etcd restarts. In
+**No fix is possible** while no current node runs. In one run, the other nodes crash at the time of the snapshot and etcd restarts. In
 another, they continue, and are paused when etcd is restored. The three nodes receive the same bytes in both. They must take over in
 the first, in which only two members of the shard have crashed, and any read that they answer is stale in the second.
 

@@ -7,8 +7,8 @@ address. After a planned stop, none of the four nodes started, and the error fal
 
 **Cause.** The admission ignored another cluster only at the address of a node that is recorded as stopped.
 
-**Fix.** A daemon with another history counts only if it [may use this etcd](copy-of-a-cluster-blocks-the-start.md), or has the
-cluster ID and name of the probed record and no rebuild in between, as when keys were copied to a new etcd. An earlier release does
-not count at the address of a record with a token, because it cannot have registered after that.
+**Fix.** A daemon with another history and cluster ID counts only if it has the same etcd endpoints, or cannot use its own. An earlier
+release does not count at the address of a record with a token, because it cannot have registered after that. A
+[copy of this cluster](copy-of-a-cluster-blocks-the-start.md) still blocks the start.
 
 **Tests.** `tests/operations/test_reused_peer_address.py` and `StartIgnoresAnEarlierReleaseAtTheAddressOfANodeWithAToken`.

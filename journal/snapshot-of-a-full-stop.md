@@ -26,7 +26,7 @@ running nodes logged `etcd has the current records again` and discarded replicas
 another, the others restart, write and stop in between, and etcd is restored. The two nodes have the same files, read the same
 etcd and get the same refused connections. In the first run they must serve, since two crashes may cost no blob; in the second any
 answer is stale. `tests/known_issues/test_snapshot_without_running_nodes.py` shows it. The first start of a node with a current file
-is the first evidence, and now [ends those nodes](fork-after-a-restart.md).
+is the first evidence, but [ending those nodes then](fork-key-stopped-the-current-cluster.md) was unsafe.
 See also [the partition across a restore](partition-across-a-restore.md) and [forks of a shard record](fork-of-a-shard-record.md).
 
 **Tests.** `test_restore_refuses_a_file_of_another_branch_with_unused_ids`, `NodeRefusesTheSnapshotOfAFullStopWhileOthersRun` and `OvertakenHistoryScenario`. Random seeds now also restore such a snapshot.

@@ -246,8 +246,7 @@ void Daemon::swap_metadata(MetadataItem item, const MetadataGuard& guard,
                            std::function<void(std::optional<SwapResult>, Time)> callback) {
   auto check_result = [this, item, is_wrong = cluster_.has_wrong_metadata && !is_foreign,
                        callback = bind_to_loop(std::move(callback))](const std::optional<SwapResult>& result) {
-    if (is_wrong && cluster_.has_wrong_metadata && result && result->has_passed_guard && !item.value.empty() &&
-        item.key != protocol::kForkKey) {
+    if (is_wrong && cluster_.has_wrong_metadata && result && result->has_passed_guard && !item.value.empty()) {
       context_.report_violation("unguarded_swap", "an etcd that has lost records ran the swap of {:?} by n{}", item.key,
                                 id_);
     }

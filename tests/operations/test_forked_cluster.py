@@ -5,6 +5,7 @@ import contextlib
 import pytest
 
 from support.daemon import wait_for_log
+from support.daemon_process import write_extra_config
 from support.etcd import Etcd
 from support.forked_cluster import (
     replace_etcd_data,
@@ -21,9 +22,12 @@ def check_forked_nodes_exit(cluster, indices):
         assert "has followed an etcd that was restored" in cluster.read_log(index)
 
 
-def check_restarts_are_refused(cluster, start_daemon, indices):
+def check_refusals_add_no_key(cluster, start_daemon, indices):
+    keys = set(Etcd(cluster).read_items())
     for index in indices:
-        assert "etcd was restored" in start_daemon(cluster.get_node(index)["config"]).wait_for_refusal()
+        error = start_daemon(cluster.get_node(index)["config"]).wait_for_refusal()
+        assert set(Etcd(cluster).read_items()) == keys
+        assert "out of node.state_directory" in error
 
 
 def check_new_value(cluster, indices):
@@ -58,20 +62,6 @@ def test_nodes_of_the_restored_branch_exit_after_the_partition(start_cluster, tm
     check_new_value(cluster, other_indices)
 
 
-def test_nodes_of_the_restored_branch_exit_during_the_partition(start_cluster, tmp_path):
-    cluster, cut_indices, other_indices = restore_etcd_during_partition(start_cluster, tmp_path)
-    cluster.pause_nodes(*other_indices)
-    start_fork(cluster, cut_indices)
-    cluster.resume_nodes(*other_indices)
-    check_forked_nodes_exit(cluster, cut_indices)
-    check_new_value(cluster, other_indices)
-
-    Etcd(cluster).kill_member()
-    replace_etcd_data(cluster, tmp_path / "current")
-    for index in other_indices:
-        wait_for_log(cluster, index, "etcd has the current records again")
-
-
 @pytest.mark.parametrize("do_forked_nodes_reach_etcd", [False, True])
 def test_forked_nodes_exit_after_the_current_nodes_restart(start_cluster, tmp_path, do_forked_nodes_reach_etcd):
     cluster, cut_indices, other_indices = restore_etcd_during_partition(start_cluster, tmp_path)
@@ -88,16 +78,35 @@ def test_forked_nodes_exit_after_the_current_nodes_restart(start_cluster, tmp_pa
     check_new_value(cluster, other_indices)
 
 
-def test_start_with_a_current_file_ends_the_nodes_that_run_on_a_snapshot(start_cluster, start_daemon, tmp_path):
+def test_file_from_a_fork_with_a_slow_clock_stops_no_current_node(
+    start_cluster, start_daemon, preload_library, tmp_path
+):
     cluster, late_indices, other_indices = restore_etcd_after_full_stop(start_cluster, tmp_path)
-    cluster.restart_nodes(*late_indices)
-    cluster.connect(late_indices[0]).get("key", timeout=30)
-
-    check_restarts_are_refused(cluster, start_daemon, other_indices[:1])
-    check_forked_nodes_exit(cluster, late_indices)
-    check_restarts_are_refused(cluster, start_daemon, late_indices)
-
+    environment = preload_library.make_wall_clock_environment(-3600)
+    config_paths = [*(cluster.get_node(index)["config"] for index in late_indices), write_extra_config(cluster, "extra")]
+    daemons = [start_daemon(path, environment) for path in config_paths]
+    for daemon in daemons:
+        daemon.wait_until_serving()
+    # Only a branch with two records of its own can count as the earlier one.
+    cluster.wait_until_replicated(late_indices[0])
+    for daemon in daemons:
+        daemon.process.terminate()
+    for daemon in daemons:
+        daemon.process.wait(60)
     Etcd(cluster).restore_data(tmp_path / "current")
-    check_restarts_are_refused(cluster, start_daemon, late_indices)
     cluster.restart_nodes(*other_indices)
     check_new_value(cluster, other_indices)
+
+    check_refusals_add_no_key(cluster, start_daemon, late_indices)
+    check_new_value(cluster, other_indices)
+
+
+def test_file_of_a_declared_node_stops_no_node_on_the_snapshot(start_cluster, start_daemon, tmp_path):
+    cluster, late_indices, other_indices = restore_etcd_after_full_stop(start_cluster, tmp_path)
+    cluster.restart_nodes(*late_indices)
+    client = cluster.connect(late_indices[0])
+    value = bytes(client.get("key", timeout=30))
+    cluster.run_cli(late_indices[0], "declare-destroyed", *(f"node{index}" for index in other_indices), "--yes")
+
+    check_refusals_add_no_key(cluster, start_daemon, other_indices)
+    assert client.get("key", linearizable=True, timeout=30) == value

@@ -1,34 +1,12 @@
-"""A daemon of another cluster at the address of a former node prevents no start."""
+"""A start ignores another cluster at the address of a former node, but not its own cluster on another etcd."""
 
-import shutil
+import pytest
 
-from support.daemon import get_saved_file
-from support.daemon_process import copy_config, write_extra_config
+from support.daemon_process import copy_config, read_settings, write_extra_config
+from support.etcd import Etcd
 from support.placement import Placement
 from support.polling import wait_until
-from support.rebuild import rebuild_etcd
-
-
-def check_first_node_starts(cluster, start_daemon):
-    """Start only node 0, so that no node of its own cluster can answer a probe first."""
-    start_daemon(cluster.get_node(0)["config"]).wait_until_serving()
-
-
-def test_start_ignores_a_copy_of_the_cluster_at_the_address_of_a_drained_node(start_cluster, start_daemon):
-    cluster, separate_cluster = start_cluster(node_count=4), start_cluster(node_count=4)
-    separate_cluster.kill_nodes(0, 1, 2, 3)
-    cluster.connect().put("key", b"value", timeout=60)
-    cluster.terminate_nodes(3)
-    cluster.wait_until_replicated()
-    cluster.terminate_nodes(0, 1, 2)
-    for index in range(3):
-        shutil.copy(get_saved_file(cluster, index), get_saved_file(separate_cluster, index))
-    rebuild_etcd(separate_cluster)
-    settings = {"peer.listen": cluster.get_node(3)["peer_address"]}
-    separate_cluster.restart_nodes(0, 2)
-    start_daemon(copy_config(separate_cluster, 1, settings)).wait_until_serving()
-
-    check_first_node_starts(cluster, start_daemon)
+from support.rebuild import export_all_records, run_record_command
 
 
 def test_start_ignores_another_cluster_at_the_address_of_a_crashed_node(start_cluster, start_daemon):
@@ -44,19 +22,24 @@ def test_start_ignores_another_cluster_at_the_address_of_a_crashed_node(start_cl
     start_daemon(write_extra_config(other_cluster, "extra", settings)).wait_until_serving()
     cluster.terminate_nodes(0, 1, 2)
 
-    check_first_node_starts(cluster, start_daemon)
+    # No node of its own cluster runs, and so none can answer a probe first.
+    start_daemon(cluster.get_node(0)["config"]).wait_until_serving()
 
 
-def test_copy_starts_beside_an_original_that_was_rebuilt_twice(start_cluster, start_daemon):
-    cluster, separate_cluster = start_cluster(node_count=3), start_cluster(node_count=3)
-    separate_cluster.kill_nodes(0, 1, 2)
-    for is_first_rebuild in (True, False):
-        cluster.terminate_nodes(0, 1, 2)
-        for index in range(3) if is_first_rebuild else ():
-            shutil.copy(get_saved_file(cluster, index), get_saved_file(separate_cluster, index))
-        rebuild_etcd(cluster)
-        cluster.restart_nodes(0, 1, 2)
-        cluster.wait_until_ready()
-    rebuild_etcd(separate_cluster)
+@pytest.mark.parametrize("is_stop_recorded", [False, True])
+def test_node_refuses_the_old_etcd_beside_the_rebuilt_cluster(start_cluster, start_daemon, is_stop_recorded):
+    cluster = start_cluster(node_count=3, settings={"protocol.drain_timeout": "1s"})
+    other_cluster = start_cluster(node_count=3)
+    other_cluster.kill_nodes(0, 1, 2)
+    Etcd(other_cluster).delete_keys()
+    if not is_stop_recorded:
+        Etcd(cluster).kill_member()
+    cluster.terminate_nodes(0, 1, 2)
+    if not is_stop_recorded:
+        Etcd(cluster).restart_member()
+    run_record_command(other_cluster, 0, "--restore-records", *export_all_records(cluster))
+    settings = {"etcd.endpoints": read_settings(other_cluster.get_node(0)["config"])["etcd.endpoints"]}
+    start_daemon(copy_config(cluster, 0, settings)).wait_until_serving()
 
-    check_first_node_starts(separate_cluster, start_daemon)
+    assert "etcd was emptied, rebuilt" in start_daemon(cluster.get_node(1)["config"]).wait_for_refusal()
+    start_daemon(copy_config(cluster, 1, settings)).wait_until_serving()

@@ -53,7 +53,7 @@ def restore_etcd_during_partition(start_cluster, backup_directory):
 
 
 def start_fork(cluster, cut_indices):
-    """Let the paused nodes take over the shard. The others must be paused or stopped, or they would end the fork."""
+    """Let the paused nodes take over the shard."""
     cluster.resume_nodes(*cut_indices)
     cluster.connect(cut_indices[0]).put("forked_key", b"value", timeout=60)
     cluster.wait_until_replicated(cut_indices[0])

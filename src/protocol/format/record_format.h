@@ -12,10 +12,8 @@ namespace coblob::protocol {
 
 inline constexpr uint8_t kRecordFormatVersion = 2;
 inline constexpr std::string_view kClusterKey = "cluster";
-// Exists only in an etcd whose shard records have forked from earlier ones. The value names the node that knows those.
-inline constexpr std::string_view kForkKey = "fork";
 
-// A key that this release does not use, or kForkKey.
+// A key that this release does not use.
 struct UnknownRecord {};
 
 struct UnreadableRecord {

@@ -1,12 +1,9 @@
 #include "protocol/metadata/admission.h"
 
-#include <absl/strings/escaping.h>
-
 #include <algorithm>
 
 #include "protocol/cluster/branch_order.h"
 #include "protocol/cluster/lineage.h"
-#include "protocol/cluster/record_restore.h"
 #include "protocol/metadata/metadata_sync.h"
 
 namespace coblob::protocol {
@@ -150,12 +147,7 @@ void Admission::check_record(const MetadataItem& item, std::vector<NodeRecord>& 
   if (!std::holds_alternative<UnknownRecord>(record)) ++record_count_;
   const bool is_own_key = item.key == get_node_key(context_.config.name);
   if (is_own_key) result_.name_revision = item.revision;
-  if (item.key == kForkKey) {
-    context_.report_failure(absl::StrCat(
-        "etcd was restored from an older state, and node '", absl::CHexEscape(item.value),
-        "' knows the shard records that were lost. Put the current etcd data back, or rebuild it with `coblobd "
-        "--restore-records`"));
-  } else if (const auto* unreadable = std::get_if<UnreadableRecord>(&record)) {
+  if (const auto* unreadable = std::get_if<UnreadableRecord>(&record)) {
     if (!is_own_key || !unreadable->is_malformed) context_.report_failure(unreadable->cause);
   } else if (const auto* cluster = std::get_if<ClusterRecord>(&record)) {
     context_.report_failure(find_settings_mismatch(*cluster, context_.config.cluster));
@@ -214,19 +206,15 @@ void Admission::handle_probe(const NodeRecord& node, const ProbeResult& probe) {
   if (greeting->history == context_.config.history || greeting->cluster_id != 0) greeting_ = greeting;
 }
 
-// The address of a stopped or crashed node may now belong to another cluster, also to one that was rebuilt from copies
-// of the saved files. A snapshot keeps the history, and a rebuild keeps the cluster ID and raises the node IDs.
+// The address of a stopped or crashed node may now belong to another cluster. A snapshot keeps the history, and a
+// rebuild keeps the cluster ID and raises the node IDs. A rebuilt cluster counts whichever etcd it uses: it may have
+// moved to other endpoints, and nothing distinguishes that from a separate cluster made of copied files.
 bool Admission::may_be_own_cluster(const NodeRecord& node, const Greeting& greeting) const {
   if (greeting.history == context_.config.history) return true;
   const bool has_cluster_id =
       find_cluster_fault(greeting.cluster_id, "", result_.snapshot.find_item(std::string(kClusterKey))).empty();
-  const bool may_use_this_etcd =
-      greeting.lacks_etcd || greeting.etcd_endpoints_hash == context_.config.etcd_endpoints_hash;
-  if (node.state >= NodeState::kStopped)
-    return may_use_this_etcd && has_cluster_id && greeting.node_id > context_.config.id;
-  // The keys of the peer's etcd may have been copied to this one.
-  return may_use_this_etcd ||
-         (has_cluster_id && greeting.node_name == node.name && greeting.node_id < node.id + kRestoreMargin);
+  if (node.state >= NodeState::kStopped) return has_cluster_id && greeting.node_id > context_.config.id;
+  return has_cluster_id || greeting.lacks_etcd || greeting.etcd_endpoints_hash == context_.config.etcd_endpoints_hash;
 }
 
 void Admission::continue_probes() {
@@ -240,7 +228,7 @@ void Admission::continue_probes() {
 
 void Admission::verify_marks() {
   stage_ = Stage::kVerifying;
-  if (!verify_saved_branch() || !verify_saved_knowledge() || !verify_node_id() || !verify_saved_identity()) return;
+  if (!verify_saved_knowledge() || !verify_node_id() || !verify_saved_identity()) return;
   if (!greeting_) {
     stage_ = Stage::kPassed;
     return;
@@ -275,15 +263,6 @@ void Admission::verify_record_count() {
                      greeting_->node_name, "' knows ", greeting_->record_count,
                      ". Put the deleted keys back, or rebuild etcd with `coblobd --restore-records`"));
   }
-}
-
-// The nodes that use a restored etcd cannot know what it has lost. The next attempt finds kForkKey, and refuses.
-bool Admission::verify_saved_branch() {
-  const MetadataChanges& snapshot = result_.snapshot;
-  if (!find_cluster_fault(saved_.cluster_id, "", snapshot.find_item(std::string(kClusterKey))).empty()) return true;
-  const std::optional<std::string> key = find_forked_shard(saved_.marks, get_record_marks(snapshot.items));
-  if (key) store_fork_record(context_, snapshot.find_item(*key), [this] { schedule_retry(); });
-  return !key;
 }
 
 bool Admission::verify_saved_knowledge() {

@@ -20,7 +20,7 @@ struct SavedKnowledge {
   std::map<ShardId, Epoch> log_epochs;
 };
 
-// Decides whether this daemon may register, without changing a record. It refuses if the daemon cannot read the records
+// Decides whether this daemon may register, without writing a record. It refuses if the daemon cannot read the records
 // or talk to the running nodes, if etcd is older than its saved state or than the running nodes, if its saved replicas
 // are from another history of etcd, or if the daemon that has its name still answers.
 class Admission {
@@ -58,7 +58,6 @@ class Admission {
   void continue_probes();
   void verify_marks();
   void verify_record_count();
-  bool verify_saved_branch();
   bool verify_saved_knowledge();
   bool verify_node_id();
   bool verify_saved_identity();

@@ -1,7 +1,5 @@
 #include "protocol/metadata/metadata_sync.h"
 
-#include <absl/strings/escaping.h>
-
 #include <algorithm>
 
 #include "protocol/metadata/greeting.h"
@@ -326,8 +324,6 @@ bool MetadataSync::apply_changes(MetadataChanges changes) {
   std::vector<ShardUpdate> updates;
   for (const MetadataItem& item : changes.items) {
     revision = std::max(revision, item.revision);
-    if (item.key == kForkKey)
-      context_.report_failure(describe_fork(absl::StrCat("node '", absl::CHexEscape(item.value), "' knows")));
     std::optional<Record> record = accept_item(item);
     if (!record) continue;
     if (items_.insert_or_assign(item.key, item).second && !std::holds_alternative<UnknownRecord>(*record))

@@ -31,19 +31,6 @@ std::string describe_fork(const std::string& witness) {
                       "--restore-records` without the file of this node");
 }
 
-void store_fork_record(Context& context, const MetadataItem& forked_item, std::function<void()> on_completion) {
-  // The current data may have been put back since forked_item was read. A prefix must be shorter than the value.
-  MetadataGuard guard = make_guard(context, {});
-  guard.registration_key = forked_item.key;
-  guard.registration_prefix = forked_item.value.substr(0, forked_item.value.size() - 1);
-  context.environment.swap_metadata(
-      {std::string(kForkKey), context.config.name}, guard,
-      [&context, on_completion = std::move(on_completion)](const std::optional<SwapResult>& /*result*/, Time now) {
-        context.now = now;
-        on_completion();
-      });
-}
-
 std::string describe_declaration(const std::string& node_name) {
   return absl::StrCat("an operator has declared node '", node_name, "' destroyed");
 }
@@ -64,11 +51,8 @@ void RegressionDetector::compare_branches(const std::vector<MetadataItem>& own_i
         if (!changes || changes->history != context_.config.history ||
             get_record_mark(changes->find_item(std::string(kClusterKey))).value_hash != context_.map.get_cluster_id())
           return;
-        const std::vector<RecordMark> stored_marks = get_record_marks(changes->items);
-        if (find_forked_shard(stored_marks, own_marks)) return context_.report_failure(describe_fork("etcd now has"));
-        if (changes->find_item(std::string(kForkKey)).revision != 0) return;
-        if (const std::optional<std::string> key = find_forked_shard(own_marks, stored_marks))
-          store_fork_record(context_, changes->find_item(*key), [] {});
+        if (find_forked_shard(get_record_marks(changes->items), own_marks))
+          context_.report_failure(describe_fork("etcd now has"));
       });
 }
 

@@ -23,9 +23,6 @@ inline constexpr std::string_view kOtherHistoryCause =
 
 std::string describe_fork(const std::string& witness);
 
-// Stores kForkKey, which ends all nodes that use this etcd, provided that it still has forked_item.
-void store_fork_record(Context& context, const MetadataItem& forked_item, std::function<void()> on_completion);
-
 std::string describe_declaration(const std::string& node_name);
 
 // Decides whether etcd has lost transactions, and is the only writer of Context::has_etcd_regressed. A stale read is
@@ -47,7 +44,7 @@ class RegressionDetector {
   bool is_successor(const MetadataItem& item, const RecordMark& known) const;
   // Reports that etcd covers all records of this node.
   void record_full_read() { requires_ancestry_ = context_.has_etcd_regressed; }
-  // Reads all of etcd, and ends the nodes of the later branch if it has forked from own_items or they from it.
+  // Reads all of etcd, and ends this node if own_items have forked from its records.
   void compare_branches(const std::vector<MetadataItem>& own_items);
   void run_timers();
 
