@@ -17,8 +17,8 @@ handshake takes about 4.5 ms on each side. Late handshakes made nodes look silen
 There were also two priority inversions. The control threads, which waited for the handshakes, left them 2 to 3 cores. They left the etcd
 of `coblob dev` a tenth of a core, so its requests timed out, and 33 nodes never joined.
 
-**Fix.** `HandshakeMonitor` detects late handshakes, in either direction, with three peers whose kernels answer. A peer that is silent
-while most others answer may be paused, so it counts only once its handshake has succeeded. Until 2 s after the last late one,
+**Fix.** `HandshakeMonitor` detects late handshakes, in either direction, with three peers whose kernels answer. While half of the
+nodes answer, a handshake counts only once it has succeeded, because its peer may be paused. Until 2 s after the last late one,
 the node sends no link probes or lapse queries, counts as recovering, and opens one *optional* connection at a time instead of
 eight. Roots keep their leaders, and at most six nodes become roots. For as long again as that state lasted, from 3 to 15 s, an owner asks
 about silent sharers only while a write waits. A handshake may take 30 s while the peer's kernel answers.
@@ -37,6 +37,8 @@ The handshake threads and the local etcd have the nice value of the control thre
   sustained the overload until about 59 s.
 - Not counting any silent peer once half of the nodes were responsive: the queries began too early.
 - Counting every silent peer during widespread silence: a model tester paused 12 of 48 nodes, and the failover took 6 s.
+- Counting unfinished handshakes with responsive peers: a paused peer stays responsive for 500 ms, which delayed writes to 1.5 s, and
+  three paths that dropped large packets stopped a node's proofs for good. The same tester found both.
 - Everything but the priority of the handshake threads: false failovers opened more connections, and the nodes were not ready after 65 s.
 
 **Cost.** While a node's handshakes are late, it proves no lapse and detours around no link, so a failure

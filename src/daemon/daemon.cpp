@@ -148,7 +148,7 @@ void Daemon::start_node(const NodeIdAllocation& allocation) {
           .log_warning = [](std::string_view text) { spdlog::warn(text); },
           .get_greeting = [this] { return node_->get_greeting(); },
           .find_peer_fault = [this](NodeId peer, ByteSpan greeting) { return node_->find_peer_fault(peer, greeting); },
-          .is_peer_silent = [this](NodeId peer) { return node_ && node_->is_peer_silent(peer); },
+          .is_half_responsive = [this] { return node_ && node_->is_half_responsive(); },
           .get_node_name = [this](NodeId node) { return node_->get_node_name(node); },
       });
 

@@ -566,10 +566,7 @@ Result<KeyLocation> Node::locate_key(std::string_view key) const {
   return KeyLocation{shard, context.map.get_record(shard).get_nodes(), components_->cache.find_entry(key).has_value()};
 }
 
-bool Node::is_peer_silent(NodeId peer) const {
-  const FailureDetector& detector = components_->context.detector;
-  return !detector.is_responsive(peer) && detector.is_half_responsive();
-}
+bool Node::is_half_responsive() const { return components_->context.detector.is_half_responsive(); }
 
 std::string Node::get_node_name(NodeId node) const { return components_->context.map.get_node_name(node); }
 

@@ -72,8 +72,8 @@ class Node final : public OperationService {
 
   // Answers from this node's records, without a message. Fails until the node has joined the cluster.
   Result<KeyLocation> locate_key(std::string_view key) const;
-  // True if peer is silent while at least half of the nodes are responsive.
-  bool is_peer_silent(NodeId peer) const;
+  // See FailureDetector::is_half_responsive.
+  bool is_half_responsive() const;
   // See ClusterMap::get_node_name.
   std::string get_node_name(NodeId node) const;
   // Returns what this node sends in each handshake, and answers to a peer's Environment::probe_address.

@@ -41,7 +41,7 @@ class Connector {
   TransportContext& context_;
   TlsContext tls_context_;  // Null without TLS.
   std::shared_ptr<ConnectBudget> budget_ = std::make_shared<ConnectBudget>();
-  HandshakeMonitor monitor_{[this](NodeId peer) { return context_.handlers.is_peer_silent(peer); }};
+  HandshakeMonitor monitor_{[this] { return context_.handlers.is_half_responsive(); }};
   TaskPool pool_;
 };
 

@@ -22,15 +22,16 @@ class HandshakeMonitor {
   };
   using Handle = std::list<Handshake>::iterator;
 
-  // The kernel of a paused peer answers too, so a peer for which is_peer_silent returns true counts only once its
-  // handshake has succeeded.
-  explicit HandshakeMonitor(std::function<bool(NodeId)> is_peer_silent) : is_peer_silent_(std::move(is_peer_silent)) {}
+  // A handshake that has not succeeded can also have a paused peer or a path that drops large packets. It counts only
+  // while is_half_responsive returns false.
+  explicit HandshakeMonitor(std::function<bool()> is_half_responsive)
+      : is_half_responsive_(std::move(is_half_responsive)) {}
 
   Handle add_handshake(NodeId peer) { return handshakes_.insert(handshakes_.end(), {peer}); }
 
   // round_trip is not set after a failure.
   void finish_handshake(Handle handshake, std::optional<Duration> round_trip, Time now) {
-    if (round_trip || !is_peer_silent_(handshake->peer))
+    if (round_trip || !is_half_responsive_())
       record_duration(handshake->peer, *handshake->start_time, round_trip.value_or(Duration::zero()), now);
     handshakes_.erase(handshake);
   }
@@ -46,9 +47,10 @@ class HandshakeMonitor {
   // True if the handshakes with several peers are late, or recently were.
   bool is_overloaded(Time now) const {
     if (now < expiry_ && late_peers_.size() >= kMinLatePeerCount) return true;
+    if (handshakes_.empty() || is_half_responsive_()) return false;
     std::set<NodeId> peers = now < expiry_ ? late_peers_ : std::set<NodeId>();
     for (const Handshake& handshake : handshakes_) {
-      if (is_late(*handshake.start_time, now) && !is_peer_silent_(handshake.peer)) peers.insert(handshake.peer);
+      if (is_late(*handshake.start_time, now)) peers.insert(handshake.peer);
     }
     return peers.size() >= kMinLatePeerCount;
   }
@@ -61,7 +63,7 @@ class HandshakeMonitor {
 
   static bool is_late(Time start_time, Time end_time) { return start_time < end_time - kResponseTimeout; }
 
-  std::function<bool(NodeId)> is_peer_silent_;
+  std::function<bool()> is_half_responsive_;
   std::list<Handshake> handshakes_;
   std::set<NodeId> late_peers_;
   Time expiry_ = kDistantPast;  // Of late_peers_.

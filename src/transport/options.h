@@ -43,8 +43,8 @@ struct TransportHandlers {
   std::function<std::string()> get_greeting = [] { return ""; };
   // Returns why the peer that sent greeting is rejected, or an empty string.
   std::function<std::string(NodeId peer, ByteSpan greeting)> find_peer_fault = [](NodeId, ByteSpan) { return ""; };
-  // True if peer is silent for a reason of its own, such as a pause. Unlike the others, it can run inside a call.
-  std::function<bool(NodeId peer)> is_peer_silent = [](NodeId) { return false; };
+  // True if at least half of the nodes answer. Unlike the other handlers, it can run inside a call to the Transport.
+  std::function<bool()> is_half_responsive = [] { return false; };
   // Returns the name of a node for a warning.
   std::function<std::string(NodeId node)> get_node_name = [](NodeId node) { return std::to_string(node); };
 };

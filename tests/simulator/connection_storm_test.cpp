@@ -4,7 +4,6 @@
 #include <set>
 
 #include "protocol/format/messages.h"
-#include "protocol/runtime/context.h"
 #include "simulator/cluster.h"
 
 namespace coblob::simulator {
@@ -97,16 +96,6 @@ class SilentNodeTest : public testing::Test {
   std::set<NodeId> probing_nodes_;
   std::set<NodeId> querying_nodes_;
 };
-
-TEST_F(SilentNodeTest, PausedMinorityIsSilentForItsOwnReasons) {
-  const std::vector<Daemon*> daemons = cluster_.get_running_daemons();
-  for (size_t index = 0; index < kHostCount / 2; ++index) daemons[index]->get_loop().pause_now(10s);
-  run_for(2s);
-  protocol::Node& node = daemons.back()->get_node();
-  ASSERT_TRUE(node.get_context().detector.has_widespread_silence());
-  EXPECT_TRUE(node.is_peer_silent(daemons.front()->get_id()));
-  EXPECT_FALSE(node.is_peer_silent(daemons[kHostCount / 2]->get_id()));
-}
 
 TEST_F(SilentNodeTest, CausesNoProbesOrQueriesWhileHandshakesAreLate) {
   set_late_handshakes(true);

@@ -109,8 +109,8 @@ class HandshakeMonitorTest : public testing::Test {
   }
 
   Time now_{1h};
-  std::set<NodeId> silent_peers_;
-  HandshakeMonitor monitor_{[this](NodeId peer) { return silent_peers_.contains(peer); }};
+  bool is_half_responsive_ = false;
+  HandshakeMonitor monitor_{[this] { return is_half_responsive_; }};
 };
 
 TEST_F(HandshakeMonitorTest, DetectsOnlyLateHandshakesWithThreeRunningPeers) {
@@ -127,14 +127,14 @@ TEST_F(HandshakeMonitorTest, DetectsOnlyLateHandshakesWithThreeRunningPeers) {
   EXPECT_TRUE(monitor_.is_overloaded(now_ += 1s));
 }
 
-TEST_F(HandshakeMonitorTest, PausedPeersAreNoOverload) {
-  silent_peers_ = {NodeId{1}, NodeId{2}, NodeId{3}};
+TEST_F(HandshakeMonitorTest, StuckHandshakesAreNoOverloadWhileMostNodesAnswer) {
+  is_half_responsive_ = true;
   const auto handshakes = {start_handshake(1), start_handshake(2), start_handshake(3)};
   EXPECT_FALSE(monitor_.is_overloaded(now_ += 30s));
   for (const auto handshake : handshakes) monitor_.finish_handshake(handshake, std::nullopt, now_);
   EXPECT_FALSE(monitor_.is_overloaded(now_));
   complete_handshakes(1s, 1ms);
-  EXPECT_TRUE(monitor_.is_overloaded(now_)) << "silent peers that run";
+  EXPECT_TRUE(monitor_.is_overloaded(now_)) << "late peers that run";
 }
 
 TEST_F(HandshakeMonitorTest, PromptHandshakeDoesNotEndAnOverload) {
