@@ -13,3 +13,9 @@ The last case keeps the promise that a shard is `unavailable` while a silent nod
 
 **Tests.** `ReportedLossScenario`. `NewBackupDoesNotWithdrawTheLoss` and `NewOwnerDoesNotWithdrawTheLoss` fail without the fix. The other two
 check that the loss still ends when it must.
+
+**Second cause.** A model tester still saw the flag end for 70 ms at each join, if the owner had copied a part of the shard before the loss. A page
+counted as a found source for the rest of the transfer, also after its sender was gone. Now it counts only while its sender is responsive, and until
+that node refuses or all holders do. The refusal of one other holder does not end it, because the sender may still have the data. The rule can only
+keep a flag that is set, and never sets one. `NewBackupDoesNotWithdrawTheLossAfterAPartialBackfill` fails without it, and
+`ReturningReplicaEndsTheLossAfterAPartialBackfill` checks that the loss still ends.

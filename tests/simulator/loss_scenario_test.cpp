@@ -139,13 +139,23 @@ class ReportedLossScenario : public LossScenario {
     EXPECT_EQ(read_status(), "data_lost");
   }
 
-  // Only a joiner survives, which has copied nothing. Returns the saved file that the first backup could have written.
-  protocol::SavedState lose_complete_members() {
+  // Only a joiner survives, which has copied at most one page. Returns the saved file that the first backup could have
+  // written.
+  protocol::SavedState lose_complete_members(bool delivers_first_page = false) {
     config_.node.rebalance_delay = 1h;
+    if (delivers_first_page) {
+      config_.keys = {"first", "second"};
+      config_.node.max_backfill_page_bytes = 1;
+    }
     version_ = start_with_cached_value();
+    if (delivers_first_page) write_key(writer_, {.key = 1});
     run_for(1s);
     MessageHold& pages = hold_messages<BackfillPage>(kAnyNode, kAnyNode);
     change_members({owner_, first_backup_, spares_[0]});
+    if (delivers_first_page) {
+      pages.wait_for_message();
+      pages.deliver_first_message();
+    }
     run_for(kStepDuration);
     SavedState state = get_daemon(first_backup_).get_node().export_state(get_daemon(first_backup_).read_clock());
     restart_node(owner_);
@@ -175,6 +185,24 @@ TEST_F(ReportedLossScenario, NewBackupDoesNotWithdrawTheLoss) {
   restart_node(get_record().members.back().node);
   expect_lasting_loss();
   EXPECT_GT(get_record().epoch, epoch);
+}
+
+TEST_F(ReportedLossScenario, NewBackupDoesNotWithdrawTheLossAfterAPartialBackfill) {
+  lose_complete_members(/*delivers_first_page=*/true);
+  ASSERT_EQ(get_record().get_owner(), spares_[0]);
+  ASSERT_EQ(get_daemon(spares_[0]).get_status().replica_blob_count, 1U);
+  const Epoch epoch = get_record().epoch;
+  restart_node(get_record().members.back().node);
+  expect_lasting_loss();
+  EXPECT_GT(get_record().epoch, epoch);
+}
+
+TEST_F(ReportedLossScenario, ReturningReplicaEndsTheLossAfterAPartialBackfill) {
+  SavedState state = lose_complete_members(/*delivers_first_page=*/true);
+  cluster_->set_saved_file(get_daemon(first_backup_).get_host(), std::move(state));
+  start_successor(first_backup_);
+  run_for(10s);
+  expect_readable_version(reader_, version_);
 }
 
 TEST_F(ReportedLossScenario, NewOwnerDoesNotWithdrawTheLoss) {

@@ -109,7 +109,7 @@ void Backfill::handle_page(NodeId sender, BackfillPage page) {
   transfer.retry_count = 0;
   transfer.source_change_count = 0;
   transfer.is_stalled = false;
-  transfer.has_received_page = true;
+  transfer.page_source = sender;
   if (!resolver_.resolve_or_redeliver(sender, page, page.blobs, /*waits_for_memory=*/true)) {
     transfer.resolved_bytes = 0;
     for (const BlobState& blob : page.blobs) {
@@ -153,6 +153,7 @@ void Backfill::record_refusal(ShardId id, Transfer& transfer, NodeId source) con
   const NodeSet gone_sources = std::exchange(transfer.possible_sources, sources) - sources;
   if (!transfer.refusing_sources.contains_all(gone_sources)) transfer.refusing_sources = NodeSet();
   transfer.refusing_sources.insert(source);
+  if (source == transfer.page_source || has_exhausted_sources(id)) transfer.page_source = kNoNode;
 }
 
 bool Backfill::has_exhausted_sources(ShardId id) const {
@@ -164,7 +165,8 @@ bool Backfill::has_exhausted_sources(ShardId id) const {
 
 bool Backfill::has_found_source(ShardId id) const {
   const auto found = transfers_.find(id);
-  return found != transfers_.end() && is_current(id, found->second) && found->second.has_received_page;
+  return found != transfers_.end() && is_current(id, found->second) && found->second.page_source != kNoNode &&
+         context_.detector.is_responsive(found->second.page_source);
 }
 
 bool Backfill::is_current(ShardId id, const Transfer& transfer) const {

@@ -15,7 +15,7 @@ class Backfill {
   void handle_page(NodeId sender, BackfillPage page);
   // True if every holder that may have data has answered that it cannot lower the base of this node's replica.
   bool has_exhausted_sources(ShardId id) const;
-  // True if a holder has sent a page for the present base of this node's replica.
+  // True if a responsive holder has sent a page for the present base of this node's replica, and has not refused since.
   bool has_found_source(ShardId id) const;
   void send_paced_messages();
   void run_timers();
@@ -26,12 +26,12 @@ class Backfill {
     uint64_t duplicated_bytes = 0;  // Of an owner's retired replicas, which stay until the copy ends.
     size_t source_index = 0;
     NodeId source = kNoNode;
-    NodeSet refusing_sources;  // Since the last page.
-    NodeSet possible_sources;  // As of the last refusal.
+    NodeId page_source = kNoNode;  // The sender of the last page, until it refuses or all sources do.
+    NodeSet refusing_sources;      // Since the last page.
+    NodeSet possible_sources;      // As of the last refusal.
     BackfillRequest request;
     uint64_t source_base_index = 0;
     bool is_awaiting_page = false;
-    bool has_received_page = false;
     size_t source_change_count = 0;  // Since the last page.
     bool is_stalled = false;         // No responsive source has sent a page, so the transfer takes no slot.
     uint32_t retry_count = 0;
