@@ -16,8 +16,12 @@ lose nothing. A larger margin alone would only postpone the refusals, and an ear
 **Open.** With three racks, both cannot hold. The manual's sizing now says that the smallest domain limits the capacity.
 
 **Fixed: the status.** `coblob status` showed a third of all free memory: 1,704 kB in the simulator, of which 222 kB could be written. It now
-shows what fits until the fullest node is full, from that node's free memory and its share of the shards. While a new node is still receiving
-shards, the figure is too low.
+shows what fits until the first node is full. While a new node is still receiving shards, the figure is too low.
 
-**Tests.** `ReportedCapacityFitsOnTheLastNodeOfAFailureDomain` fails with the earlier formula. `LastNodeOfAFailureDomainDoesNotLimitTheCapacity` is
+The first attempt used the node with the fewest free bytes. A model tester showed 82 MiB reported where 34 MiB fitted, in an empty cluster with
+racks of 3, 3 and 1 nodes. The node that fills first has the fewest free bytes *per replica*, so the health reports now carry that minimum. This
+adds one integer to the reports and verdicts of wire version 5.
+
+**Tests.** `ReportedCapacityFitsOnTheLastNodeOfAFailureDomain` fails with the original formula, and
+`ReportedCapacityOfAnEmptyClusterCountsTheReplicasOfEachNode` with the first attempt. `LastNodeOfAFailureDomainDoesNotLimitTheCapacity` is
 expected to fail.

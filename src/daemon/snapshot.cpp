@@ -30,7 +30,7 @@ std::vector<Measurement> measure_node_state(const NodeStatus& status, const prot
       {"/capacity/min_free_bytes", "cluster_replica_min_free_bytes", status.capacity.min_free_bytes,
        "Free replica memory of the fullest node."},
       {"/capacity/writable_bytes", "cluster_writable_bytes", status.writable_bytes,
-       "Size of the further blobs that fit until the fullest node is full."},
+       "Size of the further blobs that fit until the first node is full."},
       {"/awaited_node_count", "awaited_nodes", status.awaited_nodes.size(),
        "Silent or stopped nodes that may have the only copy of some data."},
       {"/record_problem_count", "record_problems", status.record_problem.empty() ? 0U : 1U,

@@ -37,14 +37,13 @@ void scan_shards(const Context& context, StatusDetail detail, NodeStatus& status
   status.awaited_nodes = find_awaited_nodes(context);
 }
 
-// Keys cannot avoid the shards of the fullest node, so the free memory of the others helps only until that one is full.
+// Keys cannot avoid the shards of any node, so the free memory of the others helps only until the first node is full.
 uint64_t estimate_writable_bytes(const Context& context) {
   const Capacity& capacity = context.health.get_capacity();
   const uint64_t free_bytes =
       (capacity.limit_bytes - std::min(capacity.used_bytes, capacity.limit_bytes)) / kReplicaCount;
-  const int replica_count = context.map.get_load(capacity.fullest_node).replica_count;
-  if (replica_count == 0) return free_bytes;
-  return std::min(free_bytes, capacity.min_free_bytes / replica_count * context.config.cluster.shard_count);
+  const uint64_t shard_count = context.config.cluster.shard_count;
+  return std::min(free_bytes / shard_count, capacity.min_free_bytes_per_replica) * shard_count;
 }
 
 }  // namespace

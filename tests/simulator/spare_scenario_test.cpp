@@ -204,6 +204,21 @@ TEST_F(SpareScenario, CrashOfADrainingNodeRestoresTheWriteMargin) {
   EXPECT_EQ(refused_pass_counts, std::set{0});
 }
 
+// All nodes have the same free bytes, but the only node of the third failure domain has twice the replicas.
+TEST_F(SpareScenario, ReportedCapacityOfAnEmptyClusterCountsTheReplicasOfEachNode) {
+  config_.initial_host_count = config_.max_host_count = config_.node.expected_node_count = 5;
+  config_.failure_domain_count = 3;
+  config_.node.cluster.shard_count = 40;
+  config_.node.replica_bytes = 400 * kBlobBytes;
+  cluster_ = std::make_unique<Cluster>(config_, TraceSink());
+  start_hosts(0, 5);
+  RecoveryChecks(*cluster_).wait_for_full_replication();
+  cluster_->context.run_for(60s);
+  ASSERT_EQ(count_separated_shards(), config_.node.cluster.shard_count);
+  for (Daemon* daemon : cluster_->get_running_daemons())
+    EXPECT_EQ(daemon->get_status().writable_bytes, config_.node.replica_bytes);
+}
+
 TEST_F(SpareScenario, ReportedCapacityFitsOnTheLastNodeOfAFailureDomain) {
   start_cluster(6, 3, 45, 8, kKeyCount / 4);
   drain_hosts({0});

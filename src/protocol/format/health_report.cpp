@@ -27,6 +27,8 @@ void HealthReport::merge_report(const HealthReport& other) {
   capacity.limit_bytes += other.capacity.limit_bytes;
   capacity.congested_link_count += other.capacity.congested_link_count;
   capacity.draining_limit_bytes += other.capacity.draining_limit_bytes;
+  capacity.min_free_bytes_per_replica =
+      std::min(capacity.min_free_bytes_per_replica, other.capacity.min_free_bytes_per_replica);
   std::vector<NodeMemory>& nodes = capacity.emptiest_nodes;
   for (const NodeMemory& node : other.capacity.emptiest_nodes) {
     nodes.insert(std::ranges::upper_bound(nodes, node.free_bytes, std::greater(), &NodeMemory::free_bytes), node);

@@ -30,6 +30,8 @@ struct Capacity {
   // The read of etcd that ended last.
   Duration etcd_read_age = Duration::max();
   bool has_etcd_read_failed = false;
+  // Of the node that new blobs fill first, which may not be fullest_node.
+  uint64_t min_free_bytes_per_replica = UINT64_MAX;
 };
 
 // The two longest durations that different nodes have measured. One slow link can cause the first, but not the second.

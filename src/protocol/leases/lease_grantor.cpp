@@ -16,6 +16,8 @@ Capacity get_own_capacity(const Context& context) {
     capacity.emptiest_nodes = {{context.config.id, get_free_bytes(capacity.limit_bytes),
                                 get_free_bytes(get_repair_limit_bytes(capacity.limit_bytes))}};
   }
+  if (const int replica_count = context.map.get_load(context.config.id).replica_count; replica_count > 0)
+    capacity.min_free_bytes_per_replica = capacity.min_free_bytes / replica_count;
   capacity.etcd_read_age = context.now - context.etcd_read_time;
   capacity.has_etcd_read_failed = context.has_etcd_read_failed;
   return capacity;
