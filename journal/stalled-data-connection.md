@@ -17,5 +17,8 @@ On real processes, the put behind the proxy and the one on the black hole each t
 **Cost.** Up to four such checks per second and node, and none in an overload. A new message type. A node that reaches no third
 node with large packets stays cut off.
 
+**Open.** A model tester cut one link of a node whose links to three others dropped large packets. Small probes chose one of those as the
+forwarder, which takes no second detour, so writes failed (`ForwarderThatDropsLargePacketsFailsWrites`). No fix was tried.
+
 **Test.** `StalledDataConnectionTest`, for requests and replies, and for all frames or only large ones. It replaces an expected failure that dropped
 one message type, which no connection does. The seeds now cut data connections too.

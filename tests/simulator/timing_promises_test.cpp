@@ -266,6 +266,20 @@ INSTANTIATE_TEST_SUITE_P(Faults, StalledDataConnectionTest,
                                          DataConnectionFault{"LargeReplies", false, 1400}),
                          testing::PrintToStringParamName());
 
+// A known issue of the README: small probes choose the forwarder of a cut link, which takes no further detour.
+TEST(KnownTimingIssue, ForwarderThatDropsLargePacketsFailsWrites) {
+  const FaultFunction cut_links = [](LoadSimulation& simulation, HostIndex host) {
+    for (const uint32_t offset : {2, 3, 4})
+      simulation.get_cluster().network.cut_data_connection((host + offset) % kTimingNodeCount, host, 1h, 1400);
+    cut_one_link(simulation, host);
+  };
+  // The forwarder is random.
+  Duration stall{};
+  for (uint64_t seed = 0; seed < 16 && stall <= kMaxStallWithoutProof; ++seed)
+    stall = measure_fault(cut_links, seed).get_longest_write_stall();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall / 1ms, kMaxStallWithoutProof / 1ms), "stall");
+}
+
 // A known issue of the README. The last two hosts replay the latest of the 400 recorded machines.
 TEST(KnownTimingIssue, RecordedSlowMachinesStallTheWritesOfOthers) {
   LoadSimulation simulation({.node_count = kTimingNodeCount, .trace = {COBLOB_RECORDED_TRACE, 3900}});

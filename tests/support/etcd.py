@@ -114,5 +114,7 @@ class Etcd:
             return False
 
     def _post_request(self, method, request):
+        # From this process, the address of a namespace would reach another host.
+        assert self._url.startswith("http://127."), f"{self._url} is not a plain loopback address"
         with self._opener.open(f"{self._url}/v3/kv/{method}", json.dumps(request).encode(), timeout=60) as response:
             return json.load(response)
