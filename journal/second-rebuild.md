@@ -9,3 +9,7 @@
 
 **No fix is possible** for the versions if no node that ran after the first rebuild can be exported: both rebuilds then have the
 same input. An epoch has 24 bits, too few for a time.
+
+**Open.** A model tester ran the first rebuild with a clock that was 1 h ahead, and the declared node survived the second.
+`check_rebuild` requires a later time. Accepting any other time was rejected, untried: a healthy cluster would then exit if etcd were
+restored to the data of the earlier rebuild. The expected failure `tests/known_issues/test_fast_clock_at_a_rebuild.py` shows it.

@@ -379,6 +379,10 @@ TEST_F(ShardForkScenario, ForkFromAConnectedPeerIsIgnored) {
   EXPECT_EQ(get_daemon(owner_).get_node().get_context().map.get_record(kShard).epoch, get_record().epoch);
 }
 
+TEST_F(ShardForkScenario, LongForkWithAReplacedMemberIsNotMerged) {
+  EXPECT_FALSE(is_fork_merged(fork_shard_record(/*keeps_replaced_member=*/true, protocol::kMaxProposalTimeCount)));
+}
+
 TEST_F(ShardForkScenario, LongForkIsNotAdopted) {
   EXPECT_FALSE(is_fork_adopted(fork_shard_record(/*keeps_replaced_member=*/false, protocol::kMaxProposalTimeCount)));
 }
