@@ -11,7 +11,8 @@ The same workload then made no copy in 49,912 reads, with a p99 of 0.27 ms.
 **Cost.** Several workers can again exceed the limit with views of large values that they open within one scan interval. If those
 are replaced on a full node, writes wait for the overlays, or fail if the workers make none.
 
-**Open.** Values below about 4 MiB are still claimed almost whole. Returning a claim when its view closes was not built: applications
+**Open.** Values below about 4 MiB are still claimed almost whole. With 32 workers and batches of 16 blobs of 1 MiB, 3.5% of the reads
+were copies, and p99 was 1.3 ms. Returning a claim when its view closes was not built: applications
 inline that release, and it would write a cache line that all workers share.
 
 **Tests.** `Pin.ClosedViewsOfLargeValuesRefuseNoHit`; `Pin.ClosedViewsOfSmallValuesRefuseHits` expects the failure.
