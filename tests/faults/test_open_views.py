@@ -12,7 +12,15 @@ import coblob
 import coblob.asyncio
 from support.daemon import get_peak_mebibytes
 from support.polling import wait_until
-from support.views import find_remote_key, open_excess_views, open_views_between_scans
+from support.views import (
+    are_views_intact,
+    find_remote_key,
+    hold_views_in_paused_worker,
+    open_excess_views,
+    open_views_between_scans,
+    open_worker_views,
+    start_filled_cluster,
+)
 
 MIB = 1 << 20
 SMALL_VIEW_COUNT = 50_000
@@ -94,7 +102,21 @@ def test_excess_views_of_large_values_fail_no_write(start_cluster):
     for key in keys:
         client.put(key, make_value(key, 1))
     assert get_peak_mebibytes(cluster, 0) <= 256 + 64
-    assert all(bytes(view) == b"v" * (4 * MIB) for worker_views in views for view in worker_views)
+    assert are_views_intact(views, 4 * MIB)
+
+
+def test_excess_views_of_large_values_without_overlays_stop_writes_at_the_memory_limit(start_cluster):
+    cluster, keys = start_filled_cluster(start_cluster, 4 * MIB)
+    client = cluster.connect(1, timeout=60)
+    with hold_views_in_paused_worker(
+        lambda: open_worker_views(cluster, keys, 4 * MIB, closes_shared_views=True), 4 * MIB
+    ):
+        with pytest.raises((coblob.ResourceExhaustedError, coblob.OutcomeUnknownError)):
+            for key in keys:
+                client.put(key, make_value(key, 1), timeout=3)
+        assert get_peak_mebibytes(cluster, 0) <= 256 + 64
+    for key in keys[-10:]:
+        assert client.put(key, make_value(key, 2)) > 0
 
 
 def test_views_leave_room_to_overwrite_the_largest_blob(start_cluster):

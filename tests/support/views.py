@@ -1,5 +1,11 @@
 """Views that take the memory of a node."""
 
+import contextlib
+import multiprocessing
+import os
+import signal
+
+from support.cluster import pause_process
 from support.polling import wait_until
 
 MIB = 1 << 20
@@ -35,15 +41,22 @@ def replace_large_blob_beside_views(start_cluster, view_size, timeout):
     return cluster, views
 
 
-def open_views_between_scans(start_cluster, value_size, closes_shared_views):
-    """Return a cluster of 256 MiB nodes, the keys of 180 MiB of blobs, and the views that five workers have opened
-    while node 0 was paused. With closes_shared_views, they exceed the node's limit."""
+def start_filled_cluster(start_cluster, value_size):
+    """Return a cluster of 256 MiB nodes and the keys of its 180 MiB of blobs."""
     settings = {"memory.replicas": "200MiB", "protocol.suspicion_timeout": "1900ms"}
     cluster = start_cluster(node_count=3, memory="256MiB", settings=settings)
-    workers = [cluster.connect(0, timeout=60) for _ in range(WORKER_COUNT)]
+    client = cluster.connect(0, timeout=60)
     keys = [f"key/{index}" for index in range(180 * MIB // value_size)]
     for key in keys:
-        workers[0].put(key, b"v" * value_size)  # Freed pages hold zeros.
+        client.put(key, key.encode().ljust(value_size))
+    client.close()
+    return cluster, keys
+
+
+def open_worker_views(cluster, keys, value_size, closes_shared_views):
+    """Return the views by key that five workers have opened while node 0 was paused. With closes_shared_views, they
+    exceed the node's limit."""
+    workers = [cluster.connect(0, timeout=60) for _ in range(WORKER_COUNT)]
     for key in keys * 3:
         workers[0].get(key)
     shared_keys = keys[::WORKER_COUNT] if closes_shared_views else []
@@ -57,11 +70,51 @@ def open_views_between_scans(start_cluster, value_size, closes_shared_views):
     cluster.pause_nodes(0)
     try:
         shared_views.clear()
-        views = [worker.get_many(keys[index::WORKER_COUNT]) for index, worker in enumerate(workers)]
+        views = {}
+        for index, worker in enumerate(workers):
+            worker_keys = keys[index::WORKER_COUNT]
+            views.update(zip(worker_keys, worker.get_many(worker_keys), strict=True))
     finally:
         cluster.resume_nodes(0)
-    return cluster, keys, views
+    return views
+
+
+def open_views_between_scans(start_cluster, value_size, closes_shared_views):
+    cluster, keys = start_filled_cluster(start_cluster, value_size)
+    return cluster, keys, open_worker_views(cluster, keys, value_size, closes_shared_views)
 
 
 def open_excess_views(start_cluster, value_size):
     return open_views_between_scans(start_cluster, value_size, closes_shared_views=True)
+
+
+def are_views_intact(views, value_size):
+    """Return whether each view holds its key, padded with spaces. A freed page would hold zeros."""
+    return all(bytes(view) == key.encode().ljust(value_size) for key, view in views.items())
+
+
+@contextlib.contextmanager
+def hold_views_in_paused_worker(open_views, value_size):
+    """Call open_views in a child process, which is paused during the block and so maps no overlay. Afterwards, expect
+    that the views that it returned are intact."""
+    context = multiprocessing.get_context("fork")
+    parent_pipe, child_pipe = context.Pipe()
+
+    def run_worker():
+        views = open_views()
+        child_pipe.send(None)
+        child_pipe.recv()
+        assert are_views_intact(views, value_size)
+
+    worker = context.Process(target=run_worker, daemon=True)
+    worker.start()
+    child_pipe.close()
+    parent_pipe.recv()
+    pause_process(worker.pid)
+    try:
+        yield
+    finally:
+        os.kill(worker.pid, signal.SIGCONT)
+        parent_pipe.send(None)
+        worker.join()
+    assert worker.exitcode == 0
