@@ -1,6 +1,7 @@
 #include "simulator/key_history.h"
 
 #include <algorithm>
+#include <set>
 
 namespace coblob::simulator {
 namespace {
@@ -68,10 +69,19 @@ void KeyHistory::check_consistency() const {
 KeyHistory::Changes KeyHistory::find_unexplained_changes() const {
   Changes changes;
   State previous;
+  std::set<const WriteRecord*> salvaged_writes;  // Those whose original version is unknown.
   for (const auto& [version, state] : states_) {
     if (is_salvaged_version(version) && state.is_present && state.write == nullptr && previous.is_present) continue;
     const Change change{state.first_observed, version};
     const bool has_write = state.write != nullptr;
+    // A list, an event or a failed condition reveals a version without its write. If a write was first read after a
+    // salvage, only the state directly before that salvage can be its earlier version.
+    const bool is_first_read = has_write && state.write->version == 0 && salvaged_writes.insert(state.write).second;
+    if (is_first_read && previous.is_present && previous.write == nullptr &&
+        state.write->start_time <= previous.first_observed) {
+      changes.puts.pop_back();
+    }
+
     const bool follows_absence =
         has_write ? get_condition(*state.write, version) == WriteCondition::kIfAbsent : !state.is_present;
     const bool has_expired = previous.write != nullptr && get_earliest_removal(*previous.write) <= change.deadline;

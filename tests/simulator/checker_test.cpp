@@ -213,5 +213,67 @@ TEST_F(CheckerTest, SalvageMustKeepTheRetainedWrite) {
   EXPECT_EQ(get_violation_kind(), "stale_read");
 }
 
+class SalvageCheckerTest : public CheckerTest {
+ protected:
+  // A failed condition reveals version, but not its write.
+  void observe_version(Version version) {
+    checker_.check_write(start_write({.condition = WriteCondition::kIfAbsent}), {Status::kVersionMismatch, version});
+  }
+
+  void read_salvaged_value(const WriteRecord& write, Epoch epoch = Epoch{2}) {
+    checker_.record_salvage(context_.get_shard(0), make_version(epoch, 0));
+    read_version(make_version(epoch, 0), &write);
+  }
+};
+
+TEST_F(SalvageCheckerTest, UnacknowledgedPutExplainsTheVersionBeforeItsSalvage) {
+  const WriteRecord& write = start_write();
+  observe_version(1);
+  read_salvaged_value(write);
+  EXPECT_EQ(get_violation_kind(), "none");
+  read_salvaged_value(write, Epoch{3});
+  EXPECT_EQ(get_violation_kind(), "none");
+}
+
+TEST_F(SalvageCheckerTest, RejectsTwoVersionsBeforeTheSalvageOfOnePut) {
+  const WriteRecord& write = start_write();
+  observe_version(1);
+  observe_version(2);
+  read_salvaged_value(write);
+  EXPECT_EQ(get_violation_kind(), "unexplained_value");
+}
+
+TEST_F(SalvageCheckerTest, RejectsVersionObservedBeforeTheSalvagedPutStarted) {
+  observe_version(1);
+  context_.run_for(1ms);
+  read_salvaged_value(start_write());
+  EXPECT_EQ(get_violation_kind(), "unexplained_value");
+}
+
+TEST_F(SalvageCheckerTest, RejectsVersionDeletedBeforeTheSalvage) {
+  const WriteRecord& write = start_write();
+  observe_version(1);
+  acknowledge_write(2, kDelete);
+  read_salvaged_value(write);
+  EXPECT_EQ(get_violation_kind(), "unexplained_value");
+}
+
+TEST_F(SalvageCheckerTest, RejectsVersionBetweenAnAcknowledgedPutAndItsSalvage) {
+  const WriteRecord& write = acknowledge_write(1);
+  checker_.allow_loss(0, checker_.get_operation_start(kFirstNode, 0).settled);
+  observe_version(2);
+  read_salvaged_value(write);
+  EXPECT_EQ(get_violation_kind(), "unexplained_value");
+}
+
+TEST_F(SalvageCheckerTest, RejectsVersionBetweenTwoSalvagesOfOnePut) {
+  const WriteRecord& write = start_write();
+  checker_.allow_loss(0);
+  read_salvaged_value(write);
+  observe_version(make_version(Epoch{2}, 1));
+  read_salvaged_value(write, Epoch{3});
+  EXPECT_EQ(get_violation_kind(), "unexplained_value");
+}
+
 }  // namespace
 }  // namespace coblob::simulator

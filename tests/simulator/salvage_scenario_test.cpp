@@ -117,5 +117,31 @@ TEST_F(AcknowledgedTailScenario, SalvageKeepsAnAcknowledgedPutOfASavedFile) {
   EXPECT_EQ(outcome.value->size(), 20);
 }
 
+using UnknownOutcomeSalvageScenario = LossScenario;
+
+// No client reads the bytes before the salvage, so the Checker never learns which write had the original version.
+TEST_F(UnknownOutcomeSalvageScenario, SalvageKeepsAPutThatOnlyAFailedConditionObserved) {
+  start_cluster();
+  MessageHold& replies = hold_messages<WriteReply>(kAnyNode, writer_);
+  const Future<WriteOutcome> put = start_write(writer_, {.value_size = 20});
+  replies.wait_for_message();
+  restart_node(writer_);
+  ASSERT_EQ(put.wait_for_outcome().status, Status::kOutcomeUnknown);
+  const WriteOutcome rejection = start_write(reader_, {.condition = WriteCondition::kIfAbsent}).wait_for_outcome();
+  ASSERT_EQ(rejection.status, Status::kVersionMismatch);
+
+  cluster_->checker.allow_loss(0, cluster_->checker.get_operation_start(kNoNode, 0).settled);
+  for (const NodeId joiner : {spares_[0], spares_[1]}) hold_messages<BackfillRequest>(joiner, kAnyNode);
+  restart_node(owner_);
+  change_members({first_backup_, spares_[0], spares_[1]});
+  lose_nodes_and_salvage(get_record().get_nodes());
+
+  const ReadOutcome outcome = start_read(reader_).wait_for_outcome();
+  ASSERT_NE(outcome.value, nullptr);
+  EXPECT_EQ(outcome.value->size(), 20);
+  EXPECT_EQ(outcome.version, make_version(get_record().reset_epoch, 0));
+  EXPECT_EQ(cluster_->checker.find_write(kShard, rejection.version), nullptr);
+}
+
 }  // namespace
 }  // namespace coblob::simulator
