@@ -51,6 +51,18 @@ class NodeLeaseScenario : public Scenario {
     run_for(8s);
   }
 
+  // reader_ requests 5 * node_lease from its guardians. Its delay ends 100 ms after this returns.
+  void request_longest_node_lease() {
+    cluster_->network.delay_host(get_daemon(reader_).get_host(), 1200ms, 6s);
+    run_for(5900ms);
+  }
+  // Expects the node lease to lapse, and to be valid again after ownership_lease + cache_lease and the message delays.
+  void expect_bounded_lapse() {
+    ASSERT_FALSE(keeps_node_lease(5 * config_.node.node_lease + 1s));
+    run_for(config_.node.cluster.ownership_lease + config_.node.cluster.cache_lease + 2s);
+    EXPECT_TRUE(keeps_node_lease(2s));
+  }
+
   Duration measure_write() {
     const TrueTime start_time = get_time();
     write_key(writer_);
@@ -67,6 +79,20 @@ TEST_F(NodeLeaseScenario, LostGuardiansStopTestifyingBeforeTheNextLease) {
   EXPECT_FALSE(has_node_lease());
   run_for(2s);
   EXPECT_TRUE(keeps_node_lease(1s));
+}
+
+TEST_F(NodeLeaseScenario, LateNodeRegainsItsLeaseAfterThreeGuardiansCrash) {
+  request_longest_node_lease();
+  for (const size_t index : {0, 1, 2}) cluster_->crash_daemon(get_daemon(guardians_[index]), CrashKind::kHost);
+  expect_bounded_lapse();
+}
+
+// The lapse monitor fails this test if the guardians can still testify when the next lease starts.
+TEST_F(NodeLeaseScenario, LostGuardiansOfALateNodeStopTestifyingWithTheLongLeases) {
+  request_longest_node_lease();
+  hold_requests();
+  make_guardians_unresponsive();
+  expect_bounded_lapse();
 }
 
 TEST_F(NodeLeaseScenario, ReleasedGuardiansIgnoreADelayedRequest) {

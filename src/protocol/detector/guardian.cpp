@@ -34,7 +34,7 @@ Duration Guardian::grant_lease(NodeId node, Duration send_time, Time echo_time,
   ward.generation = request->generation;
   if (echo_time > cancellation_time_) {
     ward.testimony_end =
-        std::max(ward.testimony_end, echo_time + subtract_drift(get_testimony_duration(request->duration)));
+        std::max(ward.testimony_end, echo_time + subtract_drift(get_testimony_duration(request->duration, settings_)));
   }
   return request->duration;
 }

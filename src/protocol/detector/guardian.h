@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 
@@ -14,8 +15,11 @@ inline constexpr uint8_t kProofSize = 3;
 inline constexpr uint8_t kSmallProofSize = 2;  // For a node that has only two peers.
 
 // A guardian testifies for this long after a heartbeat that a request for grant_duration echoed. The limit lets a node
-// replace guardians that it can no longer reach.
-constexpr Duration get_testimony_duration(Duration grant_duration) { return 4 * grant_duration; }
+// replace guardians that it can no longer reach. It has no node lease from the expiry of their grants until then, so
+// that interval ends with the leases in settings, after which no node awaits a proof.
+constexpr Duration get_testimony_duration(Duration grant_duration, const ClusterSettings& settings) {
+  return grant_duration + std::min(3 * grant_duration, settings.ownership_lease + settings.cache_lease);
+}
 
 // Returns the count nodes nearest to node in the cycle of ClusterMap::get_ranked_roster, half on each side, so that
 // guardians guard each other. It skips the nodes outside preferred_nodes unless there are too few others.
@@ -24,7 +28,7 @@ NodeSet find_guardians(const ClusterMap& map, NodeId node, const NodeSet& prefer
 // Grants node leases, and testifies when the grants expire.
 class Guardian {
  public:
-  explicit Guardian(const Time& now) : now_(now) {}
+  Guardian(const ClusterSettings& settings, const Time& now) : settings_(settings), now_(now) {}
 
   // Handles a heartbeat that node sent at send_time by its own clock, after it received the one that this node sent at
   // echo_time. Returns the granted duration.
@@ -43,6 +47,7 @@ class Guardian {
     uint64_t generation = 0;
   };
 
+  const ClusterSettings& settings_;
   const Time& now_;
   std::map<NodeId, Ward> wards_;
   Time cancellation_time_ = kDistantPast;

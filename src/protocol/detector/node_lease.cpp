@@ -53,7 +53,7 @@ std::optional<NodeLeaseRequest> NodeLease::make_request(NodeId peer, Time receiv
                          .oldest_generation = generation_,
                          .min_proof_size = kProofSize};
   Obligation& obligation = obligations_.try_emplace(peer, first).first->second;
-  const Time testimony_end = receive_time + add_drift(get_testimony_duration(duration));
+  const Time testimony_end = receive_time + add_drift(get_testimony_duration(duration, config_.cluster));
   obligation.testimony_end = std::max(obligation.testimony_end, testimony_end);
   obligation.newest_generation = generation_;
   obligation.min_proof_size = std::min(obligation.min_proof_size, generation_.proof_size);

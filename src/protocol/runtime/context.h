@@ -110,7 +110,7 @@ struct Context {
   std::mt19937_64 random;
   ClusterMap map;
   NodeLease node_lease{config, now};
-  Guardian guardian{now};
+  Guardian guardian{config.cluster, now};
   LapseProofs proofs{config, map, now};
   FailureDetector detector{config, map, proofs, now};
   PeerHealth health{config, now};

@@ -29,7 +29,7 @@ void Heartbeats::handle_heartbeat(NodeId sender, const Heartbeat& heartbeat) {
   peer.node_lease_grant = context_.guardian.grant_lease(
       sender, heartbeat.send_time, has_echo ? Time(*heartbeat.echo_time) : kDistantPast, heartbeat.node_lease_request);
   if (heartbeat.node_lease_request)
-    peer.guardianship_end = context_.now + get_testimony_duration(context_.config.node_lease);
+    peer.guardianship_end = context_.now + get_testimony_duration(context_.config.node_lease, context_.config.cluster);
   if (has_echo) handle_echo(sender, peer, heartbeat);
   if (heartbeat.needs_reply) send_heartbeat(sender, peer, false);
   // Peers converge on one phase, so that a node handles all heartbeats of an interval with warm CPU caches.
