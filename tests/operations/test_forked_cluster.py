@@ -83,7 +83,10 @@ def test_file_from_a_fork_with_a_slow_clock_stops_no_current_node(
 ):
     cluster, late_indices, other_indices = restore_etcd_after_full_stop(start_cluster, tmp_path)
     environment = preload_library.make_wall_clock_environment(-3600)
-    config_paths = [*(cluster.get_node(index)["config"] for index in late_indices), write_extra_config(cluster, "extra")]
+    config_paths = [
+        *(cluster.get_node(index)["config"] for index in late_indices),
+        write_extra_config(cluster, "extra"),
+    ]
     daemons = [start_daemon(path, environment) for path in config_paths]
     for daemon in daemons:
         daemon.wait_until_serving()

@@ -97,6 +97,18 @@ class SilentNodeTest : public testing::Test {
   std::set<NodeId> querying_nodes_;
 };
 
+// So the unfinished handshakes with the paused nodes do not count as late.
+TEST_F(SilentNodeTest, OtherHalfOfAPausedClusterCountsAsResponsive) {
+  const std::vector<Daemon*> daemons = cluster_.get_running_daemons();
+  const auto pause_node = [&](size_t index) { daemons[index]->get_loop().pause_now(10s); };
+  for (size_t index = 0; index < kHostCount / 2; ++index) pause_node(index);
+  run_for(2s);
+  EXPECT_TRUE(daemons.back()->get_node().is_half_responsive());
+  pause_node(kHostCount / 2);
+  run_for(2s);
+  EXPECT_FALSE(daemons.back()->get_node().is_half_responsive());
+}
+
 TEST_F(SilentNodeTest, CausesNoProbesOrQueriesWhileHandshakesAreLate) {
   set_late_handshakes(true);
   silence_node();
