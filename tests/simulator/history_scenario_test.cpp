@@ -202,6 +202,65 @@ TEST_F(HistoryScenario, ForkEndsOnTheConnectionsFromBeforeThePartition) {
   for (const NodeId node : other_nodes) EXPECT_TRUE(get_daemon(node).is_running());
 }
 
+// Neither group reads the other's etcd data, so each learns its last shard record during an etcd outage of the other.
+class UnobservedRestoreScenario : public HistoryScenario {
+ protected:
+  // Returns 7 s before the partition ends. etcd then has the forked data, and only forked_nodes_ reach it.
+  void start_fork() {
+    start_with_cached_value();
+    const MetadataStore::Data snapshot = cluster_->metadata.get_data();
+    forked_nodes_ = {second_backup_, spares_[0], spares_[1]};
+    current_nodes_ = {owner_, first_backup_, writer_, reader_, spares_[2], spares_[3]};
+    set_outages(forked_nodes_, 15s);
+    partition_nodes(forked_nodes_, 35s);
+    run_for(10s);
+    set_outages(current_nodes_, 1h);
+    run_for(4s);
+    load_wrong_data(snapshot);
+    cluster_->has_wrong_metadata = false;  // forked_nodes_ cannot detect this restore.
+    run_for(14s);
+    ASSERT_EQ(get_daemon(spares_[0]).get_node().get_context().map.get_record(kShard).get_owner(), second_backup_);
+  }
+
+  void set_outages(const std::vector<NodeId>& nodes, Duration duration) {
+    for (const NodeId node : nodes) cluster_->metadata.set_outage(get_daemon(node).get_host(), duration);
+  }
+
+  void run_past_partition() {
+    run_for(6s);
+    ASSERT_EQ(count_running_nodes(forked_nodes_), forked_nodes_.size());
+    ASSERT_EQ(count_running_nodes(current_nodes_), current_nodes_.size());
+    // The connections have timed out.
+    for (Daemon* daemon : cluster_->get_running_daemons()) daemon->greeted_peers.clear();
+    run_for(15s);
+  }
+
+  size_t count_running_nodes(const std::vector<NodeId>& nodes) {
+    return std::ranges::count_if(nodes, [this](NodeId node) { return get_daemon(node).is_running(); });
+  }
+
+  std::vector<NodeId> forked_nodes_;
+  std::vector<NodeId> current_nodes_;
+};
+
+TEST_F(UnobservedRestoreScenario, ForkEndsIfOnlyItsNodesUseEtcd) {
+  start_fork();
+  run_past_partition();
+  EXPECT_EQ(count_running_nodes(forked_nodes_), 0);
+  EXPECT_EQ(count_running_nodes(current_nodes_), current_nodes_.size());
+}
+
+// A known issue: BranchArbiter::is_peer_mark_from_outage is true on both branches.
+TEST_F(UnobservedRestoreScenario, CurrentNodesOutlastTheFork) {
+  start_fork();
+  set_outages(forked_nodes_, 1h);
+  cluster_->metadata.replace_data(current_data_);
+  set_outages(current_nodes_, {});
+  run_past_partition();
+  const size_t running_node_count = count_running_nodes(current_nodes_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(running_node_count, current_nodes_.size()), "running_node_count");
+}
+
 // The parameter is the number of drained nodes that never started again.
 class FullStopScenario : public HistoryScenario, public testing::WithParamInterface<uint32_t> {};
 

@@ -1,0 +1,19 @@
+# Current nodes exit as forked if they never read the restored etcd
+
+**Open.** Found by a model tester, on real processes.
+
+**Symptom.** Three nodes followed a restored etcd during a partition, while the current nodes were paused or could not reach etcd. The
+current data was put back, and the partition ended. Current nodes then exited as forked, although etcd had their records, and their error
+advised a rebuild without their files. In the simulator, the three forked nodes and three of the six current nodes exit.
+
+**Cause.** Each branch learned its last shard record while the other could not read etcd, so
+`BranchArbiter::is_peer_mark_from_outage` is true on both.
+
+**Failed attempt.** A node that uses etcd ignored that rule if its peer does not. The current nodes then continued. But while etcd has
+the forked data, the forked nodes meet the same condition, and all three kept running after the partition.
+`ForkEndsIfOnlyItsNodesUseEtcd` now tests that case.
+
+**Untried fixes.** Ignore the rule only if the proposal times also identify the peer as the fork; a wrong wall clock would then keep a fork
+running. Or compare the ages of the two shard marks, which a record that a node learns late can reverse.
+
+**Test.** The expected failure `CurrentNodesOutlastTheFork`.
