@@ -42,7 +42,15 @@ void KeyHistory::truncate_history(VersionFloor retained) {
   states_.erase(states_.lower_bound(first_lost_version), states_.end());
   unversioned_absences_.clear();
   for (WriteRecord* write : writes_) {
-    if (write->salvaged_version >= first_lost_version) write->salvaged_version = 0;
+    if (write->salvaged_version >= first_lost_version) {
+      write->salvaged_version = 0;
+      for (const auto& [version, state] : states_) {
+        if (state.write == write && is_salvaged_version(version)) write->salvaged_version = version;
+      }
+    }
+    if (write->status == Status::kOk && write->version >= first_lost_version) {
+      write->lost_acknowledged_version = write->version;
+    }
     if (write->version >= first_lost_version) write->version = 0;
     if (write->has_version()) continue;
     if (write->status == Status::kOk) write->status = Status::kOutcomeUnknown;
@@ -69,6 +77,8 @@ void KeyHistory::check_consistency() const {
 KeyHistory::Changes KeyHistory::find_unexplained_changes() const {
   Changes changes;
   State previous;
+  Version previous_version = 0;
+  bool previous_replaced_value = false;
   std::set<const WriteRecord*> salvaged_writes;  // Those whose original version is unknown.
   for (const auto& [version, state] : states_) {
     if (is_salvaged_version(version) && state.is_present && state.write == nullptr && previous.is_present) continue;
@@ -78,20 +88,48 @@ KeyHistory::Changes KeyHistory::find_unexplained_changes() const {
     // salvage, only the state directly before that salvage can be its earlier version.
     const bool is_first_read = has_write && state.write->version == 0 && salvaged_writes.insert(state.write).second;
     if (is_first_read && previous.is_present && previous.write == nullptr &&
-        state.write->start_time <= previous.first_observed) {
+        can_explain_version(*state.write, previous_version, previous_replaced_value)) {
       changes.puts.pop_back();
+      // The write may instead have followed previous, so its removal has the deadline of the salvaged state.
+      if (previous_replaced_value && get_condition(*state.write, previous_version) == WriteCondition::kIfAbsent) {
+        changes.removals.push_back(change);
+      }
     }
 
     const bool follows_absence =
         has_write ? get_condition(*state.write, version) == WriteCondition::kIfAbsent : !state.is_present;
     const bool has_expired = previous.write != nullptr && get_earliest_removal(*previous.write) <= change.deadline;
-    if (follows_absence && previous.is_present && !has_expired) changes.removals.push_back(change);
+    const bool replaces_value = previous.is_present && !has_expired;
+    if (follows_absence && replaces_value) changes.removals.push_back(change);
 
     const bool is_delete_of_unknown_value = has_write && !state.is_present && !previous.is_present;
     if (is_delete_of_unknown_value || (!has_write && state.is_present)) changes.puts.push_back(change);
     previous = state;
+    previous_version = version;
+    previous_replaced_value = replaces_value;
   }
   return changes;
+}
+
+bool KeyHistory::can_explain_version(const WriteRecord& write, Version version, bool needs_removal) const {
+  const auto entry = states_.find(version);
+  const TrueTime deadline = entry->second.first_observed;
+  if (write.start_time > deadline) return false;
+  // No client retries an acknowledged write, so only a salvage gives it another version.
+  if (write.lost_acknowledged_version != 0) {
+    return version == write.lost_acknowledged_version ||
+           (is_salvaged_version(version) && version > write.lost_acknowledged_version);
+  }
+  const WriteCondition condition = get_condition(write, version);
+  if (condition == WriteCondition::kIfVersion) {
+    if (entry == states_.begin()) return false;
+    const auto& [replaced_version, replaced_state] = *std::prev(entry);
+    return replaced_state.is_present && replaced_version == write.request.expected_version;
+  }
+  if (condition != WriteCondition::kIfAbsent || !needs_removal) return true;
+  return std::ranges::any_of(writes_, [&](const WriteRecord* cause) {
+    return is_undecided(*cause) && get_earliest_removal(*cause) <= deadline;
+  });
 }
 
 void KeyHistory::match_changes(std::vector<Change> changes, std::vector<TrueTime> cause_times,

@@ -46,6 +46,7 @@ struct WriteRecord {
   Status status = Status::kOutcomeUnknown;
   Version version = 0;           // Nonzero once the write was acknowledged or its value was read.
   Version salvaged_version = 0;  // Nonzero once its value was read with the version of a salvage.
+  Version lost_acknowledged_version = 0;  // The acknowledged version, once truncate_history has cleared `version`.
 
   bool has_version() const { return version != 0 || salvaged_version != 0; }
 };
@@ -88,6 +89,9 @@ class KeyHistory {
   };
 
   Changes find_unexplained_changes() const;
+  // Returns true if write, first read after a salvage, can have produced the value at version. needs_removal says that
+  // the key held an unexpired value before version.
+  bool can_explain_version(const WriteRecord& write, Version version, bool needs_removal) const;
   void match_changes(std::vector<Change> changes, std::vector<TrueTime> cause_times, std::string_view kind) const;
   void check_conditions() const;
   void check_unversioned_absence(Version floor, TrueTime time) const;

@@ -275,5 +275,80 @@ TEST_F(SalvageCheckerTest, RejectsVersionBetweenTwoSalvagesOfOnePut) {
   EXPECT_EQ(get_violation_kind(), "unexplained_value");
 }
 
+TEST_F(SalvageCheckerTest, RejectsSecondApplicationOfARetainedPut) {
+  const WriteRecord& write = start_write();
+  observe_version(1);
+  read_salvaged_value(write);
+  observe_version(make_version(Epoch{2}, 0));
+  const VersionFloor retained = checker_.get_operation_start(kFirstNode, 0).settled;
+  read_salvaged_value(write, Epoch{3});
+  checker_.allow_loss(0, retained);
+  EXPECT_EQ(get_violation_kind(), "none");
+  observe_version(make_version(Epoch{4}, 1));
+  EXPECT_EQ(get_violation_kind(), "unexplained_value");
+}
+
+TEST_F(SalvageCheckerTest, RejectsSalvagedPutIfAbsentOverAValue) {
+  acknowledge_write(1);
+  const WriteRecord& write = start_write({.condition = WriteCondition::kIfAbsent});
+  observe_version(2);
+  read_salvaged_value(write);
+  EXPECT_EQ(get_violation_kind(), "unexplained_value");
+}
+
+TEST_F(SalvageCheckerTest, AcceptsSalvagedPutIfAbsentAfterExpiry) {
+  acknowledge_write(1, {.time_to_live = 1s});
+  context_.run_for(1s);
+  const WriteRecord& write = start_write({.condition = WriteCondition::kIfAbsent});
+  observe_version(2);
+  read_salvaged_value(write);
+  EXPECT_EQ(get_violation_kind(), "none");
+}
+
+TEST_F(SalvageCheckerTest, SalvagedPutIfAbsentConsumesOneUnknownDelete) {
+  acknowledge_write(1);
+  start_write(kDelete);
+  const WriteRecord& write = start_write({.condition = WriteCondition::kIfAbsent});
+  observe_version(2);
+  read_salvaged_value(write);
+  EXPECT_EQ(get_violation_kind(), "none");
+  read_version(make_version(Epoch{2}, 1), nullptr);
+  EXPECT_EQ(get_violation_kind(), "unexplained_absence");
+}
+
+TEST_F(SalvageCheckerTest, RejectsSalvagedCompareAndSwapOverAnotherVersion) {
+  acknowledge_write(1);
+  acknowledge_write(2);
+  const WriteRecord& write = start_write({.condition = WriteCondition::kIfVersion, .expected_version = 1});
+  observe_version(3);
+  read_salvaged_value(write);
+  EXPECT_EQ(get_violation_kind(), "unexplained_value");
+}
+
+TEST_F(SalvageCheckerTest, AcceptsSalvagedCompareAndSwapOverTheExpectedVersion) {
+  acknowledge_write(1);
+  const WriteRecord& write = start_write({.condition = WriteCondition::kIfVersion, .expected_version = 1});
+  observe_version(2);
+  read_salvaged_value(write);
+  EXPECT_EQ(get_violation_kind(), "none");
+}
+
+TEST_F(SalvageCheckerTest, RejectsSecondApplicationOfAnAcknowledgedLostPut) {
+  const WriteRecord& write = acknowledge_write(1);
+  read_salvaged_value(write);
+  checker_.allow_loss(0);
+  observe_version(make_version(Epoch{2}, 1));
+  read_salvaged_value(write, Epoch{3});
+  EXPECT_EQ(get_violation_kind(), "unexplained_value");
+}
+
+TEST_F(SalvageCheckerTest, AcceptsAcknowledgedVersionThatSurvivesAnAllowedLoss) {
+  const WriteRecord& write = acknowledge_write(1);
+  checker_.allow_loss(0);
+  observe_version(1);
+  read_salvaged_value(write);
+  EXPECT_EQ(get_violation_kind(), "none");
+}
+
 }  // namespace
 }  // namespace coblob::simulator
