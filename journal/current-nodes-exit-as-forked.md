@@ -6,6 +6,10 @@
 current data was put back, and the partition ended. Current nodes then exited as forked, although etcd had their records, and their error
 advised a rebuild without their files. In the simulator, the three forked nodes and three of the six current nodes exit.
 
+If the forked nodes had restarted and could not reach etcd, only the current nodes exited, and linearizable reads returned the old value
+(4 of 4 runs). Current nodes that had refused the restored etcd exited too, if a forked node learned its record during a later restart of
+etcd (4 of 5). These two variants have no test.
+
 **Cause.** Each branch learned its last shard record while the other could not read etcd, so
 `BranchArbiter::is_peer_mark_from_outage` is true on both.
 
