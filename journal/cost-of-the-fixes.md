@@ -26,3 +26,6 @@ No run had a violation.
 | Delete p50, ms | 8.78, 23.9, 0.98; 4.03, 2.79, 2.02 | 5.90, 1.21, 1.08; 1.34, 1.41, 1.33 |
 
 The differences follow the contention, so they show no gain. The one quiet pair agrees with the table above.
+
+At 11c607c, three more pairs had no violation and 98.94, 99.23 and 99.09% of the reads within 1 µs, against 98.91, 99.05 and 99.19%.
+Their write latencies were not recorded.
