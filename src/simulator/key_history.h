@@ -44,8 +44,8 @@ struct WriteRecord {
   TrueTime start_time{};
   OperationStart start;
   Status status = Status::kOutcomeUnknown;
-  Version version = 0;           // Nonzero once the write was acknowledged or its value was read.
-  Version salvaged_version = 0;  // Nonzero once its value was read with the version of a salvage.
+  Version version = 0;                    // Nonzero once the write was acknowledged or its value was read.
+  Version salvaged_version = 0;           // Nonzero once its value was read with the version of a salvage.
   Version lost_acknowledged_version = 0;  // The acknowledged version, once truncate_history has cleared `version`.
 
   bool has_version() const { return version != 0 || salvaged_version != 0; }
