@@ -30,6 +30,12 @@ records. `ForkEndsOnTheConnectionsFromBeforeThePartition` tests that.
 another, they continue, and are paused when etcd is restored. The three nodes receive the same bytes in both. They must take over in
 the first, in which only two members of the shard have crashed, and any read that they answer is stale in the second.
 
+**Waiting does not help** either, since the partition can outlast any limit. A takeover that needs all but two of the recorded nodes
+would stop the three of six nodes in the test, but not three of five, whose two peers have replaced the third member by a node that
+joined after the snapshot. To those three, that is two crashes, after which P7 requires a takeover without an operator. The rule would also
+stop all failovers of a large cluster while three nodes are down. The documented procedure avoids the case: it restores no older
+snapshot, and a rebuild requires that the cut-off nodes are stopped or declared. A [false declaration](false-declaration.md) remains.
+
 **One peer can stop a majority**, as a model tester found by reading, if it alone learned a lost shard record during the majority's
 outage. That stays. Its greeting is the same if two unreachable nodes acknowledged writes with it, and then the majority serves stale
 values. The nodes keep their replicas, and start again once that peer is stopped.

@@ -24,9 +24,25 @@ running nodes logged `etcd has the current records again` and discarded replicas
 
 **No fix is possible** while no other node runs. In one run, all nodes stop, and two of them start while the others stay off. In
 another, the others restart, write and stop in between, and etcd is restored. The two nodes have the same files, read the same
-etcd and get the same refused connections. In the first run they must serve, since two crashes may cost no blob; in the second any
+etcd and get the same refused connections. In the first run they must serve, since only one member of the shard is absent; in the second any
 answer is stale. `tests/known_issues/test_snapshot_without_running_nodes.py` shows it. The first start of a node with a current file
 is the first evidence, but [ending those nodes then](fork-key-stopped-the-current-cluster.md) was unsafe.
 See also [the partition across a restore](partition-across-a-restore.md) and [forks of a shard record](fork-of-a-shard-record.md).
+
+**Waiting does not help.** A model tester suggested that a starting node wait for more evidence. Only a node that has run since the
+snapshot has any, so a rule must say for which nodes to wait:
+
+| Wait for | Why it fails |
+|---|---|
+| A limited time | The other nodes can stay off for longer. |
+| All members of the shard, one of which has run | One member that never returns would block the shard until an operator declares it. That breaks P7, and the promise that a shard without a spare serves reads. |
+| All but two of the recorded nodes, since a write needs three; or a majority | The snapshot does not name nodes that joined later. One of three recorded nodes can write with two new ones, and is then the only absent node, as after one crash. Three absent machines in a large cluster would also block shards that have complete replicas, which breaks P7. |
+
+`test_snapshot_from_before_two_new_nodes_causes_no_old_value` shows the last row on real processes: only the second rule would prevent
+its stale read.
+
+**The documented procedure avoids the case.** It puts back only current data, and otherwise rebuilds etcd, which requires the file or
+the declaration of each node. `test_rebuild_instead_of_an_old_snapshot_serves_no_old_value` runs it on the same files: the two nodes
+then wait for the others. The manual now also says not to restore an older snapshot.
 
 **Tests.** `test_restore_refuses_a_file_of_another_branch_with_unused_ids`, `NodeRefusesTheSnapshotOfAFullStopWhileOthersRun` and `OvertakenHistoryScenario`. Random seeds now also restore such a snapshot.

@@ -13,7 +13,7 @@ def check_first_node_starts(cluster, start_daemon):
     daemon = start_daemon(cluster.get_node(0)["config"])
     if not daemon.wait_until_decided():
         error = daemon.wait_for_refusal()
-        assert "--restore-records" in error
+        assert "a separate cluster made from copies" in error
         raise KnownIssueError(error)
 
 

@@ -13,6 +13,7 @@ import coblob
 from support.cluster import pause_process
 from support.daemon import check_blobs, get_saved_file, store_blobs, wait_for_log
 from support.etcd import Etcd
+from support.forked_cluster import restore_etcd_after_full_stop
 from support.placement import Placement
 from support.polling import wait_until
 from support.rebuild import crash_after_false_declaration, export_all_records, rebuild_etcd, run_record_command
@@ -161,6 +162,17 @@ def test_declared_node_whose_start_no_file_knows_exits(start_cluster, is_second_
     assert f"No file knows node node{index}" in result.stdout
     assert cluster.wait_for_exit_code(index) == 1
     assert "etcd was rebuilt" in cluster.read_log(index)
+
+
+def test_rebuild_instead_of_an_old_snapshot_serves_no_old_value(start_cluster, tmp_path):
+    cluster, late_indices, other_indices = restore_etcd_after_full_stop(start_cluster, tmp_path)
+    assert "accept-data-loss" not in rebuild_with_missing_nodes_declared(cluster)
+    cluster.restart_nodes(*late_indices)
+    client = cluster.connect(late_indices[0])
+    with pytest.raises((coblob.UnavailableError, coblob.TimeoutError)):
+        client.get("key", timeout=3)
+    cluster.restart_nodes(*other_indices)
+    assert client.get("key", timeout=60) == b"new"
 
 
 def test_export_reads_the_file_of_a_save_that_lacks_its_last_rename(start_cluster):

@@ -41,5 +41,8 @@ def test_node_refuses_the_old_etcd_beside_the_rebuilt_cluster(start_cluster, sta
     settings = {"etcd.endpoints": read_settings(other_cluster.get_node(0)["config"])["etcd.endpoints"]}
     start_daemon(copy_config(cluster, 0, settings)).wait_until_serving()
 
-    assert "etcd was emptied, rebuilt" in start_daemon(cluster.get_node(1)["config"]).wait_for_refusal()
+    error = start_daemon(cluster.get_node(1)["config"]).wait_for_refusal()
+    assert f"node 'node0' at {cluster.get_node(0)['peer_address']}" in error
+    for cause in ("a separate cluster", "correct etcd.endpoints", "etcd was emptied, rebuilt"):
+        assert cause in error
     start_daemon(copy_config(cluster, 1, settings)).wait_until_serving()

@@ -9,6 +9,7 @@
 
 #include "protocol/cluster/cluster_map.h"
 #include "protocol/cluster/lineage.h"
+#include "protocol/format/rebuild_items.h"
 #include "protocol/format/record_format.h"
 
 namespace coblob::protocol {
@@ -120,6 +121,7 @@ class MergedRecords {
     }
     if (cluster_.cluster_id == 0) refuse_restore("no file has the records of a cluster; files of version 1 have none");
     for (const auto& [name, state] : states) {
+      add_base_records(state);
       last_node_id_ = std::max(last_node_id_, state.node_id);
       const auto node = nodes_.find(name);
       if (node != nodes_.end() && state.node_id >= node->second.id) {
@@ -156,6 +158,7 @@ class MergedRecords {
   }
 
   void declare_destroyed(const std::string& name) {
+    declared_names_.insert(name);
     // A node that these records lack, or list as drained or destroyed, may have started since.
     crashed_nodes_.try_emplace(name, kNoNode);
     if (const auto node = nodes_.find(name); node != nodes_.end() && !is_accounted_for(node->second)) {
@@ -219,6 +222,8 @@ class MergedRecords {
       unknown_members[index] = NodeId{restored.last_node_id - uint32_t{kReplicaCount} - index};
     for (const auto& [id, removal] : removals_) restored.items.push_back(encode_record(removal));
     for (const auto& [name, node] : nodes_) restored.items.push_back(encode_record(node));
+    for (const auto& [key, item] : base_items_) restored.items.push_back(item);
+    for (const std::string& name : declared_names_) restored.items.push_back(encode_declaration(name));
     Epoch epoch{last_epoch_ + kRestoreMargin};
     for (const ShardUpdate& update : map_.get_shards())
       epoch = std::max(epoch, Epoch{update.record.epoch + kRestoreMargin});
@@ -227,6 +232,7 @@ class MergedRecords {
       update.revision = 0;
       if (may_be_outdated(update.record)) {
         restored.lost_shards.push_back(update.shard);
+        restored.items.push_back(encode_base_record(update));
         update.record.epoch = Epoch{epoch - 2};
         update.record = update.record.make_successor(crashed_members).make_successor(unknown_members);
         update.record.is_loss_accepted = false;
@@ -249,6 +255,16 @@ class MergedRecords {
   void add_record(const NodeRecord& node) {
     nodes_[node.name] = node;
     last_node_id_ = std::max(last_node_id_, node.id);
+  }
+
+  // Keeps the base records of earlier rebuilds for as long as a salvage can use the replicas from before them.
+  void add_base_records(const SavedState& state) {
+    for (const MetadataItem& item : state.records) {
+      const std::optional<ShardUpdate> base = decode_base_record(item);
+      if (base && base->shard < map_.get_shards().size() &&
+          map_.get_record(base->shard).get_oldest_needed_epoch() <= base->record.epoch)
+        base_items_.try_emplace(item.key, MetadataItem{item.key, item.value});
+    }
   }
 
   bool is_accounted_for(const NodeRecord& node) const {
@@ -279,6 +295,8 @@ class MergedRecords {
   ClusterMap map_;
   std::map<std::string, NodeRecord> nodes_;
   std::map<NodeId, RemovalRecord> removals_;
+  std::map<std::string, MetadataItem> base_items_;  // Of earlier rebuilds, by key.
+  std::set<std::string> declared_names_;
   NodeSet saved_nodes_;     // With the predecessors whose replicas they loaded.
   NodeSet reloaded_nodes_;  // A start that these records lack may have loaded or replaced their replicas.
   std::map<std::string, NodeId> crashed_nodes_;  // With the incarnation that this restore declares, or kNoNode.
@@ -321,6 +339,25 @@ RestoredRecords restore_records(std::vector<NamedState> states, const std::vecto
   }
   for (const NamedState* named : ignored_states) restored.ignored_names.push_back(named->node_name);
   return restored;
+}
+
+std::string find_base_record_fault(const std::vector<MetadataItem>& items, const std::vector<RecordMark>& saved_marks) {
+  std::multimap<std::string, RecordMark> base_marks;
+  for (const MetadataItem& item : items) {
+    if (const std::optional<ShardUpdate> base = decode_base_record(item))
+      base_marks.emplace(get_shard_key(base->shard), get_record_mark(encode_record(*base)));
+  }
+  for (const RecordMark& mark : saved_marks) {
+    for (auto [base, end] = base_marks.equal_range(mark.key); base != end; ++base) {
+      if (base->second.covers(mark) || mark.covers(base->second)) continue;
+      return absl::StrCat("record '", mark.key, "' of epoch ", mark.rank,
+                          " in the saved file contradicts that of epoch ", base->second.rank,
+                          " in the files from which etcd was rebuilt. If this node ran on a restored etcd, move the "
+                          "saved file out of node.state_directory. If the nodes of those files did, repeat `coblobd "
+                          "--restore-records` without them");
+    }
+  }
+  return "";
 }
 
 }  // namespace coblob::protocol

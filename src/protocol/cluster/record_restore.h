@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/format/records.h"
+#include "protocol/format/record_format.h"
 #include "protocol/format/saved_state.h"
 
 namespace coblob::protocol {
@@ -41,5 +41,10 @@ struct LastStart {
 // Each of destroyed_names counts as a crash, and so does each of last_starts that no state knows.
 RestoredRecords restore_records(std::vector<NamedState> states, const std::vector<std::string>& destroyed_names,
                                 const std::vector<LastStart>& last_starts = {}, WallTime rebuild_time = {});
+
+// Returns why a saved state with saved_marks is from another branch of etcd than the files of a rebuild that stored
+// items, or an empty string. A salvage takes the longest log of the highest epoch, and so must not find such replicas.
+// A state may be older or newer than those files.
+std::string find_base_record_fault(const std::vector<MetadataItem>& items, const std::vector<RecordMark>& saved_marks);
 
 }  // namespace coblob::protocol

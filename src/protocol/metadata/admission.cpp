@@ -4,6 +4,7 @@
 
 #include "protocol/cluster/branch_order.h"
 #include "protocol/cluster/lineage.h"
+#include "protocol/cluster/record_restore.h"
 #include "protocol/metadata/metadata_sync.h"
 
 namespace coblob::protocol {
@@ -38,6 +39,15 @@ std::string find_epoch_fault(Epoch log_epoch, const MetadataItem& item) {
   const RecordMark known{item.key, log_epoch};
   if (log_epoch <= 1 || get_record_mark(item).rank >= log_epoch) return "";
   return describe_regression(item, known, "the saved file");
+}
+
+std::string describe_other_history(const Greeting& greeting, const std::string& address) {
+  return absl::StrCat(
+      "node '", greeting.node_name, "' at ", address,
+      ", an address in this etcd's records, runs on other etcd data. If it belongs to a separate cluster made from "
+      "copies of the same saved files, stop that cluster while this one starts. If this cluster was rebuilt in "
+      "another etcd, correct etcd.endpoints. Otherwise ",
+      std::string(kOtherHistoryCause));
 }
 
 // A member that was restored alone has the history of the others, but its own node counter.
@@ -203,7 +213,9 @@ void Admission::handle_probe(const NodeRecord& node, const ProbeResult& probe) {
   const RecordMark& shard_mark = greeting->branch.shard_mark;
   if (find_forked_shard({get_record_mark(result_.snapshot.find_item(shard_mark.key))}, {shard_mark})) return;
   // A daemon that waits for a new cluster on other etcd data knows nothing about this one.
-  if (greeting->history == context_.config.history || greeting->cluster_id != 0) greeting_ = greeting;
+  if (greeting->history != context_.config.history && greeting->cluster_id == 0) return;
+  greeting_ = greeting;
+  greeting_address_ = node.address;
 }
 
 // The address of a stopped or crashed node may now belong to another cluster. A snapshot keeps the history, and a
@@ -229,6 +241,8 @@ void Admission::continue_probes() {
 void Admission::verify_marks() {
   stage_ = Stage::kVerifying;
   if (!verify_saved_knowledge() || !verify_node_id() || !verify_saved_identity()) return;
+  if (const std::string fault = find_base_record_fault(result_.snapshot.items, saved_.marks); !fault.empty())
+    return context_.report_failure(fault);
   if (!greeting_) {
     stage_ = Stage::kPassed;
     return;
@@ -238,7 +252,8 @@ void Admission::verify_marks() {
                    std::bind_front(find_cluster_fault, greeting_->cluster_id, "the running nodes"))) {
     return;
   }
-  if (greeting_->history != context_.config.history) return context_.report_failure(kOtherHistoryCause);
+  if (greeting_->history != context_.config.history)
+    return context_.report_failure(describe_other_history(*greeting_, greeting_address_));
   // In a busy cluster the peer's record is usually newer than the snapshot.
   const RecordMark& mark = greeting_->witness;
   context_.environment.read_metadata(kMaxRevision, make_admission_guard(context_, mark),

@@ -77,6 +77,7 @@ class Admission {
   size_t pending_probe_count_ = 0;
   NodeSet required_probes_;  // The pending probes that one answer from another node does not replace.
   std::optional<Greeting> greeting_;
+  std::string greeting_address_;
   uint32_t record_count_ = 0;  // As MetadataSync::get_record_count, for the snapshot.
   NodeSet recorded_nodes_;
   NodeSet shard_nodes_;  // The incarnations that the shards name.

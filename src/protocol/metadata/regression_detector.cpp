@@ -3,12 +3,15 @@
 #include "protocol/cluster/branch_order.h"
 #include "protocol/cluster/lineage.h"
 #include "protocol/cluster/record_restore.h"
+#include "protocol/format/rebuild_items.h"
 
 namespace coblob::protocol {
 namespace {
 
 // The revision of an empty etcd, which no key has.
 constexpr Revision kUnmatchableRevision = 1;
+constexpr std::string_view kRebuildCause =
+    "etcd was rebuilt with `coblobd --restore-records` while this node was running";
 
 }  // namespace
 
@@ -77,7 +80,7 @@ void RegressionDetector::check_own_declaration() {
 
 // A rebuild requires that each node has stopped or is declared destroyed, also one whose start no file knew. It raises
 // all epochs by kRestoreMargin, which distinguishes it from copied keys and from an earlier history. A second rebuild
-// from the same files has the same epochs, but a later time.
+// from the same files has the same epochs, but another time.
 void RegressionDetector::check_rebuild() {
   constexpr ShardId kShard{};
   MetadataGuard guard = make_guard(context_, {get_shard_key(kShard)});
@@ -91,10 +94,24 @@ void RegressionDetector::check_rebuild() {
     const auto* update = std::get_if<ShardUpdate>(&shard_record);
     if (cluster == nullptr || cluster->cluster_id != context_.map.get_cluster_id() || update == nullptr) return;
     const ShardRecord& known = context_.map.get_record(kShard);
-    if (update->record.epoch > known.epoch + kRestoreMargin / 2 ||
-        (update->record.epoch + kRestoreMargin / 2 > known.epoch && update->record.rebuild_time > known.rebuild_time))
-      context_.report_failure("etcd was rebuilt with `coblobd --restore-records` while this node was running");
+    if (update->record.epoch + kRestoreMargin / 2 <= known.epoch) return;
+    if (update->record.epoch > known.epoch + kRestoreMargin / 2 || update->record.rebuild_time > known.rebuild_time)
+      return context_.report_failure(kRebuildCause);
+    if (update->record.rebuild_time < known.rebuild_time) check_declared_name(changes->history);
   });
+}
+
+// A rebuild with an earlier time is either the first one in a restored etcd, or the second one with a wrong clock. Only
+// the nodes that it declares exit, so that such a restore does not stop the cluster.
+void RegressionDetector::check_declared_name(const HistoryId& history) {
+  const std::string key = get_declaration_key(context_.config.name);
+  context_.environment.read_metadata(
+      kMaxRevision, make_guard(context_, {key}),
+      [this, key, history](std::optional<MetadataChanges> changes, Time now) {
+        context_.now = now;
+        if (changes && changes->history == history && changes->find_item(key).revision != 0)
+          context_.report_failure(kRebuildCause);
+      });
 }
 
 void RegressionDetector::verify_mark(RecordMark mark) {

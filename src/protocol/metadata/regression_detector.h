@@ -57,6 +57,7 @@ class RegressionDetector {
  private:
   void check_own_declaration();
   void check_rebuild();
+  void check_declared_name(const HistoryId& history);
 
   Context& context_;
   std::function<void()> on_change_;

@@ -1,12 +1,14 @@
-"""After a rebuild that reports a loss, the salvage can take the replica of a node that ran on a restored etcd."""
+"""After a rebuild that reports a loss, the salvage takes no replica of a node that ran on a restored etcd."""
+
+import shutil
 
 import pytest
 
 import coblob
 from support.commands import BINARY_DIRECTORY, run_command
+from support.daemon import get_saved_file
 from support.etcd import Etcd
 from support.forked_cluster import replace_etcd_data, restore_etcd_during_partition, start_fork
-from support.known_issues import KnownIssueError, expect_known_issue
 from support.polling import wait_until
 from support.rebuild import export_all_records
 
@@ -18,7 +20,15 @@ def restore_records_in_etcd_namespace(cluster, *arguments):
     run_command("nsenter", "--net", f"--target={etcd_process['pid']}", *command)
 
 
-@expect_known_issue("the rebuilt record of a lost shard has only new members, so it can follow that of any file")
+def move_refused_file(cluster, index, output_directory):
+    """Check that the node refuses to start and keeps its saved file, and then follow the advice of the error."""
+    # The exit code depends on whether the command reaches the socket before the daemon exits.
+    cluster.run_dev("restart", f"--node={index}", check=False)
+    wait_until(lambda: index not in cluster.get_running_indices(), f"node {index} to refuse its saved file")
+    assert "in the files from which etcd was rebuilt" in cluster.read_log(index)
+    shutil.move(get_saved_file(cluster, index), output_directory / f"node{index}.bin")
+
+
 def test_salvage_prefers_the_current_replicas(start_cluster, tmp_path):
     cluster, cut_indices, other_indices = restore_etcd_during_partition(start_cluster, tmp_path)
     cluster.pause_nodes(*other_indices)
@@ -39,6 +49,8 @@ def test_salvage_prefers_the_current_replicas(start_cluster, tmp_path):
     replace_etcd_data(cluster, tmp_path / "empty")
     destroyed_names = [f"node{index}" for index in [*cut_indices, other_indices[2]]]
     restore_records_in_etcd_namespace(cluster, *paths, "--destroyed", *destroyed_names)
+    for index in cut_indices:
+        move_refused_file(cluster, index, tmp_path)
     for indices in (cut_indices, other_indices):  # One of the first nodes becomes the owner.
         cluster.restart_nodes(*indices)
         for index in indices:
@@ -49,7 +61,4 @@ def test_salvage_prefers_the_current_replicas(start_cluster, tmp_path):
         cluster.connect(other_indices[0]).get("key", timeout=60)
     cluster.run_cli(other_indices[0], "accept-data-loss", "--yes", "--timeout=60s")
 
-    value = bytes(cluster.connect(other_indices[0]).get("key", timeout=30))
-    if value == b"old":
-        raise KnownIssueError("the salvage took the forked value, although two current files have a newer one")
-    assert value == b"new"
+    assert cluster.connect(other_indices[0]).get("key", timeout=30) == b"new"
