@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 #include <sstream>
+#include <utility>
 
 #include "platform/system_error.h"
 
@@ -66,6 +67,9 @@ std::string Endpoint::post_request(const std::string& path, const std::string& b
   HttpReply reply;
   try {
     reply = connection->post_json(url_ + path, body, timeout);
+  } catch (const ConnectTimeoutError&) {
+    if (!start_background_connect(connection)) release_connection(connection, /*is_reusable=*/false);
+    throw;
   } catch (const std::exception&) {
     release_connection(connection, /*is_reusable=*/false);
     throw;
@@ -100,6 +104,32 @@ void Endpoint::release_connection(const ConnectionPointer& connection, bool is_r
   const std::lock_guard lock(mutex_);
   std::erase(busy_connections_, connection);
   if (is_reusable && idle_connections_.size() < kMaxIdleConnectionCount) idle_connections_.push_back(connection);
+}
+
+// A handshake takes more round trips and CPU time than a request, so a member that answers requests within their
+// timeout can still fail each of their handshakes. This one has its own timeout, and yields an idle connection. No
+// request waits for it, because it can be stalled on a path that has failed.
+bool Endpoint::start_background_connect(const ConnectionPointer& connection) {
+  const std::lock_guard lock(mutex_);
+  if (background_connect_.valid() && background_connect_.wait_for(Duration::zero()) != std::future_status::ready) {
+    return false;
+  }
+  try {
+    background_connect_ = std::async(std::launch::async, [this, connection = connection]() mutable {
+      bool is_reusable = true;
+      try {
+        // libcurl keeps only a connection that has carried a request. This one changes nothing and needs no quorum.
+        connection->post_json(url_ + "/v3/maintenance/status", "{}", kBackgroundConnectTimeout);
+      } catch (const std::exception&) {
+        is_reusable = false;
+      }
+      // The future keeps this closure, which must not keep the socket open.
+      release_connection(std::exchange(connection, nullptr), is_reusable);
+    });
+  } catch (const std::system_error&) {
+    return false;
+  }
+  return true;
 }
 
 }  // namespace coblob::etcd

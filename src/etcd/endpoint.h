@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -16,8 +17,11 @@ namespace coblob::etcd {
 // The HTTP connections to one etcd member. Thread-safe.
 class Endpoint {
  public:
+  static constexpr Duration kBackgroundConnectTimeout = std::chrono::seconds(60);
+
   // Throws std::runtime_error if url is malformed or does not match tls, or if the TLS files are unreadable.
   Endpoint(std::string url, const std::optional<TlsFiles>& tls);
+  ~Endpoint() { interrupt_requests(); }
 
   const std::string& get_url() const { return url_; }
 
@@ -31,6 +35,8 @@ class Endpoint {
 
   ConnectionPointer acquire_connection(Duration timeout);
   void release_connection(const ConnectionPointer& connection, bool is_reusable);
+  // Returns true if it has taken over connection, which is busy.
+  bool start_background_connect(const ConnectionPointer& connection);
 
   std::string url_;
   std::optional<TlsCredentials> credentials_;
@@ -38,6 +44,7 @@ class Endpoint {
   std::mutex mutex_;
   std::vector<ConnectionPointer> idle_connections_;
   std::vector<ConnectionPointer> busy_connections_;
+  std::future<void> background_connect_;  // Last, because its destructor joins a thread that uses the other members.
 };
 
 }  // namespace coblob::etcd

@@ -91,7 +91,9 @@ HttpReply HttpConnection::post_json(const std::string& url, const std::string& b
   if (code == CURLE_COULDNT_CONNECT && error_number != 0) {
     throw std::system_error(static_cast<int>(error_number), std::generic_category(), "cannot connect");
   }
-  if (code != CURLE_OK) throw std::runtime_error(error_text_[0] != 0 ? error_text_.data() : curl_easy_strerror(code));
+  const char* const error_text = error_text_[0] != 0 ? error_text_.data() : curl_easy_strerror(code);
+  if (code == CURLE_OPERATION_TIMEDOUT && !last_progress_time_) throw ConnectTimeoutError(error_text);
+  if (code != CURLE_OK) throw std::runtime_error(error_text);
   curl_easy_getinfo(easy_.get(), CURLINFO_RESPONSE_CODE, &reply_.status_code);
   return std::exchange(reply_, {});
 }

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <stdexcept>
 #include <string>
 
 #include "base/types.h"
@@ -24,6 +25,11 @@ struct HttpReply {
   std::string body;
 };
 
+// The TCP or TLS handshake has exceeded the timeout.
+struct ConnectTimeoutError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // A persistent HTTP/1.1 connection that tries every address of its host. One thread at a time may post a request.
 class HttpConnection {
  public:
@@ -33,7 +39,8 @@ class HttpConnection {
   // Replaces the lookup of host_and_port by addresses, which are separated by commas.
   void set_addresses(const std::string& host_and_port, const std::string& addresses);
   // Blocks. timeout limits the connection setup, and then each wait for a part of the reply. Throws
-  // std::runtime_error with the cause if there is no complete reply, after which the object must not be used again.
+  // std::runtime_error with the cause if there is no complete reply, after which the object must not be used again,
+  // unless it is a ConnectTimeoutError.
   HttpReply post_json(const std::string& url, const std::string& body, Duration timeout);
   // Thread-safe. Makes the current or the next call of post_json fail.
   void interrupt_request();

@@ -5,6 +5,7 @@
 #include <asio/executor_work_guard.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/read_until.hpp>
+#include <asio/steady_timer.hpp>
 #include <asio/write.hpp>
 #include <thread>
 
@@ -90,6 +91,65 @@ class BlockingClient {
   }
 
   asio::executor_work_guard<asio::io_context::executor_type> work_guard_{io_context.get_executor()};
+};
+
+// Forwards TCP connections to the endpoint server_url, each from handshake_delay after it has been accepted.
+class DelayingProxy {
+ public:
+  DelayingProxy(const std::string& server_url, Duration handshake_delay)
+      : handshake_delay_(handshake_delay),
+        server_(parse_endpoint(server_url)),
+        acceptor_(io_context_, {server_.address(), 0}) {
+    accept_connection();
+    thread_ = std::jthread([this] { io_context_.run(); });
+  }
+  ~DelayingProxy() { io_context_.stop(); }
+
+  std::string get_url() const {
+    return fmt::format("https://{}:{}", server_.address().to_string(), acceptor_.local_endpoint().port());
+  }
+  void set_handshake_delay(Duration delay) { handshake_delay_ = delay; }
+  size_t get_connection_count() const { return connection_count_; }
+
+ private:
+  using Socket = asio::ip::tcp::socket;
+
+  static asio::ip::tcp::endpoint parse_endpoint(const std::string& url) {
+    const size_t host_index = url.rfind('/') + 1;
+    const size_t colon_index = url.rfind(':');
+    return {asio::ip::make_address(url.substr(host_index, colon_index - host_index)),
+            static_cast<uint16_t>(std::stoi(url.substr(colon_index + 1)))};
+  }
+
+  void accept_connection() {
+    acceptor_.async_accept([this](asio::error_code error, Socket socket) {
+      if (error) return;
+      const auto timer = std::make_shared<asio::steady_timer>(io_context_, handshake_delay_.load());
+      timer->async_wait([this, timer, client = std::make_shared<Socket>(std::move(socket))](asio::error_code) {
+        const auto server = std::make_shared<Socket>(io_context_);
+        server->connect(server_);
+        forward_bytes(client, server);
+        forward_bytes(server, client);
+      });
+      ++connection_count_;
+      accept_connection();
+    });
+  }
+
+  static void forward_bytes(const std::shared_ptr<Socket>& source, const std::shared_ptr<Socket>& destination) {
+    const auto bytes = std::make_shared<std::array<char, 4096>>();
+    source->async_read_some(asio::buffer(*bytes), [=](asio::error_code error, size_t size) {
+      if (!error) asio::write(*destination, asio::buffer(*bytes, size), error);
+      if (!error) forward_bytes(source, destination);
+    });
+  }
+
+  std::atomic<Duration> handshake_delay_;
+  std::atomic<size_t> connection_count_ = 0;
+  asio::ip::tcp::endpoint server_;
+  asio::io_context io_context_;
+  asio::ip::tcp::acceptor acceptor_;
+  std::jthread thread_;
 };
 
 class MetadataClientTest : public testing::TestWithParam<bool> {
@@ -290,6 +350,39 @@ TEST(EtcdCredentialTest, RejectsCertificateOfAnotherAuthorityOrHost) {
   options.tls = etcd.server_tls = foreign_files;
   etcd.start_member(0);
   EXPECT_TRUE(BlockingClient(options).wait_for_response("no alternative certificate subject name matches"));
+}
+
+class EtcdHandshakeTest : public testing::Test {
+ protected:
+  static constexpr Duration kRequestTimeout = 250ms;
+
+  void SetUp() override {
+    ASSERT_TRUE(direct_client_.wait_for_response());
+    EtcdOptions options = etcd_.get_options();
+    options.endpoints = {proxy_.get_url()};
+    client_.emplace(options, kRequestTimeout);
+  }
+
+  TestEtcd etcd_{1, /*use_tls=*/true};
+  BlockingClient direct_client_{etcd_.get_options()};
+  DelayingProxy proxy_{etcd_.get_options().endpoints[0], 3 * kRequestTimeout};
+  std::optional<BlockingClient> client_;
+};
+
+TEST_F(EtcdHandshakeTest, ReachesAMemberWhoseHandshakeExceedsTheRequestTimeout) {
+  EXPECT_EQ(client_->swap_item({"key", "value"}), std::nullopt);
+  ASSERT_TRUE(client_->wait_for_response());
+  EXPECT_THAT(direct_client_.read_changes(0).value().items, IsEmpty()) << "the failed swap was sent later";
+}
+
+TEST_F(EtcdHandshakeTest, StalledHandshakeDelaysNeitherRequestsNorTheDestructor) {
+  proxy_.set_handshake_delay(1h);
+  const Time start_time = read_clock();
+  while (proxy_.get_connection_count() < 3) ASSERT_FALSE(client_->read_changes(0));
+  proxy_.set_handshake_delay(0s);
+  EXPECT_TRUE(client_->wait_for_response());
+  client_.reset();
+  EXPECT_LT(read_clock() - start_time, Endpoint::kBackgroundConnectTimeout);
 }
 
 TEST(EtcdErrorTest, NamesTheSpaceAlarmAndTheMissingGateway) {
