@@ -19,8 +19,15 @@ class OverlayTest : public testing::Test {
     mirror_.store_text("neighbor", "in the same huge page");
     mirror_.store_text("key", text_);
     view_ = mirror_.worker.pin_value("key");
-    // make_room can release only the pages that the PageCommitter has finished. The daemon retries until it has.
-    while (mirror_.writer.get_committed_bytes() < kViewSize) std::this_thread::yield();
+  }
+
+  // make_room can release only the pages that the PageCommitter has finished. The daemon retries until it has.
+  void SetUp() override {
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(60);
+    while (mirror_.writer.get_committed_bytes() < kViewSize) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline) << "the pages of the view were not committed within 60 s";
+      std::this_thread::yield();
+    }
   }
 
   // Returns true if a value of kNewSize bytes fits. Otherwise the workers have a request.
