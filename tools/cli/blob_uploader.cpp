@@ -14,6 +14,7 @@ constexpr uint64_t kMaxPendingWriteCount = 2048;
 constexpr uint64_t kMaxPendingWriteSize = 32 << 20;
 constexpr uint64_t kResumeWriteCount = kMaxPendingWriteCount * 3 / 4;
 constexpr std::chrono::milliseconds kWriteRetryDelay{10};
+constexpr std::chrono::milliseconds kMaxExpiryDelay{500};
 
 }  // namespace
 
@@ -33,11 +34,12 @@ void BlobUploader::start_write(IndexEntry entry, std::string value, std::chrono:
            (pending_.blob_count < max_count && pending_.size + write->entry.size <= max_pending_size_);
   };
   if (!has_room(kMaxPendingWriteCount)) write_finished_.wait(lock, [&] { return has_room(kResumeWriteCount); });
-  if (!refused_writes_.empty() || uncompared_writes_.size() >= kMaxPendingWriteCount ||
+  if (!refused_writes_.empty() || !delayed_writes_.empty() || uncompared_writes_.size() >= kMaxPendingWriteCount ||
       uncompared_size_ >= max_pending_size_) {
     drain_writes(lock);
   }
   std::ignore = check_outcome(report_.first_failure);
+  write->start_time = std::chrono::steady_clock::now();
   const std::optional<WriteOptions> options = make_options(*write);
   if (!options) {
     ++report_.expired_count;
@@ -79,6 +81,10 @@ void BlobUploader::handle_reply(const std::shared_ptr<Write>& write, const Outco
 void BlobUploader::record_outcome(const std::shared_ptr<Write>& write, const Outcome& outcome) {
   if (outcome) {
     report_.stored.add_blob(write->entry.size);
+    if (write->entry.ttl.count() != 0 && std::chrono::steady_clock::now() - write->start_time > kMaxExpiryDelay) {
+      write->existing_version = outcome.get_version();
+      delayed_writes_.push_back(write);
+    }
   } else if (outcome.get_status() != Status::kVersionMismatch) {
     record_failure(*write, outcome);
   } else if (policy_ == ExistingKeyPolicy::kKeep) {
@@ -105,11 +111,13 @@ void BlobUploader::drain_writes(Lock& lock) {
     }
     compare_existing_values();
   }
+  correct_expiries();
 }
 
 void BlobUploader::repeat_write(const std::shared_ptr<Write>& write) {
   const auto start_time = std::chrono::steady_clock::now();
   while (const std::optional<WriteOptions> options = make_options(*write)) {
+    write->start_time = std::chrono::steady_clock::now();
     const Outcome outcome = client_.put(write->entry.key, write->value, *options);
     const bool has_timed_out = std::chrono::steady_clock::now() - start_time >= timeout_;
     if (outcome.get_status() != Status::kResourceExhausted || has_timed_out) return record_outcome(write, outcome);
@@ -142,6 +150,31 @@ void BlobUploader::compare_existing_values() {
       report_.first_conflict_key = write.entry.key;
     }
   }
+}
+
+// A time to live starts when the owner orders the put, so the wait of a put delays the expiry. A failure here does not
+// fail the import, because the blobs are stored. It ends the corrections, which could otherwise each take a timeout.
+void BlobUploader::correct_expiries() {
+  bool has_failed = !report_.first_failure.is_ok();
+  for (const std::shared_ptr<Write>& write : std::exchange(delayed_writes_, {})) {
+    if (!has_failed) {
+      const Status status = correct_expiry(*write);
+      has_failed = status != Status::kOk && status != Status::kNotFound && status != Status::kVersionMismatch;
+    }
+    if (has_failed) ++report_.late_expiry_count;
+  }
+}
+
+Status BlobUploader::correct_expiry(const Write& write) {
+  const Result<BlobInfo> info = client_.stat(write.entry.key);
+  if (!info || info->version != write.existing_version) return info.get_status();
+  const auto start_time = std::chrono::steady_clock::now();
+  const std::optional<WriteOptions> options = make_options(write);
+  if (!options) return client_.remove(write.entry.key, {.if_version = info->version}).get_status();
+  if (info->ttl - options->ttl <= kMaxExpiryDelay) return Status::kOk;
+  const Outcome outcome = client_.put(write.entry.key, write.value, {.if_version = info->version, .ttl = options->ttl});
+  if (outcome && std::chrono::steady_clock::now() - start_time > kMaxExpiryDelay) ++report_.late_expiry_count;
+  return outcome.get_status();
 }
 
 }  // namespace coblob::cli

@@ -18,7 +18,8 @@ class BlobUploader {
     BlobTotals stored;
     uint64_t kept_count = 0;  // Present keys that are unchanged, without the conflicts.
     uint64_t expired_count = 0;
-    uint64_t conflict_count = 0;  // Present keys in which kCompare has found another value.
+    uint64_t late_expiry_count = 0;  // Stored blobs whose correction of the expiry has failed or waited.
+    uint64_t conflict_count = 0;     // Present keys in which kCompare has found another value.
     std::string first_conflict_key;
     Outcome first_failure;  // Its message names the key.
   };
@@ -35,6 +36,7 @@ class BlobUploader {
     std::string value;
     std::chrono::system_clock::time_point export_time;
     uint64_t existing_version = 0;
+    std::chrono::steady_clock::time_point start_time{};  // Of the last put.
   };
   using Lock = std::unique_lock<std::mutex>;
 
@@ -46,6 +48,8 @@ class BlobUploader {
   void record_failure(const Write& write, const Outcome& outcome);
   void repeat_write(const std::shared_ptr<Write>& write);
   void compare_existing_values();
+  void correct_expiries();
+  Status correct_expiry(const Write& write);
 
   ExistingKeyPolicy policy_;
   std::chrono::nanoseconds timeout_;
@@ -56,6 +60,7 @@ class BlobUploader {
   BlobTotals pending_;
   std::vector<std::shared_ptr<Write>> refused_writes_;
   std::vector<std::shared_ptr<Write>> uncompared_writes_;  // Their keys are present.
+  std::vector<std::shared_ptr<Write>> delayed_writes_;     // Stored as existing_version, perhaps with a late expiry.
   uint64_t uncompared_size_ = 0;
   Report report_;
 

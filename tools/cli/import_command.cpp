@@ -95,6 +95,10 @@ void store_archive(const ArchiveInput& input, BlobUploader& uploader, bool is_qu
   }
   const BlobUploader::Report report = uploader.finish_writes();
   std::ignore = check_outcome(report.first_failure);
+  if (report.late_expiry_count > 0) {
+    progress.print_warning(
+        fmt::format("{} blobs may expire late, by up to the duration of their puts", report.late_expiry_count));
+  }
   std::string details;
   if (report.kept_count > 0) details += fmt::format("; kept {} existing blobs", report.kept_count);
   if (report.expired_count > 0) details += fmt::format("; skipped {} expired blobs", report.expired_count);
