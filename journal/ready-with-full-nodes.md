@@ -1,10 +1,14 @@
 # `/ready` succeeds while full nodes refuse puts
 
-**Found by** a model tester. Not fixed.
+**Found by** a model tester. Not changed.
 
-**Cause.** Readiness counts the shards that refuse all writes. A full node refuses only the puts that do not fit.
+**Cause.** Readiness counts the shards that refuse all writes, deletes included, which is what the operations manual means by a shard that
+refuses writes. A full node refuses only the puts that do not fit, so a model developer judged that no promise is broken.
 
-**Why it stays.** A node has no threshold at which it is full, because that depends on the size of the put. All nodes write to its shards, so
+Three nodes of 32 MiB refused the 184th put of 100 kB. They then took 70 puts of 1 kB and three of 1 byte. After each refusal, an overwrite of 100 kB
+and a read succeeded. So did a delete at the end, and a new put after it.
+
+**Why it stays.** The test needs `/ready` to fail from the first refusal, while those calls succeed. All nodes write to the shards of a full node, so
 all would be unready, and a rolling restart that waits for `/ready` would stop. `CoblobReplicaMemoryLow` and `CoblobWritesFailing` report it.
 No fix was built.
 

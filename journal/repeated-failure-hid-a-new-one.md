@@ -25,3 +25,8 @@ existed at the write as a possible creator, and raised the failure of an ended w
 | `wait_for(flush())`, Python 3.11 | 1 handler raises, not the creator | The same as the current code, because this `flush` runs in a new task |
 
 Not tried: a task factory would record the creators, but replaces the application's and misses the tasks that precede the client's first call.
+
+A second prototype attributed a write to the tasks that await its task at that moment, which it found through the private `Task._callbacks`.
+With the same 100 handlers on Python 3.11, the creator's `flush` raised the failure after `await task`, `gather`, `wait`, `wait_for` and `TaskGroup`.
+It still succeeded under `as_completed`, and if the creator awaited the child only after its write. A child that has ended before anything awaits
+it leaves no reference to its creator. The prototype was not kept: whether `flush` raises would depend on the scheduling and on asyncio's private closures.
