@@ -568,6 +568,8 @@ Result<KeyLocation> Node::locate_key(std::string_view key) const {
 
 bool Node::is_half_responsive() const { return components_->context.detector.is_half_responsive(); }
 
+bool Node::has_many_silent_nodes() const { return components_->context.detector.has_many_silent_nodes(); }
+
 std::string Node::get_node_name(NodeId node) const { return components_->context.map.get_node_name(node); }
 
 std::string Node::get_greeting() const {

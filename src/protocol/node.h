@@ -72,8 +72,9 @@ class Node final : public OperationService {
 
   // Answers from this node's records, without a message. Fails until the node has joined the cluster.
   Result<KeyLocation> locate_key(std::string_view key) const;
-  // See FailureDetector::is_half_responsive.
+  // See FailureDetector for both.
   bool is_half_responsive() const;
+  bool has_many_silent_nodes() const;
   // See ClusterMap::get_node_name.
   std::string get_node_name(NodeId node) const;
   // Returns what this node sends in each handshake, and answers to a peer's Environment::probe_address.

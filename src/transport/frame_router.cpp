@@ -21,7 +21,8 @@ constexpr int kProbeCount = 3;
 // In an overload most connections stall, and their handshakes would sustain it.
 constexpr size_t kReconnectWindowSize = 8;
 // Optional frames ask about late peers, and the handshakes for them make more peers late. The window admits the
-// guardians of a failed node at once, and has one slot while handshakes are late. See journal/connection-storm.md.
+// guardians of a failed node at once, and has one slot while handshakes are late and many nodes are silent.
+// See journal/connection-storm.md.
 constexpr size_t kOptionalWindowSize = 8;
 // A peer may queue this much even when others have used up max_total_queue_bytes.
 constexpr size_t kReservedQueueBytes = size_t{64} << 10;
@@ -237,7 +238,7 @@ void FrameRouter::request_optional_connect(Peer& peer) {
 
 void FrameRouter::start_optional_connects() {
   const Time now = read_clock();
-  const bool is_overloaded = connector_.get_monitor().is_overloaded(now);
+  const bool is_overloaded = connector_.get_monitor().is_overloaded(now) && context_.handlers.has_many_silent_nodes();
   optional_window_.set_slot_count(is_overloaded ? 1 : kOptionalWindowSize);
   const Time slot_deadline = now + (is_overloaded ? context_.options.connect_timeout : kMaxRetryTimeout);
   while (const std::optional<NodeId> id = optional_window_.admit_next_peer(now, slot_deadline)) {

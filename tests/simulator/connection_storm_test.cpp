@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "protocol/detector/guardian.h"
 #include "protocol/format/messages.h"
 #include "simulator/cluster.h"
 
@@ -10,6 +11,11 @@ namespace coblob::simulator {
 namespace {
 
 constexpr HostIndex kStartingHostCount = 100;
+
+template <typename MessageType>
+bool has_type(const std::string& frame) {
+  return static_cast<uint8_t>(frame.front()) == protocol::Message(MessageType()).index();
+}
 
 // The first frame on each link arrives after handshake_duration. Returns the links that carried lease announcements.
 size_t count_tree_links(Duration handshake_duration) {
@@ -22,6 +28,7 @@ size_t count_tree_links(Duration handshake_duration) {
   Cluster cluster(config, {});
   std::set<std::pair<NodeId, NodeId>> links;
   std::set<std::pair<NodeId, NodeId>> tree_links;
+  size_t investigation_count = 0;
   cluster.set_frame_interceptor([&](NodeId sender, NodeId receiver, const std::string& frame) {
     const std::pair<NodeId, NodeId> link = std::minmax(sender, receiver);
     if (links.insert(link).second) {
@@ -30,8 +37,8 @@ size_t count_tree_links(Duration handshake_duration) {
       cluster.network.stall_link(first_host, second_host, handshake_duration);
       cluster.network.stall_link(second_host, first_host, handshake_duration);
     }
-    if (static_cast<uint8_t>(frame.front()) == protocol::Message(protocol::LeaseAnnouncement()).index())
-      tree_links.insert(link);
+    if (has_type<protocol::LeaseAnnouncement>(frame)) tree_links.insert(link);
+    if (has_type<protocol::LinkProbe>(frame) || has_type<protocol::LapseQuery>(frame)) ++investigation_count;
     return false;
   });
   for (HostIndex host = 0; host < kStartingHostCount; ++host)
@@ -42,6 +49,7 @@ size_t count_tree_links(Duration handshake_duration) {
   };
   EXPECT_TRUE(cluster.context.poll_until(have_all_leases, 30s));
   EXPECT_EQ(cluster.context.get_violation().value_or(Violation()).description, "");
+  EXPECT_EQ(investigation_count, 0) << "link probes and lapse queries";
   fmt::print("{} tree links after {:.1f} s\n", tree_links.size(), to_seconds(cluster.context.get_time()));
   return tree_links.size();
 }
@@ -84,9 +92,8 @@ class SilentNodeTest : public testing::Test {
     const NodeId silent_node = cluster_.get_running_daemons().back()->get_id();
     cluster_.set_frame_interceptor([=, this](NodeId sender, NodeId, const std::string& frame) {
       if (sender == silent_node) return true;
-      const size_t type = static_cast<uint8_t>(frame.front());
-      if (type == protocol::Message(protocol::LinkProbe()).index()) probing_nodes_.insert(sender);
-      if (type == protocol::Message(protocol::LapseQuery()).index()) querying_nodes_.insert(sender);
+      if (has_type<protocol::LinkProbe>(frame)) probing_nodes_.insert(sender);
+      if (has_type<protocol::LapseQuery>(frame)) querying_nodes_.insert(sender);
       return false;
     });
     run_for(2s);
@@ -109,8 +116,26 @@ TEST_F(SilentNodeTest, OtherHalfOfAPausedClusterCountsAsResponsive) {
   EXPECT_FALSE(daemons.back()->get_node().is_half_responsive());
 }
 
-TEST_F(SilentNodeTest, CausesNoProbesOrQueriesWhileHandshakesAreLate) {
+// As at the start of a cluster. The other nodes are responsive again when this one falls silent.
+TEST_F(SilentNodeTest, CausesNoProbesOrQueriesWhileHandshakesAreLateAfterManyWereSilent) {
   set_late_handshakes(true);
+  cluster_.set_frame_interceptor([](NodeId, NodeId, const std::string&) { return true; });
+  run_for(1s);
+  cluster_.set_frame_interceptor({});
+  run_for(8s);
+  ASSERT_TRUE(cluster_.get_running_daemons().front()->get_node().is_half_responsive());
+  silence_node();
+  EXPECT_EQ(probing_nodes_.size(), 0);
+  EXPECT_EQ(querying_nodes_.size(), 0);
+}
+
+TEST_F(SilentNodeTest, CausesNoProbesOrQueriesWhileHandshakesAreLateAfterManyWereSilentInTurn) {
+  set_late_handshakes(true);
+  // Each pause makes its node silent, but ends before its node lease.
+  for (HostIndex host = 0; host <= protocol::kGuardianCount + 1; ++host) {
+    cluster_.find_latest_daemon(host)->get_loop().pause_now(650ms);
+    run_for(1s);
+  }
   silence_node();
   EXPECT_EQ(probing_nodes_.size(), 0);
   EXPECT_EQ(querying_nodes_.size(), 0);

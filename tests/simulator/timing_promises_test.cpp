@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "protocol/detector/guardian.h"
 #include "protocol/format/messages.h"
 #include "simulator/load_simulation.h"
 
@@ -65,15 +66,23 @@ void crash_two_hosts(LoadSimulation& simulation, HostIndex host) {
   crash_host(simulation, host);
 }
 
+void set_late_handshakes(LoadSimulation& simulation, bool are_late) {
+  for (Daemon* daemon : simulation.get_cluster().get_running_daemons()) daemon->has_late_handshakes = are_late;
+}
+
+FaultFunction add_late_handshakes(const FaultFunction& inject) {
+  return [inject](LoadSimulation& simulation, HostIndex host) {
+    set_late_handshakes(simulation, true);
+    inject(simulation, host);
+  };
+}
+
 // The crash follows the recovery from that overload, but not by as long as the overload lasted.
 void crash_host_after_late_handshakes(LoadSimulation& simulation, HostIndex host) {
-  Cluster& cluster = simulation.get_cluster();
-  const auto set_late_handshakes = [&cluster](bool are_late) {
-    for (Daemon* daemon : cluster.get_running_daemons()) daemon->has_late_handshakes = are_late;
-  };
-  set_late_handshakes(true);
-  cluster.context.scheduler.schedule_action(7s, [=] { set_late_handshakes(false); });
-  cluster.context.scheduler.schedule_action(10500ms, [&simulation, host] { crash_host(simulation, host); });
+  Scheduler& scheduler = simulation.get_cluster().context.scheduler;
+  set_late_handshakes(simulation, true);
+  scheduler.schedule_action(7s, [&simulation] { set_late_handshakes(simulation, false); });
+  scheduler.schedule_action(10500ms, [&simulation, host] { crash_host(simulation, host); });
 }
 
 void drain_host(LoadSimulation& simulation, HostIndex host) {
@@ -191,25 +200,27 @@ TEST_P(TimingPromisesTest, ReadsStayHitsAndWritesAreBounded) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Faults, TimingPromisesTest,
-                         testing::Values(TimingFault{"Pause", kMaxStallWithProof, pause_host},
-                                         TimingFault{"ProcessCrash", kMaxStallWithProof, crash_process},
-                                         TimingFault{"HostCrash", kMaxStallWithProof, crash_host},
-                                         TimingFault{"TwoHostCrashes", 2 * kMaxStallWithProof, crash_two_hosts},
-                                         TimingFault{"CrashAfterLateHandshakes", kMaxStallWithProof,
-                                                     crash_host_after_late_handshakes},
-                                         TimingFault{"Drain", kMaxStallWithProof, drain_host},
-                                         TimingFault{"IsolationFromPeers", kMaxStallWithProof, isolate_from_peers},
-                                         TimingFault{"Isolation", kMaxStallWithProof, isolate_from_peers_and_etcd},
-                                         TimingFault{"Partition", kMaxStallWithoutProof, partition_two_hosts},
-                                         TimingFault{"CutLink", kMaxStallWithProof, cut_one_link},
-                                         TimingFault{"CrashWithPartialEtcdOutage", kMaxStallWithoutProof,
-                                                     crash_host_with_partial_etcd_outage},
-                                         TimingFault{"LateNode", kMaxStallBySlowNode, delay_round_trips},
-                                         TimingFault{"SlowLink", kMaxStallBySlowNode, limit_link},
-                                         TimingFault{"PacketLoss", kMaxStallBySlowNode, lose_packets},
-                                         TimingFault{"CpuLimit", kMaxStallBySlowNode, limit_cpu}),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(
+    Faults, TimingPromisesTest,
+    testing::Values(TimingFault{"Pause", kMaxStallWithProof, pause_host},
+                    TimingFault{"ProcessCrash", kMaxStallWithProof, crash_process},
+                    TimingFault{"HostCrash", kMaxStallWithProof, crash_host},
+                    TimingFault{"TwoHostCrashes", 2 * kMaxStallWithProof, crash_two_hosts},
+                    TimingFault{"CrashAfterLateHandshakes", kMaxStallWithProof, crash_host_after_late_handshakes},
+                    TimingFault{"CrashDuringLateHandshakes", kMaxStallWithProof, add_late_handshakes(crash_host)},
+                    TimingFault{"CutLinkDuringLateHandshakes", kMaxStallWithProof, add_late_handshakes(cut_one_link)},
+                    TimingFault{"Drain", kMaxStallWithProof, drain_host},
+                    TimingFault{"IsolationFromPeers", kMaxStallWithProof, isolate_from_peers},
+                    TimingFault{"Isolation", kMaxStallWithProof, isolate_from_peers_and_etcd},
+                    TimingFault{"Partition", kMaxStallWithoutProof, partition_two_hosts},
+                    TimingFault{"CutLink", kMaxStallWithProof, cut_one_link},
+                    TimingFault{"CrashWithPartialEtcdOutage", kMaxStallWithoutProof,
+                                crash_host_with_partial_etcd_outage},
+                    TimingFault{"LateNode", kMaxStallBySlowNode, delay_round_trips},
+                    TimingFault{"SlowLink", kMaxStallBySlowNode, limit_link},
+                    TimingFault{"PacketLoss", kMaxStallBySlowNode, lose_packets},
+                    TimingFault{"CpuLimit", kMaxStallBySlowNode, limit_cpu}),
+    testing::PrintToStringParamName());
 
 // A known issue of the README: each node tries one peer after another until it finds one that reaches etcd.
 TEST(KnownTimingIssue, PartialEtcdOutageDelaysAFailover) {
@@ -217,13 +228,17 @@ TEST(KnownTimingIssue, PartialEtcdOutageDelaysAFailover) {
   EXPECT_NONFATAL_FAILURE(expect_bounded_writes(report, kMaxStallWithProof), "P7");
 }
 
-// A known issue of the README: no lapse is proved while handshakes are late.
-TEST(KnownTimingIssue, LateHandshakesDelayAFailover) {
-  const FaultFunction crash_during_late_handshakes = [](LoadSimulation& simulation, HostIndex host) {
-    for (Daemon* daemon : simulation.get_cluster().get_running_daemons()) daemon->has_late_handshakes = true;
+// A known issue of the README: no lapse is proved until the handshakes are prompt again.
+TEST(KnownTimingIssue, LateHandshakesAfterManySilentNodesDelayAFailover) {
+  const FaultFunction crash_after_pauses = [](LoadSimulation& simulation, HostIndex host) {
+    set_late_handshakes(simulation, true);
+    for (uint32_t offset = 1; offset <= protocol::kGuardianCount; ++offset) {
+      simulation.get_daemon((host + offset) % kTimingNodeCount).get_loop().pause_now(650ms);
+      simulation.run_for(1s);
+    }
     crash_host(simulation, host);
   };
-  const LoadReport report = measure_fault(crash_during_late_handshakes, 0);
+  const LoadReport report = measure_fault(crash_after_pauses, 0);
   expect_bounded_writes(report, kMaxStallWithoutProof);
   EXPECT_NONFATAL_FAILURE(expect_bounded_writes(report, kMaxStallWithProof), "P7");
 }

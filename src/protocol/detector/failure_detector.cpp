@@ -44,8 +44,10 @@ void FailureDetector::set_lease_requesters(const NodeSet& nodes) {
 
   const bool has_silent_nodes = !responsive_nodes_.contains_all(map_.get_roster());
   const NodeSet expected_nodes = get_expected_nodes();
-  has_widespread_silence_ = has_silent_nodes && (expected_nodes - responsive_nodes_ - refused_nodes_).size() >
-                                                    kGuardianCount + expected_nodes.size() / 8;
+  const NodeSet unexplained_nodes = has_silent_nodes ? expected_nodes - responsive_nodes_ - refused_nodes_ : NodeSet();
+  has_widespread_silence_ = unexplained_nodes.size() > kGuardianCount + expected_nodes.size() / 8;
+  if (!had_late_handshakes()) recently_silent_nodes_ = NodeSet();
+  recently_silent_nodes_ |= unexplained_nodes;
   if (!has_widespread_silence_ || is_half_responsive()) {
     has_heard_peers_ = has_heard_peers_ || responsive_nodes_.size() > 1;
   } else if (has_heard_peers_ && now_ > resume_time_ + config_.node_lease) {
@@ -66,7 +68,12 @@ void FailureDetector::record_late_handshakes() {
   if (!had_late_handshakes()) late_handshakes_start_ = now_;
   late_handshakes_expiry_ =
       now_ + std::clamp(now_ - late_handshakes_start_, timeout, kLateHandshakesTimeoutFactor * timeout);
-  extend_recovery();
+  if (has_many_silent_nodes()) extend_recovery();
+}
+
+bool FailureDetector::has_many_silent_nodes() const {
+  // A node that has not joined has heard nobody.
+  return responsive_nodes_.empty() || recently_silent_nodes_.size() > kGuardianCount;
 }
 
 void FailureDetector::set_peers(const NodeSet& nodes) {

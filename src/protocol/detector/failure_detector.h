@@ -54,6 +54,9 @@ class FailureDetector {
   // True after late handshakes, for as long again as they lasted. Other nodes may then still be connecting.
   bool had_late_handshakes() const { return now_ < late_handshakes_expiry_; }
   void record_late_handshakes();
+  // True if more than kGuardianCount nodes are silent, or have been at different times while had_late_handshakes.
+  // Otherwise the connections for probes and lapse queries are too few to sustain an overload.
+  bool has_many_silent_nodes() const;
   void extend_recovery() { recovery_end_ = now_ + get_fallback_timeout(config_); }
 
  private:
@@ -77,6 +80,7 @@ class FailureDetector {
   Time recovery_end_ = kDistantPast;
   Time late_handshakes_start_ = kDistantPast;
   Time late_handshakes_expiry_ = kDistantPast;
+  NodeSet recently_silent_nodes_;  // See has_many_silent_nodes.
   Time period_start_;
   NodeSet silent_in_period_;
   NodeSet long_silent_nodes_;  // Silent for a whole period, while at least half of the nodes were responsive.

@@ -155,7 +155,7 @@ bool Router::postpone_probe(NodeId peer) {
 
 void Router::report_late_answer(NodeId peer) {
   // The cause is an overload, to which the connections for a probe would add.
-  if (context_.environment.are_handshakes_late()) return;
+  if (context_.environment.are_handshakes_late() && context_.detector.has_many_silent_nodes()) return;
   if (peer == context_.config.id || suspect_links_.contains(peer) || context_.map.get_ended_nodes().contains(peer) ||
       postpone_probe(peer) || !probe_budget_.has_tokens(context_.now)) {
     return;

@@ -137,7 +137,10 @@ void Heartbeats::log_suspicion(NodeId node) {
 }
 
 void Heartbeats::send_lapse_queries() {
-  if (context_.environment.are_handshakes_late()) return context_.detector.record_late_handshakes();
+  if (context_.environment.are_handshakes_late()) {
+    context_.detector.record_late_handshakes();
+    if (context_.detector.has_many_silent_nodes()) return;
+  }
   // The silent nodes are more likely late than down.
   if (context_.detector.is_recovering() && context_.detector.has_widespread_silence()) return;
   for (const NodeId node : context_.proofs.take_due_queries()) {
