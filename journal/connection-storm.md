@@ -19,8 +19,8 @@ of `coblob dev` a tenth of a core, so its requests timed out, and 33 nodes never
 
 **Fix.** `HandshakeMonitor` detects late handshakes, in either direction, with three peers whose kernels answer. While half of the
 nodes answer, a handshake counts only once it has succeeded, because its peer may be paused. Until 2 s after the last late one,
-the node sends no link probes or lapse queries, counts as recovering, and opens one *optional* connection at a time instead of
-eight. Roots keep their leaders, and at most six nodes become roots. For as long again as that state lasted, from 3 to 15 s, an owner asks
+roots keep their leaders, and at most six nodes become roots. If five nodes have been silent since the first late one, the node also sends no
+link probes or lapse queries, counts as recovering, and opens one *optional* connection at a time instead of eight. For as long again as that state lasted, from 3 to 15 s, an owner asks
 about silent sharers only while a write waits. A handshake may take 30 s while the peer's kernel answers.
 The handshake threads and the local etcd have the nice value of the control threads.
 
@@ -40,10 +40,14 @@ The handshake threads and the local etcd have the nice value of the control thre
 - Counting unfinished handshakes with responsive peers: a paused peer stays responsive for 500 ms, which delayed writes to 1.5 s, and
   three paths that dropped large packets stopped a node's proofs for good. The same tester found both.
 - Everything but the priority of the handshake threads: false failovers opened more connections, and the nodes were not ready after 65 s.
+- Stopping the queries for any late handshakes: one crash then stalled writes for 6 s instead of 0.8 s, as a developer showed in the simulator.
+  The queries about four nodes need at most 24 connections. The silent nodes are counted over the whole overload, because their number
+  varies, and at a start they are nearly all nodes.
 
-**Cost.** While a node's handshakes are late, it proves no lapse and detours around no link, so a failure
+**Cost.** While a node's handshakes are late after five silent nodes, it proves no lapse and detours around no link, so a failure
 delays its writes by up to P + L. A peer that accepts TCP and stays silent holds a socket for 30 s instead of 5 s.
 
-**Tests.** `OverloadTest`, `HandshakeMonitorTest`, `ConnectionStormTest`, `SilentNodeTest`, `CrashAfterLateHandshakes`, the expected failure `LateHandshakesDelayAFailover`, `OnlyMessagesAboutLatePeersAreOptional`, and
+**Tests.** `OverloadTest`, `HandshakeMonitorTest`, `ConnectionStormTest`, `SilentNodeTest`, `CrashAfterLateHandshakes`, `CrashDuringLateHandshakes`,
+`CutLinkDuringLateHandshakes`, the expected failure `LateHandshakesAfterManySilentNodesDelayAFailover`, `OnlyMessagesAboutLatePeersAreOptional`, and
 `test_handshake_threads_and_local_etcd_have_the_priority_of_the_control_thread`.
 Nothing was run on separate machines, so it is unknown whether this caused the collapses of 1,000 nodes.
