@@ -25,10 +25,10 @@ def store_large_blobs(cluster, blob_count, blob_size):
     return values
 
 
-def store_long_keys(cluster, key_count, key_size):
+def store_long_keys(cluster, key_count, key_size, ttl=None):
     with coblob.connect(cluster.get_socket(1), timeout=60) as client:
         for index in range(key_count):
-            client.put_async(f"{index}/".ljust(key_size, "k"), b"v")
+            client.put_async(f"{index}/".ljust(key_size, "k"), b"v", ttl=ttl)
             if index % 1000 == 0:
                 client.flush()
 
@@ -49,6 +49,21 @@ def test_save_does_not_copy_the_keys(start_cluster):
     _, _, usage = os.wait4(cluster.get_node(0)["pid"], 0)
     assert get_saved_file(cluster, 0).stat().st_size > key_count * key_size
     assert (usage.ru_maxrss << 10) - initial_peak_bytes < key_count * key_size / 4
+
+
+def test_full_nodes_with_long_expiring_keys_stay_within_the_limit(start_cluster):
+    total_mebibytes, key_size = 320, 1000
+    key_count = int(0.98 * 0.55 * total_mebibytes * MIB / (key_size + 1 + 320))
+    cluster = start_cluster(node_count=3, memory=f"{total_mebibytes}MiB")
+    store_long_keys(cluster, key_count, key_size, ttl=3600)
+    # The reads fill the caches and the directories, and node 0 then takes over the shards of the others.
+    for index in range(3):
+        client = cluster.connect(index, timeout=60)
+        for start in range(index, key_count, 3000):
+            keys = [f"{number}/".ljust(key_size, "k") for number in range(start, min(start + 3000, key_count), 3)]
+            assert all(view is not None for view in client.get_many(keys))
+    cluster.terminate_nodes(1, 2)
+    assert get_peak_mebibytes(cluster, 0) <= total_mebibytes + 64
 
 
 def test_first_node_of_a_start_does_not_copy_all_keys_at_once(start_cluster):

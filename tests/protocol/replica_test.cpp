@@ -154,6 +154,29 @@ TEST(ReplicaTest, AbsentBlobHasNoExpiry) {
   EXPECT_TRUE(replica.get_expiries().empty());
 }
 
+TEST(ReplicaTest, ExpiriesKeepKeysOfEachSizeInOrder) {
+  TestNode node(1);
+  Replica replica(node.context, {});
+  std::vector<std::string> keys;
+  Version version = 0;
+  for (size_t size = 1; size <= kMaxKeySize; ++size) {
+    LogEntry entry = make_put(keys.emplace_back(size, size <= 100 ? 'a' : '\xff').c_str(), ++version);
+    entry.time_to_live = 1s;
+    replica.append_entry(std::move(entry));
+    replica.commit_next_entry();
+  }
+  std::vector<std::string> expiring_keys;
+  for (const auto& [expiry, key] : replica.get_expiries()) expiring_keys.emplace_back(key);
+  EXPECT_EQ(expiring_keys, keys);
+  for (const std::string& key : keys) {
+    EXPECT_NE(replica.find_blob(key), nullptr);
+    replica.append_entry({.version = ++version, .key = key});
+    replica.commit_through(replica.get_last_index());
+  }
+  EXPECT_EQ(replica.get_blob_count(), 0U);
+  EXPECT_TRUE(replica.get_expiries().empty());
+}
+
 TEST(ReplicaTest, DiscardedEntriesLeaveNoTrace) {
   TestNode node(1);
   Replica replica(node.context, {});

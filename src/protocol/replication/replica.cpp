@@ -124,14 +124,14 @@ void Replica::store_blob(const std::string& key, Blob blob) {
   const auto stored = blobs_.try_emplace(key).first;
   const Blob& previous = stored->second;
   if (previous.version >= blob.version && previous.payload.is_present()) return;
-  if (previous.expiry != kDistantFuture) expiries_.erase({previous.expiry, key});
+  if (previous.expiry != kDistantFuture) expiries_.erase({previous.expiry, stored->first});
   const uint64_t added_bytes = get_footprint(key, blob.payload);
   const uint64_t removed_bytes = get_footprint(key, previous.payload);
   adjust_byte_count(added_bytes, removed_bytes);
   blob_bytes_ += added_bytes - removed_bytes;
   if (uses_budget_) context_.blob_bytes += added_bytes - removed_bytes;
   if (blob.payload.is_present()) {
-    if (blob.expiry != kDistantFuture) expiries_.emplace(blob.expiry, key);
+    if (blob.expiry != kDistantFuture) expiries_.emplace(blob.expiry, stored->first);
     stored->second = std::move(blob);
     return;
   }
@@ -139,7 +139,7 @@ void Replica::store_blob(const std::string& key, Blob blob) {
   if (!is_complete()) tombstones_[key] = blob.version;
 }
 
-const Replica::Blob* Replica::find_blob(const std::string& key) const {
+const Replica::Blob* Replica::find_blob(std::string_view key) const {
   const auto found = blobs_.find(key);
   return found != blobs_.end() ? &found->second : nullptr;
 }
@@ -162,14 +162,15 @@ ListOutcome Replica::list_keys(const ListRequest& request) const {
   uint64_t key_bytes = 0;
   auto blob = request.start_after < request.prefix ? blobs_.lower_bound(request.prefix)
                                                    : blobs_.upper_bound(request.start_after);
-  for (; blob != blobs_.end() && blob->first.starts_with(request.prefix); ++blob) {
-    if (request.is_exact && blob->first != request.prefix) break;
+  for (; blob != blobs_.end() && blob->first.get_text().starts_with(request.prefix); ++blob) {
+    const std::string_view key = blob->first;
+    if (request.is_exact && key != request.prefix) break;
     outcome.has_more = outcome.keys.size() >= limit ||
                        (outcome.keys.size() >= kMinListReplyLength && key_bytes >= limit * kListBytesPerKey);
     if (outcome.has_more) break;
-    key_bytes += blob->first.size();
-    outcome.keys.push_back(
-        {blob->first, blob->second.version, blob->second.payload.size, context_.get_time_to_live(blob->second.expiry)});
+    key_bytes += key.size();
+    outcome.keys.push_back({std::string(key), blob->second.version, blob->second.payload.size,
+                            context_.get_time_to_live(blob->second.expiry)});
   }
   return outcome;
 }
@@ -239,13 +240,13 @@ BackfillPage Replica::read_page(const BackfillRequest& request) const {
   const uint64_t max_bytes = std::min<uint64_t>(request.max_bytes, context_.config.max_backfill_page_bytes);
   for (uint64_t page_bytes = 0; page_bytes <= max_bytes;
        page_bytes += kBlobOverheadBytes + page.blobs.back().key.size() + page.blobs.back().payload.size) {
-    if (tombstone != tombstones_.end() && (next == blobs_.end() || tombstone->first < next->first)) {
+    if (tombstone != tombstones_.end() && (next == blobs_.end() || tombstone->first < next->first.get_text())) {
       page.blobs.push_back({tombstone->first, tombstone->second});
       ++tombstone;
     } else if (next != blobs_.end()) {
       const auto& [key, blob] = *next++;
       const Payload payload = blob.version > request.known_version ? blob.payload : Payload();
-      page.blobs.push_back({key, blob.version, payload, context_.get_time_to_live(blob.expiry, downtime)});
+      page.blobs.push_back({std::string(key), blob.version, payload, context_.get_time_to_live(blob.expiry, downtime)});
     } else {
       break;
     }
@@ -303,7 +304,7 @@ void Replica::visit_saved_blobs(const std::vector<const Replica*>& earlier_repli
              earlier_blob->payload.value == blob.payload.value;
     });
     const Duration time_to_live = context_.get_time_to_live(blob.expiry, downtime);
-    visitor({entry.first, blob.version, blob.payload.id, blob.payload.value, time_to_live}, is_duplicate);
+    visitor({std::string(entry.first), blob.version, blob.payload.id, blob.payload.value, time_to_live}, is_duplicate);
   }
   for (const auto& [key, version] : tombstones_) visitor({key, version}, /*is_duplicate=*/false);
   for (const LogEntry& entry : copy_entries_after(commit_.index))

@@ -7,6 +7,7 @@
 
 #include "protocol/format/messages.h"
 #include "protocol/format/saved_state.h"
+#include "protocol/replication/shared_key.h"
 #include "protocol/runtime/context.h"
 
 namespace coblob::protocol {
@@ -29,7 +30,7 @@ class Replica {
     uint64_t footprint = 0;
   };
 
-  using Expiries = absl::btree_set<std::pair<Time, std::string>>;
+  using Expiries = absl::btree_set<std::pair<Time, SharedKey>>;
 
   Replica(Context& context, LogPosition base) : context_(context), base_(base), commit_(base) {
     ++context_.active_replica_count;
@@ -81,7 +82,7 @@ class Replica {
   void commit_through(uint64_t index);
 
   // Returns the committed blob, or null if key is absent.
-  const Blob* find_blob(const std::string& key) const;
+  const Blob* find_blob(std::string_view key) const;
   // Returns the state that key has after the uncommitted entries.
   KeyState get_latest_state(const std::string& key) const;
   ListOutcome list_keys(const ListRequest& request) const;
@@ -132,7 +133,7 @@ class Replica {
   TailOrigin origin_;
   std::deque<LogEntry> log_;
   std::deque<Time> log_expiries_;  // One for each entry of log_.
-  absl::btree_map<std::string, Blob> blobs_;
+  absl::btree_map<SharedKey, Blob, SharedKey::Compare> blobs_;
   absl::btree_map<std::string, Version> tombstones_;  // Only until the replica is complete.
   Expiries expiries_;
   std::map<NodeId, Results> results_;

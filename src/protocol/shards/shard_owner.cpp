@@ -384,12 +384,12 @@ void ShardOwner::order_expiries(size_t min_count) {
   if (!has_expired_blobs() || get_write_status() != Status::kOk) return;
   const size_t min_log_size = replica_.get_log().size() + min_count;
   // Each visited key has an entry in the log afterwards, which bounds the loop.
-  for (const auto& [expiry, key] : replica_.get_expiries()) {
+  for (const auto& [expiry, shared_key] : replica_.get_expiries()) {
     const size_t log_size = replica_.get_log().size();
     const bool has_room =
         log_size < min_log_size ? has_log_space() : log_size < kMaxExpiryLogEntries && replicator_.has_window();
     if (expiry > context_.now || !has_room) break;
-    if (!expiring_keys_.contains(key)) append_expiry(key);
+    if (const std::string key(shared_key); !expiring_keys_.contains(key)) append_expiry(key);
   }
 }
 
