@@ -202,6 +202,28 @@ TEST_F(ReplicaBudgetScenario, OverwriteOfAKeyThatShrinksMeanwhileNeedsOnlyTheDif
   EXPECT_STREQ(get_status_name(overwrite.wait_for_outcome().status), "ok");
 }
 
+TEST_F(ReplicaBudgetScenario, PutFitsAfterADeleteThatAMemberHasNotReceived) {
+  start_cluster();
+  put_blobs(kShard, kMaxBlobCount);
+  MessageHold& appends = hold_messages<protocol::Append>(owner_, second_backup_);
+  const Future<WriteOutcome> removal = start_write(reader_, kDelete);
+  const Future<WriteOutcome> put = start_write(writer_, make_put(0));
+  appends.release_messages();
+  finish_write(removal);
+  EXPECT_STREQ(get_status_name(put.wait_for_outcome().status), "ok");
+}
+
+TEST_F(ReplicaBudgetScenario, PutThatDoesNotFitAfterAnUncommittedDeleteFails) {
+  start_cluster();
+  put_blobs(kShard, kMaxBlobCount);
+  MessageHold& appends = hold_messages<protocol::Append>(owner_, second_backup_);
+  const Future<WriteOutcome> removal = start_write(reader_, kDelete);
+  const Future<WriteOutcome> put = start_write(writer_, {.key = 0, .value_size = kValueSize + 1});
+  appends.release_messages();
+  finish_write(removal);
+  EXPECT_STREQ(get_status_name(put.wait_for_outcome().status), "out_of_memory");
+}
+
 TEST_F(ReplicaBudgetScenario, UncommittedOverwritesOfOneKeyCountOnce) {
   start_cluster();
   put_blobs(kShard, kMaxBlobCount);

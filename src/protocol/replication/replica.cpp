@@ -156,6 +156,15 @@ Replica::KeyState Replica::get_latest_state(const std::string& key) const {
   return blob != nullptr ? KeyState{blob->version, blob->expiry, get_footprint(key, blob->payload)} : KeyState();
 }
 
+uint64_t Replica::find_max_footprint(const std::string& key) const {
+  const Blob* blob = find_blob(key);
+  uint64_t footprint = blob != nullptr ? get_footprint(key, blob->payload) : 0;
+  for (const LogEntry& entry : log_) {
+    if (entry.key == key) footprint = std::max(footprint, get_footprint(key, entry.payload));
+  }
+  return footprint;
+}
+
 ListOutcome Replica::list_keys(const ListRequest& request) const {
   ListOutcome outcome;
   const uint32_t limit = std::min(request.limit, kMaxListLimit);

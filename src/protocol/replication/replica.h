@@ -85,6 +85,8 @@ class Replica {
   const Blob* find_blob(std::string_view key) const;
   // Returns the state that key has after the uncommitted entries.
   KeyState get_latest_state(const std::string& key) const;
+  // Returns the largest footprint of key among its committed blob and its uncommitted entries.
+  uint64_t find_max_footprint(const std::string& key) const;
   ListOutcome list_keys(const ListRequest& request) const;
   // The committed blobs that have a time to live, by expiry.
   const Expiries& get_expiries() const { return expiries_; }

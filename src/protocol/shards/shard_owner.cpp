@@ -230,6 +230,11 @@ uint64_t ShardOwner::get_growth_bytes(const WriteRequest& request) const {
   return new_bytes - std::min(new_bytes, replica_.get_latest_state(request.key).footprint);
 }
 
+uint64_t ShardOwner::get_min_growth_bytes(const WriteRequest& request) const {
+  const uint64_t new_bytes = Replica::get_footprint(request.key, request.payload);
+  return new_bytes - std::min(new_bytes, replica_.find_max_footprint(request.key));
+}
+
 bool ShardOwner::has_memory(const WriteRequest& request, uint64_t reserved_bytes) const {
   const uint64_t allowance = replicator_.get_write_allowance();
   const uint64_t available_bytes = reserved_bytes + allowance - std::min(allowance, replica_.get_log_bytes());

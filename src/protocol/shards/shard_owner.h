@@ -37,6 +37,8 @@ class ShardOwner {
   bool has_log_space() const;
   // Returns by how much request would increase the size that each replica has once its log has committed.
   uint64_t get_growth_bytes(const WriteRequest& request) const;
+  // Returns the least such growth of a member, whose log can end at any uncommitted entry.
+  uint64_t get_min_growth_bytes(const WriteRequest& request) const;
   // True if request needs no memory beyond reserved_bytes and the write allowances of the members.
   bool has_memory(const WriteRequest& request, uint64_t reserved_bytes) const;
   // Returns the status that the write has if it commits.

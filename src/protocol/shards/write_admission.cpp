@@ -205,7 +205,10 @@ void WriteAdmission::handle_stage_reply(NodeId sender, const StageReply& reply) 
   Stage& stage = found->second;
   if (reply.status == Status::kResourceExhausted) shorten_sharer_waits();
   if (reply.status != Status::kOk) {
-    if (stage.awaited_members.contains(sender)) finish_stage(reply.id, reply.status, sender);
+    if (stage.awaited_members.contains(sender)) {
+      const bool is_retriable = reply.status == Status::kOutOfMemory && may_count_key_twice(stage);
+      finish_stage(reply.id, is_retriable ? Status::kResourceExhausted : reply.status, sender);
+    }
     return;
   }
   if (stage.awaited_members.contains(sender) && reply.bytes_per_second != 0)
@@ -213,6 +216,12 @@ void WriteAdmission::handle_stage_reply(NodeId sender, const StageReply& reply) 
   stage.awaited_members.erase(sender);
   stage.awaited_sharers.erase(sender);
   check_stage(reply.id, stage);
+}
+
+bool WriteAdmission::may_count_key_twice(const Stage& stage) {
+  const WriteRequest& request = stage.attempt.request;
+  const OwnerHandle owner = table_.activate_owner(request.shard, request.term);
+  return owner && owner->get_min_growth_bytes(request) < stage.reserved_bytes;
 }
 
 // A sharer without the value drops its copy, and its workers wait for the new one. The last sharers get less time than
