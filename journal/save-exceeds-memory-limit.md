@@ -13,7 +13,6 @@ whole file first, because the checksum must be verified before etcd assigns the 
 
 **Cost.** None known.
 
-**Open.** With other loads on the machine, one of three nodes reached 1,094 MiB during that stop in 1 of 9 runs; the limit is 1,088. The other
-runs stayed below 1,072 MiB. The cause was not traced.
+One of nine later runs still exceeded the limit, because [the expiry index copied each key](expiry-index-copied-keys.md).
 
 **Test.** `test_save_does_not_copy_the_keys`: with 0.3.0, the peak grows by 41 MiB for 38 MiB of keys.
