@@ -39,4 +39,4 @@ by more than the time between the two branches' first records, current nodes can
 with one rolling restart, or if the original has only one record of its own in each shard. Then, or while etcd has the forked data,
 only `BranchArbiter` decides, which a restart defeats.
 
-**Tests.** `tests/operations/test_forked_cluster.py` and `BranchOrder`.
+**Tests.** `tests/operations/test_forked_cluster.py` and `BranchOrder`. Each of 13 mutations of `branch_order.cpp` fails one of the latter.

@@ -56,6 +56,36 @@ TEST(BranchOrder, AncestorIsNoFork) {
   const ShardBranch descendant = ShardBranch(ancestor).replace_members(0, {4, 5, 6}, 1s);
   EXPECT_FALSE(has_forked(ancestor, descendant));
   EXPECT_FALSE(has_forked(descendant, ancestor));
+  EXPECT_FALSE(has_forked(ShardBranch(descendant).replace_members(0, {5, 6, 7}, 3s), ancestor));
+}
+
+TEST(BranchOrder, SecondOriginalRecordMustPrecedeTheFirstForkedOne) {
+  const ShardBranch original = ShardBranch().change_members(0, {1, 2, 4}, 1s).change_members(0, {1, 2, 4}, 3s);
+  for (const WallTime time : {2s, 3s, 4s}) {
+    const ShardBranch fork = ShardBranch().change_members(0, {3, 5, 6}, time).change_members(0, {3, 5, 6}, 5s);
+    EXPECT_EQ(has_forked(original, fork), time > 3s);
+  }
+}
+
+TEST(BranchOrder, CommonRecordsDoNotAffectTheOrder) {
+  const ShardBranch ancestor = ShardBranch().replace_members(0, {1, 2, 4}, 1s);
+  const ShardBranch original = ShardBranch(ancestor).replace_members(0, {1, 2, 5}, 2s);
+  const ShardBranch fork = ShardBranch(ancestor).replace_members(0, {4, 6, 7}, 3s);
+  EXPECT_TRUE(has_forked(original, fork));
+  EXPECT_FALSE(has_forked(fork, original));
+}
+
+TEST(BranchOrder, NewMemberOfBothBranchesHidesNoFork) {
+  EXPECT_TRUE(
+      has_forked(ShardBranch().replace_members(0, {1, 2, 4}, 1s), ShardBranch().replace_members(0, {3, 4, 5}, 2s)));
+}
+
+TEST(BranchOrder, MarksOfNodeRecordsAreIgnored) {
+  std::vector<RecordMark> original = ShardBranch().replace_members(0, {1, 2, 4}, 1s).get_marks();
+  std::vector<RecordMark> fork = ShardBranch().replace_members(0, {3, 5, 6}, 2s).get_marks();
+  original.push_back({get_node_key("first"), 5});
+  fork.push_back({get_node_key("second"), 5});
+  EXPECT_EQ(find_forked_shard(original, fork), get_shard_key(ShardId{}));
 }
 
 TEST(BranchOrder, ChangeAfterTheDataIsPutBackDoesNotReverseTheOrder) {
