@@ -21,8 +21,13 @@ The times serve as tokens, and also [order the branches](fork-after-a-restart.md
 shards, a reply with all records can exceed the frame limit, and the node must read etcd instead. A node that refused etcd, and
 cannot read it while the current data advances a shard by 32 epochs, needs a restart.
 
-**Still open.** A branch that is 32 epochs ahead on each shard that the other changed, and has replaced all members, passes the
-rebuild, and a node that read no etcd meanwhile. Such a record is just what a node meets after a long stop, and only an unbounded
-list could tell them apart. Refusing every unproved successor was rejected: it would refuse each old saved file.
+**Longer forks in a rebuild.** A branch that was 32 epochs ahead, and had replaced all members, passed the rebuild. But a shard leaves its
+holders only through a recovery, whose request tells one of them the later record, or through a reset. `require_handovers` therefore refuses
+a record without such a reset if the last incarnations of all holders of an earlier record saved no later one. Refusing every unproved
+successor was rejected: it would refuse each old saved file.
 
-**Tests.** `ShardForkScenario`. `LongForkIsNotMerged` is expected to fail.
+**Still open.** Such a branch passes the rebuild if a holder of each changed shard has no current file, and passes a running node that read no
+etcd meanwhile. The same records result if that holder, or any other member, handed the shard over while the others were cut off. Only a list
+of all ancestors could tell the two apart.
+
+**Tests.** `ShardForkScenario`. `LongForkIsNotMergedAfterACrash` is expected to fail.

@@ -4,6 +4,7 @@
 #include "protocol/cluster/lineage.h"
 #include "protocol/cluster/record_restore.h"
 #include "protocol/format/record_format.h"
+#include "protocol/metadata/greeting.h"
 #include "protocol/runtime/context.h"
 #include "scenario.h"
 
@@ -205,21 +206,59 @@ TEST_F(HistoryScenario, ForkEndsOnTheConnectionsFromBeforeThePartition) {
 // Neither group reads the other's etcd data, so each learns its last shard record during an etcd outage of the other.
 class UnobservedRestoreScenario : public HistoryScenario {
  protected:
-  // Returns 7 s before the partition ends. etcd then has the forked data, and only forked_nodes_ reach it.
-  void start_fork() {
+  // Returns with etcd holding the forked data, which only forked_nodes_ reach.
+  void start_fork(Duration forked_wall_clock_error = {}) {
+    partition_cluster();
+    for (const NodeId node : forked_nodes_) get_daemon(node).wall_clock_error = forked_wall_clock_error;
+    restore_snapshot();
+  }
+
+  // With has_late_node, spares_[2] is in neither group and never reaches etcd. The caller cuts its links.
+  void partition_cluster(bool has_late_node = false) {
     start_with_cached_value();
-    const MetadataStore::Data snapshot = cluster_->metadata.get_data();
+    snapshot_ = cluster_->metadata.get_data();
     forked_nodes_ = {second_backup_, spares_[0], spares_[1]};
     current_nodes_ = {owner_, first_backup_, writer_, reader_, spares_[2], spares_[3]};
-    set_outages(forked_nodes_, 15s);
-    partition_nodes(forked_nodes_, 35s);
+    if (has_late_node) {
+      std::erase(current_nodes_, spares_[2]);
+      set_outages({spares_[2]}, 1h);
+      suppress_handshakes({spares_[2]}, current_nodes_);
+      suppress_handshakes({spares_[2]}, forked_nodes_);
+    }
+    set_outages(forked_nodes_, 1h);
+    partition_end_time_ = get_time() + partition_duration_;
+    for (const NodeId node : forked_nodes_) cut_links(node, current_nodes_, partition_duration_);
+  }
+
+  void restore_snapshot(bool do_current_nodes_read_snapshot = false) {
     run_for(10s);
-    set_outages(current_nodes_, 1h);
-    run_for(4s);
-    load_wrong_data(snapshot);
+    if (do_current_nodes_read_snapshot) {
+      load_wrong_data(snapshot_);
+      run_for(4s);
+      set_outages(current_nodes_, 1h);
+    } else {
+      set_outages(current_nodes_, 1h);
+      run_for(4s);
+      load_wrong_data(snapshot_);
+    }
     cluster_->has_wrong_metadata = false;  // forked_nodes_ cannot detect this restore.
+    set_outages(forked_nodes_, 1s);
     run_for(14s);
-    ASSERT_EQ(get_daemon(spares_[0]).get_node().get_context().map.get_record(kShard).get_owner(), second_backup_);
+    ASSERT_EQ(get_known_record(spares_[0]).get_owner(), second_backup_);
+  }
+
+  // Only current_nodes_ reach etcd afterwards.
+  void replace_forked_data() {
+    set_outages(forked_nodes_, 1h);
+    cluster_->metadata.replace_data(current_data_);
+    set_outages(current_nodes_, {});
+  }
+
+  void cut_links(NodeId node, const std::vector<NodeId>& peers, Duration duration) {
+    for (const NodeId peer : peers) {
+      cluster_->network.cut_link(get_daemon(node).get_host(), get_daemon(peer).get_host(), duration);
+      cluster_->network.cut_link(get_daemon(peer).get_host(), get_daemon(node).get_host(), duration);
+    }
   }
 
   void set_outages(const std::vector<NodeId>& nodes, Duration duration) {
@@ -227,7 +266,7 @@ class UnobservedRestoreScenario : public HistoryScenario {
   }
 
   void run_past_partition() {
-    run_for(6s);
+    run_for(partition_end_time_ - get_time() - 1s);
     ASSERT_EQ(count_running_nodes(forked_nodes_), forked_nodes_.size());
     ASSERT_EQ(count_running_nodes(current_nodes_), current_nodes_.size());
     // The connections have timed out.
@@ -235,10 +274,32 @@ class UnobservedRestoreScenario : public HistoryScenario {
     run_for(15s);
   }
 
+  // The simulator exchanges greetings also over cut links.
+  void suppress_handshakes(const std::vector<NodeId>& nodes, const std::vector<NodeId>& peers) {
+    for (const NodeId node : nodes) {
+      for (const NodeId peer : peers) {
+        get_daemon(node).greeted_peers.insert(&get_daemon(peer));
+        get_daemon(peer).greeted_peers.insert(&get_daemon(node));
+      }
+    }
+  }
+
+  void expect_only_current_nodes_running() {
+    EXPECT_EQ(count_running_nodes(forked_nodes_), 0);
+    EXPECT_EQ(count_running_nodes(current_nodes_), current_nodes_.size());
+  }
+
   size_t count_running_nodes(const std::vector<NodeId>& nodes) {
     return std::ranges::count_if(nodes, [this](NodeId node) { return get_daemon(node).is_running(); });
   }
 
+  const protocol::ShardRecord& get_known_record(NodeId node) {
+    return get_daemon(node).get_node().get_context().map.get_record(kShard);
+  }
+
+  Duration partition_duration_ = 35s;
+  TrueTime partition_end_time_;
+  MetadataStore::Data snapshot_;
   std::vector<NodeId> forked_nodes_;
   std::vector<NodeId> current_nodes_;
 };
@@ -246,19 +307,96 @@ class UnobservedRestoreScenario : public HistoryScenario {
 TEST_F(UnobservedRestoreScenario, ForkEndsIfOnlyItsNodesUseEtcd) {
   start_fork();
   run_past_partition();
-  EXPECT_EQ(count_running_nodes(forked_nodes_), 0);
-  EXPECT_EQ(count_running_nodes(current_nodes_), current_nodes_.size());
+  expect_only_current_nodes_running();
 }
 
-// A known issue: BranchArbiter::is_peer_mark_from_outage is true on both branches.
+// Its proposal times precede those of the current records.
+TEST_F(UnobservedRestoreScenario, ForkWithASlowWallClockEndsIfOnlyItsNodesUseEtcd) {
+  start_fork(/*forked_wall_clock_error=*/-1h);
+  run_past_partition();
+  EXPECT_EQ(count_running_nodes(forked_nodes_), 0);
+}
+
 TEST_F(UnobservedRestoreScenario, CurrentNodesOutlastTheFork) {
   start_fork();
-  set_outages(forked_nodes_, 1h);
-  cluster_->metadata.replace_data(current_data_);
-  set_outages(current_nodes_, {});
+  replace_forked_data();
   run_past_partition();
+  expect_only_current_nodes_running();
+}
+
+// A known issue: the proposal times contradict the order in which the nodes learned their records.
+TEST_F(UnobservedRestoreScenario, CurrentNodesOutlastAForkWithASlowWallClock) {
+  start_fork(/*forked_wall_clock_error=*/-1h);
+  replace_forked_data();
+  run_past_partition();
+  EXPECT_EQ(count_running_nodes(forked_nodes_), 0);
   const size_t running_node_count = count_running_nodes(current_nodes_);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(running_node_count, current_nodes_.size()), "running_node_count");
+}
+
+TEST_F(UnobservedRestoreScenario, CurrentNodeEndsTheForkOnAConnectionFromBeforeThePartition) {
+  start_fork();
+  suppress_handshakes(forked_nodes_, current_nodes_);
+  replace_forked_data();
+  run_for(15s);
+  for (const NodeId node : forked_nodes_)
+    get_daemon(node).deliver_frame(owner_, encode_object(protocol::Message(protocol::MetadataRequest())));
+  run_for(5s);
+  expect_only_current_nodes_running();
+}
+
+// The new incarnations have had no etcd outage, and have a higher revision than the current nodes.
+TEST_F(UnobservedRestoreScenario, CurrentNodesOutlastAForkWhoseNodesRestarted) {
+  partition_duration_ = 90s;
+  start_fork();
+  for (NodeId& node : forked_nodes_) {
+    const HostIndex host = get_daemon(node).get_host();
+    crash_node(node);
+    node = cluster_->start_daemon(host).get_id();
+    suppress_handshakes({node}, current_nodes_);
+    run_for(15s);
+  }
+  replace_forked_data();
+  run_past_partition();
+  expect_only_current_nodes_running();
+}
+
+TEST_F(UnobservedRestoreScenario, ForkedRecordThatIsLearnedDuringALaterOutageStopsNoCurrentNode) {
+  partition_duration_ = 90s;
+  partition_cluster(/*has_late_node=*/true);
+  const NodeId late_node = spares_[2];
+  cut_links(late_node, current_nodes_, partition_duration_);
+  cut_links(late_node, forked_nodes_, 40s);
+  restore_snapshot(/*do_current_nodes_read_snapshot=*/true);
+  replace_forked_data();
+  run_for(8s);
+  set_outages(current_nodes_, 1h);
+  ASSERT_EQ(get_known_record(late_node).get_owner(), owner_);
+  ASSERT_TRUE(
+      cluster_->context.poll_until([&] { return get_known_record(late_node).get_owner() == second_backup_; }, 45s));
+  set_outages(current_nodes_, 1s);
+  forked_nodes_.push_back(late_node);
+  run_past_partition();
+  expect_only_current_nodes_running();
+}
+
+// The forked nodes learned their records before late_node learned the current one.
+TEST_F(UnobservedRestoreScenario, CurrentRecordThatIsLearnedLateDoesNotReverseTheOrder) {
+  partition_duration_ = 60s;
+  partition_cluster(/*has_late_node=*/true);
+  const NodeId late_node = spares_[2];
+  cut_links(late_node, current_nodes_, 34s);
+  cut_links(late_node, forked_nodes_, partition_duration_);
+  // Only late_node reaches the forked nodes when the partition ends.
+  for (const NodeId node : current_nodes_) cut_links(node, forked_nodes_, 1h);
+  restore_snapshot();
+  set_outages(forked_nodes_, 20s);
+  ASSERT_TRUE(get_known_record(late_node).has_member(second_backup_));
+  run_for(18s);
+  ASSERT_FALSE(get_known_record(late_node).has_member(second_backup_));
+  current_nodes_.push_back(late_node);
+  run_past_partition();
+  expect_only_current_nodes_running();
 }
 
 // The parameter is the number of drained nodes that never started again.
@@ -396,16 +534,23 @@ class ShardForkScenario : public OvertakenHistoryScenario {
         20s);
   }
 
-  bool is_fork_merged(const MetadataItem& item) {
+  // The states of spares_[1] and of informed_node have item. crashed_node has no state.
+  bool is_fork_merged(const MetadataItem& item, NodeId informed_node = kNoNode, NodeId crashed_node = kNoNode) {
     std::vector<protocol::NamedState> states;
+    std::vector<std::string> destroyed_names;
     for (Daemon* daemon : cluster_->get_running_daemons()) {
+      if (daemon->get_id() == crashed_node) {
+        destroyed_names.push_back(get_host_name(daemon->get_host()));
+        continue;
+      }
+      const bool has_item = daemon->get_id() == spares_[1] || daemon->get_id() == informed_node;
       protocol::SavedState state{.cluster_id = daemon->get_node().get_cluster_id(), .node_id = daemon->get_id()};
       for (const auto& [key, history] : cluster_->metadata.get_data().histories)
-        state.records.push_back(key == item.key && daemon->get_id() == spares_[1] ? item : history.back());
+        state.records.push_back(key == item.key && has_item ? item : history.back());
       states.push_back({get_host_name(daemon->get_host()), std::move(state)});
     }
     try {
-      protocol::restore_records(states, {});
+      protocol::restore_records(states, destroyed_names);
       return true;
     } catch (const std::runtime_error& error) {
       EXPECT_TRUE(std::string_view(error.what()).find("different versions of record") != std::string_view::npos)
@@ -438,6 +583,27 @@ TEST_F(ShardForkScenario, ForkFromAConnectedPeerIsIgnored) {
   EXPECT_EQ(get_daemon(owner_).get_node().get_context().map.get_record(kShard).epoch, get_record().epoch);
 }
 
+// The reply omits the contradictory record, because its revision is not above since_revision.
+TEST_F(ShardForkScenario, RecordsOfARejectedPeerAreIgnored) {
+  MetadataItem forked_item = fork_shard_record(/*keeps_replaced_member=*/false);
+  const protocol::ClusterMap& map = get_daemon(owner_).get_node().get_context().map;
+  const Revision revision = forked_item.revision = map.get_revision();
+  auto greeting =
+      decode_object<protocol::Greeting>(as_byte_span(get_daemon(reader_).get_node().get_greeting())).value();
+  greeting.branch.shard_mark = protocol::get_record_mark(forked_item);
+  protocol::NodeRecord node = *map.find_node(spares_[3]);
+  node.state = protocol::NodeState::kStopped;
+  MetadataItem node_item = protocol::encode_record(node);
+  node_item.revision = greeting.revision = revision + 1;
+  const protocol::MetadataReply reply{.since_revision = revision,
+                                      .changes = {.revision = node_item.revision, .items = {node_item}},
+                                      .greeting = encode_object(greeting)};
+  get_daemon(owner_).deliver_frame(reader_, encode_object(protocol::Message(reply)));
+  run_for(5s);
+  EXPECT_EQ(map.get_revision(), revision);
+  EXPECT_FALSE(get_daemon(owner_).get_status().has_etcd_regressed);
+}
+
 TEST_F(ShardForkScenario, LongForkWithAReplacedMemberIsNotMerged) {
   EXPECT_FALSE(is_fork_merged(fork_shard_record(/*keeps_replaced_member=*/true, protocol::kMaxProposalTimeCount)));
 }
@@ -446,10 +612,27 @@ TEST_F(ShardForkScenario, LongForkIsNotAdopted) {
   EXPECT_FALSE(is_fork_adopted(fork_shard_record(/*keeps_replaced_member=*/false, protocol::kMaxProposalTimeCount)));
 }
 
-// A known issue: this record can also follow the current one.
 TEST_F(ShardForkScenario, LongForkIsNotMerged) {
-  const bool is_merged =
-      is_fork_merged(fork_shard_record(/*keeps_replaced_member=*/false, protocol::kMaxProposalTimeCount));
+  EXPECT_FALSE(is_fork_merged(fork_shard_record(/*keeps_replaced_member=*/false, protocol::kMaxProposalTimeCount)));
+}
+
+TEST_F(ShardForkScenario, DistantSuccessorIsMergedIfTheShardCanHaveReachedItsMembers) {
+  const MetadataItem item = fork_shard_record(/*keeps_replaced_member=*/false, protocol::kMaxProposalTimeCount);
+  for (const NodeId member : get_record().get_nodes()) EXPECT_TRUE(is_fork_merged(item, /*informed_node=*/member));
+
+  const auto successor = std::get<protocol::ShardUpdate>(protocol::decode_record(item));
+  protocol::ShardUpdate reset = successor;
+  reset.record.reset_epoch = reset.record.membership_epoch;
+  EXPECT_TRUE(is_fork_merged(protocol::encode_record(reset)));
+  protocol::ShardUpdate unrecovered = successor;
+  unrecovered.record.history = {{get_record().membership_epoch, get_record().get_nodes()}};
+  EXPECT_TRUE(is_fork_merged(protocol::encode_record(unrecovered)));
+}
+
+// A known issue: the crashed member can also have handed the shard over.
+TEST_F(ShardForkScenario, LongForkIsNotMergedAfterACrash) {
+  const MetadataItem item = fork_shard_record(/*keeps_replaced_member=*/false, protocol::kMaxProposalTimeCount);
+  const bool is_merged = is_fork_merged(item, /*informed_node=*/kNoNode, /*crashed_node=*/first_backup_);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_merged), "is_merged");
 }
 

@@ -19,11 +19,11 @@ def replace_etcd_data(cluster, source_directory):
     cluster.restart_etcd()
 
 
-def restore_etcd_during_partition(start_cluster, backup_directory):
+def restore_etcd_during_partition(start_cluster, backup_directory, is_restore_observed=True):
     """Return the cluster, the nodes for which "key" is b"old", and those for which it is b"new".
 
     etcd has the snapshot from before that write. Its current data is in backup_directory / "current". The first nodes
-    are paused, and the others refuse etcd.
+    are paused. The others refuse etcd if is_restore_observed, and have otherwise been paused since before the restore.
     """
     cluster = start_cluster(node_count=6, settings={"cluster.shard_count": 1}, namespaces=True)
     cluster.connect().put("key", b"old", timeout=60)
@@ -43,11 +43,13 @@ def restore_etcd_during_partition(start_cluster, backup_directory):
     cluster.connect(other_indices[0]).put("key", b"new", timeout=60)
     cluster.wait_until_replicated(other_indices[0])
 
+    if not is_restore_observed:
+        cluster.pause_nodes(*other_indices)
     etcd.kill_member()
     shutil.copytree(data_directory, backup_directory / "current")
     replace_etcd_data(cluster, backup_directory / "snapshot")
     time.sleep(max(0, resume_time - time.monotonic()))
-    for index in other_indices:
+    for index in other_indices if is_restore_observed else []:
         wait_until(lambda index=index: cluster.get_status(index)["record_problem"], f"node {index} to refuse etcd")
     return cluster, cut_indices, other_indices
 

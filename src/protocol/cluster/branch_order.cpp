@@ -11,16 +11,6 @@ struct MarkPair {
   RecordMark fork{.rank = kFirstEpoch};
 };
 
-std::optional<uint64_t> find_common_epoch(const MarkPair& marks) {
-  for (uint64_t epoch = std::min(marks.original.rank, marks.fork.rank); epoch != 0; --epoch) {
-    const std::optional<WallTime> original_time = marks.original.find_proposal_time(epoch);
-    const std::optional<WallTime> fork_time = marks.fork.find_proposal_time(epoch);
-    if (!original_time || !fork_time) break;
-    if (original_time == fork_time) return epoch;
-  }
-  return std::nullopt;
-}
-
 // A commit needs all members, and a member that is in both records has seen only one branch of them.
 bool has_independent_members(const MarkPair& marks, uint64_t common_epoch) {
   const std::vector<ShardMember>& members = marks.original.members;
@@ -32,6 +22,16 @@ bool has_independent_members(const MarkPair& marks, uint64_t common_epoch) {
 }
 
 }  // namespace
+
+std::optional<uint64_t> find_common_epoch(const RecordMark& first, const RecordMark& second) {
+  for (uint64_t epoch = std::min(first.rank, second.rank); epoch != 0; --epoch) {
+    const std::optional<WallTime> first_time = first.find_proposal_time(epoch);
+    const std::optional<WallTime> second_time = second.find_proposal_time(epoch);
+    if (!first_time || !second_time) break;
+    if (first_time == second_time) return epoch;
+  }
+  return std::nullopt;
+}
 
 std::optional<std::string> find_forked_shard(const std::vector<RecordMark>& original,
                                              const std::vector<RecordMark>& fork) {
@@ -48,7 +48,7 @@ std::optional<std::string> find_forked_shard(const std::vector<RecordMark>& orig
   WallTime fork_start = WallTime::max();
   std::optional<std::string> forked_key;
   for (const auto& [key, marks] : shards) {
-    const std::optional<uint64_t> epoch = find_common_epoch(marks);
+    const std::optional<uint64_t> epoch = find_common_epoch(marks.original, marks.fork);
     if (!epoch) return std::nullopt;
     original_start = std::min(original_start, marks.original.find_proposal_time(*epoch + 2).value_or(WallTime::max()));
     fork_start = std::min(fork_start, marks.fork.find_proposal_time(*epoch + 1).value_or(WallTime::max()));

@@ -10,6 +10,9 @@
 
 namespace coblob::protocol {
 
+// Returns the last epoch for which two marks of one shard list the same proposal time.
+std::optional<uint64_t> find_common_epoch(const RecordMark& first, const RecordMark& second);
+
 // original and fork each have all shard records of one branch of a cluster; other marks are ignored.
 // Returns the key of a shard with which the members of original can have acknowledged writes that fork lacks, if the
 // proposal times prove that fork began later. They prove nothing unless each shard has a common ancestor among them.

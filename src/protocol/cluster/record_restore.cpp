@@ -118,6 +118,7 @@ class MergedRecords {
     // The cluster record has the lowest key.
     for (const auto& [key, known] : merge_items(states)) {
       std::visit([this](const auto& record) { add_record(record); }, decode_record(known.item));
+      witness_names_[key] = known.node_name;
     }
     if (cluster_.cluster_id == 0) refuse_restore("no file has the records of a cluster; files of version 1 have none");
     for (const auto& [name, state] : states) {
@@ -197,6 +198,48 @@ class MergedRecords {
         if (ancestor.id < first_unknown_ids[name] || saved_incarnations.contains(ancestor.id)) continue;
         crashed_nodes_.try_emplace(name, kNoNode);
         reloaded_nodes_ |= saved_incarnations;
+      }
+    }
+  }
+
+  // A shard leaves its holders only through a recovery, in which one of them learns a later record, or through a reset.
+  // So if all holders of a record have stopped without a later one, a record with other holders is from another branch.
+  // Unlike the proposal times, that proves a fork after any number of epochs.
+  void require_handovers(const std::vector<NamedState>& states) const {
+    struct LastRecord {
+      std::string node_name;
+      NodeSet incarnations;  // These have never known a later record.
+      ShardRecord record;
+    };
+    std::map<ShardId, std::vector<LastRecord>> unlisted_records;
+    for (const auto& [name, state] : states) {
+      const auto node = nodes_.find(name);
+      if (node == nodes_.end() || state.node_id != node->second.id) continue;
+      const NodeSet incarnations = get_saved_incarnations(node->second) - reloaded_nodes_;
+      for (const MetadataItem& item : state.records) {
+        const Record record = decode_record(item);
+        const auto* update = std::get_if<ShardUpdate>(&record);
+        if (update == nullptr || update->shard >= map_.get_shards().size()) continue;
+        const ShardRecord& newest = map_.get_record(update->shard);
+        if (!find_proposal_time(newest.proposal_times, newest.epoch, update->record.epoch))
+          unlisted_records[update->shard].push_back({name, incarnations, update->record});
+      }
+    }
+    for (const auto& [shard, last_records] : unlisted_records) {
+      const ShardRecord& newest = map_.get_record(shard);
+      const NodeSet newest_holders = newest.include_predecessors(newest.get_data_holders());
+      for (const LastRecord& last : last_records) {
+        const NodeSet holders(last.record.get_data_holders());
+        if (last.record.proposal_times.empty() || newest.reset_epoch > last.record.epoch ||
+            !(holders & newest_holders).empty())
+          continue;
+        NodeSet possible_sources = holders;
+        for (const LastRecord& other : last_records) {
+          if (other.record.epoch <= last.record.epoch) possible_sources -= other.incarnations;
+        }
+        const std::string key = get_shard_key(shard);
+        if (possible_sources.empty())
+          refuse_contradiction(last.node_name, witness_names_.at(key), absl::StrCat("versions of record '", key, "'"));
       }
     }
   }
@@ -295,7 +338,8 @@ class MergedRecords {
   ClusterMap map_;
   std::map<std::string, NodeRecord> nodes_;
   std::map<NodeId, RemovalRecord> removals_;
-  std::map<std::string, MetadataItem> base_items_;  // Of earlier rebuilds, by key.
+  std::map<std::string, MetadataItem> base_items_;    // Of earlier rebuilds, by key.
+  std::map<std::string, std::string> witness_names_;  // By key, the node whose state has the newest record.
   std::set<std::string> declared_names_;
   NodeSet saved_nodes_;     // With the predecessors whose replicas they loaded.
   NodeSet reloaded_nodes_;  // A start that these records lack may have loaded or replaced their replicas.
@@ -331,6 +375,7 @@ RestoredRecords restore_records(std::vector<NamedState> states, const std::vecto
   for (const std::string& name : destroyed_names) records.declare_destroyed(name);
   for (const LastStart& start : last_starts) records.add_last_start(start);
   records.add_hidden_crashes(used_states);
+  records.require_handovers(used_states);
   records.require_all_nodes();
   RestoredRecords restored = records.encode_records(rebuild_time);
   for (const std::string& name : destroyed_names) {

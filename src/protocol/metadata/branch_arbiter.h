@@ -1,7 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
+#include <vector>
 
 #include "protocol/format/record_format.h"
 #include "protocol/runtime/context.h"
@@ -17,6 +19,8 @@ struct BranchReport {
   // The last interval in which etcd lacked a record of the sender, and after which it had that record again.
   Duration regression_start_age{};
   Duration regression_end_age{};
+  // The value_hash of each of the last shard marks of peers that the sender has identified as part of a fork.
+  std::vector<uint64_t> forked_mark_hashes;
 };
 
 // Decides which of two nodes with contradictory records has followed a restored etcd. Agreement with etcd cannot decide
@@ -29,6 +33,9 @@ class BranchArbiter {
   // An interval between two applied reads is an outage if it contains a failed read or exceeds max_interval.
   void record_applied_read(Duration max_interval);
   void record_shard_mark(RecordMark mark);
+  void record_shard_epoch(ShardId shard, Epoch epoch);
+  // Later reports end each peer whose shard mark is mark.
+  void record_forked_mark(const RecordMark& mark);
   void record_refuted_mark(RecordMark mark, RecordMark refuting_mark);
   void record_regression();
   // is_exact is true if etcd has the very record that it had lacked, which no other branch can produce.
@@ -41,11 +48,21 @@ class BranchArbiter {
   bool is_peer_mark_from_outage(const BranchReport& peer) const;
   // True if this node learned its shard mark while etcd lacked records of the peer, which it has since regained.
   bool is_own_mark_from_regression(const BranchReport& peer) const;
+  // known is this node's record of the shard of peer.shard_mark. True if the two have diverged, and the peer's branch
+  // began later both by the proposal times and by the monotonic clocks. Neither suffices: a wall clock can be wrong,
+  // and a node can learn a record long after it was stored.
+  bool is_peer_mark_from_later_branch(const BranchReport& peer, const RecordMark& known) const;
+  bool is_forked_mark(const RecordMark& mark) const;
 
  private:
   struct Interval {
     Time start;
     Time end;
+  };
+
+  struct LearnedEpoch {
+    Epoch epoch = kNoEpoch;
+    Time time;
   };
 
   const Context& context_;
@@ -54,6 +71,8 @@ class BranchArbiter {
   std::deque<Interval> outages_;
   RecordMark shard_mark_;
   Time shard_mark_time_ = context_.now;
+  std::map<ShardId, std::vector<LearnedEpoch>> learned_epochs_;  // The last kMaxProposalTimeCount, oldest first.
+  std::vector<uint64_t> forked_mark_hashes_;
   RecordMark refuted_mark_;
   RecordMark refuting_mark_;
   Time regression_start_time_ = context_.now;

@@ -1,5 +1,7 @@
 #include "protocol/metadata/greeting.h"
 
+#include <algorithm>
+
 #include "protocol/cluster/branch_order.h"
 #include "protocol/cluster/lineage.h"
 
@@ -31,10 +33,14 @@ void arbitrate_branches(Context& context, MetadataSync& metadata, const Greeting
   BranchArbiter& arbiter = metadata.get_branch_arbiter();
   const BranchReport& peer = greeting.branch;
   const RecordMark& own_mark = arbiter.get_shard_mark();
+  const RecordMark known = get_record_mark(metadata.get_known_item(peer.shard_mark.key));
+  const auto report_fork = [&] {
+    context.report_failure(describe_fork(absl::StrCat("node '", greeting.node_name, "' knows")));
+  };
+  if (own_mark.rank != 0 && std::ranges::count(peer.forked_mark_hashes, own_mark.value_hash) != 0) return report_fork();
   const bool is_peer_refuted = metadata.contradicts_mark(peer.shard_mark);
   const bool is_refuted = own_mark.rank != 0 && peer.refuted_mark == own_mark;
-  if (is_peer_refuted)
-    arbiter.record_refuted_mark(peer.shard_mark, get_record_mark(metadata.get_known_item(peer.shard_mark.key)));
+  if (is_peer_refuted) arbiter.record_refuted_mark(peer.shard_mark, known);
   if (!has_fault && !is_refuted) return;
   const bool lacks_peer_mark = is_peer_refuted || peer.shard_mark.revision > context.map.get_revision();
   const bool peer_lacks_own_mark = is_refuted || own_mark.revision > greeting.revision;
@@ -42,10 +48,12 @@ void arbitrate_branches(Context& context, MetadataSync& metadata, const Greeting
   // use etcd, and the forked nodes do not.
   const bool is_later_branch = is_refuted && lacks_etcd(context) && !greeting.lacks_etcd &&
                                find_forked_shard({peer.refuting_mark}, {own_mark}).has_value();
-  if (is_later_branch || (lacks_peer_mark && arbiter.is_peer_mark_from_outage(peer)) ||
-      (peer_lacks_own_mark && arbiter.is_own_mark_from_regression(peer))) {
-    context.report_failure(describe_fork(absl::StrCat("node '", greeting.node_name, "' knows")));
-  }
+  if (is_later_branch || (peer_lacks_own_mark && arbiter.is_own_mark_from_regression(peer))) return report_fork();
+  if (!lacks_peer_mark || !arbiter.is_peer_mark_from_outage(peer)) return;
+  // etcd has lost the peer's record: through a restore, or because the current data has replaced the peer's fork. In
+  // the second case the peer ends instead of this node, when it receives the next greeting.
+  if (!arbiter.is_peer_mark_from_later_branch(peer, known)) return report_fork();
+  arbiter.record_forked_mark(peer.shard_mark);
 }
 
 }  // namespace

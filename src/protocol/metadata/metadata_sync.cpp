@@ -101,11 +101,19 @@ void MetadataSync::handle_request(NodeId sender, const MetadataRequest& request)
 void MetadataSync::handle_reply(MetadataReply reply) {
   if (registration_.revision == 0) return;
   // A connection can outlast a partition, and then has no handshake after a fork.
-  if (const std::optional<Greeting> greeting = decode_object<Greeting>(as_byte_span(reply.greeting)))
-    check_greeting(context_, *this, greeting->node_id, as_byte_span(reply.greeting));
-  if (!reply.regressed_mark) next_request_time_ = kDistantPast;
+  bool is_sender_rejected = false;
+  if (const std::optional<Greeting> greeting = decode_object<Greeting>(as_byte_span(reply.greeting))) {
+    is_sender_rejected = !check_greeting(context_, *this, greeting->node_id, as_byte_span(reply.greeting)).empty();
+    if (arbiter_.is_forked_mark(greeting->branch.shard_mark) && context_.failure_reason.empty()) {
+      return router_.send_message(greeting->node_id,
+                                  MetadataReply{.greeting = encode_object(make_greeting(context_, *this))});
+    }
+  }
+  // A rejected sender can be the current node, whose lost record keeps this one from changing a restored etcd.
   if (reply.regressed_mark && !regression_.is_verified(*reply.regressed_mark))
     regression_.verify_mark(*reply.regressed_mark);
+  if (is_sender_rejected) return;
+  if (!reply.regressed_mark) next_request_time_ = kDistantPast;
   for (const MetadataItem& item : reply.changes.items) {
     if (!context_.has_joined || !unreadable_items_.contains(item.key)) continue;
     const Record record = decode_record(item);
@@ -197,6 +205,7 @@ bool MetadataSync::contradicts_mark(const RecordMark& mark) const {
 }
 
 void MetadataSync::record_shard_change(ShardId shard) {
+  arbiter_.record_shard_epoch(shard, context_.map.get_record(shard).epoch);
   if (context_.has_joined && context_.map.get_update(shard).revision > arbiter_.get_shard_mark().revision)
     arbiter_.record_shard_mark(get_record_mark(get_known_item(get_shard_key(shard))));
 }

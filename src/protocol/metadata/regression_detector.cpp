@@ -29,9 +29,11 @@ bool is_in_own_lineage(const Context& context, const MetadataItem& item) {
 }
 
 std::string describe_fork(const std::string& witness) {
-  return absl::StrCat("this node has followed an etcd that was restored from an older state, and ", witness,
-                      " the shard records that were lost. Put the current etcd data back, or rebuild it with `coblobd "
-                      "--restore-records` without the file of this node");
+  return absl::StrCat(
+      witness, " shard records that contradict those of this node, so one of the two ",
+      "has followed an etcd that was restored from an older state. That is probably this node, but its saved file can ",
+      "be the current one, so keep it. Put the current etcd data back and start this node again: it ",
+      "refuses to start if that data lacks its records");
 }
 
 std::string describe_declaration(const std::string& node_name) {
