@@ -1,7 +1,6 @@
 """Nodes that took over a shard on a restored etcd exit when they learn of the lost records."""
 
 import contextlib
-import time
 
 import pytest
 
@@ -9,7 +8,6 @@ from support.daemon import wait_for_log
 from support.daemon_process import write_extra_config
 from support.etcd import Etcd
 from support.forked_cluster import (
-    MIN_OUTAGE_SECONDS,
     replace_etcd_data,
     restore_etcd_after_full_stop,
     restore_etcd_during_partition,
@@ -80,31 +78,27 @@ def test_forked_nodes_exit_after_the_current_nodes_restart(start_cluster, tmp_pa
     check_new_value(cluster, other_indices)
 
 
-@pytest.mark.parametrize("do_forked_nodes_restart", [False, True])
-def test_current_nodes_that_never_read_the_restored_etcd_outlast_the_fork(
-    start_cluster, tmp_path, do_forked_nodes_restart
-):
+def test_current_nodes_that_never_read_the_restored_etcd_outlast_the_fork(start_cluster, tmp_path):
     cluster, cut_indices, other_indices = restore_etcd_during_partition(
         start_cluster, tmp_path, is_restore_observed=False
     )
     start_fork(cluster, cut_indices)
-    if do_forked_nodes_restart:
-        cluster.terminate_nodes(*cut_indices)
-        cluster.restart_nodes(*cut_indices)
-        cluster.connect(cut_indices[0]).put("forked_key", b"second value", timeout=60)
+    # The new incarnations know no etcd outage, so only a current node can identify the fork.
+    cluster.terminate_nodes(*cut_indices)
+    cluster.restart_nodes(*cut_indices)
+    cluster.connect(cut_indices[0]).put("forked_key", b"second value", timeout=60)
+    cluster.wait_until_replicated(cut_indices[0])
     cluster.pause_nodes(*cut_indices)
     Etcd(cluster).kill_member()
     replace_etcd_data(cluster, tmp_path / "current")
     cluster.resume_nodes(*other_indices)
     check_new_value(cluster, other_indices)
-    time.sleep(MIN_OUTAGE_SECONDS)  # Each current node reads etcd, which ends its outage.
-    Etcd(cluster).kill_member()
-    cluster.resume_nodes(*cut_indices)
 
     cluster.heal_network()
+    cluster.isolate_nodes(*cut_indices, target="etcd")
+    cluster.resume_nodes(*cut_indices)
     check_forked_nodes_exit(cluster, cut_indices)
     assert cluster.get_running_indices() == sorted(other_indices)
-    cluster.restart_etcd()
     check_new_value(cluster, other_indices)
 
 
