@@ -17,11 +17,11 @@ std::filesystem::path get_last_record_path(const DaemonConfig& config) {
   return std::filesystem::path(config.state_directory) / protocol::kLastRecordFileName;
 }
 
-std::optional<protocol::SavedState> read_last_record_file(const std::filesystem::path& path) {
+std::optional<SavedFile> read_last_record_file(const std::filesystem::path& path) {
   if (!std::filesystem::exists(path)) return std::nullopt;
   const BufferedFile input(path, O_RDONLY, "r");
   SavedFile file = read_saved_records(input.get_stream(), std::filesystem::file_size(path));
-  return file.state.records.size() == 4 ? std::optional(std::move(file.state)) : std::nullopt;
+  return file.state.records.size() == 4 ? std::optional(std::move(file)) : std::nullopt;
 }
 
 template <typename T>
@@ -56,13 +56,14 @@ void save_last_record(const DaemonConfig& config, const MetadataItem& record, ui
 std::optional<protocol::LastStart> load_last_start(const DaemonConfig& config) {
   const std::filesystem::path path = get_last_record_path(config);
   try {
-    const std::optional<protocol::SavedState> state = read_last_record_file(path);
-    std::optional<protocol::NodeRecord> node = state ? protocol::decode_node_record(state->records[1]) : std::nullopt;
+    const std::optional<SavedFile> file = read_last_record_file(path);
+    if (!file) return std::nullopt;
+    const protocol::SavedState& state = file->state;
+    std::optional<protocol::NodeRecord> node = protocol::decode_node_record(state.records[1]);
     if (!node) return std::nullopt;
-    const std::vector<Epoch> epochs = decode_list<Epoch>(state->records[2]);
-    return protocol::LastStart{state->cluster_id, std::move(*node),
-                               epochs.empty() ? kNoEpoch : std::ranges::max(epochs),
-                               decode_list<NodeId>(state->records[3])};
+    const std::vector<Epoch> epochs = decode_list<Epoch>(state.records[2]);
+    return protocol::LastStart{state.cluster_id, std::move(*node), epochs.empty() ? kNoEpoch : std::ranges::max(epochs),
+                               decode_list<NodeId>(state.records[3])};
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
         fmt::format("cannot read {}: {}; move it away, and pass node {} to --destroyed if it has "
@@ -74,11 +75,11 @@ std::optional<protocol::LastStart> load_last_start(const DaemonConfig& config) {
 void load_last_record(DaemonConfig& config) {
   const std::filesystem::path path = get_last_record_path(config);
   try {
-    const std::optional<protocol::SavedState> state = read_last_record_file(path);
-    if (!state) return;
-    const std::vector<MetadataItem>& records = state->records;
+    const std::optional<SavedFile> file = read_last_record_file(path);
+    if (!file || file->cluster_name != config.transport.cluster_name) return;
+    const std::vector<MetadataItem>& records = file->state.records;
     if (records[0].value == config.node.history.token) config.node.last_record = records[1];
-    config.node.last_cluster_id = state->cluster_id;
+    config.node.last_cluster_id = file->state.cluster_id;
     config.node.last_epochs = decode_list<Epoch>(records[2]);
   } catch (const std::runtime_error& error) {
     spdlog::warn("cannot read {}, with which this start would detect a restored etcd: {}", path.string(), error.what());

@@ -16,6 +16,7 @@ void save_last_record(const DaemonConfig& config, const MetadataItem& record, ui
 std::optional<protocol::LastStart> load_last_start(const DaemonConfig& config);
 
 // Sets config.node.last_cluster_id and last_epochs, and last_record if it is from config.node.history.
+// Ignores a file with another cluster name.
 void load_last_record(DaemonConfig& config);
 
 }  // namespace coblob::daemon

@@ -5,7 +5,14 @@ import shutil
 import pytest
 
 import coblob
-from support.daemon import check_blobs, get_saved_file, store_blobs, wait_for_log
+from support.daemon import (
+    check_blobs,
+    get_last_record_file,
+    get_saved_file,
+    remove_last_records,
+    store_blobs,
+    wait_for_log,
+)
 from support.daemon_process import copy_config, write_extra_config
 from support.etcd import Etcd
 from support.polling import wait_until
@@ -13,10 +20,6 @@ from support.rebuild import rebuild_etcd, restore_all_records
 
 # A drain cannot progress without etcd.
 SETTINGS = {"protocol.drain_timeout": "1s", "protocol.rebalance_delay": "100ms"}
-
-
-def get_last_record_file(cluster, index):
-    return get_saved_file(cluster, index).with_name("last-record.bin")
 
 
 def sort_indices_by_id(cluster):
@@ -57,6 +60,7 @@ def test_id_from_an_empty_etcd_answers_for_no_other_incarnation(start_cluster, t
     stop_without_etcd(cluster, crashed_indices=indices[:1])
     etcd.back_up_data(tmp_path / "current")
     etcd.delete_keys()
+    remove_last_records(cluster, indices[0])
     register_node(cluster, indices[0])
     stop_without_etcd(cluster)
     assert get_saved_file(cluster, indices[0]).exists()
@@ -83,7 +87,7 @@ def test_id_from_a_restored_etcd_answers_for_no_other_incarnation(start_cluster,
     stop_without_etcd(cluster, crashed_indices=[2])
     etcd.restore_data(tmp_path / "backup")
     get_saved_file(cluster, 2).unlink(missing_ok=True)
-    get_last_record_file(cluster, 2).unlink(missing_ok=True)
+    remove_last_records(cluster, 2)
     register_node(cluster, 2)
     assert cluster.get_status(2)["id"] == reused_id
     stop_without_etcd(cluster)
@@ -121,6 +125,37 @@ def test_node_without_a_saved_file_refuses_an_older_etcd(start_cluster, start_da
     check_blobs(cluster.connect(3, timeout=60), blobs)
 
 
+@pytest.mark.parametrize(("end", "recovery"), [("drain", "put_back"), ("crash", "rebuild")])
+def test_nodes_without_saved_files_refuse_an_empty_etcd(start_cluster, start_daemon, tmp_path, end, recovery):
+    # The added nodes receive no shards, so that they can all crash.
+    cluster = start_cluster(node_count=3, settings={"protocol.rebalance_delay": "600s"})
+    etcd = Etcd(cluster)
+    blobs = store_blobs(cluster.connect(), blob_count=10)
+    indices = cluster.add_nodes(3)
+    for index in indices:
+        wait_until(get_last_record_file(cluster, index).exists, f"node {index} to keep its record")
+    (cluster.terminate_nodes if end == "drain" else cluster.kill_nodes)(*indices)
+    cluster.terminate_nodes(0, 1, 2)
+    assert not any(get_saved_file(cluster, index).exists() for index in indices)
+    etcd.back_up_data(tmp_path / "current")
+    etcd.restore_data(None)
+
+    # The second start shows that a refusal keeps the file.
+    for _ in range(2):
+        for daemon in [start_daemon(cluster.get_node(index)["config"]) for index in indices]:
+            error = daemon.wait_for_refusal()
+            for text in ("etcd holds no cluster", "put it back", "--restore-records", "move last-record.bin"):
+                assert text in error
+    assert etcd.read_items("metadata/") == {}
+
+    if recovery == "rebuild":
+        rebuild_etcd(cluster)
+    else:
+        etcd.restore_data(tmp_path / "current")
+    cluster.restart_nodes(0, 1, 2, *indices)
+    check_blobs(cluster.connect(indices[0], timeout=60), blobs)
+
+
 def test_node_of_a_discarded_cluster_is_rejected(start_cluster):
     cluster = start_cluster(node_count=3, settings=SETTINGS)
     store_blobs(cluster.connect(), seed=1)
@@ -130,6 +165,7 @@ def test_node_of_a_discarded_cluster_is_rejected(start_cluster):
     cluster.pause_nodes(old_index)
     cluster.kill_nodes(*indices)
     Etcd(cluster).delete_keys()
+    remove_last_records(cluster, *indices)
     # Each node gets its former ID.
     for index in indices:
         cluster.restart_nodes(index)
@@ -207,6 +243,7 @@ def test_waiting_daemon_exits_when_the_current_data_returns(start_cluster, tmp_p
     items = etcd.read_items()
     etcd.back_up_data(tmp_path / "current")
     etcd.restore_data(None)
+    remove_last_records(cluster, index)
     register_node(cluster, index)
     etcd.restore_data(tmp_path / "current")
     assert cluster.wait_for_exit_code(index) == 1

@@ -5,7 +5,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import coblob
+from support.daemon import get_last_record_file, remove_last_records
+from support.daemon_process import copy_config
 from support.etcd import Etcd
+from support.polling import wait_until
 from support.rebuild import rebuild_etcd
 
 
@@ -16,6 +19,7 @@ def test_client_closes_when_its_cluster_is_created_again(start_cluster, connects
     def start_first_node_of_new_cluster():
         cluster.kill_nodes(0, 1, 2)
         Etcd(cluster).delete_keys()
+        remove_last_records(cluster, 0, 1, 2)
         cluster.restart_nodes(0)
 
     if connects_before_formation:
@@ -48,3 +52,12 @@ def test_client_continues_after_a_rebuild_of_etcd(start_cluster):
     rebuild_etcd(cluster)
     cluster.restart_nodes(0, 1, 2)
     assert client.put("key", b"new", if_version=version) > version
+
+
+def test_crashed_nodes_create_a_cluster_with_another_name(start_cluster, start_daemon):
+    cluster = start_cluster(node_count=3)
+    for index in range(3):
+        wait_until(get_last_record_file(cluster, index).exists, f"node {index} to keep its record")
+    cluster.kill_nodes(0, 1, 2)
+    for daemon in [start_daemon(copy_config(cluster, index, {"cluster.name": "second"})) for index in range(3)]:
+        daemon.wait_until_serving()

@@ -21,6 +21,16 @@ def get_saved_file(cluster, index):
     return state_directory / "replicas.bin"
 
 
+def get_last_record_file(cluster, index):
+    return get_saved_file(cluster, index).with_name("last-record.bin")
+
+
+def remove_last_records(cluster, *indices):
+    """Permit stopped nodes without a saved file to register in an etcd that has no cluster."""
+    for index in indices:
+        get_last_record_file(cluster, index).unlink(missing_ok=True)
+
+
 def read_saved_files(cluster, indices):
     return {index: get_saved_file(cluster, index).read_bytes() for index in indices}
 

@@ -48,7 +48,7 @@ class Etcd:
 
     def read_items(self, prefix=""):
         items = {}
-        for pair in self._post_request("range", encode_range(prefix)).get("kvs", []):
+        for pair in self._post_request("kv/range", encode_range(prefix)).get("kvs", []):
             key = base64.b64decode(pair["key"]).decode().removeprefix(KEY_PREFIX)
             items[key] = Item(base64.b64decode(pair.get("value", "")), int(pair["mod_revision"]), int(pair["version"]))
         return items
@@ -57,10 +57,10 @@ class Etcd:
         return self.read_items(key)[key].value
 
     def put_value(self, key, value):
-        self._post_request("put", {"key": encode_base64(KEY_PREFIX + key), "value": encode_base64(value)})
+        self._post_request("kv/put", {"key": encode_base64(KEY_PREFIX + key), "value": encode_base64(value)})
 
     def delete_keys(self, prefix=""):
-        self._post_request("deleterange", encode_range(prefix))
+        self._post_request("kv/deleterange", encode_range(prefix))
 
     def replace_items(self, items):
         """Replace all keys. The items get new revisions in the same order, and node_counter keeps its version."""
@@ -70,12 +70,16 @@ class Etcd:
                 self.put_value(key, item.value)
 
     def get_revision(self):
-        return int(self._post_request("range", {"key": encode_base64("unrelated")})["header"]["revision"])
+        return int(self._post_request("kv/range", {"key": encode_base64("unrelated")})["header"]["revision"])
 
     def raise_revision(self, revision):
         """Change a key outside KEY_PREFIX until etcd has the revision."""
         for _ in range(revision - self.get_revision()):
-            self._post_request("put", {"key": encode_base64("unrelated")})
+            self._post_request("kv/put", {"key": encode_base64("unrelated")})
+
+    def activate_nospace_alarm(self):
+        member_id = self._post_request("maintenance/status", {})["header"]["member_id"]
+        self._post_request("maintenance/alarm", {"action": "ACTIVATE", "memberID": member_id, "alarm": "NOSPACE"})
 
     def kill_member(self):
         pid = self._cluster.read_description()["etcd"][0]["pid"]
@@ -116,5 +120,5 @@ class Etcd:
     def _post_request(self, method, request):
         # From this process, the address of a namespace would reach another host.
         assert self._url.startswith("http://127."), f"{self._url} is not a plain loopback address"
-        with self._opener.open(f"{self._url}/v3/kv/{method}", json.dumps(request).encode(), timeout=60) as response:
+        with self._opener.open(f"{self._url}/v3/{method}", json.dumps(request).encode(), timeout=60) as response:
             return json.load(response)

@@ -24,6 +24,15 @@ std::string find_cluster_fault(uint64_t known_cluster_id, const char* witness, c
                       ". If etcd has lost its data, rebuild it with `coblobd --restore-records`");
 }
 
+// Any registration counts toward a new cluster, which would answer not_found for the blobs of the last one.
+std::string find_missing_cluster_fault(uint64_t last_cluster_id, const MetadataItem& item) {
+  if (last_cluster_id == 0 || std::holds_alternative<ClusterRecord>(decode_record(item))) return "";
+  return absl::StrCat("this node last ran in cluster ", last_cluster_id,
+                      ", but etcd holds no cluster. Check etcd.endpoints. If etcd has lost its data, put it back, or "
+                      "rebuild it with `coblobd --restore-records`. To create a new, empty cluster instead, move ",
+                      kLastRecordFileName, " out of node.state_directory");
+}
+
 std::string find_mark_fault(const RecordMark& mark, const char* witness, const MetadataItem& item) {
   return is_plausible_successor(item, mark) ? "" : describe_regression(item, mark, witness);
 }
@@ -294,7 +303,8 @@ bool Admission::verify_saved_knowledge() {
       if (!verify_item(shard_mark.key, find_fault)) return false;
     }
   }
-  if (saved_.cluster_id == 0) return true;
+  if (saved_.cluster_id == 0)
+    return verify_item(cluster_key, std::bind_front(find_missing_cluster_fault, context_.config.last_cluster_id));
   return verify_item(std::string(kClusterKey),
                      std::bind_front(find_cluster_fault, saved_.cluster_id, "the saved replicas")) &&
          std::ranges::all_of(saved_.log_epochs,
