@@ -1,6 +1,9 @@
 // Requests that lose an allocation, or whose thread unwinds.
 #include <gtest/gtest-spi.h>
+#include <sys/mman.h>
 
+#include <csignal>
+#include <future>
 #include <map>
 #include <thread>
 
@@ -224,6 +227,66 @@ TEST_F(RequestFailureTest, InterruptedWritesFreeTheirSlots) {
   const Status status = client.stat("absent", 2s).get_status();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, Status::kNotFound), "status");
   run_command("set_holding 0");
+}
+
+// Pauses the thread that next reads the read-only page at address, until resume_reader is called.
+class ReadBreakpoint {
+ public:
+  explicit ReadBreakpoint(const std::byte* address) {
+    page_ = const_cast<std::byte*>(address) - reinterpret_cast<uintptr_t>(address) % getpagesize();
+    is_reached_ = is_resumed_ = false;
+    struct sigaction action {};
+    action.sa_handler = pause_reader;
+    action.sa_flags = SA_RESETHAND;
+    sigaction(SIGSEGV, &action, &previous_action_);
+    EXPECT_EQ(mprotect(page_, 1, PROT_NONE), 0);
+  }
+  ~ReadBreakpoint() { sigaction(SIGSEGV, &previous_action_, nullptr); }
+
+  static bool is_reached() { return is_reached_; }
+  static void resume_reader() {
+    mprotect(page_, 1, PROT_READ);
+    is_resumed_ = true;
+  }
+
+ private:
+  static void pause_reader(int /*signal*/) {
+    for (is_reached_ = true; !is_resumed_;) std::this_thread::sleep_for(1ms);
+  }
+
+  static inline std::byte* page_ = nullptr;
+  static inline std::atomic<bool> is_reached_ = false;
+  static inline std::atomic<bool> is_resumed_ = false;
+  struct sigaction previous_action_ {};
+};
+
+// A known issue of the README.
+TEST_F(RequestFailureTest, PrivateCopyOfAWaitDoesNotDelayAsynchronousWrites) {
+  const std::string value(16 * kMebibyte, 'v');
+  ASSERT_OK(client_.put("large", value));
+  const std::byte* const shared_bytes = client_.get("large")->data();
+  // The limit on views is 256 MiB.
+  std::vector<View> views;
+  while (views.size() < 20) {
+    ASSERT_OK(client_.put("replaced", value));
+    views.push_back(*client_.get("replaced"));
+  }
+
+  const ReadBreakpoint breakpoint(shared_bytes + value.size() / 2);
+  bool has_started_during_copy = false;
+  std::jthread writer([&] {
+    EXPECT_TRUE(wait_until(ReadBreakpoint::is_reached));
+    auto put = std::async(std::launch::async, [this] { return client_.put_async("key", get_bytes(small_value_), {}); });
+    has_started_during_copy = put.wait_for(500ms) == std::future_status::ready;
+    ReadBreakpoint::resume_reader();
+    EXPECT_STATUS(put.get(), Status::kOk);
+  });
+  const KnownVersion key{"large", 0};
+  // The result is a copy once a scan of the pins has found the limit reached.
+  EXPECT_TRUE(wait_until([&] { return client_.wait_for_any({&key, 1}) && ReadBreakpoint::is_reached(); }));
+  writer.join();
+  ASSERT_OK(client_.flush());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_started_during_copy), "has_started_during_copy");
 }
 
 TEST_F(RequestFailureTest, ShortTimeoutNeverGivesUnavailable) {
