@@ -137,7 +137,7 @@ void read_memory_section(ConfigFile& file, DaemonConfig& config) {
   for (const Budget& budget : budgets) {
     if (budget.bytes == 0) budget.bytes = (total_bytes - given_bytes) * budget.percentage / unset_percentage;
   }
-  config.node.directory_bytes = total_bytes / 8;
+  config.node.total_bytes = total_bytes;
 }
 
 void read_tuning_sections(ConfigFile& file, DaemonConfig& config) {

@@ -139,6 +139,17 @@ def fill_with_small_blobs(client):
             client.flush()
 
 
+def test_directories_fit_beside_large_replicas(start_cluster):
+    cluster = start_cluster(node_count=3, memory="128MiB", settings={"memory.replicas": "112MiB"})
+    client = cluster.connect(0, timeout=60)
+    fill_with_large_blobs(client)
+    for start_index in range(0, 50_000, 1000):
+        client.get_many(make_long_keys("absent", start_index))
+    for index in range(3):
+        # Each key has 1,007 bytes, and the cache and a takeover also need part of the remaining 16 MiB.
+        assert 0 < cluster.get_status(index)["directory_entry_count"] * 1007 < 8 << 20
+
+
 def test_resident_memory_stays_within_the_total(start_cluster):
     total_bytes = 256 << 20
     cluster = start_cluster(node_count=3, memory=total_bytes, settings={"memory.replicas": "200MiB"})

@@ -9,6 +9,14 @@ constexpr size_t kMaxEvictionsPerTick = 128;
 constexpr size_t kEntriesPerPushedEntry = 8;
 constexpr Version kEvictionVersion = std::numeric_limits<Version>::max();
 
+// Returns the memory of which the directories of a node get equal shares. No budget counts it, so it must fit beside
+// the replicas, also while a takeover doubles it. It starts to fall when the blobs take 55% of the total.
+uint64_t get_directory_bytes(const Context& context) {
+  const uint64_t total_bytes = context.config.total_bytes;
+  const uint64_t remaining_bytes = total_bytes - std::min(total_bytes, context.blob_bytes);
+  return std::clamp(remaining_bytes * 5 / 18, total_bytes / 128, total_bytes / 8);
+}
+
 }  // namespace
 
 Directory::Directory(const OwnerServices& services, ShardId shard, GrantKnowledge earlier_grants)
@@ -116,9 +124,9 @@ double Directory::get_utilization() const {
   // The tree node, the allocator's headers, and the words of a set of all nodes.
   const size_t entry_bytes = sizeof(Entries::value_type) + 64 + context_.map.get_sorted_roster().size() / 4;
   const uint64_t byte_count = key_bytes_ + entries_.size() * entry_bytes;
-  return std::max(static_cast<double>(entries_.size()) / context_.config.max_directory_entries,
-                  static_cast<double>(byte_count) * context_.directory_count /
-                      static_cast<double>(context_.config.directory_bytes));
+  return std::max(
+      static_cast<double>(entries_.size()) / context_.config.max_directory_entries,
+      static_cast<double>(byte_count) * context_.directory_count / static_cast<double>(get_directory_bytes(context_)));
 }
 
 double Directory::get_utilization_without(size_t entry_count) const {
