@@ -12,6 +12,7 @@ The tester's snapshot then finished in 0.1 s, and the longest `put_async` took 3
 Keeping a transient pin until the caller takes the results was not built: one slow miss would keep all those values beyond the limit.
 
 **Open.** The mutex is held for the copy of one whole value, as for a copy that the daemon sends, and for those of all keys that one
-`wait_for_any` finds changed.
+`wait_for_any` finds changed. `PrivateCopyOfAWaitDoesNotDelayAsynchronousWrites` is expected to fail. A fix needs copies that span several
+steps of a call, or steps outside the mutex, with a pin that survives an abort, a reconnect and a fork. We did not try that.
 
 **Test.** `test_snapshot_at_the_limit_copies_each_blob_once`.
