@@ -17,6 +17,7 @@ above 2 s are affected, and the longest interval without a lease falls from 11.2
 **Rejected.** Not counting replaced incarnations, which may still run and testify.
 
 **Remaining cost.** For that interval the node's shards serve no reads, and the balancer can hand it a shard, as it did in this seed.
+The delay of its last heartbeats adds to it: `LateNodeServesNoReadsAfterThreeGuardiansCrash`, an expected failure, measures 7.4 s for a node that was 1.2 s late.
 
 **Test.** `LateNodeRegainsItsLeaseAfterThreeGuardiansCrash` and `LostGuardiansOfALateNodeStopTestifyingWithTheLongLeases` fail without
 the fix. With the fix applied to 2c9c0b6, the seed runs identically until after the three crashes, and passes.

@@ -1,4 +1,6 @@
 // The node lease of reader_, and the proofs of its lapse. mutations.toml names the rules that each scenario tests.
+#include <gtest/gtest-spi.h>
+
 #include "protocol/runtime/context.h"
 #include "scenario.h"
 #include "simulator/lapse_monitor.h"
@@ -85,6 +87,21 @@ TEST_F(NodeLeaseScenario, LateNodeRegainsItsLeaseAfterThreeGuardiansCrash) {
   request_longest_node_lease();
   for (const size_t index : {0, 1, 2}) cluster_->crash_daemon(get_daemon(guardians_[index]), CrashKind::kHost);
   expect_bounded_lapse();
+}
+
+// A known issue of the README. Without its node lease, a node serves neither its shards nor its cached copies.
+TEST_F(NodeLeaseScenario, LateNodeServesNoReadsAfterThreeGuardiansCrash) {
+  request_longest_node_lease();
+  for (const size_t index : {0, 1, 2}) cluster_->crash_daemon(get_daemon(guardians_[index]), CrashKind::kHost);
+  constexpr Duration kSampleInterval = 50ms;
+  Duration lapse_duration{};
+  for (Duration elapsed{}; elapsed < 12s; elapsed += kSampleInterval) {
+    run_for(kSampleInterval);
+    if (!has_node_lease()) lapse_duration += kSampleInterval;
+  }
+  fmt::print("no node lease for {} ms\n", lapse_duration / 1ms);
+  EXPECT_TRUE(has_node_lease());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lapse_duration / 1ms, config_.node.node_lease / 1ms), "lapse_duration");
 }
 
 // The lapse monitor fails this test if the guardians can still testify when the next lease starts.
