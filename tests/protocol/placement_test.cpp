@@ -108,5 +108,30 @@ TEST(PlacementTest, ConcurrentFailoversChooseDifferentSpares) {
   EXPECT_EQ(to_numbers(spares), (Numbers{4, 5, 6, 7}));
 }
 
+// A failed node had three pairs of fellow members, and two nodes are in two of these pairs.
+TEST(PlacementTest, FailoverInALargeClusterAddsFewPeersAndSpreadsTheReplicas) {
+  const struct {
+    uint32_t node_count, domain_count, shards_per_node;
+  } cases[] = {{32, 32, 8}, {100, 100, 8}, {100, 10, 8}, {100, 1, 40}};
+  for (const auto& row : cases) {
+    SCOPED_TRACE(absl::StrCat(row.node_count, " nodes in ", row.domain_count, " domains"));
+    ClusterMap map = make_map(row.node_count, row.domain_count);
+    add_shards(map, place_initial_members(map, row.shards_per_node * row.node_count));
+    for (const NodeId failed_node : map.get_sorted_roster()) {
+      std::map<NodeId, NodeSet> spares_by_member;
+      std::map<NodeId, uint32_t> new_replica_counts;
+      for (const auto& [shard, revision, record] : map.get_shards()) {
+        std::vector<NodeId> members = record.get_nodes();
+        if (std::erase(members, failed_node) == 0) continue;
+        const NodeId spare = choose_spare(map, shard, members, map.get_roster() - NodeSet(record.get_nodes()));
+        ASSERT_EQ(get_placement_conflicts(map, spare, members), get_placement_conflicts(map, failed_node, members));
+        ASSERT_LE(++new_replica_counts[spare], 3 * row.shards_per_node / 4) << "a quarter of the failed replicas";
+        for (const NodeId member : members) spares_by_member[member].insert(spare);
+      }
+      for (const auto& [member, spares] : spares_by_member) ASSERT_LE(spares.size(), 8);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace coblob::protocol

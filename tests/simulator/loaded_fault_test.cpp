@@ -1,8 +1,8 @@
 // What the other nodes observe during a fault, under the reference load and the recorded delays.
 // With COBLOB_LONG_TESTS=1, every test has 400 nodes and its full length.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "protocol/format/messages.h"
 #include "protocol/runtime/context.h"
 #include "simulator/load_simulation.h"
 
@@ -208,13 +208,36 @@ TEST(PacketOverloadTest, CascadeOfTakeoversEnds) { expect_end_of_cascade(0); }
 TEST(PacketOverloadTest, CascadeOfTakeoversEndsWithOtherSeeds) {
   for (uint64_t seed = 1; seed <= (is_long_run() ? 8U : 4U); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    // A known issue of the README, which about one seed in 24 shows.
-    if (seed == 3) {
-      EXPECT_NONFATAL_FAILURE(expect_end_of_cascade(seed), "0.99");
-    } else {
-      expect_end_of_cascade(seed);
-    }
+    expect_end_of_cascade(seed);
   }
+}
+
+// A node starts with four guardians and four fellow members. A spare for each shard would raise that to 19 or more.
+TEST(HeartbeatPeerTest, FailoverAndRebalancingAddFewPeers) {
+  LoadSimulation simulation({.node_count = 64});
+  Cluster& cluster = simulation.get_cluster();
+  const HostIndex host = simulation.get_member_host(kHottestKey);
+  simulation.exclude_host(host);
+  cluster.crash_daemon(simulation.get_daemon(host), CrashKind::kHost);
+  simulation.run_for(6s);
+  std::map<NodeId, std::set<NodeId>> peers;
+  cluster.set_frame_interceptor([&](NodeId sender, NodeId receiver, const std::string& frame) {
+    if (static_cast<uint8_t>(frame.front()) == protocol::Message(protocol::Heartbeat()).index())
+      peers[sender].insert(receiver);
+    return false;
+  });
+  EXPECT_EQ(simulation.run_for(1s).record_change_count, 0);
+  cluster.set_frame_interceptor({});
+  size_t max_peer_count = 0;
+  for (const auto& [node, node_peers] : peers) max_peer_count = std::max(max_peer_count, node_peers.size());
+  std::set<uint32_t> replica_counts;
+  for (const auto& node : cluster.get_running_daemons().front()->get_status().nodes) {
+    if (node.is_responsive) replica_counts.insert(node.replica_count);
+  }
+  fmt::print("at most {} heartbeat peers\n", max_peer_count);
+  EXPECT_LE(max_peer_count, 17);
+  EXPECT_EQ(replica_counts, (std::set<uint32_t>{24, 25}));
+  expect_no_violation(cluster);
 }
 
 // From this slot, several machines are 250 to 450 ms late.

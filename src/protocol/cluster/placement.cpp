@@ -7,6 +7,24 @@
 namespace coblob::protocol {
 namespace {
 
+// Each spare is a new heartbeat peer of the other members. So the shards that keep the same members form this many
+// batches, with one spare for each. Fewer batches would give a spare over a twelfth of a failed node's replicas.
+constexpr uint64_t kSpareBatchCount = 4;
+// A smaller cluster has too few candidates to spread the batches, and few peers in any case.
+constexpr size_t kMinNodeCountForBatches = 32;
+
+// Returns a pseudo-random order of the spares for shard, in which the lowest rank is the best.
+std::pair<bool, uint64_t> get_spare_rank(const ClusterMap& map, ShardId shard, const std::vector<NodeId>& members,
+                                         NodeId spare) {
+  if (map.get_sorted_roster().size() < kMinNodeCountForBatches) return {false, hash_node(spare, shard)};
+  // place_initial_members spaces the shards of the same members evenly, so ranges of shards are equal batches.
+  const uint64_t batch = shard * kSpareBatchCount / map.get_shards().size();
+  uint64_t seed = 0;  // The same for any order of members.
+  for (const NodeId member : members) seed ^= hash_node(member, batch);
+  // Each batch prefers other nodes, so that fewer batches choose the same one.
+  return {spare % kSpareBatchCount != batch, hash_node(spare, seed)};
+}
+
 // Returns a step of about a third of the cycle. An exact third would split the cluster into groups of three nodes, in
 // which two nodes take all the load of a failed one.
 size_t get_backup_step(size_t node_count) {
@@ -72,10 +90,11 @@ NodeId choose_spare(const ClusterMap& map, ShardId shard, const std::vector<Node
   const auto mean_replica_count = static_cast<int>(map.get_shards().size() * kReplicaCount / node_count);
   return std::ranges::min(candidates.to_vector(), {}, [&](NodeId node) {
     // Owners choose concurrently from the same loads, and would all choose the emptiest node. So loads up to the mean
-    // are equal, and the hash decides.
+    // are equal, and the rank decides.
     const PlacementConflicts conflicts = get_placement_conflicts(map, node, members);
     return std::tuple(conflicts.same_domain_count, !data_sources.contains(node), conflicts.neighbor_count,
-                      std::max(map.get_load(node).replica_count, mean_replica_count), hash_node(node, shard));
+                      std::max(map.get_load(node).replica_count, mean_replica_count),
+                      get_spare_rank(map, shard, members, node));
   });
 }
 
