@@ -20,6 +20,9 @@ domains, data, name distance, load and the spare's consent count as before; only
 | Reads served in the next 3 s, worst seed | 98.8% | 99.8% |
 | Record changes | 81-94, or 183-280 after a slow verdict | 120-130 |
 
+With 400 nodes, recorded delays and a crash, seeds 1 to 3 served 99.87-99.91% of the reads instead of 99.83-99.90%, and the longest write stall
+stayed at 6.2 to 6.7 s. Cached reads waited on one recorded slow machine: in one seed for 25 worker-seconds, instead of in two for 7 and 15.
+
 **Cost.** A spare receives a twelfth of the failed node's replicas for each batch, and at worst three batches unless some spares refuse.
 With the default shard count that is two shards instead of one, so its backfill takes twice as long, and it needs that memory until the
 balancer has moved the excess. These moves copy about 11 more shards after the repair of 24. With many more shards per node than the
