@@ -156,6 +156,22 @@ def test_nodes_without_saved_files_refuse_an_empty_etcd(start_cluster, start_dae
     check_blobs(cluster.connect(indices[0], timeout=60), blobs)
 
 
+def test_crashed_node_refuses_a_cluster_that_new_nodes_created(start_cluster, start_daemon):
+    cluster = start_cluster(node_count=3)
+    wait_until(get_last_record_file(cluster, 0).exists, "node 0 to keep its record")
+    cluster.kill_nodes(0, 1, 2)
+    Etcd(cluster).delete_keys()
+    for daemon in [start_daemon(write_extra_config(cluster, f"extra{index}")) for index in range(3)]:
+        daemon.wait_until_serving()
+    config_path = cluster.get_node(0)["config"]
+    error = start_daemon(config_path).wait_for_refusal()
+    assert "but etcd holds cluster" in error
+    assert "move last-record.bin" in error
+
+    remove_last_records(cluster, 0)
+    start_daemon(config_path).wait_until_serving()
+
+
 def test_node_of_a_discarded_cluster_is_rejected(start_cluster):
     cluster = start_cluster(node_count=3, settings=SETTINGS)
     store_blobs(cluster.connect(), seed=1)

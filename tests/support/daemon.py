@@ -26,7 +26,7 @@ def get_last_record_file(cluster, index):
 
 
 def remove_last_records(cluster, *indices):
-    """Permit stopped nodes without a saved file to register in an etcd that has no cluster."""
+    """Permit stopped nodes without a saved file to register in an etcd that lacks their last cluster."""
     for index in indices:
         get_last_record_file(cluster, index).unlink(missing_ok=True)
 

@@ -15,21 +15,29 @@ constexpr size_t kMaxPendingProbes = 3;
 constexpr size_t kMaxProbedNodes = 24;
 constexpr uint32_t kFirstWireVersionWithTokens = 5;
 
-std::string find_cluster_fault(uint64_t known_cluster_id, const char* witness, const MetadataItem& item) {
+// Returns an empty string if item is the record of known_cluster_id.
+std::string describe_cluster_mismatch(uint64_t known_cluster_id, const MetadataItem& item) {
   const Record record = decode_record(item);
   const auto* cluster = std::get_if<ClusterRecord>(&record);
   if (cluster != nullptr && cluster->cluster_id == known_cluster_id) return "";
-  return absl::StrCat(witness, " belong to cluster ", known_cluster_id, ", but etcd holds ",
-                      cluster != nullptr ? absl::StrCat("cluster ", cluster->cluster_id) : "no cluster",
+  return absl::StrCat("cluster ", known_cluster_id, ", but etcd holds ",
+                      cluster != nullptr ? absl::StrCat("cluster ", cluster->cluster_id) : "no cluster");
+}
+
+std::string find_cluster_fault(uint64_t known_cluster_id, const char* witness, const MetadataItem& item) {
+  const std::string mismatch = describe_cluster_mismatch(known_cluster_id, item);
+  if (mismatch.empty()) return "";
+  return absl::StrCat(witness, " belong to ", mismatch,
                       ". If etcd has lost its data, rebuild it with `coblobd --restore-records`");
 }
 
-// Any registration counts toward a new cluster, which would answer not_found for the blobs of the last one.
-std::string find_missing_cluster_fault(uint64_t last_cluster_id, const MetadataItem& item) {
-  if (last_cluster_id == 0 || std::holds_alternative<ClusterRecord>(decode_record(item))) return "";
-  return absl::StrCat("this node last ran in cluster ", last_cluster_id,
-                      ", but etcd holds no cluster. Check etcd.endpoints. If etcd has lost its data, put it back, or "
-                      "rebuild it with `coblobd --restore-records`. To create a new, empty cluster instead, move ",
+// Another cluster would answer not_found for the blobs of the last one, and any registration counts toward a new one.
+std::string find_last_cluster_fault(uint64_t last_cluster_id, const MetadataItem& item) {
+  const std::string mismatch = describe_cluster_mismatch(last_cluster_id, item);
+  if (last_cluster_id == 0 || mismatch.empty()) return "";
+  return absl::StrCat("this node last ran in ", mismatch,
+                      ". Check etcd.endpoints. If etcd has lost its data, put it back, or rebuild it with `coblobd "
+                      "--restore-records`. If that is done, or to create or join another cluster, move ",
                       kLastRecordFileName, " out of node.state_directory");
 }
 
@@ -304,7 +312,7 @@ bool Admission::verify_saved_knowledge() {
     }
   }
   if (saved_.cluster_id == 0)
-    return verify_item(cluster_key, std::bind_front(find_missing_cluster_fault, context_.config.last_cluster_id));
+    return verify_item(cluster_key, std::bind_front(find_last_cluster_fault, context_.config.last_cluster_id));
   return verify_item(std::string(kClusterKey),
                      std::bind_front(find_cluster_fault, saved_.cluster_id, "the saved replicas")) &&
          std::ranges::all_of(saved_.log_epochs,

@@ -22,7 +22,7 @@ struct SavedKnowledge {
 
 // Decides whether this daemon may register, without writing a record. It refuses if the daemon cannot read the records
 // or talk to the running nodes, if etcd is older than its saved state or than the running nodes, if its saved replicas
-// are from another history of etcd, if it ran in a cluster and etcd has none, or if the daemon that has its name still
+// are from another history of etcd, if etcd lacks the cluster it last ran in, or if the daemon that has its name still
 // answers.
 class Admission {
  public:
