@@ -295,6 +295,31 @@ TEST(KnownTimingIssue, ForwarderThatDropsLargePacketsFailsWrites) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall / 1ms, kMaxStallWithoutProof / 1ms), "stall");
 }
 
+// Returns the number of record changes while one link of three nodes is cut, with or without refused reconnections.
+uint64_t count_record_changes_during_cut(bool is_refusing) {
+  constexpr Duration kReconnectInterval = 250ms;
+  LoadSimulation simulation({.node_count = 3});
+  simulation.run_for(1s);
+  for (const HostIndex host : {0, 1}) simulation.get_cluster().network.cut_link(host, 1 - host, kFaultDuration);
+  uint64_t change_count = 0;
+  for (Duration elapsed{}; elapsed < kFaultDuration; elapsed += kReconnectInterval) {
+    if (is_refusing) simulation.get_daemon(0).deliver_refusal(simulation.get_daemon(1).get_id());
+    change_count += simulation.run_for(kReconnectInterval).record_change_count;
+  }
+  EXPECT_EQ(simulation.get_cluster().context.get_violation().value_or(Violation()).description, "");
+  fmt::print("{} record changes\n", change_count);
+  return change_count;
+}
+
+// A known issue of the README: each refusal removes the peer, and its next forwarded frame makes it a spare again.
+TEST(KnownTimingIssue, RefusingLinkRepeatsMemberChanges) {
+  // One removal, one join and its completion for each of the default number of shards.
+  constexpr uint64_t kMaxChangeCount = uint64_t{3} * 24;
+  EXPECT_LE(count_record_changes_during_cut(/*is_refusing=*/false), kMaxChangeCount);
+  const uint64_t change_count = count_record_changes_during_cut(/*is_refusing=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(change_count, kMaxChangeCount), "change_count");
+}
+
 // A known issue of the README. The last two hosts replay the latest of the 400 recorded machines.
 TEST(KnownTimingIssue, RecordedSlowMachinesStallTheWritesOfOthers) {
   LoadSimulation simulation({.node_count = kTimingNodeCount, .trace = {COBLOB_RECORDED_TRACE, 3900}});
