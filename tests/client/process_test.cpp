@@ -74,10 +74,15 @@ TEST_F(ProcessTest, ChildDoesNotDisturbItsParent) {
   View view = get_cached_view(client_, "key");
   Buffer buffer = *client_.create_buffer(value_.size());
   std::memcpy(buffer.data(), value_.data(), value_.size());
-  std::jthread writer([this](const std::stop_token& stop) {
+  const auto run_writer = [this](const std::stop_token& stop) {
     while (!stop.stop_requested()) ASSERT_TRUE(client_.put("thread", "value") && client_.get("thread"));
-  });
+  };
+  std::jthread writer(run_writer);
   for (int count = 0; count < 10; ++count) {
+#ifdef __SANITIZE_ADDRESS__
+    // The allocator of GCC 12's AddressSanitizer has no fork handlers, so the child could inherit the writer's lock.
+    writer = {};
+#endif
     ChildProcess child([&] {
       view = {};
       buffer = {};
@@ -86,6 +91,7 @@ TEST_F(ProcessTest, ChildDoesNotDisturbItsParent) {
       client_.close();
       EXPECT_TRUE(wait_until([] { return !is_mirror_mapped(); }));
     });
+    if (!writer.joinable()) writer = std::jthread(run_writer);
     EXPECT_EQ(child.wait_for_exit(), 0);
   }
   delete_and_churn();
