@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from support.daemon import get_saved_file
+from support.daemon import get_saved_file, remove_last_records
 from support.etcd import Etcd, Item
 from support.placement import Placement, get_required_distance, wait_until_spread
 from support.polling import wait_until
@@ -56,6 +56,8 @@ class UpgradedCluster:
             key: Item(bytes.fromhex(row["value"]), row["revision"], row["version"]) for key, row in rows.items()
         }
         Etcd(self.cluster).replace_items(self.items)
+        # These are from the replaced cluster. The golden releases wrote no such file.
+        remove_last_records(self.cluster, *(node["index"] for node in self.cluster.read_description()["nodes"]))
         for index in self.indices:
             if (path := directory / f"node{index}.bin").exists():
                 shutil.copy(path, get_saved_file(self.cluster, index))
