@@ -7,7 +7,7 @@ from typing import Any, NoReturn
 import pyarrow as pa
 
 from coblob._arrow_errors import name_column_in_errors
-from coblob._arrow_pandas import import_pandas_frame
+from coblob._arrow_pandas import import_pandas_frame, import_pandas_series
 from coblob._formats import is_instance_of
 
 
@@ -24,6 +24,8 @@ def import_table(table: object) -> pa.Table:
         return _import_polars_frame(table)
     if not hasattr(table, "__arrow_c_stream__"):
         raise TypeError(f"table must be a pyarrow.Table, a RecordBatch or a DataFrame, not {type(table).__name__}")
+    if is_instance_of(table, "pandas", "Series"):
+        return import_pandas_series(table)
     imported_table = pa.table(table)
     if type(table).__module__.startswith("polars."):  # Such as the result of collect_batches, which has no dtypes.
         for field in imported_table.schema:

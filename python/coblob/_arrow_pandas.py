@@ -130,6 +130,15 @@ def import_pandas_frame(frame: Any) -> pa.Table:
     return table
 
 
+def import_pandas_series(series: Any) -> pa.Table:
+    """The fields of its dicts or structs become the columns."""
+    check_numpy_times(series.reset_index(drop=True).to_frame())
+    table = pa.table(series)
+    if series.dtype == object:
+        _check_objects(series.name, series, table.to_struct_array())
+    return table
+
+
 def _check_columns(table: pa.Table, first_level_index: int) -> None:
     """Refuse the types that Arrow stores and to_pandas then changes or cannot convert."""
     has_multi_index = table.num_columns > first_level_index + 1
@@ -172,6 +181,8 @@ def _check_coded_integers(axis: Any) -> None:
     if not isinstance(axis, pd.MultiIndex):
         return
     for level, codes in zip(axis.levels, axis.codes, strict=True):
+        if isinstance(level, pd.CategoricalIndex) and level.hasnans:  # groupby(dropna=False) gives NaN a code.
+            _check_coded_integers(level[codes[codes >= 0]])
         if level.dtype.kind in "iu" and -1 in codes:
             with name_column_in_errors(level.name):
                 if _has_rounded_integers(pa.chunked_array([level.to_numpy()]).take(pa.array(codes, mask=codes < 0))):
@@ -251,12 +262,16 @@ def _needs_categorical_type(dtype: Any) -> bool:
 
 def _convert_frame(frame: Any) -> pa.Table:
     """The columns for _wrap_categorical get integer categories, because older versions of pyarrow refuse periods."""
+    import numpy as np
+
     frame = frame.copy(deep=False)
     # pyarrow avoids a duplicate field name for a level of the index only if the name of the level is text.
     frame.index = frame.index.set_names([None if name is None else str(name) for name in frame.index.names])
     for index, dtype in enumerate(frame.dtypes):
         if _needs_categorical_type(dtype):
             frame.isetitem(index, frame.iloc[:, index].array.rename_categories(range(len(dtype.categories))))
+        elif isinstance(dtype, np.dtype) and dtype.kind == "S" and len(frame) > 0:  # pyarrow cuts it at a NUL byte.
+            frame.isetitem(index, frame.iloc[:, index].astype(object))
     try:
         # Older versions of pyarrow write unreadable metadata for a level that they describe as a range.
         return pa.Table.from_pandas(frame, preserve_index=True if frame.index.nlevels > 1 else None)

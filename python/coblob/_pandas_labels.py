@@ -81,7 +81,10 @@ def record_index_names(table: pa.Table, frame: Any) -> pa.Table:
 
 
 def replace_pandas_metadata(table: pa.Table, metadata: object) -> pa.Table:
-    return table.replace_schema_metadata(table.schema.metadata | {b"pandas": json.dumps(metadata)})
+    schema_metadata = table.schema.metadata | {b"pandas": json.dumps(metadata)}
+    if table.num_columns == 0:  # replace_schema_metadata takes the row count from the columns.
+        return pa.table([pa.nulls(table.num_rows)], ["rows"], metadata=schema_metadata).select([])
+    return table.replace_schema_metadata(schema_metadata)
 
 
 def _encode_label(label: object) -> object:
@@ -96,7 +99,8 @@ def _find_changed_labels(table: pa.Table, labels: Any) -> list[object]:
     import pandas as pd
 
     try:
-        restored_labels = table.slice(0, 0).to_pandas().columns
+        # to_pandas raises for an empty chunk of zoned intervals.
+        restored_labels = table.slice(0, 1).to_pandas().columns
     except (AssertionError, KeyError, NotImplementedError, SyntaxError, TypeError, ValueError):
         return list(labels) or [labels.name]  # The dtype of no labels can fail too.
     return [

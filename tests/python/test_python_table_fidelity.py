@@ -355,3 +355,52 @@ def test_pruning_accepts_dictionaries_whose_union_overflows_the_index(client, ke
     table = pa.table({"id": pa.chunked_array(chunks)})
     put_table(client, key, table, prune_dictionaries=True)
     assert get_table(client, key).to_pydict() == table.to_pydict()
+
+
+def test_categorical_level_with_a_missing_key_is_refused_if_it_would_be_rounded(client, key):
+    def group_rows(identifiers):
+        categories = pd.Series(identifiers, dtype="Int64").astype("category")
+        frame = pd.DataFrame({"id": categories, "book": "a", "value": [1, 2, 3]})
+        return frame.groupby(["id", "book"], dropna=False, observed=True).sum()
+
+    for identifiers in ([2**60 + 1, 2**60 + 3, 5], [1, 3, None]):
+        put_table(client, key, group_rows(identifiers))
+        assert (
+            get_table(client, key).to_pandas().reset_index()["id"].tolist()[:2] == sorted(filter(None, identifiers))[:2]
+        )
+    with pytest.raises(TypeError, match="rounds its integers"):
+        put_table(client, key, group_rows([2**60 + 1, 2**60 + 3, None]))
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        pd.DataFrame(index=pd.RangeIndex(3, name=0)),
+        pd.DataFrame(index=pd.RangeIndex(5, 11, 2), columns=pd.PeriodIndex([], freq="D")),
+        pd.DataFrame(index=pd.RangeIndex(3, name=0), columns=pd.MultiIndex.from_arrays([[], []])),
+    ],
+)
+def test_frame_without_columns_keeps_its_rows(client, key, frame):
+    put_table(client, key, frame)
+    pd.testing.assert_index_equal(get_table(client, key).to_pandas().index, frame.index, exact=True)
+
+
+def test_bytes_dtype_keeps_an_embedded_nul(client, key):
+    put_table(client, key, pd.DataFrame({"digest": [b"a\0b", b""]}).astype(bytes))
+    assert get_table(client, key).to_pandas()["digest"].tolist() == [b"a\0b", b""]
+
+
+@pytest.mark.skipif(not hasattr(pd.Series, "__arrow_c_stream__"), reason="a Series has no Arrow stream before pandas 3")
+def test_series_of_dicts_is_stored_exactly_or_refused(client, key):
+    rows = [{"at": datetime.datetime(2024, 1, 1)}, {"at": datetime.datetime(2024, 1, 1, 5)}]
+    put_table(client, key, pd.Series(rows))
+    assert get_table(client, key).to_pylist() == rows
+    with pytest.raises(TypeError, match="changes"):
+        put_table(client, key, pd.Series([{"at": datetime.date(2024, 1, 1)}, rows[1]]))
+
+
+@pytest.mark.skipif(pd.__version__.startswith("2.1."), reason="pandas 2.1 cannot convert zoned intervals to Arrow")
+def test_zoned_intervals_with_an_integer_label(client, key):
+    frame = pd.DataFrame({0: pd.interval_range(pd.Timestamp("2024-01-01", tz="UTC"), periods=3)})
+    put_table(client, key, frame)
+    assert get_table(client, key).to_pandas()[0].tolist() == frame[0].tolist()
