@@ -231,6 +231,11 @@ class UnobservedRestoreScenario : public HistoryScenario {
   }
 
   void restore_snapshot(bool do_current_nodes_read_snapshot = false) {
+    run_on_snapshot(do_current_nodes_read_snapshot);
+    ASSERT_EQ(get_known_record(spares_[0]).get_owner(), second_backup_);
+  }
+
+  void run_on_snapshot(bool do_current_nodes_read_snapshot) {
     run_for(10s);
     if (do_current_nodes_read_snapshot) {
       load_wrong_data(snapshot_);
@@ -244,7 +249,6 @@ class UnobservedRestoreScenario : public HistoryScenario {
     cluster_->has_wrong_metadata = false;  // forked_nodes_ cannot detect this restore.
     set_outages(forked_nodes_, 1s);
     run_for(14s);
-    ASSERT_EQ(get_known_record(spares_[0]).get_owner(), second_backup_);
   }
 
   // Only current_nodes_ reach etcd afterwards.
@@ -398,6 +402,44 @@ TEST_F(UnobservedRestoreScenario, CurrentRecordThatIsLearnedLateDoesNotReverseTh
   run_past_partition();
   expect_only_current_nodes_running();
 }
+
+// No handshake follows the partition. The parameter is the shard count. With one shard, both branches reach the same
+// revision, so that no node requests records.
+class SurvivingConnectionScenario : public UnobservedRestoreScenario, public testing::WithParamInterface<uint32_t> {
+ protected:
+  void start_fork_with_open_connections(bool do_current_nodes_read_snapshot) {
+    config_.node.cluster.shard_count = GetParam();
+    partition_cluster();
+    suppress_handshakes(forked_nodes_, current_nodes_);
+    run_on_snapshot(do_current_nodes_read_snapshot);
+  }
+
+  void expect_fork_ends_with_partition() {
+    run_for(partition_end_time_ - get_time() - 1s);
+    ASSERT_EQ(count_running_nodes(forked_nodes_), forked_nodes_.size());
+    run_for(6s);
+    expect_only_current_nodes_running();
+  }
+};
+
+TEST_P(SurvivingConnectionScenario, ForkEndsIfOnlyItsNodesUseEtcd) {
+  start_fork_with_open_connections(/*do_current_nodes_read_snapshot=*/false);
+  expect_fork_ends_with_partition();
+}
+
+TEST_P(SurvivingConnectionScenario, ForkEndsIfOnlyTheCurrentNodesUseEtcd) {
+  start_fork_with_open_connections(/*do_current_nodes_read_snapshot=*/true);
+  replace_forked_data();
+  expect_fork_ends_with_partition();
+}
+
+TEST_P(SurvivingConnectionScenario, ForkEndsIfNoNodeUsesEtcd) {
+  start_fork_with_open_connections(/*do_current_nodes_read_snapshot=*/false);
+  set_etcd_reachable(false);
+  expect_fork_ends_with_partition();
+}
+
+INSTANTIATE_TEST_SUITE_P(ShardCounts, SurvivingConnectionScenario, testing::Values(1, 4, 16));
 
 // The parameter is the number of drained nodes that never started again.
 class FullStopScenario : public HistoryScenario, public testing::WithParamInterface<uint32_t> {};
@@ -598,6 +640,23 @@ TEST_F(ShardForkScenario, RecordsOfARejectedPeerAreIgnored) {
   const protocol::MetadataReply reply{.since_revision = revision,
                                       .changes = {.revision = node_item.revision, .items = {node_item}},
                                       .greeting = encode_object(greeting)};
+  get_daemon(owner_).deliver_frame(reader_, encode_object(protocol::Message(reply)));
+  run_for(5s);
+  EXPECT_EQ(map.get_revision(), revision);
+  EXPECT_FALSE(get_daemon(owner_).get_status().has_etcd_regressed);
+}
+
+// The later record contradicts no known one, but its branch lacks the last record of owner_.
+TEST_F(ShardForkScenario, LaterRecordOfAnotherBranchIsIgnored) {
+  fork_shard_record(/*keeps_replaced_member=*/false);
+  const protocol::ClusterMap& map = get_daemon(owner_).get_node().get_context().map;
+  const Revision revision = map.get_revision();
+  protocol::NodeRecord node = *map.find_node(spares_[3]);
+  node.state = protocol::NodeState::kStopped;
+  MetadataItem node_item = protocol::encode_record(node);
+  node_item.revision = revision + 1;
+  const protocol::MetadataReply reply{.since_revision = revision - 1,
+                                      .changes = {.revision = node_item.revision, .items = {node_item}}};
   get_daemon(owner_).deliver_frame(reader_, encode_object(protocol::Message(reply)));
   run_for(5s);
   EXPECT_EQ(map.get_revision(), revision);

@@ -66,7 +66,7 @@ struct MetadataReply {
   Revision since_revision = 0;
   MetadataChanges changes;
   std::optional<RecordMark> regressed_mark;  // A record that etcd has lost.
-  std::string greeting;                      // Empty while the sender can use etcd.
+  std::string greeting;                      // Of a sender that cannot use etcd, or in answer to another greeting.
 };
 
 // Cache leases (lease_tree.h, lease_grantor.h, lease_holder.h).

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kReadDelayPerNode = 1ms;
 constexpr size_t kAnnouncementTargetCount = 3;
+// As MetadataReply::since_revision: the message has only a greeting, and the receiver answers with its own.
+constexpr Revision kGreetingRequestRevision = kMaxRevision;
 
 std::string format_settings(const ClusterSettings& settings) {
   return absl::StrCat("shard count ", settings.shard_count, ", cache lease ", settings.cache_lease / 1ms,
@@ -76,20 +78,51 @@ void MetadataSync::request_missed_record() {
   }
 }
 
+// A connection can outlast a partition, and then has no handshake after a fork. The revisions of two branches can be
+// equal, but at most one branch can use etcd. peer has just sent a message, so the greeting and its ages arrive
+// promptly.
+void MetadataSync::start_greeting_exchange(NodeId peer) {
+  if (!context_.has_joined || !lacks_etcd(context_) || peer == context_.config.id) return;
+  if (context_.now >= next_greeting_round_time_) {
+    next_greeting_round_time_ = context_.now + get_mean_poll_interval();
+    greeted_peers_ = {};
+  }
+  if (greeted_peers_.contains(peer)) return;
+  greeted_peers_.insert(peer);
+  send_greeting(peer, /*requests_answer=*/true);
+}
+
+void MetadataSync::send_greeting(NodeId peer, bool requests_answer) {
+  router_.send_urgent_message(peer, MetadataReply{.since_revision = requests_answer ? kGreetingRequestRevision : 0,
+                                                  .greeting = encode_object(make_greeting(context_, *this))});
+}
+
 void MetadataSync::record_peer_revision(NodeId peer, Revision revision) {
+  start_greeting_exchange(peer);
   if (revision <= context_.map.get_revision() || context_.now < next_request_time_ || registration_.revision == 0 ||
       context_.has_etcd_regressed) {
     return;
   }
   next_request_time_ = context_.now + context_.get_retry_timeout(1);
-  router_.send_message(peer, MetadataRequest{context_.map.get_revision()});
+  router_.send_message(peer, MetadataRequest{get_overlap_start(context_.map.get_revision())});
+}
+
+Revision MetadataSync::get_overlap_start(Revision since_revision) const {
+  return lacks_etcd(context_) && since_revision > 0 ? since_revision - 1 : since_revision;
+}
+
+bool MetadataSync::contradicts_newest_item(const MetadataReply& reply) const {
+  if (newest_item_.revision <= reply.since_revision || newest_item_.revision > reply.changes.revision) return false;
+  return std::ranges::none_of(reply.changes.items, [this](const MetadataItem& item) {
+    return item.key == newest_item_.key && is_plausible_successor(item, get_record_mark(newest_item_));
+  });
 }
 
 void MetadataSync::handle_request(NodeId sender, const MetadataRequest& request) {
-  MetadataReply reply{request.since_revision, {.revision = context_.map.get_revision()}};
+  MetadataReply reply{get_overlap_start(request.since_revision), {.revision = context_.map.get_revision()}};
   for (const auto* items : {&items_, &unreadable_items_}) {
     for (const auto& [key, item] : *items) {
-      if (item.revision > request.since_revision && item.revision <= reply.changes.revision)
+      if (item.revision > reply.since_revision && item.revision <= reply.changes.revision)
         reply.changes.items.push_back(item);
     }
   }
@@ -100,14 +133,13 @@ void MetadataSync::handle_request(NodeId sender, const MetadataRequest& request)
 
 void MetadataSync::handle_reply(MetadataReply reply) {
   if (registration_.revision == 0) return;
-  // A connection can outlast a partition, and then has no handshake after a fork.
   bool is_sender_rejected = false;
   if (const std::optional<Greeting> greeting = decode_object<Greeting>(as_byte_span(reply.greeting))) {
     is_sender_rejected = !check_greeting(context_, *this, greeting->node_id, as_byte_span(reply.greeting)).empty();
-    if (arbiter_.is_forked_mark(greeting->branch.shard_mark) && context_.failure_reason.empty()) {
-      return router_.send_message(greeting->node_id,
-                                  MetadataReply{.greeting = encode_object(make_greeting(context_, *this))});
-    }
+    const bool needs_answer =
+        reply.since_revision == kGreetingRequestRevision || arbiter_.is_forked_mark(greeting->branch.shard_mark);
+    if (needs_answer && context_.failure_reason.empty())
+      return send_greeting(greeting->node_id, /*requests_answer=*/false);
   }
   // A rejected sender can be the current node, whose lost record keeps this one from changing a restored etcd.
   if (reply.regressed_mark && !regression_.is_verified(*reply.regressed_mark))
@@ -119,6 +151,7 @@ void MetadataSync::handle_reply(MetadataReply reply) {
     const Record record = decode_record(item);
     if (const auto* update = std::get_if<ShardUpdate>(&record)) context_.map.apply_shard(*update);
   }
+  if (contradicts_newest_item(reply)) return regression_.verify_mark(get_record_mark(newest_item_));
   if (reply.since_revision <= context_.map.get_revision()) apply_changes(std::move(reply.changes));
   // A node joins only after its own read, because its peers may know an etcd that has since lost its data.
   if (!context_.has_joined && context_.map.get_cluster_id() != 0) next_read_time_ = kDistantPast;

@@ -83,6 +83,14 @@ class MetadataSync {
   void announce_revision();
   // Asks a peer for the last readable value of a shard record that this node may have missed.
   void request_missed_record();
+  // Has no effect while this node can use etcd, and at most one for each peer in a poll interval.
+  void start_greeting_exchange(NodeId peer);
+  void send_greeting(NodeId peer, bool requests_answer);
+  // While either node cannot use etcd, a reply also covers the requester's last revision. The later records of another
+  // branch need not contradict any known record, but that branch lacks the requester's newest one.
+  Revision get_overlap_start(Revision since_revision) const;
+  // True if reply covers the revision of newest_item_, but has neither it nor a successor.
+  bool contradicts_newest_item(const MetadataReply& reply) const;
 
   // Returns false, and changes nothing, if an item contradicts a known record.
   bool apply_changes(MetadataChanges changes);
@@ -112,6 +120,8 @@ class MetadataSync {
   Time next_request_time_ = kDistantPast;
   Time next_comparison_time_ = kDistantPast;
   Time next_missed_record_request_time_ = kDistantPast;
+  Time next_greeting_round_time_ = kDistantPast;
+  NodeSet greeted_peers_;  // In the current round.
 
   BranchArbiter arbiter_{context_};
   RegressionDetector regression_{context_, [this] { handle_regression_change(); }};
