@@ -22,7 +22,7 @@ back also exits if it meets such nodes. It keeps its replicas, and can start aga
 
 **Connections that outlast the partition.** A developer's repeated runs showed no handshake after a short partition in 2 of 70
 runs, and both branches kept serving. A node that cannot use etcd now also sends its greeting with each reply to a request for
-records. `ForkEndsOnTheConnectionsFromBeforeThePartition` tests that.
+records. `ForkEndsOnTheConnectionsFromBeforeThePartition` tests that. It [did not suffice](fork-on-open-connections.md).
 
 **During the partition**, ending the fork through etcd [was unsafe](fork-key-stopped-the-current-cluster.md).
 

@@ -10,7 +10,6 @@ the records above the requested revision, which need not include the contradicto
 
 **Fix.** The records of such a reply are ignored. Its lost record is still verified in etcd, because the rejected peer can be the current node.
 
-**Limit.** A reply has a greeting only while its sender cannot use etcd, and the node with the lower revision may find no fault in it. On such
-a connection, both branches can then run until the next handshake, or until the forked nodes read the current data.
+The node with the lower revision may find no fault in the greeting, which [another fix](fork-on-open-connections.md) covers.
 
 **Test.** `RecordsOfARejectedPeerAreIgnored`.
