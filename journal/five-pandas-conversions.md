@@ -10,4 +10,7 @@
 | A pandas 3 `Series` of dicts with dates and datetimes | The time was dropped, because a `Series` bypassed the checks of a frame's column | Checked, and so refused |
 | Zoned intervals and a label that is not text | Refused, because the check of the labels converted an empty chunk | The check converts one row |
 
-**Tests.** The last five of `tests/python/test_python_table_fidelity.py` fail without the fixes.
+A second model tester found that a `Series` still lost its index, large integers and time zones in lists. These are now refused.
+Checking it as one column of a frame missed the time zones, because its fields become columns.
+
+**Tests.** The last six of `tests/python/test_python_table_fidelity.py` fail without the fixes.

@@ -132,10 +132,19 @@ def import_pandas_frame(frame: Any) -> pa.Table:
 
 def import_pandas_series(series: Any) -> pa.Table:
     """The fields of its dicts or structs become the columns."""
-    check_numpy_times(series.reset_index(drop=True).to_frame())
+    import pandas as pd
+
+    if series.index.name is not None or not series.index.equals(pd.RangeIndex(len(series))):
+        raise TypeError("the Arrow stream of a Series lacks its index; pass to_frame() or reset_index(drop=True)")
+    check_numpy_times(series.to_frame())
     table = pa.table(series)
     if series.dtype == object:
         _check_objects(series.name, series, table.to_struct_array())
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        with name_column_in_errors(name):
+            _check_nested_timestamps(column.type)
+            if _has_rounded_integers(column):
+                raise TypeError("to_pandas would round its integers beside missing values; pass a pyarrow.Table")
     return table
 
 

@@ -399,6 +399,20 @@ def test_series_of_dicts_is_stored_exactly_or_refused(client, key):
         put_table(client, key, pd.Series([{"at": datetime.date(2024, 1, 1)}, rows[1]]))
 
 
+@pytest.mark.skipif(not hasattr(pd.Series, "__arrow_c_stream__"), reason="a Series has no Arrow stream before pandas 3")
+@pytest.mark.parametrize(
+    ("series", "message"),
+    [
+        (pd.Series([{"a": 1}, {"a": 2}], index=["x", "y"]), "index"),
+        (pd.Series([{"a": 2**60 + 1}, {"a": None}]), "round"),
+        (pd.Series([{"a": [pd.Timestamp("2024", tz="Asia/Tokyo")]}]), "time zone"),
+    ],
+)
+def test_series_that_would_read_back_changed_is_refused(client, key, series, message):
+    with pytest.raises(TypeError, match=message):
+        put_table(client, key, series)
+
+
 @pytest.mark.skipif(pd.__version__.startswith("2.1."), reason="pandas 2.1 cannot convert zoned intervals to Arrow")
 def test_zoned_intervals_with_an_integer_label(client, key):
     frame = pd.DataFrame({0: pd.interval_range(pd.Timestamp("2024-01-01", tz="UTC"), periods=3)})
