@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -15,6 +16,9 @@ constexpr uint64_t kMaxPendingWriteSize = 32 << 20;
 constexpr uint64_t kResumeWriteCount = kMaxPendingWriteCount * 3 / 4;
 constexpr std::chrono::milliseconds kWriteRetryDelay{10};
 constexpr std::chrono::milliseconds kMaxExpiryDelay{500};
+constexpr size_t kMaxCorrectionBatchLength = 64;
+constexpr uint64_t kInitialCorrectionBatchSize = 64 << 10;
+constexpr uint64_t kMaxCorrectionBatchSize = 1 << 20;
 
 }  // namespace
 
@@ -154,27 +158,47 @@ void BlobUploader::compare_existing_values() {
 
 // A time to live starts when the owner orders the put, so the wait of a put delays the expiry. A failure here does not
 // fail the import, because the blobs are stored. It ends the corrections, which could otherwise each take a timeout.
+// The corrections of a batch overlap their round trips, in threads because stat has no asynchronous form. The size of
+// the next batch is scaled so that its puts take half of kMaxExpiryDelay, or they would be late themselves.
 void BlobUploader::correct_expiries() {
-  bool has_failed = !report_.first_failure.is_ok();
-  for (const std::shared_ptr<Write>& write : std::exchange(delayed_writes_, {})) {
-    if (!has_failed) {
-      const Status status = correct_expiry(*write);
-      has_failed = status != Status::kOk && status != Status::kNotFound && status != Status::kVersionMismatch;
+  const std::vector<std::shared_ptr<Write>> writes = std::exchange(delayed_writes_, {});
+  uint64_t max_batch_size = kInitialCorrectionBatchSize;
+  size_t index = 0;
+  for (bool has_failed = false; index < writes.size() && !has_failed;) {
+    max_batch_size = std::min({max_batch_size, kMaxCorrectionBatchSize, max_pending_size_});
+    std::vector<std::future<Correction>> batch;
+    uint64_t batch_size = 0;
+    do {
+      batch_size += writes[index]->entry.size;
+      batch.push_back(std::async(&BlobUploader::correct_expiry, this, std::cref(*writes[index++])));
+    } while (index < writes.size() && batch.size() < kMaxCorrectionBatchLength &&
+             batch_size + writes[index]->entry.size <= max_batch_size);
+
+    std::chrono::duration<double> max_put_duration{};
+    for (std::future<Correction>& future : batch) {
+      const auto [status, put_duration] = future.get();
+      const bool is_failure =
+          status != Status::kOk && status != Status::kNotFound && status != Status::kVersionMismatch;
+      if (is_failure || (status == Status::kOk && put_duration > kMaxExpiryDelay)) ++report_.late_expiry_count;
+      has_failed |= is_failure;
+      max_put_duration = std::max(max_put_duration, put_duration);
     }
-    if (has_failed) ++report_.late_expiry_count;
+    if (max_put_duration.count() > 0) {
+      max_batch_size = static_cast<uint64_t>(batch_size * std::min(2.0, kMaxExpiryDelay / 2 / max_put_duration));
+    }
   }
+  report_.late_expiry_count += writes.size() - index;
 }
 
-Status BlobUploader::correct_expiry(const Write& write) {
+BlobUploader::Correction BlobUploader::correct_expiry(const Write& write) const {
   const Result<BlobInfo> info = client_.stat(write.entry.key);
-  if (!info || info->version != write.existing_version) return info.get_status();
+  if (!info || info->version != write.existing_version) return {info.get_status()};
   const auto start_time = std::chrono::steady_clock::now();
   const std::optional<WriteOptions> options = make_options(write);
-  if (!options) return client_.remove(write.entry.key, {.if_version = info->version}).get_status();
-  if (info->ttl - options->ttl <= kMaxExpiryDelay) return Status::kOk;
+  if (!options) return {client_.remove(write.entry.key, {.if_version = info->version}).get_status()};
+  if (info->ttl - options->ttl <= kMaxExpiryDelay) return {Status::kOk};
   const Outcome outcome = client_.put(write.entry.key, write.value, {.if_version = info->version, .ttl = options->ttl});
-  if (outcome && std::chrono::steady_clock::now() - start_time > kMaxExpiryDelay) ++report_.late_expiry_count;
-  return outcome.get_status();
+  return {outcome.get_status(), std::chrono::steady_clock::now() - start_time};
 }
 
 }  // namespace coblob::cli

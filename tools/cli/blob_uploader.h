@@ -28,6 +28,7 @@ class BlobUploader {
 
   // Waits for room. Throws StatusError if an earlier write has failed.
   void start_write(IndexEntry entry, std::string value, std::chrono::system_clock::time_point export_time);
+  // More writes may follow.
   Report finish_writes();
 
  private:
@@ -37,6 +38,10 @@ class BlobUploader {
     std::chrono::system_clock::time_point export_time;
     uint64_t existing_version = 0;
     std::chrono::steady_clock::time_point start_time{};  // Of the last put.
+  };
+  struct Correction {
+    Status status;
+    std::chrono::duration<double> put_duration{};  // Zero if no put was needed.
   };
   using Lock = std::unique_lock<std::mutex>;
 
@@ -49,7 +54,7 @@ class BlobUploader {
   void repeat_write(const std::shared_ptr<Write>& write);
   void compare_existing_values();
   void correct_expiries();
-  Status correct_expiry(const Write& write);
+  Correction correct_expiry(const Write& write) const;
 
   ExistingKeyPolicy policy_;
   std::chrono::nanoseconds timeout_;
