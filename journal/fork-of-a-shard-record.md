@@ -26,7 +26,11 @@ holders only through a recovery, whose request tells one of them the later recor
 a record without such a reset if the last incarnations of all holders of an earlier record saved no later one. Refusing every unproved
 successor was rejected: it would refuse each old saved file.
 
-**Still open.** Such a branch passes the rebuild if a holder of each changed shard has no current file, and passes a running node that read no
+A model tester found that this refused a cluster that had never forked. A start that registers but does not join saves the records that it
+loaded, and after a rollback of its directory they are older than those of the incarnation that handed the shard over. Such a file now proves
+nothing (`DistantSuccessorIsMergedAfterAnUnjoinedStartFromARolledBackFile`).
+
+**Still open.** Such a branch passes the rebuild if a holder of each changed shard has no current file from a start that joined, and passes a running node that read no
 etcd meanwhile. The same records result if that holder, or any other member, handed the shard over while the others were cut off. Only a list
 of all ancestors could tell the two apart.
 

@@ -577,7 +577,9 @@ class ShardForkScenario : public OvertakenHistoryScenario {
   }
 
   // The states of spares_[1] and of informed_node have item. crashed_node has no state.
-  bool is_fork_merged(const MetadataItem& item, NodeId informed_node = kNoNode, NodeId crashed_node = kNoNode) {
+  // edit_states can change the states before the rebuild.
+  bool is_fork_merged(const MetadataItem& item, NodeId informed_node = kNoNode, NodeId crashed_node = kNoNode,
+                      const std::function<void(std::vector<protocol::NamedState>&)>& edit_states = nullptr) {
     std::vector<protocol::NamedState> states;
     std::vector<std::string> destroyed_names;
     for (Daemon* daemon : cluster_->get_running_daemons()) {
@@ -591,6 +593,7 @@ class ShardForkScenario : public OvertakenHistoryScenario {
         state.records.push_back(key == item.key && has_item ? item : history.back());
       states.push_back({get_host_name(daemon->get_host()), std::move(state)});
     }
+    if (edit_states) edit_states(states);
     try {
       protocol::restore_records(states, destroyed_names);
       return true;
@@ -686,6 +689,34 @@ TEST_F(ShardForkScenario, DistantSuccessorIsMergedIfTheShardCanHaveReachedItsMem
   protocol::ShardUpdate unrecovered = successor;
   unrecovered.record.history = {{get_record().membership_epoch, get_record().get_nodes()}};
   EXPECT_TRUE(is_fork_merged(protocol::encode_record(unrecovered)));
+}
+
+// The second incarnation of owner_ has handed the shard over and drained. The third has loaded the file of the first,
+// and has stopped before its first read.
+TEST_F(ShardForkScenario, DistantSuccessorIsMergedAfterAnUnjoinedStartFromARolledBackFile) {
+  const MetadataItem item = fork_shard_record(/*keeps_replaced_member=*/false, protocol::kMaxProposalTimeCount);
+  const auto make_successor = [](protocol::NodeRecord node, protocol::NodeState state) {
+    node.ancestors = protocol::get_lineage(node);
+    node.id = NodeId{node.id + 100};
+    ++node.token;
+    node.state = state;
+    return node;
+  };
+  const protocol::NodeRecord second =
+      make_successor(*get_daemon(owner_).get_node().get_context().map.find_node(owner_), protocol::NodeState::kStopped);
+  protocol::NodeRecord third = make_successor(second, protocol::NodeState::kStoppedWithSavedState);
+  third.predecessors = {owner_};
+  EXPECT_TRUE(is_fork_merged(item, kNoNode, kNoNode, [&](std::vector<protocol::NamedState>& states) {
+    for (auto& [name, state] : states) {
+      if (state.node_id == owner_) {
+        state.node_id = third.id;
+        state.records.push_back(protocol::encode_record(third));
+      } else if (state.node_id == spares_[1]) {
+        const MetadataItem node_item = protocol::encode_record(second);
+        *std::ranges::find(state.records, node_item.key, &MetadataItem::key) = node_item;
+      }
+    }
+  }));
 }
 
 // A known issue: the crashed member can also have handed the shard over.

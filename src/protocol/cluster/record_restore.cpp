@@ -202,6 +202,13 @@ class MergedRecords {
     }
   }
 
+  // A start that did not join saves the records that it loaded, and an incarnation in between can have known more.
+  bool is_joined_last_start(const std::string& name, const SavedState& state) const {
+    const auto node = nodes_.find(name);
+    return node != nodes_.end() && state.node_id == node->second.id &&
+           get_joined_records(state)[name].id == state.node_id;
+  }
+
   // A shard leaves its holders only through a recovery, in which one of them learns a later record, or through a reset.
   // So if all holders of a record have stopped without a later one, a record with other holders is from another branch.
   // Unlike the proposal times, that proves a fork after any number of epochs.
@@ -213,9 +220,8 @@ class MergedRecords {
     };
     std::map<ShardId, std::vector<LastRecord>> unlisted_records;
     for (const auto& [name, state] : states) {
-      const auto node = nodes_.find(name);
-      if (node == nodes_.end() || state.node_id != node->second.id) continue;
-      const NodeSet incarnations = get_saved_incarnations(node->second) - reloaded_nodes_;
+      if (!is_joined_last_start(name, state)) continue;
+      const NodeSet incarnations = get_saved_incarnations(nodes_.at(name)) - reloaded_nodes_;
       for (const MetadataItem& item : state.records) {
         const Record record = decode_record(item);
         const auto* update = std::get_if<ShardUpdate>(&record);
