@@ -73,7 +73,7 @@ these faults. The checker allowed 50 ms of clock error and had no fault file, so
 
 ## Check after slow sharers and lagging backups
 
-On commit `2fb0ff8`, by a helper that wrote none of the code. No run was repeated or discarded.
+On commit `2fb0ff8`, by a model tester that wrote none of the code. No run was repeated or discarded.
 
 | One machine, all long tests | Faults | Recorded calls | Acknowledged writes | Violations |
 |---|---|---|---|---|

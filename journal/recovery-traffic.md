@@ -128,7 +128,7 @@ A review of 690a6cb found no wrong answer in 39 random runs with 80 nodes, but t
 | A crash of 9 of 16 hosts stalled a write for 8.9 s, against 0.73 s before. A recovery suppresses lapse queries and tripled the fallback timeout. | That timeout is now at most P + L, the bound of P7. |
 | A shard whose revalidation was refused blocked the paced revalidations of its owner's other shards for over 60 s. | Fixed. |
 | A crash within about 1 s after a short partition stalls writes for 1.4-1.5 s instead of 0.76 s. | Stated in P7. |
-| `CascadeOfTakeoversEnds` serves only 96-98% of the reads with seeds 3, 6 and 7 of 1-8, against its bound of 99%. | Open. |
+| `CascadeOfTakeoversEnds` serves only 96-98% of the reads with seeds 3, 6 and 7 of 1-8, against its bound of 99%. | [Fixed](spares-multiply-heartbeats.md). |
 
 The review counted 31 named durations and duration settings in `src/{protocol,congestion,transport,base}`, against 55 in b7c0755. An earlier count by another method gave 37 and 74.
 The goal is half. This work added none, but it added two multipliers and several rate limits. [many-machines.md](many-machines.md) has the run of 1,000 real nodes.
