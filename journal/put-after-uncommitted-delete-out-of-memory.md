@@ -10,6 +10,10 @@ delete so counted the key twice, and its refusal was final.
 **Fix.** If the key's committed blob or one of its uncommitted entries is larger than the state from which the growth was computed, the owner
 answers `resource_exhausted`, which the origin retries. Afterwards none of 11,215 and none of 3,887 puts failed.
 
-**Cost.** A put that does not fit is also retried while its key shrinks. In those runs, all 5,622 such puts still gave `out_of_memory`.
+**Bug of that fix**, found by a second model tester. A put that could never fit was retried for as long as others overwrote its key with
+varying sizes: 11 of 48 ended after 3.8 s as `resource_exhausted`. The member's refusal now says how much it could reserve, and the owner
+retries only if the least possible growth fits. `PutThatFitsBesideNoVersionOfItsKeyFailsWithoutWaitingForACommit` fails without that.
+
+**Cost.** A put that misses by less than the variation of its key's size is still retried while that key shrinks.
 
 **Tests.** `PutFitsAfterADeleteThatAMemberHasNotReceived` fails without the fix. `PutThatDoesNotFitAfterAnUncommittedDeleteFails` checks the retry's end.

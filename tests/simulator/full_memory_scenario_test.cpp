@@ -224,6 +224,20 @@ TEST_F(ReplicaBudgetScenario, PutThatDoesNotFitAfterAnUncommittedDeleteFails) {
   EXPECT_STREQ(get_status_name(put.wait_for_outcome().status), "out_of_memory");
 }
 
+// A key that is written all the time always has an uncommitted entry.
+TEST_F(ReplicaBudgetScenario, PutThatFitsBesideNoVersionOfItsKeyFailsWithoutWaitingForACommit) {
+  start_cluster();
+  put_blobs(kShard, kMaxBlobCount);
+  MessageHold& appends = hold_messages<protocol::Append>(owner_, second_backup_);
+  const Future<WriteOutcome> removal = start_write(reader_, kDelete);
+  const Future<WriteOutcome> put = start_write(writer_, {.key = 0, .value_size = 4 * kValueSize});
+  run_for(50ms);
+  EXPECT_TRUE(put.is_ready());
+  appends.release_messages();
+  finish_write(removal);
+  EXPECT_STREQ(get_status_name(put.wait_for_outcome().status), "out_of_memory");
+}
+
 TEST_F(ReplicaBudgetScenario, UncommittedOverwritesOfOneKeyCountOnce) {
   start_cluster();
   put_blobs(kShard, kMaxBlobCount);

@@ -337,6 +337,7 @@ struct StageReply {
   ValueId id;
   Status status = Status::kOk;
   uint64_t bytes_per_second = 0;  // The rate of a member's pull, or 0.
+  uint64_t reservable_bytes = 0;  // With kOutOfMemory, the most that the member could reserve for any write.
 };
 
 struct StageCancellation {

@@ -14,15 +14,17 @@ bool StagedValues::has_room(const Payload& payload) const {
   return values_.size() < kMaxValueCount && byte_count_ < max_bytes && 2 * origin_bytes < max_bytes;
 }
 
+// An acknowledged overwrite may still be uncommitted here.
+uint64_t StagedValues::count_used_bytes() const { return context_.replica_bytes - table_.count_replaced_bytes(); }
+
 Status StagedValues::reserve_memory(ValueId id, uint64_t byte_count, Time expiry) {
   if (byte_count == 0) return Status::kOk;
   Reservation& reservation = reservations_[id];
   reservation.expiry = expiry;
   const uint64_t missing_bytes = byte_count - std::min(byte_count, reservation.byte_count);
   if (missing_bytes > context_.get_free_replica_bytes()) {
-    // An acknowledged overwrite may still be uncommitted here.
-    const uint64_t used_bytes = context_.replica_bytes - table_.count_replaced_bytes();
-    if (byte_count > context_.get_free_replica_bytes(used_bytes - reserved_bytes_)) return Status::kOutOfMemory;
+    const uint64_t used_bytes = count_used_bytes();
+    if (byte_count > get_reservable_bytes(used_bytes)) return Status::kOutOfMemory;
     // Another member may refuse the writes that have reserved the memory, so the origin must try again.
     if (missing_bytes > context_.get_free_replica_bytes(used_bytes)) return Status::kResourceExhausted;
     // This write can commit before the entries of other shards that free its memory.
@@ -68,6 +70,10 @@ void StagedValues::handle_request(NodeId sender, StageRequest request) {
   if (status == Status::kOk && !values_.contains(id))
     status = request.source == kNoNode ? context_.environment.make_room(request.payload.size) : start_pull(request);
   if (status != Status::kOk && !has_consented) release_reservation(id);
+  if (status == Status::kOutOfMemory) {
+    return router_.send_message(
+        sender, StageReply{.id = id, .status = status, .reservable_bytes = get_reservable_bytes(count_used_bytes())});
+  }
   if (status != Status::kOk || !values_.contains(id)) return router_.send_message(sender, StageReply{id, status});
   StagedValue& staged = values_.at(id);
   staged.owner = sender;

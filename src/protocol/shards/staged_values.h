@@ -41,6 +41,11 @@ class StagedValues {
     Time expiry;
   };
 
+  uint64_t count_used_bytes() const;
+  // Returns the memory that would be free without any reservation.
+  uint64_t get_reservable_bytes(uint64_t used_bytes) const {
+    return context_.get_free_replica_bytes(used_bytes - reserved_bytes_);
+  }
   // Raises the reservation of id to byte_count.
   Status reserve_memory(ValueId id, uint64_t byte_count, Time expiry);
   Status start_pull(StageRequest& request);

@@ -206,7 +206,7 @@ void WriteAdmission::handle_stage_reply(NodeId sender, const StageReply& reply) 
   if (reply.status == Status::kResourceExhausted) shorten_sharer_waits();
   if (reply.status != Status::kOk) {
     if (stage.awaited_members.contains(sender)) {
-      const bool is_retriable = reply.status == Status::kOutOfMemory && may_count_key_twice(stage);
+      const bool is_retriable = reply.status == Status::kOutOfMemory && may_fit_with_key_counted_once(stage, reply);
       finish_stage(reply.id, is_retriable ? Status::kResourceExhausted : reply.status, sender);
     }
     return;
@@ -218,10 +218,12 @@ void WriteAdmission::handle_stage_reply(NodeId sender, const StageReply& reply) 
   check_stage(reply.id, stage);
 }
 
-bool WriteAdmission::may_count_key_twice(const Stage& stage) {
+bool WriteAdmission::may_fit_with_key_counted_once(const Stage& stage, const StageReply& reply) {
   const WriteRequest& request = stage.attempt.request;
   const OwnerHandle owner = table_.activate_owner(request.shard, request.term);
-  return owner && owner->get_min_growth_bytes(request) < stage.reserved_bytes;
+  if (!owner) return false;
+  const uint64_t min_growth_bytes = owner->get_min_growth_bytes(request);
+  return min_growth_bytes < stage.reserved_bytes && min_growth_bytes <= reply.reservable_bytes;
 }
 
 // A sharer without the value drops its copy, and its workers wait for the new one. The last sharers get less time than

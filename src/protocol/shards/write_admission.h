@@ -70,9 +70,9 @@ class WriteAdmission {
   void add_new_sharers(const ShardOwner& owner, Stage& stage);
   void send_preload_requests(const Stage& stage, size_t first_index);
   void send_stage_requests(ValueId id, Stage& stage);
-  // True if a member may have added reserved_bytes to a larger value of the key than the one from which they were
-  // computed: it may lack a delete, or have a later put.
-  bool may_count_key_twice(const Stage& stage);
+  // True if the write may fit on the member that refused it. That member may have added reserved_bytes to a larger
+  // value of the key than the one from which they were computed: it may lack a delete, or have a later put.
+  bool may_fit_with_key_counted_once(const Stage& stage, const StageReply& reply);
   // Returns true if the write can be ordered.
   bool update_readiness(Stage& stage);
   // Asks the members for more memory, and returns true, if the key has shrunk since they reserved some for the write.
