@@ -235,6 +235,7 @@ TEST(HeartbeatPeerTest, FailoverAndRebalancingAddFewPeers) {
     if (node.is_responsive) replica_counts.insert(node.replica_count);
   }
   fmt::print("at most {} heartbeat peers\n", max_peer_count);
+  EXPECT_EQ(peers.size(), cluster.get_running_daemons().size());
   EXPECT_LE(max_peer_count, 17);
   EXPECT_EQ(replica_counts, (std::set<uint32_t>{24, 25}));
   expect_no_violation(cluster);

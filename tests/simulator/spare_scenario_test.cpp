@@ -254,6 +254,25 @@ TEST_F(SpareScenario, LastNodeOfAFailureDomainDoesNotLimitTheCapacity) {
   RecoveryChecks(*cluster_).check_stability();
 }
 
+// With three failure domains, a replica can move only within its own, which lacks the emptiest node of the cluster.
+TEST_F(SpareScenario, ReplicasEvenOutWithinTheFailureDomainOfACrashedNode) {
+  constexpr HostIndex kHostCount = 35;
+  constexpr uint32_t kDomainCount = 3;
+  constexpr HostIndex kCrashedHost = 17;
+  start_cluster(kHostCount, kDomainCount, 50);
+  cluster_->crash_daemon(*cluster_->find_running_daemon(kCrashedHost), CrashKind::kProcess);
+  cluster_->context.run_for(20s);
+  std::set<int> replica_counts;
+  for (Daemon* daemon : cluster_->get_running_daemons()) {
+    if (daemon->get_host() % kDomainCount == kCrashedHost % kDomainCount)
+      replica_counts.insert(daemon->get_node().get_context().map.get_load(daemon->get_id()).replica_count);
+  }
+  fmt::print("{} to {} replicas\n", *replica_counts.begin(), *replica_counts.rbegin());
+  EXPECT_LE(*replica_counts.rbegin() - *replica_counts.begin(), 1);
+  EXPECT_EQ(count_separated_shards(), config_.node.cluster.shard_count);
+  RecoveryChecks(*cluster_).check_stability();
+}
+
 TEST_F(SpareScenario, ReplacedNodesDoNotSeparateNeighbors) {
   constexpr HostIndex kHostCount = 16;
   start_cluster(kHostCount, 1, 20, 4);

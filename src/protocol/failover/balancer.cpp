@@ -86,15 +86,7 @@ void Balancer::balance_shards() {
   Plan plan = make_plan();
   if (plan.size() < kReplicaCount) return;
   const uint64_t seed = context_.random();
-  const auto choose_target = [&] {
-    return std::ranges::min_element(plan, {},
-                                    [&](const auto& entry) {
-                                      return std::tuple(entry.second.replica_allowance <= 0,
-                                                        entry.second.load.replica_count, hash_node(entry.first, seed));
-                                    })
-        ->first;
-  };
-  NodeId target = choose_target();
+  Targets targets = choose_targets(plan, seed);
   std::vector<NodeId> nodes;
   for (const auto& [node, node_plan] : plan) nodes.push_back(node);
   const size_t domain_count = count_failure_domains(context_.map, nodes);
@@ -107,8 +99,8 @@ void Balancer::balance_shards() {
                            std::ranges::all_of(update.record.members,
                                                [&](const ShardMember& member) { return plan.contains(member.node); });
     if (!is_stable || move_ownership(update, plan)) continue;
-    if (!move_backup(update, plan, target) && !separate_neighbors(update, plan, domain_count)) continue;
-    target = choose_target();
+    if (!move_backup(update, plan, targets) && !separate_neighbors(update, plan, domain_count)) continue;
+    targets = choose_targets(plan, seed);
     ++move_count;
   }
 }
@@ -138,6 +130,20 @@ Balancer::Plan Balancer::make_plan() {
   return plan;
 }
 
+Balancer::Targets Balancer::choose_targets(const Plan& plan, uint64_t seed) const {
+  const auto get_cost = [&](NodeId node) {
+    const NodePlan& node_plan = plan.at(node);
+    return std::tuple(node_plan.replica_allowance <= 0, node_plan.load.replica_count, hash_node(node, seed));
+  };
+  Targets targets{plan.begin()->first};
+  for (const auto& [node, node_plan] : plan) {
+    targets.in_cluster = std::ranges::min(targets.in_cluster, node, {}, get_cost);
+    const auto [entry, is_first] = targets.by_domain.try_emplace(context_.map.find_node(node)->failure_domain, node);
+    if (!is_first) entry->second = std::ranges::min(entry->second, node, {}, get_cost);
+  }
+  return targets;
+}
+
 // A node that was slow must stay healthy for another rebalance_delay after each shard that it has copied or taken over.
 void Balancer::record_new_role(NodeId node, Plan& plan) {
   if (!formerly_slow_nodes_.contains(node)) return;
@@ -158,19 +164,25 @@ bool Balancer::move_ownership(const ShardUpdate& update, Plan& plan) {
   return true;
 }
 
-bool Balancer::move_backup(const ShardUpdate& update, Plan& plan, NodeId target) {
+bool Balancer::move_backup(const ShardUpdate& update, Plan& plan, const Targets& targets) {
   const ShardRecord& record = update.record;
-  const NodePlan& target_plan = plan.at(target);
-  if (target_plan.replica_allowance <= 0 || record.has_member(target)) return false;
   for (size_t index = 1; index < kReplicaCount; ++index) {
     const NodeId source = record.members[index].node;
-    if (plan.at(source).load.replica_count - target_plan.load.replica_count < 2) continue;
-    const std::vector<NodeId> other_nodes{record.get_owner(), record.members[kReplicaCount - index].node};
-    if (get_placement_conflicts(context_.map, target, other_nodes) >
-        get_placement_conflicts(context_.map, source, other_nodes))
-      continue;
-    propose_backup_move(update, plan, source, target);
-    return true;
+    // The emptiest node of the cluster can be in the failure domain of another member of each of the source's shards.
+    const NodeId domain_target = targets.by_domain.at(context_.map.find_node(source)->failure_domain);
+    for (const NodeId target : {targets.in_cluster, domain_target}) {
+      const NodePlan& target_plan = plan.at(target);
+      if (target_plan.replica_allowance <= 0 || record.has_member(target) ||
+          plan.at(source).load.replica_count - target_plan.load.replica_count < 2) {
+        continue;
+      }
+      const std::vector<NodeId> other_nodes{record.get_owner(), record.members[kReplicaCount - index].node};
+      if (get_placement_conflicts(context_.map, target, other_nodes) >
+          get_placement_conflicts(context_.map, source, other_nodes))
+        continue;
+      propose_backup_move(update, plan, source, target);
+      return true;
+    }
   }
   return false;
 }

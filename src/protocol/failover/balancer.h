@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "protocol/health/relapse_backoff.h"
 #include "protocol/messaging/router.h"
 
@@ -22,15 +24,21 @@ class Balancer {
     int handover_allowance = 0;
   };
   using Plan = std::map<NodeId, NodePlan>;
+  // The nodes with the fewest replicas among those that may get another.
+  struct Targets {
+    NodeId in_cluster = kNoNode;
+    absl::flat_hash_map<std::string_view, NodeId> by_domain{};
+  };
 
   void record_failures();
   void evacuate_slow_nodes();
   NodeId choose_successor(ShardId shard) const;
   void balance_shards();
   Plan make_plan();
+  Targets choose_targets(const Plan& plan, uint64_t seed) const;
   void record_new_role(NodeId node, Plan& plan);
   bool move_ownership(const ShardUpdate& update, Plan& plan);
-  bool move_backup(const ShardUpdate& update, Plan& plan, NodeId target);
+  bool move_backup(const ShardUpdate& update, Plan& plan, const Targets& targets);
   bool separate_neighbors(const ShardUpdate& update, Plan& plan, size_t domain_count);
   void propose_backup_move(const ShardUpdate& update, Plan& plan, NodeId source, NodeId target);
 
