@@ -1,6 +1,7 @@
 // The connections that a starting cluster needs while its handshakes are late.
 #include <gtest/gtest.h>
 
+#include <ctime>
 #include <set>
 
 #include "protocol/detector/guardian.h"
@@ -158,6 +159,36 @@ TEST_F(SilentNodeTest, IsInvestigatedByAllLongAfterLateHandshakes) {
   silence_node();
   EXPECT_GT(probing_nodes_.size(), 0);
   EXPECT_EQ(querying_nodes_.size(), kHostCount - 1);
+}
+
+// Returns the CPU time in which one node of a new cluster makes and checks the greetings of many handshakes.
+std::clock_t measure_greeting_cpu_time(uint32_t shard_count) {
+  constexpr int kHandshakeCount = 2000;
+  SimulationConfig config;
+  config.initial_host_count = config.max_host_count = config.node.expected_node_count = 3;
+  config.node.cluster.shard_count = shard_count;
+  config.keys = {"k"};
+  Cluster cluster(config, {});
+  for (HostIndex host = 0; host < config.initial_host_count; ++host) cluster.start_daemon(host);
+  cluster.context.run_for(2s);
+  Daemon& sender = *cluster.find_running_daemon(0);
+  Daemon& receiver = *cluster.find_running_daemon(1);
+  EXPECT_EQ(sender.get_status().nodes.size(), config.initial_host_count);
+  const std::clock_t start_time = std::clock();
+  for (int count = 0; count < kHandshakeCount; ++count) {
+    const std::string greeting = sender.get_node().get_greeting();
+    EXPECT_EQ(receiver.get_node().find_peer_fault(sender.get_id(), as_byte_span(greeting)), "");
+  }
+  return std::clock() - start_time;
+}
+
+// The newest record of a new cluster is the cluster record, which lists the members of all shards.
+TEST(ConnectionStormTest, CpuTimeOfAGreetingDoesNotGrowWithTheShardCount) {
+  constexpr int kMaxCpuTimeRatio = 16;
+  const std::clock_t few_shards_time = measure_greeting_cpu_time(3);
+  const std::clock_t many_shards_time = measure_greeting_cpu_time(4000);
+  fmt::print("CPU time in clock ticks: {} and {}\n", few_shards_time, many_shards_time);
+  EXPECT_LT(many_shards_time, kMaxCpuTimeRatio * few_shards_time);
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ void MetadataSync::start_sync(MetadataChanges snapshot, const MetadataItem& own_
   registration_ = get_record_mark(own_item);
   required_revision_ = own_item.revision;
   apply_changes(std::move(snapshot));
-  newest_item_ = own_item;
+  newest_mark_ = registration_;
   next_read_time_ = kDistantPast;
 }
 
@@ -112,9 +112,9 @@ Revision MetadataSync::get_overlap_start(Revision since_revision) const {
 }
 
 bool MetadataSync::contradicts_newest_item(const MetadataReply& reply) const {
-  if (newest_item_.revision <= reply.since_revision || newest_item_.revision > reply.changes.revision) return false;
+  if (newest_mark_.revision <= reply.since_revision || newest_mark_.revision > reply.changes.revision) return false;
   return std::ranges::none_of(reply.changes.items, [this](const MetadataItem& item) {
-    return item.key == newest_item_.key && is_plausible_successor(item, get_record_mark(newest_item_));
+    return item.key == newest_mark_.key && is_plausible_successor(item, newest_mark_);
   });
 }
 
@@ -151,7 +151,7 @@ void MetadataSync::handle_reply(MetadataReply reply) {
     const Record record = decode_record(item);
     if (const auto* update = std::get_if<ShardUpdate>(&record)) context_.map.apply_shard(*update);
   }
-  if (contradicts_newest_item(reply)) return regression_.verify_mark(get_record_mark(newest_item_));
+  if (contradicts_newest_item(reply)) return regression_.verify_mark(newest_mark_);
   if (reply.since_revision <= context_.map.get_revision()) apply_changes(std::move(reply.changes));
   // A node joins only after its own read, because its peers may know an etcd that has since lost its data.
   if (!context_.has_joined && context_.map.get_cluster_id() != 0) next_read_time_ = kDistantPast;
@@ -233,6 +233,8 @@ std::vector<MetadataItem> MetadataSync::export_records() const {
 }
 
 bool MetadataSync::contradicts_mark(const RecordMark& mark) const {
+  // Each handshake in a new cluster names the cluster record, whose decoding takes O(shards).
+  if (mark.key == kClusterKey && mark == newest_mark_) return false;
   return mark.revision <= context_.map.get_revision() && !unreadable_items_.contains(mark.key) &&
          !is_plausible_successor(get_known_item(mark.key), mark);
 }
@@ -370,7 +372,8 @@ bool MetadataSync::apply_changes(MetadataChanges changes) {
     if (!record) continue;
     if (items_.insert_or_assign(item.key, item).second && !std::holds_alternative<UnknownRecord>(*record))
       ++record_count_;
-    if (item.revision > newest_item_.revision && !std::holds_alternative<UnknownRecord>(*record)) newest_item_ = item;
+    if (item.revision > newest_mark_.revision && !std::holds_alternative<UnknownRecord>(*record))
+      newest_mark_ = get_record_mark(item);
     if (auto* node = std::get_if<NodeRecord>(&*record)) nodes.push_back(std::move(*node));
     if (auto* removal = std::get_if<RemovalRecord>(&*record)) removals.push_back(std::move(*removal));
     if (auto* update = std::get_if<ShardUpdate>(&*record)) updates.push_back(std::move(*update));

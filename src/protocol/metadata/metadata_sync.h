@@ -54,9 +54,7 @@ class MetadataSync {
   // Returns the newest readable value of each key.
   std::vector<MetadataItem> export_records() const;
   // Returns a record that etcd covers unless it has lost transactions.
-  RecordMark get_witness() const {
-    return context_.has_etcd_regressed ? regression_.get_lost_mark() : get_record_mark(newest_item_);
-  }
+  RecordMark get_witness() const { return context_.has_etcd_regressed ? regression_.get_lost_mark() : newest_mark_; }
   const RecordMark& get_registration() const { return registration_; }
   // Counts the keys up to the map's revision, except those of an unknown kind.
   uint32_t get_record_count() const { return record_count_; }
@@ -89,7 +87,7 @@ class MetadataSync {
   // While either node cannot use etcd, a reply also covers the requester's last revision. The later records of another
   // branch need not contradict any known record, but that branch lacks the requester's newest one.
   Revision get_overlap_start(Revision since_revision) const;
-  // True if reply covers the revision of newest_item_, but has neither it nor a successor.
+  // True if reply covers the revision of newest_mark_, but has neither it nor a successor.
   bool contradicts_newest_item(const MetadataReply& reply) const;
 
   // Returns false, and changes nothing, if an item contradicts a known record.
@@ -109,7 +107,7 @@ class MetadataSync {
   std::map<std::string, MetadataItem> unreadable_items_;
   uint32_t record_count_ = 0;
   // Only a read that has checked the previous one replaces it, so a later transaction cannot hide a loss.
-  MetadataItem newest_item_;
+  RecordMark newest_mark_ = get_record_mark({});
   RecordMark newest_swap_result_;
 
   bool is_read_in_flight_ = false;
