@@ -1,6 +1,6 @@
 # A fork continued on connections that outlasted the partition
 
-**Found by** a developer, in the simulator. It has not been run on real processes, where most connections time out in a partition.
+**Found by** a developer, in the simulator. A model tester then showed it on real processes, behind proxies that keep connections open.
 
 **Symptom.** Forked nodes kept running, and so could serve stale reads, after a partition that no handshake followed. That happened in 58 of 72
 simulations with 1, 4 and 16 shards, both before and after [the last change of the rules](current-nodes-exit-as-forked.md).
@@ -17,7 +17,11 @@ contradicted none of its own, and its greeting then matched that branch. While e
 requester's last revision, and is ignored if it lacks the requester's newest record. With both changes, only the forked nodes exited in all of
 480 simulations with 1 to 16 shards, within 5 s of the partition's end.
 
-**Cost.** While a node cannot use etcd, it starts up to four exchanges per second on average, and replies with records have one more revision.
+**The tester's variant.** If the partition ended before the first etcd read of the forked nodes had failed, neither side counted as without
+etcd, and the forked nodes survived in 13 of 13 runs. Each request for records now overlaps by one revision.
+`ReplyCoversTheNewestRecordOfARequesterThatCanUseEtcd` fails without that. They also [had their records stored](proxy-stored-a-forked-record.md).
+
+**Cost.** While a node cannot use etcd, it starts up to four exchanges per second on average. Each reply with records has one more revision.
 
 **Limit.** A `ShardUpdate` message has no greeting. Until the exchange, a node can still adopt a record of the other branch that follows its own.
 

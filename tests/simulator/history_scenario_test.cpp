@@ -666,6 +666,43 @@ TEST_F(ShardForkScenario, LaterRecordOfAnotherBranchIsIgnored) {
   EXPECT_FALSE(get_daemon(owner_).get_status().has_etcd_regressed);
 }
 
+// A forked node can request records before any of its reads from etcd has failed.
+TEST_F(ShardForkScenario, ReplyCoversTheNewestRecordOfARequesterThatCanUseEtcd) {
+  start_cluster();
+  std::map<NodeId, Revision> earlier_revisions;
+  for (Daemon* daemon : cluster_->get_running_daemons())
+    earlier_revisions[daemon->get_id()] = daemon->get_node().get_context().map.get_revision();
+  std::map<NodeId, Revision> first_reply_starts;
+  MessageHold& observer = hold_matching_messages([&](const RoutedMessage& routed) {
+    if (const auto* reply = std::get_if<protocol::MetadataReply>(&routed.message))
+      first_reply_starts.try_emplace(routed.destination, reply->since_revision);
+    return false;
+  });
+  change_members({owner_, first_backup_, spares_[0]});
+  cluster_->context.run_until([&] { return !first_reply_starts.empty(); }, 5s);
+  observer.stop_holding();
+  ASSERT_FALSE(first_reply_starts.empty());
+  for (const auto& [node, start] : first_reply_starts) EXPECT_LT(start, earlier_revisions.at(node));
+}
+
+// The proxy's own record and revision would pass the guard of the swap.
+TEST_F(ShardForkScenario, ProxyStoresNoSuccessorOfAnotherBranch) {
+  start_cluster();
+  protocol::ShardUpdate forked{kShard, cluster_->metadata.get_revision() + 1, get_record()};
+  change_members({owner_, first_backup_, spares_[0]});
+  run_for(5s);
+  const protocol::ShardRecord current = get_record();
+  while (forked.record.epoch < current.epoch) {
+    forked.record = forked.record.make_successor({second_backup_, spares_[1], spares_[2]});
+    forked.record.proposal_times.back() = get_daemon(owner_).read_wall_clock();
+  }
+  const protocol::SwapRequest request{forked, forked.record.make_successor({second_backup_, spares_[1], spares_[3]})};
+  get_daemon(writer_).deliver_frame(second_backup_, encode_object(protocol::Message(request)));
+  run_for(1s);
+  EXPECT_EQ(get_record().epoch, current.epoch);
+  EXPECT_EQ(get_record().get_owner(), owner_);
+}
+
 TEST_F(ShardForkScenario, LongForkWithAReplacedMemberIsNotMerged) {
   EXPECT_FALSE(is_fork_merged(fork_shard_record(/*keeps_replaced_member=*/true, protocol::kMaxProposalTimeCount)));
 }

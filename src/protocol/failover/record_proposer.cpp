@@ -65,8 +65,13 @@ void RecordProposer::record_update(NodeId sender, const ShardUpdate& update) {
 }
 
 void RecordProposer::handle_request(NodeId sender, const SwapRequest& request) {
-  context_.map.apply_shard(request.current);
   const ShardId shard = request.current.shard;
+  // The swap is guarded by this node's record, so a sender on another branch of etcd must not get it stored.
+  if (const ShardRecord& known = context_.map.get_record(shard);
+      known.epoch == request.current.record.epoch && encode_object(known) != encode_object(request.current.record)) {
+    return;
+  }
+  context_.map.apply_shard(request.current);
   if (request.successor.epoch != context_.map.get_record(shard).epoch + 1)
     return router_.send_urgent_message(sender, context_.map.get_update(shard));
   if (context_.has_etcd_regressed || !request.successor.is_valid() || !requested_shards_.insert(shard).second) return;

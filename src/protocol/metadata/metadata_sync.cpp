@@ -104,11 +104,9 @@ void MetadataSync::record_peer_revision(NodeId peer, Revision revision) {
     return;
   }
   next_request_time_ = context_.now + context_.get_retry_timeout(1);
-  router_.send_message(peer, MetadataRequest{get_overlap_start(context_.map.get_revision())});
-}
-
-Revision MetadataSync::get_overlap_start(Revision since_revision) const {
-  return lacks_etcd(context_) && since_revision > 0 ? since_revision - 1 : since_revision;
+  // The reply must cover this node's last revision too. The later records of another branch need not contradict any
+  // known record, but that branch lacks the newest one.
+  router_.send_message(peer, MetadataRequest{std::max<Revision>(context_.map.get_revision(), 1) - 1});
 }
 
 bool MetadataSync::contradicts_newest_item(const MetadataReply& reply) const {
@@ -119,7 +117,7 @@ bool MetadataSync::contradicts_newest_item(const MetadataReply& reply) const {
 }
 
 void MetadataSync::handle_request(NodeId sender, const MetadataRequest& request) {
-  MetadataReply reply{get_overlap_start(request.since_revision), {.revision = context_.map.get_revision()}};
+  MetadataReply reply{request.since_revision, {.revision = context_.map.get_revision()}};
   for (const auto* items : {&items_, &unreadable_items_}) {
     for (const auto& [key, item] : *items) {
       if (item.revision > reply.since_revision && item.revision <= reply.changes.revision)

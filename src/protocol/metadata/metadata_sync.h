@@ -84,9 +84,6 @@ class MetadataSync {
   // Has no effect while this node can use etcd, and at most one for each peer in a poll interval.
   void start_greeting_exchange(NodeId peer);
   void send_greeting(NodeId peer, bool requests_answer);
-  // While either node cannot use etcd, a reply also covers the requester's last revision. The later records of another
-  // branch need not contradict any known record, but that branch lacks the requester's newest one.
-  Revision get_overlap_start(Revision since_revision) const;
   // True if reply covers the revision of newest_mark_, but has neither it nor a successor.
   bool contradicts_newest_item(const MetadataReply& reply) const;
 
