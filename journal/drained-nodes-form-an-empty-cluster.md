@@ -13,7 +13,8 @@ count it toward `cluster.expected_node_count`. A file with another `cluster.name
 that register a crashed node in an empty etcd now remove that file.
 
 **Limit.** Nodes that have neither file, such as new ones or those that drained under 0.3.0, cannot distinguish an emptied etcd from
-a first start. Enough of them still create a cluster, which the other nodes refuse.
+a first start. Enough of them still create a cluster, which the other nodes refuse. No fix is possible, because a first start must succeed
+without an operator. `tests/known_issues/test_blank_nodes_on_an_emptied_etcd.py` shows it.
 
 **Tests.** `test_nodes_without_saved_files_refuse_an_empty_etcd`, `test_crashed_nodes_create_a_cluster_with_another_name`,
 `test_crashed_node_refuses_a_cluster_that_new_nodes_created`. The simulator has no `last-record.bin`.

@@ -24,5 +24,7 @@ etcd, and the forked nodes survived in 13 of 13 runs. Each request for records n
 **Cost.** While a node cannot use etcd, it starts up to four exchanges per second on average. Each reply with records has one more revision.
 
 **Limit.** A `ShardUpdate` message has no greeting. Until the exchange, a node can still adopt a record of the other branch that follows its own.
+The expected failure `ShardUpdateOfAnotherBranchIsIgnored` shows that. No fix was tried: it would need a confirmation from etcd, without
+which a node must still learn records during an outage.
 
 **Tests.** `SurvivingConnectionScenario`, in which eight of nine tests fail without the fix, and `LaterRecordOfAnotherBranchIsIgnored`.

@@ -703,6 +703,18 @@ TEST_F(ShardForkScenario, ProxyStoresNoSuccessorOfAnotherBranch) {
   EXPECT_EQ(get_record().get_owner(), owner_);
 }
 
+// A known issue of the README. Only the other branch has changed the shard, so its record follows that of reader_.
+TEST_F(ShardForkScenario, ShardUpdateOfAnotherBranchIsIgnored) {
+  start_cluster();
+  const protocol::ShardUpdate forked{kShard, cluster_->metadata.get_revision() + 1,
+                                     get_record().make_successor({second_backup_, spares_[1], spares_[2]})};
+  Daemon& daemon = get_daemon(reader_);
+  daemon.deliver_frame(second_backup_, encode_object(protocol::Message(forked)));
+  run_for(kStepDuration);
+  const Epoch known_epoch = daemon.get_node().get_context().map.get_record(kShard).epoch;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(known_epoch, get_record().epoch), "known_epoch");
+}
+
 TEST_F(ShardForkScenario, LongForkWithAReplacedMemberIsNotMerged) {
   EXPECT_FALSE(is_fork_merged(fork_shard_record(/*keeps_replaced_member=*/true, protocol::kMaxProposalTimeCount)));
 }
