@@ -13,4 +13,6 @@ member, so no move was possible. The batches only enlarged the excess.
 
 **Cost.** A cluster with few failure domains now makes those moves. Puts can still fail between the repair and the moves.
 
+This fix gave [an older bug](refused-moves-caused-endless-moves.md) a further trigger.
+
 **Test.** `ReplicasEvenOutWithinTheFailureDomainOfACrashedNode` fails without the fix.

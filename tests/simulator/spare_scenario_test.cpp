@@ -273,6 +273,32 @@ TEST_F(SpareScenario, ReplicasEvenOutWithinTheFailureDomainOfACrashedNode) {
   RecoveryChecks(*cluster_).check_stability();
 }
 
+// The remaining nodes of the smallest failure domain are full, and refuse each move that would separate replicas.
+TEST_F(SpareScenario, RefusedMovesCauseNoOtherMoves) {
+  start_cluster(12, 3, 66);
+  drain_hosts({2});
+  cluster_->context.run_for(10s);
+  cluster_->crash_daemon(*cluster_->find_running_daemon(5), CrashKind::kProcess);
+  cluster_->context.run_for(30s);
+  const Revision revision = cluster_->metadata.get_revision();
+  cluster_->context.run_for(10s);
+  EXPECT_EQ(cluster_->metadata.get_revision(), revision);
+  EXPECT_LT(count_separated_shards(), config_.node.cluster.shard_count);
+}
+
+// A known issue of the README.
+TEST_F(SpareScenario, ShardsReturnToARestartedNodeOfANearlyFullFailureDomain) {
+  start_cluster(8, 3, 70);
+  cluster_->context.run_for(10s);
+  ASSERT_EQ(count_separated_shards(), config_.node.cluster.shard_count);
+  cluster_->crash_daemon(*cluster_->find_running_daemon(5), CrashKind::kProcess);
+  cluster_->context.run_for(10s);
+  start_hosts(5, 6);
+  cluster_->context.run_for(60s);
+  const uint32_t separated_count = count_separated_shards();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(separated_count, config_.node.cluster.shard_count), "separated_count");
+}
+
 TEST_F(SpareScenario, ReplacedNodesDoNotSeparateNeighbors) {
   constexpr HostIndex kHostCount = 16;
   start_cluster(kHostCount, 1, 20, 4);

@@ -133,7 +133,7 @@ Balancer::Plan Balancer::make_plan() {
 Balancer::Targets Balancer::choose_targets(const Plan& plan, uint64_t seed) const {
   const auto get_cost = [&](NodeId node) {
     const NodePlan& node_plan = plan.at(node);
-    return std::tuple(node_plan.replica_allowance <= 0, node_plan.load.replica_count, hash_node(node, seed));
+    return std::tuple(node_plan.replica_allowance <= 0, node_plan.get_max_replica_count(), hash_node(node, seed));
   };
   Targets targets{plan.begin()->first};
   for (const auto& [node, node_plan] : plan) {
@@ -164,6 +164,7 @@ bool Balancer::move_ownership(const ShardUpdate& update, Plan& plan) {
   return true;
 }
 
+// A move must even out the counts whichever other moves are refused, or the next run could reverse it.
 bool Balancer::move_backup(const ShardUpdate& update, Plan& plan, const Targets& targets) {
   const ShardRecord& record = update.record;
   for (size_t index = 1; index < kReplicaCount; ++index) {
@@ -173,7 +174,7 @@ bool Balancer::move_backup(const ShardUpdate& update, Plan& plan, const Targets&
     for (const NodeId target : {targets.in_cluster, domain_target}) {
       const NodePlan& target_plan = plan.at(target);
       if (target_plan.replica_allowance <= 0 || record.has_member(target) ||
-          plan.at(source).load.replica_count - target_plan.load.replica_count < 2) {
+          plan.at(source).get_min_replica_count() - target_plan.get_max_replica_count() < 2) {
         continue;
       }
       const std::vector<NodeId> other_nodes{record.get_owner(), record.members[kReplicaCount - index].node};
@@ -219,7 +220,9 @@ bool Balancer::separate_neighbors(const ShardUpdate& update, Plan& plan, size_t 
 
 void Balancer::propose_backup_move(const ShardUpdate& update, Plan& plan, NodeId source, NodeId target) {
   --plan.at(source).load.replica_count;
+  ++plan.at(source).removed_count;
   ++plan.at(target).load.replica_count;
+  ++plan.at(target).added_count;
   --plan.at(target).replica_allowance;
   record_new_role(target, plan);
   router_.send_message(update.record.get_owner(), MoveProposal{update.shard, update.record.epoch, source, target});

@@ -22,6 +22,12 @@ class Balancer {
     // How many more shards it may get in this run, as a backup and as an owner.
     int replica_allowance = 0;
     int handover_allowance = 0;
+    // The proposed moves, which load includes. Any of them can be refused.
+    int added_count = 0;
+    int removed_count = 0;
+
+    int get_min_replica_count() const { return load.replica_count - added_count; }
+    int get_max_replica_count() const { return load.replica_count + removed_count; }
   };
   using Plan = std::map<NodeId, NodePlan>;
   // The nodes with the fewest replicas among those that may get another.
