@@ -29,3 +29,19 @@ The differences follow the contention, so they show no gain. The one quiet pair 
 
 At 11c607c, three more pairs had no violation and 98.94, 99.23 and 99.09% of the reads within 1 µs, against 98.91, 99.05 and 99.19%.
 Their write latencies were not recorded.
+
+## The release
+
+Three alternating pairs of c0bff55 and 6f9db65, with no violation and no failed call. Only the third pair had an uncontended host.
+
+| In order of the runs | c0bff55 | 6f9db65 |
+|---|---|---|
+| Wait for the host's CPUs, s | 153, 15, 1 | 54, 21, 1 |
+| Reads within 1 µs, % | 98.67, 99.12, 99.27 | 98.89, 99.11, 99.27 |
+| Put p50, ms | 2.75, 1.25, 1.13 | 1.47, 1.29, 1.15 |
+| Put p99, ms | 15.7, 4.26, 3.57 | 6.23, 4.92, 3.47 |
+| Delete p50, ms | 2.49, 1.13, 1.02 | 1.46, 1.26, 1.11 |
+| Daemon CPU, cores per node | 0.503, 0.453, 0.444 | 0.475, 0.471, 0.459 |
+
+In the last two pairs, deletes take 9-12% longer and the daemons use 3-4% more CPU time. Three pairs at 628e24b had put medians of 1.74, 1.18 and
+1.11 ms against 3.11, 1.18 and 1.11 ms for c0bff55, and each node sent 6% more messages.
