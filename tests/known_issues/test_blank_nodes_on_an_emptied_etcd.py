@@ -13,6 +13,8 @@ def test_nodes_without_files_report_no_absence_after_etcd_was_emptied(start_clus
     cluster = start_cluster(node_count=3, settings={"protocol.rebalance_delay": "600s"})
     cluster.connect().put("key", b"value", timeout=60)
     blank_indices = cluster.add_nodes(3)
+    for index in blank_indices:  # A node that stops before it has joined saves a file.
+        assert bytes(cluster.connect(index).get("key", timeout=60)) == b"value"
     cluster.terminate_nodes(*blank_indices)
     cluster.terminate_nodes(0, 1, 2)
     remove_last_records(cluster, *blank_indices)

@@ -133,6 +133,7 @@ def test_nodes_without_saved_files_refuse_an_empty_etcd(start_cluster, start_dae
     blobs = store_blobs(cluster.connect(), blob_count=10)
     indices = cluster.add_nodes(3)
     for index in indices:
+        check_blobs(cluster.connect(index, timeout=60), blobs)  # A node that stops before it has joined saves a file.
         wait_until(get_last_record_file(cluster, index).exists, f"node {index} to keep its record")
     (cluster.terminate_nodes if end == "drain" else cluster.kill_nodes)(*indices)
     cluster.terminate_nodes(0, 1, 2)

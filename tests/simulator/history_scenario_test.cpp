@@ -441,6 +441,47 @@ TEST_P(SurvivingConnectionScenario, ForkEndsIfNoNodeUsesEtcd) {
 
 INSTANTIATE_TEST_SUITE_P(ShardCounts, SurvivingConnectionScenario, testing::Values(1, 4, 16));
 
+// Known issues of the README. The adopted record of another shard replaces the shard mark that showed the fork.
+class HiddenForkScenario : public UnobservedRestoreScenario {
+ protected:
+  void end_partition_during_failover() {
+    config_.node.cluster.shard_count = 4;
+    partition_cluster();
+    suppress_handshakes(forked_nodes_, current_nodes_);
+    run_on_snapshot(/*do_current_nodes_read_snapshot=*/true);
+    replace_forked_data();
+    run_for(partition_end_time_ - get_time() - 500ms);
+    const NodeId crashed_node = writer_;
+    crash_node(crashed_node);
+    std::erase(current_nodes_, crashed_node);
+    run_for(partition_end_time_ - get_time());
+    ASSERT_EQ(count_running_nodes(forked_nodes_), forked_nodes_.size());
+    // These messages overtake the first greetings.
+    const NodeId sender = current_nodes_.front();
+    for (const protocol::ShardUpdate& update : get_daemon(sender).get_node().get_context().map.get_shards()) {
+      for (const NodeId node : forked_nodes_) deliver_message(*cluster_, {sender, node, update});
+    }
+    run_for(15s);
+  }
+};
+
+TEST_F(HiddenForkScenario, ForkEndsDespiteAFailover) {
+  end_partition_during_failover();
+  EXPECT_EQ(count_running_nodes(current_nodes_), current_nodes_.size());
+  const size_t forked_node_count = count_running_nodes(forked_nodes_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(forked_node_count, 0), "forked_node_count");
+}
+
+TEST_F(HiddenForkScenario, CurrentNodesUseEtcdAfterAHiddenForkHasEnded) {
+  end_partition_during_failover();
+  set_outages(forked_nodes_, {});
+  run_for(30s);
+  expect_only_current_nodes_running();
+  const auto refusing_node_count = std::ranges::count_if(
+      current_nodes_, [this](NodeId node) { return get_daemon(node).get_status().has_etcd_regressed; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusing_node_count, 0), "refusing_node_count");
+}
+
 // The parameter is the number of drained nodes that never started again.
 class FullStopScenario : public HistoryScenario, public testing::WithParamInterface<uint32_t> {};
 
