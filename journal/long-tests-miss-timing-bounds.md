@@ -1,0 +1,19 @@
+# Five long recorded tests miss the bounds of P6 and P7
+
+**Open.** Found by a developer, with `COBLOB_LONG_TESTS=1` and `COBLOB_PROMISE_ROUND_TRIP_MS=60` at 6f9db65. Five tests ran at once on 32 cores,
+at a load average of about 43, so the bound on the round trip may not have held. Four of the five also failed at c9df090, on an overloaded
+machine. No check of a value, a version or an outcome failed in either run. 0.3.0 was not run, and no fix was tried.
+
+| Test | Violations | When, in the printed examples |
+|---|---|---|
+| `test_overlapping_faults[True]` | 23 delayed writes | After the last two crashed nodes had returned; up to 3.7 s |
+| `test_mistakes[long]` | 9 delayed writes, 12 missed copies | After two crashes and after an accepted loss; on a node after its CPU limit |
+| `test_late_nodes[long]` | 12 missed copies | On a node after its fault |
+| `test_long_slowdowns[False-False]` | 2 missed reads | On a node after its CPU limit |
+| `test_long_slowdowns[True-True]` | 74 missed reads | While another node had a CPU limit; on a node after its link's limit |
+
+**Suspected causes.** A node stays slow for at least 8 s after its fault, but the checker counts it as healthy sooner. The writes resemble the
+known wait of 6 s after two crashes.
+
+**Test.** These tests keep their bounds. They are not marked as expected failures, because the timing checks need an idle machine and do not
+run in the test suite.
