@@ -8,6 +8,7 @@
 #include "protocol/common/config.h"
 #include "protocol/common/environment.h"
 #include "protocol/format/saved_state.h"
+#include "protocol/runtime/admin_command.h"
 #include "protocol/runtime/node_status.h"
 
 namespace coblob::protocol {
@@ -63,9 +64,17 @@ class Node final : public OperationService {
   // See ShardTable::has_loaded_unreplaced_blobs. export_state omits them.
   bool has_loaded_unreplaced_blobs() const;
 
-  // Starts to record that the silent or stopped nodes with these names will never return. Returns how many incarnations
-  // remain to be recorded; repeat the call until that is 0. Fails for an unknown or responsive node.
-  Result<uint32_t> declare_destroyed(const std::vector<std::string>& names, Time now);
+  // The next three also work in kStarting. Each starts or continues a command; repeat the call until it is done or
+  // fails. A command ends if it is not repeated for kMaxRetryTimeout, but what it has stored in etcd stays.
+
+  // Creates the cluster once NodeConfig::expected_node_count nodes have registered. Is done at once if it exists.
+  Result<CommandProgress> create_cluster(Time now);
+  // Copies this node's record log to etcd. In kStarting, the node then fails with needs_new_incarnation, and the
+  // command must be repeated on the next one.
+  Result<CommandProgress> repair_etcd(const RepairOptions& options, Time now);
+  // Records that the silent or stopped nodes with these names will never return. Fails for an unknown or responsive
+  // node, and if the other voters are no quorum, unless is_forced confirms the declaration for the named ones.
+  Result<CommandProgress> declare_destroyed(const std::vector<std::string>& names, bool is_forced, Time now);
   // Starts to return the lost shards to service with what their remaining replicas hold, and returns their count;
   // repeat the call until that is 0. Fails while NodeStatus::awaited_nodes is not empty.
   Result<uint32_t> accept_data_loss(Time now);
@@ -86,6 +95,9 @@ class Node final : public OperationService {
   const MetadataItem& get_stored_record() const;  // This node's own, as etcd last confirmed it.
   NodePhase get_phase() const;
   const std::string& get_failure_reason() const;
+  // True if the node has failed only because its ID is from etcd data that has since been replaced. It never joined.
+  // Save its state as after any failure, and start another Node with a new ID.
+  bool needs_new_incarnation() const;
   // True if the node has failed because a peer showed that its memory was restored from a snapshot.
   bool is_rolled_back() const;
   NodeStatus get_status(Time now, StatusDetail detail);

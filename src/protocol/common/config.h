@@ -19,7 +19,7 @@ struct ClusterSettings {
   friend bool operator==(const ClusterSettings&, const ClusterSettings&) = default;
 };
 
-// Holds NodeConfig::last_record in the state directory.
+// Holds NodeConfig::last_run in the state directory.
 inline constexpr const char* kLastRecordFileName = "last-record.bin";
 
 struct NodeConfig {
@@ -31,13 +31,14 @@ struct NodeConfig {
   HistoryId history;         // The history of etcd that gave id.
   AllocationProof allocation_proof;
   uint64_t etcd_endpoints_hash = 0;  // Nodes with the same value use the same etcd.
-  MetadataItem last_record;          // The record that an earlier run of this node stored in that history, if any.
-  // The cluster of that run, and the epoch of each shard. Unlike last_record, they also hold in other histories.
+  std::string last_run;              // The last value of Environment::store_last_run on this machine, if any.
+  // Release 0.4.0 stored these three instead of last_run: its node record, its cluster, and the epoch of each shard.
+  MetadataItem last_record;
   uint64_t last_cluster_id = 0;
   std::vector<Epoch> last_epochs;
 
   ClusterSettings cluster;
-  uint32_t expected_node_count = 3;  // The cluster is created when this many nodes, at least 3, have registered.
+  uint32_t expected_node_count = 3;  // Node::create_cluster waits for this many registrations, at least 3.
 
   Duration node_lease = 750ms;    // Plus three round trips to the guardian.
   Duration drain_timeout = 10s;   // A drain that makes no progress for this long ends, and the replicas are saved.

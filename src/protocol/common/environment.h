@@ -72,6 +72,10 @@ class Environment {
   virtual void swap_metadata(MetadataItem item, const MetadataGuard& guard,
                              std::function<void(std::optional<SwapResult>, Time)> callback) = 0;
 
+  // Replaces NodeConfig::last_run of later daemons atomically. The callback gets an empty string once that is durable,
+  // or else the cause of the failure. At most one call is in flight.
+  virtual void store_last_run(std::string /*last_run*/, std::function<void(std::string, Time)> /*callback*/) {}
+
   // Limits the growth of the replicas if the process has less memory left than NodeConfig::replica_bytes permits.
   virtual uint64_t get_free_memory_bytes() { return UINT64_MAX; }
   // Returns kOk if the process has the memory for a pull of size bytes that starts now, kResourceExhausted if it may

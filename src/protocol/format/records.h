@@ -27,6 +27,8 @@ enum class NodeState : uint8_t { kActive, kDraining, kStopped, kStoppedWithSaved
 struct Incarnation {
   NodeId id = kNoNode;
   uint64_t token = 0;  // See get_incarnation_token. 0 for a daemon before release 0.4.0.
+
+  friend bool operator==(const Incarnation&, const Incarnation&) = default;
 };
 
 // The newest incarnation with this name.
@@ -39,6 +41,7 @@ struct NodeRecord {
   std::vector<NodeId> predecessors;  // Incarnations whose saved replicas this one has loaded.
   uint64_t token = 0;
   std::vector<Incarnation> ancestors;  // Earlier incarnations with this name, oldest first; see cluster/lineage.h.
+  bool has_unused_file = false;        // No daemon has confirmed an entry since its saved file was written.
 };
 
 // An incarnation that left the roster without stopping itself: a daemon took its name while it was silent or from

@@ -50,6 +50,9 @@ struct SavedState {
   std::vector<MetadataItem> records;  // What it knew of etcd, without revisions. A key can appear twice.
   // Those of incarnations whose replicas may be from a memory snapshot, and so cannot complete a log recovery.
   std::vector<NodeId> rolled_back_incarnations;
+  // The record log and the incarnations whose confirmations it includes, encoded by the protocol. It is empty in the
+  // files of releases before 0.5.0.
+  std::string record_log;
 };
 
 }  // namespace coblob::protocol

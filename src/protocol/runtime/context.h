@@ -120,6 +120,7 @@ struct Context {
   // Set once the map includes the cluster record and is no older than this node's registration. Until then the node
   // exchanges only records, because an older map can name a deposed owner.
   bool has_joined = false;
+  bool can_confirm = false;         // Only then may this node report its position as a confirmation.
   bool has_etcd_regressed = false;  // etcd lacks a record that it once had.
   bool is_rolled_back = false;      // This node runs from a restored snapshot of its memory.
   WallClock wall_clock{environment, now};

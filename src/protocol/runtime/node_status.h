@@ -117,6 +117,16 @@ enum class StatusDetail : uint8_t {
   kFull,     // Takes time proportional to the shard count.
 };
 
+struct QuorumStatus {
+  uint32_t voter_count = 0;
+  bool is_voter = false;
+  bool has_quorum_lease = false;
+  uint64_t effective_index = 0;             // Of the last entry of the record log that is known to have taken effect.
+  uint64_t newest_index = 0;                // Of the last entry that this node holds.
+  std::vector<std::string> missing_voters;  // The names for which no daemon answers, sorted.
+  std::string ignored_branch;               // Says who has a log that contradicts this node's, if anyone does.
+};
+
 struct NodeStatus {
   NodePhase phase = NodePhase::kStarting;
   uint64_t cluster_id = 0;
@@ -149,6 +159,9 @@ struct NodeStatus {
   std::vector<AwaitedNode> awaited_nodes;
   std::string record_problem;  // What is wrong with the records in etcd, if anything.
   bool has_etcd_regressed = false;
+  QuorumStatus quorum;
+  // Why the node has not joined or has no quorum lease, and the command that helps. Empty if it serves.
+  std::string wait_reason;
   std::vector<HotKey> hot_keys;  // Among the keys that this node owns, hottest first.
 };
 
