@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from support.daemon import get_saved_file, remove_last_records
+from support.daemon import get_last_record_file, get_saved_file, remove_last_records
 from support.etcd import Etcd, Item
 from support.placement import Placement, get_required_distance, wait_until_spread
 from support.polling import wait_until
@@ -56,11 +56,13 @@ class UpgradedCluster:
             key: Item(bytes.fromhex(row["value"]), row["revision"], row["version"]) for key, row in rows.items()
         }
         Etcd(self.cluster).replace_items(self.items)
-        # These are from the replaced cluster. The golden releases wrote no such file.
+        # These are from the replaced cluster.
         remove_last_records(self.cluster, *(node["index"] for node in self.cluster.read_description()["nodes"]))
         for index in self.indices:
             if (path := directory / f"node{index}.bin").exists():
                 shutil.copy(path, get_saved_file(self.cluster, index))
+            if (path := directory / f"node{index}-last-record.bin").exists():
+                shutil.copy(path, get_last_record_file(self.cluster, index))
         self.start_nodes()
 
     def start_nodes(self):
@@ -84,7 +86,7 @@ class UpgradedCluster:
         assert {entry.key for entry in client.list()} == set(expected_blobs)
 
 
-@pytest.mark.parametrize(("release", "data_set_count"), [("0.1.0", 4), ("0.2.0", 4), ("0.3.0", 5)])
+@pytest.mark.parametrize(("release", "data_set_count"), [("0.1.0", 4), ("0.2.0", 4), ("0.3.0", 5), ("0.4.0", 6)])
 def test_golden_files_exist(release, data_set_count):
     assert len([data_set for data_set in DATA_SETS if data_set.startswith(f"{release}/")]) == data_set_count
 

@@ -15,8 +15,8 @@ from support.etcd import Etcd
 from support.polling import wait_until
 from support.rebuild import rebuild_etcd
 
-PREVIOUS_PEER_VERSION = 4
-PEER_VERSION = 5
+PREVIOUS_PEER_VERSION = 5
+PEER_VERSION = 6
 
 pytestmark = require_previous_release
 

@@ -17,10 +17,11 @@ from pathlib import Path
 
 from support.cli_blobs import get_blob, make_value, put_blob
 from support.cluster import Cluster
-from support.daemon import get_saved_file
+from support.daemon import get_last_record_file, get_saved_file
 from support.etcd import Etcd
 from support.placement import Placement
 from support.polling import wait_until
+from support.rebuild import rebuild_etcd
 
 YEAR_SECONDS = 365 * 24 * 3600
 TTL_CHOICES = [None, None, 1800, 50 * YEAR_SECONDS]
@@ -89,6 +90,8 @@ class Recorder:
         for index in range(self.node_count):
             if (path := get_saved_file(self.cluster, index)).exists():
                 (output_directory / f"node{index}.bin").write_bytes(path.read_bytes())
+            if (path := get_last_record_file(self.cluster, index)).exists():
+                (output_directory / f"node{index}-last-record.bin").write_bytes(path.read_bytes())
         items = Etcd(self.cluster).read_items()
         write_json_lines(
             output_directory / "etcd.jsonl",
@@ -218,12 +221,41 @@ def write_stop_during_restart(cluster, output_directory):
     recorder.write_expected_blobs(output_directory)
 
 
+def write_stop_after_recovery(cluster, output_directory):
+    """Six nodes after an accepted data loss and a rebuild of etcd. One is declared destroyed."""
+    cluster.start(node_count=6)
+    recorder = Recorder(cluster, 6)
+    member_indices = next(members for members in Placement(cluster.get_status()).shard_members if 0 not in members)
+    cluster.kill_nodes(*member_indices)
+    cluster.restart_nodes(*member_indices)
+    wait_until(lambda: cluster.get_status()["lost_shard_count"] > 0, "a lost shard")
+    wait_until(lambda: not cluster.get_status()["awaited_nodes"], "no awaited node")
+    cluster.run_cli(0, "accept-data-loss", "--yes", "--timeout=60")
+    recorder.wait_until_recovered()
+    recorder.write_generation()
+    recorder.write_unusual_blobs()
+
+    cluster.terminate_nodes(*range(6))
+    rebuild_etcd(cluster)
+    cluster.restart_nodes(*range(6))
+    recorder.wait_until_recovered()
+    recorder.write_generation()
+    cluster.kill_nodes(5)
+    recorder.wait_until_recovered()
+    cluster.run_cli(0, "declare-destroyed", "node5", "--yes")
+    recorder.write_generation()
+    cluster.terminate_nodes(*range(5))
+    recorder.copy_stored_state(output_directory)
+    recorder.write_expected_blobs(output_directory)
+
+
 SCENARIOS = [
     write_planned_stop,
     write_stop_without_etcd,
     write_stop_during_backfill,
     write_read_only_stop,
     write_stop_during_restart,
+    write_stop_after_recovery,
 ]
 
 
