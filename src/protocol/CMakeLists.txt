@@ -44,5 +44,5 @@ foreach(directory common format cluster detector health runtime messaging metada
   add_subdirectory(${directory})
 endforeach()
 
-add_library(coblob_protocol STATIC node.cpp status_report.cpp)
+add_library(coblob_protocol STATIC node.cpp node_components.cpp status_report.cpp)
 target_link_libraries(coblob_protocol PUBLIC coblob_protocol_failover coblob_protocol_gateway)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plants each bug of mutations.toml in a copy of the source tree and checks that the simulator finds it."""
+"""Plants each bug of mutations/*.toml in a copy of the source tree and checks that the simulator finds it."""
 
 import argparse
 import os
@@ -15,12 +15,16 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+MUTATION_DIRECTORY = Path(__file__).with_name("mutations")
 CCACHE_PATH = shutil.which("ccache")
 
 
 @dataclass(frozen=True)
 class Mutation:
-    """One planted bug. Each edit is [file name under src/protocol, original text, replacement text]."""
+    """One planted bug. Each edit is [file name under src/protocol, original text, replacement text].
+
+    `scenario` names the scripted scenario that must fail. Random seeds must fail too, unless is_found_by_seeds is false.
+    """
 
     name: str
     edits: list[list[str]]
@@ -41,7 +45,7 @@ class Mutation:
             if len(parts) != 2:
                 sys.exit(
                     f"Mutation {self.name}: {original!r} occurs {len(parts) - 1} times in {file_name}, expected once. "
-                    "Update tests/simulator/mutations.toml."
+                    "Update it in tests/simulator/mutations/."
                 )
             sources[path] = replacement.join(parts)
         return sources
@@ -134,7 +138,7 @@ def count_found_mutations(mutations: list[Mutation], seed_count: int, job_count:
 
 
 def main() -> int:
-    table = tomllib.loads(Path(__file__).with_name("mutations.toml").read_text())
+    table = tomllib.loads("\n".join(path.read_text() for path in sorted(MUTATION_DIRECTORY.glob("*.toml"))))
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="mutations to plant (default: all)")
     parser.add_argument("--check", action="store_true", help="only check that each mutation applies")
@@ -148,7 +152,7 @@ def main() -> int:
     )
     arguments = parser.parse_args()
     if unknown_names := set(arguments.names) - table.keys():
-        parser.error(f"not in mutations.toml: {', '.join(sorted(unknown_names))}")
+        parser.error(f"not in mutations/*.toml: {', '.join(sorted(unknown_names))}")
 
     mutations = [Mutation(name, **table[name]) for name in arguments.names or table]
     for mutation in mutations:

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/types.h"
+#include "protocol/format/traffic_class.h"
 
 namespace coblob::protocol {
 
@@ -20,12 +21,18 @@ struct NodeLeaseRequest {
 };
 
 struct LapseQuery {
+  static constexpr uint8_t kTypeId = 11;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kOptionalData;
+
   NodeId node = kNoNode;
   Duration send_time{};  // On the sender's clock.
 };
 
 // Only a guardian of node answers.
 struct LapseAnswer {
+  static constexpr uint8_t kTypeId = 12;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
+
   LapseQuery query;
   Duration time_to_expiry{};  // Of the guardian's last grant. Negative if that has expired.
   uint8_t proof_size = 1;

@@ -8,6 +8,7 @@
 #include "base/metadata.h"
 #include "protocol/common/config.h"
 #include "protocol/common/node_set.h"
+#include "protocol/format/traffic_class.h"
 
 namespace coblob::protocol {
 
@@ -126,6 +127,9 @@ struct ShardRecord {
 std::optional<WallTime> find_proposal_time(const std::vector<WallTime>& times, uint64_t last_epoch, uint64_t epoch);
 
 struct ShardUpdate {
+  static constexpr uint8_t kTypeId = 8;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
+
   ShardId shard{};
   Revision revision = 0;
   ShardRecord record;

@@ -10,25 +10,25 @@ bool holds_any_of(const Message& message) {
   return (std::holds_alternative<Types>(message) || ...);
 }
 
-bool is_marked_urgent(const Message& message) {
+TrafficClass get_traffic_class(const Message& message) {
+  return std::visit([]<typename Body>(const Body& /*body*/) { return Body::kTrafficClass; }, message);
+}
+
+bool is_urgent_message(const Message& message) {
   return std::visit(
-      [](const auto& body) {
-        if constexpr (requires { body.is_urgent; }) return body.is_urgent;
-        return false;
+      []<typename Body>(const Body& body) {
+        if constexpr (requires { body.is_urgent; }) {
+          if (body.is_urgent) return true;
+        }
+        return is_urgent_class(Body::kTrafficClass);
       },
       message);
 }
 
-// Failure detection and leases must not depend on the backlog of data.
-bool is_urgent_message(const Message& message) {
-  return holds_any_of<LeaseAnnouncement, LeaseReport, Heartbeat, LinkProbe, MoveProposal, RemovalNotice, RemovalAnswer>(
-             message) ||
-         is_marked_urgent(message);
-}
-
 bool is_encoded_probe(const std::string& frame) {
-  const size_t index = frame.empty() ? std::variant_npos : static_cast<uint8_t>(frame.front());
-  return index == Message(LinkProbe()).index() || index == Message(DataProbe()).index();
+  if (frame.empty()) return false;
+  const auto type_id = static_cast<uint8_t>(frame.front());
+  return type_id == LinkProbe::kTypeId || type_id == DataProbe::kTypeId;
 }
 
 }  // namespace
@@ -286,11 +286,11 @@ void Router::route_encoded(NodeId destination, const Message& message, bool is_u
 }
 
 void Router::send_encoded(NodeId destination, NodeId forwarder, const Message& message, bool is_urgent) {
-  if (holds_any_of<LeaseAnnouncement, LeaseReport, Heartbeat>(message)) ++context_.counters.lease_messages_sent;
+  const TrafficClass traffic_class = get_traffic_class(message);
+  if (traffic_class == TrafficClass::kLease) ++context_.counters.lease_messages_sent;
   if (holds_any_of<Invalidation, InvalidationAnswer>(message)) ++context_.counters.invalidation_messages_sent;
   is_urgent = is_urgent || is_urgent_message(message);
-  // These go to nodes with which this one has no other business, and their number grows with that of the late nodes.
-  const FrameClass frame_class{is_urgent, holds_any_of<LapseQuery, LinkProbe, DataProbe, SwapRequest>(message)};
+  const FrameClass frame_class{is_urgent, is_optional_class(traffic_class)};
   if (forwarder == kNoNode) return send_frame(destination, encoded_message_, frame_class);
   send_frame(forwarder, encode_object(Message(Forwarded{context_.config.id, destination, encoded_message_, is_urgent})),
              frame_class);

@@ -1,0 +1,71 @@
+// Messages that change the members of a shard (failover/).
+#pragma once
+
+#include "protocol/format/records.h"
+#include "protocol/format/traffic_class.h"
+
+namespace coblob::protocol {
+
+enum class SparePurpose : uint8_t {
+  kMove,
+  kThirdCopy,
+  kSecondCopy,
+  // No node has memory for a second copy. The owner still needs a backup's ownership lease to serve reads.
+  kLeaseGrantor,
+};
+constexpr SparePurpose get_last_enumerator(SparePurpose /*tag*/) { return SparePurpose::kLeaseGrantor; }
+
+struct SpareRequest {
+  static constexpr uint8_t kTypeId = 30;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
+
+  ShardId shard{};
+  Epoch epoch = kNoEpoch;
+  uint64_t shard_bytes = 0;
+  SparePurpose purpose = SparePurpose::kMove;
+  uint8_t refused_pass_count = 0;    // How often all spares have refused a move. See SpareMemory::get_write_headroom.
+  bool adds_failure_domain = false;  // The move separates two members that share one.
+};
+
+struct SpareReply {
+  static constexpr uint8_t kTypeId = 31;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
+
+  ShardId shard{};
+  Epoch epoch = kNoEpoch;
+  bool is_accepted = false;
+  SparePurpose purpose = SparePurpose::kMove;
+};
+
+// The sender is a member without memory for its backfill. The owner answers with a SpareRequest that has the present
+// size of the shard, and looks for a replacement.
+struct MemoryShortage {
+  static constexpr uint8_t kTypeId = 32;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
+
+  ShardId shard{};
+  Epoch epoch = kNoEpoch;
+};
+
+// Asks the owner to give the role of `from` to `to`. Without `to`, `from` is slow, and the receiver chooses a spare.
+// The receiver for a slow owner is the backup that is to succeed it.
+struct MoveProposal {
+  static constexpr uint8_t kTypeId = 33;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kUrgent;
+
+  ShardId shard{};
+  Epoch epoch = kNoEpoch;
+  NodeId from = kNoNode;
+  NodeId to = kNoNode;
+};
+
+// Asks the receiver to propose successor to etcd, which has not answered the sender. The answer is a ShardUpdate.
+struct SwapRequest {
+  static constexpr uint8_t kTypeId = 54;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kOptionalData;
+
+  ShardUpdate current;
+  ShardRecord successor;
+};
+
+}  // namespace coblob::protocol

@@ -1,0 +1,45 @@
+// Messages of the lease trees (leases/).
+#pragma once
+
+#include "protocol/format/health_report.h"
+#include "protocol/format/records.h"
+#include "protocol/format/traffic_class.h"
+
+namespace coblob::protocol {
+
+struct LeaseExclusion {
+  NodeId owner = kNoNode;
+  NodeSet sharers;
+};
+
+// The merged reports of one cycle. By its report a node requests leases, and grants leases on all shards that it owns.
+struct LeaseSummary {
+  uint64_t cycle = 0;
+  NodeSet reporters;
+  std::vector<ShardTerm> withheld;  // No grant for this or an earlier term.
+  std::vector<LeaseExclusion> exclusions;
+  std::optional<HealthReport> health;  // Only on the way to the root.
+};
+
+struct LeaseAnnouncement {
+  static constexpr uint8_t kTypeId = 9;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kLease;
+
+  NodeId root = kNoNode;
+  uint64_t cycle = 0;
+  Revision sender_revision = 0;
+  NodeSet children;                     // The receiver forwards the announcement to these and merges their reports.
+  std::vector<LeaseSummary> summaries;  // The reports that have reached the root since the previous cycle began.
+  HealthVerdict verdict;
+};
+
+struct LeaseReport {
+  static constexpr uint8_t kTypeId = 10;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kLease;
+
+  NodeId root = kNoNode;
+  Revision sender_revision = 0;
+  LeaseSummary summary;
+};
+
+}  // namespace coblob::protocol

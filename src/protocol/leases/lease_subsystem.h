@@ -1,0 +1,36 @@
+// The components of this directory, with their messages and timers.
+#pragma once
+
+#include "protocol/leases/lease_grantor.h"
+#include "protocol/leases/lease_tree.h"
+
+namespace coblob::protocol {
+
+struct LeaseSubsystem {
+  void handle_message(NodeId sender, LeaseAnnouncement& message) {
+    tree.handle_announcement(sender, std::move(message));
+  }
+  void handle_message(NodeId /*sender*/, LeaseReport& message) { tree.handle_report(message); }
+  void handle_message(NodeId sender, LapseQuery& message) {
+    if (const auto answer = context.guardian.answer_query(message)) router.send_message(sender, *answer);
+  }
+
+  void run_timers() {
+    if (!context.node_lease.is_valid()) context.detector.record_own_lapse();
+    grantor.run_timers();
+    holder.publish_deadlines();
+    tree.run_timers();
+  }
+
+  Context& context;
+  Router& router;
+  CacheStore& cache;
+  const std::function<void(ShardId)> revalidate_shard;
+  const LeaseTree::ReportFactory make_report;
+
+  LeaseGrantor grantor{context};
+  LeaseHolder holder{context, cache, revalidate_shard};
+  LeaseTree tree{context, router, holder, make_report};
+};
+
+}  // namespace coblob::protocol

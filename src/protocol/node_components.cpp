@@ -1,0 +1,173 @@
+#include "protocol/node_components.h"
+
+namespace coblob::protocol {
+namespace {
+
+constexpr int kMaxLocalPasses = 4;
+
+template <typename Subsystem, typename MessageType>
+concept HandlerOf = requires(Subsystem& subsystem, MessageType& message) {
+  subsystem.handle_message(kNoNode, message);
+};
+
+template <typename MessageType, typename... Subsystems>
+void pass_to_handler(NodeId sender, MessageType& message, Subsystems&... subsystems) {
+  static_assert((int{HandlerOf<Subsystems, MessageType>} + ...) == 1, "exactly one subsystem must handle a message");
+  const auto pass_message = [&]<typename Subsystem>(Subsystem& subsystem) {
+    if constexpr (HandlerOf<Subsystem, MessageType>) subsystem.handle_message(sender, message);
+  };
+  (pass_message(subsystems), ...);
+}
+
+}  // namespace
+
+Node::Components::Components(NodeConfig config, Environment& environment, CacheStore& cache_store,
+                             ValueAllocator& allocator, SavedState& saved_state, Time now)
+    : context(std::move(config), environment, now),
+      cache(cache_store),
+      messaging(context, allocator),
+      metadata(context, router, saved_state, load_replicas(saved_state)),
+      next_tick_time_(now) {
+  context.map.set_shard_listener(std::bind_front(&Components::handle_shard_change, this));
+}
+
+std::map<ShardId, Epoch> Node::Components::load_replicas(SavedState& saved_state) {
+  if (!saved_state.replicas.empty()) context.wall_clock.record_load(saved_state.save_time);
+  shards.table.set_rolled_back_incarnations(NodeSet(saved_state.rolled_back_incarnations));
+  for (SavedReplica& replica : saved_state.replicas) {
+    if (!shards.table.load_replica(std::move(replica)))
+      context.report_failure("a saved replica is malformed or its shard does not exist");
+  }
+  return shards.table.get_log_epochs();
+}
+
+void Node::Components::handle_shard_change(ShardId shard, const ShardRecord& previous) {
+  if (previous.epoch != 0 && previous.term != context.map.get_record(shard).term) {
+    leases.holder.change_owner(shard, previous.get_owner());
+    coherence.sharer.restart_shard(shard);
+  }
+  if (const ShardRecord& record = context.map.get_record(shard); record.term != previous.term)
+    subscriptions.table.handle_new_owner(record.get_owner());
+  metadata.sync.record_shard_change(shard);
+  shards.table.apply_record(shard, previous);
+}
+
+template <typename MessageType>
+void Node::Components::dispatch_message(NodeId sender, MessageType& message) {
+  if constexpr (requires { message.sender_revision; })
+    metadata.sync.record_peer_revision(sender, message.sender_revision);
+  if constexpr (requires { message.sender_wall_time; }) {
+    if (sender != context.config.id) context.wall_clock.record_peer_time(sender, message.sender_wall_time);
+  }
+  if (!context.has_joined && !HandlerOf<MetadataSubsystem, MessageType>) return;
+  // Aggregation deadlines need the short tick interval.
+  if constexpr (std::is_same_v<MessageType, LeaseReport>) last_activity_time_ = context.now;
+  if constexpr (std::is_same_v<MessageType, LapseAnswer>) {
+    // Any timer may be waiting for this proof.
+    if (context.proofs.record_answer(sender, message)) next_tick_time_ = std::min(next_tick_time_, context.now);
+  } else {
+    pass_to_handler(sender, message, messaging, metadata, leases, subscriptions, coherence, shards, gateway, failover);
+  }
+}
+
+void Node::Components::handle_local_messages() {
+  while (std::optional<Envelope> envelope = router.take_local_message()) {
+    const NodeId sender = envelope->sender;
+    if (!is_running()) continue;
+    if (context.map.get_ended_nodes().contains(sender)) continue;
+    std::visit([&](auto& message) { dispatch_message(sender, message); }, envelope->message);
+  }
+}
+
+Time Node::Components::advance() {
+  const Duration tick_interval = kResponseTimeout / 8;
+  if (context.now - next_tick_time_ > 2 * tick_interval) {
+    if (context.now - next_tick_time_ > kResponseTimeout / 2)
+      context.write_log(LogLevel::kWarning, "the control thread did not run for ",
+                        (context.now - next_tick_time_) / 1ms, " ms");
+    context.detector.reset_timeouts();
+    context.health.forget_delays();
+    leases.tree.reset_timeouts();
+  }
+  // Retries of operations are more urgent than ticks, but do not wake the node.
+  if (context.now >= next_retry_time_) {
+    next_retry_time_ = context.now + tick_interval / 4;
+    coherence.sharer.run_timers();
+    gateway.run_timers();
+  }
+  const bool is_tick_due = context.now >= next_tick_time_;
+  if (is_tick_due) run_timers();
+  metadata.run_timers();
+  bool has_more_work = context.reclaimer.free_next_entries();
+  has_more_work = coherence.sharer.drop_expired_copies() || has_more_work;
+  // Local messages can cause more, so their number is limited like that of a peer's.
+  for (int pass = 0; pass == 0 || (router.has_local_messages() && pass < kMaxLocalPasses); ++pass) {
+    handle_local_messages();
+    if (context.has_joined) has_more_work = send_batches() || has_more_work;
+  }
+  if (is_tick_due) schedule_tick(tick_interval);
+  const Time resume_time = update_send_rates();
+  has_more_work = subscriptions.table.deliver_pending_events() || has_more_work;
+  return has_more_work || router.has_local_messages() ? context.now : std::min(next_tick_time_, resume_time);
+}
+
+void Node::Components::run_timers() {
+  handle_local_messages();
+  messaging.run_timers();
+  if (failover.drain) failover.drain->run_timers();
+  subscriptions.table.run_timers();
+  if (!context.has_joined) return;
+  leases.run_timers();
+  coherence.run_timers();
+  subscriptions.run_timers();
+  shards.run_timers();
+  context.health.run_timers();
+  failover.run_timers(leases.tree.is_first_root());
+  shards.heartbeats.send_lapse_queries();
+}
+
+bool Node::Components::send_batches() {
+  coherence.sharer.start_waiting_pulls();
+  gateway.lists.start_waiting_lists();
+  // In the order of congestion::Traffic.
+  shards.admission.order_queued_writes();
+  gateway.writes.send_queued_writes();
+  shards.backfill.send_paced_messages();
+  shards.table.send_batches();
+  shards.backup_reader.answer_committed_requests();
+  const bool has_more_revalidations = coherence.revalidator.send_batches();
+  subscriptions.send_batches();
+  shards.heartbeats.send_due_heartbeats();
+  return has_more_revalidations;
+}
+
+Time Node::Components::update_send_rates() {
+  const TransferTotals transfers = context.environment.get_transfer_totals();
+  const uint64_t previous_rate = context.congestion.get_transfer_rate();
+  const Time resume_time = context.congestion.update_rates(
+      {context.counters.message_bytes_sent, transfers.sent_bytes, transfers.received_bytes}, context.now);
+  if (const uint64_t rate = context.congestion.get_transfer_rate(); rate != previous_rate)
+    context.environment.set_transfer_rate(rate);
+  return resume_time;
+}
+
+void Node::Components::schedule_tick(Duration tick_interval) {
+  update_activity_time();
+  next_tick_time_ = context.now + (is_idle() ? 2 : 1) * tick_interval;
+  if (context.has_joined) {
+    next_tick_time_ =
+        std::min({next_tick_time_, shards.heartbeats.get_next_send_time(), leases.tree.get_next_cycle_time()});
+  }
+}
+
+void Node::Components::update_activity_time() {
+  const uint64_t message_count = context.counters.messages_sent - context.counters.lease_messages_sent;
+  if (std::exchange(non_lease_message_count_, message_count) != message_count) last_activity_time_ = context.now;
+}
+
+// Pending work repeats a message within the longest retry timeout, and a late heartbeat causes a link probe.
+bool Node::Components::is_idle() const {
+  return context.has_joined && !failover.drain && context.now - last_activity_time_ > 2 * kMaxRetryTimeout;
+}
+
+}  // namespace coblob::protocol

@@ -1,0 +1,67 @@
+// The parts of a Node, and the order in which they get messages and timer ticks.
+#pragma once
+
+#include "protocol/failover/failover_subsystem.h"
+#include "protocol/gateway/gateway_subsystem.h"
+#include "protocol/messaging/messaging_subsystem.h"
+#include "protocol/metadata/metadata_subsystem.h"
+#include "protocol/node.h"
+#include "protocol/subscriptions/subscription_subsystem.h"
+
+namespace coblob::protocol {
+
+// Each message type has one handle_message overload, in exactly one subsystem.
+class Node::Components {
+ public:
+  Components(NodeConfig config, Environment& environment, CacheStore& cache_store, ValueAllocator& allocator,
+             SavedState& saved_state, Time now);
+
+  bool is_running() const { return !stop_time && context.failure_reason.empty(); }
+  void handle_local_messages();
+  // Returns the time of the next call.
+  Time advance();
+
+  Context context;
+  CacheStore& cache;
+  MessagingSubsystem messaging;
+  Router& router = messaging.router;
+  LeaseSubsystem leases{
+      context, router, cache, [this](ShardId shard) { coherence.sharer.restart_shard(shard); },
+      [this](uint64_t cycle, const NodeSet& requesters) { return shards.table.grant_cache_leases(cycle, requesters); }};
+  SubscriptionSubsystem subscriptions{context, router};
+  CoherenceSubsystem coherence{
+      context,
+      router,
+      cache,
+      messaging.resolver,
+      leases,
+      subscriptions.push_gate,
+      [this](ShardId shard, const std::string& key) { return shards.table.find_backup_copy(shard, key); }};
+  ShardSubsystem shards{context, router, messaging.resolver, leases.grantor, coherence, subscriptions.subscribers};
+  GatewaySubsystem gateway{context, router};
+  MetadataSubsystem metadata;
+  FailoverSubsystem failover{context, router, metadata.sync, shards};
+  std::optional<Time> stop_time;
+
+ private:
+  // Takes the contents of the replicas, and returns their log epochs.
+  std::map<ShardId, Epoch> load_replicas(SavedState& saved_state);
+  void handle_shard_change(ShardId shard, const ShardRecord& previous);
+  template <typename MessageType>
+  void dispatch_message(NodeId sender, MessageType& message);
+  void run_timers();
+  // Returns true if it has left work for a later event.
+  bool send_batches();
+  // Returns when paced messages can continue.
+  Time update_send_rates();
+  void schedule_tick(Duration tick_interval);
+  void update_activity_time();
+  bool is_idle() const;
+
+  Time next_tick_time_;
+  Time next_retry_time_ = kDistantPast;
+  Time last_activity_time_ = context.now;
+  uint64_t non_lease_message_count_ = 0;
+};
+
+}  // namespace coblob::protocol
