@@ -2,9 +2,16 @@
 //
 // Supports integers, IDs, durations, strings, vectors, optionals, variants, Values and aggregates of those. An enum
 // needs a get_last_enumerator overload. Another class provides encode(Encoder&) const and decode(Decoder&).
+//
+// An encoding has a version, and a Since field exists only in encodings of its version or a later one. The default
+// version has no such field, so adding one never changes a stored format by accident.
+//
+// A variant starts with the index of its alternative. If the alternatives have a kTypeId, it starts with that ID and
+// the version instead, so alternatives can be added and removed, and the decoder needs no other source of the version.
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <boost/pfr/core.hpp>
 #include <optional>
@@ -20,6 +27,36 @@ static_assert(std::endian::native == std::endian::little);
 
 inline ByteSpan as_byte_span(std::string_view text) { return std::as_bytes(std::span(text)); }
 
+using EncodingVersion = uint8_t;
+inline constexpr EncodingVersion kDefaultEncodingVersion = 0;
+
+// A field that was added in kFirstVersion. Decoding an earlier version leaves it at its default member initializer.
+template <EncodingVersion kFirstVersion, typename T>
+struct Since {
+  static_assert(kFirstVersion > kDefaultEncodingVersion);
+
+  T value{};
+
+  friend bool operator==(const Since&, const Since&) = default;
+};
+
+template <typename T>
+concept HasTypeId = std::is_same_v<decltype(T::kTypeId), const uint8_t>;
+
+// Returns the byte that selects each alternative in the encoding of a variant.
+template <typename... Alternatives>
+consteval std::array<uint8_t, sizeof...(Alternatives)> get_variant_tags() {
+  if constexpr ((HasTypeId<Alternatives> && ...)) {
+    constexpr std::array kTypeIds{Alternatives::kTypeId...};
+    static_assert(((std::ranges::count(kTypeIds, Alternatives::kTypeId) == 1) && ...), "a kTypeId is used twice");
+    return kTypeIds;
+  } else {
+    static_assert(!(HasTypeId<Alternatives> || ...), "only some alternatives have a kTypeId");
+    uint8_t index = 0;
+    return {(static_cast<void>(sizeof(Alternatives)), index++)...};
+  }
+}
+
 class Encoder;
 
 // Only Encoder supports classes with an encode method.
@@ -27,7 +64,8 @@ template <typename String>
 class BasicEncoder {
  public:
   // Appends to output.
-  explicit BasicEncoder(String& output) : output_(output) {}
+  explicit BasicEncoder(String& output, EncodingVersion version = kDefaultEncodingVersion)
+      : output_(output), version_(version) {}
 
   template <typename T>
   void write(const T& object) {
@@ -55,9 +93,15 @@ class BasicEncoder {
     write(optional.has_value());
     if (optional) write(*optional);
   }
+  template <EncodingVersion kFirstVersion, typename T>
+  void write(const Since<kFirstVersion, T>& field) {
+    if (version_ >= kFirstVersion) write(field.value);
+  }
   template <typename... Alternatives>
   void write(const std::variant<Alternatives...>& variant) {
-    write(static_cast<uint8_t>(variant.index()));
+    static constexpr auto kTags = get_variant_tags<Alternatives...>();
+    write(kTags[variant.index()]);
+    if constexpr ((HasTypeId<Alternatives> && ...)) write(version_);
     std::visit([this](const auto& alternative) { this->write(alternative); }, variant);
   }
 
@@ -68,6 +112,7 @@ class BasicEncoder {
   }
 
   String& output_;
+  EncodingVersion version_;
 };
 
 class Encoder : public BasicEncoder<std::string> {
@@ -78,7 +123,8 @@ class Encoder : public BasicEncoder<std::string> {
 // Accepts untrusted input: memory use is proportional to the input size, and a failure is sticky.
 class Decoder {
  public:
-  Decoder(ByteSpan input, ValueAllocator& allocator) : input_(input), allocator_(allocator) {}
+  Decoder(ByteSpan input, ValueAllocator& allocator, EncodingVersion version = kDefaultEncodingVersion)
+      : input_(input), allocator_(allocator), version_(version) {}
 
   bool has_failed() const { return has_failed_; }
   bool is_complete() const { return !has_failed_ && input_.empty(); }
@@ -127,11 +173,19 @@ class Decoder {
   void read(std::optional<T>& optional) {
     if (read<bool>()) optional = read<T>();
   }
+  template <EncodingVersion kFirstVersion, typename T>
+  void read(Since<kFirstVersion, T>& field) {
+    if (version_ >= kFirstVersion) field.value = read<T>();
+  }
   template <typename... Alternatives>
   void read(std::variant<Alternatives...>& variant) {
-    const size_t selected_index = read<uint8_t>();
+    static constexpr auto kTags = get_variant_tags<Alternatives...>();
+    const auto tag = read<uint8_t>();
+    const EncodingVersion outer_version = version_;
+    if constexpr ((HasTypeId<Alternatives> && ...)) read(version_);
     size_t index = 0;
-    require(((index++ == selected_index && (read(variant.template emplace<Alternatives>()), true)) || ...));
+    require(((kTags[index++] == tag && (read(variant.template emplace<Alternatives>()), true)) || ...));
+    version_ = outer_version;
   }
 
  private:
@@ -144,29 +198,31 @@ class Decoder {
 
   ByteSpan input_;
   ValueAllocator& allocator_;
+  EncodingVersion version_;
   bool has_failed_ = false;
 };
 
 template <typename T>
-std::string encode_object(const T& object) {
+std::string encode_object(const T& object, EncodingVersion version = kDefaultEncodingVersion) {
   std::string output;
-  Encoder(output).write(object);
+  Encoder(output, version).write(object);
   return output;
 }
 
 // Returns nullopt if input is malformed, truncated or longer than one T.
 template <typename T>
-std::optional<T> decode_object(ByteSpan input, ValueAllocator& allocator) {
-  Decoder decoder(input, allocator);
+std::optional<T> decode_object(ByteSpan input, ValueAllocator& allocator,
+                               EncodingVersion version = kDefaultEncodingVersion) {
+  Decoder decoder(input, allocator, version);
   auto object = decoder.read<T>();
   if (!decoder.is_complete()) return std::nullopt;
   return object;
 }
 
 template <typename T>
-std::optional<T> decode_object(ByteSpan input) {
+std::optional<T> decode_object(ByteSpan input, EncodingVersion version = kDefaultEncodingVersion) {
   HeapAllocator allocator;
-  return decode_object<T>(input, allocator);
+  return decode_object<T>(input, allocator, version);
 }
 
 }  // namespace coblob

@@ -143,7 +143,7 @@ void Cluster::route_frame(Daemon& sender, NodeId receiver, std::string frame, bo
   Daemon* found = find_destination(sender, receiver);
   if (found == nullptr || (found->is_running() && !exchange_greetings(sender, *found))) return;
   Daemon& destination = *found;
-  const FrameInfo info{static_cast<uint8_t>(frame.front()), frame.size(), is_urgent};
+  const FrameInfo info{get_message_index(frame), frame.size(), is_urgent};
   network.transmit_frame(sender.get_host(), destination.get_host(), info,
                          [this, &sender, &destination, frame = std::move(frame)]() mutable {
                            if (is_refusing(destination)) send_refusal(destination, sender);

@@ -13,6 +13,14 @@ T decode_or_throw(std::string_view bytes) {
   return std::move(*object);
 }
 
+template <typename... MessageTypes>
+consteval std::array<uint8_t, 256> index_type_ids(const std::variant<MessageTypes...>* /*tag*/) {
+  std::array<uint8_t, 256> indexes{};
+  uint8_t index = 0;
+  ((indexes[MessageTypes::kTypeId] = index++), ...);
+  return indexes;
+}
+
 }  // namespace
 
 std::vector<protocol::ShardUpdate> decode_shard_updates(const MetadataItem& item) {
@@ -36,6 +44,11 @@ RoutedMessage decode_frame(NodeId sender, NodeId receiver, const std::string& fr
     return decode_frame(forwarded->origin, forwarded->destination, forwarded->frame);
   }
   return {sender, receiver, std::move(message)};
+}
+
+uint8_t get_message_index(const std::string& frame) {
+  static constexpr auto kIndexes = index_type_ids(static_cast<protocol::Message*>(nullptr));
+  return kIndexes[protocol::decode_frame_header(as_byte_span(frame)).value().type_id];
 }
 
 std::string format_frame(const std::string& frame) {

@@ -19,6 +19,12 @@ struct RoutedMessage {
 RoutedMessage decode_frame(NodeId sender, NodeId receiver, const std::string& frame);
 std::string format_frame(const std::string& frame);
 
+// Returns the index in protocol::Message of the outermost message of frame.
+uint8_t get_message_index(const std::string& frame);
+
+// The index after the last alternative stands for a connection refusal.
+static_assert(std::variant_size_v<protocol::Message> < 64, "MessageFilter::type_mask needs more bits");
+
 // Returns a MessageFilter::type_mask.
 template <typename... MessageTypes>
 uint64_t get_type_mask() {

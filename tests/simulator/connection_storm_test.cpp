@@ -15,7 +15,7 @@ constexpr HostIndex kStartingHostCount = 100;
 
 template <typename MessageType>
 bool has_type(const std::string& frame) {
-  return static_cast<uint8_t>(frame.front()) == protocol::Message(MessageType()).index();
+  return static_cast<uint8_t>(frame.front()) == MessageType::kTypeId;
 }
 
 // The first frame on each link arrives after handshake_duration. Returns the links that carried lease announcements.

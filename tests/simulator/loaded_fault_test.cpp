@@ -222,8 +222,7 @@ TEST(HeartbeatPeerTest, FailoverAndRebalancingAddFewPeers) {
   simulation.run_for(6s);
   std::map<NodeId, std::set<NodeId>> peers;
   cluster.set_frame_interceptor([&](NodeId sender, NodeId receiver, const std::string& frame) {
-    if (static_cast<uint8_t>(frame.front()) == protocol::Message(protocol::Heartbeat()).index())
-      peers[sender].insert(receiver);
+    if (static_cast<uint8_t>(frame.front()) == protocol::Heartbeat::kTypeId) peers[sender].insert(receiver);
     return false;
   });
   EXPECT_EQ(simulation.run_for(1s).record_change_count, 0);

@@ -13,7 +13,7 @@
 namespace coblob::protocol {
 
 // Version of the peer message encoding.
-inline constexpr uint32_t kWireVersion = 5;
+inline constexpr uint32_t kWireVersion = 6;
 inline constexpr size_t kMaxFrameSize = size_t{16} << 20;
 
 enum class LogLevel : uint8_t { kDebug, kInfo, kWarning };

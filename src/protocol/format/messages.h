@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "base/codec.h"
 #include "protocol/format/failover_messages.h"
 #include "protocol/format/heartbeat_messages.h"
 #include "protocol/format/lease_messages.h"
@@ -16,15 +17,41 @@
 
 namespace coblob::protocol {
 
-using Message =
-    std::variant<Forwarded, LinkProbe, ForwardedPull, SourceQuery, SourceOffer, RevisionNotice, MetadataRequest,
-                 MetadataReply, ShardUpdate, LeaseAnnouncement, LeaseReport, LapseQuery, LapseAnswer, Heartbeat,
-                 FetchRequest, FetchReply, Invalidation, InvalidationAnswer, ListRequest, ListReply, WriteRequest,
-                 WriteReply, WriteRefusal, StageRequest, PreloadRequest, StageReply, StageCancellation, Append,
-                 AppendReply, AppendRefusal, SpareRequest, SpareReply, MemoryShortage, MoveProposal, TermNotice,
-                 TermNoticeAnswer, LogRequest, LogReply, BackfillRequest, BackfillPage, BackfillProgress,
-                 PayloadRequest, RevalidationRequest, RevalidationReply, RefillRequest, PrefixRegistration,
-                 PrefixRegistrationReply, SettledChange, EventBatch, EventBatchReply, BackupReadRequest,
-                 BackupReadReply, RemovalNotice, RemovalAnswer, SwapRequest, DataProbe>;
+// The order does not affect the encoding. A new type needs a kTypeId that no release has used.
+using Message = std::variant<
+    // failover_messages.h
+    SpareRequest, SpareReply, MemoryShortage, MoveProposal, SwapRequest,
+    // heartbeat_messages.h
+    Heartbeat,
+    // lease_messages.h
+    LeaseAnnouncement, LeaseReport,
+    // node_lease_messages.h
+    LapseQuery, LapseAnswer,
+    // read_messages.h
+    FetchRequest, FetchReply, Invalidation, InvalidationAnswer, ListRequest, ListReply, TermNotice, TermNoticeAnswer,
+    RevalidationRequest, RevalidationReply, RefillRequest, BackupReadRequest, BackupReadReply, RemovalNotice,
+    RemovalAnswer,
+    // record_messages.h
+    RevisionNotice, MetadataRequest, MetadataReply, ShardUpdate,
+    // recovery_messages.h
+    LogRequest, LogReply, BackfillRequest, BackfillPage, BackfillProgress,
+    // routing_messages.h
+    Forwarded, LinkProbe, ForwardedPull, SourceQuery, SourceOffer, DataProbe,
+    // subscription_messages.h
+    PrefixRegistration, PrefixRegistrationReply, SettledChange, EventBatch, EventBatchReply,
+    // write_messages.h
+    WriteRequest, WriteReply, WriteRefusal, StageRequest, PreloadRequest, StageReply, StageCancellation, Append,
+    AppendReply, AppendRefusal, PayloadRequest>;
+
+// The first two bytes of an encoded Message.
+struct FrameHeader {
+  uint8_t type_id = 0;
+  EncodingVersion version = kDefaultEncodingVersion;
+};
+
+// Returns nullopt if frame is shorter than a FrameHeader.
+inline std::optional<FrameHeader> decode_frame_header(ByteSpan frame) {
+  return decode_object<FrameHeader>(frame.first(std::min(frame.size(), sizeof(FrameHeader))));
+}
 
 }  // namespace coblob::protocol

@@ -26,9 +26,8 @@ bool is_urgent_message(const Message& message) {
 }
 
 bool is_encoded_probe(const std::string& frame) {
-  if (frame.empty()) return false;
-  const auto type_id = static_cast<uint8_t>(frame.front());
-  return type_id == LinkProbe::kTypeId || type_id == DataProbe::kTypeId;
+  const std::optional<FrameHeader> header = decode_frame_header(as_byte_span(frame));
+  return header && (header->type_id == LinkProbe::kTypeId || header->type_id == DataProbe::kTypeId);
 }
 
 }  // namespace
@@ -83,7 +82,7 @@ bool Router::receive_frame(NodeId sender, ByteSpan frame) {
     accept_message(sender, kNoNode, std::move(*message));
   } else if (forwarded->destination != context_.config.id) {
     if (forwarded->origin == sender) {
-      send_frame(forwarded->destination, encode_object(*message),
+      send_frame(forwarded->destination, encode_object(*message, kWireVersion),
                  {.is_urgent = forwarded->is_urgent, .is_optional = is_encoded_probe(forwarded->frame)});
     }
   } else {
@@ -196,6 +195,9 @@ void Router::run_timers() {
 }
 
 std::optional<Message> Router::decode_message(ByteSpan frame) {
+  // The fields that a later version adds could decode as those of a valid message.
+  const std::optional<FrameHeader> header = decode_frame_header(frame);
+  if (!header || header->version > kWireVersion) return std::nullopt;
   std::optional<Message> message = decode_object<Message>(frame, allocator_);
   if (message && !is_valid_message(*message, context_.config.cluster.shard_count)) message.reset();
   return message;
@@ -278,7 +280,7 @@ NodeId Router::get_forwarder(NodeId peer, bool is_urgent) const {
 
 void Router::encode_message(const Message& message) {
   encoded_message_.clear();
-  Encoder(encoded_message_).write(message);
+  Encoder(encoded_message_, kWireVersion).write(message);
 }
 
 void Router::route_encoded(NodeId destination, const Message& message, bool is_urgent) {
@@ -292,8 +294,10 @@ void Router::send_encoded(NodeId destination, NodeId forwarder, const Message& m
   is_urgent = is_urgent || is_urgent_message(message);
   const FrameClass frame_class{is_urgent, is_optional_class(traffic_class)};
   if (forwarder == kNoNode) return send_frame(destination, encoded_message_, frame_class);
-  send_frame(forwarder, encode_object(Message(Forwarded{context_.config.id, destination, encoded_message_, is_urgent})),
-             frame_class);
+  send_frame(
+      forwarder,
+      encode_object(Message(Forwarded{context_.config.id, destination, encoded_message_, is_urgent}), kWireVersion),
+      frame_class);
 }
 
 void Router::send_frame(NodeId peer, const std::string& frame, FrameClass frame_class) {
