@@ -145,7 +145,7 @@ void Revalidator::send_paced_requests(std::vector<Check*> waiting_checks) {
     request_count += check.retry_count == 1 ? 1 : 0;
   }
   // In a common order, all nodes would ask the same owners at once.
-  const auto first_index = static_cast<ptrdiff_t>(context_.random() % waiting_checks.size());
+  const auto first_index = static_cast<ptrdiff_t>(random_() % waiting_checks.size());
   std::rotate(waiting_checks.begin(), waiting_checks.begin() + first_index, waiting_checks.end());
   std::stable_partition(waiting_checks.begin(), waiting_checks.end(), std::mem_fn(&Check::has_reader));
   for (Check* check : waiting_checks) {

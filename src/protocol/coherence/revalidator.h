@@ -54,6 +54,7 @@ class Revalidator {
   bool take_batch(ShardId shard, Check& check);
 
   Context& context_;
+  std::mt19937_64 random_ = context_.make_random_generator("revalidator");
   Router& router_;
   CacheStore& cache_;
   LeaseHolder& leases_;

@@ -63,8 +63,8 @@ void Balancer::evacuate_slow_nodes() {
   }
   // The choice is random, so that shards whose moves are refused do not block the others.
   std::vector<MoveProposal> moves;
-  std::ranges::sample(handovers, std::back_inserter(moves), kMaxHandoversPerEvacuation, context_.random);
-  std::ranges::sample(replacements, std::back_inserter(moves), 2 * kMaxHandoversPerEvacuation, context_.random);
+  std::ranges::sample(handovers, std::back_inserter(moves), kMaxHandoversPerEvacuation, random_);
+  std::ranges::sample(replacements, std::back_inserter(moves), 2 * kMaxHandoversPerEvacuation, random_);
   for (const MoveProposal& move : moves) {
     const NodeId owner = context_.map.get_record(move.shard).get_owner();
     router_.send_message(move.from == owner ? choose_successor(move.shard) : owner, move);
@@ -85,7 +85,7 @@ NodeId Balancer::choose_successor(ShardId shard) const {
 void Balancer::balance_shards() {
   Plan plan = make_plan();
   if (plan.size() < kReplicaCount) return;
-  const uint64_t seed = context_.random();
+  const uint64_t seed = random_();
   Targets targets = choose_targets(plan, seed);
   std::vector<NodeId> nodes;
   for (const auto& [node, node_plan] : plan) nodes.push_back(node);

@@ -49,6 +49,7 @@ class Balancer {
   void propose_backup_move(const ShardUpdate& update, Plan& plan, NodeId source, NodeId target);
 
   Context& context_;
+  std::mt19937_64 random_ = context_.make_random_generator("balancer");
   Router& router_;
   std::map<NodeId, Time> availability_starts_;
   NodeSet previous_members_;

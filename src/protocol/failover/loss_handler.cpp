@@ -117,7 +117,7 @@ void LossHandler::run_timers() {
   if (context_.now < next_probe_time_) return;
   next_probe_time_ = context_.now + context_.detector.get_responsiveness_timeout();
   std::vector<AwaitedNode> nodes = find_awaited_nodes(context_);
-  std::ranges::shuffle(nodes, context_.random);
+  std::ranges::shuffle(nodes, random_);
   for (const AwaitedNode& node : nodes) router_.report_late_answer(node.id);
 }
 

@@ -34,6 +34,7 @@ class LossHandler {
   void accept_shard_loss(ShardId id, const ShardRecord& record);
 
   Context& context_;
+  std::mt19937_64 random_ = context_.make_random_generator("loss_handler");
   Router& router_;
   MetadataSync& metadata_;
   Reconfigurator& reconfigurator_;

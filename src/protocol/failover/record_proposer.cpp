@@ -49,7 +49,7 @@ void RecordProposer::choose_next_proxy() {
   peers.erase(context_.config.id);
   if (tried_proxies_.contains_all(peers)) tried_proxies_ = {};
   const std::vector<NodeId> candidates = (peers - tried_proxies_).to_vector();
-  proxy_ = candidates.empty() ? kNoNode : candidates[context_.random() % candidates.size()];
+  proxy_ = candidates.empty() ? kNoNode : candidates[random_() % candidates.size()];
   if (proxy_ != kNoNode) tried_proxies_.insert(proxy_);
   proxy_deadline_ = kDistantFuture;
 }

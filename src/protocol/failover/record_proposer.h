@@ -42,6 +42,7 @@ class RecordProposer {
   void complete_proposal(ShardId shard, bool is_stored) { proposals_.extract(shard).mapped().on_completion(is_stored); }
 
   Context& context_;
+  std::mt19937_64 random_ = context_.make_random_generator("record_proposer");
   Router& router_;
   MetadataSync& metadata_;
   std::map<ShardId, Proposal> proposals_;

@@ -111,7 +111,7 @@ bool Router::draw_probe(Duration wait) {
   if (context_.detector.is_recovering()) return false;
   const auto node_count = static_cast<int64_t>(context_.map.get_sorted_roster().size());
   const int64_t prober_count = wait * kProbesPerSecondAtPeer / 1s;
-  return prober_count >= node_count || prober_count > static_cast<int64_t>(context_.random() % node_count);
+  return prober_count >= node_count || prober_count > static_cast<int64_t>(random_() % node_count);
 }
 
 void Router::multicast_retry(const std::vector<NodeId>& destinations, Message message) {
@@ -269,7 +269,7 @@ NodeId Router::choose_forwarder(NodeId peer) {
   std::erase_if(candidates, [this](NodeId node) { return suspect_links_.contains(node); });
   if (candidates.size() < kProofSize) candidates = healthy_nodes.to_vector();
   if (candidates.empty()) candidates = (context_.map.get_roster() - endpoints).to_vector();
-  return candidates.empty() ? kNoNode : candidates[context_.random() % candidates.size()];
+  return candidates.empty() ? kNoNode : candidates[random_() % candidates.size()];
 }
 
 NodeId Router::get_forwarder(NodeId peer, bool is_urgent) const {

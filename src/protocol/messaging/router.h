@@ -104,6 +104,7 @@ class Router {
   void send_frame(NodeId peer, const std::string& frame, FrameClass frame_class);
 
   Context& context_;
+  std::mt19937_64 random_ = context_.make_random_generator("router");
   ValueAllocator& allocator_;
   std::deque<Envelope> local_queue_;
   std::string encoded_message_;

@@ -130,7 +130,7 @@ void ValueResolver::check_pull(Pull& pull) {
 }
 
 bool ValueResolver::search_source(Pull& pull) {
-  const auto [holders, query] = pull.selector.start_search(context_.detector.get_responsive_nodes(), context_.random);
+  const auto [holders, query] = pull.selector.start_search(context_.detector.get_responsive_nodes(), random_);
   router_.multicast_message(holders, query);
   return !holders.empty();
 }

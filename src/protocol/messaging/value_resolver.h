@@ -97,6 +97,7 @@ class ValueResolver {
   void finish_pull(Pull& pull, const Value& value);
 
   Context& context_;
+  std::mt19937_64 random_ = context_.make_random_generator("value_resolver");
   Router& router_;
   std::map<ValueId, Pull> pulls_;
   std::multimap<ValueId, Time> offer_expiries_;  // An offer counts as an upload until its pull can have started.

@@ -155,7 +155,7 @@ void Admission::start_probes(const NodeSet& removed_nodes) {
   for (auto node = earlier_nodes; node != unprobed_nodes_.end() && pending_probe_count_ < kMaxProbedNodes; ++node)
     require_probe(*node);
   unprobed_nodes_.erase(earlier_nodes, unprobed_nodes_.end());
-  std::ranges::shuffle(unprobed_nodes_, context_.random);
+  std::ranges::shuffle(unprobed_nodes_, random_);
   unprobed_nodes_.resize(std::min(unprobed_nodes_.size(), kMaxProbedNodes));
   // If etcd was restored from a snapshot of a stopped cluster, the running nodes are among these. They are probed last.
   // Names that were retired have no saved file, or have older IDs.

@@ -69,6 +69,7 @@ class Admission {
   void schedule_retry();
 
   Context& context_;
+  std::mt19937_64 random_ = context_.make_random_generator("admission");
   const SavedKnowledge saved_;
   Stage stage_ = Stage::kIdle;
   Time retry_time_ = kDistantPast;

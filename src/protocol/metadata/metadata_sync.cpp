@@ -73,7 +73,7 @@ void MetadataSync::request_missed_record() {
     std::erase(peers, context_.config.id);
     if (peers.empty()) return;
     next_missed_record_request_time_ = context_.now + get_poll_interval();
-    router_.send_message(peers[context_.random() % peers.size()], MetadataRequest{});
+    router_.send_message(peers[random_() % peers.size()], MetadataRequest{});
     return;
   }
 }
@@ -327,7 +327,7 @@ bool MetadataSync::verify_known_records(std::vector<MetadataItem> items) {
 void MetadataSync::request_delayed_read(Revision revision) {
   required_revision_ = std::max(required_revision_, revision);
   const Duration max_delay = kReadDelayPerNode * (1 + std::ssize(context_.map.get_sorted_roster()));
-  delayed_read_time_ = std::min(delayed_read_time_, context_.now + Duration(context_.random() % max_delay.count()));
+  delayed_read_time_ = std::min(delayed_read_time_, context_.now + Duration(random_() % max_delay.count()));
 }
 
 Duration MetadataSync::get_mean_poll_interval() const {
@@ -338,7 +338,7 @@ Duration MetadataSync::get_mean_poll_interval() const {
 
 Duration MetadataSync::get_poll_interval() {
   const Duration mean = get_mean_poll_interval();
-  return mean / 2 + Duration(context_.random() % mean.count());
+  return mean / 2 + Duration(random_() % mean.count());
 }
 
 // The best-ranked nodes are the roots of the lease trees, whose messages carry the revision to all others.

@@ -97,6 +97,7 @@ class MetadataSync {
   void handle_regression_change();
 
   Context& context_;
+  std::mt19937_64 random_ = context_.make_random_generator("metadata_sync");
   Router& router_;
   RecordMark registration_;
   Revision required_revision_ = 0;             // The highest revision that a transaction of this node has returned.

@@ -140,8 +140,7 @@ void Registration::store_node_state() {
 // MetadataSync is not current after the swap, which prevents another one.
 void Registration::create_cluster() {
   const ClusterSettings& settings = context_.config.cluster;
-  const ClusterRecord cluster{context_.random() | 1, settings,
-                              place_initial_members(context_.map, settings.shard_count)};
+  const ClusterRecord cluster{random_() | 1, settings, place_initial_members(context_.map, settings.shard_count)};
   metadata_.swap_record(encode_record(cluster), start_swap([](const MetadataItem& /*item*/) {}));
 }
 

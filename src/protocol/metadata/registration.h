@@ -37,6 +37,7 @@ class Registration {
   void swap_before_registration(MetadataItem proposal, std::function<void(const MetadataItem&)> handle_result);
 
   Context& context_;
+  std::mt19937_64 random_ = context_.make_random_generator("registration");
   MetadataSync& metadata_;
   Admission admission_;
   std::optional<Admission::Result> admitted_;  // From the admission until the registration.

@@ -27,10 +27,15 @@ namespace coblob::protocol {
 // The state that all components of one Node share.
 struct Context {
   Context(NodeConfig node_config, Environment& node_environment, Time start_time)
-      : config(std::move(node_config)), environment(node_environment), now(start_time), random(config.random_seed) {}
+      : config(std::move(node_config)), environment(node_environment), now(start_time) {}
 
   // Returns a number that is higher than all earlier ones of this incarnation.
   uint64_t allocate_id() { return ++last_id; }
+
+  // Each component has its own generator, so that a change to one does not alter the numbers that the others draw.
+  std::mt19937_64 make_random_generator(std::string_view component_name) const {
+    return std::mt19937_64(config.random_seed ^ hash_key(component_name));
+  }
 
   ShardId get_shard(std::string_view key) const { return get_shard_of_hash(hash_key(key), config.cluster.shard_count); }
 
@@ -107,7 +112,6 @@ struct Context {
   const NodeConfig config;
   Environment& environment;
   Time now;  // Read after the current event was received.
-  std::mt19937_64 random;
   ClusterMap map;
   NodeLease node_lease{config, now};
   Guardian guardian{config.cluster, now};
