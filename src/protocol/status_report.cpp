@@ -56,13 +56,13 @@ NodeStatus build_status_report(const Context& context, ShardTable& table, const 
       detail == StatusDetail::kFull ? map.get_roster() : monitor.get_late_sharers() | context.health.get_slow_nodes();
   listed_nodes.insert(context.config.id);
   NodeStatus status{.cluster_id = map.get_cluster_id(),
-                    .node_count = static_cast<uint32_t>(map.get_sorted_roster().size()),
+                    .node_count = static_cast<uint32_t>(map.get_node_count()),
                     .responsive_node_count = static_cast<uint32_t>(responsive_nodes.size()),
                     .leased_shard_count = leases.count_leased_shards(),
                     .degraded_node_count = static_cast<uint32_t>(context.health.get_slow_nodes().size()),
                     .is_link_congested = context.congestion.is_limiting(),
-                    .is_cluster_congested = context.health.get_capacity().congested_link_count >
-                                            get_slow_node_limit(map.get_sorted_roster().size()),
+                    .is_cluster_congested =
+                        context.health.get_capacity().congested_link_count > get_slow_node_limit(map.get_node_count()),
                     .link_delay = context.health.get_link_delay(),
                     .capacity = context.health.get_capacity(),
                     .replica_bytes = context.replica_bytes,

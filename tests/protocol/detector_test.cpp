@@ -86,7 +86,7 @@ TEST(NodeLeaseTest, DurationFollowsTheRoundTrip) {
 TEST(GuardianTest, GuardiansGuardEachOtherAndAvoidSilentNodes) {
   ClusterMap map;
   map.apply_nodes(make_node_records(20, 20));
-  for (const NodeId node : map.get_sorted_roster()) {
+  for (const NodeId node : map.get_lease_tree_members()) {
     const NodeSet guardians = find_guardians(map, node, map.get_roster(), kGuardianCount);
     EXPECT_EQ(guardians.size(), kGuardianCount);
     for (const NodeId guardian : guardians.to_vector())

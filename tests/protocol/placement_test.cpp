@@ -45,7 +45,7 @@ TEST(PlacementTest, InitialMembersAreEvenAndInDistinctDomains) {
     }
     std::set<int> owned_counts;
     std::set<int> replica_counts;
-    for (const NodeId node : map.get_sorted_roster()) {
+    for (const NodeId node : map.get_lease_tree_members()) {
       owned_counts.insert(map.get_load(node).owned_shard_count);
       replica_counts.insert(map.get_load(node).replica_count);
       EXPECT_LE(fellow_members[node].size() - 1, row.max_peer_count);
@@ -117,7 +117,7 @@ TEST(PlacementTest, FailoverInALargeClusterAddsFewPeersAndSpreadsTheReplicas) {
     SCOPED_TRACE(absl::StrCat(row.node_count, " nodes in ", row.domain_count, " domains"));
     ClusterMap map = make_map(row.node_count, row.domain_count);
     add_shards(map, place_initial_members(map, row.shards_per_node * row.node_count));
-    for (const NodeId failed_node : map.get_sorted_roster()) {
+    for (const NodeId failed_node : map.get_lease_tree_members()) {
       std::map<NodeId, NodeSet> spares_by_member;
       std::map<NodeId, uint32_t> new_replica_counts;
       for (const auto& [shard, revision, record] : map.get_shards()) {

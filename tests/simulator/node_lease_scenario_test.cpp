@@ -274,7 +274,7 @@ TEST_F(NodeLeaseScenario, LapseMonitorAllowsALeaseThatStartedJustBeforeACrash) {
 }
 
 TEST_F(NodeLeaseScenario, LeaseCyclesContinueWhenTwoRootsFail) {
-  const std::vector<NodeId> roster = get_state(reader_).map.get_ranked_roster();
+  const std::vector<NodeId> roster = get_state(reader_).map.get_guardian_cycle();
   for (const NodeId root : {roster[0], roster[1]}) get_daemon(root).get_loop().pause_now(1h);
   EXPECT_FALSE(cluster_->context.run_until([this] { return !get_state(reader_).detector.is_responsive(writer_); }, 2s));
 }
@@ -309,7 +309,7 @@ TEST_F(NodeLeaseScenario, LapseOfANodeThatOnlySendsIsProved) {
 
 TEST_F(NodeLeaseScenario, LapseOfARootThatOnlySendsIsProved) {
   const NodeId root = spares_.back();
-  const std::vector<NodeId>& roster = get_state(root).map.get_ranked_roster();
+  const std::vector<NodeId>& roster = get_state(root).map.get_guardian_cycle();
   ASSERT_LT(std::ranges::find(roster, root) - roster.begin(), 3);
   read_version(root);
   hold_matching_messages([root](const RoutedMessage& routed) { return routed.destination == root; });

@@ -62,7 +62,7 @@ class WriteStallScenario : public Scenario {
 TEST_F(WriteStallScenario, ResumedRootDoesNotListAFailedNodeAgain) {
   start_with_cached_value();
   const NodeId root = spares_.back();
-  const std::vector<NodeId>& roster = get_daemon(root).get_node().get_context().map.get_ranked_roster();
+  const std::vector<NodeId>& roster = get_daemon(root).get_node().get_context().map.get_root_candidates();
   ASSERT_LT(std::ranges::find(roster, root) - roster.begin(), 3);
   get_daemon(reader_).get_loop().pause_now(1h);
   get_daemon(root).get_loop().pause_now(3400ms);
@@ -74,7 +74,7 @@ TEST_F(WriteStallScenario, ResumedRootDoesNotListAFailedNodeAgain) {
 TEST_F(WriteStallScenario, FormerRootDoesNotNameAFailedNodeAgain) {
   start_with_cached_value();
   const protocol::Context& state = get_daemon(writer_).get_node().get_context();
-  Daemon& root = get_daemon(state.map.get_ranked_roster().front());
+  Daemon& root = get_daemon(state.map.get_root_candidates().front());
   root.get_loop().pause_now(2s);
   run_for(4s);
   get_daemon(reader_).get_loop().pause_now(1h);

@@ -48,9 +48,18 @@ class ClusterMap {
 
   // The incarnations that have neither stopped nor been replaced by a restart.
   const NodeSet& get_roster() const { return roster_; }
-  const std::vector<NodeId>& get_sorted_roster() const { return sorted_roster_; }
-  // The roster in a pseudo-random order that all nodes agree on.
-  const std::vector<NodeId>& get_ranked_roster() const { return ranked_roster_; }
+  size_t get_node_count() const { return sorted_roster_.size(); }
+
+  // The nodes that can have each role. All nodes agree on the order of each list.
+  const NodeSet& get_readers() const { return roster_; }
+  const NodeSet& get_replica_candidates() const { return roster_; }
+  // By ID.
+  const std::vector<NodeId>& get_relay_candidates() const { return sorted_roster_; }
+  const std::vector<NodeId>& get_lease_tree_members() const { return sorted_roster_; }
+  // In a pseudo-random order.
+  const std::vector<NodeId>& get_root_candidates() const { return ranked_roster_; }
+  const std::vector<NodeId>& get_guardian_cycle() const { return ranked_roster_; }
+
   // The incarnations that are known to have left the roster.
   const NodeSet& get_ended_nodes() const { return ended_nodes_; }
   const NodeSet& get_draining_nodes() const { return draining_nodes_; }

@@ -16,7 +16,7 @@ constexpr size_t kMinNodeCountForBatches = 32;
 // Returns a pseudo-random order of the spares for shard, in which the lowest rank is the best.
 std::pair<bool, uint64_t> get_spare_rank(const ClusterMap& map, ShardId shard, const std::vector<NodeId>& members,
                                          NodeId spare) {
-  if (map.get_sorted_roster().size() < kMinNodeCountForBatches) return {false, hash_node(spare, shard)};
+  if (map.get_node_count() < kMinNodeCountForBatches) return {false, hash_node(spare, shard)};
   // place_initial_members spaces the shards of the same members evenly, so ranges of shards are equal batches.
   const uint64_t batch = shard * kSpareBatchCount / map.get_shards().size();
   uint64_t seed = 0;  // The same for any order of members.

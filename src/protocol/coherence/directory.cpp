@@ -106,7 +106,7 @@ Directory::Entries::iterator Directory::register_sharer(NodeId sharer, const std
   }
   Entry& entry = position->second;
   // A node that has left the roster gets no further lease.
-  const NodeSet ended_sharers = entry.sharers - context_.map.get_roster();
+  const NodeSet ended_sharers = entry.sharers - context_.map.get_readers();
   if (!ended_sharers.empty()) entry.sharers -= ended_sharers - services_.grantor.get_lease_holders();
   entry.sharers.insert(sharer);
   return position;
@@ -122,7 +122,7 @@ Directory::Entries::iterator Directory::insert_entry(Entries::iterator hint, con
 
 double Directory::get_utilization() const {
   // The tree node, the allocator's headers, and the words of a set of all nodes.
-  const size_t entry_bytes = sizeof(Entries::value_type) + 64 + context_.map.get_sorted_roster().size() / 4;
+  const size_t entry_bytes = sizeof(Entries::value_type) + 64 + context_.map.get_node_count() / 4;
   const uint64_t byte_count = key_bytes_ + entries_.size() * entry_bytes;
   return std::max(
       static_cast<double>(entries_.size()) / context_.config.max_directory_entries,

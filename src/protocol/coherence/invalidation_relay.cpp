@@ -101,7 +101,7 @@ void InvalidationRelay::run_timers() {
 
 // Groups are ranges of the roster, not of targets, so that rounds with different targets use the same connections.
 std::vector<std::vector<NodeId>> InvalidationRelay::split_targets(const NodeSet& targets, uint32_t relay_depth) const {
-  const std::vector<NodeId>& roster = context_.map.get_sorted_roster();
+  const std::vector<NodeId>& roster = context_.map.get_relay_candidates();
   const double exponent = relay_depth / (std::max(relay_depth, context_.config.relay_depth) + 1.0);
   const ptrdiff_t range_size = std::max(1L, std::lround(std::pow(static_cast<double>(roster.size()), exponent)));
   std::vector<std::vector<NodeId>> groups;
@@ -119,7 +119,7 @@ NodeId InvalidationRelay::choose_relay(std::vector<NodeId> group, NodeId owner) 
   std::erase_if(
       group, [this](NodeId node) { return !context_.detector.is_responsive(node) || context_.health.is_slow(node); });
   if (group.empty()) return first_node;
-  const std::vector<NodeId>& roster = context_.map.get_sorted_roster();
+  const std::vector<NodeId>& roster = context_.map.get_relay_candidates();
   const size_t owner_index = std::ranges::lower_bound(roster, owner) - roster.begin();
   return planner_.choose_relay(group, context_.config.relays_per_group, owner_index);
 }

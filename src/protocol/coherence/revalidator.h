@@ -45,7 +45,7 @@ class Revalidator {
   };
 
   // True if the requests of all nodes can overload one owner.
-  bool is_large_cluster() const { return context_.map.get_sorted_roster().size() >= context_.config.relay_min_sharers; }
+  bool is_large_cluster() const { return context_.map.get_node_count() >= context_.config.relay_min_sharers; }
   void send_answer(ShardId shard);
   void send_request(Check& check);
   // Sends some of the requests of waiting_checks, within a window that has at most one for each owner.

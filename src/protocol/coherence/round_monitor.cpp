@@ -69,7 +69,7 @@ std::vector<HotKey> RoundMonitor::get_hot_keys() const {
 
 void RoundMonitor::run_timers() {
   if (context_.health.count_awaited_nodes(kMaxRetryTimeout / 2) >
-      get_slow_node_limit(context_.map.get_sorted_roster().size()) + 1) {
+      get_slow_node_limit(context_.map.get_node_count()) + 1) {
     last_widespread_wait_time_ = context_.now;
   }
   std::erase_if(refill_resume_times_, [this](const auto& entry) { return entry.second <= context_.now; });

@@ -38,7 +38,9 @@ class FailureDetector {
   // Returns the nodes that were first heard after node, which has recently fallen silent, was last heard.
   NodeSet get_later_joiners(NodeId node) const;
   // The responsive nodes that can take shards.
-  NodeSet get_available_nodes() const { return (responsive_nodes_ & map_.get_roster()) - map_.get_draining_nodes(); }
+  NodeSet get_available_nodes() const {
+    return (responsive_nodes_ & map_.get_replica_candidates()) - map_.get_draining_nodes();
+  }
   // True if the process of node has exited, as opposed to being silent.
   bool has_exited(NodeId node) const { return refused_nodes_.contains(node) || map_.get_ended_nodes().contains(node); }
   bool is_presumed_dead(NodeId node) const { return has_exited(node) || long_silent_nodes_.contains(node); }

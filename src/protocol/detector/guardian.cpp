@@ -5,7 +5,7 @@
 namespace coblob::protocol {
 
 NodeSet find_guardians(const ClusterMap& map, NodeId node, const NodeSet& preferred_nodes, size_t count) {
-  const std::vector<NodeId>& cycle = map.get_ranked_roster();
+  const std::vector<NodeId>& cycle = map.get_guardian_cycle();
   const auto get_rank = [](NodeId member) { return hash_node(member, 0); };
   const size_t node_index = std::ranges::lower_bound(cycle, get_rank(node), {}, get_rank) - cycle.begin();
   NodeSet guardians;

@@ -21,7 +21,7 @@ constexpr Duration get_testimony_duration(Duration grant_duration, const Cluster
   return grant_duration + std::min(3 * grant_duration, settings.ownership_lease + settings.cache_lease);
 }
 
-// Returns the count nodes nearest to node in the cycle of ClusterMap::get_ranked_roster, half on each side, so that
+// Returns the count nodes nearest to node in the cycle of ClusterMap::get_guardian_cycle, half on each side, so that
 // guardians guard each other. It skips the nodes outside preferred_nodes unless there are too few others.
 NodeSet find_guardians(const ClusterMap& map, NodeId node, const NodeSet& preferred_nodes, size_t count);
 

@@ -39,7 +39,7 @@ std::vector<NodeId> LapseProofs::take_due_queries() {
     nodes.push_back(node);
     inquiries_[node].query_time = now_;
     // Every owner asks the same guardians about a sharer, so their answers take longer the more nodes there are.
-    const int64_t asker_count = purpose == Purpose::kSettlement ? std::ssize(map_.get_sorted_roster()) : 0;
+    const int64_t asker_count = purpose == Purpose::kSettlement ? static_cast<int64_t>(map_.get_node_count()) : 0;
     inquiries_[node].next_query_time =
         now_ + config_.node_lease / 4 * std::max<int64_t>(asker_count / kAskersPerInterval, 1);
   }

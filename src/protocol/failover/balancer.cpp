@@ -39,7 +39,7 @@ void Balancer::run_timers(bool is_elected) {
 
 // Runs on every node, because any can become the balancer.
 void Balancer::record_failures() {
-  const NodeSet& roster = context_.map.get_roster();
+  const NodeSet& roster = context_.map.get_replica_candidates();
   formerly_slow_nodes_ |= context_.health.get_slow_nodes();
   formerly_slow_nodes_ &= roster;
   // A slow node has a backoff at the roots.

@@ -50,7 +50,7 @@ void HealthJudge::record_report(const HealthReport& report, const NodeSet& repor
   const Duration previous_wait = std::min(medians_.write_wait, get_fallback_timeout(context_.config) / kSlownessFactor);
   medians_.write_wait = std::max(get_median_delay(report, reporters.size(), &NodeDelays::write_waits),
                                  previous_wait - previous_wait * (elapsed / 1ms) / (kMaxLateTime / 1ms));
-  if (report.capacity.congested_link_count > get_slow_node_limit(context_.map.get_sorted_roster().size()))
+  if (report.capacity.congested_link_count > get_slow_node_limit(context_.map.get_node_count()))
     saturation_end_ = context_.now + kMaxLateTime;
   for (const NodeDelays& delays : report.delays) suspects_.try_emplace(delays.node);
   for (auto next = suspects_.begin(); next != suspects_.end();) {
@@ -74,7 +74,7 @@ void HealthJudge::update_new_owners() {
     if (owners[shard] != shard_owners_[shard]) new_owners.insert(owners[shard]);
   }
   shard_owners_ = owners;
-  if (context_.map.get_sorted_roster().size() >= context_.config.relay_min_sharers)
+  if (context_.map.get_node_count() >= context_.config.relay_min_sharers)
     term_start_times_.raise_times(new_owners, context_.now);
   term_start_times_.erase_times_before(context_.now - get_fallback_timeout(context_.config));
 }
@@ -87,7 +87,7 @@ void HealthJudge::judge_node(const NodeDelays& delays, Duration elapsed, Suspect
 
   const Time now = context_.now;
   if (!suspect.slowness.is_active(now)) {
-    if (make_verdict().slow_nodes.size() >= get_slow_node_limit(context_.map.get_sorted_roster().size())) return;
+    if (make_verdict().slow_nodes.size() >= get_slow_node_limit(context_.map.get_node_count())) return;
     ++context_.counters.degradations;
     context_.write_log(LogLevel::kInfo, "node ", delays.node, " is slow: it answers ", delays.round_trips.second / 1ms,
                        " ms late, and writes have waited for it for ", delays.write_waits.second / 1ms, " ms",

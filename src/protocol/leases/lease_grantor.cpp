@@ -49,7 +49,7 @@ bool LeaseGrantor::grant_direct_lease(NodeId sharer, Time ownership_time) {
 }
 
 NodeSet LeaseGrantor::record_grants(const NodeSet& requesters, Time ownership_time) {
-  NodeSet sharers = requesters & context_.map.get_roster();
+  NodeSet sharers = requesters & context_.map.get_readers();
   if (!listed_sharers_.contains_all(sharers)) {
     listing_times_.raise_times(sharers - listed_sharers_, context_.now);
     listed_sharers_ |= sharers;
@@ -84,7 +84,7 @@ std::optional<NodeSet> LeaseGrantor::get_possible_readers() const {
   if (context_.now - add_drift(context_.config.cluster.cache_lease) < join_time_) return std::nullopt;
   const ClusterMap& map = context_.map;
   // Displaced and declared nodes may still run.
-  return map.get_roster() | (map.get_ended_nodes() - known_ended_nodes_) | end_times_.get_nodes_since(kDistantPast) |
+  return map.get_readers() | (map.get_ended_nodes() - known_ended_nodes_) | end_times_.get_nodes_since(kDistantPast) |
          map.get_displaced_nodes() | map.get_destroyed_nodes();
 }
 

@@ -186,7 +186,7 @@ void LeaseTree::update_root_role() {
   // After as many steps as there are roots, the better nodes are more likely late than down.
   int64_t eligible_count = int64_t{kRootCount} + std::min(step_count, int64_t{kRootCount} + step_count / 8);
   const NodeSet expected_nodes = context_.detector.get_expected_nodes();
-  for (const NodeId node : context_.map.get_ranked_roster()) {
+  for (const NodeId node : context_.map.get_root_candidates()) {
     if (node == context_.config.id) break;
     if (!expected_nodes.contains(node)) continue;
     if (!context_.detector.has_exited(node) && !context_.health.is_slow(node) && --eligible_count == 0) return;
@@ -223,7 +223,7 @@ void LeaseTree::start_cycle() {
     for (LeaseSummary& summary : new_summaries_) summary.reporters.erase(context_.config.id);
   }
 
-  const std::vector<NodeId>& roster = context_.map.get_sorted_roster();
+  const std::vector<NodeId>& roster = context_.map.get_lease_tree_members();
   if (2 * get_reporters(own_summaries_).size() > context_.detector.get_expected_nodes().size())
     last_answered_cycle_ = own_cycle_;
   const auto node_count = std::ssize(roster);

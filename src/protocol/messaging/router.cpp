@@ -109,7 +109,7 @@ void Router::send_request(NodeId destination, Message message, uint32_t retry_co
 
 bool Router::draw_probe(Duration wait) {
   if (context_.detector.is_recovering()) return false;
-  const auto node_count = static_cast<int64_t>(context_.map.get_sorted_roster().size());
+  const auto node_count = static_cast<int64_t>(context_.map.get_node_count());
   const int64_t prober_count = wait * kProbesPerSecondAtPeer / 1s;
   return prober_count >= node_count || prober_count > static_cast<int64_t>(random_() % node_count);
 }

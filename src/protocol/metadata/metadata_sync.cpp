@@ -326,13 +326,12 @@ bool MetadataSync::verify_known_records(std::vector<MetadataItem> items) {
 // gossip before their own delays end.
 void MetadataSync::request_delayed_read(Revision revision) {
   required_revision_ = std::max(required_revision_, revision);
-  const Duration max_delay = kReadDelayPerNode * (1 + std::ssize(context_.map.get_sorted_roster()));
+  const Duration max_delay = kReadDelayPerNode * (1 + static_cast<int64_t>(context_.map.get_node_count()));
   delayed_read_time_ = std::min(delayed_read_time_, context_.now + Duration(random_() % max_delay.count()));
 }
 
 Duration MetadataSync::get_mean_poll_interval() const {
-  const auto node_count =
-      static_cast<int64_t>(std::max<size_t>(context_.map.get_sorted_roster().size(), kReplicaCount));
+  const auto node_count = static_cast<int64_t>(std::max<size_t>(context_.map.get_node_count(), kReplicaCount));
   return context_.has_joined ? 250ms * node_count : 100ms + 20ms * context_.config.expected_node_count;
 }
 
@@ -344,7 +343,7 @@ Duration MetadataSync::get_poll_interval() {
 // The best-ranked nodes are the roots of the lease trees, whose messages carry the revision to all others.
 void MetadataSync::announce_revision() {
   std::vector<NodeId> targets;
-  for (const NodeId node : context_.map.get_ranked_roster()) {
+  for (const NodeId node : context_.map.get_root_candidates()) {
     if (node != context_.config.id && !context_.detector.has_exited(node)) targets.push_back(node);
     if (targets.size() == kAnnouncementTargetCount) break;
   }

@@ -304,7 +304,7 @@ void WriteAdmission::run_timers() {
       owner->get_replicator().record_wait(context_.now - queue.front().arrival_time);
   }
   // Messages from an ended incarnation are dropped before they get here.
-  if (last_attempts_.size() > 2 * context_.map.get_sorted_roster().size()) {
+  if (last_attempts_.size() > 2 * context_.map.get_node_count()) {
     std::erase_if(last_attempts_,
                   [this](const auto& entry) { return context_.map.get_ended_nodes().contains(entry.first); });
   }

@@ -52,7 +52,7 @@ void PushGate::handle_registration_reply(NodeId sender, const PrefixRegistration
 }
 
 PushGate::Owner& PushGate::get_owner(NodeId owner) {
-  if (owners_.size() > 2 * context_.map.get_sorted_roster().size())
+  if (owners_.size() > 2 * context_.map.get_node_count())
     absl::erase_if(owners_, [this](const auto& entry) { return context_.map.get_ended_nodes().contains(entry.first); });
   return owners_[owner];
 }

@@ -189,7 +189,7 @@ void SubscriptionTable::run_timers() {
     if (subscription.callback && context_.now >= subscription.deadline) end_subscription(id);
   }
   for (auto* ids : {&last_batch_ids_, &min_registration_ids_}) {
-    if (ids->size() > 2 * context_.map.get_sorted_roster().size())
+    if (ids->size() > 2 * context_.map.get_node_count())
       absl::erase_if(*ids, [this](const auto& entry) { return context_.map.get_ended_nodes().contains(entry.first); });
   }
 }
