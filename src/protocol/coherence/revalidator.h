@@ -45,7 +45,7 @@ class Revalidator {
   };
 
   // True if the requests of all nodes can overload one owner.
-  bool is_large_cluster() const { return context_.map.get_sorted_roster().size() >= context_.config.relay_min_sharers; }
+  bool is_large_cluster() const { return context_.map.get_node_count() >= context_.config.relay_min_sharers; }
   void send_answer(ShardId shard);
   void send_request(Check& check);
   // Sends some of the requests of waiting_checks, within a window that has at most one for each owner.
@@ -54,6 +54,7 @@ class Revalidator {
   bool take_batch(ShardId shard, Check& check);
 
   Context& context_;
+  std::mt19937_64 random_ = context_.make_random_generator("revalidator");
   Router& router_;
   CacheStore& cache_;
   LeaseHolder& leases_;

@@ -10,25 +10,24 @@ bool holds_any_of(const Message& message) {
   return (std::holds_alternative<Types>(message) || ...);
 }
 
-bool is_marked_urgent(const Message& message) {
+TrafficClass get_traffic_class(const Message& message) {
+  return std::visit([]<typename Body>(const Body& /*body*/) { return Body::kTrafficClass; }, message);
+}
+
+bool is_urgent_message(const Message& message) {
   return std::visit(
-      [](const auto& body) {
-        if constexpr (requires { body.is_urgent; }) return body.is_urgent;
-        return false;
+      []<typename Body>(const Body& body) {
+        if constexpr (requires { body.is_urgent; }) {
+          if (body.is_urgent) return true;
+        }
+        return is_urgent_class(Body::kTrafficClass);
       },
       message);
 }
 
-// Failure detection and leases must not depend on the backlog of data.
-bool is_urgent_message(const Message& message) {
-  return holds_any_of<LeaseAnnouncement, LeaseReport, Heartbeat, LinkProbe, MoveProposal, RemovalNotice, RemovalAnswer>(
-             message) ||
-         is_marked_urgent(message);
-}
-
 bool is_encoded_probe(const std::string& frame) {
-  const size_t index = frame.empty() ? std::variant_npos : static_cast<uint8_t>(frame.front());
-  return index == Message(LinkProbe()).index() || index == Message(DataProbe()).index();
+  const std::optional<FrameHeader> header = decode_frame_header(as_byte_span(frame));
+  return header && (header->type_id == LinkProbe::kTypeId || header->type_id == DataProbe::kTypeId);
 }
 
 }  // namespace
@@ -83,7 +82,7 @@ bool Router::receive_frame(NodeId sender, ByteSpan frame) {
     accept_message(sender, kNoNode, std::move(*message));
   } else if (forwarded->destination != context_.config.id) {
     if (forwarded->origin == sender) {
-      send_frame(forwarded->destination, encode_object(*message),
+      send_frame(forwarded->destination, encode_object(*message, kWireVersion),
                  {.is_urgent = forwarded->is_urgent, .is_optional = is_encoded_probe(forwarded->frame)});
     }
   } else {
@@ -110,9 +109,9 @@ void Router::send_request(NodeId destination, Message message, uint32_t retry_co
 
 bool Router::draw_probe(Duration wait) {
   if (context_.detector.is_recovering()) return false;
-  const auto node_count = static_cast<int64_t>(context_.map.get_sorted_roster().size());
+  const auto node_count = static_cast<int64_t>(context_.map.get_node_count());
   const int64_t prober_count = wait * kProbesPerSecondAtPeer / 1s;
-  return prober_count >= node_count || prober_count > static_cast<int64_t>(context_.random() % node_count);
+  return prober_count >= node_count || prober_count > static_cast<int64_t>(random_() % node_count);
 }
 
 void Router::multicast_retry(const std::vector<NodeId>& destinations, Message message) {
@@ -196,6 +195,9 @@ void Router::run_timers() {
 }
 
 std::optional<Message> Router::decode_message(ByteSpan frame) {
+  // The fields that a later version adds could decode as those of a valid message.
+  const std::optional<FrameHeader> header = decode_frame_header(frame);
+  if (!header || header->version > kWireVersion) return std::nullopt;
   std::optional<Message> message = decode_object<Message>(frame, allocator_);
   if (message && !is_valid_message(*message, context_.config.cluster.shard_count)) message.reset();
   return message;
@@ -267,7 +269,7 @@ NodeId Router::choose_forwarder(NodeId peer) {
   std::erase_if(candidates, [this](NodeId node) { return suspect_links_.contains(node); });
   if (candidates.size() < kProofSize) candidates = healthy_nodes.to_vector();
   if (candidates.empty()) candidates = (context_.map.get_roster() - endpoints).to_vector();
-  return candidates.empty() ? kNoNode : candidates[context_.random() % candidates.size()];
+  return candidates.empty() ? kNoNode : candidates[random_() % candidates.size()];
 }
 
 NodeId Router::get_forwarder(NodeId peer, bool is_urgent) const {
@@ -278,7 +280,7 @@ NodeId Router::get_forwarder(NodeId peer, bool is_urgent) const {
 
 void Router::encode_message(const Message& message) {
   encoded_message_.clear();
-  Encoder(encoded_message_).write(message);
+  Encoder(encoded_message_, kWireVersion).write(message);
 }
 
 void Router::route_encoded(NodeId destination, const Message& message, bool is_urgent) {
@@ -286,14 +288,16 @@ void Router::route_encoded(NodeId destination, const Message& message, bool is_u
 }
 
 void Router::send_encoded(NodeId destination, NodeId forwarder, const Message& message, bool is_urgent) {
-  if (holds_any_of<LeaseAnnouncement, LeaseReport, Heartbeat>(message)) ++context_.counters.lease_messages_sent;
+  const TrafficClass traffic_class = get_traffic_class(message);
+  if (traffic_class == TrafficClass::kLease) ++context_.counters.lease_messages_sent;
   if (holds_any_of<Invalidation, InvalidationAnswer>(message)) ++context_.counters.invalidation_messages_sent;
   is_urgent = is_urgent || is_urgent_message(message);
-  // These go to nodes with which this one has no other business, and their number grows with that of the late nodes.
-  const FrameClass frame_class{is_urgent, holds_any_of<LapseQuery, LinkProbe, DataProbe, SwapRequest>(message)};
+  const FrameClass frame_class{is_urgent, is_optional_class(traffic_class)};
   if (forwarder == kNoNode) return send_frame(destination, encoded_message_, frame_class);
-  send_frame(forwarder, encode_object(Message(Forwarded{context_.config.id, destination, encoded_message_, is_urgent})),
-             frame_class);
+  send_frame(
+      forwarder,
+      encode_object(Message(Forwarded{context_.config.id, destination, encoded_message_, is_urgent}), kWireVersion),
+      frame_class);
 }
 
 void Router::send_frame(NodeId peer, const std::string& frame, FrameClass frame_class) {
