@@ -17,7 +17,7 @@ SimulationConfig make_simulation_config(const LoadConfig& load) {
   SimulationConfig config{.seed = load.seed,
                           .initial_host_count = load.node_count,
                           .max_host_count = load.node_count + 1,
-                          .failure_domain_count = load.node_count + 1,
+                          .failure_domain_count = load.failure_domain_count,
                           .max_event_count = std::numeric_limits<uint32_t>::max() / 2};
   config.node = load.node;
   config.node.expected_node_count = load.node_count;

@@ -33,6 +33,7 @@ struct LoadConfig {
   std::vector<LoadGroup> groups = make_reference_groups(node_count, kDefaultWriteScale);
   uint32_t workers_per_node = 32;
   protocol::NodeConfig node;
+  uint32_t failure_domain_count = node_count + 1;  // The hosts take turns in them.
 };
 
 // Returns a configuration with the keys of all groups in order and one spare host.

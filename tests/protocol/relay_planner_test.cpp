@@ -32,7 +32,7 @@ TEST(RelayPlannerTest, SlowNodesForwardNothing) {
   for (const auto& row : cases) {
     const RelayPlanner planner = make_relay_planner(row.milliseconds);
     for (size_t owner_index = 0; owner_index < row.expected_relays.size(); ++owner_index)
-      EXPECT_EQ(planner.choose_relay(to_nodes(kRowNodes), 2, owner_index), NodeId{row.expected_relays[owner_index]})
+      EXPECT_EQ(planner.choose_relay(to_nodes(kRowNodes), 2, owner_index, {}), NodeId{row.expected_relays[owner_index]})
           << row.name;
     std::vector<Numbers> chains;
     for (const std::vector<NodeId>& chain : planner.make_chains(to_nodes(kRowNodes), 4))
@@ -67,9 +67,9 @@ TEST(DirectRoundBudgetTest, LimitsRateAndSizeOfDirectRounds) {
 
 TEST(RelayPlannerTest, RecoveredNodeRelaysAgain) {
   RelayPlanner planner = make_relay_planner({70, 10});
-  EXPECT_EQ(planner.choose_relay(to_nodes({1, 2}), 1, 0), NodeId{2});
+  EXPECT_EQ(planner.choose_relay(to_nodes({1, 2}), 1, 0, {}), NodeId{2});
   planner.record_round_trips({{NodeId{1}, 9}}, to_set(kRowNodes));
-  EXPECT_EQ(planner.choose_relay(to_nodes({1, 2}), 1, 0), NodeId{1});
+  EXPECT_EQ(planner.choose_relay(to_nodes({1, 2}), 1, 0, {}), NodeId{1});
 }
 
 }  // namespace

@@ -183,6 +183,8 @@ void ClusterMap::rebuild_roster() {
   ended_nodes_ |= predecessors | destroyed_nodes_ | displaced_nodes_;
   ranked_roster_ = sorted_roster_ = roster_.to_vector();
   std::ranges::sort(ranked_roster_, {}, [](NodeId node) { return hash_node(node, 0); });
+  domain_ranking_ = {ranked_roster_,
+                     [this](NodeId node) -> std::string_view { return nodes_.at(node).failure_domain; }};
 }
 
 }  // namespace coblob::protocol

@@ -4,6 +4,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "protocol/cluster/domain_ranking.h"
 #include "protocol/common/node_set.h"
 #include "protocol/format/records.h"
 
@@ -56,9 +57,10 @@ class ClusterMap {
   // By ID.
   const std::vector<NodeId>& get_relay_candidates() const { return sorted_roster_; }
   const std::vector<NodeId>& get_lease_tree_members() const { return sorted_roster_; }
-  // In a pseudo-random order.
-  const std::vector<NodeId>& get_root_candidates() const { return ranked_roster_; }
+  // In a pseudo-random order. The first root candidates are in distinct failure domains.
+  const std::vector<NodeId>& get_root_candidates() const { return domain_ranking_.get_order(); }
   const std::vector<NodeId>& get_guardian_cycle() const { return ranked_roster_; }
+  const DomainRanking& get_domain_ranking() const { return domain_ranking_; }
 
   // The incarnations that are known to have left the roster.
   const NodeSet& get_ended_nodes() const { return ended_nodes_; }
@@ -112,6 +114,7 @@ class ClusterMap {
   NodeSet roster_;
   std::vector<NodeId> sorted_roster_;
   std::vector<NodeId> ranked_roster_;
+  DomainRanking domain_ranking_;
   NodeSet ended_nodes_;
   NodeSet draining_nodes_;
   NodeSet drained_nodes_;

@@ -121,7 +121,7 @@ NodeId InvalidationRelay::choose_relay(std::vector<NodeId> group, NodeId owner) 
   if (group.empty()) return first_node;
   const std::vector<NodeId>& roster = context_.map.get_relay_candidates();
   const size_t owner_index = std::ranges::lower_bound(roster, owner) - roster.begin();
-  return planner_.choose_relay(group, context_.config.relays_per_group, owner_index);
+  return planner_.choose_relay(group, context_.config.relays_per_group, owner_index, context_.map.get_domain_ranking());
 }
 
 }  // namespace coblob::protocol

@@ -1,6 +1,7 @@
 #include "protocol/coherence/relay_planner.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace coblob::protocol {
 namespace {
@@ -26,9 +27,25 @@ void RelayPlanner::record_round_trips(const std::vector<NodeRoundTrip>& round_tr
     absl::erase_if(round_trip_milliseconds_, [&](const auto& entry) { return !roster.contains(entry.first); });
 }
 
-NodeId RelayPlanner::choose_relay(const std::vector<NodeId>& candidates, size_t max_relay_count,
-                                  size_t owner_index) const {
-  return sort_nodes(candidates)[owner_index % std::min(max_relay_count, candidates.size())].node;
+NodeId RelayPlanner::choose_relay(const std::vector<NodeId>& candidates, size_t max_relay_count, size_t owner_index,
+                                  const DomainRanking& ranking) const {
+  std::vector<NodeRoundTrip> sorted = sort_nodes(candidates);
+  const size_t relay_count = std::min(max_relay_count, sorted.size());
+  const size_t relay_index = owner_index % relay_count;
+  const int max_milliseconds = sorted[relay_count - 1].milliseconds * 5 / 4;
+  NodeSet used_domains;
+  for (auto relay = sorted.begin();; ++relay) {
+    const auto next = std::find_if(relay, sorted.end(), [&](const NodeRoundTrip& entry) {
+      return entry.milliseconds <= max_milliseconds && !used_domains.contains(entry.node);
+    });
+    if (next != sorted.end()) {
+      std::rotate(relay, next, next + 1);
+    } else {
+      used_domains = {};
+    }
+    if (std::cmp_equal(relay - sorted.begin(), relay_index)) return relay->node;
+    used_domains |= ranking.get_domain_nodes(relay->node);
+  }
 }
 
 std::vector<std::vector<NodeId>> RelayPlanner::make_chains(const std::vector<NodeId>& nodes, size_t max_length) const {

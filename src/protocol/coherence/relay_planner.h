@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "protocol/cluster/domain_ranking.h"
 #include "protocol/format/messages.h"
 
 namespace coblob::protocol {
@@ -18,8 +19,9 @@ class RelayPlanner {
   void record_round_trips(const std::vector<NodeRoundTrip>& round_trips, const NodeSet& roster);
 
   // Returns one of the max_relay_count fastest candidates, which must not be empty. Owners with consecutive values of
-  // owner_index get different ones.
-  NodeId choose_relay(const std::vector<NodeId>& candidates, size_t max_relay_count, size_t owner_index) const;
+  // owner_index get different ones. A candidate that is up to a quarter slower replaces one whose domain has a relay.
+  NodeId choose_relay(const std::vector<NodeId>& candidates, size_t max_relay_count, size_t owner_index,
+                      const DomainRanking& ranking) const;
   // Partitions nodes into chains of at most max_length nodes. A node whose round trip is over a quarter above the
   // median is alone in its chain. So at least half of the nodes stay in full chains, which limits the load of a relay.
   std::vector<std::vector<NodeId>> make_chains(const std::vector<NodeId>& nodes, size_t max_length) const;

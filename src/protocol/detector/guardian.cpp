@@ -1,6 +1,7 @@
 #include "protocol/detector/guardian.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace coblob::protocol {
 
@@ -8,15 +9,27 @@ NodeSet find_guardians(const ClusterMap& map, NodeId node, const NodeSet& prefer
   const std::vector<NodeId>& cycle = map.get_guardian_cycle();
   const auto get_rank = [](NodeId member) { return hash_node(member, 0); };
   const size_t node_index = std::ranges::lower_bound(cycle, get_rank(node), {}, get_rank) - cycle.begin();
+  const DomainRanking& ranking = map.get_domain_ranking();
+  const NodeSet& own_domain = ranking.get_domain_nodes(node);
   NodeSet guardians;
-  for (const NodeSet* candidates : {&preferred_nodes, &map.get_roster()}) {
-    for (const bool is_forward : {true, false}) {
-      const size_t target_count = is_forward ? (guardians.size() + count) / 2 : count;
-      for (size_t distance = 0; distance < cycle.size() && guardians.size() < target_count; ++distance) {
-        const NodeId neighbor =
-            cycle[(node_index + (is_forward ? distance : cycle.size() - 1 - distance)) % cycle.size()];
-        if (neighbor != node && candidates->contains(neighbor)) guardians.insert(neighbor);
-      }
+  for (size_t index = 0; index < count; ++index) {
+    NodeSet full_domains;
+    for (const NodeId guardian : guardians.to_vector()) {
+      const NodeSet& domain = ranking.get_domain_nodes(guardian);
+      if ((guardians & domain).size() >= std::max(kMaxGuardiansPerDomain, index / 2 + 1)) full_domains |= domain;
+    }
+    NodeSet candidates = (map.get_roster() & preferred_nodes) - guardians;
+    candidates.erase(node);
+    if (candidates.empty()) candidates = map.get_roster() - guardians;
+    candidates.erase(node);
+    if (candidates.empty()) break;
+    for (const NodeSet* avoided_nodes : {&std::as_const(full_domains), &own_domain}) {
+      if (!avoided_nodes->contains_all(candidates)) candidates -= *avoided_nodes;
+    }
+    for (size_t distance = 0; guardians.size() == index; ++distance) {
+      const NodeId neighbor =
+          cycle[(node_index + (index % 2 == 0 ? distance : cycle.size() - 1 - distance)) % cycle.size()];
+      if (candidates.contains(neighbor)) guardians.insert(neighbor);
     }
   }
   return guardians;

@@ -13,6 +13,8 @@ namespace coblob::protocol {
 inline constexpr size_t kGuardianCount = 4;
 inline constexpr uint8_t kProofSize = 3;
 inline constexpr uint8_t kSmallProofSize = 2;  // For a node that has only two peers.
+// So that a node lease survives the loss of a failure domain.
+inline constexpr size_t kMaxGuardiansPerDomain = kProofSize - 1;
 
 // A guardian testifies for this long after a heartbeat that a request for grant_duration echoed. The limit lets a node
 // replace guardians that it can no longer reach. It has no node lease from the expiry of their grants until then, so
@@ -22,7 +24,9 @@ constexpr Duration get_testimony_duration(Duration grant_duration, const Cluster
 }
 
 // Returns the count nodes nearest to node in the cycle of ClusterMap::get_guardian_cycle, half on each side, so that
-// guardians guard each other. It skips the nodes outside preferred_nodes unless there are too few others.
+// guardians guard each other. Unless there are too few others, it skips, in this priority: the nodes outside
+// preferred_nodes; the domains that have kMaxGuardiansPerDomain; and the domain of node, whose loss would prevent the
+// proof. The result for a higher count includes that for a lower one.
 NodeSet find_guardians(const ClusterMap& map, NodeId node, const NodeSet& preferred_nodes, size_t count);
 
 // Grants node leases, and testifies when the grants expire.

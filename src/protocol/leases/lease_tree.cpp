@@ -2,10 +2,11 @@
 
 #include <cmath>
 
+#include "protocol/leases/leader_reservation.h"
+
 namespace coblob::protocol {
 namespace {
 
-constexpr size_t kRootCount = 3;
 // A root chooses leaders and judges nodes by the reports of this many cycles.
 constexpr size_t kLeaseCycleWindow = 3;
 // While most nodes are late, a leader gets this many cycles to connect to its group.
@@ -197,7 +198,9 @@ void LeaseTree::update_root_role() {
 }
 
 size_t LeaseTree::count_better_roots(uint64_t min_cycle) const {
-  const auto get_rank = [this](NodeId node) { return std::pair(context_.health.is_slow(node), hash_node(node, 0)); };
+  const auto get_rank = [this](NodeId node) {
+    return std::pair(context_.health.is_slow(node), context_.map.get_domain_ranking().get_rank(node));
+  };
   return std::ranges::count_if(trees_, [&](const auto& entry) {
     const Tree& tree = entry.second;
     return is_active(tree) && tree.last_cycle >= min_cycle && get_rank(entry.first) < get_rank(context_.config.id);
@@ -265,14 +268,15 @@ void LeaseTree::announce_cycle(NodeId leader, const std::vector<NodeId>& group, 
 
 // Returns the nodes of group that no other tree depends on, so that one failure interrupts only one tree.
 NodeSet LeaseTree::get_reserved_leaders(const std::vector<NodeId>& group) const {
-  const size_t rank = count_better_roots(0) % kRootCount;
-  NodeSet leaders;
-  size_t index = 0;
-  for (const NodeId node : group) {
+  std::vector<NodeId> candidates = group;
+  const bool has_own_node = std::erase(candidates, context_.config.id) > 0;
+  std::erase_if(candidates, [this](NodeId node) {
     const auto tree = trees_.find(node);
-    const bool is_active_root = tree != trees_.end() && is_active(tree->second);
-    if (node == context_.config.id || (!is_active_root && index++ % kRootCount == rank)) leaders.insert(node);
-  }
+    return tree != trees_.end() && is_active(tree->second);
+  });
+  NodeSet leaders =
+      reserve_leaders(context_.map.get_domain_ranking(), std::move(candidates), count_better_roots(0) % kRootCount);
+  if (has_own_node) leaders.insert(context_.config.id);
   return leaders;
 }
 
