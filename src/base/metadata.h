@@ -1,8 +1,8 @@
-// The view of etcd that the protocol needs. Keys are relative to the cluster's prefix and are never deleted.
+// The part of etcd's API that the protocol needs: transactions. Keys are relative to the cluster's prefix.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,22 +14,95 @@ namespace coblob {
 using Revision = uint64_t;
 inline constexpr Revision kMaxRevision = INT64_MAX;
 
+// etcd's default limit on the comparisons of a transaction, and on the operations of each of its branches.
+inline constexpr size_t kMaxTransactionOperationCount = 128;
+
+// An encoded record. Saved files contain this type.
 struct MetadataItem {
   std::string key;
   std::string value;      // Binary.
-  Revision revision = 0;  // etcd's mod_revision; 0 if the key does not exist.
+  Revision revision = 0;  // An upper bound on the index of the record log entry that stored value; 0 if unknown.
 
   bool operator==(const MetadataItem&) const = default;
 };
 
-// Identifies the run of transactions in which node IDs and revisions count: the random value of a key that the first
-// daemon creates, and its revision. An etcd that is emptied, rebuilt or filled with copied keys has another. A snapshot
-// keeps it.
-struct HistoryId {
-  std::string token;
-  Revision revision = 0;
+// The keys from key up to but excluding end, or only key if end is empty.
+struct KeyRange {
+  std::string key;
+  std::string end;
 
-  friend bool operator==(const HistoryId&, const HistoryId&) = default;
+  bool contains(const std::string& other) const { return end.empty() ? other == key : key <= other && other < end; }
+};
+
+// Requires that the last byte of prefix is not 0xff.
+inline KeyRange get_prefix_range(const std::string& prefix) {
+  KeyRange range{prefix, prefix};
+  ++range.end.back();
+  return range;
+}
+
+// Holds if it holds for each key in range. If there is none, a comparison of kValue fails, and the others use 0.
+struct MetadataComparison {
+  enum class Target : uint8_t { kValue, kRevision, kVersion };
+  enum class Relation : uint8_t { kEqual, kLess, kGreater };  // Of the key's target to the operand.
+
+  KeyRange range;
+  Target target = Target::kRevision;
+  Relation relation = Relation::kEqual;
+  uint64_t number = 0;  // The operand of kRevision and kVersion.
+  std::string value;    // The operand of kValue.
+};
+
+struct MetadataOperation {
+  enum class Type : uint8_t {
+    kRead,
+    kReadKeys,  // Returns empty values.
+    kCount,     // Returns only RangeResult::key_count.
+    kPut,       // Of range.key. No other put or delete of the transaction may include that key.
+    kDelete,
+  };
+
+  Type type = Type::kRead;
+  KeyRange range;
+  std::string value;          // Of a put.
+  Revision min_revision = 0;  // A read omits the keys with a lower revision.
+};
+
+// Atomic and linearizable. Each operation sees the earlier ones, and all puts and deletes share one new revision.
+struct MetadataTransaction {
+  std::vector<MetadataComparison> comparisons;
+  std::vector<MetadataOperation> on_success;  // Run if all comparisons hold.
+  std::vector<MetadataOperation> on_failure;
+};
+
+struct KeyState {
+  std::string key;
+  std::string value;
+  Revision revision = 0;  // etcd's mod_revision.
+  uint64_t version = 0;   // The number of puts since the key was created.
+};
+
+// Empty for a put or a delete.
+struct RangeResult {
+  std::vector<KeyState> keys;  // In ascending order.
+  uint64_t key_count = 0;      // Only of kCount.
+};
+
+struct TransactionResult {
+  uint64_t attempt_id = 0;
+  bool has_succeeded = false;
+  Revision revision = 0;            // Of the store after the transaction.
+  std::vector<RangeResult> ranges;  // One for each operation of the branch that ran.
+};
+
+// One transaction, which can take several attempts on several endpoints. Attempts can overlap, and each can be applied
+// after any delay. Both functions are pure, own their captures, and can run on any thread.
+struct MetadataCall {
+  // attempt_id is random, not 0, and new for each attempt. No attempt is sent twice.
+  std::function<MetadataTransaction(uint64_t attempt_id)> make_transaction;
+  // After a result that this rejects, the next endpoint is tried. The call returns the first such result if no endpoint
+  // gives another. An empty function accepts each result.
+  std::function<bool(const TransactionResult&)> is_expected;
 };
 
 // The random value and the revision of a key that a daemon stores with the increment of the node counter. An etcd
@@ -42,49 +115,9 @@ struct AllocationProof {
   friend bool operator==(const AllocationProof&, const AllocationProof&) = default;
 };
 
-// What a request requires of etcd.
-struct MetadataGuard {
-  HistoryId history;
-  std::string witness_key;  // Must have witness_revision or a later one, which an older snapshot lacks.
-  Revision witness_revision = 0;
-  std::optional<AllocationProof> allocation_proof;
-  // The rest applies only to a swap, except that a read returns the item of registration_key.
-  std::optional<Revision> max_item_revision;  // No item may have a later revision.
-  std::string registration_key;               // Unless it is empty, its value must start with registration_prefix.
-  std::string registration_prefix;
-  // Unless it is empty, a swap treats another value of its key like another revision, which branches of etcd repeat.
-  std::string replaced_value;
-
-  friend bool operator==(const MetadataGuard&, const MetadataGuard&) = default;
-};
-
-struct SwapResult {
-  MetadataItem item;  // The state of the key after the transaction.
-  HistoryId history;
-  bool has_passed_guard = false;
-};
-
 struct NodeIdAllocation {
   NodeId id = kNoNode;
-  HistoryId history;
   AllocationProof proof;
-};
-
-// Every item that was modified after the requested revision, as of `revision`.
-struct MetadataChanges {
-  Revision revision = 0;
-  std::vector<MetadataItem> items;
-  NodeId last_node_id = kNoNode;             // Only in a read of all items: the node counter, read after them.
-  HistoryId history;                         // Only in a read from etcd.
-  bool lacks_allocation_proof = false;       // The guard of the read has one that etcd does not hold.
-  std::optional<uint64_t> key_count;         // Of all items, also the unchanged ones. A read from etcd may have it.
-  std::optional<MetadataItem> registration;  // The item of MetadataGuard::registration_key, also if it is unchanged.
-
-  // Returns an item with revision 0 if there is none with key.
-  MetadataItem find_item(const std::string& key) const {
-    const auto found = std::ranges::find(items, key, &MetadataItem::key);
-    return found != items.end() ? *found : MetadataItem{key};
-  }
 };
 
 }  // namespace coblob

@@ -39,7 +39,7 @@ function(coblob_add_protocol_library name)
   target_link_libraries(${target} PUBLIC coblob_protocol_options ${argument_DEPENDS})
 endfunction()
 
-foreach(directory common format cluster detector health runtime messaging metadata leases replication gateway
+foreach(directory common format cluster quorum detector health runtime messaging metadata leases replication gateway
                   subscriptions coherence shards failover)
   add_subdirectory(${directory})
 endforeach()

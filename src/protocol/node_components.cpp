@@ -48,14 +48,14 @@ void Node::Components::handle_shard_change(ShardId shard, const ShardRecord& pre
   }
   if (const ShardRecord& record = context.map.get_record(shard); record.term != previous.term)
     subscriptions.table.handle_new_owner(record.get_owner());
-  metadata.sync.record_shard_change(shard);
   shards.table.apply_record(shard, previous);
 }
 
 template <typename MessageType>
 void Node::Components::dispatch_message(NodeId sender, MessageType& message) {
-  if constexpr (requires { message.sender_revision; })
-    metadata.sync.record_peer_revision(sender, message.sender_revision);
+  if constexpr (requires { message.sender_positions; })
+    metadata.sync.record_peer_positions(sender, message.sender_positions);
+  if (metadata.sync.is_contradicting_peer(sender)) return;
   if constexpr (requires { message.sender_wall_time; }) {
     if (sender != context.config.id) context.wall_clock.record_peer_time(sender, message.sender_wall_time);
   }

@@ -42,15 +42,7 @@ void ClusterMap::apply_nodes(const std::vector<NodeRecord>& records, const std::
 
 void ClusterMap::apply_shard(const ShardUpdate& update) {
   if (update.shard >= shards_.size() || !update.record.is_valid()) return;
-  // An operator who repairs a record gives it a new revision.
-  if (ShardUpdate& known = shards_[update.shard]; update.record.epoch == known.record.epoch) {
-    known.revision = std::max(known.revision, update.revision);
-  }
-  const ShardRecord& current = get_record(update.shard);
-  if (update.record.epoch <= current.epoch) return;
-  const std::optional<WallTime> time =
-      find_proposal_time(update.record.proposal_times, update.record.epoch, current.epoch);
-  if (time && time != find_proposal_time(current.proposal_times, current.epoch, current.epoch)) return;
+  if (update.record.epoch <= get_record(update.shard).epoch) return;
   const ShardRecord previous = std::exchange(shards_[update.shard], update).record;
   shard_owners_[update.shard] = update.record.get_owner();
   unchecked_shards_.push_back(update.shard);

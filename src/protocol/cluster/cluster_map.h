@@ -15,7 +15,7 @@ struct NodeLoad {
   int replica_count = 0;
 };
 
-// This node's view of the records. Each record only moves forward.
+// This node's view of the records that have taken effect. Each record only moves forward.
 class ClusterMap {
  public:
   // Called synchronously after a shard record changed, so that no message of an older epoch is handled after it.
@@ -25,14 +25,14 @@ class ClusterMap {
 
   void apply_cluster(const ClusterRecord& cluster);
   void apply_nodes(const std::vector<NodeRecord>& records, const std::vector<RemovalRecord>& removals = {});
-  // Ignores an update that is invalid, not newer, or from another branch of a restored etcd.
+  // Ignores an update that is invalid or not newer.
   void apply_shard(const ShardUpdate& update);
-  // Declares that every change up to revision has been applied.
+  // Declares that every entry of the record log up to the index revision has been applied.
   void set_revision(Revision revision);
 
   // 0 until the cluster record is known. Shards may be accessed only after that.
   uint64_t get_cluster_id() const { return cluster_id_; }
-  // The map includes every change up to this revision.
+  // The map includes every entry of the record log up to this index.
   Revision get_revision() const { return revision_; }
 
   const std::vector<ShardUpdate>& get_shards() const { return shards_; }

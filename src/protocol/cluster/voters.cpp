@@ -4,31 +4,16 @@
 
 namespace coblob::protocol {
 
-void VoterSet::set_voter(Voter voter) {
-  remove_voter(voter.name);
-  nodes_.insert(voter.incarnation.id);
-  voters_.emplace(voter.name, voter);
-}
-
-void VoterSet::remove_voter(const std::string& name) {
-  if (const auto removed = voters_.extract(name)) nodes_.erase(removed.mapped().incarnation.id);
-}
-
-const Voter* VoterSet::find_voter(const std::string& name) const {
-  const auto found = voters_.find(name);
-  return found != voters_.end() ? &found->second : nullptr;
-}
-
 bool VoterSet::is_majority(const NodeSet& nodes) const {
   const size_t count = (nodes & nodes_).size();
   if (2 * count != size()) return 2 * count > size();
-  return count != 0 && nodes.contains(voters_.begin()->second.incarnation.id);
+  return count != 0 && nodes.contains(first_node_);
 }
 
 bool VoterSet::is_supermajority(const NodeSet& nodes) const { return 4 * (nodes & nodes_).size() > 3 * size(); }
 
-bool is_successor(const NodeRecord& record, const Voter& voter) {
-  const NodeId id = voter.incarnation.id;
+bool is_successor(const NodeRecord& record, const NodeRecord& voter) {
+  const NodeId id = voter.id;
   const bool has_file = record.has_unused_file && std::ranges::count(record.predecessors, id) != 0;
   return record.name == voter.name && record.id > id && (has_file || record.address == voter.address);
 }

@@ -1,33 +1,21 @@
 // The voters of the record log, and the rules by which their confirmations make an entry take effect.
 #pragma once
 
-#include <map>
-#include <string>
-#include <vector>
-
 #include "protocol/format/records.h"
 
 namespace coblob::protocol {
 
-struct Voter {
-  std::string name;
-  Incarnation incarnation;
-  std::string address;
-};
-
-// At most one incarnation of each name.
+// The newest incarnation of each name, unless it has drained completely or has been declared destroyed or expelled. A
+// log holds one set for each pending registration, so the names and addresses are only in RecordLog::find_node.
 class VoterSet {
  public:
-  // Replaces the voter with the same name.
-  void set_voter(Voter voter);
-  void remove_voter(const std::string& name);
+  VoterSet() = default;
+  // first_node has the lowest name in byte order.
+  VoterSet(NodeSet nodes, NodeId first_node) : nodes_(std::move(nodes)), first_node_(first_node) {}
 
-  size_t size() const { return voters_.size(); }
+  size_t size() const { return nodes_.size(); }
   bool contains(NodeId node) const { return nodes_.contains(node); }
   const NodeSet& get_nodes() const { return nodes_; }
-  const std::map<std::string, Voter>& get_voters() const { return voters_; }
-  // Returns null if no voter has name.
-  const Voter* find_voter(const std::string& name) const;
 
   // True if nodes include more than half of the voters, or exactly half with the voter whose name is first. Any two
   // such sets intersect. A successor of a voter does not count.
@@ -37,13 +25,13 @@ class VoterSet {
   bool is_supermajority(const NodeSet& nodes) const;
 
  private:
-  std::map<std::string, Voter> voters_;  // By name.
   NodeSet nodes_;
+  NodeId first_node_ = kNoNode;
 };
 
 // True if the daemon with the later registration record proves that voter has stopped, so that it confirms in its
 // stead. A daemon at another address without the saved file proves nothing.
-bool is_successor(const NodeRecord& record, const Voter& voter);
+bool is_successor(const NodeRecord& record, const NodeRecord& voter);
 
 // The voters for which an entry has been confirmed.
 struct Tally {

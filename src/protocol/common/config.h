@@ -28,7 +28,6 @@ struct NodeConfig {
   std::string address;  // Opaque to the protocol; peers pass it to Environment::add_peer.
   std::string failure_domain;
   uint64_t random_seed = 0;  // Differs for each incarnation.
-  HistoryId history;         // The history of etcd that gave id.
   AllocationProof allocation_proof;
   uint64_t etcd_endpoints_hash = 0;  // Nodes with the same value use the same etcd.
   std::string last_run;              // The last value of Environment::store_last_run on this machine, if any.

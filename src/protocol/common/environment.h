@@ -63,14 +63,10 @@ class Environment {
   // Asks the daemon at address, whichever incarnation it is, for its Node::get_greeting.
   virtual void probe_address(const std::string& address, std::function<void(ProbeResult, Time)> callback) = 0;
 
-  // Reads the items modified after since_revision, and that of guard.witness_key if it exists. The result may be a
-  // stale snapshot, and fails guard if no endpoint of etcd passes it. It is nullopt on failure.
-  virtual void read_metadata(Revision since_revision, const MetadataGuard& guard,
-                             std::function<void(std::optional<MetadataChanges>, Time)> callback) = 0;
-  // Stores item.value if etcd passes guard and the key's revision equals item.revision, all in one transaction. The
-  // result is nullopt if no endpoint answers. Unless it has passed guard, the outcome on other endpoints is unknown.
-  virtual void swap_metadata(MetadataItem item, const MetadataGuard& guard,
-                             std::function<void(std::optional<SwapResult>, Time)> callback) = 0;
+  // Runs call against etcd. The result is nullopt if no endpoint has answered without an error, which leaves the
+  // outcome unknown. Attempts other than that of the result can have been applied too.
+  virtual void run_transaction(MetadataCall call,
+                               std::function<void(std::optional<TransactionResult>, Time)> callback) = 0;
 
   // Replaces NodeConfig::last_run of later daemons atomically. The callback gets an empty string once that is durable,
   // or else the cause of the failure. At most one call is in flight.

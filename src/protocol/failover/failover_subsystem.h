@@ -10,11 +10,7 @@
 namespace coblob::protocol {
 
 struct FailoverSubsystem {
-  void handle_message(NodeId sender, ShardUpdate& message) {
-    proposer.record_update(sender, message);
-    context.map.apply_shard(message);
-  }
-  void handle_message(NodeId sender, SwapRequest& message) { proposer.handle_request(sender, message); }
+  void handle_message(NodeId /*sender*/, ShardUpdate& message) { context.map.apply_shard(message); }
   void handle_message(NodeId sender, SpareRequest& message) { reconfigurator.handle_spare_request(sender, message); }
   void handle_message(NodeId sender, SpareReply& message) { reconfigurator.handle_spare_reply(sender, message); }
   void handle_message(NodeId sender, MemoryShortage& message) { reconfigurator.handle_shortage(sender, message); }
@@ -36,7 +32,7 @@ struct FailoverSubsystem {
   MetadataSync& metadata;
   ShardSubsystem& shards;
 
-  RecordProposer proposer{context, router, metadata};
+  RecordProposer proposer{context, metadata};
   Reconfigurator reconfigurator{context,  router,          shards.table,       shards.heartbeats,
                                 proposer, shards.recovery, shards.spare_memory};
   Balancer balancer{context, router};

@@ -59,13 +59,4 @@ struct MoveProposal {
   NodeId to = kNoNode;
 };
 
-// Asks the receiver to propose successor to etcd, which has not answered the sender. The answer is a ShardUpdate.
-struct SwapRequest {
-  static constexpr uint8_t kTypeId = 54;
-  static constexpr TrafficClass kTrafficClass = TrafficClass::kOptionalData;
-
-  ShardUpdate current;
-  ShardRecord successor;
-};
-
 }  // namespace coblob::protocol

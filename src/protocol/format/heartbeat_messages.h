@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/format/node_lease_messages.h"
+#include "protocol/format/record_entry.h"
 #include "protocol/format/records.h"
 #include "protocol/format/traffic_class.h"
 
@@ -35,7 +36,7 @@ struct Heartbeat {
   uint64_t number = 0;                // Increases with each heartbeat of the sender.
   uint64_t echo_number = 0;           // The highest number that the sender has received from the receiver.
   bool needs_reply = false;
-  Revision sender_revision = 0;
+  RecordPositions sender_positions;
   WallTime sender_wall_time{};
   uint64_t write_allowance = 0;  // See Context::get_write_allowance.
   std::vector<OwnershipRequest> requests;

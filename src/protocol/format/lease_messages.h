@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/format/health_report.h"
+#include "protocol/format/record_entry.h"
 #include "protocol/format/records.h"
 #include "protocol/format/traffic_class.h"
 
@@ -27,7 +28,7 @@ struct LeaseAnnouncement {
 
   NodeId root = kNoNode;
   uint64_t cycle = 0;
-  Revision sender_revision = 0;
+  RecordPositions sender_positions;
   NodeSet children;                     // The receiver forwards the announcement to these and merges their reports.
   std::vector<LeaseSummary> summaries;  // The reports that have reached the root since the previous cycle began.
   HealthVerdict verdict;
@@ -38,7 +39,7 @@ struct LeaseReport {
   static constexpr TrafficClass kTrafficClass = TrafficClass::kLease;
 
   NodeId root = kNoNode;
-  Revision sender_revision = 0;
+  RecordPositions sender_positions;
   LeaseSummary summary;
 };
 

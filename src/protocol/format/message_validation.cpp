@@ -35,7 +35,7 @@ bool is_consistent(const LogEntry& entry) {
 template <typename T>
 bool has_valid_fields([[maybe_unused]] const T& object, [[maybe_unused]] uint32_t shard_count) {
   // Their keys are those of etcd, and decode_record validates their values.
-  constexpr bool kIsMetadata = std::is_same_v<T, MetadataItem> || std::is_same_v<T, RecordMark>;
+  constexpr bool kIsMetadata = std::is_same_v<T, MetadataItem> || std::is_same_v<T, RecordChange>;
   bool is_valid = true;
   if constexpr (std::is_same_v<T, ShardId>) {
     is_valid = object < shard_count;

@@ -20,7 +20,7 @@ namespace coblob::protocol {
 // The order does not affect the encoding. A new type needs a kTypeId that no release has used.
 using Message = std::variant<
     // failover_messages.h
-    SpareRequest, SpareReply, MemoryShortage, MoveProposal, SwapRequest,
+    SpareRequest, SpareReply, MemoryShortage, MoveProposal,
     // heartbeat_messages.h
     Heartbeat,
     // lease_messages.h
@@ -32,7 +32,7 @@ using Message = std::variant<
     RevalidationRequest, RevalidationReply, RefillRequest, BackupReadRequest, BackupReadReply, RemovalNotice,
     RemovalAnswer,
     // record_messages.h
-    RevisionNotice, MetadataRequest, MetadataReply, ShardUpdate,
+    RecordNotice, RecordRequest, RecordReply, SwapRequest, SwapReply, ShardUpdate,
     // recovery_messages.h
     LogRequest, LogReply, BackfillRequest, BackfillPage, BackfillProgress,
     // routing_messages.h

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::string_view kNodeKeyPrefix = "nodes/";
 constexpr std::string_view kRemovalKeyPrefix = "removals/";
+constexpr std::string_view kExpulsionKeyPrefix = "expulsions/";
 constexpr std::string_view kShardKeyPrefix = "shards/";
 
 // A value is the format version and then one of these types, in the encoding of base/codec.h.
@@ -48,10 +49,22 @@ struct StoredNodeWithToken {
   std::vector<StoredIncarnation> ancestors;
 };
 
+// A record with NodeRecord::has_unused_file.
+struct StoredNodeWithUnusedFile {
+  StoredNodeWithToken node;
+};
+
 template <typename Node>
 struct StoredRemoval {
   Node node;
   bool is_destroyed = false;
+};
+
+struct StoredExpulsion {
+  std::string name;
+  NodeId node = kNoNode;
+  bool is_expelled = false;
+  uint64_t change_count = 0;
 };
 
 struct StoredMember {
@@ -88,6 +101,7 @@ struct StoredSalvagedShard {
   std::vector<NodeId> salvage_sources;
 };
 
+// Only release 0.4.0 wrote this.
 struct StoredShardWithTimes {
   StoredSalvagedShard shard;
   WallTime rebuild_time{};
@@ -97,11 +111,15 @@ struct StoredShardWithTimes {
 template <typename Stored>
 constexpr uint8_t kStoredVersion = std::is_same_v<Stored, StoredSalvagedShard> ? 3 : kRecordFormatVersion;
 
+// Version 4 has the fields of version 3. It keeps out the daemons that would change records without the record log.
 template <>
-constexpr uint8_t kStoredVersion<StoredCluster> = 3;
+constexpr uint8_t kStoredVersion<StoredCluster> = 4;
 
 template <>
 constexpr uint8_t kStoredVersion<StoredNodeWithToken> = 3;
+
+template <>
+constexpr uint8_t kStoredVersion<StoredNodeWithUnusedFile> = 4;
 
 template <>
 constexpr uint8_t kStoredVersion<StoredShardWithTimes> = 4;
@@ -170,11 +188,22 @@ std::optional<Record> convert_record(const StoredNodeWithToken& stored, const Me
   return from_stored(stored);
 }
 
+std::optional<Record> convert_record(const StoredNodeWithUnusedFile& stored, const MetadataItem& item) {
+  std::optional<Record> record = convert_record(stored.node, item);
+  if (record) std::get<NodeRecord>(*record).has_unused_file = true;
+  return record;
+}
+
 template <typename Node>
 std::optional<Record> convert_record(const StoredRemoval<Node>& stored, const MetadataItem& item) {
   const std::optional<NodeRecord> node = from_stored(stored.node);
   if (!node || item.key != get_removal_key(node->id)) return std::nullopt;
   return RemovalRecord{*node, stored.is_destroyed};
+}
+
+std::optional<Record> convert_record(const StoredExpulsion& stored, const MetadataItem& item) {
+  if (stored.node == kNoNode || item.key != get_expulsion_key(stored.name)) return std::nullopt;
+  return ExpulsionRecord{stored.name, stored.node, stored.is_expelled, stored.change_count};
 }
 
 std::optional<Record> convert_record(const StoredShard& stored, const MetadataItem& item) {
@@ -204,9 +233,7 @@ std::optional<Record> convert_record(const StoredShardWithTimes& stored, const M
   ShardRecord& record = std::get<ShardUpdate>(*update).record;
   record.is_loss_accepted = stored.shard.is_loss_accepted;
   record.salvage_sources = stored.shard.salvage_sources;
-  record.rebuild_time = stored.rebuild_time;
-  record.proposal_times = stored.proposal_times;
-  return record.is_valid() ? update : std::nullopt;
+  return stored.proposal_times.size() <= record.epoch ? update : std::nullopt;
 }
 
 std::string quote_key(const std::string& key) { return absl::StrCat("'", absl::CHexEscape(key), "'"); }
@@ -252,6 +279,8 @@ std::string get_node_key(const std::string& name) { return std::string(kNodeKeyP
 
 std::string get_removal_key(NodeId node) { return absl::StrCat(std::string(kRemovalKeyPrefix), node); }
 
+std::string get_expulsion_key(const std::string& name) { return std::string(kExpulsionKeyPrefix) + name; }
+
 std::string get_shard_key(ShardId shard) { return absl::StrCat(std::string(kShardKeyPrefix), shard); }
 
 std::optional<ShardId> parse_shard_key(const std::string& key) {
@@ -260,6 +289,11 @@ std::optional<ShardId> parse_shard_key(const std::string& key) {
       key.starts_with(kShardKeyPrefix) && absl::SimpleAtoi(key.substr(kShardKeyPrefix.size()), &index);
   const ShardId shard{index};
   return is_valid && key == get_shard_key(shard) ? std::optional(shard) : std::nullopt;
+}
+
+bool is_record_key(const std::string& key) {
+  return key == kClusterKey || key.starts_with(kNodeKeyPrefix) || key.starts_with(kRemovalKeyPrefix) ||
+         key.starts_with(kExpulsionKeyPrefix) || key.starts_with(kShardKeyPrefix);
 }
 
 MetadataItem encode_record(const ClusterRecord& cluster) {
@@ -271,11 +305,13 @@ MetadataItem encode_record(const ClusterRecord& cluster) {
 
 MetadataItem encode_record(const NodeRecord& node) {
   const std::string key = get_node_key(node.name);
+  if (node.has_unused_file) return make_item(key, StoredNodeWithUnusedFile{to_stored_with_token(node)});
   return node.token == 0 ? make_item(key, to_stored(node)) : make_item(key, to_stored_with_token(node));
 }
 
-std::string encode_node_record_prefix(uint64_t token) {
-  return static_cast<char>(kStoredVersion<StoredNodeWithToken>) + encode_object(token);
+MetadataItem encode_record(const ExpulsionRecord& expulsion) {
+  return make_item(get_expulsion_key(expulsion.name),
+                   StoredExpulsion{expulsion.name, expulsion.node, expulsion.is_expelled, expulsion.change_count});
 }
 
 MetadataItem encode_record(const RemovalRecord& removal) {
@@ -295,22 +331,17 @@ MetadataItem encode_record(const ShardUpdate& update) {
     stored.successions.push_back({predecessor, successor});
   const std::string key = get_shard_key(update.shard);
   const StoredSalvagedShard salvaged{stored, record.is_loss_accepted, record.salvage_sources};
-  if (!record.proposal_times.empty())
-    return make_item(key, StoredShardWithTimes{salvaged, record.rebuild_time, record.proposal_times}, update.revision);
   if (!record.is_loss_accepted && record.salvage_sources.empty()) return make_item(key, stored, update.revision);
   return make_item(key, salvaged, update.revision);
 }
 
-bool is_same_proposal(ShardRecord first, ShardRecord second) {
-  first.proposal_times = second.proposal_times = {};
-  return encode_object(first) == encode_object(second);
-}
-
 Record decode_record(const MetadataItem& item) {
   if (item.key == kClusterKey) return decode_stored_record<StoredCluster>(item);
-  if (item.key.starts_with(kNodeKeyPrefix)) return decode_either_version<StoredNode, StoredNodeWithToken>(item);
+  if (item.key.starts_with(kNodeKeyPrefix))
+    return decode_either_version<StoredNode, StoredNodeWithToken, StoredNodeWithUnusedFile>(item);
   if (item.key.starts_with(kRemovalKeyPrefix))
     return decode_either_version<StoredRemoval<StoredNode>, StoredRemoval<StoredNodeWithToken>>(item);
+  if (item.key.starts_with(kExpulsionKeyPrefix)) return decode_stored_record<StoredExpulsion>(item);
   if (item.key.starts_with(kShardKeyPrefix))
     return decode_either_version<StoredShard, StoredSalvagedShard, StoredShardWithTimes>(item);
   return UnknownRecord();
@@ -331,13 +362,16 @@ RecordMark get_record_mark(const MetadataItem& item) {
                   item.revision};
   if (const auto* update = std::get_if<ShardUpdate>(&record)) {
     mark.members = update->record.members;
-    mark.proposal_times = update->record.proposal_times;
+    if (item.value.front() == kStoredVersion<StoredShardWithTimes>)
+      mark.proposal_times = decode_object<StoredShardWithTimes>(as_byte_span(item.value).subspan(1))->proposal_times;
   }
   return mark;
 }
 
 std::optional<WallTime> RecordMark::find_proposal_time(uint64_t epoch) const {
-  return protocol::find_proposal_time(proposal_times, rank, epoch);
+  if (epoch == rank && proposal_times.empty()) return WallTime();
+  if (epoch > rank || rank - epoch >= proposal_times.size()) return std::nullopt;
+  return proposal_times[proposal_times.size() - 1 - (rank - epoch)];
 }
 
 // A member is in each record from its join epoch on, which another branch can contradict after any number of epochs.
@@ -366,7 +400,7 @@ std::string describe_regression(const MetadataItem& item, const RecordMark& know
   }
   return absl::StrCat("etcd was restored from an older state or has lost data: record ", quote_key(known.key), " ",
                       finding, " the one that ", std::string(witness),
-                      " knows. Put the current etcd data back, or rebuild it with `coblobd --restore-records`");
+                      " knows. Put the current etcd data back, or run `coblob repair-etcd`");
 }
 
 }  // namespace coblob::protocol

@@ -21,36 +21,37 @@ struct UnreadableRecord {
   bool is_malformed = false;  // Otherwise it has another format version.
 };
 
-using Record = std::variant<UnknownRecord, UnreadableRecord, ClusterRecord, NodeRecord, RemovalRecord, ShardUpdate>;
+using Record = std::variant<UnknownRecord, UnreadableRecord, ClusterRecord, NodeRecord, RemovalRecord, ExpulsionRecord,
+                            ShardUpdate>;
 
 std::string get_node_key(const std::string& name);
 std::string get_removal_key(NodeId node);
+std::string get_expulsion_key(const std::string& name);
 std::string get_shard_key(ShardId shard);
 std::optional<ShardId> parse_shard_key(const std::string& key);
+// False if decode_record returns an UnknownRecord for key.
+bool is_record_key(const std::string& key);
 
 // The revision of the result is that of update, and otherwise 0.
 MetadataItem encode_record(const ClusterRecord& cluster);
 MetadataItem encode_record(const NodeRecord& node);
 MetadataItem encode_record(const RemovalRecord& removal);
+MetadataItem encode_record(const ExpulsionRecord& expulsion);
 MetadataItem encode_record(const ShardUpdate& update);
-// True if the records differ at most in their proposal times, as the attempts of one change do.
-bool is_same_proposal(ShardRecord first, ShardRecord second);
-// Returns the bytes with which the node record of an incarnation starts in all its states.
-std::string encode_node_record_prefix(uint64_t token);
 
 // Accepts untrusted input.
 Record decode_record(const MetadataItem& item);
 // Returns nullopt unless item is a readable node record.
 std::optional<NodeRecord> decode_node_record(const MetadataItem& item);
 
-// Identifies one value of a key in etcd. A revision alone cannot, because a restore of etcd repeats or skips revisions.
+// Identifies one value of a key in a file of a release before 0.5.0, which has no position in the record log.
 struct RecordMark {
   std::string key;
   uint64_t rank = 0;  // Rises with each change of the record. 0 if the record is absent or unreadable.
   uint64_t value_hash = 0;
-  Revision revision = 0;             // 0 if unknown.
-  std::vector<ShardMember> members;  // Of a shard record; empty if unknown.
-  std::vector<WallTime> proposal_times;
+  Revision revision = 0;                 // 0 if unknown.
+  std::vector<ShardMember> members;      // Of a shard record; empty if unknown.
+  std::vector<WallTime> proposal_times;  // Release 0.4.0 stored those of the last epochs, ending with this one.
 
   // Returns the proposal time of this shard record or of its ancestor in epoch, if the record lists it.
   std::optional<WallTime> find_proposal_time(uint64_t epoch) const;

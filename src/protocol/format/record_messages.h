@@ -1,33 +1,59 @@
-// Messages that copy records between nodes (metadata/). ShardUpdate is also a message.
+// Messages that copy the record log between nodes (metadata/). ShardUpdate is also a message.
+//
+// A node that sees a sender_positions field in any message requests the entries that it lacks from the sender. That
+// field is no confirmation.
 #pragma once
 
+#include "protocol/format/record_entry.h"
 #include "protocol/format/record_format.h"
 #include "protocol/format/traffic_class.h"
 
 namespace coblob::protocol {
 
-struct RevisionNotice {
-  static constexpr uint8_t kTypeId = 5;
-  static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
+struct RecordNotice {
+  static constexpr uint8_t kTypeId = 60;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kUrgent;
 
-  Revision sender_revision = 0;
+  RecordPositions sender_positions;
 };
 
-struct MetadataRequest {
-  static constexpr uint8_t kTypeId = 6;
-  static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
+struct RecordRequest {
+  static constexpr uint8_t kTypeId = 61;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kUrgent;
 
-  Revision since_revision = 0;
+  RecordPositions positions;  // Of the sender.
 };
 
-struct MetadataReply {
-  static constexpr uint8_t kTypeId = 7;
-  static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
+// A node also adopts one that it has not requested.
+struct RecordReply {
+  static constexpr uint8_t kTypeId = 62;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kUrgent;
 
-  Revision since_revision = 0;
-  MetadataChanges changes;
-  std::optional<RecordMark> regressed_mark;  // A record that etcd has lost.
-  std::string greeting;                      // Of a sender that cannot use etcd, or in answer to another greeting.
+  RecordPositions positions;  // Of the sender.
+  RecordSegment segment;
+  std::optional<RecordLogImage> image;  // Replaces segment if the sender has trimmed the requester's position.
+};
+
+// Asks the receiver to append an entry, because etcd has not answered the sender. Any number of copies are safe.
+struct SwapRequest {
+  static constexpr uint8_t kTypeId = 63;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kOptionalData;
+
+  uint64_t id = 0;
+  RecordPositions sender_positions;
+  EntryKind kind = EntryKind::kEmpty;
+  std::vector<RecordChange> changes;
+  std::vector<NodeId> forced_voters;
+  bool is_exclusive = false;  // The entry must directly follow sender_positions.newest.
+};
+
+// etcd has answered the receiver of a SwapRequest, whose log now includes the outcome.
+struct SwapReply {
+  static constexpr uint8_t kTypeId = 64;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kUrgent;
+
+  uint64_t id = 0;
+  RecordPositions sender_positions;
 };
 
 }  // namespace coblob::protocol

@@ -46,8 +46,7 @@ bool ShardRecord::is_intent() const {
 bool ShardRecord::is_valid() const {
   return epoch <= kMaxEpoch && members.size() >= kReplicaCount - 1 && members.size() <= kReplicaCount &&
          NodeSet(get_nodes()).size() == members.size() &&
-         std::ranges::count(members, kNoEpoch, &ShardMember::join_epoch) == 0 &&
-         proposal_times.size() <= std::min<size_t>(epoch, kMaxProposalTimeCount);
+         std::ranges::count(members, kNoEpoch, &ShardMember::join_epoch) == 0;
 }
 
 ShardRecord ShardRecord::make_successor(const std::vector<NodeId>& nodes) const {
@@ -58,9 +57,6 @@ ShardRecord ShardRecord::make_successor(const std::vector<NodeId>& nodes) const 
     if (!is_intent()) successor.history.push_back({membership_epoch, get_nodes()});
     successor.membership_epoch = successor.epoch;
   }
-  std::vector<WallTime>& times = successor.proposal_times;
-  if (epoch != kNoEpoch) times.resize(std::max<size_t>(times.size(), 1) + 1);
-  if (times.size() > kMaxProposalTimeCount) times.erase(times.begin());
   successor.members.clear();
   for (const NodeId node : nodes) {
     successor.members.push_back({node, has_member(node) ? get_join_epoch(node) : successor.epoch});
@@ -96,12 +92,6 @@ ShardRecord ShardRecord::make_salvage_reset(std::vector<NodeId> sources) const {
   successor.history = history;
   successor.history.push_back({membership_epoch, get_nodes()});
   return successor;
-}
-
-std::optional<WallTime> find_proposal_time(const std::vector<WallTime>& times, uint64_t last_epoch, uint64_t epoch) {
-  if (epoch == last_epoch && times.empty()) return WallTime();
-  if (epoch > last_epoch || last_epoch - epoch >= times.size()) return std::nullopt;
-  return times[times.size() - 1 - (last_epoch - epoch)];
 }
 
 }  // namespace coblob::protocol

@@ -13,7 +13,6 @@
 namespace coblob::protocol {
 
 inline constexpr size_t kReplicaCount = 3;
-inline constexpr size_t kMaxProposalTimeCount = 32;
 
 // Written once. A shard without a record of its own is in epoch 1 with its initial members.
 struct ClusterRecord {
@@ -50,6 +49,14 @@ struct NodeRecord {
 struct RemovalRecord {
   NodeRecord node;
   bool is_destroyed = false;
+};
+
+// The last expulsion or readmission of an incarnation with this name. An expelled node is no voter.
+struct ExpulsionRecord {
+  std::string name;
+  NodeId node = kNoNode;
+  bool is_expelled = false;
+  uint64_t change_count = 0;  // Makes each value of the key unique, so that a late swap fails.
 };
 
 struct ShardTerm {
@@ -93,10 +100,6 @@ struct ShardRecord {
   bool is_loss_accepted = false;  // The owner salvages what the holders have, and its backups copy that.
   // The nodes whose replicas were salvaged for the reset in reset_epoch, newest replica first.
   std::vector<NodeId> salvage_sources;
-  // When the records of the last epochs were proposed, ending with this one. Each identifies its record among the
-  // branches of a restored etcd. An initial record and those of releases before 0.4.0 count as time 0.
-  std::vector<WallTime> proposal_times;
-  WallTime rebuild_time{};  // Of the last `coblobd --restore-records`, or 0.
 
   NodeId get_owner() const { return members.front().node; }
   std::vector<NodeId> get_nodes() const;
@@ -115,7 +118,7 @@ struct ShardRecord {
   bool is_valid() const;
   void clear_history();
 
-  // Returns the record of the next epoch, whose proposal time is still 0; nodes.front() is its owner.
+  // Returns the record of the next epoch; nodes.front() is its owner.
   ShardRecord make_successor(const std::vector<NodeId>& nodes) const;
   // Returns the successor of a fully replicated record that has the same members, but is not fully replicated.
   ShardRecord make_intent() const;
@@ -126,15 +129,14 @@ struct ShardRecord {
   ShardRecord make_salvage_reset(std::vector<NodeId> sources) const;
 };
 
-// times are the ShardRecord::proposal_times of a record of last_epoch. Returns nullopt if they do not include epoch.
-std::optional<WallTime> find_proposal_time(const std::vector<WallTime>& times, uint64_t last_epoch, uint64_t epoch);
-
+// A shard record that has taken effect. Nodes build one only from their ClusterMap, so its receiver may apply it before
+// its own record log has the entry.
 struct ShardUpdate {
   static constexpr uint8_t kTypeId = 8;
   static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
 
   ShardId shard{};
-  Revision revision = 0;
+  Revision revision = 0;  // As MetadataItem::revision.
   ShardRecord record;
 };
 

@@ -67,7 +67,7 @@ void LeaseTree::handle_announcement(NodeId sender, LeaseAnnouncement announcemen
     for (const NodeId child : (children - context_.detector.get_responsive_nodes()).to_vector())
       router_.report_late_answer(child);
   }
-  announcement.sender_revision = context_.get_advertised_revision();
+  announcement.sender_positions = context_.log.get_positions();
   router_.multicast_message(children.to_vector(), std::move(announcement));
 }
 
@@ -148,7 +148,7 @@ void LeaseTree::send_report(NodeId root, const Tree& tree, LeaseSummary summary)
   }
   // The late report of a child goes to the root, because that child can be this node's parent by now.
   const NodeId destination = summary.reporters.contains(context_.config.id) ? tree.parent : root;
-  router_.send_message(destination, LeaseReport{root, context_.get_advertised_revision(), std::move(summary)});
+  router_.send_message(destination, LeaseReport{root, context_.log.get_positions(), std::move(summary)});
 }
 
 void LeaseTree::run_timers() {
@@ -257,7 +257,7 @@ void LeaseTree::start_cycle() {
 }
 
 void LeaseTree::announce_cycle(NodeId leader, const std::vector<NodeId>& group, const HealthVerdict& verdict) {
-  LeaseAnnouncement announcement{context_.config.id, own_cycle_, context_.get_advertised_revision(), NodeSet(group)};
+  LeaseAnnouncement announcement{context_.config.id, own_cycle_, context_.log.get_positions(), NodeSet(group)};
   announcement.summaries = filter_summaries(new_summaries_, announcement.children);
   announcement.verdict = verdict;
   announcement.children.erase(leader);

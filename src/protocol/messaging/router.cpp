@@ -95,7 +95,7 @@ bool Router::receive_frame(NodeId sender, ByteSpan frame) {
 
 void Router::register_peer(NodeId peer) {
   if (known_peers_.contains(peer)) return;
-  if (const NodeRecord* record = context_.map.find_node(peer)) {
+  if (const NodeRecord* record = context_.log.find_node(peer)) {
     known_peers_.insert(peer);
     context_.environment.add_peer(peer, record->address);
   }

@@ -1,2 +1,3 @@
 coblob_add_protocol_library(metadata DEPENDS messaging
-  SOURCES admission.cpp branch_arbiter.cpp greeting.cpp metadata_sync.cpp registration.cpp regression_detector.cpp saved_identity.cpp)
+  SOURCES admission.cpp entry_proposer.cpp etcd_log.cpp etcd_log_reader.cpp etcd_log_trimmer.cpp etcd_log_writer.cpp
+  greeting.cpp log_copy_writer.cpp metadata_sync.cpp peer_log_sync.cpp registration.cpp saved_identity.cpp)

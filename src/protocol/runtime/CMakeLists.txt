@@ -1,1 +1,1 @@
-coblob_add_protocol_library(runtime DEPENDS health)
+coblob_add_protocol_library(runtime DEPENDS health quorum)

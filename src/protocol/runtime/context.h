@@ -20,6 +20,7 @@
 #include "protocol/detector/node_lease.h"
 #include "protocol/health/holder_states.h"
 #include "protocol/health/peer_health.h"
+#include "protocol/quorum/record_log.h"
 #include "protocol/runtime/node_status.h"
 
 namespace coblob::protocol {
@@ -87,8 +88,6 @@ struct Context {
 
   // Returns the responsive nodes that should take shards and relay messages.
   NodeSet get_healthy_nodes() const { return detector.get_available_nodes() - health.get_slow_nodes(); }
-  // A node that distrusts etcd reports the highest revision, so that its peers ask for the reason.
-  Revision get_advertised_revision() const { return has_etcd_regressed ? kMaxRevision : map.get_revision(); }
   // Keeps the first cause that is not empty.
   void report_failure(std::string_view cause) {
     if (failure_reason.empty()) failure_reason = cause;
@@ -112,7 +111,8 @@ struct Context {
   const NodeConfig config;
   Environment& environment;
   Time now;  // Read after the current event was received.
-  ClusterMap map;
+  RecordLog log;
+  ClusterMap map;  // The records that have taken effect.
   NodeLease node_lease{config, now};
   Guardian guardian{config.cluster, now};
   LapseProofs proofs{config, map, now};
@@ -125,7 +125,7 @@ struct Context {
   // exchanges only records, because an older map can name a deposed owner.
   bool has_joined = false;
   bool can_confirm = false;         // Only then may this node report its position as a confirmation.
-  bool has_etcd_regressed = false;  // etcd lacks a record that it once had.
+  bool has_etcd_regressed = false;  // etcd's log does not contain the newest position of this node.
   bool is_rolled_back = false;      // This node runs from a restored snapshot of its memory.
   WallClock wall_clock{environment, now};
   NodeSet incarnations;        // This node and the predecessors whose replicas it has loaded.

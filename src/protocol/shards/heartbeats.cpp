@@ -165,7 +165,7 @@ void Heartbeats::send_heartbeat(NodeId node, const Peer& peer, bool needs_reply)
                       .hold_time = peer.peer_send_time ? context_.now - peer.receive_time : Duration::zero(),
                       .number = ++sent_count_,
                       .echo_number = received_numbers_[node],
-                      .sender_revision = context_.get_advertised_revision(),
+                      .sender_positions = context_.log.get_positions(),
                       .sender_wall_time = context_.environment.read_wall_clock(),
                       .write_allowance = context_.get_write_allowance(),
                       .grants = peer.grants,

@@ -1,0 +1,22 @@
+// The node counter in etcd, and the proof of each allocation. This is a stored format. The keys are outside the record
+// log, because a daemon needs its ID before it can propose an entry.
+#pragma once
+
+#include "base/metadata.h"
+
+namespace coblob::protocol {
+
+// Each attempt that etcd applies takes one ID.
+MetadataCall make_allocation_call(const std::string& node_name);
+// Returns nullopt if the counter is malformed.
+std::optional<NodeIdAllocation> decode_allocation(const std::string& node_name, const TransactionResult& result);
+// They hold only in an etcd that has made the allocation, until the next one for that name.
+std::vector<MetadataComparison> make_allocation_comparisons(const AllocationProof& proof);
+
+MetadataOperation make_node_counter_read();
+// Returns the last allocated ID, or nullopt if the counter is malformed.
+std::optional<NodeId> decode_node_counter(const RangeResult& range);
+// Makes all later IDs higher than last_node_id, which must be at least the result of decode_node_counter.
+MetadataOperation make_node_counter_raise(NodeId last_node_id);
+
+}  // namespace coblob::protocol

@@ -1,0 +1,1 @@
+#include "protocol/metadata/entry_proposer.h"

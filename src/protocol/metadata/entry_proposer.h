@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/messaging/router.h"
+#include "protocol/metadata/etcd_log_writer.h"
+
+namespace coblob::protocol {
+
+// Follows each proposal until its entry has taken effect, and passes it to other nodes if etcd does not answer this
+// one. The outcome is read from the log, so it does not matter which attempt or which node has stored the entry.
+class EntryProposer {
+ public:
+  EntryProposer(Context& context, Router& router, EtcdLogReader& reader);
+
+  void propose_entry(Proposal proposal, ProposalCallback callback);
+  void handle_request(NodeId sender, SwapRequest request);
+  void handle_reply(NodeId sender, const SwapReply& reply);
+  void run_timers();
+  bool has_due_work() const { return has_due_work_; }
+
+ private:
+  struct PendingProposal {
+    Proposal proposal;
+    ProposalCallback callback;
+    RecordPositions base;
+    uint64_t searched_index = 0;             // No entry up to this one has the changes.
+    std::optional<RecordPosition> position;  // Of the entry that has them.
+    std::optional<EtcdLogWriter::Result> direct_result;
+    Time request_time;  // Of the next SwapRequest.
+    uint32_t request_count = 0;
+  };
+
+  // After a failed direct transaction. The caller then plans again.
+  static constexpr uint32_t kMaxRequestCount = 3;
+
+  // Returns nullopt while the outcome is open.
+  std::optional<ProposalOutcome> find_outcome(PendingProposal& pending) const;
+  // Returns false if no further attempt will be made.
+  bool continue_through_peers(uint64_t id, PendingProposal& pending);
+  void choose_next_proxy();
+
+  Context& context_;
+  Router& router_;
+  EtcdLogWriter writer_;
+  std::mt19937_64 random_ = context_.make_random_generator("entry_proposer");
+  std::map<uint64_t, PendingProposal> proposals_;
+  bool has_due_work_ = false;
+  Time next_check_time_ = kDistantPast;
+  std::set<std::pair<NodeId, uint64_t>> served_requests_;  // Those with a transaction in flight for another node.
+  NodeId proxy_ = kNoNode;                                 // Gets the SwapRequests.
+  Time proxy_deadline_ = kDistantFuture;                   // It is replaced unless it answers by then.
+  NodeSet tried_proxies_;                                  // No peer is chosen twice until all have been.
+};
+
+}  // namespace coblob::protocol

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "protocol/metadata/etcd_log.h"
+#include "protocol/metadata/etcd_log_trimmer.h"
+#include "protocol/runtime/context.h"
+
+namespace coblob::protocol {
+
+// Adopts the entries in etcd, and is the only writer of Context::has_etcd_regressed. The whole cluster polls etcd a few
+// times a second, and otherwise a node reads only after one of its own transactions.
+class EtcdLogReader {
+ public:
+  explicit EtcdLogReader(Context& context) : context_(context) {}
+
+  // listener runs after a read or a transaction of this node has added entries to the log.
+  void add_listener(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
+  void run_timers();
+  Time get_next_timer_time() const { return is_read_in_flight_ ? kDistantFuture : get_next_read_time(); }
+
+  // Starts a read in the next call of run_timers, or after the read in flight.
+  void request_read() { next_read_time_ = kDistantPast; }
+  // True once a transaction has read the whole log in etcd, and this node has adopted it up to its last entry. That
+  // log contained the node's own position, or replaced its pending entries, or had trimmed them.
+  bool has_adopted_log() const { return has_adopted_log_; }
+  // Counts the reads that etcd has answered, whatever they found.
+  uint64_t get_read_count() const { return read_count_; }
+  // Returns the last entry in etcd at the last answer. Its index is 0 if etcd had no log.
+  const RecordPosition& get_etcd_head() const { return etcd_head_; }
+  // While Context::has_etcd_regressed is set: why this node does not follow etcd, and the command that helps.
+  const std::string& get_problem() const { return problem_; }
+
+  // The rest is for the writers.
+  EtcdLogAnchor get_anchor() const;
+  // The revision of the read that gave the log its records, while it has no entry.
+  Revision get_base_revision() const { return base_revision_; }
+  // Reports the state after a transaction of this node. stored_entry is its entry if it has succeeded.
+  void record_transaction(const EtcdLogAnchor& anchor, const EtcdLogState& state,
+                          std::optional<RecordEntry> stored_entry);
+
+ private:
+  using ResultHandler = std::function<void(const TransactionResult&, const EtcdLogState&)>;
+
+  Time get_next_read_time() const { return std::min(next_read_time_, delayed_read_time_); }
+  void start_read();
+  // Ends the read unless etcd answers from the location of anchor.
+  void run_read(const EtcdLogAnchor& anchor, MetadataTransaction transaction, ResultHandler handle_result);
+  void poll_head();
+  void read_segment(const EtcdLogAnchor& anchor, Revision anchor_revision, bool is_exhaustive);
+  void read_image();
+  void adopt_image(const EtcdLogAnchor& anchor, RecordLogImage image, Revision revision);
+  // problem is empty if this node follows etcd.
+  void finish_read(std::string problem);
+  void notify_listeners();
+  void check_isolation();
+  Duration draw_poll_interval();
+
+  Context& context_;
+  std::mt19937_64 random_ = context_.make_random_generator("etcd_log_reader");
+  std::vector<std::function<void()>> listeners_;
+  EtcdLogTrimmer trimmer_{context_};
+  EtcdLogLocation location_;
+  RecordPosition etcd_head_;
+  uint64_t required_index_ = 0;  // The highest index that a transaction of this node has seen in etcd.
+  // The newest position and the head of etcd with which read_image last found a problem.
+  std::optional<std::pair<RecordPosition, RecordPosition>> rejected_positions_;
+  Time rejection_expiry_ = kDistantPast;
+  Revision base_revision_ = 0;
+  uint64_t read_count_ = 0;
+  bool has_adopted_log_ = false;
+  std::string problem_;
+
+  bool is_read_in_flight_ = false;
+  RecordPosition read_start_position_;
+  Time next_read_time_ = kDistantPast;
+  Time delayed_read_time_ = kDistantFuture;
+  Time next_isolation_check_time_ = kDistantPast;
+};
+
+}  // namespace coblob::protocol

@@ -1,0 +1,1 @@
+#include "protocol/metadata/etcd_log_writer.h"

@@ -1,0 +1,1 @@
+#include "protocol/metadata/log_copy_writer.h"

@@ -1,0 +1,1 @@
+#include "protocol/metadata/peer_log_sync.h"

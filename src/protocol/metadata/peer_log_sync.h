@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/messaging/router.h"
+#include "protocol/metadata/etcd_log_reader.h"
+
+namespace coblob::protocol {
+
+// Copies entries and the effective position between this node and its peers. A node takes neither from a peer until it
+// has adopted the log in etcd.
+class PeerLogSync {
+ public:
+  // The changes of one RecordReply, so that a long backlog does not delay the other urgent messages.
+  static constexpr size_t kMaxSegmentBytes = size_t{128} << 10;
+
+  PeerLogSync(Context& context, Router& router, const EtcdLogReader& reader)
+      : context_(context), router_(router), reader_(reader) {}
+
+  // Applies the effective position of peer, and requests the entries that this node lacks.
+  void record_peer_positions(NodeId peer, const RecordPositions& positions);
+  // Adopts segment if the rules allow it. Returns false if the log does not contain its last entry afterwards.
+  bool adopt_segment(NodeId peer, const RecordSegment& segment);
+  void handle_request(NodeId sender, const RecordRequest& request);
+  void handle_reply(NodeId sender, RecordReply reply);
+  // Tells the best-ranked nodes about entries from etcd. Their lease trees carry the positions to all others.
+  void announce_positions();
+
+  bool is_contradicting_peer(NodeId peer) const { return contradicting_peers_.contains(peer); }
+  // Names a peer that has recently shown another branch than that of this node, or is empty.
+  std::string describe_ignored_branch() const;
+
+ private:
+  void record_adoption(NodeId peer, Adoption adoption);
+  void record_contradiction(NodeId peer);
+
+  Context& context_;
+  Router& router_;
+  const EtcdLogReader& reader_;
+  Time next_request_time_ = kDistantPast;
+  std::map<NodeId, Time> branch_times_;  // When each peer last had another branch.
+  std::map<NodeId, Time> retry_times_;   // Before which a peer whose entries were useless gets no request.
+  NodeSet contradicting_peers_;
+};
+
+}  // namespace coblob::protocol

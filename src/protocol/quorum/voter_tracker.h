@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "protocol/cluster/voters.h"
+#include "protocol/format/record_format.h"
+
+namespace coblob::protocol {
+
+// Derives the voters from the records, one change at a time.
+class VoterTracker {
+ public:
+  // Returns true if the voters have changed. Ignores shard records and unreadable ones.
+  bool apply_record(const std::string& key, const std::string& value);
+  // Forgets the record of an incarnation that has been replaced.
+  void forget_node(NodeId node) { nodes_.erase(node); }
+
+  // Empty while there is no cluster record.
+  VoterSet get_voters() const;
+  const NodeSet& get_roster() const { return roster_; }
+  const NodeRecord* find_node(NodeId node) const;
+  uint64_t get_cluster_id() const { return cluster_id_; }
+
+ private:
+  struct NameState {
+    NodeId node = kNoNode;
+    NodeId expelled_node = kNoNode;
+  };
+
+  void update_name(const std::string& name);
+
+  uint64_t cluster_id_ = 0;
+  std::map<std::string, NameState> names_;
+  std::map<NodeId, NodeRecord> nodes_;
+  NodeSet destroyed_nodes_;
+  NodeSet roster_;
+  NodeSet voters_;
+};
+
+}  // namespace coblob::protocol
