@@ -1,2 +1,2 @@
 coblob_add_protocol_library(quorum DEPENDS cluster
-  SOURCES record_log.cpp voter_tracker.cpp)
+  SOURCES counting.cpp record_log.cpp voter_tracker.cpp)
