@@ -23,6 +23,26 @@ groups:
         annotations:
           summary: etcd has lost records or has an unreadable one, so no daemon can start. See coblob status.
 
+      - alert: CoblobNoQuorum
+        expr: max by (job) (coblob_quorum_lease) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No node has a quorum, so all reads and writes fail. coblob status names the cause.
+
+      - alert: CoblobIgnoredBranch
+        expr: max by (job) (coblob_ignored_branch) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: etcd was restored or copied. Leave one etcd, and run coblob repair-etcd.
+
+      - alert: CoblobEtcdSpaceAlarm
+        expr: max by (job) (coblob_etcd_space_alarm) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: etcd has its NOSPACE alarm, so no shard can replace a failed member and no daemon can start.
+
       - alert: CoblobUnderReplicated
         # A node that is starting or cut off reaches fewer nodes than the others, and its count is ignored.
         expr: |
@@ -84,6 +104,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is not ready. Its /ready page names the cause."
+
+      - alert: CoblobVotersMissing
+        # A majority expels a silent voter within seconds, unless etcd is down or only three voters are left.
+        expr: min by (job) (coblob_missing_voters) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} voters are missing, so fewer further failures end the quorum. coblob status names them."
 
       - alert: CoblobReadsSlow
         expr: sum by (job) (rate(coblob_slow_reads_total[2m])) > 0

@@ -19,7 +19,7 @@ target_link_libraries(coblob_config
 add_library(coblob_daemon STATIC
   access_control.cpp certificates.cpp control_loop.cpp http_server.cpp lock_file.cpp metrics.cpp
   network_environment.cpp snapshot.cpp startup_check.cpp state_directory.cpp status_document.cpp stop_signals.cpp
-  last_record.cpp thread_priority.cpp)
+  alarm_monitor.cpp last_record.cpp thread_priority.cpp)
 target_compile_definitions(coblob_daemon PUBLIC COBLOB_VERSION="${PROJECT_VERSION}")
 target_link_libraries(coblob_daemon
   PUBLIC coblob_config coblob_etcd coblob_saved_file
@@ -27,7 +27,7 @@ target_link_libraries(coblob_daemon
 
 if(TARGET coblob_protocol AND TARGET coblob_worker_server)
   add_library(coblobd_objects OBJECT
-    admin_commands.cpp clock_monitor.cpp core_dump.cpp daemon.cpp main.cpp record_commands.cpp socket_monitor.cpp)
+    admin_commands.cpp clock_monitor.cpp core_dump.cpp daemon.cpp main.cpp socket_monitor.cpp)
   target_link_libraries(coblobd_objects PUBLIC
     coblob_daemon coblob_mirror_writer coblob_protocol coblob_worker_server absl::strings CLI11::CLI11 PkgConfig::systemd)
   add_executable(coblobd)

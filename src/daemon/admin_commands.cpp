@@ -26,6 +26,7 @@ std::string format_acceptance(uint32_t lost_shard_count, protocol::Node& node, T
 }
 
 constexpr std::string_view kLocatePrefix = "locate ";
+constexpr Duration kMaxRepeatInterval = std::chrono::seconds(1);
 
 Result<std::string> format_key_location(const protocol::Node& node, std::string_view key) {
   if (Outcome outcome = ipc::validate_key(key); !outcome) return outcome;
@@ -42,33 +43,78 @@ Result<std::string> format_key_location(const protocol::Node& node, std::string_
   return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
+using NameList = std::vector<std::string>;
+
+struct LogCommand {
+  std::string_view name;
+  bool takes_names;
+  Result<protocol::CommandProgress> (*run_command)(protocol::Node&, const NameList&, Time);
+};
+
+constexpr std::array<LogCommand, 6> kLogCommands = {{
+    {"create", false, [](auto& node, const auto& /*names*/, Time now) { return node.create_cluster(now); }},
+    {"repair_etcd", false, [](auto& node, const auto& /*names*/, Time now) { return node.repair_etcd({}, now); }},
+    {"repair_etcd_forced", true,
+     [](auto& node, const auto& names, Time now) {
+       return node.repair_etcd({.is_forced = true, .absent_names = names}, now);
+     }},
+    {"repair_etcd_as_new_cluster", true,
+     [](auto& node, const auto& names, Time now) {
+       return node.repair_etcd({.is_forced = true, .absent_names = names, .is_new_cluster = true}, now);
+     }},
+    {"declare_destroyed", true,
+     [](auto& node, const auto& names, Time now) { return node.declare_destroyed(names, /*is_forced=*/false, now); }},
+    {"declare_destroyed_forced", true,
+     [](auto& node, const auto& names, Time now) { return node.declare_destroyed(names, /*is_forced=*/true, now); }},
+}};
+
+Result<std::string> run_log_command(const LogCommand& command, const NameList& names, protocol::Node& node, Time now) {
+  if (!command.takes_names && !names.empty())
+    return Outcome(Status::kInvalidArgument, fmt::format("the admin command {} takes no argument", command.name));
+  const Result<protocol::CommandProgress> progress = command.run_command(node, names, now);
+  if (!progress) return progress.get_outcome();
+  nlohmann::ordered_json reply = {{"is_done", progress->is_done}, {"text", progress->text}};
+  if (command.name.starts_with("declare_destroyed")) reply["pending_node_count"] = progress->is_done ? 0 : names.size();
+  return reply.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+Result<std::string> accept_data_loss(protocol::Node& node, Time now) {
+  const Result<uint32_t> count = node.accept_data_loss(now);
+  if (!count) return count.get_outcome();
+  return format_acceptance(*count, node, now);
+}
+
 }  // namespace
 
-Result<std::string> run_admin_command(std::string_view command, bool is_privileged, protocol::Node& node, Time now,
-                                      const std::function<Snapshot(protocol::StatusDetail)>& take_snapshot) {
-  if (command == "status") return format_status_document(take_snapshot(protocol::StatusDetail::kFull));
-  if (command == "status_summary") return format_status_summary(take_snapshot(protocol::StatusDetail::kSummary));
+Result<std::string> AdminCommands::run_command(std::string_view command, bool is_privileged, protocol::Node& node,
+                                               Time now) {
+  if (command == "status") return format_status_document(take_snapshot_(protocol::StatusDetail::kFull));
+  if (command == "status_summary") return format_status_summary(take_snapshot_(protocol::StatusDetail::kSummary));
   if (command.starts_with(kLocatePrefix)) return format_key_location(node, command.substr(kLocatePrefix.size()));
-  const std::vector<std::string> words = absl::StrSplit(std::string(command), ' ');
-  const bool is_declaration = words.front() == "declare_destroyed";
-  if (!is_declaration && command != "accept_data_loss") {
-    return Outcome(Status::kInvalidArgument, fmt::format("unknown admin command {:?}; expected status, status_summary, "
-                                                         "locate, declare_destroyed or accept_data_loss",
-                                                         command.substr(0, 64)));
+  const NameList words = absl::StrSplit(std::string(command), ' ');
+  const auto* log_command = std::ranges::find(kLogCommands, words.front(), &LogCommand::name);
+  if (log_command == kLogCommands.end() && command != "accept_data_loss") {
+    std::string names;
+    for (const LogCommand& known_command : kLogCommands) names += fmt::format(", {}", known_command.name);
+    return Outcome(Status::kInvalidArgument,
+                   fmt::format("unknown admin command {:?}; expected status, status_summary, locate{} or "
+                               "accept_data_loss",
+                               command.substr(0, 64), names));
   }
   if (!is_privileged) {
     return Outcome(Status::kPermissionDenied,
                    "this command can destroy data, so only root and the daemon's user may run it");
   }
-  const Result<uint32_t> count =
-      is_declaration ? node.declare_destroyed({words.begin() + 1, words.end()}, now) : node.accept_data_loss(now);
-  if (!count) return count.get_outcome();
-  if (is_declaration) {
-    if (*count > 0) spdlog::warn("an operator runs {:?}", command);
-    return fmt::format(R"({{"pending_node_count":{}}})", *count);
-  }
-  if (*count > 0) spdlog::warn("an operator accepted the loss of {} shards", *count);
-  return format_acceptance(*count, node, now);
+  log_command_once(command, now);
+  if (log_command == kLogCommands.end()) return accept_data_loss(node, now);
+  return run_log_command(*log_command, {words.begin() + 1, words.end()}, node, now);
+}
+
+void AdminCommands::log_command_once(std::string_view command, Time now) {
+  if (command != last_command_ || now - last_command_time_ > kMaxRepeatInterval)
+    spdlog::log(command == "create" ? spdlog::level::info : spdlog::level::warn, "an operator runs {:?}", command);
+  last_command_ = command;
+  last_command_time_ = now;
 }
 
 }  // namespace coblob::daemon

@@ -7,10 +7,7 @@
 #include <random>
 #include <thread>
 
-#include "daemon/admin_commands.h"
-#include "daemon/last_record.h"
 #include "daemon/metrics.h"
-
 #include "platform/available_memory.h"
 #include "platform/clock.h"
 #include "platform/system_error.h"
@@ -78,8 +75,12 @@ Daemon::Daemon(DaemonConfig config, const AccessControl& access_control)
       mirror_(config_.mirror, open_vm_clock()),
       transport_(loop_.get_io_context(), config_.transport, mirror_),
       metadata_(loop_.get_io_context(), config_.etcd),
+      alarm_monitor_(loop_.get_io_context(), metadata_, config_.node.expected_node_count),
+      last_record_file_(loop_.get_io_context(), config_.state_directory, config_.transport.cluster_name,
+                        config_.node.name),
       environment_(
-          transport_, metadata_, [this] { return read_clock(); }, mirror_),
+          transport_, metadata_, last_record_file_, [this] { return read_clock(); }, mirror_),
+      admin_commands_(std::bind_front(&Daemon::take_snapshot, this)),
       node_id_retry_timer_(loop_.get_io_context()) {
   if (!config_.admin_address.empty()) {
     http_server_.emplace(loop_.get_io_context(), config_.admin_address,
@@ -114,6 +115,10 @@ bool Daemon::run_until_stopped() {
   }
   worker_server_.reset();
   save_replicas({});
+  if (node_ && node_->get_phase() == NodePhase::kFailed && node_->needs_new_incarnation()) {
+    spdlog::info("{}: this incarnation ends", node_->get_failure_reason());
+    return stage_ != ShutdownStage::kNone;
+  }
   if (node_ && node_->get_phase() == NodePhase::kFailed) {
     const std::filesystem::path& path = state_directory_.get_file_path();
     const std::string note = fmt::format(" (the saved file {} is kept)", path.string());
@@ -135,7 +140,7 @@ void Daemon::request_node_id() {
 void Daemon::start_node(const NodeIdAllocation& allocation) {
   const NodeId id = config_.node.id = allocation.id;
   config_.node.history = allocation.history;
-  load_last_record(config_);
+  last_record_file_.load_last_run(config_.node);
   config_.node.allocation_proof = allocation.proof;
   config_.node.address = transport_.get_address();
   config_.node.random_seed = draw_random_number();
@@ -189,7 +194,6 @@ std::optional<Time> Daemon::finish_batch(Time now) {
   if (node_->get_phase() == NodePhase::kFailed) clock_monitor_.stop_node(now);
   keep_lost_blobs();
   if (!worker_server_) return std::nullopt;
-  if (node_->get_phase() == NodePhase::kServing && is_record_write_due()) store_own_record();
   mirror_.publish_cluster_id(node_->get_cluster_id());
   transport_.flush();
   worker_server_->flush();
@@ -217,29 +221,6 @@ void Daemon::remove_obsolete_file() {
   // Until the node serves, the file may be of another cluster, whose node IDs say nothing about this one.
   if (!state_directory_.is_file_in_use() || node_->get_phase() != NodePhase::kServing) return;
   if (!node_->is_saved_state_needed()) state_directory_.start_removal();
-}
-
-// After a declaration, only this file can tell a rebuild that the saved files of the declared nodes are outdated.
-bool Daemon::is_record_write_due() const {
-  if (!record_write_.valid()) return true;
-  return node_->get_context().map.get_destroyed_nodes().size() != stored_destroyed_count_ &&
-         record_write_.wait_for(0s) != std::future_status::timeout;
-}
-
-void Daemon::store_own_record() {
-  const MetadataItem& record = node_->get_stored_record();
-  if (node_->get_cluster_id() == 0) return;
-  const uint64_t cluster_id = node_->get_cluster_id();
-  std::vector<Epoch> epochs;
-  for (const protocol::ShardUpdate& update : node_->get_context().map.get_shards())
-    epochs.push_back(update.record.epoch);
-  const std::vector<NodeId> destroyed_nodes = node_->get_context().map.get_destroyed_nodes().to_vector();
-  stored_destroyed_count_ = destroyed_nodes.size();
-  if (record_write_.valid()) record_write_.get();
-  if (node_->get_phase() != NodePhase::kServing)
-    return save_last_record(config_, record, cluster_id, epochs, destroyed_nodes);
-  record_write_ = std::async(std::launch::async | std::launch::deferred, save_last_record, config_, record, cluster_id,
-                             epochs, destroyed_nodes);
 }
 
 void Daemon::handle_stop_signal() {
@@ -281,7 +262,7 @@ void Daemon::save_replicas(std::string_view label) {
     try {
       SavedFile file{config_.transport.cluster_name, config_.node.name,
                      node_->export_state_without_replicas(coblob::read_clock())};
-      if (file.state.incarnations.empty()) return store_own_record();
+      if (file.state.incarnations.empty()) return;
       if (label == kRollbackLabel) file.state.rolled_back_incarnations.push_back(config_.node.id);
       const std::vector<protocol::ReplicaSource> sources = node_->make_replica_sources();
       state_directory_.save_file(file, sources, label, node_->has_loaded_unreplaced_blobs());
@@ -293,6 +274,10 @@ void Daemon::save_replicas(std::string_view label) {
       sd_notifyf(0, "STATUS=cannot save the replicas to %s: %s", path.c_str(), last_error.c_str());
     }
   }
+}
+
+DaemonProblems Daemon::get_problems() const {
+  return {.socket_failure = socket_monitor_.get_failure(), .has_etcd_space_alarm = alarm_monitor_.has_space_alarm()};
 }
 
 Snapshot Daemon::take_snapshot(StatusDetail detail) {
@@ -309,20 +294,22 @@ Snapshot Daemon::take_snapshot(StatusDetail detail) {
           .etcd_failure_count = environment_.get_etcd_failure_count(),
           .uptime = now - start_time_,
           .certificate_expiry_time = certificate_monitor_.get_expiry_time(),
-          .socket_failure = socket_monitor_.get_failure()};
+          .problems = get_problems()};
 }
 
 Result<std::string> Daemon::handle_admin_command(std::string_view command, bool is_privileged) {
-  return run_admin_command(command, is_privileged, *node_, read_clock(), std::bind_front(&Daemon::take_snapshot, this));
+  return admin_commands_.run_command(command, is_privileged, *node_, read_clock());
 }
 
 HttpResponse Daemon::handle_http_request(std::string_view path) {
   if (path == "/health") return {200, "ok\n"};
   if (path != "/ready" && path != "/metrics") return {404, "expected /health, /ready or /metrics\n"};
-  if (!worker_server_) return {503, "starting: waiting for etcd\n"};
+  if (!worker_server_)
+    return {503,
+            fmt::format("starting: {}\n", alarm_monitor_.has_space_alarm() ? kSpaceAlarmText : "waiting for etcd")};
   if (path == "/metrics") return {200, format_metrics(take_snapshot(StatusDetail::kSummary)), kMetricsContentType};
-  const std::optional<std::string> failure = find_readiness_failure(
-      node_->get_status(read_clock(), StatusDetail::kSummary), config_.node, socket_monitor_.get_failure());
+  const std::optional<std::string> failure =
+      find_readiness_failure(node_->get_status(read_clock(), StatusDetail::kSummary), config_.node, get_problems());
   return {failure ? 503U : 200U, failure.value_or("ready") + "\n"};
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "daemon/access_control.h"
+#include "daemon/admin_commands.h"
+#include "daemon/alarm_monitor.h"
 #include "daemon/certificates.h"
 #include "daemon/clock_monitor.h"
 #include "daemon/config.h"
@@ -24,7 +26,7 @@ class Daemon {
 
   // Serves on the calling thread until a stop signal, then drains and saves the replicas that remain.
   // If the node fails, saves them too and then throws.
-  // Returns false if the memory may have been rolled back, and a new Daemon must replace this one.
+  // Returns false if a new Daemon must replace this one: its memory may have been rolled back, or its ID is obsolete.
   bool run_until_stopped();
 
  private:
@@ -40,9 +42,6 @@ class Daemon {
   void keep_lost_blobs();
   void remove_obsolete_file();
 
-  // Writes on another thread while the node serves.
-  bool is_record_write_due() const;
-  void store_own_record();
   void handle_stop_signal();
   void stop_admitting_operations(Time now);
   // Returns the time at which to call it again.
@@ -50,6 +49,7 @@ class Daemon {
   // See StateDirectory::save_file for label.
   void save_replicas(std::string_view label);
 
+  DaemonProblems get_problems() const;
   Snapshot take_snapshot(protocol::StatusDetail detail);
   Result<std::string> handle_admin_command(std::string_view command, bool is_privileged);
   HttpResponse handle_http_request(std::string_view path);
@@ -67,11 +67,12 @@ class Daemon {
   ClockMonitor clock_monitor_{mirror_, node_};
   transport::Transport transport_;
   etcd::MetadataClient metadata_;
+  AlarmMonitor alarm_monitor_;
+  LastRecordFile last_record_file_;
   NetworkEnvironment environment_;
+  AdminCommands admin_commands_;
   std::optional<HttpServer> http_server_;
   asio::steady_timer node_id_retry_timer_;
-  std::future<void> record_write_;
-  size_t stored_destroyed_count_ = 0;
   SavedFile loaded_file_;  // Until the node starts.
   bool has_kept_lost_blobs_ = false;
   WriteStatistics write_statistics_;

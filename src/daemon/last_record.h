@@ -1,22 +1,42 @@
-// The file in which a node keeps its own record when it joins, after a declaration and after a complete drain. Without
-// a saved file, only this tells the next start that etcd is older, and would let it serve the outdated replicas of
-// others.
+// The file that tells a daemon what its predecessor on this machine has done since the last saved file.
+//
+// It has the format of a saved file without replicas. Its record log is the value of Environment::store_last_run.
+// Release 0.4.0 stored four records instead: the token of etcd's history, the node's record, the epochs of the shards
+// and the destroyed nodes.
 #pragma once
 
-#include "daemon/config.h"
-#include "protocol/cluster/record_restore.h"
+#include <asio/io_context.hpp>
+#include <filesystem>
+#include <functional>
+#include <future>
+
+#include "platform/lifetime.h"
+#include "protocol/common/config.h"
 
 namespace coblob::daemon {
 
-// Blocks. Only logs a failure.
-void save_last_record(const DaemonConfig& config, const MetadataItem& record, uint64_t cluster_id,
-                      const std::vector<Epoch>& epochs, const std::vector<NodeId>& destroyed_nodes);
+// Control thread only. The destructor waits for a write in flight, whose callback then never runs.
+class LastRecordFile {
+ public:
+  LastRecordFile(asio::io_context& io_context, std::filesystem::path directory, std::string cluster_name,
+                 std::string node_name);
 
-// Returns nullopt if there is no file. Throws std::runtime_error if it is unreadable.
-std::optional<protocol::LastStart> load_last_start(const DaemonConfig& config);
+  // Sets the fields of config that describe the last run. Ignores a file with another cluster name.
+  void load_last_run(protocol::NodeConfig& config) const;
+  // Follows the contract of Environment::store_last_run.
+  void store_last_run(std::string last_run, std::function<void(std::string)> callback);
 
-// Sets config.node.last_cluster_id and last_epochs, and last_record if it is from config.node.history.
-// Ignores a file with another cluster name.
-void load_last_record(DaemonConfig& config);
+ private:
+  // Blocks. Returns the cause of a failure, or an empty string.
+  std::string write_file(const std::string& last_run) const;
+
+  asio::io_context& io_context_;
+  const std::filesystem::path directory_;
+  const std::filesystem::path path_;
+  const std::string cluster_name_;
+  const std::string node_name_;
+  Lifetime lifetime_;
+  std::future<void> write_;  // Last, because its destructor joins a thread that uses the other members.
+};
 
 }  // namespace coblob::daemon

@@ -9,7 +9,6 @@
 
 #include "daemon/core_dump.h"
 #include "daemon/daemon.h"
-#include "daemon/record_commands.h"
 #include "daemon/startup_check.h"
 #include "platform/standard_streams.h"
 
@@ -72,33 +71,14 @@ int main(int argument_count, char** arguments) {
   app.add_option("--config", config_path, "TOML file with the keys of docs/configuration.md")
       ->required()
       ->type_name("FILE");
-  std::string export_path;
-  std::vector<std::string> restore_paths;
-  std::vector<std::string> destroyed_names;
-  CLI::Option* check = app.add_flag("--check", is_check_only, "Check that the node can start with this file, and exit");
-  CLI::Option* export_option =
-      app.add_option("--export-records", export_path,
-                     "Copy the etcd records of this stopped node's saved file to a new file and exit")
-          ->type_name("FILE")
-          ->excludes(check);
-  CLI::Option* restore_option = app.add_option("--restore-records", restore_paths,
-                                               "Fill an empty etcd from the exported records of all nodes and exit")
-                                    ->type_name("FILE")
-                                    ->excludes(check, export_option);
-  app.add_option("--destroyed", destroyed_names, "Nodes that have no saved file")
-      ->type_name("NAME")
-      ->needs(restore_option);
+  app.add_flag("--check", is_check_only, "Check that the node can start with this file, and exit");
   app.set_version_flag("--version", "coblobd " COBLOB_VERSION);
   CLI11_PARSE(app, argument_count, arguments);
 
   std::optional<std::string> failure;
   try {
     coblob::daemon::DaemonConfig config = coblob::daemon::load_config(config_path);
-    if (*export_option) {
-      coblob::daemon::export_records(config, export_path);
-    } else if (*restore_option) {
-      coblob::daemon::restore_records(config, restore_paths, destroyed_names);
-    } else if (is_check_only) {
+    if (is_check_only) {
       coblob::daemon::check_startup(config_path, config);
     } else {
       coblob::daemon::run_daemon(config_path, config);

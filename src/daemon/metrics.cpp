@@ -44,9 +44,16 @@ void add_node_families(Families& families, const Snapshot& snapshot) {
   add_sample(add_family(families, "node_info", "Identity of this node."), 1,
              {{"node", config.node.name}, {"cluster", config.transport.cluster_name}, {"version", COBLOB_VERSION}});
   add_sample(add_family(families, "ready", "1 if this node is serving and holds its cache leases."),
-             !find_readiness_failure(snapshot.node, config.node, snapshot.socket_failure));
+             !find_readiness_failure(snapshot.node, config.node, snapshot.problems));
   add_sample(add_family(families, "safe_to_stop", "1 if the other nodes have and can keep all data of this one."),
              snapshot.node.is_safe_to_stop);
+  add_sample(add_family(families, "quorum_lease", "1 if a majority of the voters lets this node serve."),
+             snapshot.node.quorum.has_quorum_lease);
+  add_sample(
+      add_family(families, "ignored_branch", "1 if etcd or a peer has a record log that contradicts this node's."),
+      !snapshot.node.quorum.ignored_branch.empty());
+  add_sample(add_family(families, "etcd_space_alarm", "1 if etcd has its NOSPACE alarm, and refuses all changes."),
+             snapshot.problems.has_etcd_space_alarm);
   add_sample(add_family(families, "link_delay_seconds", "Queueing delay to the median peer."),
              convert_to_seconds(snapshot.node.link_delay));
   MetricFamily& congestion =

@@ -48,6 +48,12 @@ void NetworkEnvironment::allocate_node_id(const std::string& node_name,
   metadata_.allocate_node_id(node_name, std::string(protocol::kClusterKey), adapt_etcd_callback(std::move(callback)));
 }
 
+void NetworkEnvironment::store_last_run(std::string last_run, std::function<void(std::string, Time)> callback) {
+  last_record_file_.store_last_run(std::move(last_run), [this, callback = std::move(callback)](std::string error) {
+    callback(std::move(error), read_node_clock_());
+  });
+}
+
 void NetworkEnvironment::write_log(protocol::LogLevel level, std::string_view text) {
   switch (level) {
     case protocol::LogLevel::kDebug:

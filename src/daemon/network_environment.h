@@ -1,5 +1,6 @@
 #pragma once
 
+#include "daemon/last_record.h"
 #include "daemon/latency_histogram.h"
 #include "etcd/metadata_client.h"
 #include "mirror/writer.h"
@@ -12,9 +13,13 @@ namespace coblob::daemon {
 class NetworkEnvironment final : public protocol::Environment {
  public:
   // read_node_clock gives the time for the callbacks.
-  NetworkEnvironment(transport::Transport& transport, etcd::MetadataClient& metadata,
+  NetworkEnvironment(transport::Transport& transport, etcd::MetadataClient& metadata, LastRecordFile& last_record_file,
                      std::function<Time()> read_node_clock, mirror::MirrorWriter& mirror)
-      : transport_(transport), metadata_(metadata), read_node_clock_(std::move(read_node_clock)), mirror_(mirror) {}
+      : transport_(transport),
+        metadata_(metadata),
+        last_record_file_(last_record_file),
+        read_node_clock_(std::move(read_node_clock)),
+        mirror_(mirror) {}
 
   void add_peer(NodeId peer, const std::string& address) override { transport_.add_peer(peer, address); }
   void remove_peer(NodeId peer) override { transport_.remove_peer(peer); }
@@ -38,6 +43,7 @@ class NetworkEnvironment final : public protocol::Environment {
                      std::function<void(std::optional<MetadataChanges>, Time)> callback) override;
   void swap_metadata(MetadataItem item, const MetadataGuard& guard,
                      std::function<void(std::optional<SwapResult>, Time)> callback) override;
+  void store_last_run(std::string last_run, std::function<void(std::string, Time)> callback) override;
   void write_log(protocol::LogLevel level, std::string_view text) override;
   void set_transfer_rate(uint64_t bytes_per_second) override { transport_.set_transfer_rate(bytes_per_second); }
   TransferTotals get_transfer_totals() override { return transport_.get_transfer_totals(); }
@@ -59,6 +65,7 @@ class NetworkEnvironment final : public protocol::Environment {
 
   transport::Transport& transport_;
   etcd::MetadataClient& metadata_;
+  LastRecordFile& last_record_file_;
   std::function<Time()> read_node_clock_;
   mirror::MirrorWriter& mirror_;
   LatencyHistogram invalidation_latencies_;

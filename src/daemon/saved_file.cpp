@@ -223,6 +223,7 @@ SavedFile read_file(std::FILE* stream, uint64_t file_size, ValueAllocator& alloc
     for (auto& [key, value] : etcd_header.records) file.state.records.push_back({std::move(key), std::move(value)});
   }
   if (version > 2) file.state.rolled_back_incarnations = reader.read_record<std::vector<NodeId>>();
+  if (version > 3) file.state.record_log = reader.read_record<std::string>();
   ReplicaReader replica_reader(reader, allocator);
   for (uint64_t index = 0; index < header.replica_count; ++index) {
     if (keeps_replicas) {
@@ -247,6 +248,7 @@ void write_saved_file(std::FILE* stream, const SavedFile& file, std::span<const 
   for (const MetadataItem& item : file.state.records) etcd_header.records.push_back({item.key, item.value});
   writer.write_record(etcd_header);
   writer.write_record(file.state.rolled_back_incarnations);
+  writer.write_record(file.state.record_log);
   for (const SavedReplica& replica : file.state.replicas) {
     writer.write_record(ReplicaHeader{replica.header, replica.blobs.size()});
     for (const SavedBlob& blob : replica.blobs) write_blob(writer, blob, /*is_duplicate=*/false);

@@ -1,13 +1,13 @@
 // The file in which a stopped node keeps its replicas.
 //
 //   file    = "COBLOBRF", u32 format version, headers, replica..., checksum
-//   headers = record(FileHeader), record(EtcdHeader), record(the rolled-back incarnations)
+//   headers = record(FileHeader), record(EtcdHeader), record(the rolled-back incarnations), record(the record log)
 //   replica = record(ReplicaHeader), blob...
 //   blob    = record(BlobHeader), the bytes of the value unless an earlier replica has them
 //   record  = u32 size, the structure in the encoding of base/codec.h
 //
-// The checksum is the u64 XXH3 of all preceding bytes. Version 1 has only the first header and version 2 the first two.
-// Both repeat a value in each replica. Every later release must read all versions.
+// The checksum is the u64 XXH3 of all preceding bytes. Version N has the first N headers. Versions 1 and 2 repeat a
+// value in each replica. Every later release must read all versions.
 #pragma once
 
 #include <cstdio>
@@ -18,7 +18,7 @@
 
 namespace coblob::daemon {
 
-inline constexpr uint32_t kSavedFileVersion = 3;
+inline constexpr uint32_t kSavedFileVersion = 4;
 
 struct SavedFile {
   std::string cluster_name;
@@ -40,7 +40,7 @@ void write_saved_file(std::FILE* stream, const SavedFile& file, std::span<const 
 // std::runtime_error for an I/O error or another format version. Replicas with the same blob share its buffer.
 SavedFile read_saved_file(std::FILE* stream, uint64_t file_size, ValueAllocator& allocator);
 
-// The same, but keeps only the records: the result has no replicas and no incarnations.
+// The same, but keeps only the records and their log: the result has no replicas and no incarnations.
 SavedFile read_saved_records(std::FILE* stream, uint64_t file_size);
 
 }  // namespace coblob::daemon

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "daemon/alarm_monitor.h"
+
 namespace coblob::daemon {
 namespace {
 
@@ -45,6 +47,18 @@ std::vector<Measurement> measure_node_state(const NodeStatus& status, const prot
       {"/registered_prefix_count", "registered_prefixes", status.registered_prefix_count,
        "Prefixes that all nodes have registered with this owner."},
       {"/pending_operation_count", "pending_operations", status.pending_operation_count, "Unfinished operations."},
+  };
+}
+
+std::vector<Measurement> measure_quorum(const protocol::QuorumStatus& quorum) {
+  return {
+      {"/quorum/voter_count", "voters", quorum.voter_count, "Nodes of which a majority must confirm each record."},
+      {"/quorum/missing_voter_count", "missing_voters", quorum.missing_voters.size(),
+       "Voters for which no daemon answers this node."},
+      {"/quorum/effective_index", "record_log_effective_index", quorum.effective_index,
+       "The last entry of the record log that has taken effect."},
+      {"/quorum/newest_index", "record_log_newest_index", quorum.newest_index,
+       "The last entry of the record log that this node holds."},
   };
 }
 
@@ -148,14 +162,31 @@ std::vector<Measurement> measure_worker_server(const worker_server::ServerCounte
   };
 }
 
+// Returns the causes that an operator may have to remove, most urgent first.
+std::vector<std::string> list_readiness_failures(const NodeStatus& status, const DaemonProblems& problems) {
+  std::vector<std::string> causes;
+  if (!status.wait_reason.empty()) causes.push_back(status.wait_reason);
+  if (status.has_etcd_regressed) causes.push_back(status.record_problem);
+  if (!status.quorum.ignored_branch.empty()) causes.push_back(status.quorum.ignored_branch);
+  if (status.lost_shard_count > 0)
+    causes.push_back(fmt::format("{} shards have no complete replica and answer data_lost", status.lost_shard_count));
+  if (status.read_only_shard_count > 0) {
+    causes.push_back(
+        fmt::format("{} shards refuse writes, because no third node has room for them", status.read_only_shard_count));
+  }
+  if (problems.has_etcd_space_alarm) causes.emplace_back(kSpaceAlarmText);
+  return causes;
+}
+
 }  // namespace
 
 std::vector<Measurement> list_measurements(const Snapshot& snapshot) {
   std::vector<Measurement> measurements = {
       {"/etcd_failure_count", "etcd_failures_total", snapshot.etcd_failure_count, "Requests to etcd that failed."}};
-  for (const auto& group : {measure_node_state(snapshot.node, snapshot.config.node),
-                            measure_protocol(snapshot.node.counters), measure_mirror(snapshot.mirror),
-                            measure_transport(snapshot.transport), measure_worker_server(snapshot.worker_server)}) {
+  for (const auto& group :
+       {measure_node_state(snapshot.node, snapshot.config.node), measure_quorum(snapshot.node.quorum),
+        measure_protocol(snapshot.node.counters), measure_mirror(snapshot.mirror),
+        measure_transport(snapshot.transport), measure_worker_server(snapshot.worker_server)}) {
     measurements.insert(measurements.end(), group.begin(), group.end());
   }
   return measurements;
@@ -187,24 +218,20 @@ const char* get_phase_name(NodePhase phase) {
 }
 
 std::optional<std::string> find_readiness_failure(const NodeStatus& status, const protocol::NodeConfig& config,
-                                                  const std::optional<std::string>& socket_failure) {
-  if (socket_failure) return socket_failure;
-  if (status.phase == NodePhase::kStarting) {
-    return fmt::format("starting: {} of {} expected nodes are registered", status.node_count,
-                       config.expected_node_count);
-  }
+                                                  const DaemonProblems& problems) {
+  if (problems.socket_failure) return problems.socket_failure;
+  const std::string causes = fmt::format("{}", fmt::join(list_readiness_failures(status, problems), "; "));
+  if (status.phase == NodePhase::kStarting && !causes.empty()) return "starting: " + causes;
   if (status.phase != NodePhase::kServing) return get_phase_name(status.phase);
-  if (status.has_etcd_regressed) return status.record_problem;
-  if (status.lost_shard_count > 0) {
-    return fmt::format("{} shards have no complete replica and answer data_lost", status.lost_shard_count);
-  }
-  if (status.read_only_shard_count > 0) {
-    return fmt::format("{} shards refuse writes, because no third node has room for them",
-                       status.read_only_shard_count);
-  }
+  if (!causes.empty()) return causes;
   if (status.leased_shard_count >= config.cluster.shard_count) return std::nullopt;
   return fmt::format("this node has cache leases on {} of {} shards", status.leased_shard_count,
                      config.cluster.shard_count);
+}
+
+std::string describe_stop_consequence(const Snapshot& snapshot) {
+  if (!snapshot.node.is_safe_to_stop || !snapshot.problems.has_etcd_space_alarm) return snapshot.node.stop_consequence;
+  return "reads and writes of its shards fail, and it cannot start again, until the NOSPACE alarm of etcd is disarmed";
 }
 
 }  // namespace coblob::daemon

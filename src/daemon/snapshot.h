@@ -16,6 +16,12 @@ struct WriteStatistics {
   std::array<uint64_t, static_cast<size_t>(get_last_enumerator(Status{})) + 1> counts_by_status{};
 };
 
+// What the protocol does not know of.
+struct DaemonProblems {
+  std::optional<std::string> socket_failure;  // Why no new worker can connect.
+  bool has_etcd_space_alarm = false;
+};
+
 struct Snapshot {
   const DaemonConfig& config;
   protocol::NodeStatus node;
@@ -29,7 +35,7 @@ struct Snapshot {
   uint64_t etcd_failure_count = 0;
   Duration uptime{};
   std::optional<std::chrono::sys_seconds> certificate_expiry_time;
-  std::optional<std::string> socket_failure;  // Why no new worker can connect.
+  DaemonProblems problems;
 };
 
 // An integer that is both a field of the status document and a metric.
@@ -52,7 +58,8 @@ std::vector<MemoryBudget> list_memory_budgets(const Snapshot& snapshot);
 const char* get_phase_name(protocol::NodePhase phase);
 // Returns nullopt if the node is ready.
 std::optional<std::string> find_readiness_failure(const protocol::NodeStatus& status,
-                                                  const protocol::NodeConfig& config,
-                                                  const std::optional<std::string>& socket_failure);
+                                                  const protocol::NodeConfig& config, const DaemonProblems& problems);
+// Returns an empty string if stopping the node affects nobody.
+std::string describe_stop_consequence(const Snapshot& snapshot);
 
 }  // namespace coblob::daemon

@@ -32,8 +32,7 @@ Json describe_read_waits(const protocol::ReadWaits& waits) {
 
 Json describe_summary(const Snapshot& snapshot) {
   const protocol::NodeConfig& config = snapshot.config.node;
-  const std::optional<std::string> readiness_failure =
-      find_readiness_failure(snapshot.node, config, snapshot.socket_failure);
+  const std::optional<std::string> readiness_failure = find_readiness_failure(snapshot.node, config, snapshot.problems);
   Json summary = {{"name", config.name},
                   {"id", config.id},
                   {"pid", getpid()},
@@ -43,13 +42,19 @@ Json describe_summary(const Snapshot& snapshot) {
                   {"is_ready", !readiness_failure},
                   {"readiness_failure", readiness_failure.value_or("")},
                   {"is_safe_to_stop", snapshot.node.is_safe_to_stop},
-                  {"stop_consequence", snapshot.node.stop_consequence},
+                  {"stop_consequence", describe_stop_consequence(snapshot)},
                   {"is_link_congested", snapshot.node.is_link_congested},
                   {"is_cluster_congested", snapshot.node.is_cluster_congested},
                   {"link_delay_ms", convert_to_milliseconds(snapshot.node.link_delay)},
                   {"max_batch_duration_ms", convert_to_milliseconds(snapshot.max_batch_duration)},
                   {"capacity", {{"fullest_node", snapshot.node.fullest_node_name}}},
                   {"record_problem", snapshot.node.record_problem},
+                  {"has_etcd_space_alarm", snapshot.problems.has_etcd_space_alarm},
+                  {"wait_reason", snapshot.node.wait_reason},
+                  {"quorum",
+                   {{"is_voter", snapshot.node.quorum.is_voter},
+                    {"has_lease", snapshot.node.quorum.has_quorum_lease},
+                    {"ignored_branch", snapshot.node.quorum.ignored_branch}}},
                   {"cluster_name", snapshot.config.transport.cluster_name},
                   {"cluster_id", fmt::format("{:016x}", snapshot.node.cluster_id)},
                   {"node_lease_ms", convert_to_milliseconds(config.node_lease)},
@@ -86,6 +91,8 @@ std::string format_element(const protocol::AwaitedNode& node) {
                          {"address", node.address},
                          {"state", protocol::get_holder_state_name(node.state)}});
 }
+
+std::string format_element(const std::string& name) { return serialize_json(name); }
 
 std::string format_element(const protocol::HotKey& key) {
   return serialize_json({{"key", absl::CHexEscape(key.key)}, {"invalidation_count", key.invalidation_count}});
@@ -131,6 +138,7 @@ std::string format_status_document(const Snapshot& snapshot) {
   append_array(document, "subscriptions", snapshot.node.subscriptions);
   append_array(document, "nodes", snapshot.node.nodes);
   append_array(document, "awaited_nodes", snapshot.node.awaited_nodes);
+  append_array(document, "missing_voters", snapshot.node.quorum.missing_voters);
   append_array(document, "shards", snapshot.node.shards);
   return document;
 }

@@ -118,6 +118,13 @@ void MetadataClient::swap_metadata(MetadataItem item, const MetadataGuard& guard
   components_->batcher.queue_swap(std::move(item), guard, std::move(callback));
 }
 
+void MetadataClient::read_space_alarm(Callback<bool> callback) {
+  const EtcdOptions& options = components_->options;
+  components_->gateway.run_operation<bool>(
+      [&options](Endpoint& endpoint) { return etcd::read_space_alarm(endpoint, options); },
+      [](bool /*has_alarm*/) { return true; }, options.read_timeout, std::move(callback));
+}
+
 const std::string& MetadataClient::get_last_error() const { return components_->gateway.get_last_error(); }
 
 }  // namespace coblob::etcd

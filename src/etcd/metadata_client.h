@@ -36,6 +36,8 @@ class MetadataClient {
   // These two follow the contracts of the same methods of protocol::Environment.
   void read_metadata(Revision since_revision, const MetadataGuard& guard, Callback<MetadataChanges> callback);
   void swap_metadata(MetadataItem item, const MetadataGuard& guard, Callback<SwapResult> callback);
+  // The result is true if etcd has its NOSPACE alarm, under which it refuses every transaction with a put.
+  void read_space_alarm(Callback<bool> callback);
 
   const std::string& get_last_error() const;
 

@@ -1,6 +1,7 @@
 #include "etcd/operations.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
@@ -171,6 +172,13 @@ json encode_counter_range(const EtcdOptions& options) {
 std::string draw_token() {
   std::random_device device;
   return fmt::format("{:08x}{:08x}", device(), device());
+}
+
+// A member answers this from its own memory. /v3/maintenance/alarm would append to the Raft log for each poll.
+bool read_space_alarm(Endpoint& endpoint, const EtcdOptions& options) {
+  const json response = json::parse(endpoint.post_request("/v3/maintenance/status", "{}", options.read_timeout));
+  return std::ranges::any_of(response.value("errors", std::vector<std::string>()),
+                             [](const std::string& error) { return absl::StrContains(error, "NOSPACE"); });
 }
 
 NewestItem read_newest_item(Endpoint& endpoint, const EtcdOptions& options, const std::string& required_key) {

@@ -18,6 +18,8 @@ struct NewestItem {
 
 std::string draw_token();
 
+bool read_space_alarm(Endpoint& endpoint, const EtcdOptions& options);
+
 // The item has revision 0 if required_key has no item.
 NewestItem read_newest_item(Endpoint& endpoint, const EtcdOptions& options, const std::string& required_key);
 

@@ -26,7 +26,7 @@ inline constexpr size_t kMaxRequestSize = size_t{64} << 10;
 inline constexpr size_t kMaxReplySize = size_t{64} << 20;
 // The daemon does not read a channel that has this many unanswered requests. Up to 255 waiting reads do not count.
 inline constexpr size_t kMaxPendingRequestCount = 256;
-inline constexpr size_t kMaxCommandSize = 4096;
+inline constexpr size_t kMaxCommandSize = size_t{60} << 10;  // A command can name most nodes of a cluster.
 inline constexpr uint64_t kStagingFileSize = uint64_t{4} << 30;
 inline constexpr Duration kMaxRequestTimeout = std::chrono::hours(1);
 inline constexpr Duration kMaxTimeToLive = std::chrono::years(100);

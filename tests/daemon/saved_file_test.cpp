@@ -25,8 +25,9 @@ SavedFile make_saved_file(size_t value_size) {
   const protocol::SavedReplica replica{
       "header",
       {{"a", 1, {NodeId{2}, 3}, make_value(value_size), 10s}, {"empty", 4, {}, make_value(0), 1s}, {"null", 5}}};
-  return {
-      "cluster", "node", {77, {NodeId{8}, NodeId{9}}, {replica, {"no blobs"}}, 100s, NodeId{9}, {{"key", "value"}}}};
+  return {"cluster",
+          "node",
+          {77, {NodeId{8}, NodeId{9}}, {replica, {"no blobs"}}, 100s, NodeId{9}, {{"key", "value"}}, {}, "log"}};
 }
 
 class SavedFileTest : public DirectoryFixture {

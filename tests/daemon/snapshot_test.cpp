@@ -57,13 +57,37 @@ TEST_F(SnapshotTest, HistogramBucketsAreCumulativeAndIncludeTheirBound) {
 TEST_F(SnapshotTest, ReadinessNeedsALeaseOnEveryShardAndNoLostShard) {
   protocol::NodeStatus status{.phase = protocol::NodePhase::kServing,
                               .leased_shard_count = config_.node.cluster.shard_count - 1};
-  EXPECT_TRUE(find_readiness_failure(status, config_.node, std::nullopt));
+  EXPECT_TRUE(find_readiness_failure(status, config_.node, {}));
   ++status.leased_shard_count;
-  EXPECT_FALSE(find_readiness_failure(status, config_.node, std::nullopt));
+  EXPECT_FALSE(find_readiness_failure(status, config_.node, {}));
   status.lost_shard_count = status.read_only_shard_count = 1;
-  EXPECT_THAT(find_readiness_failure(status, config_.node, std::nullopt).value_or(""), HasSubstr("data_lost"));
+  EXPECT_THAT(find_readiness_failure(status, config_.node, {}).value_or(""), HasSubstr("data_lost"));
   status.phase = protocol::NodePhase::kDraining;
-  EXPECT_EQ(find_readiness_failure(status, config_.node, std::nullopt), "draining");
+  EXPECT_EQ(find_readiness_failure(status, config_.node, {}), "draining");
+}
+
+TEST_F(SnapshotTest, ReadinessNamesEveryCause) {
+  protocol::NodeStatus status{.phase = protocol::NodePhase::kServing,
+                              .leased_shard_count = config_.node.cluster.shard_count};
+  const auto get_failure = [&](const DaemonProblems& problems) {
+    return find_readiness_failure(status, config_.node, problems).value_or("");
+  };
+  EXPECT_THAT(get_failure({.has_etcd_space_alarm = true}), HasSubstr("NOSPACE"));
+  status.quorum.ignored_branch = "another log";
+  EXPECT_EQ(get_failure({}), "another log");
+  status.wait_reason = "no quorum";
+  EXPECT_THAT(get_failure({.has_etcd_space_alarm = true}),
+              testing::MatchesRegex("no quorum; another log; .*NOSPACE.*"));
+  status.phase = protocol::NodePhase::kStarting;
+  EXPECT_EQ(get_failure({}), "starting: no quorum; another log");
+}
+
+TEST_F(SnapshotTest, SpaceAlarmDoesNotHideARiskToTheData) {
+  snapshot_.problems.has_etcd_space_alarm = true;
+  EXPECT_THAT(describe_stop_consequence(snapshot_), HasSubstr("NOSPACE"));
+  snapshot_.node.is_safe_to_stop = false;
+  snapshot_.node.stop_consequence = "it has the last replica";
+  EXPECT_EQ(describe_stop_consequence(snapshot_), snapshot_.node.stop_consequence);
 }
 
 }  // namespace

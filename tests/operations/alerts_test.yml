@@ -37,6 +37,26 @@ tests:
         exp_samples:
           - {labels: '{job="coblob"}', value: 1}
 
+  - name: the loss of the quorum raises an alert, but one node that is cut off does not
+    interval: 1m
+    input_series:
+      - {series: 'coblob_quorum_lease{job="stopped", instance="a"}', values: 0+0x20}
+      - {series: 'coblob_missing_voters{job="stopped", instance="a"}', values: 2+0x20}
+      - {series: 'coblob_quorum_lease{job="healthy", instance="b"}', values: 1+0x20}
+      - {series: 'coblob_missing_voters{job="healthy", instance="b"}', values: 0+0x20}
+      - {series: 'coblob_quorum_lease{job="healthy", instance="isolated"}', values: 0+0x20}
+      - {series: 'coblob_missing_voters{job="healthy", instance="isolated"}', values: 4+0x20}
+      - {series: 'coblob_ignored_branch{job="restored", instance="c"}', values: 1+0x20}
+      - {series: 'coblob_etcd_space_alarm{job="full", instance="d"}', values: 1+0x20}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="CoblobNoQuorum", job="stopped"}', value: 1}
+          - {labels: '{alertname="CoblobVotersMissing", job="stopped"}', value: 1}
+          - {labels: '{alertname="CoblobIgnoredBranch", job="restored"}', value: 1}
+          - {labels: '{alertname="CoblobEtcdSpaceAlarm", job="full"}', value: 1}
+
   - name: lasting read failures and waits raise alerts, but one failover and ordinary misses do not
     interval: 1m
     input_series:

@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <set>
-#include <span>
 #include <thread>
 
 #include "cli/commands.h"
@@ -44,23 +43,6 @@ void print_key_location(const Client& client, const LocateArguments& arguments) 
              location.at("owner").get<std::string>(),
              fmt::join(location.at("backups").get<std::vector<std::string>>(), "\t"),
              location.at("is_cached") ? "yes" : "no");
-}
-
-void declare_destroyed(const ConnectionOptions& connection, const std::vector<std::string>& names, bool is_confirmed) {
-  constexpr std::string_view kWarning =
-      "If a declared node still runs, writes that it acknowledges can be lost and its workers can read stale values.";
-  if (!is_confirmed) throw std::runtime_error(fmt::format("{} Pass --yes once the machines are off.", kWarning));
-  const Client client = connect_client(connection);
-  // The daemon checks all names of a command before it declares one.
-  constexpr size_t kMaxNamesPerCommand = 15;  // Of up to 255 bytes each.
-  for (size_t start = 0; start < names.size(); start += kMaxNamesPerCommand) {
-    const auto group = std::span(names).subspan(start, std::min(kMaxNamesPerCommand, names.size() - start));
-    const std::string command = fmt::format("declare_destroyed {}", fmt::join(group, " "));
-    repeat_admin_command([&]() -> uint32_t { return run_admin_command(client, command).at("pending_node_count"); },
-                         connection.client.timeout, "records are not yet stored in etcd");
-    fmt::print("Declared destroyed: {}.\n", fmt::join(group, " "));
-  }
-  fmt::print("{}\n", kWarning);
 }
 
 void accept_data_loss(const ConnectionOptions& connection, bool is_confirmed) {
@@ -128,20 +110,6 @@ void add_admin_commands(CLI::App& app, ConnectionOptions& connection) {
   LocateArguments& locate_arguments = bind_action(locate, connection, print_key_location);
   locate.add_option("KEY", locate_arguments.key)->required();
   locate.add_flag("--json", locate_arguments.is_json, "Print JSON");
-
-  CLI::App& declare =
-      add_client_command(app, "declare-destroyed", "Stop waiting for nodes that will never return", connection);
-  const CLI::Option* names = declare.add_option("names")
-                                 ->description("The node.name of each")
-                                 ->type_name("NAME")
-                                 ->required()
-                                 ->expected(1, -1)
-                                 ->allow_extra_args();
-  const CLI::Option* confirmation =
-      declare.add_flag("--yes")->description("Confirm that they are off")->disable_flag_override();
-  declare.callback([&connection, names, confirmation] {
-    declare_destroyed(connection, names->results(), confirmation->count() > 0);
-  });
 
   CLI::App& accept = add_client_command(
       app, "accept-data-loss", "Return lost shards to service from their newest remaining replicas", connection);

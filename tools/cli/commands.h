@@ -14,6 +14,7 @@ void add_usage_command(CLI::App& app, ConnectionOptions& connection);
 void add_export_command(CLI::App& app, ConnectionOptions& connection);
 void add_import_command(CLI::App& app, ConnectionOptions& connection);
 void add_admin_commands(CLI::App& app, ConnectionOptions& connection);
+void add_quorum_commands(CLI::App& app, ConnectionOptions& connection);
 void add_init_command(CLI::App& app);
 void add_dev_command(CLI::App& app);
 

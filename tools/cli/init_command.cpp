@@ -196,7 +196,8 @@ void write_deployment(InitArguments arguments) {
   const std::vector<std::string> hosts = read_hosts("--node", arguments.node_hosts, arguments.node_list_path);
   arguments.etcd_hosts = read_hosts("--etcd", arguments.etcd_hosts);
   const std::string shared_config_path = arguments.directory / kSharedConfigFileName;
-  if (!fs::exists(shared_config_path)) {
+  const bool is_new_cluster = !fs::exists(shared_config_path);
+  if (is_new_cluster) {
     write_cluster_files(arguments, hosts);
   } else if (!arguments.etcd_hosts.empty() || arguments.memory_bytes != 0 || !arguments.config_overrides.empty() ||
              arguments.should_expose_metrics) {
@@ -215,6 +216,7 @@ void write_deployment(InitArguments arguments) {
   }
   fmt::print("Wrote the files of {} nodes to {}; {} existed already.\n", written_count,
              (arguments.directory / "nodes").string(), hosts.size() - written_count);
+  if (is_new_cluster) fmt::print("Start etcd and the nodes, and then run `coblob create` once, on any node.\n");
   if (find_metrics_port(config)) {
     fmt::print("Give Prometheus the targets in {} with file_sd_configs.\n",
                (arguments.directory / "prometheus/*.json").string());

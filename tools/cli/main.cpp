@@ -23,6 +23,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_export_command(app, connection);
   add_import_command(app, connection);
   add_admin_commands(app, connection);
+  add_quorum_commands(app, connection);
   add_init_command(app);
   add_dev_command(app);
   bench::add_bench_command(app, exit_code);

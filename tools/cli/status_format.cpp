@@ -74,6 +74,20 @@ std::string format_stop_safety(const json& status) {
   return consequence.empty() ? "yes" : "only for the data: " + consequence;
 }
 
+// A daemon before release 0.5.0 has no quorum.
+std::string format_quorum(const json& status) {
+  const auto quorum = status.find("quorum");
+  if (quorum == status.end() || quorum->at("voter_count") == 0) return "";
+  const uint64_t voter_count = quorum->at("voter_count");
+  std::vector<std::string> missing_names;
+  for (const json& name : status.at("missing_voters")) missing_names.push_back(format_name(name));
+  return fmt::format("Quorum        {}: {} of {} voters answer; record log entry {} of {} is in effect\n",
+                     quorum->at("has_lease") ? "yes" : "NO", voter_count - std::min(voter_count, missing_names.size()),
+                     voter_count, format_number(quorum->at("effective_index")),
+                     format_number(quorum->at("newest_index"))) +
+         (missing_names.empty() ? "" : fmt::format("Missing       {}\n", fmt::join(missing_names, " ")));
+}
+
 std::string format_summary(const json& status) {
   const auto get_count = [&](const char* field) { return format_number(status.at(field)); };
   return fmt::format("Node          {} (pid {}): {}, {}, up {} s\n", format_name(status.at("name")), get_count("pid"),
@@ -84,6 +98,7 @@ std::string format_summary(const json& status) {
                      get_count("uptime_seconds")) +
          fmt::format("Cluster       {}: {} of {} nodes responsive\n", format_name(status.at("cluster_name")),
                      get_count("responsive_node_count"), get_count("node_count")) +
+         format_quorum(status) +
          fmt::format("Shards        {} in total, {} under-replicated, {} lost\n", get_count("shard_count"),
                      get_count("under_replicated_shard_count"), get_count("lost_shard_count")) +
          format_capacity(status.at("capacity")) + format_network(status) +

@@ -77,6 +77,17 @@ bool is_node_socket_accepting(const ClusterState& state, uint32_t index) {
   return is_accepting<asio::local::stream_protocol>(state.get_node(index).socket);
 }
 
+// The timeout is short, so that the caller soon notices a node that has exited.
+bool try_create_command(const ClusterState& state, uint32_t index) {
+  try {
+    run_command({state.options.binary_directory / "coblob", "create", "--timeout=1s", "--socket",
+                 state.get_node(index).socket});
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
 CommandLine make_etcd_command(const ClusterState& state, uint32_t index) {
   std::vector<std::string> peers;
   for (uint32_t peer_index = 0; peer_index < state.etcd_members.size(); ++peer_index) {
@@ -163,6 +174,13 @@ void wait_for_etcd_port(const ClusterState& state, uint32_t index) {
 
 void wait_for_node_sockets(const ClusterState& state, const NodeIndices& indices) {
   wait_for_targets(make_node_targets(state, indices, is_node_socket_accepting), "accept a connection", kStartTimeout);
+}
+
+void create_cluster(const ClusterState& state, const NodeIndices& indices) {
+  wait_for_node_sockets(state, indices);
+  std::vector<WaitTarget> targets = make_node_targets(state, indices, is_node_socket_accepting);
+  targets.front().is_reached = [&] { return try_create_command(state, indices.front()); };
+  wait_for_targets(targets, "create the cluster", kStartTimeout);
 }
 
 void wait_for_ready_nodes(const ClusterState& state, const NodeIndices& indices, std::chrono::seconds timeout) {

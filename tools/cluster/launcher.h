@@ -22,6 +22,8 @@ void launch_watchdog(ClusterState& state, pid_t owner_pid);
 // These throw, with the tail of the log, if the process exits or does not reach the state in time.
 void wait_for_etcd_port(const ClusterState& state, uint32_t index);
 void wait_for_node_sockets(const ClusterState& state, const NodeIndices& indices);
+// Runs `coblob create` on the first of the nodes.
+void create_cluster(const ClusterState& state, const NodeIndices& indices);
 void wait_for_ready_nodes(const ClusterState& state, const NodeIndices& indices, std::chrono::seconds timeout);
 
 AdminResponse send_admin_request(const ClusterState& state, uint32_t index, const std::string& path);

@@ -173,6 +173,7 @@ void start_processes(ClusterState& state, const NetworkHook& prepare_network) {
   if (prepare_network) prepare_network(state.network);
   start_etcd(state);
   launch_nodes(state, indices);
+  create_cluster(state, indices);
   wait_for_ready_nodes(state, indices, kDefaultReadyTimeout);
   if (state.options.owner_pid != getpid()) launch_watchdog(state, state.options.owner_pid);
 }

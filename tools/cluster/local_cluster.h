@@ -87,8 +87,8 @@ using NetworkHook = std::function<void(const Network&)>;
 // A copyable handle. Destroying the handle leaves the cluster running.
 class LocalCluster {
  public:
-  // Starts etcd and all nodes, and returns when wait_until_ready does. A failure leaves no process running.
-  // prepare_network runs when the network exists, before any node starts.
+  // Starts etcd and all nodes, creates the cluster, and returns when wait_until_ready does. A failure leaves no process
+  // running. prepare_network runs when the network exists, before any node starts.
   static LocalCluster start(const ClusterOptions& options, const NetworkHook& prepare_network = {});
   static LocalCluster open(const std::filesystem::path& directory);
 

@@ -29,8 +29,9 @@ struct NodeConfig {
   std::string failure_domain;
   uint64_t random_seed = 0;  // Differs for each incarnation.
   AllocationProof allocation_proof;
-  uint64_t etcd_endpoints_hash = 0;  // Nodes with the same value use the same etcd.
-  std::string last_run;              // The last value of Environment::store_last_run on this machine, if any.
+  uint64_t etcd_endpoints_hash = 0;     // Nodes with the same value use the same etcd.
+  std::string last_run;                 // The last value of Environment::store_last_run on this machine, if any.
+  bool is_last_run_unreadable = false;  // There may be such a value, so the saved state counts as used.
   // Release 0.4.0 stored these three instead of last_run: its node record, its cluster, and the epoch of each shard.
   MetadataItem last_record;
   uint64_t last_cluster_id = 0;
