@@ -129,7 +129,7 @@ bool Daemon::run_until_stopped() {
 }
 
 void Daemon::request_node_id() {
-  environment_.allocate_node_id(config_.node.name, [this](std::optional<NodeIdAllocation> allocation, Time /*now*/) {
+  environment_.allocate_node_id(config_.node.name, [this](std::optional<NodeIdAllocation> allocation) {
     if (stage_ != ShutdownStage::kNone) return;
     if (allocation) return start_node(*allocation);
     node_id_retry_timer_.expires_after(Duration(draw_random_number() % kMaxNodeIdRetryDelay.count()));
@@ -139,7 +139,6 @@ void Daemon::request_node_id() {
 
 void Daemon::start_node(const NodeIdAllocation& allocation) {
   const NodeId id = config_.node.id = allocation.id;
-  config_.node.history = allocation.history;
   last_record_file_.load_last_run(config_.node);
   config_.node.allocation_proof = allocation.proof;
   config_.node.address = transport_.get_address();

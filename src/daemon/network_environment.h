@@ -39,10 +39,8 @@ class NetworkEnvironment final : public protocol::Environment {
   bool is_blocked_by_views(size_t size) override { return mirror_.is_blocked_by_views(size); }
   bool has_memory_shortage() override { return mirror_.has_memory_shortage(); }
   WallTime read_wall_clock() override { return std::chrono::system_clock::now().time_since_epoch(); }
-  void read_metadata(Revision since_revision, const MetadataGuard& guard,
-                     std::function<void(std::optional<MetadataChanges>, Time)> callback) override;
-  void swap_metadata(MetadataItem item, const MetadataGuard& guard,
-                     std::function<void(std::optional<SwapResult>, Time)> callback) override;
+  void run_transaction(MetadataCall call,
+                       std::function<void(std::optional<TransactionResult>, Time)> callback) override;
   void store_last_run(std::string last_run, std::function<void(std::string, Time)> callback) override;
   void write_log(protocol::LogLevel level, std::string_view text) override;
   void set_transfer_rate(uint64_t bytes_per_second) override { transport_.set_transfer_rate(bytes_per_second); }
@@ -51,17 +49,14 @@ class NetworkEnvironment final : public protocol::Environment {
   TransferState get_transfer_state(ValueId id) override { return transport_.get_transfer_state(id); }
   void record_invalidation_latency(Duration latency) override { invalidation_latencies_.record_duration(latency); }
 
-  // The callback gets nullopt if the request fails.
-  void allocate_node_id(const std::string& node_name,
-                        std::function<void(std::optional<NodeIdAllocation>, Time)> callback);
+  // Takes an ID from the endpoint of etcd that has the longest log. The callback gets nullopt if the request fails.
+  void allocate_node_id(const std::string& node_name, std::function<void(std::optional<NodeIdAllocation>)> callback);
 
   const LatencyHistogram& get_invalidation_latencies() const { return invalidation_latencies_; }
   uint64_t get_etcd_failure_count() const { return etcd_failure_count_; }
 
  private:
-  template <typename Result>
-  etcd::MetadataClient::Callback<Result> adapt_etcd_callback(std::function<void(std::optional<Result>, Time)> callback);
-  void report_etcd_failure();
+  void report_etcd_failure(const std::string& cause);
 
   transport::Transport& transport_;
   etcd::MetadataClient& metadata_;

@@ -18,6 +18,7 @@ struct Gateway::Request {
   Duration hedge_delay{};
   asio::steady_timer hedge_timer;
   size_t first_endpoint_index = 0;
+  size_t max_attempt_count = 0;
   size_t attempt_count = 0;
   size_t finished_attempt_count = 0;
   std::any result;
@@ -40,26 +41,27 @@ Gateway::~Gateway() {
   }
 }
 
-void Gateway::prefer_endpoint(const std::string& url) {
+void Gateway::prefer_endpoint(const Endpoint& endpoint) {
   for (size_t index = 0; index < endpoints_.size(); ++index) {
-    if (endpoints_[index].get_url() == url) preferred_index_ = index;
+    if (&endpoints_[index] == &endpoint) preferred_index_ = index;
   }
 }
 
 void Gateway::start_request(std::function<std::any(Endpoint&)> operation,
-                            std::function<bool(const std::any&)> is_expected, Duration hedge_delay,
+                            std::function<bool(const std::any&)> is_expected, std::optional<Duration> hedge_delay,
                             std::function<void(std::any)> callback) {
   const auto request = std::make_shared<Request>(io_context_);
   request->operation = std::move(operation);
   request->is_expected = std::move(is_expected);
   request->callback = std::move(callback);
-  request->hedge_delay = hedge_delay;
+  request->hedge_delay = hedge_delay.value_or(Duration::zero());
+  request->max_attempt_count = hedge_delay ? endpoints_.size() : 1;
   request->first_endpoint_index = preferred_index_;
   start_next_attempt(request);
 }
 
 void Gateway::start_next_attempt(const std::shared_ptr<Request>& request) {
-  if (!request->callback || request->attempt_count == endpoints_.size()) return;
+  if (!request->callback || request->attempt_count == request->max_attempt_count) return;
   const auto attempt = attempts_.emplace(attempts_.end());
   attempt->request = request;
   attempt->endpoint_index = (request->first_endpoint_index + request->attempt_count++) % endpoints_.size();
@@ -80,7 +82,7 @@ void Gateway::start_next_attempt(const std::shared_ptr<Request>& request) {
     attempt->error = std::string("cannot start a thread: ") + error.what();
     post_result();
   }
-  if (request->attempt_count == endpoints_.size()) return;
+  if (request->attempt_count == request->max_attempt_count) return;
 
   // Each delay is longer, so that an overloaded etcd cluster does not get every request on every member.
   request->hedge_timer.expires_after(request->hedge_delay * request->attempt_count * request->attempt_count);
@@ -104,9 +106,9 @@ void Gateway::finish_attempt(std::list<Attempt>::iterator attempt) {
     request->result = std::move(attempt->result);
     request->result_endpoint_index = attempt->endpoint_index;
   }
-  if (!is_expected && ++request->finished_attempt_count < endpoints_.size()) return start_next_attempt(request);
+  if (!is_expected && ++request->finished_attempt_count < request->max_attempt_count) return start_next_attempt(request);
   if (request->result.has_value()) {
-    preferred_index_ = request->result_endpoint_index;
+    if (request->max_attempt_count > 1) preferred_index_ = request->result_endpoint_index;
   } else {
     last_error_ = fmt::format("{}", fmt::join(request->errors, "; "));
   }

@@ -31,15 +31,20 @@ class Gateway {
         [is_expected = std::move(is_expected)](const std::any& result) {
           return is_expected(std::any_cast<const Result&>(result));
         },
-        hedge_delay,
-        [callback = std::move(callback)](std::any result) {
-          if (!result.has_value()) return callback(std::nullopt);
-          callback(std::any_cast<Result>(std::move(result)));
-        });
+        hedge_delay, adapt_callback(std::move(callback)));
   }
 
-  // Makes the next operation start at the endpoint with url, if there is one.
-  void prefer_endpoint(const std::string& url);
+  // Runs operation only on the endpoint that responded last. Its result does not change that preference.
+  template <typename Result>
+  void run_single_attempt(std::function<Result(Endpoint&)> operation,
+                          std::function<void(std::optional<Result>)> callback) {
+    start_request(
+        std::move(operation), [](const std::any& /*result*/) { return true; }, std::nullopt,
+        adapt_callback(std::move(callback)));
+  }
+
+  // Makes the next operation start at endpoint, which an earlier operation has received.
+  void prefer_endpoint(const Endpoint& endpoint);
 
   const std::string& get_last_error() const { return last_error_; }
 
@@ -54,8 +59,17 @@ class Gateway {
     std::jthread thread;
   };
 
+  template <typename Result>
+  static std::function<void(std::any)> adapt_callback(std::function<void(std::optional<Result>)> callback) {
+    return [callback = std::move(callback)](std::any result) {
+      if (!result.has_value()) return callback(std::nullopt);
+      callback(std::any_cast<Result>(std::move(result)));
+    };
+  }
+
+  // Without hedge_delay, there is only one attempt.
   void start_request(std::function<std::any(Endpoint&)> operation, std::function<bool(const std::any&)> is_expected,
-                     Duration hedge_delay, std::function<void(std::any)> callback);
+                     std::optional<Duration> hedge_delay, std::function<void(std::any)> callback);
   void start_next_attempt(const std::shared_ptr<Request>& request);
   void finish_attempt(std::list<Attempt>::iterator attempt);
 

@@ -44,8 +44,10 @@ HttpConnection::HttpConnection(const std::optional<TlsCredentials>& credentials)
   set_option(CURLOPT_ERRORBUFFER, error_text_.data());
   set_option(CURLOPT_PREREQDATA, this);
   set_option<curl_prereq_callback>(CURLOPT_PREREQFUNCTION, [](void* connection, char*, char*, int, int) {
-    static_cast<HttpConnection*>(connection)->last_progress_time_ = read_clock();
-    return CURL_PREREQFUNC_OK;
+    // libcurl repeats a request whose reused connection closes before the reply, although etcd may have applied it.
+    const bool is_repeated =
+        std::exchange(static_cast<HttpConnection*>(connection)->last_progress_time_, read_clock()).has_value();
+    return is_repeated ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
   });
   set_option(CURLOPT_WRITEDATA, this);
   set_option<curl_write_callback>(CURLOPT_WRITEFUNCTION, [](char* data, size_t, size_t size, void* connection) {
@@ -93,6 +95,7 @@ HttpReply HttpConnection::post_json(const std::string& url, const std::string& b
   }
   const char* const error_text = error_text_[0] != 0 ? error_text_.data() : curl_easy_strerror(code);
   if (code == CURLE_OPERATION_TIMEDOUT && !last_progress_time_) throw ConnectTimeoutError(error_text);
+  if (code == CURLE_ABORTED_BY_CALLBACK) throw std::runtime_error("the connection was closed before the reply");
   if (code != CURLE_OK) throw std::runtime_error(error_text);
   curl_easy_getinfo(easy_.get(), CURLINFO_RESPONSE_CODE, &reply_.status_code);
   return std::exchange(reply_, {});

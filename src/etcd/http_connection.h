@@ -40,7 +40,7 @@ class HttpConnection {
   void set_addresses(const std::string& host_and_port, const std::string& addresses);
   // Blocks. timeout limits the connection setup, and then each wait for a part of the reply. Throws
   // std::runtime_error with the cause if there is no complete reply, after which the object must not be used again,
-  // unless it is a ConnectTimeoutError.
+  // unless it is a ConnectTimeoutError. The request is sent at most once.
   HttpReply post_json(const std::string& url, const std::string& body, Duration timeout);
   // Thread-safe. Makes the current or the next call of post_json fail.
   void interrupt_request();

@@ -1,56 +1,54 @@
 #include "etcd/metadata_client.h"
 
+#include <random>
+
+#include "etcd/gateway.h"
 #include "etcd/operations.h"
-#include "etcd/swap_batcher.h"
 
 namespace coblob::etcd {
 namespace {
 
-// The newest items of the endpoints that have answered. Revisions of different histories are not comparable.
-class EndpointSurvey {
- public:
-  void add_answer(const NewestItem& answer) {
-    ++answer_count_;
-    if (answer.item.revision == 0) return;
-    const auto vote =
-        std::ranges::find_if(votes_, [&](const Vote& entry) { return entry.newest.history == answer.history; });
-    if (vote == votes_.end()) return votes_.push_back({answer, 1});
-    ++vote->endpoint_count;
-    if (answer.item.revision > vote->newest.item.revision) vote->newest = answer;
-  }
+// A generator with a seed would repeat its numbers after the restore of a memory snapshot.
+uint64_t draw_attempt_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1)(device);
+}
 
-  // A majority includes a current endpoint if only one is outdated, and does not wait for a silent minority. If the
-  // answers differ in their history, only a majority for one of them ends the survey early.
-  bool is_decided(size_t endpoint_count) const {
-    return !votes_.empty() &&
-           2 * (votes_.size() == 1 ? answer_count_ : get_leading_vote().endpoint_count) > endpoint_count;
-  }
-
-  NewestItem select_newest_item() const { return votes_.empty() ? NewestItem() : get_leading_vote().newest; }
-
- private:
-  struct Vote {
-    NewestItem newest;
-    size_t endpoint_count = 0;
+std::function<TransactionResult(Endpoint&)> make_attempt(const EtcdOptions& options, const MetadataCall& call) {
+  return [&options, make_transaction = call.make_transaction](Endpoint& endpoint) {
+    const uint64_t attempt_id = draw_attempt_id();
+    TransactionResult result = post_transaction(endpoint, options, make_transaction(attempt_id));
+    result.attempt_id = attempt_id;
+    return result;
   };
+}
 
-  // The history that answered first wins a tie.
-  const Vote& get_leading_vote() const { return *std::ranges::max_element(votes_, {}, &Vote::endpoint_count); }
+struct RankedEndpoint {
+  DataRank rank;
+  const Endpoint* endpoint = nullptr;
+};
 
-  std::vector<Vote> votes_;
-  size_t answer_count_ = 0;
+struct EndpointSurvey {
+  RankedEndpoint newest;  // The first answer wins a tie.
+  size_t answer_count = 0;
+
+  void add_answer(const RankedEndpoint& answer) {
+    if (answer_count++ == 0 || answer.rank > newest.rank) newest = answer;
+  }
+  // A majority includes a current endpoint if only one is outdated, and does not wait for a silent minority.
+  bool is_decided(size_t endpoint_count) const {
+    return newest.rank != DataRank() && 2 * answer_count > endpoint_count;
+  }
 };
 
 }  // namespace
 
 struct MetadataClient::Components {
   Components(asio::io_context& io_context, EtcdOptions etcd_options)
-      : options(std::move(etcd_options)), gateway(io_context, options), batcher(io_context, options, gateway) {}
+      : options(std::move(etcd_options)), gateway(io_context, options) {}
 
   const EtcdOptions options;
-  const std::string allocation_token = draw_token();
   Gateway gateway;
-  SwapBatcher batcher;
 };
 
 MetadataClient::MetadataClient(asio::io_context& io_context, EtcdOptions options)
@@ -58,71 +56,43 @@ MetadataClient::MetadataClient(asio::io_context& io_context, EtcdOptions options
 
 MetadataClient::~MetadataClient() = default;
 
-void MetadataClient::select_newest_endpoint(const std::string& preferred_key, Callback<NewestItem> callback) {
+void MetadataClient::run_transaction(const MetadataCall& call, Callback<TransactionResult> callback) {
   const EtcdOptions& options = components_->options;
+  const Duration hedge_delay =
+      is_write(call.make_transaction(/*attempt_id=*/1)) ? options.write_hedge_delay : options.read_hedge_delay;
+  components_->gateway.run_operation<TransactionResult>(
+      make_attempt(options, call),
+      [is_expected = call.is_expected](const TransactionResult& result) { return !is_expected || is_expected(result); },
+      hedge_delay, std::move(callback));
+}
+
+void MetadataClient::run_on_newest_endpoint(DataRanker rank_data, const MetadataCall& call,
+                                            Callback<TransactionResult> callback) {
+  const EtcdOptions& options = components_->options;
+  Gateway& gateway = components_->gateway;
   const auto survey = std::make_shared<EndpointSurvey>();
-  components_->gateway.run_operation<NewestItem>(
-      [&options, preferred_key](Endpoint& endpoint) { return read_newest_item(endpoint, options, preferred_key); },
-      [&options, survey](const NewestItem& answer) {
+  gateway.run_operation<RankedEndpoint>(
+      [&options, rank_data = std::move(rank_data)](Endpoint& endpoint) {
+        return RankedEndpoint{rank_data(std::bind_front(post_transaction, std::ref(endpoint), std::cref(options))),
+                              &endpoint};
+      },
+      [&options, survey](const RankedEndpoint& answer) {
         survey->add_answer(answer);
         return survey->is_decided(options.endpoints.size());
       },
       options.read_hedge_delay,
-      [this, survey, callback = std::move(callback)](const std::optional<NewestItem>& answer) {
-        const NewestItem newest = survey->select_newest_item();
-        components_->gateway.prefer_endpoint(newest.endpoint_url);
-        callback(answer ? std::optional(newest) : std::nullopt);
+      [&gateway, survey, attempt = make_attempt(options, call),
+       callback = std::move(callback)](const std::optional<RankedEndpoint>& answer) {
+        if (!answer) return callback(std::nullopt);
+        gateway.prefer_endpoint(*survey->newest.endpoint);
+        gateway.run_single_attempt<TransactionResult>(attempt, callback);
       });
-}
-
-void MetadataClient::allocate_node_id(const std::string& node_name, const std::string& preferred_key,
-                                      Callback<NodeIdAllocation> callback) {
-  auto increment_counter = [this, node_name, callback = std::move(callback)](const std::optional<NewestItem>& witness) {
-    if (!witness) return callback(std::nullopt);
-    const EtcdOptions& options = components_->options;
-    const AllocationProof proof{node_name, components_->allocation_token};
-    // A duplicate request would skip a number, so the next endpoint is tried only after a timeout.
-    components_->gateway.run_operation<NodeIdAllocation>(
-        [&options, item = *witness, proof](Endpoint& endpoint) {
-          return increment_node_counter(endpoint, options, item, proof);
-        },
-        [](const NodeIdAllocation& /*allocation*/) { return true; }, options.write_timeout, callback);
-  };
-  select_newest_endpoint(preferred_key, std::move(increment_counter));
-}
-
-void MetadataClient::initialize_node_counter(NodeId last_node_id, Callback<HistoryId> callback) {
-  const EtcdOptions& options = components_->options;
-  components_->gateway.run_operation<HistoryId>(
-      [&options, last_node_id](Endpoint& endpoint) {
-        return etcd::initialize_node_counter(endpoint, options, last_node_id);
-      },
-      [](const HistoryId& /*history*/) { return true; }, options.write_timeout, std::move(callback));
-}
-
-void MetadataClient::read_metadata(Revision since_revision, const MetadataGuard& guard,
-                                   Callback<MetadataChanges> callback) {
-  const EtcdOptions& options = components_->options;
-  components_->gateway.run_operation<MetadataChanges>(
-      [&options, since_revision, guard](Endpoint& endpoint) {
-        return read_changes(endpoint, options, since_revision, guard);
-      },
-      [guard](const MetadataChanges& changes) {
-        return changes.history == guard.history && !changes.lacks_allocation_proof &&
-               changes.find_item(guard.witness_key).revision >= guard.witness_revision;
-      },
-      options.read_hedge_delay, std::move(callback));
-}
-
-void MetadataClient::swap_metadata(MetadataItem item, const MetadataGuard& guard, Callback<SwapResult> callback) {
-  components_->batcher.queue_swap(std::move(item), guard, std::move(callback));
 }
 
 void MetadataClient::read_space_alarm(Callback<bool> callback) {
   const EtcdOptions& options = components_->options;
-  components_->gateway.run_operation<bool>(
-      [&options](Endpoint& endpoint) { return etcd::read_space_alarm(endpoint, options); },
-      [](bool /*has_alarm*/) { return true; }, options.read_timeout, std::move(callback));
+  components_->gateway.run_single_attempt<bool>(
+      [&options](Endpoint& endpoint) { return etcd::read_space_alarm(endpoint, options); }, std::move(callback));
 }
 
 const std::string& MetadataClient::get_last_error() const { return components_->gateway.get_last_error(); }

@@ -19,7 +19,7 @@ struct EtcdOptions {
   Duration write_timeout = std::chrono::seconds(2);
   // A request that has no response after this delay is also sent to the next endpoint.
   Duration read_hedge_delay = std::chrono::milliseconds(500);
-  Duration swap_hedge_delay = std::chrono::milliseconds(50);
+  Duration write_hedge_delay = std::chrono::milliseconds(50);
 };
 
 }  // namespace coblob::etcd

@@ -11,6 +11,7 @@
 
 #include "etcd/endpoint.h"
 #include "platform/clock.h"
+#include "protocol/format/node_allocation.h"
 #include "test_etcd.h"
 
 namespace coblob::etcd {
@@ -23,6 +24,9 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Optional;
 using testing::ThrowsMessage;
+using Relation = MetadataComparison::Relation;
+using Target = MetadataComparison::Target;
+using Type = MetadataOperation::Type;
 
 // A MetadataClient whose calls wait for their results.
 class BlockingClient {
@@ -32,37 +36,52 @@ class BlockingClient {
     client.emplace(io_context, std::move(options));
   }
 
-  std::optional<MetadataChanges> read_changes(Revision since_revision) {
-    return collect_results<MetadataChanges>(
-        1, [&](size_t, auto callback) { client->read_metadata(since_revision, guard, callback); })[0];
+  std::optional<TransactionResult> run_call(MetadataCall call) {
+    return wait_for_result<TransactionResult>([&](auto callback) { client->run_transaction(call, callback); });
   }
 
-  std::vector<std::optional<MetadataItem>> swap_items(const std::vector<MetadataItem>& items) {
-    return collect_results<MetadataItem>(items.size(), [&](size_t index, auto callback) {
-      client->swap_metadata(items[index], guard, [callback](std::optional<SwapResult> result) {
-        callback(result && result->has_passed_guard ? std::optional(result->item) : std::nullopt);
-      });
-    });
+  std::optional<TransactionResult> run_transaction(const MetadataTransaction& transaction) {
+    return run_call({[transaction](uint64_t /*attempt_id*/) { return transaction; }});
   }
 
-  std::optional<MetadataItem> swap_item(const MetadataItem& item) { return swap_items({item})[0]; }
+  std::optional<std::vector<KeyState>> read_keys(const KeyRange& range = {"", "\xff"}) {
+    const auto result = run_transaction({.on_success = {{Type::kRead, range}}});
+    return result ? std::optional(result->ranges.at(0).keys) : std::nullopt;
+  }
 
-  std::vector<std::optional<NodeId>> allocate_node_ids(size_t count) {
-    return collect_results<NodeId>(count, [&](size_t, auto callback) {
-      client->allocate_node_id("node", "cluster", [this, callback](std::optional<NodeIdAllocation> allocation) {
-        if (allocation) {
-          guard.history = allocation->history;
-          allocation_proof = allocation->proof;
-        }
-        callback(allocation ? std::optional(allocation->id) : std::nullopt);
-      });
+  // Returns the revision, or 0 on failure.
+  Revision put_value(const std::string& key, const std::string& value) {
+    return run_transaction({.on_success = {{Type::kPut, {key}, value}}}).value_or(TransactionResult()).revision;
+  }
+
+  // Returns the key after the transaction, which stores value if the key has revision.
+  std::optional<KeyState> swap_value(const std::string& key, const std::string& value, Revision revision) {
+    const MetadataOperation read{Type::kRead, {key}};
+    const auto result =
+        run_transaction({{{.range = {key}, .number = revision}}, {{Type::kPut, {key}, value}, read}, {read}});
+    return result ? std::optional(result->ranges.back().keys.at(0)) : std::nullopt;
+  }
+
+  // An endpoint's rank is the version of the key "rank".
+  std::optional<NodeIdAllocation> allocate_node_id() {
+    const auto rank_data = [](const TransactionRunner& run) {
+      const std::vector<KeyState> keys = run({.on_success = {{Type::kRead, {"rank"}}}}).ranges[0].keys;
+      return DataRank(keys.empty() ? 0 : keys[0].version, 0);
+    };
+    const auto result = wait_for_result<TransactionResult>([&](auto callback) {
+      client->run_on_newest_endpoint(rank_data, protocol::make_allocation_call("node"), callback);
     });
+    return result ? protocol::decode_allocation("node", *result) : std::nullopt;
+  }
+
+  std::optional<bool> read_space_alarm() {
+    return wait_for_result<bool>([&](auto callback) { client->read_space_alarm(callback); });
   }
 
   // Repeats a read until it succeeds or, if expected_error is given, fails with it. Returns false on timeout.
   [[nodiscard]] bool wait_for_response(const std::string& expected_error = {}) {
     for (const Time deadline = read_clock() + 60s; read_clock() < deadline; std::this_thread::sleep_for(20ms)) {
-      if (read_changes(0)) return expected_error.empty();
+      if (read_keys()) return expected_error.empty();
       if (!expected_error.empty() && client->get_last_error().find(expected_error) != std::string::npos) return true;
     }
     ADD_FAILURE() << client->get_last_error();
@@ -71,23 +90,19 @@ class BlockingClient {
 
   asio::io_context io_context;
   std::optional<MetadataClient> client;
-  MetadataGuard guard;
-  AllocationProof allocation_proof;
 
  private:
-  template <typename Result, typename Starter>
-  std::vector<std::optional<Result>> collect_results(size_t count, const Starter& start_call) {
-    std::vector<std::optional<Result>> results(count);
-    size_t finished_count = 0;
-    for (size_t index = 0; index < count; ++index) {
-      start_call(index, [&, index](std::optional<Result> result) {
-        results[index] = std::move(result);
-        ++finished_count;
-      });
-    }
-    EXPECT_EQ(finished_count, 0) << "a callback ran synchronously";
-    while (finished_count < count && io_context.run_one() > 0) continue;
-    return results;
+  template <typename Result>
+  std::optional<Result> wait_for_result(const auto& start_call) {
+    std::optional<Result> result;
+    bool is_finished = false;
+    start_call([&](std::optional<Result> value) {
+      result = std::move(value);
+      is_finished = true;
+    });
+    EXPECT_FALSE(is_finished) << "the callback ran synchronously";
+    while (!is_finished && io_context.run_one() > 0) continue;
+    return result;
   }
 
   asio::executor_work_guard<asio::io_context::executor_type> work_guard_{io_context.get_executor()};
@@ -161,80 +176,105 @@ class MetadataClientTest : public testing::TestWithParam<bool> {
 };
 INSTANTIATE_TEST_SUITE_P(UseTls, MetadataClientTest, testing::Bool());
 
-TEST_P(MetadataClientTest, SwapReturnsTheStateAfterTheTransaction) {
+TEST_P(MetadataClientTest, OperationsSeeTheEarlierOnesAndShareOneRevision) {
   const std::string key("k\0\xff", 3);
   const std::string value("\0\xfe\xff\"", 4);
-  EXPECT_THAT(client_.swap_item({key, value, 5}), Optional(FieldsAre(key, "", 0)));
-  const MetadataItem created = client_.swap_item({key, value, 0}).value();
-  EXPECT_THAT(created, FieldsAre(key, value, testing::Gt(0)));
-  EXPECT_THAT(client_.swap_item({key, "other", 0}), Optional(FieldsAre(key, value, created.revision)));
-  EXPECT_THAT(client_.swap_item({key, "", created.revision}), Optional(FieldsAre(key, "", created.revision + 1)));
-
-  const auto states = client_.swap_items({{"contended", "a"}, {key, "stale"}, {"contended", "b"}, {"contended", "c"}});
-  const auto is_winner = Optional(FieldsAre("contended", states[0].value().value, created.revision + 2));
-  EXPECT_THAT(states, ElementsAre(is_winner, Optional(FieldsAre(key, "", created.revision + 1)), is_winner, is_winner));
+  const Revision first = client_.put_value("k1", "old");
+  ASSERT_EQ(client_.put_value("k2", "deleted"), first + 1);
+  const KeyRange range = get_prefix_range("k");
+  const MetadataTransaction transaction{.on_success = {{Type::kPut, {key}, value},
+                                                       {Type::kDelete, get_prefix_range("k2")},
+                                                       {Type::kRead, range},
+                                                       {Type::kReadKeys, range, "", first + 1},
+                                                       {Type::kCount, range},
+                                                       {Type::kCount, {"absent"}}}};
+  const TransactionResult result = client_.run_transaction(transaction).value();
+  EXPECT_TRUE(result.has_succeeded);
+  EXPECT_EQ(result.revision, first + 2);
+  const auto is_empty = FieldsAre(IsEmpty(), 0);
+  EXPECT_THAT(
+      result.ranges,
+      ElementsAre(is_empty, is_empty,
+                  FieldsAre(ElementsAre(FieldsAre(key, value, first + 2, 1), FieldsAre("k1", "old", first, 1)), 0),
+                  FieldsAre(ElementsAre(FieldsAre(key, "", first + 2, 1)), 0), FieldsAre(IsEmpty(), 2), is_empty));
 }
 
-TEST_P(MetadataClientTest, ReadsOnlyLaterChangesOfItsOwnCluster) {
+TEST_P(MetadataClientTest, ComparisonsFollowTheContract) {
+  const Revision first = client_.put_value("a1", "");
+  client_.put_value("a2", "first");
+  const Revision last = client_.put_value("a2", "1\xff");
+  const KeyRange range = get_prefix_range("a");
+  const std::vector<std::pair<MetadataComparison, bool>> cases = {
+      {{{"a2"}, Target::kValue, Relation::kEqual, 0, "1\xff"}, true},
+      {{{"a2"}, Target::kValue, Relation::kEqual, 0, "1"}, false},
+      {{{"a2"}, Target::kValue, Relation::kGreater, 0, "1\xfe"}, true},
+      {{{"a1"}, Target::kValue, Relation::kEqual, 0, ""}, true},
+      {{{"absent"}, Target::kValue, Relation::kEqual, 0, ""}, false},
+      {{{"absent"}, Target::kRevision, Relation::kEqual, 0}, true},
+      {{{"absent"}, Target::kVersion, Relation::kGreater, 0}, false},
+      {{{"a1"}, Target::kRevision, Relation::kEqual, 0}, false},
+      {{{"a1"}, Target::kRevision, Relation::kEqual, first}, true},
+      {{{"a2"}, Target::kVersion, Relation::kEqual, 2}, true},
+      {{range, Target::kRevision, Relation::kLess, last + 1}, true},
+      {{range, Target::kRevision, Relation::kLess, last}, false},
+      {{get_prefix_range("b"), Target::kRevision, Relation::kEqual, 0}, true},
+  };
+  for (size_t index = 0; index < cases.size(); ++index) {
+    const auto& [comparison, is_true] = cases[index];
+    const TransactionResult result = client_.run_transaction({{comparison}, {}, {{Type::kCount, range}}}).value();
+    EXPECT_EQ(result.has_succeeded, is_true) << "case " << index;
+    EXPECT_EQ(result.ranges.size(), is_true ? 0 : 1) << "case " << index;
+  }
+}
+
+TEST_P(MetadataClientTest, ReachesOnlyTheKeysOfItsOwnCluster) {
   EtcdOptions other_options = etcd_.get_options();
   other_options.key_prefix = "/test2/";
   BlockingClient other_client(other_options);
-  ASSERT_TRUE(other_client.swap_item({"foreign", "x"}));
-  EXPECT_THAT(other_client.allocate_node_ids(1), ElementsAre(1));
-  EXPECT_THAT(client_.allocate_node_ids(5), testing::UnorderedElementsAre(1, 2, 3, 4, 5));
-
-  const Revision first = client_.swap_item({"a", "1"}).value().revision;
-  const Revision second = client_.swap_item({"b", "2"}).value().revision;
-  EXPECT_THAT(client_.read_changes(0),
-              Optional(FieldsAre(second, ElementsAre(FieldsAre("a", "1", first), FieldsAre("b", "2", second)), 5,
-                                 client_.guard.history, false, 2U, std::nullopt)));
-  EXPECT_THAT(client_.read_changes(first), Optional(FieldsAre(second, ElementsAre(FieldsAre("b", "2", second)), kNoNode,
-                                                              client_.guard.history, false, 2U, std::nullopt)));
-  EXPECT_THAT(client_.read_changes(second), Optional(FieldsAre(second, IsEmpty(), kNoNode, client_.guard.history, false,
-                                                               std::nullopt, std::nullopt)));
-  client_.guard.registration_key = "a";
-  EXPECT_THAT(client_.read_changes(second).value().registration, Optional(FieldsAre("a", "1", first)));
+  ASSERT_NE(other_client.put_value("foreign", "x"), 0);
+  EXPECT_THAT(client_.read_keys(), Optional(IsEmpty()));
+  ASSERT_TRUE(client_.run_transaction({.on_success = {{Type::kDelete, {"", "\xff"}}}}));
+  EXPECT_EQ(other_client.read_keys().value().size(), 1);
 }
 
-TEST_P(MetadataClientTest, BatchesSwapsWithinTheLimitsOfEtcd) {
-  std::vector<MetadataItem> items(2000);
-  for (size_t index = 0; index < items.size(); ++index)
-    items[index] = {std::to_string(index), std::string(index < 30 ? 100'000 : index % 100, 'x')};
-  auto states = client_.swap_items(items);
-  // The JSON gateway of etcd 3.4 rarely fails a large request. A batch that exceeds a limit fails both times.
-  if (client_.client->get_last_error().ends_with("HTTP status 500: unexpected EOF")) states = client_.swap_items(items);
-  for (size_t index = 0; index < items.size(); ++index) {
-    ASSERT_THAT(states[index], Optional(FieldsAre(items[index].key, items[index].value, testing::Gt(0))))
-        << client_.client->get_last_error();
+TEST_P(MetadataClientTest, AcceptsTheLargestTransaction) {
+  MetadataTransaction transaction;
+  for (size_t index = 0; index < kMaxTransactionOperationCount; ++index) {
+    transaction.comparisons.push_back({.range = {std::to_string(index)}, .relation = Relation::kLess, .number = 9});
+    transaction.on_success.push_back({Type::kPut, {std::to_string(index)}, std::string(4096, 'x')});
+    transaction.on_failure.push_back({Type::kRead, {std::to_string(index)}});
   }
-  const MetadataChanges changes = client_.read_changes(0).value();
-  EXPECT_EQ(changes.items.size(), items.size());
-  EXPECT_LT(changes.revision, 50);
+  auto result = client_.run_transaction(transaction);
+  // The JSON gateway of etcd 3.4 rarely fails a large request. One that exceeds a limit fails both times.
+  if (client_.client->get_last_error().ends_with("HTTP status 500: unexpected EOF"))
+    result = client_.run_transaction(transaction);
+  ASSERT_TRUE(result) << client_.client->get_last_error();
+  EXPECT_EQ(client_.read_keys().value().size(), kMaxTransactionOperationCount);
 }
 
 TEST_P(MetadataClientTest, FailsWhileEtcdIsPausedOrKilledAndRecovers) {
-  const MetadataItem item = client_.swap_item({"key", "1"}).value();
+  const Revision revision = client_.put_value("key", "1");
   BlockingClient short_timeout_client(etcd_.get_options(), 100ms);
   etcd_.signal_member(0, SIGSTOP);
   EXPECT_TRUE(short_timeout_client.wait_for_response(etcd_.get_options().endpoints[0] + ": "));
   EXPECT_THAT(short_timeout_client.client->get_last_error(), testing::ContainsRegex("no reply within 100 ms|time"));
-  EXPECT_THAT(short_timeout_client.swap_items(std::vector<MetadataItem>(100, {"key", "2"})),
-              testing::Each(testing::IsFalse()));
+  EXPECT_FALSE(short_timeout_client.swap_value("key", "2", 0));
 
   etcd_.kill_member(0);
-  EXPECT_THAT(short_timeout_client.allocate_node_ids(1), ElementsAre(std::nullopt));
+  EXPECT_FALSE(short_timeout_client.allocate_node_id());
   EXPECT_THAT(short_timeout_client.client->get_last_error(), HasSubstr("cannot connect: Connection refused"));
 
   etcd_.start_member(0);
   ASSERT_TRUE(short_timeout_client.wait_for_response());
-  EXPECT_THAT(client_.swap_item({"key", "3", item.revision}), Optional(FieldsAre("key", "3", item.revision + 1)));
+  EXPECT_THAT(client_.swap_value("key", "3", revision), Optional(FieldsAre("key", "3", revision + 1, 2)));
 }
 
 TEST_P(MetadataClientTest, DestructorInterruptsRequestsAndDiscardsCallbacks) {
   BlockingClient client(etcd_.get_options(), 1h);
-  ASSERT_TRUE(client.read_changes(0));
+  ASSERT_TRUE(client.read_keys());
   etcd_.signal_member(0, SIGSTOP);
-  client.client->read_metadata(0, {}, [](const auto&) { FAIL() << "the callback ran after the destructor"; });
+  client.client->run_transaction({[](uint64_t /*attempt_id*/) { return MetadataTransaction(); }},
+                                 [](const auto&) { FAIL() << "the callback ran after the destructor"; });
   std::this_thread::sleep_for(20ms);
   client.client.reset();
   EXPECT_GT(client.io_context.poll(), 0);
@@ -244,13 +284,14 @@ TEST(EtcdFailoverTest, ContinuesWhileAnyOneMemberIsPausedOrKilled) {
   TestEtcd etcd(3, /*use_tls=*/false);
   BlockingClient client(etcd.get_options(), 1s);
   ASSERT_TRUE(client.wait_for_response());
-  MetadataItem item{"key"};
+  KeyState last_state;
   const auto expect_swap_and_read = [&] {
-    item.value += "x";
-    std::optional<MetadataItem> state;
-    for (int attempt = 0; attempt < 30 && !state; ++attempt) state = client.swap_item(item);  // Spans an election.
-    ASSERT_THAT(state, Optional(FieldsAre("key", item.value, item.value.size() + 1))) << "each swap applies once";
-    item = *state;
+    const std::string value = last_state.value + "x";
+    std::optional<KeyState> state;
+    for (int attempt = 0; attempt < 30 && !state; ++attempt)  // Spans an election.
+      state = client.swap_value("key", value, last_state.revision);
+    ASSERT_THAT(state, Optional(FieldsAre("key", value, value.size() + 1, value.size()))) << "each swap applies once";
+    last_state = *state;
     EXPECT_TRUE(client.wait_for_response());
   };
   for (uint32_t index = 0; index < 3; ++index) {
@@ -259,79 +300,71 @@ TEST(EtcdFailoverTest, ContinuesWhileAnyOneMemberIsPausedOrKilled) {
     // A client that starts at the paused member does not wait for its timeout.
     EtcdOptions options = etcd.get_options();
     std::swap(options.endpoints[0], options.endpoints[index]);
-    EXPECT_TRUE(BlockingClient(options, 1h).swap_item({"key", "stale"}));
+    EXPECT_TRUE(BlockingClient(options, 1h).swap_value("key", "stale", 0));
     etcd.signal_member(index, SIGCONT);
   }
   etcd.kill_member(0);
   expect_swap_and_read();
 }
 
-TEST(EtcdGuardTest, SwapStoresNothingUnlessEachConditionHolds) {
+TEST(EtcdFailoverTest, EachAttemptHasANewId) {
+  TestEtcd etcd(1, /*use_tls=*/false);
+  EtcdOptions options = etcd.get_options();
+  options.endpoints.resize(3, options.endpoints[0]);
+  options.write_hedge_delay = 1h;
+  BlockingClient client(options);
+  ASSERT_TRUE(client.wait_for_response());
+  const auto make_put = [](uint64_t attempt_id) {
+    return MetadataTransaction{.on_success = {{Type::kPut, {std::to_string(attempt_id)}}}};
+  };
+  const TransactionResult result = client.run_call({make_put, [](const auto& /*result*/) { return false; }}).value();
+  EXPECT_EQ(client.read_keys().value().size(), 3);
+  EXPECT_EQ(client.read_keys({std::to_string(result.attempt_id)}).value().at(0).revision, 2) << "the first result";
+}
+
+TEST(EtcdAllocationTest, NextAllocationOfTheNameEndsTheProof) {
   TestEtcd etcd(1, /*use_tls=*/false);
   BlockingClient client(etcd.get_options());
   ASSERT_TRUE(client.wait_for_response());
-  ASSERT_THAT(client.allocate_node_ids(1), ElementsAre(1));
-  const HistoryId history = client.guard.history;
-  const Revision revision = client.swap_item({"witness", "1\xff!"}).value().revision;
-  for (const MetadataGuard& guard :
-       {MetadataGuard(), MetadataGuard{{"other", history.revision}},
-        MetadataGuard{{history.token, history.revision + 1}}, MetadataGuard{history, "witness", revision + 1},
-        MetadataGuard{history, "absent", revision}, MetadataGuard{history, "witness", revision, {}, revision - 1},
-        MetadataGuard{history, "", 0, {}, {}, "witness", "1\xfe"},
-        MetadataGuard{history, "", 0, {}, {}, "witness", "2"}, MetadataGuard{history, "", 0, {}, {}, "absent", "1"}}) {
-    client.guard = guard;
-    EXPECT_FALSE(client.swap_item({"key", "value"}));
-    EXPECT_EQ(client.read_changes(0).value().revision, revision);
-  }
-  client.guard = {history, "witness", revision, {}, revision, "witness", "1\xff"};
-  EXPECT_THAT(client.swap_item({"key", "value"}), Optional(FieldsAre("key", "value", revision + 1)));
+  const auto has_proof = [&](const NodeIdAllocation& allocation) {
+    return client.run_transaction({protocol::make_allocation_comparisons(allocation.proof)}).value().has_succeeded;
+  };
+  const NodeIdAllocation first = client.allocate_node_id().value();
+  EXPECT_EQ(first.id, 1);
+  EXPECT_TRUE(has_proof(first));
+  const NodeIdAllocation second = client.allocate_node_id().value();
+  EXPECT_EQ(second.id, 2);
+  EXPECT_FALSE(has_proof(first));
+  EXPECT_TRUE(has_proof(second));
+
+  ASSERT_TRUE(client.run_transaction({.on_success = {protocol::make_node_counter_raise(NodeId{70})}}));
+  EXPECT_GT(client.allocate_node_id().value().id, 70);
+  client.put_value("node_counter_base", "text");
+  EXPECT_FALSE(client.allocate_node_id());
 }
 
-TEST(EtcdGuardTest, SwapReplacesOnlyTheExpectedValue) {
+TEST(EtcdAllocationTest, SkipsAnEndpointThatHasLostItsData) {
   TestEtcd etcd(1, /*use_tls=*/false);
+  TestEtcd other_etcd(1, /*use_tls=*/false);
   BlockingClient client(etcd.get_options());
-  ASSERT_TRUE(client.wait_for_response());
-  const MetadataItem item = client.swap_item({"key", "current"}).value();
-  client.guard.replaced_value = "forked";
-  EXPECT_EQ(client.swap_item({"key", "successor", item.revision}), item);
-  client.guard.replaced_value = item.value;
-  EXPECT_THAT(client.swap_item({"key", "successor", item.revision}),
-              Optional(FieldsAre("key", "successor", item.revision + 1)));
-}
+  BlockingClient other_client(other_etcd.get_options());
+  ASSERT_TRUE(client.wait_for_response() && other_client.wait_for_response());
+  ASSERT_EQ(client.allocate_node_id().value().id, 1);
+  client.put_value("rank", "");
+  client.put_value("rank", "");
 
-TEST(EtcdGuardTest, OnlyAnotherDaemonReplacesTheAllocationProof) {
-  TestEtcd etcd(1, /*use_tls=*/false);
-  BlockingClient client(etcd.get_options());
-  ASSERT_TRUE(client.wait_for_response());
-  ASSERT_THAT(client.allocate_node_ids(1), ElementsAre(1));
-  client.guard.allocation_proof = client.allocation_proof;
-  ASSERT_THAT(client.allocate_node_ids(1), ElementsAre(2));
-  EXPECT_FALSE(client.read_changes(0).value().lacks_allocation_proof);
-  EXPECT_TRUE(client.swap_item({"first", "value"}));
-
-  ASSERT_THAT(BlockingClient(etcd.get_options()).allocate_node_ids(1), ElementsAre(3));
-  EXPECT_TRUE(client.read_changes(0).value().lacks_allocation_proof);
-  EXPECT_FALSE(client.swap_item({"second", "value"}));
-}
-
-TEST(EtcdGuardTest, SkipsAnEndpointThatHasLostItsData) {
-  TestEtcd etcd(1, /*use_tls=*/false);
-  TestEtcd empty_etcd(1, /*use_tls=*/false);
-  BlockingClient client(etcd.get_options());
-  BlockingClient empty_client(empty_etcd.get_options());
-  ASSERT_TRUE(client.wait_for_response() && empty_client.wait_for_response());
-  ASSERT_THAT(client.allocate_node_ids(1), ElementsAre(1));
-  ASSERT_TRUE(client.swap_item({"cluster", "1"}));
-
-  EtcdOptions options = empty_etcd.get_options();
+  EtcdOptions options = other_etcd.get_options();
   options.endpoints.push_back(etcd.get_options().endpoints.front());
-  EXPECT_THAT(BlockingClient(options).allocate_node_ids(1), ElementsAre(2));
-  BlockingClient writer(options);
-  BlockingClient reader(options);
-  writer.guard = reader.guard = client.guard;
-  EXPECT_TRUE(writer.swap_item({"key", "value"}));
-  EXPECT_EQ(reader.read_changes(0).value().items.size(), 2);
-  EXPECT_EQ(empty_client.read_changes(0).value().revision, 1);
+  EXPECT_EQ(BlockingClient(options).allocate_node_id().value().id, 2);
+  other_client.put_value("rank", "");
+  BlockingClient starting_client(options);
+  EXPECT_EQ(starting_client.allocate_node_id().value().id, 3);
+  EXPECT_EQ(starting_client.read_keys({"rank"}).value().at(0).version, 2);
+
+  const MetadataTransaction guarded_put{{{{"rank"}, Target::kVersion, Relation::kEqual, 2}}, {{Type::kPut, {"key"}}}};
+  const MetadataCall call{[&](uint64_t /*attempt_id*/) { return guarded_put; }, &TransactionResult::has_succeeded};
+  EXPECT_TRUE(BlockingClient(options).run_call(call).value().has_succeeded);
+  EXPECT_EQ(other_client.read_keys().value().size(), 1);
 }
 
 TEST(EtcdCredentialTest, RejectsCertificateOfAnotherAuthorityOrHost) {
@@ -370,15 +403,15 @@ class EtcdHandshakeTest : public testing::Test {
 };
 
 TEST_F(EtcdHandshakeTest, ReachesAMemberWhoseHandshakeExceedsTheRequestTimeout) {
-  EXPECT_EQ(client_->swap_item({"key", "value"}), std::nullopt);
+  EXPECT_EQ(client_->put_value("key", "value"), 0);
   ASSERT_TRUE(client_->wait_for_response());
-  EXPECT_THAT(direct_client_.read_changes(0).value().items, IsEmpty()) << "the failed swap was sent later";
+  EXPECT_THAT(direct_client_.read_keys(), Optional(IsEmpty())) << "the failed put was sent later";
 }
 
 TEST_F(EtcdHandshakeTest, StalledHandshakeDelaysNeitherRequestsNorTheDestructor) {
   proxy_.set_handshake_delay(1h);
   const Time start_time = read_clock();
-  while (proxy_.get_connection_count() < 3) ASSERT_FALSE(client_->read_changes(0));
+  while (proxy_.get_connection_count() < 3) ASSERT_FALSE(client_->read_keys());
   proxy_.set_handshake_delay(0s);
   EXPECT_TRUE(client_->wait_for_response());
   client_.reset();
@@ -391,8 +424,10 @@ TEST(EtcdErrorTest, NamesTheSpaceAlarmAndTheMissingGateway) {
   etcd.start_member(0, {"--quota-backend-bytes=1"});
   BlockingClient client(etcd.get_options());
   ASSERT_TRUE(client.wait_for_response());
-  EXPECT_THAT(client.allocate_node_ids(1), ElementsAre(std::nullopt));
+  EXPECT_EQ(client.read_space_alarm(), false);
+  EXPECT_FALSE(client.allocate_node_id());
   EXPECT_THAT(client.client->get_last_error(), HasSubstr("database space exceeded (etcd has its NOSPACE alarm"));
+  EXPECT_EQ(client.read_space_alarm(), true);
 
   etcd.kill_member(0);
   etcd.start_member(0, {"--enable-grpc-gateway=false"});
@@ -415,6 +450,29 @@ TEST(EtcdAddressTest, TriesEveryAddressOfAHostAndIgnoresTheProxyVariable) {
     const std::jthread server([&] { io_context.run_for(60s); });
     EXPECT_EQ(Endpoint(fmt::format("http://localhost:{}", port), std::nullopt).post_request("/", "{}", 60s), "ok");
   }
+}
+
+TEST(EtcdConnectionTest, RequestIsNotRepeatedAfterItsConnectionCloses) {
+  using asio::ip::tcp;
+  asio::io_context io_context;
+  tcp::acceptor acceptor(io_context, {asio::ip::make_address("127.0.0.1"), 0});
+  // Each connection answers its first request, and closes after the second.
+  std::function<void(asio::error_code, tcp::socket)> serve_connection = [&](asio::error_code error,
+                                                                            tcp::socket socket) {
+    std::string requests;
+    asio::read_until(socket, asio::dynamic_buffer(requests), "{}", error);
+    asio::write(socket, asio::buffer(std::string_view("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok")), error);
+    requests.clear();
+    asio::read_until(socket, asio::dynamic_buffer(requests), "{}", error);
+    acceptor.async_accept(serve_connection);
+  };
+  acceptor.async_accept(serve_connection);
+  const std::jthread server([&] { io_context.run_for(60s); });
+  Endpoint endpoint(fmt::format("http://127.0.0.1:{}", acceptor.local_endpoint().port()), std::nullopt);
+  EXPECT_EQ(endpoint.post_request("/", "{}", 60s), "ok");
+  EXPECT_THAT([&] { endpoint.post_request("/", "{}", 60s); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("closed before the reply")));
+  io_context.stop();
 }
 
 TEST(EtcdOptionsTest, ConstructorNamesTheInvalidOption) {
