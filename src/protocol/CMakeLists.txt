@@ -39,10 +39,10 @@ function(coblob_add_protocol_library name)
   target_link_libraries(${target} PUBLIC coblob_protocol_options ${argument_DEPENDS})
 endfunction()
 
-foreach(directory common format cluster quorum detector health runtime messaging metadata leases replication gateway
-                  subscriptions coherence shards failover)
+foreach(directory common format cluster quorum detector health runtime messaging metadata leases voting replication
+                  gateway subscriptions coherence shards failover)
   add_subdirectory(${directory})
 endforeach()
 
 add_library(coblob_protocol STATIC node.cpp node_components.cpp status_report.cpp)
-target_link_libraries(coblob_protocol PUBLIC coblob_protocol_failover coblob_protocol_gateway)
+target_link_libraries(coblob_protocol PUBLIC coblob_protocol_failover coblob_protocol_gateway coblob_protocol_voting)

@@ -29,6 +29,9 @@ Node::Components::Components(NodeConfig config, Environment& environment, CacheS
       metadata(context, router, saved_state, load_replicas(saved_state)),
       next_tick_time_(now) {
   context.map.set_shard_listener(std::bind_front(&Components::handle_shard_change, this));
+  context.quorum_lease.set_admission_listener([this] {
+    if (context.has_joined) leases.holder.cancel_leases();
+  });
 }
 
 std::map<ShardId, Epoch> Node::Components::load_replicas(SavedState& saved_state) {
@@ -59,14 +62,16 @@ void Node::Components::dispatch_message(NodeId sender, MessageType& message) {
   if constexpr (requires { message.sender_wall_time; }) {
     if (sender != context.config.id) context.wall_clock.record_peer_time(sender, message.sender_wall_time);
   }
-  if (!context.has_joined && !HandlerOf<MetadataSubsystem, MessageType>) return;
+  if (!context.has_joined && !HandlerOf<MetadataSubsystem, MessageType> && !HandlerOf<VotingSubsystem, MessageType>)
+    return;
   // Aggregation deadlines need the short tick interval.
   if constexpr (std::is_same_v<MessageType, LeaseReport>) last_activity_time_ = context.now;
   if constexpr (std::is_same_v<MessageType, LapseAnswer>) {
     // Any timer may be waiting for this proof.
     if (context.proofs.record_answer(sender, message)) next_tick_time_ = std::min(next_tick_time_, context.now);
   } else {
-    pass_to_handler(sender, message, messaging, metadata, leases, subscriptions, coherence, shards, gateway, failover);
+    pass_to_handler(sender, message, messaging, metadata, voting, leases, subscriptions, coherence, shards, gateway,
+                    failover);
   }
 }
 
@@ -95,8 +100,12 @@ Time Node::Components::advance() {
     coherence.sharer.run_timers();
     gateway.run_timers();
   }
+  // Reads and commits may be waiting for the quorum lease.
+  if (!std::exchange(had_quorum_lease_, context.quorum_lease.is_valid()) && had_quorum_lease_)
+    next_tick_time_ = context.now;
   const bool is_tick_due = context.now >= next_tick_time_;
   if (is_tick_due) run_timers();
+  voting.run_timers();
   metadata.run_timers();
   bool has_more_work = context.reclaimer.free_next_entries();
   has_more_work = coherence.sharer.drop_expired_copies() || has_more_work;
@@ -108,7 +117,9 @@ Time Node::Components::advance() {
   if (is_tick_due) schedule_tick(tick_interval);
   const Time resume_time = update_send_rates();
   has_more_work = subscriptions.table.deliver_pending_events() || has_more_work;
-  return has_more_work || router.has_local_messages() ? context.now : std::min(next_tick_time_, resume_time);
+  return has_more_work || router.has_local_messages()
+             ? context.now
+             : std::min({next_tick_time_, resume_time, voting.get_next_timer_time()});
 }
 
 void Node::Components::run_timers() {
@@ -118,6 +129,7 @@ void Node::Components::run_timers() {
   subscriptions.table.run_timers();
   if (!context.has_joined) return;
   leases.run_timers();
+  voting.maintenance.run_timers();
   coherence.run_timers();
   subscriptions.run_timers();
   shards.run_timers();

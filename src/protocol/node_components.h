@@ -7,6 +7,7 @@
 #include "protocol/metadata/metadata_subsystem.h"
 #include "protocol/node.h"
 #include "protocol/subscriptions/subscription_subsystem.h"
+#include "protocol/voting/voting_subsystem.h"
 
 namespace coblob::protocol {
 
@@ -40,6 +41,7 @@ class Node::Components {
   ShardSubsystem shards{context, router, messaging.resolver, leases.grantor, coherence, subscriptions.subscribers};
   GatewaySubsystem gateway{context, router};
   MetadataSubsystem metadata;
+  VotingSubsystem voting{context, router, metadata.sync, leases.tree};
   FailoverSubsystem failover{context, router, metadata.sync, shards};
   std::optional<Time> stop_time;
 
@@ -59,6 +61,7 @@ class Node::Components {
   bool is_idle() const;
 
   Time next_tick_time_;
+  bool had_quorum_lease_ = false;
   Time next_retry_time_ = kDistantPast;
   Time last_activity_time_ = context.now;
   uint64_t non_lease_message_count_ = 0;

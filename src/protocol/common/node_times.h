@@ -17,6 +17,15 @@ class NodeTimes {
   Time get_earliest_time(NodeSet nodes) const;
   // Returns the nodes whose time is min_time or later.
   NodeSet get_nodes_since(Time min_time) const;
+  // Returns the latest min_time for which get_nodes_since satisfies predicate, or kDistantPast.
+  template <typename Predicate>
+  Time find_latest_time(const Predicate& predicate) const {
+    NodeSet nodes;
+    for (const Group& group : groups_) {
+      if (predicate(nodes |= group.nodes)) return group.time;
+    }
+    return kDistantPast;
+  }
   void erase_nodes(const NodeSet& nodes);
   void erase_times_before(Time min_time);
 

@@ -9,7 +9,8 @@ Time LapseProofs::get_lapse_time(NodeId node) const {
   // A node cancels its leases before it records its stop or saves its replicas.
   if (map_.get_stopped_nodes().contains(node)) return now_;
   const auto found = inquiries_.find(node);
-  return found != inquiries_.end() ? found->second.lapse_time : kDistantPast;
+  return std::max(found != inquiries_.end() ? found->second.lapse_time : kDistantPast,
+                  quorum_lease_.get_lapse_time(node));
 }
 
 bool LapseProofs::prove_lapse(NodeId node, Time min_time, Purpose purpose) {

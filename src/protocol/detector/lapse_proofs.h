@@ -6,6 +6,7 @@
 #include "congestion/token_bucket.h"
 #include "protocol/cluster/cluster_map.h"
 #include "protocol/format/node_lease_messages.h"
+#include "protocol/quorum/quorum_lease.h"
 
 namespace coblob::protocol {
 
@@ -15,10 +16,11 @@ class LapseProofs {
   // What waits for a proof, in the order of priority.
   enum class Purpose : uint8_t { kFailover, kSettlement };
 
-  LapseProofs(const NodeConfig& config, const ClusterMap& map, const Time& now)
-      : config_(config), map_(map), now_(now) {}
+  LapseProofs(const NodeConfig& config, const ClusterMap& map, const QuorumLease& quorum_lease, const Time& now)
+      : config_(config), map_(map), quorum_lease_(quorum_lease), now_(now) {}
 
-  // Returns a time such that every lease that node requested before it is void, or kDistantPast.
+  // Returns a time such that every lease that node requested before it is void, or kDistantPast. The end of the quorum
+  // lease of a removed voter needs no guardian.
   Time get_lapse_time(NodeId node) const;
   // Returns true if get_lapse_time is after min_time. Otherwise take_due_queries returns node when an answer can help.
   bool prove_lapse(NodeId node, Time min_time, Purpose purpose = Purpose::kSettlement);
@@ -54,6 +56,7 @@ class LapseProofs {
 
   const NodeConfig& config_;
   const ClusterMap& map_;
+  const QuorumLease& quorum_lease_;
   const Time& now_;
   std::map<NodeId, Inquiry> inquiries_;
   congestion::TokenBucket query_budget_{

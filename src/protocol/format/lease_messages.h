@@ -1,6 +1,7 @@
 // Messages of the lease trees (leases/).
 #pragma once
 
+#include "protocol/format/confirmation_messages.h"
 #include "protocol/format/health_report.h"
 #include "protocol/format/record_entry.h"
 #include "protocol/format/records.h"
@@ -20,6 +21,8 @@ struct LeaseSummary {
   std::vector<ShardTerm> withheld;  // No grant for this or an earlier term.
   std::vector<LeaseExclusion> exclusions;
   std::optional<HealthReport> health;  // Only on the way to the root.
+  // They also grant quorum leases. An announcement has only the result of summarize_grants.
+  std::vector<Confirmation> confirmations;
 };
 
 struct LeaseAnnouncement {

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/codec.h"
+#include "protocol/format/confirmation_messages.h"
 #include "protocol/format/failover_messages.h"
 #include "protocol/format/heartbeat_messages.h"
 #include "protocol/format/lease_messages.h"
@@ -19,6 +20,8 @@ namespace coblob::protocol {
 
 // The order does not affect the encoding. A new type needs a kTypeId that no release has used.
 using Message = std::variant<
+    // confirmation_messages.h
+    CollectionRequest, ConfirmationRequest, ConfirmationReply,
     // failover_messages.h
     SpareRequest, SpareReply, MemoryShortage, MoveProposal,
     // heartbeat_messages.h

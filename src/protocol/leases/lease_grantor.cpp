@@ -33,6 +33,7 @@ LeaseSummary LeaseGrantor::grant_leases(uint64_t cycle, const NodeSet& requester
 
   LeaseSummary report{.cycle = cycle, .withheld = std::move(withheld)};
   report.reporters.insert(context_.config.id);
+  report.confirmations = context_.make_own_confirmation();
   report.health = context_.health.make_report();
   for (NodeDelays& delays : report.health->delays)
     delays.lossy_path_count = context_.environment.has_lost_packets(delays.node, kPacketLossInterval) ? 1 : 0;
@@ -50,6 +51,7 @@ bool LeaseGrantor::grant_direct_lease(NodeId sharer, Time ownership_time) {
 
 NodeSet LeaseGrantor::record_grants(const NodeSet& requesters, Time ownership_time) {
   NodeSet sharers = requesters & context_.map.get_readers();
+  sharers &= context_.log.get_voters_after(context_.log.get_newest_position().index).get_nodes();
   if (!listed_sharers_.contains_all(sharers)) {
     listing_times_.raise_times(sharers - listed_sharers_, context_.now);
     listed_sharers_ |= sharers;

@@ -115,7 +115,8 @@ Time LeaseHolder::get_expiry(ShardId shard) const {
 }
 
 Time LeaseHolder::get_node_deadline() const {
-  return context_.node_lease.covers_request(node_lease_start_) ? context_.node_lease.get_deadline() : kDistantPast;
+  if (!context_.node_lease.covers_request(node_lease_start_)) return kDistantPast;
+  return std::min(context_.node_lease.get_deadline(), context_.quorum_lease.get_deadline());
 }
 
 Time LeaseHolder::get_common_deadline() const {
@@ -132,7 +133,7 @@ Time LeaseHolder::get_deadline(ShardId shard) const {
 }
 
 bool LeaseHolder::needs_lease(ShardId shard) const {
-  return context_.node_lease.is_valid() && (get_node_deadline() <= context_.now ||
+  return context_.node_lease.is_valid() && (!context_.node_lease.covers_request(node_lease_start_) ||
                                             get_expiry(shard) < context_.now + context_.config.cluster.cache_lease / 2);
 }
 

@@ -7,7 +7,8 @@
 
 namespace coblob::protocol {
 
-// The sharer's side of cache leases: turns grants and the node lease into the deadlines that workers check.
+// The sharer's side of cache leases: turns grants, the node lease and the quorum lease into the deadlines that workers
+// check.
 //
 // A grant only extends a lease. If the lease of a shard has ended, the owner may have stopped tracking this node's
 // copies or may have been replaced, so the next grant first causes a revalidation.
@@ -50,6 +51,7 @@ class LeaseHolder {
   std::optional<Time> accept_grant(Time request_time);
   // Ignores the node lease and suspensions.
   Time get_expiry(ShardId shard) const;
+  // Of the node lease and the quorum lease, which all shards need.
   Time get_node_deadline() const;
   Time get_common_deadline() const;
   Time get_deadline(ShardId shard) const;

@@ -17,6 +17,7 @@ struct LeaseSubsystem {
 
   void run_timers() {
     if (!context.node_lease.is_valid()) context.detector.record_own_lapse();
+    context.quorum_lease.renew_lease();
     grantor.run_timers();
     holder.publish_deadlines();
     tree.run_timers();

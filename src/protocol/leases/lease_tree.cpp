@@ -17,6 +17,7 @@ void merge_summary(LeaseSummary& target, const LeaseSummary& source) {
   target.reporters |= source.reporters;
   target.withheld.insert(target.withheld.end(), source.withheld.begin(), source.withheld.end());
   target.exclusions.insert(target.exclusions.end(), source.exclusions.begin(), source.exclusions.end());
+  merge_confirmations(target.confirmations, source.confirmations);
   if (!target.health) target.health.emplace();
   if (source.health) target.health->merge_report(*source.health);
 }
@@ -72,7 +73,7 @@ void LeaseTree::handle_announcement(NodeId sender, LeaseAnnouncement announcemen
 }
 
 void LeaseTree::apply_summaries(Tree& tree, const LeaseAnnouncement& announcement) {
-  const Time min_report_time = context_.now - context_.config.cluster.cache_lease;
+  const Time min_report_time = context_.now - std::max(context_.config.cluster.cache_lease, kQuorumLease);
   while (!tree.cycles.empty() && tree.cycles.begin()->second.report_time < min_report_time)
     tree.cycles.erase(tree.cycles.begin());
   std::optional<Time> request_time;
@@ -81,7 +82,9 @@ void LeaseTree::apply_summaries(Tree& tree, const LeaseAnnouncement& announcemen
     if (found == tree.cycles.end()) continue;
     const Cycle& cycle = found->second;
     if (summary.reporters.contains(context_.config.id)) request_time = std::max(request_time, {cycle.report_time});
-    if (cycle.request_time) holder_.record_grants(summary, *cycle.request_time);
+    if (!cycle.request_time) continue;
+    holder_.record_grants(summary, *cycle.request_time);
+    context_.quorum_lease.record_grants(summary.confirmations, *cycle.request_time);
   }
   tree.cycles[announcement.cycle] = {context_.now, request_time};
   // The first cycles of a tree do not reach all nodes.
@@ -141,6 +144,7 @@ void LeaseTree::send_late_reports(NodeId root, Tree& tree) {
 
 void LeaseTree::send_report(NodeId root, const Tree& tree, LeaseSummary summary) {
   if (root == context_.config.id) {
+    context_.tally.record_confirmations(summary.confirmations);
     const auto target = std::ranges::find(own_summaries_, summary.cycle, &LeaseSummary::cycle);
     if (target != own_summaries_.end()) merge_summary(*target, summary);
     if (is_root()) add_summary(new_summaries_, std::move(summary));
@@ -197,6 +201,14 @@ void LeaseTree::update_root_role() {
   next_cycle_time_ = context_.now;
 }
 
+std::vector<NodeId> LeaseTree::get_active_roots() const {
+  std::vector<NodeId> roots;
+  for (const auto& [root, tree] : trees_) {
+    if (is_active(tree)) roots.push_back(root);
+  }
+  return roots;
+}
+
 size_t LeaseTree::count_better_roots(uint64_t min_cycle) const {
   const auto get_rank = [this](NodeId node) {
     return std::pair(context_.health.is_slow(node), context_.map.get_domain_ranking().get_rank(node));
@@ -221,6 +233,8 @@ void LeaseTree::start_cycle() {
     judge_.record_report(*newest->health, newest->reporters);
   const HealthVerdict verdict = judge_.make_verdict();
 
+  for (LeaseSummary& summary : new_summaries_)
+    summary.confirmations = summarize_grants(context_.log, std::move(summary.confirmations));
   // Its own request would be void. If this node can only send, that request would keep it a lease holder everywhere.
   if (!context_.node_lease.is_valid()) {
     for (LeaseSummary& summary : new_summaries_) summary.reporters.erase(context_.config.id);
@@ -233,6 +247,7 @@ void LeaseTree::start_cycle() {
   const auto group_size =
       node_count < context_.config.relay_min_sharers ? node_count : std::lround(std::ceil(std::sqrt(node_count)));
   // A leader that is still connecting to its group is late, and a new one would have to start again.
+  groups_.clear();
   NodeSet kept_leaders = std::exchange(leaders_, {});
   if (!context_.environment.are_handshakes_late()) kept_leaders = {};
   for (ptrdiff_t start = 0; start < node_count; start += group_size) {
@@ -261,6 +276,7 @@ void LeaseTree::announce_cycle(NodeId leader, const std::vector<NodeId>& group, 
   announcement.summaries = filter_summaries(new_summaries_, announcement.children);
   announcement.verdict = verdict;
   announcement.children.erase(leader);
+  groups_.push_back({leader, announcement.children});
   const auto has_reported = [leader](const LeaseSummary& summary) { return summary.reporters.contains(leader); };
   if (!own_summaries_.empty() && std::ranges::none_of(own_summaries_, has_reported)) router_.report_late_answer(leader);
   router_.send_message(leader, std::move(announcement));

@@ -1,12 +1,15 @@
 #pragma once
 
+#include <span>
+
 #include "protocol/leases/health_judge.h"
 #include "protocol/leases/lease_holder.h"
 #include "protocol/messaging/router.h"
 
 namespace coblob::protocol {
 
-// Renews the cache leases between all pairs of nodes with a constant number of messages per node on average.
+// Renews the cache leases between all pairs of nodes, and their quorum leases, with a constant number of messages per
+// node on average.
 //
 // Three roots each run cycles over a two-level tree. In each cycle the root announces who has reported since the
 // last, and every node answers with a report. A report is both a request and a grant to the requesters named in the
@@ -15,6 +18,10 @@ namespace coblob::protocol {
 class LeaseTree {
  public:
   using ReportFactory = std::function<LeaseSummary(uint64_t cycle, const NodeSet& requesters)>;
+  struct Group {
+    NodeId leader = kNoNode;
+    NodeSet children;
+  };
 
   LeaseTree(Context& context, Router& router, LeaseHolder& holder, ReportFactory make_report)
       : context_(context), router_(router), holder_(holder), make_report_(std::move(make_report)) {}
@@ -31,7 +38,14 @@ class LeaseTree {
   void reset_timeouts() { root_vacancy_start_.reset(); }
   // Stops requesting, granting and forwarding, so that this node's leases expire.
   void leave_trees();
-  bool is_first_root() const { return is_root() && count_better_roots(0) == 0; }
+
+  bool is_member() const { return context_.has_joined && !has_left_; }
+  bool is_root() const { return next_cycle_time_ != kDistantFuture; }
+  size_t get_root_rank() const { return count_better_roots(0); }
+  bool is_first_root() const { return is_root() && get_root_rank() == 0; }
+  std::vector<NodeId> get_active_roots() const;
+  // Returns the groups of this node's last cycle, or none if it is no root.
+  std::span<const Group> get_groups() const { return is_root() ? groups_ : std::span<const Group>(); }
 
  private:
   struct Cycle {
@@ -61,7 +75,6 @@ class LeaseTree {
   void send_late_reports(NodeId root, Tree& tree);
   void send_report(NodeId root, const Tree& tree, LeaseSummary summary);
 
-  bool is_root() const { return next_cycle_time_ != kDistantFuture; }
   bool is_active(const Tree& tree) const {
     return context_.now - tree.last_announcement_time < 3 * get_cycle_interval();
   }
@@ -87,6 +100,7 @@ class LeaseTree {
   Time next_cycle_time_ = kDistantFuture;
   Time judgment_start_ = kDistantPast;  // judge_ gets no earlier report.
   uint64_t own_cycle_ = 0;
+  std::vector<Group> groups_;
   NodeSet leaders_;                          // Of the last cycle.
   uint64_t last_answered_cycle_ = 0;         // The last one that began with reports of most nodes in own_summaries_.
   std::vector<LeaseSummary> own_summaries_;  // Of the last few cycles, oldest first.

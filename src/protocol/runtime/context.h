@@ -20,7 +20,8 @@
 #include "protocol/detector/node_lease.h"
 #include "protocol/health/holder_states.h"
 #include "protocol/health/peer_health.h"
-#include "protocol/quorum/record_log.h"
+#include "protocol/quorum/confirmations.h"
+#include "protocol/quorum/quorum_lease.h"
 #include "protocol/runtime/node_status.h"
 
 namespace coblob::protocol {
@@ -86,6 +87,12 @@ struct Context {
     replica_bytes -= byte_count;
   }
 
+  // Returns none unless can_confirm is set.
+  std::vector<Confirmation> make_own_confirmation() const {
+    if (!can_confirm) return {};
+    return {{log.get_newest_position(), NodeSet({config.id})}};
+  }
+
   // Returns the responsive nodes that should take shards and relay messages.
   NodeSet get_healthy_nodes() const { return detector.get_available_nodes() - health.get_slow_nodes(); }
   // Keeps the first cause that is not empty.
@@ -112,10 +119,12 @@ struct Context {
   Environment& environment;
   Time now;  // Read after the current event was received.
   RecordLog log;
+  ConfirmationTally tally{log};
+  QuorumLease quorum_lease{config.id, log, now};
   ClusterMap map;  // The records that have taken effect.
   NodeLease node_lease{config, now};
   Guardian guardian{config.cluster, now};
-  LapseProofs proofs{config, map, now};
+  LapseProofs proofs{config, map, quorum_lease, now};
   FailureDetector detector{config, map, proofs, now};
   PeerHealth health{config, now};
   HolderStates holders{map, detector};

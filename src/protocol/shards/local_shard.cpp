@@ -131,7 +131,7 @@ void LocalShard::grant_ownership_lease(const OwnershipRequest& request, const No
 }
 
 bool LocalShard::has_read_lease() const {
-  if (read_lease_.epoch < min_read_epoch_) return false;
+  if (read_lease_.epoch < min_read_epoch_ || !context_.quorum_lease.is_valid()) return false;
   return read_lease_.epoch == get_record().epoch && context_.node_lease.covers_request(read_lease_.request_time) &&
          context_.now < read_lease_.request_time + subtract_drift(context_.config.cluster.cache_lease);
 }

@@ -53,7 +53,7 @@ ShardOwner::ShardOwner(const OwnerServices& services, ShardId shard, Replica& re
 bool ShardOwner::can_serve_reads() const {
   const ClusterSettings& settings = context_.config.cluster;
   const bool awaits_commit = replicator_.count_inherited_entries() > 0 && replicator_.can_commit_inherited_entries();
-  return has_all_data() && !awaits_commit &&
+  return has_all_data() && !awaits_commit && context_.quorum_lease.is_valid() &&
          context_.now <
              replicator_.get_ownership_time() + subtract_drift(settings.ownership_lease + settings.cache_lease);
 }
@@ -217,7 +217,8 @@ Status ShardOwner::get_write_status() const {
   // The reconfigurator starts a new epoch long before the sequence numbers run out.
   const bool has_versions =
       get_last_version() < make_version(replica_.get_log_epoch(), kMaxVersionSequence - kMaxLogEntries - 1);
-  if (!has_all_data() || record.members.size() < kReplicaCount || !has_versions) return Status::kUnavailable;
+  if (!has_all_data() || record.members.size() < kReplicaCount || !has_versions || !context_.quorum_lease.is_valid())
+    return Status::kUnavailable;
   return Status::kOk;
 }
 
@@ -291,7 +292,7 @@ void ShardOwner::handle_append_reply(NodeId sender, const AppendReply& reply) {
 }
 
 void ShardOwner::commit_entries() {
-  if (replica_.get_log().empty() || read_leases_.has_removed_holder()) return;
+  if (replica_.get_log().empty() || read_leases_.has_removed_holder() || !context_.quorum_lease.is_valid()) return;
   size_t request_count = 0;
   for (const uint64_t index = replicator_.get_committable_index(); replica_.get_commit().index < index;) {
     const bool is_inherited = replicator_.count_inherited_entries() > 0;

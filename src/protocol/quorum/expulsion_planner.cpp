@@ -1,0 +1,30 @@
+#include "protocol/quorum/expulsion_planner.h"
+
+#include <algorithm>
+
+namespace coblob::protocol {
+
+void ExpulsionPlanner::record_heard_nodes(const VoterSet& voters, const NodeSet& heard_nodes, Time now) {
+  NodeSet silent_voters = voters.is_majority(heard_nodes) ? voters.get_nodes() - heard_nodes : NodeSet();
+  end_silence(silent_voters_ - silent_voters);
+  start_times_.raise_times(silent_voters - silent_voters_, now);
+  silent_voters_ = std::move(silent_voters);
+}
+
+void ExpulsionPlanner::end_silence(const NodeSet& nodes) {
+  silent_voters_ -= nodes;
+  start_times_.erase_nodes(nodes);
+}
+
+NodeSet ExpulsionPlanner::find_silent_voters(Time max_start_time) const {
+  return silent_voters_ - start_times_.get_nodes_since(max_start_time);
+}
+
+std::vector<NodeId> ExpulsionPlanner::choose_expelled_voters(const VoterSet& voters, Time max_start_time,
+                                                             size_t max_count) const {
+  std::vector<NodeId> nodes = (find_silent_voters(max_start_time) & voters.get_nodes()).to_vector();
+  nodes.resize(std::min({nodes.size(), max_count, voters.size() - std::min(voters.size(), kMinVoterCount)}));
+  return nodes;
+}
+
+}  // namespace coblob::protocol

@@ -1,0 +1,102 @@
+#include "protocol/quorum/quorum_lease.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace coblob::protocol {
+namespace {
+
+// The announcements of three roots in a second.
+constexpr size_t kMaxEarlyGrantCount = 64;
+
+}  // namespace
+
+QuorumLease::QuorumLease(NodeId own_node, RecordLog& log, const Time& now) : own_node_(own_node), log_(log), now_(now) {
+  log.add_listener([this] { handle_log_change(); });
+}
+
+void QuorumLease::record_grants(const std::vector<Confirmation>& grants, Time request_time) {
+  if (request_time <= std::max(cancellation_time_, request_time_)) return;
+  for (const Confirmation& grant : grants) {
+    if (log_.contains(grant.position)) {
+      grant_times_.raise_times(grant.nodes, request_time);
+    } else {
+      if (early_grants_.size() == kMaxEarlyGrantCount) early_grants_.pop_front();
+      early_grants_.push_back({grant, request_time});
+    }
+  }
+  renew_lease();
+}
+
+Time QuorumLease::find_majority_time() const {
+  const auto is_majority = [this](NodeSet nodes) {
+    nodes.insert(own_node_);
+    return std::ranges::all_of(log_.get_voter_sets() | std::views::values,
+                               [&](const VoterSet& voters) { return voters.is_majority(nodes); });
+  };
+  return is_majority({}) ? now_ : grant_times_.find_latest_time(is_majority);
+}
+
+void QuorumLease::renew_lease() {
+  grant_times_.erase_times_before(now_ - kQuorumLease);
+  const Time request_time = is_voter_ ? find_majority_time() : kDistantPast;
+  if (request_time == kDistantPast) return;
+  request_time_ = std::max(request_time_, request_time);
+  deadline_ = std::max(deadline_, request_time + subtract_drift(kQuorumLease));
+}
+
+void QuorumLease::cancel_lease() {
+  cancellation_time_ = now_;
+  deadline_ = kDistantPast;
+  grant_times_ = {};
+  early_grants_.clear();
+}
+
+void QuorumLease::handle_log_change() {
+  std::erase_if(early_grants_, [this](const EarlyGrant& early) {
+    if (!log_.contains(early.grant.position)) return false;
+    grant_times_.raise_times(early.grant.nodes, early.request_time);
+    return true;
+  });
+
+  // One change can cover a readmission and another removal, so the sets before and after it do not suffice.
+  const std::optional<NodeSet> admitted_nodes = find_admitted_nodes();
+  const NodeSet& voters = log_.get_voters_after(log_.get_effective_position().index).get_nodes();
+  if (!admitted_nodes) tracking_start_ = now_;
+  removal_times_.raise_times((std::exchange(effective_voters_, voters) | admitted_nodes.value_or(NodeSet())) - voters,
+                             now_);
+  removal_times_.erase_times_before(now_ - 2 * kQuorumLease);
+  effective_index_ = log_.get_effective_position().index;
+
+  const bool was_voter = std::exchange(is_voter_, true);
+  possible_voters_ = {};
+  for (const VoterSet& set : log_.get_voter_sets() | std::views::values) {
+    possible_voters_ |= set.get_nodes();
+    is_voter_ = is_voter_ && set.contains(own_node_);
+  }
+  if (!is_voter_) deadline_ = kDistantPast;
+  if (is_voter_ && !was_voter && admission_listener_) admission_listener_();
+  renew_lease();
+}
+
+std::optional<NodeSet> QuorumLease::find_admitted_nodes() const {
+  NodeSet nodes;
+  for (uint64_t index = effective_index_ + 1; index <= log_.get_effective_position().index; ++index) {
+    const RecordEntry* entry = log_.find_entry(index);
+    if (entry == nullptr || effective_voters_.empty()) return std::nullopt;
+    for (const RecordChange& change : entry->changes) {
+      if (parse_shard_key(change.key)) continue;
+      const Record record = decode_record({change.key, change.value});
+      if (const auto* node = std::get_if<NodeRecord>(&record)) nodes.insert(node->id);
+      if (const auto* expulsion = std::get_if<ExpulsionRecord>(&record)) nodes.insert(expulsion->node);
+    }
+  }
+  return nodes;
+}
+
+Time QuorumLease::find_lease_end(NodeId node) const {
+  if (possible_voters_.contains(node) || effective_voters_.empty()) return kDistantFuture;
+  return std::max(tracking_start_, removal_times_.get_time(node)) + add_drift(kQuorumLease);
+}
+
+}  // namespace coblob::protocol

@@ -1,0 +1,80 @@
+#include "protocol/voting/voter_maintenance.h"
+
+namespace coblob::protocol {
+namespace {
+
+// Each root waits this much longer than the one before it, which may lack etcd.
+constexpr Duration kDelayPerRootRank = kMaxRetryTimeout / 2;
+
+}  // namespace
+
+void VoterMaintenance::run_timers() {
+  const VoterSet& voters = context_.log.get_voters_after(context_.log.get_newest_position().index);
+  planner_.record_heard_nodes(voters, context_.detector.get_responsive_nodes(), context_.now);
+  if (!tree_.is_root() || !context_.quorum_lease.is_valid()) {
+    probed_voters_ = {};
+    return;
+  }
+  expel_silent_voters(voters);
+  record_effect();
+}
+
+void VoterMaintenance::expel_silent_voters(const VoterSet& voters) {
+  // A node becomes unresponsive only after the responsiveness timeout, and has lost its node lease after this one.
+  const Duration timeout = std::max(context_.config.cluster.ownership_lease, 2 * context_.config.node_lease) -
+                           context_.detector.get_responsiveness_timeout();
+  const Time max_start_time = context_.now - timeout - kDelayPerRootRank * tree_.get_root_rank();
+  // The lease trees alone do not tell a failed node from a healthy one with failed group leaders.
+  const NodeSet suspects =
+      voters.size() > kMinVoterCount ? planner_.find_silent_voters(max_start_time + timeout / 2) : NodeSet();
+  if (!probed_voters_.contains_all(suspects)) {
+    collector_.probe_nodes(suspects - probed_voters_);
+    planner_.limit_silence(suspects - probed_voters_, max_start_time + timeout / 2);
+  }
+  probed_voters_ = suspects;
+  if (!can_propose()) return;
+  const std::vector<NodeId> nodes = planner_.choose_expelled_voters(voters, max_start_time, kMaxChangesPerEntry);
+  if (nodes.empty()) return;
+  std::vector<RecordChange> changes;
+  changes.reserve(nodes.size());
+  for (const NodeId node : nodes) changes.push_back(context_.log.make_expulsion_change(node, /*is_expelled=*/true));
+  propose_entry(EntryKind::kExpulsion, std::move(changes));
+}
+
+// Any entry names the effective position of its proposer. A restart of all nodes then needs no former voter.
+void VoterMaintenance::record_effect() {
+  const RecordLog& log = context_.log;
+  const uint64_t change_index = log.get_last_voter_change_index();
+  if (log.get_recorded_effective_index() >= change_index || log.get_effective_position().index < change_index)
+    return unrecorded_effect_time_.reset();
+  if (!unrecorded_effect_time_) unrecorded_effect_time_ = context_.now;
+  if (can_propose() && context_.now >= *unrecorded_effect_time_ + kDelayPerRootRank * tree_.get_root_rank())
+    propose_entry(EntryKind::kEmpty, {});
+}
+
+void VoterMaintenance::request_readmission() {
+  const RecordLog& log = context_.log;
+  const NodeId own_node = context_.config.id;
+  if (context_.quorum_lease.is_voter() || !context_.has_joined || !can_propose() ||
+      !log.get_newest_roster().contains(own_node) ||
+      log.get_voters_after(log.get_newest_position().index).contains(own_node)) {
+    return;
+  }
+  // A node that reaches only etcd would be a silent voter again.
+  if (context_.quorum_lease.find_majority_time() < context_.now - kQuorumLease / 2) return;
+  context_.write_log(LogLevel::kWarning,
+                     "this node was expelled from the voters while it was silent, and asks for readmission");
+  propose_entry(EntryKind::kReadmission, {log.make_expulsion_change(own_node, /*is_expelled=*/false)});
+}
+
+void VoterMaintenance::propose_entry(EntryKind kind, std::vector<RecordChange> changes) {
+  is_proposing_ = true;
+  sync_.propose_entry(
+      {.kind = kind, .changes = std::move(changes), .awaits_effect = false}, [this](ProposalOutcome outcome) {
+        is_proposing_ = false;
+        const bool is_answered = outcome == ProposalOutcome::kStored || outcome == ProposalOutcome::kConflict;
+        min_proposal_time_ = context_.now + (is_answered ? kIoRetryDelay : kMaxRetryTimeout);
+      });
+}
+
+}  // namespace coblob::protocol
