@@ -18,13 +18,14 @@ running_clusters = []
 def open_cluster_factory():
     with contextlib.ExitStack() as stack:
 
-        def start_cluster(binary_directory=BINARY_DIRECTORY, **options):
+        def start_cluster(binary_directory=BINARY_DIRECTORY, before_start=lambda cluster: None, **options):
             if options.get("namespaces") and os.geteuid() != 0:
                 pytest.skip("network namespaces require root")
             cluster = Cluster(stack.enter_context(tempfile.TemporaryDirectory(prefix="coblob-test-")), binary_directory)
             running_clusters.append(cluster)
             stack.callback(running_clusters.remove, cluster)
             stack.callback(cluster.destroy)
+            before_start(cluster)
             cluster.start(**options)
             return cluster
 

@@ -15,6 +15,7 @@ from support.daemon_process import write_extra_config
 from support.etcd import Etcd
 from support.placement import Placement
 from support.polling import wait_until
+from support.repair import format_names
 
 SETTINGS = {"cluster.cache_lease": "250ms"}
 # A node presumes that a silent peer is dead after at most 20 cache leases.
@@ -22,10 +23,6 @@ LONG_SILENCE_SECONDS = 6
 DELAYED_BACKFILL_SETTINGS = {"protocol.backfill_delay": "1h", "protocol.backfill_delay_min_bytes": 1}
 WORKER_USER_ID = 65534
 DAEMON_USER_ID = 54321
-
-
-def format_names(indices):
-    return [f"node{index}" for index in sorted(indices)]
 
 
 def run_refused_command(cluster, index, *arguments):
@@ -324,7 +321,14 @@ def test_only_root_and_the_user_of_the_daemon_may_discard_data(start_cluster, st
     root_socket = cluster.get_socket(scenario.survivor_index)
     for user_id, socket in [(WORKER_USER_ID, daemon.socket), (DAEMON_USER_ID, root_socket)]:
         assert run_as_user(user_id, socket, "status").returncode == 0
-        for arguments in (["accept-data-loss", "--yes"], declaration):
+        for arguments in (
+            ["accept-data-loss", "--yes"],
+            declaration,
+            [*declaration, "--force"],
+            ["create"],
+            ["repair-etcd"],
+            ["repair-etcd", "--force", "--new-cluster"],
+        ):
             result = run_as_user(user_id, socket, *arguments)
             assert result.returncode != 0
             assert "root" in result.stderr

@@ -185,6 +185,9 @@ class Cluster:
     def heal_network(self):
         self.run_dev("heal")
 
+    def create_cluster(self, index=0):
+        self.run_cli(index, "create", "--timeout=60")
+
     def wait_until_ready(self):
         self.run_dev("wait")
 

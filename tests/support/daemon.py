@@ -6,6 +6,7 @@ import re
 from pathlib import Path
 
 from support.commands import BINARY_DIRECTORY, run_command
+from support.etcd import Etcd
 from support.polling import wait_until
 
 
@@ -29,6 +30,16 @@ def remove_last_records(cluster, *indices):
     """Permit stopped nodes without a saved file to register in an etcd that lacks their last cluster."""
     for index in indices:
         get_last_record_file(cluster, index).unlink(missing_ok=True)
+
+
+def discard_cluster(cluster):
+    """Kill all nodes and remove their files and the keys in etcd, which is the documented way to start anew."""
+    if running_indices := cluster.get_running_indices():
+        cluster.kill_nodes(*running_indices)
+    Etcd(cluster).delete_keys()
+    for node in cluster.read_description()["nodes"]:
+        get_saved_file(cluster, node["index"]).unlink(missing_ok=True)
+        remove_last_records(cluster, node["index"])
 
 
 def read_saved_files(cluster, indices):

@@ -68,6 +68,11 @@ class DaemonProcess:
     def read_log(self):
         return self._log_path.read_text(errors="replace")
 
+    def run_cli(self, *arguments, **options):
+        """Run a client command once the daemon has its socket. options are those of run_command."""
+        wait_until(self.get_status, "the daemon to answer")
+        return run_coblob(*arguments, f"--socket={self.socket}", **options)
+
     def get_status(self):
         """Return the status document, or None if the daemon does not answer."""
         result = run_coblob("status", "--json", f"--socket={self.socket}", "--timeout=0.5", check=False)

@@ -77,9 +77,10 @@ class Etcd:
         for _ in range(revision - self.get_revision()):
             self._post_request("kv/put", {"key": encode_base64("unrelated")})
 
-    def activate_nospace_alarm(self):
+    def set_space_alarm(self, is_active):
         member_id = self._post_request("maintenance/status", {})["header"]["member_id"]
-        self._post_request("maintenance/alarm", {"action": "ACTIVATE", "memberID": member_id, "alarm": "NOSPACE"})
+        action = "ACTIVATE" if is_active else "DEACTIVATE"
+        self._post_request("maintenance/alarm", {"action": action, "memberID": member_id, "alarm": "NOSPACE"})
 
     def kill_member(self):
         pid = self._cluster.read_description()["etcd"][0]["pid"]

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 import shutil
 import struct
 import time
@@ -13,7 +14,7 @@ from support.daemon import get_last_record_file, get_saved_file, remove_last_rec
 from support.etcd import Etcd, Item
 from support.placement import Placement, get_required_distance, wait_until_spread
 from support.polling import wait_until
-from support.rebuild import rebuild_etcd
+from support.repair import restart_on_emptied_etcd
 
 GOLDEN_DIRECTORY = Path(__file__).parent / "golden"
 DATA_SETS = sorted(str(path.parent.relative_to(GOLDEN_DIRECTORY)) for path in GOLDEN_DIRECTORY.glob("*/*/cluster.json"))
@@ -37,17 +38,25 @@ def decode_placement(items):
     return Placement(status)
 
 
+def replace_address(item, address):
+    """Return a node record with another peer address."""
+    field = struct.pack("<I", len(address)) + address.encode()
+    value, count = re.subn(rb"(?s).\x00{3}127\.[\d.]+:\d+", lambda _: field, item.value)
+    assert count == 1, item
+    return item._replace(value=value)
+
+
 class UpgradedCluster:
     """A cluster that starts from a data set, with wall clocks that show downtime_seconds after its stop."""
 
-    def __init__(self, start_cluster, preload_library, data_set, downtime_seconds):
+    def __init__(self, start_cluster, preload_library, data_set, downtime_seconds, keeps_addresses=True):
         directory = GOLDEN_DIRECTORY / data_set
         description = json.loads((directory / "cluster.json").read_text())
         self.indices = range(description["node_count"])
         self.rows = read_json_lines(directory / "blobs.jsonl")
         self.downtime_seconds = downtime_seconds
         clock_offset = description["stop_time"] + downtime_seconds - time.time()
-        self._environment = preload_library.make_wall_clock_environment(clock_offset)
+        self.environment = preload_library.make_wall_clock_environment(clock_offset)
 
         self.cluster = start_cluster(node_count=len(self.indices), memory="64MiB")
         self.cluster.kill_nodes(*self.indices)
@@ -55,6 +64,11 @@ class UpgradedCluster:
         self.items = {
             key: Item(bytes.fromhex(row["value"]), row["revision"], row["version"]) for key, row in rows.items()
         }
+        # A node without a saved file takes over the vote of its predecessor only at the same address.
+        for index in self.indices:
+            if keeps_addresses and not (directory / f"node{index}.bin").exists():
+                key = f"metadata/nodes/node{index}"
+                self.items[key] = replace_address(self.items[key], self.cluster.get_node(index)["peer_address"])
         Etcd(self.cluster).replace_items(self.items)
         # These are from the replaced cluster.
         remove_last_records(self.cluster, *(node["index"] for node in self.cluster.read_description()["nodes"]))
@@ -63,10 +77,11 @@ class UpgradedCluster:
                 shutil.copy(path, get_saved_file(self.cluster, index))
             if (path := directory / f"node{index}-last-record.bin").exists():
                 shutil.copy(path, get_last_record_file(self.cluster, index))
-        self.start_nodes()
+        if keeps_addresses:
+            self.start_nodes()
 
     def start_nodes(self):
-        self.cluster.restart_nodes(*self.indices, environment=self._environment)
+        self.cluster.restart_nodes(*self.indices, environment=self.environment)
         self.cluster.wait_until_ready()
         self.cluster.wait_until_replicated()
 
@@ -116,11 +131,23 @@ def test_values_and_versions_are_intact(start_cluster, preload_library, data_set
 
 
 @pytest.mark.parametrize("data_set", [data_set for data_set in DATA_SETS if data_set.endswith("/planned_stop")])
-def test_upgraded_cluster_survives_a_rebuild_of_etcd(start_cluster, preload_library, data_set):
+def test_upgraded_cluster_survives_a_repair_of_etcd(start_cluster, preload_library, data_set):
     upgrade = UpgradedCluster(start_cluster, preload_library, data_set, downtime_seconds=600)
     upgrade.cluster.terminate_nodes(*upgrade.indices)
-    rebuild_etcd(upgrade.cluster)
-    upgrade.start_nodes()
+    restart_on_emptied_etcd(upgrade.cluster, upgrade.indices, upgrade.environment)
+    upgrade.check_blobs(0)
+
+
+@pytest.mark.parametrize("data_set", [data_set for data_set in DATA_SETS if data_set.endswith("/stop_without_etcd")])
+def test_upgrade_without_a_crashed_voter_needs_its_declaration(start_cluster, preload_library, data_set):
+    upgrade = UpgradedCluster(start_cluster, preload_library, data_set, downtime_seconds=600, keeps_addresses=False)
+    cluster = upgrade.cluster
+    cluster.restart_nodes(0, 1, environment=upgrade.environment)
+    wait_until(lambda: cluster.get_status()["missing_voters"] == ["node2"], "node 2 to be the missing voter")
+    assert not cluster.get_status()["quorum"]["has_lease"]
+    cluster.run_cli(0, "declare-destroyed", "node2", "--force", "--timeout=60")
+    cluster.restart_nodes(2, environment=upgrade.environment)
+    cluster.wait_until_ready()
     upgrade.check_blobs(0)
 
 

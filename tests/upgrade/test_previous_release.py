@@ -13,7 +13,7 @@ from support.daemon import check_blobs, get_saved_file
 from support.daemon_process import write_extra_config
 from support.etcd import Etcd
 from support.polling import wait_until
-from support.rebuild import rebuild_etcd
+from support.repair import restart_on_emptied_etcd
 
 PREVIOUS_PEER_VERSION = 5
 PEER_VERSION = 6
@@ -83,7 +83,7 @@ def test_refused_rolling_upgrade_keeps_the_saved_file_for_the_previous_release(s
     check_cli_blobs(cluster, 0, blobs)
 
 
-def test_upgrade_by_a_full_stop_keeps_the_blobs_also_through_a_rebuild(start_cluster):
+def test_upgrade_by_a_full_stop_keeps_the_blobs_also_through_a_repair(start_cluster):
     cluster = start_cluster(PREVIOUS_BINARY_DIRECTORY)
     indices = range(5)
     blobs = store_cli_blobs(cluster, blob_count=100)
@@ -92,8 +92,7 @@ def test_upgrade_by_a_full_stop_keeps_the_blobs_also_through_a_rebuild(start_clu
     cluster.restart_nodes(*indices)
     check_blobs(cluster.connect(timeout=60), blobs)
     cluster.terminate_nodes(*indices)
-    rebuild_etcd(cluster)
-    cluster.restart_nodes(*indices)
+    restart_on_emptied_etcd(cluster, indices)
     check_blobs(cluster.connect(indices[-1], timeout=60), blobs)
 
 

@@ -21,7 +21,7 @@ from support.daemon import get_last_record_file, get_saved_file
 from support.etcd import Etcd
 from support.placement import Placement
 from support.polling import wait_until
-from support.rebuild import rebuild_etcd
+from support.repair import restart_on_emptied_etcd
 
 YEAR_SECONDS = 365 * 24 * 3600
 TTL_CHOICES = [None, None, 1800, 50 * YEAR_SECONDS]
@@ -222,7 +222,7 @@ def write_stop_during_restart(cluster, output_directory):
 
 
 def write_stop_after_recovery(cluster, output_directory):
-    """Six nodes after an accepted data loss and a rebuild of etcd. One is declared destroyed."""
+    """Six nodes after an accepted data loss and a repair of etcd. One is declared destroyed."""
     cluster.start(node_count=6)
     recorder = Recorder(cluster, 6)
     member_indices = next(members for members in Placement(cluster.get_status()).shard_members if 0 not in members)
@@ -236,8 +236,7 @@ def write_stop_after_recovery(cluster, output_directory):
     recorder.write_unusual_blobs()
 
     cluster.terminate_nodes(*range(6))
-    rebuild_etcd(cluster)
-    cluster.restart_nodes(*range(6))
+    restart_on_emptied_etcd(cluster, range(6))
     recorder.wait_until_recovered()
     recorder.write_generation()
     cluster.kill_nodes(5)
