@@ -12,5 +12,9 @@ follow from that and were checked against etcd 3.4.23 in `tests/etcd`. The alter
 | A member without quorum | Linearizable reads, which fail there. | Serializable reads succeed with old data, so the client never moves on. |
 | Dense node IDs | The `version` of a counter key, not hedged. | The revision is sparse. |
 
+Since the record log, the client only sends flat transactions that the protocol builds, so the first row is history: one entry now
+carries up to 96 records. The log requires that no attempt is sent twice, because the copies could reach two branches of etcd with one ID.
+libcurl silently repeats a request whose reused connection closes before the reply. Its pre-request callback now aborts that repetition.
+
 cpp-httplib built with `select` cannot use descriptors above 1,023, which a daemon with 1,000 peers has. Debian's
 library imports `poll` and not `select`.
