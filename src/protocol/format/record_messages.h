@@ -15,6 +15,7 @@ struct RecordNotice {
   static constexpr TrafficClass kTrafficClass = TrafficClass::kUrgent;
 
   RecordPositions sender_positions;
+  uint64_t etcd_index = 0;  // The receiver reads etcd unless it has the entries up to this one.
 };
 
 struct RecordRequest {
@@ -52,7 +53,6 @@ struct SwapReply {
   static constexpr uint8_t kTypeId = 64;
   static constexpr TrafficClass kTrafficClass = TrafficClass::kUrgent;
 
-  uint64_t id = 0;
   RecordPositions sender_positions;
 };
 

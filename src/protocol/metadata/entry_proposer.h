@@ -16,15 +16,15 @@ class EntryProposer {
 
   void propose_entry(Proposal proposal, ProposalCallback callback);
   void handle_request(NodeId sender, SwapRequest request);
-  void handle_reply(NodeId sender, const SwapReply& reply);
+  void handle_reply(NodeId sender);
   void run_timers();
-  bool has_due_work() const { return has_due_work_; }
+  bool has_due_work() const { return has_log_changed_ || writer_.has_due_work(); }
 
  private:
   struct PendingProposal {
     Proposal proposal;
     ProposalCallback callback;
-    RecordPositions base;
+    RecordPosition base;
     uint64_t searched_index = 0;             // No entry up to this one has the changes.
     std::optional<RecordPosition> position;  // Of the entry that has them.
     std::optional<EtcdLogWriter::Result> direct_result;
@@ -46,8 +46,7 @@ class EntryProposer {
   EtcdLogWriter writer_;
   std::mt19937_64 random_ = context_.make_random_generator("entry_proposer");
   std::map<uint64_t, PendingProposal> proposals_;
-  bool has_due_work_ = false;
-  Time next_check_time_ = kDistantPast;
+  bool has_log_changed_ = false;  // Since the last call of run_timers.
   std::set<std::pair<NodeId, uint64_t>> served_requests_;  // Those with a transaction in flight for another node.
   NodeId proxy_ = kNoNode;                                 // Gets the SwapRequests.
   Time proxy_deadline_ = kDistantFuture;                   // It is replaced unless it answers by then.

@@ -12,6 +12,7 @@
 
 namespace coblob::protocol {
 
+inline constexpr const char* kLogLocationKey = "log_location";
 // Leaves room for the other comparisons and operations of a transaction.
 inline constexpr size_t kMaxChangesPerEntry = 96;
 // etcd refuses a request of more than 1.5 MiB.
@@ -32,7 +33,7 @@ struct EtcdLogAnchor {
   uint64_t base_index = 0;  // Of the entry at position.
 };
 
-// What each transaction tells about the log.
+// The log as a transaction has found it.
 struct EtcdLogState {
   std::optional<EtcdLogLocation> location;  // nullopt if it is malformed.
   // The rest is valid only if location is that of the anchor.
@@ -81,12 +82,18 @@ std::vector<MetadataTransaction> make_trim_transactions(const EtcdLogAnchor& anc
                                                         uint64_t first_kept_index);
 
 // Returns the transactions that store image under the prefix of copy_id, in order. Each fails unless the previous one
-// was applied. The last one switches from current_location to the copy, deletes the other copies, and runs
-// switch_operations. current_location is the value of that key, or empty if it is absent.
+// was applied. The last one switches to the copy, deletes the other copies, and runs
+// switch_operations. location_revision is that of kLogLocationKey, or 0.
 std::vector<MetadataTransaction> make_copy_transactions(const RecordLogImage& image, uint64_t copy_id,
-                                                        const std::string& current_location,
+                                                        Revision location_revision,
                                                         const std::vector<MetadataOperation>& switch_operations);
 
-inline constexpr const char* kLogLocationKey = "log_location";
+// True if this or an earlier attempt of one of those transactions was applied.
+bool is_copy_step_applied(const TransactionResult& result);
+
+// For a transaction that stores no new entry, so that all attempts can be equal.
+inline MetadataCall make_fixed_call(MetadataTransaction transaction) {
+  return {[transaction = std::move(transaction)](uint64_t /*attempt_id*/) { return transaction; }};
+}
 
 }  // namespace coblob::protocol

@@ -12,13 +12,18 @@ class EtcdLogReader {
  public:
   explicit EtcdLogReader(Context& context) : context_(context) {}
 
-  // listener runs after a read or a transaction of this node has added entries to the log.
+  // listener runs after a read or a transaction of this node has added entries to the log, or has raised
+  // get_required_index.
   void add_listener(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
   void run_timers();
   Time get_next_timer_time() const { return is_read_in_flight_ ? kDistantFuture : get_next_read_time(); }
 
   // Starts a read in the next call of run_timers, or after the read in flight.
   void request_read() { next_read_time_ = kDistantPast; }
+  // The same, unless the log reaches index first.
+  void request_index(uint64_t index);
+  // Returns the index up to which etcd is known to have entries, if this node has yet to read them.
+  uint64_t get_required_index() const { return required_index_; }
   // True once a transaction has read the whole log in etcd, and this node has adopted it up to its last entry. That
   // log contained the node's own position, or replaced its pending entries, or had trimmed them.
   bool has_adopted_log() const { return has_adopted_log_; }
@@ -33,7 +38,7 @@ class EtcdLogReader {
   EtcdLogAnchor get_anchor() const;
   // The revision of the read that gave the log its records, while it has no entry.
   Revision get_base_revision() const { return base_revision_; }
-  // Reports the state after a transaction of this node. stored_entry is its entry if it has succeeded.
+  // Reports the state before a transaction of this node. stored_entry is its entry if it has succeeded.
   void record_transaction(const EtcdLogAnchor& anchor, const EtcdLogState& state,
                           std::optional<RecordEntry> stored_entry);
 
@@ -41,7 +46,7 @@ class EtcdLogReader {
   using ResultHandler = std::function<void(const TransactionResult&, const EtcdLogState&)>;
 
   Time get_next_read_time() const { return std::min(next_read_time_, delayed_read_time_); }
-  void start_read();
+  void schedule_delayed_read();
   // Ends the read unless etcd answers from the location of anchor.
   void run_read(const EtcdLogAnchor& anchor, MetadataTransaction transaction, ResultHandler handle_result);
   void poll_head();
@@ -50,6 +55,7 @@ class EtcdLogReader {
   void adopt_image(const EtcdLogAnchor& anchor, RecordLogImage image, Revision revision);
   // problem is empty if this node follows etcd.
   void finish_read(std::string problem);
+  void schedule_next_read();
   void notify_listeners();
   void check_isolation();
   Duration draw_poll_interval();
@@ -60,16 +66,14 @@ class EtcdLogReader {
   EtcdLogTrimmer trimmer_{context_};
   EtcdLogLocation location_;
   RecordPosition etcd_head_;
-  uint64_t required_index_ = 0;  // The highest index that a transaction of this node has seen in etcd.
-  // The newest position and the head of etcd with which read_image last found a problem.
-  std::optional<std::pair<RecordPosition, RecordPosition>> rejected_positions_;
-  Time rejection_expiry_ = kDistantPast;
+  uint64_t required_index_ = 0;
   Revision base_revision_ = 0;
   uint64_t read_count_ = 0;
   bool has_adopted_log_ = false;
   std::string problem_;
 
   bool is_read_in_flight_ = false;
+  bool has_followed_location_ = false;  // In the current read.
   RecordPosition read_start_position_;
   Time next_read_time_ = kDistantPast;
   Time delayed_read_time_ = kDistantFuture;

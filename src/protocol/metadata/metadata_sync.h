@@ -48,6 +48,8 @@ class MetadataSync {
 
  private:
   void apply_changed_records();
+  // unreadable is null if the record is readable.
+  void record_readability(const std::string& key, const UnreadableRecord* unreadable);
   void check_own_membership();
 
   Context& context_;
@@ -55,6 +57,7 @@ class MetadataSync {
   PeerLogSync peers_;
   EntryProposer proposer_;
   bool is_applying_records_ = false;
+  std::map<std::string, std::string> unreadable_causes_;  // By key.
 };
 
 }  // namespace coblob::protocol

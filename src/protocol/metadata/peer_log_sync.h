@@ -7,6 +7,12 @@
 
 namespace coblob::protocol {
 
+inline constexpr const char* kContradictionCause =
+    "its record log contradicts that of this node, and both have taken effect, so the cluster has forked";
+
+// effective_position has taken effect for a peer. True if another entry with its index has taken effect in log.
+bool contradicts_effective_entry(const RecordLog& log, const RecordPosition& effective_position);
+
 // Copies entries and the effective position between this node and its peers. A node takes neither from a peer until it
 // has adopted the log in etcd.
 class PeerLogSync {
@@ -32,14 +38,16 @@ class PeerLogSync {
 
  private:
   void record_adoption(NodeId peer, Adoption adoption);
+  void record_other_branch(NodeId peer);
   void record_contradiction(NodeId peer);
 
   Context& context_;
   Router& router_;
   const EtcdLogReader& reader_;
   Time next_request_time_ = kDistantPast;
-  std::map<NodeId, Time> branch_times_;  // When each peer last had another branch.
-  std::map<NodeId, Time> retry_times_;   // Before which a peer whose entries were useless gets no request.
+  std::map<NodeId, Time> retry_times_;  // Before which a peer that has not advanced the log gets no request.
+  NodeId other_branch_peer_ = kNoNode;
+  Time other_branch_time_ = kDistantPast;
   NodeSet contradicting_peers_;
 };
 

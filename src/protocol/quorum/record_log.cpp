@@ -35,6 +35,13 @@ uint64_t hash_record(const std::string& key, const std::string& value) {
   return XXH3_64bits_withSeed(value.data(), value.size(), hash_key(key));
 }
 
+// A log that was copied from a peer starts at its effective position, so its first index is no bound.
+uint64_t RecordLog::get_retention_index() const {
+  const uint64_t effective_index = positions_.effective.index;
+  const uint64_t expired_count = effective_index - std::min<uint64_t>(effective_index, kRetainedEntryCount);
+  return std::max<uint64_t>(std::min(std::max(trimmed_index_, expired_count) + 1, recorded_effective_index_), 1);
+}
+
 const RecordEntry* RecordLog::find_entry(uint64_t index) const {
   return index >= get_first_index() && index <= positions_.newest.index ? &entries_[index - get_first_index()]
                                                                         : nullptr;
@@ -136,7 +143,9 @@ Adoption RecordLog::adopt_image(RecordLogImage image) {
       !is_valid_sequence(first_index - 1, image.entries, image.effective)) {
     return Adoption::kMalformed;
   }
-  if (first_index == 1 && !entries_.empty()) return adopt_segment({{}, std::move(image.entries), image.effective});
+  // Branches that part at the first entry can start from different records of a release before 0.5.0.
+  const bool replaces_first_entry = positions_.effective.index == 0 && image.effective.index != 0;
+  if (first_index == 1 && !entries_.empty() && !replaces_first_entry) return adopt_segment({{}, std::move(image.entries), image.effective});
   if (const RecordPosition first = entries_.empty() ? RecordPosition() : image.entries.front().position;
       !entries_.empty() && (contains(first) || first_index < get_first_index())) {
     image.entries.erase(image.entries.begin());
@@ -270,6 +279,7 @@ void RecordLog::trim_entries() {
          (positions_.effective.index - get_first_index() >= kRetainedEntryCount ||
           effective_entry_bytes_ > kMaxRetainedEntryBytes)) {
     effective_entry_bytes_ -= count_change_bytes(entries_.front());
+    trimmed_index_ = get_first_index();
     entries_.pop_front();
   }
 }

@@ -38,6 +38,8 @@ class RecordLog {
   bool has_pending_entries() const { return positions_.newest != positions_.effective; }
   // Returns the index of the oldest retained entry, or 1 if there is none.
   uint64_t get_first_index() const { return entries_.empty() ? 1 : entries_.front().position.index; }
+  // Returns the index of the oldest entry that etcd must keep, as far as this node knows.
+  uint64_t get_retention_index() const;
   // Returns null if the entry has been trimmed or is not held yet.
   const RecordEntry* find_entry(uint64_t index) const;
   // False for a trimmed position, whose ID is unknown. True for index 0.
@@ -117,6 +119,7 @@ class RecordLog {
   RecordPositions notified_positions_;
   std::deque<RecordEntry> entries_;
   size_t effective_entry_bytes_ = 0;
+  uint64_t trimmed_index_ = 0;  // Of the last entry that trim_entries has removed.
   uint64_t recorded_effective_index_ = 0;
   std::map<std::string, StoredValue> records_;          // At the effective position.
   std::map<std::string, StoredValue> pending_records_;  // The newest value of each key that a pending entry changes.
