@@ -70,7 +70,6 @@ void EtcdLogReader::record_transaction(const EtcdLogAnchor& anchor, const EtcdLo
   // A failover has many writers, and each would read the entries of all others. The roots read them instead.
   required_index_ = std::max(required_index_, head_index);
   schedule_delayed_read();
-  notify_listeners();
 }
 
 void EtcdLogReader::request_index(uint64_t index) {

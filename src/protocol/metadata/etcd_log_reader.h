@@ -12,8 +12,7 @@ class EtcdLogReader {
  public:
   explicit EtcdLogReader(Context& context) : context_(context) {}
 
-  // listener runs after a read or a transaction of this node has added entries to the log, or has raised
-  // get_required_index.
+  // listener runs after a read or a transaction of this node has added entries to the log.
   void add_listener(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
   void run_timers();
   Time get_next_timer_time() const { return is_read_in_flight_ ? kDistantFuture : get_next_read_time(); }
@@ -22,8 +21,10 @@ class EtcdLogReader {
   void request_read() { next_read_time_ = kDistantPast; }
   // The same, unless the log reaches index first.
   void request_index(uint64_t index);
-  // Returns the index up to which etcd is known to have entries, if this node has yet to read them.
-  uint64_t get_required_index() const { return required_index_; }
+  // Returns the index up to which etcd is known to have entries, if this node has postponed their read, or else 0.
+  uint64_t get_postponed_index() const {
+    return delayed_read_time_ > context_.now && delayed_read_time_ != kDistantFuture ? required_index_ : 0;
+  }
   // True once a transaction has read the whole log in etcd, and this node has adopted it up to its last entry. That
   // log contained the node's own position, or replaced its pending entries, or had trimmed them.
   bool has_adopted_log() const { return has_adopted_log_; }

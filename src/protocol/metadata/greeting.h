@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/metadata/metadata_sync.h"
+#include "protocol/runtime/context.h"
 
 namespace coblob::protocol {
 
@@ -9,25 +9,16 @@ struct Greeting {
   std::string node_name;
   NodeId node_id = kNoNode;
   uint64_t token = 0;
-  uint64_t cluster_id = 0;
-  HistoryId history;
-  RecordMark registration;  // Has rank 0 until the node has registered.
-  RecordMark witness;
-  Revision revision = 0;
-  uint32_t record_count = 0;  // Up to revision. No record is ever deleted.
-  uint64_t etcd_endpoints_hash = 0;
-  bool lacks_etcd = false;
-  BranchReport branch;
+  uint64_t cluster_id = 0;  // At the newest position.
+  RecordPositions positions;
+  bool is_blank = false;  // See Context::is_blank.
 };
 
-// True if this node refuses its etcd, or its last read has failed.
-bool lacks_etcd(const Context& context);
+Greeting make_greeting(const Context& context);
 
-Greeting make_greeting(const Context& context, const MetadataSync& metadata);
-
-// Returns why the IDs and revisions of the peer that sent encoded_greeting are not those of this node, or an empty
-// string. If the two follow different branches of a restored etcd, only the one with the higher revision may be able to
-// tell, so both must check. Sets Context::failure_reason if this node is the one on the restored branch.
-std::string check_greeting(Context& context, MetadataSync& metadata, NodeId peer, ByteSpan encoded_greeting);
+// Returns why this node must exchange no message with the peer that sent encoded_greeting, or an empty string. Only the
+// node with the longer log may be able to tell, so both must check. Different pending entries are no cause, because a
+// node learns from its peers which branch has taken effect.
+std::string check_greeting(const RecordLog& log, NodeId peer, ByteSpan encoded_greeting);
 
 }  // namespace coblob::protocol

@@ -11,8 +11,7 @@ struct MetadataSubsystem {
                     std::map<ShardId, Epoch> log_epochs)
       : sync(context, router), registration(context, sync, saved_state, std::move(log_epochs)) {}
 
-  // Its only field is sender_positions, which the dispatcher records for all messages.
-  void handle_message(NodeId /*sender*/, RecordNotice& /*message*/) {}
+  void handle_message(NodeId /*sender*/, RecordNotice& message) { sync.get_reader().request_index(message.etcd_index); }
   void handle_message(NodeId sender, RecordRequest& message) { sync.get_peers().handle_request(sender, message); }
   void handle_message(NodeId sender, RecordReply& message) {
     sync.get_peers().handle_reply(sender, std::move(message));
@@ -20,7 +19,7 @@ struct MetadataSubsystem {
   void handle_message(NodeId sender, SwapRequest& message) {
     sync.get_proposer().handle_request(sender, std::move(message));
   }
-  void handle_message(NodeId sender, SwapReply& message) { sync.get_proposer().handle_reply(sender, message); }
+  void handle_message(NodeId sender, SwapReply& /*message*/) { sync.get_proposer().handle_reply(sender); }
 
   void run_timers() {
     registration.run_timers();

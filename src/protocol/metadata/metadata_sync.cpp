@@ -27,12 +27,12 @@ std::string describe_declaration(const std::string& node_name) {
 MetadataSync::MetadataSync(Context& context, Router& router)
     : context_(context), reader_(context), peers_(context, router, reader_), proposer_(context, router, reader_) {
   context.log.add_listener([this] { apply_changed_records(); });
-  reader_.add_listener([this] { peers_.announce_positions(); });
 }
 
 void MetadataSync::run_timers() {
   proposer_.run_timers();
   reader_.run_timers();
+  peers_.announce_unread_entries();
 }
 
 Time MetadataSync::get_next_timer_time() const {

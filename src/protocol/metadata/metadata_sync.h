@@ -30,6 +30,7 @@ class MetadataSync {
 
   // Until this call, no record reaches the map. Afterwards each does as it takes effect.
   void start_applying_records();
+  void stop_applying_records() { is_applying_records_ = false; }
 
   // Requests the entries that peer has and this node lacks.
   void record_peer_positions(NodeId peer, const RecordPositions& positions) {

@@ -95,13 +95,15 @@ std::string PeerLogSync::describe_ignored_branch() const {
                       "' holds entries of another branch of the record log, from an etcd that was restored or copied");
 }
 
-void PeerLogSync::announce_positions() {
+void PeerLogSync::announce_unread_entries() {
+  const uint64_t index = reader_.get_postponed_index();
+  if (std::exchange(announced_index_, index) >= index) return;
   std::vector<NodeId> targets;
   for (const NodeId node : context_.map.get_root_candidates()) {
     if (node != context_.config.id && !context_.detector.has_exited(node)) targets.push_back(node);
     if (targets.size() == kAnnouncementTargetCount) break;
   }
-  router_.multicast_message(targets, RecordNotice{context_.log.get_positions(), reader_.get_required_index()});
+  router_.multicast_message(targets, RecordNotice{context_.log.get_positions(), index});
 }
 
 }  // namespace coblob::protocol

@@ -29,8 +29,8 @@ class PeerLogSync {
   bool adopt_segment(NodeId peer, const RecordSegment& segment);
   void handle_request(NodeId sender, const RecordRequest& request);
   void handle_reply(NodeId sender, RecordReply reply);
-  // Tells the best-ranked nodes about entries from etcd. Their lease trees carry the positions to all others.
-  void announce_positions();
+  // Asks the roots to read the entries that a transaction of this node has found in etcd, if it does not read them itself.
+  void announce_unread_entries();
 
   bool is_contradicting_peer(NodeId peer) const { return contradicting_peers_.contains(peer); }
   // Names a peer that has recently shown another branch than that of this node, or is empty.
@@ -48,6 +48,7 @@ class PeerLogSync {
   std::map<NodeId, Time> retry_times_;  // Before which a peer that has not advanced the log gets no request.
   NodeId other_branch_peer_ = kNoNode;
   Time other_branch_time_ = kDistantPast;
+  uint64_t announced_index_ = 0;
   NodeSet contradicting_peers_;
 };
 
