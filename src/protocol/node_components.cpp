@@ -119,7 +119,8 @@ Time Node::Components::advance() {
   has_more_work = subscriptions.table.deliver_pending_events() || has_more_work;
   return has_more_work || router.has_local_messages()
              ? context.now
-             : std::min({next_tick_time_, resume_time, voting.get_next_timer_time()});
+             : std::min(
+                   {next_tick_time_, resume_time, voting.get_next_timer_time(), metadata.sync.get_next_timer_time()});
 }
 
 void Node::Components::run_timers() {

@@ -32,14 +32,15 @@ void RecordProposer::advance_proposal(ShardId shard) {
   if (proposal.is_submitted || get_next_epoch(get_settled_epoch(context_.log, shard)) != epoch) return;
   proposal.is_submitted = true;
   RecordChange change = context_.log.make_change(encode_record(ShardUpdate{shard, 0, proposal.record}));
-  metadata_.propose_entry({EntryKind::kShardChange, {std::move(change)}}, [this, shard, epoch](ProposalOutcome outcome) {
-    const auto found = proposals_.find(shard);
-    if (found == proposals_.end() || found->second.record.epoch != epoch) return;
-    if (outcome == ProposalOutcome::kUnknown && context_.map.get_record(shard).epoch < epoch)
-      return complete_proposal(shard, false);
-    found->second.is_submitted = false;
-    advance_proposal(shard);
-  });
+  metadata_.propose_entry({EntryKind::kShardChange, {std::move(change)}},
+                          [this, shard, epoch](ProposalOutcome outcome) {
+                            const auto found = proposals_.find(shard);
+                            if (found == proposals_.end() || found->second.record.epoch != epoch) return;
+                            if (outcome == ProposalOutcome::kUnknown && context_.map.get_record(shard).epoch < epoch)
+                              return complete_proposal(shard, false);
+                            found->second.is_submitted = false;
+                            advance_proposal(shard);
+                          });
 }
 
 }  // namespace coblob::protocol

@@ -7,8 +7,9 @@ namespace {
 
 bool is_entry_of(const RecordEntry& entry, const Proposal& proposal) {
   return entry.kind == proposal.kind && entry.forced_voters == proposal.forced_voters &&
-         std::ranges::all_of(proposal.changes,
-                             [&](const RecordChange& change) { return std::ranges::count(entry.changes, change) != 0; });
+         std::ranges::all_of(proposal.changes, [&](const RecordChange& change) {
+           return std::ranges::count(entry.changes, change) != 0;
+         });
 }
 
 bool has_valid_changes(const std::vector<RecordChange>& changes) {
@@ -83,7 +84,8 @@ bool EntryProposer::continue_through_peers(uint64_t id, PendingProposal& pending
   const bool has_failed = pending.direct_result.has_value();
   if (!context_.has_joined || !pending.proposal.comparisons.empty()) return !has_failed;
   // One proposal at a time tries further proxies, so that a stalled etcd gets few copies.
-  if (context_.now < pending.request_time && (pending.request_count == 0 || context_.now < proxy_deadline_)) return true;
+  if (context_.now < pending.request_time && (pending.request_count == 0 || context_.now < proxy_deadline_))
+    return true;
   if (has_failed && pending.request_count >= kMaxRequestCount) return false;
   // An etcd that is only busy gets no copies.
   if (!has_failed && context_.now < writer_.get_last_answer_time() + kMaxRetryTimeout) return true;
@@ -116,12 +118,13 @@ void EntryProposer::handle_request(NodeId sender, SwapRequest request) {
       !served_requests_.insert(request_id).second) {
     return;
   }
-  writer_.queue_append({request.kind, std::move(request.changes), std::move(request.forced_voters), request.is_exclusive},
-                       base, [this, request_id](EtcdLogWriter::Result result) {
-                         served_requests_.erase(request_id);
-                         if (result == EtcdLogWriter::Result::kAnswered)
-                           router_.send_message(request_id.first, SwapReply{context_.log.get_positions()});
-                       });
+  writer_.queue_append(
+      {request.kind, std::move(request.changes), std::move(request.forced_voters), request.is_exclusive}, base,
+      [this, request_id](EtcdLogWriter::Result result) {
+        served_requests_.erase(request_id);
+        if (result == EtcdLogWriter::Result::kAnswered)
+          router_.send_message(request_id.first, SwapReply{context_.log.get_positions()});
+      });
 }
 
 void EntryProposer::handle_reply(NodeId sender) {

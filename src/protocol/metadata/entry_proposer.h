@@ -46,7 +46,7 @@ class EntryProposer {
   EtcdLogWriter writer_;
   std::mt19937_64 random_ = context_.make_random_generator("entry_proposer");
   std::map<uint64_t, PendingProposal> proposals_;
-  bool has_log_changed_ = false;  // Since the last call of run_timers.
+  bool has_log_changed_ = false;                           // Since the last call of run_timers.
   std::set<std::pair<NodeId, uint64_t>> served_requests_;  // Those with a transaction in flight for another node.
   NodeId proxy_ = kNoNode;                                 // Gets the SwapRequests.
   Time proxy_deadline_ = kDistantFuture;                   // It is replaced unless it answers by then.

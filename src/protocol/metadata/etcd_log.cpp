@@ -255,8 +255,8 @@ std::variant<RecordLogImage, std::string> decode_image(const EtcdLogAnchor& anch
     return "entries are missing, or have lost their order because the keys were copied one by one";
 
   const uint64_t first_index = image.entries.empty() ? 1 : image.entries.front().position.index;
-  const auto witness = std::ranges::max_element(image.entries, {},
-                                                [](const RecordEntry& entry) { return entry.base.effective.index; });
+  const auto witness =
+      std::ranges::max_element(image.entries, {}, [](const RecordEntry& entry) { return entry.base.effective.index; });
   if (witness != image.entries.end()) image.effective = witness->base.effective;
   if (first_index > std::max<uint64_t>(image.effective.index, 1))
     return absl::StrCat("the entries before index ", first_index, " are missing");

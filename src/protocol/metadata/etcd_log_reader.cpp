@@ -14,10 +14,10 @@ std::string describe_etcd_problem(std::string_view finding) {
 }
 
 std::string describe_short_log(const RecordPosition& head, const RecordPosition& own_position) {
-  return describe_etcd_problem(absl::StrCat(
-      "etcd was restored from an older state or has lost data: its record log ",
-      head.index == 0 ? "is missing" : absl::StrCat("ends with entry ", head.index), ", but this node holds entry ",
-      own_position.index));
+  return describe_etcd_problem(
+      absl::StrCat("etcd was restored from an older state or has lost data: its record log ",
+                   head.index == 0 ? "is missing" : absl::StrCat("ends with entry ", head.index),
+                   ", but this node holds entry ", own_position.index));
 }
 
 }  // namespace
@@ -113,38 +113,41 @@ void EtcdLogReader::run_read(const EtcdLogAnchor& anchor, MetadataTransaction tr
 
 void EtcdLogReader::poll_head() {
   const EtcdLogAnchor anchor = get_anchor();
-  run_read(anchor, make_poll_transaction(anchor), [this, anchor](const TransactionResult& result, const EtcdLogState& state) {
-    if (anchor.position.index == 0) return read_image();
-    if (!state.contains(anchor)) {
-      const bool is_behind = state.head.index < anchor.position.index && context_.log.contains(state.head);
-      return is_behind ? finish_read(describe_short_log(state.head, anchor.position)) : read_image();
-    }
-    if (context_.has_joined) trimmer_.record_poll(anchor, state.head.index, decode_entry_count(result));
-    if (context_.log.contains(state.head)) return finish_read("");
-    read_segment(anchor, state.anchor_revision, /*is_exhaustive=*/false);
-  });
+  run_read(anchor, make_poll_transaction(anchor),
+           [this, anchor](const TransactionResult& result, const EtcdLogState& state) {
+             if (anchor.position.index == 0) return read_image();
+             if (!state.contains(anchor)) {
+               const bool is_behind = state.head.index < anchor.position.index && context_.log.contains(state.head);
+               return is_behind ? finish_read(describe_short_log(state.head, anchor.position)) : read_image();
+             }
+             if (context_.has_joined) trimmer_.record_poll(anchor, state.head.index, decode_entry_count(result));
+             if (context_.log.contains(state.head)) return finish_read("");
+             read_segment(anchor, state.anchor_revision, /*is_exhaustive=*/false);
+           });
 }
 
 void EtcdLogReader::read_segment(const EtcdLogAnchor& anchor, Revision anchor_revision, bool is_exhaustive) {
-  run_read(anchor, make_segment_read(anchor, anchor_revision, is_exhaustive),
-           [this, anchor, anchor_revision, is_exhaustive](const TransactionResult& result, const EtcdLogState& /*state*/) {
-             const std::optional<RecordSegment> segment = decode_segment(anchor, result);
-             if (!segment && !is_exhaustive) return read_segment(anchor, anchor_revision, /*is_exhaustive=*/true);
-             const RecordPosition previous = context_.log.get_newest_position();
-             if (!segment || context_.log.adopt_segment(*segment) != Adoption::kAdopted) return read_image();
-             finish_read("");
-             if (context_.log.get_newest_position() != previous) notify_listeners();
-           });
+  run_read(
+      anchor, make_segment_read(anchor, anchor_revision, is_exhaustive),
+      [this, anchor, anchor_revision, is_exhaustive](const TransactionResult& result, const EtcdLogState& /*state*/) {
+        const std::optional<RecordSegment> segment = decode_segment(anchor, result);
+        if (!segment && !is_exhaustive) return read_segment(anchor, anchor_revision, /*is_exhaustive=*/true);
+        const RecordPosition previous = context_.log.get_newest_position();
+        if (!segment || context_.log.adopt_segment(*segment) != Adoption::kAdopted) return read_image();
+        finish_read("");
+        if (context_.log.get_newest_position() != previous) notify_listeners();
+      });
 }
 
 void EtcdLogReader::read_image() {
   const EtcdLogAnchor anchor = get_anchor();
-  run_read(anchor, make_image_read(anchor), [this, anchor](const TransactionResult& result, const EtcdLogState& /*state*/) {
-    auto image = decode_image(anchor, result);
-    if (const auto* damage = std::get_if<std::string>(&image))
-      return finish_read(describe_etcd_problem("the record log in etcd is damaged: " + *damage));
-    adopt_image(anchor, std::get<RecordLogImage>(std::move(image)), result.revision);
-  });
+  run_read(anchor, make_image_read(anchor),
+           [this, anchor](const TransactionResult& result, const EtcdLogState& /*state*/) {
+             auto image = decode_image(anchor, result);
+             if (const auto* damage = std::get_if<std::string>(&image))
+               return finish_read(describe_etcd_problem("the record log in etcd is damaged: " + *damage));
+             adopt_image(anchor, std::get<RecordLogImage>(std::move(image)), result.revision);
+           });
 }
 
 void EtcdLogReader::adopt_image(const EtcdLogAnchor& anchor, RecordLogImage image, Revision revision) {
@@ -153,10 +156,12 @@ void EtcdLogReader::adopt_image(const EtcdLogAnchor& anchor, RecordLogImage imag
   if (context_.log.adopt_image(std::move(image)) != Adoption::kAdopted) {
     return finish_read(describe_etcd_problem(
         absl::StrCat("etcd was restored from an older state or holds another cluster: its record log, which ends with "
-                     "entry ", head.index, ", does not contain entry ", anchor.position.index, " of this node")));
+                     "entry ",
+                     head.index, ", does not contain entry ", anchor.position.index, " of this node")));
   }
   const RecordPosition& newest = context_.log.get_newest_position();
-  if (head.index < anchor.position.index && newest != head) return finish_read(describe_short_log(head, anchor.position));
+  if (head.index < anchor.position.index && newest != head)
+    return finish_read(describe_short_log(head, anchor.position));
   base_revision_ = revision;
   finish_read("");
   if (newest != previous) notify_listeners();
@@ -183,8 +188,8 @@ void EtcdLogReader::schedule_next_read() {
 Duration EtcdLogReader::draw_poll_interval() {
   const auto node_count = static_cast<int64_t>(std::max(context_.log.get_newest_roster().size(), kReplicaCount));
   const int64_t starting_count = std::max<int64_t>(node_count, context_.config.expected_node_count);
-  const Duration mean = context_.has_joined || context_.has_etcd_regressed ? 250ms * node_count
-                                                                           : kIoRetryDelay + 20ms * starting_count;
+  const Duration mean =
+      context_.has_joined || context_.has_etcd_regressed ? 250ms * node_count : kIoRetryDelay + 20ms * starting_count;
   return mean / 2 + Duration(random_() % mean.count());
 }
 

@@ -32,13 +32,14 @@ void LogCopyWriter::run_next_transaction() {
   MetadataCall call = make_fixed_call(std::move(transactions_.back()));
   call.is_expected = is_copy_step_applied;
   transactions_.pop_back();
-  context_.environment.run_transaction(
-      std::move(call), [this](const std::optional<TransactionResult>& result, Time now) {
-        context_.now = now;
-        if (!result) return finish_copy(kNoAnswerFailure);
-        if (!is_copy_step_applied(*result)) return finish_copy("another repair or a restore has changed etcd meanwhile");
-        run_next_transaction();
-      });
+  context_.environment.run_transaction(std::move(call),
+                                       [this](const std::optional<TransactionResult>& result, Time now) {
+                                         context_.now = now;
+                                         if (!result) return finish_copy(kNoAnswerFailure);
+                                         if (!is_copy_step_applied(*result))
+                                           return finish_copy("another repair or a restore has changed etcd meanwhile");
+                                         run_next_transaction();
+                                       });
 }
 
 void LogCopyWriter::finish_copy(std::string failure) {

@@ -29,7 +29,8 @@ class PeerLogSync {
   bool adopt_segment(NodeId peer, const RecordSegment& segment);
   void handle_request(NodeId sender, const RecordRequest& request);
   void handle_reply(NodeId sender, RecordReply reply);
-  // Asks the roots to read the entries that a transaction of this node has found in etcd, if it does not read them itself.
+  // Asks the roots to read the entries that a transaction of this node has found in etcd, if it does not read them
+  // itself.
   void announce_unread_entries();
 
   bool is_contradicting_peer(NodeId peer) const { return contradicting_peers_.contains(peer); }

@@ -145,7 +145,8 @@ Adoption RecordLog::adopt_image(RecordLogImage image) {
   }
   // Branches that part at the first entry can start from different records of a release before 0.5.0.
   const bool replaces_first_entry = positions_.effective.index == 0 && image.effective.index != 0;
-  if (first_index == 1 && !entries_.empty() && !replaces_first_entry) return adopt_segment({{}, std::move(image.entries), image.effective});
+  if (first_index == 1 && !entries_.empty() && !replaces_first_entry)
+    return adopt_segment({{}, std::move(image.entries), image.effective});
   if (const RecordPosition first = entries_.empty() ? RecordPosition() : image.entries.front().position;
       !entries_.empty() && (contains(first) || first_index < get_first_index())) {
     image.entries.erase(image.entries.begin());
