@@ -1,7 +1,6 @@
 #include "protocol/quorum/quorum_lease.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace coblob::protocol {
 namespace {
@@ -31,8 +30,8 @@ void QuorumLease::record_grants(const std::vector<Confirmation>& grants, Time re
 Time QuorumLease::find_majority_time() const {
   const auto is_majority = [this](NodeSet nodes) {
     nodes.insert(own_node_);
-    return std::ranges::all_of(log_.get_voter_sets() | std::views::values,
-                               [&](const VoterSet& voters) { return voters.is_majority(nodes); });
+    return std::ranges::all_of(log_.get_voter_sets(),
+                               [&](const auto& entry) { return entry.second.is_majority(nodes); });
   };
   return is_majority({}) ? now_ : grant_times_.find_latest_time(is_majority);
 }
@@ -70,7 +69,7 @@ void QuorumLease::handle_log_change() {
 
   const bool was_voter = std::exchange(is_voter_, true);
   possible_voters_ = {};
-  for (const VoterSet& set : log_.get_voter_sets() | std::views::values) {
+  for (const auto& [index, set] : log_.get_voter_sets()) {
     possible_voters_ |= set.get_nodes();
     is_voter_ = is_voter_ && set.contains(own_node_);
   }

@@ -1,7 +1,5 @@
 #include "protocol/voting/confirmation_collector.h"
 
-#include <ranges>
-
 #include "protocol/leases/leader_reservation.h"
 
 namespace coblob::protocol {
@@ -182,7 +180,7 @@ ConfirmationRequest ConfirmationCollector::make_request() {
 NodeSet ConfirmationCollector::find_targets() const {
   const RecordLog& log = context_.log;
   NodeSet voters;
-  for (const VoterSet& set : log.get_voter_sets() | std::views::values) voters |= set.get_nodes();
+  for (const auto& [index, set] : log.get_voter_sets()) voters |= set.get_nodes();
   NodeSet targets = log.get_newest_roster();
   for (const NodeId voter : (voters - targets - context_.map.get_ended_nodes()).to_vector()) {
     const NodeRecord* record = log.find_node(voter);

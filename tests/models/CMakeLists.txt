@@ -1,0 +1,6 @@
+find_package(absl REQUIRED)
+
+coblob_add_test(model_test SHARD_COUNT 2 SOURCES quorum_model.cpp quorum_model_test.cpp readmission_model_test.cpp
+  LIBRARIES absl::flat_hash_set absl::strings fmt::fmt)
+# The searches are too slow without optimization.
+target_compile_options(model_test PRIVATE -O3)
