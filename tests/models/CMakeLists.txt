@@ -1,4 +1,5 @@
 find_package(absl REQUIRED)
+find_package(fmt REQUIRED)
 
 coblob_add_test(model_test SHARD_COUNT 2 SOURCES quorum_model.cpp quorum_model_test.cpp readmission_model_test.cpp
   LIBRARIES absl::flat_hash_set absl::strings fmt::fmt)

@@ -40,6 +40,8 @@ struct NodeConfig {
   ClusterSettings cluster;
   uint32_t expected_node_count = 3;  // Node::create_cluster waits for this many registrations, at least 3.
 
+  // All nodes must agree on it, so it is no option of the daemon. See journal/quorum-lease.md.
+  Duration quorum_lease = 5s;
   Duration node_lease = 750ms;    // Plus three round trips to the guardian.
   Duration drain_timeout = 10s;   // A drain that makes no progress for this long ends, and the replicas are saved.
   Duration rebalance_delay = 3s;  // How long a node must be responsive before the balancer moves shards to it.

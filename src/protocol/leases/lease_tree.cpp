@@ -73,7 +73,8 @@ void LeaseTree::handle_announcement(NodeId sender, LeaseAnnouncement announcemen
 }
 
 void LeaseTree::apply_summaries(Tree& tree, const LeaseAnnouncement& announcement) {
-  const Time min_report_time = context_.now - std::max(context_.config.cluster.cache_lease, kQuorumLease);
+  const Time min_report_time =
+      context_.now - std::max(context_.config.cluster.cache_lease, context_.config.quorum_lease);
   while (!tree.cycles.empty() && tree.cycles.begin()->second.report_time < min_report_time)
     tree.cycles.erase(tree.cycles.begin());
   std::optional<Time> request_time;

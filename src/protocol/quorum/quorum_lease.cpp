@@ -10,7 +10,8 @@ constexpr size_t kMaxEarlyGrantCount = 64;
 
 }  // namespace
 
-QuorumLease::QuorumLease(NodeId own_node, RecordLog& log, const Time& now) : own_node_(own_node), log_(log), now_(now) {
+QuorumLease::QuorumLease(const NodeConfig& config, RecordLog& log, const Time& now)
+    : config_(config), log_(log), now_(now) {
   log.add_listener([this] { handle_log_change(); });
 }
 
@@ -29,7 +30,7 @@ void QuorumLease::record_grants(const std::vector<Confirmation>& grants, Time re
 
 Time QuorumLease::find_majority_time() const {
   const auto is_majority = [this](NodeSet nodes) {
-    nodes.insert(own_node_);
+    nodes.insert(config_.id);
     return std::ranges::all_of(log_.get_voter_sets(),
                                [&](const auto& entry) { return entry.second.is_majority(nodes); });
   };
@@ -37,11 +38,11 @@ Time QuorumLease::find_majority_time() const {
 }
 
 void QuorumLease::renew_lease() {
-  grant_times_.erase_times_before(now_ - kQuorumLease);
+  grant_times_.erase_times_before(now_ - config_.quorum_lease);
   const Time request_time = is_voter_ ? find_majority_time() : kDistantPast;
   if (request_time == kDistantPast) return;
   request_time_ = std::max(request_time_, request_time);
-  deadline_ = std::max(deadline_, request_time + subtract_drift(kQuorumLease));
+  deadline_ = std::max(deadline_, request_time + subtract_drift(config_.quorum_lease));
 }
 
 void QuorumLease::cancel_lease() {
@@ -64,14 +65,14 @@ void QuorumLease::handle_log_change() {
   if (!admitted_nodes) tracking_start_ = now_;
   removal_times_.raise_times((std::exchange(effective_voters_, voters) | admitted_nodes.value_or(NodeSet())) - voters,
                              now_);
-  removal_times_.erase_times_before(now_ - 2 * kQuorumLease);
+  removal_times_.erase_times_before(now_ - 2 * config_.quorum_lease);
   effective_index_ = log_.get_effective_position().index;
 
   const bool was_voter = std::exchange(is_voter_, true);
   possible_voters_ = {};
   for (const auto& [index, set] : log_.get_voter_sets()) {
     possible_voters_ |= set.get_nodes();
-    is_voter_ = is_voter_ && set.contains(own_node_);
+    is_voter_ = is_voter_ && set.contains(config_.id);
   }
   if (!is_voter_) deadline_ = kDistantPast;
   if (is_voter_ && !was_voter && admission_listener_) admission_listener_();
@@ -95,7 +96,7 @@ std::optional<NodeSet> QuorumLease::find_admitted_nodes() const {
 
 Time QuorumLease::find_lease_end(NodeId node) const {
   if (possible_voters_.contains(node) || effective_voters_.empty()) return kDistantFuture;
-  return std::max(tracking_start_, removal_times_.get_time(node)) + add_drift(kQuorumLease);
+  return std::max(tracking_start_, removal_times_.get_time(node)) + add_drift(config_.quorum_lease);
 }
 
 }  // namespace coblob::protocol

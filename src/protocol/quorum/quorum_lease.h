@@ -9,17 +9,14 @@
 
 namespace coblob::protocol {
 
-// M in the documents. All nodes of a cluster must agree on it. See journal/quorum-lease.md.
-inline constexpr Duration kQuorumLease = 5s;
-
 // The lease without which this node reads no cached copy and does not act as an owner or answer as a backup.
 //
 // Invariant: the log holds every entry that had taken effect before get_request_time. So a node whose removal from the
-// voters has taken effect stops serving within kQuorumLease, whether or not it learns of that.
+// voters has taken effect stops serving within NodeConfig::quorum_lease, whether or not it learns of that.
 class QuorumLease {
  public:
   // Listens to log, so it must not be moved.
-  QuorumLease(NodeId own_node, RecordLog& log, const Time& now);
+  QuorumLease(const NodeConfig& config, RecordLog& log, const Time& now);
   QuorumLease(const QuorumLease&) = delete;
   QuorumLease& operator=(const QuorumLease&) = delete;
 
@@ -60,7 +57,7 @@ class QuorumLease {
   std::optional<NodeSet> find_admitted_nodes() const;
   Time find_lease_end(NodeId node) const;
 
-  const NodeId own_node_;
+  const NodeConfig& config_;
   const RecordLog& log_;
   const Time& now_;
   std::function<void()> admission_listener_;

@@ -120,7 +120,7 @@ struct Context {
   Time now;  // Read after the current event was received.
   RecordLog log;
   ConfirmationTally tally{log};
-  QuorumLease quorum_lease{config.id, log, now};
+  QuorumLease quorum_lease{config, log, now};
   ClusterMap map;  // The records that have taken effect.
   NodeLease node_lease{config, now};
   Guardian guardian{config.cluster, now};

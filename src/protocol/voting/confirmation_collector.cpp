@@ -115,9 +115,11 @@ void ConfirmationCollector::request_collection() {
 Time ConfirmationCollector::get_next_round_time() const {
   Time time = is_round_due_ ? kDistantPast : is_collector() ? retry_time_ : kDistantFuture;
   if (context_.has_joined && context_.can_confirm && is_small_cluster()) {
-    const Time renewal_time =
-        std::max(context_.quorum_lease.get_deadline(), kDistantPast + kQuorumLease) - kQuorumLease / 2;
-    time = std::min(time, std::max(renewal_time, lease_request_time_ + kResponseTimeout));
+    const Time renewal_time = context_.quorum_lease.is_valid()
+                                  ? context_.quorum_lease.get_deadline() - context_.config.quorum_lease / 2
+                                  : context_.now;
+    time = std::min(time, std::max(renewal_time,
+                                   lease_request_time_ + std::min(kResponseTimeout, context_.config.quorum_lease / 8)));
   }
   return std::max({time, min_round_time_, budget_.get_ready_time()});
 }

@@ -61,7 +61,7 @@ void VoterMaintenance::request_readmission() {
     return;
   }
   // A node that reaches only etcd would be a silent voter again.
-  if (context_.quorum_lease.find_majority_time() < context_.now - kQuorumLease / 2) return;
+  if (context_.quorum_lease.find_majority_time() < context_.now - context_.config.quorum_lease / 2) return;
   context_.write_log(LogLevel::kWarning,
                      "this node was expelled from the voters while it was silent, and asks for readmission");
   propose_entry(EntryKind::kReadmission, {log.make_expulsion_change(own_node, /*is_expelled=*/false)});
