@@ -5,6 +5,11 @@
 #include "protocol/status_report.h"
 
 namespace coblob::protocol {
+namespace {
+
+Outcome make_stopping_outcome() { return {Status::kUnavailable, "this node is stopping"}; }
+
+}  // namespace
 
 Node::Node(NodeConfig config, Environment& environment, CacheStore& cache, ValueAllocator& allocator,
            SavedState saved_state, Time now)
@@ -15,13 +20,13 @@ Node::~Node() = default;
 Time Node::advance(Time now) {
   components_->context.now = now;
   if (components_->is_running()) return components_->advance();
-  if (get_phase() == NodePhase::kDraining) components_->metadata.registration.run_timers();
-  return now + kMaxRetryTimeout / 20;
+  const Time next_time = now + kMaxRetryTimeout / 20;
+  return components_->is_stopping() ? std::min(next_time, components_->advance_stop()) : next_time;
 }
 
 bool Node::receive_frame(NodeId sender, ByteSpan frame, Time now) {
   components_->context.now = now;
-  if (!components_->is_running()) return true;
+  if (!components_->is_running() && !components_->is_stopping()) return true;
   if (!components_->router.receive_frame(sender, frame)) return false;
   components_->handle_local_messages();
   return true;
@@ -99,6 +104,8 @@ void Node::stop(Time now) {
   components.context.now = now;
   if (components.stop_time) return;
   components.stop_time = now;
+  components.metadata.sync.stop_applying_records();
+  components.leases.tree.leave_trees();
   components.leases.holder.cancel_leases();
   if (components.failover.drain) components.failover.drain->log_remaining_shards();
   const bool has_state = !components.shards.table.get_needed_incarnations().empty();
@@ -143,9 +150,22 @@ bool Node::has_loaded_unreplaced_blobs() const { return components_->shards.tabl
 
 bool Node::has_loaded_lost_blobs() const { return components_->shards.table.has_loaded_lost_blobs(); }
 
-Result<uint32_t> Node::declare_destroyed(const std::vector<std::string>& names, Time now) {
+Result<CommandProgress> Node::create_cluster(Time now) {
   components_->context.now = now;
-  return components_->failover.loss_handler.declare_destroyed(names);
+  if (!components_->is_running()) return make_stopping_outcome();
+  return components_->metadata.creation.poll_command();
+}
+
+Result<CommandProgress> Node::repair_etcd(const RepairOptions& options, Time now) {
+  components_->context.now = now;
+  if (!components_->is_running()) return make_stopping_outcome();
+  return components_->metadata.repair.poll_command(options, components_->find_missing_voters());
+}
+
+Result<CommandProgress> Node::declare_destroyed(const std::vector<std::string>& names, bool is_forced, Time now) {
+  components_->context.now = now;
+  if (!components_->is_running()) return make_stopping_outcome();
+  return components_->metadata.declaration.poll_command(names, is_forced, components_->find_missing_voters());
 }
 
 Result<uint32_t> Node::accept_data_loss(Time now) {
@@ -166,31 +186,25 @@ bool Node::has_many_silent_nodes() const { return components_->context.detector.
 
 std::string Node::get_node_name(NodeId node) const { return components_->context.map.get_node_name(node); }
 
-std::string Node::get_greeting() const {
-  return encode_object(make_greeting(components_->context, components_->metadata.sync));
-}
+std::string Node::get_greeting() const { return encode_object(make_greeting(components_->context)); }
 
 std::string Node::find_peer_fault(NodeId peer, ByteSpan greeting) {
-  return check_greeting(components_->context, components_->metadata.sync, peer, greeting);
+  return check_greeting(components_->context.log, peer, greeting);
 }
 
 uint64_t Node::get_cluster_id() const { return components_->context.map.get_cluster_id(); }
 
-const MetadataItem& Node::get_stored_record() const { return components_->metadata.registration.get_stored_item(); }
-
 NodePhase Node::get_phase() const {
   const Components& components = *components_;
   if (!get_failure_reason().empty()) return NodePhase::kFailed;
-  if (components.stop_time &&
-      (components.metadata.registration.is_node_state_stored() || components.context.has_etcd_regressed ||
-       components.context.now >= *components.stop_time + kMaxRetryTimeout)) {
-    return NodePhase::kStopped;
-  }
+  if (components.stop_time && !components.is_stopping()) return NodePhase::kStopped;
   if (components.failover.drain || components.stop_time) return NodePhase::kDraining;
   return components.context.has_joined ? NodePhase::kServing : NodePhase::kStarting;
 }
 
 const std::string& Node::get_failure_reason() const { return components_->context.failure_reason; }
+
+bool Node::needs_new_incarnation() const { return components_->context.needs_new_incarnation; }
 
 bool Node::is_rolled_back() const { return components_->context.is_rolled_back; }
 
@@ -206,6 +220,7 @@ NodeStatus Node::get_status(Time now, StatusDetail detail) {
   status.subscriptions = components.subscriptions.table.get_status();
   status.registered_prefix_count = components.subscriptions.subscribers.get_prefix_count();
   status.record_problem = components.metadata.sync.describe_problem();
+  add_quorum_status(components.context, components.metadata, components.find_missing_voters(), status);
   assess_stop(components.context, components.shards.table, status);
   status.has_etcd_regressed = components.context.has_etcd_regressed;
   status.staging_bytes = components.gateway.writes.get_pending_bytes();

@@ -48,7 +48,8 @@ class Node final : public OperationService {
   // Moves this node's shards to other nodes, as far as they can take them. Operations continue meanwhile.
   void start_drain(Time now);
   bool is_drain_finished() const;
-  // Fails all pending and later operations and ignores all later frames. The phase becomes kStopped within a second.
+  // Fails all pending and later operations and then only confirms entries of the record log. The phase becomes
+  // kStopped within a second, or within three after a complete drain.
   void stop(Time now);
   // In kStopped or kFailed: the replicas that the cluster still needs. A state without incarnations, as after a
   // complete drain or a refused start, must not replace the saved file.
@@ -89,10 +90,8 @@ class Node final : public OperationService {
   // Returns what this node sends in each handshake, and answers to a peer's Environment::probe_address.
   std::string get_greeting() const;
   // Returns why no frame or value may pass between this node and the peer that sent greeting, or an empty string.
-  // The node fails if greeting shows that it has followed a restored etcd.
   std::string find_peer_fault(NodeId peer, ByteSpan greeting);
-  uint64_t get_cluster_id() const;                // 0 until the node has read the cluster record.
-  const MetadataItem& get_stored_record() const;  // This node's own, as etcd last confirmed it.
+  uint64_t get_cluster_id() const;  // 0 until the node has read the cluster record.
   NodePhase get_phase() const;
   const std::string& get_failure_reason() const;
   // True if the node has failed only because its ID is from etcd data that has since been replaced. It never joined.

@@ -1,5 +1,7 @@
 #include "protocol/node_components.h"
 
+#include "protocol/quorum/counting.h"
+
 namespace coblob::protocol {
 namespace {
 
@@ -62,7 +64,8 @@ void Node::Components::dispatch_message(NodeId sender, MessageType& message) {
   if constexpr (requires { message.sender_wall_time; }) {
     if (sender != context.config.id) context.wall_clock.record_peer_time(sender, message.sender_wall_time);
   }
-  if (!context.has_joined && !HandlerOf<MetadataSubsystem, MessageType> && !HandlerOf<VotingSubsystem, MessageType>)
+  if ((!context.has_joined || stop_time) && !HandlerOf<MetadataSubsystem, MessageType> &&
+      !HandlerOf<VotingSubsystem, MessageType>)
     return;
   // Aggregation deadlines need the short tick interval.
   if constexpr (std::is_same_v<MessageType, LeaseReport>) last_activity_time_ = context.now;
@@ -78,7 +81,7 @@ void Node::Components::dispatch_message(NodeId sender, MessageType& message) {
 void Node::Components::handle_local_messages() {
   while (std::optional<Envelope> envelope = router.take_local_message()) {
     const NodeId sender = envelope->sender;
-    if (!is_running()) continue;
+    if (!is_running() && !is_stopping()) continue;
     if (context.map.get_ended_nodes().contains(sender)) continue;
     std::visit([&](auto& message) { dispatch_message(sender, message); }, envelope->message);
   }
@@ -121,6 +124,20 @@ Time Node::Components::advance() {
              ? context.now
              : std::min(
                    {next_tick_time_, resume_time, voting.get_next_timer_time(), metadata.sync.get_next_timer_time()});
+}
+
+Time Node::Components::advance_stop() {
+  voting.run_timers();
+  metadata.run_timers();
+  handle_local_messages();
+  has_stopped_ = metadata.registration.is_stop_complete();
+  return std::min(voting.get_next_timer_time(), metadata.sync.get_next_timer_time());
+}
+
+NodeSet Node::Components::find_missing_voters() const {
+  if (!context.can_confirm) return {};
+  return protocol::find_missing_voters(
+      context.log, voting.collector.get_recent_confirmers() | context.detector.get_responsive_nodes());
 }
 
 void Node::Components::run_timers() {

@@ -18,9 +18,15 @@ class Node::Components {
              SavedState& saved_state, Time now);
 
   bool is_running() const { return !stop_time && context.failure_reason.empty(); }
+  // True from Node::stop until the node may save its state. It confirms nothing afterwards.
+  bool is_stopping() const { return stop_time && !has_stopped_ && context.failure_reason.empty(); }
   void handle_local_messages();
   // Returns the time of the next call.
   Time advance();
+  // The same while is_stopping.
+  Time advance_stop();
+  // Returns the voters for which no daemon is known to confirm. It is empty while this node cannot tell.
+  NodeSet find_missing_voters() const;
 
   Context context;
   CacheStore& cache;
@@ -64,6 +70,7 @@ class Node::Components {
   bool had_quorum_lease_ = false;
   Time next_retry_time_ = kDistantPast;
   Time last_activity_time_ = context.now;
+  bool has_stopped_ = false;
   uint64_t non_lease_message_count_ = 0;
 };
 

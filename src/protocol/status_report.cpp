@@ -1,6 +1,7 @@
 #include "protocol/status_report.h"
 
 #include "protocol/failover/loss_handler.h"
+#include "protocol/quorum/newest_records.h"
 
 namespace coblob::protocol {
 namespace {
@@ -46,7 +47,44 @@ uint64_t estimate_writable_bytes(const Context& context) {
   return std::min(free_bytes / shard_count, capacity.min_free_bytes_per_replica) * shard_count;
 }
 
+std::string describe_missing_quorum(const QuorumStatus& quorum) {
+  const std::string text = absl::StrCat("waiting for a quorum of the ", quorum.voter_count, " voters");
+  if (quorum.missing_voters.empty()) return text;
+  return absl::StrCat(text, ". These do not answer: ", format_node_names(quorum.missing_voters),
+                      ". Start or reconnect them. If they will never return, make sure that they are off, and run "
+                      "`coblob declare-destroyed NAME... --force`");
+}
+
+std::string find_wait_reason(const Context& context, const Registration& registration, const QuorumStatus& quorum) {
+  if (context.has_joined && quorum.has_quorum_lease) return "";
+  if (context.has_joined && !quorum.is_voter) return "this node is not a voter, and waits for its readmission";
+  if (context.has_joined) return describe_missing_quorum(quorum);
+  if (const std::string obstacle = registration.describe_obstacle(); !obstacle.empty()) return "starting: " + obstacle;
+  if (!registration.is_registered()) return "starting: waiting for etcd";
+  if (context.log.get_cluster_id() != 0) return "starting: " + describe_missing_quorum(quorum);
+  return absl::StrCat("starting: ", describe_registrations(context),
+                      ", and etcd holds no cluster. For a new one, run `coblob create`. If etcd has lost its data, run "
+                      "`coblob repair-etcd` on a node that has the record log");
+}
+
 }  // namespace
+
+void add_quorum_status(const Context& context, MetadataSubsystem& metadata, const NodeSet& missing_voters,
+                       NodeStatus& status) {
+  const RecordLog& log = context.log;
+  const auto& [effective, newest] = log.get_positions();
+  const VoterSet& voters =
+      log.has_pending_entries() ? log.get_deciding_voters(effective.index + 1) : log.get_voters_after(effective.index);
+  status.quorum = {.voter_count = static_cast<uint32_t>(voters.size()),
+                   .is_voter = context.quorum_lease.is_voter(),
+                   .has_quorum_lease = context.quorum_lease.is_valid(),
+                   .effective_index = effective.index,
+                   .newest_index = newest.index,
+                   .missing_voters = get_node_names(log, missing_voters),
+                   .ignored_branch = metadata.sync.get_peers().describe_ignored_branch()};
+  status.wait_reason = find_wait_reason(context, metadata.registration, status.quorum);
+  if (!context.has_joined) status.node_count = static_cast<uint32_t>(log.get_newest_roster().size());
+}
 
 NodeStatus build_status_report(const Context& context, ShardTable& table, const LeaseHolder& leases,
                                const RoundMonitor& monitor, StatusDetail detail) {

@@ -337,7 +337,7 @@ TEST(EtcdAllocationTest, NextAllocationOfTheNameEndsTheProof) {
   EXPECT_FALSE(has_proof(first));
   EXPECT_TRUE(has_proof(second));
 
-  ASSERT_TRUE(client.run_transaction({.on_success = {protocol::make_node_counter_raise(NodeId{70})}}));
+  ASSERT_TRUE(client.run_transaction({.on_success = protocol::make_allocation_reset(NodeId{70})}));
   EXPECT_GT(client.allocate_node_id().value().id, 70);
   client.put_value("node_counter_base", "text");
   EXPECT_FALSE(client.allocate_node_id());

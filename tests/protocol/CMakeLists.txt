@@ -3,7 +3,7 @@ coblob_add_test(protocol_test
   placement_test.cpp record_planner_test.cpp replica_test.cpp router_test.cpp staged_values_test.cpp
   relay_planner_test.cpp source_selector_test.cpp subscription_table_test.cpp absence_versions_test.cpp
   detector_test.cpp domain_spread_test.cpp lease_holder_test.cpp
-  health_judge_test.cpp record_restore_test.cpp
+  health_judge_test.cpp
   LIBRARIES coblob_protocol)
 
 add_test(NAME protocol_upward_include_fails

@@ -1,6 +1,5 @@
 #include "protocol/failover/loss_handler.h"
 
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
@@ -31,48 +30,6 @@ std::vector<AwaitedNode> find_awaited_nodes(const Context& context) {
   return nodes;
 }
 
-Result<uint32_t> LossHandler::declare_destroyed(const std::vector<std::string>& names) {
-  if (Outcome outcome = check_etcd(); !outcome) return outcome;
-  std::vector<NodeRecord> nodes;
-  for (const std::string& name : names) {
-    const NodeRecord* newest = context_.map.find_node_by_name(name);
-    if (newest == nullptr) {
-      return Outcome(Status::kInvalidArgument,
-                     "the cluster has no node with the name '" + absl::CHexEscape(name) + "'");
-    }
-    const std::vector<NodeRecord> incarnations = find_undeclared_incarnations(name);
-    const bool has_declared_incarnation = std::ranges::any_of(
-        context_.map.get_removals(), [&](const auto& entry) { return entry.second.node.name == name; });
-    if (context_.detector.is_responsive(newest->id) && !has_declared_incarnation) {
-      return Outcome(Status::kInvalidArgument,
-                     absl::StrCat("node '", name, "' at ", newest->address, " is responsive"));
-    }
-    nodes.insert(nodes.end(), incarnations.begin(), incarnations.end());
-  }
-  for (const NodeRecord& node : nodes) {
-    if (!pending_declarations_.insert(node.id).second) continue;
-    MetadataItem proposal = encode_record(RemovalRecord{node, true});
-    proposal.revision = metadata_.get_key_revision(proposal.key);
-    metadata_.swap_record(std::move(proposal),
-                          [this, id = node.id](const auto& /*item*/) { pending_declarations_.erase(id); });
-  }
-  return static_cast<uint32_t>(nodes.size());
-}
-
-std::vector<NodeRecord> LossHandler::find_undeclared_incarnations(const std::string& name) const {
-  const ClusterMap& map = context_.map;
-  std::vector<NodeRecord> nodes;
-  for (const NodeId node : map.get_displaced_nodes().to_vector()) {
-    if (const NodeRecord& record = map.get_removals().at(node).node; record.name == name) nodes.push_back(record);
-  }
-  const NodeRecord& newest = *map.find_node_by_name(name);
-  const bool is_empty = newest.state == NodeState::kStopped;
-  if (!is_empty && !context_.detector.is_responsive(newest.id) && !map.get_destroyed_nodes().contains(newest.id)) {
-    nodes.push_back(newest);
-  }
-  return nodes;
-}
-
 Result<uint32_t> LossHandler::accept_data_loss() {
   if (Outcome outcome = check_etcd(); !outcome) return outcome;
   if (const std::vector<AwaitedNode> nodes = find_awaited_nodes(context_); !nodes.empty()) {
@@ -88,7 +45,7 @@ Result<uint32_t> LossHandler::accept_data_loss() {
   for (const auto& [id, revision, record] : context_.map.get_shards()) {
     if (!context_.holders.is_lost(record)) continue;
     ++lost_count;
-    if (reconfigurator_.can_propose(id)) accept_shard_loss(id, record);
+    if (reconfigurator_.can_propose(id) && have_leases_ended(record)) accept_shard_loss(id, record);
   }
   return lost_count;
 }
@@ -96,6 +53,14 @@ Result<uint32_t> LossHandler::accept_data_loss() {
 Outcome LossHandler::check_etcd() const {
   if (!context_.has_joined) return {Status::kUnavailable, "this node has not joined the cluster"};
   return context_.has_etcd_regressed ? Outcome(Status::kUnavailable, metadata_.describe_problem()) : Outcome();
+}
+
+// After a forced repair, any declared node may hold a record that the log lacks.
+bool LossHandler::have_leases_ended(const ShardRecord& record) const {
+  const ClusterMap& map = context_.map;
+  const NodeSet nodes = (NodeSet(record.get_data_holders()) - map.get_roster()) | map.get_destroyed_nodes();
+  return std::ranges::all_of((nodes - map.get_stopped_nodes()).to_vector(),
+                             [this](NodeId node) { return context_.quorum_lease.has_lease_ended(node); });
 }
 
 void LossHandler::accept_shard_loss(ShardId id, const ShardRecord& record) {

@@ -90,16 +90,29 @@ std::string find_memory_shortage(const Context& context, ShardTable& table, size
   return shortage.empty() ? find_blockable_shard(context, table) : shortage;
 }
 
+std::string find_quorum_shortage(const Context& context, const NodeSet& other_nodes) {
+  for (const auto& [index, voters] : context.log.get_voter_sets()) {
+    if (!voters.contains(context.config.id) || voters.is_majority(other_nodes)) continue;
+    return absl::StrCat("only ", (voters.get_nodes() & other_nodes).size(), " of the ", voters.size(),
+                        " voters would remain, which is no majority, so all reads and writes would fail");
+  }
+  return "";
+}
+
 }  // namespace
 
 void assess_stop(const Context& context, ShardTable& table, NodeStatus& status) {
-  if (context.map.get_cluster_id() == 0 || table.get_shards().empty()) return;
+  if (context.map.get_cluster_id() == 0) return;
   NodeSet other_nodes = context.detector.get_available_nodes();
   other_nodes.erase(context.config.id);
+  const std::string quorum_shortage = find_quorum_shortage(context, other_nodes);
+  if (table.get_shards().empty() && quorum_shortage.empty()) return;
   if (std::ranges::any_of(table.get_shards(), [&](const auto& entry) {
         return context.holders.is_under_replicated(context.map.get_record(entry.first));
       })) {
     status.stop_consequence = "it holds data that has fewer than three replicas";
+  } else if (!quorum_shortage.empty()) {
+    status.stop_consequence = quorum_shortage;
   } else if (other_nodes.size() >= kReplicaCount) {
     status.stop_consequence = find_memory_shortage(context, table, other_nodes.size());
   }

@@ -9,6 +9,7 @@ namespace {
 // The last node ID is the number of puts to the first key, plus the value of the second.
 constexpr const char* kCounterKey = "node_counter";
 constexpr const char* kCounterBaseKey = "node_counter_base";
+constexpr const char* kWaitingKeyPrefix = "waiting_nodes/";
 
 std::string get_proof_key(const std::string& node_name) { return "node_allocations/" + node_name; }
 
@@ -48,8 +49,21 @@ std::optional<NodeId> decode_node_counter(const RangeResult& range) {
   return last_node_id <= UINT32_MAX ? std::optional(static_cast<NodeId>(last_node_id)) : std::nullopt;
 }
 
-MetadataOperation make_node_counter_raise(NodeId last_node_id) {
-  return {MetadataOperation::Type::kPut, {kCounterBaseKey}, absl::StrCat(last_node_id)};
+std::vector<MetadataOperation> make_allocation_reset(NodeId last_node_id) {
+  return {{MetadataOperation::Type::kPut, {kCounterBaseKey}, absl::StrCat(last_node_id)},
+          {MetadataOperation::Type::kDelete, {kCounterKey}},
+          {MetadataOperation::Type::kDelete, get_prefix_range(get_proof_key(""))},
+          {MetadataOperation::Type::kDelete, get_prefix_range(kWaitingKeyPrefix)}};
+}
+
+MetadataTransaction make_waiting_notice(const std::string& node_name, const std::string& address) {
+  const KeyRange key{kWaitingKeyPrefix + node_name};
+  return {.comparisons = {{.range = key, .target = MetadataComparison::Target::kValue, .value = address}},
+          .on_failure = {{MetadataOperation::Type::kPut, key, address}}};
+}
+
+MetadataOperation make_waiting_address_read() {
+  return {MetadataOperation::Type::kRead, get_prefix_range(kWaitingKeyPrefix)};
 }
 
 }  // namespace coblob::protocol

@@ -16,7 +16,12 @@ std::vector<MetadataComparison> make_allocation_comparisons(const AllocationProo
 MetadataOperation make_node_counter_read();
 // Returns the last allocated ID, or nullopt if the counter is malformed.
 std::optional<NodeId> decode_node_counter(const RangeResult& range);
-// Makes all later IDs higher than last_node_id, which must be at least the result of decode_node_counter.
-MetadataOperation make_node_counter_raise(NodeId last_node_id);
+// Makes all later IDs higher than last_node_id, and voids all proofs and waiting notices.
+std::vector<MetadataOperation> make_allocation_reset(NodeId last_node_id);
+
+// Stores the address of a daemon that cannot register, where a repair of etcd can ask it for its position.
+MetadataTransaction make_waiting_notice(const std::string& node_name, const std::string& address);
+// The values of the result are addresses.
+MetadataOperation make_waiting_address_read();
 
 }  // namespace coblob::protocol

@@ -1,15 +1,21 @@
 // The components of this directory, with their messages and timers.
 #pragma once
 
-#include "protocol/metadata/registration.h"
+#include "protocol/metadata/cluster_creation.h"
+#include "protocol/metadata/etcd_repair.h"
+#include "protocol/metadata/node_declaration.h"
 
 namespace coblob::protocol {
 
 // Unlike the other subsystems, it also gets messages before the node has joined.
 struct MetadataSubsystem {
   MetadataSubsystem(Context& context, Router& router, const SavedState& saved_state,
-                    std::map<ShardId, Epoch> log_epochs)
-      : sync(context, router), registration(context, sync, saved_state, std::move(log_epochs)) {}
+                    const std::map<ShardId, Epoch>& log_epochs)
+      : sync(context, router),
+        registration(context, sync, saved_state, log_epochs),
+        creation(context, sync, registration),
+        declaration(context, sync),
+        repair(context, sync) {}
 
   void handle_message(NodeId /*sender*/, RecordNotice& message) { sync.get_reader().request_index(message.etcd_index); }
   void handle_message(NodeId sender, RecordRequest& message) { sync.get_peers().handle_request(sender, message); }
@@ -28,6 +34,9 @@ struct MetadataSubsystem {
 
   MetadataSync sync;
   Registration registration;
+  ClusterCreation creation;
+  NodeDeclaration declaration;
+  EtcdRepair repair;
 };
 
 }  // namespace coblob::protocol

@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
-#include "protocol/cluster/placement.h"
-
 namespace coblob::protocol {
 namespace {
 
 // A swap that etcd applies late can name an incarnation that no record named when it stopped. Each successor answers
 // recoveries for this many of them.
 constexpr size_t kMaxUnnamedIncarnations = 8;
+// How long a node that has drained completely confirms entries while it waits for its removal from the voters.
+constexpr Duration kRemovalTimeout = 3s;
 
 NodeSet select_newest_incarnations(const NodeSet& incarnations) {
   std::vector<NodeId> nodes = incarnations.to_vector();
@@ -18,23 +18,15 @@ NodeSet select_newest_incarnations(const NodeSet& incarnations) {
   return NodeSet(nodes);
 }
 
-SavedKnowledge collect_knowledge(const SavedState& state, const std::string& node_name,
-                                 std::map<ShardId, Epoch> log_epochs) {
-  SavedKnowledge knowledge{{state, node_name}, state.cluster_id, state.node_id, {}, std::move(log_epochs)};
-  for (const NodeId node : state.incarnations) knowledge.highest_node_id = std::max(knowledge.highest_node_id, node);
-  if (state.cluster_id == 0) return knowledge;
-  // A rebuild of etcd changes the revisions.
-  for (const MetadataItem& item : state.records) knowledge.marks.push_back(get_record_mark({item.key, item.value}));
-  return knowledge;
-}
-
 }  // namespace
 
 Registration::Registration(Context& context, MetadataSync& metadata, const SavedState& saved_state,
-                           std::map<ShardId, Epoch> log_epochs)
+                           const std::map<ShardId, Epoch>& log_epochs)
     : context_(context),
       metadata_(metadata),
-      admission_(context, collect_knowledge(saved_state, context.config.name, std::move(log_epochs))),
+      last_run_(context.config.is_last_run_unreadable ? std::nullopt : decode_last_run(context.config.last_run)),
+      admission_(context, metadata.get_reader(), saved_state, log_epochs, last_run_.value_or(LastRun())),
+      saved_file_id_(get_saved_file_id(saved_state)),
       saved_cluster_id_(saved_state.cluster_id),
       saved_records_(saved_state.records),
       saved_incarnations_(saved_state.incarnations),
@@ -44,41 +36,147 @@ Registration::Registration(Context& context, MetadataSync& metadata, const Saved
                   .failure_domain = context.config.failure_domain,
                   .token = get_incarnation_token(context.config)} {
   context.incarnations.insert(own_record_.id);
+  load_saved_log(saved_state);
+  own_record_.has_unused_file = is_unused_file(saved_state, context.log.get_newest_position(), last_run_);
+  context.is_blank = !own_record_.has_unused_file;
+}
+
+// The log of a used file is no substitute for the lost one, but etcd must extend it too, and a forced repair can use
+// it.
+void Registration::load_saved_log(const SavedState& saved_state) {
+  if (saved_state.record_log.empty()) return;
+  std::optional<RecordLogImage> image = decode_log_image(saved_state.record_log);
+  if (!image || context_.log.adopt_image(std::move(*image)) != Adoption::kAdopted)
+    context_.report_failure("the record log in the saved file is malformed, or from a later release");
 }
 
 void Registration::run_timers() {
-  if (is_swap_in_flight_ || context_.now < next_swap_time_ || context_.has_etcd_regressed) return;
-  if (!stored_state_) return advance_registration();
-  if (stored_state_ != own_record_.state) return store_node_state();
-  if (context_.has_joined) return saved_records_.clear();
-  const size_t required_node_count = std::max<size_t>(context_.config.expected_node_count, kReplicaCount);
-  if (context_.map.get_cluster_id() == 0 && metadata_.is_current() &&
-      context_.map.get_roster().size() >= required_node_count) {
-    create_cluster();
+  if (std::exchange(followed_positions_, context_.log.get_positions()) != context_.log.get_positions())
+    follow_own_record();
+  if (!context_.failure_reason.empty()) return;
+  if (is_registered()) {
+    // No entry before the creation has taken effect, so nothing is lost with them.
+    if (context_.has_etcd_regressed && context_.log.get_cluster_id() == 0)
+      return request_new_incarnation(context_, "etcd has lost the registration of this node");
+    last_run_writer_.store_changes(/*is_urgent=*/stop_time_ != kDistantFuture && is_stop_recorded());
+    context_.can_confirm = !own_record_.has_unused_file || last_run_writer_.is_mark_stored();
+    if (context_.log.get_cluster_id() != 0) context_.is_blank = false;
+    if (effective_state_ && context_.can_confirm && !context_.has_joined && stop_time_ == kDistantFuture)
+      join_cluster();
   }
+  // Peers ignore a node once its stop has taken effect, so only etcd can tell it that.
+  if (stop_time_ != kDistantFuture && stored_state_ == NodeState::kStopped && context_.now >= next_read_time_) {
+    next_read_time_ = context_.now + kIoRetryDelay + 1ms * context_.log.get_newest_roster().size();
+    metadata_.get_reader().request_read();
+  }
+  if (is_proposal_in_flight_ || context_.now < next_proposal_time_) return;
+  if (!is_registered()) return advance_registration();
+  if (stored_state_ != own_record_.state && !context_.has_etcd_regressed)
+    propose_entry({EntryKind::kNodeChange, {context_.log.make_change(encode_record(own_record_))}});
+}
+
+void Registration::follow_own_record() {
+  if (!has_proposed_record_) return;
+  const RecordLog& log = context_.log;
+  const std::string key = get_node_key(own_record_.name);
+  const std::optional<NodeRecord> effective = decode_node_record({key, log.get_effective_value(key)});
+  if (effective && effective->token == own_record_.token) effective_state_ = effective->state;
+  const std::optional<NodeRecord> newest = decode_node_record({key, log.get_newest_value(key)});
+  if (newest && newest->token == own_record_.token) {
+    stored_state_ = newest->state;
+    if (own_record_.has_unused_file) last_run_writer_.mark_file_as_used(saved_file_id_);
+    if (!is_saved_state_in_history_) saved_records_.clear();
+    // etcd may have stored an earlier attempt.
+    own_record_.predecessors = newest->predecessors;
+    own_record_.ancestors = newest->ancestors;
+    context_.incarnations = NodeSet(newest->predecessors);
+    context_.incarnations.insert(own_record_.id);
+    return;
+  }
+  if (!is_registered()) return;
+  const NodeRecord* own_record = log.find_node(own_record_.id);
+  if (effective_state_ || (own_record != nullptr && own_record->token == own_record_.token)) {
+    // A joined node continues until the other registration takes effect, but must not overwrite it.
+    stored_state_ = own_record_.state;
+    if (newest && !context_.has_joined) context_.report_failure(describe_newer_daemon(*newest));
+  } else {
+    context_.can_confirm = false;
+    request_new_incarnation(context_,
+                            "this node has registered on a branch of the record log that did not take effect");
+  }
+}
+
+void Registration::join_cluster() {
+  metadata_.start_applying_records();
+  if (!context_.failure_reason.empty()) return;
+  context_.has_joined = true;
+  saved_records_.clear();
+}
+
+std::string Registration::describe_obstacle() const {
+  if (!is_registered()) return admission_.get_wait_reason();
+  if (context_.can_confirm || last_run_writer_.get_failure().empty()) return "";
+  return absl::StrCat("cannot mark the saved file as used in ", kLastRecordFileName, ": ",
+                      last_run_writer_.get_failure());
+}
+
+void Registration::set_node_state(NodeState state) {
+  own_record_.state = state;
+  followed_positions_ = {};
+  if (state >= NodeState::kStopped) stop_time_ = std::min(stop_time_, context_.now);
+}
+
+// A node without a saved file must outlast its time as a voter, because the others may be no quorum.
+bool Registration::is_stop_recorded() const {
+  const bool leaves_voters = own_record_.state == NodeState::kStopped && context_.log.get_cluster_id() != 0;
+  return !has_proposed_record_ || (leaves_voters ? effective_state_ : stored_state_) == own_record_.state;
+}
+
+bool Registration::is_stop_complete() const {
+  const bool awaits_removal = stored_state_ == NodeState::kStopped;
+  return context_.has_etcd_regressed || (is_stop_recorded() && !last_run_writer_.is_write_in_flight()) ||
+         context_.now - stop_time_ >= (awaits_removal ? kRemovalTimeout : kMaxRetryTimeout);
 }
 
 void Registration::complete_saved_state(SavedState& state) const {
   // Without the record in etcd, only a saved state tells a recovery that this node did not crash.
-  if (!state.incarnations.empty() || !is_node_state_stored())
+  if (!state.incarnations.empty() || !is_stop_recorded())
     state.incarnations = (NodeSet(state.incarnations) | select_newest_incarnations(context_.incarnations)).to_vector();
-  if (!stored_state_) state.incarnations = (NodeSet(state.incarnations) | saved_incarnations_).to_vector();
-  state.cluster_id = saved_cluster_id_ != 0 ? saved_cluster_id_ : context_.map.get_cluster_id();
+  if (!is_registered()) state.incarnations = (NodeSet(state.incarnations) | saved_incarnations_).to_vector();
+  state.cluster_id = context_.has_joined ? context_.map.get_cluster_id() : saved_cluster_id_;
   state.node_id = own_record_.id;
-  state.records = context_.has_joined ? metadata_.export_records() : saved_records_;
-  state.records.push_back(stored_state_ ? stored_item_ : encode_proposed_record(own_record_));
+  // A registration that has not taken effect can be on a branch that never will.
+  state.records = saved_records_;
+  state.records.push_back(context_.has_joined ? encode_record(own_record_) : encode_proposed_record(own_record_));
+  if (context_.log.get_cluster_id() != 0 && context_.log.get_newest_position().index != 0)
+    state.record_log = encode_log_image(context_.log.make_image());
 }
 
 void Registration::advance_registration() {
-  if (!admitted_) {
-    admitted_ = admission_.poll_result();
-    if (!admitted_) return;
-    adopt_predecessors();
-    if (admitted_->name_holder && may_have_unloaded_file(*admitted_->name_holder))
-      admitted_->is_name_holder_displaced = true;
+  std::optional<Admission::Result> admitted = admission_.poll_result();
+  if (!admitted) return;
+  const RecordLog& log = context_.log;
+  Proposal proposal{.comparisons = std::move(admitted->comparisons)};
+  if (admitted->needs_migration) {
+    const Record cluster = log.get_newest_record(std::string(kClusterKey));
+    if (log.get_newest_position().index != 0 || !std::holds_alternative<ClusterRecord>(cluster)) return;
+    proposal.kind = EntryKind::kMigration;
+    proposal.changes = {log.make_change(encode_record(std::get<ClusterRecord>(cluster)))};
+    proposal.is_exclusive = true;
+    return propose_entry(std::move(proposal));
   }
-  if (admitted_->is_name_holder_displaced) return record_displaced_holder();
-  propose_first_record();
+  adopt_predecessors(*admitted);
+  MetadataItem item = encode_record(own_record_);
+  proposal.kind = EntryKind::kRegistration;
+  proposal.changes = {{std::move(item.key), std::move(admitted->name_value), std::move(item.value)}};
+  // The entry that takes the name also says that its holder may still have data.
+  if (const std::optional<NodeRecord>& holder = admitted->name_holder;
+      holder && (admitted->is_name_holder_silent || may_have_unloaded_file(*holder)) &&
+      log.get_newest_value(get_removal_key(holder->id)).empty()) {
+    proposal.changes.push_back(log.make_change(encode_record(RemovalRecord{*holder})));
+  }
+  has_proposed_record_ = true;
+  propose_entry(std::move(proposal));
 }
 
 // This daemon's state directory is no evidence about that of a daemon at another address.
@@ -87,89 +185,29 @@ bool Registration::may_have_unloaded_file(const NodeRecord& name_holder) const {
          !context_.incarnations.contains(name_holder.id);
 }
 
-// The name is taken only after etcd says that its holder may still have data.
-void Registration::record_displaced_holder() {
-  swap_before_registration(encode_record(RemovalRecord{*admitted_->name_holder}),
-                           [this](const MetadataItem& /*item*/) { admitted_->is_name_holder_displaced = false; });
-}
-
-void Registration::adopt_predecessors() {
-  NodeSet predecessors = admitted_->predecessors;
+void Registration::adopt_predecessors(const Admission::Result& admitted) {
+  NodeSet predecessors = admitted.predecessors;
   // A shard record can name a node that stopped before it learned of that. Its successor answers recoveries for it.
-  if (const std::optional<NodeRecord>& holder = admitted_->name_holder;
-      holder && holder->state == NodeState::kStopped) {
+  if (const std::optional<NodeRecord>& holder = admitted.name_holder; holder && holder->state == NodeState::kStopped) {
     predecessors |= select_newest_incarnations(NodeSet(holder->predecessors));
     predecessors.insert(holder->id);
   }
   own_record_.predecessors = predecessors.to_vector();
-  own_record_.ancestors = admitted_->ancestors;
+  own_record_.ancestors = admitted.ancestors;
+  is_saved_state_in_history_ = admitted.is_saved_state_in_history;
   context_.incarnations = std::move(predecessors);
   context_.incarnations.insert(own_record_.id);
 }
 
-void Registration::propose_first_record() {
-  has_proposed_record_ = true;
-  MetadataItem proposal = encode_record(own_record_);
-  proposal.revision = admitted_->name_revision;
-  swap_before_registration(std::move(proposal), [this](const MetadataItem& item) {
-    Admission::Result admitted = *std::exchange(admitted_, std::nullopt);
-    const std::optional<NodeRecord> node = decode_node_record(item);
-    if (!node || node->token != own_record_.token) return;
-    if (!admitted.is_saved_state_in_history) saved_records_.clear();
-    stored_state_ = node->state;
-    stored_item_ = item;
-    std::erase_if(admitted.snapshot.items,
-                  [&](const MetadataItem& old_item) { return old_item.key == item.key && !admitted.name_holder; });
-    metadata_.start_sync(std::move(admitted.snapshot), item);
+void Registration::propose_entry(Proposal proposal) {
+  proposal.awaits_effect = false;
+  is_proposal_in_flight_ = true;
+  metadata_.propose_entry(std::move(proposal), [this](ProposalOutcome outcome) {
+    is_proposal_in_flight_ = false;
+    if (outcome == ProposalOutcome::kStored) return;
+    next_proposal_time_ = context_.now + kIoRetryDelay;
+    if (!is_registered()) metadata_.get_reader().request_read();
   });
-}
-
-void Registration::store_node_state() {
-  MetadataItem proposal = encode_record(own_record_);
-  proposal.revision = std::max(stored_item_.revision, metadata_.get_key_revision(proposal.key));
-  metadata_.swap_record(std::move(proposal), start_swap([this](const MetadataItem& item) {
-                          const Record record = decode_record(item);
-                          const auto* node = std::get_if<NodeRecord>(&record);
-                          if (node == nullptr) return;
-                          if (node->id != own_record_.id) return context_.report_failure(describe_newer_daemon(*node));
-                          stored_state_ = node->state;
-                          stored_item_ = item;
-                        }));
-}
-
-// MetadataSync is not current after the swap, which prevents another one.
-void Registration::create_cluster() {
-  const ClusterSettings& settings = context_.config.cluster;
-  const ClusterRecord cluster{random_() | 1, settings, place_initial_members(context_.map, settings.shard_count)};
-  metadata_.swap_record(encode_record(cluster), start_swap([](const MetadataItem& /*item*/) {}));
-}
-
-MetadataSync::SwapCallback Registration::start_swap(std::function<void(const MetadataItem&)> handle_result) {
-  is_swap_in_flight_ = true;
-  return [this, handle_result = std::move(handle_result)](const std::optional<MetadataItem>& item) {
-    is_swap_in_flight_ = false;
-    if (item) return handle_result(*item);
-    next_swap_time_ = context_.now + kIoRetryDelay;
-  };
-}
-
-void Registration::swap_before_registration(MetadataItem proposal,
-                                            std::function<void(const MetadataItem&)> handle_result) {
-  auto finish_swap = [this, value = proposal.value, callback = start_swap(std::move(handle_result))](
-                         const std::optional<SwapResult>& result, Time now) {
-    context_.now = now;
-    if (!result) return callback(std::nullopt);
-    // An earlier attempt that stored the value makes this one fail MetadataGuard::max_item_revision.
-    // That attempt can have had another NodeState.
-    const std::optional<NodeRecord> node = decode_node_record(result->item);
-    const bool is_stored = result->item.value == value || (node && node->token == own_record_.token);
-    if (result->has_passed_guard || (result->history == context_.config.history && is_stored))
-      return callback(result->item);
-    admitted_.reset();
-    has_proposed_record_ = false;
-    is_swap_in_flight_ = false;
-  };
-  context_.environment.swap_metadata(std::move(proposal), admitted_->guard, std::move(finish_swap));
 }
 
 }  // namespace coblob::protocol

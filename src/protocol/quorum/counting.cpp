@@ -78,6 +78,7 @@ bool has_quorum(const RecordLog& log, uint64_t index, const NodeSet& holders) {
 
 NodeSet find_missing_voters(const RecordLog& log, const NodeSet& daemons) {
   const uint64_t newest_index = log.get_newest_position().index;
+  if (!log.has_pending_entries()) return log.get_voters_after(newest_index).get_nodes() - daemons;
   const ConfirmedIndexes indexes = make_equal_indexes(daemons, newest_index + 1);
   const uint64_t index = find_quorum_index(log, indexes) + 1;
   const VoterSet& voters = index <= newest_index ? log.get_deciding_voters(index) : log.get_voters_after(newest_index);

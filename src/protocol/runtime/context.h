@@ -133,10 +133,11 @@ struct Context {
   // Set once the map includes the cluster record and is no older than this node's registration. Until then the node
   // exchanges only records, because an older map can name a deposed owner.
   bool has_joined = false;
-  bool can_confirm = false;         // Only then may this node report its position as a confirmation.
-  bool is_blank = true;             // It may have forgotten what an earlier daemon with its name has confirmed.
-  bool has_etcd_regressed = false;  // etcd's log does not contain the newest position of this node.
-  bool is_rolled_back = false;      // This node runs from a restored snapshot of its memory.
+  bool can_confirm = false;            // Only then may this node report its position as a confirmation.
+  bool is_blank = true;                // It may have forgotten what an earlier daemon with its name has confirmed.
+  bool has_etcd_regressed = false;     // etcd's log does not contain the newest position of this node.
+  bool needs_new_incarnation = false;  // See Node.
+  bool is_rolled_back = false;         // This node runs from a restored snapshot of its memory.
   WallClock wall_clock{environment, now};
   NodeSet incarnations;        // This node and the predecessors whose replicas it has loaded.
   uint64_t replica_bytes = 0;  // Active replicas and reservations.

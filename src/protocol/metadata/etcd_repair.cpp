@@ -1,0 +1,200 @@
+#include "protocol/metadata/etcd_repair.h"
+
+#include <absl/strings/escaping.h>
+
+#include "protocol/format/node_allocation.h"
+#include "protocol/quorum/operator_entries.h"
+
+namespace coblob::protocol {
+namespace {
+
+// The first read to end after a request can have started before it.
+constexpr uint64_t kFreshReadCount = 2;
+
+}  // namespace
+
+Result<CommandProgress> EtcdRepair::poll_command(const RepairOptions& options, const NodeSet& missing_voters) {
+  const bool is_abandoned = options != options_ || context_.now > last_poll_time_ + kMaxRetryTimeout;
+  if (is_abandoned && copy_writer_.is_running()) return CommandProgress{false, "Waiting for an earlier repair."};
+  last_poll_time_ = context_.now;
+  if (is_abandoned || stage_ == Stage::kIdle) {
+    stage_ = Stage::kIdle;
+    options_ = options;
+    if (Outcome outcome = validate_options(); !outcome) return outcome;
+    read_etcd();
+  }
+  Result<CommandProgress> progress = advance_command(missing_voters);
+  if (!progress || progress->is_done) stage_ = Stage::kIdle;
+  return progress;
+}
+
+Outcome EtcdRepair::validate_options() const {
+  if (!options_.is_forced && (options_.is_new_cluster || !options_.absent_names.empty()))
+    return {Status::kInvalidArgument, "node names and --new-cluster require --force"};
+  for (const std::string& name : options_.absent_names) {
+    if (name == context_.config.name)
+      return {Status::kInvalidArgument, absl::StrCat("node '", name, "' is the one that runs this command")};
+    if (context_.log.get_cluster_id() != 0 && context_.log.get_newest_value(get_node_key(name)).empty())
+      return {Status::kInvalidArgument, "the cluster has no node with the name '" + absl::CHexEscape(name) + "'"};
+  }
+  return {};
+}
+
+void EtcdRepair::read_etcd() {
+  stage_ = Stage::kReading;
+  command_id_ = context_.allocate_id();
+  read_count_ = metadata_.get_reader().get_read_count();
+  has_read_keys_ = false;
+  failure_.clear();
+  context_.environment.run_transaction(
+      make_fixed_call({.on_success = {make_node_counter_read(), make_waiting_address_read()}}),
+      [this, id = command_id_](const std::optional<TransactionResult>& result, Time now) {
+        context_.now = now;
+        if (id != command_id_) return;
+        if (!result) return void(failure_ = "etcd does not answer; check etcd.endpoints");
+        has_read_keys_ = true;
+        last_allocated_id_ = decode_node_counter(result->ranges.front()).value_or(kNoNode);
+        waiting_addresses_.clear();
+        for (const KeyState& state : result->ranges.back().keys) waiting_addresses_.insert(state.value);
+      });
+}
+
+Result<CommandProgress> EtcdRepair::advance_command(const NodeSet& missing_voters) {
+  if (!failure_.empty()) return Outcome(Status::kTimeout, failure_);
+  EtcdLogReader& reader = metadata_.get_reader();
+  const bool has_fresh_read = reader.get_read_count() >= read_count_ + kFreshReadCount;
+  if (!has_fresh_read && stage_ != Stage::kCopying) reader.request_read();
+  if (stage_ == Stage::kReading) {
+    if (!has_read_keys_ || !has_fresh_read) return CommandProgress{false, "Reading etcd."};
+    if (is_etcd_current() && has_requested_repair()) {
+      stage_ = Stage::kAwaitingEffect;
+    } else {
+      start_survey();
+    }
+  }
+  if (stage_ == Stage::kSurveying)
+    return survey_.is_complete() ? finish_survey() : CommandProgress{false, "Asking the voters for their positions."};
+  if (stage_ == Stage::kCopying || !has_fresh_read) return CommandProgress{false, "Copying the record log to etcd."};
+  return await_effect(missing_voters);
+}
+
+bool EtcdRepair::is_etcd_current() const {
+  if (context_.has_etcd_regressed || !metadata_.describe_problem().empty() || context_.log.get_cluster_id() == 0)
+    return false;
+  // A registration can have followed the read of the counter, so only the effective voters count.
+  const std::vector<NodeId> voters =
+      context_.log.get_voters_after(context_.log.get_effective_position().index).get_nodes().to_vector();
+  return voters.empty() || voters.back() <= last_allocated_id_;
+}
+
+bool EtcdRepair::has_requested_repair() const {
+  const RecordLog& log = context_.log;
+  const RecordEntry* repair = find_last_repair(log);
+  if (repair == nullptr || (options_.is_forced && !is_forced_repair(*repair))) return false;
+  const auto has_cluster_change = std::ranges::count(repair->changes, kClusterKey, &RecordChange::key) != 0;
+  if (options_.is_new_cluster && !has_cluster_change) return false;
+  if (!plan_declaration(log, build_newest_map(log), options_.absent_names, {}).changes.empty()) return false;
+  for (uint64_t index = repair->position.index; index <= log.get_newest_position().index; ++index) {
+    if (log.find_entry(index)->kind == EntryKind::kShardChange) return false;
+  }
+  return true;
+}
+
+void EtcdRepair::start_survey() {
+  std::set<std::string> addresses = waiting_addresses_;
+  const RecordLog& log = context_.log;
+  // The recorded addresses of a copy are those of the original cluster.
+  if (!options_.is_new_cluster) {
+    const NodeSet voters = log.get_voters_after(log.get_newest_position().index).get_nodes();
+    for (const NodeId voter : voters.to_vector()) addresses.insert(log.find_node(voter)->address);
+  }
+  addresses.erase(context_.config.address);
+  stage_ = Stage::kSurveying;
+  survey_.start_survey(addresses);
+}
+
+std::vector<SurveyedDaemon> EtcdRepair::get_surveyed_daemons() const {
+  const uint64_t cluster_id = context_.log.get_cluster_id();
+  std::vector<SurveyedDaemon> daemons{{context_.config.address, make_greeting(context_)}};
+  for (const auto& [address, answer] : survey_.get_answers()) {
+    const std::optional<Greeting>& greeting = answer.greeting;
+    if (greeting && (cluster_id == 0 || greeting->cluster_id == 0 || greeting->cluster_id == cluster_id))
+      daemons.push_back({address, *greeting});
+  }
+  return daemons;
+}
+
+Result<CommandProgress> EtcdRepair::finish_survey() {
+  const RecordLog& log = context_.log;
+  const std::vector<SurveyedDaemon> daemons = get_surveyed_daemons();
+  // A copy would drop the entries that a working cluster appends meanwhile.
+  if (is_etcd_current() && (context_.has_joined || !options_.is_new_cluster) &&
+      find_longer_log(log, daemons, /*accepts_pending=*/false).empty()) {
+    const RecordEntry* repair = find_last_repair(log);
+    const bool has_pending_repair = repair != nullptr && repair->position.index > log.get_effective_position().index;
+    if (options_.is_forced ? find_repair_obstacle(log, daemons, {}).empty() : !has_pending_repair)
+      return CommandProgress{true, "etcd has the whole record log of this node, and needs no repair."};
+  }
+  if (options_.is_new_cluster && context_.has_joined)
+    return Outcome(Status::kInvalidArgument, "--new-cluster opens copies of saved files, but this node is serving");
+  for (const auto& [address, greeting] : daemons) {
+    if (std::ranges::count(options_.absent_names, greeting.node_name) == 0) continue;
+    return Outcome(Status::kInvalidArgument,
+                   absl::StrCat("node '", greeting.node_name, "' at ", address, " is running; stop it, or omit it"));
+  }
+  if (std::string obstacle = find_repair_obstacle(log, daemons, options_); !obstacle.empty())
+    return Outcome(Status::kPermissionDenied, std::move(obstacle));
+  if (Outcome outcome = write_copy(); !outcome) return outcome;
+  return CommandProgress{false, "Copying the record log to etcd."};
+}
+
+Outcome EtcdRepair::write_copy() {
+  const RecordLog& log = context_.log;
+  const ClusterMap map = build_newest_map(log);
+  Declaration declaration = plan_declaration(log, map, options_.absent_names, {});
+  std::vector<RecordChange> changes;
+  if (options_.is_forced) {
+    std::optional<std::vector<RecordChange>> losses = plan_shard_losses(log, map);
+    if (!losses) return {Status::kResourceExhausted, absl::StrCat("the next epoch exceeds the limit of ", kMaxEpoch)};
+    changes = std::move(*losses);
+  }
+  std::ranges::move(declaration.changes, std::back_inserter(changes));
+  if (options_.is_new_cluster) {
+    auto cluster = std::get<ClusterRecord>(log.get_newest_record(std::string(kClusterKey)));
+    cluster.cluster_id = random_() | 1;
+    changes.push_back(log.make_change(encode_record(cluster)));
+  }
+  RecordLogImage image = append_repair_entries(log, context_.config.id, changes, declaration.forced_voters,
+                                               kMaxChangesPerEntry, [this] { return random_() | 1; });
+  context_.write_log(LogLevel::kWarning, "an operator copies the record log up to entry ",
+                     log.get_newest_position().index, " to etcd", options_.is_forced ? " with --force" : "");
+  stage_ = Stage::kCopying;
+  copy_writer_.write_copy(std::move(image),
+                          make_allocation_reset(std::max(get_last_reserved_id(map), last_allocated_id_)),
+                          [this](std::string failure) {
+                            failure_ = std::move(failure);
+                            stage_ = Stage::kAwaitingEffect;
+                            read_count_ = metadata_.get_reader().get_read_count();
+                            metadata_.get_reader().request_read();
+                          });
+  return {};
+}
+
+Result<CommandProgress> EtcdRepair::await_effect(const NodeSet& missing_voters) {
+  const RecordLog& log = context_.log;
+  const RecordEntry* repair = find_last_repair(log);
+  if (context_.has_etcd_regressed || repair == nullptr)
+    return Outcome(Status::kOutcomeUnknown, "etcd or this node's record log has changed during the repair; repeat it");
+  if (repair->position.index > log.get_effective_position().index) {
+    return CommandProgress{false, missing_voters.empty()
+                                      ? "Waiting for a quorum to confirm the repair."
+                                      : absl::StrCat("Waiting for a quorum to confirm the repair. Missing voters: ",
+                                                     format_node_names(get_node_names(log, missing_voters)), ".")};
+  }
+  return CommandProgress{true, is_forced_repair(*repair)
+                                   ? "Repaired etcd. Every shard answers data_lost until you run `coblob "
+                                     "accept-data-loss`."
+                                   : "Repaired etcd."};
+}
+
+}  // namespace coblob::protocol

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "coblob/result.h"
+#include "protocol/metadata/log_copy_writer.h"
+#include "protocol/metadata/repair_check.h"
+
+namespace coblob::protocol {
+
+// Carries out Node::repair_etcd. The copy needs no trust: it is one more branch, which takes effect only by a quorum.
+// A repeated command, also on a later incarnation, recognizes the repair in the log and waits for it.
+class EtcdRepair {
+ public:
+  EtcdRepair(Context& context, MetadataSync& metadata) : context_(context), metadata_(metadata) {}
+
+  // missing_voters only appear in the progress text.
+  Result<CommandProgress> poll_command(const RepairOptions& options, const NodeSet& missing_voters);
+
+ private:
+  enum class Stage : uint8_t { kIdle, kReading, kSurveying, kCopying, kAwaitingEffect };
+
+  Outcome validate_options() const;
+  void read_etcd();
+  Result<CommandProgress> advance_command(const NodeSet& missing_voters);
+  // True if etcd has this node's whole log and a usable node counter.
+  bool is_etcd_current() const;
+  // True if the log ends with a repair that does what options_ ask for, or with what has followed from that.
+  bool has_requested_repair() const;
+  void start_survey();
+  std::vector<SurveyedDaemon> get_surveyed_daemons() const;
+  Result<CommandProgress> finish_survey();
+  Outcome write_copy();
+  Result<CommandProgress> await_effect(const NodeSet& missing_voters);
+
+  Context& context_;
+  std::mt19937_64 random_ = context_.make_random_generator("etcd_repair");
+  MetadataSync& metadata_;
+  AddressSurvey survey_{context_};
+  LogCopyWriter copy_writer_{context_};
+  Stage stage_ = Stage::kIdle;
+  RepairOptions options_;
+  Time last_poll_time_ = kDistantPast;
+  uint64_t command_id_ = 0;
+  uint64_t read_count_ = 0;  // Of the reader, when the stage began.
+  bool has_read_keys_ = false;
+  NodeId last_allocated_id_ = kNoNode;
+  std::set<std::string> waiting_addresses_;
+  std::string failure_;  // Of a request to etcd.
+};
+
+}  // namespace coblob::protocol

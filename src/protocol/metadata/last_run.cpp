@@ -1,0 +1,77 @@
+#include "protocol/metadata/last_run.h"
+
+#include "base/codec.h"
+#include "protocol/metadata/earlier_release_files.h"
+#include "protocol/quorum/newest_records.h"
+
+namespace coblob::protocol {
+namespace {
+
+constexpr char kLastRunVersion = 1;
+// A crashed node forgets the entries of at most this long, and an idle cluster writes nothing.
+constexpr Duration kPositionWriteInterval = 5s;
+
+uint64_t find_forced_repair_id(const RecordLog& log, uint64_t last_index) {
+  for (uint64_t index = last_index; index >= log.get_first_index(); --index) {
+    if (const RecordEntry& entry = *log.find_entry(index); is_forced_repair(entry)) return entry.position.id;
+  }
+  return 0;
+}
+
+}  // namespace
+
+std::string encode_last_run(const LastRun& run) { return kLastRunVersion + encode_object(run); }
+
+std::optional<LastRun> decode_last_run(const std::string& bytes) {
+  if (bytes.empty()) return LastRun();
+  return bytes.front() == kLastRunVersion ? decode_object<LastRun>(as_byte_span(bytes).subspan(1)) : std::nullopt;
+}
+
+// The last record is the node's own, with the token of the incarnation that saved the file.
+uint64_t get_saved_file_id(const SavedState& state) {
+  if (state.cluster_id == 0 && state.record_log.empty()) return 0;
+  return hash_key(encode_object(state.incarnations) + (state.records.empty() ? "" : state.records.back().value)) | 1;
+}
+
+bool is_unused_file(const SavedState& state, const RecordPosition& saved_position, const std::optional<LastRun>& run) {
+  const uint64_t file_id = get_saved_file_id(state);
+  const bool is_rolled_back = std::ranges::count(state.rolled_back_incarnations, state.node_id) != 0;
+  return file_id != 0 && !is_rolled_back && run && run->used_file_id != file_id &&
+         run->position.index <= saved_position.index;
+}
+
+std::string find_last_run_fault(const LastRun& run, const RecordLog& log) {
+  if (log.contains(run.position)) return "";
+  if (run.cluster_id != log.get_cluster_id())
+    return describe_other_cluster(run.cluster_id, log.get_cluster_id(), kLastRecordFileName);
+  // An operator has given up the entries that the log of a later forced repair lacked.
+  const uint64_t repair_id = find_forced_repair_id(log, log.get_newest_position().index);
+  if (run.position.index < log.get_first_index() || (repair_id != 0 && repair_id != run.forced_repair_id)) return "";
+  return absl::StrCat("etcd was restored from an older state or has lost data: its record log lacks entry ",
+                      run.position.index, ", which took effect during the last run of this node. Put the current etcd ",
+                      "data back, or run `coblob repair-etcd` on a node that has the record log");
+}
+
+void LastRunWriter::store_changes(bool is_urgent) {
+  const RecordLog& log = context_.log;
+  const RecordPosition& position = log.get_effective_position();
+  const bool is_due = context_.now >= next_write_time_ || (failure_.empty() && (is_urgent || !is_mark_stored()));
+  const bool has_new_position = context_.has_joined && position != stored_run_.position;
+  if (is_write_in_flight_ || !is_due || (is_mark_stored() && !has_new_position)) return;
+  LastRun run = stored_run_;
+  if (has_new_position) run = {0, context_.map.get_cluster_id(), position, find_forced_repair_id(log, position.index)};
+  run.used_file_id = used_file_id_;
+  is_write_in_flight_ = true;
+  context_.environment.store_last_run(encode_last_run(run), [this, run](std::string failure, Time now) {
+    context_.now = now;
+    is_write_in_flight_ = false;
+    if (failure.empty()) stored_run_ = run;
+    if (!failure.empty() && failure != failure_)
+      context_.write_log(LogLevel::kWarning, "cannot write ", kLastRecordFileName, ": ", failure);
+    failure_ = std::move(failure);
+    const Duration retry_delay = is_mark_stored() ? kPositionWriteInterval : kMaxRetryTimeout;
+    next_write_time_ = now + (context_.has_joined || !failure_.empty() ? retry_delay : Duration::zero());
+  });
+}
+
+}  // namespace coblob::protocol

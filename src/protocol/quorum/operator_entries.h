@@ -1,0 +1,35 @@
+// The entries with which an operator declares nodes destroyed or repairs etcd.
+#pragma once
+
+#include <functional>
+
+#include "protocol/quorum/newest_records.h"
+
+namespace coblob::protocol {
+
+// A repair skips this many node IDs, and a forced one as many epochs, which a lost branch of the log can have used.
+inline constexpr uint32_t kRestoreMargin = 1 << 14;
+
+struct Declaration {
+  std::vector<RecordChange> changes;  // Those that the log lacks.
+  NodeSet forced_voters;              // The voters with these names that a pending or the next entry needs.
+  NodeSet unconfirmed_nodes;          // The incarnations whose declaration has not taken effect.
+};
+
+// Declares each incarnation with one of names that may have data, except running_nodes. newest_map is that of log.
+Declaration plan_declaration(const RecordLog& log, const ClusterMap& newest_map, const std::vector<std::string>& names,
+                             const NodeSet& running_nodes);
+
+// Returns the highest ID that a repair of newest_map reserves. New incarnations need higher ones.
+NodeId get_last_reserved_id(const ClusterMap& newest_map);
+
+// Returns the changes that mark each shard as lost, so that only a salvage returns it to service. Returns nullopt if an
+// epoch would exceed kMaxEpoch.
+std::optional<std::vector<RecordChange>> plan_shard_losses(const RecordLog& log, const ClusterMap& newest_map);
+
+// Returns log with entries of a repair that make changes in order. draw_id returns a new entry ID.
+RecordLogImage append_repair_entries(const RecordLog& log, NodeId proposer, const std::vector<RecordChange>& changes,
+                                     const NodeSet& forced_voters, size_t max_changes_per_entry,
+                                     const std::function<uint64_t()>& draw_id);
+
+}  // namespace coblob::protocol
