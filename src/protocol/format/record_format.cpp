@@ -4,6 +4,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 
+#include <utility>
+
 #include "base/codec.h"
 #include "base/key_hash.h"
 
@@ -23,6 +25,14 @@ struct StoredCluster {
   int64_t cache_lease_nanoseconds = 0;
   int64_t ownership_lease_nanoseconds = 0;
   std::vector<NodeId> initial_members;
+};
+
+// Keeps out the daemons that would change records without the record log. The members are packed, because the entry of
+// the migration has the record twice and its previous value once, and etcd refuses a request of more than 1.5 MiB.
+struct StoredPackedCluster {
+  StoredCluster cluster;  // Its initial_members has each node once, in ascending order.
+  // For each member, its index there: 7 bits in each byte, lowest first. The high bit is set if another byte follows.
+  std::string member_indexes;
 };
 
 struct StoredNode {
@@ -111,9 +121,11 @@ struct StoredShardWithTimes {
 template <typename Stored>
 constexpr uint8_t kStoredVersion = std::is_same_v<Stored, StoredSalvagedShard> ? 3 : kRecordFormatVersion;
 
-// Version 4 has the fields of version 3. It keeps out the daemons that would change records without the record log.
 template <>
-constexpr uint8_t kStoredVersion<StoredCluster> = 4;
+constexpr uint8_t kStoredVersion<StoredCluster> = 3;
+
+template <>
+constexpr uint8_t kStoredVersion<StoredPackedCluster> = 4;
 
 template <>
 constexpr uint8_t kStoredVersion<StoredNodeWithToken> = 3;
@@ -176,6 +188,23 @@ std::optional<Record> convert_record(const StoredCluster& stored, const Metadata
   const ClusterSettings settings{stored.shard_count, Duration(stored.cache_lease_nanoseconds),
                                  Duration(stored.ownership_lease_nanoseconds)};
   return ClusterRecord{stored.cluster_id, settings, members};
+}
+
+std::optional<Record> convert_record(const StoredPackedCluster& stored, const MetadataItem& item) {
+  const std::vector<NodeId>& nodes = stored.cluster.initial_members;
+  StoredCluster cluster = stored.cluster;
+  cluster.initial_members.clear();
+  uint64_t index = 0;
+  int shift = 0;
+  for (const char byte : stored.member_indexes) {
+    index |= uint64_t{static_cast<uint8_t>(byte) & 0x7fU} << shift;
+    shift += 7;
+    if (index >= nodes.size() || shift > 35) return std::nullopt;
+    if ((byte & 0x80) != 0) continue;
+    cluster.initial_members.push_back(nodes[std::exchange(index, 0)]);
+    shift = 0;
+  }
+  return shift == 0 ? convert_record(cluster, item) : std::nullopt;
 }
 
 std::optional<Record> convert_record(const StoredNode& stored, const MetadataItem& item) {
@@ -298,9 +327,15 @@ bool is_record_key(const std::string& key) {
 
 MetadataItem encode_record(const ClusterRecord& cluster) {
   const ClusterSettings& settings = cluster.settings;
-  return make_item(std::string(kClusterKey),
-                   StoredCluster{cluster.cluster_id, settings.shard_count, settings.cache_lease.count(),
-                                 settings.ownership_lease.count(), cluster.initial_members});
+  StoredPackedCluster stored{{cluster.cluster_id, settings.shard_count, settings.cache_lease.count(),
+                              settings.ownership_lease.count(), NodeSet(cluster.initial_members).to_vector()}};
+  const std::vector<NodeId>& nodes = stored.cluster.initial_members;
+  for (const NodeId member : cluster.initial_members) {
+    auto index = static_cast<size_t>(std::ranges::lower_bound(nodes, member) - nodes.begin());
+    for (; index >= 0x80; index >>= 7) stored.member_indexes += static_cast<char>(index | 0x80);
+    stored.member_indexes += static_cast<char>(index);
+  }
+  return make_item(std::string(kClusterKey), stored);
 }
 
 MetadataItem encode_record(const NodeRecord& node) {
@@ -336,7 +371,7 @@ MetadataItem encode_record(const ShardUpdate& update) {
 }
 
 Record decode_record(const MetadataItem& item) {
-  if (item.key == kClusterKey) return decode_stored_record<StoredCluster>(item);
+  if (item.key == kClusterKey) return decode_either_version<StoredCluster, StoredPackedCluster>(item);
   if (item.key.starts_with(kNodeKeyPrefix))
     return decode_either_version<StoredNode, StoredNodeWithToken, StoredNodeWithUnusedFile>(item);
   if (item.key.starts_with(kRemovalKeyPrefix))
