@@ -6,6 +6,10 @@ coblob_add_test(protocol_test
   health_judge_test.cpp
   LIBRARIES coblob_protocol)
 
+coblob_add_test(record_log_test
+  SOURCES metadata_sync_test.cpp record_log_test.cpp ${PROJECT_SOURCE_DIR}/src/simulator/etcd_data.cpp
+  LIBRARIES coblob_protocol_metadata)
+
 add_test(NAME protocol_upward_include_fails
   COMMAND ${CMAKE_COMMAND} -DFILES=${PROJECT_SOURCE_DIR}/src/protocol/shards/shard_owner.h
   "-DALLOWED_DIRECTORIES=protocol/replication" -P ${PROJECT_SOURCE_DIR}/cmake/check_includes.cmake)

@@ -31,7 +31,7 @@ inline std::vector<NodeRecord> make_node_records(uint32_t node_count, uint32_t d
 }
 
 // Discards all output, and completes no request.
-class NullEnvironment final : public Environment {
+class NullEnvironment : public Environment {
  public:
   void add_peer(NodeId, const std::string&) override {}
   void remove_peer(NodeId) override {}
@@ -44,10 +44,7 @@ class NullEnvironment final : public Environment {
   }
   void cancel_pull(ValueId id) override { pull_callbacks.erase(id); }
   void probe_address(const std::string&, std::function<void(ProbeResult, Time)>) override {}
-  void read_metadata(Revision, const MetadataGuard&,
-                     std::function<void(std::optional<MetadataChanges>, Time)>) override {}
-  void swap_metadata(MetadataItem, const MetadataGuard&,
-                     std::function<void(std::optional<SwapResult>, Time)>) override {}
+  void run_transaction(MetadataCall, std::function<void(std::optional<TransactionResult>, Time)>) override {}
   WallTime read_wall_clock() override { return {}; }
   void write_log(LogLevel, std::string_view) override {}
   void record_invalidation_latency(Duration) override {}

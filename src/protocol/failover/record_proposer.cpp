@@ -3,6 +3,11 @@
 namespace coblob::protocol {
 namespace {
 
+// It spans several lease cycles, and is shorter than the silence after which a member is replaced.
+constexpr Duration kMaxMajorityAge = 2 * kResponseTimeout;
+// A record that could not be submitted for this long is planned again.
+constexpr Duration kSubmissionTimeout = 2 * kMaxRetryTimeout;
+
 // Returns the epoch of the record of shard in log, or kNoEpoch while a change of it is pending.
 Epoch get_settled_epoch(const RecordLog& log, ShardId shard) {
   const std::string key = get_shard_key(shard);
@@ -15,7 +20,7 @@ Epoch get_settled_epoch(const RecordLog& log, ShardId shard) {
 }  // namespace
 
 void RecordProposer::propose_record(ShardId shard, const ShardRecord& record, Callback on_completion) {
-  proposals_[shard] = {record, std::move(on_completion)};
+  proposals_[shard] = {record, std::move(on_completion), context_.now};
   advance_proposal(shard);
 }
 
@@ -28,8 +33,11 @@ void RecordProposer::advance_proposal(ShardId shard) {
   const Epoch epoch = proposal.record.epoch;
   if (const ShardRecord& current = context_.map.get_record(shard); current.epoch >= epoch)
     return complete_proposal(shard, encode_object(current) == encode_object(proposal.record));
+  if (proposal.is_submitted) return;
+  if (context_.now >= proposal.plan_time + kSubmissionTimeout) return complete_proposal(shard, false);
   // The log can be behind the map, or hold a rival that has yet to take effect.
-  if (proposal.is_submitted || get_next_epoch(get_settled_epoch(context_.log, shard)) != epoch) return;
+  if (get_next_epoch(get_settled_epoch(context_.log, shard)) != epoch) return;
+  if (context_.quorum_lease.find_majority_time() < proposal.plan_time - kMaxMajorityAge) return;
   proposal.is_submitted = true;
   RecordChange change = context_.log.make_change(encode_record(ShardUpdate{shard, 0, proposal.record}));
   metadata_.propose_entry({EntryKind::kShardChange, {std::move(change)}},

@@ -7,6 +7,9 @@
 namespace coblob::protocol {
 
 // Proposes the successors of shard records, and waits until they or their rivals have taken effect.
+//
+// A minority that reaches etcd could take shards from the majority, which confirms any entry that it reads there. So a
+// record is submitted only if a majority has answered this node shortly before it was planned, or since.
 class RecordProposer {
  public:
   // The map holds the outcome, if that is known. is_stored is true if the proposed record has taken effect.
@@ -22,6 +25,7 @@ class RecordProposer {
   struct ShardProposal {
     ShardRecord record;
     Callback on_completion;
+    Time plan_time;
     bool is_submitted = false;
   };
 
