@@ -410,7 +410,7 @@ TEST_F(MetadataSyncTest, RunningNodesFollowRepairs) {
     LogNode& writer = epoch % 2 == 0 ? second : first;
     repairer.read_etcd(etcd);
     repairer.repair_etcd(etcd);
-    writer.store_item(etcd, make_shard_item(0, epoch));
+    writer.store_item(etcd, make_shard_item(epoch % kTestShardCount, epoch));
     EXPECT_EQ(writer.log.find_entry(writer.log.get_newest_position().index - 1)->kind, EntryKind::kRepair);
     EXPECT_EQ(count_entries(etcd), writer.log.get_newest_position().index);
     expect_new_node_to_equal(writer);

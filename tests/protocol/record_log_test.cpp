@@ -1,5 +1,6 @@
 #include "protocol/quorum/record_log.h"
 
+#include "base/codec.h"
 #include "log_builder.h"
 #include "protocol/metadata/greeting.h"
 #include "test_context.h"

@@ -20,6 +20,8 @@ constexpr const char* kCopyPrefix = "copies/";
 constexpr const char* kRecordPrefix = "metadata/";
 constexpr const char* kEntryPrefix = "log/";
 constexpr const char* kHeadKey = "log_head";
+// Each swap of release 0.4.0 requires this key, so its deletion fences a daemon that was paused during the upgrade.
+constexpr const char* kHistoryKey = "history";
 // The number of ranges that decode_log_state reads.
 constexpr size_t kStateRangeCount = 3;
 // A read that is not exhaustive includes the proposers that were up to this many entries behind that of the anchor.
@@ -150,6 +152,7 @@ std::vector<Operation> make_other_copy_deletions(const EtcdLogLocation& location
           {Operation::Type::kDelete, {own_copy.end, copies.end}},
           {Operation::Type::kDelete, get_entry_range({})},
           {Operation::Type::kDelete, {get_head_key({})}},
+          {Operation::Type::kDelete, {kHistoryKey}},
           {Operation::Type::kDelete, {first_records.key, cluster_key}},
           {Operation::Type::kDelete, {cluster_key + '\0', first_records.end}},
           // A daemon of a release before 0.5.0 cannot read this, and so creates no cluster of its own.
@@ -196,6 +199,7 @@ MetadataTransaction make_append_transaction(const EtcdLogAnchor& anchor, RecordE
   entry.position.index = 0;
   MetadataTransaction transaction = make_guarded_transaction(
       anchor, {make_entry_put(location, entry), make_put(get_head_key(location), encode_object(entry.position.id))});
+  if (anchor.position.index == 0) transaction.on_success.push_back({Operation::Type::kDelete, {kHistoryKey}});
   // Every log contains the position before the first entry.
   is_exclusive = is_exclusive || anchor.position.index == 0;
   if (is_exclusive) {
