@@ -63,7 +63,8 @@ struct LogNode {
 
   // Runs the timers and answers all calls, until nothing is due.
   void run_until_idle(EtcdData& etcd) {
-    for (sync.run_timers(); !environment.calls.empty() || sync.get_next_timer_time() <= context.now; sync.run_timers()) {
+    for (sync.run_timers(); !environment.calls.empty() || sync.get_next_timer_time() <= context.now;
+         sync.run_timers()) {
       if (environment.calls.empty()) continue;
       const QueueEnvironment::Call call = take_call();
       call.callback(apply_attempt(etcd, call.call), context.now);
@@ -100,7 +101,8 @@ struct LogNode {
   // Appends a repair entry to a copy of the log, and starts to write that.
   void start_repair() {
     RecordLogImage image = log.make_image();
-    image.entries.push_back(log.make_entry(hash_key(encode_log_image(image)), EntryKind::kRepair, context.config.id, {}));
+    image.entries.push_back(
+        log.make_entry(hash_key(encode_log_image(image)), EntryKind::kRepair, context.config.id, {}));
     copy_writer.write_copy(std::move(image), {}, [this](std::string failure) { repair_failure = std::move(failure); });
   }
   void repair_etcd(EtcdData& etcd) {

@@ -30,19 +30,19 @@ TEST(RecordLogTest, LeavesItsBranchOnlyForOneThatHasTakenEffect) {
     Adoption adoption;
     const char* expected_history;
   };
-  for (const auto& [own_history, offered_history, adoption, expected_history] : std::initializer_list<Case>{
-           {"|", "|ab", Adoption::kAdopted, "|ab"},
-           {"|a", "a|bc", Adoption::kAdopted, "a|bc"},
-           {"|abc", "a|", Adoption::kAdopted, "a|bc"},
-           {"ab|c", "|a", Adoption::kAdopted, "ab|c"},
-           // Either branch may have taken effect elsewhere, however long the other one is.
-           {"|ax", "|abcd", Adoption::kOtherBranch, "|ax"},
-           {"|ax", "a|bcd", Adoption::kOtherBranch, "|ax"},
-           {"ax|", "a|bcd", Adoption::kOtherBranch, "ax|"},
-           {"|ax", "ab|cd", Adoption::kAdopted, "ab|cd"},
-           {"|axyz", "ab|", Adoption::kAdopted, "ab|"},
-           {"ax|y", "ab|", Adoption::kContradiction, "ax|y"},
-           {"x|", "abc|", Adoption::kContradiction, "x|"}}) {
+  for (const auto& [own_history, offered_history, adoption, expected_history] :
+       std::initializer_list<Case>{{"|", "|ab", Adoption::kAdopted, "|ab"},
+                                   {"|a", "a|bc", Adoption::kAdopted, "a|bc"},
+                                   {"|abc", "a|", Adoption::kAdopted, "a|bc"},
+                                   {"ab|c", "|a", Adoption::kAdopted, "ab|c"},
+                                   // Either branch may have taken effect elsewhere, however long the other one is.
+                                   {"|ax", "|abcd", Adoption::kOtherBranch, "|ax"},
+                                   {"|ax", "a|bcd", Adoption::kOtherBranch, "|ax"},
+                                   {"ax|", "a|bcd", Adoption::kOtherBranch, "ax|"},
+                                   {"|ax", "ab|cd", Adoption::kAdopted, "ab|cd"},
+                                   {"|axyz", "ab|", Adoption::kAdopted, "ab|"},
+                                   {"ax|y", "ab|", Adoption::kContradiction, "ax|y"},
+                                   {"x|", "abc|", Adoption::kContradiction, "x|"}}) {
     SCOPED_TRACE(absl::StrCat(own_history, " is offered ", offered_history));
     const RecordLog offered = make_log(offered_history);
     for (const bool uses_image : {false, true}) {
