@@ -44,31 +44,31 @@ bool is_well_formed(const ListOperation& operation, const ListOutcome& outcome) 
 
 Checker::Checker(Context& context) : context_(context) {
   for (KeyIndex key = 0; key < context.get_key_count(); ++key) keys_.push_back({KeyHistory(context, key)});
-  nodes_.push_back({nullptr, std::vector<VersionFloor>(keys_.size())});
+  nodes_.push_back({kNoNode, nullptr, std::vector<VersionFloor>(keys_.size())});
 }
 
-void Checker::add_node(NodeId node, NodeId predecessor, const SimulatedCache& cache) {
-  nodes_.resize(node + 1);
-  nodes_[node] = {&cache, nodes_[predecessor].seen};
+DaemonIndex Checker::add_node(NodeId node, DaemonIndex predecessor, const SimulatedCache& cache) {
+  nodes_.push_back({node, &cache, nodes_[predecessor].seen});
+  return static_cast<DaemonIndex>(nodes_.size() - 1);
 }
 
-OperationStart Checker::get_operation_start(NodeId node, KeyIndex key) const {
-  return {keys_[key].settled, nodes_[node].seen[key], keys_[key].highest_version};
+OperationStart Checker::get_operation_start(DaemonIndex daemon, KeyIndex key) const {
+  return {keys_[key].settled, nodes_[daemon].seen[key], keys_[key].highest_version};
 }
 
-void Checker::check_cache_entry(NodeId node, KeyIndex key, const CacheEntry& entry) {
-  check_read(node, {.key = key, .is_linearizable = entry.is_settled}, get_operation_start(node, key),
+void Checker::check_cache_entry(DaemonIndex daemon, KeyIndex key, const CacheEntry& entry) {
+  check_read(daemon, {.key = key, .is_linearizable = entry.is_settled}, get_operation_start(daemon, key),
              to_read_outcome(entry));
 }
 
-void Checker::check_read(NodeId node, const ClientRead& request, const OperationStart& start,
+void Checker::check_read(DaemonIndex daemon, const ClientRead& request, const OperationStart& start,
                          const ReadOutcome& outcome) {
   if (!is_answered(outcome.status)) return;
   ++context_.coverage.answered_reads;
   const KeyIndex key = request.key;
   const bool is_present = outcome.status == Status::kOk;
   const auto report_read = [&](std::string_view kind, const std::string& reason) {
-    context_.report_violation(kind, "n{} serves {} of key={:?} {}", node, describe_state(outcome.version, is_present),
+    context_.report_violation(kind, "n{} serves {} of key={:?} {}", nodes_[daemon].id, describe_state(outcome.version, is_present),
                               get_key_name(key), reason);
   };
 
@@ -93,9 +93,9 @@ void Checker::check_read(NodeId node, const ClientRead& request, const Operation
     report_read("below_min_version", fmt::format("for min_version {}", format_version(request.min_version)));
   }
 
-  VersionFloor& seen = nodes_[node].seen[key];
+  VersionFloor& seen = nodes_[daemon].seen[key];
   seen.include_state(outcome.version, is_present);
-  const CacheEntry* entry = nodes_[node].cache->find_readable_entry(key);
+  const CacheEntry* entry = nodes_[daemon].cache->find_readable_entry(key);
   if (entry != nullptr && !seen.admits_state(entry->version, entry->value != nullptr)) {
     report_read("read_regression", fmt::format("while its cache serves {}", format_version(entry->version)));
   }
@@ -140,7 +140,7 @@ void Checker::check_event(const ChangeEvent& event) {
   raise_settled_floor(key, event.version, !event.is_deleted);
 }
 
-WriteRecord& Checker::add_write(NodeId node, ClientWrite request) {
+WriteRecord& Checker::add_write(DaemonIndex daemon, ClientWrite request) {
   KeyState& key = keys_[request.key];
   WriteRecord& write = writes_.emplace_back();
   if (request.value_size == 0U && key.empty_write == nullptr) {
@@ -149,7 +149,7 @@ WriteRecord& Checker::add_write(NodeId node, ClientWrite request) {
     request.value_size = std::max(*request.value_size, kIdSize);
   }
   write = {static_cast<uint32_t>(writes_.size() - 1), request, context_.get_time(),
-           get_operation_start(node, request.key)};
+           get_operation_start(daemon, request.key)};
   key.history.add_write(write);
   return write;
 }
@@ -280,10 +280,10 @@ void Checker::check_freshness(std::string_view source, KeyIndex key, VersionFloo
 void Checker::raise_settled_floor(KeyIndex key, Version version, bool is_present) {
   VersionFloor& floor = keys_[key].settled;
   floor.include_state(version, is_present);
-  for (NodeId node{1}; node < nodes_.size(); ++node) {
-    const CacheEntry* entry = nodes_[node].cache->find_readable_entry(key);
+  for (const NodeView& node : std::span(nodes_).subspan(1)) {
+    const CacheEntry* entry = node.cache->find_readable_entry(key);
     if (entry == nullptr || floor.admits_state(entry->version, entry->value != nullptr)) continue;
-    context_.report_violation("stale_cache", "the cache of n{} still serves {} of key={:?} when {} settles", node,
+    context_.report_violation("stale_cache", "the cache of n{} still serves {} of key={:?} when {} settles", node.id,
                               describe_state(entry->version, entry->value != nullptr), get_key_name(key),
                               describe_floor(floor));
   }

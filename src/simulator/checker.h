@@ -8,6 +8,10 @@
 
 namespace coblob::simulator {
 
+// Counts the daemons of a simulation from 1. Unlike a NodeId, it does not repeat after a restore of etcd.
+using DaemonIndex = uint32_t;
+inline constexpr DaemonIndex kNoDaemon = 0;
+
 struct ClientRead {
   KeyIndex key = 0;
   bool is_linearizable = false;
@@ -31,13 +35,13 @@ class Checker {
  public:
   explicit Checker(Context& context);
 
-  // The clients of predecessor, the previous daemon on the same host or kNoNode, continue on node.
-  void add_node(NodeId node, NodeId predecessor, const SimulatedCache& cache);
-  OperationStart get_operation_start(NodeId node, KeyIndex key) const;
+  // The clients of predecessor, the previous daemon on the same host or kNoDaemon, continue on node.
+  DaemonIndex add_node(NodeId node, DaemonIndex predecessor, const SimulatedCache& cache);
+  OperationStart get_operation_start(DaemonIndex daemon, KeyIndex key) const;
   Version get_highest_version(KeyIndex key) const { return keys_[key].highest_version; }
 
-  void check_cache_entry(NodeId node, KeyIndex key, const CacheEntry& entry);
-  void check_read(NodeId node, const ClientRead& request, const OperationStart& start, const ReadOutcome& outcome);
+  void check_cache_entry(DaemonIndex daemon, KeyIndex key, const CacheEntry& entry);
+  void check_read(DaemonIndex daemon, const ClientRead& request, const OperationStart& start, const ReadOutcome& outcome);
   // starts has one element for each key.
   void check_list(const ListOperation& operation, const std::vector<OperationStart>& starts,
                   const ListOutcome& outcome);
@@ -46,7 +50,7 @@ class Checker {
 
   const std::deque<WriteRecord>& get_writes() const { return writes_; }
   // The record stays valid. Its value size may be larger than requested, because each value identifies its write.
-  WriteRecord& add_write(NodeId node, ClientWrite request);
+  WriteRecord& add_write(DaemonIndex daemon, ClientWrite request);
   void check_write(WriteRecord& write, const WriteOutcome& outcome);
   static Value make_value(const WriteRecord& write);
   // Returns the write to key that has exactly these bytes, or null.
@@ -72,6 +76,7 @@ class Checker {
     WriteRecord* empty_write = nullptr;  // The only write of an empty value.
   };
   struct NodeView {
+    NodeId id = kNoNode;
     const SimulatedCache* cache = nullptr;
     std::vector<VersionFloor> seen;
   };
@@ -89,7 +94,7 @@ class Checker {
 
   Context& context_;
   std::vector<KeyState> keys_;
-  std::vector<NodeView> nodes_;  // Indexed by NodeId.
+  std::vector<NodeView> nodes_;  // Indexed by DaemonIndex.
   std::deque<WriteRecord> writes_;
   std::set<std::pair<ShardId, Version>> salvaged_versions_;
   std::map<std::pair<ShardId, Version>, uint32_t> write_ids_;

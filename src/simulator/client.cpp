@@ -31,23 +31,25 @@ void Client::read_key(const ClientRead& request, Callback<ReadOutcome> callback)
     return;
   }
   const NodeId node = daemon_->get_id();
+  const DaemonIndex index = daemon_->get_index();
   const ReadOutcome outcome = to_read_outcome(*entry);
   if (context_.is_tracing()) trace_read(node, request, "hits " + format_object(outcome));
-  cluster_.checker.check_read(node, request, cluster_.checker.get_operation_start(node, request.key), outcome);
+  cluster_.checker.check_read(index, request, cluster_.checker.get_operation_start(index, request.key), outcome);
   schedule_callback(callback, outcome);
 }
 
 void Client::read_from_daemon(const ClientRead& request, Callback<ReadOutcome> callback) {
   if (!attach_or_fail(callback)) return;
   const NodeId node = daemon_->get_id();
-  const OperationStart start = cluster_.checker.get_operation_start(node, request.key);
+  const DaemonIndex index = daemon_->get_index();
+  const OperationStart start = cluster_.checker.get_operation_start(index, request.key);
   trace_read(node, request, "starts");
   daemon_->submit_read({context_.config.keys[request.key], request.is_linearizable, request.min_version,
                         request.timeout, request.bypasses_cache},
-                       [this, node, request, start, callback = std::move(callback)](ReadOutcome outcome) {
+                       [this, node, index, request, start, callback = std::move(callback)](ReadOutcome outcome) {
                          if (context_.is_tracing()) trace_read(node, request, format_object(outcome));
                          outcome.reservation.reset();  // A simulated worker has the value at once.
-                         cluster_.checker.check_read(node, request, start, outcome);
+                         cluster_.checker.check_read(index, request, start, outcome);
                          schedule_callback(callback, outcome);
                        });
 }
@@ -55,7 +57,8 @@ void Client::read_from_daemon(const ClientRead& request, Callback<ReadOutcome> c
 void Client::write_key(const ClientWrite& request, Callback<WriteOutcome> callback) {
   if (!attach_or_fail(callback)) return;
   const NodeId node = daemon_->get_id();
-  WriteRecord& write = cluster_.checker.add_write(node, request);
+  const DaemonIndex index = daemon_->get_index();
+  WriteRecord& write = cluster_.checker.add_write(index, request);
   const std::string& key = context_.config.keys[request.key];
   WriteOperation operation{.key = key,
                            .value = Checker::make_value(write),
@@ -76,8 +79,9 @@ void Client::write_key(const ClientWrite& request, Callback<WriteOutcome> callba
 void Client::list_keys(const ListOperation& operation, Callback<ListOutcome> callback) {
   if (!attach_or_fail(callback)) return;
   const NodeId node = daemon_->get_id();
+  const DaemonIndex index = daemon_->get_index();
   std::vector<OperationStart> starts(context_.get_key_count());
-  for (KeyIndex key = 0; key < starts.size(); ++key) starts[key] = cluster_.checker.get_operation_start(node, key);
+  for (KeyIndex key = 0; key < starts.size(); ++key) starts[key] = cluster_.checker.get_operation_start(index, key);
   if (context_.is_tracing()) context_.write_trace("n{} client: {}", node, format_object(operation));
   daemon_->submit_list(operation, [this, node, operation, starts = std::move(starts),
                                    callback = std::move(callback)](const ListOutcome& outcome) {

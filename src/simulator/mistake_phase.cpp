@@ -228,7 +228,7 @@ void MistakePhase::accept_loss_after_restore(const std::function<void()>& stop_w
   cluster_.checker.check_histories();
   std::map<KeyIndex, VersionFloor> retained_floors;
   for (KeyIndex key = 0; key < context_.get_key_count(); ++key)
-    retained_floors[key] = cluster_.checker.get_operation_start(kNoNode, key).settled;
+    retained_floors[key] = cluster_.checker.get_operation_start(kNoDaemon, key).settled;
   recovery_.accept_data_loss(retained_floors);
 }
 
@@ -322,7 +322,7 @@ void MistakePhase::salvage_removed_replica(const std::function<void()>& stop_wor
   std::map<KeyIndex, VersionFloor> retained_floors;
   for (KeyIndex key = 0; key < context_.get_key_count(); ++key) {
     if (context_.get_shard(key) == shard)
-      retained_floors[key] = cluster_.checker.get_operation_start(kNoNode, key).settled;
+      retained_floors[key] = cluster_.checker.get_operation_start(kNoDaemon, key).settled;
   }
   // The backups learn that these states are committed.
   context_.run_for(300ms);

@@ -102,7 +102,7 @@ void RecoveryChecks::repeat_loss_acceptance(Daemon& daemon) {
 }
 
 void RecoveryChecks::start_competing_writes(KeyIndex key) {
-  const VersionFloor settled = cluster_.checker.get_operation_start(kNoNode, key).settled;
+  const VersionFloor settled = cluster_.checker.get_operation_start(kNoDaemon, key).settled;
   const ClientWrite request{.key = key,
                             .condition = settled.is_present() ? WriteCondition::kIfVersion : WriteCondition::kIfAbsent,
                             .expected_version = settled.is_present() ? settled.value : 0};

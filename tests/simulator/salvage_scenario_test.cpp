@@ -84,7 +84,7 @@ class AcknowledgedTailScenario : public LossScenario {
   void write_and_remove_backup(const ClientWrite& request) {
     write_key(writer_, request);
     crash_node(owner_);
-    cluster_->checker.allow_loss(0, cluster_->checker.get_operation_start(kNoNode, 0).settled);
+    cluster_->checker.allow_loss(0, cluster_->checker.get_operation_start(kNoDaemon, 0).settled);
     for (const NodeId joiner : {spares_[0], spares_[1]}) hold_messages<BackfillRequest>(joiner, kAnyNode);
     change_members({first_backup_, spares_[0], spares_[1]});
     start_successor(owner_);
@@ -130,7 +130,7 @@ TEST_F(UnknownOutcomeSalvageScenario, SalvageKeepsAPutThatOnlyAFailedConditionOb
   const WriteOutcome rejection = start_write(reader_, {.condition = WriteCondition::kIfAbsent}).wait_for_outcome();
   ASSERT_EQ(rejection.status, Status::kVersionMismatch);
 
-  cluster_->checker.allow_loss(0, cluster_->checker.get_operation_start(kNoNode, 0).settled);
+  cluster_->checker.allow_loss(0, cluster_->checker.get_operation_start(kNoDaemon, 0).settled);
   for (const NodeId joiner : {spares_[0], spares_[1]}) hold_messages<BackfillRequest>(joiner, kAnyNode);
   restart_node(owner_);
   change_members({first_backup_, spares_[0], spares_[1]});
