@@ -1,67 +1,63 @@
 #pragma once
 
-#include <map>
+#include <array>
 
-#include "base/metadata.h"
 #include "simulator/context.h"
+#include "simulator/etcd_data.h"
 
 namespace coblob::simulator {
 
-// The model of etcd. Transactions are atomic. Reads may be stale, and a swap with an unknown outcome may apply late.
+using EtcdIndex = uint32_t;
+inline constexpr EtcdIndex kMainEtcd = 0;
+inline constexpr EtcdIndex kSecondEtcd = 1;  // A copy of the main one, or a member that was restored alone.
+
+// The model of the etcd clusters and of the hosts' access to them. An attempt with an unknown outcome may apply late.
 class MetadataStore {
  public:
-  using ReadCallback = std::function<void(std::optional<MetadataChanges>)>;
-  using SwapCallback = std::function<void(std::optional<SwapResult>)>;
-  using ChangeObserver = std::function<void(const MetadataItem&)>;
+  using Callback = std::function<void(std::optional<TransactionResult>)>;
 
-  // The data directory of etcd. The default is an empty one.
-  struct Data {
-    std::map<std::string, std::vector<MetadataItem>> histories;
-    Revision revision = 1;
-    NodeId last_node_id = kNoNode;
-    HistoryId history_id;
-    std::map<std::string, AllocationProof> allocation_proofs;
-  };
+  explicit MetadataStore(Context& context);
 
-  MetadataStore(Context& context, ChangeObserver observer);
-
-  void read_changes(HostIndex host, Revision since_revision, const MetadataGuard& guard, ReadCallback callback);
-  void swap_item(HostIndex host, MetadataItem item, const MetadataGuard& guard, SwapCallback callback);
-
-  // Runs the transaction now and returns the state of its key.
-  MetadataItem apply_swap(const MetadataItem& item);
+  void run_transaction(HostIndex host, MetadataCall call, Callback callback);
+  // Runs one attempt of call on the main etcd now.
+  TransactionResult apply_call(const MetadataCall& call);
+  // Uses the first endpoint of host. Returns nullopt if that etcd has its NOSPACE alarm.
+  std::optional<NodeIdAllocation> allocate_node_id(HostIndex host, const std::string& node_name);
 
   // Requests of host fail for duration from now. A zero duration ends the outage.
   void set_outage(HostIndex host, Duration duration) { hosts_[host].outage_end = context_.get_time() + duration; }
-  // Reads of host return no revision above limit. nullopt removes the limit.
-  void set_read_limit(HostIndex host, std::optional<Revision> limit) { hosts_[host].read_limit = limit; }
-  Revision get_revision() const { return data_.revision; }
-  // Forgets all transactions after revision. Later ones get revisions above next_revision. The node counter stays.
-  void restore_snapshot(Revision revision, Revision next_revision);
-  void set_last_node_id(NodeId node) { data_.last_node_id = node; }
-  NodeIdAllocation allocate_node_id(const std::string& node_name);
-  const Data& get_data() const { return data_; }
-  void replace_data(Data data);
+  // Sets the etcd clusters that the endpoints of host reach, in their order. The default is only the main one.
+  void set_endpoints(HostIndex host, std::vector<EtcdIndex> endpoints) { hosts_[host].endpoints = std::move(endpoints); }
+  // Transactions with a put fail for duration from now. A zero duration disarms the alarm.
+  void set_space_alarm(Duration duration) { space_alarm_end_ = context_.get_time() + duration; }
+
+  EtcdData& get_data(EtcdIndex etcd = kMainEtcd) { return data_[etcd]; }
+  Revision get_revision() const { return data_[kMainEtcd].get_revision(); }
+  // Requests in flight reach the new data.
+  void replace_data(EtcdData data, EtcdIndex etcd = kMainEtcd);
 
  private:
   struct HostAccess {
     TrueTime outage_end{};
-    std::optional<Revision> read_limit;
+    std::vector<EtcdIndex> endpoints{kMainEtcd};
+  };
+  struct PendingCall {
+    MetadataCall call;
+    Callback callback;
+    std::vector<EtcdIndex> endpoints;  // Those that have not been tried.
+    std::optional<TransactionResult> unexpected_result;
   };
 
-  SwapResult apply_guarded_swap(const MetadataItem& item, const MetadataGuard& guard);
-  bool lacks_allocation_proof(const MetadataGuard& guard) const;
-  bool draw_failure(HostIndex host);
+  void try_next_endpoint(PendingCall call);
+  // Returns nullopt for an error.
+  std::optional<TransactionResult> apply_attempt(EtcdIndex etcd, const MetadataCall& call);
+  void schedule_late_attempt(HostIndex host, const MetadataCall& call);
   void schedule_transfer(Scheduler::Action action);
-  void schedule_timeout(Scheduler::Action action);
-  MetadataChanges collect_changes(Revision since_revision, const std::string& extra_key, Revision revision) const;
 
   Context& context_;
-  ChangeObserver observer_;
   std::vector<HostAccess> hosts_;
-  Data data_;
-  uint32_t history_count_ = 0;
-  uint32_t allocation_count_ = 0;
+  std::array<EtcdData, 2> data_;
+  TrueTime space_alarm_end_{};
 };
 
 }  // namespace coblob::simulator
