@@ -14,25 +14,29 @@ namespace {
 
 constexpr Duration kMaxCallbackDelay = 200ms;
 constexpr Duration kProbeTimeout = 300ms;
+constexpr Duration kMaxDiskDelay = 20ms;
 constexpr WallTime kWallClockStart = 500'000h;
 
 }  // namespace
 
-Daemon::Daemon(Cluster& cluster, HostIndex host, HostClock clock, NodeId id)
+Daemon::Daemon(Cluster& cluster, HostIndex host, HostClock clock, const protocol::NodeConfig& config, DaemonIndex predecessor)
     : transfers(cluster, *this),
       cluster_(cluster),
       context_(cluster.context),
       host_(host),
       clock_(clock),
-      id_(id),
+      id_(config.id),
+      name_(config.name),
+      token_(protocol::get_incarnation_token(config)),
       loop_(
           context_, clock_, [this](Time now) { return advance_node(now); }, [this] { flush_output(); }),
       cache_(context_, clock_, [this](KeyIndex key, const CacheEntry& entry) {
         context_.write_trace("n{} caches key={:?} version={} is_present={} is_settled={}", id_,
                              context_.config.keys[key], format_version(entry.version), entry.value != nullptr,
                              entry.is_settled);
-        cluster_.checker.check_cache_entry(id_, key, entry);
-      }) {}
+        cluster_.checker.check_cache_entry(index_, key, entry);
+      }),
+      index_(cluster.checker.add_node(id_, predecessor, cache_)) {}
 
 void Daemon::start_node(protocol::NodeConfig config, protocol::SavedState saved_state) {
   // A file does not keep the identity of buffers.
@@ -121,8 +125,13 @@ void Daemon::submit_list(ListOperation operation, Callback<ListOutcome> callback
 }
 
 void Daemon::deliver_frame(NodeId sender, std::string frame) {
-  loop_.post_handler([this, sender, frame = std::move(frame)](Time now) {
-    set_peer_known(sender, true);
+  deliver_frame(cluster_.get_daemon(sender), std::move(frame));
+}
+
+void Daemon::deliver_frame(const Daemon& sending_daemon, std::string frame) {
+  loop_.post_handler([this, &sending_daemon, frame = std::move(frame)](Time now) {
+    const NodeId sender = sending_daemon.get_id();
+    if (!is_peer_known(sender)) get_peer(sender) = {true, sending_daemon.get_host()};
     if (context_.is_tracing()) context_.write_trace("n{} <- n{} {}", id_, sender, format_frame(frame));
     if (!node_->receive_frame(sender, as_byte_span(frame), now)) {
       context_.report_violation("malformed_frame", "n{} rejected a frame from n{}", id_, sender);
@@ -142,7 +151,7 @@ Time Daemon::advance_node(Time now) {
   const Time next_time = node_->advance(now);
   if (node_->get_phase() == protocol::NodePhase::kFailed) {
     context_.write_trace("n{} fails: {}", id_, node_->get_failure_reason());
-    if (!cluster_.are_failures_expected && !is_declared_destroyed) {
+    if (!cluster_.are_failures_expected && !is_declared_destroyed && !node_->needs_new_incarnation()) {
       context_.report_violation("node_failed", "n{}: {}", id_, node_->get_failure_reason());
     }
     node_->stop(now);
@@ -159,19 +168,23 @@ Time Daemon::advance_node(Time now) {
 }
 
 void Daemon::flush_output() {
+  cluster_.log_monitor.observe_daemon(*this);
   for (auto& [peer, frame, is_urgent] : queued_frames_) cluster_.route_frame(*this, peer, std::move(frame), is_urgent);
   queued_frames_.clear();
+  const bool has_stopped = node_->get_phase() >= protocol::NodePhase::kStopped;
+  if (has_stopped) finish_last_run_write();
   cluster_.update_saved_file(*this);
-  if (node_->get_phase() >= protocol::NodePhase::kStopped) end_process();
+  if (!has_stopped) return;
+  const bool needs_new_incarnation = node_->needs_new_incarnation();
+  end_process();
+  if (needs_new_incarnation) cluster_.start_daemon(host_, parse_host_name(name_));
 }
 
 void Daemon::add_peer(NodeId peer, const std::string& address) {
-  if (is_foreign) {
-    foreign_peer_hosts[peer] = parse_host_name(address);
-  } else if (address != get_host_name(cluster_.get_daemon(peer).get_host())) {
+  const HostIndex host = parse_host_name(address);
+  if (!cluster_.has_wrong_metadata && host != cluster_.get_daemon(peer).get_host())
     context_.report_violation("environment_misuse", "n{} added n{} with the wrong address {:?}", id_, peer, address);
-  }
-  set_peer_known(peer, true);
+  get_peer(peer) = {true, host};
 }
 
 void Daemon::share_value(ValueId id, const Value& value) {
@@ -182,15 +195,16 @@ void Daemon::share_value(ValueId id, const Value& value) {
   transfers.share_value(id, value);
 }
 
-void Daemon::remove_peer(NodeId peer) { set_peer_known(peer, false); }
+void Daemon::remove_peer(NodeId peer) { get_peer(peer).is_known = false; }
 
 bool Daemon::has_lost_packets(NodeId peer, Duration interval) {
-  return !is_foreign && cluster_.network.has_lost_packets(host_, cluster_.get_daemon(peer).get_host(), interval);
+  const std::optional<HostIndex> host = find_peer_host(peer);
+  return host && cluster_.network.has_lost_packets(host_, *host, interval);
 }
 
-void Daemon::set_peer_known(NodeId peer, bool is_known) {
-  if (peer >= known_peers_.size()) known_peers_.resize(peer + 1);
-  known_peers_[peer] = is_known;
+Daemon::Peer& Daemon::get_peer(NodeId peer) {
+  if (peer >= peers_.size()) peers_.resize(peer + 1);
+  return peers_[peer];
 }
 
 void Daemon::queue_frame(NodeId peer, ByteSpan frame, bool is_urgent) {
@@ -214,8 +228,7 @@ std::function<void(Result)> Daemon::bind_to_loop(std::function<void(Result, Time
 
 void Daemon::probe_address(const std::string& address, std::function<void(ProbeResult, Time)> callback) {
   const HostIndex host = parse_host_name(address);
-  Daemon* foreign_peer = cluster_.find_foreign_daemon(host);
-  Daemon& peer = foreign_peer != nullptr ? *foreign_peer : *cluster_.find_latest_daemon(host);
+  Daemon& peer = *cluster_.find_latest_daemon(host);
   const bool is_reachable = !cluster_.network.is_cut(host_, host) && !cluster_.network.is_cut(host, host_);
   ProbeResult result;
   if (is_reachable && cluster_.is_refusing(peer)) result.state = ProbeResult::State::kRefused;
@@ -237,22 +250,23 @@ Status Daemon::make_room(size_t /*size*/) {
 
 WallTime Daemon::read_wall_clock() { return kWallClockStart + context_.get_time() + wall_clock_error; }
 
-void Daemon::read_metadata(Revision since_revision, const MetadataGuard& guard,
-                           std::function<void(std::optional<MetadataChanges>, Time)> callback) {
-  cluster_.metadata.read_changes(host_, since_revision, guard, bind_to_loop(std::move(callback)));
+void Daemon::run_transaction(MetadataCall call, std::function<void(std::optional<TransactionResult>, Time)> callback) {
+  cluster_.metadata.run_transaction(host_, std::move(call), bind_to_loop(std::move(callback)));
 }
 
-void Daemon::swap_metadata(MetadataItem item, const MetadataGuard& guard,
-                           std::function<void(std::optional<SwapResult>, Time)> callback) {
-  auto check_result = [this, item, is_wrong = cluster_.has_wrong_metadata && !is_foreign,
-                       callback = bind_to_loop(std::move(callback))](const std::optional<SwapResult>& result) {
-    if (is_wrong && cluster_.has_wrong_metadata && result && result->has_passed_guard && !item.value.empty()) {
-      context_.report_violation("unguarded_swap", "an etcd that has lost records ran the swap of {:?} by n{}", item.key,
-                                id_);
-    }
-    callback(result);
-  };
-  cluster_.metadata.swap_item(host_, std::move(item), guard, std::move(check_result));
+// A crash loses the write.
+void Daemon::store_last_run(std::string last_run, std::function<void(std::string, Time)> callback) {
+  if (unwritten_last_run_) context_.report_violation("environment_misuse", "n{} stores two last runs at once", id_);
+  unwritten_last_run_ = std::move(last_run);
+  context_.scheduler.schedule_action(100us + context_.random.draw_skewed_duration(kMaxDiskDelay),
+                                     [this, callback = bind_to_loop(std::move(callback))] {
+                                       if (is_running()) finish_last_run_write();
+                                       callback("");
+                                     });
+}
+
+void Daemon::finish_last_run_write() {
+  if (unwritten_last_run_) cluster_.get_disk(host_).last_run = *std::exchange(unwritten_last_run_, std::nullopt);
 }
 
 void Daemon::write_log(protocol::LogLevel /*level*/, std::string_view text) {

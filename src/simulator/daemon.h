@@ -5,6 +5,7 @@
 #include <map>
 
 #include "protocol/node.h"
+#include "simulator/checker.h"
 #include "simulator/event_loop.h"
 #include "simulator/simulated_cache.h"
 #include "simulator/simulated_transfers.h"
@@ -20,7 +21,8 @@ class Daemon final : public protocol::Environment {
   template <typename Outcome>
   using Callback = std::function<void(const Outcome&)>;
 
-  Daemon(Cluster& cluster, HostIndex host, HostClock clock, NodeId id);
+  // predecessor is the previous daemon on host.
+  Daemon(Cluster& cluster, HostIndex host, HostClock clock, const protocol::NodeConfig& config, DaemonIndex predecessor);
 
   void start_node(protocol::NodeConfig config, protocol::SavedState saved_state);
   // Ends the process. Its cache stays readable, and its pending operations fail as they would in a worker.
@@ -29,9 +31,14 @@ class Daemon final : public protocol::Environment {
   void suspend_host(Duration duration);
 
   NodeId get_id() const { return id_; }
+  DaemonIndex get_index() const { return index_; }
+  const std::string& get_name() const { return name_; }
+  uint64_t get_token() const { return token_; }
   HostIndex get_host() const { return host_; }
   bool is_running() const { return !loop_.is_stopped(); }
-  bool is_peer_known(NodeId peer) const { return peer < known_peers_.size() && known_peers_[peer]; }
+  bool is_peer_known(NodeId peer) const { return peer < peers_.size() && peers_[peer].is_known; }
+  // Returns the last address that this daemon has had for peer.
+  std::optional<HostIndex> find_peer_host(NodeId peer) const { return peer < peers_.size() ? peers_[peer].host : std::nullopt; }
   Time read_clock() const { return clock_.get_reading(context_.get_time()); }
   bool is_suspended() const { return clock_.is_stopped(); }
   // Returns when the clock had an earlier reading. Not while is_suspended.
@@ -48,6 +55,7 @@ class Daemon final : public protocol::Environment {
   void submit_write(WriteOperation operation, Callback<WriteOutcome> callback);
   void submit_list(ListOperation operation, Callback<ListOutcome> callback);
 
+  void deliver_frame(const Daemon& sending_daemon, std::string frame);
   void deliver_frame(NodeId sender, std::string frame);
   void deliver_refusal(NodeId peer);
 
@@ -69,10 +77,8 @@ class Daemon final : public protocol::Environment {
   void probe_address(const std::string& address, std::function<void(ProbeResult, Time)> callback) override;
   Status make_room(size_t size) override;
   WallTime read_wall_clock() override;
-  void read_metadata(Revision since_revision, const MetadataGuard& guard,
-                     std::function<void(std::optional<MetadataChanges>, Time)> callback) override;
-  void swap_metadata(MetadataItem item, const MetadataGuard& guard,
-                     std::function<void(std::optional<SwapResult>, Time)> callback) override;
+  void run_transaction(MetadataCall call, std::function<void(std::optional<TransactionResult>, Time)> callback) override;
+  void store_last_run(std::string last_run, std::function<void(std::string, Time)> callback) override;
   void write_log(protocol::LogLevel level, std::string_view text) override;
   void record_invalidation_latency(Duration /*latency*/) override {}
 
@@ -82,11 +88,14 @@ class Daemon final : public protocol::Environment {
   std::function<void(std::string_view)> log_observer;
   bool is_declared_destroyed = false;
   bool has_late_handshakes = false;
-  bool is_foreign = false;                         // See Cluster::has_wrong_metadata.
-  std::map<NodeId, HostIndex> foreign_peer_hosts;  // The addresses that a foreign daemon knows.
+  bool is_registered = false;  // Its registration has taken effect.
   absl::flat_hash_set<const Daemon*> greeted_peers;
 
  private:
+  struct Peer {
+    bool is_known = false;
+    std::optional<HostIndex> host;
+  };
   struct PendingOperation {
     Time deadline = Time::max();
     std::function<void()> abort;
@@ -99,7 +108,8 @@ class Daemon final : public protocol::Environment {
   Time advance_node(Time now);
   void queue_frame(NodeId peer, ByteSpan frame, bool is_urgent);
   void flush_output();
-  void set_peer_known(NodeId peer, bool is_known);
+  Peer& get_peer(NodeId peer);
+  void finish_last_run_write();
 
   Cluster& cluster_;
   Context& context_;
@@ -107,11 +117,15 @@ class Daemon final : public protocol::Environment {
   HostClock clock_;
   std::map<Time, Duration> suspensions_;  // By the reading at which the clock stood still.
   NodeId id_;
+  std::string name_;
+  uint64_t token_;
   EventLoop loop_;
   SimulatedCache cache_;
+  DaemonIndex index_;
   HeapAllocator allocator_;
 
-  std::vector<bool> known_peers_;
+  std::vector<Peer> peers_;  // By NodeId.
+  std::optional<std::string> unwritten_last_run_;
   std::vector<std::tuple<NodeId, std::string, bool>> queued_frames_;
   std::map<uint64_t, PendingOperation> pending_operations_;
   Time min_operation_deadline_ = kDistantFuture;  // No deadline in pending_operations_ is earlier.

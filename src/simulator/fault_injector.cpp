@@ -6,6 +6,7 @@
 #include "protocol/runtime/context.h"
 #include "simulator/object_format.h"
 #include "simulator/protocol_inspection.h"
+#include "simulator/record_forger.h"
 
 namespace coblob::simulator {
 namespace {
@@ -247,7 +248,7 @@ void FaultInjector::take_over_unnoticed(Duration duration) {
   for (Daemon* daemon : cluster_.get_running_daemons()) {
     cluster_.metadata.set_outage(daemon->get_host(), 2 * duration);
     if (daemon->get_id() != members.front() && random_.draw_bool(0.7)) continue;
-    lose_messages(get_type_mask<protocol::ShardUpdate, protocol::TermNotice, protocol::MetadataReply>(), *daemon,
+    lose_messages(get_record_type_mask(), *daemon,
                   random_.draw_duration(duration / 2, 2 * duration));
     if (random_.draw_bool(0.5)) continue;
     context_.scheduler.schedule_action(random_.draw_skewed_duration(duration), [this, daemon] {
@@ -295,17 +296,21 @@ void FaultInjector::skip_term(Daemon& owner, Duration duration) {
   const ShardId shard = draw_shard();
   const auto record = draw_takeover(shard, owner);
   if (!record) return;
-  const protocol::ShardUpdate& update = cluster_.get_assignment(shard).update;
-  cluster_.metadata.apply_swap(protocol::encode_record(protocol::ShardUpdate{shard, update.revision, *record}));
+  confirm_record(cluster_, shard, *record, [this, &owner, duration](const protocol::ShardUpdate& update) {
+    if (!is_stopped_) spread_skipped_term(update, owner, duration);
+  });
+}
+
+void FaultInjector::spread_skipped_term(const protocol::ShardUpdate& update, Daemon& owner, Duration duration) {
   for (Daemon* daemon : cluster_.get_running_daemons()) {
     cluster_.metadata.set_outage(daemon->get_host(), duration);
     if (daemon == &owner || random_.draw_bool(0.5)) continue;
     daemon->deliver_frame(owner.get_id(), encode_object(protocol::Message(update)));
-    lose_messages(get_type_mask<protocol::ShardUpdate, protocol::TermNotice, protocol::MetadataReply>(), *daemon,
+    lose_messages(get_record_type_mask(), *daemon,
                   duration);
     lose_messages(get_type_mask<protocol::Invalidation>(), *daemon, 2 * duration);
   }
-  context_.scheduler.schedule_action(random_.draw_skewed_duration(200ms), [this, shard, duration] {
+  context_.scheduler.schedule_action(random_.draw_skewed_duration(200ms), [this, shard = update.shard, duration] {
     Daemon* next_owner = is_stopped_ ? nullptr : draw_daemon();
     if (next_owner == nullptr) return;
     force_takeover(shard, *next_owner);
@@ -332,7 +337,7 @@ void FaultInjector::depose_during_backfill(Duration duration) {
   context_.scheduler.schedule_action(duration, [this, shard, &owner, &next_owner] {
     if (is_stopped_ || !next_owner.is_running()) return;
     cluster_.metadata.set_outage(owner.get_host(), 1s);
-    lose_messages(get_type_mask<protocol::ShardUpdate, protocol::TermNotice, protocol::MetadataReply>(), owner, 1s);
+    lose_messages(get_record_type_mask(), owner, 1s);
     lose_messages(get_type_mask<protocol::Invalidation>(), next_owner, 1s);
     force_takeover(shard, next_owner);
   });
@@ -387,7 +392,7 @@ void FaultInjector::declare_falsely(Daemon& daemon, Duration duration) {
     daemon.is_declared_destroyed = true;
     operator_daemon->get_loop().post_handler([operator_daemon, &daemon](Time now) {
       if (!daemon.is_running()) return;
-      std::ignore = operator_daemon->get_node().declare_destroyed({get_host_name(daemon.get_host())}, now);
+      std::ignore = operator_daemon->get_node().declare_destroyed({get_host_name(daemon.get_host())}, /*is_forced=*/false, now);
     });
   });
 }
@@ -406,6 +411,13 @@ void FaultInjector::remove_host(Daemon& daemon) {
   hosts_[daemon.get_host()].is_in_cluster = false;
   if (random_.draw_bool(0.4)) crash_daemon(daemon, {});
   if (daemon.is_running()) drain_daemon(daemon, {});
+}
+
+bool FaultInjector::has_removed_hosts() const {
+  for (HostIndex host = 0; host < hosts_.size(); ++host) {
+    if (!hosts_[host].is_in_cluster && cluster_.find_latest_daemon(host) != nullptr) return true;
+  }
+  return false;
 }
 
 std::vector<HostIndex> FaultInjector::get_destroyed_hosts() const {
@@ -442,8 +454,10 @@ void FaultInjector::supervise_hosts() {
 void FaultInjector::restart_host(HostIndex host) {
   if (!is_stopped_ && random_.draw_bool(0.2) && (!cluster_.has_saved_file(host) || consume_crash_budget())) {
     context_.write_trace("cluster: h{} has an empty or old disk", host);
-    cluster_.delete_saved_file(host);
-    if (random_.draw_bool(0.8)) cluster_.restore_old_saved_file(host);
+    const std::string last_run = std::exchange(cluster_.get_disk(host), {}).last_run;
+    if (random_.draw_bool(0.8)) cluster_.restore_old_disk(host);
+    // Only the saved file may be old or missing.
+    if (random_.draw_bool(0.3)) cluster_.get_disk(host).last_run = last_run;
   }
   cluster_.start_daemon(host);
 }

@@ -24,9 +24,13 @@ class FaultInjector {
   void stop_faults();
   // Adds capacity, as an operator does when no node has room for a replica.
   void add_all_hosts();
+  void add_host(HostIndex host) { hosts_[host].is_in_cluster = true; }
 
+  // Counts a crash or a lost saved file. Returns false if the profile permits no further one now.
+  bool consume_crash_budget();
   // True if there were more crashes than P1 permits.
   bool has_exceeded_crash_budget() const { return has_exceeded_crash_budget_; }
+  bool has_removed_hosts() const;
   // Returns the hosts that have left the cluster without recording that in etcd.
   std::vector<HostIndex> get_destroyed_hosts() const;
   // While this is false, no daemon is restarted.
@@ -50,6 +54,7 @@ class FaultInjector {
   std::optional<protocol::ShardRecord> draw_takeover(ShardId shard, Daemon& owner);
   void force_takeover(ShardId shard, Daemon& owner);
   void skip_term(Daemon& owner, Duration duration);
+  void spread_skipped_term(const protocol::ShardUpdate& update, Daemon& owner, Duration duration);
   void change_guardians(Daemon& daemon, TrueTime end_time);
   void take_over_unnoticed(Duration duration);
   void promote_backup(ShardId shard);
@@ -61,7 +66,6 @@ class FaultInjector {
   void declare_falsely(Daemon& daemon, Duration duration);
   void start_metadata_outage(HostIndex host, Duration duration);
   void remove_host(Daemon& daemon);
-  bool consume_crash_budget();
   void supervise_hosts();
   void restart_host(HostIndex host);
 

@@ -78,6 +78,29 @@ void check_node_leases(Cluster& cluster, ShardId shard) {
   }
 }
 
+// The reports behind a quorum lease come from a majority of the voters at the time of its request.
+void check_quorum_leases(Cluster& cluster, ShardId shard) {
+  Context& context = cluster.context;
+  const TrueTime start = context.get_time() - protocol::add_drift(get_quorum_lease(context.config.node.cluster));
+  const std::vector<protocol::NodeSet> voter_sets = cluster.log_monitor.get_voters_since(start);
+  const std::vector<Daemon*> daemons = cluster.get_running_daemons();
+  if (daemons.empty()) return;
+  Daemon& daemon = *context.random.draw_element(daemons);
+  if (!daemon.get_cache().has_lease(shard)) return;
+  const std::vector<HostIndex> hosts = find_reachable_hosts(cluster, daemon, start);
+  const auto is_reachable = [&](NodeId voter) {
+    return std::ranges::binary_search(hosts, cluster.get_daemon(voter).get_host()) &&
+           !cluster.get_daemon(voter).get_loop().is_frozen_since(start);
+  };
+  const auto is_half_reachable = [&](const protocol::NodeSet& voters) {
+    return 2 * static_cast<size_t>(std::ranges::count_if(voters.to_vector(), is_reachable)) >= voters.size();
+  };
+  if (std::ranges::any_of(voter_sets, is_half_reachable)) return;
+  context.report_violation("lease_without_quorum",
+                           "n{} has a lease on shard={}, but has reached no majority since {:.6f} s", daemon.get_id(),
+                           shard, to_seconds(start));
+}
+
 void check_shard(Cluster& cluster, ShardId shard) {
   Context& context = cluster.context;
   const protocol::ClusterSettings& settings = context.config.node.cluster;
@@ -113,6 +136,8 @@ void start_isolation_monitor(Cluster& cluster) {
         static_cast<ShardId>(cluster.context.random.draw_index(cluster.context.config.node.cluster.shard_count));
     check_shard(cluster, shard);
     check_node_leases(cluster, shard);
+    check_quorum_leases(cluster, shard);
+    cluster.log_monitor.check_daemons();
     start_isolation_monitor(cluster);
   });
 }

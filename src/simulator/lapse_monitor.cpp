@@ -32,6 +32,7 @@ class LapseMonitor {
 
   void check_nodes() {
     std::vector<Daemon*> observers = cluster_.get_running_daemons();
+    std::erase_if(observers, [](const Daemon* daemon) { return !daemon->is_registered; });
     for (const Daemon* daemon : observers) leases_.try_emplace(daemon->get_id());
     std::erase_if(observers, [](const Daemon* daemon) { return daemon->is_suspended(); });
     for (auto& [node, periods] : leases_) {

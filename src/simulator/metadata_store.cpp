@@ -1,124 +1,100 @@
 #include "simulator/metadata_store.h"
 
-#include <algorithm>
+#include "protocol/format/node_allocation.h"
 
 namespace coblob::simulator {
 namespace {
 
 constexpr Duration kRequestTimeout = 2s;
-constexpr Duration kMaxLateSwapDelay = 4s;
-constexpr Revision kMaxRevisionLag = 12;
+constexpr Duration kMaxLateAttemptDelay = 4s;
 
 }  // namespace
 
-MetadataStore::MetadataStore(Context& context, ChangeObserver observer)
-    : context_(context), observer_(std::move(observer)), hosts_(context.config.max_host_count) {}
+MetadataStore::MetadataStore(Context& context) : context_(context), hosts_(context.config.max_host_count) {}
 
-void MetadataStore::read_changes(HostIndex host, Revision since_revision, const MetadataGuard& guard,
-                                 ReadCallback callback) {
-  if (draw_failure(host)) {
-    schedule_timeout([callback = std::move(callback)] { callback(std::nullopt); });
-    return;
+void MetadataStore::run_transaction(HostIndex host, MetadataCall call, Callback callback) {
+  Random& random = context_.random;
+  const FaultRates& rates = context_.rates;
+  if (context_.get_time() >= hosts_[host].outage_end && !random.draw_bool(rates.metadata_failure_probability)) {
+    if (random.draw_bool(rates.hedged_metadata_probability)) schedule_late_attempt(host, call);
+    return try_next_endpoint({std::move(call), std::move(callback), hosts_[host].endpoints});
   }
-  schedule_transfer([this, host, since_revision, guard, callback = std::move(callback)] {
-    Revision revision = std::min(data_.revision, hosts_[host].read_limit.value_or(data_.revision));
-    if (context_.random.draw_bool(context_.rates.stale_metadata_probability)) {
-      revision -= context_.random.draw_index(std::min(revision, kMaxRevisionLag));
-    }
-    MetadataChanges changes = collect_changes(since_revision, guard.witness_key, revision);
-    const MetadataChanges all_items = collect_changes(0, {}, revision);
-    changes.key_count = all_items.items.size();
-    if (!guard.registration_key.empty()) changes.registration = all_items.find_item(guard.registration_key);
-    changes.lacks_allocation_proof = lacks_allocation_proof(guard);
-    schedule_transfer([callback, changes = std::move(changes)] { callback(changes); });
+  context_.scheduler.schedule_action(1ms + random.draw_skewed_duration(kRequestTimeout),
+                                     [callback = std::move(callback)] { callback(std::nullopt); });
+  if (rates.metadata_failure_probability > 0 && random.draw_bool(0.6)) schedule_late_attempt(host, call);
+}
+
+void MetadataStore::try_next_endpoint(PendingCall call) {
+  if (call.endpoints.empty()) return call.callback(std::move(call.unexpected_result));
+  schedule_transfer([this, call = std::move(call)]() mutable {
+    std::optional<TransactionResult> result = apply_attempt(call.endpoints.front(), call.call);
+    call.endpoints.erase(call.endpoints.begin());
+    schedule_transfer([this, call = std::move(call), result = std::move(result)]() mutable {
+      if (result && (!call.call.is_expected || call.call.is_expected(*result))) return call.callback(std::move(result));
+      if (!call.unexpected_result) call.unexpected_result = std::move(result);
+      try_next_endpoint(std::move(call));
+    });
   });
 }
 
-void MetadataStore::swap_item(HostIndex host, MetadataItem item, const MetadataGuard& guard, SwapCallback callback) {
-  if (!draw_failure(host)) {
-    schedule_transfer([this, item = std::move(item), guard, callback = std::move(callback)] {
-      schedule_transfer([callback, result = apply_guarded_swap(item, guard)] { callback(result); });
-    });
-    return;
+std::optional<TransactionResult> MetadataStore::apply_attempt(EtcdIndex etcd, const MetadataCall& call) {
+  const uint64_t attempt_id = draw_attempt_id();
+  const MetadataTransaction transaction = call.make_transaction(attempt_id);
+  const bool lacks_space = context_.get_time() < space_alarm_end_ && data_[etcd].would_put(transaction);
+  // etcd can also report NOSPACE for a transaction that it has applied.
+  if (lacks_space && context_.random.draw_bool(0.95)) return std::nullopt;
+  try {
+    TransactionResult result = apply_transaction(etcd, transaction, attempt_id);
+    if (!lacks_space) return result;
+  } catch (const std::invalid_argument& error) {
+    context_.report_violation("environment_misuse", "{}", error.what());
   }
-  schedule_timeout([callback = std::move(callback)] { callback(std::nullopt); });
-  if (context_.rates.metadata_failure_probability > 0 && context_.random.draw_bool(0.6)) {
-    const Duration max_delay = context_.random.draw_element({context_.rates.max_metadata_delay, kMaxLateSwapDelay});
-    context_.scheduler.schedule_action(context_.random.draw_skewed_duration(max_delay),
-                                       [this, item = std::move(item), guard] { apply_guarded_swap(item, guard); });
+  return std::nullopt;
+}
+
+TransactionResult MetadataStore::apply_transaction(EtcdIndex etcd, const MetadataTransaction& transaction,
+                                                   uint64_t attempt_id) {
+  const Revision previous_revision = data_[etcd].get_revision();
+  TransactionResult result = data_[etcd].apply_transaction(transaction);
+  result.attempt_id = attempt_id;
+  if (context_.is_tracing() && result.revision != previous_revision) {
+    std::vector<std::string_view> keys;
+    for (const MetadataOperation& operation : result.has_succeeded ? transaction.on_success : transaction.on_failure) {
+      if (operation.type >= MetadataOperation::Type::kPut) keys.push_back(operation.range.key);
+    }
+    context_.write_trace("etcd: etcd={} revision={} attempt={} changes {}", etcd, result.revision, attempt_id,
+                         fmt::join(keys, " "));
   }
+  return result;
 }
 
-SwapResult MetadataStore::apply_guarded_swap(const MetadataItem& item, const MetadataGuard& guard) {
-  const auto read_item = [this](const std::string& key) { return apply_swap({.key = key, .revision = kMaxRevision}); };
-  const bool has_passed_guard =
-      guard.history == data_.history_id && !lacks_allocation_proof(guard) &&
-      read_item(guard.witness_key).revision >= guard.witness_revision &&
-      read_item(guard.registration_key).value.starts_with(guard.registration_prefix) &&
-      (!guard.max_item_revision || collect_changes(*guard.max_item_revision, "", data_.revision).items.empty());
-  const bool has_value = guard.replaced_value.empty() || read_item(item.key).value == guard.replaced_value;
-  return {has_passed_guard && has_value ? apply_swap(item) : read_item(item.key), data_.history_id, has_passed_guard};
+TransactionResult MetadataStore::apply_call(const MetadataCall& call, EtcdIndex etcd) {
+  const uint64_t attempt_id = draw_attempt_id();
+  return apply_transaction(etcd, call.make_transaction(attempt_id), attempt_id);
 }
 
-bool MetadataStore::lacks_allocation_proof(const MetadataGuard& guard) const {
-  if (!guard.allocation_proof) return false;
-  const auto found = data_.allocation_proofs.find(guard.allocation_proof->node_name);
-  return found == data_.allocation_proofs.end() || found->second != *guard.allocation_proof;
+NodeIdAllocation MetadataStore::allocate_node_id(HostIndex host, const std::string& node_name) {
+  const EtcdIndex etcd = context_.random.draw_element(hosts_[host].endpoints);
+  return protocol::decode_allocation(node_name, apply_call(protocol::make_allocation_call(node_name), etcd)).value();
 }
 
-NodeIdAllocation MetadataStore::allocate_node_id(const std::string& node_name) {
-  if (data_.history_id == HistoryId()) data_.history_id = {std::to_string(++history_count_), data_.revision};
-  const AllocationProof proof{node_name, std::to_string(++allocation_count_), data_.revision};
-  data_.allocation_proofs[node_name] = proof;
-  return {++data_.last_node_id, data_.history_id, proof};
+void MetadataStore::replace_data(EtcdData data, EtcdIndex etcd) {
+  context_.write_trace("etcd: etcd={} restarts with revision={} and {} keys", etcd, data.get_revision(),
+                       data.get_keys().size());
+  data_[etcd] = std::move(data);
 }
 
-void MetadataStore::replace_data(Data data) {
-  context_.write_trace("etcd: restarts with revision={} last_node_id={}", data.revision, data.last_node_id);
-  data_ = std::move(data);
-}
-
-bool MetadataStore::draw_failure(HostIndex host) {
-  return context_.get_time() < hosts_[host].outage_end ||
-         context_.random.draw_bool(context_.rates.metadata_failure_probability);
+void MetadataStore::schedule_late_attempt(HostIndex host, const MetadataCall& call) {
+  Random& random = context_.random;
+  const Duration max_delay = random.draw_element({context_.rates.max_metadata_delay, kMaxLateAttemptDelay});
+  context_.scheduler.schedule_action(
+      random.draw_skewed_duration(max_delay),
+      [this, call, etcd = random.draw_element(hosts_[host].endpoints)] { apply_attempt(etcd, call); });
 }
 
 void MetadataStore::schedule_transfer(Scheduler::Action action) {
   const Duration delay = 100us + context_.random.draw_skewed_duration(context_.rates.max_metadata_delay);
   context_.scheduler.schedule_action(delay, std::move(action));
-}
-
-void MetadataStore::schedule_timeout(Scheduler::Action action) {
-  context_.scheduler.schedule_action(1ms + context_.random.draw_skewed_duration(kRequestTimeout), std::move(action));
-}
-
-MetadataChanges MetadataStore::collect_changes(Revision since_revision, const std::string& extra_key,
-                                               Revision revision) const {
-  MetadataChanges changes{.revision = revision, .last_node_id = data_.last_node_id, .history = data_.history_id};
-  for (const auto& [key, history] : data_.histories) {
-    const auto next = std::ranges::upper_bound(history, revision, {}, &MetadataItem::revision);
-    if (next != history.begin() && std::prev(next)->revision > (key == extra_key ? 0 : since_revision))
-      changes.items.push_back(*std::prev(next));
-  }
-  return changes;
-}
-
-void MetadataStore::restore_snapshot(Revision revision, Revision next_revision) {
-  context_.write_trace("etcd: returns to revision={} and continues after {}", revision, next_revision);
-  for (auto& [key, history] : data_.histories) {
-    std::erase_if(history, [revision](const MetadataItem& item) { return item.revision > revision; });
-  }
-  data_.revision = next_revision;
-}
-
-MetadataItem MetadataStore::apply_swap(const MetadataItem& item) {
-  std::vector<MetadataItem>& history = data_.histories[item.key];
-  if (history.empty()) history.push_back({.key = item.key});
-  if (history.back().revision == item.revision) {
-    history.push_back({item.key, item.value, ++data_.revision});
-    observer_(history.back());
-  }
-  return history.back();
 }
 
 }  // namespace coblob::simulator

@@ -19,10 +19,10 @@ class MetadataStore {
   explicit MetadataStore(Context& context);
 
   void run_transaction(HostIndex host, MetadataCall call, Callback callback);
-  // Runs one attempt of call on the main etcd now.
-  TransactionResult apply_call(const MetadataCall& call);
-  // Uses the first endpoint of host. Returns nullopt if that etcd has its NOSPACE alarm.
-  std::optional<NodeIdAllocation> allocate_node_id(HostIndex host, const std::string& node_name);
+  // Runs one attempt of call now, despite any outage or alarm.
+  TransactionResult apply_call(const MetadataCall& call, EtcdIndex etcd = kMainEtcd);
+  // Uses a random endpoint of host. A real daemon would wait for the end of an outage or an alarm.
+  NodeIdAllocation allocate_node_id(HostIndex host, const std::string& node_name);
 
   // Requests of host fail for duration from now. A zero duration ends the outage.
   void set_outage(HostIndex host, Duration duration) { hosts_[host].outage_end = context_.get_time() + duration; }
@@ -51,6 +51,8 @@ class MetadataStore {
   void try_next_endpoint(PendingCall call);
   // Returns nullopt for an error.
   std::optional<TransactionResult> apply_attempt(EtcdIndex etcd, const MetadataCall& call);
+  TransactionResult apply_transaction(EtcdIndex etcd, const MetadataTransaction& transaction, uint64_t attempt_id);
+  uint64_t draw_attempt_id() { return context_.random.draw_bits() | 1; }
   void schedule_late_attempt(HostIndex host, const MetadataCall& call);
   void schedule_transfer(Scheduler::Action action);
 

@@ -51,6 +51,10 @@ uint8_t get_message_index(const std::string& frame) {
   return kIndexes[protocol::decode_frame_header(as_byte_span(frame)).value().type_id];
 }
 
+uint64_t get_record_type_mask() {
+  return get_type_mask<protocol::ShardUpdate, protocol::TermNotice, protocol::RecordReply>();
+}
+
 std::string format_frame(const std::string& frame) {
   const RoutedMessage routed = decode_frame(kNoNode, kNoNode, frame);
   if (routed.origin == kNoNode) return format_object(routed.message);

@@ -31,4 +31,7 @@ uint64_t get_type_mask() {
   return ((uint64_t{1} << protocol::Message(MessageTypes()).index()) | ...);
 }
 
+// Selects the messages from which a node can learn a newer shard record, unless it is a member.
+uint64_t get_record_type_mask();
+
 }  // namespace coblob::simulator

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "simulator/cluster_operator.h"
+#include "simulator/record_forger.h"
+
 namespace coblob::simulator {
 namespace {
 
@@ -35,28 +38,30 @@ void RecoveryChecks::wait_for_full_replication() {
     return;
   }
   if (context_.get_violation()) return;
-  const protocol::NodeStatus status = draw_daemon().get_status();
+  const std::vector<Daemon*> daemons = cluster_.get_running_daemons();
+  if (daemons.empty()) return context_.report_violation("no_recovery", "no daemon runs");
+  const auto unready_daemon = std::ranges::find_if_not(daemons, [this](Daemon* daemon) { return cluster_.reports_full_replication(*daemon); });
+  const protocol::NodeStatus status = (*unready_daemon)->get_status();
   context_.report_violation(status.lost_shard_count > 0 ? "data_lost" : "no_recovery",
-                            "lost_shard_count is {} and under_replicated_shard_count is {} after {} s without faults",
-                            status.lost_shard_count, status.under_replicated_shard_count, to_seconds(kRecoveryTimeout));
+                            "lost_shard_count is {} and under_replicated_shard_count is {} after {} s without faults. {}",
+                            status.lost_shard_count, status.under_replicated_shard_count, to_seconds(kRecoveryTimeout), status.wait_reason);
 }
 
-void RecoveryChecks::declare_destroyed(const std::vector<HostIndex>& hosts) {
+void RecoveryChecks::declare_destroyed(std::vector<HostIndex> hosts) {
   if (context_.get_violation()) return;
-  Daemon& daemon = draw_daemon();
-  for (const HostIndex host : hosts) {
-    context_.write_trace("cluster: n{} declares h{} destroyed", daemon.get_id(), host);
-    bool is_declared = false;
-    const auto declare_host = [&] {
-      daemon.get_loop().post_handler([&](Time now) {
-        const Result<uint32_t> count = daemon.get_node().declare_destroyed({get_host_name(host)}, now);
-        is_declared = count ? *count == 0 : count.get_status() == Status::kInvalidArgument;
-      });
-      return is_declared;
-    };
-    if (!context_.poll_until(declare_host, kRecoveryTimeout))
-      context_.report_violation("no_progress", "h{} is not declared destroyed", host);
-  }
+  ClusterOperator cluster_operator(cluster_);
+  const HostIndex operator_host = draw_daemon().get_host();
+  const auto has_quorum_lease = [](Daemon* daemon) { return daemon->get_status().quorum.has_quorum_lease; };
+  const bool is_forced = std::ranges::none_of(cluster_.get_running_daemons(), has_quorum_lease);
+  // A daemon that crashed before its registration has no record.
+  std::erase_if(hosts, [this](HostIndex host) {
+    const std::optional<protocol::RecordLog> log = read_etcd_log(cluster_.metadata);
+    return log && log->get_newest_value(protocol::get_node_key(get_host_name(host))).empty();
+  });
+  if (hosts.empty()) return;
+  context_.coverage.forced_declarations += is_forced ? 1 : 0;
+  if (cluster_operator.declare_destroyed(operator_host, hosts, is_forced, kRecoveryTimeout) != Status::kOk)
+    context_.report_violation("no_progress", "a declaration does not end: {}", cluster_operator.get_last_output());
 }
 
 void RecoveryChecks::accept_data_loss(const std::map<KeyIndex, VersionFloor>& retained_floors) {

@@ -13,7 +13,8 @@ class RecoveryChecks {
   bool poll_full_replication(Duration timeout);
   // Reports a violation unless every node soon reports full replication.
   void wait_for_full_replication();
-  void declare_destroyed(const std::vector<HostIndex>& hosts);
+  // Uses --force if no daemon has a quorum lease.
+  void declare_destroyed(std::vector<HostIndex> hosts);
   // Checks that lost shards answer data_lost, and accepts their loss as an operator would.
   // The salvage must keep the states of retained_floors, or newer ones.
   void accept_data_loss(const std::map<KeyIndex, VersionFloor>& retained_floors = {});

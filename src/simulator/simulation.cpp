@@ -1,6 +1,7 @@
 #include "simulator/simulation.h"
 
 #include "protocol/common/check.h"
+#include "simulator/cluster_operator.h"
 #include "simulator/fault_injector.h"
 #include "simulator/isolation_monitor.h"
 #include "simulator/lapse_monitor.h"
@@ -62,6 +63,14 @@ class Simulation {
     }
   }
 
+  // A host that has drained stays a voter for a restarted cluster that cannot tell whether its stop took effect.
+  bool start_missing_voters() {
+    std::vector<HostIndex> hosts = ClusterOperator(cluster_).find_missing_voters();
+    for (const HostIndex host : injector_.get_destroyed_hosts()) std::erase(hosts, host);
+    for (const HostIndex host : hosts) injector_.add_host(host);
+    return !hosts.empty();
+  }
+
   // Does what an operator must do in the cases from which the cluster cannot recover by itself.
   void act_as_operator() {
     const bool may_lose_data = injector_.has_exceeded_crash_budget();
@@ -69,8 +78,10 @@ class Simulation {
     // The cluster cannot tell a host that stays silent from a partition, so it may need a confirmation.
     const bool may_need_confirmation = may_lose_data || !injector_.get_destroyed_hosts().empty();
     const bool may_need_memory = context_.config.has_small_memory();
-    if (!(may_need_confirmation || may_need_memory) || recovery_.poll_full_replication(kOperatorDelay)) return;
+    const bool may_need_operator = may_need_confirmation || may_need_memory || injector_.has_removed_hosts();
+    if (!may_need_operator || recovery_.poll_full_replication(kOperatorDelay)) return;
     stop_workload();
+    if (start_missing_voters() && recovery_.poll_full_replication(kOperatorDelay)) return;
     recovery_.declare_destroyed(injector_.get_destroyed_hosts());
     if (recovery_.poll_full_replication(kOperatorDelay)) return;
     if (may_need_memory) {

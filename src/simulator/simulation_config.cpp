@@ -88,7 +88,7 @@ void draw_io_rates(Random& random, FaultRates& rates) {
   rates.max_pull_delay = random.draw_element<Duration>({2ms, 50ms, 1s});
   rates.max_metadata_delay = random.draw_element<Duration>({2ms, 5ms, 50ms, 1s});
   rates.metadata_failure_probability = random.draw_element({0.0, 0.05, 0.4});
-  rates.stale_metadata_probability = random.draw_element({0.0, 0.2, 0.8});
+  rates.hedged_metadata_probability = random.draw_element({0.0, 0.2, 0.8});
 }
 
 void draw_workload(Random& random, SimulationConfig& config) {

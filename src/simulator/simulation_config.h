@@ -25,8 +25,8 @@ struct FaultRates {
   double pull_failure_probability = 0;
   Duration max_pull_delay = 2ms;
   Duration max_metadata_delay = 5ms;
-  double metadata_failure_probability = 0;  // A read fails, or the outcome of a swap is unknown.
-  double stale_metadata_probability = 0;
+  double metadata_failure_probability = 0;  // The outcome of a transaction is unknown.
+  double hedged_metadata_probability = 0;  // Another attempt of a transaction is applied too, at any time.
   double cache_refusal_probability = 0;
   double refill_refusal_probability = 0;
   double eviction_probability = 0;  // Per operation of a worker.

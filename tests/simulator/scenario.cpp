@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "simulator/record_forger.h"
 #include "simulator/recovery_checks.h"
 
 namespace coblob::simulator {
@@ -42,6 +43,7 @@ Scenario::Scenario() {
 }
 
 void Scenario::TearDown() {
+  cluster_->log_monitor.check_daemons();
   cluster_->checker.check_histories();
   const Violation violation = cluster_->context.get_violation().value_or(Violation());
   EXPECT_EQ(violation.kind, expected_violation_kind_) << violation.description;
@@ -109,8 +111,7 @@ Version Scenario::read_version(NodeId node, const ClientRead& request) {
 }
 
 MessageHold& Scenario::hold_records(NodeId node) {
-  const uint64_t type_mask =
-      get_type_mask<protocol::ShardUpdate, protocol::TermNotice, protocol::MetadataReply, protocol::SwapRequest>();
+  const uint64_t type_mask = get_record_type_mask() | get_type_mask<protocol::SwapRequest>();
   return hold_matching_messages([=](const RoutedMessage& routed) {
     return routed.destination == node && (type_mask >> routed.message.index()) % 2 == 1;
   });
@@ -142,14 +143,15 @@ void Scenario::set_etcd_reachable(bool is_reachable) {
 }
 
 protocol::ShardUpdate Scenario::store_members_silently(const std::vector<NodeId>& members) {
-  const protocol::ShardUpdate& update = cluster_->get_assignment(kShard).update;
-  cluster_->metadata.apply_swap(
-      protocol::encode_record(protocol::ShardUpdate{kShard, update.revision, update.record.make_successor(members)}));
-  return update;
+  const protocol::ShardRecord record = get_record().make_successor(members);
+  confirm_record(*cluster_, kShard, record);
+  EXPECT_EQ(get_record().members, record.members) << "the record has not taken effect";
+  return cluster_->get_assignment(kShard).update;
 }
 
 protocol::ShardUpdate Scenario::store_record(const protocol::ShardRecord& record) {
   cluster_->store_record(kShard, record);
+  EXPECT_EQ(get_record().members, record.members) << "the record has not taken effect";
   run_for(kStepDuration);
   return cluster_->get_assignment(kShard).update;
 }

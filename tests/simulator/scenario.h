@@ -81,9 +81,9 @@ class Scenario : public testing::Test {
   void partition_nodes(const std::vector<NodeId>& nodes, Duration duration = 1h);
   // While etcd is unreachable, the shard's record changes only by the script.
   void set_etcd_reachable(bool is_reachable);
-  // Stores the record of the next epoch and tells only its owner.
+  // Lets the record of the next epoch take effect, and tells only its owner. See confirm_record.
   protocol::ShardUpdate store_record(const protocol::ShardRecord& record);
-  // Stores the record of the next epoch and tells no node.
+  // The same, but tells no node.
   protocol::ShardUpdate store_members_silently(const std::vector<NodeId>& members);
   void change_members(const std::vector<NodeId>& members) { store_record(get_record().make_successor(members)); }
   const protocol::ShardRecord& get_record() const { return cluster_->get_assignment(kShard).update.record; }

@@ -1,0 +1,87 @@
+#include "simulator/cluster_operator.h"
+
+#include <set>
+
+namespace coblob::simulator {
+namespace {
+
+constexpr Duration kCreationPollInterval = 20ms;
+constexpr Duration kCreationHostInterval = 3s;
+
+}  // namespace
+
+// An operator whose command hangs repeats it on another node.
+void start_cluster_creation(Cluster& cluster) {
+  Context& context = cluster.context;
+  context.scheduler.schedule_action(kCreationPollInterval, [&cluster, &context] {
+    if (cluster.log_monitor.get_log().get_cluster_id() != 0) return;
+    const std::vector<Daemon*> daemons = cluster.get_running_daemons();
+    if (!daemons.empty()) {
+      Daemon& daemon = *daemons[context.get_time() / kCreationHostInterval % daemons.size()];
+      daemon.get_loop().post_handler([&daemon](Time now) { std::ignore = daemon.get_node().create_cluster(now); });
+    }
+    start_cluster_creation(cluster);
+  });
+}
+
+Status ClusterOperator::create_cluster(HostIndex host, Duration timeout) {
+  context_.write_trace("cluster: create on h{}", host);
+  return run_command(host, &protocol::Node::create_cluster, timeout);
+}
+
+Status ClusterOperator::declare_destroyed(HostIndex host, const std::vector<HostIndex>& destroyed_hosts, bool is_forced,
+                                          Duration timeout) {
+  context_.write_trace("cluster: declare-destroyed {} on h{}, is_forced={}", fmt::join(destroyed_hosts, " "), host,
+                       is_forced);
+  const auto declare = [names = get_host_names(destroyed_hosts), is_forced](protocol::Node& node, Time now) {
+    return node.declare_destroyed(names, is_forced, now);
+  };
+  return run_command(host, declare, timeout);
+}
+
+Status ClusterOperator::repair_etcd(HostIndex host, const protocol::RepairOptions& options, Duration timeout) {
+  context_.write_trace("cluster: repair-etcd {} on h{}, is_forced={}", fmt::join(options.absent_names, " "), host,
+                       options.is_forced);
+  return run_command(
+      host, [options](protocol::Node& node, Time now) { return node.repair_etcd(options, now); }, timeout);
+}
+
+Status ClusterOperator::run_command(HostIndex host, const Command& command, Duration timeout) {
+  // A paused daemon can run a handler after this call has returned.
+  const auto status = std::make_shared<Status>(Status::kTimeout);
+  const auto output = std::make_shared<std::string>();
+  const auto poll_command = [&] {
+    Daemon* daemon = cluster_.find_running_daemon(host);
+    if (daemon == nullptr && *status == Status::kTimeout) *status = Status::kUnavailable;
+    if (*status != Status::kTimeout) return true;
+    daemon->get_loop().post_handler([&context = context_, daemon, command, status, output](Time now) {
+      if (*status != Status::kTimeout) return;
+      const Result<protocol::CommandProgress> progress = command(daemon->get_node(), now);
+      const std::string text = progress ? progress->text : progress.get_message();
+      if (std::exchange(*output, text) != text) context.write_trace("n{} command: {}", daemon->get_id(), text);
+      if (!progress || progress->is_done) *status = progress.get_status();
+    });
+    return *status != Status::kTimeout;
+  };
+  context_.poll_until(poll_command, timeout);
+  last_output_ = *output;
+  return std::exchange(*status, Status::kUnavailable);
+}
+
+std::vector<HostIndex> ClusterOperator::find_missing_voters() {
+  std::set<HostIndex> hosts;
+  for (Daemon* daemon : cluster_.get_running_daemons()) {
+    for (const std::string& name : daemon->get_status().quorum.missing_voters) {
+      if (cluster_.find_running_daemon(parse_host_name(name)) == nullptr) hosts.insert(parse_host_name(name));
+    }
+  }
+  return {hosts.begin(), hosts.end()};
+}
+
+std::vector<std::string> get_host_names(const std::vector<HostIndex>& hosts) {
+  std::vector<std::string> names(hosts.size());
+  std::ranges::transform(hosts, names.begin(), get_host_name);
+  return names;
+}
+
+}  // namespace coblob::simulator
