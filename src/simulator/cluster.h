@@ -78,6 +78,10 @@ class Cluster {
   bool intercept_frame(NodeId sender, NodeId receiver, const std::string& frame) const {
     return interceptor_ && interceptor_(sender, receiver, frame);
   }
+  // Permits the daemons that host has had to exit because they are declared destroyed.
+  void expect_declaration(HostIndex host) {
+    for (Daemon* daemon : hosts_[host].daemons) daemon->is_declared_destroyed = true;
+  }
   // Makes all daemons exchange greetings again, as after a partition that outlasts the connections.
   void close_connections();
 

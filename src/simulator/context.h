@@ -30,6 +30,7 @@ struct Coverage {
   uint64_t expulsions = 0;
   uint64_t etcd_repairs = 0;
   uint64_t forced_declarations = 0;
+  uint64_t forced_repairs = 0;
   uint64_t split_votes = 0;
   uint64_t accepted_losses = 0;
   uint64_t slow_sharer_exclusions = 0;  // By the daemons that run at the end.

@@ -190,7 +190,7 @@ std::vector<protocol::NodeSet> LogMonitor::get_voters_since(TrueTime start) cons
 
 void LogMonitor::check_daemons() {
   const protocol::ClusterSettings& settings = context_.config.node.cluster;
-  const TrueTime start = context_.get_time() - protocol::add_drift(get_quorum_lease(settings));
+  const TrueTime start = context_.get_time() - protocol::add_drift(protocol::kQuorumLease);
   protocol::NodeSet recent_voters;
   for (const protocol::NodeSet& voters : get_voters_since(start)) recent_voters |= voters;
   for (Daemon* daemon : cluster_.get_running_daemons()) {
@@ -213,6 +213,7 @@ void LogMonitor::check_shard_records(Daemon& daemon) {
 }
 
 void LogMonitor::discard_entries_after(uint64_t last_index) {
+  if (last_index + 1 >= entry_ids_.size()) return;
   context_.write_trace("log: the entries after entry={} are lost", last_index);
   const protocol::RecordLog previous_log = std::exchange(log_, {});
   entry_ids_.resize(1);

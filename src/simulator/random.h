@@ -43,6 +43,10 @@ class Random {
   T draw_element(const std::vector<T>& elements) {
     return elements[draw_index(elements.size())];
   }
+  template <typename T>
+  void shuffle_elements(std::vector<T>& elements) {
+    for (size_t count = elements.size(); count > 1; --count) std::swap(elements[count - 1], elements[draw_index(count)]);
+  }
 
  private:
   std::mt19937_64 engine_;

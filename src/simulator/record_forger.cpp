@@ -79,6 +79,10 @@ std::optional<protocol::RecordLog> read_etcd_log(MetadataStore& metadata, EtcdIn
   return log;
 }
 
+std::string get_etcd_record_key(MetadataStore& metadata, const std::string& key) {
+  return protocol::get_etcd_record_key(read_log_location(metadata, kMainEtcd), key);
+}
+
 std::optional<protocol::RecordLog> append_record(Cluster& cluster, const MetadataItem& item) {
   const protocol::RecordLog& effective_log = cluster.log_monitor.get_log();
   std::optional<protocol::RecordLog> log = read_etcd_log(cluster.metadata);

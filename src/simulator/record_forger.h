@@ -8,6 +8,9 @@ namespace coblob::simulator {
 // Returns the log in etcd, or nullopt if that is damaged. Its effective position is the last that an entry names.
 std::optional<protocol::RecordLog> read_etcd_log(MetadataStore& metadata, EtcdIndex etcd = kMainEtcd);
 
+// Returns the key under which the main etcd stores the record with key.
+std::string get_etcd_record_key(MetadataStore& metadata, const std::string& key);
+
 // Appends a change of item to the main etcd, and tells no node. Returns the log in etcd, or nullopt unless the record
 // has its effective value there.
 std::optional<protocol::RecordLog> append_record(Cluster& cluster, const MetadataItem& item);

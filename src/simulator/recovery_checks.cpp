@@ -51,8 +51,9 @@ void RecoveryChecks::declare_destroyed(std::vector<HostIndex> hosts) {
   if (context_.get_violation()) return;
   ClusterOperator cluster_operator(cluster_);
   const HostIndex operator_host = draw_daemon().get_host();
-  const auto has_quorum_lease = [](Daemon* daemon) { return daemon->get_status().quorum.has_quorum_lease; };
-  const bool is_forced = std::ranges::none_of(cluster_.get_running_daemons(), has_quorum_lease);
+  protocol::NodeSet running_nodes;
+  for (const Daemon* daemon : cluster_.get_running_daemons()) running_nodes.insert(daemon->get_id());
+  const bool is_forced = !cluster_.log_monitor.get_voters().is_majority(running_nodes);
   // A daemon that crashed before its registration has no record.
   std::erase_if(hosts, [this](HostIndex host) {
     const std::optional<protocol::RecordLog> log = read_etcd_log(cluster_.metadata);
@@ -64,9 +65,9 @@ void RecoveryChecks::declare_destroyed(std::vector<HostIndex> hosts) {
     context_.report_violation("no_progress", "a declaration does not end: {}", cluster_operator.get_last_output());
 }
 
-void RecoveryChecks::accept_data_loss(const std::map<KeyIndex, VersionFloor>& retained_floors) {
+void RecoveryChecks::accept_data_loss(const std::map<KeyIndex, VersionFloor>& retained_floors, Daemon* operator_daemon) {
   if (context_.get_violation()) return;
-  Daemon& daemon = draw_daemon();
+  Daemon& daemon = operator_daemon != nullptr ? *operator_daemon : draw_daemon();
   const protocol::NodeStatus status = daemon.get_status();
   if (status.lost_shard_count == 0) return;
   for (KeyIndex key = 0; key < context_.get_key_count(); ++key) {

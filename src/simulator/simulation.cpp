@@ -5,7 +5,7 @@
 #include "simulator/fault_injector.h"
 #include "simulator/isolation_monitor.h"
 #include "simulator/lapse_monitor.h"
-#include "simulator/mistake_phase.h"
+#include "simulator/operator_error_phase.h"
 #include "simulator/node_fault_phase.h"
 #include "simulator/object_format.h"
 #include "simulator/recovery_checks.h"
@@ -34,9 +34,9 @@ class Simulation {
     context_.rates = config.rates;
     if (config.profile == Profile::kNodeFaults) {
       node_faults_.run_episodes(workload_);
-    } else if (config.profile == Profile::kOperatorMistakes) {
+    } else if (config.profile == Profile::kOperatorErrors) {
       workload_.start_workers();
-      MistakePhase(cluster_, injector_, recovery_).run_episodes([this] { stop_workload(); });
+      OperatorErrorPhase(cluster_, injector_, recovery_, [this] { stop_workload(); }).run_episodes();
     } else {
       workload_.start_workers();
       injector_.start_faults();

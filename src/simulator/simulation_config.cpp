@@ -25,12 +25,13 @@ std::vector<Kind> draw_weighted_kinds(Random& random, Kind last) {
 
 void draw_topology(Random& random, SimulationConfig& config) {
   uint32_t minimum = config.profile == Profile::kNodeFaults ? 5 : 3;
-  if (config.profile == Profile::kOperatorMistakes) minimum = 6;
+  if (config.profile == Profile::kOperatorErrors) minimum = random.draw_element({3, 3, 6, 7, 9});
   const uint32_t maximum = std::max(minimum, random.draw_element({5U, 6U, 7U, 12U}));
   config.initial_host_count =
       random.draw_bool(0.005) ? random.draw_integer(40, 50) : random.draw_integer(minimum, maximum);
   config.max_host_count = config.initial_host_count + 3;
   config.failure_domain_count = random.draw_bool(0.2) ? random.draw_integer(1, 4) : config.max_host_count;
+  if (config.profile == Profile::kOperatorErrors && minimum == 9) config.failure_domain_count = 3;
   config.max_drift_ppm = random.draw_bool(0.7) ? kMaxDriftPpm : 0;
   config.wrong_clock_host = random.draw_index(config.max_host_count);
   config.node.expected_node_count = random.draw_bool(0.8) ? config.initial_host_count : 3;
@@ -142,16 +143,17 @@ SimulationConfig generate_config(uint64_t seed) {
   Random random(~seed);
   SimulationConfig config;
   config.seed = seed;
-  if (random.draw_bool(0.3)) {
-    config.profile = random.draw_element(
-        {Profile::kNodeFaults, Profile::kPlannedChanges, Profile::kExcessCrashes, Profile::kOperatorMistakes});
+  if (random.draw_bool(0.2)) {
+    config.profile = Profile::kOperatorErrors;
+  } else if (random.draw_bool(0.25)) {
+    config.profile = random.draw_element({Profile::kNodeFaults, Profile::kPlannedChanges, Profile::kExcessCrashes});
   }
   config.fault_phase_duration = random.draw_bool(0.02) ? kLongFaultPhaseDuration : random.draw_duration(2s, 8s);
   draw_topology(random, config);
   draw_node_limits(random, config.node);
   draw_workload(random, config);
   draw_cache_rates(random, config.rates);
-  if (config.profile != Profile::kNodeFaults && config.profile != Profile::kOperatorMistakes) {
+  if (config.profile != Profile::kNodeFaults && config.profile != Profile::kOperatorErrors) {
     draw_budgets_and_leases(random, config.node);
     draw_faults(random, config);
   }

@@ -62,7 +62,7 @@ enum class Profile : uint8_t {
   kNodeFaults,        // One or two faulty nodes in an otherwise healthy cluster, where write latency is bounded (P7).
   kPlannedChanges,    // Drains, full stops and joins in a healthy cluster, which must never answer data_lost.
   kExcessCrashes,     // As kMixedFaults, with any number of crashes.
-  kOperatorMistakes,  // Duplicate names, an old etcd and declared losses in an otherwise healthy cluster.
+  kOperatorErrors,  // A restored, copied or emptied etcd, duplicate names and declared losses.
 };
 
 enum class OperationKind : uint8_t {

@@ -1,0 +1,280 @@
+#include "simulator/etcd_error_episode.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "protocol/runtime/context.h"
+#include "simulator/cluster_operator.h"
+#include "simulator/host_control.h"
+
+namespace coblob::simulator {
+namespace {
+
+constexpr Duration kUnlimitedDuration = 1h;
+
+std::vector<HostIndex> get_initial_hosts(const Context& context) {
+  std::vector<HostIndex> hosts(context.config.initial_host_count);
+  std::iota(hosts.begin(), hosts.end(), 0);
+  return hosts;
+}
+
+}  // namespace
+
+EtcdErrorEpisode::EtcdErrorEpisode(Cluster& cluster, FaultInjector& injector)
+    : cluster_(cluster),
+      context_(cluster.context),
+      random_(context_.random),
+      injector_(injector),
+      start_time_(context_.get_time()),
+      sides_{Side{get_initial_hosts(context_)}} {}
+
+void EtcdErrorEpisode::run_steps() {
+  context_.write_trace("cluster: an episode of etcd errors starts");
+  context_.rates.metadata_failure_probability = random_.draw_element({0.0, 0.0, 0.1});
+  context_.rates.hedged_metadata_probability = random_.draw_element({0.0, 0.3});
+  const bool is_snapshot_of_full_stop = random_.draw_bool(0.15);
+  if (is_snapshot_of_full_stop) stop_hosts(cluster_, get_running_hosts(cluster_));
+  take_snapshot();
+  if (is_snapshot_of_full_stop) run_step(&EtcdErrorEpisode::start_hosts);
+  if (random_.draw_bool(0.6)) start_fork();
+  const std::vector<Step> steps = draw_steps();
+  for (uint32_t count = random_.draw_integer(2, 12); count > 0; --count) run_step(random_.draw_element(steps));
+  end_faults();
+}
+
+// Omits a random subset of the steps, since some bugs appear only while another step is absent.
+std::vector<EtcdErrorEpisode::Step> EtcdErrorEpisode::draw_steps() {
+  using Self = EtcdErrorEpisode;
+  std::vector<Step> steps{&Self::start_hosts, &Self::restart_hosts, &Self::restore_snapshot};
+  for (const Step step : {&Self::take_snapshot, &Self::restore_snapshot, &Self::copy_etcd, &Self::empty_etcd,
+                          &Self::repair_etcd, &Self::raise_space_alarm, &Self::change_etcd_access,
+                          &Self::partition_hosts, &Self::move_host, &Self::end_partition, &Self::drain_hosts,
+                          &Self::restart_hosts, &Self::start_hosts, &Self::crash_host, &Self::replace_disk,
+                          &Self::pause_host, &Self::declare_falsely, &Self::set_wrong_wall_clock}) {
+    steps.insert(steps.end(), random_.draw_element<size_t>({0, 0, 1, 1, 3}), step);
+  }
+  return steps;
+}
+
+void EtcdErrorEpisode::run_step(Step step) {
+  if (context_.get_violation()) return;
+  (this->*step)();
+  context_.run_for(random_.draw_duration({}, random_.draw_element<Duration>({50ms, 1s, 3s, 3s, 8s})));
+}
+
+// The first side appends entries that the second never sees, and the second then gets an etcd without them.
+void EtcdErrorEpisode::start_fork() {
+  partition_hosts();
+  sides_[0].endpoints = {kMainEtcd};
+  sides_[1].endpoints = {};
+  apply_sides();
+  context_.run_for(random_.draw_duration(500ms, 4s));
+  const EtcdIndex etcd = random_.draw_element({kMainEtcd, kSecondEtcd});
+  has_second_etcd_ = etcd == kSecondEtcd;
+  replace_etcd_data(snapshots_.front(), etcd);
+  sides_[1].endpoints = {etcd};
+  run_step(&EtcdErrorEpisode::apply_sides);
+  if (random_.draw_bool(0.5)) run_step(&EtcdErrorEpisode::move_host);
+}
+
+void EtcdErrorEpisode::end_faults() {
+  context_.write_trace("cluster: the episode ends, and one etcd remains");
+  if (draw_etcd() == kSecondEtcd) cluster_.metadata.replace_data(cluster_.metadata.get_data(kSecondEtcd));
+  sides_ = {Side{get_initial_hosts(context_)}};
+  apply_sides();
+  cluster_.metadata.set_space_alarm({});
+  context_.rates = context_.config.rates;
+  for (Daemon* daemon : cluster_.get_running_daemons()) daemon->get_loop().end_pause();
+}
+
+void EtcdErrorEpisode::take_snapshot() { snapshots_.push_back(cluster_.metadata.get_data(draw_etcd())); }
+
+void EtcdErrorEpisode::restore_snapshot() {
+  EtcdData snapshot = random_.draw_element(snapshots_);
+  snapshot.bump_revision(random_.draw_element({0, 1'000'000}));
+  replace_etcd_data(std::move(snapshot), draw_etcd());
+}
+
+void EtcdErrorEpisode::copy_etcd() {
+  replace_etcd_data(random_.draw_bool(0.6) ? cluster_.metadata.get_data() : random_.draw_element(snapshots_),
+                    kSecondEtcd);
+  has_second_etcd_ = true;
+  if (sides_[1].hosts.empty()) partition_hosts();
+  sides_[0].endpoints = {kMainEtcd};
+  sides_[1].endpoints = {kSecondEtcd};
+  apply_sides();
+  // The hosts can also reach each other while they use different etcd clusters.
+  if (random_.draw_bool(0.3)) cluster_.network.restore_links();
+}
+
+void EtcdErrorEpisode::empty_etcd() { replace_etcd_data({}, draw_etcd()); }
+
+void EtcdErrorEpisode::replace_etcd_data(EtcdData data, EtcdIndex etcd) {
+  if (etcd == kMainEtcd) snapshots_.push_back(cluster_.metadata.get_data());
+  cluster_.metadata.replace_data(std::move(data), etcd);
+}
+
+// A repair is safe at any time and on any node, also if the operator interrupts it.
+void EtcdErrorEpisode::repair_etcd() {
+  if (const Daemon* daemon = draw_daemon())
+    ClusterOperator(cluster_).repair_etcd(daemon->get_host(), {}, random_.draw_duration({}, 5s));
+}
+
+void EtcdErrorEpisode::raise_space_alarm() {
+  const Duration duration = random_.draw_duration(1s, 15s);
+  context_.write_trace("etcd: NOSPACE for {:.3f} s", to_seconds(duration));
+  cluster_.metadata.set_space_alarm(duration);
+}
+
+void EtcdErrorEpisode::change_etcd_access() {
+  std::vector<EtcdIndex>& endpoints = sides_[random_.draw_index(2)].endpoints;
+  endpoints = {draw_etcd()};
+  if (has_second_etcd_ && random_.draw_bool(0.3)) endpoints.push_back(kSecondEtcd - endpoints.front());
+  if (random_.draw_bool(0.3)) endpoints.clear();
+  apply_sides();
+}
+
+// The first side is usually the smallest majority, so that one host that changes sides matters.
+void EtcdErrorEpisode::partition_hosts() {
+  std::vector<HostIndex> hosts = get_initial_hosts(context_);
+  random_.shuffle_elements(hosts);
+  const auto host_count = static_cast<uint32_t>(hosts.size());
+  const auto boundary =
+      hosts.begin() + random_.draw_element({(host_count + 1) / 2, host_count / 2 + 1, random_.draw_integer(1, host_count - 1)});
+  sides_[0].hosts.assign(hosts.begin(), boundary);
+  sides_[1].hosts.assign(boundary, hosts.end());
+  apply_sides();
+}
+
+// The host often arrives as a new incarnation, which has its saved file or has forgotten its entries.
+void EtcdErrorEpisode::move_host() {
+  const size_t source = sides_[1].hosts.empty() || random_.draw_bool(0.8) ? 0 : 1;
+  if (sides_[source].hosts.empty()) return;
+  const HostIndex host = random_.draw_element(sides_[source].hosts);
+  Daemon* daemon = cluster_.find_running_daemon(host);
+  if (daemon != nullptr && random_.draw_bool(0.5) && consume_fault_budget(host)) {
+    cluster_.crash_daemon(*daemon, CrashKind::kProcess);
+    if (random_.draw_bool(0.7)) cluster_.get_disk(host) = {};
+  } else if (random_.draw_bool(0.5)) {
+    stop_hosts(cluster_, {host});
+  }
+  std::erase(sides_[source].hosts, host);
+  sides_[1 - source].hosts.push_back(host);
+  apply_sides();
+  if (cluster_.find_running_daemon(host) == nullptr) cluster_.start_daemon(host);
+}
+
+void EtcdErrorEpisode::end_partition() {
+  context_.write_trace("cluster: the partition ends");
+  cluster_.network.restore_links();
+  if (random_.draw_bool(0.5)) cluster_.close_connections();
+}
+
+void EtcdErrorEpisode::apply_sides() {
+  end_partition();
+  if (!sides_[1].hosts.empty()) separate_hosts(cluster_, sides_[1].hosts, kUnlimitedDuration);
+  for (const auto& [hosts, endpoints] : sides_) {
+    context_.write_trace("cluster: hosts [{}] reach etcd=[{}]", fmt::join(hosts, " "), fmt::join(endpoints, " "));
+    for (const HostIndex host : hosts) {
+      cluster_.metadata.set_outage(host, endpoints.empty() ? kUnlimitedDuration : Duration::zero());
+      if (!endpoints.empty()) cluster_.metadata.set_endpoints(host, endpoints);
+    }
+  }
+}
+
+void EtcdErrorEpisode::drain_hosts() {
+  for (const HostIndex host : draw_hosts()) {
+    if (Daemon* daemon = cluster_.find_running_daemon(host)) cluster_.drain_daemon(*daemon);
+  }
+}
+
+void EtcdErrorEpisode::restart_hosts() {
+  const std::vector<HostIndex> hosts = draw_hosts();
+  stop_hosts(cluster_, hosts);
+  if (random_.draw_bool(0.3)) restore_snapshot();
+  for (const HostIndex host : hosts) {
+    if (cluster_.find_running_daemon(host) == nullptr) cluster_.start_daemon(host);
+  }
+}
+
+// The order decides which used ID a daemon gets.
+void EtcdErrorEpisode::start_hosts() {
+  std::vector<HostIndex> hosts = get_initial_hosts(context_);
+  random_.shuffle_elements(hosts);
+  const double probability = random_.draw_element({0.6, 1.0});
+  for (const HostIndex host : hosts) {
+    if (cluster_.find_running_daemon(host) == nullptr && random_.draw_bool(probability)) cluster_.start_daemon(host);
+  }
+}
+
+void EtcdErrorEpisode::crash_host() {
+  Daemon* daemon = draw_daemon();
+  if (daemon == nullptr || !consume_fault_budget(daemon->get_host())) return;
+  cluster_.crash_daemon(*daemon, random_.draw_element({CrashKind::kProcess, CrashKind::kHost}));
+  if (random_.draw_bool(0.5)) cluster_.start_daemon(daemon->get_host());
+}
+
+// A backup can be older than any snapshot, and so from a time with few voters. One is within the limit at any time.
+void EtcdErrorEpisode::replace_disk() {
+  const HostIndex host = random_.draw_index(context_.config.initial_host_count);
+  if (has_replaced_disk_ || !consume_fault_budget(host)) return;
+  context_.write_trace("cluster: h{} gets an empty disk or a backup", host);
+  has_replaced_disk_ = true;
+  crash_hosts(cluster_, {host}, CrashKind::kProcess);
+  if (random_.draw_bool(0.3) || !cluster_.restore_old_disk(host)) cluster_.get_disk(host) = {};
+  cluster_.start_daemon(host);
+}
+
+void EtcdErrorEpisode::pause_host() {
+  if (Daemon* daemon = draw_daemon()) {
+    injector_.inject_fault(random_.draw_element({FaultKind::kPause, FaultKind::kSuspension}), *daemon,
+                           random_.draw_duration({}, 8s));
+  }
+}
+
+void EtcdErrorEpisode::declare_falsely() {
+  const size_t side = random_.draw_index(2);
+  if (has_declared_host_ || sides_[0].hosts.empty() || sides_[1].hosts.empty() || !injector_.consume_crash_budget())
+    return;
+  has_declared_host_ = true;
+  cluster_.is_loss_impossible = false;
+  const HostIndex host = random_.draw_element(sides_[side].hosts);
+  cluster_.expect_declaration(host);
+  ClusterOperator(cluster_).declare_destroyed(random_.draw_element(sides_[1 - side].hosts), {host}, /*is_forced=*/false,
+                                              random_.draw_duration({}, 3s));
+}
+
+void EtcdErrorEpisode::set_wrong_wall_clock() {
+  // With one wrong wall clock, no time to live may end early.
+  if (Daemon* daemon = cluster_.find_running_daemon(context_.config.wrong_clock_host.value()))
+    daemon->wall_clock_error = random_.draw_element<Duration>({-2h, 2h});
+}
+
+EtcdIndex EtcdErrorEpisode::draw_etcd() { return has_second_etcd_ && random_.draw_bool(0.5) ? kSecondEtcd : kMainEtcd; }
+
+std::vector<HostIndex> EtcdErrorEpisode::draw_hosts() {
+  if (random_.draw_bool(0.4)) return {random_.draw_index(context_.config.initial_host_count)};
+  return random_.draw_bool(0.6) ? sides_[random_.draw_index(2)].hosts : get_initial_hosts(context_);
+}
+
+Daemon* EtcdErrorEpisode::draw_daemon() {
+  const std::vector<Daemon*> daemons = cluster_.get_running_daemons();
+  return daemons.empty() ? nullptr : random_.draw_element(daemons);
+}
+
+bool EtcdErrorEpisode::consume_fault_budget(HostIndex host) {
+  // Two branches can part at any position that has been the newest one since the first snapshot.
+  size_t voter_count = SIZE_MAX;
+  for (const protocol::NodeSet& voters : cluster_.log_monitor.get_voters_since(start_time_))
+    voter_count = std::min(voter_count, voters.size());
+  for (Daemon* daemon : cluster_.get_running_daemons()) {
+    for (const auto& [index, voters] : daemon->get_node().get_context().log.get_voter_sets())
+      voter_count = std::min(voter_count, voters.size());
+  }
+  const size_t host_count = forgetful_hosts_.size() + (forgetful_hosts_.contains(host) ? 0 : 1);
+  if (host_count > std::max<size_t>(voter_count / 4, 1) || !injector_.consume_crash_budget()) return false;
+  forgetful_hosts_.insert(host);
+  return true;
+}
+
+}  // namespace coblob::simulator

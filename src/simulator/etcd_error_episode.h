@@ -1,0 +1,82 @@
+#pragma once
+
+#include <set>
+
+#include "simulator/fault_injector.h"
+
+namespace coblob::simulator {
+
+// A random sequence in which etcd is restored, copied and emptied while hosts are partitioned, stop and crash.
+//
+// It stays just inside the limits of the guarantee: a quarter of the voters, and at least one, may forget entries, and
+// `--force` is never used. It also keeps to the two crashes of P1, so no write may be undone.
+class EtcdErrorEpisode {
+ public:
+  EtcdErrorEpisode(Cluster& cluster, FaultInjector& injector);
+
+  // Requires a healthy cluster. Afterwards all hosts reach each other and one etcd, whose data may be wrong.
+  void run_steps();
+
+  bool has_forgetful_hosts() const { return !forgetful_hosts_.empty(); }
+  bool has_declared_host() const { return has_declared_host_; }
+
+ private:
+  using Step = void (EtcdErrorEpisode::*)();
+
+  // The hosts on one side of the partition, and what they reach.
+  struct Side {
+    std::vector<HostIndex> hosts;
+    std::vector<EtcdIndex> endpoints{kMainEtcd};  // Empty during an outage.
+  };
+
+  std::vector<Step> draw_steps();
+  void run_step(Step step);
+  void start_fork();
+  void end_faults();
+
+  void take_snapshot();
+  void restore_snapshot();
+  void copy_etcd();
+  void empty_etcd();
+  void repair_etcd();
+  void raise_space_alarm();
+  void change_etcd_access();
+
+  void partition_hosts();
+  void move_host();
+  void end_partition();
+  void apply_sides();
+
+  void drain_hosts();
+  void restart_hosts();
+  void start_hosts();
+  void crash_host();
+  void replace_disk();
+  void pause_host();
+  void declare_falsely();
+  void set_wrong_wall_clock();
+
+  // Each replacement of data is also a snapshot, so that the current data can be put back.
+  void replace_etcd_data(EtcdData data, EtcdIndex etcd);
+  EtcdIndex draw_etcd();
+  // Returns one host, a side, or all hosts.
+  std::vector<HostIndex> draw_hosts();
+  // Returns null if no daemon runs.
+  Daemon* draw_daemon();
+  // Counts that host forgets the entries that it has confirmed. Returns false if that would exceed a limit.
+  bool consume_fault_budget(HostIndex host);
+
+  Cluster& cluster_;
+  Context& context_;
+  Random& random_;
+  FaultInjector& injector_;
+  TrueTime start_time_;
+  std::array<Side, 2> sides_;  // Without a partition, the second has no hosts.
+  std::vector<EtcdData> snapshots_;
+  bool has_second_etcd_ = false;
+  std::set<HostIndex> forgetful_hosts_;
+  bool has_replaced_disk_ = false;
+  bool has_declared_host_ = false;
+};
+
+}  // namespace coblob::simulator
