@@ -1,15 +1,17 @@
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 
+add_library(coblob_etcd_model STATIC etcd_data.cpp)
+target_link_libraries(coblob_etcd_model PUBLIC coblob_protocol)
+
 add_library(coblob_simulation STATIC
-  checker.cpp client.cpp cluster.cpp cluster_operator.cpp etcd_data.cpp log_monitor.cpp record_forger.cpp
-  context.cpp counter_workload.cpp daemon.cpp event_loop.cpp fault_injector.cpp
-  isolation_monitor.cpp key_history.cpp lapse_monitor.cpp metadata_store.cpp operator_error_phase.cpp
-  etcd_error_episode.cpp host_control.cpp network.cpp
-  blocking_readers.cpp load_config.cpp load_report.cpp load_simulation.cpp node_fault_phase.cpp protocol_inspection.cpp
-  recovery_checks.cpp scheduler.cpp seed_runner.cpp simulated_cache.cpp simulation.cpp simulation_config.cpp
-  packet_limiter.cpp simulated_transfers.cpp subscriber.cpp trace_filter.cpp workload.cpp)
-target_link_libraries(coblob_simulation PUBLIC coblob_delay_trace coblob_protocol fmt::fmt)
+  blocking_readers.cpp checker.cpp client.cpp cluster.cpp cluster_operator.cpp context.cpp counter_workload.cpp
+  daemon.cpp etcd_error_episode.cpp event_loop.cpp fault_injector.cpp host_control.cpp isolation_monitor.cpp
+  key_history.cpp lapse_monitor.cpp load_config.cpp load_report.cpp load_simulation.cpp log_monitor.cpp
+  metadata_store.cpp network.cpp node_fault_phase.cpp operator_error_phase.cpp packet_limiter.cpp
+  protocol_inspection.cpp record_forger.cpp recovery_checks.cpp scheduler.cpp seed_runner.cpp simulated_cache.cpp
+  simulated_transfers.cpp simulation.cpp simulation_config.cpp subscriber.cpp trace_filter.cpp workload.cpp)
+target_link_libraries(coblob_simulation PUBLIC coblob_delay_trace coblob_etcd_model coblob_protocol fmt::fmt)
 
 add_executable(coblob_simulator main.cpp)
 target_link_libraries(coblob_simulator PRIVATE coblob_simulation CLI11::CLI11)

@@ -68,8 +68,8 @@ void Checker::check_read(DaemonIndex daemon, const ClientRead& request, const Op
   const KeyIndex key = request.key;
   const bool is_present = outcome.status == Status::kOk;
   const auto report_read = [&](std::string_view kind, const std::string& reason) {
-    context_.report_violation(kind, "n{} serves {} of key={:?} {}", nodes_[daemon].id, describe_state(outcome.version, is_present),
-                              get_key_name(key), reason);
+    context_.report_violation(kind, "n{} serves {} of key={:?} {}", nodes_[daemon].id,
+                              describe_state(outcome.version, is_present), get_key_name(key), reason);
   };
 
   if (!is_present) {

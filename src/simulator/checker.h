@@ -41,7 +41,8 @@ class Checker {
   Version get_highest_version(KeyIndex key) const { return keys_[key].highest_version; }
 
   void check_cache_entry(DaemonIndex daemon, KeyIndex key, const CacheEntry& entry);
-  void check_read(DaemonIndex daemon, const ClientRead& request, const OperationStart& start, const ReadOutcome& outcome);
+  void check_read(DaemonIndex daemon, const ClientRead& request, const OperationStart& start,
+                  const ReadOutcome& outcome);
   // starts has one element for each key.
   void check_list(const ListOperation& operation, const std::vector<OperationStart>& starts,
                   const ListOutcome& outcome);

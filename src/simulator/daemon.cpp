@@ -19,7 +19,8 @@ constexpr WallTime kWallClockStart = 500'000h;
 
 }  // namespace
 
-Daemon::Daemon(Cluster& cluster, HostIndex host, HostClock clock, const protocol::NodeConfig& config, DaemonIndex predecessor)
+Daemon::Daemon(Cluster& cluster, HostIndex host, HostClock clock, const protocol::NodeConfig& config,
+               DaemonIndex predecessor)
     : transfers(cluster, *this),
       cluster_(cluster),
       context_(cluster.context),
@@ -30,12 +31,13 @@ Daemon::Daemon(Cluster& cluster, HostIndex host, HostClock clock, const protocol
       token_(protocol::get_incarnation_token(config)),
       loop_(
           context_, clock_, [this](Time now) { return advance_node(now); }, [this] { flush_output(); }),
-      cache_(context_, clock_, [this](KeyIndex key, const CacheEntry& entry) {
-        context_.write_trace("n{} caches key={:?} version={} is_present={} is_settled={}", id_,
-                             context_.config.keys[key], format_version(entry.version), entry.value != nullptr,
-                             entry.is_settled);
-        cluster_.checker.check_cache_entry(index_, key, entry);
-      }),
+      cache_(context_, clock_,
+             [this](KeyIndex key, const CacheEntry& entry) {
+               context_.write_trace("n{} caches key={:?} version={} is_present={} is_settled={}", id_,
+                                    context_.config.keys[key], format_version(entry.version), entry.value != nullptr,
+                                    entry.is_settled);
+               cluster_.checker.check_cache_entry(index_, key, entry);
+             }),
       index_(cluster.checker.add_node(id_, predecessor, cache_)) {}
 
 void Daemon::start_node(protocol::NodeConfig config, protocol::SavedState saved_state) {

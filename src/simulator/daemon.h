@@ -22,7 +22,8 @@ class Daemon final : public protocol::Environment {
   using Callback = std::function<void(const Outcome&)>;
 
   // predecessor is the previous daemon on host.
-  Daemon(Cluster& cluster, HostIndex host, HostClock clock, const protocol::NodeConfig& config, DaemonIndex predecessor);
+  Daemon(Cluster& cluster, HostIndex host, HostClock clock, const protocol::NodeConfig& config,
+         DaemonIndex predecessor);
 
   void start_node(protocol::NodeConfig config, protocol::SavedState saved_state);
   // Ends the process. Its cache stays readable, and its pending operations fail as they would in a worker.
@@ -38,7 +39,9 @@ class Daemon final : public protocol::Environment {
   bool is_running() const { return !loop_.is_stopped(); }
   bool is_peer_known(NodeId peer) const { return peer < peers_.size() && peers_[peer].is_known; }
   // Returns the last address that this daemon has had for peer.
-  std::optional<HostIndex> find_peer_host(NodeId peer) const { return peer < peers_.size() ? peers_[peer].host : std::nullopt; }
+  std::optional<HostIndex> find_peer_host(NodeId peer) const {
+    return peer < peers_.size() ? peers_[peer].host : std::nullopt;
+  }
   Time read_clock() const { return clock_.get_reading(context_.get_time()); }
   bool is_suspended() const { return clock_.is_stopped(); }
   // Returns when the clock had an earlier reading. Not while is_suspended.
@@ -77,7 +80,8 @@ class Daemon final : public protocol::Environment {
   void probe_address(const std::string& address, std::function<void(ProbeResult, Time)> callback) override;
   Status make_room(size_t size) override;
   WallTime read_wall_clock() override;
-  void run_transaction(MetadataCall call, std::function<void(std::optional<TransactionResult>, Time)> callback) override;
+  void run_transaction(MetadataCall call,
+                       std::function<void(std::optional<TransactionResult>, Time)> callback) override;
   void store_last_run(std::string last_run, std::function<void(std::string, Time)> callback) override;
   void write_log(protocol::LogLevel level, std::string_view text) override;
   void record_invalidation_latency(Duration /*latency*/) override {}

@@ -46,11 +46,11 @@ void EtcdErrorEpisode::run_steps() {
 std::vector<EtcdErrorEpisode::Step> EtcdErrorEpisode::draw_steps() {
   using Self = EtcdErrorEpisode;
   std::vector<Step> steps{&Self::start_hosts, &Self::restart_hosts, &Self::restore_snapshot};
-  for (const Step step : {&Self::take_snapshot, &Self::restore_snapshot, &Self::copy_etcd, &Self::empty_etcd,
-                          &Self::repair_etcd, &Self::raise_space_alarm, &Self::change_etcd_access,
-                          &Self::partition_hosts, &Self::move_host, &Self::end_partition, &Self::drain_hosts,
-                          &Self::restart_hosts, &Self::start_hosts, &Self::crash_host, &Self::replace_disk,
-                          &Self::pause_host, &Self::declare_falsely, &Self::set_wrong_wall_clock}) {
+  for (const Step step :
+       {&Self::take_snapshot, &Self::restore_snapshot, &Self::copy_etcd, &Self::empty_etcd, &Self::repair_etcd,
+        &Self::raise_space_alarm, &Self::change_etcd_access, &Self::partition_hosts, &Self::move_host,
+        &Self::end_partition, &Self::drain_hosts, &Self::restart_hosts, &Self::start_hosts, &Self::crash_host,
+        &Self::replace_disk, &Self::pause_host, &Self::declare_falsely, &Self::set_wrong_wall_clock}) {
     steps.insert(steps.end(), random_.draw_element<size_t>({0, 0, 1, 1, 3}), step);
   }
   return steps;
@@ -139,8 +139,8 @@ void EtcdErrorEpisode::partition_hosts() {
   std::vector<HostIndex> hosts = get_initial_hosts(context_);
   random_.shuffle_elements(hosts);
   const auto host_count = static_cast<uint32_t>(hosts.size());
-  const auto boundary =
-      hosts.begin() + random_.draw_element({(host_count + 1) / 2, host_count / 2 + 1, random_.draw_integer(1, host_count - 1)});
+  const auto boundary = hosts.begin() + random_.draw_element({(host_count + 1) / 2, host_count / 2 + 1,
+                                                              random_.draw_integer(1, host_count - 1)});
   sides_[0].hosts.assign(hosts.begin(), boundary);
   sides_[1].hosts.assign(boundary, hosts.end());
   apply_sides();

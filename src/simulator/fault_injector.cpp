@@ -248,8 +248,7 @@ void FaultInjector::take_over_unnoticed(Duration duration) {
   for (Daemon* daemon : cluster_.get_running_daemons()) {
     cluster_.metadata.set_outage(daemon->get_host(), 2 * duration);
     if (daemon->get_id() != members.front() && random_.draw_bool(0.7)) continue;
-    lose_messages(get_record_type_mask(), *daemon,
-                  random_.draw_duration(duration / 2, 2 * duration));
+    lose_messages(get_record_type_mask(), *daemon, random_.draw_duration(duration / 2, 2 * duration));
     if (random_.draw_bool(0.5)) continue;
     context_.scheduler.schedule_action(random_.draw_skewed_duration(duration), [this, daemon] {
       if (!is_stopped_) daemon->get_loop().pause_now(context_.config.node.node_lease * 5 / 4);
@@ -306,8 +305,7 @@ void FaultInjector::spread_skipped_term(const protocol::ShardUpdate& update, Dae
     cluster_.metadata.set_outage(daemon->get_host(), duration);
     if (daemon == &owner || random_.draw_bool(0.5)) continue;
     daemon->deliver_frame(owner.get_id(), encode_object(protocol::Message(update)));
-    lose_messages(get_record_type_mask(), *daemon,
-                  duration);
+    lose_messages(get_record_type_mask(), *daemon, duration);
     lose_messages(get_type_mask<protocol::Invalidation>(), *daemon, 2 * duration);
   }
   context_.scheduler.schedule_action(random_.draw_skewed_duration(200ms), [this, shard = update.shard, duration] {
@@ -392,7 +390,8 @@ void FaultInjector::declare_falsely(Daemon& daemon, Duration duration) {
     daemon.is_declared_destroyed = true;
     operator_daemon->get_loop().post_handler([operator_daemon, &daemon](Time now) {
       if (!daemon.is_running()) return;
-      std::ignore = operator_daemon->get_node().declare_destroyed({get_host_name(daemon.get_host())}, /*is_forced=*/false, now);
+      std::ignore =
+          operator_daemon->get_node().declare_destroyed({get_host_name(daemon.get_host())}, /*is_forced=*/false, now);
     });
   });
 }

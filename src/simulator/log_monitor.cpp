@@ -41,8 +41,8 @@ void LogMonitor::observe_daemon(Daemon& daemon) {
 
   for (uint64_t index = entry_ids_.size(); index <= effective.index; ++index) {
     if (!has_observed_quorum(log, index)) {
-      return context_.report_violation("unconfirmed_entry", "entry {} has taken effect on n{}, but no quorum has held it",
-                                       index, daemon.get_id());
+      return context_.report_violation(
+          "unconfirmed_entry", "entry {} has taken effect on n{}, but no quorum has held it", index, daemon.get_id());
     }
     apply_entry(log, index);
   }
@@ -62,8 +62,8 @@ void LogMonitor::record_holder(const Daemon& daemon, const RecordLog& log) {
 bool LogMonitor::check_branch(const Daemon& daemon, const RecordLog& log) {
   const uint64_t index = std::min<uint64_t>(log.get_effective_position().index, entry_ids_.size() - 1);
   if (!log.contradicts({index, entry_ids_[index]})) return true;
-  context_.report_violation("forked_log", "entry {} has taken effect with ID {:x} on n{}, and with ID {:x} before", index,
-                            log.find_entry(index)->position.id, daemon.get_id(), entry_ids_[index]);
+  context_.report_violation("forked_log", "entry {} has taken effect with ID {:x} on n{}, and with ID {:x} before",
+                            index, log.find_entry(index)->position.id, daemon.get_id(), entry_ids_[index]);
   return false;
 }
 
@@ -113,7 +113,7 @@ void LogMonitor::apply_entry(const RecordLog& log, uint64_t index) {
   log_.adopt_segment({log_.get_effective_position(), {entry}, entry.position});
   entry_ids_.push_back(entry.position.id);
   holders_.erase(entry.position.id);
-  if (voter_history_.empty() || voter_history_.rbegin()->second != get_voters().get_nodes()) {
+  if (voter_history_.empty() || voter_history_.rbegin()->second.to_vector() != get_voters().get_nodes().to_vector()) {
     context_.write_trace("log: voters={}", format_object(get_voters().get_nodes()));
     voter_history_.emplace(context_.get_time(), get_voters().get_nodes());
   }
@@ -171,12 +171,14 @@ void LogMonitor::check_accepted_loss(const protocol::ShardUpdate& previous) {
   for (const NodeId node : previous.record.get_data_holders()) {
     const protocol::Record record = log_.get_newest_record(protocol::get_removal_key(node));
     const auto* removal = std::get_if<protocol::RemovalRecord>(&record);
-    if (removal == nullptr || !removal->is_destroyed || !cluster_.has_daemon(node) ||
-        !cluster_.get_daemon(node).get_cache().has_lease(previous.shard)) {
-      continue;
-    }
-    context_.report_violation("service_after_loss", "the declared n{} has a lease on shard={} when its loss is accepted",
-                              node, previous.shard);
+    if (removal == nullptr || !removal->is_destroyed || !cluster_.has_daemon(node)) continue;
+    Daemon& daemon = cluster_.get_daemon(node);
+    const bool has_quorum_lease = daemon.is_running() && !daemon.is_suspended() &&
+                                  daemon.get_node().get_context().quorum_lease.get_deadline() > daemon.read_clock();
+    if (!has_quorum_lease && !daemon.get_cache().has_lease(previous.shard)) continue;
+    context_.report_violation("service_after_loss",
+                              "the declared n{} has a lease on shard={} when its loss is accepted", node,
+                              previous.shard);
   }
 }
 

@@ -34,7 +34,8 @@ class LogMonitor {
   void check_daemons();
   // Lets the entries of log take effect for which a quorum has been observed. Returns true if those are all.
   bool apply_confirmed_entries(const protocol::RecordLog& log);
-  // Forgets the entries after last_index, as when all nodes that held them are destroyed and an operator forces a repair.
+  // Forgets the entries after last_index, as when all nodes that held them are destroyed and an operator forces a
+  // repair.
   void discard_entries_after(uint64_t last_index);
 
   // Has no pending entries.
@@ -69,7 +70,7 @@ class LogMonitor {
   // By entry ID, for the entries that have not taken effect.
   absl::flat_hash_map<uint64_t, std::vector<const Daemon*>> holders_;
   std::vector<protocol::RecordPositions> observed_positions_;  // By DaemonIndex.
-  std::multimap<TrueTime, protocol::NodeSet> voter_history_;        // By the time from which they were the voters.
+  std::multimap<TrueTime, protocol::NodeSet> voter_history_;   // By the time from which they were the voters.
   std::vector<ShardAssignment> assignments_;
   std::map<std::pair<ShardId, Epoch>, std::vector<protocol::ShardMember>> effective_members_;
   std::vector<protocol::NodeState> recorded_states_;

@@ -27,7 +27,9 @@ class MetadataStore {
   // Requests of host fail for duration from now. A zero duration ends the outage.
   void set_outage(HostIndex host, Duration duration) { hosts_[host].outage_end = context_.get_time() + duration; }
   // Sets the etcd clusters that the endpoints of host reach, in their order. The default is only the main one.
-  void set_endpoints(HostIndex host, std::vector<EtcdIndex> endpoints) { hosts_[host].endpoints = std::move(endpoints); }
+  void set_endpoints(HostIndex host, std::vector<EtcdIndex> endpoints) {
+    hosts_[host].endpoints = std::move(endpoints);
+  }
   // Transactions with a put fail for duration from now. A zero duration disarms the alarm.
   void set_space_alarm(Duration duration) { space_alarm_end_ = context_.get_time() + duration; }
 

@@ -63,8 +63,8 @@ void OperatorErrorPhase::corrupt_etcd() {
 bool OperatorErrorPhase::do_all_nodes_follow_etcd() {
   const std::optional<protocol::RecordLog> etcd_log = read_etcd_log(cluster_.metadata);
   return etcd_log && std::ranges::all_of(cluster_.get_running_daemons(), [&](Daemon* daemon) {
-    return etcd_log->get_newest_position() == get_log(*daemon).get_effective_position();
-  });
+           return etcd_log->get_newest_position() == get_log(*daemon).get_effective_position();
+         });
 }
 
 bool OperatorErrorPhase::repair_etcd() {
@@ -100,8 +100,10 @@ void OperatorErrorPhase::force_repair(bool has_blank_voters) {
   });
   const std::vector<HostIndex> losing_hosts = find_contradicting_hosts(daemon);
   const auto has_quorum_lease = [](Daemon* other) { return other->get_status().quorum.has_quorum_lease; };
-  if ((!has_blank_voters && losing_hosts.empty()) || std::ranges::all_of(cluster_.get_running_daemons(), has_quorum_lease))
-    return context_.report_violation("no_repair", "repair-etcd has not restored service. {}", daemon.get_status().wait_reason);
+  if ((!has_blank_voters && losing_hosts.empty()) ||
+      std::ranges::all_of(cluster_.get_running_daemons(), has_quorum_lease))
+    return context_.report_violation("no_repair", "repair-etcd has not restored service. {}",
+                                     daemon.get_status().wait_reason);
   ++(losing_hosts.empty() ? context_.coverage.forced_repairs : context_.coverage.split_votes);
   cluster_.is_loss_impossible = false;
   stop_workload_();
@@ -116,7 +118,8 @@ void OperatorErrorPhase::force_repair(bool has_blank_voters) {
 void OperatorErrorPhase::finish_forced_repair(HostIndex host, const std::vector<HostIndex>& absent_hosts,
                                               const std::map<KeyIndex, VersionFloor>& retained_floors) {
   ClusterOperator cluster_operator(cluster_);
-  if (cluster_operator.repair_etcd(host, {.is_forced = true, .absent_names = get_host_names(absent_hosts)}) != Status::kOk)
+  if (cluster_operator.repair_etcd(host, {.is_forced = true, .absent_names = get_host_names(absent_hosts)}) !=
+      Status::kOk)
     return context_.report_violation("no_repair", "a forced repair fails: {}", cluster_operator.get_last_output());
   const auto do_all_nodes_serve = [this] {
     start_stopped_hosts(cluster_);
@@ -149,7 +152,8 @@ void OperatorErrorPhase::repair_from_outdated_file() {
   }
   const uint64_t saved_index = get_log(cluster_.start_daemon(saved_host)).get_newest_position().index;
   if (ClusterOperator(cluster_).repair_etcd(saved_host, {}, random_.draw_duration(1s, 8s)) == Status::kOk)
-    return context_.report_violation("no_repair", "a repair from one of {} files needs no --force", lost_hosts.size() + 1);
+    return context_.report_violation("no_repair", "a repair from one of {} files needs no --force",
+                                     lost_hosts.size() + 1);
   cluster_.log_monitor.discard_entries_after(saved_index);
   finish_forced_repair(saved_host, are_hosts_absent ? lost_hosts : std::vector<HostIndex>(), {});
 }

@@ -34,7 +34,8 @@ class OperatorErrorPhase {
   std::vector<HostIndex> find_contradicting_hosts(Daemon& daemon);
   void force_repair(bool has_blank_voters);
   // Runs `repair-etcd --force` on host, and accepts the loss. The salvage must keep the states of retained_floors.
-  void finish_forced_repair(HostIndex host, const std::vector<HostIndex>& absent_hosts, const std::map<KeyIndex, VersionFloor>& retained_floors);
+  void finish_forced_repair(HostIndex host, const std::vector<HostIndex>& absent_hosts,
+                            const std::map<KeyIndex, VersionFloor>& retained_floors);
   void repair_from_outdated_file();
   // Returns the initial hosts of the failure domain of h0, or none unless the others can continue without them.
   std::vector<HostIndex> find_expendable_domain();

@@ -52,7 +52,8 @@ uint8_t get_message_index(const std::string& frame) {
 }
 
 uint64_t get_record_type_mask() {
-  return get_type_mask<protocol::ShardUpdate, protocol::TermNotice, protocol::RecordReply>();
+  return get_type_mask<protocol::ShardUpdate, protocol::TermNotice, protocol::RecordReply,
+                       protocol::ConfirmationRequest>();
 }
 
 std::string format_frame(const std::string& frame) {

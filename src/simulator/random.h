@@ -45,7 +45,8 @@ class Random {
   }
   template <typename T>
   void shuffle_elements(std::vector<T>& elements) {
-    for (size_t count = elements.size(); count > 1; --count) std::swap(elements[count - 1], elements[draw_index(count)]);
+    for (size_t count = elements.size(); count > 1; --count)
+      std::swap(elements[count - 1], elements[draw_index(count)]);
   }
 
  private:

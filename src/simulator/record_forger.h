@@ -15,9 +15,9 @@ std::string get_etcd_record_key(MetadataStore& metadata, const std::string& key)
 // has its effective value there.
 std::optional<protocol::RecordLog> append_record(Cluster& cluster, const MetadataItem& item);
 
-// Appends record, and sends its entry to as few voters as are a majority. The entry has then taken effect, which no node
-// knows yet. handle_effect runs at that time: before this returns unless daemons wake up late, and never if too few
-// voters are connected.
+// Appends record, and sends its entry to as few voters as are a majority. The entry has then taken effect, which no
+// node knows yet. handle_effect runs at that time: before this returns unless daemons wake up late, and never if too
+// few voters are connected.
 void confirm_record(Cluster& cluster, ShardId shard, const protocol::ShardRecord& record,
                     std::function<void(const protocol::ShardUpdate&)> handle_effect = {});
 

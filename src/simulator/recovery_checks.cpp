@@ -40,11 +40,13 @@ void RecoveryChecks::wait_for_full_replication() {
   if (context_.get_violation()) return;
   const std::vector<Daemon*> daemons = cluster_.get_running_daemons();
   if (daemons.empty()) return context_.report_violation("no_recovery", "no daemon runs");
-  const auto unready_daemon = std::ranges::find_if_not(daemons, [this](Daemon* daemon) { return cluster_.reports_full_replication(*daemon); });
+  const auto unready_daemon =
+      std::ranges::find_if_not(daemons, [this](Daemon* daemon) { return cluster_.reports_full_replication(*daemon); });
   const protocol::NodeStatus status = (*unready_daemon)->get_status();
-  context_.report_violation(status.lost_shard_count > 0 ? "data_lost" : "no_recovery",
-                            "lost_shard_count is {} and under_replicated_shard_count is {} after {} s without faults. {}",
-                            status.lost_shard_count, status.under_replicated_shard_count, to_seconds(kRecoveryTimeout), status.wait_reason);
+  context_.report_violation(
+      status.lost_shard_count > 0 ? "data_lost" : "no_recovery",
+      "lost_shard_count is {} and under_replicated_shard_count is {} after {} s without faults. {}",
+      status.lost_shard_count, status.under_replicated_shard_count, to_seconds(kRecoveryTimeout), status.wait_reason);
 }
 
 void RecoveryChecks::declare_destroyed(std::vector<HostIndex> hosts) {
@@ -65,7 +67,8 @@ void RecoveryChecks::declare_destroyed(std::vector<HostIndex> hosts) {
     context_.report_violation("no_progress", "a declaration does not end: {}", cluster_operator.get_last_output());
 }
 
-void RecoveryChecks::accept_data_loss(const std::map<KeyIndex, VersionFloor>& retained_floors, Daemon* operator_daemon) {
+void RecoveryChecks::accept_data_loss(const std::map<KeyIndex, VersionFloor>& retained_floors,
+                                      Daemon* operator_daemon) {
   if (context_.get_violation()) return;
   Daemon& daemon = operator_daemon != nullptr ? *operator_daemon : draw_daemon();
   const protocol::NodeStatus status = daemon.get_status();

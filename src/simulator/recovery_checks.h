@@ -16,8 +16,10 @@ class RecoveryChecks {
   // Uses --force only if the other voters are no majority.
   void declare_destroyed(std::vector<HostIndex> hosts);
   // Checks that lost shards answer data_lost, and accepts their loss as an operator would.
-  // The salvage must keep the states of retained_floors, or newer ones. The default for operator_daemon is a random one.
-  void accept_data_loss(const std::map<KeyIndex, VersionFloor>& retained_floors = {}, Daemon* operator_daemon = nullptr);
+  // The salvage must keep the states of retained_floors, or newer ones. The default for operator_daemon is a random
+  // one.
+  void accept_data_loss(const std::map<KeyIndex, VersionFloor>& retained_floors = {},
+                        Daemon* operator_daemon = nullptr);
   // Accepts the loss if each lost shard had two members that are both declared destroyed. No write may be undone.
   void confirm_declarations();
   // Starts conditional writes of key on several hosts, of which at most one can succeed, and returns at once.

@@ -5,9 +5,9 @@
 #include "simulator/fault_injector.h"
 #include "simulator/isolation_monitor.h"
 #include "simulator/lapse_monitor.h"
-#include "simulator/operator_error_phase.h"
 #include "simulator/node_fault_phase.h"
 #include "simulator/object_format.h"
+#include "simulator/operator_error_phase.h"
 #include "simulator/recovery_checks.h"
 #include "simulator/workload.h"
 

@@ -26,7 +26,7 @@ struct FaultRates {
   Duration max_pull_delay = 2ms;
   Duration max_metadata_delay = 5ms;
   double metadata_failure_probability = 0;  // The outcome of a transaction is unknown.
-  double hedged_metadata_probability = 0;  // Another attempt of a transaction is applied too, at any time.
+  double hedged_metadata_probability = 0;   // Another attempt of a transaction is applied too, at any time.
   double cache_refusal_probability = 0;
   double refill_refusal_probability = 0;
   double eviction_probability = 0;  // Per operation of a worker.
@@ -58,10 +58,10 @@ enum class FaultKind : uint8_t {
 };
 
 enum class Profile : uint8_t {
-  kMixedFaults,       // Any faults, with at most two crashes between states of full replication.
-  kNodeFaults,        // One or two faulty nodes in an otherwise healthy cluster, where write latency is bounded (P7).
-  kPlannedChanges,    // Drains, full stops and joins in a healthy cluster, which must never answer data_lost.
-  kExcessCrashes,     // As kMixedFaults, with any number of crashes.
+  kMixedFaults,     // Any faults, with at most two crashes between states of full replication.
+  kNodeFaults,      // One or two faulty nodes in an otherwise healthy cluster, where write latency is bounded (P7).
+  kPlannedChanges,  // Drains, full stops and joins in a healthy cluster, which must never answer data_lost.
+  kExcessCrashes,   // As kMixedFaults, with any number of crashes.
   kOperatorErrors,  // A restored, copied or emptied etcd, duplicate names and declared losses.
 };
 

@@ -1,5 +1,6 @@
 // Arbitrary contents of etcd under running and starting nodes: well-formed records with arbitrary fields, and real
-// records with changed bytes. This looks for failed checks, crashes, hangs and memory errors.
+// records with changed bytes, as entries of the log or beside it. This looks for failed checks, crashes, hangs and
+// memory errors.
 #include "memory_cluster.h"
 #include "protocol/format/record_format.h"
 
@@ -42,6 +43,7 @@ struct ByteChange {
 
 struct Change {
   uint8_t tick_count = 0;  // Until the next change.
+  bool bypasses_log = false;
   std::variant<ShardChange, NodeChange, ByteChange, MetadataItem> body;
 };
 
@@ -56,7 +58,7 @@ std::vector<NodeId> to_nodes(const Members& members) {
   return nodes;
 }
 
-MetadataItem make_item(const MemoryCluster& /*cluster*/, const ShardChange& change) {
+MetadataItem make_item(MemoryCluster& /*cluster*/, const ShardChange& change) {
   protocol::ShardRecord record{to_epoch(change.epoch), to_epoch(change.term), to_epoch(change.membership_epoch),
                                to_epoch(change.reset_epoch)};
   const std::array join_epochs{change.join_epochs.first, change.join_epochs.second, change.join_epochs.third};
@@ -68,24 +70,24 @@ MetadataItem make_item(const MemoryCluster& /*cluster*/, const ShardChange& chan
   return encode_record(protocol::ShardUpdate{ShardId{change.shard % (MemoryCluster::kShardCount + 1)}, 0, record});
 }
 
-MetadataItem make_item(const MemoryCluster& /*cluster*/, const NodeChange& change) {
+MetadataItem make_item(MemoryCluster& /*cluster*/, const NodeChange& change) {
   const std::string name = std::to_string(change.name_index % (MemoryCluster::kNodeCount + 1));
   protocol::NodeRecord node{to_node(change.id), name, name, name, static_cast<protocol::NodeState>(change.state % 4)};
   if (change.predecessors) node.predecessors = to_nodes(*change.predecessors);
   return change.is_destroyed ? encode_record(protocol::RemovalRecord{node, *change.is_destroyed}) : encode_record(node);
 }
 
-MetadataItem make_item(const MemoryCluster& cluster, const ByteChange& change) {
-  const auto& items = cluster.get_items();
-  if (items.empty()) return {};
-  MetadataItem item = std::next(items.begin(), change.item_index % std::ssize(items))->second;
+MetadataItem make_item(MemoryCluster& cluster, const ByteChange& change) {
+  std::vector<MetadataItem> items = cluster.get_log().get_newest_records();
+  for (const auto& [key, state] : cluster.get_etcd().get_keys()) items.push_back({key, state.value});
+  MetadataItem item = items[change.item_index % items.size()];
   if (item.value.empty()) return item;
   char& byte = item.value[change.offset % item.value.size()];
   byte = static_cast<char>(byte ^ change.mask);
   return item;
 }
 
-MetadataItem make_item(const MemoryCluster& /*cluster*/, const MetadataItem& item) { return item; }
+MetadataItem make_item(MemoryCluster& /*cluster*/, const MetadataItem& item) { return item; }
 
 }  // namespace
 
@@ -102,13 +104,19 @@ extern "C" int LLVMFuzzerTestOneInput(const std::byte* data, size_t size) {
   }
   for (const Change& change : decode_padded_objects<Change>({data + 1, size - 1}, kMaxChangeCount)) {
     const MetadataItem item = std::visit([&](const auto& body) { return make_item(cluster, body); }, change.body);
-    cluster.store_item(item.key, item.value);
+    if (!protocol::is_record_key(item.key)) {
+      cluster.get_etcd().put_value(item.key, item.value);
+    } else if (change.bypasses_log) {
+      cluster.get_etcd().put_value(protocol::get_etcd_record_key({}, item.key), item.value);
+    } else {
+      cluster.append_item(item);
+    }
     cluster.start_operations(NodeId{1});
     cluster.run_for(kTick * (change.tick_count % 16));  // The cluster polls etcd about every 8 ticks.
   }
   cluster.start_node(MemoryCluster::kNodeCount, {});
   cluster.run_failover(NodeId{1}, NodeId{2});
-  std::ignore = cluster.get_node(NodeId{1}).declare_destroyed({"1"}, cluster.get_time());
+  std::ignore = cluster.get_node(NodeId{1}).declare_destroyed({"1"}, /*is_forced=*/true, cluster.get_time());
   std::ignore = cluster.get_node(NodeId{1}).accept_data_loss(cluster.get_time());
   cluster.run_for(2 * kTick);
   return 0;

@@ -4,7 +4,11 @@
 #include <map>
 
 #include "fuzz_input.h"
+#include "protocol/format/node_allocation.h"
+#include "protocol/metadata/etcd_log.h"
 #include "protocol/node.h"
+#include "protocol/runtime/context.h"
+#include "simulator/etcd_data.h"
 
 namespace coblob::fuzz {
 
@@ -23,8 +27,12 @@ class MemoryCluster {
 
   // The first kNodeCount IDs belong to the names with index 0 and up.
   NodeId start_node(uint32_t name_index, const protocol::SavedState& saved_state) {
+    const std::string name = std::to_string(name_index);
     const auto id = static_cast<NodeId>(hosts_.size() + 1);
-    hosts_.emplace_back(*this, id, std::to_string(name_index), saved_state);
+    // The input may have damaged the node counter.
+    const std::optional<NodeIdAllocation> allocation =
+        protocol::decode_allocation(name, apply_call(protocol::make_allocation_call(name)));
+    hosts_.emplace_back(*this, NodeIdAllocation{id, allocation.value_or(NodeIdAllocation()).proof}, name, saved_state);
     return id;
   }
 
@@ -35,13 +43,26 @@ class MemoryCluster {
 
   protocol::Node& get_node(NodeId id) { return hosts_[id - 1].node; }
   Time get_time() const { return now_; }
-  const std::map<std::string, MetadataItem>& get_items() const { return items_; }
-  void store_item(const std::string& key, const std::string& value) { items_[key] = {key, value, ++revision_}; }
+  simulator::EtcdData& get_etcd() { return etcd_; }
+  const protocol::RecordLog& get_log() { return get_node(NodeId{1}).get_context().log; }
+
+  // Appends an entry with any change to the log in etcd, unless node 1 lacks the last entry of that log.
+  void append_item(const MetadataItem& item) {
+    const protocol::RecordLog& log = get_log();
+    const protocol::EtcdLogAnchor anchor = protocol::make_anchor({}, log.find_entry(log.get_newest_position().index));
+    apply_call({[&](uint64_t attempt_id) {
+      return protocol::make_append_transaction(
+          anchor, log.make_entry(attempt_id, protocol::EntryKind::kShardChange, NodeId{1}, {log.make_change(item)}),
+          /*is_exclusive=*/false);
+    }});
+  }
 
   void run_for(Duration duration) {
     constexpr std::chrono::milliseconds kTickInterval{30};
     constexpr int kMaxHopsPerTick = 8;
     for (const Time end_time = now_ + duration; now_ < end_time; now_ += kTickInterval) {
+      if (Host& host = hosts_[1]; !host.has_crashed && host.node.get_cluster_id() == 0)
+        std::ignore = host.node.create_cluster(now_);
       for (int hop = 0; hop == 0 || (hop < kMaxHopsPerTick && !events_.empty()); ++hop) {
         for (const auto& event : std::exchange(events_, {})) event();
         for (Host& host : hosts_) {
@@ -91,15 +112,22 @@ class MemoryCluster {
 
  private:
   struct Host final : protocol::Environment, CacheStore {
-    Host(MemoryCluster& cluster, NodeId id, const std::string& name, const protocol::SavedState& saved_state)
-        : cluster(cluster), id(id), node(make_config(id, name), *this, *this, allocator, saved_state, cluster.now_) {}
+    Host(MemoryCluster& cluster, const NodeIdAllocation& allocation, const std::string& name,
+         const protocol::SavedState& saved_state)
+        : cluster(cluster),
+          id(allocation.id),
+          node(make_config(allocation, name, cluster.last_runs_[name]), *this, *this, allocator, saved_state,
+               cluster.now_) {}
 
-    static protocol::NodeConfig make_config(NodeId id, const std::string& name) {
-      return {.id = id,
+    static protocol::NodeConfig make_config(const NodeIdAllocation& allocation, const std::string& name,
+                                            const std::string& last_run) {
+      return {.id = allocation.id,
               .name = name,
               .address = name,
               .failure_domain = name,
-              .random_seed = id,
+              .random_seed = allocation.id,
+              .allocation_proof = allocation.proof,
+              .last_run = last_run,
               .cluster = {.shard_count = kShardCount},
               .expected_node_count = kNodeCount,
               .rebalance_delay = std::chrono::milliseconds(60)};
@@ -126,19 +154,13 @@ class MemoryCluster {
       post_result(callback, ProbeResult());
     }
     WallTime read_wall_clock() override { return cluster.now_.time_since_epoch(); }
-    void read_metadata(Revision since_revision, const MetadataGuard& guard,
-                       std::function<void(std::optional<MetadataChanges>, Time)> callback) override {
-      MetadataChanges changes{cluster.revision_, {}, static_cast<NodeId>(cluster.hosts_.size())};
-      for (const auto& [key, item] : cluster.items_) {
-        if (item.revision > since_revision || key == guard.witness_key) changes.items.push_back(item);
-      }
-      post_result(callback, changes);
+    void run_transaction(MetadataCall call,
+                         std::function<void(std::optional<TransactionResult>, Time)> callback) override {
+      post_result(callback, cluster.apply_call(call));
     }
-    void swap_metadata(MetadataItem item, const MetadataGuard&,
-                       std::function<void(std::optional<SwapResult>, Time)> callback) override {
-      MetadataItem& stored_item = cluster.items_.try_emplace(item.key, MetadataItem{item.key}).first->second;
-      if (stored_item.revision == item.revision) stored_item = {item.key, item.value, ++cluster.revision_};
-      post_result(callback, SwapResult{.item = stored_item, .has_passed_guard = true});
+    void store_last_run(std::string last_run, std::function<void(std::string, Time)> callback) override {
+      cluster.last_runs_[node.get_context().config.name] = std::move(last_run);
+      post_result(callback, std::string());
     }
     template <typename Callback, typename Result>
     void post_result(const Callback& callback, const Result& result) {
@@ -175,10 +197,17 @@ class MemoryCluster {
     protocol::Node node;
   };
 
+  TransactionResult apply_call(const MetadataCall& call) {
+    TransactionResult result = etcd_.apply_transaction(call.make_transaction(++last_attempt_id_));
+    result.attempt_id = last_attempt_id_;
+    return result;
+  }
+
   Time now_{std::chrono::hours(1)};
   int write_count_ = 0;
-  Revision revision_ = 1;
-  std::map<std::string, MetadataItem> items_;
+  simulator::EtcdData etcd_;
+  uint64_t last_attempt_id_ = 0;
+  std::map<std::string, std::string> last_runs_;  // By node name.
   std::vector<std::function<void()>> events_;
   std::deque<Host> hosts_;
 };

@@ -36,7 +36,6 @@ TEST_F(FailoverScenario, RestartedDaemonIgnoresStaleRecords) {
   config_.node.cluster.ownership_lease = 2s;
   const Version old_version = start_without_etcd();
   const HostIndex host = get_daemon(reader_).get_host();
-  cluster_->metadata.set_read_limit(host, cluster_->metadata.get_revision());
   hold_records(owner_);
   change_members({first_backup_, second_backup_, reader_});
   start_write(first_backup_);

@@ -4,6 +4,7 @@
 
 #include "loss_scenario.h"
 #include "protocol/format/record_format.h"
+#include "simulator/record_forger.h"
 #include "simulator/recovery_checks.h"
 
 namespace coblob::simulator {
@@ -328,7 +329,7 @@ class LateSwapScenario : public LossScenario {
   void crash_members_and_apply_swap() {
     crash_node(owner_);
     crash_node(second_backup_);
-    cluster_->metadata.apply_swap(late_swap_);
+    ASSERT_TRUE(append_record(*cluster_, late_swap_));
     run_for(30s);
   }
 
@@ -397,7 +398,7 @@ TEST_F(LateSwapScenario, OneCrashAndTwoDrainsWithoutEtcd) {
   crash_node(spares_[0]);
   drain_nodes({owner_, second_backup_});
   run_for(1s);
-  cluster_->metadata.apply_swap(late_swap_);
+  ASSERT_TRUE(append_record(*cluster_, late_swap_));
   set_etcd_reachable(true);
   run_for(30s);
   EXPECT_EQ(read_status(), "unavailable");

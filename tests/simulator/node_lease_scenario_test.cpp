@@ -201,7 +201,8 @@ TEST_F(NodeLeaseScenario, GuardiansThatAreDeclaredDestroyedStillCount) {
     names.push_back(get_host_name(get_daemon(guardian).get_host()));
   }
   run_for(1500ms);
-  EXPECT_TRUE(get_daemon(reader_).get_node().declare_destroyed(names, get_daemon(reader_).read_clock()));
+  EXPECT_TRUE(
+      get_daemon(reader_).get_node().declare_destroyed(names, /*is_forced=*/false, get_daemon(reader_).read_clock()));
   run_for(1s);
   EXPECT_TRUE(get_state(reader_).map.get_ended_nodes().contains_all(NodeSet(guardians_)));
   EXPECT_FALSE(has_node_lease());

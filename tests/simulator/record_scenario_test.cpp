@@ -3,6 +3,8 @@
 
 #include "protocol/format/record_format.h"
 #include "scenario.h"
+#include "simulator/cluster_operator.h"
+#include "simulator/record_forger.h"
 
 namespace coblob::simulator {
 namespace {
@@ -13,9 +15,9 @@ class RecordScenario : public Scenario {
  protected:
   void overwrite_record(const std::string& key, const std::function<void(std::string&)>& edit_value) {
     cluster_->are_failures_expected = true;
-    MetadataItem item = cluster_->metadata.apply_swap({.key = key, .revision = kMaxRevision});
+    MetadataItem item{key, cluster_->log_monitor.get_log().get_effective_value(key)};
     edit_value(item.value);
-    cluster_->metadata.apply_swap(item);
+    ASSERT_TRUE(append_record(*cluster_, item));
     run_for(2s);
   }
 
@@ -45,15 +47,16 @@ TEST_F(RecordScenario, UnreadableRecordIsNamedAndStopsOnlyNewDaemons) {
 TEST_F(RecordScenario, NodesUseEtcdAgainWhenItsRecordsReturn) {
   start_with_cached_value();
   cluster_->are_failures_expected = true;
-  const Revision old_revision = cluster_->metadata.get_revision();
-  const ShardUpdate update = store_record(get_record().make_successor({first_backup_, owner_, second_backup_}));
+  const EtcdData snapshot = cluster_->metadata.get_data();
+  store_record(get_record().make_successor({first_backup_, owner_, second_backup_}));
   run_for(2s);
-  cluster_->metadata.restore_snapshot(old_revision, old_revision);
+  const EtcdData current_data = cluster_->metadata.get_data();
+  cluster_->metadata.replace_data(snapshot);
   run_for(2s);
   expect_problem_on_all_nodes(testing::HasSubstr("restored from an older state"));
   const Version version = write_key(writer_);
 
-  cluster_->metadata.apply_swap(encode_record(ShardUpdate{kShard, 0, update.record}));
+  cluster_->metadata.replace_data(current_data);
   run_for(5s);
   expect_problem_on_all_nodes("");
   crash_node(first_backup_);
@@ -74,7 +77,7 @@ TEST_F(RecordScenario, FalselyDeclaredNodesSaveTheirReplicas) {
   EXPECT_EQ(daemon.get_status().awaited_nodes.size(), members.size());
   EXPECT_EQ(daemon.get_node().accept_data_loss(daemon.read_clock()).get_status(), Status::kPermissionDenied);
   for (const HostIndex host : hosts)
-    EXPECT_TRUE(daemon.get_node().declare_destroyed({get_host_name(host)}, daemon.read_clock()));
+    EXPECT_TRUE(daemon.get_node().declare_destroyed({get_host_name(host)}, /*is_forced=*/false, daemon.read_clock()));
   run_for(1s);
   EXPECT_EQ(*daemon.get_node().accept_data_loss(daemon.read_clock()), 1);
   run_for(10s);

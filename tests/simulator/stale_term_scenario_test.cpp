@@ -1,6 +1,7 @@
 // A sharer whose map has the newest revision, but which lacks the shard record of that revision.
 #include "protocol/format/record_format.h"
 #include "scenario.h"
+#include "simulator/record_forger.h"
 
 namespace coblob::simulator {
 namespace {
@@ -21,9 +22,9 @@ class StaleTermScenario : public Scenario {
 
   void damage_shard_record() {
     cluster_->are_failures_expected = true;
-    MetadataItem item = cluster_->metadata.apply_swap({.key = get_shard_key(kShard), .revision = kMaxRevision});
+    MetadataItem item = encode_record(cluster_->get_assignment(kShard).update);
     ++item.value.front();
-    cluster_->metadata.apply_swap(item);
+    ASSERT_TRUE(append_record(*cluster_, item));
   }
 
   void isolate_reader() {
@@ -52,12 +53,13 @@ TEST_F(StaleTermScenario, UnreadableShardRecordDoesNotRenewAStaleCopy) {
 // The restore raises the revision, as `etcdutl snapshot restore --bump-revision` does. One node then gets SIGTERM.
 TEST_F(StaleTermScenario, RestoredEtcdDoesNotRenewAStaleCopy) {
   start_with_cached_value();
-  const Revision snapshot_revision = cluster_->metadata.get_revision();
+  EtcdData snapshot = cluster_->metadata.get_data();
   run_for(1s);
   isolate_reader();
   const Version version = hand_over_and_write();
   cluster_->are_failures_expected = true;
-  cluster_->metadata.restore_snapshot(snapshot_revision, cluster_->metadata.get_revision() + 1000);
+  snapshot.bump_revision(1000);
+  cluster_->metadata.replace_data(snapshot);
   cluster_->drain_daemon(get_daemon(spares_[0]));
   run_for(kIsolationDuration);
   EXPECT_TRUE(get_daemon(owner_).get_status().has_etcd_regressed);

@@ -39,7 +39,7 @@ class TwoMemberScenario : public LossScenario {
     run_for(10s);
     Node& node = get_daemon(reader_).get_node();
     ASSERT_TRUE(node.declare_destroyed({node.get_node_name(owner_), node.get_node_name(first_backup_)},
-                                       get_daemon(reader_).read_clock()));
+                                       /*is_forced=*/false, get_daemon(reader_).read_clock()));
     run_for(10s);
   }
 
