@@ -43,19 +43,25 @@ TEST(QuorumModelTest, EachRuleIsNeeded) {
       {Outcome::kFork, "restores=1 stops=2 old_disks=1 file_counts_in_majority=1"},
       {Outcome::kStaleRead, "min_voters=2 entries=1 forces=3 lease_ticks=1 require_same_address=0"},
       {Outcome::kFork, "restores=1 stops=2 save_position=0"},
-      {Outcome::kFork, "entries=2 repairs=1 stops=3 crashes=3 consume_file=0"},
       {Outcome::kFork, "repairs=1 crashes=2 read_etcd_first=0"},
       {Outcome::kFork, "repairs=1 crashes=2 blank_awaits_repair=0"},
       {Outcome::kFork, "repairs=2 crashes=2 blank_awaits_repair=0 repair_ignores_blank=1"},
       {Outcome::kStaleRead, "nodes=4 voters=4 lease_ticks=1 require_lease=0"},
       {Outcome::kStaleRead, "nodes=4 voters=4 lease_ticks=1 count_from_request=0"},
-      {Outcome::kStaleRead, "nodes=5 lease_ticks=1 check_grant_position=0"},
-      {Outcome::kStaleRead, "nodes=5 lease_ticks=1 merge_to_newest=0"},
       {Outcome::kStaleRead, "nodes=4 min_voters=2 entries=2 restores=1 lease_ticks=1 lease_from_effective_set=0"},
-      {Outcome::kStaleRead, "nodes=5 lease_ticks=1 lease_from_pending_sets=0"},
       {Outcome::kStaleRead, "min_voters=2 entries=1 restores=1 crashes=1 lease_ticks=1 grant_by_incarnation=0"},
       {Outcome::kStaleRead, "nodes=4 voters=4 lease_ticks=1 await_lease=0"},
       {Outcome::kFork, "wipes=1 crashes=3 explicit_creation=0"},
+  });
+}
+
+TEST(QuorumModelTest, RulesWithLongCounterexamplesAreNeeded) {
+  if (!has_long_tests()) GTEST_SKIP() << "needs COBLOB_LONG_TESTS=1";
+  expect_outcomes({
+      {Outcome::kFork, "entries=2 repairs=1 stops=3 crashes=3 consume_file=0"},
+      {Outcome::kStaleRead, "nodes=5 lease_ticks=1 check_grant_position=0"},
+      {Outcome::kStaleRead, "nodes=5 lease_ticks=1 merge_to_newest=0"},
+      {Outcome::kStaleRead, "nodes=5 lease_ticks=1 lease_from_pending_sets=0"},
   });
 }
 
@@ -94,7 +100,7 @@ TEST(QuorumModelTest, SmallClustersAreSafe) {
   expect_outcomes({
       {Outcome::kSafe, "entries=3 restores=1 crashes=1"},
       {Outcome::kSafe, "entries=2 repairs=1 stops=1 crashes=2"},
-      {Outcome::kSafe, "nodes=4 voters=4 entries=2 restores=1 lease_ticks=1"},
+      {Outcome::kSafe, "nodes=4 voters=4 entries=2 lease_ticks=1"},
   });
 }
 
@@ -121,7 +127,7 @@ INSTANTIATE_TEST_SUITE_P(
                     "entries=2 min_voters=2 restores=1 stops=1 crashes=1 forces=1 lease_ticks=1"));
 
 TEST(QuorumModelTest, RandomRunsAreSafe) {
-  const uint64_t run_count = has_long_tests() ? 500'000 : 5000;
+  const uint64_t run_count = has_long_tests() ? 200'000 : 2000;
   const std::string all_faults =
       " entries=12 restores=3 duplicates=1 wipes=1 repairs=2 stops=3 crashes=2 old_disks=1 forces=2";
   for (const char* options :

@@ -37,6 +37,7 @@ struct HolderHarness : TestNode {
   void run_with_node_lease(Duration duration) {
     for (const Time end_time = context.now + duration; context.now < end_time;) {
       context.now += 100ms;
+      if (has_majority) renew_quorum_lease();
       const Duration grant = context.node_lease.make_request(kGuardian, context.now, {})->duration;
       context.node_lease.record_echo(kGuardian, context.now, grant);
       holder.publish_deadlines();
@@ -48,6 +49,7 @@ struct HolderHarness : TestNode {
   }
   bool can_workers_read() const { return context.now < cache.deadline; }
 
+  bool has_majority = true;
   DeadlineCache cache;
   int revalidation_count = 0;
   LeaseHolder holder{context, cache, [this](ShardId shard) {
@@ -90,6 +92,24 @@ TEST(LeaseHolderTest, GrantForARequestFromBeforeALapseIsVoid) {
   harness.receive_grant(request_time);
   EXPECT_EQ(harness.revalidation_count, 0);
   EXPECT_FALSE(harness.can_workers_read());
+}
+
+TEST(LeaseHolderTest, DeadlineEndsWithTheQuorumLease) {
+  HolderHarness harness;
+  harness.receive_grant(harness.context.now);
+  harness.holder.resume_shard(kShard);
+  harness.has_majority = false;
+  for (int second = 1; second <= 6; ++second) {
+    harness.run_with_node_lease(1s);
+    harness.receive_grant(harness.context.now);
+    EXPECT_EQ(harness.can_workers_read(), second < 5) << second;
+    EXPECT_EQ(harness.holder.has_lease(kShard), second < 5) << second;
+  }
+  // The owner has kept invalidating the copies.
+  harness.has_majority = true;
+  harness.run_with_node_lease(100ms);
+  EXPECT_TRUE(harness.can_workers_read());
+  EXPECT_EQ(harness.revalidation_count, 1);
 }
 
 TEST(LeaseHolderTest, NoLeaseIsPublishedWhileALongExpiredCopyRemains) {

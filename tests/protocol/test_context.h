@@ -61,6 +61,22 @@ struct TestNode {
     context.map.apply_nodes(make_node_records(5, 5));
     context.map.apply_cluster({1, context.config.cluster, to_nodes({1, 2, 3})});
     context.detector.set_lease_requesters(context.map.get_roster());
+    std::vector<RecordChange> changes{
+        context.log.make_change(encode_record(ClusterRecord{1, context.config.cluster, to_nodes({1, 2, 3})}))};
+    for (const NodeRecord& record : make_node_records(5, 5))
+      changes.push_back(context.log.make_change(encode_record(record)));
+    context.log.mark_effective(append_entry(EntryKind::kCreation, std::move(changes)));
+  }
+
+  // The entry stays pending, and never reaches the map.
+  RecordPosition append_entry(EntryKind kind, std::vector<RecordChange> changes) {
+    RecordLog& log = context.log;
+    log.adopt_segment({log.get_newest_position(),
+                       {log.make_entry(context.allocate_id(), kind, context.config.id, std::move(changes))}});
+    return log.get_newest_position();
+  }
+  void renew_quorum_lease() {
+    context.quorum_lease.record_grants({{context.log.get_newest_position(), to_set({1, 2, 3, 4, 5})}}, context.now);
   }
 
   const ShardRecord& get_record() const { return context.map.get_record(kShard); }
