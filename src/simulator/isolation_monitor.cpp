@@ -81,7 +81,7 @@ void check_node_leases(Cluster& cluster, ShardId shard) {
 // The reports behind a quorum lease come from a majority of the voters at the time of its request.
 void check_quorum_leases(Cluster& cluster, ShardId shard) {
   Context& context = cluster.context;
-  const TrueTime start = context.get_time() - protocol::add_drift(protocol::kQuorumLease);
+  const TrueTime start = context.get_time() - protocol::add_drift(context.config.node.quorum_lease);
   const std::vector<protocol::NodeSet> voter_sets = cluster.log_monitor.get_voters_since(start);
   const std::vector<Daemon*> daemons = cluster.get_running_daemons();
   if (daemons.empty()) return;

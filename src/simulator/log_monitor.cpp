@@ -192,7 +192,7 @@ std::vector<protocol::NodeSet> LogMonitor::get_voters_since(TrueTime start) cons
 
 void LogMonitor::check_daemons() {
   const protocol::ClusterSettings& settings = context_.config.node.cluster;
-  const TrueTime start = context_.get_time() - protocol::add_drift(protocol::kQuorumLease);
+  const TrueTime start = context_.get_time() - protocol::add_drift(context_.config.node.quorum_lease);
   protocol::NodeSet recent_voters;
   for (const protocol::NodeSet& voters : get_voters_since(start)) recent_voters |= voters;
   for (Daemon* daemon : cluster_.get_running_daemons()) {
