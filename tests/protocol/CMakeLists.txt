@@ -7,7 +7,7 @@ coblob_add_test(protocol_test
   LIBRARIES coblob_protocol)
 
 coblob_add_test(record_log_test
-  SOURCES record_log_test.cpp
+  SOURCES metadata_sync_test.cpp record_log_test.cpp ${PROJECT_SOURCE_DIR}/src/simulator/etcd_data.cpp
   LIBRARIES coblob_protocol_metadata)
 
 add_test(NAME protocol_upward_include_fails
