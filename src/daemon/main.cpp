@@ -1,6 +1,4 @@
 #include <malloc.h>
-#include <spdlog/async.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -9,22 +7,13 @@
 
 #include "daemon/core_dump.h"
 #include "daemon/daemon.h"
+#include "daemon/logging.h"
 #include "daemon/record_commands.h"
 #include "daemon/startup_check.h"
 #include "platform/standard_streams.h"
 
 namespace coblob::daemon {
 namespace {
-
-constexpr size_t kLogQueueLength = 512;
-
-// A thread writes the log. When standard error blocks, the oldest queued messages are dropped.
-void start_logging(spdlog::level::level_enum level) {
-  spdlog::init_thread_pool(kLogQueueLength, 1);
-  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_st>("coblobd"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
-  spdlog::set_level(level);
-}
 
 void raise_descriptor_limit() {
   rlimit limit{};
@@ -106,7 +95,6 @@ int main(int argument_count, char** arguments) {
   } catch (const std::exception& error) {
     failure = error.what();
   }
-  spdlog::shutdown();
-  if (failure) fmt::print(stderr, "coblobd: {}\n", *failure);
+  coblob::daemon::finish_logging(failure);
   return failure ? EXIT_FAILURE : EXIT_SUCCESS;
 }
