@@ -303,6 +303,10 @@ class Client {
   COBLOB_API Outcome put_async(std::string_view key, std::span<const std::byte> value, WriteCallback callback,
                                const WriteOptions& options = {}) const;
   COBLOB_API Outcome remove_async(std::string_view key, WriteCallback callback, const WriteOptions& options = {}) const;
+  // Like put_async, but the blob expires at expiry_time however long the put waits. options.ttl is ignored.
+  COBLOB_API Outcome put_expiring_async(std::string_view key, std::span<const std::byte> value,
+                                        std::chrono::system_clock::time_point expiry_time, WriteCallback callback,
+                                        const WriteOptions& options = {}) const;
 
   // Waits until no asynchronous call is unfinished and all callbacks have returned.
   COBLOB_API Outcome flush(Timeout timeout = {}) const;

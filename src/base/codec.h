@@ -19,6 +19,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/encoding_version.h"
 #include "base/value.h"
 
 namespace coblob {
@@ -26,19 +27,6 @@ namespace coblob {
 static_assert(std::endian::native == std::endian::little);
 
 inline ByteSpan as_byte_span(std::string_view text) { return std::as_bytes(std::span(text)); }
-
-using EncodingVersion = uint8_t;
-inline constexpr EncodingVersion kDefaultEncodingVersion = 0;
-
-// A field that was added in kFirstVersion. Decoding an earlier version leaves it at its default member initializer.
-template <EncodingVersion kFirstVersion, typename T>
-struct Since {
-  static_assert(kFirstVersion > kDefaultEncodingVersion);
-
-  T value{};
-
-  friend bool operator==(const Since&, const Since&) = default;
-};
 
 template <typename T>
 concept HasTypeId = std::is_same_v<decltype(T::kTypeId), const uint8_t>;

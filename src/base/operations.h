@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/encoding_version.h"
 #include "base/value.h"
 #include "coblob/status.h"
 
@@ -46,6 +47,7 @@ struct WriteOperation {
   Version expected_version = 0;  // For kIfVersion, which fails on an absent key.
   Duration time_to_live{};       // Zero means unlimited.
   Duration timeout{};
+  Since<6, WallTime> expiry_time;  // Unless it is zero, the owner shortens time_to_live so that it ends by then.
 };
 
 // A delete of an absent key gives kNotFound; a failed condition gives kVersionMismatch.

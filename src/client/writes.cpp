@@ -85,6 +85,19 @@ Outcome Client::put_async(std::string_view key, std::span<const std::byte> value
                      options.timeout);
 }
 
+Outcome Client::put_expiring_async(std::string_view key, std::span<const std::byte> value,
+                                   std::chrono::system_clock::time_point expiry_time, WriteCallback callback,
+                                   const WriteOptions& options) const {
+  const auto now = std::chrono::system_clock::now();
+  expiry_time = std::max(expiry_time, now + Duration(1));
+  WriteOptions expiring_options = options;
+  expiring_options.ttl = expiry_time - now;
+  const Result<RequestPointer> request = client::create_put_request(*this, key, value, expiring_options);
+  if (request)
+    std::get<ipc::WriteRequest>((*request)->body).operation.expiry_time.value = expiry_time.time_since_epoch();
+  return start_write(*connection_, request, std::move(callback), options.timeout);
+}
+
 Outcome Client::remove_async(std::string_view key, WriteCallback callback, const WriteOptions& options) const {
   return start_write(*connection_, client::create_delete_request(key, options), std::move(callback), options.timeout);
 }

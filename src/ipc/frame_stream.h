@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "ipc/messages.h"
 #include "platform/file_descriptor.h"
 
 namespace coblob::ipc {
@@ -27,11 +28,15 @@ class FrameStream {
   int get_socket() const { return socket_.get(); }
   FileDescriptor take_socket() { return std::move(socket_); }
 
+  // The protocol version of the worker.
+  EncodingVersion get_encoding_version() const { return encoding_version_; }
+  void set_encoding_version(EncodingVersion version) { encoding_version_ = version; }
+
   // Queues nothing if it throws.
   template <typename... Parts>
   void queue_frame(const Parts&... parts) {
     const size_t start = output_.size();
-    BasicEncoder encoder(output_);
+    BasicEncoder encoder(output_, encoding_version_);
     try {
       encoder.write(uint32_t{0});
       (encoder.write(parts), ...);
@@ -71,6 +76,7 @@ class FrameStream {
   void reserve_input();
 
   FileDescriptor socket_;
+  EncodingVersion encoding_version_ = kProtocolVersion;
   size_t max_input_frame_size_ = 0;
 
   std::pmr::string output_;

@@ -71,7 +71,9 @@ Channel::Channel(Context& context, FileDescriptor socket, std::shared_ptr<Worker
     : context_(context),
       stream_(std::move(socket), ipc::kMaxRequestSize),
       readiness_(context.io_context, stream_.get_socket()),
-      worker_(std::move(worker)) {}
+      worker_(std::move(worker)) {
+  if (worker_) stream_.set_encoding_version(worker_->protocol_version);
+}
 
 Channel::~Channel() { readiness_.release(); }
 
@@ -109,7 +111,8 @@ void Channel::process_frames() {
 
 bool Channel::process_frame(ByteSpan frame) {
   if (!worker_) return process_attach_request(frame);
-  std::optional<ipc::Request> request = decode_object<ipc::Request>(frame, context_.mirror);
+  std::optional<ipc::Request> request =
+      decode_object<ipc::Request>(frame, context_.mirror, stream_.get_encoding_version());
   if (!request || request->id <= last_request_id_) return false;
   last_request_id_ = request->id;
   ++pending_request_count_;
@@ -153,6 +156,8 @@ Outcome Channel::attach_worker(const ipc::AttachRequest& request) {
     };
     auto worker = std::make_shared<Worker>(context_, region.get(), std::move(staging_file),
                                            read_peer_credentials(stream_.get_socket()), report_change);
+    worker->protocol_version = static_cast<EncodingVersion>(request.protocol_version);
+    stream_.set_encoding_version(worker->protocol_version);
     open_channel(context_, std::move(daemon_socket), worker);
     worker_ = std::move(worker);
     stream_.queue_descriptor(std::move(mirror_file));

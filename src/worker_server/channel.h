@@ -24,6 +24,7 @@ struct Worker {
   mirror::WorkerId mirror_id;
   std::shared_ptr<FileDescriptor> staging_file;
   PeerCredentials peer;
+  EncodingVersion protocol_version = ipc::kProtocolVersion;
 };
 
 // One socket of a worker: attaches the worker, starts its requests while it is within its limits, and sends replies.

@@ -85,8 +85,8 @@ def write_members(members):
     return output.getvalue()
 
 
-def set_export_time(archive, timestamp):
-    text = datetime.datetime.fromtimestamp(timestamp, datetime.timezone.utc).strftime("%FT%TZ")
+def set_export_time(archive, timestamp, time_format="%FT%T.%fZ"):
+    text = datetime.datetime.fromtimestamp(timestamp, datetime.timezone.utc).strftime(time_format)
     members, checksum = [], 0
     for name, contents in read_members(archive):
         if name.endswith(".tsv"):
@@ -136,6 +136,17 @@ def test_archive_of_format_1_stays_readable(shared_cluster):
     assert store.read_blobs()[b"empty"] == b""
     store.run_cli("import", "--overwrite", "-", input=set_export_time(path.read_bytes(), time.time()))
     assert store.read_blobs() == {b"empty": b"", b"\0\xff/..": b"expires"}
+    assert 80_000 < store.client.stat(b"golden/\0\xff/..").ttl < 86_400
+
+
+def test_blob_of_a_0_2_0_archive_never_expires_early(start_cluster):
+    # The golden archive has a blob with under one day to live at its listing. If the export took an hour to list it,
+    # it is still alive one day after the time in the header.
+    store = Store(start_cluster(node_count=3), b"golden/")
+    archive = (SOURCE_DIRECTORY / "tests/cli/format_1.tar").read_bytes()
+    result = store.run_cli("import", "-", input=set_export_time(archive, time.time() - 86_400, "%FT%TZ"))
+    assert b"expired" not in result.stderr
+    assert b"the times to live of 1 blobs count from this import" in result.stderr
     assert 80_000 < store.client.stat(b"golden/\0\xff/..").ttl < 86_400
 
 

@@ -9,15 +9,12 @@ import pytest
 
 import coblob
 from support.delayed_import import (
-    DELAY_SECONDS,
     KEYS,
     TTL_SECONDS,
     export_and_delete_blobs,
     read_expiries,
     start_delayed_import,
 )
-from support.placement import Placement
-from support.polling import wait_until
 
 NO_FAILOVER_SETTINGS = {
     "cluster.cache_lease": "61s",
@@ -41,40 +38,25 @@ def test_delayed_import_keeps_the_expiry_and_later_writes(start_cluster, tmp_pat
         error_output = process.communicate(timeout=120)[1]
         assert process.returncode == 0, error_output
 
-    # On a busy machine, the second put can wait too, which the import reports.
-    max_extension_seconds = DELAY_SECONDS * 0.75 if "may expire late" in error_output else 1
     for key, expiry in read_expiries(client, imported_keys).items():
-        assert expiry - original_expiries[key] < export_seconds + max_extension_seconds
+        assert expiry - original_expiries[key] < export_seconds + 1
         assert client.stat(key).ttl + time.time() >= start_time + TTL_SECONDS
         assert client.get(key) == b"holder"
     assert {key: client.stat(key).version for key in replaced_keys} == versions
     assert {entry.key for entry in client.list("locks/")} == {*imported_keys, *replaced_keys}
 
 
-def delay_corrections(cluster, process, min_put_count):
-    """Resume the import's process, and delay its corrections by 0.6 s once min_put_count of their puts are pending."""
-    wait_until(lambda: cluster.get_status(0)["pending_operation_count"] == 0, "the replies to the import")
-    # The keys of nodes 1 and 2 are late. The puts that one of them owns wait for the other as a backup.
-    placement = Placement(cluster.get_status(0))
-    backup_index = min((1, 2), key=[placement.get_members(key)[0] for key in KEYS].count)
-    cluster.pause_nodes(backup_index)
-    process.send_signal(signal.SIGCONT)
-    wait_until(lambda: cluster.get_status(0)["pending_operation_count"] >= min_put_count, "pending corrections")
-    time.sleep(0.6)
-    cluster.resume_nodes(backup_index)
-
-
-def test_corrections_of_expiries_overlap(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=3, settings=NO_FAILOVER_SETTINGS)
+@pytest.mark.parametrize("settings", [{}, NO_FAILOVER_SETTINGS], ids=["default", "no_failover"])
+def test_interrupted_delayed_import_keeps_the_expiry(start_cluster, tmp_path, settings):
+    cluster = start_cluster(node_count=3, settings=settings)
     client = cluster.connect(0, timeout=60)
-    export_and_delete_blobs(cluster, client, tmp_path / "archive")
+    original_expiries, _ = export_and_delete_blobs(cluster, client, tmp_path / "archive")
     with start_delayed_import(cluster, client, tmp_path / "archive") as process:
-        delay_corrections(cluster, process, min_put_count=2)
-        error_output = process.communicate(timeout=120)[1]
-        assert process.returncode == 0 and "may expire late" in error_output, error_output
+        process.kill()
+    assert max(expiry - original_expiries[key] for key, expiry in read_expiries(client, KEYS).items()) < 1
 
 
-def test_failed_import_corrects_the_expiries_and_reports_late_ones(start_cluster, tmp_path):
+def test_failed_import_keeps_the_expiries(start_cluster, tmp_path):
     cluster = start_cluster(node_count=3, settings=NO_FAILOVER_SETTINGS)
     client = cluster.connect(0, timeout=60)
     client.put("oversized", bytes(4 << 20))
@@ -86,26 +68,24 @@ def test_failed_import_corrects_the_expiries_and_reports_late_ones(start_cluster
     client.delete("filler/0")
 
     with start_delayed_import(cluster, client, tmp_path / "archive") as process:
-        delay_corrections(cluster, process, min_put_count=1)
+        process.send_signal(signal.SIGCONT)
         error_output = process.communicate(timeout=120)[1]
         assert process.returncode != 0 and 'cannot store key "oversized"' in error_output, error_output
 
-    assert "may expire late" in error_output
     for key, expiry in read_expiries(client, KEYS).items():
-        assert expiry - original_expiries[key] < export_seconds + DELAY_SECONDS * 0.75
+        assert expiry - original_expiries[key] < export_seconds + 1
 
 
-def test_import_corrects_the_expiries_while_its_pipe_stalls(start_cluster, tmp_path):
+def test_import_keeps_the_expiries_while_its_pipe_stalls(start_cluster, tmp_path):
     cluster = start_cluster(node_count=3)
     client = cluster.connect(0, timeout=60)
     for index in range(2):
         client.put(f"padding/{index}", bytes(4 << 20))  # The first one completes the batch of KEYS.
-    export_and_delete_blobs(cluster, client, tmp_path / "archive")
+    original_expiries, export_seconds = export_and_delete_blobs(cluster, client, tmp_path / "archive")
     os.mkfifo(tmp_path / "pipe")
     with open(tmp_path / "pipe", "r+b", buffering=0) as pipe:
         archive_prefix = (tmp_path / "archive").read_bytes()[: 5 << 20]
         threading.Thread(target=pipe.write, args=(archive_prefix,), daemon=True).start()
-        with start_delayed_import(cluster, client, tmp_path / "pipe") as process:
-            versions = {key: client.stat(key).version for key in KEYS}
-            process.send_signal(signal.SIGCONT)
-            wait_until(lambda: any(client.stat(key).version != versions[key] for key in KEYS), "a correction")
+        with start_delayed_import(cluster, client, tmp_path / "pipe"):
+            for key, expiry in read_expiries(client, KEYS).items():
+                assert expiry - original_expiries[key] < export_seconds + 1

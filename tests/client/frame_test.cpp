@@ -120,7 +120,8 @@ TEST_F(FrameTest, ValidatesRequestsItself) {
 TEST_F(FrameTest, SurvivesTruncatedAndCorruptedFrames) {
   const MutableValue value = HeapAllocator().allocate_value(4);
   std::memset(value->data(), 1, value->size());
-  const std::string frame = encode_object(encode_object(ipc::Request{1, ipc::WriteRequest{{"key", value}}}));
+  const std::string frame =
+      encode_object(encode_object(ipc::Request{1, ipc::WriteRequest{{"key", value}}}, ipc::kProtocolVersion));
   for (size_t size = 1; size < frame.size(); ++size) {
     ipc::FrameStream stream = attach_stream();
     send_bytes(stream, frame.substr(0, size));

@@ -2,7 +2,7 @@ coblob_add_test(protocol_test
   SOURCES branch_order_test.cpp holder_states_test.cpp local_shard_test.cpp node_set_test.cpp peer_health_test.cpp
   placement_test.cpp record_planner_test.cpp replica_test.cpp router_test.cpp staged_values_test.cpp
   relay_planner_test.cpp source_selector_test.cpp subscription_table_test.cpp absence_versions_test.cpp
-  detector_test.cpp lease_holder_test.cpp
+  detector_test.cpp lease_holder_test.cpp wall_clock_test.cpp
   health_judge_test.cpp record_restore_test.cpp
   LIBRARIES coblob_protocol)
 

@@ -48,12 +48,13 @@ class NullEnvironment final : public Environment {
                      std::function<void(std::optional<MetadataChanges>, Time)>) override {}
   void swap_metadata(MetadataItem, const MetadataGuard&,
                      std::function<void(std::optional<SwapResult>, Time)>) override {}
-  WallTime read_wall_clock() override { return {}; }
+  WallTime read_wall_clock() override { return wall_time; }
   void write_log(LogLevel, std::string_view) override {}
   void record_invalidation_latency(Duration) override {}
 
   std::map<ValueId, std::function<void(Value, Time)>> pull_callbacks;  // Of the pulls that were not cancelled.
   uint64_t optional_frame_count = 0;
+  WallTime wall_time{};
 };
 
 // The view of one of five responsive nodes with default settings. The only shard has the members 1, 2 and 3.

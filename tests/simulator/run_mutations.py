@@ -23,7 +23,7 @@ CCACHE_PATH = shutil.which("ccache")
 class Mutation:
     """One planted bug. Each edit is [file name under src/protocol, original text, replacement text].
 
-    `scenario` names the scripted scenario that must fail. Random seeds must fail too, unless is_found_by_seeds is false.
+    `scenario` names the scenario that must fail. Random seeds must fail too, unless is_found_by_seeds is false.
     """
 
     name: str

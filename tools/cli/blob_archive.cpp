@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/time/clock.h>
@@ -61,12 +62,13 @@ IndexEntry parse_index_line(absl::string_view line) {
   return entry;
 }
 
-std::chrono::system_clock::time_point parse_export_time(const std::string& header) {
+// Only release 0.2.0 wrote whole seconds. Its times to live count from unrecorded later times, so it yields nullopt.
+std::optional<std::chrono::system_clock::time_point> parse_export_time(const std::string& header) {
   for (absl::string_view line : absl::StrSplit(header, '\n')) {
     absl::Time time;
     if (absl::ConsumePrefix(&line, "time\t") && absl::ParseTime(absl::RFC3339_full, line, &time, nullptr) &&
         time >= absl::UnixEpoch()) {
-      return absl::ToChronoTime(time);
+      return absl::StrContains(line, '.') ? std::optional(absl::ToChronoTime(time)) : std::nullopt;
     }
   }
   throw ArchiveError(fmt::format("{} has no valid time", kHeaderName));

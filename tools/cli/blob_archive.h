@@ -54,7 +54,8 @@ class ArchiveReader {
   std::optional<IndexEntry> read_blob(std::string* value);
   const BlobTotals& get_totals() const { return totals_; }
   uint64_t get_offset() const { return tar_.get_offset(); }
-  std::chrono::system_clock::time_point get_export_time() const { return export_time_; }
+  // Returns the time from which each IndexEntry::ttl counts, or nullopt if the archive does not record it.
+  std::optional<std::chrono::system_clock::time_point> get_export_time() const { return export_time_; }
 
  private:
   std::optional<TarReader::Member> find_next_member();
@@ -71,7 +72,7 @@ class ArchiveReader {
   void check_end_marker(const std::string& text);
 
   TarReader tar_;
-  std::chrono::system_clock::time_point export_time_;
+  std::optional<std::chrono::system_clock::time_point> export_time_;
   uint64_t batch_count_ = 0;
   size_t batch_value_count_ = 0;  // Of the values that have been read in the current batch.
   std::deque<IndexEntry> entries_;

@@ -15,10 +15,6 @@ constexpr uint64_t kMaxPendingWriteCount = 2048;
 constexpr uint64_t kMaxPendingWriteSize = 32 << 20;
 constexpr uint64_t kResumeWriteCount = kMaxPendingWriteCount * 3 / 4;
 constexpr std::chrono::milliseconds kWriteRetryDelay{10};
-constexpr std::chrono::milliseconds kMaxExpiryDelay{500};
-constexpr size_t kMaxCorrectionBatchLength = 64;
-constexpr uint64_t kInitialCorrectionBatchSize = 64 << 10;
-constexpr uint64_t kMaxCorrectionBatchSize = 1 << 20;
 
 }  // namespace
 
@@ -30,38 +26,48 @@ BlobUploader::BlobUploader(const ConnectionOptions& connection, ExistingKeyPolic
   max_pending_size_ = std::min(kMaxPendingWriteSize, staging_size / 2);
 }
 
-void BlobUploader::start_write(IndexEntry entry, std::string value, std::chrono::system_clock::time_point export_time) {
-  const auto write = std::make_shared<Write>(Write{std::move(entry), std::move(value), export_time});
+void BlobUploader::start_write(IndexEntry entry, std::string value,
+                               std::chrono::system_clock::time_point ttl_start_time) {
+  const auto write = std::make_shared<Write>(Write{std::move(entry), std::move(value), ttl_start_time});
   Lock lock(mutex_);
   const auto has_room = [&](uint64_t max_count) {
     return pending_.blob_count == 0 ||
            (pending_.blob_count < max_count && pending_.size + write->entry.size <= max_pending_size_);
   };
   if (!has_room(kMaxPendingWriteCount)) write_finished_.wait(lock, [&] { return has_room(kResumeWriteCount); });
-  if (!refused_writes_.empty() || !delayed_writes_.empty() || uncompared_writes_.size() >= kMaxPendingWriteCount ||
+  if (!refused_writes_.empty() || uncompared_writes_.size() >= kMaxPendingWriteCount ||
       uncompared_size_ >= max_pending_size_) {
     drain_writes(lock);
   }
   std::ignore = check_outcome(report_.first_failure);
-  write->start_time = std::chrono::steady_clock::now();
-  const std::optional<WriteOptions> options = make_options(*write);
-  if (!options) {
+  if (has_expired(*write)) {
     ++report_.expired_count;
     return;
   }
   pending_.add_blob(write->entry.size);
   lock.unlock();
-  const Outcome outcome = client_.put_async(write->entry.key, std::as_bytes(std::span(write->value)),
-                                            std::bind_front(&BlobUploader::handle_reply, this, write), *options);
-  if (!outcome) handle_reply(write, outcome);
+  start_put(*write, std::bind_front(&BlobUploader::handle_reply, this, write));
 }
 
-std::optional<WriteOptions> BlobUploader::make_options(const Write& write) const {
-  WriteOptions options{.if_absent = policy_ != ExistingKeyPolicy::kOverwrite};
-  if (write.entry.ttl.count() == 0) return options;
-  options.ttl =
-      write.entry.ttl - std::max<std::chrono::nanoseconds>(std::chrono::system_clock::now() - write.export_time, {});
-  return options.ttl.count() > 0 ? std::optional(options) : std::nullopt;
+std::optional<std::chrono::system_clock::time_point> BlobUploader::get_expiry_time(const Write& write) {
+  if (write.entry.ttl.count() == 0) return std::nullopt;
+  return write.ttl_start_time +
+         std::min(write.entry.ttl, std::chrono::system_clock::time_point::max() - write.ttl_start_time);
+}
+
+bool BlobUploader::has_expired(const Write& write) {
+  const auto expiry_time = get_expiry_time(write);
+  return expiry_time && *expiry_time <= std::chrono::system_clock::now();
+}
+
+void BlobUploader::start_put(const Write& write, const Client::WriteCallback& callback) const {
+  const WriteOptions options{.if_absent = policy_ != ExistingKeyPolicy::kOverwrite};
+  const auto value = std::as_bytes(std::span(write.value));
+  const auto expiry_time = get_expiry_time(write);
+  const Outcome outcome = expiry_time
+                              ? client_.put_expiring_async(write.entry.key, value, *expiry_time, callback, options)
+                              : client_.put_async(write.entry.key, value, callback, options);
+  if (!outcome) callback(outcome);
 }
 
 BlobUploader::Report BlobUploader::finish_writes() {
@@ -85,10 +91,6 @@ void BlobUploader::handle_reply(const std::shared_ptr<Write>& write, const Outco
 void BlobUploader::record_outcome(const std::shared_ptr<Write>& write, const Outcome& outcome) {
   if (outcome) {
     report_.stored.add_blob(write->entry.size);
-    if (write->entry.ttl.count() != 0 && std::chrono::steady_clock::now() - write->start_time > kMaxExpiryDelay) {
-      write->existing_version = outcome.get_version();
-      delayed_writes_.push_back(write);
-    }
   } else if (outcome.get_status() != Status::kVersionMismatch) {
     record_failure(*write, outcome);
   } else if (policy_ == ExistingKeyPolicy::kKeep) {
@@ -115,14 +117,14 @@ void BlobUploader::drain_writes(Lock& lock) {
     }
     compare_existing_values();
   }
-  correct_expiries();
 }
 
 void BlobUploader::repeat_write(const std::shared_ptr<Write>& write) {
   const auto start_time = std::chrono::steady_clock::now();
-  while (const std::optional<WriteOptions> options = make_options(*write)) {
-    write->start_time = std::chrono::steady_clock::now();
-    const Outcome outcome = client_.put(write->entry.key, write->value, *options);
+  while (!has_expired(*write)) {
+    const auto reply = std::make_shared<std::promise<Outcome>>();
+    start_put(*write, [reply](const Outcome& outcome) { reply->set_value(outcome); });
+    const Outcome outcome = reply->get_future().get();
     const bool has_timed_out = std::chrono::steady_clock::now() - start_time >= timeout_;
     if (outcome.get_status() != Status::kResourceExhausted || has_timed_out) return record_outcome(write, outcome);
     std::this_thread::sleep_for(kWriteRetryDelay);
@@ -154,51 +156,6 @@ void BlobUploader::compare_existing_values() {
       report_.first_conflict_key = write.entry.key;
     }
   }
-}
-
-// A time to live starts when the owner orders the put, so the wait of a put delays the expiry. A failure here does not
-// fail the import, because the blobs are stored. It ends the corrections, which could otherwise each take a timeout.
-// The corrections of a batch overlap their round trips, in threads because stat has no asynchronous form. The size of
-// the next batch is scaled so that its puts take half of kMaxExpiryDelay, or they would be late themselves.
-void BlobUploader::correct_expiries() {
-  const std::vector<std::shared_ptr<Write>> writes = std::exchange(delayed_writes_, {});
-  uint64_t max_batch_size = kInitialCorrectionBatchSize;
-  size_t index = 0;
-  for (bool has_failed = false; index < writes.size() && !has_failed;) {
-    max_batch_size = std::min({max_batch_size, kMaxCorrectionBatchSize, max_pending_size_});
-    std::vector<std::future<Correction>> batch;
-    uint64_t batch_size = 0;
-    do {
-      batch_size += writes[index]->entry.size;
-      batch.push_back(std::async(&BlobUploader::correct_expiry, this, std::cref(*writes[index++])));
-    } while (index < writes.size() && batch.size() < kMaxCorrectionBatchLength &&
-             batch_size + writes[index]->entry.size <= max_batch_size);
-
-    std::chrono::duration<double> max_put_duration{};
-    for (std::future<Correction>& future : batch) {
-      const auto [status, put_duration] = future.get();
-      const bool is_failure =
-          status != Status::kOk && status != Status::kNotFound && status != Status::kVersionMismatch;
-      if (is_failure || (status == Status::kOk && put_duration > kMaxExpiryDelay)) ++report_.late_expiry_count;
-      has_failed |= is_failure;
-      max_put_duration = std::max(max_put_duration, put_duration);
-    }
-    if (max_put_duration.count() > 0) {
-      max_batch_size = static_cast<uint64_t>(batch_size * std::min(2.0, kMaxExpiryDelay / 2 / max_put_duration));
-    }
-  }
-  report_.late_expiry_count += writes.size() - index;
-}
-
-BlobUploader::Correction BlobUploader::correct_expiry(const Write& write) const {
-  const Result<BlobInfo> info = client_.stat(write.entry.key);
-  if (!info || info->version != write.existing_version) return {info.get_status()};
-  const auto start_time = std::chrono::steady_clock::now();
-  const std::optional<WriteOptions> options = make_options(write);
-  if (!options) return {client_.remove(write.entry.key, {.if_version = info->version}).get_status()};
-  if (info->ttl - options->ttl <= kMaxExpiryDelay) return {Status::kOk};
-  const Outcome outcome = client_.put(write.entry.key, write.value, {.if_version = info->version, .ttl = options->ttl});
-  return {outcome.get_status(), std::chrono::steady_clock::now() - start_time};
 }
 
 }  // namespace coblob::cli

@@ -18,8 +18,7 @@ class BlobUploader {
     BlobTotals stored;
     uint64_t kept_count = 0;  // Present keys that are unchanged, without the conflicts.
     uint64_t expired_count = 0;
-    uint64_t late_expiry_count = 0;  // Stored blobs whose correction of the expiry has failed or waited.
-    uint64_t conflict_count = 0;     // Present keys in which kCompare has found another value.
+    uint64_t conflict_count = 0;  // Present keys in which kCompare has found another value.
     std::string first_conflict_key;
     Outcome first_failure;  // Its message names the key.
   };
@@ -27,7 +26,7 @@ class BlobUploader {
   BlobUploader(const ConnectionOptions& connection, ExistingKeyPolicy policy);
 
   // Waits for room. Throws StatusError if an earlier write has failed.
-  void start_write(IndexEntry entry, std::string value, std::chrono::system_clock::time_point export_time);
+  void start_write(IndexEntry entry, std::string value, std::chrono::system_clock::time_point ttl_start_time);
   // More writes may follow.
   Report finish_writes();
 
@@ -35,26 +34,22 @@ class BlobUploader {
   struct Write {
     IndexEntry entry;
     std::string value;
-    std::chrono::system_clock::time_point export_time;
+    std::chrono::system_clock::time_point ttl_start_time;
     uint64_t existing_version = 0;
-    std::chrono::steady_clock::time_point start_time{};  // Of the last put.
-  };
-  struct Correction {
-    Status status;
-    std::chrono::duration<double> put_duration{};  // Zero if no put was needed.
   };
   using Lock = std::unique_lock<std::mutex>;
 
-  // Returns nullopt if the blob has expired.
-  std::optional<WriteOptions> make_options(const Write& write) const;
+  // Returns nullopt if the blob of write has no time to live.
+  static std::optional<std::chrono::system_clock::time_point> get_expiry_time(const Write& write);
+  static bool has_expired(const Write& write);
+  // Runs callback once, in this thread if the put cannot start.
+  void start_put(const Write& write, const Client::WriteCallback& callback) const;
   void handle_reply(const std::shared_ptr<Write>& write, const Outcome& outcome);
   void record_outcome(const std::shared_ptr<Write>& write, const Outcome& outcome);
   void drain_writes(Lock& lock);
   void record_failure(const Write& write, const Outcome& outcome);
   void repeat_write(const std::shared_ptr<Write>& write);
   void compare_existing_values();
-  void correct_expiries();
-  Correction correct_expiry(const Write& write) const;
 
   ExistingKeyPolicy policy_;
   std::chrono::nanoseconds timeout_;
@@ -65,7 +60,6 @@ class BlobUploader {
   BlobTotals pending_;
   std::vector<std::shared_ptr<Write>> refused_writes_;
   std::vector<std::shared_ptr<Write>> uncompared_writes_;  // Their keys are present.
-  std::vector<std::shared_ptr<Write>> delayed_writes_;     // Stored as existing_version, perhaps with a late expiry.
   uint64_t uncompared_size_ = 0;
   Report report_;
 

@@ -19,7 +19,6 @@ namespace {
 constexpr uint64_t kMaxImportBatchSize = 4 << 20;  // A batch can exceed it by one blob.
 // Verifying a file before the first write makes an import take 1.5 to 3 times as long. See journal/export.md.
 constexpr uint64_t kMaxVerifiedFileSize = 256 << 20;
-constexpr std::chrono::milliseconds kInputIdleTimeout{500};
 
 struct ImportArguments {
   std::string input_path;
@@ -80,29 +79,33 @@ ImportBatch read_batch(ArchiveReader& archive) {
   return batch;
 }
 
-std::string describe_late_expiries(const BlobUploader::Report& report) {
-  return fmt::format("{} blobs may expire late, by up to the duration of their puts", report.late_expiry_count);
-}
-
 // Another thread reads ahead. Writes that start in bursts share system calls, here and in the daemons.
 void store_archive(const ArchiveInput& input, BlobUploader& uploader, bool is_quiet) {
   ProgressMeter progress("Imported", is_quiet);
   ArchiveReader archive(input.file.get());
+  // A clock behind that of the export extends no time to live.
+  const auto start_time = std::chrono::system_clock::now();
+  const auto ttl_start_time = std::min(archive.get_export_time().value_or(start_time), start_time);
+  uint64_t restarted_ttl_count = 0;
   std::future<ImportBatch> next_batch = std::async(std::launch::async, read_batch, std::ref(archive));
   while (next_batch.valid()) {
-    // The correction of an expiry must not wait for a stalled pipe.
-    if (next_batch.wait_for(kInputIdleTimeout) == std::future_status::timeout) uploader.finish_writes();
     ImportBatch batch = next_batch.get();
     progress.report_progress(archive.get_totals(), input.get_fraction(archive));
     if (!batch.is_last) next_batch = std::async(std::launch::async, read_batch, std::ref(archive));
     for (auto& [entry, value] : batch.blobs) {
-      uploader.start_write(std::move(entry), std::move(value), archive.get_export_time());
+      if (entry.ttl.count() != 0 && !archive.get_export_time()) ++restarted_ttl_count;
+      uploader.start_write(std::move(entry), std::move(value), ttl_start_time);
     }
     if (batch.error) std::rethrow_exception(batch.error);
   }
   const BlobUploader::Report report = uploader.finish_writes();
   std::ignore = check_outcome(report.first_failure);
-  if (report.late_expiry_count > 0) progress.print_warning(describe_late_expiries(report));
+  if (restarted_ttl_count > 0) {
+    progress.print_warning(
+        fmt::format("the times to live of {} blobs count from this import, because an archive of "
+                    "release 0.2.0 does not record when they were measured",
+                    restarted_ttl_count));
+  }
   std::string details;
   if (report.kept_count > 0) details += fmt::format("; kept {} existing blobs", report.kept_count);
   if (report.expired_count > 0) details += fmt::format("; skipped {} expired blobs", report.expired_count);
@@ -120,9 +123,7 @@ void import_blobs(const ConnectionOptions& connection, const ImportArguments& ar
   if (!arguments.is_check_only) uploader.emplace(connection, arguments.policy);
   const auto describe_effect = [&]() -> std::string {
     if (!uploader) return "";
-    const BlobUploader::Report report = uploader->finish_writes();
-    return fmt::format("; {} blobs were stored{}", report.stored.blob_count,
-                       report.late_expiry_count > 0 ? "; " + describe_late_expiries(report) : "");
+    return fmt::format("; {} blobs were stored", uploader->finish_writes().stored.blob_count);
   };
   try {
     if (!uploader) return verify_archive(input, arguments.is_quiet);

@@ -7,8 +7,8 @@
 
 namespace coblob::protocol {
 
-// Measures how long saved replicas were on disk, which only wall clocks can tell. Each reading is compared with those
-// of peers and errs toward a shorter downtime, so that one wrong clock ends no time to live early.
+// Measures what only wall clocks can tell: how long saved replicas were on disk, and the time until an absolute expiry.
+// Each reading is compared with those of peers, so that one wrong clock ends no time to live early.
 class WallClock {
  public:
   WallClock(Environment& environment, const Time& now) : environment_(environment), now_(now) {}
@@ -17,21 +17,29 @@ class WallClock {
   void record_load(WallTime save_time) { load_offset_ = save_time - now_.time_since_epoch(); }
   void record_peer_time(NodeId peer, WallTime time);
   // False while loaded replicas wait for the reading of a peer.
-  bool is_downtime_known() const { return !load_offset_ || !peer_offsets_.empty(); }
+  bool is_downtime_known() const { return !load_offset_ || !peer_readings_.empty(); }
   // Returns the time from the save to the load, or zero if that is not known.
   Duration get_downtime() const;
   // Returns the time for a state that is saved now, with times to live from which get_downtime has been subtracted.
   WallTime get_save_time() const;
+  // Returns time_to_live, shortened to end by expiry_time but still positive. Zero in either means unlimited.
+  Duration limit_time_to_live(Duration time_to_live, WallTime expiry_time) const;
 
  private:
+  struct PeerReading {
+    Duration offset{};
+    WallTime time{};
+  };
+
   // An offset is a wall time minus the local Time.
   Duration get_own_offset() const { return environment_.read_wall_clock() - now_.time_since_epoch(); }
   Duration get_median_peer_offset() const;
+  Duration get_min_offset() const;
 
   Environment& environment_;
   const Time& now_;
   std::optional<Duration> load_offset_;
-  std::map<NodeId, Duration> peer_offsets_;
+  std::map<NodeId, PeerReading> peer_readings_;
 };
 
 }  // namespace coblob::protocol

@@ -22,6 +22,7 @@ struct WriteRequest {
   Duration time_to_live{};
   Duration timeout{};       // After this long, the origin reports the outcome as unknown.
   bool is_inquiry = false;  // Has no payload, and asks whether an earlier attempt was ordered.
+  WallTime expiry_time{};   // See WriteOperation.
 };
 
 struct WriteReply {

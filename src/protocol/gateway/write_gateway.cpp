@@ -36,7 +36,8 @@ void WriteGateway::start_write(WriteOperation operation, OperationService::Write
                    .payload = std::move(payload),
                    .condition = operation.condition,
                    .expected_version = operation.expected_version,
-                   .time_to_live = operation.time_to_live};
+                   .time_to_live = operation.time_to_live,
+                   .expiry_time = operation.expiry_time.value};
   write.request.key = std::move(operation.key);
   shard_sequences_.emplace(write.request.shard, sequence);
   write.callback = std::move(callback);

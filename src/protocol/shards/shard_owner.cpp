@@ -260,7 +260,8 @@ void ShardOwner::append_write(WriteRequest request) {
   if (outcome.status != Status::kOk) request.payload = {};
   open_requests_.emplace(request.request.origin, request.request.sequence);
   replica_.append_entry({version, request.request, outcome, std::move(request.key), std::move(request.payload),
-                         request.time_to_live, is_unconditional_put});
+                         context_.wall_clock.limit_time_to_live(request.time_to_live, request.expiry_time),
+                         is_unconditional_put});
   replicator_.record_new_entry();
 }
 
