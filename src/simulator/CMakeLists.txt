@@ -3,6 +3,7 @@ find_package(fmt REQUIRED)
 
 add_library(coblob_simulation STATIC
   checker.cpp client.cpp cluster.cpp context.cpp counter_workload.cpp daemon.cpp event_loop.cpp fault_injector.cpp
+  domain_monitor.cpp
   isolation_monitor.cpp key_history.cpp lapse_monitor.cpp metadata_store.cpp mistake_phase.cpp network.cpp
   blocking_readers.cpp load_config.cpp load_report.cpp load_simulation.cpp node_fault_phase.cpp protocol_inspection.cpp
   recovery_checks.cpp scheduler.cpp seed_runner.cpp simulated_cache.cpp simulation.cpp simulation_config.cpp

@@ -1,6 +1,7 @@
 #include "simulator/simulation.h"
 
 #include "protocol/common/check.h"
+#include "simulator/domain_monitor.h"
 #include "simulator/fault_injector.h"
 #include "simulator/isolation_monitor.h"
 #include "simulator/lapse_monitor.h"
@@ -29,6 +30,7 @@ class Simulation {
     const SimulationConfig& config = context_.config;
     start_isolation_monitor(cluster_);
     start_lapse_monitor(cluster_);
+    start_domain_monitor(cluster_);
     if (!config.has_startup_faults) recovery_.wait_for_full_replication();
     context_.rates = config.rates;
     if (config.profile == Profile::kNodeFaults) {

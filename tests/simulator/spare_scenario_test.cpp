@@ -1,6 +1,4 @@
 // Which nodes take the shards of a well-filled cluster when others stop and start.
-#include <gtest/gtest-spi.h>
-
 #include <ctime>
 
 #include "protocol/runtime/context.h"
@@ -191,17 +189,16 @@ TEST_F(SpareScenario, CrashOfADrainingNodeRestoresTheWriteMargin) {
   cluster_->context.run_for(10s);
   ASSERT_FALSE(map.get_draining_nodes().empty());
 
-  std::set<int> refused_pass_counts;
+  std::set<protocol::MemoryFit> max_fits;
   cluster_->set_frame_interceptor([&](NodeId sender, NodeId receiver, const std::string& frame) {
     const RoutedMessage routed = decode_frame(sender, receiver, frame);
-    if (const auto* request = std::get_if<protocol::SpareRequest>(&routed.message))
-      refused_pass_counts.insert(request->refused_pass_count);
+    if (const auto* request = std::get_if<protocol::SpareRequest>(&routed.message)) max_fits.insert(request->max_fit);
     return false;
   });
   cluster_->start_daemon(6);
   cluster_->context.run_for(30s);
   cluster_->set_frame_interceptor(nullptr);
-  EXPECT_EQ(refused_pass_counts, std::set{0});
+  EXPECT_EQ(max_fits, std::set{protocol::MemoryFit::kAmple});
 }
 
 // All nodes have the same free bytes, but the only node of the third failure domain has twice the replicas.
@@ -235,7 +232,6 @@ TEST_F(SpareScenario, ReportedCapacityFitsOnTheLastNodeOfAFailureDomain) {
   EXPECT_NEAR(writable_bytes, written_bytes, kBlobBytes);
 }
 
-// A known issue of the README.
 TEST_F(SpareScenario, LastNodeOfAFailureDomainDoesNotLimitTheCapacity) {
   start_cluster(6, 3, 48, 8, kKeyCount / 4);
   drain_hosts({0});
@@ -248,7 +244,7 @@ TEST_F(SpareScenario, LastNodeOfAFailureDomainDoesNotLimitTheCapacity) {
     if (write.wait_for_outcome().status != Status::kOk) ++failure_count;
     cluster_->context.run_for(50ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(failure_count, 0);
   EXPECT_GE(count_separated_shards(), config_.node.cluster.shard_count * 2 / 3);
   cluster_->context.run_for(30s);
   RecoveryChecks(*cluster_).check_stability();
@@ -286,7 +282,6 @@ TEST_F(SpareScenario, RefusedMovesCauseNoOtherMoves) {
   EXPECT_LT(count_separated_shards(), config_.node.cluster.shard_count);
 }
 
-// A known issue of the README.
 TEST_F(SpareScenario, ShardsReturnToARestartedNodeOfANearlyFullFailureDomain) {
   start_cluster(8, 3, 70);
   cluster_->context.run_for(10s);
@@ -295,8 +290,8 @@ TEST_F(SpareScenario, ShardsReturnToARestartedNodeOfANearlyFullFailureDomain) {
   cluster_->context.run_for(10s);
   start_hosts(5, 6);
   cluster_->context.run_for(60s);
-  const uint32_t separated_count = count_separated_shards();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(separated_count, config_.node.cluster.shard_count), "separated_count");
+  EXPECT_EQ(count_separated_shards(), config_.node.cluster.shard_count);
+  RecoveryChecks(*cluster_).check_stability();
 }
 
 TEST_F(SpareScenario, ReplacedNodesDoNotSeparateNeighbors) {
@@ -315,6 +310,59 @@ TEST_F(SpareScenario, ReplacedNodesDoNotSeparateNeighbors) {
     for (const HostIndex host : hosts) neighbor_count += hosts.contains((host + 2) % kHostCount) ? 1 : 0;
   }
   EXPECT_EQ(neighbor_count, 0);
+}
+
+// The shard has two members in the first of two failure domains.
+class TwoDomainScenario : public Scenario {
+ protected:
+  void SetUp() override {
+    config_.failure_domain_count = 2;
+    config_.node.rebalance_delay = 1h;
+    start_cluster();
+    for (Daemon* daemon : cluster_->get_running_daemons()) domains_[daemon->get_host() % 2].push_back(daemon->get_id());
+    // The balancer is idle, so these members stay.
+    change_members({domains_[0][0], domains_[0][1], domains_[1][0]});
+    RecoveryChecks(*cluster_).wait_for_full_replication();
+  }
+
+  size_t count_members_in_first_domain() {
+    return (protocol::NodeSet(get_record().get_nodes()) & protocol::NodeSet(domains_[0])).size();
+  }
+  MessageHold& hold_requests_to_second_domain() {
+    return hold_matching_messages([this](const RoutedMessage& routed) {
+      return std::holds_alternative<protocol::SpareRequest>(routed.message) &&
+             std::ranges::count(domains_[1], routed.destination) > 0;
+    });
+  }
+
+  std::array<std::vector<NodeId>, 2> domains_;
+};
+
+TEST_F(TwoDomainScenario, FailoverAwaitsALateSpareOfTheSecondDomain) {
+  MessageHold& requests = hold_requests_to_second_domain();
+  crash_node(domains_[1][0]);
+  run_for(2s);
+  requests.release_messages();
+  write_key(domains_[0][0]);
+  EXPECT_EQ(count_members_in_first_domain(), 2U);
+}
+
+TEST_F(TwoDomainScenario, FailoverUsesOneDomainIfTheSecondAnswersNoRequest) {
+  hold_requests_to_second_domain();
+  crash_node(domains_[1][0]);
+  run_for(protocol::get_fallback_timeout(config_.node) + 1s);
+  EXPECT_EQ(count_members_in_first_domain(), 3U);
+  write_key(domains_[0][0]);
+}
+
+TEST_F(TwoDomainScenario, LastNodeOfTheSecondDomainKeepsItsReplicaWhileItIsSlow) {
+  for (const NodeId node : std::span(domains_[1]).subspan(1)) crash_node(node);
+  run_for(5s);
+  deliver_message(*cluster_, {.origin = domains_[0][2],
+                              .destination = domains_[0][0],
+                              .message = protocol::MoveProposal{kShard, get_record().epoch, domains_[1][0]}});
+  run_for(5s);
+  EXPECT_EQ(count_members_in_first_domain(), 2U);
 }
 
 using SpareRequestScenario = Scenario;

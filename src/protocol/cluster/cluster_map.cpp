@@ -103,19 +103,8 @@ const std::vector<NodeId>& ClusterMap::get_name_order() const {
     const int order = strverscmp(left->failure_domain.c_str(), right->failure_domain.c_str());
     return (order != 0 ? order : strverscmp(left->name.c_str(), right->name.c_str())) < 0;
   });
-  name_indexes_.clear();
-  for (const NodeRecord* record : records) {
-    name_indexes_[record->id] = name_order_.size();
-    name_order_.push_back(record->id);
-  }
+  for (const NodeRecord* record : records) name_order_.push_back(record->id);
   return name_order_;
-}
-
-size_t ClusterMap::get_name_distance(NodeId first, NodeId second) const {
-  const size_t node_count = get_name_order().size();
-  if (!name_indexes_.contains(first) || !name_indexes_.contains(second)) return SIZE_MAX;
-  const size_t distance = (name_indexes_.at(first) + node_count - name_indexes_.at(second)) % node_count;
-  return std::min(distance, node_count - distance);
 }
 
 NodeId ClusterMap::get_successor(NodeId node) const {

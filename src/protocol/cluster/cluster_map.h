@@ -88,8 +88,6 @@ class ClusterMap {
   // The roster without the replaced nodes, by failure domain and then by name, with numbers compared by value.
   // Neighbors often share a rack.
   const std::vector<NodeId>& get_name_order() const;
-  // Returns how far apart two nodes are in the cycle of get_name_order, or SIZE_MAX if one is not in it.
-  size_t get_name_distance(NodeId first, NodeId second) const;
 
  private:
   void add_load(const ShardRecord& record, int increment);
@@ -122,7 +120,6 @@ class ClusterMap {
   NodeSet replaced_nodes_;
   std::map<NodeId, RemovalRecord> removals_;
   mutable std::vector<NodeId> name_order_;  // Computed on demand.
-  mutable std::unordered_map<NodeId, size_t> name_indexes_;
 };
 
 // A pseudo-random number that all nodes agree on.

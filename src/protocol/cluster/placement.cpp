@@ -1,7 +1,7 @@
 #include "protocol/cluster/placement.h"
 
 #include <algorithm>
-#include <array>
+#include <climits>
 #include <tuple>
 
 namespace coblob::protocol {
@@ -13,16 +13,70 @@ constexpr uint64_t kSpareBatchCount = 4;
 // A smaller cluster has too few candidates to spread the batches, and few peers in any case.
 constexpr size_t kMinNodeCountForBatches = 32;
 
-// Returns a pseudo-random order of the spares for shard, in which the lowest rank is the best.
-std::pair<bool, uint64_t> get_spare_rank(const ClusterMap& map, ShardId shard, const std::vector<NodeId>& members,
-                                         NodeId spare) {
-  if (map.get_node_count() < kMinNodeCountForBatches) return {false, hash_node(spare, shard)};
+// Returns a pseudo-random order of the spares for a shard, in which the lowest rank is the best.
+std::pair<bool, uint64_t> get_spare_rank(const PlacementTable& table, const MemberRequest& request, NodeId spare) {
+  if (table.get_nodes().size() < kMinNodeCountForBatches) return {false, hash_node(spare, request.shard)};
   // place_initial_members spaces the shards of the same members evenly, so ranges of shards are equal batches.
-  const uint64_t batch = shard * kSpareBatchCount / map.get_shards().size();
+  const uint64_t batch = request.shard * kSpareBatchCount / table.get_shard_count();
   uint64_t seed = 0;  // The same for any order of members.
-  for (const NodeId member : members) seed ^= hash_node(member, batch);
+  for (const NodeId member : request.members) seed ^= hash_node(member, batch);
   // Each batch prefers other nodes, so that fewer batches choose the same one.
   return {spare % kSpareBatchCount != batch, hash_node(spare, seed)};
+}
+
+// The members that one failure could take together with a node.
+struct PlacementConflicts {
+  int same_domain_count = 0;
+  int neighbor_count = 0;
+
+  bool leaves_one_domain() const { return same_domain_count == kReplicaCount - 1; }
+  friend auto operator<=>(const PlacementConflicts&, const PlacementConflicts&) = default;
+};
+
+PlacementConflicts get_conflicts(const PlacementTable& table, const PlacementNode& node,
+                                 const std::vector<NodeId>& members) {
+  PlacementConflicts conflicts;
+  for (const NodeId id : members) {
+    const PlacementNode* member = table.find_node(id);
+    if (member != nullptr && member->domain_index == node.domain_index) ++conflicts.same_domain_count;
+    if (member != nullptr && table.are_neighbors(node, *member)) ++conflicts.neighbor_count;
+  }
+  return conflicts;
+}
+
+MemoryFit get_fit(const PlacementTable& table, const MemberRequest& request, const PlacementNode& node) {
+  const auto known = request.known_fits.find(node.id);
+  const MemoryFit fit =
+      known != request.known_fits.end() ? known->second : table.estimate_fit(node, request.shard_bytes);
+  return table.is_undersized(node) ? std::max(fit, MemoryFit::kLastResort) : fit;
+}
+
+// The threshold is below that of MemoryFit::kTight, so that a move to a node causes no move away from it.
+bool is_nearly_full(const PlacementTable& table, const PlacementNode& node) {
+  const uint64_t headroom_bytes =
+      get_headroom_bytes(MemoryFit::kTight, node.limit_bytes, table.get_free_share_bytes(node)) / 2;
+  return table.is_undersized(node) || node.used_bytes + headroom_bytes > node.limit_bytes;
+}
+
+bool evens_out_replicas(const PlacementNode& source, const PlacementNode& target) {
+  return get_count_per_byte(source, source.load.replica_count - source.outgoing_count, /*is_source=*/true) >
+         get_count_per_byte(target, target.load.replica_count + target.incoming_count, /*is_source=*/false);
+}
+
+// Returns the worst fit on target with which a move from source is an improvement, if there is one.
+std::optional<MemoryFit> assess_move(const PlacementTable& table, const std::vector<NodeId>& members,
+                                     const PlacementNode& source, const PlacementNode& target) {
+  const PlacementConflicts before = get_conflicts(table, source, members);
+  const PlacementConflicts after = get_conflicts(table, target, members);
+  if (before.leaves_one_domain() && !after.leaves_one_domain()) return MemoryFit::kFull;
+  if (after.leaves_one_domain() && !before.leaves_one_domain() && !table.is_undersized(source)) return std::nullopt;
+  // One full node fails the puts of all its shards, which is worse than two replicas in one domain.
+  if (is_nearly_full(table, source) || after.same_domain_count < before.same_domain_count) return MemoryFit::kTight;
+  const bool separates_neighbors =
+      after < before && get_count_per_byte(target, target.load.replica_count + target.incoming_count - 2, false) <
+                            get_count_per_byte(source, source.load.replica_count + 1, true);
+  if (!separates_neighbors && (after > before || !evens_out_replicas(source, target))) return std::nullopt;
+  return std::min(table.estimate_fit(source, 0), MemoryFit::kTight);
 }
 
 // Returns a step of about a third of the cycle. An exact third would split the cluster into groups of three nodes, in
@@ -33,15 +87,14 @@ size_t get_backup_step(size_t node_count) {
 }
 
 // Returns preferred_node unless another has fewer conflicts with members; then the least loaded such node.
-NodeId choose_initial_backup(const ClusterMap& map, NodeId preferred_node, const std::vector<NodeId>& members,
-                             std::map<NodeId, size_t>& backup_counts) {
-  const auto get_conflicts = [&](NodeId node) {
-    return std::pair(std::ranges::count(members, node), get_placement_conflicts(map, node, members));
+NodeId choose_initial_backup(const PlacementTable& table, NodeId preferred_node, const std::vector<NodeId>& members) {
+  const auto get_cost = [&](const PlacementNode& node) {
+    return std::tuple(std::ranges::count(members, node.id), get_conflicts(table, node, members),
+                      node.id != preferred_node, node.incoming_count);
   };
-  if (get_conflicts(preferred_node) == std::pair(ptrdiff_t{0}, PlacementConflicts())) return preferred_node;
-  return std::ranges::min(map.get_name_order(), {}, [&](NodeId node) {
-    return std::tuple(get_conflicts(node), node != preferred_node, backup_counts[node]);
-  });
+  const auto [member_count, conflicts, is_other, backup_count] = get_cost(*table.find_node(preferred_node));
+  if (member_count == 0 && conflicts == PlacementConflicts()) return preferred_node;
+  return std::ranges::min(table.get_nodes(), {}, get_cost).id;
 }
 
 }  // namespace
@@ -49,16 +102,16 @@ NodeId choose_initial_backup(const ClusterMap& map, NodeId preferred_node, const
 std::vector<NodeId> place_initial_members(const ClusterMap& map, uint32_t shard_count) {
   const std::vector<NodeId>& cycle = map.get_name_order();
   const size_t step = get_backup_step(cycle.size());
+  PlacementTable table(map, shard_count, {}, {}, {});
   // With one failure domain, every node conflicts equally.
-  const bool has_domains = map.find_node(cycle.front())->failure_domain != map.find_node(cycle.back())->failure_domain;
-  std::map<NodeId, size_t> backup_counts;
+  const bool has_domains = table.get_nodes().back().domain_index > 0;
   std::vector<NodeId> all_members;
   for (ShardId shard{}; shard < shard_count; ++shard) {
     std::vector<NodeId> members{cycle[shard % cycle.size()]};
     for (size_t index = 1; index < kReplicaCount; ++index) {
       const NodeId node = cycle[(shard + index * step) % cycle.size()];
-      members.push_back(has_domains ? choose_initial_backup(map, node, members, backup_counts) : node);
-      ++backup_counts[members.back()];
+      members.push_back(has_domains ? choose_initial_backup(table, node, members) : node);
+      ++table.get_node(members.back()).incoming_count;
     }
     // The first backup takes over, so the shards of one owner alternate.
     if (shard / cycle.size() % 2 == 1) std::swap(members[1], members[2]);
@@ -67,35 +120,61 @@ std::vector<NodeId> place_initial_members(const ClusterMap& map, uint32_t shard_
   return all_members;
 }
 
-PlacementConflicts get_placement_conflicts(const ClusterMap& map, NodeId candidate, const std::vector<NodeId>& nodes) {
-  constexpr size_t kNodesPerMinDistance = 8;
-  const size_t node_count = map.get_name_order().size();
-  const size_t min_distance =
-      node_count < kNodesPerMinDistance ? 0 : std::max<size_t>(node_count / kNodesPerMinDistance, 2);
-  const NodeRecord* candidate_record = map.find_node(candidate);
-  PlacementConflicts conflicts;
-  for (const NodeId node : nodes) {
-    const NodeRecord* record = map.find_node(node);
-    if (candidate_record == nullptr || record == nullptr) continue;
-    if (record->failure_domain == candidate_record->failure_domain) ++conflicts.same_domain_count;
-    if (map.get_name_distance(candidate, node) < min_distance) ++conflicts.neighbor_count;
+std::optional<MemberChoice> choose_member(const PlacementTable& table, const MemberRequest& request) {
+  if (request.members.size() == kReplicaCount) return std::nullopt;
+  using RuleCost = std::pair<MemoryFit, bool>;
+  const auto get_cost = [&](const PlacementNode& node, MemoryFit fit) {
+    const PlacementConflicts conflicts = get_conflicts(table, node, request.members);
+    // Owners choose concurrently from the same table, and would all choose the emptiest node. So all nodes with ample
+    // memory and at most their share of the replicas are equal, and the rank decides.
+    return std::tuple(RuleCost(std::max(fit, MemoryFit::kFull), conflicts.leaves_one_domain()), node.is_slow,
+                      !request.reserved_nodes.contains(node.id), fit >= MemoryFit::kFull, conflicts.same_domain_count,
+                      !request.data_sources.contains(node.id), fit, conflicts.neighbor_count,
+                      std::max(table.count_excess_replicas(node), request.min_excess_count),
+                      get_spare_rank(table, request, node.id));
+  };
+  std::optional<decltype(get_cost({}, {}))> best_cost;
+  MemberChoice best;
+  RuleCost best_rule_cost(MemoryFit::kNone, true);
+  for (const PlacementNode& node : table.get_nodes()) {
+    const bool is_candidate = request.candidates.contains(node.id);
+    if (!is_candidate && !request.alternatives.contains(node.id)) continue;
+    const MemoryFit fit = get_fit(table, request, node);
+    if (fit > request.max_fit || std::ranges::count(request.members, node.id) > 0) continue;
+    const auto cost = get_cost(node, fit);
+    best_rule_cost = std::min(best_rule_cost, std::get<0>(cost));
+    if (!is_candidate || (best_cost && *best_cost < cost)) continue;
+    best_cost = cost;
+    best = {node.id, fit};
   }
-  return conflicts;
+  return best_cost && std::get<0>(*best_cost) == best_rule_cost ? std::optional(best) : std::nullopt;
 }
 
-NodeId choose_spare(const ClusterMap& map, ShardId shard, const std::vector<NodeId>& members,
-                    const NodeSet& candidates) {
-  const NodeSet data_sources(map.get_data_sources(shard));
-  const size_t node_count = candidates.size() + members.size();
-  const auto mean_replica_count = static_cast<int>(map.get_shards().size() * kReplicaCount / node_count);
-  return std::ranges::min(candidates.to_vector(), {}, [&](NodeId node) {
-    // Owners choose concurrently from the same loads, and would all choose the emptiest node. So loads up to the mean
-    // are equal, and the rank decides.
-    const PlacementConflicts conflicts = get_placement_conflicts(map, node, members);
-    return std::tuple(conflicts.same_domain_count, !data_sources.contains(node), conflicts.neighbor_count,
-                      std::max(map.get_load(node).replica_count, mean_replica_count),
-                      get_spare_rank(map, shard, members, node));
-  });
+std::optional<MemberChoice> choose_move(const PlacementTable& table, NodeId source, MemberRequest request) {
+  const PlacementNode& source_node = *table.find_node(source);
+  const auto assess_target = [&](const PlacementNode& node) {
+    return assess_move(table, request.members, source_node, node);
+  };
+  request.candidates.erase(source);
+  // An estimate that is too high must not keep a shard in one domain.
+  if (get_conflicts(table, source_node, request.members).leaves_one_domain()) request.shard_bytes = 0;
+  for (const PlacementNode& node : table.get_nodes()) {
+    if (request.candidates.contains(node.id) && assess_target(node) < get_fit(table, request, node))
+      request.candidates.erase(node.id);
+  }
+  request.min_excess_count = INT_MIN;
+  std::optional<MemberChoice> choice = choose_member(table, request);
+  if (choice) choice->fit = assess_target(*table.find_node(choice->node)).value_or(choice->fit);
+  return choice;
+}
+
+bool may_need_move(const PlacementTable& table, const PlacementNode& source, const std::vector<NodeId>& members,
+                   const PlacementNode& emptiest) {
+  const PlacementConflicts conflicts = get_conflicts(table, source, members);
+  // Three members in fewer domains must have conflicts.
+  const int unavoidable_count = kReplicaCount - 1 - static_cast<int>(table.get_nodes().back().domain_index);
+  return conflicts.same_domain_count > std::max(unavoidable_count, 0) || conflicts.neighbor_count > 0 ||
+         is_nearly_full(table, source) || evens_out_replicas(source, emptiest);
 }
 
 }  // namespace coblob::protocol

@@ -1,8 +1,6 @@
 #include "protocol/failover/balancer.h"
 
-#include <set>
-
-#include "protocol/cluster/placement.h"
+#include <ranges>
 
 namespace coblob::protocol {
 namespace {
@@ -12,17 +10,11 @@ constexpr int kMaxIncomingShards = 4;
 // Per node and run. Each handover makes all nodes revalidate their copies of one shard.
 constexpr int kMaxHandovers = 1;
 constexpr int kMaxBackupMovesPerRun = 64;
+// Each search for a target visits all nodes. This bounds the time for which a run blocks the control thread.
+constexpr size_t kMaxNodeVisitsPerRun = 32'768;
 // For all slow nodes together: this many handovers, and twice as many replacements of a backup.
 constexpr int kMaxHandoversPerEvacuation = 8;
 constexpr int kEvacuationsPerRun = 4;
-
-// Counts at most kReplicaCount.
-size_t count_failure_domains(const ClusterMap& map, const std::vector<NodeId>& nodes) {
-  std::set<std::string_view> domains;
-  for (auto node = nodes.begin(); node != nodes.end() && domains.size() < kReplicaCount; ++node)
-    domains.insert(map.find_node(*node)->failure_domain);
-  return domains.size();
-}
 
 }  // namespace
 
@@ -42,6 +34,7 @@ void Balancer::record_failures() {
   const NodeSet& roster = context_.map.get_replica_candidates();
   formerly_slow_nodes_ |= context_.health.get_slow_nodes();
   formerly_slow_nodes_ &= roster;
+  context_.health.erase_memory_rows(context_.map.get_ended_nodes());
   // A slow node has a backoff at the roots.
   for (const NodeId node :
        (previous_members_ - context_.map.get_members() - context_.health.get_slow_nodes()).to_vector())
@@ -84,24 +77,33 @@ NodeId Balancer::choose_successor(ShardId shard) const {
 
 void Balancer::balance_shards() {
   Plan plan = make_plan();
-  if (plan.size() < kReplicaCount) return;
-  const uint64_t seed = random_();
-  Targets targets = choose_targets(plan, seed);
-  std::vector<NodeId> nodes;
-  for (const auto& [node, node_plan] : plan) nodes.push_back(node);
-  const size_t domain_count = count_failure_domains(context_.map, nodes);
+  if (plan.allowances.size() < kReplicaCount) return;
+  const auto get_load = [&](NodeId node) {
+    const PlacementNode& row = plan.table.get_node(node);
+    return get_count_per_byte(row, row.load.replica_count, /*is_source=*/false);
+  };
+  // A copy, because other nodes remain as empty after this one has got its replicas.
+  const PlacementNode emptiest = plan.table.get_node(std::ranges::min(std::views::keys(plan.allowances), {}, get_load));
+  const size_t max_search_count = kMaxNodeVisitsPerRun / plan.table.get_nodes().size();
+  size_t search_count = 0;
   int move_count = 0;
   // The start is random, so that shards whose moves are refused do not block the others.
   const std::vector<ShardUpdate>& shards = context_.map.get_shards();
+  const size_t start = random_() % shards.size();
   for (size_t offset = 0; offset < shards.size() && move_count < kMaxBackupMovesPerRun; ++offset) {
-    const ShardUpdate& update = shards[(seed % shards.size() + offset) % shards.size()];
+    const ShardUpdate& update = shards[(start + offset) % shards.size()];
+    const std::vector<NodeId> nodes = update.record.get_nodes();
     const bool is_stable = update.record.is_fully_replicated() &&
-                           std::ranges::all_of(update.record.members,
-                                               [&](const ShardMember& member) { return plan.contains(member.node); });
+                           std::ranges::all_of(nodes, [&](NodeId node) { return plan.allowances.contains(node); });
     if (!is_stable || move_ownership(update, plan)) continue;
-    if (!move_backup(update, plan, targets) && !separate_neighbors(update, plan, domain_count)) continue;
-    targets = choose_targets(plan, seed);
-    ++move_count;
+    for (size_t index = 1; index < kReplicaCount && search_count < max_search_count; ++index) {
+      const std::vector<NodeId> other_members{nodes[0], nodes[kReplicaCount - index]};
+      if (!may_need_move(plan.table, plan.table.get_node(nodes[index]), other_members, emptiest)) continue;
+      ++search_count;
+      if (!move_backup(update, nodes[index], other_members, plan)) continue;
+      ++move_count;
+      break;
+    }
   }
 }
 
@@ -115,117 +117,65 @@ Balancer::Plan Balancer::make_plan() {
     if (record.members.size() < kReplicaCount || record.history.back().nodes.size() < kReplicaCount) continue;
     ++incoming_counts[record.members.back().node];
   }
-  Plan plan;
+  Plan plan{context_.make_placement_table()};
   for (const NodeId node : available_nodes.to_vector()) {
     Time& start = availability_starts_.try_emplace(node, context_.now).first->second;
     const int incoming_count = incoming_counts[node];
     if (incoming_count > 0 && formerly_slow_nodes_.contains(node)) start = context_.now;
     const auto backoff = backoffs_.find(node);
     if (context_.now - start < context_.config.rebalance_delay ||
-        (backoff != backoffs_.end() && backoff->second.is_active(context_.now))) {
+        (backoff != backoffs_.end() && backoff->second.is_active(context_.now)) ||
+        plan.table.find_node(node) == nullptr) {
       continue;
     }
-    plan[node] = {context_.map.get_load(node), kMaxIncomingShards - incoming_count, kMaxHandovers};
+    plan.allowances[node] = {kMaxIncomingShards - incoming_count, kMaxHandovers};
+    if (incoming_count < kMaxIncomingShards) plan.targets.insert(node);
   }
   return plan;
-}
-
-Balancer::Targets Balancer::choose_targets(const Plan& plan, uint64_t seed) const {
-  const auto get_cost = [&](NodeId node) {
-    const NodePlan& node_plan = plan.at(node);
-    return std::tuple(node_plan.replica_allowance <= 0, node_plan.get_max_replica_count(), hash_node(node, seed));
-  };
-  Targets targets{plan.begin()->first};
-  for (const auto& [node, node_plan] : plan) {
-    targets.in_cluster = std::ranges::min(targets.in_cluster, node, {}, get_cost);
-    const auto [entry, is_first] = targets.by_domain.try_emplace(context_.map.find_node(node)->failure_domain, node);
-    if (!is_first) entry->second = std::ranges::min(entry->second, node, {}, get_cost);
-  }
-  return targets;
 }
 
 // A node that was slow must stay healthy for another rebalance_delay after each shard that it has copied or taken over.
 void Balancer::record_new_role(NodeId node, Plan& plan) {
   if (!formerly_slow_nodes_.contains(node)) return;
-  plan.at(node).replica_allowance = plan.at(node).handover_allowance = 0;
+  plan.allowances[node] = {};
+  plan.targets.erase(node);
   availability_starts_[node] = context_.now;
 }
 
 bool Balancer::move_ownership(const ShardUpdate& update, Plan& plan) {
-  const auto get_count = [&](const ShardMember& member) -> int& { return plan.at(member.node).load.owned_shard_count; };
+  const auto get_load = [&](const ShardMember& member, bool is_source = false) {
+    const PlacementNode& node = plan.table.get_node(member.node);
+    return get_count_per_byte(node, node.load.owned_shard_count, is_source);
+  };
   const ShardMember& owner = update.record.members.front();
-  const ShardMember& target = *std::ranges::min_element(update.record.members, {}, get_count);
-  if (get_count(owner) - get_count(target) < 2 || plan.at(target.node).handover_allowance <= 0) return false;
-  --plan.at(target.node).handover_allowance;
+  const ShardMember& target = *std::ranges::min_element(update.record.members, {}, get_load);
+  Allowance& allowance = plan.allowances[target.node];
+  if (get_load(owner, /*is_source=*/true) <= get_load(target) || allowance.handover_count <= 0) return false;
+  --allowance.handover_count;
   record_new_role(target.node, plan);
-  --get_count(owner);
-  ++get_count(target);
+  --plan.table.get_node(owner.node).load.owned_shard_count;
+  ++plan.table.get_node(target.node).load.owned_shard_count;
   router_.send_message(owner.node, MoveProposal{update.shard, update.record.epoch, owner.node, target.node});
   return true;
 }
 
-// A move must even out the counts whichever other moves are refused, or the next run could reverse it.
-bool Balancer::move_backup(const ShardUpdate& update, Plan& plan, const Targets& targets) {
-  const ShardRecord& record = update.record;
-  for (size_t index = 1; index < kReplicaCount; ++index) {
-    const NodeId source = record.members[index].node;
-    // The emptiest node of the cluster can be in the failure domain of another member of each of the source's shards.
-    const NodeId domain_target = targets.by_domain.at(context_.map.find_node(source)->failure_domain);
-    for (const NodeId target : {targets.in_cluster, domain_target}) {
-      const NodePlan& target_plan = plan.at(target);
-      if (target_plan.replica_allowance <= 0 || record.has_member(target) ||
-          plan.at(source).get_min_replica_count() - target_plan.get_max_replica_count() < 2) {
-        continue;
-      }
-      const std::vector<NodeId> other_nodes{record.get_owner(), record.members[kReplicaCount - index].node};
-      if (get_placement_conflicts(context_.map, target, other_nodes) >
-          get_placement_conflicts(context_.map, source, other_nodes))
-        continue;
-      propose_backup_move(update, plan, source, target);
-      return true;
-    }
-  }
-  return false;
-}
-
-// Returns true if members of the shard are neighbors or needlessly share a failure domain, because the search for a
-// target takes O(nodes).
-bool Balancer::separate_neighbors(const ShardUpdate& update, Plan& plan, size_t domain_count) {
-  const ShardRecord& record = update.record;
-  bool has_neighbors = false;
-  for (size_t index = 1; index < kReplicaCount; ++index) {
-    const NodeId source = record.members[index].node;
-    const std::vector<NodeId> other_nodes{record.get_owner(), record.members[kReplicaCount - index].node};
-    const PlacementConflicts conflicts = get_placement_conflicts(context_.map, source, other_nodes);
-    const bool lacks_domain =
-        conflicts.same_domain_count > 0 && count_failure_domains(context_.map, record.get_nodes()) < domain_count;
-    if (conflicts.neighbor_count == 0 && !lacks_domain) continue;
-    has_neighbors = true;
-    const auto get_cost = [&](const Plan::value_type& entry) {
-      const auto& [node, node_plan] = entry;
-      const PlacementConflicts node_conflicts = get_placement_conflicts(context_.map, node, other_nodes);
-      // Distinct failure domains matter more than even counts.
-      const bool is_unfit = record.has_member(node) || node_plan.replica_allowance <= 0 ||
-                            (node_conflicts.same_domain_count >= conflicts.same_domain_count &&
-                             node_plan.load.replica_count > plan.at(source).load.replica_count + 1);
-      return std::tuple(is_unfit, node_conflicts, node_plan.load.replica_count, hash_node(node, record.get_owner()));
-    };
-    const auto best = std::ranges::min_element(plan, {}, get_cost);
-    if (const auto cost = get_cost(*best); std::get<0>(cost) || std::get<1>(cost) >= conflicts) continue;
-    propose_backup_move(update, plan, source, best->first);
-    break;
-  }
-  return has_neighbors;
-}
-
-void Balancer::propose_backup_move(const ShardUpdate& update, Plan& plan, NodeId source, NodeId target) {
-  --plan.at(source).load.replica_count;
-  ++plan.at(source).removed_count;
-  ++plan.at(target).load.replica_count;
-  ++plan.at(target).added_count;
-  --plan.at(target).replica_allowance;
-  record_new_role(target, plan);
-  router_.send_message(update.record.get_owner(), MoveProposal{update.shard, update.record.epoch, source, target});
+bool Balancer::move_backup(const ShardUpdate& update, NodeId source, const std::vector<NodeId>& other_members,
+                           Plan& plan) {
+  PlacementNode& source_node = plan.table.get_node(source);
+  // Only the members know the size of a shard. The target refuses one that is too large, and the next run tries others.
+  const uint64_t shard_bytes = source_node.used_bytes / (source_node.load.replica_count - source_node.outgoing_count);
+  const std::optional<MemberChoice> target =
+      choose_move(plan.table, source, {update.shard, shard_bytes, other_members, plan.targets});
+  if (!target) return false;
+  source_node.used_bytes -= shard_bytes;
+  ++source_node.outgoing_count;
+  plan.table.get_node(target->node).used_bytes += shard_bytes;
+  ++plan.table.get_node(target->node).incoming_count;
+  if (--plan.allowances[target->node].replica_count <= 0) plan.targets.erase(target->node);
+  record_new_role(target->node, plan);
+  router_.send_message(update.record.get_owner(),
+                       MoveProposal{update.shard, update.record.epoch, source, target->node, target->fit});
+  return true;
 }
 
 }  // namespace coblob::protocol

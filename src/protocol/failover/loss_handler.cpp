@@ -100,11 +100,10 @@ Outcome LossHandler::check_etcd() const {
 
 void LossHandler::accept_shard_loss(ShardId id, const ShardRecord& record) {
   if (context_.holders.is_orphaned(record)) {
-    std::vector<NodeId> nodes;
-    for (NodeSet candidates = context_.detector.get_available_nodes();
-         nodes.size() < kReplicaCount && !candidates.empty(); candidates.erase(nodes.back())) {
-      nodes.push_back(choose_spare(context_.map, id, nodes, candidates));
-    }
+    const PlacementTable table = context_.make_placement_table();
+    MemberRequest request{.shard = id, .candidates = context_.detector.get_available_nodes()};
+    std::vector<NodeId>& nodes = request.members;
+    while (const std::optional<MemberChoice> choice = choose_member(table, request)) nodes.push_back(choice->node);
     if (nodes.size() >= kReplicaCount - 1) reconfigurator_.propose_record(id, record.make_reset(nodes));
   } else if (!record.is_loss_accepted) {
     ShardRecord successor = record.make_successor(record.get_nodes());

@@ -1,7 +1,5 @@
 #include "protocol/failover/reconfigurator.h"
 
-#include "protocol/cluster/placement.h"
-
 namespace coblob::protocol {
 namespace {
 
@@ -22,8 +20,8 @@ void record_successions(const ClusterMap& map, ShardRecord& record) {
 void Reconfigurator::handle_spare_request(NodeId sender, const SpareRequest& request) {
   const bool is_current = request.epoch >= context_.map.get_record(request.shard).epoch;
   if (!is_current) table_.redirect_request(sender, request.shard);
-  const bool is_accepted = is_current && !is_draining_ && spare_memory_.reserve_memory(request);
-  router_.send_message(sender, SpareReply{request.shard, request.epoch, is_accepted, request.purpose});
+  const MemoryFit fit = is_current && !is_draining_ ? spare_memory_.reserve_memory(request) : MemoryFit::kNone;
+  router_.send_message(sender, SpareReply{request.shard, request.epoch, fit <= request.max_fit, request.purpose, fit});
 }
 
 void Reconfigurator::handle_spare_reply(NodeId sender, const SpareReply& reply) {
@@ -31,14 +29,15 @@ void Reconfigurator::handle_spare_reply(NodeId sender, const SpareReply& reply) 
   LocalShard* shard = table_.find_shard(reply.shard);
   if (found == changes_.end() || found->second.epoch != reply.epoch || shard == nullptr) return;
   PendingChange& change = found->second;
-  change.answered_spares.insert(sender);
+  change.unanswered_spares.erase(sender);
   if (reply.is_accepted) {
     change.accepted_spares.insert(sender);
+    change.known_fits[sender] = reply.fit;
     reconfigure_shard(reply.shard, *shard);
-  } else {
+  } else if (!change.accepted_spares.contains(sender)) {
     change.next_request_time = context_.now;
     // The spare may still accept the second copy.
-    if (reply.purpose == SparePurpose::kThirdCopy && change.lacks_second_copy) change.asked_spares.erase(sender);
+    if (reply.purpose != SparePurpose::kThirdCopy || !change.lacks_second_copy) change.known_fits[sender] = reply.fit;
   }
 }
 
@@ -46,11 +45,9 @@ void Reconfigurator::handle_shortage(NodeId sender, const MemoryShortage& shorta
   const ShardRecord& record = context_.map.get_record(shortage.shard);
   if (!table_.is_owner(shortage.shard) || shortage.epoch != record.epoch || !record.has_member(sender)) return;
   get_change(shortage.shard).member_without_memory = sender;
-  router_.send_message(sender, make_spare_request(shortage.shard, SparePurpose::kLeaseGrantor));
-}
-
-SpareRequest Reconfigurator::make_spare_request(ShardId id, SparePurpose purpose) const {
-  return {id, context_.map.get_record(id).epoch, spare_memory_.estimate_shard_bytes(id), purpose};
+  router_.send_message(sender,
+                       SpareRequest{shortage.shard, record.epoch, spare_memory_.estimate_shard_bytes(shortage.shard),
+                                    SparePurpose::kLeaseGrantor, MemoryFit::kLastResort});
 }
 
 void Reconfigurator::handle_move(const MoveProposal& move) {
@@ -141,70 +138,92 @@ Reconfigurator::PendingChange& Reconfigurator::get_change(ShardId id) {
   return change;
 }
 
-bool Reconfigurator::finish_pass(PendingChange& change, const NodeSet& candidates) {
-  const bool have_all_answered = change.answered_spares.contains_all(candidates);
-  change.asked_spares = change.answered_spares = change.accepted_spares;
+bool Reconfigurator::finish_pass(PendingChange& change) {
+  const bool have_all_answered = std::exchange(change.unanswered_spares, {}).empty();
   if (!have_all_answered) ++change.pass_count;
-  if (have_all_answered && !candidates.empty()) change.second_member_purpose = SparePurpose::kLeaseGrantor;
-  // A move for balance is not worth a full node.
-  const bool is_for_balance = change.move && change.move->to != kNoNode;
-  if (!candidates.empty() && !is_for_balance && change.refused_pass_count < kMaxRefusedPassCount)
-    ++change.refused_pass_count;
+  if (have_all_answered) change.answer_deadline = kDistantFuture;
+  if (have_all_answered && !change.known_fits.empty()) change.second_member_purpose = SparePurpose::kLeaseGrantor;
+  std::erase_if(change.known_fits, [&](const auto& entry) { return !change.accepted_spares.contains(entry.first); });
   return have_all_answered;
 }
 
-SpareRequest Reconfigurator::prepare_move_request(ShardId id, PendingChange& change, const std::vector<NodeId>& nodes) {
+bool Reconfigurator::lacks_member(const ShardRecord& record) const {
+  return !record.has_member(context_.config.id) ||
+         record.members.size() - get_suspected_members(record).size() < kReplicaCount;
+}
+
+MemberRequest Reconfigurator::make_member_request(ShardId id, PendingChange& change, const SpareSearch& search) const {
+  const ShardRecord& record = context_.map.get_record(id);
+  const NodeSet members(record.get_nodes());
+  MemberRequest request{.shard = id,
+                        .shard_bytes = spare_memory_.estimate_shard_bytes(id),
+                        .members = search.kept_members,
+                        .candidates = (search.candidates & change.accepted_spares) - members,
+                        .alternatives = context_.detector.get_available_nodes() - get_suspected_members(record),
+                        .known_fits = change.known_fits,
+                        .reserved_nodes = change.reserved_spares,
+                        .data_sources = NodeSet(context_.map.get_data_sources(id))};
   // If the drain timed out, the repair after it would take the same memory, while the shard has only two replicas.
-  if (context_.now - change.start_time >= context_.config.drain_timeout / 2 &&
-      !(NodeSet(context_.map.get_record(id).get_nodes()) & context_.map.get_draining_nodes()).empty())
+  if ((request.shard_bytes == 0 || context_.now - change.start_time >= context_.config.drain_timeout / 2) &&
+      !(members & context_.map.get_draining_nodes()).empty())
     change.uses_repair_memory = true;
-  const bool is_repair = change.member_without_memory != kNoNode || change.uses_repair_memory;
-  SpareRequest request = make_spare_request(id, is_repair ? SparePurpose::kThirdCopy : SparePurpose::kMove);
-  request.refused_pass_count = change.refused_pass_count;
-  request.adds_failure_domain = change.move && change.move->to != kNoNode &&
-                                get_placement_conflicts(context_.map, change.move->to, nodes).same_domain_count <
-                                    get_placement_conflicts(context_.map, change.move->from, nodes).same_domain_count;
-  // A drain may fit only after moves to emptier nodes have made room on the spares of its shards.
-  if (change.move && change.move->to != kNoNode && !request.adds_failure_domain &&
-      !(context_.map.get_draining_nodes() & context_.detector.get_responsive_nodes()).empty())
-    request.refused_pass_count = kMaxRefusedPassCount - 1;
+  if (lacks_member(record) || change.member_without_memory != kNoNode || change.uses_repair_memory) {
+    request.alternatives -= members;
+  } else {
+    // To keep the member is an alternative to a move.
+    request.max_fit = change.move ? change.move->max_fit : MemoryFit::kFull;
+    for (const NodeId member : record.get_nodes()) request.known_fits[member] = MemoryFit::kAmple;
+  }
+  // A node can take part in the lease cycles although no request reaches it.
+  if (context_.now >= change.answer_deadline) request.alternatives -= change.unanswered_spares;
   return request;
 }
 
 // A spare must consent, so a node that reaches only etcd cannot evict healthy members.
 std::optional<std::vector<NodeId>> Reconfigurator::fill_membership(ShardId id, const SpareSearch& search) {
   PendingChange& change = get_change(id);
+  if (change.accepted_spares.empty() && context_.now < change.next_request_time) return std::nullopt;
   const ShardRecord& record = context_.map.get_record(id);
-  std::vector<NodeId> nodes = search.kept_members;
-  const NodeSet candidates = search.candidates - NodeSet(nodes) - NodeSet(record.get_nodes());
-  for (const NodeId spare : (change.accepted_spares & candidates).to_vector()) {
-    if (nodes.size() < kReplicaCount) nodes.push_back(spare);
-  }
+  const PlacementTable table = context_.make_placement_table();
+  MemberRequest request = make_member_request(id, change, search);
+  std::vector<NodeId>& nodes = request.members;
+  const auto choose_next_member = [&] {
+    if (nodes.size() > 1 || change.second_member_purpose != SparePurpose::kLeaseGrantor)
+      return choose_member(table, request);
+    // All have refused the second copy, whatever the table says.
+    MemberRequest grantor_request = request;
+    grantor_request.alternatives = {};
+    return choose_member(table, grantor_request);
+  };
+  while (const std::optional<MemberChoice> choice = choose_next_member()) nodes.push_back(choice->node);
   if (nodes.size() == kReplicaCount) propose_members(id, nodes);
   if (nodes.size() == kReplicaCount || context_.now < change.next_request_time) return std::nullopt;
 
-  const bool lacks_member = !record.has_member(context_.config.id) ||
-                            record.members.size() - get_suspected_members(record).size() < kReplicaCount;
+  const bool is_repair = lacks_member(record);
   Duration timeout = context_.get_retry_timeout(0) / 2;
   // The first spare may have failed together with the member, and the cache leases of the shard are running out.
   // So the second spare is asked at the next tick.
-  if (lacks_member && change.asked_spares.empty() && change.pass_count == 0)
+  if (is_repair && change.unanswered_spares.empty() && change.pass_count == 0)
     timeout = std::min(timeout, timeout / 8 + 2 * context_.health.get_round_trip());
   change.next_request_time = context_.now + timeout;
-  NodeSet unasked_spares = candidates - change.asked_spares;
-  if (unasked_spares.empty()) return finish_pass(change, candidates) ? std::optional(nodes) : std::nullopt;
-  SpareRequest request = prepare_move_request(id, change, nodes);
-  change.lacks_second_copy = lacks_member && nodes.size() == 1;
-  for (; nodes.size() < kReplicaCount && !unasked_spares.empty(); unasked_spares.erase(nodes.back())) {
-    if (lacks_member) request.purpose = nodes.size() == 1 ? change.second_member_purpose : SparePurpose::kThirdCopy;
-    // A slow node is better than none.
-    NodeSet healthy_spares = unasked_spares - context_.health.get_slow_nodes();
-    if (!(healthy_spares & change.reserved_spares).empty()) healthy_spares &= change.reserved_spares;
-    nodes.push_back(choose_spare(context_.map, id, nodes, healthy_spares.empty() ? unasked_spares : healthy_spares));
-    change.asked_spares.insert(nodes.back());
-    router_.send_request(nodes.back(), request, change.pass_count);
+  change.lacks_second_copy = is_repair && nodes.size() == 1;
+  request.candidates =
+      search.candidates - NodeSet(record.get_nodes()) - change.accepted_spares - change.unanswered_spares;
+  const size_t accepted_count = nodes.size();
+  while (const std::optional<MemberChoice> choice = choose_next_member()) {
+    SparePurpose purpose = request.max_fit > MemoryFit::kFull ? SparePurpose::kThirdCopy : SparePurpose::kMove;
+    if (is_repair && nodes.size() == 1) purpose = change.second_member_purpose;
+    const MemoryFit max_fit = purpose == SparePurpose::kLeaseGrantor ? MemoryFit::kLastResort : choice->fit;
+    router_.send_request(choice->node,
+                         SpareRequest{id, record.epoch, request.shard_bytes, purpose, max_fit,
+                                      table.get_free_share_bytes(*table.find_node(choice->node))},
+                         change.pass_count);
+    nodes.push_back(choice->node);
+    change.unanswered_spares.insert(choice->node);
+    change.answer_deadline = std::min(change.answer_deadline, context_.now + get_fallback_timeout(context_.config));
   }
-  return std::nullopt;
+  change.unanswered_spares &= search.candidates;
+  return nodes.size() == accepted_count && finish_pass(change) ? std::optional(nodes) : std::nullopt;
 }
 
 void Reconfigurator::run_search(ShardId id, const SpareSearch& search) {
@@ -227,7 +246,9 @@ bool Reconfigurator::needs_intent(const ShardRecord& record, const std::vector<N
 void Reconfigurator::resume_change(ShardId id, const PendingChange& change) {
   // A takeover has already waited for its turn, and a move gets a new timeout.
   get_change(id).move = change.move;
-  get_change(id).refused_pass_count = change.refused_pass_count;
+  get_change(id).known_fits = change.known_fits;
+  get_change(id).answer_deadline = change.answer_deadline;
+  if (context_.now >= change.answer_deadline) get_change(id).unanswered_spares = change.unanswered_spares;
   get_change(id).uses_repair_memory = change.uses_repair_memory;
   get_change(id).reserved_spares = change.accepted_spares;
   if (!table_.is_owner(id) && !change.move) get_change(id).start_time = change.start_time;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/cluster/placement.h"
 #include "protocol/failover/record_planner.h"
 #include "protocol/failover/record_proposer.h"
 #include "protocol/shards/heartbeats.h"
@@ -37,13 +38,13 @@ class Reconfigurator {
     Epoch epoch = kNoEpoch;
     Time start_time;
     Time next_request_time = kDistantPast;
-    NodeSet asked_spares;
-    NodeSet answered_spares;
+    Time answer_deadline = kDistantFuture;  // Until then, the rules of placement.h count a spare that does not answer.
+    NodeSet unanswered_spares;              // Asked in this pass.
     NodeSet accepted_spares;
-    uint32_t pass_count = 0;  // How often all spares have been asked and some did not answer.
-    uint8_t refused_pass_count = 0;
-    bool uses_repair_memory = false;  // For the replacement of a draining member.
-    NodeSet reserved_spares;          // They accepted before the intent, and still reserve the memory.
+    NodeSet reserved_spares;                 // They accepted before the intent, and still reserve the memory.
+    std::map<NodeId, MemoryFit> known_fits;  // From the acceptances, and from the refusals of this pass.
+    uint32_t pass_count = 0;                 // How often all spares have been asked and some did not answer.
+    bool uses_repair_memory = false;         // For the replacement of a draining member.
     NodeId member_without_memory = kNoNode;
     bool lacks_second_copy = false;
     SparePurpose second_member_purpose = SparePurpose::kSecondCopy;
@@ -55,12 +56,12 @@ class Reconfigurator {
   NodeSet get_suspected_members(const ShardRecord& record) const;
   // Starts the change of the current epoch unless that has been done.
   PendingChange& get_change(ShardId id);
-  SpareRequest make_spare_request(ShardId id, SparePurpose purpose) const;
   void run_search(ShardId id, const SpareSearch& search);
-  // Lets the spares that have not accepted be asked again. Returns true if all candidates had answered.
-  static bool finish_pass(PendingChange& change, const NodeSet& candidates);
-  // Decides how much memory a spare that joins nodes must have, unless the shard lacks a member.
-  SpareRequest prepare_move_request(ShardId id, PendingChange& change, const std::vector<NodeId>& nodes);
+  // Lets the spares that have not accepted be asked again. Returns true if all had answered.
+  static bool finish_pass(PendingChange& change);
+  bool lacks_member(const ShardRecord& record) const;
+  // Describes the search to placement.h. The candidates are the spares that have accepted.
+  MemberRequest make_member_request(ShardId id, PendingChange& change, const SpareSearch& search) const;
   // Proposes the members once enough spares have accepted. Returns them if all have answered and too few accepted.
   std::optional<std::vector<NodeId>> fill_membership(ShardId id, const SpareSearch& search);
   bool needs_intent(const ShardRecord& record, const std::vector<NodeId>& nodes) const;

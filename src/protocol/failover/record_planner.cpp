@@ -97,9 +97,10 @@ class Planner {
                     .accepts_two_members = context_.detector.is_half_responsive() && !shard_.is_draining};
   }
 
-  // The member that stored the intent needs time to obtain the consent of a spare.
+  // The member that stored the intent needs time to obtain the consent of a spare, and may have to await a late one.
   void expire_intent() {
-    plan_.is_delayed = shard_.change_age < context_.get_retry_timeout(2);
+    const Duration answer_timeout = plan_.search ? get_fallback_timeout(context_.config) : Duration::zero();
+    plan_.is_delayed = shard_.change_age < answer_timeout + context_.get_retry_timeout(2);
     if (!plan_.is_delayed) update_replication_state();
   }
 

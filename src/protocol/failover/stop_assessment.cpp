@@ -5,16 +5,18 @@ namespace {
 
 uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
-// Assigns the shards of this node to the others, largest first, and describes the first that fits on none. Only the
-// emptiest nodes are known individually; free_bytes is the sum for all node_count other nodes.
-std::string find_unplaceable_shard(const Context& context, ShardTable& table, size_t node_count, uint64_t free_bytes) {
-  std::vector<NodeMemory> nodes = context.health.get_capacity().emptiest_nodes;
-  const uint64_t max_unlisted_bytes = nodes.empty() ? 0 : nodes.back().free_bytes;
-  std::erase_if(nodes, [&](const NodeMemory& memory) { return memory.node == context.config.id; });
-  const uint64_t unlisted_count = subtract_saturating(node_count, nodes.size());
-  uint64_t unlisted_bytes = free_bytes;
-  for (const NodeMemory& memory : nodes) unlisted_bytes = subtract_saturating(unlisted_bytes, memory.free_bytes);
+// Returns the other available nodes that have reported their memory.
+std::vector<NodeMemory> get_drain_targets(const Context& context) {
+  const NodeSet available_nodes = context.detector.get_available_nodes();
+  std::vector<NodeMemory> nodes;
+  for (const auto& [node, memory] : context.health.get_memory_table()) {
+    if (node != context.config.id && available_nodes.contains(node)) nodes.push_back(memory);
+  }
+  return nodes;
+}
 
+// Assigns the shards of this node to nodes, largest first, and describes the first that fits on none.
+std::string find_unplaceable_shard(const Context& context, ShardTable& table, std::vector<NodeMemory> nodes) {
   std::vector<std::pair<uint64_t, ShardId>> shards;
   for (const auto& [id, shard] : table.get_shards()) {
     if (const Replica* replica = shard.get_replica()) shards.emplace_back(replica->get_byte_count(), id);
@@ -23,15 +25,11 @@ std::string find_unplaceable_shard(const Context& context, ShardTable& table, si
   for (const auto& [byte_count, id] : shards) {
     const ShardRecord& record = context.map.get_record(id);
     const auto get_usable_bytes = [&](const NodeMemory& memory) {
-      return record.has_member(memory.node) ? 0 : memory.free_bytes;
+      return record.has_member(memory.node) ? 0 : memory.get_free_bytes();
     };
     const auto target = std::ranges::max_element(nodes, {}, get_usable_bytes);
     if (target != nodes.end() && get_usable_bytes(*target) >= byte_count) {
-      target->free_bytes -= byte_count;
-    } else if (unlisted_count > 0 &&
-               unlisted_bytes >= unlisted_count * byte_count + (kReplicaCount - 1) * max_unlisted_bytes) {
-      // Even without the other members, the mean of the unlisted nodes suffices.
-      unlisted_bytes -= byte_count;
+      target->used_bytes += byte_count;
     } else if (byte_count > 0) {
       return absl::StrCat("no other node has ", byte_count, " free bytes of memory.replicas for shard ", id);
     }
@@ -41,7 +39,7 @@ std::string find_unplaceable_shard(const Context& context, ShardTable& table, si
 
 // A drain moves the shards in any order and to any spare that consents, in the end with the memory for repairs.
 // Describes a shard for which the other shards could leave no room on any node.
-std::string find_blockable_shard(const Context& context, ShardTable& table) {
+std::string find_blockable_shard(const Context& context, ShardTable& table, const std::vector<NodeMemory>& nodes) {
   std::vector<std::pair<ShardId, uint64_t>> shards;
   uint64_t total_bytes = 0;
   for (const auto& [id, shard] : table.get_shards()) {
@@ -50,10 +48,7 @@ std::string find_blockable_shard(const Context& context, ShardTable& table) {
     shards.emplace_back(id, replica->get_byte_count());
     total_bytes += replica->get_byte_count();
   }
-  const std::vector<NodeMemory>& nodes = context.health.get_capacity().emptiest_nodes;
-  const auto is_spare = [&](NodeId node, ShardId id) {
-    return node != context.config.id && !context.map.get_record(id).has_member(node);
-  };
+  const auto is_spare = [&](NodeId node, ShardId id) { return !context.map.get_record(id).has_member(node); };
   std::map<NodeId, uint64_t> max_incoming_bytes;
   for (const auto& [id, byte_count] : shards) {
     for (const NodeMemory& memory : nodes)
@@ -64,8 +59,9 @@ std::string find_blockable_shard(const Context& context, ShardTable& table) {
     uint64_t blocking_bytes = 0;  // The least that the spares must receive before all of them refuse this shard.
     for (const NodeMemory& memory : nodes) {
       if (!is_spare(memory.node, id)) continue;
-      has_certain_spare = has_certain_spare || memory.free_repair_bytes >= max_incoming_bytes[memory.node];
-      blocking_bytes += subtract_saturating(memory.free_repair_bytes + 1, byte_count);
+      const uint64_t free_bytes = subtract_saturating(get_repair_limit_bytes(memory.limit_bytes), memory.used_bytes);
+      has_certain_spare = has_certain_spare || free_bytes >= max_incoming_bytes[memory.node];
+      blocking_bytes += subtract_saturating(free_bytes + 1, byte_count);
     }
     if (!has_certain_spare && blocking_bytes <= total_bytes - byte_count) {
       return absl::StrCat("its other shards can take the memory.replicas that shard ", id, " needs for ", byte_count,
@@ -75,7 +71,7 @@ std::string find_blockable_shard(const Context& context, ShardTable& table) {
   return "";
 }
 
-std::string find_memory_shortage(const Context& context, ShardTable& table, size_t other_node_count) {
+std::string find_memory_shortage(const Context& context, ShardTable& table) {
   const Capacity& capacity = context.health.get_capacity();
   const uint64_t other_bytes = subtract_saturating(
       capacity.limit_bytes,
@@ -85,9 +81,13 @@ std::string find_memory_shortage(const Context& context, ShardTable& table, size
     return absl::StrCat("the replicas take ", capacity.used_bytes, " bytes, but memory.replicas of the other nodes is ",
                         other_bytes, " bytes");
   }
-  const std::string shortage = find_unplaceable_shard(context, table, other_node_count,
-                                                      other_bytes - capacity.used_bytes + context.replica_bytes);
-  return shortage.empty() ? find_blockable_shard(context, table) : shortage;
+  // The emptiest nodes decide, and all of a large cluster would take long to visit for each shard.
+  constexpr size_t kMaxTargetCount = 32;
+  std::vector<NodeMemory> nodes = get_drain_targets(context);
+  std::ranges::stable_sort(nodes, std::greater(), &NodeMemory::get_free_bytes);
+  nodes.resize(std::min(nodes.size(), kMaxTargetCount));
+  const std::string shortage = find_unplaceable_shard(context, table, nodes);
+  return shortage.empty() ? find_blockable_shard(context, table, nodes) : shortage;
 }
 
 }  // namespace
@@ -101,7 +101,7 @@ void assess_stop(const Context& context, ShardTable& table, NodeStatus& status) 
       })) {
     status.stop_consequence = "it holds data that has fewer than three replicas";
   } else if (other_nodes.size() >= kReplicaCount) {
-    status.stop_consequence = find_memory_shortage(context, table, other_nodes.size());
+    status.stop_consequence = find_memory_shortage(context, table);
   }
   status.is_safe_to_stop = status.stop_consequence.empty();
   if (!status.is_safe_to_stop) return;

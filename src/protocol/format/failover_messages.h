@@ -1,6 +1,7 @@
 // Messages that change the members of a shard (failover/).
 #pragma once
 
+#include "protocol/format/health_report.h"
 #include "protocol/format/records.h"
 #include "protocol/format/traffic_class.h"
 
@@ -23,8 +24,8 @@ struct SpareRequest {
   Epoch epoch = kNoEpoch;
   uint64_t shard_bytes = 0;
   SparePurpose purpose = SparePurpose::kMove;
-  uint8_t refused_pass_count = 0;    // How often all spares have refused a move. See SpareMemory::get_write_headroom.
-  bool adds_failure_domain = false;  // The move separates two members that share one.
+  MemoryFit max_fit = MemoryFit::kOverLimit;
+  uint64_t free_share_bytes = 0;  // See PlacementTable::get_free_share_bytes.
 };
 
 struct SpareReply {
@@ -35,6 +36,7 @@ struct SpareReply {
   Epoch epoch = kNoEpoch;
   bool is_accepted = false;
   SparePurpose purpose = SparePurpose::kMove;
+  MemoryFit fit = MemoryFit::kNone;
 };
 
 // The sender is a member without memory for its backfill. The owner answers with a SpareRequest that has the present
@@ -57,6 +59,7 @@ struct MoveProposal {
   Epoch epoch = kNoEpoch;
   NodeId from = kNoNode;
   NodeId to = kNoNode;
+  MemoryFit max_fit = MemoryFit::kFull;  // On `to`, or on the chosen spare.
 };
 
 // Asks the receiver to propose successor to etcd, which has not answered the sender. The answer is a ShardUpdate.

@@ -3,8 +3,6 @@
 namespace coblob::protocol {
 namespace {
 
-constexpr size_t kMaxEmptiestNodeCount = 8;
-
 void merge_durations(LongestDurations& target, const LongestDurations& source) {
   target.second = std::max({target.second, source.second, std::min(target.first, source.first)});
   target.first = std::max(target.first, source.first);
@@ -29,11 +27,7 @@ void HealthReport::merge_report(const HealthReport& other) {
   capacity.draining_limit_bytes += other.capacity.draining_limit_bytes;
   capacity.min_free_bytes_per_replica =
       std::min(capacity.min_free_bytes_per_replica, other.capacity.min_free_bytes_per_replica);
-  std::vector<NodeMemory>& nodes = capacity.emptiest_nodes;
-  for (const NodeMemory& node : other.capacity.emptiest_nodes) {
-    nodes.insert(std::ranges::upper_bound(nodes, node.free_bytes, std::greater(), &NodeMemory::free_bytes), node);
-    if (nodes.size() > kMaxEmptiestNodeCount) nodes.pop_back();
-  }
+  node_memory.insert(node_memory.end(), other.node_memory.begin(), other.node_memory.end());
   if (other.capacity.etcd_read_age < capacity.etcd_read_age) {
     capacity.etcd_read_age = other.capacity.etcd_read_age;
     capacity.has_etcd_read_failed = other.capacity.has_etcd_read_failed;

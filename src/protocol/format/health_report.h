@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "protocol/common/node_set.h"
@@ -12,21 +13,39 @@ namespace coblob::protocol {
 // spare and stay read-only, which also refuses the deletes that would make it fit.
 constexpr uint64_t get_repair_limit_bytes(uint64_t budget) { return budget + budget / 8; }
 
+// How well a shard fits into the replica memory of a node, from best to worst.
+enum class MemoryFit : uint8_t {
+  kAmple,       // The node keeps half of its share of the cluster's free memory for writes.
+  kTight,       // It keeps 5% of its limit, but between a 16th and a quarter of that share.
+  kFull,        // It stays within its limit. Up to here, a node has room.
+  kOverLimit,   // It stays within get_repair_limit_bytes.
+  kLastResort,  // It has no other data, or keeps a replica of the shard anyway.
+  kNone,
+};
+constexpr MemoryFit get_last_enumerator(MemoryFit /*tag*/) { return MemoryFit::kNone; }
+
+// The replica memory of one node.
 struct NodeMemory {
   NodeId node = kNoNode;
-  uint64_t free_bytes = 0;
-  uint64_t free_repair_bytes = 0;  // Up to get_repair_limit_bytes.
+  uint32_t sequence = 0;  // Orders the reports of node, which arrive through several trees.
+  uint64_t limit_bytes = 0;
+  uint64_t used_bytes = 0;
+
+  uint64_t get_free_bytes() const { return limit_bytes - std::min(limit_bytes, used_bytes); }
 };
+using MemoryTable = std::map<NodeId, NodeMemory>;
+
+// The nodes take turns in reporting their NodeMemory, so that the size of a cycle does not grow with the cluster.
+inline constexpr size_t kMemoryRowsPerCycle = 16;
 
 // The resources of the nodes that reported.
 struct Capacity {
   uint64_t used_bytes = 0;  // Of the replica memory.
   uint64_t limit_bytes = 0;
   NodeId fullest_node = kNoNode;
-  uint64_t min_free_bytes = 0;             // Of fullest_node.
-  uint32_t congested_link_count = 0;       // The nodes that limit their rates.
-  uint64_t draining_limit_bytes = 0;       // Part of limit_bytes.
-  std::vector<NodeMemory> emptiest_nodes;  // Up to eight that do not drain, in descending order of free_bytes.
+  uint64_t min_free_bytes = 0;        // Of fullest_node.
+  uint32_t congested_link_count = 0;  // The nodes that limit their rates.
+  uint64_t draining_limit_bytes = 0;  // Part of limit_bytes.
   // The read of etcd that ended last.
   Duration etcd_read_age = Duration::max();
   bool has_etcd_read_failed = false;
@@ -54,6 +73,7 @@ struct NodeDelays {
 struct HealthReport {
   std::vector<NodeDelays> delays;  // Sorted by node. Short delays are omitted.
   Capacity capacity;
+  std::vector<NodeMemory> node_memory;
 
   // other is from other nodes.
   void merge_report(const HealthReport& other);
@@ -64,6 +84,7 @@ struct HealthVerdict {
   NodeSet backlogged_nodes;  // The slow nodes that cannot keep up. They get refills only while they answer in time.
   NodeSet excluded_nodes;    // The slow nodes that are very late and lose packets. They get no cache leases.
   Capacity capacity;
+  std::vector<NodeMemory> node_memory;  // Of one cycle.
 };
 
 // Returns how many nodes can be slow. The others could not take the work of more.

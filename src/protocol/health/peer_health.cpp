@@ -154,6 +154,8 @@ HealthReport PeerHealth::make_report() const {
 
 void PeerHealth::record_verdict(NodeId root, HealthVerdict verdict) {
   if (verdict.capacity.limit_bytes != 0) capacity_ = verdict.capacity;
+  for (const NodeMemory& row : verdict.node_memory)
+    memory_table_[row.node] = std::ranges::max(memory_table_[row.node], row, {}, &NodeMemory::sequence);
   if (!verdict.slow_nodes.empty()) {
     // The verdict outlasts a stall of this node's link.
     verdicts_[root] = {std::move(verdict), now_ + 8 * kResponseTimeout};

@@ -66,6 +66,11 @@ class PeerHealth {
   const NodeSet& get_backlogged_nodes() const { return backlogged_nodes_; }
   const NodeSet& get_excluded_nodes() const { return excluded_nodes_; }
   const Capacity& get_capacity() const { return capacity_; }
+  // Lacks the nodes whose turn to report has not come yet.
+  const MemoryTable& get_memory_table() const { return memory_table_; }
+  void erase_memory_rows(const NodeSet& nodes) {
+    std::erase_if(memory_table_, [&](const auto& entry) { return nodes.contains(entry.first); });
+  }
 
  private:
   struct Peer {
@@ -109,6 +114,7 @@ class PeerHealth {
   NodeSet backlogged_nodes_;
   NodeSet excluded_nodes_;
   Capacity capacity_;
+  MemoryTable memory_table_;
 };
 
 }  // namespace coblob::protocol

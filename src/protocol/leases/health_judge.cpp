@@ -39,6 +39,7 @@ void HealthJudge::record_report(const HealthReport& report, const NodeSet& repor
   const NodeSet& responsive_nodes = context_.detector.get_responsive_nodes();
   if (reporters.contains_all(responsive_nodes) || report.capacity.limit_bytes >= capacity_.limit_bytes)
     capacity_ = report.capacity;
+  node_memory_ = report.node_memory;
   const Duration elapsed =
       std::min(context_.now - std::exchange(last_report_time_, context_.now), kMinBacklogLimit / 4);
   update_new_owners();
@@ -169,7 +170,7 @@ Duration HealthJudge::update_allowed_wait(const NodeDelays& delays, Duration wai
 }
 
 HealthVerdict HealthJudge::make_verdict() const {
-  HealthVerdict verdict{.capacity = capacity_};
+  HealthVerdict verdict{.capacity = capacity_, .node_memory = node_memory_};
   for (const auto& [node, suspect] : suspects_) {
     if (!suspect.slowness.is_active(context_.now)) continue;
     verdict.slow_nodes.insert(node);

@@ -59,6 +59,7 @@ class HealthJudge {
   Time saturation_end_ = kDistantPast;
   Time last_report_time_ = kDistantPast;
   Capacity capacity_;
+  std::vector<NodeMemory> node_memory_;
 };
 
 }  // namespace coblob::protocol

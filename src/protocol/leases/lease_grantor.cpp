@@ -9,18 +9,19 @@ constexpr Duration kPacketLossInterval = 4s;
 Capacity get_own_capacity(const Context& context) {
   Capacity capacity{context.replica_bytes, context.config.replica_bytes, context.config.id,
                     context.get_free_replica_bytes(), context.congestion.is_limiting() ? 1U : 0U};
-  if (context.map.get_draining_nodes().contains(context.config.id)) {
+  if (context.map.get_draining_nodes().contains(context.config.id))
     capacity.draining_limit_bytes = capacity.limit_bytes;
-  } else {
-    const auto get_free_bytes = [&](uint64_t limit) { return limit - std::min(limit, capacity.used_bytes); };
-    capacity.emptiest_nodes = {{context.config.id, get_free_bytes(capacity.limit_bytes),
-                                get_free_bytes(get_repair_limit_bytes(capacity.limit_bytes))}};
-  }
   if (const int replica_count = context.map.get_load(context.config.id).replica_count; replica_count > 0)
     capacity.min_free_bytes_per_replica = capacity.min_free_bytes / replica_count;
   capacity.etcd_read_age = context.now - context.etcd_read_time;
   capacity.has_etcd_read_failed = context.has_etcd_read_failed;
   return capacity;
+}
+
+bool is_memory_report_due(const Context& context, uint64_t cycle) {
+  const std::vector<NodeId>& roster = context.map.get_lease_tree_members();
+  const size_t index = std::ranges::lower_bound(roster, context.config.id) - roster.begin();
+  return index / kMemoryRowsPerCycle == cycle % ((std::max(roster.size(), index + 1) - 1) / kMemoryRowsPerCycle + 1);
 }
 
 }  // namespace
@@ -37,6 +38,10 @@ LeaseSummary LeaseGrantor::grant_leases(uint64_t cycle, const NodeSet& requester
   for (NodeDelays& delays : report.health->delays)
     delays.lossy_path_count = context_.environment.has_lost_packets(delays.node, kPacketLossInterval) ? 1 : 0;
   report.health->capacity = get_own_capacity(context_);
+  if (is_memory_report_due(context_, cycle)) {
+    report.health->node_memory = {
+        {context_.config.id, ++memory_report_count_, context_.config.replica_bytes, context_.replica_bytes}};
+  }
   for (const EndedTerm& ended : ended_terms_) report.withheld.push_back(ended.term);
   if (!excluded.empty()) report.exclusions.push_back({context_.config.id, std::move(excluded)});
   return report;

@@ -67,6 +67,7 @@ class LeaseGrantor {
   NodeTimes listing_times_;  // When each node entered listed_sharers_, until all backups must know of that.
   NodeSet listed_sharers_;
   uint64_t listing_count_ = 0;
+  uint32_t memory_report_count_ = 0;
   NodeSet late_sharers_;
   std::deque<EndedTerm> ended_terms_;
 };

@@ -9,6 +9,7 @@
 #include "base/key_hash.h"
 #include "congestion/controller.h"
 #include "protocol/cluster/cluster_map.h"
+#include "protocol/cluster/placement_table.h"
 #include "protocol/common/check.h"
 #include "protocol/common/config.h"
 #include "protocol/common/environment.h"
@@ -87,6 +88,10 @@ struct Context {
 
   // Returns the responsive nodes that should take shards and relay messages.
   NodeSet get_healthy_nodes() const { return detector.get_available_nodes() - health.get_slow_nodes(); }
+  PlacementTable make_placement_table() const {
+    return {map, config.cluster.shard_count, health.get_memory_table(), detector.get_available_nodes(),
+            health.get_slow_nodes()};
+  }
   // A node that distrusts etcd reports the highest revision, so that its peers ask for the reason.
   Revision get_advertised_revision() const { return has_etcd_regressed ? kMaxRevision : map.get_revision(); }
   // Keeps the first cause that is not empty.

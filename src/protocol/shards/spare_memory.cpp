@@ -2,32 +2,44 @@
 
 namespace coblob::protocol {
 
-bool SpareMemory::reserve_memory(const SpareRequest& request) {
-  const uint64_t shard_bytes = std::min(request.shard_bytes, get_limit_bytes(SparePurpose::kSecondCopy));
-  const uint64_t needed_bytes =
-      shard_bytes + get_write_headroom(request) +
-      (request.purpose == SparePurpose::kThirdCopy ? estimate_second_copy_bytes(shard_bytes) : 0);
+MemoryFit SpareMemory::reserve_memory(const SpareRequest& request) {
   // Since the last tick, the reservations have only shrunk. Visiting them for each request would take quadratic time.
-  if (!has_counted_loaded_replicas_ || !has_memory(request.shard, needed_bytes, request.purpose)) update_reservations();
-  // A spare with room is better, because its copy frees the retired replicas.
-  const bool is_last_resort = request.purpose == SparePurpose::kLeaseGrantor ||
-                              (request.purpose == SparePurpose::kThirdCopy && request.refused_pass_count > 0);
-  // They stay for as long as the shard lacks a member, so a refusal would save nothing.
-  const bool holds_shard = is_last_resort && request.shard_bytes <= get_retired_bytes(request.shard);
-  const bool is_reserved = shard_bytes == 0 || holds_shard || has_memory(request.shard, needed_bytes, request.purpose);
+  if (!has_counted_loaded_replicas_ || find_fit(request) > request.max_fit) update_reservations();
+  const MemoryFit fit = find_fit(request);
+  const bool is_reserved = fit <= request.max_fit;
   // A refusal keeps the reservation of an earlier consent, which its receiver may still use.
-  if (!is_reserved && request.purpose != SparePurpose::kLeaseGrantor) return false;
+  if (!is_reserved && request.purpose != SparePurpose::kLeaseGrantor) return fit;
+  const uint64_t shard_bytes = std::min(request.shard_bytes, get_repair_limit());
   Reservation& reservation = reservations_[request.shard];
   reservation = {shard_bytes, context_.now + 2 * kMaxRetryTimeout, !is_reserved, reservation.reserved_bytes};
   set_reserved_bytes(request.shard, reservation, is_reserved ? shard_bytes : 0);
-  return true;
+  return std::min(fit, request.max_fit);
+}
+
+MemoryFit SpareMemory::find_fit(const SpareRequest& request) {
+  const auto fits_within = [&](uint64_t limit_bytes, uint64_t margin_bytes) {
+    const uint64_t needed_bytes = request.shard_bytes + margin_bytes;
+    return needed_bytes <= limit_bytes && uses_at_most(request.shard, limit_bytes - needed_bytes);
+  };
+  const bool is_third_copy = request.purpose == SparePurpose::kThirdCopy;
+  if (fits_within(get_repair_limit(), is_third_copy ? estimate_second_copy_bytes(request.shard_bytes) : 0)) {
+    for (const MemoryFit fit : {MemoryFit::kAmple, MemoryFit::kTight, MemoryFit::kFull}) {
+      const uint64_t limit_bytes = context_.config.replica_bytes;
+      if (fits_within(limit_bytes, get_headroom_bytes(fit, limit_bytes, request.free_share_bytes))) return fit;
+    }
+    return MemoryFit::kOverLimit;
+  }
+  // A retired replica stays for as long as its shard lacks a member, so a refusal would save nothing. And a shard that
+  // has outgrown every node needs a third member before deletes can shrink it.
+  const bool is_last_resort = request.shard_bytes <= get_retired_bytes(request.shard) || uses_at_most(request.shard, 0);
+  return is_last_resort ? MemoryFit::kLastResort : MemoryFit::kNone;
 }
 
 void SpareMemory::record_shard_sizes(const std::vector<OwnershipRequest>& requests) {
   for (const OwnershipRequest& request : requests) {
     if (!request.shard_bytes || request.epoch != context_.map.get_record(request.shard).epoch) continue;
     if (const auto found = reservations_.find(request.shard); found != reservations_.end())
-      found->second.shard_bytes = std::min(*request.shard_bytes, get_limit_bytes(SparePurpose::kSecondCopy));
+      found->second.shard_bytes = std::min(*request.shard_bytes, get_repair_limit());
   }
 }
 
@@ -36,46 +48,13 @@ bool SpareMemory::is_awaiting_memory(ShardId id) const {
   return found != reservations_.end() && found->second.is_awaiting_memory;
 }
 
-// Owners choose spares without knowing their memory, and one full node fails the writes of all its shards. So a move
-// leaves half of the cluster's mean share of free memory, and half of that each time that no spare has so much.
-uint64_t SpareMemory::get_write_headroom(const SpareRequest& request) const {
-  const Capacity& capacity = context_.health.get_capacity();
-  if (request.purpose != SparePurpose::kMove || request.refused_pass_count >= kMaxRefusedPassCount ||
-      capacity.used_bytes >= capacity.limit_bytes) {
-    return 0;
-  }
-  const double free_share = 1 - static_cast<double>(capacity.used_bytes) / static_cast<double>(capacity.limit_bytes);
-  const uint64_t budget = context_.config.replica_bytes;
-  auto free_bytes = static_cast<uint64_t>(free_share * static_cast<double>(budget));
-  // A small failure domain must be fuller than the mean. Filling one that cannot hold all shards would only fail
-  // writes.
-  if (request.adds_failure_domain) {
-    const uint64_t share_bytes = capacity.used_bytes / kReplicaCount / count_domain_nodes();
-    if (share_bytes < budget) free_bytes = std::min(free_bytes, budget - share_bytes);
-  }
-  return free_bytes >> (request.refused_pass_count + 1);
-}
-
-size_t SpareMemory::count_domain_nodes() const {
-  return 1 + std::ranges::count_if(context_.detector.get_available_nodes().to_vector(), [this](NodeId node) {
-           return node != context_.config.id &&
-                  context_.map.find_node(node)->failure_domain == context_.config.failure_domain;
-         });
-}
-
-uint64_t SpareMemory::get_limit_bytes(SparePurpose purpose) const {
-  const uint64_t budget = context_.config.replica_bytes;
-  return purpose == SparePurpose::kMove ? budget : get_repair_limit_bytes(budget);
-}
-
-bool SpareMemory::has_memory(ShardId id, uint64_t byte_count, SparePurpose purpose) const {
+bool SpareMemory::uses_at_most(ShardId id, uint64_t max_bytes) const {
   const auto replaced = reservations_.find(id);
   const uint64_t replaced_bytes = replaced != reservations_.end() ? replaced->second.reserved_bytes : 0;
   // Retired replicas stay until their shards have three copies, so they must not keep their holder from rejoining.
   const uint64_t retired_bytes = get_retired_bytes(id) > 0 ? 0 : retired_excess_bytes_;
   const auto fits_beside = [&](uint64_t used_bytes) {
-    const uint64_t other_bytes = used_bytes - replaced_bytes + retired_bytes;
-    return other_bytes + byte_count <= get_limit_bytes(purpose) || (other_bytes == 0 && purpose != SparePurpose::kMove);
+    return used_bytes - replaced_bytes + retired_bytes <= max_bytes;
   };
   // The upper and the lower bound usually decide without a visit to all logs.
   return fits_beside(context_.replica_bytes) || (fits_beside(context_.blob_bytes + reserved_bytes_) &&
@@ -186,7 +165,7 @@ void SpareMemory::run_timers() {
   for (auto& [id, reservation] : reservations_) {
     if (!reservation.is_awaiting_memory) continue;
     const ShardRecord& record = context_.map.get_record(id);
-    if (has_memory(id, reservation.shard_bytes, SparePurpose::kSecondCopy)) {
+    if (uses_at_most(id, get_repair_limit() - reservation.shard_bytes)) {
       reservation.is_awaiting_memory = false;
       set_reserved_bytes(id, reservation, reservation.shard_bytes);
     } else if (is_report_due && record.has_member(context_.config.id)) {

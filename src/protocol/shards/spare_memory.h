@@ -4,17 +4,14 @@
 
 namespace coblob::protocol {
 
-// After this many passes in which all spares have refused a move, they leave no memory for writes.
-inline constexpr uint8_t kMaxRefusedPassCount = 3;
-
 // Decides whether this node has the memory to join a shard, and reserves it until the backfill ends.
 class SpareMemory {
  public:
   SpareMemory(Context& context, Router& router, ShardTable& table)
       : context_(context), router_(router), table_(table) {}
 
-  // Returns false if the request must be refused.
-  bool reserve_memory(const SpareRequest& request);
+  // Returns how well the shard fits, and reserves its memory unless that is worse than request.max_fit.
+  MemoryFit reserve_memory(const SpareRequest& request);
   // Lets the reservations follow the sizes of their shards, so that new blobs do not take the memory of the backfill.
   void record_shard_sizes(const std::vector<OwnershipRequest>& requests);
   // Releases what the replica has copied, which would otherwise count twice against writes until the next tick.
@@ -39,12 +36,10 @@ class SpareMemory {
     uint64_t max_shard_bytes = 0;    // Among the replicas of this node.
   };
 
-  uint64_t get_write_headroom(const SpareRequest& request) const;
-  // Counts this node and the available ones of its failure domain.
-  size_t count_domain_nodes() const;
-  uint64_t get_limit_bytes(SparePurpose purpose) const;
-  // True if byte_count fits instead of the present reservation and the retired replicas of the shard.
-  bool has_memory(ShardId id, uint64_t byte_count, SparePurpose purpose) const;
+  MemoryFit find_fit(const SpareRequest& request);
+  uint64_t get_repair_limit() const { return get_repair_limit_bytes(context_.config.replica_bytes); }
+  // True if the replicas and reservations, other than those of the shard, take at most max_bytes.
+  bool uses_at_most(ShardId id, uint64_t max_bytes) const;
   // Returns the memory that third copies must leave free. shard_bytes is the size of one shard.
   uint64_t estimate_second_copy_bytes(uint64_t shard_bytes);
   ShardScan scan_shards(const NodeSet& responsive_nodes) const;
