@@ -45,12 +45,13 @@ class NullEnvironment : public Environment {
   void cancel_pull(ValueId id) override { pull_callbacks.erase(id); }
   void probe_address(const std::string&, std::function<void(ProbeResult, Time)>) override {}
   void run_transaction(MetadataCall, std::function<void(std::optional<TransactionResult>, Time)>) override {}
-  WallTime read_wall_clock() override { return {}; }
+  WallTime read_wall_clock() override { return wall_time; }
   void write_log(LogLevel, std::string_view) override {}
   void record_invalidation_latency(Duration) override {}
 
   std::map<ValueId, std::function<void(Value, Time)>> pull_callbacks;  // Of the pulls that were not cancelled.
   uint64_t optional_frame_count = 0;
+  WallTime wall_time{};
 };
 
 // The view of one of five responsive nodes with default settings. The only shard has the members 1, 2 and 3.
