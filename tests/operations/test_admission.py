@@ -16,7 +16,7 @@ from support.daemon import wait_for_log
 from support.load import CheckedLoad
 from support.polling import wait_until
 
-WIRE_VERSION = 5
+WIRE_VERSION = 6
 CONTROL_CHANNEL = 0
 PROBE_CHANNEL = 3
 UNUSED_NODE_ID = 1000

@@ -1,10 +1,8 @@
-"""Node IDs and revisions count only in the history of etcd that gave them out."""
+"""Node IDs and positions of the record log count only in the etcd that gave them out."""
 
-import shutil
 
 import pytest
 
-import coblob
 from support.daemon import (
     check_blobs,
     get_last_record_file,
@@ -16,7 +14,18 @@ from support.daemon import (
 from support.daemon_process import copy_config, write_extra_config
 from support.etcd import Etcd
 from support.polling import wait_until
-from support.rebuild import rebuild_etcd, restore_all_records
+from support.repair import (
+    accept_loss,
+    check_repair_needs_force,
+    check_salvage,
+    check_unavailable,
+    check_waits_for_repair,
+    force_repair,
+    repair_etcd,
+    restart_and_repair,
+    run_repair,
+    start_on_emptied_etcd,
+)
 
 # A drain cannot progress without etcd.
 SETTINGS = {"protocol.drain_timeout": "1s", "protocol.rebalance_delay": "100ms"}
@@ -37,13 +46,10 @@ def stop_without_etcd(cluster, crashed_indices=()):
 
 
 def register_node(cluster, index):
+    etcd, key = Etcd(cluster), f"nodes/node{index}"
+    old_value = etcd.read_record(key)
     cluster.restart_nodes(index)
-
-    def is_registered():
-        status = cluster.get_status(index)
-        return status["id"] in [node["id"] for node in status["nodes"]]
-
-    wait_until(is_registered, f"node {index} to register")
+    wait_until(lambda: etcd.read_record(key) != old_value, f"node {index} to register")
 
 
 def wait_for_record_problems(cluster):
@@ -51,7 +57,7 @@ def wait_for_record_problems(cluster):
         wait_until(lambda index=index: cluster.get_status(index)["record_problem"], f"node {index} to refuse etcd")
 
 
-@pytest.mark.parametrize("recovery", ["rebuild", "put_back"])
+@pytest.mark.parametrize("recovery", ["repair", "put_back"])
 def test_id_from_an_empty_etcd_answers_for_no_other_incarnation(start_cluster, tmp_path, recovery):
     cluster = start_cluster(node_count=3, settings=SETTINGS)
     etcd = Etcd(cluster)
@@ -65,12 +71,14 @@ def test_id_from_an_empty_etcd_answers_for_no_other_incarnation(start_cluster, t
     stop_without_etcd(cluster)
     assert get_saved_file(cluster, indices[0]).exists()
 
-    if recovery == "rebuild":
-        rebuild_etcd(cluster, destroyed_indices=indices[:1])
+    if recovery == "repair":
+        start_on_emptied_etcd(cluster, indices)
+        force_repair(cluster, indices[1])
+        check_salvage(cluster, indices[0], blobs)
     else:
         etcd.restore_data(tmp_path / "current")
-    cluster.restart_nodes(*indices)
-    check_blobs(cluster.connect(timeout=60), blobs)
+        cluster.restart_nodes(*indices)
+        check_blobs(cluster.connect(timeout=60), blobs)
 
 
 def test_id_from_a_restored_etcd_answers_for_no_other_incarnation(start_cluster, tmp_path):
@@ -92,17 +100,16 @@ def test_id_from_a_restored_etcd_answers_for_no_other_incarnation(start_cluster,
     assert cluster.get_status(2)["id"] == reused_id
     stop_without_etcd(cluster)
 
-    with pytest.raises(AssertionError, match=f"different daemons with ID {reused_id}"):
-        rebuild_etcd(cluster)
-    assert "Ignored the file of node node2" in rebuild_etcd(cluster, destroyed_indices=[2])
-    for index in (2, 1):
-        register_node(cluster, index)
-    cluster.restart_nodes(0)
-    check_blobs(cluster.connect(timeout=60), blobs)
+    start_on_emptied_etcd(cluster, [0, 1, 2])
+    assert "On another branch: node2" in check_repair_needs_force(cluster)
+    cluster.terminate_nodes(2)
+    force_repair(cluster, absent_indices=[2])
+    cluster.restart_nodes(2)
+    check_salvage(cluster, 0, blobs)
 
 
 @pytest.mark.parametrize("end", ["drain", "crash"])
-def test_node_without_a_saved_file_refuses_an_older_etcd(start_cluster, start_daemon, tmp_path, end):
+def test_node_without_a_saved_file_refuses_an_older_etcd(start_cluster, tmp_path, end):
     cluster = start_cluster(node_count=4, settings=SETTINGS if end == "crash" else {})
     etcd = Etcd(cluster)
     blobs = store_blobs(cluster.connect())
@@ -118,15 +125,20 @@ def test_node_without_a_saved_file_refuses_an_older_etcd(start_cluster, start_da
         cluster.terminate_nodes(0, 1, 2)
     assert not get_saved_file(cluster, 3).exists()
     etcd.restore_data(tmp_path / "backup")
-    assert "restored from an older state" in start_daemon(cluster.get_node(3)["config"]).wait_for_refusal()
+    cluster.restart_nodes(3)
+    check_waits_for_repair(cluster, [3], "restored from an older state")
 
-    rebuild_etcd(cluster)
-    cluster.restart_nodes(0, 1, 2, 3)
-    check_blobs(cluster.connect(3, timeout=60), blobs)
+    cluster.restart_nodes(0, 1, 2)
+    if end == "drain":
+        repair_etcd(cluster, 3)
+        check_blobs(cluster.connect(3, timeout=60), blobs)
+    else:
+        force_repair(cluster, 3)
+        check_salvage(cluster, 3, blobs)
 
 
-@pytest.mark.parametrize(("end", "recovery"), [("drain", "put_back"), ("crash", "rebuild")])
-def test_nodes_without_saved_files_refuse_an_empty_etcd(start_cluster, start_daemon, tmp_path, end, recovery):
+@pytest.mark.parametrize(("end", "recovery"), [("drain", "put_back"), ("crash", "repair")])
+def test_nodes_without_saved_files_refuse_an_empty_etcd(start_cluster, tmp_path, end, recovery):
     # The added nodes receive no shards, so that they can all crash.
     cluster = start_cluster(node_count=3, settings={"protocol.rebalance_delay": "600s"})
     etcd = Etcd(cluster)
@@ -141,20 +153,23 @@ def test_nodes_without_saved_files_refuse_an_empty_etcd(start_cluster, start_dae
     etcd.back_up_data(tmp_path / "current")
     etcd.restore_data(None)
 
-    # The second start shows that a refusal keeps the file.
+    # The second start shows that the wait keeps the file.
     for _ in range(2):
-        for daemon in [start_daemon(cluster.get_node(index)["config"]) for index in indices]:
-            error = daemon.wait_for_refusal()
-            for text in ("etcd holds no cluster", "put it back", "--restore-records", "move last-record.bin"):
-                assert text in error
+        cluster.restart_nodes(*indices)
+        for text in ("etcd holds no cluster", "put it back", "repair-etcd", "move last-record.bin"):
+            check_waits_for_repair(cluster, indices, text)
+        assert cluster.run_cli(indices[0], "create", check=False).returncode != 0
+        cluster.terminate_nodes(*indices)
     assert etcd.read_items("metadata/") == {}
 
-    if recovery == "rebuild":
-        rebuild_etcd(cluster)
+    if recovery == "repair":
+        cluster.restart_nodes(0, 1, 2, *indices)
+        force_repair(cluster)
+        check_salvage(cluster, indices[0], blobs)
     else:
         etcd.restore_data(tmp_path / "current")
-    cluster.restart_nodes(0, 1, 2, *indices)
-    check_blobs(cluster.connect(indices[0], timeout=60), blobs)
+        cluster.restart_nodes(0, 1, 2, *indices)
+        check_blobs(cluster.connect(indices[0], timeout=60), blobs)
 
 
 def test_crashed_node_refuses_a_cluster_that_new_nodes_created(start_cluster, start_daemon):
@@ -162,12 +177,11 @@ def test_crashed_node_refuses_a_cluster_that_new_nodes_created(start_cluster, st
     wait_until(get_last_record_file(cluster, 0).exists, "node 0 to keep its record")
     cluster.kill_nodes(0, 1, 2)
     Etcd(cluster).delete_keys()
-    for daemon in [start_daemon(write_extra_config(cluster, f"extra{index}")) for index in range(3)]:
-        daemon.wait_until_serving()
+    daemons = [start_daemon(write_extra_config(cluster, f"extra{index}")) for index in range(3)]
+    daemons[0].run_cli("create", "--timeout=60")
     config_path = cluster.get_node(0)["config"]
-    error = start_daemon(config_path).wait_for_refusal()
-    assert "but etcd holds cluster" in error
-    assert "move last-record.bin" in error
+    with start_daemon(config_path) as daemon:
+        assert "move last-record.bin" in daemon.wait_for_wait_reason("but etcd holds cluster")
 
     remove_last_records(cluster, 0)
     start_daemon(config_path).wait_until_serving()
@@ -186,6 +200,7 @@ def test_node_of_a_discarded_cluster_is_rejected(start_cluster):
     # Each node gets its former ID.
     for index in indices:
         cluster.restart_nodes(index)
+    cluster.create_cluster()
     blobs = store_blobs(cluster.connect(timeout=60), seed=2)
 
     cluster.resume_nodes(old_index)
@@ -214,7 +229,7 @@ def test_failover_writes_nothing_to_an_empty_etcd(start_cluster, tmp_path):
     cluster.wait_until_replicated()
 
 
-def test_running_nodes_refuse_copied_keys_and_starting_nodes_accept_them(start_cluster):
+def test_nodes_refuse_copied_keys_until_a_repair(start_cluster):
     cluster = start_cluster(node_count=3, settings=SETTINGS)
     etcd = Etcd(cluster)
     blobs = store_blobs(cluster.connect())
@@ -234,10 +249,11 @@ def test_running_nodes_refuse_copied_keys_and_starting_nodes_accept_them(start_c
 
     cluster.terminate_nodes(0, 1, 2)
     cluster.restart_nodes(0, 1, 2)
+    repair_etcd(cluster)
     check_blobs(cluster.connect(timeout=60), blobs)
 
 
-def test_declared_node_exits_after_a_rebuild_with_lower_revisions(start_cluster):
+def test_declared_node_exits_after_a_repair_with_lower_revisions(start_cluster):
     cluster = start_cluster(node_count=3, settings=SETTINGS)
     etcd = Etcd(cluster)
     etcd.raise_revision(300)
@@ -246,93 +262,100 @@ def test_declared_node_exits_after_a_rebuild_with_lower_revisions(start_cluster)
     cluster.pause_nodes(declared_index)
     etcd.restore_data(None)
     cluster.terminate_nodes(0, 1, 2)
-    rebuild_etcd(cluster)
+    cluster.restart_nodes(0, 1, 2)
+    force_repair(cluster, absent_indices=[declared_index])
     cluster.resume_nodes(declared_index)
     assert cluster.wait_for_exit_code(declared_index) == 1
     assert "declared node 'node3' destroyed" in cluster.read_log(declared_index)
 
 
-def test_waiting_daemon_exits_when_the_current_data_returns(start_cluster, tmp_path):
+def test_waiting_daemon_takes_another_id_when_the_current_data_returns(start_cluster, tmp_path):
     cluster = start_cluster(node_count=3, settings=SETTINGS)
     etcd = Etcd(cluster)
-    index = sort_indices_by_id(cluster)[0]
+    blobs = store_blobs(cluster.connect(), blob_count=10)
+    index, *other_indices = sort_indices_by_id(cluster)
     stop_without_etcd(cluster, crashed_indices=[index])
-    items = etcd.read_items()
     etcd.back_up_data(tmp_path / "current")
     etcd.restore_data(None)
     remove_last_records(cluster, index)
     register_node(cluster, index)
     etcd.restore_data(tmp_path / "current")
-    assert cluster.wait_for_exit_code(index) == 1
-    assert "does not hold the data on which a node started" in cluster.read_log(index)
-    assert etcd.read_items() == items
+    wait_until(lambda: cluster.get_status(index)["id"] > 3, f"node {index} to take an unused ID")
+    cluster.restart_nodes(*other_indices)
+    check_blobs(cluster.connect(index, timeout=60), blobs)
 
 
-def test_rebuild_can_be_repeated_and_follow_refused_starts(start_cluster, start_daemon):
+def test_repair_can_be_repeated_and_follow_starts_that_waited(start_cluster):
     cluster = start_cluster(node_count=3, settings=SETTINGS)
     blobs = store_blobs(cluster.connect())
     cluster.terminate_nodes(0, 1, 2)
-    rebuild_etcd(cluster)
-    register_node(cluster, 0)
-    cluster.terminate_nodes(0)
+    restart_and_repair(cluster, [0, 1, 2])
+    repair_etcd(cluster, 1)
+    cluster.terminate_nodes(0, 1, 2)
     Etcd(cluster).delete_keys()
     for _ in range(10):
-        start_daemon(cluster.get_node(1)["config"]).wait_for_refusal()
-    restore_all_records(cluster)
+        cluster.restart_nodes(1)
+        check_waits_for_repair(cluster, [1])
+        cluster.terminate_nodes(1)
     cluster.restart_nodes(0, 1, 2)
+    repair_etcd(cluster)
     check_blobs(cluster.connect(timeout=60), blobs)
 
 
-def test_restore_refuses_to_ignore_the_newest_records(start_cluster):
-    cluster = start_cluster(node_count=4, settings=SETTINGS)
+def test_repair_does_not_ignore_the_newest_records(start_cluster):
+    cluster = start_cluster(node_count=5, settings=SETTINGS)
     stop_without_etcd(cluster)
-    cluster.restart_nodes(0, 1, 2)
-    store_blobs(cluster.connect(timeout=60))
+    cluster.restart_nodes(0, 1, 2, 3)
+    blobs = store_blobs(cluster.connect(timeout=60))
     stop_without_etcd(cluster)
-    with pytest.raises(AssertionError, match="has newer shard records"):
-        rebuild_etcd(cluster, destroyed_indices=[0, 1, 2])
-    assert not Etcd(cluster).read_items()
+    start_on_emptied_etcd(cluster, [4])
+    check_repair_needs_force(cluster, 4)
+    cluster.restart_nodes(0, 1, 2, 3)
+    check_waits_for_repair(cluster, range(5))
+    assert "has a longer record log" in cluster.run_cli(4, "repair-etcd", "--force", check=False, text=True).stderr
+    assert "is running" in run_repair(cluster, 4, "--force", "node0", "node1", "node2", "node3").stderr
+    assert not Etcd(cluster).read_items("copies/")
+    repair_etcd(cluster, 4)
+    check_blobs(cluster.connect(4, timeout=60), blobs)
 
 
-def test_restore_refuses_a_file_of_another_branch_with_unused_ids(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=4, settings=SETTINGS)
+def test_file_of_another_branch_with_unused_ids_changes_no_blob(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=5, settings=SETTINGS)
     etcd = Etcd(cluster)
-    blobs = store_blobs(cluster.connect())
+    store_blobs(cluster.connect(), seed=1)
     stop_without_etcd(cluster)
     etcd.back_up_data(tmp_path / "backup")
-    cluster.restart_nodes(0, 1, 2)
-    cluster.wait_until_ready()
+    cluster.restart_nodes(0, 1, 2, 3)
+    blobs = store_blobs(cluster.connect(timeout=60), seed=2)
+    wait_until(lambda: cluster.get_status()["quorum"]["voter_count"] == 4, "the expulsion of node 4")
     stop_without_etcd(cluster)
     etcd.restore_data(tmp_path / "backup")
     # As after many restarts on the restored etcd.
     for _ in range(20):
         etcd.put_value("node_counter", b"")
-    register_node(cluster, 3)
-    wait_until(lambda: cluster.get_status(3)["phase"] == "serving", "node 3 to join")
+    register_node(cluster, 4)
+    check_unavailable(cluster.connect(4), "blobs/3")
     stop_without_etcd(cluster)
-    with pytest.raises(AssertionError, match="know different starts and stops"):
-        rebuild_etcd(cluster)
 
-    get_saved_file(cluster, 3).unlink()
-    rebuild_etcd(cluster)
-    cluster.restart_nodes(0, 1, 2)
-    check_blobs(cluster.connect(timeout=60), blobs)
+    restart_and_repair(cluster, range(5))
+    for index in (0, 4):
+        check_blobs(cluster.connect(index, timeout=60), blobs)
 
 
-def test_drained_node_refuses_a_backup_from_before_a_rebuild(start_cluster, start_daemon, tmp_path):
+def test_drained_node_refuses_a_backup_from_before_a_repair(start_cluster, tmp_path):
     cluster = start_cluster(node_count=4)
     etcd = Etcd(cluster)
-    cluster.terminate_nodes(0, 1, 2, 3)
+    stop_without_etcd(cluster)
     etcd.back_up_data(tmp_path / "backup")
-    rebuild_etcd(cluster)
-    cluster.restart_nodes(0, 1, 2, 3)
+    restart_and_repair(cluster, range(4))
     cluster.wait_until_ready()
     cluster.wait_until_replicated()
     cluster.terminate_nodes(3)
     cluster.terminate_nodes(0, 1, 2)
     assert not get_saved_file(cluster, 3).exists()
     etcd.restore_data(tmp_path / "backup")
-    assert "restored from an older state" in start_daemon(cluster.get_node(3)["config"]).wait_for_refusal()
+    cluster.restart_nodes(3)
+    check_waits_for_repair(cluster, [3], "restored from an older state")
 
 
 def test_starting_nodes_skip_a_restored_member(start_cluster, start_daemon, tmp_path):
@@ -356,12 +379,11 @@ def test_starting_nodes_skip_a_restored_member(start_cluster, start_daemon, tmp_
     start_daemon(copy_config(cluster, 0, {"etcd.endpoints": endpoints})).wait_until_serving()
 
 
-def test_start_skips_an_endpoint_from_before_a_rebuild(start_cluster, start_daemon, tmp_path):
+def test_start_skips_an_endpoint_from_before_a_repair(start_cluster, start_daemon, tmp_path):
     cluster, other_cluster = start_cluster(node_count=3), start_cluster(node_count=3)
     Etcd(cluster).back_up_data(tmp_path / "backup")
     cluster.terminate_nodes(0, 1, 2)
-    rebuild_etcd(cluster)
-    cluster.restart_nodes(0, 1, 2)
+    restart_and_repair(cluster, [0, 1, 2])
     cluster.wait_until_ready()
     other_cluster.kill_nodes(0, 1, 2)
     Etcd(other_cluster).restore_data(tmp_path / "backup")
@@ -372,23 +394,21 @@ def test_start_skips_an_endpoint_from_before_a_rebuild(start_cluster, start_daem
     assert Etcd(other_cluster).read_items() == old_items
 
 
-def test_rebuild_from_an_outdated_file_reports_the_loss(start_cluster):
+def test_repair_from_an_outdated_file_reports_the_loss(start_cluster):
     cluster = start_cluster(node_count=4, settings=SETTINGS)
     old_blobs = store_blobs(cluster.connect(), seed=1)
     cluster.terminate_nodes(0, 1, 2, 3)
     cluster.restart_nodes(0, 1, 2)
+    cluster.run_cli(0, "declare-destroyed", "node3", "--force", "--timeout=60")
     new_blobs = store_blobs(cluster.connect(timeout=60), seed=2)
+    wait_until(lambda: not any(get_saved_file(cluster, index).exists() for index in range(3)), "no loaded file")
     cluster.kill_nodes(0, 1, 2)
-    output = rebuild_etcd(cluster)
-    cluster.restart_nodes(0, 1, 2, 3)
-    client = cluster.connect(3, timeout=60)
-    for key in old_blobs:
-        with pytest.raises(coblob.DataLostError):
-            client.get(key)
-    assert "accept-data-loss" in output
+    start_on_emptied_etcd(cluster, range(4))
+    force_repair(cluster, 3)
+    accept_loss(cluster, 3, old_blobs)
 
-    cluster.run_cli(3, "accept-data-loss", "--yes", "--timeout=60s")
     cluster.wait_until_replicated(3)
+    client = cluster.connect(3, timeout=60)
     salvaged_keys = [entry.key for entry in client.list()]
     assert salvaged_keys
     for key in salvaged_keys:
@@ -396,14 +416,15 @@ def test_rebuild_from_an_outdated_file_reports_the_loss(start_cluster):
         assert client.put(key, b"value") > new_blobs[key][0]
 
 
-def test_rebuild_keeps_shards_whose_replicas_are_all_saved(start_cluster):
+def test_forced_repair_keeps_shards_whose_replicas_are_all_saved(start_cluster):
     cluster = start_cluster(node_count=3, settings=SETTINGS | {"protocol.rebalance_delay": "600s"})
     blobs = store_blobs(cluster.connect())
-    cluster.kill_nodes(*cluster.add_nodes(3))
-    cluster.terminate_nodes(0, 1, 2)
-    assert "accept-data-loss" not in rebuild_etcd(cluster)
-    cluster.restart_nodes(0, 1, 2)
-    check_blobs(cluster.connect(timeout=60), blobs)
+    crashed_indices = cluster.add_nodes(3)
+    wait_until(lambda: cluster.get_status()["quorum"]["voter_count"] == 6, "six voters")
+    stop_without_etcd(cluster, crashed_indices)
+    start_on_emptied_etcd(cluster, [0, 1, 2])
+    force_repair(cluster, absent_indices=crashed_indices)
+    check_salvage(cluster, 0, blobs)
 
 
 def test_start_ignores_another_cluster_at_the_address_of_a_drained_node(start_cluster, start_daemon):
@@ -416,18 +437,3 @@ def test_start_ignores_another_cluster_at_the_address_of_a_drained_node(start_cl
     for daemon in [start_daemon(cluster.get_node(index)["config"]) for index in range(3)]:
         daemon.wait_until_serving()
     check_blobs(cluster.connect(timeout=60), blobs)
-
-
-def test_copies_of_saved_files_start_a_separate_cluster(start_cluster, start_daemon):
-    cluster, separate_cluster = start_cluster(node_count=3), start_cluster(node_count=3)
-    blobs = store_blobs(cluster.connect(), blob_count=10)
-    separate_cluster.kill_nodes(0, 1, 2)
-    cluster.terminate_nodes(0, 1, 2)
-    for index in range(3):
-        shutil.copy(get_saved_file(cluster, index), get_saved_file(separate_cluster, index))
-    cluster.restart_nodes(0, 1, 2)
-    cluster.wait_until_ready()
-    rebuild_etcd(separate_cluster)
-    for daemon in [start_daemon(separate_cluster.get_node(index)["config"]) for index in range(3)]:
-        daemon.wait_until_serving()
-    check_blobs(separate_cluster.connect(timeout=60), blobs)

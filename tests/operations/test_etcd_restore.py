@@ -1,22 +1,27 @@
-"""An etcd that has lost transactions destroys no blob, and --restore-records returns the cluster to service."""
+"""An etcd that has lost transactions destroys no blob, and `coblob repair-etcd` returns the cluster to service."""
 
 import pytest
 
 import coblob
-from support.daemon import check_blobs, get_saved_file, read_saved_files, store_blobs
+from support.daemon import check_blobs, get_saved_file, read_saved_files, remove_last_records, store_blobs
 from support.daemon_process import write_extra_config
 from support.etcd import Etcd
+from support.load import CheckedLoad
 from support.polling import wait_until
-from support.rebuild import run_record_command
+from support.repair import (
+    check_repair_needs_force,
+    check_salvage,
+    check_unavailable,
+    check_waits_for_repair,
+    force_repair,
+    repair_etcd,
+    run_repair,
+    start_on_emptied_etcd,
+)
 
 # A drain cannot progress without etcd.
 SETTINGS = {"protocol.drain_timeout": "1s", "protocol.rebalance_delay": "100ms"}
 DELETED_KEYS = ["blobs/10", "blobs/11"]
-
-
-def check_failure(result):
-    assert result.returncode == 1, result.stdout + result.stderr
-    return result.stderr
 
 
 class RestoreScenario:
@@ -75,9 +80,7 @@ class RestoreScenario:
         def get_problems():
             return [self.cluster.get_status(index).get("record_problem", "") for index in self.indices]
 
-        wait_until(
-            lambda: all("restore-records" in problem for problem in get_problems()), "all nodes to name the cause"
-        )
+        wait_until(lambda: all("repair-etcd" in problem for problem in get_problems()), "all nodes to name the cause")
         assert all("etcd" in problem for problem in get_problems())
         for index in self.indices:
             assert "status 503" in self.cluster.run_dev("fetch", f"--node={index}", "/ready", check=False).stderr
@@ -99,19 +102,7 @@ class RestoreScenario:
             self._last_versions[key] = client.delete(key)
             del self.blobs[key]
 
-    def export_records(self, indices):
-        files = read_saved_files(self.cluster, indices)
-        paths = [self._directory / f"node{index}.records" for index in indices]
-        for index, path in zip(indices, paths, strict=True):
-            run_record_command(self.cluster, index, "--export-records", path)
-        assert read_saved_files(self.cluster, indices) == files
-        return paths
-
-    def restore_records(self, *arguments, **options):
-        return run_record_command(self.cluster, 0, "--restore-records", *arguments, **options)
-
     def check_return_to_service(self):
-        self.cluster.restart_nodes(*self.indices)
         self.cluster.wait_until_ready()
         self.check_blobs()
         self.cluster.wait_until_replicated()
@@ -120,9 +111,7 @@ class RestoreScenario:
         assert {self.cluster.get_status(index)["record_problem"] for index in self.indices} == {""}
 
     def check_documented_recovery(self):
-        paths = self.export_records(self.indices)
-        self.etcd.delete_keys()
-        self.restore_records(*paths)
+        repair_etcd(self.cluster)
         self.check_return_to_service()
 
 
@@ -137,30 +126,34 @@ def test_running_nodes_keep_serving_and_recover(start_cluster, start_daemon, tmp
     scenario.check_blobs()
     scenario.overwrite_blobs()
 
-    # An etcd without records does not tell a new daemon where the running nodes are.
-    if regression not in ("deleted_prefix", "new_member"):
-        assert "etcd" in start_daemon(write_extra_config(cluster, "extra")).wait_for_refusal()
-    scenario.check_blobs(1)
+    daemon = start_daemon(write_extra_config(cluster, "extra"))
+    daemon.wait_for_wait_reason("")
+    with coblob.connect(daemon.socket) as client:
+        check_unavailable(client, "blobs/3")
+        scenario.check_blobs(1)
 
-    cluster.terminate_nodes(*scenario.indices)
-    scenario.check_documented_recovery()
+        with CheckedLoad([cluster.connect(index) for index in scenario.indices]) as load:
+            scenario.check_documented_recovery()
+            load.wait_for_writes()
+        daemon.wait_until_serving()
+        check_blobs(client, scenario.blobs)
 
 
 @pytest.mark.parametrize(
     "regression", ["backup", "backup_with_bumped_revision", "imported_keys", "deleted_shard_records", "new_member"]
 )
-def test_stopped_nodes_keep_their_files_and_recover(start_cluster, start_daemon, tmp_path, regression):
+def test_stopped_nodes_keep_their_files_and_recover(start_cluster, tmp_path, regression):
     scenario = RestoreScenario(start_cluster, tmp_path)
     cluster = scenario.cluster
     cluster.terminate_nodes(*scenario.indices)
     files = read_saved_files(cluster, scenario.indices)
     scenario.regress_etcd(regression)
 
-    for daemon in [start_daemon(cluster.get_node(index)["config"]) for index in scenario.indices]:
-        error = daemon.wait_for_refusal()
-        assert "etcd" in error
-        assert "restore-records" in error
+    cluster.restart_nodes(*scenario.indices)
+    check_waits_for_repair(cluster, scenario.indices)
+    cluster.terminate_nodes(*scenario.indices)
     assert read_saved_files(cluster, scenario.indices) == files
+    cluster.restart_nodes(*scenario.indices)
     scenario.check_documented_recovery()
 
 
@@ -169,14 +162,14 @@ def test_new_cluster_on_an_emptied_etcd_does_not_harm_the_running_nodes(start_cl
     scenario.regress_etcd("new_member")
     # They get the IDs, and may get the names, of the running nodes.
     daemons = [start_daemon(write_extra_config(scenario.cluster, f"node{index}")) for index in scenario.indices]
-    for daemon in daemons:
-        daemon.wait_until_decided()
+    daemons[0].run_cli("create", "--timeout=60")
     scenario.wait_for_record_problems()
     scenario.overwrite_blobs()
     scenario.check_blobs(1)
     scenario.cluster.terminate_nodes(*scenario.indices)
     for daemon in daemons:
         daemon.kill_process()
+    scenario.cluster.restart_nodes(*scenario.indices)
     scenario.check_documented_recovery()
 
 
@@ -197,69 +190,81 @@ def test_nodes_use_etcd_again_when_its_current_data_returns(start_cluster, tmp_p
     scenario.check_blobs(1)
 
 
-def test_restore_needs_no_file_of_a_drained_node(start_cluster, tmp_path):
+def test_repair_needs_no_file_of_a_drained_node(start_cluster, tmp_path):
     scenario = RestoreScenario(start_cluster, tmp_path, node_count=4)
     scenario.cluster.terminate_nodes(3)
     assert not get_saved_file(scenario.cluster, 3).exists()
     wait_until(lambda: scenario.cluster.get_status()["node_count"] == 3, "node 0 to learn of the stop")
     scenario.cluster.terminate_nodes(0, 1, 2)
     scenario.regress_etcd("new_member")
-    scenario.restore_records(*scenario.export_records(range(3)))
+    scenario.cluster.restart_nodes(0, 1, 2)
+    repair_etcd(scenario.cluster)
+    scenario.cluster.restart_nodes(3)
     scenario.check_return_to_service()
 
 
-def test_restore_needs_an_empty_prefix_and_every_node(start_cluster, tmp_path):
+def test_repair_needs_the_files_of_over_three_quarters_of_the_voters(start_cluster, tmp_path):
     scenario = RestoreScenario(start_cluster, tmp_path, node_count=5)
     cluster, etcd = scenario.cluster, scenario.etcd
+    items = etcd.read_items("log_location")
+    assert "needs no repair" in repair_etcd(cluster)
+    assert etcd.read_items("log_location") == items
     cluster.terminate_nodes(*scenario.indices)
-    paths = scenario.export_records(scenario.indices)
-    items = etcd.read_items()
-    check_failure(scenario.restore_records(*paths, check=False))
-    assert etcd.read_items() == items
 
-    etcd.delete_keys()
-    error = check_failure(scenario.restore_records(*paths[:3], check=False))
-    assert "node3" in error
-    assert "node4" in error
-    error = check_failure(scenario.restore_records(*paths[:3], "--destroyed", "node3", check=False))
-    assert "node4" in error
-    truncated_path = tmp_path / "truncated.records"
-    truncated_path.write_bytes(paths[4].read_bytes()[:-9])
-    assert truncated_path.name in check_failure(scenario.restore_records(*paths[:4], truncated_path, check=False))
-    assert etcd.read_items() == {}
+    start_on_emptied_etcd(cluster, [0, 1, 2])
+    assert "Not answering: node3, node4" in check_repair_needs_force(cluster)
+    assert "no node with the name" in run_repair(cluster, 0, "--force", "misspelled").stderr
+    saved_file = get_saved_file(cluster, 4)
+    saved_file.write_bytes(saved_file.read_bytes()[:-9])
+    cluster.restart_nodes(4)
+    assert "Without a log: node4" in check_repair_needs_force(cluster)
+    assert etcd.read_record("cluster") is None
 
+    cluster.restart_nodes(3)
+    scenario.check_documented_recovery()
+
+
+def test_forced_repair_with_two_lost_disks_keeps_every_value(start_cluster, tmp_path):
+    scenario = RestoreScenario(start_cluster, tmp_path, node_count=5)
+    cluster = scenario.cluster
+    cluster.terminate_nodes(*scenario.indices)
     for index in (3, 4):
-        get_saved_file(cluster, index).unlink()
-    scenario.restore_records(*paths[:3], "--destroyed", "node3", "node4")
-    scenario.check_return_to_service()
+        get_saved_file(cluster, index).unlink(missing_ok=True)
+    start_on_emptied_etcd(cluster, [0, 1, 2])
+    force_repair(cluster, absent_indices=[3, 4])
+    check_salvage(cluster, 0, scenario.blobs)
+    assert cluster.connect().get_many(DELETED_KEYS) == [None] * len(DELETED_KEYS)
+    scenario.overwrite_blobs()
 
 
-def test_restore_refuses_the_records_of_two_clusters(start_cluster, tmp_path):
-    paths = []
-    for cluster_index in range(2):
-        cluster = start_cluster(node_count=3)
-        cluster.terminate_nodes(0, 1, 2)
-        for index in range(3):
-            paths.append(tmp_path / f"{cluster_index}-{index}.records")
-            run_record_command(cluster, index, "--export-records", paths[-1])
-    Etcd(cluster).delete_keys()
-    result = run_record_command(cluster, 0, "--restore-records", paths[0], *paths[4:], check=False)
-    assert "cluster" in check_failure(result)
-    assert Etcd(cluster).read_items() == {}
+def test_repair_does_not_count_the_file_of_another_cluster(start_cluster):
+    cluster, other_cluster = start_cluster(node_count=3), start_cluster(node_count=3)
+    for stopped_cluster in (cluster, other_cluster):
+        stopped_cluster.terminate_nodes(0, 1, 2)
+    get_saved_file(cluster, 0).write_bytes(get_saved_file(other_cluster, 0).read_bytes())
+    start_on_emptied_etcd(cluster, [0, 1, 2])
+    for index in (0, 1):
+        check_repair_needs_force(cluster, index)
+    assert Etcd(cluster).read_record("cluster") is None
 
 
-def test_export_never_changes_the_saved_file(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=3)
-    store_blobs(cluster.connect())
+def test_nodes_without_files_report_no_absence_after_etcd_was_emptied(start_cluster):
+    cluster = start_cluster(node_count=3, settings={"protocol.rebalance_delay": "600s"})
+    cluster.connect().put("key", b"value", timeout=60)
+    blank_indices = cluster.add_nodes(3)
+    for index in blank_indices:  # A node that stops before it has joined saves a file.
+        assert cluster.connect(index).get("key", timeout=60) == b"value"
+    cluster.terminate_nodes(*blank_indices)
     cluster.terminate_nodes(0, 1, 2)
-    saved_file = get_saved_file(cluster, 0)
-    contents = saved_file.read_bytes()
-    check_failure(run_record_command(cluster, 0, "--export-records", saved_file, check=False))
-    assert saved_file.read_bytes() == contents
+    remove_last_records(cluster, *blank_indices)
+    start_on_emptied_etcd(cluster, blank_indices)
+    client = cluster.connect(blank_indices[0])
+    check_unavailable(client, "key", timeout=30)
 
-    saved_file.write_bytes(contents[:-1])
-    check_failure(run_record_command(cluster, 0, "--export-records", tmp_path / "records", check=False))
-    assert contents[:-1] in [path.read_bytes() for path in saved_file.parent.glob("replicas.bin*")]
+    cluster.restart_nodes(0, 1, 2)
+    check_waits_for_repair(cluster, range(3))
+    repair_etcd(cluster, blank_indices[0])
+    assert client.get("key", timeout=60) == b"value"
 
 
 @pytest.mark.parametrize("key", ["node_counter", "metadata/cluster", "metadata/nodes/"])
@@ -270,14 +275,17 @@ def test_new_node_gives_no_wrong_answer_after_some_keys_are_deleted(start_cluste
     Etcd(cluster).delete_keys(key)
 
     daemon = start_daemon(write_extra_config(cluster, "extra"))
-    if daemon.wait_until_decided():
-        new_status = daemon.get_status()
-        assert new_status["id"] > max(node["id"] for node in status["nodes"])
-        assert new_status["cluster_id"] == status["cluster_id"]
-        assert new_status["lost_shard_count"] == 0
-        with coblob.connect(daemon.socket) as client:
-            check_blobs(client, blobs)
-    else:
-        assert "etcd" in daemon.wait_for_refusal()
+    wait_until(
+        lambda: (new_status := daemon.get_status()) and (new_status["is_ready"] or "etcd" in new_status["wait_reason"]),
+        "the daemon to join or to name etcd",
+    )
     for index in range(3):
         check_blobs(cluster.connect(index), blobs)
+    repair_etcd(cluster)
+    daemon.wait_until_serving()
+    new_status = daemon.get_status()
+    assert new_status["id"] > max(node["id"] for node in status["nodes"])
+    assert new_status["cluster_id"] == status["cluster_id"]
+    assert new_status["lost_shard_count"] == 0
+    with coblob.connect(daemon.socket) as client:
+        check_blobs(client, blobs)

@@ -1,45 +1,54 @@
-"""Nodes that took over a shard on a restored etcd exit when they learn of the lost records."""
+"""No record that nodes store on a restored etcd takes effect. They serve no old value, and return to the majority."""
 
 import contextlib
 
 import pytest
 
+import coblob
 from support.daemon import wait_for_log
 from support.daemon_process import write_extra_config
 from support.etcd import Etcd
 from support.forked_cluster import (
+    attempt_fork,
     replace_etcd_data,
     restore_etcd_after_full_stop,
     restore_etcd_during_partition,
-    start_fork,
 )
-from support.polling import wait_until
-
-
-def check_forked_nodes_exit(cluster, indices):
-    for index in indices:
-        assert cluster.wait_for_exit_code(index) == 1
-        assert "has followed an etcd that was restored" in cluster.read_log(index)
-
-
-def check_refusals_add_no_key(cluster, start_daemon, indices):
-    keys = set(Etcd(cluster).read_items())
-    for index in indices:
-        error = start_daemon(cluster.get_node(index)["config"]).wait_for_refusal()
-        assert set(Etcd(cluster).read_items()) == keys
-        assert "out of node.state_directory" in error
+from support.repair import check_unavailable, check_waits_for_repair, format_names, repair_etcd, restart_without_voters
 
 
 def check_new_value(cluster, indices):
     for index in indices:
-        assert cluster.connect(index).get("key", timeout=30) == b"new"
+        client = cluster.connect(index, timeout=60)
+        assert client.get("key") == b"new"
+        assert client.get_many(["forked_key"]) == [None]
+
+
+def check_all_nodes_return(cluster):
+    indices = [node["index"] for node in cluster.read_description()["nodes"]]
+    assert cluster.get_running_indices() == indices
+    cluster.wait_until_ready()
+    check_new_value(cluster, indices)
+
+
+def check_no_old_value(cluster, indices):
+    for index in indices:
+        with contextlib.suppress(coblob.UnavailableError, coblob.TimeoutError):
+            assert cluster.connect(index).get("key", timeout=2) == b"new"
+
+
+def test_nodes_that_were_cut_off_since_the_snapshot_serve_no_old_value(start_cluster, tmp_path):
+    cluster, cut_indices, other_indices = restore_etcd_during_partition(start_cluster, tmp_path)
+    cluster.resume_nodes(*cut_indices)
+    check_unavailable(cluster.connect(cut_indices[0]), "key", timeout=30)
+    check_new_value(cluster, other_indices)
 
 
 @pytest.mark.parametrize("is_current_data_back", [False, True])
-def test_nodes_of_the_restored_branch_exit_after_the_partition(start_cluster, tmp_path, is_current_data_back):
+def test_nodes_of_the_restored_branch_return_after_the_partition(start_cluster, tmp_path, is_current_data_back):
     cluster, cut_indices, other_indices = restore_etcd_during_partition(start_cluster, tmp_path)
     cluster.pause_nodes(*other_indices)
-    start_fork(cluster, cut_indices)
+    attempt_fork(cluster, cut_indices)
     # No node reads the records of the other branch from etcd, so only the handshakes decide.
     Etcd(cluster).kill_member()
     cluster.resume_nodes(*other_indices)
@@ -52,21 +61,19 @@ def test_nodes_of_the_restored_branch_exit_after_the_partition(start_cluster, tm
         cluster.resume_nodes(*cut_indices)
 
     cluster.heal_network()
-    check_forked_nodes_exit(cluster, cut_indices)
-    # systemd restarts them.
-    cluster.restart_etcd()
-    for index in cut_indices:
-        with contextlib.suppress(AssertionError):  # The command fails, and reaps the daemon, if that exits at once.
-            cluster.restart_nodes(index)
-        wait_until(lambda index=index: "coblobd: etcd was restored" in cluster.read_log(index), f"node {index} to exit")
+    check_no_old_value(cluster, cut_indices)
     check_new_value(cluster, other_indices)
+    cluster.restart_etcd()
+    if not is_current_data_back:
+        repair_etcd(cluster, other_indices[0])
+    check_all_nodes_return(cluster)
 
 
 @pytest.mark.parametrize("do_forked_nodes_reach_etcd", [False, True])
-def test_forked_nodes_exit_after_the_current_nodes_restart(start_cluster, tmp_path, do_forked_nodes_reach_etcd):
+def test_forked_nodes_return_after_the_current_nodes_restart(start_cluster, tmp_path, do_forked_nodes_reach_etcd):
     cluster, cut_indices, other_indices = restore_etcd_during_partition(start_cluster, tmp_path)
     cluster.terminate_nodes(*other_indices)
-    start_fork(cluster, cut_indices)
+    attempt_fork(cluster, cut_indices)
     Etcd(cluster).kill_member()
     if not do_forked_nodes_reach_etcd:
         cluster.heal_network()
@@ -74,20 +81,20 @@ def test_forked_nodes_exit_after_the_current_nodes_restart(start_cluster, tmp_pa
     replace_etcd_data(cluster, tmp_path / "current")
 
     cluster.restart_nodes(*other_indices)
-    check_forked_nodes_exit(cluster, cut_indices)
     check_new_value(cluster, other_indices)
+    check_no_old_value(cluster, cut_indices)
+    cluster.heal_network()
+    check_all_nodes_return(cluster)
 
 
 def test_current_nodes_that_never_read_the_restored_etcd_outlast_the_fork(start_cluster, tmp_path):
     cluster, cut_indices, other_indices = restore_etcd_during_partition(
         start_cluster, tmp_path, is_restore_observed=False
     )
-    start_fork(cluster, cut_indices)
-    # The new incarnations know no etcd outage, so only a current node can identify the fork.
+    attempt_fork(cluster, cut_indices)
     cluster.terminate_nodes(*cut_indices)
     cluster.restart_nodes(*cut_indices)
-    cluster.connect(cut_indices[0]).put("forked_key", b"second value", timeout=60)
-    cluster.wait_until_replicated(cut_indices[0])
+    check_unavailable(cluster.connect(cut_indices[0]), "key")
     cluster.pause_nodes(*cut_indices)
     Etcd(cluster).kill_member()
     replace_etcd_data(cluster, tmp_path / "current")
@@ -97,12 +104,13 @@ def test_current_nodes_that_never_read_the_restored_etcd_outlast_the_fork(start_
     cluster.heal_network()
     cluster.isolate_nodes(*cut_indices, target="etcd")
     cluster.resume_nodes(*cut_indices)
-    check_forked_nodes_exit(cluster, cut_indices)
-    assert cluster.get_running_indices() == sorted(other_indices)
+    check_no_old_value(cluster, cut_indices)
     check_new_value(cluster, other_indices)
+    cluster.heal_network()
+    check_all_nodes_return(cluster)
 
 
-def test_file_from_a_fork_with_a_slow_clock_stops_no_current_node(
+def test_files_from_a_fork_with_a_slow_clock_stop_no_current_node(
     start_cluster, start_daemon, preload_library, tmp_path
 ):
     cluster, late_indices, other_indices = restore_etcd_after_full_stop(start_cluster, tmp_path)
@@ -113,9 +121,8 @@ def test_file_from_a_fork_with_a_slow_clock_stops_no_current_node(
     ]
     daemons = [start_daemon(path, environment) for path in config_paths]
     for daemon in daemons:
-        daemon.wait_until_serving()
-    # Only a branch with two records of its own can count as the earlier one.
-    cluster.wait_until_replicated(late_indices[0])
+        daemon.wait_for_wait_reason("voters")
+    check_unavailable(cluster.connect(late_indices[0]), "key")
     for daemon in daemons:
         daemon.process.terminate()
     for daemon in daemons:
@@ -124,16 +131,51 @@ def test_file_from_a_fork_with_a_slow_clock_stops_no_current_node(
     cluster.restart_nodes(*other_indices)
     check_new_value(cluster, other_indices)
 
-    check_refusals_add_no_key(cluster, start_daemon, late_indices)
-    check_new_value(cluster, other_indices)
+    cluster.restart_nodes(*late_indices)
+    check_all_nodes_return(cluster)
 
 
-def test_file_of_a_declared_node_stops_no_node_on_the_snapshot(start_cluster, start_daemon, tmp_path):
+def test_files_of_declared_nodes_stop_no_node_on_the_snapshot(start_cluster, tmp_path):
     cluster, late_indices, other_indices = restore_etcd_after_full_stop(start_cluster, tmp_path)
     cluster.restart_nodes(*late_indices)
-    client = cluster.connect(late_indices[0])
-    value = bytes(client.get("key", timeout=30))
-    cluster.run_cli(late_indices[0], "declare-destroyed", *(f"node{index}" for index in other_indices), "--yes")
+    cluster.run_cli(late_indices[0], "declare-destroyed", *format_names(other_indices), "--force", "--timeout=60")
+    client = cluster.connect(late_indices[0], timeout=30)
+    value = bytes(client.get("key"))
 
-    check_refusals_add_no_key(cluster, start_daemon, other_indices)
-    assert client.get("key", linearizable=True, timeout=30) == value
+    records = Etcd(cluster).read_items("metadata/nodes/")
+    cluster.restart_nodes(*other_indices)
+    check_waits_for_repair(cluster, other_indices)
+    assert Etcd(cluster).read_items("metadata/nodes/") == records
+    assert client.get("key", linearizable=True) == value
+
+
+@pytest.mark.parametrize("does_current_node_start", [False, True])
+def test_nodes_that_were_stopped_since_the_snapshot_serve_no_old_value(
+    start_cluster, tmp_path, does_current_node_start
+):
+    cluster, late_indices, other_indices = restore_etcd_after_full_stop(start_cluster, tmp_path)
+    cluster.restart_nodes(*late_indices)
+    if does_current_node_start:
+        cluster.restart_nodes(other_indices[0])
+        check_waits_for_repair(cluster, other_indices[:1], "etcd was restored")
+    check_unavailable(cluster.connect(late_indices[0]), "key", timeout=30)
+
+    cluster.restart_nodes(*other_indices[does_current_node_start:])
+    check_waits_for_repair(cluster, other_indices)
+    repair_etcd(cluster, other_indices[0])
+    check_all_nodes_return(cluster)
+
+
+def test_snapshot_from_before_two_new_nodes_causes_no_old_value(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=3, settings={"cluster.shard_count": 1, "protocol.drain_timeout": "1s"})
+    etcd = Etcd(cluster)
+    cluster.connect().put("key", b"old", timeout=60)
+    cluster.terminate_nodes(0, 1, 2)
+    etcd.back_up_data(tmp_path / "snapshot")
+    restart_without_voters(cluster, [2], absent_indices=[0, 1])
+    new_indices = cluster.add_nodes(2)
+    cluster.connect(2).put("key", b"new", timeout=60)
+    cluster.kill_nodes(2, *new_indices)
+    etcd.restore_data(tmp_path / "snapshot")
+    cluster.restart_nodes(0, 1)
+    check_unavailable(cluster.connect(), "key", timeout=30)

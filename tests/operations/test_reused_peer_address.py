@@ -1,12 +1,13 @@
-"""A start ignores another cluster at the address of a former node, but not its own cluster on another etcd."""
+"""A start ignores another cluster at the address of a former node, and serves nothing from an etcd that was replaced."""
 
 import pytest
 
+from support.daemon import check_blobs, store_blobs
 from support.daemon_process import copy_config, read_settings, write_extra_config
 from support.etcd import Etcd
 from support.placement import Placement
 from support.polling import wait_until
-from support.rebuild import export_all_records, run_record_command
+from support.repair import check_unavailable
 
 
 def test_start_ignores_another_cluster_at_the_address_of_a_crashed_node(start_cluster, start_daemon):
@@ -18,31 +19,41 @@ def test_start_ignores_another_cluster_at_the_address_of_a_crashed_node(start_cl
         "node 3 to be replaced in all shards",
     )
     cluster.wait_until_replicated()
+    wait_until(lambda: cluster.get_status()["quorum"]["voter_count"] == 3, "the expulsion of node 3")
     settings = {"peer.listen": cluster.get_node(3)["peer_address"]}
     start_daemon(write_extra_config(other_cluster, "extra", settings)).wait_until_serving()
     cluster.terminate_nodes(0, 1, 2)
 
     # No node of its own cluster runs, and so none can answer a probe first.
-    start_daemon(cluster.get_node(0)["config"]).wait_until_serving()
+    cluster.restart_nodes(0)
+    wait_until(lambda: cluster.get_status()["missing_voters"], "node 0 to register")
+    cluster.restart_nodes(1, 2)
+    assert cluster.connect().get("key", timeout=60) == b"value"
 
 
 @pytest.mark.parametrize("is_stop_recorded", [False, True])
-def test_node_refuses_the_old_etcd_beside_the_rebuilt_cluster(start_cluster, start_daemon, is_stop_recorded):
-    cluster = start_cluster(node_count=3, settings={"protocol.drain_timeout": "1s"})
+def test_node_serves_nothing_from_the_old_etcd_beside_the_repaired_cluster(
+    start_cluster, start_daemon, is_stop_recorded
+):
+    cluster = start_cluster(node_count=5, settings={"protocol.drain_timeout": "1s"})
+    store_blobs(cluster.connect(), seed=1, blob_count=10)
     other_cluster = start_cluster(node_count=3)
     other_cluster.kill_nodes(0, 1, 2)
     Etcd(other_cluster).delete_keys()
     if not is_stop_recorded:
         Etcd(cluster).kill_member()
-    cluster.terminate_nodes(0, 1, 2)
+    cluster.terminate_nodes(*range(5))
     if not is_stop_recorded:
         Etcd(cluster).restart_member()
-    run_record_command(other_cluster, 0, "--restore-records", *export_all_records(cluster))
     settings = {"etcd.endpoints": read_settings(other_cluster.get_node(0)["config"])["etcd.endpoints"]}
-    start_daemon(copy_config(cluster, 0, settings)).wait_until_serving()
+    daemons = [start_daemon(copy_config(cluster, index, settings)) for index in range(4)]
+    for daemon in daemons:
+        daemon.wait_for_wait_reason("repair-etcd")
+    daemons[0].run_cli("repair-etcd", "--timeout=60")
+    blobs = store_blobs(cluster.connect(timeout=60), seed=2, blob_count=10)
 
-    error = start_daemon(cluster.get_node(1)["config"]).wait_for_refusal()
-    assert f"node 'node0' at {cluster.get_node(0)['peer_address']}" in error
-    for cause in ("a separate cluster", "correct etcd.endpoints", "etcd was emptied, rebuilt"):
-        assert cause in error
-    start_daemon(copy_config(cluster, 1, settings)).wait_until_serving()
+    cluster.restart_nodes(4)
+    check_unavailable(cluster.connect(4), "blobs/3", timeout=8)
+    cluster.terminate_nodes(4)
+    start_daemon(copy_config(cluster, 4, settings)).wait_until_serving()
+    check_blobs(cluster.connect(4, timeout=60), blobs)

@@ -6,17 +6,17 @@ from pathlib import Path
 
 from fault_schedule import FaultSchedule
 
-from support.commands import BINARY_DIRECTORY, run_command
 from support.daemon_process import DaemonProcess, write_extra_config
 from support.etcd import Etcd
 from support.polling import wait_until
+from support.repair import repair_etcd
 
 MISTAKES = [
     "start_duplicate",
     "replace_paused_node",
     "replace_paused_shard",
-    "rebuild_restored_etcd",
-    "rebuild_erased_etcd",
+    "repair_restored_etcd",
+    "repair_erased_etcd",
     "corrupt_record",
     "accept_loss_of_silent_nodes",
     "declare_running_node",
@@ -67,40 +67,24 @@ class MistakeSchedule(FaultSchedule):
     def wait_for_record_problems(self):
         wait_until(lambda: all(self.cluster.get_status(node)["record_problem"] for node in self.nodes), "the problem")
 
-    def run_record_command(self, node, *arguments):
-        run_command(BINARY_DIRECTORY / "coblobd", "--config", self.cluster.get_node(node)["config"], *arguments)
-
-    def rebuild_etcd(self):
+    def repair_etcd(self):
         """Follow docs/operations.md."""
         self.wait_for_record_problems()
         self.hold_fault()
-        self.cluster.terminate_nodes(*self.nodes)
-        with tempfile.TemporaryDirectory() as directory:
-            paths = [Path(directory, f"{node}.records") for node in self.nodes]
-            for node, path in zip(self.nodes, paths, strict=True):
-                self.run_record_command(node, "--export-records", path)
-            Etcd(self.cluster).delete_keys()
-            self.run_record_command(0, "--restore-records", *paths)
-        self.cluster.restart_nodes(*self.nodes)
+        repair_etcd(self.cluster, self.nodes[0])
         return self.nodes[:]
 
-    def wait_until_spread(self):
-        """A node without replicas saves no file from which to export records."""
-        wait_until(lambda: all(node["replica_count"] > 1 for node in self.cluster.get_status()["nodes"]), "rebalancing")
-
-    def rebuild_restored_etcd(self):
+    def repair_restored_etcd(self):
         with tempfile.TemporaryDirectory() as directory:
             Etcd(self.cluster).back_up_data(Path(directory, "backup"))
             self.kill_one()
             self.cluster.wait_until_ready()
-            self.wait_until_spread()
             Etcd(self.cluster).restore_data(Path(directory, "backup"))
-        return self.rebuild_etcd()
+        return self.repair_etcd()
 
-    def rebuild_erased_etcd(self):
-        self.wait_until_spread()
+    def repair_erased_etcd(self):
         Etcd(self.cluster).delete_keys()
-        return self.rebuild_etcd()
+        return self.repair_etcd()
 
     def corrupt_record(self):
         etcd = Etcd(self.cluster)

@@ -92,6 +92,17 @@ class DaemonProcess:
     def wait_until_serving(self):
         assert self.wait_until_decided(), f"the daemon exited with {self.process.returncode}:\n{self.read_log()}"
 
+    def wait_for_wait_reason(self, text):
+        """Wait until the daemon names text as the reason why it has not joined, and return that reason."""
+
+        def find_reason():
+            assert self.process.poll() is None, self.read_log()
+            status = self.get_status() if self.socket.exists() else None
+            assert not status or status["phase"] == "starting", self.read_log()
+            return status and text in status["wait_reason"] and status["wait_reason"]
+
+        return wait_until(find_reason, f"the daemon to name {text!r} as the reason for its wait")
+
     def wait_for_refusal(self):
         """Wait until the daemon has exited with code 1 without joining the cluster, and return its error message."""
         assert not self.wait_until_decided(), f"the daemon joined the cluster:\n{self.read_log()}"

@@ -56,6 +56,10 @@ class Etcd:
     def read_value(self, key):
         return self.read_items(key)[key].value
 
+    def read_record(self, key):
+        """Return a record such as "cluster", also from the prefix to which a repair has moved it, or None."""
+        return next((item.value for name, item in self.read_items().items() if name.endswith(f"metadata/{key}")), None)
+
     def put_value(self, key, value):
         self._post_request("kv/put", {"key": encode_base64(KEY_PREFIX + key), "value": encode_base64(value)})
 

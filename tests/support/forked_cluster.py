@@ -3,12 +3,16 @@
 import shutil
 import time
 
+import pytest
+
+import coblob
 from support.etcd import Etcd
 from support.placement import Placement
 from support.polling import wait_until
+from support.repair import check_unavailable, wait_for_readiness_failure
 
-# Twice the mean poll interval of six nodes. A shorter interval between two reads is no outage.
-MIN_OUTAGE_SECONDS = 3
+# Twice the mean poll interval of seven nodes. A shorter interval between two reads is no outage.
+MIN_OUTAGE_SECONDS = 3.5
 
 
 def replace_etcd_data(cluster, source_directory):
@@ -25,12 +29,12 @@ def restore_etcd_during_partition(start_cluster, backup_directory, is_restore_ob
     etcd has the snapshot from before that write. Its current data is in backup_directory / "current". The first nodes
     are paused. The others refuse etcd if is_restore_observed, and have otherwise been paused since before the restore.
     """
-    cluster = start_cluster(node_count=6, settings={"cluster.shard_count": 1}, namespaces=True)
+    cluster = start_cluster(node_count=7, settings={"cluster.shard_count": 1}, namespaces=True)
     cluster.connect().put("key", b"old", timeout=60)
     member_indices = Placement(cluster.get_status()).shard_members[0]
-    spare_indices = sorted(set(range(6)) - set(member_indices))
+    spare_indices = sorted(set(range(7)) - set(member_indices))
     cut_indices = [member_indices[2], *spare_indices[:2]]
-    other_indices = [*member_indices[:2], spare_indices[2]]
+    other_indices = [*member_indices[:2], *spare_indices[2:]]
     etcd = Etcd(cluster)
     etcd.kill_member()
     [data_directory] = cluster.directory.glob("data-*/etcd0")
@@ -54,22 +58,28 @@ def restore_etcd_during_partition(start_cluster, backup_directory, is_restore_ob
     return cluster, cut_indices, other_indices
 
 
-def start_fork(cluster, cut_indices):
-    """Let the paused nodes take over the shard."""
+def attempt_fork(cluster, cut_indices):
+    """Let the paused nodes, of which one restarts, append to the restored etcd. They must serve nothing."""
     cluster.resume_nodes(*cut_indices)
-    cluster.connect(cut_indices[0]).put("forked_key", b"value", timeout=60)
-    cluster.wait_until_replicated(cut_indices[0])
+    cluster.terminate_nodes(cut_indices[-1])
+    cluster.restart_nodes(cut_indices[-1])
+    wait_for_readiness_failure(cluster, cut_indices[-1], "voters")
+    client = cluster.connect(cut_indices[0])
+    with pytest.raises((coblob.UnavailableError, coblob.OutcomeUnknownError)):
+        client.put("forked_key", b"value", timeout=8)
+    check_unavailable(client, "key", timeout=1)
 
 
 def restore_etcd_after_full_stop(start_cluster, backup_directory):
     """Like restore_etcd_during_partition, but all nodes are stopped, the first two since the snapshot."""
-    cluster = start_cluster(node_count=5, settings={"cluster.shard_count": 1, "protocol.drain_timeout": "1s"})
+    # The other seven are over three quarters of the voters.
+    cluster = start_cluster(node_count=9, settings={"cluster.shard_count": 1, "protocol.drain_timeout": "1s"})
     etcd = Etcd(cluster)
     cluster.connect().put("key", b"old", timeout=60)
     late_indices = Placement(cluster.get_status()).shard_members[0][:2]
-    other_indices = sorted(set(range(5)) - set(late_indices))
+    other_indices = sorted(set(range(9)) - set(late_indices))
     etcd.kill_member()
-    cluster.terminate_nodes(*range(5))
+    cluster.terminate_nodes(*range(9))
     etcd.restart_member()
     etcd.back_up_data(backup_directory / "snapshot")
     cluster.restart_nodes(*other_indices)

@@ -14,7 +14,7 @@ from support.daemon import get_last_record_file, get_saved_file, remove_last_rec
 from support.etcd import Etcd, Item
 from support.placement import Placement, get_required_distance, wait_until_spread
 from support.polling import wait_until
-from support.repair import restart_on_emptied_etcd
+from support.repair import restart_and_repair
 
 GOLDEN_DIRECTORY = Path(__file__).parent / "golden"
 DATA_SETS = sorted(str(path.parent.relative_to(GOLDEN_DIRECTORY)) for path in GOLDEN_DIRECTORY.glob("*/*/cluster.json"))
@@ -134,7 +134,7 @@ def test_values_and_versions_are_intact(start_cluster, preload_library, data_set
 def test_upgraded_cluster_survives_a_repair_of_etcd(start_cluster, preload_library, data_set):
     upgrade = UpgradedCluster(start_cluster, preload_library, data_set, downtime_seconds=600)
     upgrade.cluster.terminate_nodes(*upgrade.indices)
-    restart_on_emptied_etcd(upgrade.cluster, upgrade.indices, upgrade.environment)
+    restart_and_repair(upgrade.cluster, upgrade.indices, upgrade.environment)
     upgrade.check_blobs(0)
 
 

@@ -13,7 +13,7 @@ from support.daemon import check_blobs, get_saved_file
 from support.daemon_process import write_extra_config
 from support.etcd import Etcd
 from support.polling import wait_until
-from support.repair import restart_on_emptied_etcd
+from support.repair import restart_and_repair
 
 PREVIOUS_PEER_VERSION = 5
 PEER_VERSION = 6
@@ -92,7 +92,7 @@ def test_upgrade_by_a_full_stop_keeps_the_blobs_also_through_a_repair(start_clus
     cluster.restart_nodes(*indices)
     check_blobs(cluster.connect(timeout=60), blobs)
     cluster.terminate_nodes(*indices)
-    restart_on_emptied_etcd(cluster, indices)
+    restart_and_repair(cluster, indices)
     check_blobs(cluster.connect(indices[-1], timeout=60), blobs)
 
 

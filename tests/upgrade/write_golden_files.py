@@ -21,7 +21,7 @@ from support.daemon import get_last_record_file, get_saved_file
 from support.etcd import Etcd
 from support.placement import Placement
 from support.polling import wait_until
-from support.repair import restart_on_emptied_etcd
+from support.repair import restart_and_repair
 
 YEAR_SECONDS = 365 * 24 * 3600
 TTL_CHOICES = [None, None, 1800, 50 * YEAR_SECONDS]
@@ -236,7 +236,7 @@ def write_stop_after_recovery(cluster, output_directory):
     recorder.write_unusual_blobs()
 
     cluster.terminate_nodes(*range(6))
-    restart_on_emptied_etcd(cluster, range(6))
+    restart_and_repair(cluster, range(6))
     recorder.wait_until_recovered()
     recorder.write_generation()
     cluster.kill_nodes(5)

@@ -1,17 +1,15 @@
-"""Members that are cut off from etcd and all other nodes cannot learn that they were declared destroyed."""
-
-import contextlib
+"""Members that are cut off cannot learn that they were declared destroyed, but stop serving before the loss is accepted."""
 
 import pytest
 
 import coblob
 from support.placement import Placement
 from support.polling import wait_until
+from support.repair import check_unavailable
 
 NODE_COUNT = 7
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="declared nodes serve their shard until they reach etcd")
 def test_accepted_loss_after_a_false_declaration_causes_no_stale_read(start_cluster):
     cluster = start_cluster(node_count=NODE_COUNT, settings={"cluster.shard_count": 1}, namespaces=True)
     cluster.connect().put("key", b"old", timeout=60)
@@ -25,5 +23,7 @@ def test_accepted_loss_after_a_false_declaration_causes_no_stale_read(start_clus
     cluster.run_cli(writer_index, "accept-data-loss", "--yes", "--timeout=60s")
 
     cluster.connect(writer_index).put("key", b"new", timeout=60)
-    with contextlib.suppress(coblob.UnavailableError):
-        assert cluster.connect(member_indices[0]).get("key", timeout=30) == b"new"
+    client = cluster.connect(member_indices[0])
+    check_unavailable(client, "key", timeout=30)
+    with pytest.raises((coblob.UnavailableError, coblob.OutcomeUnknownError)):
+        client.put("key", b"lost", timeout=3)
