@@ -59,10 +59,10 @@ std::string find_wait_reason(const Context& context, const Registration& registr
   if (context.has_joined && quorum.has_quorum_lease) return "";
   if (context.has_joined && !quorum.is_voter) return "this node is not a voter, and waits for its readmission";
   if (context.has_joined) return describe_missing_quorum(quorum);
-  if (const std::string obstacle = registration.describe_obstacle(); !obstacle.empty()) return "starting: " + obstacle;
-  if (!registration.is_registered()) return "starting: waiting for etcd";
-  if (context.log.get_cluster_id() != 0) return "starting: " + describe_missing_quorum(quorum);
-  return absl::StrCat("starting: ", describe_registrations(context),
+  if (std::string obstacle = registration.describe_obstacle(); !obstacle.empty()) return obstacle;
+  if (!registration.is_registered()) return "waiting for etcd";
+  if (context.log.get_cluster_id() != 0) return describe_missing_quorum(quorum);
+  return absl::StrCat(describe_registrations(context),
                       ", and etcd holds no cluster. For a new one, run `coblob create`. If etcd has lost its data, run "
                       "`coblob repair-etcd` on a node that has the record log");
 }

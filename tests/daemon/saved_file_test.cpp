@@ -91,7 +91,7 @@ TEST_F(SavedFileTest, RejectsAReferenceToAMissingValue) {
 TEST_F(SavedFileTest, EncodingChangesOnlyWithTheFormatVersion) {
   const std::string bytes = save_sample_file();
   const std::optional<uint64_t> checksum = decode_object<uint64_t>(as_byte_span(bytes).last(sizeof(uint64_t)));
-  EXPECT_EQ(std::pair(kSavedFileVersion, checksum.value()), std::pair(3U, uint64_t{4484802883377827856U}));
+  EXPECT_EQ(std::pair(kSavedFileVersion, checksum.value()), std::pair(4U, uint64_t{4936420143042046922U}));
 }
 
 TEST_F(SavedFileTest, DetectsEveryFlippedBitAndTruncation) {

@@ -1,4 +1,4 @@
-"""Members that are cut off cannot learn that they were declared destroyed, but stop serving before the loss is accepted."""
+"""Members that are cut off cannot learn of their declaration, but stop serving before the loss is accepted."""
 
 import pytest
 

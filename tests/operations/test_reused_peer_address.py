@@ -1,4 +1,4 @@
-"""A start ignores another cluster at the address of a former node, and serves nothing from an etcd that was replaced."""
+"""A start ignores another cluster at the address of a former node, and serves nothing from a replaced etcd."""
 
 import pytest
 
