@@ -63,6 +63,7 @@ void Cluster::crash_daemon(Daemon& daemon, CrashKind kind) {
 
 void Cluster::drain_daemon(Daemon& daemon) {
   context.write_trace("cluster: n{} drains", daemon.get_id());
+  daemon.has_stop_signal = true;
   daemon.get_loop().post_handler([&daemon](Time now) { daemon.get_node().start_drain(now); });
 }
 

@@ -177,7 +177,7 @@ void Daemon::flush_output() {
   if (has_stopped) finish_last_run_write();
   cluster_.update_saved_file(*this);
   if (!has_stopped) return;
-  const bool needs_new_incarnation = node_->needs_new_incarnation();
+  const bool needs_new_incarnation = node_->needs_new_incarnation() && !has_stop_signal;
   end_process();
   if (needs_new_incarnation) cluster_.start_daemon(host_, parse_host_name(name_));
 }

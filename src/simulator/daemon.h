@@ -92,6 +92,7 @@ class Daemon final : public protocol::Environment {
   std::function<void(std::string_view)> log_observer;
   bool is_declared_destroyed = false;
   bool has_late_handshakes = false;
+  bool has_stop_signal = false;
   bool is_registered = false;  // Its registration has taken effect.
   absl::flat_hash_set<const Daemon*> greeted_peers;
 

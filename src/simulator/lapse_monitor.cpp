@@ -64,11 +64,20 @@ class LapseMonitor {
     return std::ranges::any_of(leases_.at(node), [time](const Period& period) { return period.contains(time); });
   }
 
+  bool may_have_had_quorum_lease(NodeId node, TrueTime time) const {
+    const TrueTime start = time - protocol::subtract_drift(context_.config.node.quorum_lease);
+    return std::ranges::any_of(cluster_.log_monitor.get_voters_since(start, time - kRoundingError),
+                               [node](const protocol::NodeSet& voters) { return voters.contains(node); });
+  }
+
   void check_proofs(NodeId node, const std::vector<Daemon*>& observers) {
     for (Daemon* observer : observers) {
-      const Time lapse_time = observer->get_node().get_context().proofs.get_lapse_time(node);
+      const protocol::Context& state = observer->get_node().get_context();
+      const Time lapse_time = state.proofs.get_lapse_time(node);
       if (lapse_time == kDistantPast) continue;
-      if (const TrueTime time = observer->get_true_time(lapse_time); had_lease(node, time)) {
+      const TrueTime time = observer->get_true_time(lapse_time);
+      const bool is_proved_by_removal = lapse_time == state.quorum_lease.get_lapse_time(node);
+      if (is_proved_by_removal ? may_have_had_quorum_lease(node, time) : had_lease(node, time)) {
         context_.report_violation("false_lapse", "n{} has proved a lapse of n{} at {:.6f} s, when that had a lease",
                                   observer->get_id(), node, to_seconds(time));
       }

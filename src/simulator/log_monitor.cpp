@@ -182,11 +182,11 @@ void LogMonitor::check_accepted_loss(const protocol::ShardUpdate& previous) {
   }
 }
 
-std::vector<protocol::NodeSet> LogMonitor::get_voters_since(TrueTime start) const {
+std::vector<protocol::NodeSet> LogMonitor::get_voters_since(TrueTime start, TrueTime end) const {
   auto element = voter_history_.lower_bound(start);
   if (element != voter_history_.begin()) --element;
   std::vector<protocol::NodeSet> voter_sets;
-  for (; element != voter_history_.end(); ++element) voter_sets.push_back(element->second);
+  for (; element != voter_history_.end() && element->first <= end; ++element) voter_sets.push_back(element->second);
   return voter_sets;
 }
 

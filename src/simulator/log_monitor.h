@@ -41,8 +41,8 @@ class LogMonitor {
   // Has no pending entries.
   const protocol::RecordLog& get_log() const { return log_; }
   const protocol::VoterSet& get_voters() const { return log_.get_voters_after(log_.get_effective_position().index); }
-  // Returns the voters of each position that has been the effective one at some time since start.
-  std::vector<protocol::NodeSet> get_voters_since(TrueTime start) const;
+  // Returns the voters of each position that has been the effective one at some time from start to end.
+  std::vector<protocol::NodeSet> get_voters_since(TrueTime start, TrueTime end = TrueTime::max()) const;
   const ShardAssignment& get_assignment(ShardId shard) const { return assignments_[shard]; }
   const std::vector<ShardAssignment>& get_assignments() const { return assignments_; }
   TrueTime get_last_record_change() const { return last_record_change_; }

@@ -70,6 +70,7 @@ void draw_budgets_and_leases(Random& random, protocol::NodeConfig& node) {
   }
   node.node_lease =
       std::min(random.draw_element<Duration>({400ms, node.node_lease}), node.cluster.ownership_lease - 1ms);
+  node.quorum_lease = random.draw_element<Duration>({500ms, 1s, 2s, node.quorum_lease});
 }
 
 void draw_cache_rates(Random& random, FaultRates& rates) {
@@ -157,6 +158,8 @@ SimulationConfig generate_config(uint64_t seed) {
     draw_budgets_and_leases(random, config.node);
     draw_faults(random, config);
   }
+  if (config.profile == Profile::kOperatorErrors)
+    config.node.quorum_lease = random.draw_element<Duration>({1s, 2s, config.node.quorum_lease});
   if (config.profile == Profile::kMixedFaults || config.profile == Profile::kExcessCrashes) {
     draw_io_rates(random, config.rates);
     if (config.initial_host_count >= kMinHostsWithSlowSharer && random.draw_bool(0.5)) draw_slow_sharer(random, config);
