@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/quorum/counting.h"
+
 namespace coblob::protocol {
 namespace {
 
@@ -16,6 +18,16 @@ NodeSet select_newest_incarnations(const NodeSet& incarnations) {
   std::ranges::reverse(nodes);
   nodes.resize(std::min(nodes.size(), kMaxUnnamedIncarnations));
   return NodeSet(nodes);
+}
+
+// False if too many voters have stopped with their replicas, as in a stop of the whole cluster.
+bool can_next_entry_take_effect(const RecordLog& log) {
+  const uint64_t index = log.get_effective_position().index + 1;
+  NodeSet daemons = log.get_newest_roster();
+  for (const NodeId voter : (log.get_voters_after(index - 1).get_nodes() - daemons).to_vector()) {
+    if (log.find_node(voter)->state == NodeState::kStopped) daemons.insert(voter);
+  }
+  return has_quorum(log, index, daemons);
 }
 
 }  // namespace
@@ -134,6 +146,7 @@ bool Registration::is_stop_recorded() const {
 
 bool Registration::is_stop_complete() const {
   const bool awaits_removal = stored_state_ == NodeState::kStopped;
+  if (awaits_removal && !is_stop_recorded() && !can_next_entry_take_effect(context_.log)) return true;
   return context_.has_etcd_regressed || (is_stop_recorded() && !last_run_writer_.is_write_in_flight()) ||
          context_.now - stop_time_ >= (awaits_removal ? kRemovalTimeout : kMaxRetryTimeout);
 }
