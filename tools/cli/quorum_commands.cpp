@@ -37,7 +37,8 @@ void run_until_done(const ConnectionOptions& connection, const std::string& comm
   Result<Client> client = connect_client(connection);
   for (std::string last_text;; std::this_thread::sleep_for(kCommandPollInterval)) {
     if (!client) client = Client::connect(connection.socket_path, connection.client);
-    Result<std::string> result = client ? client->run_admin_command(command) : client.get_outcome();
+    Result<std::string> result =
+        client ? client->run_admin_command(command) : Result<std::string>(client.get_outcome());
     const bool is_late = std::chrono::steady_clock::now() > deadline;
     // A repair replaces a waiting node by a new incarnation, which can belong to another cluster.
     if (result.get_status() == Status::kUnavailable && !is_late) {

@@ -8,6 +8,7 @@
 #include <asio/local/stream_protocol.hpp>
 #include <csignal>
 #include <functional>
+#include <regex>
 #include <thread>
 
 #include "cluster/credentials.h"
@@ -83,7 +84,8 @@ bool try_create_command(const ClusterState& state, uint32_t index) {
     run_command({state.options.binary_directory / "coblob", "create", "--timeout=1s", "--socket",
                  state.get_node(index).socket});
     return true;
-  } catch (const std::runtime_error&) {
+  } catch (const std::runtime_error& error) {
+    if (!std::regex_search(error.what(), std::regex("coblob: (timeout|unavailable)"))) throw;
     return false;
   }
 }
