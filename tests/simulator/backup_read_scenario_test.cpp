@@ -208,7 +208,16 @@ TEST_F(BackupReadScenario, BackupOfAnotherTermDoesNotAnswer) {
 }
 
 // The next term commits an entry that the deposed owner has not committed. Its second joiners start after that entry.
-TEST_F(BackupReadScenario, BackfillOfALaterTermPublishesNothingInTheEarlierOne) {
+// A majority remains beside three uninformed and two crashed nodes.
+class LargeBackupReadScenario : public BackupReadScenario {
+ protected:
+  LargeBackupReadScenario() {
+    config_.initial_host_count = config_.max_host_count = config_.failure_domain_count =
+        config_.node.expected_node_count = 11;
+  }
+};
+
+TEST_F(LargeBackupReadScenario, BackfillOfALaterTermPublishesNothingInTheEarlierOne) {
   hold_messages<AppendReply>(kAnyNode, owner_);
   start_write(writer_);
   for (const NodeId node : {reader_, owner_, first_backup_}) hide_records_from(node);

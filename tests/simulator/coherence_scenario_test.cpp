@@ -277,6 +277,7 @@ TEST_F(CoherenceScenario, IsolationMonitorReportsALeaseWithoutAGrant) {
 }
 
 TEST_F(CoherenceScenario, IsolationMonitorExemptsAnInheritedLeaseForOneLeaseOnly) {
+  config_.node.quorum_lease = 1min;  // Otherwise the lack of a majority is the first violation.
   start_with_cached_value();
   start_isolation_monitor(*cluster_);
   get_daemon(reader_).get_cache().extend_all_leases(get_daemon(reader_).read_clock() + 1h);

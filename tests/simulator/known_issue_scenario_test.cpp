@@ -36,20 +36,6 @@ TEST_F(KnownIssueScenario, WritesStopWaitingForALateSharer) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delayed_write_count, 0), "delayed_write_count");
 }
 
-// The joiner takes over without a list of sharers, and the guardians of reader_ no longer testify.
-TEST_F(KnownIssueScenario, JoinerWithoutAListDoesNotAwaitALongSilentNode) {
-  start_with_cached_value();
-  get_daemon(reader_).get_loop().pause_now(1h);
-  run_for(10s);
-  store_members_silently({owner_, first_backup_, spares_[0]});
-  crash_node(owner_);
-  crash_node(first_backup_);
-  const TrueTime start_time = get_time();
-  write_key(writer_);
-  const int64_t write_milliseconds = (get_time() - start_time) / 1ms;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(write_milliseconds, 3 * config_.node.node_lease / 1ms), "write_milliseconds");
-}
-
 // Both backups restart during their takeover, so neither knows that a third node has held the last entry.
 TEST_F(KnownIssueScenario, TwoMembersServeAKeyAfterAnInterruptedTakeover) {
   config_.initial_host_count = config_.node.expected_node_count = 5;

@@ -22,6 +22,7 @@ class VotingScenario : public Scenario {
   MessageHold& hold_quorum_grants(NodeId node) {
     return hold_matching_messages([node](const RoutedMessage& routed) {
       return routed.destination == node && (std::holds_alternative<LeaseAnnouncement>(routed.message) ||
+                                            std::holds_alternative<LeaseReport>(routed.message) ||
                                             std::holds_alternative<ConfirmationReply>(routed.message));
     });
   }
@@ -29,7 +30,8 @@ class VotingScenario : public Scenario {
   MessageHold& hold_all_but_heartbeats(NodeId node) {
     cluster_->metadata.set_outage(get_daemon(node).get_host(), 1h);
     return hold_matching_messages([node](const RoutedMessage& routed) {
-      return (routed.destination == node || routed.origin == node) && !std::holds_alternative<Heartbeat>(routed.message);
+      return (routed.destination == node || routed.origin == node) &&
+             !std::holds_alternative<Heartbeat>(routed.message);
     });
   }
 };
@@ -58,7 +60,8 @@ TEST_F(QuorumLeaseScenario, SharerWithoutAMajorityForwardsItsReads) {
 TEST_F(QuorumLeaseScenario, OwnerWithoutAMajorityServesNoRead) {
   hold_quorum_grants(owner_);
   run_for(1s);
-  EXPECT_EQ(start_read(writer_, {.is_linearizable = true, .timeout = 200ms}).wait_for_outcome().status, Status::kUnavailable);
+  EXPECT_EQ(start_read(writer_, {.is_linearizable = true, .timeout = 200ms}).wait_for_outcome().status,
+            Status::kUnavailable);
 }
 
 TEST_F(QuorumLeaseScenario, OwnerWithoutAMajorityOrdersNoWrite) {
@@ -89,7 +92,7 @@ TEST_F(QuorumLeaseScenario, BackupWithoutAMajorityAnswersNoMiss) {
 }
 
 TEST_F(QuorumLeaseScenario, LateQuorumGrantsCountFromTheirRequest) {
-  hold_messages<LeaseAnnouncement>(kAnyNode, reader_);
+  hold_lease_cycles(kAnyNode, reader_);
   MessageHold& replies = hold_messages<ConfirmationReply>(kAnyNode, reader_);
   run_for(1s);
   hold_messages<ConfirmationRequest>(reader_, kAnyNode);
@@ -147,7 +150,8 @@ TEST_F(ExpulsionScenario, SuccessiveCrashesLeaveThreeVoters) {
     run_for(4s);
   }
   run_for(2 * config_.node.quorum_lease);
-  EXPECT_EQ(get_effective_voters(owner_).get_nodes().to_vector(), NodeSet({owner_, first_backup_, second_backup_}).to_vector());
+  EXPECT_EQ(get_effective_voters(owner_).get_nodes().to_vector(),
+            NodeSet({owner_, first_backup_, second_backup_}).to_vector());
   EXPECT_EQ(read_version(first_backup_), version);
 }
 
@@ -158,12 +162,27 @@ TEST_F(ExpulsionScenario, NodeOutsideTheLeaseTreesIsNotExpelled) {
 }
 
 TEST_F(ExpulsionScenario, NodeThatReachesOnlyEtcdStaysExpelled) {
+  config_.node.quorum_lease = 10s;  // The grants from before the partition outlast the expulsion.
   start_cluster();
   partition_nodes({reader_}, 15s);
-  EXPECT_TRUE(wait_until([&] { return !get_state(reader_).quorum_lease.is_voter(); }, 5s));
-  run_for(500ms);
-  EXPECT_FALSE(wait_until([&] { return get_effective_voters(writer_).contains(reader_); }, 9s));
+  EXPECT_TRUE(wait_until([&] { return !get_effective_voters(writer_).contains(reader_); }, 3s));
+  EXPECT_FALSE(wait_until([&] { return get_effective_voters(writer_).contains(reader_); }, 11s));
+  EXPECT_FALSE(get_state(reader_).quorum_lease.is_voter());
   EXPECT_TRUE(wait_until([&] { return get_state(reader_).quorum_lease.is_valid(); }, 5s));
+}
+
+// The guardians of the silent node no longer testify, but its quorum lease has ended.
+TEST_F(ExpulsionScenario, JoinerWithoutAListDoesNotAwaitALongSilentNode) {
+  start_with_cached_value();
+  get_daemon(reader_).get_loop().pause_now(1h);
+  run_for(10s);
+  store_members_silently({owner_, first_backup_, spares_[0]});
+  crash_node(owner_);
+  crash_node(first_backup_);
+  const TrueTime start_time = get_time();
+  write_key(writer_);
+  const int64_t write_milliseconds = (get_time() - start_time) / 1ms;
+  EXPECT_LE(write_milliseconds, 3 * config_.node.node_lease / 1ms);
 }
 
 // The sharer keeps its node lease and a long cache lease, so only the end of its quorum lease stops it.
@@ -179,7 +198,8 @@ TEST_F(LongCacheLeaseScenario, WriteOutwaitsTheQuorumLeaseOfAnExpelledSharer) {
   hold_all_but_heartbeats(reader_);
   const TrueTime start_time = get_time();
   write_key(writer_);
-  EXPECT_LT((get_time() - start_time) / 1ms, (config_.node.cluster.ownership_lease + config_.node.quorum_lease + 1s) / 1ms);
+  EXPECT_LT((get_time() - start_time) / 1ms,
+            (config_.node.cluster.ownership_lease + config_.node.quorum_lease + 1s) / 1ms);
 }
 
 TEST_F(LongCacheLeaseScenario, ReadmissionRevivesNoCacheLease) {

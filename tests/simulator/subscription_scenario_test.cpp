@@ -158,7 +158,7 @@ TEST_F(SubscriptionScenario, GapFollowsTheCommitsOfMembersThatMissedTheirReplace
   subscribe_reader();
   const auto unreported_write = start_write(owner_);
   run_for(kStepDuration);
-  log_requests.stop_holding();
+  log_requests.wait_for_message();
   log_requests.release_messages();
   const Version version = write_key(spares_[0]);
   run_for(kStepDuration);

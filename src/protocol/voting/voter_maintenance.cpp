@@ -55,13 +55,14 @@ void VoterMaintenance::record_effect() {
 void VoterMaintenance::request_readmission() {
   const RecordLog& log = context_.log;
   const NodeId own_node = context_.config.id;
-  if (context_.quorum_lease.is_voter() || !context_.has_joined || !can_propose() ||
-      !log.get_newest_roster().contains(own_node) ||
+  if (context_.quorum_lease.is_voter() || !context_.has_joined || !log.get_newest_roster().contains(own_node) ||
       log.get_voters_after(log.get_newest_position().index).contains(own_node)) {
-    return;
+    return expulsion_time_.reset();
   }
+  if (!expulsion_time_) expulsion_time_ = context_.now;
   // A node that reaches only etcd would be a silent voter again.
-  if (context_.quorum_lease.find_majority_time() < context_.now - context_.config.quorum_lease / 2) return;
+  const Time min_majority_time = *expulsion_time_ - context_.detector.get_responsiveness_timeout();
+  if (!can_propose() || context_.quorum_lease.find_majority_time() < min_majority_time) return;
   context_.write_log(LogLevel::kWarning,
                      "this node was expelled from the voters while it was silent, and asks for readmission");
   propose_entry(EntryKind::kReadmission, {log.make_expulsion_change(own_node, /*is_expelled=*/false)});
