@@ -1,5 +1,8 @@
 // Races around changes of a shard's members. mutations.toml names the rule that each one tests.
+#include <gmock/gmock.h>
+
 #include "scenario.h"
+#include "simulator/record_forger.h"
 
 namespace coblob::simulator {
 namespace {
@@ -177,14 +180,15 @@ TEST_F(FailoverScenario, RemovedReplicaRecoversAfterOneCrashAndOneLostDisk) {
 TEST_F(FailoverScenario, SavedStateOfAnotherClusterChangesNoRecord) {
   start_cluster();
   const HostIndex host = get_daemon(spares_[0]).get_host();
-  const Revision revision = cluster_->metadata.get_revision();
+  const protocol::RecordPosition position = read_etcd_log(cluster_->metadata)->get_newest_position();
   crash_node(spares_[0]);
   cluster_->set_saved_file(host, {get_daemon(owner_).get_status().cluster_id + 1, {owner_}});
   cluster_->start_daemon(host);
   run_for(1s);
-  EXPECT_EQ(cluster_->metadata.get_revision(), revision);
+  EXPECT_EQ(read_etcd_log(cluster_->metadata)->get_newest_position(), position);
   EXPECT_TRUE(cluster_->has_saved_file(host));
-  expected_violation_kind_ = "node_failed";
+  EXPECT_THAT(cluster_->find_running_daemon(host)->get_status().wait_reason,
+              testing::HasSubstr("but etcd holds cluster"));
 }
 
 TEST_F(FailoverScenario, NewOwnerDeletesExpiredBlobsBeforeItsFirstRead) {

@@ -37,6 +37,20 @@ class LossScenario : public Scenario {
     for (const NodeId node : nodes) wait_until([&] { return !get_daemon(node).is_running(); });
   }
 
+  // nodes keep running as voters, so that faults of the members leave a quorum, but the shard has no spare.
+  void refuse_spare_requests(const std::vector<NodeId>& nodes) {
+    hold_matching_messages([this, refusers = protocol::NodeSet(nodes)](const RoutedMessage& routed) {
+      const auto* request = std::get_if<protocol::SpareRequest>(&routed.message);
+      if (request == nullptr || !refusers.contains(routed.destination)) return false;
+      const protocol::SpareReply refusal{.shard = request->shard, .epoch = request->epoch, .purpose = request->purpose};
+      cluster_->context.scheduler.schedule_action(
+          100us, [this, refusal, origin = routed.destination, destination = routed.origin] {
+            if (get_daemon(destination).is_running()) deliver_message(*cluster_, {origin, destination, refusal});
+          });
+      return true;
+    });
+  }
+
   NodeId start_successor(NodeId node) { return cluster_->start_daemon(get_daemon(node).get_host()).get_id(); }
 
   // Saves the replicas of node without a drain, so that it handles no further message.

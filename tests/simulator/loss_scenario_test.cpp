@@ -3,7 +3,9 @@
 #include <gtest/gtest-spi.h>
 
 #include "loss_scenario.h"
+
 #include "protocol/format/record_format.h"
+#include "simulator/cluster_operator.h"
 #include "simulator/record_forger.h"
 #include "simulator/recovery_checks.h"
 
@@ -73,6 +75,15 @@ TEST_F(LossScenario, RemovedReplicaRecoversWhileOneCrashedMemberStaysDown) {
   crash_node(first_backup_);
   restart_node(owner_);
   run_for(60s);
+  // One voter and one successor of three are no quorum.
+  EXPECT_EQ(start_read(second_backup_).wait_for_outcome().status, Status::kUnavailable);
+  ClusterOperator cluster_operator(*cluster_);
+  const std::vector<HostIndex> missing_hosts = cluster_operator.find_missing_voters();
+  ASSERT_EQ(missing_hosts, std::vector{get_daemon(first_backup_).get_host()});
+  ASSERT_EQ(
+      cluster_operator.declare_destroyed(get_daemon(second_backup_).get_host(), missing_hosts, /*is_forced=*/true),
+      Status::kOk);
+  run_for(10s);
   expect_readable_version(second_backup_, version);
 }
 

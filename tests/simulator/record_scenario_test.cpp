@@ -28,19 +28,19 @@ class RecordScenario : public Scenario {
 
 TEST_F(RecordScenario, UnreadableRecordIsNamedAndStopsOnlyNewDaemons) {
   const Version version = start_with_cached_value();
-  overwrite_record("nodes/h0", [](std::string& value) { ++value.front(); });
+  overwrite_record("nodes/h0", [](std::string& value) { value.front() += 2; });
   EXPECT_EQ(cluster_->get_running_daemons().size(), config_.initial_host_count);
-  expect_problem_on_all_nodes(testing::HasSubstr("'nodes/h0' has format version 4"));
+  expect_problem_on_all_nodes(testing::HasSubstr("'nodes/h0' has format version 5"));
 
-  const Revision revision = cluster_->metadata.get_revision();
+  const RecordPosition position = read_etcd_log(cluster_->metadata)->get_newest_position();
   restart_node(spares_[0]);
   run_for(1s);
   EXPECT_EQ(cluster_->get_running_daemons().size(), config_.initial_host_count - 1);
-  EXPECT_EQ(cluster_->metadata.get_revision(), revision);
+  EXPECT_EQ(read_etcd_log(cluster_->metadata)->get_newest_position(), position);
 
   crash_node(owner_);
   EXPECT_EQ(read_version(writer_), version);
-  overwrite_record("nodes/h0", [](std::string& value) { --value.front(); });
+  overwrite_record("nodes/h0", [](std::string& value) { value.front() -= 2; });
   expect_problem_on_all_nodes("");
 }
 
@@ -76,8 +76,7 @@ TEST_F(RecordScenario, FalselyDeclaredNodesSaveTheirReplicas) {
   Daemon& daemon = get_daemon(writer_);
   EXPECT_EQ(daemon.get_status().awaited_nodes.size(), members.size());
   EXPECT_EQ(daemon.get_node().accept_data_loss(daemon.read_clock()).get_status(), Status::kPermissionDenied);
-  for (const HostIndex host : hosts)
-    EXPECT_TRUE(daemon.get_node().declare_destroyed({get_host_name(host)}, /*is_forced=*/false, daemon.read_clock()));
+  EXPECT_EQ(ClusterOperator(*cluster_).declare_destroyed(daemon.get_host(), hosts, /*is_forced=*/false), Status::kOk);
   run_for(1s);
   EXPECT_EQ(*daemon.get_node().accept_data_loss(daemon.read_clock()), 1);
   run_for(10s);

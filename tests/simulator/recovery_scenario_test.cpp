@@ -1,21 +1,38 @@
 // Faults during and after widespread silence.
 #include "scenario.h"
+#include "simulator/cluster_operator.h"
 
 namespace coblob::simulator {
 namespace {
 
 using RecoveryScenario = Scenario;
 
-TEST_F(RecoveryScenario, CrashOfMostHostsDelaysAWriteAtMostForTheLongLeases) {
+TEST_F(RecoveryScenario, CrashOfAlmostHalfTheHostsDelaysAWriteAtMostForTheLongLeases) {
+  config_.initial_host_count = config_.max_host_count = config_.failure_domain_count = 16;
+  config_.node.expected_node_count = config_.initial_host_count;
+  start_with_cached_value();
+  cluster_->crash_daemon(get_daemon(first_backup_), CrashKind::kHost);
+  for (size_t index = 0; index < 6; ++index) cluster_->crash_daemon(get_daemon(spares_[index]), CrashKind::kHost);
+  const TrueTime crash_time = get_time();
+  write_key(writer_);
+  const Duration max_delay = config_.node.cluster.ownership_lease + config_.node.cluster.cache_lease + 100ms;
+  EXPECT_LE((get_time() - crash_time) / 1ms, max_delay / 1ms);
+}
+
+TEST_F(RecoveryScenario, CrashOfMostHostsBlocksWritesUntilTheyAreDeclared) {
   config_.initial_host_count = config_.max_host_count = config_.failure_domain_count = 16;
   config_.node.expected_node_count = config_.initial_host_count;
   start_with_cached_value();
   cluster_->crash_daemon(get_daemon(first_backup_), CrashKind::kHost);
   for (size_t index = 0; index < 8; ++index) cluster_->crash_daemon(get_daemon(spares_[index]), CrashKind::kHost);
-  const TrueTime crash_time = get_time();
-  write_key(writer_);
-  const Duration max_delay = config_.node.cluster.ownership_lease + config_.node.cluster.cache_lease + 100ms;
-  EXPECT_LE((get_time() - crash_time) / 1ms, max_delay / 1ms);
+  EXPECT_NE(start_write(writer_).wait_for_outcome().status, Status::kOk);
+  ClusterOperator cluster_operator(*cluster_);
+  const std::vector<HostIndex> missing_hosts = cluster_operator.find_missing_voters();
+  EXPECT_EQ(missing_hosts.size(), 9);
+  ASSERT_EQ(cluster_operator.declare_destroyed(get_daemon(writer_).get_host(), missing_hosts, /*is_forced=*/true),
+            Status::kOk);
+  const Version version = write_key(writer_);
+  EXPECT_EQ(read_version(reader_), version);
 }
 
 // first_backup_ takes over kShard but cannot serve it: a backup has crashed and etcd is unreachable.

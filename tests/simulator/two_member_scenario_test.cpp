@@ -1,5 +1,6 @@
 // A shard without a spare whose new owner inherits uncommitted entries.
 #include "loss_scenario.h"
+#include "simulator/cluster_operator.h"
 
 namespace coblob::simulator {
 namespace {
@@ -12,14 +13,14 @@ class TwoMemberScenario : public LossScenario {
   static constexpr KeyIndex kStableKey = 1;
   static constexpr KeyIndex kAbsentKey = 2;
 
-  // Leaves only the three members running.
+  // Leaves only the three members, and voters that accept no replica.
   void SetUp() override {
-    config_.initial_host_count = config_.node.expected_node_count = 5;
     config_.keys = {"written", "stable", "absent"};
     start_cluster();
     old_version_ = write_key(writer_, {.key = kWrittenKey});
     stable_version_ = write_key(writer_, {.key = kStableKey});
     drain_nodes({writer_, reader_});
+    refuse_spare_requests(spares_);
   }
 
   // The entry reaches only owner_ and first_backup_.
@@ -59,6 +60,18 @@ TEST_F(TwoMemberScenario, WriteIsAcknowledgedOnlyWhenThreeNodesHoldIt) {
   EXPECT_FALSE(write.is_ready());
   run_for(kPartitionDuration);
   EXPECT_EQ(finish_write(write), published_version);
+}
+
+TEST_F(TwoMemberScenario, RestartWithOneOfThreeVotersCutOffWaitsForThatVoter) {
+  drain_nodes(spares_);
+  start_uncommitted_write();
+  run_for(5s);
+  restart_node(owner_);
+  run_for(15s);
+  EXPECT_EQ(start_read(first_backup_, {.key = kStableKey}).wait_for_outcome().status, Status::kUnavailable);
+  run_for(kPartitionDuration);
+  expect_readable_version(first_backup_, stable_version_, kStableKey);
+  write_key(first_backup_, {.key = kWrittenKey});
 }
 
 TEST_F(TwoMemberScenario, CrashOfTheOwnerPublishesNoEntryOfTwoNodes) {
@@ -182,8 +195,9 @@ TEST_F(TwoMemberScenario, UndecidedEntryDoesNotLowerTheVersionOfAnAbsence) {
                "not_found");
 }
 
-// The two members keep serving reads in their partition.
+// The two members are a majority of the voters, and keep serving reads in their partition.
 TEST_F(TwoMemberScenario, DeclarationOfBothMembersNeedsAnAcceptedLoss) {
+  drain_nodes(spares_);
   partition_nodes({owner_, first_backup_});
   wait_until([this] { return get_record().members.size() == 2; });
   run_for(1s);
@@ -191,12 +205,19 @@ TEST_F(TwoMemberScenario, DeclarationOfBothMembersNeedsAnAcceptedLoss) {
   writer_ = start_successor(writer_);
   reader_ = start_successor(reader_);
   partition_nodes({owner_, first_backup_});
-  declare_both_members();
-  EXPECT_EQ(start_write(writer_).wait_for_outcome().status, Status::kDataLost);
+  run_for(10s);
+  ClusterOperator cluster_operator(*cluster_);
+  const HostIndex host = get_daemon(reader_).get_host();
+  const std::vector<HostIndex> member_hosts{get_daemon(owner_).get_host(), get_daemon(first_backup_).get_host()};
+  EXPECT_EQ(cluster_operator.declare_destroyed(host, member_hosts, /*is_forced=*/false), Status::kPermissionDenied);
+  EXPECT_EQ(start_write(writer_).wait_for_outcome().status, Status::kUnavailable);
   expect_readable_version(owner_, old_version_);
 
   crash_node(owner_);
   crash_node(first_backup_);
+  ASSERT_EQ(cluster_operator.declare_destroyed(host, member_hosts, /*is_forced=*/true), Status::kOk);
+  run_for(10s);
+  EXPECT_EQ(start_write(writer_).wait_for_outcome().status, Status::kDataLost);
   lose_nodes_and_salvage({});
   expect_salvaged_write(old_version_);
 }

@@ -28,7 +28,7 @@ class Reconfigurator {
   void handle_move(const MoveProposal& move);
   void start_drain() { is_draining_ = true; }
   // False while a proposal for the shard is in flight or has just failed, and while etcd cannot be trusted.
-  bool can_propose(ShardId id) const { return !next_proposal_times_.contains(id) && !context_.has_etcd_regressed; }
+  bool can_propose(ShardId id) const { return !next_proposal_times_.contains(id); }
   void propose_record(ShardId id, ShardRecord record, uint64_t* success_counter = nullptr);
   void run_timers();
 

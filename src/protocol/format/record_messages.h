@@ -16,6 +16,8 @@ struct RecordNotice {
 
   RecordPositions sender_positions;
   uint64_t etcd_index = 0;  // The receiver reads etcd unless it has the entries up to this one.
+  // etcd has just lost or regained the position of the sender. The receiver checks its own.
+  bool has_etcd_changed = false;
 };
 
 struct RecordRequest {

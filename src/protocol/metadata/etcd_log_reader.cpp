@@ -20,6 +20,14 @@ std::string describe_short_log(const RecordPosition& head, const RecordPosition&
                    ", but this node holds entry ", own_position.index));
 }
 
+std::string describe_other_branch(const RecordPosition& head, const RecordPosition& own_position) {
+  return describe_etcd_problem(
+      absl::StrCat("etcd was restored from an older state, filled with copied keys or given to another cluster: its "
+                   "record log, which "
+                   "ends with entry ",
+                   head.index, ", does not contain entry ", own_position.index, " of this node"));
+}
+
 }  // namespace
 
 EtcdLogAnchor EtcdLogReader::get_anchor() const {
@@ -29,16 +37,14 @@ EtcdLogAnchor EtcdLogReader::get_anchor() const {
 void EtcdLogReader::run_timers() {
   if (is_read_in_flight_) return;
   const RecordPosition& newest = context_.log.get_newest_position();
-  if (context_.has_etcd_regressed && newest != read_start_position_) {
-    // The new entries come from an etcd that has this node's branch, perhaps after a repair.
-    schedule_delayed_read();
-  } else if (newest.index >= required_index_) {
-    delayed_read_time_ = kDistantFuture;
-  }
+  // The new entries come from an etcd that has this node's branch, perhaps after a repair.
+  if (context_.has_etcd_regressed && newest != read_start_position_ && check_time_ == kDistantFuture) request_check();
+  if (newest.index >= required_index_) delayed_read_time_ = kDistantFuture;
   check_isolation();
   if (context_.now < get_next_read_time()) return;
   is_read_in_flight_ = true;
-  next_read_time_ = delayed_read_time_ = kDistantFuture;
+  is_check_in_flight_ = check_time_ != kDistantFuture;
+  next_read_time_ = delayed_read_time_ = check_time_ = kDistantFuture;
   read_start_position_ = newest;
   poll_head();
 }
@@ -55,10 +61,9 @@ void EtcdLogReader::check_isolation() {
 
 void EtcdLogReader::record_transaction(const EtcdLogAnchor& anchor, const EtcdLogState& state,
                                        std::optional<RecordEntry> stored_entry) {
-  if (!state.contains(anchor)) {
-    if (state.location && anchor.location == location_) location_ = *state.location;
-    return request_read();
-  }
+  if (state.contains(anchor) == context_.has_etcd_regressed) request_read();
+  if (state.location && anchor.location == location_) location_ = *state.location;
+  if (!state.contains(anchor)) return;
   const uint64_t head_index = state.head.index + (stored_entry ? 1 : 0);
   if (stored_entry && context_.log.contains(state.head)) {
     stored_entry->position.index = head_index;
@@ -69,7 +74,7 @@ void EtcdLogReader::record_transaction(const EtcdLogAnchor& anchor, const EtcdLo
   if (head_index <= newest_index + kMaxEagerReadCount) return request_index(head_index);
   // A failover has many writers, and each would read the entries of all others. The roots read them instead.
   required_index_ = std::max(required_index_, head_index);
-  schedule_delayed_read();
+  if (delayed_read_time_ == kDistantFuture) delayed_read_time_ = draw_delayed_read_time();
 }
 
 void EtcdLogReader::request_index(uint64_t index) {
@@ -78,10 +83,9 @@ void EtcdLogReader::request_index(uint64_t index) {
   delayed_read_time_ = kDistantPast;
 }
 
-void EtcdLogReader::schedule_delayed_read() {
-  if (delayed_read_time_ != kDistantFuture) return;
+Time EtcdLogReader::draw_delayed_read_time() {
   const Duration spread = kReadDelayPerNode * static_cast<int64_t>(1 + context_.log.get_newest_roster().size());
-  delayed_read_time_ = context_.now + spread / 4 + Duration(random_() % spread.count());
+  return context_.now + spread / 4 + Duration(random_() % spread.count());
 }
 
 void EtcdLogReader::run_read(const EtcdLogAnchor& anchor, MetadataTransaction transaction,
@@ -116,14 +120,21 @@ void EtcdLogReader::poll_head() {
   run_read(anchor, make_poll_transaction(anchor),
            [this, anchor](const TransactionResult& result, const EtcdLogState& state) {
              if (anchor.position.index == 0) return read_image();
-             if (!state.contains(anchor)) {
-               const bool is_behind = state.head.index < anchor.position.index && context_.log.contains(state.head);
-               return is_behind ? finish_read(describe_short_log(state.head, anchor.position)) : read_image();
-             }
+             if (!state.contains(anchor)) return handle_missing_anchor(anchor, state.head, decode_entry_count(result));
              if (context_.has_joined) trimmer_.record_poll(anchor, state.head.index, decode_entry_count(result));
              if (context_.log.contains(state.head)) return finish_read("");
              read_segment(anchor, state.anchor_revision, /*is_exhaustive=*/false);
            });
+}
+
+// The whole log is read only if that can help, because all nodes do this after a restore.
+void EtcdLogReader::handle_missing_anchor(const EtcdLogAnchor& anchor, const RecordPosition& head,
+                                          uint64_t entry_count) {
+  const uint64_t index = anchor.position.index;
+  if (head.index < index && context_.log.contains(head)) return finish_read(describe_short_log(head, anchor.position));
+  const bool may_be_trimmed = index + entry_count <= head.index;
+  if (may_be_trimmed || index > context_.log.get_effective_position().index) return read_image();
+  finish_read(describe_other_branch(head, anchor.position));
 }
 
 void EtcdLogReader::read_segment(const EtcdLogAnchor& anchor, Revision anchor_revision, bool is_exhaustive) {
@@ -153,12 +164,8 @@ void EtcdLogReader::read_image() {
 void EtcdLogReader::adopt_image(const EtcdLogAnchor& anchor, RecordLogImage image, Revision revision) {
   const RecordPosition head = image.get_newest_position();
   const RecordPosition previous = context_.log.get_newest_position();
-  if (context_.log.adopt_image(std::move(image)) != Adoption::kAdopted) {
-    return finish_read(describe_etcd_problem(
-        absl::StrCat("etcd was restored from an older state or holds another cluster: its record log, which ends with "
-                     "entry ",
-                     head.index, ", does not contain entry ", anchor.position.index, " of this node")));
-  }
+  if (context_.log.adopt_image(std::move(image)) != Adoption::kAdopted)
+    return finish_read(describe_other_branch(head, anchor.position));
   const RecordPosition& newest = context_.log.get_newest_position();
   if (head.index < anchor.position.index && newest != head)
     return finish_read(describe_short_log(head, anchor.position));
@@ -171,6 +178,7 @@ void EtcdLogReader::finish_read(std::string problem) {
   ++read_count_;
   has_adopted_log_ = has_adopted_log_ || problem.empty();
   const bool had_regressed = std::exchange(context_.has_etcd_regressed, !problem.empty());
+  has_discovered_change_ = context_.has_etcd_regressed != had_regressed && !is_check_in_flight_;
   if (context_.has_etcd_regressed && !had_regressed) context_.write_log(LogLevel::kWarning, problem);
   if (had_regressed && !context_.has_etcd_regressed)
     context_.write_log(LogLevel::kInfo, "etcd has the current records again");

@@ -21,6 +21,10 @@ class EtcdLogReader {
   void request_read() { next_read_time_ = kDistantPast; }
   // The same, unless the log reaches index first.
   void request_index(uint64_t index);
+  // Starts a read after a random delay that grows with the number of nodes.
+  void request_check() { check_time_ = std::min(check_time_, draw_delayed_read_time()); }
+  // Returns true once after a read has changed Context::has_etcd_regressed, unless request_check has started that read.
+  bool take_discovered_change() { return std::exchange(has_discovered_change_, false); }
   // Returns the index up to which etcd is known to have entries, if this node has postponed their read, or else 0.
   uint64_t get_postponed_index() const {
     return delayed_read_time_ > context_.now && delayed_read_time_ != kDistantFuture ? required_index_ : 0;
@@ -46,11 +50,13 @@ class EtcdLogReader {
  private:
   using ResultHandler = std::function<void(const TransactionResult&, const EtcdLogState&)>;
 
-  Time get_next_read_time() const { return std::min(next_read_time_, delayed_read_time_); }
-  void schedule_delayed_read();
+  Time get_next_read_time() const { return std::min({next_read_time_, delayed_read_time_, check_time_}); }
+  Time draw_delayed_read_time();
   // Ends the read unless etcd answers from the location of anchor.
   void run_read(const EtcdLogAnchor& anchor, MetadataTransaction transaction, ResultHandler handle_result);
   void poll_head();
+  // etcd has entry_count entries up to head, but not the one of anchor.
+  void handle_missing_anchor(const EtcdLogAnchor& anchor, const RecordPosition& head, uint64_t entry_count);
   void read_segment(const EtcdLogAnchor& anchor, Revision anchor_revision, bool is_exhaustive);
   void read_image();
   void adopt_image(const EtcdLogAnchor& anchor, RecordLogImage image, Revision revision);
@@ -75,9 +81,12 @@ class EtcdLogReader {
 
   bool is_read_in_flight_ = false;
   bool has_followed_location_ = false;  // In the current read.
+  bool is_check_in_flight_ = false;
+  bool has_discovered_change_ = false;
   RecordPosition read_start_position_;
   Time next_read_time_ = kDistantPast;
-  Time delayed_read_time_ = kDistantFuture;
+  Time delayed_read_time_ = kDistantFuture;  // For required_index_.
+  Time check_time_ = kDistantFuture;
   Time next_isolation_check_time_ = kDistantPast;
 };
 

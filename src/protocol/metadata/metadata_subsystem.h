@@ -17,7 +17,7 @@ struct MetadataSubsystem {
         declaration(context, sync),
         repair(context, sync) {}
 
-  void handle_message(NodeId /*sender*/, RecordNotice& message) { sync.get_reader().request_index(message.etcd_index); }
+  void handle_message(NodeId /*sender*/, RecordNotice& message) { sync.get_peers().handle_notice(message); }
   void handle_message(NodeId sender, RecordRequest& message) { sync.get_peers().handle_request(sender, message); }
   void handle_message(NodeId sender, RecordReply& message) {
     sync.get_peers().handle_reply(sender, std::move(message));

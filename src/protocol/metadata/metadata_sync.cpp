@@ -32,7 +32,7 @@ MetadataSync::MetadataSync(Context& context, Router& router)
 void MetadataSync::run_timers() {
   proposer_.run_timers();
   reader_.run_timers();
-  peers_.announce_unread_entries();
+  peers_.send_notices();
 }
 
 Time MetadataSync::get_next_timer_time() const {

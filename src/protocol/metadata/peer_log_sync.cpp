@@ -95,7 +95,16 @@ std::string PeerLogSync::describe_ignored_branch() const {
                       "' holds entries of another branch of the record log, from an etcd that was restored or copied");
 }
 
-void PeerLogSync::announce_unread_entries() {
+void PeerLogSync::handle_notice(const RecordNotice& notice) {
+  reader_.request_index(notice.etcd_index);
+  if (notice.has_etcd_changed) reader_.request_check();
+}
+
+void PeerLogSync::send_notices() {
+  if (reader_.take_discovered_change() && context_.has_joined) {
+    router_.multicast_message((context_.detector.get_responsive_nodes() - context_.incarnations).to_vector(),
+                              RecordNotice{.sender_positions = context_.log.get_positions(), .has_etcd_changed = true});
+  }
   const uint64_t index = reader_.get_postponed_index();
   if (std::exchange(announced_index_, index) >= index) return;
   std::vector<NodeId> targets;

@@ -20,7 +20,7 @@ class PeerLogSync {
   // The changes of one RecordReply, so that a long backlog does not delay the other urgent messages.
   static constexpr size_t kMaxSegmentBytes = size_t{128} << 10;
 
-  PeerLogSync(Context& context, Router& router, const EtcdLogReader& reader)
+  PeerLogSync(Context& context, Router& router, EtcdLogReader& reader)
       : context_(context), router_(router), reader_(reader) {}
 
   // Applies the effective position of peer, and requests the entries that this node lacks.
@@ -29,9 +29,10 @@ class PeerLogSync {
   bool adopt_segment(NodeId peer, const RecordSegment& segment);
   void handle_request(NodeId sender, const RecordRequest& request);
   void handle_reply(NodeId sender, RecordReply reply);
-  // Asks the roots to read the entries that a transaction of this node has found in etcd, if it does not read them
-  // itself.
-  void announce_unread_entries();
+  void handle_notice(const RecordNotice& notice);
+  // Asks the roots to read the entries whose read this node has postponed. Tells all nodes if etcd has lost or regained
+  // the position of this one, because each of them polls only once in 250 ms for each node of the cluster.
+  void send_notices();
 
   bool is_contradicting_peer(NodeId peer) const { return contradicting_peers_.contains(peer); }
   // Names a peer that has recently shown another branch than that of this node, or is empty.
@@ -44,7 +45,7 @@ class PeerLogSync {
 
   Context& context_;
   Router& router_;
-  const EtcdLogReader& reader_;
+  EtcdLogReader& reader_;
   Time next_request_time_ = kDistantPast;
   std::map<NodeId, Time> retry_times_;  // Before which a peer that has not advanced the log gets no request.
   NodeId other_branch_peer_ = kNoNode;

@@ -243,7 +243,9 @@ void RecordLog::track_entry(const RecordEntry& entry) {
     has_changed_voters = tracker_.apply_record(change.key, change.value) || has_changed_voters;
   }
   if (has_changed_voters) voter_sets_[index] = tracker_.get_voters();
-  if (has_changed_voters || entry.kind == EntryKind::kRepair) last_voter_change_index_ = index;
+  // A node that is cut off, or has already been expelled, learns of the effect of these two only from etcd.
+  if (has_changed_voters || entry.kind == EntryKind::kRepair || entry.kind == EntryKind::kDeclaration)
+    last_voter_change_index_ = index;
 }
 
 void RecordLog::apply_entries(uint64_t last_index) {

@@ -56,7 +56,7 @@ class RecordLog {
   const VoterSet& get_deciding_voters(uint64_t index) const;
   // The results of get_voters_after, each under the index from which it holds. The first can precede the effective one.
   const std::map<uint64_t, VoterSet>& get_voter_sets() const { return voter_sets_; }
-  // Returns the index of the last entry that changed the voters or was a repair, or 0 if no retained one did.
+  // Returns the index of the last entry that changed the voters or was a repair or declaration, or else 0.
   uint64_t get_last_voter_change_index() const { return last_voter_change_index_; }
 
   // These return an empty string for an absent record.
