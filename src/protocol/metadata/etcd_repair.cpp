@@ -10,6 +10,8 @@ namespace {
 
 // The first read to end after a request can have started before it.
 constexpr uint64_t kFreshReadCount = 2;
+// The waiting daemons need new IDs after a repair, and load their saved files again.
+constexpr Duration kQuorumCheckDelay = 10s;
 
 }  // namespace
 
@@ -66,11 +68,10 @@ Result<CommandProgress> EtcdRepair::advance_command(const NodeSet& missing_voter
   if (!has_fresh_read && stage_ != Stage::kCopying) reader.request_read();
   if (stage_ == Stage::kReading) {
     if (!has_read_keys_ || !has_fresh_read) return CommandProgress{false, "Reading etcd."};
-    if (is_etcd_current() && has_requested_repair()) {
-      stage_ = Stage::kAwaitingEffect;
-    } else {
-      start_survey();
-    }
+    const bool is_repaired = is_etcd_current() && has_requested_repair();
+    stage_ = is_repaired ? Stage::kAwaitingEffect : Stage::kSurveying;
+    quorum_check_time_ = context_.now + kQuorumCheckDelay;
+    if (!is_repaired) start_survey();
   }
   if (stage_ == Stage::kSurveying)
     return survey_.is_complete() ? finish_survey() : CommandProgress{false, "Asking the voters for their positions."};
@@ -105,11 +106,11 @@ void EtcdRepair::start_survey() {
   const RecordLog& log = context_.log;
   // The recorded addresses of a copy are those of the original cluster.
   if (!options_.is_new_cluster) {
-    const NodeSet voters = log.get_voters_after(log.get_newest_position().index).get_nodes();
+    NodeSet voters;
+    for (const auto& [index, voter_set] : log.get_voter_sets()) voters |= voter_set.get_nodes();
     for (const NodeId voter : voters.to_vector()) addresses.insert(log.find_node(voter)->address);
   }
   addresses.erase(context_.config.address);
-  stage_ = Stage::kSurveying;
   survey_.start_survey(addresses);
 }
 
@@ -174,10 +175,24 @@ Outcome EtcdRepair::write_copy() {
                           [this](std::string failure) {
                             failure_ = std::move(failure);
                             stage_ = Stage::kAwaitingEffect;
+                            quorum_check_time_ = context_.now + kQuorumCheckDelay;
                             read_count_ = metadata_.get_reader().get_read_count();
                             metadata_.get_reader().request_read();
                           });
   return {};
+}
+
+// A voter can have stopped since the repair was written.
+Outcome EtcdRepair::check_quorum(bool is_forced) {
+  if (stage_ == Stage::kAwaitingEffect && context_.now >= quorum_check_time_) {
+    stage_ = Stage::kCheckingQuorum;
+    start_survey();
+  }
+  if (stage_ != Stage::kCheckingQuorum || !survey_.is_complete()) return {};
+  stage_ = Stage::kAwaitingEffect;
+  quorum_check_time_ = context_.now + kQuorumCheckDelay;
+  const std::string obstacle = find_repair_obstacle(context_.log, get_surveyed_daemons(), {.is_forced = is_forced});
+  return obstacle.empty() ? Outcome() : Outcome(Status::kPermissionDenied, "the repair is in etcd, but " + obstacle);
 }
 
 Result<CommandProgress> EtcdRepair::await_effect(const NodeSet& missing_voters) {
@@ -186,6 +201,7 @@ Result<CommandProgress> EtcdRepair::await_effect(const NodeSet& missing_voters) 
   if (context_.has_etcd_regressed || repair == nullptr)
     return Outcome(Status::kOutcomeUnknown, "etcd or this node's record log has changed during the repair; repeat it");
   if (repair->position.index > log.get_effective_position().index) {
+    if (Outcome outcome = check_quorum(is_forced_repair(*repair)); !outcome) return outcome;
     return CommandProgress{false, missing_voters.empty()
                                       ? "Waiting for a quorum to confirm the repair."
                                       : absl::StrCat("Waiting for a quorum to confirm the repair. Missing voters: ",

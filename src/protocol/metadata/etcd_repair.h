@@ -16,7 +16,7 @@ class EtcdRepair {
   Result<CommandProgress> poll_command(const RepairOptions& options, const NodeSet& missing_voters);
 
  private:
-  enum class Stage : uint8_t { kIdle, kReading, kSurveying, kCopying, kAwaitingEffect };
+  enum class Stage : uint8_t { kIdle, kReading, kSurveying, kCopying, kAwaitingEffect, kCheckingQuorum };
 
   Outcome validate_options() const;
   void read_etcd();
@@ -29,6 +29,7 @@ class EtcdRepair {
   std::vector<SurveyedDaemon> get_surveyed_daemons() const;
   Result<CommandProgress> finish_survey();
   Outcome write_copy();
+  Outcome check_quorum(bool is_forced);
   Result<CommandProgress> await_effect(const NodeSet& missing_voters);
 
   Context& context_;
@@ -41,6 +42,7 @@ class EtcdRepair {
   Time last_poll_time_ = kDistantPast;
   uint64_t command_id_ = 0;
   uint64_t read_count_ = 0;  // Of the reader, when the stage began.
+  Time quorum_check_time_;
   bool has_read_keys_ = false;
   NodeId last_allocated_id_ = kNoNode;
   std::set<std::string> waiting_addresses_;

@@ -12,6 +12,56 @@ bool can_follow(const RecordLog& log, const Greeting& greeting, const RecordPosi
   return greeting.cluster_id == 0 || position.index < log.get_first_index() || log.contains(position);
 }
 
+// What the daemons would do for each incarnation that is a voter at the effective position or later.
+struct Forecast {
+  Tally tally;
+  NodeSet blank_voters;
+  NodeSet diverged_voters;
+};
+
+Forecast make_forecast(const RecordLog& log, const std::vector<SurveyedDaemon>& daemons, const RepairOptions& options) {
+  std::multimap<std::string, const SurveyedDaemon*> daemons_by_name;
+  for (const SurveyedDaemon& daemon : daemons) daemons_by_name.emplace(daemon.greeting.node_name, &daemon);
+  NodeSet voters;
+  for (const auto& [index, voter_set] : log.get_voter_sets()) voters |= voter_set.get_nodes();
+  Forecast forecast;
+  for (const NodeId id : voters.to_vector()) {
+    const NodeRecord& voter = *log.find_node(id);
+    if (std::ranges::count(options.absent_names, voter.name) != 0) forecast.tally.by_proxy.insert(id);
+    for (auto [next, end] = daemons_by_name.equal_range(voter.name); next != end; ++next) {
+      const auto& [address, greeting] = *next->second;
+      const NodeRecord* record = log.find_node(greeting.node_id);
+      const bool is_registered = record != nullptr && record->token == greeting.token;
+      if (!can_follow(log, greeting, greeting.positions.newest)) {
+        forecast.diverged_voters.insert(id);
+      } else if (greeting.token == voter.token) {
+        forecast.tally.by_voter.insert(id);
+      } else if (is_registered ? is_successor(*record, voter) : !greeting.is_blank) {
+        forecast.tally.by_proxy.insert(id);
+      } else if (!is_registered && address == voter.address) {
+        (options.is_forced ? forecast.tally.by_proxy : forecast.blank_voters).insert(id);
+      }
+    }
+  }
+  return forecast;
+}
+
+// Returns the oldest voters of a pending entry or of the next one that lack a quorum, or null. Adds the voters for
+// which an operator has confirmed all of their entries to tally.
+const VoterSet* find_voters_without_quorum(const RecordLog& log, Tally& tally) {
+  const VoterSet* oldest_voters = nullptr;
+  Tally running_tally = tally;
+  const VoterSet& newest_voters = log.get_voters_after(log.get_newest_position().index);
+  if (!has_quorum(newest_voters, tally)) oldest_voters = &newest_voters;
+  for (uint64_t index = log.get_newest_position().index; index > log.get_effective_position().index; --index) {
+    running_tally.by_proxy |= NodeSet(log.find_entry(index)->forced_voters);
+    if (has_quorum(log.get_deciding_voters(index), running_tally)) continue;
+    oldest_voters = &log.get_deciding_voters(index);
+    tally = running_tally;
+  }
+  return oldest_voters;
+}
+
 }  // namespace
 
 std::string find_longer_log(const RecordLog& log, const std::vector<SurveyedDaemon>& daemons, bool accepts_pending) {
@@ -36,29 +86,9 @@ std::string find_longer_log(const RecordLog& log, const std::vector<SurveyedDaem
 
 std::string find_repair_obstacle(const RecordLog& log, const std::vector<SurveyedDaemon>& daemons,
                                  const RepairOptions& options) {
-  std::multimap<std::string, const SurveyedDaemon*> daemons_by_name;
-  for (const SurveyedDaemon& daemon : daemons) daemons_by_name.emplace(daemon.greeting.node_name, &daemon);
-  const VoterSet& voters = log.get_voters_after(log.get_newest_position().index);
-  Tally tally;
-  NodeSet blank_voters;
-  NodeSet diverged_voters;
-  for (const NodeId id : voters.get_nodes().to_vector()) {
-    const NodeRecord& voter = *log.find_node(id);
-    if (std::ranges::count(options.absent_names, voter.name) != 0) tally.by_proxy.insert(id);
-    for (auto [next, end] = daemons_by_name.equal_range(voter.name); next != end; ++next) {
-      const auto& [address, greeting] = *next->second;
-      if (!can_follow(log, greeting, greeting.positions.newest)) {
-        diverged_voters.insert(id);
-      } else if (greeting.token == voter.token) {
-        tally.by_voter.insert(id);
-      } else if (!greeting.is_blank || (options.is_forced && address == voter.address)) {
-        tally.by_proxy.insert(id);
-      } else if (address == voter.address) {
-        blank_voters.insert(id);
-      }
-    }
-  }
-  const bool is_confirmed = has_quorum(voters, tally);
+  auto [tally, blank_voters, diverged_voters] = make_forecast(log, daemons, options);
+  const VoterSet* voters = find_voters_without_quorum(log, tally);
+  const bool is_confirmed = voters == nullptr;
   if (const std::string name = find_longer_log(log, daemons, !is_confirmed || options.is_forced); !name.empty())
     return absl::StrCat("node '", absl::CHexEscape(name), "' has a longer record log; run `coblob repair-etcd` there");
   if (log.get_cluster_id() == 0 || log.get_newest_position().index == 0) {
@@ -67,8 +97,8 @@ std::string find_repair_obstacle(const RecordLog& log, const std::vector<Surveye
   }
   if (is_confirmed) return "";
 
-  const NodeSet missing_voters = voters.get_nodes() - tally.by_voter - tally.by_proxy;
-  std::string text = absl::StrCat("a repair needs a majority of the ", voters.size(),
+  const NodeSet missing_voters = voters->get_nodes() - tally.by_voter - tally.by_proxy;
+  std::string text = absl::StrCat("a repair needs a majority of the ", voters->size(),
                                   " voters to be running, or over three quarters of them to have their record logs.");
   const auto append_names = [&](const char* label, const NodeSet& nodes) {
     if (!nodes.empty()) absl::StrAppend(&text, " ", label, ": ", format_node_names(get_node_names(log, nodes)), ".");
