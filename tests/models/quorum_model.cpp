@@ -28,7 +28,6 @@ enum QuorumActionKind : uint8_t {
   kTick,
   kRequest,
   kGrant,
-  kCountGrants,
   kRenew,
   kLearnEffect,
 };
@@ -51,13 +50,12 @@ constexpr std::array kQuorumActionFormats{
     "one tick passes",
     "node 0 requests a quorum lease",
     "node {0} grants",
-    "node 0 counts the merged grants",
     "node 0 renews its lease with grants of age {1}",
     "node 0 learns that entry {1} has taken effect",
 };
 
 void add_action(std::vector<Action>& actions, QuorumActionKind kind, int node = 0, int choice = 0) {
-  const uint8_t weight = kind == kRenew || kind == kCountGrants ? 16 : 1;
+  const uint8_t weight = kind == kRenew ? 16 : 1;
   actions.push_back(
       {kind, static_cast<uint8_t>(node), static_cast<uint8_t>(choice), weight, kind == kAdopt || kind == kGrant});
 }
@@ -264,8 +262,6 @@ void QuorumModel::list_lease_actions(const QuorumOptions& options, std::vector<A
     // Without check_grant_position, a grantor refuses only if it holds the removal of node 0.
     if (options.check_grant_position ? can_merge : entries_[position].voters[0] == 1) add_action(actions, kGrant, name);
   }
-  if (summary_.grantors != PerNode() && is_prefix(summary_.position, nodes_[0].position))
-    add_action(actions, kCountGrants);
 }
 
 QuorumModel::Entry& QuorumModel::append_entry(int etcd, int parent) {
@@ -329,6 +325,7 @@ Outcome QuorumModel::apply_action(const QuorumOptions& options, const Action& ac
   } else {
     apply_lease_action(options, action);
   }
+  count_grants(options);
   if (options.goal == kGoalRenewal && action.kind == kRenew && known_effective_ != 0) return Outcome::kGoal;
   return check_invariants(options);
 }
@@ -426,20 +423,22 @@ void QuorumModel::apply_lease_action(const QuorumOptions& options, const Action&
         summary_.position = std::max(summary_.position, nodes_[action.node].position);
       summary_.grantors[action.node] = nodes_[action.node].incarnation;
       break;
-    case kCountGrants:
-      for (int name = 1; name < options.nodes; ++name) {
-        if (summary_.grantors[name] == 0) continue;
-        grantors_[name] = summary_.grantors[name];
-        grant_ages_[name] = options.count_from_request ? summary_.request_age : 0;
-      }
-      summary_ = {.has_request = true, .request_age = summary_.request_age};
-      break;
     case kRenew:
       lease_ticks_ = options.lease_ticks - action.choice;
       break;
     default:
       known_effective_ = action.choice;
   }
+}
+
+void QuorumModel::count_grants(const QuorumOptions& options) {
+  if (summary_.grantors == PerNode() || !is_prefix(summary_.position, nodes_[0].position)) return;
+  for (int name = 1; name < options.nodes; ++name) {
+    if (summary_.grantors[name] == 0) continue;
+    grantors_[name] = summary_.grantors[name];
+    grant_ages_[name] = options.count_from_request ? summary_.request_age : 0;
+  }
+  summary_ = {.has_request = true, .request_age = summary_.request_age};
 }
 
 void QuorumModel::advance_time(const QuorumOptions& options) {

@@ -51,7 +51,8 @@ TEST(QuorumLeaseTest, NeedsAMajorityOfEachSetOfVoters) {
     Numbers grantors;
     bool is_expulsion_effective;
     bool expected_validity;
-  } cases[] = {{{2, 3}, false, true}, {{2}, false, false}, {{4, 5}, false, false}, {{2}, true, true}, {{4, 5}, true, false}};
+  } cases[] = {
+      {{2, 3}, false, true}, {{2}, false, false}, {{4, 5}, false, false}, {{2}, true, true}, {{4, 5}, true, false}};
   for (const auto& row : cases) {
     QuorumHarness harness;
     harness.append_expulsion(4);
@@ -111,6 +112,15 @@ TEST(QuorumLeaseTest, LeaseOfARemovedVoterEndsAfterTheEffect) {
   EXPECT_EQ(harness.context.proofs.get_lapse_time(NodeId{5}), kDistantPast);
 }
 
+TEST(QuorumLeaseTest, RenewalFromBeforeARemovalNeverProvesALapse) {
+  QuorumHarness harness;
+  harness.record_grants({2, 3});
+  harness.log.mark_effective(harness.append_expulsion(5));
+  harness.context.now += 1min;
+  harness.append_empty_entry();
+  EXPECT_EQ(harness.lease.get_lapse_time(NodeId{5}), kDistantPast);
+}
+
 TEST(QuorumLeaseTest, ReadmissionAndExpulsionInOneSegmentRestartTheWait) {
   QuorumHarness harness;
   harness.log.mark_effective(harness.append_expulsion(5));
@@ -149,7 +159,8 @@ TEST(ConfirmationsTest, TallyCountsLaterPositionsOfItsOwnBranch) {
   const RecordPosition first = harness.append_empty_entry();
   const RecordPosition second = harness.append_empty_entry();
   const RecordEntry third = harness.log.make_entry(77, EntryKind::kEmpty, NodeId{2}, {});
-  tally.record_confirmations({{first, to_set({1})}, {second, to_set({2})}, {{second.index, second.id + 1}, to_set({3})}});
+  tally.record_confirmations(
+      {{first, to_set({1})}, {second, to_set({2})}, {{second.index, second.id + 1}, to_set({3})}});
   tally.record_confirmations({{third.position, to_set({4})}, {{third.position.index, 78}, to_set({5})}});
   EXPECT_EQ(tally.find_confirmed_position(), std::nullopt);
   harness.log.adopt_segment({second, {third}});

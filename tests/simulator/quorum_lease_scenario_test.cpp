@@ -57,6 +57,18 @@ TEST_F(QuorumLeaseScenario, SharerWithoutAMajorityForwardsItsReads) {
   EXPECT_TRUE(wait_until([&] { return has_readable_copy(reader_); }, 250ms));
 }
 
+TEST_F(QuorumLeaseScenario, RenewalRevivesNoLeaseOfAnEarlierTerm) {
+  MessageHold& grants = hold_quorum_grants(reader_);
+  hold_messages<RevalidationRequest>(reader_, kAnyNode);
+  run_for(1s);
+  change_members({first_backup_, owner_, second_backup_});
+  write_key(writer_, {.timeout = 200ms});
+  grants.stop_holding();
+  EXPECT_TRUE(wait_until([&] { return get_state(reader_).quorum_lease.is_valid(); }, 500ms));
+  run_for(100ms);
+  EXPECT_FALSE(has_readable_copy(reader_));
+}
+
 TEST_F(QuorumLeaseScenario, OwnerWithoutAMajorityServesNoRead) {
   hold_quorum_grants(owner_);
   run_for(1s);

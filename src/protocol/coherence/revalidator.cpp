@@ -37,7 +37,8 @@ void Revalidator::record_fetch(ShardId shard) {
 void Revalidator::handle_term_notice(NodeId sender, const TermNotice& notice) {
   const auto& [shard, revision, record] = notice.update;
   context_.map.apply_shard(notice.update);
-  if (notice.is_urgent) leases_.cancel_suspended_lease(shard);
+  // The answer is final, but the lease from the earlier owner would return with the next quorum lease.
+  if (notice.is_urgent || !leases_.has_lease(shard)) leases_.cancel_suspended_lease(shard);
   const TermNoticeAnswer answer{shard, record.term, notice.is_urgent};
   const auto check = checks_.find(shard);
   if (check != checks_.end() && check->second.wait_start == kDistantFuture)

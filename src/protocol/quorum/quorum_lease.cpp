@@ -65,7 +65,7 @@ void QuorumLease::handle_log_change() {
   if (!admitted_nodes) tracking_start_ = now_;
   removal_times_.raise_times((std::exchange(effective_voters_, voters) | admitted_nodes.value_or(NodeSet())) - voters,
                              now_);
-  removal_times_.erase_times_before(now_ - 2 * config_.quorum_lease);
+  if (request_time_ != kDistantPast) removal_times_.erase_times_before(request_time_ - 2 * config_.quorum_lease);
   effective_index_ = log_.get_effective_position().index;
 
   const bool was_voter = std::exchange(is_voter_, true);
