@@ -44,8 +44,9 @@ void send_to_majority(Cluster& cluster, const protocol::RecordLog& log, ShardId 
     const NodeId node = daemon->get_id();
     return std::tuple(node != owner, previous.has_member(node), protocol::hash_node(node, 0));
   });
-  const std::string frame =
-      encode_object(protocol::Message(protocol::RecordReply{log.get_positions(), log.make_segment(0).value()}));
+  const uint64_t start_index = log.get_first_index() == 1 ? 0 : log.get_first_index();
+  const std::string frame = encode_object(
+      protocol::Message(protocol::RecordReply{log.get_positions(), log.make_segment(start_index).value()}));
   protocol::NodeSet receivers;
   for (size_t index = 0; index < voters.size() && !cluster.log_monitor.get_voters().is_majority(receivers); ++index) {
     const NodeId sender = voters[index == 0 ? voters.size() - 1 : 0]->get_id();

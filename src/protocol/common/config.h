@@ -22,6 +22,8 @@ struct ClusterSettings {
 // Holds NodeConfig::last_run in the state directory.
 inline constexpr const char* kLastRecordFileName = "last-record.bin";
 
+inline constexpr size_t kRetainedEntryCount = 4096;
+
 struct NodeConfig {
   NodeId id = kNoNode;
   std::string name;     // Unique in the cluster and stable across restarts.
@@ -42,6 +44,7 @@ struct NodeConfig {
 
   // All nodes must agree on it, so it is no option of the daemon. See journal/quorum-lease.md.
   Duration quorum_lease = 5s;
+  size_t retained_entry_count = kRetainedEntryCount;  // Of the effective entries of the record log; at least 1.
   Duration node_lease = 750ms;    // Plus three round trips to the guardian.
   Duration drain_timeout = 10s;   // A drain that makes no progress for this long ends, and the replicas are saved.
   Duration rebalance_delay = 3s;  // How long a node must be responsive before the balancer moves shards to it.

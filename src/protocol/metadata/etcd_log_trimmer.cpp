@@ -9,7 +9,8 @@ void EtcdLogTrimmer::record_poll(const EtcdLogAnchor& anchor, uint64_t head_inde
   // The entry that names a later position as effective must be in this etcd.
   if (anchor.position != context_.log.get_newest_position()) return;
   // Reading the keys costs as much for one entry as for a transaction full of them.
-  if (is_running_ || entry_count < head_index - first_kept_index + 1 + kMaxChangesPerEntry) return;
+  const size_t min_deletion_count = std::min(kMaxChangesPerEntry, context_.config.retained_entry_count);
+  if (is_running_ || entry_count < head_index - first_kept_index + 1 + min_deletion_count) return;
   is_running_ = true;
   context_.environment.run_transaction(
       make_fixed_call(make_entry_key_read(anchor)),

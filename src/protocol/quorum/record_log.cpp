@@ -38,7 +38,7 @@ uint64_t hash_record(const std::string& key, const std::string& value) {
 // A log that was copied from a peer starts at its effective position, so its first index is no bound.
 uint64_t RecordLog::get_retention_index() const {
   const uint64_t effective_index = positions_.effective.index;
-  const uint64_t expired_count = effective_index - std::min<uint64_t>(effective_index, kRetainedEntryCount);
+  const uint64_t expired_count = effective_index - std::min<uint64_t>(effective_index, retained_entry_count_);
   return std::max<uint64_t>(std::min(std::max(trimmed_index_, expired_count) + 1, recorded_effective_index_), 1);
 }
 
@@ -279,7 +279,7 @@ void RecordLog::set_effective_value(const std::string& key, const std::string& v
 // A copy of the log in etcd tells only the recorded effective position, so it needs the entries from that one on.
 void RecordLog::trim_entries() {
   while (get_first_index() < std::min(recorded_effective_index_, positions_.effective.index) &&
-         (positions_.effective.index - get_first_index() >= kRetainedEntryCount ||
+         (positions_.effective.index - get_first_index() >= retained_entry_count_ ||
           effective_entry_bytes_ > kMaxRetainedEntryBytes)) {
     effective_entry_bytes_ -= count_change_bytes(entries_.front());
     trimmed_index_ = get_first_index();

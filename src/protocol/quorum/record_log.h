@@ -13,8 +13,7 @@
 
 namespace coblob::protocol {
 
-// A log keeps this many effective entries, or fewer if their changes exceed kMaxRetainedEntryBytes.
-inline constexpr size_t kRetainedEntryCount = 4096;
+// A log keeps fewer effective entries if their changes exceed this.
 inline constexpr size_t kMaxRetainedEntryBytes = size_t{4} << 20;
 
 enum class Adoption : uint8_t {
@@ -29,6 +28,9 @@ enum class Adoption : uint8_t {
 // the pending entries after it. It does no I/O. docs/records.md describes the rules.
 class RecordLog {
  public:
+  RecordLog() = default;
+  explicit RecordLog(size_t retained_entry_count) : retained_entry_count_(retained_entry_count) {}
+
   // listener runs synchronously after each change of get_positions, and must not change the log.
   void add_listener(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
 
@@ -114,6 +116,7 @@ class RecordLog {
   void replace_contents(RecordLogImage image);
   void notify_listeners();
 
+  size_t retained_entry_count_ = kRetainedEntryCount;
   std::vector<std::function<void()>> listeners_;
   RecordPositions positions_;
   RecordPositions notified_positions_;

@@ -123,7 +123,7 @@ struct Context {
   const NodeConfig config;
   Environment& environment;
   Time now;  // Read after the current event was received.
-  RecordLog log;
+  RecordLog log{config.retained_entry_count};
   ConfirmationTally tally{log};
   QuorumLease quorum_lease{config, log, now};
   ClusterMap map;  // The records that have taken effect.
