@@ -18,6 +18,7 @@ coblob_add_test(scenario_test SHARD_COUNT 6
   late_expiry_scenario_test.cpp
   latency_scenario_test.cpp
   lease_scenario_test.cpp
+  lifecycle_scenario_test.cpp
   load_scenario_test.cpp
   loss_scenario_test.cpp
   node_lease_scenario_test.cpp

@@ -1,0 +1,331 @@
+// Starts, stops and repairs that depend on the counting of voters.
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "scenario.h"
+#include "simulator/cluster_operator.h"
+#include "simulator/host_control.h"
+#include "simulator/recovery_checks.h"
+
+namespace coblob::simulator {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class LifecycleScenario : public Scenario {
+ protected:
+  using Hosts = std::vector<HostIndex>;
+
+  // Starts a cluster with one value on host_count hosts. Two more hosts stay unused.
+  void start_hosts(HostIndex host_count) {
+    config_.initial_host_count = config_.node.expected_node_count = host_count;
+    config_.max_host_count = config_.failure_domain_count = host_count + 2;
+    cluster_ =
+        std::make_unique<Cluster>(config_, std::getenv("COBLOB_SIMULATOR_TRACE") ? print_trace_line : TraceSink());
+    operator_.emplace(*cluster_);
+    all_hosts_.resize(host_count);
+    std::iota(all_hosts_.begin(), all_hosts_.end(), 0);
+    start_daemons(all_hosts_);
+    expect_recovery();
+    write_value(0);
+    run_for(6s);
+  }
+  void start_daemons(const Hosts& hosts) {
+    for (const HostIndex host : hosts) cluster_->start_daemon(host);
+  }
+  void crash_daemons(const Hosts& hosts) { crash_hosts(*cluster_, hosts, CrashKind::kProcess); }
+  void replace_etcd_data(EtcdData data = {}) {
+    cluster_->has_wrong_metadata = true;
+    cluster_->metadata.replace_data(std::move(data));
+  }
+  protocol::NodeStatus get_status(HostIndex host) { return cluster_->find_running_daemon(host)->get_status(); }
+  bool has_joined(HostIndex host) { return get_status(host).phase == protocol::NodePhase::kServing; }
+
+  void write_value(HostIndex host) {
+    const Future<WriteOutcome> future(cluster_->context);
+    Client(*cluster_, host).write_key({}, future.get_callback());
+    version_ = finish_write(future);
+  }
+  ReadOutcome read_value(HostIndex host) {
+    const Future<ReadOutcome> future(cluster_->context);
+    Client client(*cluster_, host);
+    client.read_key({}, future.get_callback());
+    return future.wait_for_outcome();
+  }
+  void expect_recovery() { RecoveryChecks(*cluster_).wait_for_full_replication(); }
+  void expect_value(HostIndex host) {
+    const ReadOutcome outcome = read_value(host);
+    EXPECT_STREQ(get_status_name(outcome.status), "ok");
+    EXPECT_EQ(outcome.version, version_);
+  }
+  void expect_salvaged_value(HostIndex host) {
+    run_for(10s);
+    EXPECT_STREQ(get_status_name(read_value(host).status), "data_lost");
+    RecoveryChecks(*cluster_).accept_data_loss({});
+    const ReadOutcome outcome = read_value(host);
+    ASSERT_STREQ(get_status_name(outcome.status), "ok");
+    EXPECT_EQ(cluster_->checker.find_write(0, *outcome.value), cluster_->checker.find_write(kShard, version_));
+  }
+  // Follows the advice to run the command on a node with a longer log.
+  Status repair_etcd(HostIndex host, const protocol::RepairOptions& options = {}) {
+    const Status status = operator_->repair_etcd(host, options);
+    const std::string output = operator_->get_last_output();
+    if (output.find("has a longer record log") == std::string::npos) return status;
+    return operator_->repair_etcd(parse_host_name(output.substr(output.find('\'') + 1)), options);
+  }
+
+  std::optional<ClusterOperator> operator_;
+  Hosts all_hosts_;
+  Version version_ = 0;
+};
+
+TEST_F(LifecycleScenario, CreationWaitsForTheExpectedNodes) {
+  config_.initial_host_count = config_.node.expected_node_count = 4;
+  cluster_ = std::make_unique<Cluster>(config_, TraceSink());
+  start_daemons({0, 1, 2});
+  run_for(10s);
+  EXPECT_THAT(get_status(0).wait_reason, HasSubstr("3 of 4 expected nodes are registered"));
+  EXPECT_THAT(get_status(0).wait_reason, HasSubstr("`coblob create`"));
+  start_daemons({3});
+  expect_recovery();
+  EXPECT_EQ(get_status(0).quorum.voter_count, 4U);
+}
+
+// The simulator runs `coblob create` only until the first cluster exists.
+TEST_F(LifecycleScenario, NodesWithoutFilesCreateNoClusterInAnEmptyEtcd) {
+  start_hosts(3);
+  crash_daemons(all_hosts_);
+  for (const HostIndex host : all_hosts_) cluster_->get_disk(host) = {};
+  replace_etcd_data();
+  start_daemons(all_hosts_);
+  EXPECT_STREQ(get_status_name(read_value(0).status), "unavailable");
+  EXPECT_THAT(get_status(0).wait_reason, HasSubstr("etcd holds no cluster"));
+}
+
+TEST_F(LifecycleScenario, CreationIsRefusedOnANodeThatRanInAnotherCluster) {
+  start_hosts(3);
+  crash_daemons(all_hosts_);
+  replace_etcd_data();
+  start_daemons(all_hosts_);
+  EXPECT_EQ(operator_->create_cluster(0), Status::kPermissionDenied);
+  EXPECT_THAT(operator_->get_last_output(), HasSubstr("this node last ran in cluster"));
+}
+
+TEST_F(LifecycleScenario, RestartWaitsForOverThreeQuartersOfTheVoters) {
+  start_hosts(4);
+  stop_hosts(*cluster_, all_hosts_);
+  start_daemons({0, 1, 2});
+  run_for(20s);
+  EXPECT_FALSE(has_joined(0));
+  EXPECT_THAT(get_status(0).quorum.missing_voters, ElementsAre("h3"));
+  EXPECT_THAT(get_status(0).wait_reason, HasSubstr("These do not answer: h3."));
+  start_daemons({3});
+  expect_value(0);
+}
+
+TEST_F(LifecycleScenario, TwoOfThreeNodesReturnAfterACrash) {
+  start_hosts(3);
+  crash_daemons({0, 1});
+  start_daemons({0, 1});
+  expect_value(0);
+  expect_recovery();
+}
+
+TEST_F(LifecycleScenario, SuccessorThatCrashesBeforeItJoinsHasASuccessor) {
+  start_hosts(3);
+  stop_hosts(*cluster_, all_hosts_);
+  cluster_->get_disk(3) = std::exchange(cluster_->get_disk(0), {});
+  cluster_->start_daemon(3, /*name_host=*/0);
+  run_for(2s);
+  crash_daemons({3});
+  cluster_->start_daemon(3, /*name_host=*/0);
+  start_daemons({1, 2});
+  expect_value(1);
+}
+
+TEST_F(LifecycleScenario, DaemonAtAnotherAddressWithoutTheFileIsNoSuccessor) {
+  start_hosts(3);
+  crash_daemons({0, 1});
+  cluster_->start_daemon(3, /*name_host=*/0);
+  cluster_->start_daemon(4, /*name_host=*/1);
+  run_for(20s);
+  EXPECT_FALSE(has_joined(3));
+  EXPECT_THAT(get_status(3).quorum.missing_voters, ElementsAre("h0", "h1"));
+  EXPECT_EQ(operator_->declare_destroyed(3, {0, 1}, /*is_forced=*/true), Status::kOk);
+  expect_value(3);
+}
+
+TEST_F(LifecycleScenario, MajorityDrainsAtOnce) {
+  start_hosts(10);
+  const Hosts members = get_member_hosts(*cluster_, kShard);
+  Hosts spares = all_hosts_;
+  std::erase_if(spares, [&](HostIndex host) { return std::ranges::count(members, host) != 0; });
+  // The entries of the stops reach the other voters only after those nodes would have exited.
+  MessageHold& requests = hold_messages<protocol::ConfirmationRequest>(kAnyNode, kAnyNode);
+  cluster_->set_frame_interceptor([&](NodeId sender, NodeId receiver, const std::string& frame) {
+    return requests.intercept_message(decode_frame(sender, receiver, frame));
+  });
+  cluster_->context.scheduler.schedule_action(2500ms, [&] { requests.stop_holding(); });
+  stop_hosts(*cluster_, spares);
+  for (const HostIndex host : spares) EXPECT_FALSE(cluster_->has_saved_file(host));
+  run_for(10s);
+  EXPECT_EQ(get_status(members[0]).quorum.voter_count, 3U);
+  write_value(members[0]);
+}
+
+TEST_F(LifecycleScenario, DeclarationOfAMajorityNeedsForce) {
+  start_hosts(3);
+  crash_daemons({0, 1});
+  run_for(10s);
+  EXPECT_THAT(get_status(2).wait_reason, HasSubstr("These do not answer: h0 h1."));
+  EXPECT_EQ(operator_->declare_destroyed(2, {0, 1}, /*is_forced=*/false), Status::kPermissionDenied);
+  EXPECT_THAT(operator_->get_last_output(), HasSubstr("--force"));
+  EXPECT_EQ(operator_->declare_destroyed(2, {0}, /*is_forced=*/true, 5s), Status::kTimeout);
+  EXPECT_THAT(operator_->get_last_output(), HasSubstr("Missing voters: h1."));
+  EXPECT_EQ(operator_->declare_destroyed(2, {1}, /*is_forced=*/true), Status::kOk);
+  start_daemons({3, 4});
+  expect_value(3);
+}
+
+TEST_F(LifecycleScenario, ForcedDeclarationRefusesAWaitingDaemon) {
+  start_hosts(3);
+  stop_hosts(*cluster_, all_hosts_);
+  start_daemons({0, 1});
+  run_for(2s);
+  EXPECT_EQ(operator_->declare_destroyed(0, {1, 2}, /*is_forced=*/true), Status::kInvalidArgument);
+  EXPECT_EQ(operator_->declare_destroyed(0, {2}, /*is_forced=*/true), Status::kOk);
+  expect_value(0);
+}
+
+TEST_F(LifecycleScenario, StopIsUnsafeIfNoMajorityWouldRemain) {
+  start_hosts(7);
+  const Hosts members = get_member_hosts(*cluster_, kShard);
+  Hosts spares = all_hosts_;
+  std::erase_if(spares, [&](HostIndex host) { return std::ranges::count(members, host) != 0; });
+  EXPECT_TRUE(get_status(spares[3]).is_safe_to_stop);
+  for (const HostIndex host : all_hosts_) cluster_->metadata.set_outage(host, 1h);
+  crash_daemons({spares[0], spares[1], spares[2]});
+  run_for(3s);
+  EXPECT_FALSE(get_status(spares[3]).is_safe_to_stop);
+  EXPECT_THAT(get_status(spares[3]).stop_consequence, HasSubstr("only 3 of the 7 voters would remain"));
+}
+
+TEST_F(LifecycleScenario, RepairOfACurrentEtcdChangesNothing) {
+  start_hosts(3);
+  const Revision revision = cluster_->metadata.get_revision();
+  for (const bool is_forced : {false, true}) {
+    EXPECT_EQ(repair_etcd(0, {.is_forced = is_forced}), Status::kOk);
+    EXPECT_THAT(operator_->get_last_output(), HasSubstr("needs no repair"));
+  }
+  EXPECT_EQ(cluster_->metadata.get_revision(), revision);
+}
+
+TEST_F(LifecycleScenario, StoppedClusterRepairsAnEmptyEtcd) {
+  start_hosts(5);
+  stop_hosts(*cluster_, all_hosts_);
+  replace_etcd_data();
+  start_daemons({0, 1, 2});
+  EXPECT_EQ(repair_etcd(0), Status::kPermissionDenied);
+  start_daemons({3, 4});
+  EXPECT_EQ(repair_etcd(0), Status::kOk);
+  expect_value(0);
+  expect_recovery();
+}
+
+TEST_F(LifecycleScenario, RepairFindsFilesThatHaveMovedToOtherAddresses) {
+  start_hosts(3);
+  stop_hosts(*cluster_, all_hosts_);
+  replace_etcd_data();
+  cluster_->get_disk(3) = std::exchange(cluster_->get_disk(0), {});
+  cluster_->start_daemon(3, /*name_host=*/0);
+  start_daemons({1, 2});
+  run_for(2s);
+  const auto repair_on = [this](HostIndex host) { return operator_->repair_etcd(host) == Status::kOk; };
+  EXPECT_TRUE(std::ranges::any_of(Hosts{1, 2, 3}, repair_on));
+  expect_value(3);
+}
+
+// The daemon between the two starts has confirmed entries that its file lacks.
+TEST_F(LifecycleScenario, FileCountsOnlyOnceForARepair) {
+  start_hosts(3);
+  stop_hosts(*cluster_, all_hosts_);
+  start_daemons({0});
+  run_for(2s);
+  crash_daemons({0});
+  replace_etcd_data();
+  start_daemons(all_hosts_);
+  EXPECT_EQ(repair_etcd(1), Status::kPermissionDenied);
+  EXPECT_THAT(operator_->get_last_output(), HasSubstr("Without a log: h0."));
+  cluster_->log_monitor.discard_entries_after(get_status(1).quorum.newest_index);
+  EXPECT_EQ(repair_etcd(1, {.is_forced = true}), Status::kOk);
+  expect_salvaged_value(1);
+}
+
+TEST_F(LifecycleScenario, BlankDaemonDoesNotConfirmARepair) {
+  start_hosts(3);
+  stop_hosts(*cluster_, all_hosts_);
+  replace_etcd_data();
+  start_daemons(all_hosts_);
+  // Host 2 answers the survey, but loses its disk before it has confirmed the repair.
+  cluster_->metadata.set_outage(2, 1h);
+  const Status status = std::ranges::min({operator_->repair_etcd(0, {}, 3s), operator_->repair_etcd(1, {}, 3s)});
+  ASSERT_EQ(status, Status::kTimeout);
+  crash_daemons({2});
+  cluster_->get_disk(2) = {};
+  cluster_->metadata.set_outage(2, 0h);
+  start_daemons({2});
+  EXPECT_EQ(repair_etcd(0), Status::kPermissionDenied);
+  EXPECT_THAT(operator_->get_last_output(), HasSubstr("Without a log: h2."));
+  EXPECT_THAT(get_status(2).wait_reason, HasSubstr("has lost its record log"));
+  EXPECT_EQ(repair_etcd(0, {.is_forced = true}), Status::kOk);
+  expect_salvaged_value(2);
+}
+
+TEST_F(LifecycleScenario, CrashedNodesRefuseAnOlderSnapshot) {
+  start_hosts(4);
+  const EtcdData snapshot = cluster_->metadata.get_data();
+  crash_daemons({0});
+  start_daemons({0});
+  expect_recovery();
+  run_for(10s);
+  crash_daemons(all_hosts_);
+  replace_etcd_data(snapshot);
+  start_daemons(all_hosts_);
+  run_for(10s);
+  for (const HostIndex host : all_hosts_) EXPECT_THAT(get_status(host).wait_reason, HasSubstr("lacks entry"));
+}
+
+TEST_F(LifecycleScenario, ForcedRepairDeclaresTheAbsentVoters) {
+  start_hosts(3);
+  stop_hosts(*cluster_, all_hosts_);
+  replace_etcd_data();
+  start_daemons({0, 1});
+  EXPECT_EQ(repair_etcd(0, {.is_forced = true}), Status::kPermissionDenied);
+  EXPECT_THAT(operator_->get_last_output(), HasSubstr("Not answering: h2."));
+  EXPECT_EQ(repair_etcd(0, {.is_forced = true, .absent_names = {"h1", "h2"}}), Status::kInvalidArgument);
+  EXPECT_EQ(repair_etcd(0, {.is_forced = true, .absent_names = {"h2"}}), Status::kOk);
+  start_daemons({3});
+  expect_salvaged_value(3);
+}
+
+TEST_F(LifecycleScenario, FileSurvivesAStartOnABranchThatTookNoEffect) {
+  start_hosts(3);
+  stop_hosts(*cluster_, all_hosts_);
+  const EtcdData snapshot = cluster_->metadata.get_data();
+  start_daemons({0});
+  run_for(2s);
+  stop_hosts(*cluster_, {0});
+  replace_etcd_data(snapshot);
+  start_daemons({1, 2});
+  run_for(2s);
+  EXPECT_EQ(operator_->declare_destroyed(1, {0}, /*is_forced=*/true), Status::kOk);
+  run_for(5s);
+  start_daemons({0});
+  expect_recovery();
+  expect_value(0);
+}
+
+}  // namespace
+}  // namespace coblob::simulator
