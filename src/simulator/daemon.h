@@ -90,6 +90,7 @@ class Daemon final : public protocol::Environment {
   Duration wall_clock_error{};
   uint32_t wire_version = protocol::kWireVersion;  // In the answer to a probe.
   std::function<void(std::string_view)> log_observer;
+  bool is_disk_full = false;  // Only store_last_run fails.
   bool is_declared_destroyed = false;
   bool has_late_handshakes = false;
   bool has_stop_signal = false;

@@ -125,6 +125,36 @@ TEST_F(LifecycleScenario, RestartWaitsForOverThreeQuartersOfTheVoters) {
   expect_value(0);
 }
 
+TEST_F(LifecycleScenario, EitherHalfOfFourVotersNeedsTheFirstName) {
+  start_hosts(4);
+  separate_hosts(*cluster_, {0, 3}, 1h);
+  run_for(10s);
+  EXPECT_TRUE(get_status(3).quorum.has_quorum_lease);
+  EXPECT_FALSE(get_status(1).quorum.has_quorum_lease);
+}
+
+TEST_F(LifecycleScenario, LossIsAcceptedOnlyAfterTheLeasesOfDeclaredNodes) {
+  start_hosts(7);
+  const Hosts members = get_member_hosts(*cluster_, kShard);
+  const HostIndex spare =
+      *std::ranges::find_if(all_hosts_, [&](HostIndex host) { return std::ranges::count(members, host) == 0; });
+  separate_hosts(*cluster_, members, 1h);
+  for (const HostIndex host : members) {
+    cluster_->metadata.set_outage(host, 1h);
+    cluster_->expect_declaration(host);
+  }
+  run_for(1s);
+  ASSERT_EQ(operator_->declare_destroyed(spare, members, /*is_forced=*/false), Status::kOk);
+  cluster_->checker.allow_loss(0, {});
+  Daemon& daemon = *cluster_->find_running_daemon(spare);
+  const auto is_accepted = [&] {
+    const Result<uint32_t> count = daemon.get_node().accept_data_loss(daemon.read_clock());
+    return count && *count == 0;
+  };
+  ASSERT_TRUE(cluster_->context.poll_until(is_accepted, 20s));
+  for (const HostIndex host : members) EXPECT_FALSE(get_status(host).quorum.has_quorum_lease);
+}
+
 TEST_F(LifecycleScenario, TwoOfThreeNodesReturnAfterACrash) {
   start_hosts(3);
   crash_daemons({0, 1});
@@ -261,6 +291,18 @@ TEST_F(LifecycleScenario, FileCountsOnlyOnceForARepair) {
   cluster_->log_monitor.discard_entries_after(get_status(1).quorum.newest_index);
   EXPECT_EQ(repair_etcd(1, {.is_forced = true}), Status::kOk);
   expect_salvaged_value(1);
+}
+
+TEST_F(LifecycleScenario, DaemonConfirmsNothingUntilItsFileIsMarked) {
+  start_hosts(3);
+  stop_hosts(*cluster_, all_hosts_);
+  start_daemons(all_hosts_);
+  cluster_->find_running_daemon(0)->is_disk_full = true;
+  run_for(10s);
+  EXPECT_FALSE(has_joined(1));
+  EXPECT_THAT(get_status(0).wait_reason, HasSubstr("last-record.bin: No space left on device"));
+  cluster_->find_running_daemon(0)->is_disk_full = false;
+  expect_value(0);
 }
 
 TEST_F(LifecycleScenario, BlankDaemonDoesNotConfirmARepair) {
