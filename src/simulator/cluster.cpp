@@ -73,6 +73,13 @@ bool Cluster::restore_old_disk(HostIndex host) {
   return !state.old_disks.empty();
 }
 
+protocol::NodeState Cluster::read_recorded_state(HostIndex host) {
+  const std::string key = protocol::get_node_key(get_host_name(host));
+  const std::optional<protocol::NodeRecord> node =
+      protocol::decode_node_record({key, metadata.get_data().get_key(get_etcd_record_key(metadata, key)).value});
+  return node ? node->state : protocol::NodeState::kStopped;
+}
+
 void Cluster::record_registration(const protocol::NodeRecord& node) {
   for (Daemon* daemon : hosts_[parse_host_name(node.address)].daemons) {
     if (daemon->get_token() != node.token) continue;

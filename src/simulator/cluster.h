@@ -41,9 +41,9 @@ class Cluster {
   void drain_daemon(Daemon& daemon);
 
   bool has_saved_file(HostIndex host) const { return !hosts_[host].disk.saved_file.incarnations.empty(); }
-  // True if host has a saved file, or its record says so.
-  bool is_awaited(HostIndex host) const {
-    return has_saved_file(host) || log_monitor.get_recorded_state(host) == protocol::NodeState::kStoppedWithSavedState;
+  // True if host has a saved file, or etcd says so.
+  bool is_awaited(HostIndex host) {
+    return has_saved_file(host) || read_recorded_state(host) == protocol::NodeState::kStoppedWithSavedState;
   }
   const protocol::SavedState& get_saved_file(HostIndex host) const { return hosts_[host].disk.saved_file; }
   void set_saved_file(HostIndex host, protocol::SavedState state) { hosts_[host].disk.saved_file = std::move(state); }
@@ -52,9 +52,9 @@ class Cluster {
   // Replaces the disk by its state after a random earlier exit that saved a file. Returns false if there was none.
   bool restore_old_disk(HostIndex host);
 
-  // True if the records say that a daemon runs on host, but none does.
+  // True if etcd says that a daemon runs on host, but none does.
   bool has_unreported_exit(HostIndex host) {
-    return log_monitor.get_recorded_state(host) < protocol::NodeState::kStopped && find_running_daemon(host) == nullptr;
+    return read_recorded_state(host) < protocol::NodeState::kStopped && find_running_daemon(host) == nullptr;
   }
 
   // Daemons stay accessible after they end.
@@ -113,6 +113,8 @@ class Cluster {
     std::vector<Disk> old_disks;
   };
 
+  // Returns kStopped if etcd has no record with the name of host.
+  protocol::NodeState read_recorded_state(HostIndex host);
   // Returns the daemon with the ID receiver at the address that sender knows for it, or null.
   Daemon* find_destination(const Daemon& sender, NodeId receiver);
   bool exchange_greetings(Daemon& sender, Daemon& destination);

@@ -22,10 +22,7 @@ bool has_any_lease(Daemon& daemon, uint32_t shard_count) {
 }  // namespace
 
 LogMonitor::LogMonitor(Cluster& cluster)
-    : cluster_(cluster),
-      context_(cluster.context),
-      assignments_(context_.config.node.cluster.shard_count),
-      recorded_states_(context_.config.max_host_count, protocol::NodeState::kStopped) {}
+    : cluster_(cluster), context_(cluster.context), assignments_(context_.config.node.cluster.shard_count) {}
 
 void LogMonitor::observe_daemon(Daemon& daemon) {
   const RecordLog& log = daemon.get_node().get_context().log;
@@ -136,7 +133,6 @@ void LogMonitor::apply_record(const MetadataItem& item) {
 void LogMonitor::apply_node_record(const protocol::NodeRecord& node) {
   if (registrations_.try_emplace(node.id, node).first->second.token != node.token)
     return context_.report_violation("duplicate_node_id", "two incarnations have registered as n{}", node.id);
-  recorded_states_[parse_host_name(node.address)] = node.state;
   cluster_.record_registration(node);
   for (const NodeId predecessor : node.predecessors) {
     const auto registration = registrations_.find(predecessor);
@@ -221,7 +217,6 @@ void LogMonitor::discard_entries_after(uint64_t last_index) {
   entry_ids_.resize(1);
   assignments_.assign(assignments_.size(), {});
   registrations_.clear();
-  std::ranges::fill(recorded_states_, protocol::NodeState::kStopped);
   for (uint64_t index = 1; index <= last_index; ++index) apply_entry(previous_log, index);
 }
 

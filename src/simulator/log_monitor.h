@@ -46,8 +46,6 @@ class LogMonitor {
   const ShardAssignment& get_assignment(ShardId shard) const { return assignments_[shard]; }
   const std::vector<ShardAssignment>& get_assignments() const { return assignments_; }
   TrueTime get_last_record_change() const { return last_record_change_; }
-  // Returns kStopped if host has no record.
-  protocol::NodeState get_recorded_state(HostIndex host) const { return recorded_states_[host]; }
 
  private:
   void record_holder(const Daemon& daemon, const protocol::RecordLog& log);
@@ -73,7 +71,6 @@ class LogMonitor {
   std::multimap<TrueTime, protocol::NodeSet> voter_history_;   // By the time from which they were the voters.
   std::vector<ShardAssignment> assignments_;
   std::map<std::pair<ShardId, Epoch>, std::vector<protocol::ShardMember>> effective_members_;
-  std::vector<protocol::NodeState> recorded_states_;
   std::map<NodeId, protocol::NodeRecord> registrations_;
   TrueTime last_record_change_{};
 };

@@ -203,7 +203,15 @@ void OperatorErrorPhase::declare_running_members() {
     return ClusterOperator(cluster_).declare_destroyed(daemon.get_host(), hosts, /*is_forced=*/false) == Status::kOk;
   };
   if (!context_.poll_until(declare_hosts, 10s)) return context_.report_violation("no_progress", "a declaration fails");
-  context_.poll_until([&] { return daemon.get_status().lost_shard_count != 0; }, 10s);
+  const auto are_all_losses_known = [&] {
+    const auto is_running = [&](NodeId node) {
+      return std::ranges::count(hosts, cluster_.get_daemon(node).get_host()) == 0;
+    };
+    return std::ranges::all_of(daemon.get_status().shards, [&](const protocol::ShardStatus& shard) {
+      return shard.is_lost || (!shard.is_under_replicated && std::ranges::all_of(shard.members, is_running));
+    });
+  };
+  context_.poll_until(are_all_losses_known, 10s);
   recovery_.accept_data_loss({}, &daemon);
 }
 

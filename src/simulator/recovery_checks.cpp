@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "simulator/cluster_operator.h"
-#include "simulator/record_forger.h"
 
 namespace coblob::simulator {
 namespace {
@@ -49,18 +48,13 @@ void RecoveryChecks::wait_for_full_replication() {
       status.lost_shard_count, status.under_replicated_shard_count, to_seconds(kRecoveryTimeout), status.wait_reason);
 }
 
-void RecoveryChecks::declare_destroyed(std::vector<HostIndex> hosts) {
+void RecoveryChecks::declare_destroyed(const std::vector<HostIndex>& hosts) {
   if (context_.get_violation()) return;
   ClusterOperator cluster_operator(cluster_);
   const HostIndex operator_host = draw_daemon().get_host();
   protocol::NodeSet running_nodes;
   for (const Daemon* daemon : cluster_.get_running_daemons()) running_nodes.insert(daemon->get_id());
   const bool is_forced = !cluster_.log_monitor.get_voters().is_majority(running_nodes);
-  // A daemon that crashed before its registration has no record.
-  std::erase_if(hosts, [this](HostIndex host) {
-    const std::optional<protocol::RecordLog> log = read_etcd_log(cluster_.metadata);
-    return log && log->get_newest_value(protocol::get_node_key(get_host_name(host))).empty();
-  });
   if (hosts.empty()) return;
   context_.coverage.forced_declarations += is_forced ? 1 : 0;
   if (cluster_operator.declare_destroyed(operator_host, hosts, is_forced, kRecoveryTimeout) != Status::kOk)
