@@ -28,7 +28,7 @@ void LogMonitor::observe_daemon(Daemon& daemon) {
   const RecordLog& log = daemon.get_node().get_context().log;
   if (daemon.get_index() >= observed_positions_.size()) observed_positions_.resize(daemon.get_index() + 1);
   protocol::RecordPositions& observed = observed_positions_[daemon.get_index()];
-  if (observed == log.get_positions()) return;
+  if (observed == log.get_positions() || ignored_hosts_.contains(daemon.get_host())) return;
   const auto& [effective, newest] = log.get_positions();
   context_.write_trace("n{} holds entry={}:{:x} effective={}:{:x}", daemon.get_id(), newest.index, newest.id,
                        effective.index, effective.id);
@@ -192,6 +192,7 @@ void LogMonitor::check_daemons() {
   protocol::NodeSet recent_voters;
   for (const protocol::NodeSet& voters : get_voters_since(start)) recent_voters |= voters;
   for (Daemon* daemon : cluster_.get_running_daemons()) {
+    if (ignored_hosts_.contains(daemon->get_host())) continue;
     // A paused daemon can have unobserved entries.
     if (!daemon->get_loop().is_paused()) check_shard_records(*daemon);
     const bool was_voter = daemon->is_registered && recent_voters.contains(daemon->get_id());

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <set>
 
 #include "protocol/quorum/record_log.h"
 #include "simulator/context.h"
@@ -37,6 +38,8 @@ class LogMonitor {
   // Forgets the entries after last_index, as when all nodes that held them are destroyed and an operator forces a
   // repair.
   void discard_entries_after(uint64_t last_index);
+  // The daemons on host belong to another cluster.
+  void ignore_host(HostIndex host) { ignored_hosts_.insert(host); }
 
   // Has no pending entries.
   const protocol::RecordLog& get_log() const { return log_; }
@@ -73,6 +76,7 @@ class LogMonitor {
   std::map<std::pair<ShardId, Epoch>, std::vector<protocol::ShardMember>> effective_members_;
   std::map<NodeId, protocol::NodeRecord> registrations_;
   TrueTime last_record_change_{};
+  std::set<HostIndex> ignored_hosts_;
 };
 
 }  // namespace coblob::simulator

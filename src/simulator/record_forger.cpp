@@ -84,6 +84,17 @@ std::string get_etcd_record_key(MetadataStore& metadata, const std::string& key)
   return protocol::get_etcd_record_key(read_log_location(metadata, kMainEtcd), key);
 }
 
+void append_to_etcd_log(MetadataStore& metadata, const MetadataItem& item) {
+  const protocol::RecordLog log = read_etcd_log(metadata).value();
+  const protocol::EtcdLogAnchor anchor =
+      protocol::make_anchor(read_log_location(metadata, kMainEtcd), log.find_entry(log.get_newest_position().index));
+  metadata.apply_call({[&](uint64_t attempt_id) {
+    return protocol::make_append_transaction(
+        anchor, log.make_entry(attempt_id, protocol::EntryKind::kShardChange, kNoNode, {log.make_change(item)}),
+        /*is_exclusive=*/true);
+  }});
+}
+
 std::optional<protocol::RecordLog> append_record(Cluster& cluster, const MetadataItem& item) {
   const protocol::RecordLog& effective_log = cluster.log_monitor.get_log();
   std::optional<protocol::RecordLog> log = read_etcd_log(cluster.metadata);
@@ -91,13 +102,7 @@ std::optional<protocol::RecordLog> append_record(Cluster& cluster, const Metadat
       log->get_newest_value(item.key) != effective_log.get_effective_value(item.key)) {
     return std::nullopt;
   }
-  const protocol::EtcdLogAnchor anchor = protocol::make_anchor(read_log_location(cluster.metadata, kMainEtcd),
-                                                               log->find_entry(log->get_newest_position().index));
-  cluster.metadata.apply_call({[&](uint64_t attempt_id) {
-    return protocol::make_append_transaction(
-        anchor, log->make_entry(attempt_id, protocol::EntryKind::kShardChange, kNoNode, {log->make_change(item)}),
-        /*is_exclusive=*/true);
-  }});
+  append_to_etcd_log(cluster.metadata, item);
   return read_etcd_log(cluster.metadata);
 }
 

@@ -11,7 +11,10 @@ std::optional<protocol::RecordLog> read_etcd_log(MetadataStore& metadata, EtcdIn
 // Returns the key under which the main etcd stores the record with key.
 std::string get_etcd_record_key(MetadataStore& metadata, const std::string& key);
 
-// Appends a change of item to the main etcd, and tells no node. Returns the log in etcd, or nullopt unless the record
+// Appends a change of item to the log in the main etcd, whichever branch that is, and tells no node.
+void append_to_etcd_log(MetadataStore& metadata, const MetadataItem& item);
+
+// The same, for the branch that takes effect. Returns the log in etcd, or nullopt unless the record
 // has its effective value there.
 std::optional<protocol::RecordLog> append_record(Cluster& cluster, const MetadataItem& item);
 

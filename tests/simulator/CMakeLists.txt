@@ -11,7 +11,9 @@ coblob_add_test(scenario_test SHARD_COUNT 6
   drain_scenario_test.cpp
   expiry_scenario_test.cpp
   failover_scenario_test.cpp
+  fork_scenario_test.cpp
   full_memory_scenario_test.cpp
+  history_scenario_test.cpp
   known_delay_scenario_test.cpp
   known_issue_scenario_test.cpp
   large_value_scenario_test.cpp
