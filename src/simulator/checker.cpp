@@ -292,8 +292,15 @@ void Checker::raise_settled_floor(KeyIndex key, Version version, bool is_present
 void Checker::allow_loss(KeyIndex key, VersionFloor retained) {
   keys_[key].history.truncate_history(retained);
   keys_[key].settled = keys_[key].retained = retained;
-  keys_[key].has_lost_writes = true;
+  keys_[key].has_lost_writes = keys_[key].awaits_accepted_loss = true;
   for (NodeView& node : nodes_) node.seen[key] = {};
+}
+
+void Checker::record_accepted_loss(ShardId shard) {
+  for (const KeyIndex key : context_.get_shard_keys(shard)) {
+    if (keys_[key].awaits_accepted_loss) allow_loss(key, keys_[key].retained);
+    keys_[key].awaits_accepted_loss = false;
+  }
 }
 
 void Checker::check_histories() const {

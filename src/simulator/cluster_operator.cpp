@@ -46,6 +46,15 @@ Status ClusterOperator::repair_etcd(HostIndex host, const protocol::RepairOption
       host, [options](protocol::Node& node, Time now) { return node.repair_etcd(options, now); }, timeout);
 }
 
+Status ClusterOperator::repair_etcd_from_longest_log(HostIndex host, const protocol::RepairOptions& options, Duration timeout) {
+  for (std::set<HostIndex> tried_hosts;;) {
+    const Status status = repair_etcd(host, options, timeout);
+    const size_t name_end = last_output_.find("' has a longer record log");
+    if (name_end == std::string::npos || !tried_hosts.insert(host).second) return status;
+    host = parse_host_name(last_output_.substr(last_output_.rfind('\'', name_end - 1) + 1));
+  }
+}
+
 Status ClusterOperator::run_command(HostIndex host, const Command& command, Duration timeout) {
   // A paused daemon can run a handler after this call has returned.
   const auto status = std::make_shared<Status>(Status::kTimeout);

@@ -149,7 +149,12 @@ void LogMonitor::apply_shard_record(const protocol::ShardUpdate& update) {
     return context_.report_violation("invalid_record", "{} follows epoch {}", format_object(update),
                                      assignment.get_epoch());
   }
-  if (record.is_loss_accepted && !assignment.update.record.is_loss_accepted) check_accepted_loss(assignment.update);
+  // A shard without any replica is reset at once.
+  if (const protocol::ShardRecord& previous = assignment.update.record;
+      previous.epoch != kNoEpoch && !previous.is_loss_accepted && (record.is_loss_accepted || record.reset_epoch == record.epoch)) {
+    check_accepted_loss(assignment.update);
+    cluster_.checker.record_accepted_loss(shard);
+  }
   if (record.is_loss_accepted && record.reset_epoch == record.epoch)
     cluster_.checker.record_salvage(shard, make_version(record.epoch, 0));
   if (record.term == record.epoch) {

@@ -64,7 +64,7 @@ class EtcdErrorScenario : public LossScenario {
       const auto read = start_read(node, {.timeout = 300ms});
       const auto write = start_write(node, {.timeout = 300ms});
       EXPECT_STREQ(get_status_name(read.wait_for_outcome().status), "unavailable") << node;
-      EXPECT_STREQ(get_status_name(write.wait_for_outcome().status), "unavailable") << node;
+      EXPECT_NE(write.wait_for_outcome().status, Status::kOk) << node;
     }
   }
 

@@ -139,7 +139,8 @@ TEST_P(ForkEndScenario, LongForkIsNotMergedAfterACrash) {
   restore_snapshot(/*do_current_nodes_read_snapshot=*/false, /*epoch_count=*/40);
   crash_node(first_backup_);
   std::erase(current_nodes_, first_backup_);
-  EXPECT_NE(repair_etcd(second_backup_), Status::kOk);
+  repair_etcd(second_backup_);
+  expect_no_service(forked_nodes_);
   finish_scenario();
 }
 

@@ -25,7 +25,7 @@ class HistoryScenario : public EtcdErrorScenario {
     cluster_->get_disk(host) = {};
     load_wrong_data(data);
     cluster_->metadata.get_data().apply_transaction(
-        {.on_success = {protocol::make_node_counter_raise(NodeId{reused_id - 1})}});
+        {.on_success = protocol::make_allocation_reset(NodeId{reused_id - 1})});
     cluster_->metadata.set_outage(host, {});
     cluster_->network.isolate_host(host, 20s);
     Daemon& foreign_daemon = cluster_->start_daemon(host);
@@ -204,8 +204,7 @@ TEST_F(HistoryScenario, NodesThatWereStoppedSinceTheSnapshotServeNothingAlone) {
   run_for(10s);
   expect_no_service(old_nodes);
   EXPECT_NE(repair_etcd(second_backup_), Status::kOk);
-  const auto repair_on_node = [this](NodeId node) { return repair_etcd(node) == Status::kOk; };
-  EXPECT_TRUE(std::ranges::any_of(get_record().get_nodes(), repair_on_node));
+  EXPECT_EQ(ClusterOperator(*cluster_).repair_etcd_from_longest_log(get_host(writer_)), Status::kOk);
   expect_recovery();
 }
 
@@ -225,8 +224,7 @@ TEST_F(HistoryScenario, BlankNodesOnAnEmptiedEtcdCreateNoCluster) {
 
   start_stopped_hosts(*cluster_);
   run_for(2s);
-  const auto repair_on_node = [this](NodeId node) { return repair_etcd(node) == Status::kOk; };
-  EXPECT_TRUE(std::ranges::any_of(get_record().get_nodes(), repair_on_node));
+  EXPECT_EQ(ClusterOperator(*cluster_).repair_etcd_from_longest_log(get_host(writer_)), Status::kOk);
   expect_recovery();
 }
 
@@ -334,7 +332,7 @@ TEST_F(HistoryScenario, EarlierReleaseThatRegistersDuringTheAdmissionIsDetected)
   load_wrong_data({});
   cluster_->are_failures_expected = true;
   cluster_->metadata.get_data().apply_transaction(
-      {.on_success = {protocol::make_node_counter_raise(NodeId{config_.initial_host_count})}});
+      {.on_success = protocol::make_allocation_reset(NodeId{config_.initial_host_count})});
   // The probe of this silent node prolongs the admission.
   partition_nodes({reader_});
   register_without_token(reader_);

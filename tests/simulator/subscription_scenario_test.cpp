@@ -1,4 +1,5 @@
 // Pushes and events. mutations.toml names the rule that each race tests.
+#include "protocol/runtime/context.h"
 #include "scenario.h"
 #include "simulator/subscriber.h"
 
