@@ -46,7 +46,8 @@ Status ClusterOperator::repair_etcd(HostIndex host, const protocol::RepairOption
       host, [options](protocol::Node& node, Time now) { return node.repair_etcd(options, now); }, timeout);
 }
 
-Status ClusterOperator::repair_etcd_from_longest_log(HostIndex host, const protocol::RepairOptions& options, Duration timeout) {
+Status ClusterOperator::repair_etcd_from_longest_log(HostIndex host, const protocol::RepairOptions& options,
+                                                     Duration timeout) {
   for (std::set<HostIndex> tried_hosts;;) {
     const Status status = repair_etcd(host, options, timeout);
     const size_t name_end = last_output_.find("' has a longer record log");

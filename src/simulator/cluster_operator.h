@@ -20,7 +20,8 @@ class ClusterOperator {
                            Duration timeout = kCommandTimeout);
   Status repair_etcd(HostIndex host, const protocol::RepairOptions& options = {}, Duration timeout = kCommandTimeout);
   // Repeats repair_etcd on the node that it names for a longer log.
-  Status repair_etcd_from_longest_log(HostIndex host, const protocol::RepairOptions& options = {}, Duration timeout = kCommandTimeout);
+  Status repair_etcd_from_longest_log(HostIndex host, const protocol::RepairOptions& options = {},
+                                      Duration timeout = kCommandTimeout);
 
   // Returns the hosts without a daemon that the status of a running one lists as missing voters.
   std::vector<HostIndex> find_missing_voters();

@@ -151,7 +151,8 @@ void LogMonitor::apply_shard_record(const protocol::ShardUpdate& update) {
   }
   // A shard without any replica is reset at once.
   if (const protocol::ShardRecord& previous = assignment.update.record;
-      previous.epoch != kNoEpoch && !previous.is_loss_accepted && (record.is_loss_accepted || record.reset_epoch == record.epoch)) {
+      previous.epoch != kNoEpoch && !previous.is_loss_accepted &&
+      (record.is_loss_accepted || record.reset_epoch == record.epoch)) {
     check_accepted_loss(assignment.update);
     cluster_.checker.record_accepted_loss(shard);
   }

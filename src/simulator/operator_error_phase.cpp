@@ -75,7 +75,8 @@ bool OperatorErrorPhase::repair_etcd() {
   };
   if (context_.poll_until(is_repaired, random_.draw_duration({}, 5s))) return true;
   for (int count = 0; count < kMaxRepairCount && !context_.get_violation(); ++count) {
-    ClusterOperator(cluster_).repair_etcd_from_longest_log(random_.draw_element(get_running_hosts(cluster_)), {}, kRepairTimeout);
+    ClusterOperator(cluster_).repair_etcd_from_longest_log(random_.draw_element(get_running_hosts(cluster_)), {},
+                                                           kRepairTimeout);
     if (context_.poll_until(is_repaired, kRepairTimeout)) return true;
   }
   return false;
@@ -118,8 +119,8 @@ void OperatorErrorPhase::force_repair(bool has_blank_voters) {
 void OperatorErrorPhase::finish_forced_repair(HostIndex host, const std::vector<HostIndex>& absent_hosts,
                                               const std::map<KeyIndex, VersionFloor>& retained_floors) {
   ClusterOperator cluster_operator(cluster_);
-  if (cluster_operator.repair_etcd_from_longest_log(host, {.is_forced = true, .absent_names = get_host_names(absent_hosts)}) !=
-      Status::kOk)
+  if (cluster_operator.repair_etcd_from_longest_log(
+          host, {.is_forced = true, .absent_names = get_host_names(absent_hosts)}) != Status::kOk)
     return context_.report_violation("no_repair", "a forced repair fails: {}", cluster_operator.get_last_output());
   const auto do_all_nodes_serve = [this] {
     start_stopped_hosts(cluster_);

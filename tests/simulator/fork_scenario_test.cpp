@@ -65,7 +65,10 @@ class ForkScenario : public EtcdErrorScenario {
   }
 
   void expect_fork_ends() {
-    for (const NodeId node : current_nodes_) expect_readable_version(node, version_);
+    // A shard that has lost a member waits for etcd.
+    if (get_daemon(first_backup_).is_running()) {
+      for (const NodeId node : current_nodes_) expect_readable_version(node, version_);
+    }
     set_etcd_reachable(true);
     if (!has_current_data_) {
       EXPECT_EQ(repair_etcd(owner_), Status::kOk);
