@@ -42,6 +42,9 @@ of the keys takes 3.2 ms, and the whole log with 2,300 records 125 ms.
 - **A minority that reaches etcd.** The majority confirms any entry that it reads, and later entries tell the minority about the
   effect. Within its last 5 s of quorum lease, a cut-off rack could still take a shard and retire the other replicas. A shard record is
   now submitted only if a majority has answered since 500 ms before it was planned.
+- **No voter.** If the nodes with the replicas are expelled and all others then drain, no voter is left, and no entry could ever take
+  effect again. A random seed found that. The voters must be a function of the records, so the fallback is the expelled or drained
+  node with the highest ID. With all expelled nodes as the fallback, a root would expel a silent one of them again and again.
 - **Size.** The entry that migrates a cluster of 65,536 shards would have had the 786 KB cluster record three times, and etcd accepts
   1.5 MiB. The new format packs the members into one or two bytes each. 4,096 entries of 96 records could reach 78 MB, so a log also
   trims at 4 MiB.

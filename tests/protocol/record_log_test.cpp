@@ -125,6 +125,9 @@ TEST(RecordLogTest, VotersFollowTheRecords) {
   const MetadataItem expulsion = encode_record(ExpulsionRecord{"b", node.id, true, 1});
   const MetadataItem declaration = encode_record(RemovalRecord{node, true});
   const MetadataItem readmission = encode_record(ExpulsionRecord{"b", node.id, false, 2});
+  const auto stop_node = [](uint32_t id, const char* name) {
+    return encode_record(make_test_node(id, name, NodeState::kStopped));
+  };
   const MetadataItem restart = encode_record(make_test_node(9, "b"));
   for (const auto& [name, items, voters] : std::initializer_list<Case>{
            {"new name", {encode_record(make_test_node(9, "d"))}, {1, 2, 3, 9}},
@@ -139,6 +142,10 @@ TEST(RecordLogTest, VotersFollowTheRecords) {
            {"readmission", {expulsion, readmission}, {1, 2, 3}},
            {"restart after an expulsion", {expulsion, restart}, {1, 3, 9}},
            {"late expulsion of a predecessor", {restart, expulsion}, {1, 3, 9}},
+           {"all drain", {stop_node(3, "c"), stop_node(1, "a"), stop_node(2, "b")}, {3}},
+           {"all others drain", {expulsion, stop_node(3, "c"), stop_node(1, "a")}, {2}},
+           {"declaration of the last voter", {expulsion, stop_node(3, "c"), stop_node(1, "a"), declaration}, {3}},
+           {"restart after all drained", {stop_node(3, "c"), stop_node(1, "a"), stop_node(2, "b"), restart}, {9}},
            {"late readmission of a declared node", {expulsion, declaration, readmission}, {1, 3}}}) {
     SCOPED_TRACE(name);
     RecordLog log = make_log("|");

@@ -63,6 +63,21 @@ TEST_F(RecordScenario, NodesUseEtcdAgainWhenItsRecordsReturn) {
   EXPECT_EQ(read_version(reader_), version);
 }
 
+// The majority cannot change the record meanwhile, but reads etcd again while the minority has its quorum lease.
+TEST_F(RecordScenario, MinorityThatReachesEtcdTakesNoShard) {
+  const Version version = start_with_cached_value();
+  const std::vector<NodeId> minority{owner_, spares_[0], spares_[1], spares_[2]};
+  for (const NodeId node : {first_backup_, second_backup_, writer_, reader_, spares_[3]})
+    cluster_->metadata.set_outage(get_daemon(node).get_host(), 3500ms);
+  partition_nodes(minority);
+  const auto has_minority_taken_shard = [&] {
+    return NodeSet(minority).contains_all(NodeSet(get_record().get_nodes()));
+  };
+  EXPECT_FALSE(cluster_->context.run_until(has_minority_taken_shard, 20s));
+  for (const NodeId node : minority) cluster_->crash_daemon(get_daemon(node), CrashKind::kHost);
+  EXPECT_EQ(read_version(writer_), version);
+}
+
 TEST_F(RecordScenario, FalselyDeclaredNodesSaveTheirReplicas) {
   start_with_cached_value();
   cluster_->are_failures_expected = true;

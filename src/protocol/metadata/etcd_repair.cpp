@@ -71,6 +71,7 @@ Result<CommandProgress> EtcdRepair::advance_command(const NodeSet& missing_voter
     const bool is_repaired = is_etcd_current() && has_requested_repair();
     stage_ = is_repaired ? Stage::kAwaitingEffect : Stage::kSurveying;
     quorum_check_time_ = context_.now + kQuorumCheckDelay;
+    if (is_repaired) repair_index_ = find_last_repair(context_.log)->position.index;
     if (!is_repaired) start_survey();
   }
   if (stage_ == Stage::kSurveying)
@@ -170,6 +171,7 @@ Outcome EtcdRepair::write_copy() {
   context_.write_log(LogLevel::kWarning, "an operator copies the record log up to entry ",
                      log.get_newest_position().index, " to etcd", options_.is_forced ? " with --force" : "");
   stage_ = Stage::kCopying;
+  repair_index_ = image.get_newest_position().index;
   copy_writer_.write_copy(std::move(image),
                           make_allocation_reset(std::max(get_last_reserved_id(map), last_allocated_id_)),
                           [this](std::string failure) {
@@ -198,16 +200,18 @@ Outcome EtcdRepair::check_quorum(bool is_forced) {
 Result<CommandProgress> EtcdRepair::await_effect(const NodeSet& missing_voters) {
   const RecordLog& log = context_.log;
   const RecordEntry* repair = find_last_repair(log);
-  if (context_.has_etcd_regressed || repair == nullptr)
+  // A log trims only entries that have taken effect.
+  const bool is_trimmed = repair == nullptr && log.get_first_index() > repair_index_;
+  if (context_.has_etcd_regressed || (repair == nullptr && !is_trimmed))
     return Outcome(Status::kOutcomeUnknown, "etcd or this node's record log has changed during the repair; repeat it");
-  if (repair->position.index > log.get_effective_position().index) {
+  if (!is_trimmed && repair->position.index > log.get_effective_position().index) {
     if (Outcome outcome = check_quorum(is_forced_repair(*repair)); !outcome) return outcome;
     return CommandProgress{false, missing_voters.empty()
                                       ? "Waiting for a quorum to confirm the repair."
                                       : absl::StrCat("Waiting for a quorum to confirm the repair. Missing voters: ",
                                                      format_node_names(get_node_names(log, missing_voters)), ".")};
   }
-  return CommandProgress{true, is_forced_repair(*repair)
+  return CommandProgress{true, (is_trimmed ? options_.is_forced : is_forced_repair(*repair))
                                    ? "Repaired etcd. Every shard answers data_lost until you run `coblob "
                                      "accept-data-loss`."
                                    : "Repaired etcd."};

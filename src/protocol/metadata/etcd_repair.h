@@ -41,7 +41,8 @@ class EtcdRepair {
   RepairOptions options_;
   Time last_poll_time_ = kDistantPast;
   uint64_t command_id_ = 0;
-  uint64_t read_count_ = 0;  // Of the reader, when the stage began.
+  uint64_t repair_index_ = 0;  // Of the awaited entry.
+  uint64_t read_count_ = 0;    // Of the reader, when the stage began.
   Time quorum_check_time_;
   bool has_read_keys_ = false;
   NodeId last_allocated_id_ = kNoNode;

@@ -60,13 +60,12 @@ void QuorumLease::handle_log_change() {
   });
 
   // One change can cover a readmission and another removal, so the sets before and after it do not suffice.
-  const std::optional<NodeSet> admitted_nodes = find_admitted_nodes();
+  const std::optional<NodeSet> admitted_nodes = effective_voters_.empty() ? std::nullopt : log_.get_passed_voters();
   const NodeSet& voters = log_.get_voters_after(log_.get_effective_position().index).get_nodes();
   if (!admitted_nodes) tracking_start_ = now_;
   removal_times_.raise_times((std::exchange(effective_voters_, voters) | admitted_nodes.value_or(NodeSet())) - voters,
                              now_);
   if (request_time_ != kDistantPast) removal_times_.erase_times_before(request_time_ - 2 * config_.quorum_lease);
-  effective_index_ = log_.get_effective_position().index;
 
   const bool was_voter = std::exchange(is_voter_, true);
   possible_voters_ = {};
@@ -77,21 +76,6 @@ void QuorumLease::handle_log_change() {
   if (!is_voter_) deadline_ = kDistantPast;
   if (is_voter_ && !was_voter && admission_listener_) admission_listener_();
   renew_lease();
-}
-
-std::optional<NodeSet> QuorumLease::find_admitted_nodes() const {
-  NodeSet nodes;
-  for (uint64_t index = effective_index_ + 1; index <= log_.get_effective_position().index; ++index) {
-    const RecordEntry* entry = log_.find_entry(index);
-    if (entry == nullptr || effective_voters_.empty()) return std::nullopt;
-    for (const RecordChange& change : entry->changes) {
-      if (parse_shard_key(change.key)) continue;
-      const Record record = decode_record({change.key, change.value});
-      if (const auto* node = std::get_if<NodeRecord>(&record)) nodes.insert(node->id);
-      if (const auto* expulsion = std::get_if<ExpulsionRecord>(&record)) nodes.insert(expulsion->node);
-    }
-  }
-  return nodes;
 }
 
 Time QuorumLease::find_lease_end(NodeId node) const {

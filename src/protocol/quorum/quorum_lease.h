@@ -53,15 +53,12 @@ class QuorumLease {
   };
 
   void handle_log_change();
-  // Returns the nodes that the entries after effective_index_ may have made voters, or nullopt if any can be.
-  std::optional<NodeSet> find_admitted_nodes() const;
   Time find_lease_end(NodeId node) const;
 
   const NodeConfig& config_;
   const RecordLog& log_;
   const Time& now_;
   std::function<void()> admission_listener_;
-  uint64_t effective_index_ = 0;  // At the last change.
   bool is_voter_ = false;
 
   NodeTimes grant_times_;                // For each node, the latest request that it has answered.

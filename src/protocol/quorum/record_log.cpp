@@ -167,6 +167,7 @@ Adoption RecordLog::adopt_image(RecordLogImage image) {
 void RecordLog::replace_contents(RecordLogImage image) {
   const std::map<std::string, StoredValue> previous_records = std::exchange(records_, {});
   effective_digest_ = 0;
+  passed_voters_.reset();
   for (MetadataItem& item : image.records) {
     const auto previous = previous_records.find(item.key);
     if (previous == previous_records.end() || previous->second.value != item.value) changed_keys_.push_back(item.key);
@@ -256,7 +257,10 @@ void RecordLog::apply_entries(uint64_t last_index) {
     effective_entry_bytes_ += count_change_bytes(entry);
     positions_.effective = entry.position;
   }
-  voter_sets_.erase(voter_sets_.begin(), std::prev(voter_sets_.upper_bound(last_index)));
+  const auto first_pending_set = voter_sets_.upper_bound(last_index);
+  for (auto set = voter_sets_.begin(); passed_voters_ && set != first_pending_set; ++set)
+    *passed_voters_ |= set->second.get_nodes();
+  voter_sets_.erase(voter_sets_.begin(), std::prev(first_pending_set));
   trim_entries();
 }
 
@@ -299,6 +303,7 @@ void RecordLog::rebuild_pending_state() {
 void RecordLog::notify_listeners() {
   if (std::exchange(notified_positions_, positions_) == positions_) return;
   for (const std::function<void()>& listener : listeners_) listener();
+  passed_voters_ = NodeSet();
 }
 
 }  // namespace coblob::protocol

@@ -58,6 +58,9 @@ class RecordLog {
   const VoterSet& get_deciding_voters(uint64_t index) const;
   // The results of get_voters_after, each under the index from which it holds. The first can precede the effective one.
   const std::map<uint64_t, VoterSet>& get_voter_sets() const { return voter_sets_; }
+  // For a listener: the voters at any index that the effective position has just passed or reached, or nullopt if the
+  // log has skipped entries.
+  const std::optional<NodeSet>& get_passed_voters() const { return passed_voters_; }
   // Returns the index of the last entry that changed the voters or was a repair or declaration, or else 0.
   uint64_t get_last_voter_change_index() const { return last_voter_change_index_; }
 
@@ -130,6 +133,7 @@ class RecordLog {
   std::vector<std::string> changed_keys_;
   VoterTracker tracker_;  // At the newest position.
   std::map<uint64_t, VoterSet> voter_sets_{{0, VoterSet()}};
+  std::optional<NodeSet> passed_voters_ = NodeSet();
   uint64_t last_voter_change_index_ = 0;
 };
 

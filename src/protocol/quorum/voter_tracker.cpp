@@ -8,6 +8,7 @@ namespace coblob::protocol {
 bool VoterTracker::apply_record(const std::string& key, const std::string& value) {
   if (parse_shard_key(key)) return false;
   const NodeSet previous_voters = voters_;
+  const NodeId previous_fallback = voters_.empty() ? find_fallback_voter() : kNoNode;
   Record record = decode_record({key, value});
   if (const auto* cluster = std::get_if<ClusterRecord>(&record))
     return std::exchange(cluster_id_, cluster->cluster_id) == 0;
@@ -24,7 +25,8 @@ bool VoterTracker::apply_record(const std::string& key, const std::string& value
     names_[expulsion->name].expelled_node = expulsion->is_expelled ? expulsion->node : kNoNode;
     update_name(expulsion->name);
   }
-  return cluster_id_ != 0 && !(voters_.contains_all(previous_voters) && previous_voters.contains_all(voters_));
+  const bool has_changed = !(voters_.contains_all(previous_voters) && previous_voters.contains_all(voters_));
+  return cluster_id_ != 0 && (has_changed || (voters_.empty() && find_fallback_voter() != previous_fallback));
 }
 
 void VoterTracker::update_name(const std::string& name) {
@@ -37,8 +39,21 @@ void VoterTracker::update_name(const std::string& name) {
   if (node->state != NodeState::kStopped && id != expelled_node) voters_.insert(id);
 }
 
+// An expelled node can still have replicas, so it is likelier to run again than one that has drained.
+NodeId VoterTracker::find_fallback_voter() const {
+  std::pair<bool, NodeId> best(false, kNoNode);
+  for (const auto& [name, state] : names_) {
+    const NodeRecord* node = find_node(state.node);
+    if (node != nullptr && !destroyed_nodes_.contains(node->id))
+      best = std::max(best, {node->state != NodeState::kStopped, node->id});
+  }
+  return best.second;
+}
+
 VoterSet VoterTracker::get_voters() const {
   if (cluster_id_ == 0) return {};
+  if (const NodeId node = voters_.empty() ? find_fallback_voter() : kNoNode; node != kNoNode)
+    return {NodeSet({node}), node};
   const auto first =
       std::ranges::find_if(names_, [this](const auto& entry) { return voters_.contains(entry.second.node); });
   return {voters_, first != names_.end() ? first->second.node : kNoNode};

@@ -16,7 +16,8 @@ class VoterTracker {
   // Forgets the record of an incarnation that has been replaced.
   void forget_node(NodeId node) { nodes_.erase(node); }
 
-  // Empty while there is no cluster record.
+  // Empty while there is no cluster record. If the rule of VoterSet leaves no voter, no entry could ever take effect
+  // again. The only voter is then the expelled incarnation with the highest ID, or else such a drained one.
   VoterSet get_voters() const;
   const NodeSet& get_roster() const { return roster_; }
   const NodeRecord* find_node(NodeId node) const;
@@ -29,6 +30,7 @@ class VoterTracker {
   };
 
   void update_name(const std::string& name);
+  NodeId find_fallback_voter() const;
 
   uint64_t cluster_id_ = 0;
   std::map<std::string, NameState> names_;
