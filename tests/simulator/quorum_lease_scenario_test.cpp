@@ -266,7 +266,7 @@ TEST_P(ConfirmationScenario, RecordTakesEffectWithinRoundTrips) {
   const uint64_t index = log.get_newest_position().index;
   crash_node(second_backup_);
   ASSERT_TRUE(wait_until([&] { return log.get_newest_position().index > index; }, 1s));
-  EXPECT_TRUE(wait_until([&] { return log.get_effective_position().index > index; }, 10ms));
+  EXPECT_TRUE(wait_until([&] { return log.get_effective_position().index > index; }, 30ms));
 }
 
 TEST_P(ConfirmationScenario, LeaseReportsAloneMakeARecordTakeEffect) {

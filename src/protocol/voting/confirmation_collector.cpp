@@ -10,6 +10,8 @@ constexpr size_t kMaxRoundSegmentBytes = size_t{32} << 10;
 constexpr size_t kMaxRequestSegmentBytes = size_t{2} << 10;
 // The entries of one failover arrive one by one, and must not use up the budget at once.
 constexpr Duration kRoundGapPerTarget = 50us;
+// A root leaves a round to the one before it for this long, and a round trip.
+constexpr Duration kMinRankDelay = 8ms;
 constexpr size_t kMaxRoundStartCount = 64;
 constexpr Duration kConfirmerRetention = 3 * kMaxRetryTimeout;
 
@@ -37,6 +39,7 @@ void ConfirmationCollector::handle_collection_request(NodeId sender, const Colle
   if (context_.log.get_effective_position().index > request.positions.effective.index)
     router_.send_message(sender, RecordNotice{context_.log.get_positions()});
   notified_nodes_.insert(sender);
+  if (is_collecting_root()) return;
   if (is_collector()) {
     is_round_due_ = is_round_due_ || context_.log.get_newest_position().index > requested_index_;
   } else if (!context_.map.get_roster().contains(sender)) {
@@ -48,7 +51,7 @@ void ConfirmationCollector::record_request(const ConfirmationRequest& request) {
   requested_index_ = std::max(requested_index_, request.positions.newest.index);
   reported_confirmers_ = request.confirmers;
   report_time_ = context_.now;
-  // Each root has other leaders, so none relies on another.
+  // Each root has other leaders, so it repeats a round that stalls.
   if (!tree_.is_root() && request.positions.newest == context_.log.get_newest_position() &&
       retry_time_ != kDistantFuture)
     retry_time_ = context_.now + kMaxRetryTimeout + get_takeover_delay();
@@ -68,7 +71,7 @@ void ConfirmationCollector::run_timers() {
     handle_new_entries();
   } else {
     has_new_entries_ = is_round_due_ = false;
-    retry_time_ = kDistantFuture;
+    retry_time_ = root_round_time_ = kDistantFuture;
   }
   if (context_.now >= get_next_round_time()) start_round();
 }
@@ -87,9 +90,14 @@ void ConfirmationCollector::count_confirmations() {
 
 void ConfirmationCollector::handle_new_entries() {
   if (retry_time_ == kDistantFuture) retry_time_ = context_.now + get_takeover_delay();
-  if (!is_small_cluster() && tree_.is_root()) {
+  if (is_collecting_root()) {
     has_new_entries_ = false;
-    is_round_due_ = is_round_due_ || context_.log.get_newest_position() != sent_position_;
+    if (context_.log.get_newest_position().index <= requested_index_) {
+      root_round_time_ = kDistantFuture;
+    } else if (root_round_time_ == kDistantFuture) {
+      const Duration rank_delay = kMinRankDelay + context_.health.get_round_trip();
+      root_round_time_ = context_.now + rank_delay * static_cast<int64_t>(tree_.get_root_rank());
+    }
   }
   if (!std::exchange(has_new_entries_, false)) return;
   if (is_small_cluster()) {
@@ -114,6 +122,9 @@ void ConfirmationCollector::request_collection() {
 
 Time ConfirmationCollector::get_next_round_time() const {
   Time time = is_round_due_ ? kDistantPast : is_collector() ? retry_time_ : kDistantFuture;
+  // A root has one round at a time, so that a slow network gets fewer.
+  if (is_collecting_root() && sent_position_.index <= context_.log.get_effective_position().index)
+    time = std::min(time, root_round_time_);
   if (context_.has_joined && context_.can_confirm && is_small_cluster()) {
     const Time renewal_time = context_.quorum_lease.is_valid()
                                   ? context_.quorum_lease.get_deadline() - context_.config.quorum_lease / 2
@@ -144,6 +155,7 @@ void ConfirmationCollector::start_round() {
   budget_.take_tokens(target_count, context_.now);
   min_round_time_ = context_.now + kRoundGapPerTarget * static_cast<int64_t>(target_count);
   lease_request_time_ = context_.now;
+  root_round_time_ = kDistantFuture;
   if (std::exchange(is_round_due_, false)) retry_count_ = 0;
   if (log.has_pending_entries()) retry_time_ = context_.now + context_.get_retry_timeout(retry_count_++);
 

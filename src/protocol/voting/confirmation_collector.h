@@ -47,6 +47,7 @@ class ConfirmationCollector {
   bool is_small_cluster() const { return context_.log.get_newest_roster().size() < context_.config.relay_min_sharers; }
   // False if the roots collect for this node.
   bool is_collector() const { return is_small_cluster() || tree_.is_root() || !tree_.is_member(); }
+  bool is_collecting_root() const { return !is_small_cluster() && tree_.is_root(); }
   void handle_new_entries();
   void count_confirmations();
   void request_collection();
@@ -63,9 +64,10 @@ class ConfirmationCollector {
   const LeaseTree& tree_;
   bool has_new_entries_ = false;  // From etcd, or from a CollectionRequest that this node cannot serve.
   bool is_round_due_ = false;
-  uint64_t requested_index_ = 0;      // The newest one in the last round of any collector.
-  RecordPosition sent_position_;      // The newest one in the last round of this node.
-  Time retry_time_ = kDistantFuture;  // While entries are pending.
+  uint64_t requested_index_ = 0;           // The newest one in the last round of any collector.
+  RecordPosition sent_position_;           // The newest one in the last round of this node.
+  Time retry_time_ = kDistantFuture;       // While entries are pending.
+  Time root_round_time_ = kDistantFuture;  // For the entries that no round has carried yet.
   Time lease_request_time_ = kDistantPast;
   Time min_round_time_ = kDistantPast;
   uint32_t retry_count_ = 0;
