@@ -1,10 +1,14 @@
 """The current build starts from what each release has stored. write_golden_files.py adds a release."""
 
+import contextlib
+import fcntl
 import hashlib
 import json
+import os
 import re
 import shutil
 import struct
+import tempfile
 import time
 from pathlib import Path
 
@@ -38,18 +42,14 @@ def decode_placement(items):
     return Placement(status)
 
 
-def replace_address(item, address):
-    """Return a node record with another peer address."""
-    field = struct.pack("<I", len(address)) + address.encode()
-    value, count = re.subn(rb"(?s).\x00{3}127\.[\d.]+:\d+", lambda _: field, item.value)
-    assert count == 1, item
-    return item._replace(value=value)
+def get_address(node_item):
+    return re.search(rb"127\.[\d.]+:\d+", node_item.value)[0].decode()
 
 
 class UpgradedCluster:
     """A cluster that starts from a data set, with wall clocks that show downtime_seconds after its stop."""
 
-    def __init__(self, start_cluster, preload_library, data_set, downtime_seconds, keeps_addresses=True):
+    def __init__(self, start_cluster, preload_library, data_set, downtime_seconds):
         directory = GOLDEN_DIRECTORY / data_set
         description = json.loads((directory / "cluster.json").read_text())
         self.indices = range(description["node_count"])
@@ -64,21 +64,19 @@ class UpgradedCluster:
         self.items = {
             key: Item(bytes.fromhex(row["value"]), row["revision"], row["version"]) for key, row in rows.items()
         }
-        # A node without a saved file takes over the vote of its predecessor only at the same address.
-        for index in self.indices:
-            if keeps_addresses and not (directory / f"node{index}.bin").exists():
-                key = f"metadata/nodes/node{index}"
-                self.items[key] = replace_address(self.items[key], self.cluster.get_node(index)["peer_address"])
         Etcd(self.cluster).replace_items(self.items)
         # These are from the replaced cluster.
         remove_last_records(self.cluster, *(node["index"] for node in self.cluster.read_description()["nodes"]))
         for index in self.indices:
             if (path := directory / f"node{index}.bin").exists():
                 shutil.copy(path, get_saved_file(self.cluster, index))
+            else:
+                # Without a saved file, a daemon takes over the vote of its predecessor only at the same address.
+                node = self.cluster.get_node(index)
+                address = get_address(self.items[f"metadata/nodes/node{index}"])
+                Path(node["config"]).write_text(Path(node["config"]).read_text().replace(node["peer_address"], address))
             if (path := directory / f"node{index}-last-record.bin").exists():
                 shutil.copy(path, get_last_record_file(self.cluster, index))
-        if keeps_addresses:
-            self.start_nodes()
 
     def start_nodes(self):
         self.cluster.restart_nodes(*self.indices, environment=self.environment)
@@ -101,13 +99,32 @@ class UpgradedCluster:
         assert {entry.key for entry in client.list()} == set(expected_blobs)
 
 
+@pytest.fixture
+def address_locks():
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def prepare_upgrade(address_locks, start_cluster, preload_library):
+    """A function that returns a stopped UpgradedCluster. Tests of one data set take turns, as they share addresses."""
+
+    def prepare(data_set, downtime_seconds):
+        lock_path = Path(tempfile.gettempdir(), f"coblob-golden-{os.geteuid()}-{data_set.replace('/', '-')}.lock")
+        fcntl.flock(address_locks.enter_context(lock_path.open("w")), fcntl.LOCK_EX)
+        return UpgradedCluster(start_cluster, preload_library, data_set, downtime_seconds)
+
+    return prepare
+
+
 @pytest.mark.parametrize(("release", "data_set_count"), [("0.1.0", 4), ("0.2.0", 4), ("0.3.0", 5), ("0.4.0", 6)])
 def test_golden_files_exist(release, data_set_count):
     assert len([data_set for data_set in DATA_SETS if data_set.startswith(f"{release}/")]) == data_set_count
 
 
-def test_upgrade_spreads_the_replicas_that_neighbors_hold(start_cluster, preload_library):
-    upgrade = UpgradedCluster(start_cluster, preload_library, "0.1.0/planned_stop", downtime_seconds=600)
+def test_upgrade_spreads_the_replicas_that_neighbors_hold(prepare_upgrade):
+    upgrade = prepare_upgrade("0.1.0/planned_stop", downtime_seconds=600)
+    upgrade.start_nodes()
     node_count = len(upgrade.indices)
     assert decode_placement(upgrade.items).get_min_distance(node_count) == 1
     wait_until_spread(upgrade.cluster, node_count, get_required_distance(node_count))
@@ -115,8 +132,9 @@ def test_upgrade_spreads_the_replicas_that_neighbors_hold(start_cluster, preload
 
 
 @pytest.mark.parametrize("data_set", DATA_SETS)
-def test_values_and_versions_are_intact(start_cluster, preload_library, data_set):
-    upgrade = UpgradedCluster(start_cluster, preload_library, data_set, downtime_seconds=40 * YEAR_SECONDS)
+def test_values_and_versions_are_intact(prepare_upgrade, data_set):
+    upgrade = prepare_upgrade(data_set, downtime_seconds=40 * YEAR_SECONDS)
+    upgrade.start_nodes()
     cluster = upgrade.cluster
     upgrade.check_blobs(0)
     assert min(cluster.get_status(index)["id"] for index in upgrade.indices) > upgrade.items["node_counter"].version
@@ -131,16 +149,17 @@ def test_values_and_versions_are_intact(start_cluster, preload_library, data_set
 
 
 @pytest.mark.parametrize("data_set", [data_set for data_set in DATA_SETS if data_set.endswith("/planned_stop")])
-def test_upgraded_cluster_survives_a_repair_of_etcd(start_cluster, preload_library, data_set):
-    upgrade = UpgradedCluster(start_cluster, preload_library, data_set, downtime_seconds=600)
+def test_upgraded_cluster_survives_a_repair_of_etcd(prepare_upgrade, data_set):
+    upgrade = prepare_upgrade(data_set, downtime_seconds=600)
+    upgrade.start_nodes()
     upgrade.cluster.terminate_nodes(*upgrade.indices)
     restart_and_repair(upgrade.cluster, upgrade.indices, upgrade.environment)
     upgrade.check_blobs(0)
 
 
 @pytest.mark.parametrize("data_set", [data_set for data_set in DATA_SETS if data_set.endswith("/stop_without_etcd")])
-def test_upgrade_without_a_crashed_voter_needs_its_declaration(start_cluster, preload_library, data_set):
-    upgrade = UpgradedCluster(start_cluster, preload_library, data_set, downtime_seconds=600, keeps_addresses=False)
+def test_upgrade_without_a_crashed_voter_needs_its_declaration(prepare_upgrade, data_set):
+    upgrade = prepare_upgrade(data_set, downtime_seconds=600)
     cluster = upgrade.cluster
     cluster.restart_nodes(0, 1, environment=upgrade.environment)
     wait_until(lambda: cluster.get_status()["missing_voters"] == ["node2"], "node 2 to be the missing voter")
@@ -153,5 +172,7 @@ def test_upgrade_without_a_crashed_voter_needs_its_declaration(start_cluster, pr
 
 @pytest.mark.parametrize("downtime_seconds", [600, 60 * YEAR_SECONDS], ids=["ten_minutes", "sixty_years"])
 @pytest.mark.parametrize("data_set", DATA_SETS)
-def test_times_to_live_are_intact(start_cluster, preload_library, data_set, downtime_seconds):
-    UpgradedCluster(start_cluster, preload_library, data_set, downtime_seconds).check_blobs(0)
+def test_times_to_live_are_intact(prepare_upgrade, data_set, downtime_seconds):
+    upgrade = prepare_upgrade(data_set, downtime_seconds)
+    upgrade.start_nodes()
+    upgrade.check_blobs(0)
