@@ -294,7 +294,6 @@ TEST_F(ReplicaBudgetScenario, PutWaitsUntilTheDeleteWhoseMemoryItNeedsHasCommitt
   finish_write(put);
 }
 
-// A known issue of the README.
 TEST_F(ReplicaBudgetScenario, ShardThatGrowsDuringAMoveFitsOnItsNewMember) {
   constexpr ShardId kOtherShard{1};
   config_.node.cluster.shard_count = 2;
@@ -315,8 +314,9 @@ TEST_F(ReplicaBudgetScenario, ShardThatGrowsDuringAMoveFitsOnItsNewMember) {
             {.key = cluster_->context.get_shard_keys(kShard).front(), .value_size = kValueSize + 5 * kBlobBytes});
   replies.release_messages();
   run_for(2s);
-  const uint64_t used_bytes = get_used_bytes(writer_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(used_bytes, config_.node.replica_bytes * 9 / 8), "used_bytes");
+  EXPECT_LE(get_used_bytes(writer_), config_.node.replica_bytes * 9 / 8);
+  wait_for_full_replication();
+  EXPECT_FALSE(get_record().has_member(writer_));
 }
 
 // A known issue of the README.

@@ -38,8 +38,19 @@ MemoryFit SpareMemory::find_fit(const SpareRequest& request) {
 void SpareMemory::record_shard_sizes(const std::vector<OwnershipRequest>& requests) {
   for (const OwnershipRequest& request : requests) {
     if (!request.shard_bytes || request.epoch != context_.map.get_record(request.shard).epoch) continue;
-    if (const auto found = reservations_.find(request.shard); found != reservations_.end())
-      found->second.shard_bytes = std::min(*request.shard_bytes, get_repair_limit());
+    const auto found = reservations_.find(request.shard);
+    if (found == reservations_.end()) continue;
+    Reservation& reservation = found->second;
+    const uint64_t shard_bytes = std::min(*request.shard_bytes, get_repair_limit());
+    const bool has_grown = shard_bytes > std::max(reservation.shard_bytes, get_retired_bytes(request.shard));
+    reservation.shard_bytes = shard_bytes;
+    // The writes between the consent and the join did not ask this node for memory. The first size arrives before the
+    // backfill starts.
+    const LocalShard* shard = table_.find_shard(request.shard);
+    const bool has_blobs =
+        shard != nullptr && shard->get_replica() != nullptr && shard->get_replica()->get_blob_bytes() > 0;
+    if (has_grown && !has_blobs && !uses_at_most(request.shard, get_repair_limit() - shard_bytes))
+      reservation.is_awaiting_memory = true;
   }
 }
 

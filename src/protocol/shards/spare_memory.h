@@ -16,7 +16,8 @@ class SpareMemory {
   void record_shard_sizes(const std::vector<OwnershipRequest>& requests);
   // Releases what the replica has copied, which would otherwise count twice against writes until the next tick.
   void record_backfill(ShardId id);
-  // True if this node has joined the shard for SparePurpose::kLeaseGrantor, and has no memory for its backfill yet.
+  // True if this node has no memory for its backfill yet, because it has joined for SparePurpose::kLeaseGrantor, or the
+  // shard has grown since its consent.
   bool is_awaiting_memory(ShardId id) const;
   // Returns the size of a shard of which this node has data, even if its active replica is incomplete or missing.
   uint64_t estimate_shard_bytes(ShardId id) const;
