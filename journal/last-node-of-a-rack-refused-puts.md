@@ -13,7 +13,7 @@ one rack, although there were enough racks. That trades the promise of distinct 
 lose nothing. A larger margin alone would only postpone the refusals, and an earlier one left shards in two racks although they
 [fitted](drain-fills-single-nodes.md).
 
-**Open.** With three racks, both cannot hold. The manual's sizing now says that the smallest domain limits the capacity.
+**[Changed later](placement-table.md):** the third domain now yields to memory, and the second does not. With three racks, both cannot hold. The manual's sizing now says that the smallest domain limits the capacity.
 
 **Fixed: the status.** `coblob status` showed a third of all free memory: 1,704 kB in the simulator, of which 222 kB could be written. It now
 shows what fits until the first node is full. While a new node is still receiving shards, the figure is too low.

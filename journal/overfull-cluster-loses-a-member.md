@@ -26,7 +26,7 @@ patch does not know: three traces show joins without a consent, which the simula
 | Cause | State | Test |
 |---|---|---|
 | A put took the memory of another shard's uncommitted delete, and committed first. | Fixed: a member answers `resource_exhausted`, which the origin retries, if either order could exceed nine eighths. | `PutWaitsUntilTheDeleteWhoseMemoryItNeedsHasCommitted` reached 150% without it. |
-| A shard grows after its spare has consented. | Open. A check before the proposal would miss the writes during the swap, and starve the moves of growing shards. The joiner would have to refuse its backfill and be replaced; we did not try that. | `ShardThatGrowsDuringAMoveFitsOnItsNewMember`, expected to fail |
+| A shard grows after its spare has consented. | [Fixed later](placement-table.md). A check before the proposal would miss the writes during the swap, and starve the moves of growing shards. The joiner would have to refuse its backfill and be replaced. | `ShardThatGrowsDuringAMoveFitsOnItsNewMember` |
 | A write waits for one member for over 2 s, and another member's reservation expires. Its consent still counts (seed 481). | Open. A `StageReply` names no request, so the owner cannot tell its age. That needs a change of the message, which we did not try. | `ConsentEndsWithItsReservation`, expected to fail |
 
 ## The member did not rejoin

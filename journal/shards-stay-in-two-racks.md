@@ -1,6 +1,6 @@
 # Some shards stay in two racks after a node of a nearly full rack restarts
 
-**Open.** Found by a model tester, on real processes.
+**[Fixed later](placement-table.md).** Found by a model tester, on real processes.
 
 **Symptom.** In racks of 5, 4 and 3 nodes, the smallest was 96% full. One of its nodes crashed and restarted. One or two of 96 shards then kept two
 replicas in another rack, in 3 of 3 runs. With the cluster 55% instead of 72% full, none did.

@@ -90,3 +90,27 @@ def test_node_with_a_quarter_of_the_memory_does_not_limit_the_capacity(start_clu
     for index in range(1700):
         client.put(f"key/{index}", VALUE)
     assert next(node for node in cluster.get_status()["nodes"] if node["name"] == "small")["replica_count"] > 0
+
+
+def test_replicas_return_to_a_restarted_node_of_a_full_domain(start_cluster, start_daemon):
+    settings = {"node.failure_domain": "rack0", "memory.replicas": "16MiB", "protocol.rebalance_delay": "500ms"}
+    cluster = start_cluster(node_count=8, memory="64MiB", settings=settings)
+    configs = [write_extra_config(cluster, name, {"node.failure_domain": "rack1"}) for name in ["first", "second"]]
+    daemons = [start_daemon(config) for config in configs]
+
+    def count_single_domain_shards():
+        status = cluster.get_status()
+        second_domain = {node["id"] for node in status["nodes"] if node["failure_domain"] == "rack1"}
+        return sum(second_domain.isdisjoint(shard["members"]) for shard in status["shards"])
+
+    wait_until(lambda: count_single_domain_shards() == 0, "all shards to have a replica in rack1", timeout=60)
+    client = cluster.connect()
+    # One copy fills 95% of rack1.
+    for index in range(1900):
+        client.put(f"key/{index}", VALUE)
+    daemons[0].process.terminate()
+    daemons[0].process.wait(timeout=60)
+    assert count_single_domain_shards() > 0
+    start_daemon(configs[0])
+    wait_until(lambda: count_single_domain_shards() == 0, "all shards to return to rack1", timeout=60)
+    wait_until_stable(cluster)

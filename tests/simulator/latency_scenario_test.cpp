@@ -209,7 +209,7 @@ TEST_F(LatencyScenario, FailoversDoNotAllChooseTheEmptiestNode) {
   run_for(5s);
   const NodeId empty_node = cluster_->find_running_daemon(get_daemon(reader_).get_host())->get_id();
   const std::vector<PeerStatus> nodes = get_daemon(writer_).get_status().nodes;
-  EXPECT_LT(std::ranges::find(nodes, empty_node, &PeerStatus::id)->replica_count, 20);
+  EXPECT_LT(std::ranges::find(nodes, empty_node, &PeerStatus::id)->replica_count, 8);
 }
 
 TEST_F(LatencyScenario, HandoverIsPostponedWhileASilentSharerHoldsALease) {

@@ -118,7 +118,10 @@ TEST_F(SpareScenario, DrainUsesTheMemoryForWritesIfItMust) {
 TEST_F(SpareScenario, SafeStopUsesTheMemoryForWritesIfItMust) {
   start_cluster(4, 4, 71);
   ASSERT_EQ(cluster_->find_running_daemon(0)->get_status().stop_consequence, "");
+  const TrueTime start_time = cluster_->context.get_time();
   EXPECT_LE(drain_hosts({0}), config_.node.replica_bytes);
+  // After this time, a drain would use the memory for repairs.
+  EXPECT_LT(cluster_->context.get_time() - start_time, config_.node.drain_timeout / 2);
 }
 
 TEST_F(SpareScenario, StopIsSafeIfItsShardsNeedManyNodes) {
@@ -293,6 +296,31 @@ TEST_F(SpareScenario, ShardsReturnToARestartedNodeOfANearlyFullFailureDomain) {
   EXPECT_EQ(count_separated_shards(), config_.node.cluster.shard_count);
   RecoveryChecks(*cluster_).check_stability();
 }
+
+// The parameters are the node count, the domain count and the used memory in percent.
+class SettlingScenario : public SpareScenario,
+                         public testing::WithParamInterface<std::tuple<uint32_t, uint32_t, uint32_t>> {};
+
+// Moves for memory, for failure domains and for even counts must not undo each other.
+TEST_P(SettlingScenario, MovesEndAfterACrashAndARestart) {
+  const auto [node_count, domain_count, fill_percent] = GetParam();
+  start_cluster(node_count, domain_count, fill_percent);
+  const auto check_settled = [this] {
+    cluster_->context.run_for(5s);
+    RecoveryChecks(*cluster_).wait_for_full_replication();
+    RecoveryChecks(*cluster_).check_stability();
+    for (Daemon* daemon : cluster_->get_running_daemons())
+      EXPECT_LT(daemon->get_status().replica_bytes, config_.node.replica_bytes);
+  };
+  cluster_->crash_daemon(*cluster_->find_running_daemon(node_count - 1), CrashKind::kProcess);
+  check_settled();
+  start_hosts(node_count - 1, node_count);
+  cluster_->context.run_for(10s);
+  check_settled();
+}
+
+INSTANTIATE_TEST_SUITE_P(Racks, SettlingScenario,
+                         testing::Combine(testing::Values(6, 11), testing::Values(2, 3, 4), testing::Values(68)));
 
 TEST_F(SpareScenario, ReplacedNodesDoNotSeparateNeighbors) {
   constexpr HostIndex kHostCount = 16;

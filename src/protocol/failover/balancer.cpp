@@ -1,7 +1,5 @@
 #include "protocol/failover/balancer.h"
 
-#include <ranges>
-
 namespace coblob::protocol {
 namespace {
 
@@ -78,12 +76,12 @@ NodeId Balancer::choose_successor(ShardId shard) const {
 void Balancer::balance_shards() {
   Plan plan = make_plan();
   if (plan.allowances.size() < kReplicaCount) return;
-  const auto get_load = [&](NodeId node) {
-    const PlacementNode& row = plan.table.get_node(node);
+  const auto get_load = [&](const auto& entry) {
+    const PlacementNode& row = plan.table.get_node(entry.first);
     return get_count_per_byte(row, row.load.replica_count, /*is_source=*/false);
   };
   // A copy, because other nodes remain as empty after this one has got its replicas.
-  const PlacementNode emptiest = plan.table.get_node(std::ranges::min(std::views::keys(plan.allowances), {}, get_load));
+  const PlacementNode emptiest = plan.table.get_node(std::ranges::min_element(plan.allowances, {}, get_load)->first);
   const size_t max_search_count = kMaxNodeVisitsPerRun / plan.table.get_nodes().size();
   size_t search_count = 0;
   int move_count = 0;
