@@ -63,17 +63,23 @@ TEST_F(RecordScenario, NodesUseEtcdAgainWhenItsRecordsReturn) {
   EXPECT_EQ(read_version(reader_), version);
 }
 
-// The majority cannot change the record meanwhile, but reads etcd again while the minority has its quorum lease.
+// A firewall rejects the connections of the owner, so it suspects its backups while it still has a quorum lease. The
+// majority would confirm its entries as soon as it reads etcd again.
 TEST_F(RecordScenario, MinorityThatReachesEtcdTakesNoShard) {
   const Version version = start_with_cached_value();
   const std::vector<NodeId> minority{owner_, spares_[0], spares_[1], spares_[2]};
   for (const NodeId node : {first_backup_, second_backup_, writer_, reader_, spares_[3]})
     cluster_->metadata.set_outage(get_daemon(node).get_host(), 3500ms);
+  const RecordPosition position = read_etcd_log(cluster_->metadata)->get_newest_position();
   partition_nodes(minority);
-  const auto has_minority_taken_shard = [&] {
-    return NodeSet(minority).contains_all(NodeSet(get_record().get_nodes()));
-  };
-  EXPECT_FALSE(cluster_->context.run_until(has_minority_taken_shard, 20s));
+  run_for(600ms);
+  Daemon& owner = get_daemon(owner_);
+  for (const NodeId backup : {first_backup_, second_backup_})
+    owner.get_loop().post_handler([&owner, backup](Time now) { owner.get_node().report_peer_refused(backup, now); });
+  run_for(2s);
+  EXPECT_EQ(read_etcd_log(cluster_->metadata)->get_newest_position().index, position.index);
+
+  run_for(20s);
   for (const NodeId node : minority) cluster_->crash_daemon(get_daemon(node), CrashKind::kHost);
   EXPECT_EQ(read_version(writer_), version);
 }
