@@ -48,7 +48,7 @@ def test_start_ignores_a_copy_of_the_cluster_at_the_address_of_a_drained_node(st
     start_daemon(copy_config(separate_cluster, 1, settings)).wait_until_serving()
 
     # No node of its own cluster runs, and so none can answer a probe first.
-    start_daemon(cluster.get_node(0)["config"]).wait_for_wait_reason("node1, node2")
+    start_daemon(cluster.get_node(0)["config"]).wait_for_wait_reason("node1 node2")
     cluster.restart_nodes(1, 2)
     check_blobs(cluster.connect(timeout=60), blobs)
 

@@ -1,10 +1,12 @@
 """A shard record that etcd lacks, or that is unreadable, makes no node report the loss of a healthy shard."""
 
+import coblob
 from support.daemon import check_blobs, get_saved_file, store_blobs
 from support.daemon_process import write_extra_config
 from support.etcd import Etcd
 from support.placement import Placement
 from support.polling import wait_until
+from support.repair import check_unavailable, repair_etcd, wait_for_readiness_failure
 
 SETTINGS = {"cluster.shard_count": 1}
 SHARD_KEY = "metadata/shards/0"
@@ -19,37 +21,58 @@ def replace_members(cluster, indices):
         cluster.wait_until_replicated(index)
 
 
-def test_running_and_starting_nodes_refuse_an_etcd_without_a_shard_record(start_cluster, start_daemon):
+def wait_for_repair_hint(get_status):
+    """Return True once the node asks for a repair, or False once it is ready with three copies of each shard."""
+
+    def get_final_status():
+        status = get_status()
+        assert not status or status["lost_shard_count"] == 0
+        is_recovered = status and status["is_ready"] and status["under_replicated_shard_count"] == 0
+        return status if is_recovered or (status and "repair-etcd" in status["readiness_failure"]) else None
+
+    return not wait_until(get_final_status, "the node to recover or to ask for a repair")["is_ready"]
+
+
+def test_start_and_failover_lose_nothing_on_an_etcd_without_a_shard_record(start_cluster, start_daemon):
     cluster = start_cluster(node_count=4, settings=SETTINGS)
-    etcd = Etcd(cluster)
     blobs = store_blobs(cluster.connect(), blob_count=10)
     replace_members(cluster, Placement(cluster.get_status()).shard_members[0])
-    # The newest record, which each request to etcd requires, is now another one.
+    # The newest entry, which each request to etcd requires, now has another record.
     [added_index] = cluster.add_nodes()
     wait_until(lambda: all(cluster.get_status(index)["node_count"] == 5 for index in range(5)), "the node to join")
-    value = etcd.read_value(SHARD_KEY)
-    etcd.delete_keys(SHARD_KEY)
+    member_indices = Placement(cluster.get_status()).shard_members[0]
+    Etcd(cluster).delete_keys(SHARD_KEY)
 
     daemon = start_daemon(write_extra_config(cluster, "extra"))
-    assert not daemon.wait_until_decided(), f"it reports {daemon.get_status()['lost_shard_count']} lost shards"
-    assert "restore-records" in daemon.wait_for_refusal()
-    for index in range(5):
-        wait_until(lambda index=index: "shards/0" in cluster.get_status(index)["record_problem"], "the cause")
+    wait_for_repair_hint(daemon.get_status)
     check_blobs(cluster.connect(added_index), blobs)
+    owner_index, _, killed_index = member_indices
+    cluster.kill_nodes(killed_index)
+    wait_until(lambda: not cluster.get_status(owner_index)["is_safe_to_stop"], "the owner to notice the crash")
+    if wait_for_repair_hint(lambda: cluster.get_status(owner_index)):
+        repair_etcd(cluster, owner_index)
+    cluster.wait_until_replicated(owner_index)
+    daemon.wait_until_serving()
+    with coblob.connect(daemon.socket, timeout=60) as client:
+        check_blobs(client, blobs)
 
-    etcd.put_value(SHARD_KEY, value)
-    cluster.wait_until_ready()
-    start_daemon(write_extra_config(cluster, "second_extra")).wait_until_serving()
 
-
-def test_drained_node_refuses_an_etcd_without_a_shard_record(start_cluster, start_daemon):
+def test_drained_node_reports_no_loss_on_an_etcd_without_a_shard_record(start_cluster):
     cluster = start_cluster(node_count=4, settings={"cluster.shard_count": 2})
+    blobs = store_blobs(cluster.connect(), blob_count=10)
     index = Placement(cluster.get_status()).shard_members[1][0]
     cluster.terminate_nodes(index)
     assert not get_saved_file(cluster, index).exists()
-    cluster.terminate_nodes(*cluster.get_running_indices())
+    other_indices = cluster.get_running_indices()
+    cluster.terminate_nodes(*other_indices)
     Etcd(cluster).delete_keys("metadata/shards/1")
-    assert "'shards/1' is missing" in start_daemon(cluster.get_node(index)["config"]).wait_for_refusal()
+    cluster.restart_nodes(index)
+    check_unavailable(cluster.connect(index), "blobs/0")
+    cluster.restart_nodes(*other_indices)
+    wait_for_readiness_failure(cluster, other_indices[0], "repair-etcd")
+    repair_etcd(cluster, other_indices[0])
+    check_blobs(cluster.connect(index, timeout=60), blobs)
+    cluster.wait_until_replicated()
 
 
 def test_node_that_missed_an_unreadable_record_reports_no_loss(start_cluster):
@@ -59,6 +82,7 @@ def test_node_that_missed_an_unreadable_record_reports_no_loss(start_cluster):
     [paused_index] = set(range(4)) - set(other_indices)
     client = cluster.connect(paused_index, timeout=30)
     cluster.pause_nodes(paused_index)
+    cluster.wait_for_voter_count(3, other_indices[0])
     # The paused node's sockets can hold records of the first round.
     for _ in range(2):
         replace_members(cluster, other_indices)

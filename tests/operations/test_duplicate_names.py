@@ -88,7 +88,7 @@ def test_replaced_nodes_save_the_only_replicas_and_serve_them_after_a_restart(st
     cluster.pause_nodes(*INDICES)
     replacements = [start_daemon(write_extra_config(cluster, f"node{index}")) for index in INDICES]
     for replacement in replacements:
-        replacement.wait_until_serving()
+        replacement.wait_for_wait_reason("quorum")
     with coblob.connect(replacements[0].socket) as client, pytest.raises(coblob.Error) as read_error:
         client.get("blobs/1", timeout=1)
 

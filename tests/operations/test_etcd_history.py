@@ -1,6 +1,5 @@
 """Node IDs and positions of the record log count only in the etcd that gave them out."""
 
-
 import pytest
 
 from support.daemon import (
@@ -327,7 +326,7 @@ def test_file_of_another_branch_with_unused_ids_changes_no_blob(start_cluster, t
     etcd.back_up_data(tmp_path / "backup")
     cluster.restart_nodes(0, 1, 2, 3)
     blobs = store_blobs(cluster.connect(timeout=60), seed=2)
-    wait_until(lambda: cluster.get_status()["quorum"]["voter_count"] == 4, "the expulsion of node 4")
+    cluster.wait_for_voter_count(4)
     stop_without_etcd(cluster)
     etcd.restore_data(tmp_path / "backup")
     # As after many restarts on the restored etcd.
@@ -420,7 +419,7 @@ def test_forced_repair_keeps_shards_whose_replicas_are_all_saved(start_cluster):
     cluster = start_cluster(node_count=3, settings=SETTINGS | {"protocol.rebalance_delay": "600s"})
     blobs = store_blobs(cluster.connect())
     crashed_indices = cluster.add_nodes(3)
-    wait_until(lambda: cluster.get_status()["quorum"]["voter_count"] == 6, "six voters")
+    cluster.wait_for_voter_count(6)
     stop_without_etcd(cluster, crashed_indices)
     start_on_emptied_etcd(cluster, [0, 1, 2])
     force_repair(cluster, absent_indices=crashed_indices)

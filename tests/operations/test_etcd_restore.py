@@ -212,7 +212,7 @@ def test_repair_needs_the_files_of_over_three_quarters_of_the_voters(start_clust
     cluster.terminate_nodes(*scenario.indices)
 
     start_on_emptied_etcd(cluster, [0, 1, 2])
-    assert "Not answering: node3, node4" in check_repair_needs_force(cluster)
+    assert "Not answering: node3 node4" in check_repair_needs_force(cluster)
     assert "no node with the name" in run_repair(cluster, 0, "--force", "misspelled").stderr
     saved_file = get_saved_file(cluster, 4)
     saved_file.write_bytes(saved_file.read_bytes()[:-9])

@@ -19,7 +19,7 @@ def test_start_ignores_another_cluster_at_the_address_of_a_crashed_node(start_cl
         "node 3 to be replaced in all shards",
     )
     cluster.wait_until_replicated()
-    wait_until(lambda: cluster.get_status()["quorum"]["voter_count"] == 3, "the expulsion of node 3")
+    cluster.wait_for_voter_count(3)
     settings = {"peer.listen": cluster.get_node(3)["peer_address"]}
     start_daemon(write_extra_config(other_cluster, "extra", settings)).wait_until_serving()
     cluster.terminate_nodes(0, 1, 2)

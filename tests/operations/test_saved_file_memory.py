@@ -73,6 +73,7 @@ def test_first_node_of_a_start_does_not_copy_all_keys_at_once(start_cluster):
     cluster.terminate_nodes(0, 1, 2)
     cluster.restart_nodes(0)
     loaded_mebibytes = get_peak_mebibytes(cluster, 0)
+    cluster.run_cli(0, "declare-destroyed", "node1", "node2", "--force", "--timeout=60")
     # After protocol.rebalance_delay, node 0 takes over all shards once it has a second member. If the third returned
     # at the same time, the former owners would race with it.
     time.sleep(4)
@@ -95,6 +96,8 @@ def test_restarts_in_a_degraded_cluster_add_no_copies(start_cluster):
     cluster = start_cluster(node_count=3, memory="256MiB")
     values = store_large_blobs(cluster, blob_count, MIB)
     cluster.kill_nodes(2)
+    # Otherwise each restart would wait for the third voter.
+    cluster.run_cli(0, "declare-destroyed", "node2", "--force", "--timeout=60")
     for _ in range(3):
         cluster.terminate_nodes(1)
         assert get_saved_file(cluster, 1).stat().st_size // MIB == blob_count

@@ -10,7 +10,6 @@ from support.commands import run_command
 from support.daemon import (
     check_blobs,
     get_saved_file,
-    run_failing_daemon,
     send_signal,
     store_blobs,
     wait_for_exit,
@@ -19,6 +18,7 @@ from support.daemon import (
 from support.etcd import Etcd
 from support.load import CheckedLoad
 from support.polling import wait_until
+from support.repair import check_waits_for_repair
 
 INDICES = range(3)
 
@@ -144,7 +144,9 @@ def test_file_is_kept_when_etcd_is_empty(cluster):
     contents = get_saved_file(cluster, index).read_bytes()
     Etcd(cluster).delete_keys()
 
-    assert "replicas.bin is kept" in run_failing_daemon(cluster.get_node(index)["config"])
+    cluster.restart_nodes(index)
+    check_waits_for_repair(cluster, [index])
+    cluster.terminate_nodes(index)
     assert get_saved_file(cluster, index).read_bytes() == contents
 
 
@@ -157,7 +159,10 @@ def test_file_of_another_cluster_is_kept_and_changes_no_node_record(cluster, sta
     node_records = Etcd(other_cluster).read_items("metadata/nodes/")
     assert len(node_records) == 5
 
-    assert "replicas.bin is kept" in run_failing_daemon(other_cluster.get_node(0)["config"])
+    other_cluster.restart_nodes(0)
+    check_waits_for_repair(other_cluster, [0], "another cluster")
+    assert other_cluster.run_cli(0, "repair-etcd", check=False).returncode != 0
+    other_cluster.terminate_nodes(0)
     assert get_saved_file(other_cluster, 0).read_bytes() == contents
     # A record with the file's incarnations would declare the running nodes with the same IDs ended.
     assert Etcd(other_cluster).read_items("metadata/nodes/") == node_records

@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import signal
+import time
 from pathlib import Path
 
 from support.commands import BINARY_DIRECTORY, run_command
@@ -98,6 +99,7 @@ class Cluster:
 
     def run_cli(self, index, *arguments, **options):
         """Run a client command, such as ("get", "key"), on a node. options are those of run_command."""
+        self._wait_for_socket(index)
         return run_command(self.binary_directory / "coblob", *arguments, env=self.make_environment(index), **options)
 
     def make_environment(self, index):
@@ -107,9 +109,19 @@ class Cluster:
         """Return a coblob.Client of a node. destroy closes it."""
         import coblob  # Tests that use only the command line run without the Python package.
 
+        self._wait_for_socket(index)
         client = coblob.connect(self.get_socket(index), **options)
         self._clients.append(client)
         return client
+
+    def _wait_for_socket(self, index):
+        """A daemon that replaces its incarnation, as after a repair of etcd, briefly has no socket."""
+        node = self.get_node(index)
+        deadline = time.monotonic() + 10
+        while not os.path.exists(node["socket"]) and time.monotonic() < deadline:
+            if get_process_state(f"/proc/{node['pid']}/stat") in "XZT":
+                return
+            time.sleep(0.01)
 
     def read_description(self):
         return json.loads((self.directory / "cluster.json").read_text())
@@ -199,6 +211,9 @@ class Cluster:
             return status["under_replicated_shard_count"] == 0 and status["lost_shard_count"] == 0
 
         wait_until(is_replicated, f"node {index} to report full replication", timeout)
+
+    def wait_for_voter_count(self, voter_count, index=0):
+        wait_until(lambda: self.get_status(index)["quorum"]["voter_count"] == voter_count, f"{voter_count} voters")
 
     def format_log_tails(self, line_count=30):
         lines = []

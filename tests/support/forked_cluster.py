@@ -46,6 +46,7 @@ def restore_etcd_during_partition(start_cluster, backup_directory, is_restore_ob
     cluster.restart_etcd()
     cluster.connect(other_indices[0]).put("key", b"new", timeout=60)
     cluster.wait_until_replicated(other_indices[0])
+    cluster.wait_for_voter_count(len(other_indices), other_indices[0])
 
     if not is_restore_observed:
         cluster.pause_nodes(*other_indices)
