@@ -31,7 +31,7 @@ std::vector<AwaitedNode> find_awaited_nodes(const Context& context) {
 }
 
 Result<uint32_t> LossHandler::accept_data_loss() {
-  if (Outcome outcome = check_etcd(); !outcome) return outcome;
+  if (Outcome outcome = check_record_log(); !outcome) return outcome;
   if (const std::vector<AwaitedNode> nodes = find_awaited_nodes(context_); !nodes.empty()) {
     const auto format_node = [](std::string* text, const AwaitedNode& node) {
       absl::StrAppend(text, node.name, " (", get_holder_state_name(node.state), ")");
@@ -50,9 +50,11 @@ Result<uint32_t> LossHandler::accept_data_loss() {
   return lost_count;
 }
 
-Outcome LossHandler::check_etcd() const {
+Outcome LossHandler::check_record_log() const {
   if (!context_.has_joined) return {Status::kUnavailable, "this node has not joined the cluster"};
-  return context_.has_etcd_regressed ? Outcome(Status::kUnavailable, metadata_.describe_problem()) : Outcome();
+  if (context_.has_etcd_regressed) return {Status::kUnavailable, metadata_.describe_problem()};
+  if (context_.quorum_lease.is_valid()) return {};
+  return {Status::kUnavailable, "this node has no quorum; `coblob status` names the missing voters"};
 }
 
 // After a forced repair, any declared node may hold a record that the log lacks.

@@ -23,7 +23,7 @@ class LossHandler {
   void run_timers();
 
  private:
-  Outcome check_etcd() const;
+  Outcome check_record_log() const;
   // True once no node that has left the voters, and that may believe itself a holder of record, can serve a read.
   bool have_leases_ended(const ShardRecord& record) const;
   // Lets the owner salvage the shard (log_recovery.h). If no holder is left, resets it on other nodes.

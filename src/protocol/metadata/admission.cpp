@@ -83,9 +83,7 @@ std::string Admission::find_wait_reason() const {
   if (std::string fault = find_last_run_fault(last_run_, log); !fault.empty()) return fault;
   if (std::string fault = earlier_files_.find_fault(log); !fault.empty()) return fault;
   // A repair can come from an outdated node, and only the voters that have kept their logs can tell.
-  const RecordEntry* repair = find_last_repair(log);
-  if (context_.is_blank && repair != nullptr && repair->position.index > log.get_effective_position().index &&
-      !is_forced_repair(*repair)) {
+  if (context_.is_blank && has_pending_repair(log) && !is_forced_repair(*find_last_repair(log))) {
     return "this node has lost its record log, and waits until the other voters have confirmed the repair of etcd. If "
            "too few of them have a log, run `coblob repair-etcd --force`";
   }

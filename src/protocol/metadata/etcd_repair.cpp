@@ -68,7 +68,7 @@ Result<CommandProgress> EtcdRepair::advance_command(const NodeSet& missing_voter
   if (!has_fresh_read && stage_ != Stage::kCopying) reader.request_read();
   if (stage_ == Stage::kReading) {
     if (!has_read_keys_ || !has_fresh_read) return CommandProgress{false, "Reading etcd."};
-    const bool is_repaired = is_etcd_current() && has_requested_repair();
+    const bool is_repaired = is_etcd_current() && has_pending_repair(context_.log) && has_requested_repair();
     stage_ = is_repaired ? Stage::kAwaitingEffect : Stage::kSurveying;
     quorum_check_time_ = context_.now + kQuorumCheckDelay;
     if (is_repaired) repair_index_ = find_last_repair(context_.log)->position.index;
@@ -132,9 +132,8 @@ Result<CommandProgress> EtcdRepair::finish_survey() {
   // A copy would drop the entries that a working cluster appends meanwhile.
   if (is_etcd_current() && (context_.has_joined || !options_.is_new_cluster) &&
       find_longer_log(log, daemons, /*accepts_pending=*/false).empty()) {
-    const RecordEntry* repair = find_last_repair(log);
-    const bool has_pending_repair = repair != nullptr && repair->position.index > log.get_effective_position().index;
-    if (options_.is_forced ? find_repair_obstacle(log, daemons, {}).empty() : !has_pending_repair)
+    if (!has_pending_repair(log) && has_requested_repair()) return await_effect({});
+    if (options_.is_forced ? find_repair_obstacle(log, daemons, {}).empty() : !has_pending_repair(log))
       return CommandProgress{true, "etcd has the whole record log of this node, and needs no repair."};
   }
   if (options_.is_new_cluster && context_.has_joined)
@@ -204,7 +203,7 @@ Result<CommandProgress> EtcdRepair::await_effect(const NodeSet& missing_voters) 
   const bool is_trimmed = repair == nullptr && log.get_first_index() > repair_index_;
   if (context_.has_etcd_regressed || (repair == nullptr && !is_trimmed))
     return Outcome(Status::kOutcomeUnknown, "etcd or this node's record log has changed during the repair; repeat it");
-  if (!is_trimmed && repair->position.index > log.get_effective_position().index) {
+  if (has_pending_repair(log)) {
     if (Outcome outcome = check_quorum(is_forced_repair(*repair)); !outcome) return outcome;
     return CommandProgress{false, missing_voters.empty()
                                       ? "Waiting for a quorum to confirm the repair."

@@ -51,6 +51,8 @@ Registration::Registration(Context& context, MetadataSync& metadata, const Saved
   load_saved_log(saved_state);
   own_record_.has_unused_file = is_unused_file(saved_state, context.log.get_newest_position(), last_run_);
   context.is_blank = !own_record_.has_unused_file;
+  // On another branch, this node's ID can be that of a voter.
+  context.log.add_listener([this] { context_.can_confirm = context_.can_confirm && is_own_record_in_log(); });
 }
 
 // The log of a used file is no substitute for the lost one, but etcd must extend it too, and a forced repair can use
@@ -106,16 +108,19 @@ void Registration::follow_own_record() {
     return;
   }
   if (!is_registered()) return;
-  const NodeRecord* own_record = log.find_node(own_record_.id);
-  if (effective_state_ || (own_record != nullptr && own_record->token == own_record_.token)) {
+  if (is_own_record_in_log()) {
     // A joined node continues until the other registration takes effect, but must not overwrite it.
     stored_state_ = own_record_.state;
     if (newest && !context_.has_joined) context_.report_failure(describe_newer_daemon(*newest));
   } else {
-    context_.can_confirm = false;
     request_new_incarnation(context_,
                             "this node has registered on a branch of the record log that did not take effect");
   }
+}
+
+bool Registration::is_own_record_in_log() const {
+  const NodeRecord* record = context_.log.find_node(own_record_.id);
+  return effective_state_ || (record != nullptr && record->token == own_record_.token);
 }
 
 void Registration::join_cluster() {

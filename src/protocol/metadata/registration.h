@@ -13,6 +13,8 @@ class Registration {
   // Loads the record log of saved_state.
   Registration(Context& context, MetadataSync& metadata, const SavedState& saved_state,
                const std::map<ShardId, Epoch>& log_epochs);
+  Registration(const Registration&) = delete;
+  Registration& operator=(const Registration&) = delete;
 
   void run_timers();
   bool is_registered() const { return stored_state_.has_value(); }
@@ -34,6 +36,7 @@ class Registration {
   void propose_entry(Proposal proposal);
   // Runs after each change of the log.
   void follow_own_record();
+  bool is_own_record_in_log() const;
   void join_cluster();
   // True if the cluster needs nothing more from this stopped node.
   bool is_stop_recorded() const;

@@ -52,6 +52,11 @@ const RecordEntry* find_last_repair(const RecordLog& log) {
   return nullptr;
 }
 
+bool has_pending_repair(const RecordLog& log) {
+  const RecordEntry* repair = find_last_repair(log);
+  return repair != nullptr && repair->position.index > log.get_effective_position().index;
+}
+
 std::vector<std::string> get_node_names(const RecordLog& log, const NodeSet& nodes) {
   std::set<std::string> names;
   for (const NodeId node : nodes.to_vector()) {

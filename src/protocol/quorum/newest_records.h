@@ -18,6 +18,8 @@ NodeSet get_recorded_nodes(const ClusterMap& map);
 // Returns the last retained entry of a repair, or null.
 const RecordEntry* find_last_repair(const RecordLog& log);
 
+bool has_pending_repair(const RecordLog& log);
+
 // Only a repair with --force changes records.
 inline bool is_forced_repair(const RecordEntry& entry) {
   return entry.kind == EntryKind::kRepair && !entry.changes.empty();
