@@ -35,6 +35,12 @@ class LifecycleScenario : public Scenario {
   void start_daemons(const Hosts& hosts) {
     for (const HostIndex host : hosts) cluster_->start_daemon(host);
   }
+  Hosts get_spare_hosts() {
+    const Hosts members = get_member_hosts(*cluster_, kShard);
+    Hosts spares = all_hosts_;
+    std::erase_if(spares, [&](HostIndex host) { return std::ranges::count(members, host) != 0; });
+    return spares;
+  }
   void crash_daemons(const Hosts& hosts) { crash_hosts(*cluster_, hosts, CrashKind::kProcess); }
   void replace_etcd_data(EtcdData data = {}) {
     cluster_->has_wrong_metadata = true;
@@ -136,8 +142,7 @@ TEST_F(LifecycleScenario, EitherHalfOfFourVotersNeedsTheFirstName) {
 TEST_F(LifecycleScenario, LossIsAcceptedOnlyAfterTheLeasesOfDeclaredNodes) {
   start_hosts(7);
   const Hosts members = get_member_hosts(*cluster_, kShard);
-  const HostIndex spare =
-      *std::ranges::find_if(all_hosts_, [&](HostIndex host) { return std::ranges::count(members, host) == 0; });
+  const HostIndex spare = get_spare_hosts().front();
   separate_hosts(*cluster_, members, 1h);
   for (const HostIndex host : members) {
     cluster_->metadata.set_outage(host, 1h);
@@ -190,8 +195,7 @@ TEST_F(LifecycleScenario, DaemonAtAnotherAddressWithoutTheFileIsNoSuccessor) {
 TEST_F(LifecycleScenario, MajorityDrainsAtOnce) {
   start_hosts(10);
   const Hosts members = get_member_hosts(*cluster_, kShard);
-  Hosts spares = all_hosts_;
-  std::erase_if(spares, [&](HostIndex host) { return std::ranges::count(members, host) != 0; });
+  const Hosts spares = get_spare_hosts();
   // The entries of the stops reach the other voters only after those nodes would have exited.
   MessageHold& requests = hold_messages<protocol::ConfirmationRequest>(kAnyNode, kAnyNode);
   cluster_->set_frame_interceptor([&](NodeId sender, NodeId receiver, const std::string& frame) {
@@ -203,6 +207,19 @@ TEST_F(LifecycleScenario, MajorityDrainsAtOnce) {
   run_for(10s);
   EXPECT_EQ(get_status(members[0]).quorum.voter_count, 3U);
   write_value(members[0]);
+}
+
+TEST_F(LifecycleScenario, LastThreeVotersSaveTheirLogsWithoutReplicas) {
+  start_hosts(7);
+  const Hosts members = get_member_hosts(*cluster_, kShard);
+  const Hosts spares = get_spare_hosts();
+  crash_daemons(members);
+  run_for(10s);
+  stop_hosts(*cluster_, {spares[0]});
+  EXPECT_FALSE(cluster_->has_saved_file(spares[0]));
+  stop_hosts(*cluster_, {spares[1]});
+  EXPECT_TRUE(cluster_->has_saved_file(spares[1]));
+  EXPECT_EQ(get_status(spares[2]).quorum.voter_count, 3U);
 }
 
 TEST_F(LifecycleScenario, DeclarationOfAMajorityNeedsForce) {
@@ -231,9 +248,7 @@ TEST_F(LifecycleScenario, ForcedDeclarationRefusesAWaitingDaemon) {
 
 TEST_F(LifecycleScenario, StopIsUnsafeIfNoMajorityWouldRemain) {
   start_hosts(7);
-  const Hosts members = get_member_hosts(*cluster_, kShard);
-  Hosts spares = all_hosts_;
-  std::erase_if(spares, [&](HostIndex host) { return std::ranges::count(members, host) != 0; });
+  const Hosts spares = get_spare_hosts();
   EXPECT_TRUE(get_status(spares[3]).is_safe_to_stop);
   for (const HostIndex host : all_hosts_) cluster_->metadata.set_outage(host, 1h);
   crash_daemons({spares[0], spares[1], spares[2]});

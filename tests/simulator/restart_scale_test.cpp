@@ -1,6 +1,7 @@
 // A stop and a start of all nodes of a large cluster, whose nodes confirm entries without the lease trees.
 #include <gtest/gtest.h>
 
+#include "protocol/runtime/context.h"
 #include "simulator/cluster_operator.h"
 #include "simulator/host_control.h"
 

@@ -138,7 +138,10 @@ std::string Registration::describe_obstacle() const {
 }
 
 void Registration::set_node_state(NodeState state) {
-  own_record_.state = state;
+  // One of the last three voters keeps its vote and its log, even without replicas.
+  const VoterSet& voters = context_.log.get_voters_after(context_.log.get_newest_position().index);
+  const bool is_needed_voter = voters.contains(own_record_.id) && voters.size() <= kReplicaCount;
+  own_record_.state = state == NodeState::kStopped && is_needed_voter ? NodeState::kStoppedWithSavedState : state;
   followed_positions_ = {};
   if (state >= NodeState::kStopped) stop_time_ = std::min(stop_time_, context_.now);
 }
@@ -158,7 +161,7 @@ bool Registration::is_stop_complete() const {
 
 void Registration::complete_saved_state(SavedState& state) const {
   // Without the record in etcd, only a saved state tells a recovery that this node did not crash.
-  if (!state.incarnations.empty() || !is_stop_recorded())
+  if (!state.incarnations.empty() || own_record_.state != NodeState::kStopped || !is_stop_recorded())
     state.incarnations = (NodeSet(state.incarnations) | select_newest_incarnations(context_.incarnations)).to_vector();
   if (!is_registered()) state.incarnations = (NodeSet(state.incarnations) | saved_incarnations_).to_vector();
   state.cluster_id = context_.has_joined ? context_.map.get_cluster_id() : saved_cluster_id_;
