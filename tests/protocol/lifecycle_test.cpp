@@ -11,10 +11,12 @@ namespace {
 using testing::HasSubstr;
 
 TEST(LastRunFormat, KeepsItsBytes) {
-  const LastRun run{1, 2, {3, 4}, 5};
-  std::string bytes(41, '\0');
+  const LastRun run{1, 2, {3, 4}, 5, {NodeId{6}, Epoch{7}}};
+  std::string bytes(49, '\0');
   bytes[0] = 1;
   for (size_t field = 0; field < 5; ++field) bytes[1 + 8 * field] = static_cast<char>(field + 1);
+  bytes[41] = 6;
+  bytes[45] = 7;
   EXPECT_EQ(encode_last_run(run), bytes);
   EXPECT_EQ(decode_last_run(bytes), run);
   EXPECT_EQ(decode_last_run(""), LastRun());
@@ -42,7 +44,7 @@ TEST(SavedFileUse, FileIsUnusedUntilADaemonMayHaveConfirmedMore) {
 
 void adopt_forced_repair(RecordLog& log, const std::vector<std::string>& names = {}) {
   const ClusterMap map = build_newest_map(log);
-  std::vector<RecordChange> changes = plan_shard_losses(log, map).value();
+  std::vector<RecordChange> changes = plan_shard_losses(log, map, get_used_numbers(map)).value();
   const Declaration declaration = plan_declaration(log, map, names, {});
   changes.insert(changes.end(), declaration.changes.begin(), declaration.changes.end());
   uint64_t id = log.get_newest_position().id;

@@ -267,6 +267,23 @@ TEST_F(LifecycleScenario, RepairOfACurrentEtcdChangesNothing) {
   EXPECT_EQ(cluster_->metadata.get_revision(), revision);
 }
 
+TEST_F(LifecycleScenario, RepairReplacesNoOtherCluster) {
+  start_hosts(3);
+  Cluster other_cluster(
+      [this] {
+        SimulationConfig config = config_;
+        ++config.seed;
+        return config;
+      }(),
+      TraceSink());
+  start_stopped_hosts(other_cluster);
+  other_cluster.context.run_for(1s);
+  replace_etcd_data(other_cluster.metadata.get_data());
+  EXPECT_EQ(repair_etcd(0), Status::kPermissionDenied);
+  EXPECT_THAT(operator_->get_last_output(), HasSubstr("whose records a repair of cluster"));
+  expect_value(0);
+}
+
 TEST_F(LifecycleScenario, StoppedClusterRepairsAnEmptyEtcd) {
   start_hosts(5);
   stop_hosts(*cluster_, all_hosts_);

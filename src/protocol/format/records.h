@@ -1,6 +1,7 @@
 // The records of a cluster. record_format.h defines how etcd stores them.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -131,6 +132,15 @@ struct ShardRecord {
 
 // A shard record that has taken effect. Nodes build one only from their ClusterMap, so its receiver may apply it before
 // its own record log has the entry.
+// The highest node ID and epoch that some records name. A repair of etcd continues above those of all nodes.
+struct UsedNumbers {
+  NodeId node_id = kNoNode;
+  Epoch epoch = kNoEpoch;
+
+  void raise_to(const UsedNumbers& other) { *this = {std::max(node_id, other.node_id), std::max(epoch, other.epoch)}; }
+  friend bool operator==(const UsedNumbers&, const UsedNumbers&) = default;
+};
+
 struct ShardUpdate {
   static constexpr uint8_t kTypeId = 8;
   static constexpr TrafficClass kTrafficClass = TrafficClass::kData;

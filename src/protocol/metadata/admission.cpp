@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kMaxProbedEarlierNodeCount = 64;
 constexpr uint32_t kFirstWireVersionWithTokens = 5;
+constexpr const char* kSavedLogAdvice =
+    ". If this node's files are from another cluster or are obsolete, move them out of node.state_directory instead";
 
 }  // namespace
 
@@ -42,7 +44,10 @@ void Admission::start_attempt() {
   if (reader_.get_read_count() == 0) return;
   checked_positions_ = context_.log.get_positions();
   retry_time_ = context_.now + kMaxRetryTimeout;
-  if (context_.has_etcd_regressed || !reader_.has_adopted_log()) return wait_for_repair(reader_.get_problem());
+  if (context_.has_etcd_regressed || !reader_.has_adopted_log()) {
+    const bool has_saved_log = context_.has_etcd_regressed && context_.log.get_cluster_id() != 0;
+    return wait_for_repair(absl::StrCat(reader_.get_problem(), has_saved_log ? kSavedLogAdvice : ""));
+  }
   map_ = build_newest_map(context_.log);
   if (std::string reason = find_wait_reason(); !reason.empty()) return wait_for_repair(std::move(reason));
   check_records();
@@ -91,8 +96,7 @@ std::string Admission::find_wait_reason() const {
 }
 
 void Admission::check_allocation() {
-  const std::vector<NodeId> recorded_nodes = get_recorded_nodes(map_).to_vector();
-  const NodeId highest_id = recorded_nodes.empty() ? kNoNode : recorded_nodes.back();
+  const NodeId highest_id = get_used_numbers(map_).node_id;
   MetadataCall call =
       make_fixed_call({make_allocation_comparisons(context_.config.allocation_proof), {make_node_counter_read()}});
   call.is_expected = std::mem_fn(&TransactionResult::has_succeeded);

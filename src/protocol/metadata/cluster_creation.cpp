@@ -19,14 +19,17 @@ std::string describe_registrations(const Context& context) {
 
 Result<CommandProgress> ClusterCreation::poll_command() {
   const RecordLog& log = context_.log;
+  if (std::string obstacle = registration_.describe_obstacle(); !obstacle.empty())
+    return Outcome(Status::kPermissionDenied, std::move(obstacle));
+  if (context_.has_etcd_regressed && log.get_cluster_id() != 0)
+    return Outcome(Status::kPermissionDenied, metadata_.describe_problem());
+  if (!metadata_.get_reader().has_adopted_log()) return CommandProgress{false, "Reading etcd."};
   if (!log.get_effective_value(std::string(kClusterKey)).empty()) {
     if (!std::exchange(has_proposed_cluster_, false))
       return CommandProgress{true, absl::StrCat("Cluster ", log.get_cluster_id(), " already exists.")};
     return CommandProgress{true, absl::StrCat("Created cluster ", log.get_cluster_id(), " with ",
                                               log.get_newest_roster().size(), " nodes.")};
   }
-  if (std::string obstacle = registration_.describe_obstacle(); !obstacle.empty())
-    return Outcome(Status::kPermissionDenied, std::move(obstacle));
   if (log.get_cluster_id() != 0) return CommandProgress{false, "Waiting for a quorum of the nodes to confirm."};
   if (!is_proposal_in_flight_ && context_.now >= next_attempt_time_) {
     next_attempt_time_ = context_.now + kIoRetryDelay;

@@ -13,6 +13,12 @@ constexpr uint64_t kFreshReadCount = 2;
 // The waiting daemons need new IDs after a repair, and load their saved files again.
 constexpr Duration kQuorumCheckDelay = 10s;
 
+// True if the last repair was one with --new-cluster.
+bool has_new_cluster_id(const RecordLog& log) {
+  const RecordEntry* repair = find_last_repair(log);
+  return repair != nullptr && std::ranges::count(repair->changes, kClusterKey, &RecordChange::key) != 0;
+}
+
 }  // namespace
 
 Result<CommandProgress> EtcdRepair::poll_command(const RepairOptions& options, const NodeSet& missing_voters) {
@@ -23,7 +29,10 @@ Result<CommandProgress> EtcdRepair::poll_command(const RepairOptions& options, c
     stage_ = Stage::kIdle;
     options_ = options;
     if (Outcome outcome = validate_options(); !outcome) return outcome;
-    read_etcd();
+    stage_ = Stage::kReadingLog;
+    command_id_ = context_.allocate_id();
+    read_count_ = metadata_.get_reader().get_read_count();
+    failure_.clear();
   }
   Result<CommandProgress> progress = advance_command(missing_voters);
   if (!progress || progress->is_done) stage_ = Stage::kIdle;
@@ -42,23 +51,39 @@ Outcome EtcdRepair::validate_options() const {
   return {};
 }
 
-void EtcdRepair::read_etcd() {
-  stage_ = Stage::kReading;
-  command_id_ = context_.allocate_id();
-  read_count_ = metadata_.get_reader().get_read_count();
-  has_read_keys_ = false;
-  failure_.clear();
+void EtcdRepair::read_keys() {
+  stage_ = Stage::kReadingKeys;
+  const std::string cluster_key(kClusterKey);
+  const MetadataOperation cluster_read{
+      .range = {get_etcd_record_key(metadata_.get_reader().get_anchor().location, cluster_key)}};
+  const NodeId highest_id = get_used_numbers(build_newest_map(context_.log)).node_id;
   context_.environment.run_transaction(
-      make_fixed_call({.on_success = {make_node_counter_read(), make_waiting_address_read()}}),
-      [this, id = command_id_](const std::optional<TransactionResult>& result, Time now) {
+      make_fixed_call({.on_success = {make_node_counter_read(), make_waiting_address_read(), cluster_read}}),
+      [this, cluster_key, highest_id, id = command_id_](const std::optional<TransactionResult>& result, Time now) {
         context_.now = now;
         if (id != command_id_) return;
         if (!result) return void(failure_ = "etcd does not answer; check etcd.endpoints");
-        has_read_keys_ = true;
-        last_allocated_id_ = decode_node_counter(result->ranges.front()).value_or(kNoNode);
+        last_allocated_id_ = decode_node_counter(result->ranges[0]).value_or(kNoNode);
+        is_counter_usable_ = last_allocated_id_ >= highest_id;
         waiting_addresses_.clear();
-        for (const KeyState& state : result->ranges.back().keys) waiting_addresses_.insert(state.value);
+        for (const KeyState& state : result->ranges[1].keys) waiting_addresses_.insert(state.value);
+        const std::vector<KeyState>& keys = result->ranges[2].keys;
+        const Record record = decode_record({cluster_key, keys.empty() ? "" : keys.front().value});
+        const auto* cluster = std::get_if<ClusterRecord>(&record);
+        etcd_cluster_id_ = cluster != nullptr ? cluster->cluster_id : 0;
+        choose_next_stage();
       });
+}
+
+void EtcdRepair::choose_next_stage() {
+  if (is_etcd_current() && has_pending_repair(context_.log) && has_requested_repair()) {
+    stage_ = Stage::kAwaitingEffect;
+    quorum_check_time_ = context_.now + kQuorumCheckDelay;
+    repair_index_ = find_last_repair(context_.log)->position.index;
+  } else {
+    stage_ = Stage::kSurveying;
+    start_survey();
+  }
 }
 
 Result<CommandProgress> EtcdRepair::advance_command(const NodeSet& missing_voters) {
@@ -66,14 +91,10 @@ Result<CommandProgress> EtcdRepair::advance_command(const NodeSet& missing_voter
   EtcdLogReader& reader = metadata_.get_reader();
   const bool has_fresh_read = reader.get_read_count() >= read_count_ + kFreshReadCount;
   if (!has_fresh_read && stage_ != Stage::kCopying) reader.request_read();
-  if (stage_ == Stage::kReading) {
-    if (!has_read_keys_ || !has_fresh_read) return CommandProgress{false, "Reading etcd."};
-    const bool is_repaired = is_etcd_current() && has_pending_repair(context_.log) && has_requested_repair();
-    stage_ = is_repaired ? Stage::kAwaitingEffect : Stage::kSurveying;
-    quorum_check_time_ = context_.now + kQuorumCheckDelay;
-    if (is_repaired) repair_index_ = find_last_repair(context_.log)->position.index;
-    if (!is_repaired) start_survey();
-  }
+  if (stage_ == Stage::kReadingLog && has_fresh_read) read_keys();
+  if (stage_ <= Stage::kReadingKeys)
+    return CommandProgress{
+        false, context_.has_etcd_read_failed ? "Waiting for etcd, which does not answer." : "Reading etcd."};
   if (stage_ == Stage::kSurveying)
     return survey_.is_complete() ? finish_survey() : CommandProgress{false, "Asking the voters for their positions."};
   if (stage_ == Stage::kCopying || !has_fresh_read) return CommandProgress{false, "Copying the record log to etcd."};
@@ -81,20 +102,15 @@ Result<CommandProgress> EtcdRepair::advance_command(const NodeSet& missing_voter
 }
 
 bool EtcdRepair::is_etcd_current() const {
-  if (context_.has_etcd_regressed || !metadata_.describe_problem().empty() || context_.log.get_cluster_id() == 0)
-    return false;
-  // A registration can have followed the read of the counter, so only the effective voters count.
-  const std::vector<NodeId> voters =
-      context_.log.get_voters_after(context_.log.get_effective_position().index).get_nodes().to_vector();
-  return voters.empty() || voters.back() <= last_allocated_id_;
+  return !context_.has_etcd_regressed && metadata_.describe_problem().empty() && context_.log.get_cluster_id() != 0 &&
+         is_counter_usable_;
 }
 
 bool EtcdRepair::has_requested_repair() const {
   const RecordLog& log = context_.log;
   const RecordEntry* repair = find_last_repair(log);
   if (repair == nullptr || (options_.is_forced && !is_forced_repair(*repair))) return false;
-  const auto has_cluster_change = std::ranges::count(repair->changes, kClusterKey, &RecordChange::key) != 0;
-  if (options_.is_new_cluster && !has_cluster_change) return false;
+  if (options_.is_new_cluster && !has_new_cluster_id(log)) return false;
   if (!plan_declaration(log, build_newest_map(log), options_.absent_names, {}).changes.empty()) return false;
   for (uint64_t index = repair->position.index; index <= log.get_newest_position().index; ++index) {
     if (log.find_entry(index)->kind == EntryKind::kShardChange) return false;
@@ -130,14 +146,14 @@ Result<CommandProgress> EtcdRepair::finish_survey() {
   const RecordLog& log = context_.log;
   const std::vector<SurveyedDaemon> daemons = get_surveyed_daemons();
   // A copy would drop the entries that a working cluster appends meanwhile.
-  if (is_etcd_current() && (context_.has_joined || !options_.is_new_cluster) &&
-      find_longer_log(log, daemons, /*accepts_pending=*/false).empty()) {
+  if (is_etcd_current() && find_longer_log(log, daemons, /*accepts_pending=*/false).empty()) {
     if (!has_pending_repair(log) && has_requested_repair()) return await_effect({});
-    if (options_.is_forced ? find_repair_obstacle(log, daemons, {}).empty() : !has_pending_repair(log))
+    const bool has_quorum =
+        options_.is_forced ? find_repair_obstacle(log, daemons, {}).empty() : !has_pending_repair(log);
+    if (has_quorum && (context_.has_joined || !options_.is_new_cluster))
       return CommandProgress{true, "etcd has the whole record log of this node, and needs no repair."};
   }
-  if (options_.is_new_cluster && context_.has_joined)
-    return Outcome(Status::kInvalidArgument, "--new-cluster opens copies of saved files, but this node is serving");
+  if (Outcome outcome = check_cluster_id(); !outcome) return outcome;
   for (const auto& [address, greeting] : daemons) {
     if (std::ranges::count(options_.absent_names, greeting.node_name) == 0) continue;
     return Outcome(Status::kInvalidArgument,
@@ -145,17 +161,36 @@ Result<CommandProgress> EtcdRepair::finish_survey() {
   }
   if (std::string obstacle = find_repair_obstacle(log, daemons, options_); !obstacle.empty())
     return Outcome(Status::kPermissionDenied, std::move(obstacle));
-  if (Outcome outcome = write_copy(); !outcome) return outcome;
+  if (Outcome outcome = write_copy(daemons); !outcome) return outcome;
   return CommandProgress{false, "Copying the record log to etcd."};
 }
 
-Outcome EtcdRepair::write_copy() {
+// A repair replaces all records in etcd, and another cluster may be using them.
+Outcome EtcdRepair::check_cluster_id() const {
+  if (options_.is_new_cluster && context_.has_joined)
+    return {Status::kInvalidArgument, "--new-cluster opens copies of saved files, but this node is serving"};
+  const uint64_t cluster_id = context_.log.get_cluster_id();
+  const bool is_own_etcd =
+      etcd_cluster_id_ == cluster_id && (!options_.is_new_cluster || has_new_cluster_id(context_.log));
+  if (etcd_cluster_id_ == 0 || cluster_id == 0 || is_own_etcd) return {};
+  return {
+      Status::kPermissionDenied,
+      absl::StrCat("etcd holds cluster ", etcd_cluster_id_, ", whose records a repair of ",
+                   options_.is_new_cluster ? "a new cluster" : absl::StrCat("cluster ", cluster_id),
+                   " would replace. Check etcd.endpoints and cluster.name. If no node needs those records, delete the "
+                   "cluster's keys in etcd first")};
+}
+
+Outcome EtcdRepair::write_copy(const std::vector<SurveyedDaemon>& daemons) {
   const RecordLog& log = context_.log;
   const ClusterMap map = build_newest_map(log);
   Declaration declaration = plan_declaration(log, map, options_.absent_names, {});
+  UsedNumbers used = get_used_numbers(map);
+  used.raise_to({.node_id = last_allocated_id_});
+  for (const auto& [address, greeting] : daemons) used.raise_to(greeting.last_run_numbers);
   std::vector<RecordChange> changes;
   if (options_.is_forced) {
-    std::optional<std::vector<RecordChange>> losses = plan_shard_losses(log, map);
+    std::optional<std::vector<RecordChange>> losses = plan_shard_losses(log, map, used);
     if (!losses) return {Status::kResourceExhausted, absl::StrCat("the next epoch exceeds the limit of ", kMaxEpoch)};
     changes = std::move(*losses);
   }
@@ -171,8 +206,7 @@ Outcome EtcdRepair::write_copy() {
                      log.get_newest_position().index, " to etcd", options_.is_forced ? " with --force" : "");
   stage_ = Stage::kCopying;
   repair_index_ = image.get_newest_position().index;
-  copy_writer_.write_copy(std::move(image),
-                          make_allocation_reset(std::max(get_last_reserved_id(map), last_allocated_id_)),
+  copy_writer_.write_copy(std::move(image), make_allocation_reset(get_last_reserved_id(used)),
                           [this](std::string failure) {
                             failure_ = std::move(failure);
                             stage_ = Stage::kAwaitingEffect;

@@ -16,10 +16,19 @@ class EtcdRepair {
   Result<CommandProgress> poll_command(const RepairOptions& options, const NodeSet& missing_voters);
 
  private:
-  enum class Stage : uint8_t { kIdle, kReading, kSurveying, kCopying, kAwaitingEffect, kCheckingQuorum };
+  enum class Stage : uint8_t {
+    kIdle,
+    kReadingLog,
+    kReadingKeys,
+    kSurveying,
+    kCopying,
+    kAwaitingEffect,
+    kCheckingQuorum
+  };
 
   Outcome validate_options() const;
-  void read_etcd();
+  void read_keys();
+  void choose_next_stage();
   Result<CommandProgress> advance_command(const NodeSet& missing_voters);
   // True if etcd has this node's whole log and a usable node counter.
   bool is_etcd_current() const;
@@ -28,7 +37,8 @@ class EtcdRepair {
   void start_survey();
   std::vector<SurveyedDaemon> get_surveyed_daemons() const;
   Result<CommandProgress> finish_survey();
-  Outcome write_copy();
+  Outcome check_cluster_id() const;
+  Outcome write_copy(const std::vector<SurveyedDaemon>& daemons);
   Outcome check_quorum(bool is_forced);
   Result<CommandProgress> await_effect(const NodeSet& missing_voters);
 
@@ -44,7 +54,8 @@ class EtcdRepair {
   uint64_t repair_index_ = 0;  // Of the awaited entry.
   uint64_t read_count_ = 0;    // Of the reader, when the stage began.
   Time quorum_check_time_;
-  bool has_read_keys_ = false;
+  uint64_t etcd_cluster_id_ = 0;
+  bool is_counter_usable_ = false;
   NodeId last_allocated_id_ = kNoNode;
   std::set<std::string> waiting_addresses_;
   std::string failure_;  // Of a request to etcd.

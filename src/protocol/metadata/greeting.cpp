@@ -11,7 +11,8 @@ Greeting make_greeting(const Context& context) {
           .token = get_incarnation_token(context.config),
           .cluster_id = context.log.get_cluster_id(),
           .positions = context.log.get_positions(),
-          .is_blank = context.is_blank};
+          .is_blank = context.is_blank,
+          .last_run_numbers = context.last_run_numbers};
 }
 
 std::string check_greeting(const RecordLog& log, NodeId peer, ByteSpan encoded_greeting) {

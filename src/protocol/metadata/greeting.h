@@ -12,6 +12,7 @@ struct Greeting {
   uint64_t cluster_id = 0;  // At the newest position.
   RecordPositions positions;
   bool is_blank = false;  // See Context::is_blank.
+  UsedNumbers last_run_numbers;
 };
 
 Greeting make_greeting(const Context& context);

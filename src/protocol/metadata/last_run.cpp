@@ -9,7 +9,7 @@ namespace {
 
 constexpr char kLastRunVersion = 1;
 // A crashed node forgets the entries of at most this long, and an idle cluster writes nothing.
-constexpr Duration kPositionWriteInterval = 5s;
+constexpr Duration kPositionWriteInterval = 1s;
 
 uint64_t find_forced_repair_id(const RecordLog& log, uint64_t last_index) {
   for (uint64_t index = last_index; index >= log.get_first_index(); --index) {
@@ -59,7 +59,9 @@ void LastRunWriter::store_changes(bool is_urgent) {
   const bool has_new_position = context_.has_joined && position != stored_run_.position;
   if (is_write_in_flight_ || !is_due || (is_mark_stored() && !has_new_position)) return;
   LastRun run = stored_run_;
-  if (has_new_position) run = {0, context_.map.get_cluster_id(), position, find_forced_repair_id(log, position.index)};
+  if (has_new_position)
+    run = {0, context_.map.get_cluster_id(), position, find_forced_repair_id(log, position.index),
+           get_used_numbers(context_.map)};
   run.used_file_id = used_file_id_;
   is_write_in_flight_ = true;
   context_.environment.store_last_run(encode_last_run(run), [this, run](std::string failure, Time now) {
@@ -69,8 +71,7 @@ void LastRunWriter::store_changes(bool is_urgent) {
     if (!failure.empty() && failure != failure_)
       context_.write_log(LogLevel::kWarning, "cannot write ", kLastRecordFileName, ": ", failure);
     failure_ = std::move(failure);
-    const Duration retry_delay = is_mark_stored() ? kPositionWriteInterval : kMaxRetryTimeout;
-    next_write_time_ = now + (context_.has_joined || !failure_.empty() ? retry_delay : Duration::zero());
+    next_write_time_ = now + (context_.has_joined || !failure_.empty() ? kPositionWriteInterval : Duration::zero());
   });
 }
 

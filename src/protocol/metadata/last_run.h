@@ -14,6 +14,7 @@ struct LastRun {
   uint64_t cluster_id = 0;        // 0 unless position is set.
   RecordPosition position;        // Has taken effect.
   uint64_t forced_repair_id = 0;  // Of the last retained entry of a forced repair up to position, or 0.
+  UsedNumbers numbers;            // At position.
 
   friend bool operator==(const LastRun&, const LastRun&) = default;
 };

@@ -50,6 +50,7 @@ Registration::Registration(Context& context, MetadataSync& metadata, const Saved
   context.incarnations.insert(own_record_.id);
   load_saved_log(saved_state);
   own_record_.has_unused_file = is_unused_file(saved_state, context.log.get_newest_position(), last_run_);
+  context.last_run_numbers = last_run_.value_or(LastRun()).numbers;
   context.is_blank = !own_record_.has_unused_file;
   // On another branch, this node's ID can be that of a voter.
   context.log.add_listener([this] { context_.can_confirm = context_.can_confirm && is_own_record_in_log(); });
@@ -164,11 +165,13 @@ void Registration::complete_saved_state(SavedState& state) const {
   if (!state.incarnations.empty() || own_record_.state != NodeState::kStopped || !is_stop_recorded())
     state.incarnations = (NodeSet(state.incarnations) | select_newest_incarnations(context_.incarnations)).to_vector();
   if (!is_registered()) state.incarnations = (NodeSet(state.incarnations) | saved_incarnations_).to_vector();
-  state.cluster_id = context_.has_joined ? context_.map.get_cluster_id() : saved_cluster_id_;
+  // A node that fails while it joins can already have created replicas.
+  const bool has_applied_records = context_.map.get_cluster_id() != 0;
+  state.cluster_id = has_applied_records ? context_.map.get_cluster_id() : saved_cluster_id_;
   state.node_id = own_record_.id;
   // A registration that has not taken effect can be on a branch that never will.
   state.records = saved_records_;
-  state.records.push_back(context_.has_joined ? encode_record(own_record_) : encode_proposed_record(own_record_));
+  state.records.push_back(has_applied_records ? encode_record(own_record_) : encode_proposed_record(own_record_));
   if (context_.log.get_cluster_id() != 0 && context_.log.get_newest_position().index != 0)
     state.record_log = encode_log_image(context_.log.make_image());
 }

@@ -45,6 +45,13 @@ NodeSet get_recorded_nodes(const ClusterMap& map) {
   return nodes;
 }
 
+UsedNumbers get_used_numbers(const ClusterMap& map) {
+  UsedNumbers used;
+  if (const NodeSet nodes = get_recorded_nodes(map); !nodes.empty()) used.node_id = nodes.to_vector().back();
+  for (const ShardUpdate& update : map.get_shards()) used.epoch = std::max(used.epoch, update.record.epoch);
+  return used;
+}
+
 const RecordEntry* find_last_repair(const RecordLog& log) {
   for (uint64_t index = log.get_newest_position().index; index >= log.get_first_index(); --index) {
     if (const RecordEntry* entry = log.find_entry(index); entry->kind == EntryKind::kRepair) return entry;

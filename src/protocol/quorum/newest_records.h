@@ -15,6 +15,8 @@ NodeSet get_shard_nodes(const ClusterMap& map);
 // Returns the incarnations that any record of map names.
 NodeSet get_recorded_nodes(const ClusterMap& map);
 
+UsedNumbers get_used_numbers(const ClusterMap& map);
+
 // Returns the last retained entry of a repair, or null.
 const RecordEntry* find_last_repair(const RecordLog& log);
 

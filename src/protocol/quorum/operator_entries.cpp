@@ -45,24 +45,18 @@ Declaration plan_declaration(const RecordLog& log, const ClusterMap& newest_map,
   return declaration;
 }
 
-NodeId get_last_reserved_id(const ClusterMap& newest_map) {
-  const std::vector<NodeId> nodes = get_recorded_nodes(newest_map).to_vector();
-  return NodeId{(nodes.empty() ? kNoNode : nodes.back()) + kRestoreMargin};
-}
-
-std::optional<std::vector<RecordChange>> plan_shard_losses(const RecordLog& log, const ClusterMap& newest_map) {
+std::optional<std::vector<RecordChange>> plan_shard_losses(const RecordLog& log, const ClusterMap& newest_map,
+                                                           const UsedNumbers& used) {
   // These unused IDs stand for the memberships that the log may lack. Any real node might return with an old file, and
   // so prove to a recovery that its membership committed nothing.
-  const NodeId last_id = get_last_reserved_id(newest_map);
+  const NodeId last_id = get_last_reserved_id(used);
   std::vector<NodeId> unknown_members;
   for (uint32_t offset = 0; offset < kReplicaCount; ++offset) unknown_members.push_back(NodeId{last_id - offset});
-  Epoch last_epoch = kNoEpoch;
-  for (const ShardUpdate& update : newest_map.get_shards()) last_epoch = std::max(last_epoch, update.record.epoch);
-  if (last_epoch >= kMaxEpoch - kRestoreMargin) return std::nullopt;
+  if (used.epoch >= kMaxEpoch - kRestoreMargin) return std::nullopt;
 
   std::vector<RecordChange> changes;
   for (ShardUpdate update : newest_map.get_shards()) {
-    update.record.epoch = Epoch{last_epoch + kRestoreMargin};
+    update.record.epoch = Epoch{used.epoch + kRestoreMargin};
     update.record = update.record.make_successor(unknown_members);
     update.record.is_lost = true;
     update.record.is_loss_accepted = false;

@@ -20,12 +20,13 @@ struct Declaration {
 Declaration plan_declaration(const RecordLog& log, const ClusterMap& newest_map, const std::vector<std::string>& names,
                              const NodeSet& running_nodes);
 
-// Returns the highest ID that a repair of newest_map reserves. New incarnations need higher ones.
-NodeId get_last_reserved_id(const ClusterMap& newest_map);
+// Returns the highest ID that a repair reserves. New incarnations need higher ones.
+inline NodeId get_last_reserved_id(const UsedNumbers& used) { return NodeId{used.node_id + kRestoreMargin}; }
 
 // Returns the changes that mark each shard as lost, so that only a salvage returns it to service. Returns nullopt if an
 // epoch would exceed kMaxEpoch.
-std::optional<std::vector<RecordChange>> plan_shard_losses(const RecordLog& log, const ClusterMap& newest_map);
+std::optional<std::vector<RecordChange>> plan_shard_losses(const RecordLog& log, const ClusterMap& newest_map,
+                                                           const UsedNumbers& used);
 
 // Returns log with entries of a repair that make changes in order. draw_id returns a new entry ID.
 RecordLogImage append_repair_entries(const RecordLog& log, NodeId proposer, const std::vector<RecordChange>& changes,

@@ -141,6 +141,7 @@ struct Context {
   bool can_confirm = false;            // Only then may this node report its position as a confirmation.
   bool is_blank = true;                // It may have forgotten what an earlier daemon with its name has confirmed.
   bool has_etcd_regressed = false;     // etcd's log does not contain the newest position of this node.
+  UsedNumbers last_run_numbers;        // From NodeConfig::last_run.
   bool needs_new_incarnation = false;  // See Node.
   bool is_rolled_back = false;         // This node runs from a restored snapshot of its memory.
   WallClock wall_clock{environment, now};
