@@ -153,6 +153,7 @@ def test_intermediate_authority_is_trusted_without_its_root(start_cluster):
             issue_certificate(path.with_name("tls"), authority)
             assert check_config(path).stderr == ""
             daemons.append(stack.enter_context(DaemonProcess(path)))
+        daemons[0].run_cli("create", "--timeout=60")
         for daemon in daemons:
             daemon.wait_until_serving()
         wait_until(lambda: daemons[0].get_status()["is_ready"], "cache leases from all peers")

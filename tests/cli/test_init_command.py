@@ -34,7 +34,8 @@ def test_written_files_run_a_cluster(tmp_path, etcd_host_format):
     etcd_host = etcd_host_format.format(hosts[0])
     settings = ["--set=node.socket=s", "--set=node.state_directory=state", "--set=admin.listen=", "--memory=64MiB"]
     ports = [f"--peer-port={port}", f"--etcd-port={port + 1}"]
-    run_coblob("init", "--dir", tmp_path, "--node", *hosts, "--etcd", etcd_host, *ports, *settings)
+    result = run_coblob("init", "--dir", tmp_path, "--node", *hosts, "--etcd", etcd_host, *ports, *settings)
+    assert b"coblob create" in result.stdout
 
     etcd_directory = tmp_path / "etcd" / etcd_host
     lines = (etcd_directory / "etcd.env").read_text().replace("/etc/etcd", str(etcd_directory)).splitlines()
@@ -46,6 +47,7 @@ def test_written_files_run_a_cluster(tmp_path, etcd_host_format):
         for socket in sockets:
             start_process(stack, [BINARY_DIRECTORY / "coblobd", "--config", socket.with_name("coblobd.toml")])
         wait_until(lambda: all(socket.exists() for socket in sockets), "the sockets of the nodes", timeout=60)
+        run_coblob("create", "--socket", sockets[1], "--timeout=60")
         run_coblob("put", "key", "-", "--socket", sockets[0], "--timeout=60", input=b"value")
         assert run_coblob("get", "key", "--socket", sockets[2]).stdout == b"value"
 

@@ -105,8 +105,8 @@ class SilentShardScenario:
         self.blobs.write_all(self.client)
         self.other_blobs.write_all(self.client)
 
-    def declare_destroyed(self, *indices):
-        self.cluster.run_cli(self.survivor_index, "declare-destroyed", *format_names(indices), "--yes")
+    def declare_destroyed(self, *indices, option="--yes"):
+        self.cluster.run_cli(self.survivor_index, "declare-destroyed", *format_names(indices), option)
 
     def check_recovery(self):
         self.cluster.wait_until_replicated(self.survivor_index)
@@ -122,7 +122,8 @@ def test_partition_gives_unavailable_and_its_loss_cannot_be_accepted(start_clust
     cluster.partition_nodes(scenario.member_indices, scenario.other_indices)
     check_unavailable(scenario.client, scenario.keys[0], LONG_SILENCE_SECONDS)
     check_awaited_nodes(cluster, scenario.survivor_index, silent=scenario.member_indices)
-    scenario.blobs.write_all(cluster.connect(scenario.member_indices[0]))
+    # The members have all replicas, but are no majority.
+    check_unavailable(cluster.connect(scenario.member_indices[0]), scenario.keys[0], 0.5)
     cluster.heal_network()
     scenario.check_recovery()
 
@@ -230,7 +231,7 @@ def test_declaration_frees_the_shards_of_a_silent_majority(start_cluster):
     destroyed_indices = [*scenario.member_indices, scenario.other_indices[-1]]
     cluster.pause_nodes(*destroyed_indices)
     wait_until(lambda: cluster.get_status(scenario.survivor_index)["responsive_node_count"] == 3, "4 silent nodes")
-    scenario.declare_destroyed(*destroyed_indices)
+    scenario.declare_destroyed(*destroyed_indices, option="--force")
     wait_for_data_lost(scenario.client, scenario.keys[0])
     accept_loss(cluster, scenario.survivor_index)
     scenario.other_blobs.read_all(scenario.client)
@@ -255,10 +256,13 @@ def test_declaration_needs_confirmation_and_silent_nodes(cluster):
 @pytest.mark.parametrize("outcome", ["returns", "declared"])
 @pytest.mark.parametrize("state", ["saved", "exited"])
 def test_node_with_an_unloaded_saved_file_is_awaited(start_cluster, state, outcome):
-    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    cluster = start_cluster(node_count=3, settings=SETTINGS | {"protocol.rebalance_delay": "600s"})
     blobs = store_blobs(cluster.connect())
-    cluster.pause_nodes(1, 2)
-    cluster.kill_nodes(1, 2)
+    # With two spares, which receive no shards, the other nodes are a quorum.
+    crashed_indices = [1, 2, *cluster.add_nodes(2)]
+    cluster.wait_for_voter_count(5)
+    cluster.pause_nodes(*crashed_indices)
+    cluster.kill_nodes(*crashed_indices)
     if state == "saved":
         cluster.terminate_nodes(0)
     else:
@@ -266,8 +270,7 @@ def test_node_with_an_unloaded_saved_file_is_awaited(start_cluster, state, outco
         etcd.kill_member()
         cluster.terminate_nodes(0)
         etcd.restart_member()
-    cluster.restart_nodes(1, 2)
-    cluster.add_nodes()
+    cluster.restart_nodes(*crashed_indices)
     client = cluster.connect(1)
     check_unavailable(client, "blobs/0", 1)
     check_awaited_nodes(cluster, 1, **{state: [0]})

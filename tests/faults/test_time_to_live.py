@@ -145,6 +145,7 @@ def test_wrong_clock_of_a_node_that_starts_and_stops_alone_deletes_nothing(scena
     cluster = scenario.cluster
     cluster.terminate_nodes(*INDICES)
     scenario.start_with_wrong_clock(2)
+    cluster.run_cli(0, "declare-destroyed", "node1", "node2", "--force", "--timeout=60")
     wait_until(lambda: cluster.get_status(0)["phase"] == "serving", "node 0 to join")
     cluster.terminate_nodes(0)
     cluster.restart_nodes(*INDICES)

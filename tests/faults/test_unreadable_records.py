@@ -1,16 +1,14 @@
 """A record in etcd that a daemon cannot use stops no running node and destroys no saved file."""
 
-import contextlib
 import struct
 
 import pytest
 
-import coblob
 from support.daemon import check_blobs, read_saved_files, store_blobs, wait_for_log
 from support.daemon_process import write_extra_config
 from support.etcd import MAX_EPOCH, RECORD_VERSION, Etcd, encode_shard_record
-from support.placement import Placement
 from support.polling import wait_until
+from support.repair import check_waits_for_repair, repair_etcd
 
 INDICES = range(3)
 SHARD_RECORD = encode_shard_record(2, [1, 2, 3])
@@ -18,7 +16,7 @@ SHARD_RECORD = encode_shard_record(2, [1, 2, 3])
 
 def raise_version(record):
     """Gives record the first unknown version."""
-    return bytes([RECORD_VERSION + 2]) + record[1:]
+    return bytes([RECORD_VERSION + 3]) + record[1:]
 
 
 def replace_field(record, offset, number):
@@ -62,7 +60,7 @@ def wait_for_record_problem(cluster, key):
 
 
 @pytest.mark.parametrize("record_name", UNREADABLE_RECORDS)
-def test_running_nodes_keep_serving_and_a_new_node_is_refused(cluster, start_daemon, record_name):
+def test_running_nodes_keep_serving_and_a_new_node_waits(cluster, start_daemon, record_name):
     etcd = Etcd(cluster)
     blobs = store_blobs(cluster.connect(), blob_count=60)
     key = store_unreadable_record(etcd, record_name)
@@ -72,7 +70,7 @@ def test_running_nodes_keep_serving_and_a_new_node_is_refused(cluster, start_dae
         assert any("warning" in line and key in line for line in cluster.read_log(index).splitlines())
 
     records = etcd.read_items("metadata/")
-    assert key in start_daemon(write_extra_config(cluster, "extra")).wait_for_refusal()
+    start_daemon(write_extra_config(cluster, "extra")).wait_for_wait_reason("repair-etcd")
     assert etcd.read_items("metadata/") == records
 
     for index in INDICES:
@@ -91,7 +89,7 @@ def test_repaired_record_ends_the_problem(cluster, start_daemon, record_name):
     start_daemon(write_extra_config(cluster, "extra")).wait_until_serving()
 
 
-def test_stop_saves_and_start_keeps_the_files_until_the_record_is_removed(cluster, start_daemon):
+def test_stop_saves_and_start_keeps_the_files_until_the_record_is_removed(cluster):
     etcd = Etcd(cluster)
     blobs = store_blobs(cluster.connect())
     key = store_unreadable_record(etcd, "text_under_new_name")
@@ -100,8 +98,9 @@ def test_stop_saves_and_start_keeps_the_files_until_the_record_is_removed(cluste
     files = read_saved_files(cluster, INDICES)
     records = etcd.read_items("metadata/")
 
-    for index in INDICES:
-        assert key in start_daemon(cluster.get_node(index)["config"]).wait_for_refusal()
+    cluster.restart_nodes(*INDICES)
+    check_waits_for_repair(cluster, INDICES)
+    cluster.terminate_nodes(*INDICES)
     assert read_saved_files(cluster, INDICES) == files
     assert etcd.read_items("metadata/") == records
 
@@ -110,53 +109,21 @@ def test_stop_saves_and_start_keeps_the_files_until_the_record_is_removed(cluste
     check_blobs(cluster.connect(), blobs)
 
 
-def test_starting_node_overwrites_its_malformed_record_but_not_a_newer_one(cluster, start_daemon):
+@pytest.mark.parametrize("record_name", ["node_with_higher_version", "truncated_node"])
+def test_repair_replaces_the_record_of_a_stopped_node(cluster, record_name):
     etcd = Etcd(cluster)
     blobs = store_blobs(cluster.connect())
     cluster.terminate_nodes(*INDICES)
     files = read_saved_files(cluster, INDICES)
 
-    key = store_unreadable_record(etcd, "node_with_higher_version")
+    store_unreadable_record(etcd, record_name)
     records = etcd.read_items("metadata/")
-    assert key in start_daemon(cluster.get_node(1)["config"]).wait_for_refusal()
+    cluster.restart_nodes(*INDICES)
+    check_waits_for_repair(cluster, INDICES)
     assert etcd.read_items("metadata/") == records
     assert read_saved_files(cluster, INDICES) == files
 
-    etcd.put_value(f"metadata/{key}", bytes([RECORD_VERSION, 0]))
-    start_daemon(cluster.get_node(1)["config"]).wait_until_serving()
-    cluster.restart_nodes(0, 2)
-    check_blobs(cluster.connect(1), blobs)
+    repair_etcd(cluster, 1)
+    check_blobs(cluster.connect(1, timeout=60), blobs)
     cluster.wait_until_replicated()
     assert [cluster.get_status(index)["record_problem"] for index in INDICES] == [""] * len(INDICES)
-
-
-def test_last_epoch_never_wraps_a_version(start_cluster):
-    cluster = start_cluster()
-    etcd = Etcd(cluster)
-    placement = Placement(cluster.get_status())
-    member_indices = placement.shard_members[0]
-    keys = placement.find_shard_keys(0, 4)
-    client = cluster.connect(member_indices[0])
-    versions = {key: client.put(key, b"old") for key in keys}
-    etcd.put_value(
-        "metadata/shards/0", encode_shard_record(MAX_EPOCH - 1, cluster.get_status()["shards"][0]["members"])
-    )
-
-    def is_record_read():
-        status = cluster.get_status(member_indices[0])
-        return status["shards"][0]["epoch"] >= MAX_EPOCH - 1 or status.get("record_problem")
-
-    wait_until(is_record_read, "the owner to read the record")
-    # Replacing a backup takes two epochs: one for the new member and one when it is complete.
-    cluster.kill_nodes(member_indices[2])
-
-    def are_other_shards_replicated():
-        status = cluster.get_status(member_indices[0])
-        shards = status["shards"][1:]
-        return status["responsive_node_count"] == 4 and not any(shard["is_under_replicated"] for shard in shards)
-
-    wait_until(are_other_shards_replicated, "three copies of the other shards")
-    for key in keys:
-        with contextlib.suppress(coblob.UnavailableError, coblob.OutcomeUnknownError):
-            assert client.put(key, b"new", timeout=0.5) > versions[key]
-    assert struct.unpack_from("<I", etcd.read_value("metadata/shards/0"), 1)[0] <= MAX_EPOCH

@@ -1,17 +1,21 @@
 """Daemons of the current build and of the previous release in one cluster. scripts/build-previous-release builds it."""
 
+import contextlib
 import json
 import re
 import signal
+import struct
 
 import pytest
 
+import coblob
 from support.cli_blobs import get_blob, make_value, put_blob
 from support.cluster import pause_process
 from support.commands import BINARY_DIRECTORY, PREVIOUS_BINARY_DIRECTORY, require_previous_release
 from support.daemon import check_blobs, get_saved_file
 from support.daemon_process import write_extra_config
-from support.etcd import Etcd
+from support.etcd import MAX_EPOCH, Etcd, encode_shard_record
+from support.placement import Placement
 from support.polling import wait_until
 from support.repair import restart_and_repair
 
@@ -111,3 +115,33 @@ def test_one_release_exits_if_both_start_together(start_cluster, start_daemon):
     daemons.remove(exited_daemon)
     wait_until(lambda: "started with ID" in daemons[0].read_log(), "the other daemon to start")
     assert daemons[0].process.poll() is None
+
+
+def test_last_epoch_never_wraps_a_version(start_cluster):
+    """Only the previous release accepts a record that a test stores, so the cluster starts with it."""
+    cluster = start_cluster(PREVIOUS_BINARY_DIRECTORY)
+    etcd = Etcd(cluster)
+    placement = Placement(cluster.get_status())
+    owner_index, _, backup_index = placement.shard_members[0]
+    keys = placement.find_shard_keys(0, 4)
+    versions = {key: put_blob(cluster, owner_index, key, b"old") for key in keys}
+    member_ids = cluster.get_status()["shards"][0]["members"]
+    etcd.kill_member()
+    cluster.terminate_nodes(*range(5))
+    etcd.restart_member()
+    etcd.put_value("metadata/shards/0", encode_shard_record(MAX_EPOCH - 1, member_ids))
+    select_current_binaries(cluster)
+    # Replacing the members takes two epochs: one for the new ones and one when they are complete.
+    cluster.restart_nodes(*set(range(5)) - {backup_index})
+
+    def are_other_shards_replicated():
+        status = cluster.get_status(owner_index)
+        shards = status["shards"][1:]
+        return status["responsive_node_count"] == 4 and not any(shard["is_under_replicated"] for shard in shards)
+
+    wait_until(are_other_shards_replicated, "three copies of the other shards", timeout=60)
+    client = cluster.connect(owner_index)
+    for key in keys:
+        with contextlib.suppress(coblob.UnavailableError, coblob.OutcomeUnknownError):
+            assert client.put(key, b"new", timeout=0.5) > versions[key]
+    assert MAX_EPOCH - 1 <= struct.unpack_from("<I", etcd.read_record("shards/0"), 1)[0] <= MAX_EPOCH
