@@ -83,7 +83,7 @@ def test_isolated_domain_that_reaches_etcd_takes_no_shard(start_cluster):
         for index in (0, isolated_indices[0]):
             assert {"rack1"} not in list_shard_domains(cluster.get_status(index))
         time.sleep(0.5)
-    assert not cluster.get_status(isolated_indices[0])["quorum"]["has_quorum_lease"]
+    assert not cluster.get_status(isolated_indices[0])["quorum"]["has_lease"]
 
     cluster.kill_nodes(*isolated_indices)
     cluster.heal_network()

@@ -48,6 +48,16 @@ TEST(DomainSpreadTest, GuardiansSurviveTheLossOfAnyDomain) {
   }
 }
 
+TEST(DomainSpreadTest, GuardiansOfAReplacedIncarnationAreStillFound) {
+  for (NodeRecord record : make_node_records(12, 3)) {
+    ClusterMap map = make_map_with_domains(12, 3);
+    const NodeId node = std::exchange(record.id, NodeId{13});
+    const NodeSet guardians = find_guardians(map, node, map.get_roster(), kGuardianCount);
+    map.apply_nodes({record});
+    EXPECT_EQ(to_numbers(find_guardians(map, node, map.get_roster(), kGuardianCount)), to_numbers(guardians));
+  }
+}
+
 TEST(DomainSpreadTest, ResponsiveGuardiansPrecedeThoseOfOtherDomains) {
   const ClusterMap map = make_map_with_domains(15, 3);
   const NodeSet& own_domain = map.get_domain_ranking().get_domain_nodes(NodeId{3});

@@ -81,6 +81,13 @@ const NodeRecord* ClusterMap::find_node_by_name(const std::string& name) const {
   return found == ids_by_name_.end() ? nullptr : find_node(found->second);
 }
 
+const NodeSet& ClusterMap::get_domain_nodes(NodeId node) const {
+  const auto name = roster_.contains(node) ? names_.end() : names_.find(node);
+  const NodeRecord* record = name != names_.end() ? find_node_by_name(name->second) : nullptr;
+  return record != nullptr ? domain_ranking_.find_domain_nodes(record->failure_domain)
+                           : domain_ranking_.get_domain_nodes(node);
+}
+
 void ClusterMap::set_replaced_nodes(const NodeSet& nodes) {
   if (nodes.contains_all(replaced_nodes_) && replaced_nodes_.contains_all(nodes)) return;
   replaced_nodes_ = nodes;

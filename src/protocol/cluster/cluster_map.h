@@ -85,6 +85,8 @@ class ClusterMap {
   std::string get_node_name(NodeId node) const;
   // Returns the newest incarnation with name, or null.
   const NodeRecord* find_node_by_name(const std::string& name) const;
+  // Returns the nodes of the roster in the failure domain of the name of node, which may have ended.
+  const NodeSet& get_domain_nodes(NodeId node) const;
   // nodes have crashed and hold no shard. Only placement depends on this, so nodes need not agree on it.
   void set_replaced_nodes(const NodeSet& nodes);
   // The roster without the replaced nodes, by failure domain and then by name, with numbers compared by value.

@@ -5,10 +5,9 @@
 namespace coblob::protocol {
 
 DomainRanking::DomainRanking(const std::vector<NodeId>& nodes, absl::FunctionRef<std::string_view(NodeId)> get_domain) {
-  absl::flat_hash_map<std::string_view, size_t> domain_indexes;
   std::vector<std::vector<NodeId>> layers;  // Layer i has node i of each domain.
   for (const NodeId node : nodes) {
-    const auto [entry, is_new] = domain_indexes.try_emplace(get_domain(node), domains_.size());
+    const auto [entry, is_new] = domain_indexes_.try_emplace(std::string(get_domain(node)), domains_.size());
     NodeSet& domain = is_new ? domains_.emplace_back() : domains_[entry->second];
     const size_t layer_index = domain.size();
     (layer_index == layers.size() ? layers.emplace_back() : layers[layer_index]).push_back(node);
@@ -30,9 +29,13 @@ size_t DomainRanking::get_domain_index(NodeId node) const {
 }
 
 const NodeSet& DomainRanking::get_domain_nodes(NodeId node) const {
-  static const NodeSet no_nodes;
   const size_t index = get_domain_index(node);
-  return index != SIZE_MAX ? domains_[index] : no_nodes;
+  return index != SIZE_MAX ? domains_[index] : no_nodes_;
+}
+
+const NodeSet& DomainRanking::find_domain_nodes(const std::string& domain) const {
+  const auto found = domain_indexes_.find(domain);
+  return found != domain_indexes_.end() ? domains_[found->second] : no_nodes_;
 }
 
 }  // namespace coblob::protocol

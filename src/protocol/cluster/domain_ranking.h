@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <string>
 #include <string_view>
 
 #include "protocol/common/node_set.h"
@@ -25,6 +26,7 @@ class DomainRanking {
   size_t get_domain_index(NodeId node) const;
   // Returns the nodes in the domain of node, or none if it is unknown.
   const NodeSet& get_domain_nodes(NodeId node) const;
+  const NodeSet& find_domain_nodes(const std::string& domain) const;
 
  private:
   struct Indexes {
@@ -34,6 +36,8 @@ class DomainRanking {
 
   std::vector<NodeId> order_;
   std::vector<NodeSet> domains_;
+  NodeSet no_nodes_;
+  absl::flat_hash_map<std::string, size_t> domain_indexes_;
   absl::flat_hash_map<NodeId, Indexes> indexes_;
 };
 

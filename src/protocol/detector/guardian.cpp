@@ -10,7 +10,7 @@ NodeSet find_guardians(const ClusterMap& map, NodeId node, const NodeSet& prefer
   const auto get_rank = [](NodeId member) { return hash_node(member, 0); };
   const size_t node_index = std::ranges::lower_bound(cycle, get_rank(node), {}, get_rank) - cycle.begin();
   const DomainRanking& ranking = map.get_domain_ranking();
-  const NodeSet& own_domain = ranking.get_domain_nodes(node);
+  const NodeSet& own_domain = map.get_domain_nodes(node);
   NodeSet guardians;
   for (size_t index = 0; index < count; ++index) {
     NodeSet full_domains;
