@@ -23,7 +23,7 @@ include(GNUInstallDirs)
 include(cmake/testing.cmake)
 find_package(Threads REQUIRED)
 
-foreach(directory src/base src/platform src/mirror src/ipc src/client)
+foreach(directory src/base src/dataset_format src/platform src/mirror src/ipc src/client)
   add_subdirectory(${directory})
 endforeach()
 

@@ -37,8 +37,14 @@ struct ReadOutcome {
   std::shared_ptr<const void> reservation;
 };
 
-enum class WriteCondition : uint8_t { kNone, kIfVersion, kIfAbsent };
-constexpr WriteCondition get_last_enumerator(WriteCondition /*tag*/) { return WriteCondition::kIfAbsent; }
+enum class WriteCondition : uint8_t {
+  kNone,
+  kIfVersion,
+  kIfAbsent,
+  // The value is a dataset::HeadUpdate. The owner stores the result of applying it to the current value, if it applies.
+  kDatasetUpdate,
+};
+constexpr WriteCondition get_last_enumerator(WriteCondition /*tag*/) { return WriteCondition::kDatasetUpdate; }
 
 struct WriteOperation {
   std::string key;
@@ -55,6 +61,24 @@ struct WriteOutcome {
   Status status = Status::kOk;
   Version version = 0;  // kOk: the version of the write. kVersionMismatch: the current version, or 0 if absent.
   NodeId limiting_node = kNoNode;  // The node that refused the write, or the owner that did not answer, if known.
+  uint64_t generation = 0;         // Of the head after a kDatasetUpdate with kOk. A saved file does not keep it.
+
+  // Each log entry has an outcome, so only one with a generation takes the bytes for it.
+  static constexpr uint8_t kGenerationFlag = 0x80;
+  void encode(auto& encoder) const {
+    encoder.write(static_cast<uint8_t>(static_cast<uint8_t>(status) | (generation != 0 ? kGenerationFlag : 0)));
+    encoder.write(version);
+    encoder.write(limiting_node);
+    if (generation != 0) encoder.write(generation);
+  }
+  void decode(auto& decoder) {
+    const auto tag = decoder.template read<uint8_t>();
+    status = static_cast<Status>(tag & ~kGenerationFlag);
+    decoder.require(status <= get_last_enumerator(status));
+    decoder.read(version);
+    decoder.read(limiting_node);
+    if ((tag & kGenerationFlag) != 0) decoder.read(generation);
+  }
 };
 
 inline constexpr uint32_t kMaxListLimit = 10'000;

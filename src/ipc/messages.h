@@ -133,7 +133,7 @@ using Payload = std::variant<NoPayload, PinnedPayload, Value, FilePayload, ListO
 struct Reply {
   uint64_t id = 0;
   Status status = Status::kOk;
-  Version version = 0;
+  Version version = 0;  // For a WriteCondition::kDatasetUpdate with kOk, it is WriteOutcome::generation.
   Payload payload;
 };
 

@@ -2,17 +2,19 @@ find_package(absl REQUIRED)
 
 add_library(coblob_protocol_options INTERFACE)
 target_link_libraries(coblob_protocol_options INTERFACE
-  coblob_base coblob_congestion absl::btree absl::flat_hash_map absl::flat_hash_set absl::inlined_vector absl::strings)
+  coblob_base coblob_congestion coblob_dataset_format absl::btree absl::flat_hash_map absl::flat_hash_set
+  absl::inlined_vector absl::strings)
 # GCC 12 reports the unused storage of an empty absl::InlinedVector as uninitialized.
 target_compile_options(coblob_protocol_options INTERFACE
   $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized -Wno-uninitialized>)
 
-# Defines coblob_protocol_NAME for the current directory. Its files may include only base/, coblob/, congestion/, the
-# directories in DEPENDS and their dependencies. DEPENDS may name only earlier directories, which excludes cycles.
+# Defines coblob_protocol_NAME for the current directory. Its files may include only base/, coblob/, congestion/,
+# dataset_format/, the directories in DEPENDS and their dependencies. DEPENDS may name only earlier directories, which
+# excludes cycles.
 function(coblob_add_protocol_library name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS;SOURCES")
   set(target coblob_protocol_${name})
-  set(allowed_directories base coblob congestion protocol/${name})
+  set(allowed_directories base coblob congestion dataset_format protocol/${name})
   foreach(dependency ${argument_DEPENDS})
     if(NOT TARGET coblob_protocol_${dependency})
       message(FATAL_ERROR "protocol/${name} cannot depend on protocol/${dependency}, which is added after it")

@@ -150,7 +150,8 @@ void submit_write(Channel& channel, const WriteReceipt& receipt, WriteOperation 
   operation.timeout = std::max(operation.timeout - (now - receipt.receive_time), Duration::zero());
   const int delete_count = operation.value ? 0 : 1;
   channel.add_pending_deletes(delete_count);
-  auto complete = [receipt, delete_count](Channel& channel, const WriteOutcome& outcome) {
+  const bool is_dataset_update = operation.condition == WriteCondition::kDatasetUpdate;
+  auto complete = [receipt, delete_count, is_dataset_update](Channel& channel, WriteOutcome outcome) {
     channel.add_pending_deletes(-delete_count);
     // The write has had no effect, and has released its value for one that waits.
     if ((outcome.status == Status::kResourceExhausted || outcome.status == Status::kUnavailable) &&
@@ -158,6 +159,7 @@ void submit_write(Channel& channel, const WriteReceipt& receipt, WriteOperation 
         restart_staged_write(channel, receipt, draw_restart_delay())) {
       return;
     }
+    if (is_dataset_update && outcome.status == Status::kOk) outcome.version = outcome.generation;
     channel.send_reply(make_reply(channel, receipt.request_id, outcome));
     const auto& record_latency = channel.get_context().options.record_write_latency;
     if (record_latency) record_latency(outcome.status, read_clock() - receipt.receive_time);

@@ -4,6 +4,7 @@ coblob_add_test(protocol_test
   relay_planner_test.cpp source_selector_test.cpp subscription_table_test.cpp absence_versions_test.cpp
   detector_test.cpp lease_holder_test.cpp wall_clock_test.cpp
   health_judge_test.cpp record_restore_test.cpp
+  dataset_format_test.cpp
   LIBRARIES coblob_protocol)
 
 add_test(NAME protocol_upward_include_fails

@@ -8,6 +8,7 @@ coblob_add_test(scenario_test SHARD_COUNT 6
   backfill_scenario_test.cpp
   backup_read_scenario_test.cpp
   coherence_scenario_test.cpp
+  dataset_scenario_test.cpp
   drain_scenario_test.cpp
   expiry_scenario_test.cpp
   failover_scenario_test.cpp

@@ -1,5 +1,7 @@
 #include "protocol/gateway/write_gateway.h"
 
+#include "dataset_format/format.h"
+
 namespace coblob::protocol {
 namespace {
 
@@ -25,7 +27,9 @@ void WriteGateway::start_write(WriteOperation operation, OperationService::Write
   Payload payload = make_payload(operation.value);
   if (writes_.size() >= config.max_pending_operations) return callback({Status::kResourceExhausted, 0, config.id});
   const uint64_t sequence = context_.allocate_id();
-  if (payload.size > config.max_inline_value_size) {
+  // The owner refuses a larger update unread, and must read any other before it can order the write.
+  const bool is_update = operation.condition == WriteCondition::kDatasetUpdate && payload.size <= dataset::kMaxHeadSize;
+  if (payload.size > config.max_inline_value_size && !is_update) {
     payload.id = {config.id, sequence};
     context_.environment.share_value(payload.id, payload.value);
   }

@@ -22,6 +22,8 @@ class Router {
  public:
   Router(Context& context, ValueAllocator& allocator);
 
+  ValueAllocator& get_allocator() const { return allocator_; }
+
   // destination may be this node.
   void send_message(NodeId destination, Message message);
   // The same, ahead of the data that waits for destination.

@@ -150,10 +150,12 @@ Replica::KeyState Replica::get_latest_state(const std::string& key) const {
   });
   if (entry != log_.rend()) {
     if (!entry->payload.is_present()) return {};
-    return {entry->version, log_expiries_[log_.rend() - entry - 1], get_footprint(key, entry->payload)};
+    return {entry->version, log_expiries_[log_.rend() - entry - 1], get_footprint(key, entry->payload),
+            entry->payload.value.get()};
   }
   const Blob* blob = find_blob(key);
-  return blob != nullptr ? KeyState{blob->version, blob->expiry, get_footprint(key, blob->payload)} : KeyState();
+  if (blob == nullptr) return {};
+  return {blob->version, blob->expiry, get_footprint(key, blob->payload), blob->payload.value.get()};
 }
 
 uint64_t Replica::find_max_footprint(const std::string& key) const {

@@ -28,6 +28,7 @@ class Replica {
     Version version = 0;  // 0 if the key is absent.
     Time expiry = kDistantFuture;
     uint64_t footprint = 0;
+    const ValueBuffer* value = nullptr;  // Valid until the replica changes.
   };
 
   using Expiries = absl::btree_set<std::pair<Time, SharedKey>>;

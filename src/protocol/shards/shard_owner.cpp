@@ -225,13 +225,25 @@ bool ShardOwner::has_log_space() const {
   return replica_.get_log().size() < kMaxLogEntries && replica_.get_log_message_bytes() < kMaxLogMessageBytes;
 }
 
+dataset::UpdatedHead ShardOwner::apply_dataset_update(const WriteRequest& request) const {
+  const ValueBuffer* head = replica_.get_latest_state(request.key).value;
+  if (head == nullptr || !request.payload.value) return {dataset::Refusal::kMalformed};
+  return dataset::apply_head_update(head->get_bytes(), request.payload.value->get_bytes());
+}
+
+uint64_t ShardOwner::get_new_footprint(const WriteRequest& request) const {
+  Payload payload = request.payload;
+  if (request.condition == WriteCondition::kDatasetUpdate) payload.size = apply_dataset_update(request).bytes.size();
+  return Replica::get_footprint(request.key, payload);
+}
+
 uint64_t ShardOwner::get_growth_bytes(const WriteRequest& request) const {
-  const uint64_t new_bytes = Replica::get_footprint(request.key, request.payload);
+  const uint64_t new_bytes = get_new_footprint(request);
   return new_bytes - std::min(new_bytes, replica_.get_latest_state(request.key).footprint);
 }
 
 uint64_t ShardOwner::get_min_growth_bytes(const WriteRequest& request) const {
-  const uint64_t new_bytes = Replica::get_footprint(request.key, request.payload);
+  const uint64_t new_bytes = get_new_footprint(request);
   return new_bytes - std::min(new_bytes, replica_.find_max_footprint(request.key));
 }
 
@@ -239,8 +251,7 @@ bool ShardOwner::has_memory(const WriteRequest& request, uint64_t reserved_bytes
   const uint64_t allowance = replicator_.get_write_allowance();
   const uint64_t available_bytes = reserved_bytes + allowance - std::min(allowance, replica_.get_log_bytes());
   // The first condition only saves the search of the log.
-  return Replica::get_footprint(request.key, request.payload) <= available_bytes ||
-         get_growth_bytes(request) <= available_bytes;
+  return get_new_footprint(request) <= available_bytes || get_growth_bytes(request) <= available_bytes;
 }
 
 Status ShardOwner::order_write(WriteRequest request) {
@@ -255,7 +266,9 @@ void ShardOwner::append_write(WriteRequest request) {
   const Version version = get_last_version() + 1;
   COBLOB_CHECK(version >> kVersionSequenceBits == context_.map.get_record(shard_).epoch, "shard ", shard_, ", version ",
                version);
-  const WriteOutcome outcome = decide_outcome(request, version);
+  const WriteOutcome outcome = request.condition == WriteCondition::kDatasetUpdate
+                                   ? replace_update_with_head(request, version)
+                                   : decide_outcome(request, version);
   const bool is_unconditional_put = request.condition == WriteCondition::kNone && request.payload.is_present();
   if (outcome.status != Status::kOk) request.payload = {};
   open_requests_.emplace(request.request.origin, request.request.sequence);
@@ -281,6 +294,17 @@ WriteOutcome ShardOwner::decide_outcome(const WriteRequest& request, Version ver
   }
   if (is_absent && !request.payload.is_present()) return {Status::kNotFound, 0};
   return {Status::kOk, version};
+}
+
+// The log entry is an ordinary put of the new head, so only the owner that orders an update interprets it.
+WriteOutcome ShardOwner::replace_update_with_head(WriteRequest& request, Version version) {
+  const dataset::UpdatedHead head = apply_dataset_update(request);
+  if (head.refusal != dataset::Refusal::kNone)
+    return {Status::kVersionMismatch, replica_.get_latest_state(request.key).version};
+  const MutableValue value = router_.get_allocator().allocate_value(head.bytes.size());
+  std::ranges::copy(as_byte_span(head.bytes), value->data());
+  request.payload = make_payload(value);
+  return {.version = version, .generation = head.generation};
 }
 
 void ShardOwner::handle_append_reply(NodeId sender, const AppendReply& reply) {

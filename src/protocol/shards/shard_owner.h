@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
+#include "dataset_format/head_update.h"
 #include "protocol/coherence/directory.h"
 #include "protocol/coherence/read_lease_grantor.h"
 #include "protocol/replication/replicator.h"
@@ -96,6 +97,11 @@ class ShardOwner {
   // Returns the version that precedes that of the next entry.
   Version get_last_version() const;
   WriteOutcome decide_outcome(const WriteRequest& request, Version version) const;
+  // Returns the head that request, a kDatasetUpdate, would store if it were ordered now.
+  dataset::UpdatedHead apply_dataset_update(const WriteRequest& request) const;
+  WriteOutcome replace_update_with_head(WriteRequest& request, Version version);
+  // Returns the footprint of the blob that request would store if it were ordered now.
+  uint64_t get_new_footprint(const WriteRequest& request) const;
 
   Context& context_;
   Router& router_;

@@ -1,0 +1,133 @@
+// The stored form of a dataset: one head, and immutable parts that hold its values, change lists and manifests.
+//
+// Each object is a 4-byte signature, kFormatVersion and then its fields in the encoding of base/codec.h. These structs
+// are therefore a stored format: tests/protocol/dataset_format_test.cpp has their golden bytes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/types.h"
+
+namespace coblob::dataset {
+
+inline constexpr uint8_t kFormatVersion = 1;
+
+inline constexpr size_t kMaxEntryNameSize = 1024;
+// Keeps a head small enough to travel inside a log entry.
+inline constexpr size_t kMaxHeadSize = size_t{64} << 10;
+inline constexpr Duration kMinCollectionInterval = std::chrono::milliseconds(10);
+inline constexpr Duration kMaxCollectionInterval = std::chrono::hours(24);
+
+// One attempt to write a commit or a manifest. The head accepts it only for a limited range of epochs.
+struct AttemptId {
+  uint64_t epoch = 0;
+  uint64_t random_id = 0;
+
+  friend auto operator<=>(const AttemptId&, const AttemptId&) = default;
+};
+
+// Determines the key of a part, which is never reused.
+struct PartId {
+  AttemptId attempt;
+  uint32_t index = 0;  // 0 is the change list or the manifest of the attempt. Values count from 1.
+
+  friend auto operator<=>(const PartId&, const PartId&) = default;
+};
+
+struct Change {
+  std::string name;
+  uint32_t part_index = 0;  // 0 deletes the entry.
+  uint32_t size = 0;
+};
+
+struct ChangeList {
+  bool clears_entries = false;  // All earlier entries are deleted first.
+  std::vector<Change> changes;
+};
+
+struct Commit {
+  AttemptId attempt;
+  std::optional<ChangeList> change_list;  // If unset, it is part 0 of the attempt.
+};
+
+// The generations from base_generation on: a manifest, and one commit for each later generation.
+struct CommitLog {
+  uint64_t base_generation = 0;
+  std::optional<AttemptId> manifest;  // Unset for generation 0, which is empty.
+  std::vector<Commit> commits;
+
+  uint64_t get_last_generation() const { return base_generation + commits.size(); }
+};
+
+struct Settings {
+  uint32_t retained_generation_count = 2;
+  Duration collection_interval = std::chrono::seconds(10);
+};
+
+struct Head {
+  uint64_t dataset_id = 0;  // Random. Distinguishes a dataset from a deleted one with the same name.
+  Settings settings;
+  uint64_t epoch = 0;                   // Counts the garbage collections.
+  uint64_t min_epoch = 0;               // No attempt of an earlier epoch is accepted any more.
+  uint64_t epoch_start_generation = 0;  // The last generation at the start of this epoch.
+  uint64_t min_generation = 0;          // The parts of earlier generations may be deleted, unless a pin names them.
+  CommitLog log;
+};
+
+struct Entry {
+  std::string name;
+  PartId part;
+  uint32_t size = 0;
+};
+
+// All entries of the last generation of previous_log, which leads to the generations before it.
+struct Manifest {
+  CommitLog previous_log;
+  std::vector<Entry> entries;
+};
+
+// All entries of a pinned generation.
+struct Pin {
+  uint64_t dataset_id = 0;
+  uint64_t generation = 0;
+  bool is_confirmed = false;  // The head retained the generation after this pin had been stored.
+  std::vector<Entry> entries;
+};
+
+// Appends a generation.
+struct CommitUpdate {
+  Commit commit;
+  std::optional<uint64_t> if_generation;
+  std::optional<uint32_t> retained_generation_count;
+  std::optional<Duration> collection_interval;
+};
+
+// Replaces the commits up to generation by a manifest.
+struct CompactionUpdate {
+  AttemptId manifest;
+  uint64_t previous_base_generation = 0;
+  uint64_t generation = 0;
+};
+
+// Starts an epoch. An automatic collection retains the attempts and the generations of the previous one.
+struct CollectionUpdate {
+  bool is_forced = false;
+};
+
+// The value of a write with WriteCondition::kDatasetUpdate.
+struct HeadUpdate {
+  uint64_t dataset_id = 0;
+  std::variant<CommitUpdate, CompactionUpdate, CollectionUpdate> change;
+};
+
+// Object is Head, HeadUpdate, ChangeList, Manifest or Pin.
+template <typename Object>
+std::string encode_stored_object(const Object& object);
+// Accepts untrusted input. Returns nullopt if it is malformed, inconsistent, or has another type or format version.
+template <typename Object>
+std::optional<Object> decode_stored_object(ByteSpan bytes);
+
+}  // namespace coblob::dataset

@@ -1,0 +1,61 @@
+#include "dataset_format/head_update.h"
+
+#include <algorithm>
+
+namespace coblob::dataset {
+namespace {
+
+bool accepts_attempt(const Head& head, const AttemptId& attempt) {
+  return attempt.epoch >= head.min_epoch && attempt.epoch <= head.epoch;
+}
+
+Refusal apply_change(Head& head, CommitUpdate& update) {
+  if (update.if_generation && update.if_generation != head.log.get_last_generation())
+    return Refusal::kGenerationMismatch;
+  if (!accepts_attempt(head, update.commit.attempt)) return Refusal::kExpiredAttempt;
+  head.settings = {update.retained_generation_count.value_or(head.settings.retained_generation_count),
+                   update.collection_interval.value_or(head.settings.collection_interval)};
+  head.log.commits.push_back(std::move(update.commit));
+  return Refusal::kNone;
+}
+
+// The manifest names the previous one, which a collection may have deleted if the base has changed since.
+Refusal apply_change(Head& head, const CompactionUpdate& update) {
+  CommitLog& log = head.log;
+  if (update.previous_base_generation != log.base_generation || update.generation <= log.base_generation ||
+      update.generation > log.get_last_generation())
+    return Refusal::kGenerationMismatch;
+  if (!accepts_attempt(head, update.manifest)) return Refusal::kExpiredAttempt;
+  log.commits.erase(log.commits.begin(),
+                    log.commits.begin() + static_cast<ptrdiff_t>(update.generation - log.base_generation));
+  log.base_generation = update.generation;
+  log.manifest = update.manifest;
+  return Refusal::kNone;
+}
+
+Refusal apply_change(Head& head, const CollectionUpdate& update) {
+  const uint64_t generation = head.log.get_last_generation();
+  uint64_t min_generation = generation - std::min<uint64_t>(generation, head.settings.retained_generation_count - 1);
+  if (!update.is_forced) min_generation = std::min(min_generation, head.epoch_start_generation);
+  head.min_generation = std::max(head.min_generation, min_generation);
+  head.epoch_start_generation = generation;
+  ++head.epoch;
+  head.min_epoch = update.is_forced ? head.epoch : head.epoch - 1;
+  return Refusal::kNone;
+}
+
+}  // namespace
+
+UpdatedHead apply_head_update(ByteSpan head_bytes, ByteSpan update_bytes) {
+  std::optional<Head> head = decode_stored_object<Head>(head_bytes);
+  std::optional<HeadUpdate> update = decode_stored_object<HeadUpdate>(update_bytes);
+  if (!head || !update) return {Refusal::kMalformed};
+  if (update->dataset_id != head->dataset_id) return {Refusal::kOtherDataset};
+  const Refusal refusal = std::visit([&](auto& change) { return apply_change(*head, change); }, update->change);
+  if (refusal != Refusal::kNone) return {refusal};
+  std::string bytes = encode_stored_object(*head);
+  if (bytes.size() > kMaxHeadSize) return {Refusal::kHeadFull};
+  return {Refusal::kNone, std::move(bytes), head->log.get_last_generation()};
+}
+
+}  // namespace coblob::dataset
