@@ -21,6 +21,8 @@
 
 namespace coblob {
 
+class Dataset;
+
 namespace client {
 class DaemonConnection;
 class StagingExtent;
@@ -64,6 +66,18 @@ struct WriteOptions {
 struct ListOptions {
   std::string start_after;  // The last key of the previous page.
   uint32_t limit = 1000;    // 1 to 10,000.
+  Timeout timeout;
+};
+
+// The first two are stored with each commit through the Dataset. If unset, the dataset keeps its setting.
+struct DatasetOptions {
+  // No garbage collection deletes this many last generations. A new dataset has 2.
+  std::optional<uint32_t> retained_generation_count;
+  // Commits start a garbage collection this often, so a replaced generation stays readable for about one to two
+  // intervals. 10 ms to 24 hours; a new dataset has 10 s.
+  std::optional<std::chrono::nanoseconds> collection_interval;
+  // Loads all values into this node's cache, and has later ones pushed there before their commit takes effect.
+  bool subscribe = false;
   Timeout timeout;
 };
 
@@ -326,6 +340,10 @@ class Client {
   // Not atomic: after a failure, some keys may be deleted. timeout limits the whole call; without one, the client's
   // timeout limits each step.
   COBLOB_API Result<uint64_t> remove_prefix(std::string_view prefix, Timeout timeout = {}) const;
+
+  // Returns a handle of the dataset, whose name has 1 to 512 bytes. See coblob/dataset.h. Only options.subscribe makes
+  // it ask the cluster: the first commit or pin creates a dataset.
+  COBLOB_API Result<Dataset> open_dataset(std::string_view name, const DatasetOptions& options = {}) const;
 
   // Sends an operator command such as "status" or "accept_data_loss" to the daemon and returns its JSON reply.
   COBLOB_API Result<std::string> run_admin_command(std::string_view command, Timeout timeout = {}) const;

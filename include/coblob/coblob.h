@@ -27,12 +27,16 @@ typedef enum {
   COBLOB_RESOURCE_EXHAUSTED,
   COBLOB_INVALID_ARGUMENT,
   COBLOB_PERMISSION_DENIED,
-  COBLOB_DATA_LOST
+  COBLOB_DATA_LOST,
+  COBLOB_SNAPSHOT_EXPIRED
 } coblob_status;
 
 typedef struct coblob_client coblob_client;
 typedef struct coblob_key_handle coblob_key_handle;
 typedef struct coblob_subscription coblob_subscription;
+typedef struct coblob_dataset coblob_dataset;
+typedef struct coblob_dataset_snapshot coblob_dataset_snapshot;
+typedef struct coblob_transaction coblob_transaction;
 
 typedef struct {
   const char* data;
@@ -118,6 +122,34 @@ typedef struct {
   uint64_t timeout_ns;
 } coblob_list_options;
 
+typedef struct {
+  uint32_t retained_generation_count; /* 0 keeps the setting of the dataset. */
+  uint64_t collection_interval_ns;    /* The same. */
+  bool subscribe;
+  uint64_t timeout_ns;
+} coblob_dataset_options;
+
+typedef struct {
+  coblob_key pin;             /* A size of 0 means no pin. */
+  const uint64_t* generation; /* NULL selects the current or the pinned one. Read during the call only. */
+  bool linearizable;
+  uint64_t timeout_ns;
+} coblob_snapshot_options;
+
+typedef struct {
+  const uint64_t* generation; /* NULL selects the current one. Read during the call only. */
+  uint64_t timeout_ns;
+} coblob_pin_options;
+
+typedef struct {
+  const uint64_t* if_generation; /* NULL means no condition. Read during the call only. */
+  uint64_t timeout_ns;
+} coblob_commit_options;
+
+/* key and name are valid during the call only. */
+typedef void (*coblob_entry_visitor)(void* context, coblob_key key, uint64_t size);
+typedef void (*coblob_pin_visitor)(void* context, coblob_key name, uint64_t generation, uint64_t ttl_ns);
+
 /* Runs on the client's background thread, where coblob_get_last_error_message describes a failure. */
 typedef void (*coblob_write_callback)(void* context, coblob_status status, uint64_t version);
 
@@ -197,6 +229,55 @@ COBLOB_API coblob_status coblob_list(coblob_client* client, const char* prefix, 
 COBLOB_API void coblob_release_list_page(coblob_list_page* page);
 COBLOB_API coblob_status coblob_delete_prefix(coblob_client* client, const char* prefix, size_t prefix_size,
                                               uint64_t timeout_ns, uint64_t* deleted_count);
+
+/* coblob/dataset.h states the contract of the calls of datasets. Each release function accepts NULL, also after
+ * coblob_close, and the three kinds of objects can be released in any order. */
+COBLOB_API coblob_status coblob_open_dataset(coblob_client* client, const char* name, size_t name_size,
+                                             const coblob_dataset_options* options, coblob_dataset** dataset);
+COBLOB_API void coblob_release_dataset(coblob_dataset* dataset);
+COBLOB_API coblob_status coblob_dataset_begin_transaction(coblob_dataset* dataset, coblob_transaction** transaction);
+COBLOB_API coblob_status coblob_dataset_get_snapshot(coblob_dataset* dataset, const coblob_snapshot_options* options,
+                                                     coblob_dataset_snapshot** snapshot);
+COBLOB_API coblob_status coblob_dataset_wait_for_change(coblob_dataset* dataset, uint64_t known_generation,
+                                                        uint64_t timeout_ns, coblob_dataset_snapshot** snapshot);
+/* snapshot may be NULL. */
+COBLOB_API coblob_status coblob_dataset_pin_snapshot(coblob_dataset* dataset, const char* pin, size_t pin_size,
+                                                     uint64_t ttl_ns, const coblob_pin_options* options,
+                                                     coblob_dataset_snapshot** snapshot);
+COBLOB_API coblob_status coblob_dataset_renew_pin(coblob_dataset* dataset, const char* pin, size_t pin_size,
+                                                  uint64_t ttl_ns, uint64_t timeout_ns);
+COBLOB_API coblob_status coblob_dataset_delete_pin(coblob_dataset* dataset, const char* pin, size_t pin_size,
+                                                   uint64_t timeout_ns);
+COBLOB_API coblob_status coblob_dataset_list_pins(coblob_dataset* dataset, uint64_t timeout_ns,
+                                                  coblob_pin_visitor visitor, void* context);
+COBLOB_API coblob_status coblob_dataset_collect_garbage(coblob_dataset* dataset, uint64_t timeout_ns,
+                                                        uint64_t* deleted_count);
+
+COBLOB_API coblob_status coblob_transaction_put(coblob_transaction* transaction, const char* key, size_t key_size,
+                                                const void* data, size_t size);
+/* Releases buffer, whatever the status. */
+COBLOB_API coblob_status coblob_transaction_publish(coblob_transaction* transaction, const char* key, size_t key_size,
+                                                    coblob_buffer* buffer);
+COBLOB_API coblob_status coblob_transaction_delete(coblob_transaction* transaction, const char* key, size_t key_size);
+COBLOB_API coblob_status coblob_transaction_clear(coblob_transaction* transaction);
+COBLOB_API coblob_status coblob_transaction_upload_values(coblob_transaction* transaction, uint64_t timeout_ns);
+/* generation may be NULL. After COBLOB_VERSION_MISMATCH, it is the current generation. */
+COBLOB_API coblob_status coblob_transaction_commit(coblob_transaction* transaction,
+                                                   const coblob_commit_options* options, uint64_t* generation);
+/* Also needed after a commit. */
+COBLOB_API void coblob_release_transaction(coblob_transaction* transaction);
+
+/* Returns 0 for NULL. */
+COBLOB_API uint64_t coblob_snapshot_get_generation(const coblob_dataset_snapshot* snapshot);
+COBLOB_API coblob_status coblob_snapshot_get(const coblob_dataset_snapshot* snapshot, const char* key, size_t key_size,
+                                             uint64_t timeout_ns, coblob_view* view);
+/* As coblob_get_many. */
+COBLOB_API coblob_status coblob_snapshot_get_many(const coblob_dataset_snapshot* snapshot, const coblob_key* keys,
+                                                  size_t key_count, uint64_t timeout_ns, coblob_view* views,
+                                                  coblob_status* statuses);
+COBLOB_API coblob_status coblob_snapshot_list(const coblob_dataset_snapshot* snapshot, const char* prefix,
+                                              size_t prefix_size, coblob_entry_visitor visitor, void* context);
+COBLOB_API void coblob_release_snapshot(coblob_dataset_snapshot* snapshot);
 
 /* reply receives a NUL-terminated JSON document. Release it with free. */
 COBLOB_API coblob_status coblob_run_admin_command(coblob_client* client, const char* command, uint64_t timeout_ns,

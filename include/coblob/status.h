@@ -17,6 +17,7 @@ enum class Status : uint8_t {
   kInvalidArgument,
   kPermissionDenied,
   kDataLost,
+  kSnapshotExpired,  // Only from the calls of a dataset.
 };
 
 // Returns a static string such as "not_found".
@@ -44,6 +45,8 @@ constexpr const char* get_status_name(Status status) {
       return "permission_denied";
     case Status::kDataLost:
       return "data_lost";
+    case Status::kSnapshotExpired:
+      return "snapshot_expired";
   }
   return "unknown_status";
 }

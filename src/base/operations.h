@@ -12,6 +12,7 @@
 
 namespace coblob {
 
+// No message has a later status, which an older client could not decode.
 constexpr Status get_last_enumerator(Status /*tag*/) { return Status::kDataLost; }
 
 inline bool is_valid_key(const std::string& key) { return !key.empty() && key.size() <= kMaxKeySize; }

@@ -4,16 +4,19 @@ add_library(coblob_client_objects OBJECT
   connection_background.cpp connection_calls.cpp connection_fork.cpp failures.cpp handshake.cpp
   pending_request.cpp prefix_calls.cpp
   private_memory.cpp read_calls.cpp read_steps.cpp reads.cpp staging_area.cpp subscription_calls.cpp view.cpp
-  watch_table.cpp writes.cpp)
+  watch_table.cpp writes.cpp
+  c_api_datasets.cpp task_call.cpp datasets/dataset.cpp datasets/entry_table.cpp datasets/generations.cpp
+  datasets/maintenance.cpp datasets/pins.cpp datasets/snapshots.cpp datasets/storage.cpp datasets/transactions.cpp)
 find_package(nlohmann_json REQUIRED)
-target_link_libraries(coblob_client_objects PRIVATE coblob_ipc coblob_mirror_reader nlohmann_json::nlohmann_json)
+target_link_libraries(coblob_client_objects PRIVATE
+  coblob_dataset_format coblob_ipc coblob_mirror_reader nlohmann_json::nlohmann_json)
 set_target_properties(coblob_client_objects PROPERTIES CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
 target_compile_options(coblob_client_objects PRIVATE -fno-plt -fno-semantic-interposition)
 
 # Both libraries contain the objects of the internal targets, so that neither needs another archive.
 set(client_objects
   $<TARGET_OBJECTS:coblob_client_objects> $<TARGET_OBJECTS:coblob_ipc> $<TARGET_OBJECTS:coblob_mirror_reader>
-  $<TARGET_OBJECTS:coblob_platform>)
+  $<TARGET_OBJECTS:coblob_platform> $<TARGET_OBJECTS:coblob_dataset_format>)
 add_library(coblob SHARED ${client_objects})
 add_library(coblob_static STATIC ${client_objects})
 foreach(library coblob coblob_static)

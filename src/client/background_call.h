@@ -31,6 +31,8 @@ class BackgroundCall : public std::enable_shared_from_this<BackgroundCall> {
   virtual void process_change(size_t /*index*/) {}
   // Runs at the time of set_timer, and when another daemon has been attached.
   virtual void process_timer() {}
+  // Runs at the start of an abort, before process_reply receives the cancelled requests.
+  virtual void process_abort(const Outcome& /*cause*/) {}
   // Runs after the callback of the finished call, possibly more than once. It must not throw.
   virtual void process_removal() {}
   // Returns the outcome of a call that process_reply has not finished by the end of an abort.
@@ -49,6 +51,7 @@ class BackgroundCall : public std::enable_shared_from_this<BackgroundCall> {
 
   CallScheduler& get_scheduler() const { return *scheduler_; }
   size_t get_request_count() const { return requests_.size(); }
+  Duration get_remaining_time() const { return std::max(deadline_ - read_clock(), Duration::zero()); }
   bool has_expired() const { return read_clock() >= deadline_; }
   bool is_aborted() const { return is_aborted_; }
 

@@ -1,13 +1,8 @@
 #include <cstring>
 
+#include "client/c_api_support.h"
 #include "client/pending_request.h"
 #include "client/read_path.h"
-#include "client/thread_object.h"
-#include "coblob/coblob.h"
-
-struct coblob_client {
-  coblob::Client client;
-};
 
 struct coblob_subscription {
   coblob::Subscription subscription;
@@ -19,6 +14,7 @@ struct coblob_key_handle {
 
 namespace {
 
+using namespace coblob::client::c_api;
 using coblob::Outcome;
 using coblob::Result;
 using coblob::Status;
@@ -26,65 +22,12 @@ using coblob::View;
 using coblob::client::ReadPath;
 using coblob::client::ViewAccess;
 
-static_assert(COBLOB_DATA_LOST == static_cast<int>(coblob::get_last_enumerator(Status{})));
-
-Outcome& get_last_failure() { return coblob::client::get_thread_object<Outcome>(); }
+static_assert(COBLOB_SNAPSHOT_EXPIRED == static_cast<int>(Status::kSnapshotExpired));
 
 struct ListStorage {
   coblob::ListPage page;
   std::vector<coblob_list_entry> entries;
 };
-
-coblob_status report_outcome(const Outcome& outcome, uint64_t* version = nullptr) {
-  if (version != nullptr) *version = outcome.get_version();
-  if (!outcome && outcome.get_status() != Status::kNotFound) get_last_failure() = outcome;
-  return static_cast<coblob_status>(outcome.get_status());
-}
-
-coblob_status report_exception() { return report_outcome(coblob::client::translate_exception()); }
-
-// The require functions throw std::invalid_argument, which each entry point turns into a status.
-template <typename T>
-T& require_object(T* pointer, const char* name) {
-  if (pointer == nullptr) throw std::invalid_argument(std::string(name) + " is NULL");
-  return *pointer;
-}
-
-template <typename T>
-T& require_output(T* pointer, const char* name) {
-  return require_object(pointer, name) = {};
-}
-
-template <typename T>
-std::span<T> require_array(T* data, size_t size, const char* name) {
-  return {size == 0 ? data : &require_object(data, name), size};
-}
-
-const coblob::Client& require_client(const coblob_client* client) { return require_object(client, "client").client; }
-
-std::string_view require_text(const char* data, size_t size, const char* name = "key") {
-  return {require_array(data, size, name).data(), size};
-}
-
-coblob::ByteSpan require_value(const void* data, size_t size) {
-  return require_array(static_cast<const std::byte*>(data), size, "data");
-}
-
-std::vector<std::string_view> require_keys(const coblob_key* keys, size_t key_count) {
-  std::vector<std::string_view> texts;
-  texts.reserve(key_count);
-  for (const coblob_key& key : require_array(keys, key_count, "keys"))
-    texts.push_back(require_text(key.data, key.size));
-  return texts;
-}
-
-coblob::Duration convert_duration(uint64_t nanoseconds) {
-  return coblob::Duration(std::min<uint64_t>(nanoseconds, coblob::Duration::max().count()));
-}
-
-coblob::Timeout convert_timeout(uint64_t timeout_ns) {
-  return timeout_ns == 0 ? coblob::Timeout() : convert_duration(timeout_ns);
-}
 
 coblob::ClientOptions convert_options(const coblob_client_options* options) {
   coblob::ClientOptions converted;
@@ -120,37 +63,6 @@ coblob::Client::WriteCallback convert_callback(coblob_write_callback callback, v
   if (callback == nullptr) return nullptr;
   return [=](const Outcome& outcome) { callback(context, report_outcome(outcome), outcome.get_version()); };
 }
-
-coblob_status export_view(Result<View>&& result, coblob_view& view) {
-  const ViewAccess::Fields fields = ViewAccess::take_fields(*result);
-  view = {fields.data, fields.size, result.get_version(), {fields.owner}};
-  return report_outcome(result);
-}
-
-// The output arrays of a batch read. Construction leaves every view releasable.
-class BatchOutput {
- public:
-  BatchOutput(coblob_view* views, coblob_status* statuses, size_t count)
-      : views_(require_array(views, count, "views")) {
-    std::ranges::fill(views_, coblob_view{});
-    statuses_ = require_array(statuses, count, "statuses");
-  }
-
-  coblob_status export_results(Result<std::vector<Result<View>>> results) {
-    coblob_status batch_status = report_outcome(results);
-    std::ranges::fill(statuses_, batch_status);
-    // The reverse order leaves the status and the message of the first failure.
-    for (size_t index = results->size(); index-- > 0;) {
-      statuses_[index] = export_view(std::move((*results)[index]), views_[index]);
-      if (statuses_[index] != COBLOB_OK && statuses_[index] != COBLOB_NOT_FOUND) batch_status = statuses_[index];
-    }
-    return batch_status;
-  }
-
- private:
-  std::span<coblob_view> views_;
-  std::span<coblob_status> statuses_;
-};
 
 template <typename Key>
 [[gnu::always_inline]] inline bool export_cached_view(const coblob_client* client, const Key& key,
@@ -349,9 +261,7 @@ coblob_status coblob_create_buffer(coblob_client* client, size_t size, coblob_bu
 
 coblob_status coblob_publish(coblob_client* client, const char* key, size_t key_size, coblob_buffer* buffer,
                              const coblob_write_options* options, uint64_t* version) try {
-  const std::unique_ptr<coblob::Buffer> owner(
-      static_cast<coblob::Buffer*>(std::exchange(require_object(buffer, "buffer"), {}).opaque));
-  const coblob::Buffer& value = require_object(owner.get(), "buffer->opaque");
+  const coblob::Buffer value = take_buffer(buffer);
   return report_outcome(require_client(client).publish(require_text(key, key_size), value, convert_options(options)),
                         version);
 } catch (const std::exception&) {

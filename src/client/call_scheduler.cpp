@@ -37,6 +37,7 @@ bool CallScheduler::start_call(const CallPointer& call, const Outcome& refusal, 
 void CallScheduler::abort_call(BackgroundCall& call, const Outcome& cause) {
   if (call.scheduler_ != this) return;
   call.is_aborted_ = true;
+  run_step(call, [&] { call.process_abort(cause); });
   while (!call.requests_.empty() && !call.is_finished_) {
     const auto entry = call.requests_.extract(call.requests_.begin());
     PendingRequest& request = *entry.key();

@@ -47,7 +47,10 @@ class CallScheduler {
   }
   void remove_subscription(uint64_t handle) { subscriptions_.erase(handle); }
   void run_timer(BackgroundCall& call);
+  // Makes the background thread run the timer of call next. Unlike run_timer, a callback may call it.
+  void expire_timer(BackgroundCall& call) { reschedule_call(call, Time()); }
   bool is_closing() const;
+  DaemonConnection& get_connection() const { return connection_; }
   WatchTable& get_watches() { return watches_; }
   mirror::MirrorReader& get_reader() const;
   Time get_default_deadline() const;

@@ -164,12 +164,12 @@ const std::shared_ptr<StagingArea>& DaemonConnection::get_staging_area() {
   return staging_area_;
 }
 
-Result<std::shared_ptr<StagingExtent>> DaemonConnection::allocate_extent(size_t value_size) try {
+Result<std::shared_ptr<StagingExtent>> DaemonConnection::allocate_extent(size_t value_size, bool has_mutex) try {
   if (Outcome outcome = ipc::validate_value_size(value_size); !outcome) return outcome;
-  Lock lock = lock_for_async_call();
+  Lock lock = has_mutex ? Lock() : lock_for_async_call();
   if (is_closed_) return Outcome(Status::kUnavailable, close_cause_);
   const std::shared_ptr<StagingArea> area = get_staging_area();
-  lock.unlock();
+  if (lock) lock.unlock();
   if (std::shared_ptr<StagingExtent> extent = area->allocate_extent(value_size)) return extent;
   return Outcome(Status::kResourceExhausted, "the buffers and unfinished writes of this client would exceed " +
                                                  std::to_string(ipc::kStagingFileSize) + " bytes");

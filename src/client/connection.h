@@ -75,7 +75,8 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   std::optional<Result<SubscriptionEvent>> take_event(SubscriptionCall& call);
   void close_subscription(SubscriptionCall& call);
 
-  Result<std::shared_ptr<StagingExtent>> allocate_extent(size_t value_size);
+  // has_mutex is for a step of a BackgroundCall.
+  Result<std::shared_ptr<StagingExtent>> allocate_extent(size_t value_size, bool has_mutex = false);
   bool owns_extent(const StagingExtent& extent);
 
   std::atomic<uint64_t> miss_count{0};

@@ -56,7 +56,11 @@ size_t BatchReadCall::look_up_result(size_t index) {
   const bool is_refused = lookup_result == mirror::LookupResult::kPinRefused;
   result =
       is_refused ? copy_cached_value(reader, key, options, &earlier_view) : make_lookup_result(lookup_result, value);
-  if (is_failure(result)) send_request(create_read_request(keys_[index], options_), index);
+  if (is_failure(result)) {
+    RequestPointer request = create_read_request(keys_[index], options_);
+    std::get<ipc::ReadRequest>(request->body).operation.bypasses_cache = bypasses_cache_;
+    send_request(std::move(request), index);
+  }
   return is_refused && result.get_version() != earlier_version ? result->size() : 0;
 }
 

@@ -9,8 +9,11 @@ namespace coblob::client {
 // Client::get_many. The outcome is a failure only if the call could not start, or was aborted between its lookups.
 class BatchReadCall : public BackgroundCall {
  public:
-  BatchReadCall(std::span<const std::string_view> keys, const ReadOptions& options)
-      : BackgroundCall(options.timeout), keys_(keys.begin(), keys.end()), options_(options) {}
+  BatchReadCall(std::span<const std::string_view> keys, const ReadOptions& options, bool bypasses_cache = false)
+      : BackgroundCall(options.timeout),
+        keys_(keys.begin(), keys.end()),
+        options_(options),
+        bypasses_cache_(bypasses_cache) {}
 
   std::vector<Result<View>> take_results() { return std::move(results_); }
 
@@ -30,6 +33,7 @@ class BatchReadCall : public BackgroundCall {
 
   const std::vector<std::string> keys_;
   const ReadOptions options_;
+  const bool bypasses_cache_;
   std::vector<Result<View>> results_;  // From lookup_count_ on, those of the previous pass.
   size_t lookup_count_ = 0;
 };

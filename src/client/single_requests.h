@@ -5,7 +5,23 @@
 
 namespace coblob::client {
 
+class DaemonConnection;
+
+// The bytes of a put, which any number of requests can send.
+struct WriteValue {
+  Value inline_value;
+  std::shared_ptr<StagingExtent> extent;  // Instead, above ipc::kMaxInlineValueSize.
+
+  bool is_empty() const { return !inline_value && !extent; }
+  size_t get_size() const { return extent ? extent->get_bytes().size() : inline_value ? inline_value->size() : 0; }
+};
+
 // writes.cpp
+// See DaemonConnection::allocate_extent for has_mutex.
+Result<WriteValue> copy_write_value(DaemonConnection& connection, ByteSpan bytes, bool has_mutex = false);
+// Avoids the copy if the daemon can read buffer.
+Result<WriteValue> share_write_value(DaemonConnection& connection, const Buffer& buffer);
+Result<RequestPointer> create_put_request(std::string_view key, WriteValue value, const WriteOptions& options);
 Result<RequestPointer> create_delete_request(std::string_view key, const WriteOptions& options);
 // Copies value.
 Result<RequestPointer> create_put_request(const Client& client, std::string_view key, ByteSpan value,

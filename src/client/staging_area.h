@@ -32,6 +32,8 @@ class StagingArea : public std::enable_shared_from_this<StagingArea> {
 
   // Marks all existing areas as the parent's. Call it in a forked child.
   static void disown_all_areas() { ++fork_depth_; }
+  // Differs from that of each ancestor of this process.
+  static uint32_t get_fork_depth() { return fork_depth_; }
 
   // Call prepare_fork before a fork, and one of the resume methods afterwards.
   void prepare_fork() { mutex_.lock(); }

@@ -28,6 +28,20 @@ Outcome start_write(DaemonConnection& connection, const Result<RequestPointer>& 
   return connection.start_requests({&*request, 1}, timeout);
 }
 
+// Calls create_value only if the key and the options are valid.
+template <typename CreateValue>
+Result<RequestPointer> create_write_request(std::string_view key, const WriteOptions& options,
+                                            CreateValue create_value) {
+  // A value makes the delete a put.
+  Result<RequestPointer> request = client::create_delete_request(key, options);
+  if (!request) return request;
+  Result<client::WriteValue> value = create_value();
+  if (!value) return value.get_outcome();
+  std::get<ipc::WriteRequest>((*request)->body).operation.value = std::move(value->inline_value);
+  if (value->extent) (*request)->set_staged_value(std::move(value->extent));
+  return request;
+}
+
 }  // namespace
 
 Result<RequestPointer> client::create_delete_request(std::string_view key, const WriteOptions& options) {
@@ -43,32 +57,36 @@ Result<RequestPointer> client::create_delete_request(std::string_view key, const
   return std::make_shared<PendingRequest>(ipc::WriteRequest{std::move(operation)});
 }
 
+Result<client::WriteValue> client::copy_write_value(DaemonConnection& connection, ByteSpan bytes, bool has_mutex) {
+  if (bytes.size() <= ipc::kMaxInlineValueSize) return WriteValue{copy_to_private_value(bytes)};
+  Result<std::shared_ptr<StagingExtent>> extent = connection.allocate_extent(bytes.size(), has_mutex);
+  if (!extent) return extent.get_outcome();
+  if (const std::error_code error = (*extent)->write_value(bytes)) return make_staging_failure(bytes.size(), error);
+  return WriteValue{nullptr, std::move(*extent)};
+}
+
+Result<client::WriteValue> client::share_write_value(DaemonConnection& connection, const Buffer& buffer) {
+  const std::shared_ptr<StagingExtent>& extent = ClientAccess::get_extent(buffer);
+  if (!extent) return Outcome(Status::kInvalidArgument, "the buffer was moved or does not come from create_buffer");
+  if (buffer.size() <= ipc::kMaxInlineValueSize || !connection.owns_extent(*extent))
+    return copy_write_value(connection, {buffer.data(), buffer.size()});
+  return WriteValue{nullptr, extent};
+}
+
+Result<RequestPointer> client::create_put_request(std::string_view key, WriteValue value, const WriteOptions& options) {
+  return create_write_request(key, options, [&] { return Result<WriteValue>(std::move(value)); });
+}
+
 Result<RequestPointer> client::create_put_request(const Client& client, std::string_view key, ByteSpan value,
                                                   const WriteOptions& options) {
-  // A value makes the delete a put.
-  Result<RequestPointer> request = create_delete_request(key, options);
-  if (!request) return request;
-  if (value.size() <= ipc::kMaxInlineValueSize) {
-    std::get<ipc::WriteRequest>((*request)->body).operation.value = copy_to_private_value(value);
-    return request;
-  }
-  Result<std::shared_ptr<StagingExtent>> extent = ClientAccess::get_connection(client).allocate_extent(value.size());
-  if (!extent) return extent.get_outcome();
-  if (const std::error_code error = (*extent)->write_value(value)) return make_staging_failure(value.size(), error);
-  (*request)->set_staged_value(std::move(*extent));
-  return request;
+  return create_write_request(key, options,
+                              [&] { return copy_write_value(ClientAccess::get_connection(client), value); });
 }
 
 Result<RequestPointer> client::create_publish_request(const Client& client, std::string_view key, const Buffer& buffer,
                                                       const WriteOptions& options) {
-  const std::shared_ptr<StagingExtent>& extent = ClientAccess::get_extent(buffer);
-  if (!extent) return Outcome(Status::kInvalidArgument, "the buffer was moved or does not come from create_buffer");
-  if (buffer.size() <= ipc::kMaxInlineValueSize || !ClientAccess::get_connection(client).owns_extent(*extent)) {
-    return create_put_request(client, key, {buffer.data(), buffer.size()}, options);
-  }
-  Result<RequestPointer> request = create_delete_request(key, options);
-  if (request) (*request)->set_staged_value(extent);
-  return request;
+  return create_write_request(key, options,
+                              [&] { return share_write_value(ClientAccess::get_connection(client), buffer); });
 }
 
 Outcome Client::put(std::string_view key, std::span<const std::byte> value, const WriteOptions& options) const {

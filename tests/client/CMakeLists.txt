@@ -16,6 +16,10 @@ coblob_add_test(client_cluster_test SOURCES cluster_test_daemon.cpp subscription
   LIBRARIES coblob_client_common_tests coblob_cluster)
 add_dependencies(client_cluster_test coblobd coblob_cli)
 
+coblob_add_test(client_dataset_test SOURCES dataset_c_api_test.cpp dataset_test.cpp
+  LIBRARIES coblob coblob_cluster coblob_dataset_format)
+add_dependencies(client_dataset_test coblobd coblob_cli)
+
 # These tests replace operator new and mmap and limit the address space, which no sanitizer permits.
 if(NOT CMAKE_CXX_FLAGS_DEBUG MATCHES "-fsanitize")
   coblob_add_test(client_failure_test SHARD_COUNT 3
@@ -29,7 +33,8 @@ if(NOT CMAKE_CXX_FLAGS_DEBUG MATCHES "-fsanitize")
 endif()
 
 find_package(benchmark REQUIRED)
-add_executable(client_benchmark call_benchmark.cpp path_benchmark.cpp subscription_benchmark.cpp)
-target_link_libraries(client_benchmark PRIVATE coblob coblob_cluster benchmark::benchmark_main)
+find_package(nlohmann_json REQUIRED)
+add_executable(client_benchmark call_benchmark.cpp dataset_benchmark.cpp path_benchmark.cpp subscription_benchmark.cpp)
+target_link_libraries(client_benchmark PRIVATE coblob coblob_cluster benchmark::benchmark_main nlohmann_json::nlohmann_json)
 set_target_properties(client_benchmark PROPERTIES UNITY_BUILD OFF)
 add_dependencies(client_benchmark coblobd coblob_cli)

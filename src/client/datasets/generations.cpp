@@ -1,0 +1,132 @@
+#include "client/datasets/generations.h"
+
+namespace coblob::client {
+namespace {
+
+std::string describe_generation(const DatasetState& state, uint64_t generation) {
+  return "generation " + std::to_string(generation) + " of dataset " + state.name;
+}
+
+// True if the commits of head's log after the last generation of earlier_head lead from that to generation number.
+bool continues_log(const dataset::Head& earlier_head, const dataset::Head& head, uint64_t number) {
+  const std::vector<dataset::Commit>& commits = earlier_head.log.commits;
+  return earlier_head.dataset_id == head.dataset_id && earlier_head.log.manifest == head.log.manifest &&
+         earlier_head.log.base_generation == head.log.base_generation &&
+         earlier_head.log.get_last_generation() <= number &&
+         (commits.empty() || commits.back().attempt == head.log.commits[commits.size() - 1].attempt);
+}
+
+}  // namespace
+
+bool retains_same_parts(const dataset::Head& earlier_head, const dataset::Head& later_head) {
+  return earlier_head.dataset_id == later_head.dataset_id && earlier_head.min_generation == later_head.min_generation &&
+         earlier_head.log.manifest == later_head.log.manifest;
+}
+
+Outcome make_expiry_failure(const DatasetState& state, uint64_t generation) {
+  return {Status::kSnapshotExpired, describe_generation(state, generation) +
+                                        " is no longer retained; get a new snapshot, or pin one for longer use"};
+}
+
+Outcome make_loss_failure(const DatasetState& state, uint64_t generation) {
+  return {Status::kDataLost, "a blob of " + describe_generation(state, generation) +
+                                 " is absent although the generation is retained; it was deleted as a plain key, or "
+                                 "its shard was lost"};
+}
+
+Task<Result<dataset::Manifest>> read_manifest(TaskContext& context, const DatasetState& state,
+                                              const dataset::CommitLog& log) {
+  const std::string key = state.keys.get_part_key({*log.manifest});
+  const Result<View> view = co_await read_blob(context, key);
+  Result<dataset::Manifest> manifest = decode_blob<dataset::Manifest>(view, key);
+  if (manifest && manifest->previous_log.get_last_generation() != log.base_generation)
+    co_return make_format_failure(key);
+  co_return manifest;
+}
+
+Task<Result<std::vector<dataset::ChangeList>>> read_change_lists(TaskContext& context, const DatasetState& state,
+                                                                 std::span<const dataset::Commit> commits) {
+  std::vector<std::string> keys;
+  for (const dataset::Commit& commit : commits) {
+    if (!commit.change_list) keys.push_back(state.keys.get_part_key({commit.attempt}));
+  }
+  std::vector<Result<View>> views;
+  if (!keys.empty()) views = co_await read_blobs(context, std::vector<std::string_view>(keys.begin(), keys.end()));
+  std::vector<dataset::ChangeList> lists;
+  size_t index = 0;
+  for (const dataset::Commit& commit : commits) {
+    if (commit.change_list) {
+      lists.push_back(*commit.change_list);
+      continue;
+    }
+    Result<dataset::ChangeList> list = decode_blob<dataset::ChangeList>(views[index], keys[index]);
+    if (!list) co_return list.get_outcome();
+    lists.push_back(std::move(*list));
+    ++index;
+  }
+  co_return std::move(lists);
+}
+
+Task<Result<GenerationPointer>> load_generation(TaskContext& context, DatasetState& state, HeadPointer head,
+                                                uint64_t number) {
+  const bool continues_last =
+      state.last_generation && continues_log(state.last_generation_head->head, head->head, number);
+  if (continues_last && state.last_generation->number == number) co_return GenerationPointer(state.last_generation);
+
+  const auto generation = std::make_shared<Generation>();
+  const dataset::CommitLog* log = &head->head.log;
+  dataset::CommitLog earlier_log;
+  if (continues_last) *generation = *state.last_generation;
+  while (!continues_last && log->manifest) {
+    Result<dataset::Manifest> manifest = co_await read_manifest(context, state, *log);
+    if (!manifest) co_return manifest.get_outcome();
+    if (log->base_generation <= number) {
+      generation->table.add_entries(state.keys, std::move(manifest->entries));
+      generation->number = log->base_generation;
+      break;
+    }
+    earlier_log = std::move(manifest->previous_log);
+    log = &earlier_log;
+  }
+
+  const auto commits =
+      std::span(log->commits).subspan(generation->number - log->base_generation, number - generation->number);
+  const Result<std::vector<dataset::ChangeList>> lists = co_await read_change_lists(context, state, commits);
+  if (!lists) co_return lists.get_outcome();
+  for (size_t index = 0; index < commits.size(); ++index)
+    generation->table.apply_changes(state.keys, commits[index].attempt, (*lists)[index]);
+  generation->dataset_id = head->head.dataset_id;
+  generation->number = number;
+  if (number == head->head.log.get_last_generation()) {
+    state.last_generation = generation;
+    state.last_generation_head = head;
+  }
+  co_return GenerationPointer(generation);
+}
+
+Task<Result<GenerationPointer>> read_generation(TaskContext& context, DatasetState& state,
+                                                std::optional<uint64_t> number, bool is_linearizable) {
+  HeadPointer incomplete_head;  // It has led to an absent part.
+  while (true) {
+    const Result<HeadPointer> result = co_await read_head(context, state, is_linearizable);
+    if (!result) co_return result.get_outcome();
+    const dataset::Head& head = (*result)->head;
+    const uint64_t last_number = head.log.get_last_generation();
+    if (number && *number < head.min_generation) co_return make_expiry_failure(state, *number);
+    if (number > last_number) {
+      // Another node can show a generation before its commit has settled.
+      if (!std::exchange(is_linearizable, true)) continue;
+      co_return Outcome(Status::kSnapshotExpired, describe_generation(state, *number) +
+                                                      " does not exist; the last is " + std::to_string(last_number));
+    }
+    if (incomplete_head && retains_same_parts(incomplete_head->head, head))
+      co_return make_loss_failure(state, number.value_or(last_number));
+    Result<GenerationPointer> generation =
+        co_await load_generation(context, state, *result, number.value_or(last_number));
+    if (generation.get_status() != Status::kNotFound) co_return generation;
+    incomplete_head = *result;
+    is_linearizable = true;
+  }
+}
+
+}  // namespace coblob::client

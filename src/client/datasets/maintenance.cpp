@@ -1,0 +1,161 @@
+#include "client/datasets/maintenance.h"
+
+#include "client/datasets/generations.h"
+#include "client/datasets/pins.h"
+
+namespace coblob::client {
+namespace {
+
+// Each writing client asks this often per collection interval whether the timer has expired.
+constexpr int kTimerChecksPerInterval = 4;
+
+// Returns the parts of the generations from head.min_generation on, and all that load_generation reads for them.
+Task<Result<std::vector<dataset::PartId>>> find_retained_parts(TaskContext& context, DatasetState& state,
+                                                               HeadPointer head) {
+  const uint64_t min_generation = head->head.min_generation;
+  const Result<GenerationPointer> oldest = co_await load_generation(context, state, head, min_generation);
+  if (!oldest) co_return oldest.get_outcome();
+  std::vector<dataset::PartId> parts;
+  for (const TableEntry* entry : (*oldest)->table.get_entries()) parts.push_back(entry->part);
+
+  for (dataset::CommitLog log = head->head.log;;) {
+    const Result<std::vector<dataset::ChangeList>> lists = co_await read_change_lists(context, state, log.commits);
+    if (!lists) co_return lists.get_outcome();
+    for (size_t index = 0; index < log.commits.size(); ++index) {
+      const dataset::AttemptId attempt = log.commits[index].attempt;
+      parts.push_back({attempt});
+      if (log.base_generation + index < min_generation) continue;
+      for (const dataset::Change& change : (*lists)[index].changes) parts.push_back({attempt, change.part_index});
+    }
+    if (log.manifest) parts.push_back({*log.manifest});
+    if (log.base_generation <= min_generation) co_return std::move(parts);
+    Result<dataset::Manifest> manifest = co_await read_manifest(context, state, log);
+    if (!manifest) co_return manifest.get_outcome();
+    log = std::move(manifest->previous_log);
+    context.renew_default_timeout();
+  }
+}
+
+// Returns the keys of the parts that neither a pin nor a retained generation has, and that no commit can add any more.
+Task<Result<std::vector<std::string>>> find_garbage(TaskContext& context, DatasetState& state) {
+  HeadPointer head;
+  std::vector<dataset::PartId> retained_parts;
+  while (true) {
+    const Result<HeadPointer> result = co_await read_head(context, state, /*is_linearizable=*/true);
+    if (!result) co_return result.get_outcome();
+    if (head && retains_same_parts(head->head, (*result)->head))
+      co_return make_loss_failure(state, head->head.min_generation);
+    head = *result;
+    Result<std::vector<dataset::PartId>> parts = co_await find_retained_parts(context, state, head);
+    if (is_failure(parts)) co_return parts.get_outcome();
+    retained_parts = std::move(*parts);
+    if (parts) break;
+  }
+
+  Result<std::vector<ListedKey>> listed_keys = co_await list_blobs(context, state.keys.get_prefix());
+  if (!listed_keys) co_return listed_keys.get_outcome();
+  const Result<std::vector<StoredPin>> pins = co_await read_listed_pins(context, state, *listed_keys);
+  if (!pins) co_return pins.get_outcome();
+  for (const StoredPin& stored : *pins) {
+    for (const dataset::Entry& entry : stored.pin.entries) retained_parts.push_back(entry.part);
+  }
+  std::ranges::sort(retained_parts);
+
+  // The listing may show the parts of a new dataset with the same name.
+  const Result<HeadPointer> later_head = co_await read_head(context, state, /*is_linearizable=*/true);
+  if (!later_head) co_return later_head.get_outcome();
+  std::vector<std::string> garbage_keys;
+  if (head->version == 0 || (*later_head)->head.dataset_id != head->head.dataset_id) co_return std::move(garbage_keys);
+  for (ListedKey& listed : *listed_keys) {
+    const std::optional<dataset::PartId> part = state.keys.parse_part_key(listed.key);
+    if (!part || std::ranges::binary_search(retained_parts, *part)) continue;
+    // A part of a future epoch remains from an earlier dataset whose head was deleted.
+    if (part->attempt.epoch < head->head.min_epoch || part->attempt.epoch > (*later_head)->head.epoch)
+      garbage_keys.push_back(std::move(listed.key));
+  }
+  co_return std::move(garbage_keys);
+}
+
+Task<Result<uint64_t>> run_collection(TaskContext& context, DatasetState& state, bool is_forced) {
+  const Result<HeadPointer> head = co_await read_head(context, state);
+  if (!head) co_return head.get_outcome();
+  const dataset::HeadUpdate update{(*head)->head.dataset_id, dataset::CollectionUpdate{is_forced}};
+  const Outcome outcome = co_await update_head(context, state, update);
+  if (outcome.get_status() == Status::kVersionMismatch) co_return uint64_t{0};  // The dataset was deleted.
+  if (!outcome) co_return outcome;
+  Result<std::vector<std::string>> keys = co_await find_garbage(context, state);
+  if (!keys) co_return keys.get_outcome();
+  co_return co_await delete_blobs(context, std::move(*keys));
+}
+
+Task<Outcome> run_maintenance(TaskContext& context, DatasetPointer state, Maintenance maintenance, bool checks_timer) {
+  std::ignore = co_await delete_blobs(context, std::move(maintenance.abandoned_keys));
+  if (maintenance.restarts_timer) std::ignore = co_await restart_collection_timer(context, *state);
+  if (maintenance.compacts_log) std::ignore = co_await compact_log(context, *state);
+  if (!checks_timer) co_return Outcome();
+  const WriteOptions options{.if_absent = true, .ttl = get_collection_interval(*state)};
+  const Outcome outcome = co_await write_blob(context, state->keys.get_timer_key(), "", options);
+  // The garbage may be what fills the store.
+  if (!outcome && outcome.get_status() != Status::kOutOfMemory) co_return outcome;
+  const Result<uint64_t> count = co_await run_collection(context, *state, /*is_forced=*/false);
+  co_return count.get_outcome();
+}
+
+}  // namespace
+
+Task<Outcome> compact_log(TaskContext& context, DatasetState& state) {
+  const Result<GenerationPointer> current = co_await read_generation(context, state, std::nullopt);
+  if (!current) co_return current.get_outcome();
+  const GenerationPointer generation = state.last_generation;
+  const HeadPointer head = state.last_generation_head;
+  if (head->head.log.commits.empty()) co_return Outcome();
+
+  const dataset::AttemptId attempt{state.last_head->head.epoch, generate_random_id()};
+  const dataset::Manifest manifest{head->head.log, generation->table.to_stored_entries()};
+  const std::string key = state.keys.get_part_key({attempt});
+  const WriteOptions options;
+  Outcome outcome = co_await write_blob(context, key, dataset::encode_stored_object(manifest), options);
+  if (!outcome) co_return outcome;
+  const dataset::HeadUpdate update{
+      head->head.dataset_id, dataset::CompactionUpdate{attempt, head->head.log.base_generation, generation->number}};
+  outcome = co_await update_head(context, state, update);
+  if (outcome.get_status() != Status::kVersionMismatch) co_return outcome;
+  std::ignore = co_await delete_blob(context, key, options);
+  co_return Outcome();
+}
+
+Task<Result<uint64_t>> collect_garbage(TaskContext& context, DatasetPointer state) {
+  const Result<HeadPointer> head = co_await read_head(context, *state, /*is_linearizable=*/true);
+  if (!head) co_return head.get_outcome();
+  if ((*head)->version == 0) co_return uint64_t{0};
+  // Otherwise an automatic collection could end the new epoch at once.
+  const Outcome outcome = co_await restart_collection_timer(context, *state);
+  if (!outcome && outcome.get_status() != Status::kOutOfMemory) co_return outcome;
+  co_return co_await run_collection(context, *state, /*is_forced=*/true);
+}
+
+Duration get_collection_interval(const DatasetState& state) {
+  const dataset::Settings settings = state.last_head ? state.last_head->head.settings : dataset::Settings();
+  return state.options.collection_interval.value_or(settings.collection_interval);
+}
+
+Task<Outcome> restart_collection_timer(TaskContext& context, const DatasetState& state, Duration delay) {
+  const WriteOptions options{.ttl = get_collection_interval(state) + delay};
+  co_return co_await write_blob(context, state.keys.get_timer_key(), "", options);
+}
+
+void start_maintenance(CallScheduler& scheduler, const DatasetPointer& state, Maintenance maintenance) noexcept try {
+  const Time now = read_clock();
+  const bool checks_timer = now >= state->next_collection_time;
+  const bool has_work =
+      checks_timer || maintenance.compacts_log || maintenance.restarts_timer || !maintenance.abandoned_keys.empty();
+  if (!has_work || scheduler.is_closing()) return;
+  if (checks_timer) state->next_collection_time = now + get_collection_interval(*state) / kTimerChecksPerInterval;
+  const auto call = create_task_call({}, run_maintenance, state, std::move(maintenance), checks_timer);
+  call->delay_close();
+  scheduler.start_call(call, {}, nullptr);
+} catch (const std::bad_alloc&) {
+  // The outcome of the commit must not depend on its maintenance.
+}
+
+}  // namespace coblob::client

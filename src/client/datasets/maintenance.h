@@ -1,0 +1,30 @@
+// Keeps the head of a dataset small, and deletes the parts that nothing needs.
+#pragma once
+
+#include "client/datasets/storage.h"
+
+namespace coblob::client {
+
+// Replaces the commits in the head by a manifest. Also returns kOk if a concurrent change has prevented that.
+Task<Outcome> compact_log(TaskContext& context, DatasetState& state);
+
+// Dataset::collect_garbage.
+Task<Result<uint64_t>> collect_garbage(TaskContext& context, DatasetPointer state);
+
+// The one that the next commit through state sets, or else that of the last head.
+Duration get_collection_interval(const DatasetState& state);
+// Keeps automatic collections from starting for the collection interval plus delay.
+Task<Outcome> restart_collection_timer(TaskContext& context, const DatasetState& state, Duration delay = {});
+
+// What a commit leaves to do.
+struct Maintenance {
+  std::vector<std::string> abandoned_keys;
+  bool restarts_timer = false;
+  bool compacts_log = false;
+};
+
+// Does that in the background, and a garbage collection if one is due. Client::close waits for it. After a failure, the
+// maintenance of a later commit makes up for it.
+void start_maintenance(CallScheduler& scheduler, const DatasetPointer& state, Maintenance maintenance) noexcept;
+
+}  // namespace coblob::client

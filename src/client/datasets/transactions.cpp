@@ -1,0 +1,224 @@
+#include "client/datasets/transactions.h"
+
+#include "base/codec.h"
+#include "client/datasets/maintenance.h"
+#include "dataset_format/head_update.h"
+
+namespace coblob::client {
+namespace {
+
+using dataset::Refusal;
+using Phase = TransactionState::Phase;
+
+// Each commit sends the head to all its readers, and each compaction sends all entries.
+constexpr uint64_t kCommitsPerCompaction = 32;
+constexpr size_t kMaxInlineChangeListSize = 1024;
+static_assert(kCommitsPerCompaction * kMaxInlineChangeListSize <= dataset::kMaxHeadSize / 2);
+// An attempt lasts at least one collection interval from the read of its epoch. It may use a head of this part of it.
+constexpr int kHeadAgeDivisor = 8;
+// A repeated attempt delays the next collection by this multiple of the duration of the expired one.
+constexpr int kRetryDelayFactor = 4;
+constexpr Duration kUploadCollectionDelay = std::chrono::minutes(1);
+
+// Returns a lock of the mutex if the transaction takes changes.
+Result<std::unique_lock<std::mutex>> lock_open_transaction(TransactionState& transaction) {
+  if (transaction.fork_depth != StagingArea::get_fork_depth())
+    return Outcome(Status::kInvalidArgument, "the transaction belongs to the parent process");
+  std::unique_lock lock(transaction.mutex);
+  if (transaction.phase == Phase::kOpen) return lock;
+  return Outcome(Status::kInvalidArgument, transaction.phase == Phase::kFinished
+                                               ? "the transaction has ended; begin another one"
+                                               : "the transaction is being committed");
+}
+
+dataset::ChangeList create_change_list(const TransactionState& transaction) {
+  dataset::ChangeList list{transaction.clears_entries};
+  list.changes.reserve(transaction.changes.size());
+  for (const auto& [name, change] : transaction.changes) list.changes.push_back({name, change.part_index, change.size});
+  return list;
+}
+
+// No update of the attempt may be undecided.
+void abandon_attempt(TransactionState& transaction, Maintenance& maintenance) {
+  const std::optional<dataset::AttemptId> attempt = std::exchange(transaction.attempt, std::nullopt);
+  if (!attempt) return;
+  const dataset::DatasetKeys& keys = transaction.dataset->keys;
+  maintenance.abandoned_keys.push_back(keys.get_part_key({*attempt}));
+  for (const auto& [name, change] : transaction.changes) {
+    if (change.part_index != 0) maintenance.abandoned_keys.push_back(keys.get_part_key({*attempt, change.part_index}));
+  }
+}
+
+// Starts an attempt unless there is one, and stores the values that it lacks and, unless it is empty, change_list.
+Task<Outcome> write_parts(TaskContext& context, TransactionState& transaction, const std::string& change_list) {
+  DatasetState& state = *transaction.dataset;
+  const bool delays_collection = transaction.collection_delay > Duration::zero();
+  if (delays_collection) {
+    const Outcome outcome = co_await restart_collection_timer(context, state, transaction.collection_delay);
+    if (!outcome) co_return to_definite_failure(outcome);
+  }
+  if (!transaction.attempt) {
+    HeadPointer head = state.last_head;
+    if (!head || head->version == 0 || delays_collection ||
+        read_clock() - state.last_head_time > get_collection_interval(state) / kHeadAgeDivisor) {
+      const Result<HeadPointer> result = co_await read_or_create_head(context, state);
+      if (!result) co_return result.get_outcome();
+      head = *result;
+    }
+    transaction.dataset_id = head->head.dataset_id;
+    transaction.attempt = {head->head.epoch, generate_random_id()};
+  }
+
+  std::vector<RequestPointer> requests;
+  for (const auto& [name, change] : transaction.changes) {
+    if (change.value.is_empty()) continue;
+    const std::string key = state.keys.get_part_key({*transaction.attempt, change.part_index});
+    requests.push_back(*create_put_request(key, change.value, {}));
+  }
+  if (!change_list.empty()) {
+    const std::string key = state.keys.get_part_key({*transaction.attempt});
+    const Result<RequestPointer> request = create_blob_request(context, key, change_list, {});
+    if (!request) co_return request.get_outcome();
+    requests.push_back(*request);
+  }
+  const Outcome outcome = co_await context.run_requests(std::move(requests));
+  co_return to_definite_failure(outcome);
+}
+
+// Returns the outcome of the commit, or nullopt if it needs another attempt. The reply to a refused update has no
+// cause, so this applies the update to the current head to find it.
+Task<std::optional<Outcome>> append_commit(TaskContext& context, DatasetState& state,
+                                           const dataset::HeadUpdate& update) {
+  while (true) {
+    Outcome outcome = co_await update_head(context, state, update);
+    if (outcome && outcome.get_version() == 0) {
+      co_return Outcome(Status::kOutcomeUnknown,
+                        "the commit has taken effect, but the restart of its replicas has lost its generation");
+    }
+    if (outcome.get_status() != Status::kVersionMismatch) co_return outcome;
+
+    const Result<HeadPointer> head = co_await read_head(context, state, /*is_linearizable=*/true);
+    if (!head) co_return head.get_outcome();
+    const Refusal refusal = dataset::apply_head_update(as_byte_span(dataset::encode_stored_object((*head)->head)),
+                                                       as_byte_span(dataset::encode_stored_object(update)))
+                                .refusal;
+    if (refusal == Refusal::kOtherDataset || refusal == Refusal::kExpiredAttempt) co_return std::nullopt;
+    if (refusal == Refusal::kMalformed) co_return make_format_failure(state.keys.get_head_key());
+    if (refusal == Refusal::kGenerationMismatch) {
+      const uint64_t generation = (*head)->head.log.get_last_generation();
+      co_return Outcome(Status::kVersionMismatch,
+                        "if_generation failed: dataset " + state.name + " has generation " + std::to_string(generation),
+                        generation);
+    }
+    if (refusal == Refusal::kHeadFull) {
+      outcome = co_await compact_log(context, state);
+      if (!outcome) co_return to_definite_failure(outcome);
+    }
+  }
+}
+
+Task<Outcome> run_attempts(TaskContext& context, TransactionState& transaction, std::optional<uint64_t> if_generation,
+                           Maintenance& maintenance) {
+  DatasetState& state = *transaction.dataset;
+  dataset::CommitUpdate change{.commit = {.change_list = create_change_list(transaction)},
+                               .if_generation = if_generation,
+                               .retained_generation_count = state.options.retained_generation_count,
+                               .collection_interval = state.options.collection_interval};
+  std::string separate_list = dataset::encode_stored_object(*change.commit.change_list);
+  if (separate_list.size() <= kMaxInlineChangeListSize) separate_list.clear();
+  if (!separate_list.empty()) change.commit.change_list.reset();
+  while (true) {
+    const Time start_time = read_clock();
+    const Outcome outcome = co_await write_parts(context, transaction, separate_list);
+    if (!outcome) co_return outcome;
+    change.commit.attempt = *transaction.attempt;
+    const dataset::HeadUpdate update{transaction.dataset_id, change};
+    const std::optional<Outcome> decision = co_await append_commit(context, state, update);
+    if (decision) co_return *decision;
+    if (transaction.has_released_values) {
+      co_return Outcome(Status::kSnapshotExpired,
+                        "a garbage collection or the deletion of dataset " + state.name +
+                            " has removed the values of upload_values; repeat the transaction");
+    }
+    abandon_attempt(transaction, maintenance);
+    transaction.collection_delay = kRetryDelayFactor * (read_clock() - start_time);
+  }
+}
+
+}  // namespace
+
+Outcome add_change(TransactionState& transaction, std::string_view name, WriteValue value) {
+  if (name.empty() || name.size() > dataset::kMaxEntryNameSize) {
+    return {Status::kInvalidArgument, "the key has " + std::to_string(name.size()) + " bytes; it must have 1 to " +
+                                          std::to_string(dataset::kMaxEntryNameSize)};
+  }
+  const auto lock = lock_open_transaction(transaction);
+  if (!lock) return lock.get_outcome();
+  if (transaction.last_part_index == UINT32_MAX)
+    return {Status::kResourceExhausted, "a transaction takes at most 4,294,967,295 puts"};
+  const uint32_t part_index = value.is_empty() ? 0 : ++transaction.last_part_index;
+  const auto size = static_cast<uint32_t>(value.get_size());
+  transaction.changes.insert_or_assign(std::string(name), PendingChange{std::move(value), part_index, size});
+  return {};
+}
+
+Outcome clear_entries(TransactionState& transaction) {
+  const auto lock = lock_open_transaction(transaction);
+  if (!lock) return lock.get_outcome();
+  transaction.changes.clear();
+  transaction.clears_entries = true;
+  return {};
+}
+
+Result<TransactionLock> TransactionLock::lock_transaction(const std::shared_ptr<TransactionState>& transaction) {
+  const auto mutex_lock = lock_open_transaction(*transaction);
+  if (!mutex_lock) return mutex_lock.get_outcome();
+  transaction->phase = Phase::kRunningCall;
+  TransactionLock lock;
+  lock.transaction_ = transaction;
+  return lock;
+}
+
+TransactionLock::~TransactionLock() {
+  if (!transaction_ || transaction_->fork_depth != StagingArea::get_fork_depth()) return;
+  const std::lock_guard lock(transaction_->mutex);
+  transaction_->phase = is_finished_ ? Phase::kFinished : Phase::kOpen;
+  if (is_finished_) transaction_->changes.clear();
+}
+
+Task<Outcome> upload_values(TaskContext& context, TransactionLock lock) {
+  TransactionState& transaction = *lock;
+  lock.set_finished(true);
+  transaction.has_released_values = true;
+  transaction.collection_delay = kUploadCollectionDelay;
+  const std::string no_change_list;
+  const Outcome outcome = co_await write_parts(context, transaction, no_change_list);
+  if (outcome) {
+    for (auto& [name, change] : transaction.changes) change.value = {};
+    lock.set_finished(false);
+  } else {
+    Maintenance maintenance{.restarts_timer = true};
+    abandon_attempt(transaction, maintenance);
+    start_maintenance(context.get_scheduler(), transaction.dataset, std::move(maintenance));
+  }
+  co_return outcome;
+}
+
+Task<Result<uint64_t>> commit_transaction(TaskContext& context, TransactionLock lock,
+                                          std::optional<uint64_t> if_generation) {
+  TransactionState& transaction = *lock;
+  lock.set_finished(true);  // Also if an allocation fails while the update is undecided.
+  Maintenance maintenance;
+  const Outcome outcome = co_await run_attempts(context, transaction, if_generation, maintenance);
+  if (!outcome && outcome.get_status() != Status::kOutcomeUnknown) {
+    abandon_attempt(transaction, maintenance);
+    lock.set_finished(transaction.has_released_values);
+  }
+  maintenance.restarts_timer = std::exchange(transaction.collection_delay, {}) > Duration::zero();
+  maintenance.compacts_log = outcome && outcome.get_version() % kCommitsPerCompaction == 0;
+  start_maintenance(context.get_scheduler(), transaction.dataset, std::move(maintenance));
+  if (!outcome) co_return outcome;
+  co_return Result<uint64_t>(outcome.get_version(), outcome.get_version());
+}
+
+}  // namespace coblob::client

@@ -1,0 +1,44 @@
+#include "dataset_format/keys.h"
+
+#include <array>
+#include <charconv>
+
+namespace coblob::dataset {
+namespace {
+
+constexpr int kHexadecimalBase = 16;
+
+}  // namespace
+
+std::optional<std::string_view> find_dataset_name(std::string_view key) {
+  const size_t size = key.find(kKeyInfix);
+  if (size == 0 || size > kMaxDatasetNameSize) return std::nullopt;
+  return key.substr(0, size);
+}
+
+bool is_valid_dataset_name(std::string_view name) { return find_dataset_name(DatasetKeys(name).get_prefix()) == name; }
+
+std::string DatasetKeys::get_part_key(const PartId& part) const {
+  std::array<char, 3 * (2 * sizeof(uint64_t) + 1)> suffix{};
+  char* end = suffix.data();
+  for (const uint64_t number : {part.attempt.epoch, part.attempt.random_id, uint64_t{part.index}}) {
+    end = std::to_chars(end, suffix.end(), number, kHexadecimalBase).ptr;
+    *end++ = '-';
+  }
+  std::string key;
+  key.reserve(prefix_.size() + (end - suffix.data()));
+  return std::move(key.append(prefix_).append(suffix.data(), end - 1));
+}
+
+std::optional<PartId> DatasetKeys::parse_part_key(std::string_view key) const {
+  std::array<uint64_t, 3> numbers{};
+  const char* position = key.begin() + std::min(prefix_.size(), key.size());
+  for (uint64_t& number : numbers) {
+    position = std::from_chars(position, key.end(), number, kHexadecimalBase).ptr;
+    if (position != key.end()) ++position;
+  }
+  const PartId part{{numbers[0], numbers[1]}, static_cast<uint32_t>(numbers[2])};
+  return get_part_key(part) == key ? std::optional(part) : std::nullopt;
+}
+
+}  // namespace coblob::dataset
