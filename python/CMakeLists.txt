@@ -5,7 +5,7 @@ find_package(nanobind CONFIG REQUIRED)
 
 nanobind_add_module(_native NOMINSIZE NB_SUPPRESS_WARNINGS
   src/arguments.cpp src/array_index.cpp src/arrow_ranges.cpp src/async_writes.cpp src/blocking.cpp
-  src/call_scheduling.cpp src/calls.cpp src/closing.cpp src/errors.cpp src/failure_reports.cpp src/module.cpp
+  src/call_scheduling.cpp src/calls.cpp src/closing.cpp src/datasets.cpp src/errors.cpp src/failure_reports.cpp src/module.cpp
   src/reads.cpp src/results.cpp src/subscriptions.cpp src/view.cpp src/writer_identity.cpp src/writes.cpp)
 target_compile_definitions(_native PRIVATE COBLOB_VERSION="${PROJECT_VERSION}")
 target_link_libraries(_native PRIVATE coblob_base coblob_static)

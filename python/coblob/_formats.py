@@ -11,6 +11,7 @@ if TYPE_CHECKING:
     from collections.abc import Awaitable, Callable, Coroutine
 
     from coblob import Buffer
+    from coblob._options import Key, Publisher, PutOptions
 
 _Result = TypeVar("_Result")
 
@@ -45,9 +46,14 @@ def make_absent_view_error() -> TypeError:
 
 
 def create_buffer(client: Any, size: int) -> Buffer:
-    """client is a blocking or an asyncio one."""
+    """client is a blocking or an asyncio one, or a transaction."""
     buffer: Buffer = getattr(client, "blocking_client", client).create_buffer(size)
     return buffer
+
+
+def publish_buffer(client: Publisher[_Result], key: Key, buffer: Buffer, options: PutOptions) -> _Result:
+    publish: Callable[..., _Result] = client.publish
+    return publish(key, buffer, **options)
 
 
 def load_result(

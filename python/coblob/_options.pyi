@@ -5,7 +5,8 @@ from typing import Any, Protocol, TypeAlias, TypedDict, TypeVar
 
 import typing_extensions
 
-from coblob._native import Buffer
+from coblob import asyncio
+from coblob._native import Buffer, Client, DatasetSnapshot
 
 # Before Python 3.12, NumPy's stubs do not declare the buffer protocol.
 class _Array(Protocol):
@@ -30,8 +31,30 @@ class PutOptions(DeleteOptions, total=False):
     if_absent: bool
     ttl: Seconds
 
+class DatasetOptions(TypedDict, total=False):
+    retained_generation_count: int | None
+    collection_interval: Seconds
+    subscribe: bool
+    timeout: Seconds
+
+class CommitOptions(TypedDict, total=False):
+    if_generation: int | None
+    timeout: Seconds
+
+class SnapshotOptions(TypedDict, total=False):
+    generation: int | None
+    linearizable: bool
+    timeout: Seconds
+
+class PinOptions(TypedDict, total=False):
+    generation: int | None
+    timeout: Seconds
+
+Reader: TypeAlias = Client | DatasetSnapshot
+AsyncReader: TypeAlias = asyncio.Client | asyncio.DatasetSnapshot
+
 _Version_co = TypeVar("_Version_co", covariant=True)
 
-# A blocking client, whose publish returns int, or an asyncio one.
+# A blocking client, whose publish returns int, an asyncio one, or a transaction, which takes no options.
 class Publisher(Protocol[_Version_co]):
-    def publish(self, key: Key, buffer: Buffer, **options: typing_extensions.Unpack[PutOptions]) -> _Version_co: ...
+    def publish(self, key: Key, buffer: Buffer, /) -> _Version_co: ...

@@ -1,6 +1,7 @@
 """Arrow tables as blobs, in the uncompressed Arrow IPC stream format.
 
 With a coblob.asyncio.Client, the functions that take a client return coroutines.
+The put functions also take a Transaction, and the get functions a DatasetSnapshot.
 """
 
 from __future__ import annotations
@@ -15,7 +16,7 @@ if int(pa.__version__.partition(".")[0]) < 21:  # pip checks the version only if
 from coblob._arrow_import import import_table
 from coblob._arrow_pandas import register_index_types
 from coblob._arrow_stream import serialize_table
-from coblob._formats import create_buffer, describe_value, load_result, make_absent_view_error
+from coblob._formats import create_buffer, describe_value, load_result, make_absent_view_error, publish_buffer
 from coblob._pandas_labels import register_label_dtype
 
 if TYPE_CHECKING:
@@ -23,8 +24,8 @@ if TYPE_CHECKING:
 
     from typing_extensions import Unpack
 
-    from coblob import Client, View, asyncio
-    from coblob._options import Key, Publisher, PutOptions, ReadOptions
+    from coblob import View
+    from coblob._options import AsyncReader, Key, Publisher, PutOptions, Reader, ReadOptions
 
 __all__ = ["get_table", "load_table", "put_table"]
 
@@ -49,14 +50,14 @@ def put_table(
     A column that cannot be stored exactly raises TypeError or ValueError with its name, and nothing is written.
     """
     buffer = serialize_table(import_table(table), prune_dictionaries, lambda size: create_buffer(client, size))
-    return client.publish(key, buffer, **options)
+    return publish_buffer(client, key, buffer, options)
 
 
 @overload
-def get_table(client: Client, key: Key, **options: Unpack[ReadOptions]) -> pa.Table: ...
+def get_table(client: Reader, key: Key, **options: Unpack[ReadOptions]) -> pa.Table: ...
 @overload
-def get_table(client: asyncio.Client, key: Key, **options: Unpack[ReadOptions]) -> Coroutine[Any, Any, pa.Table]: ...
-def get_table(client: Client | asyncio.Client, key: Key, **options: Unpack[ReadOptions]) -> object:
+def get_table(client: AsyncReader, key: Key, **options: Unpack[ReadOptions]) -> Coroutine[Any, Any, pa.Table]: ...
+def get_table(client: Any, key: Key, **options: Unpack[ReadOptions]) -> object:
     """Return the table that put_table stored, without copying it. options are those of Client.get."""
     return load_result(load_table, client.get(key, **options))
 

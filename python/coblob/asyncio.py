@@ -20,14 +20,26 @@ from coblob._native import CallFactory, CompletionQueue
 
 if TYPE_CHECKING:
     from collections.abc import Callable, Generator, Iterable, Mapping
+    from datetime import timedelta
 
     from typing_extensions import Self, Unpack
 
-    from coblob import BlobInfo, Buffer, ListEntry, SubscriptionEvent, View
+    from coblob import BlobInfo, Buffer, DatasetEntry, ListEntry, PinInfo, SubscriptionEvent, View
     from coblob._native import PreparedCall
-    from coblob._options import DeleteOptions, Key, KeyType, PutOptions, Seconds, Value
+    from coblob._options import (
+        CommitOptions,
+        DatasetOptions,
+        DeleteOptions,
+        Key,
+        KeyType,
+        PinOptions,
+        PutOptions,
+        Seconds,
+        SnapshotOptions,
+        Value,
+    )
 
-__all__ = ["Client", "Subscription", "connect"]
+__all__ = ["Client", "Dataset", "DatasetSnapshot", "Subscription", "Transaction", "connect"]
 
 _Result = TypeVar("_Result")
 
@@ -211,6 +223,87 @@ class _SubscribeCoroutine(Coroutine[Any, Any, Subscription]):
         await self._subscription.close()
 
 
+class DatasetSnapshot:
+    """A coblob.DatasetSnapshot whose reads are coroutines."""
+
+    def __init__(self, blocking_snapshot: coblob.DatasetSnapshot) -> None:
+        self.blocking_snapshot = blocking_snapshot
+        self.generation = blocking_snapshot.generation
+
+    async def get(self, key: Key, *, timeout: Seconds = None) -> View:
+        view = self.blocking_snapshot._get_cached(key)
+        if view is None:
+            return await _run_call(self.blocking_snapshot._prepare_get(key, timeout))
+        return view
+
+    async def get_many(self, keys: Iterable[Key], *, timeout: Seconds = None) -> builtins.list[View | None]:
+        return await _run_call(self.blocking_snapshot._prepare_get_many(keys, timeout))
+
+    def list(self, prefix: Key = "") -> builtins.list[DatasetEntry]:
+        return self.blocking_snapshot.list(prefix)
+
+
+class Transaction:
+    """A coblob.Transaction for async with. Only upload_values and commit wait, so only they are coroutines."""
+
+    def __init__(self, blocking_transaction: coblob.Transaction) -> None:
+        self._transaction = blocking_transaction
+        self.put = blocking_transaction.put
+        self.create_buffer = blocking_transaction.create_buffer
+        self.publish = blocking_transaction.publish
+        self.delete = blocking_transaction.delete
+        self.clear = blocking_transaction.clear
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, exception_type: object, *exception: object) -> None:
+        if exception_type is None and not self._transaction._has_started_commit:
+            await self.commit()
+
+    @property
+    def generation(self) -> int | None:
+        return self._transaction.generation
+
+    async def upload_values(self, *, timeout: Seconds = None) -> None:
+        await _run_call(self._transaction._prepare_upload_values(timeout=timeout))
+
+    async def commit(self, **options: Unpack[CommitOptions]) -> int:
+        return await _run_call(self._transaction._prepare_commit(**options))
+
+
+class Dataset:
+    """A coblob.Dataset whose methods are coroutines, except for begin_transaction."""
+
+    def __init__(self, blocking_dataset: coblob.Dataset) -> None:
+        self.blocking_dataset = blocking_dataset
+        self.name = blocking_dataset.name
+
+    def begin_transaction(self, **options: Unpack[CommitOptions]) -> Transaction:
+        return Transaction(self.blocking_dataset.begin_transaction(**options))
+
+    async def get_snapshot(self, pin: Key | None = None, **options: Unpack[SnapshotOptions]) -> DatasetSnapshot:
+        return DatasetSnapshot(await _run_call(self.blocking_dataset._prepare_get_snapshot(pin, **options)))
+
+    async def wait_for_change(self, generation: int = 0, timeout: Seconds = None) -> DatasetSnapshot:
+        return DatasetSnapshot(await _run_call(self.blocking_dataset._prepare_wait_for_change(generation, timeout)))
+
+    async def pin_snapshot(self, pin: Key, ttl: float | timedelta, **options: Unpack[PinOptions]) -> DatasetSnapshot:
+        return DatasetSnapshot(await _run_call(self.blocking_dataset._prepare_pin_snapshot(pin, ttl, **options)))
+
+    async def renew_pin(self, pin: Key, ttl: float | timedelta, *, timeout: Seconds = None) -> None:
+        await _run_call(self.blocking_dataset._prepare_renew_pin(pin, ttl, timeout=timeout))
+
+    async def delete_pin(self, pin: Key, *, timeout: Seconds = None) -> None:
+        await _run_call(self.blocking_dataset._prepare_delete_pin(pin, timeout=timeout))
+
+    async def list_pins(self, *, timeout: Seconds = None) -> list[PinInfo]:
+        return await _run_call(self.blocking_dataset._prepare_list_pins(timeout=timeout))
+
+    async def collect_garbage(self, *, timeout: Seconds = None) -> int:
+        return await _run_call(self.blocking_dataset._prepare_collect_garbage(timeout=timeout))
+
+
 class Client:
     """A connection to the daemon of this node. Each method has the contract of that of coblob.Client."""
 
@@ -290,6 +383,12 @@ class Client:
             return Subscription(await _run_call(call))
         finally:
             call.discard_result()  # The traceback of a cancellation would keep the subscription open.
+
+    async def open_dataset(self, name: Key, **options: Unpack[DatasetOptions]) -> Dataset:
+        dataset = self.blocking_client._create_dataset(name, **options)
+        if options.get("subscribe"):
+            await _run_call(dataset._prepare_subscribe())
+        return Dataset(dataset)
 
     async def stat(self, key: Key, *, timeout: Seconds = None) -> BlobInfo:
         return await _run_call(self._calls.stat(key, timeout))

@@ -23,7 +23,10 @@ class NotFoundError(Error, KeyError):
 
 
 class VersionMismatchError(Error):
-    """The if_version or if_absent condition failed. version is the current version, or 0 if the key is absent."""
+    """The if_version or if_absent condition failed. version is the current version, or 0 if the key is absent.
+
+    For a dataset, if_generation failed or the pin exists, and version is the current or the pinned generation.
+    """
 
     status = "version_mismatch"
 
@@ -74,6 +77,12 @@ class DataLostError(Error):
     """No complete replica of the key's shard is left."""
 
     status = "data_lost"
+
+
+class SnapshotExpiredError(Error):
+    """The generation of a dataset is neither retained nor pinned any more."""
+
+    status = "snapshot_expired"
 
 
 ERROR_TYPES = {error_type.status: error_type for error_type in Error.__subclasses__()}

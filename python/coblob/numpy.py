@@ -1,6 +1,7 @@
 """NumPy arrays as blobs: one array as a .npy file, or a set of named arrays as a safetensors file.
 
 With a coblob.asyncio.Client, the functions that take a client return coroutines.
+The put functions also take a Transaction, and the get functions a DatasetSnapshot.
 """
 
 from __future__ import annotations
@@ -13,7 +14,14 @@ from typing import TYPE_CHECKING, Any, TypeVar, overload
 import numpy as np
 
 from coblob import _npy
-from coblob._formats import create_buffer, describe_value, is_instance_of, load_result, make_absent_view_error
+from coblob._formats import (
+    create_buffer,
+    describe_value,
+    is_instance_of,
+    load_result,
+    make_absent_view_error,
+    publish_buffer,
+)
 from coblob._safetensors import ArraySet, FileLayout
 from coblob.errors import InvalidArgumentError
 
@@ -23,8 +31,8 @@ if TYPE_CHECKING:
     from numpy.typing import ArrayLike, NDArray
     from typing_extensions import Unpack
 
-    from coblob import Buffer, Client, View, asyncio
-    from coblob._options import Key, Publisher, PutOptions, ReadOptions
+    from coblob import Buffer, View
+    from coblob._options import AsyncReader, Key, Publisher, PutOptions, Reader, ReadOptions
 
 __all__ = ["ArraySet", "get_array", "get_arrays", "load_array", "load_arrays", "put_array", "put_arrays"]
 
@@ -41,16 +49,14 @@ def put_array(client: Publisher[_Version], key: Key, array: ArrayLike, **options
     file = memoryview(buffer)
     file[: len(header)] = header
     np.ndarray(array.shape, array.dtype, file, len(header), None, "F" if array.flags.fnc else "C")[...] = array
-    return client.publish(key, buffer, **options)
+    return publish_buffer(client, key, buffer, options)
 
 
 @overload
-def get_array(client: Client, key: Key, **options: Unpack[ReadOptions]) -> NDArray[Any]: ...
+def get_array(client: Reader, key: Key, **options: Unpack[ReadOptions]) -> NDArray[Any]: ...
 @overload
-def get_array(
-    client: asyncio.Client, key: Key, **options: Unpack[ReadOptions]
-) -> Coroutine[Any, Any, NDArray[Any]]: ...
-def get_array(client: Client | asyncio.Client, key: Key, **options: Unpack[ReadOptions]) -> object:
+def get_array(client: AsyncReader, key: Key, **options: Unpack[ReadOptions]) -> Coroutine[Any, Any, NDArray[Any]]: ...
+def get_array(client: Any, key: Key, **options: Unpack[ReadOptions]) -> object:
     """Return the read-only array that put_array stored, without copying it. options are those of Client.get."""
     return load_result(load_array, client.get(key, **options))
 
@@ -89,14 +95,14 @@ def put_arrays(
     layout = FileLayout({name: _convert_array(array, name) for name, array in arrays.items()}, metadata)
     buffer = create_buffer(client, layout.file_size)
     layout.write_file(memoryview(buffer))
-    return client.publish(key, buffer, **options)
+    return publish_buffer(client, key, buffer, options)
 
 
 @overload
-def get_arrays(client: Client, key: Key, **options: Unpack[ReadOptions]) -> ArraySet: ...
+def get_arrays(client: Reader, key: Key, **options: Unpack[ReadOptions]) -> ArraySet: ...
 @overload
-def get_arrays(client: asyncio.Client, key: Key, **options: Unpack[ReadOptions]) -> Coroutine[Any, Any, ArraySet]: ...
-def get_arrays(client: Client | asyncio.Client, key: Key, **options: Unpack[ReadOptions]) -> object:
+def get_arrays(client: AsyncReader, key: Key, **options: Unpack[ReadOptions]) -> Coroutine[Any, Any, ArraySet]: ...
+def get_arrays(client: Any, key: Key, **options: Unpack[ReadOptions]) -> object:
     """Return the arrays of one put_arrays, without copying them. options are those of Client.get."""
     return load_result(load_arrays, client.get(key, **options))
 

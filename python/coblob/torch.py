@@ -2,6 +2,7 @@
 
 PyTorch has no read-only tensors, so each result is a private copy in CPU memory. With a coblob.asyncio.Client, the
 functions that take a client return coroutines.
+They also take a DatasetSnapshot.
 """
 
 from __future__ import annotations
@@ -22,8 +23,8 @@ if TYPE_CHECKING:
 
     from typing_extensions import Unpack
 
-    from coblob import Client, View, asyncio
-    from coblob._options import Key, ReadOptions
+    from coblob import View
+    from coblob._options import AsyncReader, Key, Reader, ReadOptions
 
 __all__ = ["get_tensor", "get_tensors", "load_tensor", "load_tensors"]
 
@@ -32,12 +33,12 @@ _MIN_HUGE_PAGE_ALLOCATION_SIZE = 4 << 20
 
 
 @overload
-def get_tensors(client: Client, key: Key, **options: Unpack[ReadOptions]) -> dict[str, torch.Tensor]: ...
+def get_tensors(client: Reader, key: Key, **options: Unpack[ReadOptions]) -> dict[str, torch.Tensor]: ...
 @overload
 def get_tensors(
-    client: asyncio.Client, key: Key, **options: Unpack[ReadOptions]
+    client: AsyncReader, key: Key, **options: Unpack[ReadOptions]
 ) -> Coroutine[Any, Any, dict[str, torch.Tensor]]: ...
-def get_tensors(client: Client | asyncio.Client, key: Key, **options: Unpack[ReadOptions]) -> object:
+def get_tensors(client: Any, key: Key, **options: Unpack[ReadOptions]) -> object:
     """Return writable copies of the arrays of one put_arrays, by name. options are those of Client.get."""
     return load_result(load_tensors, client.get(key, **options))
 
@@ -56,12 +57,10 @@ def load_tensors(view: View) -> dict[str, torch.Tensor]:
 
 
 @overload
-def get_tensor(client: Client, key: Key, **options: Unpack[ReadOptions]) -> torch.Tensor: ...
+def get_tensor(client: Reader, key: Key, **options: Unpack[ReadOptions]) -> torch.Tensor: ...
 @overload
-def get_tensor(
-    client: asyncio.Client, key: Key, **options: Unpack[ReadOptions]
-) -> Coroutine[Any, Any, torch.Tensor]: ...
-def get_tensor(client: Client | asyncio.Client, key: Key, **options: Unpack[ReadOptions]) -> object:
+def get_tensor(client: AsyncReader, key: Key, **options: Unpack[ReadOptions]) -> Coroutine[Any, Any, torch.Tensor]: ...
+def get_tensor(client: Any, key: Key, **options: Unpack[ReadOptions]) -> object:
     """Return a writable copy of the array that put_array stored. options are those of Client.get."""
     return load_result(load_tensor, client.get(key, **options))
 

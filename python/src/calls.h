@@ -12,6 +12,7 @@ class CallFactory {
 
   const Client& get_client() const { return client_->client; }
   const BoundClient& get_bound_client() const { return *client_; }
+  nb::handle get_client_object() const { return owner_; }
 
  private:
   nb::object owner_;
@@ -41,6 +42,7 @@ void bind_call_scheduling(nb::module_& module);
 // Binds the calls that are not writes. Those that have no other implementation also become blocking methods of Client.
 void bind_calls(nb::class_<CallFactory>& factory_class, nb::class_<BoundClient>& client_class);
 void bind_closing(nb::module_& module, nb::class_<BoundClient>& client_class, nb::class_<CallFactory>& factory_class);
+void bind_datasets(nb::module_& module, nb::class_<BoundClient>& client_class);
 void bind_subscriptions(nb::module_& module, nb::class_<BoundClient>& client_class,
                         nb::class_<CallFactory>& factory_class);
 void bind_writes(nb::module_& module, nb::class_<BoundClient>& client_class, nb::class_<CallFactory>& factory_class);

@@ -55,6 +55,7 @@ void bind_module(nb::module_& module) {
   bind_closing(module, client_class, factory_class);
   bind_subscriptions(module, client_class, factory_class);
   bind_writes(module, client_class, factory_class);
+  bind_datasets(module, client_class);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "bindings.h"
 #include "blocking.h"
+#include "get_dispatch.h"
 #include "results.h"
 
 namespace coblob::python {
@@ -24,25 +25,9 @@ nb::object get_with_options(const BoundClient& self, nb::handle key_object, bool
   return steal_or_throw(read_view(self.client, key_object, {linearizable, min_version, convert_duration(timeout)}));
 }
 
-PyObject* get_with_options_method = nullptr;
-
-// Client.get. The form get(key) bypasses nanobind's argument dispatch (journal/python-bindings.md).
-PyObject* dispatch_get(PyObject* self, PyObject* const* arguments, Py_ssize_t argument_count, PyObject* keyword_names) {
-  if (argument_count != 1 || keyword_names != nullptr || !nb::inst_ready(self)) {
-    const nb::object method = nb::steal(PyMethod_New(get_with_options_method, self));
-    return method ? PyObject_Vectorcall(method.ptr(), arguments, argument_count, keyword_names) : nullptr;
-  }
-  try {
-    static constexpr ReadOptions kDefaultOptions;
-    return read_view(nb::inst_ptr<BoundClient>(self)->client, arguments[0], kDefaultOptions);
-  } catch (nb::python_error& error) {
-    error.restore();
-    return nullptr;
-  } catch (const std::bad_alloc&) {
-    return PyErr_NoMemory();
-  } catch (const std::exception& error) {
-    return PyErr_Format(PyExc_RuntimeError, "%s", error.what());
-  }
+PyObject* read_with_defaults(const BoundClient& self, nb::handle key_object) {
+  static constexpr ReadOptions kDefaultOptions;
+  return read_view(self.client, key_object, kDefaultOptions);
 }
 
 nb::tuple copy_value(const BoundClient& self, nb::handle key_object, nb::handle destination_object, bool linearizable,
@@ -88,16 +73,12 @@ nb::object get_blob_info(const BoundClient& self, nb::handle key_object, const S
 }  // namespace
 
 void bind_reads(nb::class_<BoundClient>& client_class) {
-  get_with_options_method = nb::cpp_function(get_with_options, nb::name("get"), nb::is_method(), "key"_a, nb::kw_only(),
-                                             "linearizable"_a = false, "min_version"_a = 0, "timeout"_a = nb::none())
-                                .release()
-                                .ptr();
-  static PyMethodDef get_definition = {"get", reinterpret_cast<PyCFunction>(reinterpret_cast<void (*)()>(dispatch_get)),
-                                       METH_FASTCALL | METH_KEYWORDS,
-                                       "get($self, /, key, *, linearizable=False, min_version=0, timeout=None)\n--\n\n"
-                                       "Return a View of the value without copying it, or raise NotFoundError."};
-  client_class.attr("get") =
-      steal_or_throw(PyDescr_NewMethod(reinterpret_cast<PyTypeObject*>(client_class.ptr()), &get_definition));
+  GetDispatch<BoundClient, read_with_defaults>::bind_get(
+      client_class,
+      nb::cpp_function(get_with_options, nb::name("get"), nb::is_method(), "key"_a, nb::kw_only(),
+                       "linearizable"_a = false, "min_version"_a = 0, "timeout"_a = nb::none()),
+      "get($self, /, key, *, linearizable=False, min_version=0, timeout=None)\n--\n\n"
+      "Return a View of the value without copying it, or raise NotFoundError.");
 
   client_class
       .def("get_into", copy_value, "key"_a, "destination"_a, nb::kw_only(), "linearizable"_a = false,

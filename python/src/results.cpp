@@ -10,6 +10,8 @@ namespace {
 PyTypeObject* blob_info_type = nullptr;
 PyTypeObject* list_entry_type = nullptr;
 PyTypeObject* event_type = nullptr;
+PyTypeObject* dataset_entry_type = nullptr;
+PyTypeObject* pin_info_type = nullptr;
 
 PyTypeObject* bind_record_type(nb::module_& module, const char* name, PyStructSequence_Desc& description) {
   PyTypeObject* type = PyStructSequence_NewType(&description);
@@ -44,6 +46,13 @@ void bind_record_types(nb::module_& module) {
       {"key"}, {"version"}, {"is_deleted"}, {"is_gap", "Events may be missing here, so list the prefix again."}, {}};
   static PyStructSequence_Desc event = {"coblob.SubscriptionEvent", "One event of a Subscription.", event_fields, 4};
   event_type = bind_record_type(module, "SubscriptionEvent", event);
+  static PyStructSequence_Field entry_fields[] = {{"key"}, {"size"}, {}};
+  static PyStructSequence_Desc entry = {"coblob.DatasetEntry", "One result of DatasetSnapshot.list.", entry_fields, 2};
+  dataset_entry_type = bind_record_type(module, "DatasetEntry", entry);
+  static PyStructSequence_Field pin_fields[] = {
+      {"name"}, {"generation"}, {"ttl", "The remaining time to live in seconds."}, {}};
+  static PyStructSequence_Desc pin = {"coblob.PinInfo", "One result of Dataset.list_pins.", pin_fields, 3};
+  pin_info_type = bind_record_type(module, "PinInfo", pin);
 }
 
 nb::object convert_view(View&& view) { return steal_or_throw(wrap_view(std::move(view))); }
@@ -70,6 +79,15 @@ nb::object convert_blob_info(const BlobInfo& info) {
 nb::object convert_listed_key(const ListedKey& listed, bool is_text_key) {
   return create_record(list_entry_type, decode_key(listed.key, is_text_key), nb::int_(listed.version),
                        nb::int_(listed.size), convert_ttl(listed.time_to_live));
+}
+
+nb::object convert_dataset_entry(const DatasetEntry& entry, bool is_text_key) {
+  return create_record(dataset_entry_type, decode_key(entry.key, is_text_key), nb::int_(entry.size));
+}
+
+nb::object convert_pin_info(const PinInfo& pin) {
+  return create_record(pin_info_type, decode_key(pin.name, /*is_text=*/true), nb::int_(pin.generation),
+                       convert_ttl(pin.ttl));
 }
 
 nb::object convert_admin_reply(const std::string& reply) { return nb::module_::import_("json").attr("loads")(reply); }

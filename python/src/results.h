@@ -3,6 +3,7 @@
 
 #include "arguments.h"
 #include "base/operations.h"
+#include "coblob/dataset.h"
 
 namespace coblob::python {
 
@@ -14,6 +15,8 @@ nb::list convert_views(std::vector<Result<View>> results, const KeyList& keys);
 nb::object convert_event(const SubscriptionEvent& event, bool is_text_key);
 nb::object convert_blob_info(const BlobInfo& info);
 nb::object convert_listed_key(const ListedKey& listed, bool is_text_key);
+nb::object convert_dataset_entry(const DatasetEntry& entry, bool is_text_key);
+nb::object convert_pin_info(const PinInfo& pin);
 nb::object convert_admin_reply(const std::string& reply);
 
 }  // namespace coblob::python
