@@ -11,10 +11,11 @@ target_link_libraries(coblob_archive PUBLIC coblob_platform LibArchive::LibArchi
 
 add_executable(coblob_cli
   admin_commands.cpp blob_commands.cpp blob_uploader.cpp dev_command.cpp export_command.cpp file_io.cpp host_list.cpp
-  import_command.cpp init_command.cpp main.cpp options.cpp progress_meter.cpp status_format.cpp usage_command.cpp)
+  import_command.cpp init_command.cpp main.cpp options.cpp progress_meter.cpp status_format.cpp usage_command.cpp
+  dataset_archive.cpp dataset_commands.cpp)
 set_target_properties(coblob_cli PROPERTIES OUTPUT_NAME coblob)
 target_compile_definitions(coblob_cli PRIVATE COBLOB_VERSION="${PROJECT_VERSION}")
 target_compile_options(coblob_cli PRIVATE -O1)  # The hot paths are in libraries, and CLI11 compiles slowly.
 target_link_libraries(coblob_cli PRIVATE
   coblob_archive coblob_bench coblob_cluster coblob_config coblob absl::strings absl::time CLI11::CLI11 fmt::fmt
-  nlohmann_json::nlohmann_json)
+  coblob_dataset_format nlohmann_json::nlohmann_json)

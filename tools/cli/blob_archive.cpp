@@ -20,7 +20,7 @@ constexpr const char* kRepackCommand =
     "(echo coblob/header.tsv; for d in coblob/*/; do ls -U ${d}index.tsv ${d}[0-9]*; done; echo coblob/end.tsv) | "
     "tar -cf ordered.tar -T -";
 constexpr std::string_view kFormatLine = "format\t1\n";
-constexpr uint64_t kMaxMetadataSize = 8 << 20;  // An escaped key has at most 4 KiB.
+constexpr uint64_t kMaxMetadataSize = 8 << 20;  // An escaped key has at most 4 KiB, and the name of a dataset 2 KiB.
 constexpr uint64_t kTarBlockSize = 512;
 
 class ChecksumError : public ArchiveError {
@@ -53,7 +53,8 @@ IndexEntry parse_index_line(absl::string_view line) {
   const std::vector<absl::string_view> fields = absl::StrSplit(line, '\t');
   IndexEntry entry;
   int64_t ttl = 0;
-  if (fields.size() != 4 || !absl::SimpleHexAtoi(fields[0], &entry.checksum) ||
+  const bool has_dataset = fields.size() == 5 && absl::CUnescape(fields[4], &entry.dataset) && !entry.dataset.empty();
+  if ((fields.size() != 4 && !has_dataset) || !absl::SimpleHexAtoi(fields[0], &entry.checksum) ||
       !absl::SimpleAtoi(fields[1], &entry.size) || entry.size > kMaxValueSize || !absl::SimpleAtoi(fields[2], &ttl) ||
       ttl < 0 || !absl::CUnescape(fields[3], &entry.key)) {
     throw ArchiveError(fmt::format("the index line \"{:.200}\" is malformed", absl::CHexEscape(line)));
@@ -84,18 +85,18 @@ ArchiveWriter::ArchiveWriter(std::function<void(std::string_view)> write_bytes, 
                                           absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::Now(), absl::UTCTimeZone())));
 }
 
-void ArchiveWriter::write_batch(std::span<const IndexEntry> entries, std::span<const View> values) {
+void ArchiveWriter::write_batch(std::span<const IndexEntry> entries, std::span<const std::string_view> values) {
   if (entries.empty()) return;
   std::string index;
   for (const IndexEntry& entry : entries) {
-    fmt::format_to(std::back_inserter(index), "{:016x}\t{}\t{}\t{}\n", entry.checksum, entry.size, entry.ttl.count(),
+    fmt::format_to(std::back_inserter(index), "{:016x}\t{}\t{}\t{}", entry.checksum, entry.size, entry.ttl.count(),
                    absl::CHexEscape(entry.key));
+    index += entry.dataset.empty() ? "\n" : fmt::format("\t{}\n", absl::CHexEscape(entry.dataset));
   }
   const std::string directory = make_batch_directory(++batch_count_);
   write_metadata(directory + "index.tsv", index);
   for (size_t entry_index = 0; entry_index < entries.size(); ++entry_index) {
-    tar_.write_member(make_member_name(directory, entry_index + 1, entries[entry_index].key),
-                      values[entry_index].get_text());
+    tar_.write_member(make_member_name(directory, entry_index + 1, entries[entry_index].key), values[entry_index]);
     totals_.add_blob(entries[entry_index].size);
   }
 }

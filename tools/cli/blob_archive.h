@@ -16,6 +16,7 @@ struct IndexEntry {
   std::chrono::nanoseconds ttl{};  // Counts from the start of the export. Zero means unlimited.
   uint64_t size = 0;
   uint64_t checksum = 0;
+  std::string dataset;  // Empty for a plain blob. See dataset_archive.h.
 };
 
 uint64_t compute_checksum(std::string_view value);
@@ -28,7 +29,7 @@ class ArchiveWriter {
   ArchiveWriter(std::function<void(std::string_view)> write_bytes, const std::string& prefix);
 
   // values[i] belongs to entries[i].
-  void write_batch(std::span<const IndexEntry> entries, std::span<const View> values);
+  void write_batch(std::span<const IndexEntry> entries, std::span<const std::string_view> values);
   void finish_archive();
   const BlobTotals& get_totals() const { return totals_; }
 

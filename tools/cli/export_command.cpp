@@ -3,10 +3,12 @@
 
 #include "cli/blob_archive.h"
 #include "cli/commands.h"
+#include "cli/dataset_archive.h"
 #include "cli/listing.h"
 #include "cli/options.h"
 #include "cli/output_file.h"
 #include "cli/progress_meter.h"
+#include "dataset_format/keys.h"
 
 namespace coblob::cli {
 namespace {
@@ -88,9 +90,13 @@ class ExportPipeline {
     if (listing_.size() == ArchiveWriter::kMaxBatchLength || listing_size_ >= kMaxBatchSize) start_batch();
   }
 
-  void finish_batches() {
+  void write_all_batches() {
     start_batch();
     while (!pending_batches_.empty()) write_oldest_batch();
+  }
+
+  void finish_batches() {
+    write_all_batches();
     if (absent_count_ == 0) return;
     progress_.print_warning(
         fmt::format("the archive lacks {} keys that vanished during the export; repeat it if other blobs refer to them",
@@ -113,7 +119,9 @@ class ExportPipeline {
     const ExportBatch batch = pending_batches_.front().second.get();
     pending_size_ -= pending_batches_.front().first;
     pending_batches_.pop_front();
-    archive_.write_batch(batch.entries, batch.views);
+    std::vector<std::string_view> values;
+    for (const View& view : batch.views) values.push_back(view.get_text());
+    archive_.write_batch(batch.entries, values);
     for (const std::string& key : batch.absent_keys) {
       if (++absent_count_ > kMaxPrintedKeyCount) continue;
       progress_.print_warning(
@@ -139,7 +147,19 @@ void export_blobs(const Client& client, const ExportArguments& arguments) {
   ArchiveWriter archive(std::bind_front(&OutputFile::write_bytes, &output), arguments.prefix);
   ProgressMeter progress("Exported", arguments.is_quiet);
   ExportPipeline pipeline(client, archive, progress, start_time);
-  visit_keys(client, arguments.prefix, std::bind_front(&ExportPipeline::add_blob, &pipeline), start_time);
+  std::string last_dataset_name;
+  bool is_last_dataset_exported = false;
+  const auto export_key = [&](ListEntry& entry) {
+    const std::optional<std::string_view> name = dataset::find_dataset_name(entry.key);
+    if (name && name != last_dataset_name) {
+      last_dataset_name = *name;
+      pipeline.write_all_batches();
+      is_last_dataset_exported = dataset::DatasetKeys(*name).get_prefix().starts_with(arguments.prefix) &&
+                                 export_dataset(client, last_dataset_name, archive, progress);
+    }
+    if (!name || !is_last_dataset_exported) pipeline.add_blob(entry);
+  };
+  visit_keys(client, arguments.prefix, export_key, start_time);
   pipeline.finish_batches();
   // A scheduled export after the loss of all blobs must not replace the last backup.
   if (archive.get_totals().blob_count == 0 && output.has_previous_contents()) {

@@ -8,6 +8,7 @@
 #include "cli/blob_archive.h"
 #include "cli/blob_uploader.h"
 #include "cli/commands.h"
+#include "cli/dataset_archive.h"
 #include "cli/options.h"
 #include "cli/progress_meter.h"
 #include "platform/file_descriptor.h"
@@ -79,8 +80,16 @@ ImportBatch read_batch(ArchiveReader& archive) {
   return batch;
 }
 
+BlobUploader::Report add_reports(BlobUploader::Report blobs, const BlobUploader::Report& datasets) {
+  blobs.stored = {blobs.stored.blob_count + datasets.stored.blob_count, blobs.stored.size + datasets.stored.size};
+  blobs.kept_count += datasets.kept_count;
+  if (blobs.conflict_count == 0) blobs.first_conflict_key = datasets.first_conflict_key;
+  blobs.conflict_count += datasets.conflict_count;
+  return blobs;
+}
+
 // Another thread reads ahead. Writes that start in bursts share system calls, here and in the daemons.
-void store_archive(const ArchiveInput& input, BlobUploader& uploader, bool is_quiet) {
+void store_archive(const ArchiveInput& input, BlobUploader& uploader, DatasetImporter& datasets, bool is_quiet) {
   ProgressMeter progress("Imported", is_quiet);
   ArchiveReader archive(input.file.get());
   // A clock behind that of the export extends no time to live.
@@ -93,12 +102,17 @@ void store_archive(const ArchiveInput& input, BlobUploader& uploader, bool is_qu
     progress.report_progress(archive.get_totals(), input.get_fraction(archive));
     if (!batch.is_last) next_batch = std::async(std::launch::async, read_batch, std::ref(archive));
     for (auto& [entry, value] : batch.blobs) {
+      if (!entry.dataset.empty()) {
+        datasets.add_record(entry, value);
+        continue;
+      }
       if (entry.ttl.count() != 0 && !archive.get_export_time()) ++restarted_ttl_count;
       uploader.start_write(std::move(entry), std::move(value), ttl_start_time);
     }
     if (batch.error) std::rethrow_exception(batch.error);
   }
-  const BlobUploader::Report report = uploader.finish_writes();
+  datasets.check_completeness();
+  const BlobUploader::Report report = add_reports(uploader.finish_writes(), datasets.get_report());
   std::ignore = check_outcome(report.first_failure);
   if (restarted_ttl_count > 0) {
     progress.print_warning(
@@ -121,9 +135,11 @@ void import_blobs(const ConnectionOptions& connection, const ImportArguments& ar
   const ArchiveInput input = open_archive_input(arguments.input_path);
   std::optional<BlobUploader> uploader;
   if (!arguments.is_check_only) uploader.emplace(connection, arguments.policy);
+  DatasetImporter datasets(connection, arguments.policy);
   const auto describe_effect = [&]() -> std::string {
     if (!uploader) return "";
-    return fmt::format("; {} blobs were stored", uploader->finish_writes().stored.blob_count);
+    return fmt::format("; {} blobs were stored",
+                       add_reports(uploader->finish_writes(), datasets.get_report()).stored.blob_count);
   };
   try {
     if (!uploader) return verify_archive(input, arguments.is_quiet);
@@ -131,7 +147,7 @@ void import_blobs(const ConnectionOptions& connection, const ImportArguments& ar
       verify_archive(input, arguments.is_quiet);
       check_system_call(lseek(input.file.get(), 0, SEEK_SET), "cannot rewind " + input.name);
     }
-    store_archive(input, *uploader, arguments.is_quiet);
+    store_archive(input, *uploader, datasets, arguments.is_quiet);
   } catch (const ArchiveError& error) {
     throw std::runtime_error(fmt::format("{}: {}{}", input.name, error.what(), describe_effect()));
   } catch (const StatusError& error) {

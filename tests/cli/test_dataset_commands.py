@@ -1,0 +1,160 @@
+import io
+import re
+import subprocess
+import tarfile
+import threading
+import uuid
+
+import pytest
+
+import coblob
+from support.commands import BINARY_DIRECTORY, PREVIOUS_BINARY_DIRECTORY, require_previous_release, run_command
+
+
+@pytest.fixture
+def client(shared_cluster):
+    with coblob.connect(shared_cluster.get_socket(1)) as client:
+        yield client
+
+
+@pytest.fixture
+def prefix(client):
+    prefix = f"test/{uuid.uuid4().hex}/"
+    yield prefix
+    client.delete_prefix(prefix)
+
+
+@pytest.fixture
+def run_cli(shared_cluster):
+    def run_cli(*arguments, exit_code=0, **options):
+        result = shared_cluster.run_cli(0, *arguments, check=False, **options)
+        assert result.returncode == exit_code, result.stderr
+        return result.stdout if exit_code == 0 else result.stderr
+
+    return run_cli
+
+
+def commit_values(dataset, values):
+    with dataset.begin_transaction() as transaction:
+        for key, value in values.items():
+            transaction.put(key, value)
+
+
+def read_contents(dataset):
+    snapshot = dataset.get_snapshot()
+    return snapshot.generation, {entry.key: bytes(snapshot.get(entry.key)) for entry in snapshot.list()}
+
+
+def test_commands(run_cli, prefix, tmp_path):
+    name = prefix + "market"
+    (tmp_path / "eur").write_bytes(b"0.021")
+    options = ["--put", "usd", "-", "--put", "eur", tmp_path / "eur", "--retained-generation-count=1"]
+    assert run_cli("dataset", "commit", name, *options, input=b"0.04") == b"1\n"
+    assert run_cli("dataset", "pin", name, "run", "--ttl=1m") == b"1\n"
+    assert b"exists" in run_cli("dataset", "pin", name, "run", "--ttl=1m", exit_code=12)
+    run_cli("dataset", "pin", name, "run", "--ttl=1h", "--renew")
+    assert b"has generation 1" in run_cli("dataset", "commit", name, "--if-generation=0", exit_code=12)
+    assert run_cli("dataset", "commit", name, "--delete=eur", "--if-generation=1") == b"2\n"
+
+    assert run_cli("dataset", "list", prefix).decode() == f"2\t1\t4\t1\t{name}\n"
+    generation, pin, entry = run_cli("dataset", "show", name).decode().splitlines()
+    assert (generation, entry) == ("generation\t2", "entry\t4\tusd")
+    assert re.fullmatch("pin\t1\t3[56]\\d\\ds\trun", pin)
+    assert run_cli("dataset", "gc", name) == b"0\n"
+    assert run_cli("dataset", "get", name, "eur", "--pin=run") == b"0.021"
+    assert b"absent in generation 2" in run_cli("dataset", "get", name, "eur", exit_code=11)
+    run_cli("dataset", "unpin", name, "run")
+    assert run_cli("dataset", "gc", name) == b"1\n"
+    assert b"snapshot_expired" in run_cli("dataset", "get", name, "eur", "--generation=1", exit_code=21)
+    assert b"does not exist" in run_cli("dataset", "pin", name + "s", "run", "--ttl=1m", exit_code=11)
+    assert b"is empty" in run_cli("dataset", "get", name, "usd", "--pin", "", exit_code=2)
+
+
+def test_export_under_a_publisher_holds_one_generation(run_cli, client, prefix):
+    market = client.open_dataset(prefix + "market", retained_generation_count=1, collection_interval=0.01)
+    keys = [f"curve/{index}" for index in range(20)]
+    stop = threading.Event()
+
+    def publish_ticks():
+        while not stop.is_set():
+            commit_values(market, dict.fromkeys(keys, uuid.uuid4().bytes))
+
+    commit_values(market, dict.fromkeys(keys, b""))
+    publisher = threading.Thread(target=publish_ticks)
+    publisher.start()
+    try:
+        archives = [run_cli("export", prefix, "-o", "-") for _ in range(10)]
+    finally:
+        stop.set()
+        publisher.join()
+    assert market.list_pins() == []
+    client.flush()
+    for archive in archives:
+        client.delete_prefix(prefix)
+        run_cli("import", "-", input=archive)
+        generation, contents = read_contents(market)
+        assert (generation, contents.keys(), len(set(contents.values()))) == (1, set(keys), 1)
+
+
+def test_blocked_export_keeps_its_generation(shared_cluster, run_cli, client, prefix):
+    """The values take two batches of the export, and two uploads of the import."""
+    tables = client.open_dataset(prefix + "tables", retained_generation_count=1)
+    values = {str(index): bytes([index]) * (17 << 20) for index in range(3)}
+    commit_values(tables, values)
+    command = [BINARY_DIRECTORY / "coblob", "export", "-q", prefix, "-o", "-"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, env=shared_cluster.make_environment(0)) as export:
+        archive = export.stdout.read(1 << 20)
+        commit_values(tables, dict.fromkeys(values, b"new"))
+        assert tables.collect_garbage() == 0
+        archive += export.stdout.read()
+    assert export.returncode == 0
+    assert tables.collect_garbage() == 3
+
+    assert b"truncated" in run_cli("import", "--overwrite", "-", input=archive[: 45 << 20], exit_code=1)
+    assert read_contents(tables) == (2, dict.fromkeys(values, b"new"))
+    tables.collect_garbage()
+    run_cli("import", "--overwrite", "-", input=archive)
+    assert read_contents(tables) == (3, values)
+
+
+def test_import_policies(run_cli, client, prefix):
+    market = client.open_dataset(prefix + "market", retained_generation_count=3, collection_interval=77)
+    contents = {"usd": b"1", "\t" * 1024: b""}
+    commit_values(market, contents)
+    commit_values(client.open_dataset(prefix + "empty"), {})
+    plain_keys = [prefix + "a", prefix + "plain/.dataset/head", prefix + "z"]
+    for key in plain_keys:
+        client.put(key, b"plain")
+    archive = run_cli("export", prefix, "-o", "-")
+
+    run_cli("import", "-", input=archive)
+    assert read_contents(market) == (1, contents)
+    commit_values(market, {"eur": b"2"})
+    assert b"market" in run_cli("import", "-", input=archive, exit_code=12)
+    run_cli("import", "--if-absent", "-", input=archive)
+    assert read_contents(market) == (2, contents | {"eur": b"2"})
+    run_cli("import", "--overwrite", "-", input=archive)
+    assert read_contents(market) == (3, contents)
+    commit_values(market, {"usd": b"3"})
+    run_cli("import", "-", input=archive, exit_code=12)
+
+    client.flush()
+    client.delete_prefix(prefix)
+    run_cli("import", "-", input=archive)
+    assert read_contents(market) == (1, contents)
+    assert read_contents(client.open_dataset(prefix + "empty")) == (1, {})
+    assert client.get_many(plain_keys) == [b"plain"] * 3
+    with tarfile.open(fileobj=io.BytesIO(run_cli("export", prefix + "market", "-o", "-"))) as tar:
+        description = tar.extractfile("coblob/000001/0001-").read()
+    assert (
+        description
+        == b"generation\t1\nentry_count\t2\nretained_generation_count\t3\ncollection_interval\t77000000000\n"
+    )
+
+
+@require_previous_release
+def test_previous_release_refuses_an_archive_with_a_dataset(run_cli, client, prefix):
+    commit_values(client.open_dataset(prefix + "market"), {"usd": b"1"})
+    archive = run_cli("export", prefix, "-o", "-")
+    result = run_command(PREVIOUS_BINARY_DIRECTORY / "coblob", "import", "--check", "-", input=archive, check=False)
+    assert result.returncode == 1 and b"is malformed" in result.stderr

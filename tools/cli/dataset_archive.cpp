@@ -1,0 +1,195 @@
+#include "cli/dataset_archive.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <future>
+#include <random>
+
+#include "dataset_format/keys.h"
+
+namespace coblob::cli {
+namespace {
+
+constexpr std::chrono::seconds kExportPinTtl{60};
+constexpr uint64_t kMaxDatasetBatchSize = 32 << 20;  // A batch can exceed it by one value.
+
+template <typename OutcomeType>
+OutcomeType check_dataset_outcome(OutcomeType outcome, const std::string& name) {
+  if (outcome) return outcome;
+  throw StatusError(outcome.get_status(),
+                    fmt::format("dataset \"{}\": {}", absl::CHexEscape(name), outcome.get_message()));
+}
+
+// Pins the current generation for its lifetime, however long the output blocks.
+class ExportPin {
+ public:
+  explicit ExportPin(const Dataset& dataset)
+      : dataset_(dataset),
+        name_(fmt::format("export-{:08x}{:08x}", std::random_device()(), std::random_device()())),
+        snapshot_(dataset.pin_snapshot(name_, kExportPinTtl)) {
+    if (!snapshot_) return;
+    renewals_ = std::async(std::launch::async, [this, end = end_.get_future()] {
+      while (end.wait_for(kExportPinTtl / 4) == std::future_status::timeout)
+        std::ignore = dataset_.renew_pin(name_, kExportPinTtl);
+    });
+  }
+  ExportPin(const ExportPin&) = delete;
+  ExportPin& operator=(const ExportPin&) = delete;
+  ~ExportPin() {
+    if (!snapshot_) return;
+    end_.set_value();
+    renewals_.wait();
+    std::ignore = dataset_.delete_pin(name_);
+  }
+
+  const Result<DatasetSnapshot>& get_snapshot() const { return snapshot_; }
+
+ private:
+  const Dataset dataset_;
+  const std::string name_;
+  const Result<DatasetSnapshot> snapshot_;
+  std::promise<void> end_;
+  std::future<void> renewals_;
+};
+
+void write_dataset_batch(const DatasetSnapshot& snapshot, const std::string& name,
+                         std::span<const std::string_view> keys, ArchiveWriter& archive) {
+  const std::vector<Result<View>> views = snapshot.get_many_uncached(keys);
+  std::vector<IndexEntry> entries;
+  std::vector<std::string_view> values;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    std::ignore = check_dataset_outcome(views[index].get_outcome(), name);
+    const std::string_view value = values.emplace_back(views[index]->get_text());
+    entries.push_back({std::string(keys[index]), {}, value.size(), compute_checksum(value), name});
+  }
+  archive.write_batch(entries, values);
+}
+
+template <typename Integer>
+Integer parse_description_field(const std::string& description, absl::string_view name) {
+  for (absl::string_view line : absl::StrSplit(description, '\n')) {
+    Integer number = 0;
+    if (absl::ConsumePrefix(&line, name) && absl::ConsumePrefix(&line, "\t") && absl::SimpleAtoi(line, &number))
+      return number;
+  }
+  throw ArchiveError(fmt::format("the description of a dataset has no valid {}", std::string(name)));
+}
+
+}  // namespace
+
+bool export_dataset(const Client& client, const std::string& name, ArchiveWriter& archive, ProgressMeter& progress) {
+  const Result<View> head_view = read_uncached_blob(client, dataset::DatasetKeys(name).get_head_key());
+  if (head_view.get_status() == Status::kNotFound) return false;
+  std::ignore = check_dataset_outcome(head_view.get_outcome(), name);
+  const std::optional<dataset::Head> head = dataset::decode_stored_object<dataset::Head>(head_view->get_bytes());
+  if (!head) {
+    progress.print_warning(
+        fmt::format("\"{}\" is not a dataset of format version {}, so its keys are exported as blobs",
+                    absl::CHexEscape(name), dataset::kFormatVersion));
+    return false;
+  }
+
+  const Dataset dataset = *check_outcome(client.open_dataset(name));
+  const ExportPin pin(dataset);
+  // A backup must also work without write access, and in a cluster that takes no writes.
+  const DatasetSnapshot snapshot =
+      pin.get_snapshot() ? *pin.get_snapshot() : *check_dataset_outcome(dataset.get_snapshot(), name);
+  if (!pin.get_snapshot()) {
+    progress.print_warning(fmt::format("cannot pin dataset \"{}\", so the export fails if its generation expires: {}",
+                                       absl::CHexEscape(name), pin.get_snapshot().get_message()));
+  }
+  const std::vector<DatasetEntry> entries = snapshot.list();
+  const std::string description =
+      fmt::format("generation\t{}\nentry_count\t{}\nretained_generation_count\t{}\ncollection_interval\t{}\n",
+                  snapshot.generation(), entries.size(), head->settings.retained_generation_count,
+                  head->settings.collection_interval.count());
+  archive.write_batch(std::array{IndexEntry{"", {}, description.size(), compute_checksum(description), name}},
+                      std::array{std::string_view(description)});
+  for (auto next = entries.begin(); next != entries.end();) {
+    std::vector<std::string_view> keys;
+    for (uint64_t size = 0;
+         next != entries.end() && size < kMaxDatasetBatchSize && keys.size() < ArchiveWriter::kMaxBatchLength; ++next) {
+      keys.emplace_back(next->key);
+      size += next->size;
+    }
+    write_dataset_batch(snapshot, name, keys, archive);
+    progress.report_progress(archive.get_totals());
+  }
+  return true;
+}
+
+void DatasetImporter::add_record(const IndexEntry& entry, const std::string& value) {
+  if (entry.key.empty()) {
+    check_completeness();
+    start_dataset(entry.dataset, value);
+  } else if (pending_ && pending_->name == entry.dataset) {
+    add_entry(entry.key, value);
+  } else {
+    throw ArchiveError(fmt::format("dataset \"{}\" has an unexpected entry", absl::CHexEscape(entry.dataset)));
+  }
+  pending_->totals.add_blob(value.size());
+  if (pending_->totals.blob_count > pending_->entry_count) finish_dataset();
+}
+
+void DatasetImporter::check_completeness() const {
+  if (pending_) throw ArchiveError(fmt::format("dataset \"{}\" is incomplete", absl::CHexEscape(pending_->name)));
+}
+
+void DatasetImporter::start_dataset(const std::string& name, const std::string& description) {
+  const DatasetOptions options{parse_description_field<uint32_t>(description, "retained_generation_count"),
+                               Duration(parse_description_field<int64_t>(description, "collection_interval"))};
+  if (!client_) client_ = connect_client(connection_);
+  const Dataset dataset = *check_dataset_outcome(client_->open_dataset(name, options), name);
+  PendingDataset& pending =
+      pending_.emplace(PendingDataset{name, parse_description_field<uint64_t>(description, "entry_count")});
+  if (policy_ != ExistingKeyPolicy::kOverwrite) {
+    pending.existing_snapshot = *check_dataset_outcome(dataset.get_snapshot({.linearizable = true}), name);
+    if (pending.existing_snapshot.generation() > 0) return;
+  }
+  pending.transaction = dataset.begin_transaction();
+  std::ignore = check_outcome(pending.transaction->clear());
+}
+
+void DatasetImporter::add_entry(const std::string& key, const std::string& value) {
+  PendingDataset& pending = *pending_;
+  if (pending.transaction) {
+    std::ignore = check_dataset_outcome(pending.transaction->put(key, value), pending.name);
+    pending.buffered_size += value.size();
+    if (pending.buffered_size < kMaxDatasetBatchSize) return;
+    pending.buffered_size = 0;
+    std::ignore = check_dataset_outcome(pending.transaction->upload_values(), pending.name);
+  } else if (policy_ == ExistingKeyPolicy::kCompare && !pending.is_different) {
+    const Result<View> view =
+        std::move(pending.existing_snapshot.get_many_uncached(std::array{std::string_view(key)})[0]);
+    if (view.get_status() != Status::kNotFound && view.get_status() != Status::kSnapshotExpired)
+      std::ignore = check_dataset_outcome(view.get_outcome(), pending.name);
+    pending.is_different = !view || view->get_text() != value;
+  }
+}
+
+void DatasetImporter::finish_dataset() {
+  PendingDataset pending = *std::exchange(pending_, std::nullopt);
+  if (pending.transaction) {
+    const CommitOptions options{policy_ == ExistingKeyPolicy::kOverwrite ? std::nullopt : std::optional<uint64_t>(0)};
+    const Result<uint64_t> generation = pending.transaction->commit(options);
+    pending.is_different = generation.get_status() == Status::kVersionMismatch;
+    if (!pending.is_different) {
+      std::ignore = check_dataset_outcome(generation, pending.name);
+      report_.stored.blob_count += pending.totals.blob_count;
+      report_.stored.size += pending.totals.size;
+      return;
+    }
+  } else {
+    pending.is_different |= pending.existing_snapshot.list().size() != pending.entry_count;
+  }
+  if (!pending.is_different || policy_ == ExistingKeyPolicy::kKeep) {
+    report_.kept_count += pending.totals.blob_count;
+  } else if (report_.conflict_count++ == 0) {
+    report_.first_conflict_key = pending.name;
+  }
+}
+
+}  // namespace coblob::cli

@@ -1,0 +1,48 @@
+// A dataset in an archive: a record without a key that describes it, and then the entries of one generation.
+#pragma once
+
+#include "cli/blob_uploader.h"
+#include "cli/progress_meter.h"
+#include "coblob/dataset.h"
+
+namespace coblob::cli {
+
+// Returns false, and writes nothing, if the keys of that name do not have the head of a dataset.
+bool export_dataset(const Client& client, const std::string& name, ArchiveWriter& archive, ProgressMeter& progress);
+
+// Commits each dataset of an archive as one generation, once its last record has arrived.
+class DatasetImporter {
+ public:
+  DatasetImporter(const ConnectionOptions& connection, ExistingKeyPolicy policy)
+      : connection_(connection), policy_(policy) {}
+
+  // Throws StatusError or ArchiveError.
+  void add_record(const IndexEntry& entry, const std::string& value);
+  // Throws ArchiveError if a dataset lacks an entry.
+  void check_completeness() const;
+  // Counts each record as a blob, and each dataset that differs as one conflict.
+  const BlobUploader::Report& get_report() const { return report_; }
+
+ private:
+  struct PendingDataset {
+    std::string name;
+    uint64_t entry_count = 0;
+    DatasetSnapshot existing_snapshot;
+    std::optional<Transaction> transaction;  // Unset if the existing dataset is kept.
+    BlobTotals totals;
+    uint64_t buffered_size = 0;
+    bool is_different = false;
+  };
+
+  void start_dataset(const std::string& name, const std::string& description);
+  void add_entry(const std::string& key, const std::string& value);
+  void finish_dataset();
+
+  const ConnectionOptions& connection_;
+  const ExistingKeyPolicy policy_;
+  std::optional<Client> client_;
+  std::optional<PendingDataset> pending_;
+  BlobUploader::Report report_;
+};
+
+}  // namespace coblob::cli
