@@ -53,13 +53,17 @@ class FaultSchedule:
     def run_faults(self, kinds):
         """Run each kind once, in random order. Its method returns the nodes on which calls may fail."""
         for kind in self.random.sample(kinds, len(kinds)):
-            self.random.shuffle(self.nodes)
+            self.order_nodes()
             start, self.delay = read_clock(), 0
             print(start, kind, self.nodes, flush=True)
             affected_nodes = getattr(self, kind)()
             self.wait_for_recovery()
             self.faults.append(Fault(kind, affected_nodes, start, read_clock(), self.delay))
             time.sleep(min(4, self.random.choice(self.durations)))
+
+    def order_nodes(self):
+        """The next fault hits the first nodes."""
+        self.random.shuffle(self.nodes)
 
     def wait_for_recovery(self):
         self.cluster.wait_until_ready()
