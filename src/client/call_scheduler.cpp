@@ -155,6 +155,11 @@ void CallScheduler::add_write_barrier(CallPointer call) {
 
 bool CallScheduler::is_closing() const { return connection_.is_closing_; }
 
+bool CallScheduler::is_awaiting_async_writes() const {
+  return is_closing() ||
+         std::ranges::any_of(writes_and_barriers_, [](const CallPointer& call) { return call != nullptr; });
+}
+
 void CallScheduler::queue_request(RequestPointer request) {
   if (std::holds_alternative<ipc::ReadRequest>(request->body)) ++connection_.miss_count;
   connection_.queue_async_request(std::move(request));

@@ -50,6 +50,8 @@ class CallScheduler {
   // Makes the background thread run the timer of call next. Unlike run_timer, a callback may call it.
   void expire_timer(BackgroundCall& call) { reschedule_call(call, Time()); }
   bool is_closing() const;
+  // True if close or a write barrier waits.
+  bool is_awaiting_async_writes() const;
   DaemonConnection& get_connection() const { return connection_; }
   WatchTable& get_watches() { return watches_; }
   mirror::MirrorReader& get_reader() const;

@@ -8,6 +8,32 @@ namespace {
 
 // Each writing client asks this often per collection interval whether the timer has expired.
 constexpr int kTimerChecksPerInterval = 4;
+constexpr Duration kMaxDeletionTime = std::chrono::seconds(2);
+
+// Keeps as few deletes in flight as finish them all within duration, because a burst would delay the commits of all
+// clients (journal/datasets.md). Returns how many of the keys were present.
+Task<Result<uint64_t>> delete_gradually(TaskContext& context, std::vector<std::string> keys, Duration duration) {
+  const Time end_time = read_clock() + duration;
+  uint64_t deleted_count = 0;
+  for (double batch_share = 0; !keys.empty();) {
+    const Time start_time = read_clock();
+    if (start_time >= end_time || context.get_scheduler().is_awaiting_async_writes()) batch_share = 1;
+    const auto batch_size =
+        std::min(keys.size(), 1 + static_cast<size_t>(batch_share * static_cast<double>(keys.size())));
+    std::vector<std::string> batch(std::move_iterator(keys.end() - static_cast<ptrdiff_t>(batch_size)),
+                                   std::move_iterator(keys.end()));
+    keys.resize(keys.size() - batch_size);
+    context.renew_default_timeout();
+    const Result<uint64_t> count = co_await delete_blobs(context, std::move(batch));
+    if (!count) co_return count;
+    deleted_count += *count;
+    // One slow batch, as in a failover, only doubles the next.
+    const std::chrono::duration<double> latency = read_clock() - start_time;
+    batch_share = std::min(latency / (end_time - start_time),
+                           2.0 * static_cast<double>(batch_size) / static_cast<double>(keys.size() + 1));
+  }
+  co_return uint64_t{deleted_count};
+}
 
 // Returns the parts of the generations from head.min_generation on, and all that load_generation reads for them.
 Task<Result<std::vector<dataset::PartId>>> find_retained_parts(TaskContext& context, DatasetState& state,
@@ -85,7 +111,8 @@ Task<Result<uint64_t>> run_collection(TaskContext& context, DatasetState& state,
   if (!outcome) co_return outcome;
   Result<std::vector<std::string>> keys = co_await find_garbage(context, state);
   if (!keys) co_return keys.get_outcome();
-  co_return co_await delete_blobs(context, std::move(*keys));
+  const Duration duration = is_forced ? Duration() : std::min(get_collection_interval(state) / 2, kMaxDeletionTime);
+  co_return co_await delete_gradually(context, std::move(*keys), duration);
 }
 
 Task<Outcome> run_maintenance(TaskContext& context, DatasetPointer state, Maintenance maintenance, bool checks_timer) {
