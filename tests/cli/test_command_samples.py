@@ -1,4 +1,4 @@
-"""Runs the shell code blocks of a page that show stat, du, export or import, in order, as one script."""
+"""Runs the shell code blocks of a page that show stat, du, dataset, export or import, in order, as one script."""
 
 import os
 import re
@@ -8,12 +8,12 @@ import pytest
 from support.commands import BINARY_DIRECTORY, SOURCE_DIRECTORY, run_command
 
 CODE_BLOCK = re.compile(r"^```sh\n(.*?)^```", re.DOTALL | re.MULTILINE)
-COMMAND = re.compile(r"\bcoblob (stat|du|export|import)\b")
+COMMAND = re.compile(r"\bcoblob (stat|du|dataset|export|import)\b")
 
 
 @pytest.mark.parametrize(
     ("page", "expected_commands"),
-    [("cli.md", {"stat", "du", "export", "import"}), ("operations.md", {"export", "import"})],
+    [("cli.md", {"stat", "du", "dataset", "export", "import"}), ("operations.md", {"export", "import"})],
 )
 def test_samples_run(start_cluster, tmp_path, page, expected_commands):
     script = "".join(filter(COMMAND.search, CODE_BLOCK.findall((SOURCE_DIRECTORY / "docs" / page).read_text())))

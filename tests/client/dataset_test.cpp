@@ -220,7 +220,7 @@ TEST_F(DatasetTest, CommitCompactsAFullHead) {
 
 TEST_F(DatasetTest, ManifestsAndPinsCanBeLarge) {
   Contents contents;
-  for (int index = 0; index < 300; ++index) contents[std::to_string(index).append(1000, 'n')] = "1";
+  for (int index = 0; index < 300; ++index) contents.emplace(std::to_string(index).append(1000, 'n'), "1");
   commit_values(writer_, contents);
   while (commit_values(writer_, {}) < 32) continue;
   ASSERT_OK(writer_.pin_snapshot("run", 1h));

@@ -1,4 +1,4 @@
-"""Compiles and runs each C and C++ code block of docs/client.md."""
+"""Compiles and runs each C and C++ code block of docs/client.md and docs/datasets.md."""
 
 import re
 
@@ -10,7 +10,9 @@ from support.commands import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_command
 
 COMPILERS = {"cpp": ["c++", "-std=c++20"], "c": ["cc", "-std=c99"]}
 CODE_BLOCK = re.compile(r"^```(cpp|c)\n(.*?)^```", re.DOTALL | re.MULTILINE)
-SAMPLES = CODE_BLOCK.findall((SOURCE_DIRECTORY / "docs/client.md").read_text())
+SAMPLES = CODE_BLOCK.findall(
+    "".join((SOURCE_DIRECTORY / "docs" / page).read_text() for page in ["client.md", "datasets.md"])
+)
 
 
 def test_guide_has_samples_in_both_languages():

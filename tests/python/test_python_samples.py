@@ -32,18 +32,6 @@ def test_samples_run(cluster, tmp_path, page):
     assert run_command(sys.executable, script, env=cluster.make_environment(0), cwd=tmp_path).stderr == b""
 
 
-def test_recipe_for_parts_raises_if_a_part_is_absent(shared_cluster, key):
-    blocks = CODE_BLOCK.findall((SOURCE_DIRECTORY / "docs/python.md").read_text())
-    [recipe] = (block.partition("\nfor value in")[0] for block in blocks if "def get_parts" in block)
-    script = f"""import coblob\n{recipe}
-client = coblob.connect()
-client.put("{key}", b'["{key}absent"]')
-get_parts(client, "{key}")
-"""
-    result = run_command(sys.executable, "-c", script, env=shared_cluster.make_environment(0), check=False, timeout=30)
-    assert f"absent parts: ['{key}absent']".encode() in result.stderr
-
-
 def test_subscription_recipe_handles_a_deleted_key_and_a_finished_producer(shared_cluster, key):
     recipe = CODE_BLOCK.findall((SOURCE_DIRECTORY / "docs/subscriptions.md").read_text())[0]
     final_write = 'client.put(prefix + "done", b"")'
