@@ -158,3 +158,15 @@ def test_previous_release_refuses_an_archive_with_a_dataset(run_cli, client, pre
     archive = run_cli("export", prefix, "-o", "-")
     result = run_command(PREVIOUS_BINARY_DIRECTORY / "coblob", "import", "--check", "-", input=archive, check=False)
     assert result.returncode == 1 and b"is malformed" in result.stderr
+
+
+@require_previous_release
+def test_worker_of_the_previous_release_runs_beside_a_dataset(shared_cluster, client, prefix):
+    def run_previous_cli(*arguments, **options):
+        environment = shared_cluster.make_environment(0)
+        return run_command(PREVIOUS_BINARY_DIRECTORY / "coblob", *arguments, env=environment, **options).stdout
+
+    commit_values(client.open_dataset(prefix + "market"), {"usd": b"1"})
+    version = int(run_previous_cli("put", prefix + "plain", "-", "--if-absent", input=b"2"))
+    assert client.get(prefix + "plain").version == version
+    assert run_previous_cli("get", prefix + "market/.dataset/head").startswith(b"CBDH")
