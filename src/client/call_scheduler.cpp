@@ -37,6 +37,7 @@ bool CallScheduler::start_call(const CallPointer& call, const Outcome& refusal, 
 void CallScheduler::abort_call(BackgroundCall& call, const Outcome& cause) {
   if (call.scheduler_ != this) return;
   call.is_aborted_ = true;
+  run_step(call, [&] { call.process_abort(cause); });
   while (!call.requests_.empty() && !call.is_finished_) {
     const auto entry = call.requests_.extract(call.requests_.begin());
     PendingRequest& request = *entry.key();
@@ -153,6 +154,11 @@ void CallScheduler::add_write_barrier(CallPointer call) {
 }
 
 bool CallScheduler::is_closing() const { return connection_.is_closing_; }
+
+bool CallScheduler::is_awaiting_async_writes() const {
+  return is_closing() ||
+         std::ranges::any_of(writes_and_barriers_, [](const CallPointer& call) { return call != nullptr; });
+}
 
 void CallScheduler::queue_request(RequestPointer request) {
   if (std::holds_alternative<ipc::ReadRequest>(request->body)) ++connection_.miss_count;
