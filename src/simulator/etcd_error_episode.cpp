@@ -214,7 +214,7 @@ void EtcdErrorEpisode::crash_host() {
   if (random_.draw_bool(0.5)) cluster_.start_daemon(daemon->get_host());
 }
 
-// A backup can be older than any snapshot, and so from a time with few voters. One is within the limit at any time.
+// A backup can be older than any snapshot, and so from a time with few voters. So only one is used.
 void EtcdErrorEpisode::replace_disk() {
   const HostIndex host = random_.draw_index(context_.config.initial_host_count);
   if (has_replaced_disk_ || !consume_fault_budget(host)) return;
@@ -272,7 +272,8 @@ bool EtcdErrorEpisode::consume_fault_budget(HostIndex host) {
       voter_count = std::min(voter_count, voters.size());
   }
   const size_t host_count = forgetful_hosts_.size() + (forgetful_hosts_.contains(host) ? 0 : 1);
-  if (host_count > std::max<size_t>(voter_count / 4, 1) || !injector_.consume_crash_budget()) return false;
+  const size_t max_host_count = voter_count < protocol::kReplicaCount ? 0 : std::max<size_t>(voter_count / 4, 1);
+  if (host_count > max_host_count || !injector_.consume_crash_budget()) return false;
   forgetful_hosts_.insert(host);
   return true;
 }

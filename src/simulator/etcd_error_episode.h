@@ -8,7 +8,7 @@ namespace coblob::simulator {
 
 // A random sequence in which etcd is restored, copied and emptied while hosts are partitioned, stop and crash.
 //
-// It stays just inside the limits of the guarantee: a quarter of the voters, and at least one, may forget entries, and
+// It stays just inside the limits of the guarantee: a quarter of the voters, or one of three, may forget entries, and
 // `--force` is never used. It also keeps to the two crashes of P1, so no write may be undone.
 class EtcdErrorEpisode {
  public:
