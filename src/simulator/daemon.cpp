@@ -190,7 +190,9 @@ void Daemon::add_peer(NodeId peer, const std::string& address) {
 }
 
 void Daemon::share_value(ValueId id, const Value& value) {
-  if (const Value shared = find_shared_value(id); shared && shared != value) {
+  // A daemon with a repeated ID can have loaded values with that origin. It never registers.
+  const bool may_have_repeated_id = cluster_.has_wrong_metadata && !is_registered;
+  if (const Value shared = find_shared_value(id); shared && shared != value && !may_have_repeated_id) {
     context_.report_violation("environment_misuse", "n{} shares a second buffer as value {}:{}", id_, id.origin,
                               id.sequence);
   }

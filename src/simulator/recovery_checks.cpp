@@ -49,15 +49,15 @@ void RecoveryChecks::wait_for_full_replication() {
 }
 
 void RecoveryChecks::declare_destroyed(const std::vector<HostIndex>& hosts) {
-  if (context_.get_violation()) return;
+  if (context_.get_violation() || hosts.empty()) return;
   ClusterOperator cluster_operator(cluster_);
-  const HostIndex operator_host = draw_daemon().get_host();
-  protocol::NodeSet running_nodes;
-  for (const Daemon* daemon : cluster_.get_running_daemons()) running_nodes.insert(daemon->get_id());
-  const bool is_forced = !cluster_.log_monitor.get_voters().is_majority(running_nodes);
-  if (hosts.empty()) return;
+  const HostIndex host = draw_daemon().get_host();
+  if (cluster_operator.declare_destroyed(host, hosts, /*is_forced=*/false) == Status::kOk) return;
+  context_.run_for(context_.config.node.quorum_lease);
+  const auto has_quorum_lease = [](Daemon* daemon) { return daemon->get_status().quorum.has_quorum_lease; };
+  const bool is_forced = std::ranges::none_of(cluster_.get_running_daemons(), has_quorum_lease);
   context_.coverage.forced_declarations += is_forced ? 1 : 0;
-  if (cluster_operator.declare_destroyed(operator_host, hosts, is_forced, kRecoveryTimeout) != Status::kOk)
+  if (cluster_operator.declare_destroyed(host, hosts, is_forced) != Status::kOk)
     context_.report_violation("no_progress", "a declaration does not end: {}", cluster_operator.get_last_output());
 }
 

@@ -13,7 +13,7 @@ class RecoveryChecks {
   bool poll_full_replication(Duration timeout);
   // Reports a violation unless every node soon reports full replication.
   void wait_for_full_replication();
-  // Uses --force only if the other voters are no majority.
+  // Uses --force only if the command fails without it, and no daemon has a quorum lease.
   void declare_destroyed(const std::vector<HostIndex>& hosts);
   // Checks that lost shards answer data_lost, and accepts their loss as an operator would.
   // The salvage must keep the states of retained_floors, or newer ones. The default for operator_daemon is a random
