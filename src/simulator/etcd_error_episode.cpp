@@ -1,22 +1,16 @@
 #include "simulator/etcd_error_episode.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "protocol/runtime/context.h"
 #include "simulator/cluster_operator.h"
 #include "simulator/host_control.h"
+#include "simulator/record_forger.h"
 
 namespace coblob::simulator {
 namespace {
 
 constexpr Duration kUnlimitedDuration = 1h;
-
-std::vector<HostIndex> get_initial_hosts(const Context& context) {
-  std::vector<HostIndex> hosts(context.config.initial_host_count);
-  std::iota(hosts.begin(), hosts.end(), 0);
-  return hosts;
-}
 
 }  // namespace
 
@@ -26,17 +20,20 @@ EtcdErrorEpisode::EtcdErrorEpisode(Cluster& cluster, FaultInjector& injector)
       random_(context_.random),
       injector_(injector),
       start_time_(context_.get_time()),
-      sides_{Side{get_initial_hosts(context_)}} {}
+      is_etcd_only_emptied_(!cluster.has_wrong_metadata && random_.draw_bool(0.2)),
+      hosts_(get_running_hosts(cluster)),
+      sides_{Side{hosts_}} {}
 
 void EtcdErrorEpisode::run_steps() {
-  context_.write_trace("cluster: an episode of etcd errors starts");
+  context_.write_trace("cluster: an episode of etcd errors starts, is_etcd_only_emptied={}", is_etcd_only_emptied_);
+  cluster_.has_wrong_metadata = true;
   context_.rates.metadata_failure_probability = random_.draw_element({0.0, 0.0, 0.1});
   context_.rates.hedged_metadata_probability = random_.draw_element({0.0, 0.3});
   const bool is_snapshot_of_full_stop = random_.draw_bool(0.15);
   if (is_snapshot_of_full_stop) stop_hosts(cluster_, get_running_hosts(cluster_));
   take_snapshot();
   if (is_snapshot_of_full_stop) run_step(&EtcdErrorEpisode::start_hosts);
-  if (random_.draw_bool(0.6)) start_fork();
+  if (!is_etcd_only_emptied_ && random_.draw_bool(0.6)) start_fork();
   const std::vector<Step> steps = draw_steps();
   for (uint32_t count = random_.draw_integer(2, 12); count > 0; --count) run_step(random_.draw_element(steps));
   end_faults();
@@ -49,10 +46,11 @@ std::vector<EtcdErrorEpisode::Step> EtcdErrorEpisode::draw_steps() {
   for (const Step step :
        {&Self::take_snapshot, &Self::restore_snapshot, &Self::copy_etcd, &Self::empty_etcd, &Self::repair_etcd,
         &Self::raise_space_alarm, &Self::change_etcd_access, &Self::partition_hosts, &Self::move_host,
-        &Self::end_partition, &Self::drain_hosts, &Self::restart_hosts, &Self::start_hosts, &Self::crash_host,
+        &Self::end_partition, &Self::drain_hosts, &Self::restart_hosts, &Self::start_hosts, &Self::add_hosts, &Self::crash_host,
         &Self::replace_disk, &Self::pause_host, &Self::declare_falsely, &Self::set_wrong_wall_clock}) {
     steps.insert(steps.end(), random_.draw_element<size_t>({0, 0, 1, 1, 3}), step);
   }
+  if (is_etcd_only_emptied_) std::ranges::replace(steps, &Self::copy_etcd, &Self::crash_host);
   return steps;
 }
 
@@ -60,6 +58,16 @@ void EtcdErrorEpisode::run_step(Step step) {
   if (context_.get_violation()) return;
   (this->*step)();
   context_.run_for(random_.draw_duration({}, random_.draw_element<Duration>({50ms, 1s, 3s, 3s, 8s})));
+  for (const EtcdIndex etcd : {kMainEtcd, kSecondEtcd}) check_etcd_log(etcd);
+}
+
+void EtcdErrorEpisode::check_etcd_log(EtcdIndex etcd) {
+  const std::optional<protocol::RecordLog> log = read_etcd_log(cluster_.metadata, etcd);
+  if (!log) return context_.report_violation("unguarded_swap", "the log in etcd={} is damaged", etcd);
+  for (uint64_t index = log->get_first_index(); index <= log->get_newest_position().index; ++index) {
+    if (!log->contradicts(log->find_entry(index)->base.newest)) continue;
+    context_.report_violation("unguarded_swap", "entry {} in etcd={} is from a node on another branch", index, etcd);
+  }
 }
 
 // The first side appends entries that the second never sees, and the second then gets an etcd without them.
@@ -80,7 +88,7 @@ void EtcdErrorEpisode::start_fork() {
 void EtcdErrorEpisode::end_faults() {
   context_.write_trace("cluster: the episode ends, and one etcd remains");
   if (draw_etcd() == kSecondEtcd) cluster_.metadata.replace_data(cluster_.metadata.get_data(kSecondEtcd));
-  sides_ = {Side{get_initial_hosts(context_)}};
+  sides_ = {Side{hosts_}};
   apply_sides();
   cluster_.metadata.set_space_alarm({});
   context_.rates = context_.config.rates;
@@ -90,6 +98,7 @@ void EtcdErrorEpisode::end_faults() {
 void EtcdErrorEpisode::take_snapshot() { snapshots_.push_back(cluster_.metadata.get_data(draw_etcd())); }
 
 void EtcdErrorEpisode::restore_snapshot() {
+  if (is_etcd_only_emptied_) return empty_etcd();
   EtcdData snapshot = random_.draw_element(snapshots_);
   snapshot.bump_revision(random_.draw_element({0, 1'000'000}));
   replace_etcd_data(std::move(snapshot), draw_etcd());
@@ -136,7 +145,7 @@ void EtcdErrorEpisode::change_etcd_access() {
 
 // The first side is usually the smallest majority, so that one host that changes sides matters.
 void EtcdErrorEpisode::partition_hosts() {
-  std::vector<HostIndex> hosts = get_initial_hosts(context_);
+  std::vector<HostIndex> hosts = hosts_;
   random_.shuffle_elements(hosts);
   const auto host_count = static_cast<uint32_t>(hosts.size());
   const auto boundary = hosts.begin() + random_.draw_element({(host_count + 1) / 2, host_count / 2 + 1,
@@ -199,11 +208,26 @@ void EtcdErrorEpisode::restart_hosts() {
 
 // The order decides which used ID a daemon gets.
 void EtcdErrorEpisode::start_hosts() {
-  std::vector<HostIndex> hosts = get_initial_hosts(context_);
+  std::vector<HostIndex> hosts = hosts_;
   random_.shuffle_elements(hosts);
   const double probability = random_.draw_element({0.6, 1.0});
   for (const HostIndex host : hosts) {
     if (cluster_.find_running_daemon(host) == nullptr && random_.draw_bool(probability)) cluster_.start_daemon(host);
+  }
+}
+
+// They are blank, and can be as many as cluster.expected_node_count.
+void EtcdErrorEpisode::add_hosts() {
+  if (random_.draw_bool(0.5)) empty_etcd();
+  Side& side = sides_[random_.draw_index(2)];
+  for (HostIndex host = 0; host < context_.config.max_host_count; ++host) {
+    if (cluster_.find_latest_daemon(host) != nullptr) continue;
+    hosts_.push_back(host);
+    side.hosts.push_back(host);
+  }
+  apply_sides();
+  for (const HostIndex host : side.hosts) {
+    if (cluster_.find_latest_daemon(host) == nullptr) cluster_.start_daemon(host);
   }
 }
 
@@ -216,7 +240,7 @@ void EtcdErrorEpisode::crash_host() {
 
 // A backup can be older than any snapshot, and so from a time with few voters. So only one is used.
 void EtcdErrorEpisode::replace_disk() {
-  const HostIndex host = random_.draw_index(context_.config.initial_host_count);
+  const HostIndex host = random_.draw_element(hosts_);
   if (has_replaced_disk_ || !consume_fault_budget(host)) return;
   context_.write_trace("cluster: h{} gets an empty disk or a backup", host);
   has_replaced_disk_ = true;
@@ -253,8 +277,8 @@ void EtcdErrorEpisode::set_wrong_wall_clock() {
 EtcdIndex EtcdErrorEpisode::draw_etcd() { return has_second_etcd_ && random_.draw_bool(0.5) ? kSecondEtcd : kMainEtcd; }
 
 std::vector<HostIndex> EtcdErrorEpisode::draw_hosts() {
-  if (random_.draw_bool(0.4)) return {random_.draw_index(context_.config.initial_host_count)};
-  return random_.draw_bool(0.6) ? sides_[random_.draw_index(2)].hosts : get_initial_hosts(context_);
+  if (random_.draw_bool(0.4)) return {random_.draw_element(hosts_)};
+  return random_.draw_bool(0.6) ? sides_[random_.draw_index(2)].hosts : hosts_;
 }
 
 Daemon* EtcdErrorEpisode::draw_daemon() {
@@ -273,7 +297,7 @@ bool EtcdErrorEpisode::consume_fault_budget(HostIndex host) {
   }
   const size_t host_count = forgetful_hosts_.size() + (forgetful_hosts_.contains(host) ? 0 : 1);
   const size_t max_host_count = voter_count < protocol::kReplicaCount ? 0 : std::max<size_t>(voter_count / 4, 1);
-  if (host_count > max_host_count || !injector_.consume_crash_budget()) return false;
+  if ((host_count > max_host_count && !is_etcd_only_emptied_) || !injector_.consume_crash_budget()) return false;
   forgetful_hosts_.insert(host);
   return true;
 }

@@ -32,6 +32,7 @@ class EtcdErrorEpisode {
   std::vector<Step> draw_steps();
   void run_step(Step step);
   void start_fork();
+  void check_etcd_log(EtcdIndex etcd);
   void end_faults();
 
   void take_snapshot();
@@ -50,6 +51,7 @@ class EtcdErrorEpisode {
   void drain_hosts();
   void restart_hosts();
   void start_hosts();
+  void add_hosts();
   void crash_host();
   void replace_disk();
   void pause_host();
@@ -71,6 +73,8 @@ class EtcdErrorEpisode {
   Random& random_;
   FaultInjector& injector_;
   TrueTime start_time_;
+  bool is_etcd_only_emptied_;  // Any number of voters may then crash.
+  std::vector<HostIndex> hosts_;
   std::array<Side, 2> sides_;  // Without a partition, the second has no hosts.
   std::vector<EtcdData> snapshots_;
   bool has_second_etcd_ = false;

@@ -4,6 +4,11 @@
 
 namespace coblob::simulator {
 
+bool is_cluster_host(Cluster& cluster, HostIndex host) {
+  const Daemon* daemon = cluster.find_latest_daemon(host);
+  return host < cluster.context.config.initial_host_count || (daemon != nullptr && daemon->get_name() == get_host_name(host));
+}
+
 std::vector<HostIndex> get_running_hosts(Cluster& cluster) {
   std::vector<HostIndex> hosts;
   for (const Daemon* daemon : cluster.get_running_daemons()) hosts.push_back(daemon->get_host());
@@ -27,8 +32,8 @@ void stop_hosts(Cluster& cluster, const std::vector<HostIndex>& hosts) {
 }
 
 void start_stopped_hosts(Cluster& cluster) {
-  for (HostIndex host = 0; host < cluster.context.config.initial_host_count; ++host) {
-    if (cluster.find_running_daemon(host) == nullptr) cluster.start_daemon(host);
+  for (HostIndex host = 0; host < cluster.context.config.max_host_count; ++host) {
+    if (is_cluster_host(cluster, host) && cluster.find_running_daemon(host) == nullptr) cluster.start_daemon(host);
   }
 }
 

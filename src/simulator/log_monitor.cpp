@@ -64,8 +64,8 @@ bool LogMonitor::check_branch(const Daemon& daemon, const RecordLog& log) {
   return false;
 }
 
-// This is independent of the protocol's counting, and accepts more than it: any daemon with a voter's name is taken for
-// a successor, and a later forced entry of log counts.
+// This is independent of the protocol's counting, and accepts more than it: any daemon with the name of an ended voter
+// is taken for its successor, and a later forced entry of log counts.
 bool LogMonitor::has_observed_quorum(const RecordLog& log, uint64_t index) const {
   // The entries up to the one that creates the cluster have no earlier voters.
   const protocol::NodeSet& voters = get_voters().get_nodes();
@@ -78,8 +78,9 @@ bool LogMonitor::has_observed_quorum(const RecordLog& log, uint64_t index) const
     for (const Daemon* holder : holders->second) {
       const std::optional<protocol::NodeRecord> voter = protocol::decode_node_record(get_node_item(holder->get_name()));
       if (!voter) continue;
-      all_votes.insert(voter->id);
-      if (voter->token == holder->get_token()) own_votes.insert(voter->id);
+      const bool is_voter = voter->token == holder->get_token();
+      if (is_voter) own_votes.insert(voter->id);
+      if (is_voter || !cluster_.get_daemon(voter->id).is_running()) all_votes.insert(voter->id);
     }
   }
   return get_voters().is_majority(own_votes) || 4 * (voters - (voters - all_votes)).size() > 3 * voters.size();

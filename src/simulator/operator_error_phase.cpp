@@ -52,7 +52,7 @@ OperatorErrorPhase::Episode OperatorErrorPhase::draw_episode(bool is_last) {
 }
 
 void OperatorErrorPhase::corrupt_etcd() {
-  cluster_.has_wrong_metadata = cluster_.is_loss_impossible = true;
+  cluster_.is_loss_impossible = true;
   EtcdErrorEpisode episode(cluster_, injector_);
   episode.run_steps();
   if (repair_etcd()) return;
@@ -162,7 +162,9 @@ void OperatorErrorPhase::repair_from_outdated_file() {
 std::vector<HostIndex> OperatorErrorPhase::find_expendable_domain() {
   const SimulationConfig& config = context_.config;
   std::vector<HostIndex> hosts;
-  for (HostIndex host = 0; host < config.initial_host_count; host += config.failure_domain_count) hosts.push_back(host);
+  for (HostIndex host = 0; host < config.max_host_count; host += config.failure_domain_count) {
+    if (is_cluster_host(cluster_, host)) hosts.push_back(host);
+  }
   const auto is_in_domain = [&](HostIndex host) { return std::ranges::count(hosts, host) != 0; };
   for (ShardId shard{}; shard < config.node.cluster.shard_count; ++shard) {
     if (std::ranges::count_if(get_member_hosts(cluster_, shard), is_in_domain) > 1) return {};
@@ -217,6 +219,7 @@ void OperatorErrorPhase::declare_running_members() {
 }
 
 void OperatorErrorPhase::duplicate_names() {
+  if (is_cluster_host(cluster_, context_.config.max_host_count - 1)) return corrupt_etcd();
   const std::vector<HostIndex> hosts = draw_member_hosts(random_.draw_integer(1, 3));
   const bool are_silent = random_.draw_bool(0.7);
   const Duration duration = random_.draw_duration(1500ms, 4s);

@@ -37,7 +37,7 @@ class OperatorErrorPhase {
   void finish_forced_repair(HostIndex host, const std::vector<HostIndex>& absent_hosts,
                             const std::map<KeyIndex, VersionFloor>& retained_floors);
   void repair_from_outdated_file();
-  // Returns the initial hosts of the failure domain of h0, or none unless the others can continue without them.
+  // Returns the hosts of the failure domain of h0, or none unless the others can continue without them.
   std::vector<HostIndex> find_expendable_domain();
   void crash_isolated_domain();
   void declare_running_members();
