@@ -46,8 +46,9 @@ std::vector<EtcdErrorEpisode::Step> EtcdErrorEpisode::draw_steps() {
   for (const Step step :
        {&Self::take_snapshot, &Self::restore_snapshot, &Self::copy_etcd, &Self::empty_etcd, &Self::repair_etcd,
         &Self::raise_space_alarm, &Self::change_etcd_access, &Self::partition_hosts, &Self::move_host,
-        &Self::end_partition, &Self::drain_hosts, &Self::restart_hosts, &Self::start_hosts, &Self::add_hosts, &Self::crash_host,
-        &Self::replace_disk, &Self::pause_host, &Self::declare_falsely, &Self::set_wrong_wall_clock}) {
+        &Self::end_partition, &Self::drain_hosts, &Self::restart_hosts, &Self::start_hosts, &Self::add_hosts,
+        &Self::crash_host, &Self::replace_disk, &Self::pause_host, &Self::declare_falsely,
+        &Self::set_wrong_wall_clock}) {
     steps.insert(steps.end(), random_.draw_element<size_t>({0, 0, 1, 1, 3}), step);
   }
   if (is_etcd_only_emptied_) std::ranges::replace(steps, &Self::copy_etcd, &Self::crash_host);

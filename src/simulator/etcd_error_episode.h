@@ -17,7 +17,6 @@ class EtcdErrorEpisode {
   // Requires a healthy cluster. Afterwards all hosts reach each other and one etcd, whose data may be wrong.
   void run_steps();
 
-  bool has_forgetful_hosts() const { return !forgetful_hosts_.empty(); }
   bool has_declared_host() const { return has_declared_host_; }
 
  private:

@@ -6,7 +6,8 @@ namespace coblob::simulator {
 
 bool is_cluster_host(Cluster& cluster, HostIndex host) {
   const Daemon* daemon = cluster.find_latest_daemon(host);
-  return host < cluster.context.config.initial_host_count || (daemon != nullptr && daemon->get_name() == get_host_name(host));
+  return host < cluster.context.config.initial_host_count ||
+         (daemon != nullptr && daemon->get_name() == get_host_name(host));
 }
 
 std::vector<HostIndex> get_running_hosts(Cluster& cluster) {

@@ -15,7 +15,6 @@ namespace {
 
 // The episodes about losses need spares for all members of a shard.
 constexpr uint32_t kMinHostsWithSpares = 2 * protocol::kReplicaCount;
-constexpr int kMaxRepairCount = 4;
 constexpr Duration kRepairTimeout = 15s;
 
 const protocol::RecordLog& get_log(Daemon& daemon) { return daemon.get_node().get_context().log; }
@@ -57,7 +56,7 @@ void OperatorErrorPhase::corrupt_etcd() {
   episode.run_steps();
   if (repair_etcd()) return;
   if (episode.has_declared_host()) recovery_.confirm_declarations();
-  if (!recovery_.poll_full_replication({}) || !do_all_nodes_follow_etcd()) force_repair(episode.has_forgetful_hosts());
+  if (!recovery_.poll_full_replication({}) || !do_all_nodes_follow_etcd()) force_repair();
 }
 
 bool OperatorErrorPhase::do_all_nodes_follow_etcd() {
@@ -74,10 +73,12 @@ bool OperatorErrorPhase::repair_etcd() {
     return recovery_.poll_full_replication({}) && do_all_nodes_follow_etcd();
   };
   if (context_.poll_until(is_repaired, random_.draw_duration({}, 5s))) return true;
-  for (int count = 0; count < kMaxRepairCount && !context_.get_violation(); ++count) {
-    ClusterOperator(cluster_).repair_etcd_from_longest_log(random_.draw_element(get_running_hosts(cluster_)), {},
-                                                           kRepairTimeout);
-    if (context_.poll_until(is_repaired, kRepairTimeout)) return true;
+  // A node without a log can only ask for a repair on another one.
+  std::vector<HostIndex> hosts = get_running_hosts(cluster_);
+  random_.shuffle_elements(hosts);
+  for (const HostIndex host : hosts) {
+    const Status status = ClusterOperator(cluster_).repair_etcd_from_longest_log(host, {}, kRepairTimeout);
+    if (context_.poll_until(is_repaired, status == Status::kOk ? kRepairTimeout : 1s)) return true;
   }
   return false;
 }
@@ -92,19 +93,35 @@ std::vector<HostIndex> OperatorErrorPhase::find_contradicting_hosts(Daemon& daem
   return hosts;
 }
 
-// Only a voter that has forgotten its log can leave the others without a quorum, also by splitting the vote.
-void OperatorErrorPhase::force_repair(bool has_blank_voters) {
+bool OperatorErrorPhase::can_reach_quorum(Daemon& daemon) {
+  const protocol::RecordLog& log = get_log(daemon);
+  if (log.get_cluster_id() == 0) return false;
+  const std::vector<HostIndex> contradicting_hosts = find_contradicting_hosts(daemon);
+  return std::ranges::all_of(log.get_voter_sets(), [&](const auto& element) {
+    protocol::Tally tally;
+    for (const NodeId node : element.second.get_nodes().to_vector()) {
+      const protocol::NodeRecord& voter = *log.find_node(node);
+      Daemon* holder = cluster_.find_running_daemon(parse_host_name(voter.address));
+      if (holder == nullptr || std::ranges::count(contradicting_hosts, holder->get_host()) != 0) continue;
+      if (holder->get_token() == voter.token) tally.by_voter.insert(node);
+      if (!holder->get_node().get_context().is_blank) tally.by_proxy.insert(node);
+    }
+    return protocol::has_quorum(element.second, tally);
+  });
+}
+
+void OperatorErrorPhase::force_repair() {
   if (context_.get_violation()) return;
+  for (Daemon* daemon : cluster_.get_running_daemons()) {
+    if (!can_reach_quorum(*daemon)) continue;
+    return context_.report_violation("no_repair", "repair-etcd has not restored service, although h{} has a quorum. {}",
+                                     daemon->get_host(), daemon->get_status().wait_reason);
+  }
   Daemon& daemon = *std::ranges::max(cluster_.get_running_daemons(), {}, [this](Daemon* candidate) {
     return std::pair(get_log(*candidate).contains(cluster_.log_monitor.get_log().get_effective_position()),
                      get_log(*candidate).get_newest_position().index);
   });
   const std::vector<HostIndex> losing_hosts = find_contradicting_hosts(daemon);
-  const auto has_quorum_lease = [](Daemon* other) { return other->get_status().quorum.has_quorum_lease; };
-  if ((!has_blank_voters && losing_hosts.empty()) ||
-      std::ranges::all_of(cluster_.get_running_daemons(), has_quorum_lease))
-    return context_.report_violation("no_repair", "repair-etcd has not restored service. {}",
-                                     daemon.get_status().wait_reason);
   ++(losing_hosts.empty() ? context_.coverage.forced_repairs : context_.coverage.split_votes);
   cluster_.is_loss_impossible = false;
   stop_workload_();
@@ -112,8 +129,12 @@ void OperatorErrorPhase::force_repair(bool has_blank_voters) {
   for (KeyIndex key = 0; key < context_.get_key_count() && losing_hosts.empty(); ++key)
     retained_floors[key] = cluster_.checker.get_operation_start(kNoDaemon, key).settled;
   const HostIndex host = daemon.get_host();
+  std::vector<HostIndex> absent_hosts = losing_hosts;
+  std::erase_if(absent_hosts, [&](HostIndex losing_host) {
+    return get_log(daemon).get_newest_value(protocol::get_node_key(get_host_name(losing_host))).empty();
+  });
   stop_hosts(cluster_, losing_hosts);
-  finish_forced_repair(host, losing_hosts, retained_floors);
+  finish_forced_repair(host, absent_hosts, retained_floors);
 }
 
 void OperatorErrorPhase::finish_forced_repair(HostIndex host, const std::vector<HostIndex>& absent_hosts,
