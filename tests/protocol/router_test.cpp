@@ -1,5 +1,6 @@
 #include "protocol/messaging/router.h"
 
+#include "log_builder.h"
 #include "protocol/format/message_validation.h"
 #include "test_context.h"
 
@@ -126,6 +127,31 @@ TEST(RouterTest, AdoptsAForwarderAfterAPauseOfThePeer) {
     ASSERT_TRUE(router.receive_frame(forwarder, as_byte_span(encode_object(request))));
     EXPECT_EQ(router.get_forwarder(peer), has_queue ? kNoNode : forwarder);
   }
+}
+
+TEST(RouterTest, ForgetsTheAddressOfARegistrationOnAnAbandonedBranch) {
+  struct AddressEnvironment final : NullEnvironment {
+    void add_peer(NodeId peer, const std::string& address) override { addresses[peer] = address; }
+    std::map<NodeId, std::string> addresses;
+  } environment;
+  Context context({.id = NodeId{1}}, environment, Time(1h));
+  HeapAllocator allocator;
+  Router router(context, allocator);
+  const NodeId peer{4};
+  create_test_cluster(context.log);
+  append_items(context.log, EntryKind::kRegistration, {encode_record(make_test_node(peer, "loser"))});
+  router.send_message(peer, RecordNotice());
+  context.detector.record_refusal(peer);
+
+  RecordLog other_log;
+  create_test_cluster(other_log);
+  other_log.mark_effective(
+      append_items(other_log, EntryKind::kRegistration, {encode_record(make_test_node(peer, "winner"))}));
+  ASSERT_EQ(context.log.adopt_image(other_log.make_image()), Adoption::kAdopted);
+  router.run_timers();
+  router.send_message(peer, RecordNotice());
+  EXPECT_EQ(environment.addresses[peer], "winner:1");
+  EXPECT_FALSE(context.detector.has_exited(peer));
 }
 
 }  // namespace

@@ -11,7 +11,8 @@ class FailureDetector {
   FailureDetector(const NodeConfig& config, const ClusterMap& map, LapseProofs& proofs, const Time& now)
       : config_(config), map_(map), proofs_(proofs), now_(now), period_start_(now) {}
 
-  void record_frame(NodeId peer) { refused_nodes_.erase(peer); }
+  void record_frame(NodeId peer) { forget_refusal(peer); }
+  void forget_refusal(NodeId peer) { refused_nodes_.erase(peer); }
   void record_refusal(NodeId peer);
   // nodes are those that requested a cache lease within get_responsiveness_timeout.
   void set_lease_requesters(const NodeSet& nodes);

@@ -97,6 +97,7 @@ void Router::register_peer(NodeId peer) {
   if (known_peers_.contains(peer)) return;
   if (const NodeRecord* record = context_.log.find_node(peer)) {
     known_peers_.insert(peer);
+    if (context_.map.find_node(peer) == nullptr) tentative_peers_[peer] = record->token;
     context_.environment.add_peer(peer, record->address);
   }
 }
@@ -192,6 +193,20 @@ void Router::run_timers() {
     known_peers_.erase(peer);
     context_.environment.remove_peer(peer);
   }
+  check_tentative_peers();
+}
+
+// A registration can be on a branch that never takes effect, and another branch can give its ID to another daemon.
+void Router::check_tentative_peers() {
+  std::erase_if(tentative_peers_, [this](const auto& entry) {
+    const auto& [peer, token] = entry;
+    if (const NodeRecord* record = context_.log.find_node(peer); record != nullptr && record->token == token)
+      return context_.map.find_node(peer) != nullptr;
+    if (known_peers_.contains(peer)) context_.environment.remove_peer(peer);
+    known_peers_.erase(peer);
+    context_.detector.forget_refusal(peer);
+    return true;
+  });
 }
 
 std::optional<Message> Router::decode_message(ByteSpan frame) {

@@ -93,6 +93,7 @@ class Router {
   bool postpone_probe(NodeId peer);
   void send_retry(const std::vector<NodeId>& destinations, Message message);
   void send_waiting_retries();
+  void check_tentative_peers();
   Time get_retry_deadline() const { return context_.now + context_.get_retry_timeout(2); }
   std::optional<Message> decode_message(ByteSpan frame);
   void accept_message(NodeId sender, NodeId forwarder, Message message);
@@ -115,6 +116,7 @@ class Router {
   congestion::RetryWindow retry_window_{kRetryWindowSize};
   std::map<NodeId, std::deque<WaitingRetry>> waiting_retries_;
   NodeSet known_peers_;
+  std::map<NodeId, uint64_t> tentative_peers_;  // The token of each known peer that is not in the map yet.
   congestion::TokenBucket probe_budget_{32, 500ms};
   DataLinkMonitor data_links_;
 };
