@@ -14,6 +14,7 @@ enum QuorumActionKind : uint8_t {
   kAppendShardRecord,
   kAppendRegistration,
   kAppendRemoval,
+  kAppendLastRemoval,
   kAppendRetry,
   kRestore,
   kDuplicate,
@@ -36,6 +37,7 @@ constexpr std::array kQuorumActionFormats{
     "etcd {0} stores a shard record",
     "etcd {0} stores the registration of node {1}",
     "etcd {0} stores the removal of node {1}",
+    "etcd {0} stores the removal of the last voter, which makes the first incarnation of node {1} the voter",
     "etcd {0} stores a retry with the ID of entry {1}",
     "etcd {0} is restored to entry {1}",
     "etcd 1 starts from a snapshot at entry {1}",
@@ -220,6 +222,9 @@ void QuorumModel::list_append_actions(const QuorumOptions& options, int etcd, st
     if (voter != nodes_[name].incarnation && !is_declared) add_action(actions, kAppendRegistration, etcd, name);
     if (voter != 0 && count_bits(get_voter_mask(head)) > options.min_voters)
       add_action(actions, kAppendRemoval, etcd, name);
+    // That incarnation can have stopped long ago. The lease invariant treats the removal of node 0 as final.
+    if (voter == 0 && count_bits(get_voter_mask(head)) == 1 && (options.lease_ticks == 0 || name != 0))
+      add_action(actions, kAppendLastRemoval, etcd, name);
   }
 }
 
@@ -343,6 +348,12 @@ void QuorumModel::apply_etcd_action(const QuorumOptions& options, const Action& 
           action.kind == kAppendRemoval ? 0 : nodes_[choice].incarnation;
       if (options.voter_changes < options.entries) ++voter_change_count_;
       break;
+    case kAppendLastRemoval: {
+      Entry& entry = append_entry(etcd, etcd_heads_[etcd]);
+      entry.voters = {};
+      entry.voters[choice] = 1;
+      break;
+    }
     case kAppendRetry:
       append_entry(etcd, etcd_heads_[etcd]).id = entries_[choice].id;
       break;
