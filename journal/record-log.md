@@ -51,4 +51,5 @@ of the keys takes 3.2 ms, and the whole log with 2,300 records 125 ms.
 - **Keys copied one by one** get new revisions in the order of their names, which reorders the entries. The head's version is then 1,
   which fails the guard of a running node and the checks of a starting one.
 - **Records changed without an entry** would give a starting node other records than the running ones. Each entry has a digest of
-  the records at its proposer's effective position.
+  the records at its proposer's effective position. At first only starting nodes checked it, and the tests on real processes showed that
+  `Safe to stop` then said yes while no node could start. Running nodes now audit the log, and write back what differs.

@@ -311,6 +311,40 @@ TEST_F(MetadataSyncTest, ADamagedRecordIsRestoredFromItsEntryAndReplacedByTheNex
   EXPECT_EQ(etcd.get_key("metadata/shards/4").value, make_shard_item(4, 9).value);
 }
 
+TEST_F(MetadataSyncTest, ARunningNodeRestoresTheRecordsThatWereChangedWithoutAnEntry) {
+  first.store_effective_entries(etcd, 200);
+  first.context.has_joined = true;
+  const auto get_stored_values = [this] {
+    std::map<std::string, std::string> values;
+    for (const auto& [key, state] : etcd.get_keys()) values[key] = state.value;
+    return values;
+  };
+  etcd.put_value("metadata/later/record", "of a later release");
+  const auto expected_values = get_stored_values();
+  for (uint32_t shard = 0; shard < 150; ++shard) etcd.put_value("metadata/" + get_shard_key(ShardId{shard}), "damaged");
+  delete_key(etcd, "metadata/cluster");
+  etcd.put_value("metadata/nodes/node1", "");
+  for (int count = 0; count < 3; ++count) {
+    first.context.now += 10s;
+    first.run_until_idle(etcd);
+  }
+  EXPECT_EQ(get_stored_values(), expected_values);
+  EXPECT_EQ(first.sync.describe_problem(), "");
+}
+
+TEST_F(MetadataSyncTest, ARunningNodeReportsADamagedEntryUntilTheRepair) {
+  first.store_effective_entries(etcd, 4);
+  first.context.has_joined = true;
+  delete_key(etcd, find_entry_key(etcd, first.log.find_entry(6)->position));
+  first.context.now += 10s;
+  first.run_until_idle(etcd);
+  EXPECT_THAT(first.sync.describe_problem(), HasSubstr("entries are missing"));
+  first.store_effective_entries(etcd, 1);
+  first.repair_etcd(etcd);
+  for (int count = 0; count < 2; ++count) first.read_etcd(etcd);
+  EXPECT_EQ(first.sync.describe_problem(), "");
+}
+
 TEST_F(MetadataSyncTest, ANewNodeRefusesADamagedLog) {
   first.store_effective_entries(etcd, 4);
   const std::string entry_key = find_entry_key(etcd, first.log.find_entry(6)->position);

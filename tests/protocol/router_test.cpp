@@ -139,7 +139,9 @@ TEST(RouterTest, ForgetsTheAddressOfARegistrationOnAnAbandonedBranch) {
   Router router(context, allocator);
   const NodeId peer{4};
   create_test_cluster(context.log);
-  append_items(context.log, EntryKind::kRegistration, {encode_record(make_test_node(peer, "loser"))});
+  NodeRecord loser = make_test_node(peer, "loser");
+  ++loser.token;
+  append_items(context.log, EntryKind::kRegistration, {encode_record(loser)});
   router.send_message(peer, RecordNotice());
   context.detector.record_refusal(peer);
 

@@ -125,6 +125,18 @@ bool assign_indexes(std::vector<RecordEntry>& entries, const RecordPosition& hea
   return true;
 }
 
+// result is that of make_image_read. Omits the keys that this release does not use.
+std::map<std::string, MetadataItem> decode_records(const EtcdLogAnchor& anchor, const TransactionResult& result,
+                                                   uint64_t entry_index) {
+  std::map<std::string, MetadataItem> records;
+  const size_t prefix_size = get_etcd_record_key(anchor.location, "").size();
+  for (const KeyState& state : result.ranges.at(kStateRangeCount + 1).keys) {
+    if (const std::string key = state.key.substr(prefix_size); is_record_key(key))
+      records[key] = {key, state.value, entry_index};
+  }
+  return records;
+}
+
 // records are those after the last entry. The entries also restore the ones that were damaged in etcd.
 void rewind_records(std::map<std::string, MetadataItem>& records, const RecordLogImage& image) {
   for (const RecordEntry& entry : image.entries) {
@@ -265,12 +277,7 @@ std::variant<RecordLogImage, std::string> decode_image(const EtcdLogAnchor& anch
   if (first_index > std::max<uint64_t>(image.effective.index, 1))
     return absl::StrCat("the entries before index ", first_index, " are missing");
 
-  std::map<std::string, MetadataItem> records;
-  const size_t prefix_size = get_etcd_record_key(anchor.location, "").size();
-  for (const KeyState& state : result.ranges.at(kStateRangeCount + 1).keys) {
-    if (const std::string key = state.key.substr(prefix_size); is_record_key(key))
-      records[key] = {key, state.value, first_index - 1};
-  }
+  std::map<std::string, MetadataItem> records = decode_records(anchor, result, first_index - 1);
   rewind_records(records, image);
   uint64_t digest = 0;
   for (auto& [key, item] : records) {
@@ -283,6 +290,33 @@ std::variant<RecordLogImage, std::string> decode_image(const EtcdLogAnchor& anch
     if (const auto* unreadable = std::get_if<UnreadableRecord>(&record)) return unreadable->cause;
   }
   return "a record was changed, added or deleted without an entry";
+}
+
+std::vector<RecordChange> find_damaged_records(const EtcdLogAnchor& anchor, const TransactionResult& result,
+                                               const std::vector<MetadataItem>& expected_records) {
+  std::map<std::string, MetadataItem> records = decode_records(anchor, result, 0);
+  std::vector<RecordChange> changes;
+  for (const MetadataItem& expected : expected_records) {
+    const auto stored = records.extract(expected.key);
+    if (is_record_key(expected.key) && (!stored || stored.mapped().value != expected.value))
+      changes.push_back({.key = expected.key, .value = expected.value});
+  }
+  for (const auto& [key, item] : records) changes.push_back({key});
+  changes.resize(std::min(changes.size(), kMaxChangesPerEntry));
+  return changes;
+}
+
+MetadataTransaction make_restoring_transaction(const EtcdLogAnchor& anchor, const std::vector<RecordChange>& changes) {
+  std::vector<Operation> operations;
+  operations.reserve(changes.size());
+  for (const RecordChange& change : changes) {
+    operations.push_back({change.value.empty() ? Operation::Type::kDelete : Operation::Type::kPut,
+                          {get_etcd_record_key(anchor.location, change.key)},
+                          change.value});
+  }
+  MetadataTransaction transaction = make_guarded_transaction(anchor, operations);
+  transaction.comparisons.push_back(require_value(get_head_key(anchor.location), encode_object(anchor.position.id)));
+  return transaction;
 }
 
 MetadataTransaction make_entry_key_read(const EtcdLogAnchor& anchor) {

@@ -74,6 +74,13 @@ MetadataTransaction make_image_read(const EtcdLogAnchor& anchor);
 // Without a log, the image has only the records.
 std::variant<RecordLogImage, std::string> decode_image(const EtcdLogAnchor& anchor, const TransactionResult& result);
 
+// result is that of make_image_read. Returns the changes that make its records equal to expected_records, as far as
+// they fit in one transaction. An empty value deletes a record.
+std::vector<RecordChange> find_damaged_records(const EtcdLogAnchor& anchor, const TransactionResult& result,
+                                               const std::vector<MetadataItem>& expected_records);
+// Makes changes without an entry, if anchor is the last entry.
+MetadataTransaction make_restoring_transaction(const EtcdLogAnchor& anchor, const std::vector<RecordChange>& changes);
+
 // Reads the keys of all entries.
 MetadataTransaction make_entry_key_read(const EtcdLogAnchor& anchor);
 // result is that of make_entry_key_read. Returns the transactions that delete the entries before first_kept_index,

@@ -13,6 +13,10 @@ std::string describe_etcd_problem(std::string_view finding) {
   return absl::StrCat(std::string(finding), ". Check etcd.endpoints, leave one etcd, and run `coblob repair-etcd`");
 }
 
+std::string describe_damage(const std::string& damage) {
+  return describe_etcd_problem("the record log in etcd is damaged: " + damage);
+}
+
 std::string describe_short_log(const RecordPosition& head, const RecordPosition& own_position) {
   return describe_etcd_problem(
       absl::StrCat("etcd was restored from an older state or has lost data: its record log ",
@@ -29,6 +33,10 @@ std::string describe_other_branch(const RecordPosition& head, const RecordPositi
 }
 
 }  // namespace
+
+std::string EtcdLogReader::get_problem() const {
+  return !problem_.empty() || auditor_.get_damage().empty() ? problem_ : describe_damage(auditor_.get_damage());
+}
 
 EtcdLogAnchor EtcdLogReader::get_anchor() const {
   return make_anchor(location_, context_.log.find_entry(context_.log.get_newest_position().index));
@@ -122,8 +130,10 @@ void EtcdLogReader::poll_head() {
              if (anchor.position.index == 0) return read_image();
              if (!state.contains(anchor)) return handle_missing_anchor(anchor, state.head, decode_entry_count(result));
              if (context_.has_joined) trimmer_.record_poll(anchor, state.head.index, decode_entry_count(result));
-             if (context_.log.contains(state.head)) return finish_read("");
-             read_segment(anchor, state.anchor_revision, /*is_exhaustive=*/false);
+             if (!context_.log.contains(state.head))
+               return read_segment(anchor, state.anchor_revision, /*is_exhaustive=*/false);
+             if (auditor_.is_audit_due(result.revision, decode_entry_count(result))) return audit_log(anchor);
+             finish_read("");
            });
 }
 
@@ -155,9 +165,16 @@ void EtcdLogReader::read_image() {
   run_read(anchor, make_image_read(anchor),
            [this, anchor](const TransactionResult& result, const EtcdLogState& /*state*/) {
              auto image = decode_image(anchor, result);
-             if (const auto* damage = std::get_if<std::string>(&image))
-               return finish_read(describe_etcd_problem("the record log in etcd is damaged: " + *damage));
+             if (const auto* damage = std::get_if<std::string>(&image)) return finish_read(describe_damage(*damage));
              adopt_image(anchor, std::get<RecordLogImage>(std::move(image)), result.revision);
+           });
+}
+
+void EtcdLogReader::audit_log(const EtcdLogAnchor& anchor) {
+  run_read(anchor, make_image_read(anchor),
+           [this, anchor](const TransactionResult& result, const EtcdLogState& /*state*/) {
+             auditor_.record_audit(anchor, result);
+             finish_read("");
            });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/metadata/etcd_log.h"
+#include "protocol/metadata/etcd_log_auditor.h"
 #include "protocol/metadata/etcd_log_trimmer.h"
 #include "protocol/runtime/context.h"
 
@@ -36,8 +37,14 @@ class EtcdLogReader {
   uint64_t get_read_count() const { return read_count_; }
   // Returns the last entry in etcd at the last answer. Its index is 0 if etcd had no log.
   const RecordPosition& get_etcd_head() const { return etcd_head_; }
-  // While Context::has_etcd_regressed is set: why this node does not follow etcd, and the command that helps.
-  const std::string& get_problem() const { return problem_; }
+  // Returns why this node does not follow etcd, or why a new node could not, and the command that helps. Otherwise it
+  // returns an empty string.
+  std::string get_problem() const;
+  // Like request_read. The next read that finds no new entry also checks all keys in etcd.
+  void request_audit() {
+    auditor_.request_audit();
+    request_read();
+  }
 
   // The rest is for the writers.
   EtcdLogAnchor get_anchor() const;
@@ -59,6 +66,7 @@ class EtcdLogReader {
   void handle_missing_anchor(const EtcdLogAnchor& anchor, const RecordPosition& head, uint64_t entry_count);
   void read_segment(const EtcdLogAnchor& anchor, Revision anchor_revision, bool is_exhaustive);
   void read_image();
+  void audit_log(const EtcdLogAnchor& anchor);
   void adopt_image(const EtcdLogAnchor& anchor, RecordLogImage image, Revision revision);
   // problem is empty if this node follows etcd.
   void finish_read(std::string problem);
@@ -71,6 +79,7 @@ class EtcdLogReader {
   std::mt19937_64 random_ = context_.make_random_generator("etcd_log_reader");
   std::vector<std::function<void()>> listeners_;
   EtcdLogTrimmer trimmer_{context_};
+  EtcdLogAuditor auditor_{context_};
   EtcdLogLocation location_;
   RecordPosition etcd_head_;
   uint64_t required_index_ = 0;

@@ -90,7 +90,7 @@ Result<CommandProgress> EtcdRepair::advance_command(const NodeSet& missing_voter
   if (!failure_.empty()) return Outcome(Status::kTimeout, failure_);
   EtcdLogReader& reader = metadata_.get_reader();
   const bool has_fresh_read = reader.get_read_count() >= read_count_ + kFreshReadCount;
-  if (!has_fresh_read && stage_ != Stage::kCopying) reader.request_read();
+  if (!has_fresh_read && stage_ != Stage::kCopying) reader.request_audit();
   if (stage_ == Stage::kReadingLog && has_fresh_read) read_keys();
   if (stage_ <= Stage::kReadingKeys)
     return CommandProgress{

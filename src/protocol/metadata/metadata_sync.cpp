@@ -45,7 +45,7 @@ void MetadataSync::start_applying_records() {
 }
 
 std::string MetadataSync::describe_problem() const {
-  if (context_.has_etcd_regressed) return reader_.get_problem();
+  if (std::string problem = reader_.get_problem(); !problem.empty()) return problem;
   return unreadable_causes_.empty() ? "" : unreadable_causes_.begin()->second;
 }
 

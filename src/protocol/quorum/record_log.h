@@ -69,6 +69,7 @@ class RecordLog {
   const std::string& get_newest_value(const std::string& key) const;
   // Returns an UnknownRecord for an absent one.
   Record get_newest_record(const std::string& key) const;
+  size_t get_record_count() const { return records_.size(); }
   // In ascending order of key.
   std::vector<MetadataItem> get_newest_records() const;
   // Returns the last record of an incarnation that is the newest of its name at any index from the effective to the
