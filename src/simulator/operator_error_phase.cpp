@@ -112,15 +112,14 @@ bool OperatorErrorPhase::can_reach_quorum(Daemon& daemon) {
 
 void OperatorErrorPhase::force_repair() {
   if (context_.get_violation()) return;
-  for (Daemon* daemon : cluster_.get_running_daemons()) {
-    if (!can_reach_quorum(*daemon)) continue;
-    return context_.report_violation("no_repair", "repair-etcd has not restored service, although h{} has a quorum. {}",
-                                     daemon->get_host(), daemon->get_status().wait_reason);
-  }
   Daemon& daemon = *std::ranges::max(cluster_.get_running_daemons(), {}, [this](Daemon* candidate) {
     return std::pair(get_log(*candidate).contains(cluster_.log_monitor.get_log().get_effective_position()),
                      get_log(*candidate).get_newest_position().index);
   });
+  if (can_reach_quorum(daemon)) {
+    return context_.report_violation("no_repair", "repair-etcd has not restored service, although h{} has a quorum. {}",
+                                     daemon.get_host(), daemon.get_status().wait_reason);
+  }
   const std::vector<HostIndex> losing_hosts = find_contradicting_hosts(daemon);
   ++(losing_hosts.empty() ? context_.coverage.forced_repairs : context_.coverage.split_votes);
   cluster_.is_loss_impossible = false;

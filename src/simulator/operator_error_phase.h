@@ -34,7 +34,7 @@ class OperatorErrorPhase {
   std::vector<HostIndex> find_contradicting_hosts(Daemon& daemon);
   // True if the running daemons that have kept their logs are a quorum for each pending entry of daemon, and the next.
   bool can_reach_quorum(Daemon& daemon);
-  // Reports a violation if any branch can reach a quorum.
+  // Reports a violation if the longest log can reach a quorum.
   void force_repair();
   // Runs `repair-etcd --force` on host, and accepts the loss. The salvage must keep the states of retained_floors.
   void finish_forced_repair(HostIndex host, const std::vector<HostIndex>& absent_hosts,
