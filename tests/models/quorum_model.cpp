@@ -430,7 +430,7 @@ void QuorumModel::apply_lease_action(const QuorumOptions& options, const Action&
       summary_ = {.has_request = true};
       break;
     case kGrant:
-      if (options.check_grant_position && (options.merge_to_newest || summary_.grantors == PerNode()))
+      if (options.check_grant_position && (options.merge_to_newest || !summary_.has_grants()))
         summary_.position = std::max(summary_.position, nodes_[action.node].position);
       summary_.grantors[action.node] = nodes_[action.node].incarnation;
       break;
@@ -443,7 +443,7 @@ void QuorumModel::apply_lease_action(const QuorumOptions& options, const Action&
 }
 
 void QuorumModel::count_grants(const QuorumOptions& options) {
-  if (summary_.grantors == PerNode() || !is_prefix(summary_.position, nodes_[0].position)) return;
+  if (!summary_.has_grants() || !is_prefix(summary_.position, nodes_[0].position)) return;
   for (int name = 1; name < options.nodes; ++name) {
     if (summary_.grantors[name] == 0) continue;
     grantors_[name] = summary_.grantors[name];

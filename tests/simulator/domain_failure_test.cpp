@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint32_t kDomainCount = 3;
 constexpr Duration kDomainFaultDuration = 8s;
-constexpr Duration kMaxDomainWriteStall = 2 * protocol::NodeConfig().node_lease;
+const Duration kMaxDomainWriteStall = 2 * protocol::NodeConfig().node_lease;
 
 enum class DomainFault : uint8_t { kPause, kCrash, kIsolation };
 

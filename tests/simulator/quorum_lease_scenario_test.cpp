@@ -136,6 +136,13 @@ TEST_F(QuorumLeaseScenario, MinorityWithAWholeShardStopsServing) {
   }
 }
 
+TEST_F(QuorumLeaseScenario, RequestThatNamesItsReceiverAsAChildIsAnswered) {
+  MessageHold& replies = hold_messages<ConfirmationReply>(reader_, writer_);
+  deliver_message(*cluster_,
+                  {writer_, reader_, ConfirmationRequest{.collector = writer_, .children = NodeSet({reader_})}});
+  replies.wait_for_message();
+}
+
 using ExpulsionScenario = VotingScenario;
 
 TEST_F(ExpulsionScenario, PausedVoterIsExpelledAndReadmitted) {

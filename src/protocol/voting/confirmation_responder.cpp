@@ -11,7 +11,8 @@ constexpr Duration kMaxMergeDelay = kResponseTimeout / 16;
 void ConfirmationResponder::handle_request(NodeId sender, ConfirmationRequest request) {
   if (!request.segment.entries.empty()) sync_.get_peers().adopt_segment(sender, request.segment);
   sync_.record_peer_positions(sender, request.positions);
-  const NodeSet children = std::exchange(request.children, {});
+  NodeSet children = std::exchange(request.children, {});
+  children.erase(context_.config.id);  // As its own parent, this node would pass a reply to itself for ever.
   Round& round = rounds_[request.collector];
   // A confirmation that precedes this request must not count as a grant for it.
   send_reply(request.collector, round);
