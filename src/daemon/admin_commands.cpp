@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "daemon/alarm_monitor.h"
 #include "daemon/status_document.h"
 #include "ipc/messages.h"
 
@@ -68,11 +69,17 @@ constexpr std::array<LogCommand, 6> kLogCommands = {{
      [](auto& node, const auto& names, Time now) { return node.declare_destroyed(names, /*is_forced=*/true, now); }},
 }};
 
-Result<std::string> run_log_command(const LogCommand& command, const NameList& names, protocol::Node& node, Time now) {
+Result<std::string> run_log_command(const LogCommand& command, const NameList& names, protocol::Node& node,
+                                    const DaemonProblems& problems, Time now) {
   if (!command.takes_names && !names.empty())
     return Outcome(Status::kInvalidArgument, fmt::format("the admin command {} takes no argument", command.name));
-  const Result<protocol::CommandProgress> progress = command.run_command(node, names, now);
+  Result<protocol::CommandProgress> progress = command.run_command(node, names, now);
+  // The client library would repeat the request, and lose the message.
+  if (progress.get_status() == Status::kTimeout) progress = protocol::CommandProgress{false, progress.get_message()};
   if (!progress) return progress.get_outcome();
+  if (!progress->is_done && problems.has_etcd_space_alarm) return Outcome(Status::kPermissionDenied, kSpaceAlarmText);
+  if (!progress->is_done && !problems.etcd_failure.empty())
+    progress->text = "Waiting for etcd: " + problems.etcd_failure;
   nlohmann::ordered_json reply = {{"is_done", progress->is_done}, {"text", progress->text}};
   if (command.name.starts_with("declare_destroyed")) reply["pending_node_count"] = progress->is_done ? 0 : names.size();
   return reply.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
@@ -87,7 +94,7 @@ Result<std::string> accept_data_loss(protocol::Node& node, Time now) {
 }  // namespace
 
 Result<std::string> AdminCommands::run_command(std::string_view command, bool is_privileged, protocol::Node& node,
-                                               Time now) {
+                                               const DaemonProblems& problems, Time now) {
   if (command == "status") return format_status_document(take_snapshot_(protocol::StatusDetail::kFull));
   if (command == "status_summary") return format_status_summary(take_snapshot_(protocol::StatusDetail::kSummary));
   if (command.starts_with(kLocatePrefix)) return format_key_location(node, command.substr(kLocatePrefix.size()));
@@ -107,7 +114,7 @@ Result<std::string> AdminCommands::run_command(std::string_view command, bool is
   }
   log_command_once(command, now);
   if (log_command == kLogCommands.end()) return accept_data_loss(node, now);
-  return run_log_command(*log_command, {words.begin() + 1, words.end()}, node, now);
+  return run_log_command(*log_command, {words.begin() + 1, words.end()}, node, problems, now);
 }
 
 void AdminCommands::log_command_once(std::string_view command, Time now) {

@@ -15,7 +15,8 @@ class AdminCommands {
       : take_snapshot_(std::move(take_snapshot)) {}
 
   // Returns a JSON document. Only a privileged caller can change a record.
-  Result<std::string> run_command(std::string_view command, bool is_privileged, protocol::Node& node, Time now);
+  Result<std::string> run_command(std::string_view command, bool is_privileged, protocol::Node& node,
+                                  const DaemonProblems& problems, Time now);
 
  private:
   // A caller repeats its command until that is done.

@@ -276,7 +276,9 @@ void Daemon::save_replicas(std::string_view label) {
 }
 
 DaemonProblems Daemon::get_problems() const {
-  return {.socket_failure = socket_monitor_.get_failure(), .has_etcd_space_alarm = alarm_monitor_.has_space_alarm()};
+  return {.socket_failure = socket_monitor_.get_failure(),
+          .has_etcd_space_alarm = alarm_monitor_.has_space_alarm(),
+          .etcd_failure = environment_.get_etcd_failure()};
 }
 
 Snapshot Daemon::take_snapshot(StatusDetail detail) {
@@ -297,7 +299,7 @@ Snapshot Daemon::take_snapshot(StatusDetail detail) {
 }
 
 Result<std::string> Daemon::handle_admin_command(std::string_view command, bool is_privileged) {
-  return admin_commands_.run_command(command, is_privileged, *node_, read_clock());
+  return admin_commands_.run_command(command, is_privileged, *node_, get_problems(), read_clock());
 }
 
 HttpResponse Daemon::handle_http_request(std::string_view path) {

@@ -45,6 +45,7 @@ void NetworkEnvironment::probe_address(const std::string& address, std::function
 void NetworkEnvironment::run_transaction(MetadataCall call,
                                          std::function<void(std::optional<TransactionResult>, Time)> callback) {
   metadata_.run_transaction(call, [this, callback = std::move(callback)](std::optional<TransactionResult> result) {
+    etcd_failure_.clear();
     if (!result) report_etcd_failure(metadata_.get_last_error());
     callback(std::move(result), read_node_clock_());
   });
@@ -83,6 +84,7 @@ void NetworkEnvironment::write_log(protocol::LogLevel level, std::string_view te
 
 void NetworkEnvironment::report_etcd_failure(const std::string& cause) {
   ++etcd_failure_count_;
+  etcd_failure_ = cause;
   const Time now = read_clock();
   if (now < next_etcd_warning_time_) return;
   next_etcd_warning_time_ = now + kEtcdWarningInterval;

@@ -54,6 +54,8 @@ class NetworkEnvironment final : public protocol::Environment {
 
   const LatencyHistogram& get_invalidation_latencies() const { return invalidation_latencies_; }
   uint64_t get_etcd_failure_count() const { return etcd_failure_count_; }
+  // The cause of the failure of the last request to etcd. It is empty if that request succeeded.
+  const std::string& get_etcd_failure() const { return etcd_failure_; }
 
  private:
   void report_etcd_failure(const std::string& cause);
@@ -65,6 +67,7 @@ class NetworkEnvironment final : public protocol::Environment {
   mirror::MirrorWriter& mirror_;
   LatencyHistogram invalidation_latencies_;
   uint64_t etcd_failure_count_ = 0;
+  std::string etcd_failure_;
   Time next_etcd_warning_time_{};
 };
 

@@ -73,6 +73,23 @@ def test_minority_names_the_missing_voters_and_serves_after_a_forced_declaration
     check_blobs(cluster.connect(index, timeout=60), blobs)
 
 
+@pytest.mark.parametrize(("fault", "cause"), [("alarm", "NOSPACE"), ("outage", "Connection refused")])
+def test_commands_name_the_fault_of_etcd(start_cluster, fault, cause):
+    cluster = start_cluster(node_count=4)
+    etcd = Etcd(cluster)
+    if fault == "alarm":
+        etcd.set_space_alarm(True)
+        wait_for_readiness_failure(cluster, 0, cause)
+    else:
+        etcd.kill_member()
+    cluster.kill_nodes(3)
+    wait_until(lambda: cluster.get_status()["responsive_node_count"] == 3, "node 3 to be unresponsive")
+    for arguments in (["declare-destroyed", "node3", "--yes"], ["repair-etcd"]):
+        result = cluster.run_cli(0, *arguments, "--timeout=2", check=False, text=True)
+        assert result.returncode != 0
+        assert cause in result.stderr.splitlines()[-1]
+
+
 @pytest.mark.parametrize(
     "arguments",
     [["repair-etcd", "node1"], ["repair-etcd", "--new-cluster"], ["repair-etcd", "--force=false"], ["create", "x"]],

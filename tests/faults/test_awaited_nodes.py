@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 
@@ -270,6 +271,9 @@ def test_node_with_an_unloaded_saved_file_is_awaited(start_cluster, state, outco
         etcd.kill_member()
         cluster.terminate_nodes(0)
         etcd.restart_member()
+    # That delay also applies to the takeover of a shard without a running member.
+    for config_path in (Path(cluster.get_node(index)["config"]) for index in range(5)):
+        config_path.write_text(config_path.read_text().replace("600s", "3s"))
     cluster.restart_nodes(*crashed_indices)
     client = cluster.connect(1)
     check_unavailable(client, "blobs/0", 1)

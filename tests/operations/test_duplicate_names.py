@@ -11,6 +11,7 @@ from support.daemon_process import write_extra_config
 from support.etcd import Etcd
 from support.load import CheckedLoad
 from support.placement import Placement
+from support.polling import wait_until
 
 INDICES = range(3)
 
@@ -97,10 +98,12 @@ def test_replaced_nodes_save_the_only_replicas_and_serve_them_after_a_restart(st
     assert all(get_saved_file(cluster, index).exists() for index in INDICES)
     assert read_error.errisinstance(RETRYABLE_READ_ERRORS), "the paused nodes were only silent"
 
-    for replacement in replacements:
+    # The replacements are the voters now, and a daemon at another address needs two of them.
+    for index, replacement in enumerate(replacements):
         replacement.process.terminate()
-    assert [replacement.process.wait(timeout=60) for replacement in replacements] == [0] * len(INDICES)
-    cluster.restart_nodes(*INDICES)
+        assert replacement.process.wait(timeout=60) == 0
+        cluster.restart_nodes(index)
+        wait_until(lambda index=index: cluster.get_status(index)["phase"] == "serving", f"node {index} to join")
     cluster.wait_until_ready()
     cluster.wait_until_replicated()
     check_blobs(cluster.connect(), blobs)

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
 #include "cli/commands.h"
@@ -35,7 +36,7 @@ std::string format_admin_command(std::string_view name, const std::vector<std::s
 void run_until_done(const ConnectionOptions& connection, const std::string& command) {
   const auto deadline = std::chrono::steady_clock::now() + connection.client.timeout;
   Result<Client> client = connect_client(connection);
-  for (std::string last_text;; std::this_thread::sleep_for(kCommandPollInterval)) {
+  for (std::set<std::string> printed_texts;; std::this_thread::sleep_for(kCommandPollInterval)) {
     if (!client) client = Client::connect(connection.socket_path, connection.client);
     Result<std::string> result =
         client ? client->run_admin_command(command) : Result<std::string>(client.get_outcome());
@@ -48,8 +49,9 @@ void run_until_done(const ConnectionOptions& connection, const std::string& comm
     const auto reply = nlohmann::json::parse(*check_outcome(std::move(result)));
     const std::string text = reply.value("text", "");
     if (reply.at("is_done")) return fmt::print("{}\n", text);
-    if (is_late) throw StatusError(Status::kTimeout, fmt::format("{}; repeat the command", text));
-    if (std::exchange(last_text, text) != text) fmt::print(stderr, "{}\n", text);
+    if (is_late)
+      throw StatusError(Status::kTimeout, fmt::format("the command has not finished, and can be repeated. {}", text));
+    if (printed_texts.insert(text).second) fmt::print(stderr, "{}\n", text);
   }
 }
 
