@@ -1,14 +1,15 @@
 """A record in etcd that a daemon cannot use stops no running node and destroys no saved file."""
 
+import re
 import struct
 
 import pytest
 
-from support.daemon import check_blobs, read_saved_files, store_blobs, wait_for_log
+import coblob
+from support.daemon import check_blobs, store_blobs
 from support.daemon_process import write_extra_config
 from support.etcd import MAX_EPOCH, RECORD_VERSION, Etcd, encode_shard_record
 from support.polling import wait_until
-from support.repair import check_waits_for_repair, repair_etcd
 
 INDICES = range(3)
 SHARD_RECORD = encode_shard_record(2, [1, 2, 3])
@@ -51,79 +52,46 @@ def store_unreadable_record(etcd, record_name):
     return key
 
 
-def wait_for_record_problem(cluster, key):
-    def is_reported():
-        assert cluster.get_running_indices() == list(INDICES), "a node has exited"
-        return all(key in cluster.get_status(index).get("record_problem", "") for index in INDICES)
-
-    wait_until(is_reported, f"all nodes to name {key} in record_problem")
+def check_record_is_restored(cluster, key, value):
+    wait_until(lambda: Etcd(cluster).read_record(key) == value, f"a node to restore {key}")
+    wait_until(
+        lambda: any(re.search(f"warning: .*'{key}'", cluster.read_log(index)) for index in INDICES),
+        f"a node to name {key} in a warning",
+    )
+    assert cluster.get_running_indices() == list(INDICES)
 
 
 @pytest.mark.parametrize("record_name", UNREADABLE_RECORDS)
-def test_running_nodes_keep_serving_and_a_new_node_waits(cluster, start_daemon, record_name):
+def test_running_nodes_keep_serving_and_restore_the_record(cluster, start_daemon, record_name):
     etcd = Etcd(cluster)
     blobs = store_blobs(cluster.connect(), blob_count=60)
+    value = etcd.read_record(UNREADABLE_RECORDS[record_name][0])
     key = store_unreadable_record(etcd, record_name)
-    wait_for_record_problem(cluster, key)
-    for index in INDICES:
-        wait_for_log(cluster, index, cluster.get_status(index)["record_problem"])
-        assert any("warning" in line and key in line for line in cluster.read_log(index).splitlines())
+    check_record_is_restored(cluster, key, value)
 
-    records = etcd.read_items("metadata/")
-    start_daemon(write_extra_config(cluster, "extra")).wait_for_wait_reason("repair-etcd")
-    assert etcd.read_items("metadata/") == records
-
+    daemon = start_daemon(write_extra_config(cluster, "extra"))
+    daemon.wait_until_serving()
+    with coblob.connect(daemon.socket, timeout=60) as client:
+        check_blobs(client, blobs)
     for index in INDICES:
         check_blobs(cluster.connect(index), blobs)
+        assert cluster.get_status(index)["record_problem"] == ""
     check_blobs(cluster.connect(1), store_blobs(cluster.connect(2), seed=1, blob_count=60))
 
 
-@pytest.mark.parametrize("record_name", ["node_with_higher_version", "cluster_with_higher_version"])
-def test_repaired_record_ends_the_problem(cluster, start_daemon, record_name):
+@pytest.mark.parametrize("record_name", ["text_under_new_name", "node_with_higher_version", "truncated_node"])
+def test_new_node_waits_until_the_saved_files_restore_the_record(cluster, start_daemon, record_name):
     etcd = Etcd(cluster)
-    items = etcd.read_items()
+    blobs = store_blobs(cluster.connect())
+    cluster.terminate_nodes(*INDICES)
     key = store_unreadable_record(etcd, record_name)
-    wait_for_record_problem(cluster, key)
-    etcd.put_value(f"metadata/{key}", items[f"metadata/{key}"].value)
-    wait_until(lambda: all(cluster.get_status(index)["record_problem"] == "" for index in INDICES), "no record_problem")
-    start_daemon(write_extra_config(cluster, "extra")).wait_until_serving()
-
-
-def test_stop_saves_and_start_keeps_the_files_until_the_record_is_removed(cluster):
-    etcd = Etcd(cluster)
-    blobs = store_blobs(cluster.connect())
-    key = store_unreadable_record(etcd, "text_under_new_name")
-    wait_for_record_problem(cluster, key)
-    cluster.terminate_nodes(*INDICES)
-    files = read_saved_files(cluster, INDICES)
     records = etcd.read_items("metadata/")
-
-    cluster.restart_nodes(*INDICES)
-    check_waits_for_repair(cluster, INDICES)
-    cluster.terminate_nodes(*INDICES)
-    assert read_saved_files(cluster, INDICES) == files
+    daemon = start_daemon(write_extra_config(cluster, "extra"))
+    assert key in daemon.wait_for_wait_reason("repair-etcd")
     assert etcd.read_items("metadata/") == records
 
-    etcd.delete_keys(f"metadata/{key}")
     cluster.restart_nodes(*INDICES)
-    check_blobs(cluster.connect(), blobs)
-
-
-@pytest.mark.parametrize("record_name", ["node_with_higher_version", "truncated_node"])
-def test_repair_replaces_the_record_of_a_stopped_node(cluster, record_name):
-    etcd = Etcd(cluster)
-    blobs = store_blobs(cluster.connect())
-    cluster.terminate_nodes(*INDICES)
-    files = read_saved_files(cluster, INDICES)
-
-    store_unreadable_record(etcd, record_name)
-    records = etcd.read_items("metadata/")
-    cluster.restart_nodes(*INDICES)
-    check_waits_for_repair(cluster, INDICES)
-    assert etcd.read_items("metadata/") == records
-    assert read_saved_files(cluster, INDICES) == files
-
-    repair_etcd(cluster, 1)
     check_blobs(cluster.connect(1, timeout=60), blobs)
+    daemon.wait_until_serving()
     cluster.wait_until_replicated()
     assert [cluster.get_status(index)["record_problem"] for index in INDICES] == [""] * len(INDICES)

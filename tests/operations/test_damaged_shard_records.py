@@ -6,7 +6,7 @@ from support.daemon_process import write_extra_config
 from support.etcd import Etcd
 from support.placement import Placement
 from support.polling import wait_until
-from support.repair import check_unavailable, repair_etcd, wait_for_readiness_failure
+from support.repair import check_unavailable
 
 SETTINGS = {"cluster.shard_count": 1}
 SHARD_KEY = "metadata/shards/0"
@@ -21,18 +21,6 @@ def replace_members(cluster, indices):
         cluster.wait_until_replicated(index)
 
 
-def wait_for_repair_hint(get_status):
-    """Return True once the node asks for a repair, or False once it is ready with three copies of each shard."""
-
-    def get_final_status():
-        status = get_status()
-        assert not status or status["lost_shard_count"] == 0
-        is_recovered = status and status["is_ready"] and status["under_replicated_shard_count"] == 0
-        return status if is_recovered or (status and "repair-etcd" in status["readiness_failure"]) else None
-
-    return not wait_until(get_final_status, "the node to recover or to ask for a repair")["is_ready"]
-
-
 def test_start_and_failover_lose_nothing_on_an_etcd_without_a_shard_record(start_cluster, start_daemon):
     cluster = start_cluster(node_count=4, settings=SETTINGS)
     blobs = store_blobs(cluster.connect(), blob_count=10)
@@ -44,15 +32,13 @@ def test_start_and_failover_lose_nothing_on_an_etcd_without_a_shard_record(start
     Etcd(cluster).delete_keys(SHARD_KEY)
 
     daemon = start_daemon(write_extra_config(cluster, "extra"))
-    wait_for_repair_hint(daemon.get_status)
+    daemon.wait_until_serving()
+    assert daemon.get_status()["lost_shard_count"] == 0
     check_blobs(cluster.connect(added_index), blobs)
     owner_index, _, killed_index = member_indices
     cluster.kill_nodes(killed_index)
-    wait_until(lambda: not cluster.get_status(owner_index)["is_safe_to_stop"], "the owner to notice the crash")
-    if wait_for_repair_hint(lambda: cluster.get_status(owner_index)):
-        repair_etcd(cluster, owner_index)
+    blobs = store_blobs(cluster.connect(owner_index, timeout=60), seed=1, blob_count=10)
     cluster.wait_until_replicated(owner_index)
-    daemon.wait_until_serving()
     with coblob.connect(daemon.socket, timeout=60) as client:
         check_blobs(client, blobs)
 
@@ -69,8 +55,6 @@ def test_drained_node_reports_no_loss_on_an_etcd_without_a_shard_record(start_cl
     cluster.restart_nodes(index)
     check_unavailable(cluster.connect(index), "blobs/0")
     cluster.restart_nodes(*other_indices)
-    wait_for_readiness_failure(cluster, other_indices[0], "repair-etcd")
-    repair_etcd(cluster, other_indices[0])
     check_blobs(cluster.connect(index, timeout=60), blobs)
     cluster.wait_until_replicated()
 
@@ -81,6 +65,7 @@ def test_node_that_missed_an_unreadable_record_reports_no_loss(start_cluster):
     other_indices = Placement(cluster.get_status()).shard_members[0]
     [paused_index] = set(range(4)) - set(other_indices)
     client = cluster.connect(paused_index, timeout=30)
+    old_index = cluster.get_status(paused_index)["quorum"]["newest_index"]
     cluster.pause_nodes(paused_index)
     cluster.wait_for_voter_count(3, other_indices[0])
     # The paused node's sockets can hold records of the first round.
@@ -90,7 +75,7 @@ def test_node_that_missed_an_unreadable_record_reports_no_loss(start_cluster):
     # The node reads etcd before a peer can send it the record.
     cluster.pause_nodes(*other_indices)
     cluster.resume_nodes(paused_index)
-    wait_until(lambda: cluster.get_status(paused_index)["record_problem"], "the node to read the record")
+    wait_until(lambda: cluster.get_status(paused_index)["quorum"]["newest_index"] > old_index, "the node to read etcd")
     assert cluster.get_status(paused_index)["lost_shard_count"] == 0
     cluster.resume_nodes(*other_indices)
     check_blobs(client, blobs)

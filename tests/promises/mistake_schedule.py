@@ -88,12 +88,11 @@ class MistakeSchedule(FaultSchedule):
 
     def corrupt_record(self):
         etcd = Etcd(self.cluster)
-        key = self.random.choice(["metadata/cluster", f"metadata/nodes/node{self.nodes[0]}"])
+        key = etcd.find_record_key(self.random.choice(["cluster", f"nodes/node{self.nodes[0]}"]))
         value = etcd.read_value(key)
         etcd.put_value(key, value[:-3])
-        self.wait_for_record_problems()
+        wait_until(lambda: etcd.read_value(key) == value, "a node to restore the record")
         self.hold_fault()
-        etcd.put_value(key, value)
         return []
 
     def accept_loss_of_silent_nodes(self):

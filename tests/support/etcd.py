@@ -56,8 +56,12 @@ class Etcd:
     def read_value(self, key):
         return self.read_items(key)[key].value
 
+    def find_record_key(self, key):
+        """Return the key of a record such as "cluster", also if a repair has moved it, or None."""
+        return next((name for name in self.read_items() if name.endswith(f"metadata/{key}")), None)
+
     def read_record(self, key):
-        """Return a record such as "cluster", also from the prefix to which a repair has moved it, or None."""
+        """Return the value of a record, or None."""
         return next((item.value for name, item in self.read_items().items() if name.endswith(f"metadata/{key}")), None)
 
     def put_value(self, key, value):
