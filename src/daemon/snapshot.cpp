@@ -166,7 +166,9 @@ std::vector<Measurement> measure_worker_server(const worker_server::ServerCounte
 std::vector<std::string> list_readiness_failures(const NodeStatus& status, const DaemonProblems& problems) {
   std::vector<std::string> causes;
   if (!status.wait_reason.empty()) causes.push_back(status.wait_reason);
-  if (status.has_etcd_regressed && status.record_problem != status.wait_reason) causes.push_back(status.record_problem);
+  // The reason for which a starting node waits can include the problem.
+  if (status.has_etcd_regressed && status.wait_reason.find(status.record_problem) == std::string::npos)
+    causes.push_back(status.record_problem);
   if (!status.quorum.ignored_branch.empty()) causes.push_back(status.quorum.ignored_branch);
   if (status.lost_shard_count > 0)
     causes.push_back(fmt::format("{} shards have no complete replica and answer data_lost", status.lost_shard_count));

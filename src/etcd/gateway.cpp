@@ -65,9 +65,11 @@ void Gateway::start_next_attempt(const std::shared_ptr<Request>& request) {
   const auto attempt = attempts_.emplace(attempts_.end());
   attempt->request = request;
   attempt->endpoint_index = (request->first_endpoint_index + request->attempt_count++) % endpoints_.size();
-  const auto post_result = [this, attempt] {
+  // Once is_finished is set, the destructor can destroy lifetime_ before it joins the thread.
+  const auto post_result = [&io_context = io_context_, attempt,
+                            handler = lifetime_.guard([this, attempt] { finish_attempt(attempt); })] {
     attempt->is_finished = true;
-    asio::post(io_context_, lifetime_.guard([this, attempt] { finish_attempt(attempt); }));
+    asio::post(io_context, handler);
   };
   try {
     attempt->thread = std::jthread([this, attempt, post_result] {
@@ -106,7 +108,8 @@ void Gateway::finish_attempt(std::list<Attempt>::iterator attempt) {
     request->result = std::move(attempt->result);
     request->result_endpoint_index = attempt->endpoint_index;
   }
-  if (!is_expected && ++request->finished_attempt_count < request->max_attempt_count) return start_next_attempt(request);
+  if (!is_expected && ++request->finished_attempt_count < request->max_attempt_count)
+    return start_next_attempt(request);
   if (request->result.has_value()) {
     if (request->max_attempt_count > 1) preferred_index_ = request->result_endpoint_index;
   } else {

@@ -32,7 +32,7 @@ def test_create_waits_for_the_expected_nodes_and_can_be_repeated(start_cluster):
     status = cluster.get_status()
     assert status["cluster_id"] != old_cluster_id
     assert (status["quorum"]["voter_count"], status["missing_voters"]) == (4, [])
-    assert "Quorum        yes: 4 of 4 voters" in cluster.run_cli(0, "status", text=True).stdout
+    assert "Quorum        yes: 4 voters, 0 missing" in cluster.run_cli(0, "status", text=True).stdout
 
     cluster.create_cluster(2)
     assert cluster.get_status(2)["cluster_id"] == status["cluster_id"]
@@ -61,7 +61,7 @@ def test_minority_names_the_missing_voters_and_serves_after_a_forced_declaration
     wait_until(lambda: not cluster.get_status()["quorum"]["has_lease"], "the end of the quorum lease")
     wait_until(lambda: cluster.get_status()["missing_voters"] == ["node1", "node2"], "two missing voters")
     summary = cluster.run_cli(0, "status", text=True).stdout
-    assert "Quorum        NO: 1 of 3 voters" in summary
+    assert "Quorum        NO: 3 voters, 2 missing" in summary
     assert "Missing       node1 node2" in summary
     assert "coblob_quorum_lease 0" in cluster.fetch_page(0, "/metrics")
 

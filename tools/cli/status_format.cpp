@@ -78,12 +78,11 @@ std::string format_stop_safety(const json& status) {
 std::string format_quorum(const json& status) {
   const auto quorum = status.find("quorum");
   if (quorum == status.end() || quorum->at("voter_count") == 0) return "";
-  const uint64_t voter_count = quorum->at("voter_count");
   std::vector<std::string> missing_names;
   for (const json& name : status.at("missing_voters")) missing_names.push_back(format_name(name));
-  return fmt::format("Quorum        {}: {} of {} voters answer; record log entry {} of {} is in effect\n",
-                     quorum->at("has_lease") ? "yes" : "NO", voter_count - std::min(voter_count, missing_names.size()),
-                     voter_count, format_number(quorum->at("effective_index")),
+  return fmt::format("Quorum        {}: {} voters, {} missing; record log entry {} of {} is in effect\n",
+                     quorum->at("has_lease") ? "yes" : "NO", format_number(quorum->at("voter_count")),
+                     missing_names.size(), format_number(quorum->at("effective_index")),
                      format_number(quorum->at("newest_index"))) +
          (missing_names.empty() ? "" : fmt::format("Missing       {}\n", fmt::join(missing_names, " ")));
 }
