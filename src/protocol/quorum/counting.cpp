@@ -25,7 +25,16 @@ ConfirmedIndexes make_equal_indexes(const NodeSet& nodes, uint64_t index) {
   return indexes;
 }
 
-// Returns, for each voter, the last index that a successor or an operator has confirmed in its stead.
+// Returns the voters for which an operator has confirmed the entry with first_index.
+NodeSet find_forced_voters(const RecordLog& log, uint64_t first_index) {
+  NodeSet voters;
+  for (uint64_t index = first_index; index <= log.get_newest_position().index; ++index) {
+    for (const NodeId voter : log.find_entry(index)->forced_voters) voters.insert(voter);
+  }
+  return voters;
+}
+
+// Returns, for each voter, the last index that a successor has confirmed in its stead.
 ConfirmedIndexes find_proxy_indexes(const RecordLog& log, const ConfirmedIndexes& confirmed_indexes) {
   NodeSet voters;
   for (const auto& [index, voter_set] : log.get_voter_sets()) voters |= voter_set.get_nodes();
@@ -46,10 +55,6 @@ ConfirmedIndexes find_proxy_indexes(const RecordLog& log, const ConfirmedIndexes
     }
     later_records[record->name].push_back(record);
   }
-  for (uint64_t index = log.get_effective_position().index + 1; index <= log.get_newest_position().index; ++index) {
-    for (const NodeId voter : log.find_entry(index)->forced_voters)
-      proxy_indexes[voter] = std::max(get_confirmed_index(proxy_indexes, voter), index);
-  }
   return proxy_indexes;
 }
 
@@ -62,8 +67,11 @@ uint64_t find_quorum_index(const RecordLog& log, const ConfirmedIndexes& confirm
     const VoterSet& voters = log.get_deciding_voters(index);
     Tally tally{select_confirmers(confirmed_indexes, index)};
     if (!has_quorum(voters, tally)) {
+      const NodeSet forced_voters = find_forced_voters(log, index);
+      // Each daemon stands for at most one voter. This saves the search while a restarted cluster waits.
+      if (2 * (tally.by_voter.size() + forced_voters.size()) <= voters.size()) break;
       if (!proxy_indexes) proxy_indexes = find_proxy_indexes(log, confirmed_indexes);
-      tally.by_proxy = select_confirmers(*proxy_indexes, index);
+      tally.by_proxy = select_confirmers(*proxy_indexes, index) | forced_voters;
       if (!has_quorum(voters, tally)) break;
     }
     // The registrations before the creation take effect only with it, because another creation has other voters.
@@ -82,7 +90,8 @@ NodeSet find_missing_voters(const RecordLog& log, const NodeSet& daemons) {
   const ConfirmedIndexes indexes = make_equal_indexes(daemons, newest_index + 1);
   const uint64_t index = find_quorum_index(log, indexes) + 1;
   const VoterSet& voters = index <= newest_index ? log.get_deciding_voters(index) : log.get_voters_after(newest_index);
-  return voters.get_nodes() - daemons - select_confirmers(find_proxy_indexes(log, indexes), index);
+  return voters.get_nodes() - daemons - select_confirmers(find_proxy_indexes(log, indexes), index) -
+         find_forced_voters(log, index);
 }
 
 }  // namespace coblob::protocol
