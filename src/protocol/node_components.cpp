@@ -136,8 +136,11 @@ Time Node::Components::advance_stop() {
 
 NodeSet Node::Components::find_missing_voters() const {
   if (!context.can_confirm) return {};
-  return protocol::find_missing_voters(
-      context.log, voting.collector.get_recent_confirmers() | context.detector.get_responsive_nodes());
+  NodeSet daemons = context.detector.get_responsive_nodes();
+  // The confirmers of a round count for some seconds, so they only replace lease trees that do not work.
+  if (!context.has_joined || !context.detector.is_half_responsive())
+    daemons |= voting.collector.get_recent_confirmers();
+  return protocol::find_missing_voters(context.log, daemons);
 }
 
 void Node::Components::run_timers() {

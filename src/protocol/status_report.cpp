@@ -47,21 +47,35 @@ uint64_t estimate_writable_bytes(const Context& context) {
   return std::min(free_bytes / shard_count, capacity.min_free_bytes_per_replica) * shard_count;
 }
 
-std::string describe_missing_quorum(const QuorumStatus& quorum) {
-  const std::string text = absl::StrCat("waiting for a quorum of the ", quorum.voter_count, " voters");
-  if (quorum.missing_voters.empty()) return text;
-  return absl::StrCat(text, ". These do not answer: ", format_node_names(quorum.missing_voters),
+// A running daemon can have taken the name of a missing voter, at another address and without its saved file.
+std::string describe_missing_quorum(const RecordLog& log, uint32_t voter_count, const NodeSet& missing_voters) {
+  const std::string text = absl::StrCat("waiting for a quorum of the ", voter_count, " voters");
+  if (missing_voters.empty()) return text;
+  std::vector<std::string> names;
+  for (const NodeId voter : missing_voters.to_vector()) {
+    const NodeRecord& record = *log.find_node(voter);
+    const std::string key = get_node_key(record.name);
+    const std::optional<NodeRecord> newest = decode_node_record({key, log.get_newest_value(key)});
+    const bool has_moved = newest && newest->address != record.address;
+    names.push_back(has_moved ? absl::StrCat(record.name, " (the earlier daemon at ", record.address, ")")
+                              : record.name);
+  }
+  std::ranges::sort(names);
+  return absl::StrCat(text, ". These do not answer: ", format_node_names(names),
                       ". Start or reconnect them. If they will never return, make sure that they are off, and run "
                       "`coblob declare-destroyed NAME... --force`");
 }
 
-std::string find_wait_reason(const Context& context, const Registration& registration, const QuorumStatus& quorum) {
+std::string find_wait_reason(const Context& context, const Registration& registration, const QuorumStatus& quorum,
+                             const NodeSet& missing_voters) {
   if (context.has_joined && quorum.has_quorum_lease) return "";
-  if (context.has_joined && !quorum.is_voter) return "this node is not a voter, and waits for its readmission";
-  if (context.has_joined) return describe_missing_quorum(quorum);
+  if (context.has_joined && !quorum.is_voter)
+    return "this node is not a voter, and becomes one once a majority of the voters answers it";
+  if (context.has_joined) return describe_missing_quorum(context.log, quorum.voter_count, missing_voters);
   if (std::string obstacle = registration.describe_obstacle(); !obstacle.empty()) return obstacle;
   if (!registration.is_registered()) return "waiting for etcd";
-  if (context.log.get_cluster_id() != 0) return describe_missing_quorum(quorum);
+  if (context.log.get_cluster_id() != 0)
+    return describe_missing_quorum(context.log, quorum.voter_count, missing_voters);
   return absl::StrCat(describe_registrations(context),
                       ", and etcd holds no cluster. For a new one, run `coblob create`. If etcd has lost its data, run "
                       "`coblob repair-etcd` on a node that has the record log");
@@ -82,7 +96,7 @@ void add_quorum_status(const Context& context, MetadataSubsystem& metadata, cons
                    .newest_index = newest.index,
                    .missing_voters = get_node_names(log, missing_voters),
                    .ignored_branch = metadata.sync.get_peers().describe_ignored_branch()};
-  status.wait_reason = find_wait_reason(context, metadata.registration, status.quorum);
+  status.wait_reason = find_wait_reason(context, metadata.registration, status.quorum, missing_voters);
   if (!context.has_joined) status.node_count = static_cast<uint32_t>(log.get_newest_roster().size());
 }
 

@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "protocol/metadata/etcd_log.h"
 #include "scenario.h"
 #include "simulator/cluster_operator.h"
 #include "simulator/host_control.h"
@@ -18,10 +19,10 @@ class LifecycleScenario : public Scenario {
  protected:
   using Hosts = std::vector<HostIndex>;
 
-  // Starts a cluster with one value on host_count hosts. Two more hosts stay unused.
-  void start_hosts(HostIndex host_count) {
+  // Starts a cluster with one value on host_count hosts.
+  void start_hosts(HostIndex host_count, HostIndex unused_host_count = 2) {
     config_.initial_host_count = config_.node.expected_node_count = host_count;
-    config_.max_host_count = config_.failure_domain_count = host_count + 2;
+    config_.max_host_count = config_.failure_domain_count = host_count + unused_host_count;
     cluster_ =
         std::make_unique<Cluster>(config_, std::getenv("COBLOB_SIMULATOR_TRACE") ? print_trace_line : TraceSink());
     operator_.emplace(*cluster_);
@@ -133,6 +134,7 @@ TEST_F(LifecycleScenario, RestartWaitsForOverThreeQuartersOfTheVoters) {
 
 TEST_F(LifecycleScenario, EitherHalfOfFourVotersNeedsTheFirstName) {
   start_hosts(4);
+  for (const HostIndex host : all_hosts_) cluster_->metadata.set_outage(host, 1h);
   separate_hosts(*cluster_, {0, 3}, 1h);
   run_for(10s);
   EXPECT_TRUE(get_status(3).quorum.has_quorum_lease);
@@ -188,7 +190,30 @@ TEST_F(LifecycleScenario, DaemonAtAnotherAddressWithoutTheFileIsNoSuccessor) {
   run_for(20s);
   EXPECT_FALSE(has_joined(3));
   EXPECT_THAT(get_status(3).quorum.missing_voters, ElementsAre("h0", "h1"));
+  EXPECT_THAT(get_status(3).wait_reason, HasSubstr("h0 (the earlier daemon at h0)"));
   EXPECT_EQ(operator_->declare_destroyed(3, {0, 1}, /*is_forced=*/true), Status::kOk);
+  expect_value(3);
+}
+
+TEST_F(LifecycleScenario, NewNodesThatReachOnlyEtcdDoNotVote) {
+  start_hosts(3, /*unused_host_count=*/4);
+  separate_hosts(*cluster_, {3, 4, 5, 6}, 30s);
+  start_daemons({3, 4, 5, 6});
+  run_for(20s);
+  EXPECT_EQ(get_status(0).quorum.voter_count, 3U);
+  write_value(0);
+  run_for(20s);
+  EXPECT_EQ(get_status(0).quorum.voter_count, 7U);
+}
+
+TEST_F(LifecycleScenario, RepairReplacesALogWithoutAnOldEntry) {
+  start_hosts(3);
+  const MetadataOperation read{.range = get_prefix_range("log/")};
+  const std::string key =
+      cluster_->metadata.apply_call(protocol::make_fixed_call({.on_success = {read}})).ranges[0].keys.at(1).key;
+  cluster_->metadata.apply_call(protocol::make_fixed_call({.on_success = {{MetadataOperation::Type::kDelete, {key}}}}));
+  EXPECT_EQ(repair_etcd(0), Status::kOk);
+  start_daemons({3});
   expect_value(3);
 }
 
@@ -300,12 +325,14 @@ TEST_F(LifecycleScenario, RepairFindsFilesThatHaveMovedToOtherAddresses) {
   start_hosts(3);
   stop_hosts(*cluster_, all_hosts_);
   replace_etcd_data();
-  cluster_->get_disk(3) = std::exchange(cluster_->get_disk(0), {});
-  cluster_->start_daemon(3, /*name_host=*/0);
-  start_daemons({1, 2});
+  for (const HostIndex host : {0, 1}) {
+    cluster_->get_disk(host + 3) = std::exchange(cluster_->get_disk(host), {});
+    cluster_->start_daemon(host + 3, /*name_host=*/host);
+  }
+  start_daemons({2});
   run_for(2s);
   const auto repair_on = [this](HostIndex host) { return operator_->repair_etcd(host) == Status::kOk; };
-  EXPECT_TRUE(std::ranges::any_of(Hosts{1, 2, 3}, repair_on));
+  EXPECT_TRUE(std::ranges::any_of(Hosts{2, 3, 4}, repair_on));
   expect_value(3);
 }
 

@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kFreshReadCount = 2;
 // The waiting daemons need new IDs after a repair, and load their saved files again.
 constexpr Duration kQuorumCheckDelay = 10s;
+constexpr const char* kUnansweredRead = "etcd does not answer; check etcd.endpoints";
 
 // True if the last repair was one with --new-cluster.
 bool has_new_cluster_id(const RecordLog& log) {
@@ -62,7 +63,7 @@ void EtcdRepair::read_keys() {
       [this, cluster_key, highest_id, id = command_id_](const std::optional<TransactionResult>& result, Time now) {
         context_.now = now;
         if (id != command_id_) return;
-        if (!result) return void(failure_ = "etcd does not answer; check etcd.endpoints");
+        if (!result) return void(failure_ = kUnansweredRead);
         last_allocated_id_ = decode_node_counter(result->ranges[0]).value_or(kNoNode);
         is_counter_usable_ = last_allocated_id_ >= highest_id;
         waiting_addresses_.clear();
@@ -87,7 +88,7 @@ void EtcdRepair::choose_next_stage() {
 }
 
 Result<CommandProgress> EtcdRepair::advance_command(const NodeSet& missing_voters) {
-  if (!failure_.empty()) return Outcome(Status::kTimeout, failure_);
+  if (!failure_.empty()) return Outcome(Status::kOutcomeUnknown, failure_);
   EtcdLogReader& reader = metadata_.get_reader();
   const bool has_fresh_read = reader.get_read_count() >= read_count_ + kFreshReadCount;
   if (!has_fresh_read && stage_ != Stage::kCopying) reader.request_audit();
@@ -123,8 +124,7 @@ void EtcdRepair::start_survey() {
   const RecordLog& log = context_.log;
   // The recorded addresses of a copy are those of the original cluster.
   if (!options_.is_new_cluster) {
-    NodeSet voters;
-    for (const auto& [index, voter_set] : log.get_voter_sets()) voters |= voter_set.get_nodes();
+    const NodeSet voters = log.get_recent_voters();
     for (const NodeId voter : voters.to_vector()) addresses.insert(log.find_node(voter)->address);
   }
   addresses.erase(context_.config.address);

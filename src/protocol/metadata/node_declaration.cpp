@@ -71,6 +71,8 @@ Result<CommandProgress> NodeDeclaration::advance_command(const NodeSet& missing_
       (!declaration.changes.empty() || (!forced_voters.empty() && !has_forced_entry(log, forced_voters)))) {
     propose_declaration(declaration.changes, forced_voters);
   }
+  if (has_proposal_failed_ && !declaration.changes.empty())
+    return CommandProgress{false, "Waiting for etcd, which does not answer or refuses writes."};
   const NodeSet awaited_voters = missing_voters - declaration.forced_voters;
   return CommandProgress{false, !is_forced_ || awaited_voters.empty()
                                     ? "Waiting for a quorum to confirm."
@@ -110,6 +112,7 @@ void NodeDeclaration::propose_declaration(const std::vector<RecordChange>& chang
                            .awaits_effect = false},
                           [this](ProposalOutcome outcome) {
                             is_proposal_in_flight_ = false;
+                            has_proposal_failed_ = outcome == ProposalOutcome::kUnknown;
                             if (outcome != ProposalOutcome::kStored) next_proposal_time_ = context_.now + kIoRetryDelay;
                           });
 }

@@ -30,6 +30,7 @@ class NodeDeclaration {
   bool is_forced_ = false;
   Time last_poll_time_ = kDistantPast;
   bool is_proposal_in_flight_ = false;
+  bool has_proposal_failed_ = false;
   Time next_proposal_time_ = kDistantPast;
 };
 

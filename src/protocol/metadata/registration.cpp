@@ -30,6 +30,12 @@ bool can_next_entry_take_effect(const RecordLog& log) {
   return has_quorum(log, index, daemons);
 }
 
+// True if an incarnation with name decides on a pending entry or on the next one.
+bool is_voting_name(const RecordLog& log, const std::string& name) {
+  return std::ranges::any_of(log.get_recent_voters().to_vector(),
+                             [&](NodeId voter) { return log.find_node(voter)->name == name; });
+}
+
 }  // namespace
 
 Registration::Registration(Context& context, MetadataSync& metadata, const SavedState& saved_state,
@@ -199,6 +205,9 @@ void Registration::advance_registration() {
       log.get_newest_value(get_removal_key(holder->id)).empty()) {
     proposal.changes.push_back(log.make_change(encode_record(RemovalRecord{*holder})));
   }
+  // Otherwise new nodes that reach only etcd and each other could become a majority, and expel the others.
+  if (log.get_cluster_id() != 0 && !is_voting_name(log, own_record_.name))
+    proposal.changes.push_back(log.make_expulsion_change(own_record_, /*is_expelled=*/true));
   has_proposed_record_ = true;
   propose_entry(std::move(proposal));
 }

@@ -22,8 +22,7 @@ struct Forecast {
 Forecast make_forecast(const RecordLog& log, const std::vector<SurveyedDaemon>& daemons, const RepairOptions& options) {
   std::multimap<std::string, const SurveyedDaemon*> daemons_by_name;
   for (const SurveyedDaemon& daemon : daemons) daemons_by_name.emplace(daemon.greeting.node_name, &daemon);
-  NodeSet voters;
-  for (const auto& [index, voter_set] : log.get_voter_sets()) voters |= voter_set.get_nodes();
+  const NodeSet voters = log.get_recent_voters();
   Forecast forecast;
   for (const NodeId id : voters.to_vector()) {
     const NodeRecord& voter = *log.find_node(id);
@@ -92,8 +91,7 @@ std::string find_repair_obstacle(const RecordLog& log, const std::vector<Surveye
   if (const std::string name = find_longer_log(log, daemons, !is_confirmed || options.is_forced); !name.empty())
     return absl::StrCat("node '", absl::CHexEscape(name), "' has a longer record log; run `coblob repair-etcd` there");
   if (log.get_cluster_id() == 0 || log.get_newest_position().index == 0) {
-    return "neither this node nor one that answers has a record log. Start a node that has a saved file, and run "
-           "`coblob repair-etcd` there";
+    return "this node has no record log; run `coblob repair-etcd` on a node that is serving or has loaded a saved file";
   }
   if (is_confirmed) return "";
 

@@ -36,8 +36,7 @@ NodeSet find_forced_voters(const RecordLog& log, uint64_t first_index) {
 
 // Returns, for each voter, the last index that a successor has confirmed in its stead.
 ConfirmedIndexes find_proxy_indexes(const RecordLog& log, const ConfirmedIndexes& confirmed_indexes) {
-  NodeSet voters;
-  for (const auto& [index, voter_set] : log.get_voter_sets()) voters |= voter_set.get_nodes();
+  const NodeSet voters = log.get_recent_voters();
   std::vector<NodeId> newest_first = voters.to_vector();
   std::ranges::reverse(newest_first);
 

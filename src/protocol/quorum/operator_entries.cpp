@@ -36,8 +36,7 @@ Declaration plan_declaration(const RecordLog& log, const ClusterMap& newest_map,
     if (!newest_map.get_destroyed_nodes().contains(node.id))
       declaration.changes.push_back(log.make_change(encode_record(RemovalRecord{node, true})));
   }
-  NodeSet voters;
-  for (const auto& [index, voter_set] : log.get_voter_sets()) voters |= voter_set.get_nodes();
+  const NodeSet voters = log.get_recent_voters();
   for (const NodeId voter : (voters - running_nodes).to_vector()) {
     const NodeRecord* record = log.find_node(voter);
     if (record != nullptr && name_set.contains(record->name)) declaration.forced_voters.insert(voter);

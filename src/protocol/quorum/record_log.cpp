@@ -63,6 +63,12 @@ const VoterSet& RecordLog::get_voters_after(uint64_t index) const {
   return std::prev(voter_sets_.upper_bound(index))->second;
 }
 
+NodeSet RecordLog::get_recent_voters() const {
+  NodeSet voters;
+  for (const auto& [index, voter_set] : voter_sets_) voters |= voter_set.get_nodes();
+  return voters;
+}
+
 const VoterSet& RecordLog::get_deciding_voters(uint64_t index) const {
   const VoterSet& voters = get_voters_after(index - 1);
   const bool is_before_creation =
@@ -103,10 +109,14 @@ RecordChange RecordLog::make_change(MetadataItem item) const {
 RecordChange RecordLog::make_expulsion_change(NodeId node, bool is_expelled) const {
   const NodeRecord* record = find_node(node);
   COBLOB_CHECK(record != nullptr, "node ", node, " has no record");
-  const Record previous_record = get_newest_record(get_expulsion_key(record->name));
+  return make_expulsion_change(*record, is_expelled);
+}
+
+RecordChange RecordLog::make_expulsion_change(const NodeRecord& node, bool is_expelled) const {
+  const Record previous_record = get_newest_record(get_expulsion_key(node.name));
   const auto* previous = std::get_if<ExpulsionRecord>(&previous_record);
   const uint64_t change_count = previous != nullptr ? previous->change_count + 1 : 1;
-  return make_change(encode_record(ExpulsionRecord{record->name, node, is_expelled, change_count}));
+  return make_change(encode_record(ExpulsionRecord{node.name, node.id, is_expelled, change_count}));
 }
 
 RecordEntry RecordLog::make_entry(uint64_t id, EntryKind kind, NodeId proposer,

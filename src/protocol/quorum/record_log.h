@@ -58,6 +58,8 @@ class RecordLog {
   const VoterSet& get_deciding_voters(uint64_t index) const;
   // The results of get_voters_after, each under the index from which it holds. The first can precede the effective one.
   const std::map<uint64_t, VoterSet>& get_voter_sets() const { return voter_sets_; }
+  // Returns the union of those sets.
+  NodeSet get_recent_voters() const;
   // For a listener: the voters at any index that the effective position has just passed or reached, or nullopt if the
   // log has skipped entries.
   const std::optional<NodeSet>& get_passed_voters() const { return passed_voters_; }
@@ -85,6 +87,7 @@ class RecordLog {
   RecordChange make_change(MetadataItem item) const;
   // Returns the change that expels or readmits node. Requires find_node(node).
   RecordChange make_expulsion_change(NodeId node, bool is_expelled) const;
+  RecordChange make_expulsion_change(const NodeRecord& node, bool is_expelled) const;
   // Returns an entry that directly follows the newest position.
   RecordEntry make_entry(uint64_t id, EntryKind kind, NodeId proposer, std::vector<RecordChange> changes) const;
 

@@ -51,9 +51,12 @@ void ConfirmationCollector::record_request(const ConfirmationRequest& request) {
   requested_index_ = std::max(requested_index_, request.positions.newest.index);
   reported_confirmers_ = request.confirmers;
   report_time_ = context_.now;
+  const bool is_same_position = request.positions.newest == context_.log.get_newest_position();
+  // While many nodes register, two of them rarely have the same position.
+  const bool is_better_collector = !context_.log.contradicts(request.positions.newest) &&
+                                   hash_node(request.collector, 0) < hash_node(context_.config.id, 0);
   // Each root has other leaders, so it repeats a round that stalls.
-  if (!tree_.is_root() && request.positions.newest == context_.log.get_newest_position() &&
-      retry_time_ != kDistantFuture)
+  if (!tree_.is_root() && (is_same_position || is_better_collector) && retry_time_ != kDistantFuture)
     retry_time_ = context_.now + kMaxRetryTimeout + get_takeover_delay();
 }
 
@@ -146,7 +149,9 @@ void ConfirmationCollector::start_round() {
   const bool has_sent_entries =
       log.contains(sent_position_) && sent_position_.index > log.get_effective_position().index;
   const uint64_t start_index = has_sent_entries ? sent_position_.index : log.get_effective_position().index;
-  request.segment = log.make_segment(start_index, kMaxRoundSegmentBytes).value_or(RecordSegment());
+  // Starting nodes have read most entries from etcd.
+  const size_t max_bytes = tree_.is_member() ? kMaxRoundSegmentBytes : kMaxRequestSegmentBytes;
+  request.segment = log.make_segment(start_index, max_bytes).value_or(RecordSegment());
   sent_position_ = log.get_newest_position();
   requested_index_ = sent_position_.index;
 
@@ -193,8 +198,7 @@ ConfirmationRequest ConfirmationCollector::make_request() {
 // A voter whose stop has not taken effect still confirms. One that has been replaced or declared does not.
 NodeSet ConfirmationCollector::find_targets() const {
   const RecordLog& log = context_.log;
-  NodeSet voters;
-  for (const auto& [index, set] : log.get_voter_sets()) voters |= set.get_nodes();
+  const NodeSet voters = log.get_recent_voters();
   NodeSet targets = log.get_newest_roster();
   for (const NodeId voter : (voters - targets - context_.map.get_ended_nodes()).to_vector()) {
     const NodeRecord* record = log.find_node(voter);

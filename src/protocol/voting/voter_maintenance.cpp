@@ -63,8 +63,11 @@ void VoterMaintenance::request_readmission() {
   // A node that reaches only etcd would be a silent voter again.
   const Time min_majority_time = *expulsion_time_ - context_.detector.get_responsiveness_timeout();
   if (!can_propose() || context_.quorum_lease.find_majority_time() < min_majority_time) return;
-  context_.write_log(LogLevel::kWarning,
-                     "this node was expelled from the voters while it was silent, and asks for readmission");
+  // A new node has never had a quorum lease.
+  if (context_.quorum_lease.get_request_time() != kDistantPast) {
+    context_.write_log(LogLevel::kWarning,
+                       "this node was expelled from the voters while it was silent, and asks for readmission");
+  }
   propose_entry(EntryKind::kReadmission, {log.make_expulsion_change(own_node, /*is_expelled=*/false)});
 }
 
