@@ -53,6 +53,7 @@ if(CMAKE_BUILD_TYPE STREQUAL "Release")
   target_link_libraries(scale_test PRIVATE coblob_simulation GTest::gtest_main)
   include(GoogleTest)
   gtest_add_tests(TARGET scale_test)
+  coblob_add_test(restart_scale_test SOURCES restart_scale_test.cpp LIBRARIES coblob_simulation)
   coblob_add_test(timing_test SHARD_COUNT 8 SOURCES connection_storm_test.cpp domain_failure_test.cpp
     timing_promises_test.cpp
     LIBRARIES coblob_simulation)

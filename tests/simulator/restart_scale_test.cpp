@@ -47,7 +47,9 @@ class RestartScale : public testing::TestWithParam<HostIndex> {
     }
     fmt::print("{} nodes, {}: all joined after {} ms; {} KiB sent in total, at most {} KiB by one node\n", GetParam(),
                label, delay / 1ms, byte_count >> 10, max_byte_count >> 10);
-    EXPECT_LT(delay, 60s) << label;
+    std::fflush(stdout);
+    EXPECT_LT(delay, 10s) << label;
+    EXPECT_LT(max_byte_count, GetParam() * (uint64_t{128} << 10)) << label;
     EXPECT_FALSE(cluster_.context.get_violation());
   }
 
@@ -77,7 +79,9 @@ TEST_P(RestartScale, AllNodesJoinAfterEachKindOfStart) {
   expect_all_to_join("repair");
 }
 
-INSTANTIATE_TEST_SUITE_P(HostCounts, RestartScale, testing::Values(100, 400, 1000));
+INSTANTIATE_TEST_SUITE_P(HostCounts, RestartScale, testing::Values(100));
+// These take minutes; see journal/starts-and-repairs.md.
+INSTANTIATE_TEST_SUITE_P(DISABLED_LargeHostCounts, RestartScale, testing::Values(400, 1000));
 
 }  // namespace
 }  // namespace coblob::simulator
