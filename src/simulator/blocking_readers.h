@@ -1,61 +1,57 @@
 #pragma once
 
 #include "simulator/client.h"
-#include "simulator/load_report.h"
+#include "simulator/new_key_stream.h"
 
 namespace coblob::simulator {
 
-// The workers of one host, which read on an open-loop schedule and block on a miss, as those of `coblob bench` do.
-//
-// Hits are not simulated one by one, so the cost does not depend on the read rate. Each tick finds the unreadable keys,
-// and draws for each worker when its Poisson schedule first reaches one of them. Only that read goes to the daemon.
+// Connects the WorkerPool of one host to its cache and its daemon.
 class BlockingReaders {
  public:
-  BlockingReaders(Cluster& cluster, HostIndex host, uint32_t worker_count)
-      : cluster_(cluster), context_(cluster.context), client_(cluster, host), workers_(worker_count) {}
+  BlockingReaders(Cluster& cluster, HostIndex host, uint32_t worker_count);
 
   // reads_per_second is the total of all workers. With is_new_key, a miss counts as HostReads::new_key_wait.
   void add_key(KeyIndex key, double reads_per_second, bool is_new_key);
   // The workers do not read a disabled key.
   void set_key_enabled(KeyIndex key, bool is_enabled);
-  // Reads a batch of uncached keys, unless the previous batch is pending. Returns true if all keys are cached.
-  bool preload_cache();
+  // Starts the creations of load, whose pool consists of the keys from first_key on.
+  void add_new_keys(const NewKeyLoad& load, KeyIndex first_key);
+  // While are_pushed, a new key is cached before the workers read it.
+  void set_new_keys_pushed(bool are_pushed) { are_new_keys_pushed_ = are_pushed; }
+  // Reads up to batch_size uncached keys, unless the previous batch is pending. Returns true if all keys are cached.
+  bool preload_cache(uint32_t batch_size);
   void start_workers();
   // Returns the totals since the previous call.
-  HostReads take_totals() { return std::exchange(totals_, {}); }
+  HostReads take_totals() { return workers_.take_totals(); }
 
  private:
-  using WaitCounter = Duration HostReads::*;
-
   struct ReadKey {
     KeyIndex index = 0;
     bool is_new_key = false;
     bool is_enabled = true;
     double rate = 0;  // Reads per second of one worker.
   };
-  struct Miss {
-    KeyIndex key = 0;
-    double cumulative_rate = 0;
-    WaitCounter counter = nullptr;
-  };
-  struct Worker {
-    TrueTime due_time{};            // Of its next read.
-    WaitCounter counter = nullptr;  // Not null while it is blocked.
-    TrueTime last_accounting_time{};
-  };
 
+  Daemon& get_daemon() { return *cluster_.find_latest_daemon(client_.get_host()); }
+  bool create_key(KeyIndex key);
   void run_tick();
-  std::vector<Miss> find_misses();
-  void advance_worker(Worker& worker, const std::vector<Miss>& misses);
-  void account_wait(Worker& worker);
+  std::vector<WorkerPool::Miss> find_misses();
 
   Cluster& cluster_;
   Context& context_;
   Client client_;
-  std::vector<Worker> workers_;
+  WorkerPool workers_;
   std::vector<ReadKey> keys_;
+  std::optional<NewKeyStream> new_keys_;
+  bool are_new_keys_pushed_ = false;
   uint32_t pending_preload_count_ = 0;
-  HostReads totals_;
+
+  // A scan of all keys in each tick would dominate the cost of a simulation. The keys that were readable stay so until
+  // min_lease_deadline_, or until checked_cache_ counts another revocation.
+  std::vector<uint32_t> unreadable_indexes_;  // In keys_.
+  const SimulatedCache* checked_cache_ = nullptr;
+  uint64_t checked_revocation_count_ = 0;
+  Time min_lease_deadline_;
 };
 
 }  // namespace coblob::simulator

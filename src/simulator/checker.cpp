@@ -99,7 +99,12 @@ void Checker::check_read(NodeId node, const ClientRead& request, const Operation
   if (entry != nullptr && !seen.admits_state(entry->version, entry->value != nullptr)) {
     report_read("read_regression", fmt::format("while its cache serves {}", format_version(entry->version)));
   }
-  if (request.is_linearizable) raise_settled_floor(key, outcome.version, is_present);
+  // A state that has already settled needs no second scan of all caches.
+  const VersionFloor settled = keys_[key].settled;
+  VersionFloor raised = settled;
+  raised.include_state(outcome.version, is_present);
+  if (request.is_linearizable && (raised.value != settled.value || raised.absence != settled.absence))
+    raise_settled_floor(key, outcome.version, is_present);
 }
 
 void Checker::check_list(const ListOperation& operation, const std::vector<OperationStart>& starts,

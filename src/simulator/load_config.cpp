@@ -13,6 +13,23 @@ std::vector<LoadGroup> make_reference_groups(uint32_t node_count, double write_s
           {"intermediates", 8 * node_count, 512, 64 << 10, 1, 5000, 119 * node_scale, 0, true}};
 }
 
+void set_machine_load(LoadConfig& config, MachineOptions machines, bool is_subscribed) {
+  const uint32_t node_count = config.node_count;
+  const double node_scale = machines.write_scale * node_count;
+  // The workers read the intermediates of new_keys, and not the sample that is written.
+  config.groups = {{"curves", 300, 512, 512, std::nullopt, 60'000, 1500 * machines.write_scale, 0.99},
+                   {"weights", 24, 129 << 10, 129 << 10, std::nullopt, 10'000, 0.1, 0.99},
+                   {"positions", 60 * node_count, 64, 512, 3, 20'000, 250 * node_scale},
+                   {"tables", 20 * node_count, 64, 512, 2, 5000, 2 * node_scale},
+                   {"intermediates", 8 * node_count, 64, 512, 1, 0, 119 * node_scale, 0, true, false, is_subscribed}};
+  config.new_keys.emplace();
+  config.machines = std::move(machines);
+}
+
+std::string get_writer_prefix(const LoadGroup& group, HostIndex writer) {
+  return fmt::format("{}/{}/", group.name, writer);
+}
+
 SimulationConfig make_simulation_config(const LoadConfig& load) {
   SimulationConfig config{.seed = load.seed,
                           .initial_host_count = load.node_count,
@@ -24,9 +41,13 @@ SimulationConfig make_simulation_config(const LoadConfig& load) {
   config.node.cluster.shard_count = 8 * load.node_count;
   for (const LoadGroup& group : load.groups) {
     for (uint32_t index = 0; index < group.key_count; ++index) {
-      config.keys.push_back(fmt::format("{}/{}", group.name, index));
+      const std::string prefix =
+          group.is_subscribed ? get_writer_prefix(group, index % load.node_count) : group.name + "/";
+      config.keys.push_back(fmt::format("{}{}", prefix, index));
     }
   }
+  for (uint32_t index = 0; load.new_keys && index < load.new_keys->pool_size; ++index)
+    config.keys.push_back(fmt::format("new/{}", index));
   return config;
 }
 

@@ -18,6 +18,25 @@ struct LoadGroup {
   // A write stands for deleting a key and creating another: its readers evict the key, and miss after the write ends.
   bool creates_keys = false;
   bool is_absent = false;  // The keys are not loaded, so their readers cache absences.
+  // With creates_keys and one reader: it subscribes to the keys of one writer, which are named "GROUP/WRITER/INDEX".
+  bool is_subscribed = false;
+};
+
+// New keys at their real rate. Each is an evicted copy of a key in a common pool, so it costs a fetch but no write.
+// Where a group is_subscribed, a host gets its new keys without a miss if it got the last write of that group by a
+// push.
+struct NewKeyLoad {
+  double keys_per_second_per_node = 119;
+  double reads_per_second_per_node = 5000;
+  uint32_t recent_key_count = 1000;  // Workers read only these.
+  uint32_t pool_size = 3200;         // Exceeds recent_key_count.
+};
+
+// Selects a MachineModel.
+struct MachineOptions {
+  std::string steal_trace;  // A file with one row for each row of the delay trace. If empty, no CPU time is stolen.
+  // The simulated writes are this fraction of the real ones. The models get the others as background load.
+  double write_scale = 1;
 };
 
 // Returns the groups of workloads/reference.toml with their read rates, fewer keys, small weights and tables, and the
@@ -33,9 +52,18 @@ struct LoadConfig {
   std::vector<LoadGroup> groups = make_reference_groups(node_count, kDefaultWriteScale);
   uint32_t workers_per_node = 32;
   protocol::NodeConfig node;
+  std::optional<NewKeyLoad> new_keys;
+  std::optional<MachineOptions> machines;
 };
 
-// Returns a configuration with the keys of all groups in order and one spare host.
+// Replaces the load of config by one that fails as real machines do: each node reads keys of all owners and gets new
+// keys at the real rate, and a MachineModel applies. Values are small, because the model's costs are per message.
+void set_machine_load(LoadConfig& config, MachineOptions machines, bool is_subscribed);
+
+// Returns the prefix of the keys that writer writes in a group that is_subscribed.
+std::string get_writer_prefix(const LoadGroup& group, HostIndex writer);
+
+// Returns a configuration with the keys of all groups in order, then the pool of new keys, and one spare host.
 SimulationConfig make_simulation_config(const LoadConfig& load);
 
 }  // namespace coblob::simulator

@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace coblob::simulator {
+namespace {
+
+double get_worker_time_percentage(const HostReads& reads, Duration wait) {
+  return 100 * to_seconds(wait) / to_seconds(std::max(reads.get_worker_time(), Duration(1)));
+}
+
+}  // namespace
 
 Duration GroupWrites::get_latency_quantile(double quantile) const {
   if (latencies.empty()) return {};
@@ -11,29 +18,48 @@ Duration GroupWrites::get_latency_quantile(double quantile) const {
   return sorted[static_cast<size_t>(quantile * static_cast<double>(sorted.size() - 1))];
 }
 
+void HostReads::add_reads(const HostReads& other) {
+  served_time += other.served_time;
+  skipped_time += other.skipped_time;
+  no_lease_wait += other.no_lease_wait;
+  dropped_copy_wait += other.dropped_copy_wait;
+  new_key_wait += other.new_key_wait;
+  unleased_time += other.unleased_time;
+  failed_count += other.failed_count;
+}
+
+void LoadReport::add_report(const LoadReport& later) {
+  for (const auto& [host, part] : later.reads) reads[host].add_reads(part);
+  for (const auto& [name, part] : later.writes) {
+    GroupWrites& group = writes[name];
+    group.latencies.insert(group.latencies.end(), part.latencies.begin(), part.latencies.end());
+    group.failed_count += part.failed_count;
+    group.longest_stall = std::max(group.longest_stall, part.longest_stall);
+  }
+  record_change_count += later.record_change_count;
+}
+
 HostReads LoadReport::get_total_reads() const {
   HostReads total;
-  for (const auto& [host, part] : reads) {
-    total.served_time += part.served_time;
-    total.skipped_time += part.skipped_time;
-    total.no_lease_wait += part.no_lease_wait;
-    total.dropped_copy_wait += part.dropped_copy_wait;
-    total.new_key_wait += part.new_key_wait;
-    total.unleased_time += part.unleased_time;
-    total.failed_count += part.failed_count;
-  }
+  for (const auto& [host, part] : reads) total.add_reads(part);
   return total;
 }
 
 double LoadReport::get_served_fraction() const {
   const HostReads total = get_total_reads();
-  return to_seconds(total.served_time) / to_seconds(total.served_time + total.skipped_time);
+  return to_seconds(total.served_time) / to_seconds(total.get_worker_time());
 }
 
 uint64_t LoadReport::get_failed_write_count() const {
   uint64_t count = 0;
   for (const auto& [name, group] : writes) count += group.failed_count;
   return count;
+}
+
+double LoadReport::get_failed_write_fraction() const {
+  uint64_t count = 0;
+  for (const auto& [name, group] : writes) count += group.failed_count + group.latencies.size();
+  return static_cast<double>(get_failed_write_count()) / static_cast<double>(std::max<uint64_t>(count, 1));
 }
 
 Duration LoadReport::get_longest_write_stall() const {
@@ -44,15 +70,14 @@ Duration LoadReport::get_longest_write_stall() const {
 
 std::string format_load_report(const LoadReport& report) {
   const HostReads total = report.get_total_reads();
-  const auto to_percent = [&](Duration wait) {
-    return 100 * to_seconds(wait) / to_seconds(total.served_time + total.skipped_time);
-  };
+  const auto to_percent = [&](Duration wait) { return get_worker_time_percentage(total, wait); };
   std::string text = fmt::format(
-      "reads served {:.2f}%, failed reads {}, failed writes {}, longest write stall {} ms, record changes {}\n"
+      "reads served {:.2f}%, failed reads {}, failed writes {} ({:.3f}%), longest write stall {} ms, record changes "
+      "{}\n"
       "worker time blocked: no lease {:.3f}%, dropped copy {:.3f}%, new key {:.3f}%\n",
       100 * report.get_served_fraction(), total.failed_count, report.get_failed_write_count(),
-      report.get_longest_write_stall() / 1ms, report.record_change_count, to_percent(total.no_lease_wait),
-      to_percent(total.dropped_copy_wait), to_percent(total.new_key_wait));
+      100 * report.get_failed_write_fraction(), report.get_longest_write_stall() / 1ms, report.record_change_count,
+      to_percent(total.no_lease_wait), to_percent(total.dropped_copy_wait), to_percent(total.new_key_wait));
 
   std::vector<std::pair<Duration, HostIndex>> waits;
   for (const auto& [host, reads] : report.reads) {
@@ -71,6 +96,43 @@ std::string format_load_report(const LoadReport& report) {
                         group.get_latency_quantile(0.99) / 1ms, group.longest_stall / 1ms);
   }
   return text;
+}
+
+std::string format_load_summary(const LoadReport& report) {
+  const HostReads total = report.get_total_reads();
+  return fmt::format(
+      "reads served {:.1f}%, blocked by cached keys {:.1f}% and new keys {:.1f}%, failed writes {:.2f}%, record "
+      "changes {}\n",
+      100 * report.get_served_fraction(), get_worker_time_percentage(total, total.get_cached_read_wait()),
+      get_worker_time_percentage(total, total.new_key_wait), 100 * report.get_failed_write_fraction(),
+      report.record_change_count);
+}
+
+std::set<HostIndex> find_late_hosts(const delay_trace::Trace& trace, Duration start, Duration duration) {
+  std::set<HostIndex> hosts;
+  for (HostIndex host = 0; host < trace.size(); ++host) {
+    for (Duration second = start; second < start + duration; second += 1s) {
+      Duration sum{};
+      for (Duration time = second; time < second + 1s; time += delay_trace::kSlotDuration)
+        sum += delay_trace::get_delay(trace[host], time);
+      if (sum / (1s / delay_trace::kSlotDuration) > kLateHostDelay) hosts.insert(host);
+    }
+  }
+  return hosts;
+}
+
+std::string format_cached_read_waits(const LoadReport& report, const std::set<HostIndex>& late_hosts) {
+  HostReads late_reads;
+  HostReads other_reads;
+  for (const auto& [host, reads] : report.reads)
+    (late_hosts.contains(host) ? late_reads : other_reads).add_reads(reads);
+  const auto get_percentage = [](const HostReads& reads) {
+    return get_worker_time_percentage(reads, reads.get_cached_read_wait());
+  };
+  return fmt::format(
+      "worker time waiting for cached keys: {:.3f}% on all nodes, {:.3f}% on {} late nodes, {:.3f}% on the others\n",
+      get_percentage(report.get_total_reads()), get_percentage(late_reads), late_hosts.size(),
+      get_percentage(other_reads));
 }
 
 std::string format_write_floors(const delay_trace::WriteFloors& floors) {

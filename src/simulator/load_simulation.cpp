@@ -6,15 +6,16 @@
 namespace coblob::simulator {
 namespace {
 
-constexpr double kReadZipfExponent = 0.99;
-
-std::vector<double> get_zipf_probabilities(size_t count, double exponent) {
-  std::vector<double> weights(count);
-  for (size_t rank = 0; rank < count; ++rank) weights[rank] = std::pow(rank + 1, -exponent);
-  const double sum = std::accumulate(weights.begin(), weights.end(), 0.0);
-  for (double& weight : weights) weight /= sum;
-  return weights;
-}
+constexpr uint32_t kPreloadBatchSize = 24;
+constexpr uint32_t kMachinePreloadBatchSize = 200;
+// Half of the round trip between idle machines.
+constexpr Duration kMachineSetupDelay = 1500us;
+constexpr uint32_t kPoolValueSize = 64;
+constexpr Duration kBackgroundLoadInterval = 500ms;
+// For one key; see write_to_late_owner.
+constexpr double kMaxLateWritesPerSecond = 1;
+// The rounds of one key that follow each other more closely share their packets.
+constexpr double kMaxRoundsPerSecond = 100;
 
 }  // namespace
 
@@ -22,23 +23,43 @@ LoadSimulation::LoadSimulation(LoadConfig config)
     : config_(std::move(config)), cluster_(make_simulation_config(config_), {}), context_(cluster_.context) {
   delay_trace::Trace trace;
   if (!config_.trace.source.empty()) trace = load_node_rows(config_.trace, config_.node_count, config_.seed);
-  cluster_.network.set_trace(std::move(trace));
+  cluster_.network.set_trace(std::move(trace), config_.machines ? kMachineSetupDelay : Duration::max());
+  delay_trace::StealTrace steal_trace;
+  if (config_.machines) {
+    machines_.emplace(cluster_);
+    if (const std::string& path = config_.machines->steal_trace; !path.empty())
+      steal_trace = load_node_steal_rows(path, config_.trace, config_.node_count, config_.seed);
+  }
   for (HostIndex host = 0; host < config_.node_count; ++host) {
     cluster_.start_daemon(host);
     readers_.emplace_back(cluster_, host, config_.workers_per_node);
     writers_.emplace_back(cluster_, host);
   }
   for (const LoadGroup& group : config_.groups) add_group(group);
+  const auto first_pool_key = static_cast<KeyIndex>(keys_.size());
+  for (KeyIndex key = first_pool_key; key < context_.get_key_count(); ++key)
+    keys_.push_back({&pool_group_, kPoolValueSize, key % config_.node_count});
   load_keys();
+  for (const LoadGroup& group : config_.groups) {
+    if (group.is_subscribed) subscribe_readers(group);
+  }
   cluster_.network.start_replay();
-  for (BlockingReaders& readers : readers_) readers.start_workers();
+  if (machines_) {
+    machines_->start_replay(std::move(steal_trace));
+    update_background_load();
+  }
+  for (BlockingReaders& readers : readers_) {
+    if (config_.new_keys) readers.add_new_keys(*config_.new_keys, first_pool_key);
+    readers.start_workers();
+  }
   for (const WriteSchedule& schedule : write_schedules_) schedule_write(schedule);
 }
 
 void LoadSimulation::add_group(const LoadGroup& group) {
   const uint32_t node_count = config_.node_count;
-  std::vector<double> weights = get_zipf_probabilities(group.key_count, group.write_zipf_exponent);
-  std::partial_sum(weights.begin(), weights.end(), weights.begin());
+  const std::vector<double> write_probabilities = get_zipf_probabilities(group.key_count, group.write_zipf_exponent);
+  std::vector<double> weights(group.key_count);
+  std::partial_sum(write_probabilities.begin(), write_probabilities.end(), weights.begin());
   write_schedules_.push_back({group.writes_per_second, static_cast<KeyIndex>(keys_.size()), std::move(weights)});
 
   std::vector<std::vector<KeyIndex>> keys_by_reader(node_count);
@@ -46,7 +67,9 @@ void LoadSimulation::add_group(const LoadGroup& group) {
   for (uint32_t index = 0; index < group.key_count; ++index) {
     const double size_factor = std::pow(1.0 * group.max_size / group.min_size, context_.random.draw_fraction());
     LoadKey key{&group, static_cast<uint32_t>(group.min_size * size_factor), index % node_count};
-    const HostIndex first_reader = key.writer + 1 + context_.random.draw_index(std::max(node_count - reader_count, 1U));
+    key.writes_per_second = group.writes_per_second * write_probabilities[index];
+    HostIndex first_reader = key.writer + 1;
+    if (!group.is_subscribed) first_reader += context_.random.draw_index(std::max(node_count - reader_count, 1U));
     for (uint32_t offset = 0; offset < reader_count; ++offset) {
       key.readers.push_back((first_reader + offset) % node_count);
       keys_by_reader[key.readers.back()].push_back(keys_.size());
@@ -72,7 +95,88 @@ void LoadSimulation::load_keys() {
   }
   wait_for_setup_step("writing the keys", [this] { return pending_writes_.empty(); });
   wait_for_setup_step("filling the caches", [this] {
-    return std::ranges::count_if(readers_, &BlockingReaders::preload_cache) == config_.node_count;
+    const uint32_t batch_size = machines_ ? kMachinePreloadBatchSize : kPreloadBatchSize;
+    const auto preload_cache = [=](BlockingReaders& readers) { return readers.preload_cache(batch_size); };
+    return std::ranges::count_if(readers_, preload_cache) == config_.node_count;
+  });
+}
+
+void LoadSimulation::subscribe_readers(const LoadGroup& group) {
+  const auto confirmed_count = std::make_shared<uint32_t>();
+  for (HostIndex writer = 0; writer < config_.node_count; ++writer) {
+    const HostIndex reader = (writer + 1) % config_.node_count;
+    readers_[reader].set_new_keys_pushed(true);
+    Daemon& daemon = get_daemon(reader);
+    daemon.get_loop().post_handler([=, this, &daemon, prefix = get_writer_prefix(group, writer)](Time now) {
+      daemon.get_node().start_subscription(
+          {prefix, kDefaultTimeout}, now, [=](Status status) { *confirmed_count += status == Status::kOk ? 1 : 0; },
+          [this](const ChangeEvent& event) {
+            if (!event.is_gap()) cluster_.checker.check_event(event);
+          });
+    });
+  }
+  wait_for_setup_step("subscribing", [=, this] { return *confirmed_count == config_.node_count; });
+}
+
+void LoadSimulation::update_background_load() {
+  const double write_scale = config_.machines->write_scale;
+  const double background_factor = write_scale > 0 ? std::max(1 / write_scale - 1, 0.0) : 0;
+  std::vector<CpuModel::MessageRates> rates(context_.config.max_host_count);
+  std::vector<double> replication_rates(rates.size());
+  for (KeyIndex key = 0; key < keys_.size(); ++key) {
+    const double write_rate = keys_[key].writes_per_second * background_factor;
+    if (write_rate == 0 || keys_[key].size > config_.node.max_inline_value_size) continue;
+    add_background_messages(key, write_rate, rates);
+    write_to_late_owner(key, write_rate);
+    for (const NodeId member : cluster_.get_assignment(context_.get_shard(key)).members)
+      replication_rates[cluster_.get_daemon(member).get_host()] += write_rate;
+  }
+  double light_rate = 0;
+  for (HostIndex host = 0; host < rates.size(); ++host) {
+    machines_->get_cpu().set_background_rates(host, rates[host]);
+    machines_->set_replication_rate(host, replication_rates[host]);
+    light_rate += rates[host].light;
+  }
+  // Both ends have counted each message.
+  machines_->get_tcp().set_background_rate(light_rate / 2 / config_.node_count / config_.node_count);
+  context_.scheduler.schedule_action(kBackgroundLoadInterval, [this] { update_background_load(); });
+}
+
+void LoadSimulation::add_background_messages(KeyIndex index, double write_rate,
+                                             std::vector<CpuModel::MessageRates>& rates) {
+  const LoadKey& key = keys_[index];
+  // Each exchange is a request and an answer.
+  const double write_messages = 2 * write_rate;
+  const double round_messages = 2 * std::min(write_rate, kMaxRoundsPerSecond);
+  const bool uses_relays = !key.group->reader_count;
+  const auto round_class = uses_relays ? &CpuModel::MessageRates::heavy : &CpuModel::MessageRates::light;
+  double sharer_count = 0;
+  for (const HostIndex reader : key.readers) {
+    if (!key.group->creates_keys && !get_daemon(reader).get_cache().has_entry(index)) continue;
+    rates[reader].*round_class += round_messages;
+    ++sharer_count;
+  }
+  if (!uses_relays) rates[key.writer].light += write_messages;
+  const std::vector<NodeId>& members = cluster_.get_assignment(context_.get_shard(index)).members;
+  CpuModel::MessageRates& owner_rates = rates[cluster_.get_daemon(members.front()).get_host()];
+  owner_rates.light += write_messages;
+  owner_rates.*round_class += round_messages * (uses_relays ? std::sqrt(sharer_count) : sharer_count);
+  for (size_t backup = 1; backup < members.size(); ++backup) {
+    owner_rates.heavy += write_messages;
+    rates[cluster_.get_daemon(members[backup]).get_host()].heavy += write_messages;
+  }
+}
+
+// At the real write rate, an owner has open rounds with most nodes at all times, and excludes the sharers whose answers
+// are late. The sample has too few writes for that, but it matters only while the owner is late.
+void LoadSimulation::write_to_late_owner(KeyIndex index, double write_rate) {
+  const LoadKey& key = keys_[index];
+  const NodeId owner = cluster_.get_assignment(context_.get_shard(index)).members.front();
+  const Duration delay = cluster_.network.get_host_delay(cluster_.get_daemon(owner).get_host(), context_.get_time());
+  const double probability = std::min(write_rate, kMaxLateWritesPerSecond) * to_seconds(kBackgroundLoadInterval);
+  if (delay <= kLateHostDelay || key.group->creates_keys || !context_.random.draw_bool(probability)) return;
+  context_.scheduler.schedule_action(context_.random.draw_duration({}, kBackgroundLoadInterval), [this, &key, index] {
+    writers_[key.writer].write_key({index, key.size}, [](const WriteOutcome&) {});
   });
 }
 
@@ -107,7 +211,11 @@ void LoadSimulation::start_write(HostIndex host, KeyIndex key) {
 
 void LoadSimulation::finish_write(const PendingWrite& write, Status status) {
   if (keys_[write.key].group->creates_keys) {
-    for (const HostIndex reader : keys_[write.key].readers) readers_[reader].set_key_enabled(write.key, true);
+    for (const HostIndex reader : keys_[write.key].readers) {
+      readers_[reader].set_key_enabled(write.key, true);
+      if (keys_[write.key].group->is_subscribed && status == Status::kOk)
+        readers_[reader].set_new_keys_pushed(get_daemon(reader).get_cache().has_entry(write.key));
+    }
   }
   GroupWrites* writes = record_stall(write);
   if (writes == nullptr) return;

@@ -6,6 +6,7 @@
 
 #include "simulator/blocking_readers.h"
 #include "simulator/load_config.h"
+#include "simulator/machine_model.h"
 
 namespace coblob::simulator {
 
@@ -25,6 +26,7 @@ class LoadSimulation {
   // Omits the reads and writes of host from later reports. Its load continues.
   void exclude_host(HostIndex host) { excluded_hosts_.insert(host); }
 
+  MachineModel* find_machine_model() { return machines_ ? &*machines_ : nullptr; }
   Cluster& get_cluster() { return cluster_; }
   Daemon& get_daemon(HostIndex host) { return *cluster_.find_latest_daemon(host); }
   // Keys are named "GROUP/INDEX", and index 0 is the most popular. Member 0 is the owner.
@@ -36,6 +38,7 @@ class LoadSimulation {
     uint32_t size = 0;
     HostIndex writer = 0;
     std::vector<HostIndex> readers;
+    double writes_per_second = 0;
   };
   struct PendingWrite {
     HostIndex host = 0;
@@ -50,6 +53,12 @@ class LoadSimulation {
 
   void add_group(const LoadGroup& group);
   void load_keys();
+  void subscribe_readers(const LoadGroup& group);
+  // Gives the machine model the messages of the writes that are not simulated, for the present placement.
+  void update_background_load();
+  void add_background_messages(KeyIndex index, double write_rate, std::vector<CpuModel::MessageRates>& rates);
+  // The reports omit these writes.
+  void write_to_late_owner(KeyIndex index, double write_rate);
   void wait_for_setup_step(std::string_view step, const std::function<bool()>& is_complete);
   void schedule_write(const WriteSchedule& schedule);
   void start_write(HostIndex host, KeyIndex key);
@@ -61,6 +70,8 @@ class LoadSimulation {
   const LoadConfig config_;
   Cluster cluster_;
   Context& context_;
+  std::optional<MachineModel> machines_;
+  const LoadGroup pool_group_{"new"};
   std::deque<BlockingReaders> readers_;
   std::deque<Client> writers_;
   std::vector<LoadKey> keys_;

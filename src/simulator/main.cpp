@@ -4,6 +4,7 @@
 
 #include "simulator/load_simulation.h"
 #include "simulator/object_format.h"
+#include "simulator/read_floor.h"
 #include "simulator/seed_runner.h"
 #include "simulator/trace_filter.h"
 
@@ -12,6 +13,7 @@ namespace {
 
 constexpr size_t kExampleCountPerKind = 5;
 constexpr uint64_t kProgressInterval = 5000;
+constexpr Duration kLoadProgressInterval = 5s;
 
 struct Options {
   SeedRange seeds;
@@ -24,8 +26,12 @@ struct Options {
 
 struct LoadOptions {
   LoadConfig config;
-  double write_scale = kDefaultWriteScale;
-  uint32_t seconds = 20;
+  MachineOptions machines{.write_scale = kDefaultWriteScale};
+  uint32_t warmup_seconds = 10;
+  uint32_t seconds = 60;
+  bool is_calm = false;
+  bool is_subscribed = false;
+  bool has_only_delays = false;
 };
 
 class Summary {
@@ -99,31 +105,85 @@ CLI::App* add_load_command(CLI::App& app, LoadOptions& options) {
   command->option_defaults()->always_capture_default();
   LoadConfig& config = options.config;
   command->add_option("--nodes", config.node_count, "Number of nodes")->check(CLI::Range(3, 1000));
-  command->add_option("--seconds", options.seconds, "Simulated duration")->check(CLI::Range(1, 3600));
+  command->add_option("--warmup-seconds", options.warmup_seconds, "Simulated time before the measurement")
+      ->check(CLI::Range(0, 3600));
+  command->add_option("--seconds", options.seconds, "Simulated duration of the measurement")
+      ->check(CLI::Range(1, 3600));
   command->add_option("--seed", config.seed, "Seed of the load and of a generated trace")
       ->check(CLI::NonNegativeNumber);
-  command->add_option("--write-scale", options.write_scale, "Factor on the reference write rates")
+  command->add_option("--write-scale", options.machines.write_scale, "Factor on the reference write rates")
       ->check(CLI::Range(0.0, 10.0));
-  auto* trace = command->add_option("--delay-trace", config.trace.source, "Trace file to replay, or \"generated\"");
-  command->add_option("--start-slot", config.trace.start_slot, "First slot of the trace")->needs(trace);
-  command->add_option("--rows", config.trace.row_indices, "Trace row of each node")->delimiter(',')->needs(trace);
+  auto* trace = command->add_option("--delay-trace", config.trace.source,
+                                    "Replaces the busy hosts: a file, \"generated\" or \"none\"");
+  auto* steal =
+      command->add_option("--steal-trace", options.machines.steal_trace, "Stolen CPU time of the same machines")
+          ->needs(trace);
+  command->add_flag("--calm", options.is_calm, "Replay the recording of a calm day")->excludes(trace);
+  command->add_option("--start-slot", config.trace.start_slot, "First slot of the trace");
+  command->add_option("--rows", config.trace.row_indices, "Trace row of each node")->delimiter(',');
+  auto* subscribe =
+      command->add_flag("--subscribe", options.is_subscribed, "Each node subscribes to the new keys that it reads");
+  command
+      ->add_flag("--delays-only", options.has_only_delays,
+                 "Use the light load of the tests, without TCP and CPU models")
+      ->excludes(subscribe, steal);
   return command;
 }
 
-int run_load_command(LoadOptions options) {
-  options.config.groups = make_reference_groups(options.config.node_count, options.write_scale);
-  LoadSimulation simulation(options.config);
-  const LoadReport report = simulation.run_for(std::chrono::seconds(options.seconds));
-  if (const std::optional<Violation>& violation = simulation.get_cluster().context.get_violation()) {
+LoadConfig make_load_config(LoadOptions options) {
+  LoadConfig& config = options.config;
+  if (options.is_calm) {
+    config.trace.source = COBLOB_RECORDED_TRACE;
+  } else if (config.trace.source.empty()) {
+    config.trace.source = COBLOB_BUSY_DELAY_TRACE;
+    options.machines.steal_trace = COBLOB_BUSY_STEAL_TRACE;
+  } else if (config.trace.source == "none") {
+    if (!options.machines.steal_trace.empty())
+      throw std::invalid_argument("--steal-trace needs a delay trace, but --delay-trace is \"none\"");
+    config.trace.source.clear();
+  }
+  if (options.has_only_delays) {
+    config.groups = make_reference_groups(config.node_count, options.machines.write_scale);
+  } else {
+    set_machine_load(config, options.machines, options.is_subscribed);
+  }
+  return config;
+}
+
+void print_trace_figures(const LoadConfig& config, const LoadReport& report, Duration warmup, Duration duration) {
+  delay_trace::Trace trace = load_node_rows(config.trace, config.node_count, config.seed);
+  std::string read_figures = format_cached_read_waits(report, find_late_hosts(trace, warmup, duration));
+  if (config.new_keys) {
+    read_figures +=
+        fmt::format("floor of the reads served, if each new key is fetched from its fastest replica: {:.2f}%\n",
+                    100 * compute_read_floor(config, trace, warmup, duration));
+  }
+  for (delay_trace::Row& row : trace)
+    std::ranges::rotate(row, row.begin() + warmup / delay_trace::kSlotDuration % row.size());
+  fmt::print("{}{}", format_write_floors(delay_trace::compute_write_floors(trace, duration)), read_figures);
+}
+
+int run_load_command(const LoadOptions& options) {
+  const LoadConfig config = make_load_config(options);
+  const Duration warmup = std::chrono::seconds(options.warmup_seconds);
+  const Duration duration = std::chrono::seconds(options.seconds);
+  LoadSimulation simulation(config);
+  const std::optional<Violation>& violation = simulation.get_cluster().context.get_violation();
+  simulation.run_for(warmup);
+  LoadReport report;
+  for (Duration elapsed{}; elapsed < duration && !violation;) {
+    const Duration interval = std::min(duration - elapsed, kLoadProgressInterval);
+    const LoadReport part = simulation.run_for(interval);
+    elapsed += interval;
+    fmt::print(stderr, "second {}: {}", elapsed / 1s, format_load_summary(part));
+    report.add_report(part);
+  }
+  if (violation) {
     fmt::print("{} {}\n", violation->kind, violation->description);
     return EXIT_FAILURE;
   }
   fmt::print("{}", format_load_report(report));
-  if (const LoadConfig& config = options.config; !config.trace.source.empty()) {
-    const delay_trace::Trace trace = load_node_rows(config.trace, config.node_count, config.seed);
-    fmt::print("{}",
-               format_write_floors(delay_trace::compute_write_floors(trace, std::chrono::seconds(options.seconds))));
-  }
+  if (!config.trace.source.empty()) print_trace_figures(config, report, warmup, duration);
   return EXIT_SUCCESS;
 }
 

@@ -1,10 +1,18 @@
 #include "simulator/network.h"
 
+#include "protocol/format/messages.h"
+
 namespace coblob::simulator {
 namespace {
 
 constexpr Duration kMinNetworkDelay = 50us;
 constexpr size_t kHeaderBytes = 66;
+
+bool is_replication_message(size_t index) {
+  static const size_t append_index = protocol::Message(protocol::Append()).index();
+  static const size_t reply_index = protocol::Message(protocol::AppendReply()).index();
+  return index == append_index || index == reply_index;
+}
 
 }  // namespace
 
@@ -28,8 +36,8 @@ void Network::transmit_frame(HostIndex source, HostIndex destination, FrameInfo 
                                          deliver);
     };
   }
-  propagate_frame(source, destination, frame.message_type,
-                  enqueue_frame(source, &Interface::egress_end, link_index, frame), std::move(deliver));
+  propagate_frame(source, destination, frame, enqueue_frame(source, &Interface::egress_end, link_index, frame),
+                  std::move(deliver));
 }
 
 Duration Network::enqueue_frame(HostIndex host, TrueTime Interface::*end_time, size_t link_index,
@@ -52,7 +60,7 @@ Duration Network::get_transfer_time(HostIndex source, HostIndex destination, siz
     if (is_limited(host))
       duration = std::max(duration, Duration(4 * size * std::nano::den / interfaces_[host].limit.bytes_per_second));
   }
-  return duration + get_host_delay(source) + get_host_delay(destination);
+  return duration + get_round_trip(source, destination);
 }
 
 void Network::delay_host(HostIndex host, Duration lateness, Duration duration) {
@@ -60,21 +68,23 @@ void Network::delay_host(HostIndex host, Duration lateness, Duration duration) {
   interfaces_[host].lateness_end = context_.get_time() + duration;
 }
 
-void Network::set_trace(delay_trace::Trace trace) {
+void Network::set_trace(delay_trace::Trace trace, Duration max_setup_delay) {
   trace_ = std::move(trace);
   median_delays_.resize(trace_.size());
-  std::ranges::transform(trace_, median_delays_.begin(), delay_trace::get_median_delay);
+  std::ranges::transform(trace_, median_delays_.begin(), [=](const delay_trace::Row& row) {
+    return std::min(delay_trace::get_median_delay(row), max_setup_delay);
+  });
 }
 
-Duration Network::get_host_delay(HostIndex host) const {
-  const TrueTime now = context_.get_time();
-  const Duration lateness = now < interfaces_[host].lateness_end ? interfaces_[host].lateness : Duration::zero();
+Duration Network::get_host_delay(HostIndex host, TrueTime time) const {
+  const Duration lateness = time < interfaces_[host].lateness_end ? interfaces_[host].lateness : Duration::zero();
   if (trace_.empty()) return lateness;
   const size_t row = host % trace_.size();
-  return lateness + (replay_start_ ? delay_trace::get_delay(trace_[row], now - *replay_start_) : median_delays_[row]);
+  if (!replay_start_ || time < *replay_start_) return lateness + median_delays_[row];
+  return lateness + delay_trace::get_delay(trace_[row], time - *replay_start_);
 }
 
-void Network::propagate_frame(HostIndex source, HostIndex destination, uint8_t message_type, Duration egress_delay,
+void Network::propagate_frame(HostIndex source, HostIndex destination, const FrameInfo& frame, Duration egress_delay,
                               Scheduler::Action deliver) {
   Random& random = context_.random;
   const FaultRates& rates = context_.rates;
@@ -82,13 +92,20 @@ void Network::propagate_frame(HostIndex source, HostIndex destination, uint8_t m
 
   Link& link = links_[get_link_index(source, destination)];
   const TrueTime now = context_.get_time();
-  const Duration host_delay = (get_host_delay(source) + get_host_delay(destination)) / 2;
+  const Duration host_delay = get_round_trip(source, destination) / 2;
   link.last_arrival =
       std::max(link.last_arrival, now + host_delay + random.draw_duration(kMinNetworkDelay, rates.max_network_delay));
   Duration delay = link.last_arrival - now + egress_delay;
+  if (tcp_model_ != nullptr) {
+    const bool is_heavy = is_replication_message(frame.message_type);
+    const auto [arrival_time, has_lost_packet] =
+        tcp_model_->transmit_frame({source, destination, frame.is_urgent, is_heavy}, delay);
+    delay = arrival_time - now;
+    if (has_lost_packet && frame.is_urgent) link.packet_loss_time = now;
+  }
   for (const MessageFilter& filter : filters_) {
     const bool is_on_link = !filter.host || filter.host == source || filter.host == destination;
-    if (now >= filter.end_time || !is_on_link || (filter.type_mask >> message_type) % 2 == 0) continue;
+    if (now >= filter.end_time || !is_on_link || (filter.type_mask >> frame.message_type) % 2 == 0) continue;
     if (filter.is_lossy) return;
     delay = filter.delay ? delay + *filter.delay : std::max(delay, filter.end_time - now);
   }

@@ -2,6 +2,7 @@
 
 #include "delay_trace/delay_trace.h"
 #include "simulator/packet_limiter.h"
+#include "simulator/tcp_model.h"
 
 namespace coblob::simulator {
 
@@ -44,10 +45,14 @@ class Network {
   void cut_data_connection(HostIndex source, HostIndex destination, Duration duration, size_t min_size);
   // Adds lateness to each round trip of host for duration, half in each direction. Frames keep their order.
   void delay_host(HostIndex host, Duration lateness, Duration duration);
-  // Gives each host the row with its index, modulo the row count. A row's median delay applies until start_replay, so
-  // that no node measures a round trip without delay.
-  void set_trace(delay_trace::Trace trace);
+  // Gives each host the row with its index, modulo the row count. A row's median delay, at most max_setup_delay,
+  // applies until start_replay, so that no node measures a round trip without delay.
+  void set_trace(delay_trace::Trace trace, Duration max_setup_delay = Duration::max());
   void start_replay() { replay_start_ = context_.get_time(); }
+  // Returns what host adds to a round trip at time.
+  Duration get_host_delay(HostIndex host, TrueTime time) const;
+  // All later frames pass through model.
+  void set_tcp_model(TcpModel& model) { tcp_model_ = &model; }
   void add_filter(const MessageFilter& filter) { filters_.push_back(filter); }
   void limit_bandwidth(HostIndex host, const BandwidthLimit& limit) { interfaces_[host].limit = limit; }
   void limit_packet_rate(const PacketRateLimit& limit) { packet_limiter_.set_limit(limit); }
@@ -80,11 +85,12 @@ class Network {
   };
 
   bool is_limited(HostIndex host) const { return context_.get_time() < interfaces_[host].limit.end_time; }
-  // Returns what host adds to a round trip now.
-  Duration get_host_delay(HostIndex host) const;
+  Duration get_round_trip(HostIndex source, HostIndex destination) const {
+    return get_host_delay(source, context_.get_time()) + get_host_delay(destination, context_.get_time());
+  }
   // Returns how long frame takes to pass one direction of the interface of host.
   Duration enqueue_frame(HostIndex host, TrueTime Interface::*end_time, size_t link_index, const FrameInfo& frame);
-  void propagate_frame(HostIndex source, HostIndex destination, uint8_t message_type, Duration egress_delay,
+  void propagate_frame(HostIndex source, HostIndex destination, const FrameInfo& frame, Duration egress_delay,
                        Scheduler::Action deliver);
   size_t get_link_index(HostIndex source, HostIndex destination) const {
     return size_t{source} * context_.config.max_host_count + destination;
@@ -92,6 +98,7 @@ class Network {
 
   Context& context_;
   PacketLimiter packet_limiter_{context_};
+  TcpModel* tcp_model_ = nullptr;
   std::vector<Link> links_;
   std::vector<Interface> interfaces_;
   std::vector<MessageFilter> filters_;

@@ -37,6 +37,7 @@ bool SimulatedCache::store_entry(std::string_view key, const CacheEntry& entry) 
 void SimulatedCache::set_entry(KeyIndex key, std::optional<CacheEntry> entry) {
   if (entries_[key]) expiries_.erase({entries_[key]->expiry, key});
   if (entry && entry->expiry != kDistantFuture) expiries_.emplace(entry->expiry, key);
+  revocation_count_ += entries_[key] && !entry ? 1 : 0;
   entries_[key] = std::move(entry);
 }
 
@@ -82,11 +83,13 @@ void SimulatedCache::raise_deadline(Time& deadline, Time new_deadline, ShardId f
 }
 
 void SimulatedCache::shorten_leases(Time max_deadline) {
+  ++revocation_count_;
   common_deadline_ = std::min(common_deadline_, max_deadline);
   for (Time& deadline : lease_deadlines_) deadline = std::min(deadline, max_deadline);
 }
 
 void SimulatedCache::cancel_leases() {
+  ++revocation_count_;
   common_deadline_ = Time();
   std::ranges::fill(lease_deadlines_, Time());
 }

@@ -19,6 +19,9 @@ class SimulatedCache final : public CacheStore {
   // Returns what a worker reads now: null if key has no entry or its lease has expired.
   const CacheEntry* find_readable_entry(KeyIndex key) const;
   bool has_entry(KeyIndex key) const { return entries_[key].has_value(); }
+  Time get_deadline(ShardId shard) const { return std::max(common_deadline_, lease_deadlines_.at(shard)); }
+  // Counts the evictions, and the calls that end leases early.
+  uint64_t get_revocation_count() const { return revocation_count_; }
   bool has_common_lease() const { return clock_.get_reading(context_.get_time()) < common_deadline_; }
   bool has_lease(ShardId shard) const;
   // True if the entries of shard were marked under a lease after start, as when the daemon learns of a new owner.
@@ -45,7 +48,6 @@ class SimulatedCache final : public CacheStore {
   void cancel_leases() override;
 
  private:
-  Time get_deadline(ShardId shard) const { return std::max(common_deadline_, lease_deadlines_.at(shard)); }
   void set_entry(KeyIndex key, std::optional<CacheEntry> entry);
   // deadline applies to the shards from first_shard to before end_shard.
   void raise_deadline(Time& deadline, Time new_deadline, ShardId first_shard, size_t end_shard);
@@ -58,6 +60,7 @@ class SimulatedCache final : public CacheStore {
   std::set<KeyIndex> marked_keys_;
   std::set<std::pair<Time, KeyIndex>> expiries_;
   std::map<ShardId, TrueTime> mark_times_;
+  uint64_t revocation_count_ = 0;
   Time common_deadline_;
   std::vector<Time> lease_deadlines_;
 };

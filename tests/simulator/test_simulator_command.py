@@ -42,3 +42,20 @@ def test_load_rejects_a_missing_delay_trace(tmp_path):
     result = run_simulator("load", "--nodes=3", f"--delay-trace={tmp_path}/missing.xz")
     assert result.returncode == 1
     assert "cannot read the delay trace" in result.stderr
+
+
+def test_load_replays_the_busy_hosts_by_default():
+    arguments = ["load", "--nodes=8", "--seconds=1", "--warmup-seconds=0"]
+    report = run_simulator(*arguments).stdout
+    assert "floor of the reads served" in report
+    assert "waiting for cached keys" in report
+    other_reports = [run_simulator(*arguments, option).stdout for option in ["--calm", "--subscribe", "--delays-only"]]
+    assert all("reads served" in other_report for other_report in other_reports)
+    assert len({report, *other_reports}) == 4
+
+
+def test_load_rejects_a_steal_trace_of_other_machines(tmp_path):
+    (tmp_path / "steal").write_bytes(bytes(270))
+    result = run_simulator("load", "--nodes=3", "--delay-trace=generated", f"--steal-trace={tmp_path}/steal")
+    assert result.returncode == 1
+    assert "has 1 rows, expected the 400 of the delay trace" in result.stderr

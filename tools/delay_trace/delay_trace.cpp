@@ -16,10 +16,73 @@ constexpr size_t kOutlierRowCount = 2;
 // A small cluster selects from this many generated rows, so that it also gets the rare late machines.
 constexpr size_t kMinGeneratedRowCount = 400;
 
+template <typename RowType>
+std::vector<RowType> read_rows(const std::string& path, std::string_view kind) {
+  const std::unique_ptr<archive, decltype(&archive_read_free)> reader(archive_read_new(), archive_read_free);
+  const auto make_error = [&](const char* cause) {
+    return std::invalid_argument(
+        fmt::format("cannot read the {} trace {}: {}", kind, path, cause != nullptr ? cause : "the file is truncated"));
+  };
+  archive_read_support_filter_xz(reader.get());
+  archive_read_support_format_raw(reader.get());
+  archive_entry* entry = nullptr;
+  if (archive_read_open_filename(reader.get(), path.c_str(), 1 << 16) != ARCHIVE_OK ||
+      archive_read_next_header(reader.get(), &entry) != ARCHIVE_OK) {
+    throw make_error(archive_error_string(reader.get()));
+  }
+  std::vector<RowType> trace;
+  for (RowType row;; trace.push_back(row)) {
+    const la_ssize_t size = archive_read_data(reader.get(), row.data(), row.size());
+    if (size < 0) throw make_error(archive_error_string(reader.get()));
+    if (size == 0 && !trace.empty()) return trace;
+    if (size != std::ssize(row)) {
+      throw make_error(fmt::format("it has {} bytes, expected a positive multiple of {}",
+                                   trace.size() * row.size() + size, row.size())
+                           .c_str());
+    }
+  }
+}
+
+Trace load_source(const TraceOptions& options, size_t node_count, uint64_t seed) {
+  if (options.start_slot >= kSlotCount) {
+    throw std::invalid_argument(fmt::format("start slot {} is not from 0 to {}", options.start_slot, kSlotCount - 1));
+  }
+  if (!options.row_indices.empty() && options.row_indices.size() != node_count) {
+    throw std::invalid_argument(
+        fmt::format("got {} trace rows, expected one for each of {} nodes", options.row_indices.size(), node_count));
+  }
+  return options.source == kGeneratedSource ? generate_trace(seed, std::max(node_count, kMinGeneratedRowCount))
+                                            : read_trace(options.source);
+}
+
+std::vector<size_t> get_row_indices(const TraceOptions& options, const Trace& trace, size_t node_count) {
+  return options.row_indices.empty() ? select_rows(trace, node_count) : options.row_indices;
+}
+
+// Returns the rows of trace at indices, rotated so that they begin at first_column.
+template <typename RowType>
+std::vector<RowType> copy_rows(const std::vector<RowType>& trace, const std::vector<size_t>& indices,
+                               size_t first_column) {
+  std::vector<RowType> rows;
+  for (const size_t index : indices) {
+    if (index >= trace.size()) {
+      throw std::invalid_argument(fmt::format("trace row {} is not from 0 to {}", index, trace.size() - 1));
+    }
+    std::ranges::rotate_copy(trace[index], trace[index].begin() + first_column, rows.emplace_back().begin());
+  }
+  return rows;
+}
+
 }  // namespace
 
 Duration decode_delay(uint8_t code) {
-  return Duration(std::llround(250'000 * std::exp2(std::min(code, kMaxDelayCode) / 4.0)));
+  static const auto delays = [] {
+    std::array<Duration, kMaxDelayCode + 1> table;
+    for (size_t index = 0; index < table.size(); ++index)
+      table[index] = Duration(std::llround(250'000 * std::exp2(index / 4.0)));
+    return table;
+  }();
+  return delays[std::min(code, kMaxDelayCode)];
 }
 
 Duration get_median_delay(const Row& row) {
@@ -29,31 +92,7 @@ Duration get_median_delay(const Row& row) {
   return decode_delay(codes[kMedianIndex]);
 }
 
-Trace read_trace(const std::string& path) {
-  const std::unique_ptr<archive, decltype(&archive_read_free)> reader(archive_read_new(), archive_read_free);
-  const auto make_error = [&](const char* cause) {
-    return std::invalid_argument(
-        fmt::format("cannot read the delay trace {}: {}", path, cause != nullptr ? cause : "the file is truncated"));
-  };
-  archive_read_support_filter_xz(reader.get());
-  archive_read_support_format_raw(reader.get());
-  archive_entry* entry = nullptr;
-  if (archive_read_open_filename(reader.get(), path.c_str(), 1 << 16) != ARCHIVE_OK ||
-      archive_read_next_header(reader.get(), &entry) != ARCHIVE_OK) {
-    throw make_error(archive_error_string(reader.get()));
-  }
-  Trace trace;
-  for (Row row;; trace.push_back(row)) {
-    const la_ssize_t size = archive_read_data(reader.get(), row.data(), row.size());
-    if (size < 0) throw make_error(archive_error_string(reader.get()));
-    if (size == 0 && !trace.empty()) return trace;
-    if (size != kSlotCount) {
-      throw make_error(fmt::format("it has {} bytes, expected a positive multiple of {}",
-                                   trace.size() * kSlotCount + size, kSlotCount)
-                           .c_str());
-    }
-  }
-}
+Trace read_trace(const std::string& path) { return read_rows<Row>(path, "delay"); }
 
 std::vector<size_t> select_rows(const Trace& trace, size_t node_count) {
   std::vector<size_t> indices;
@@ -83,24 +122,20 @@ std::vector<size_t> select_rows(const Trace& trace, size_t node_count) {
 }
 
 Trace load_node_rows(const TraceOptions& options, size_t node_count, uint64_t seed) {
-  if (options.start_slot >= kSlotCount) {
-    throw std::invalid_argument(fmt::format("start slot {} is not from 0 to {}", options.start_slot, kSlotCount - 1));
+  const Trace trace = load_source(options, node_count, seed);
+  return copy_rows(trace, get_row_indices(options, trace, node_count), options.start_slot);
+}
+
+StealTrace load_node_steal_rows(const std::string& steal_path, const TraceOptions& options, size_t node_count,
+                                uint64_t seed) {
+  const Trace trace = load_source(options, node_count, seed);
+  const StealTrace steal_trace = read_rows<StealRow>(steal_path, "steal");
+  if (steal_trace.size() != trace.size()) {
+    throw std::invalid_argument(fmt::format("the steal trace {} has {} rows, expected the {} of the delay trace",
+                                            steal_path, steal_trace.size(), trace.size()));
   }
-  if (!options.row_indices.empty() && options.row_indices.size() != node_count) {
-    throw std::invalid_argument(
-        fmt::format("got {} trace rows, expected one for each of {} nodes", options.row_indices.size(), node_count));
-  }
-  const Trace trace = options.source == kGeneratedSource
-                          ? generate_trace(seed, std::max(node_count, kMinGeneratedRowCount))
-                          : read_trace(options.source);
-  Trace rows;
-  for (const size_t index : options.row_indices.empty() ? select_rows(trace, node_count) : options.row_indices) {
-    if (index >= trace.size()) {
-      throw std::invalid_argument(fmt::format("trace row {} is not from 0 to {}", index, trace.size() - 1));
-    }
-    std::ranges::rotate_copy(trace[index], trace[index].begin() + options.start_slot, rows.emplace_back().begin());
-  }
-  return rows;
+  return copy_rows(steal_trace, get_row_indices(options, trace, node_count),
+                   options.start_slot * kSlotDuration / std::chrono::seconds(1));
 }
 
 }  // namespace coblob::delay_trace

@@ -27,6 +27,15 @@ inline Duration get_delay(const Row& row, Duration elapsed_time) {
 }
 Duration get_median_delay(const Row& row);
 
+// The percentage of its CPU time that the hypervisor took from one machine in each second.
+using StealRow = std::array<uint8_t, kSlotCount * kSlotDuration / std::chrono::seconds(1)>;
+using StealTrace = std::vector<StealRow>;
+
+// The row repeats after its last second.
+inline double get_stolen_fraction(const StealRow& row, Duration elapsed_time) {
+  return row[elapsed_time / std::chrono::seconds(1) % row.size()] / 100.0;
+}
+
 // The file may be xz-compressed. Throws std::invalid_argument if it is unreadable or does not consist of whole rows.
 Trace read_trace(const std::string& path);
 // Returns rows with the statistics of workloads/traces/machine_delays.xz.
@@ -45,5 +54,9 @@ struct TraceOptions {
 // Returns one row for each node, rotated so that options.start_slot is slot 0. seed applies to a generated trace.
 // Throws std::invalid_argument for invalid options.
 Trace load_node_rows(const TraceOptions& options, size_t node_count, uint64_t seed);
+// Returns the rows of the file steal_path for the machines and the start slot that load_node_rows selects. Throws
+// std::invalid_argument if the file is unreadable, or its row count differs from that of the delay trace.
+StealTrace load_node_steal_rows(const std::string& steal_path, const TraceOptions& options, size_t node_count,
+                                uint64_t seed);
 
 }  // namespace coblob::delay_trace

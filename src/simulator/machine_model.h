@@ -1,0 +1,37 @@
+#pragma once
+
+#include "simulator/cluster.h"
+#include "simulator/tcp_model.h"
+#include "transport/handshake_monitor.h"
+
+namespace coblob::simulator {
+
+// Adds a TcpModel and a CpuModel to a cluster, and reports late handshakes to its daemons as their transports would.
+class MachineModel {
+ public:
+  // Call it before the first daemon starts.
+  explicit MachineModel(Cluster& cluster);
+
+  // Until this call, the models delay nothing.
+  void start_replay(delay_trace::StealTrace steal_trace);
+  // Sets the real rate of the writes to the shards of which host is a member.
+  void set_replication_rate(HostIndex host, double writes_per_second) { replication_rates_[host] = writes_per_second; }
+  // Only after start_replay.
+  CpuModel& get_cpu() { return *cpu_; }
+  TcpModel& get_tcp() { return tcp_; }
+
+ private:
+  void record_handshake(const TcpModel::Handshake& handshake);
+  void update_hosts();
+  // The simulated sample has no large tables, but their handshakes count.
+  void open_bulk_connection();
+
+  Cluster& cluster_;
+  Context& context_;
+  TcpModel tcp_;
+  std::optional<CpuModel> cpu_;
+  std::vector<transport::HandshakeMonitor> monitors_;  // By host. They use the true time.
+  std::vector<double> replication_rates_ = std::vector<double>(context_.config.max_host_count);
+};
+
+}  // namespace coblob::simulator

@@ -1,0 +1,125 @@
+#include "simulator/tcp_model.h"
+
+#include <algorithm>
+
+namespace coblob::simulator {
+namespace {
+
+// A host that is later than this has a full queue, and drops packets with kFullQueueLossProbability.
+constexpr Duration kFullQueueDelay = 250ms;
+// The median machine had 3 TCP timeouts per second, and sent 6 frames per second to each of 6 machines that were late.
+constexpr double kFullQueueLossProbability = 0.08;
+// Linux adds at least this to the round trip.
+constexpr Duration kRetransmissionMargin = 200ms;
+constexpr Duration kConnectionStallTimeout = 500ms;  // TransportOptions::stall_timeout.
+constexpr Duration kHandshakeCpuTime = 4500us;       // On each side.
+// One for TLS and one for the Hello.
+constexpr int kHandshakeRoundTripCount = 2;
+constexpr double kSegmentBytes = 60'000;
+// The machines' limit of 100 MB/s is shared by the load and by four replication connections.
+constexpr double kMaxConnectionBytesPerSecond = 15e6;
+
+}  // namespace
+
+TcpModel::TcpModel(Context& context, DelayFunction get_host_delay, HandshakeObserver observer)
+    : context_(context),
+      get_host_delay_(std::move(get_host_delay)),
+      observer_(std::move(observer)),
+      connections_(size_t{2} * context.config.max_host_count * context.config.max_host_count),
+      replication_lags_(context.config.max_host_count) {}
+
+Duration TcpModel::get_round_trip(Route route, TrueTime time) const {
+  return get_host_delay_(route.source, time) + get_host_delay_(route.destination, time);
+}
+
+double TcpModel::get_loss_probability(Route route, TrueTime time) const {
+  const Duration delay = std::max(get_host_delay_(route.source, time), get_host_delay_(route.destination, time));
+  return delay > kFullQueueDelay ? kFullQueueLossProbability : 0;
+}
+
+void TcpModel::update_replication_lag(HostIndex host, double bytes_per_second, Duration elapsed) {
+  const Duration delay = get_host_delay_(host, context_.get_time());
+  // The formula of Mathis et al. for a window that losses limit.
+  const double limit = delay > kFullQueueDelay
+                           ? 1.22 * kSegmentBytes / (to_seconds(delay) * std::sqrt(kFullQueueLossProbability))
+                           : kMaxConnectionBytesPerSecond;
+  const double growth = 1 - limit / std::max(bytes_per_second, 1e3);
+  Duration& lag = replication_lags_[host];
+  lag = std::clamp(lag + std::chrono::duration_cast<Duration>(elapsed * growth), Duration::zero(), kDefaultTimeout);
+}
+
+Duration TcpModel::draw_retransmission_delay(Route route, TrueTime loss_time) {
+  Duration timeout = get_round_trip(route, loss_time) + kRetransmissionMargin;
+  Duration delay = timeout;
+  while (context_.random.draw_bool(get_loss_probability(route, loss_time + delay))) delay += timeout *= 2;
+  return delay;
+}
+
+TrueTime TcpModel::draw_packet_arrival(Route route, TrueTime send_time) {
+  if (context_.random.draw_bool(get_loss_probability(route, send_time)))
+    send_time += draw_retransmission_delay(route, send_time);
+  return send_time + get_round_trip(route, send_time) / 2;
+}
+
+TrueTime TcpModel::start_handshake(Route route, TrueTime start_time) {
+  Handshake handshake{route.source, route.destination, {}, Duration::max()};
+  const auto exchange_packets = [&](TrueTime time) {
+    const TrueTime end_time = draw_packet_arrival(route, draw_packet_arrival(route, time));
+    handshake.min_round_trip = std::min(handshake.min_round_trip, end_time - time);
+    return end_time;
+  };
+  handshake.start_time = exchange_packets(start_time);
+  TrueTime end_time = handshake.start_time + cpu_->get_elapsed_time(route.source, kHandshakeCpuTime) +
+                      cpu_->get_elapsed_time(route.destination, kHandshakeCpuTime);
+  for (int count = 0; count < kHandshakeRoundTripCount; ++count) end_time = exchange_packets(end_time);
+  context_.scheduler.schedule_action(std::max(end_time - context_.get_time(), Duration::zero()),
+                                     [this, handshake] { observer_(handshake); });
+  return end_time;
+}
+
+TrueTime TcpModel::recover_packet(Route route, Connection& connection, TrueTime loss_time) {
+  const Duration delay = draw_retransmission_delay(route, loss_time);
+  if (delay > kConnectionStallTimeout && loss_time >= connection.handshake_end)
+    connection.handshake_end = start_handshake(route, loss_time + kConnectionStallTimeout);
+  return loss_time + delay;
+}
+
+TcpModel::Transmission TcpModel::transmit_frame(Route route, Duration network_delay) {
+  const auto [first_host, second_host] = std::minmax(route.source, route.destination);
+  Connection& connection =
+      connections_[(size_t{first_host} * context_.config.max_host_count + second_host) * 2 + route.is_urgent];
+  const TrueTime now = context_.get_time();
+  if (cpu_ == nullptr) {
+    connection.open_time = now;
+    return {now + network_delay};
+  }
+  // The real workload uses all data connections within a second.
+  if (!route.is_urgent) connection.open_time = TrueTime::zero();
+  if (connection.open_time == TrueTime::max())
+    connection.open_time = connection.handshake_end = start_handshake(route, now);
+
+  const size_t direction = route.source == first_host ? 0 : 1;
+  const TrueTime previous_send_time = std::exchange(connection.last_send_times[direction], now);
+  TrueTime departure_time = std::max(now, connection.open_time);
+  const double loss_probability = get_loss_probability(route, now);
+  const bool is_lost = context_.random.draw_bool(loss_probability);
+  if (is_lost) departure_time = recover_packet(route, connection, departure_time);
+  if (!route.is_urgent && loss_probability > 0) {
+    // The frame also waits behind the last background frame that was lost.
+    const TrueTime loss_time = now - context_.random.draw_arrival_interval(background_rate_ * loss_probability);
+    if (loss_time > previous_send_time && get_loss_probability(route, loss_time) > 0)
+      departure_time = std::max(departure_time, recover_packet(route, connection, loss_time));
+  }
+
+  cpu_->add_message(route.source, route.is_heavy);
+  Duration queue_delay = cpu_->add_message(route.destination, route.is_heavy);
+  // A write passes the connection in both directions.
+  if (route.is_heavy)
+    queue_delay += std::max(replication_lags_[route.source], replication_lags_[route.destination]) / 2;
+  // The connections of the heartbeats have no backlog.
+  TrueTime& arrival_time = connection.last_arrival_times[direction];
+  arrival_time = std::max(arrival_time, departure_time + network_delay + (route.is_urgent ? 0s : queue_delay));
+  return {arrival_time, is_lost};
+}
+
+}  // namespace coblob::simulator

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+
+#include "simulator/cpu_model.h"
+
+namespace coblob::simulator {
+
+// The two TCP connections between each pair of hosts: their handshakes, retransmissions, windows and replacements, and
+// the CPU queue behind the data connection. It only delays frames. See journal/busy-hosts.md for the parameters.
+class TcpModel {
+ public:
+  struct Route {
+    HostIndex source = 0;
+    HostIndex destination = 0;
+    bool is_urgent = false;
+    bool is_heavy = false;  // See CpuModel.
+  };
+  struct Handshake {
+    HostIndex initiator = 0;
+    HostIndex acceptor = 0;
+    TrueTime start_time{};  // When TCP had connected.
+    Duration min_round_trip{};
+  };
+  struct Transmission {
+    TrueTime arrival_time{};
+    bool has_lost_packet = false;
+  };
+  // Returns what a host adds to a round trip at a time.
+  using DelayFunction = std::function<Duration(HostIndex, TrueTime)>;
+  // Called at the end of each handshake.
+  using HandshakeObserver = std::function<void(const Handshake&)>;
+
+  TcpModel(Context& context, DelayFunction get_host_delay, HandshakeObserver observer);
+
+  // Until this call, a connection opens at once and delays nothing. cpu must outlive the simulation's events.
+  void start_delays(CpuModel& cpu) { cpu_ = &cpu; }
+  // Sets the rate of the frames on each data connection that are in the real workload, but not in the simulated sample.
+  void set_background_rate(double frames_per_second) { background_rate_ = frames_per_second; }
+  // Advances the backlog of the replication connections of host, which in the real workload carry bytes_per_second
+  // each.
+  void update_replication_lag(HostIndex host, double bytes_per_second, Duration elapsed);
+  // Sends a frame now, which would take network_delay on an open connection without loss.
+  Transmission transmit_frame(Route route, Duration network_delay);
+  // Returns when the handshake of a new connection ends. Only after start_delays.
+  TrueTime start_handshake(Route route, TrueTime start_time);
+
+ private:
+  struct Connection {
+    TrueTime open_time = TrueTime::max();  // When the first handshake ends.
+    TrueTime handshake_end{};              // Of the latest handshake.
+    // By direction.
+    std::array<TrueTime, 2> last_send_times{};
+    std::array<TrueTime, 2> last_arrival_times{};
+  };
+
+  Duration get_round_trip(Route route, TrueTime time) const;
+  double get_loss_probability(Route route, TrueTime time) const;
+  // Returns the time until a packet that was lost at loss_time is sent for the last time.
+  Duration draw_retransmission_delay(Route route, TrueTime loss_time);
+  TrueTime draw_packet_arrival(Route route, TrueTime send_time);
+  // Returns the time of the last retransmission of a packet lost at loss_time, and replaces a connection that stalls.
+  TrueTime recover_packet(Route route, Connection& connection, TrueTime loss_time);
+
+  Context& context_;
+  DelayFunction get_host_delay_;
+  HandshakeObserver observer_;
+  CpuModel* cpu_ = nullptr;
+  double background_rate_ = 0;
+  std::vector<Connection> connections_;
+  std::vector<Duration> replication_lags_;  // By host.
+};
+
+}  // namespace coblob::simulator
