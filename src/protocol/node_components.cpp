@@ -1,5 +1,7 @@
 #include "protocol/node_components.h"
 
+#include "protocol/quorum/counting.h"
+
 namespace coblob::protocol {
 namespace {
 
@@ -29,6 +31,9 @@ Node::Components::Components(NodeConfig config, Environment& environment, CacheS
       metadata(context, router, saved_state, load_replicas(saved_state)),
       next_tick_time_(now) {
   context.map.set_shard_listener(std::bind_front(&Components::handle_shard_change, this));
+  context.quorum_lease.set_admission_listener([this] {
+    if (context.has_joined) leases.holder.cancel_leases();
+  });
 }
 
 std::map<ShardId, Epoch> Node::Components::load_replicas(SavedState& saved_state) {
@@ -48,32 +53,35 @@ void Node::Components::handle_shard_change(ShardId shard, const ShardRecord& pre
   }
   if (const ShardRecord& record = context.map.get_record(shard); record.term != previous.term)
     subscriptions.table.handle_new_owner(record.get_owner());
-  metadata.sync.record_shard_change(shard);
   shards.table.apply_record(shard, previous);
 }
 
 template <typename MessageType>
 void Node::Components::dispatch_message(NodeId sender, MessageType& message) {
-  if constexpr (requires { message.sender_revision; })
-    metadata.sync.record_peer_revision(sender, message.sender_revision);
+  if constexpr (requires { message.sender_positions; })
+    metadata.sync.record_peer_positions(sender, message.sender_positions);
+  if (metadata.sync.is_contradicting_peer(sender)) return;
   if constexpr (requires { message.sender_wall_time; }) {
     if (sender != context.config.id) context.wall_clock.record_peer_time(sender, message.sender_wall_time);
   }
-  if (!context.has_joined && !HandlerOf<MetadataSubsystem, MessageType>) return;
+  if ((!context.has_joined || stop_time) && !HandlerOf<MetadataSubsystem, MessageType> &&
+      !HandlerOf<VotingSubsystem, MessageType>)
+    return;
   // Aggregation deadlines need the short tick interval.
   if constexpr (std::is_same_v<MessageType, LeaseReport>) last_activity_time_ = context.now;
   if constexpr (std::is_same_v<MessageType, LapseAnswer>) {
     // Any timer may be waiting for this proof.
     if (context.proofs.record_answer(sender, message)) next_tick_time_ = std::min(next_tick_time_, context.now);
   } else {
-    pass_to_handler(sender, message, messaging, metadata, leases, subscriptions, coherence, shards, gateway, failover);
+    pass_to_handler(sender, message, messaging, metadata, voting, leases, subscriptions, coherence, shards, gateway,
+                    failover);
   }
 }
 
 void Node::Components::handle_local_messages() {
   while (std::optional<Envelope> envelope = router.take_local_message()) {
     const NodeId sender = envelope->sender;
-    if (!is_running()) continue;
+    if (!is_running() && !is_stopping()) continue;
     if (context.map.get_ended_nodes().contains(sender)) continue;
     std::visit([&](auto& message) { dispatch_message(sender, message); }, envelope->message);
   }
@@ -95,8 +103,12 @@ Time Node::Components::advance() {
     coherence.sharer.run_timers();
     gateway.run_timers();
   }
+  // Reads and commits may be waiting for the quorum lease.
+  if (!std::exchange(had_quorum_lease_, context.quorum_lease.is_valid()) && had_quorum_lease_)
+    next_tick_time_ = context.now;
   const bool is_tick_due = context.now >= next_tick_time_;
   if (is_tick_due) run_timers();
+  voting.run_timers();
   metadata.run_timers();
   bool has_more_work = context.reclaimer.free_next_entries();
   has_more_work = coherence.sharer.drop_expired_copies() || has_more_work;
@@ -108,7 +120,27 @@ Time Node::Components::advance() {
   if (is_tick_due) schedule_tick(tick_interval);
   const Time resume_time = update_send_rates();
   has_more_work = subscriptions.table.deliver_pending_events() || has_more_work;
-  return has_more_work || router.has_local_messages() ? context.now : std::min(next_tick_time_, resume_time);
+  return has_more_work || router.has_local_messages()
+             ? context.now
+             : std::min(
+                   {next_tick_time_, resume_time, voting.get_next_timer_time(), metadata.sync.get_next_timer_time()});
+}
+
+Time Node::Components::advance_stop() {
+  voting.run_timers();
+  metadata.run_timers();
+  handle_local_messages();
+  has_stopped_ = metadata.registration.is_stop_complete();
+  return std::min(voting.get_next_timer_time(), metadata.sync.get_next_timer_time());
+}
+
+NodeSet Node::Components::find_missing_voters() const {
+  if (!context.can_confirm) return {};
+  NodeSet daemons = context.detector.get_responsive_nodes();
+  // The confirmers of a round count for some seconds, so they only replace lease trees that do not work.
+  if (!context.has_joined || !context.detector.is_half_responsive())
+    daemons |= voting.collector.get_recent_confirmers();
+  return protocol::find_missing_voters(context.log, daemons);
 }
 
 void Node::Components::run_timers() {
@@ -118,6 +150,7 @@ void Node::Components::run_timers() {
   subscriptions.table.run_timers();
   if (!context.has_joined) return;
   leases.run_timers();
+  voting.maintenance.run_timers();
   coherence.run_timers();
   subscriptions.run_timers();
   shards.run_timers();

@@ -7,6 +7,7 @@
 #include "protocol/metadata/metadata_subsystem.h"
 #include "protocol/node.h"
 #include "protocol/subscriptions/subscription_subsystem.h"
+#include "protocol/voting/voting_subsystem.h"
 
 namespace coblob::protocol {
 
@@ -17,9 +18,15 @@ class Node::Components {
              SavedState& saved_state, Time now);
 
   bool is_running() const { return !stop_time && context.failure_reason.empty(); }
+  // True from Node::stop until the node may save its state. It confirms nothing afterwards.
+  bool is_stopping() const { return stop_time && !has_stopped_ && context.failure_reason.empty(); }
   void handle_local_messages();
   // Returns the time of the next call.
   Time advance();
+  // The same while is_stopping.
+  Time advance_stop();
+  // Returns the voters for which no daemon is known to confirm. It is empty while this node cannot tell.
+  NodeSet find_missing_voters() const;
 
   Context context;
   CacheStore& cache;
@@ -40,6 +47,7 @@ class Node::Components {
   ShardSubsystem shards{context, router, messaging.resolver, leases.grantor, coherence, subscriptions.subscribers};
   GatewaySubsystem gateway{context, router};
   MetadataSubsystem metadata;
+  VotingSubsystem voting{context, router, metadata.sync, leases.tree};
   FailoverSubsystem failover{context, router, metadata.sync, shards};
   std::optional<Time> stop_time;
 
@@ -59,8 +67,10 @@ class Node::Components {
   bool is_idle() const;
 
   Time next_tick_time_;
+  bool had_quorum_lease_ = false;
   Time next_retry_time_ = kDistantPast;
   Time last_activity_time_ = context.now;
+  bool has_stopped_ = false;
   uint64_t non_lease_message_count_ = 0;
 };
 

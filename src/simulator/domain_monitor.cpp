@@ -113,7 +113,7 @@ void start_domain_monitor(Cluster& cluster) {
   const bool can_share_domain =
       config.failure_domain_count > 1 && 2 * config.failure_domain_count < config.max_host_count;
   // With little memory any spare may refuse, and an operator who repairs etcd writes records too.
-  if (!can_share_domain || config.has_small_memory() || config.profile == Profile::kOperatorMistakes) return;
+  if (!can_share_domain || config.has_small_memory() || config.profile == Profile::kOperatorErrors) return;
   const auto monitor = std::make_shared<DomainMonitor>(cluster);
   cluster.set_frame_interceptor([monitor](NodeId sender, NodeId receiver, const std::string& frame) {
     monitor->record_frame(sender, receiver, frame);

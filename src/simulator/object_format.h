@@ -7,6 +7,7 @@
 #include <boost/pfr/core.hpp>
 #include <variant>
 
+#include "base/encoding_version.h"
 #include "base/value.h"
 #include "coblob/status.h"
 #include "simulator/context.h"
@@ -77,6 +78,11 @@ inline std::string format_special(const Value& value) {
   return value ? fmt::format("<{} bytes>", value->size()) : "null";
 }
 
+template <EncodingVersion kFirstVersion, typename T>
+const T& get_added_value(const Since<kFirstVersion, T>& field) {
+  return field.value;
+}
+
 template <typename T, typename... Types>
 concept AnyOf = (std::is_same_v<T, Types> || ...);
 
@@ -92,6 +98,8 @@ std::string format_object(const T& object) {
     return object ? "set" : "null";
   } else if constexpr (std::is_enum_v<T>) {
     return internal::format_enumerator(object, std::make_index_sequence<internal::kMaxEnumeratorCount>());
+  } else if constexpr (requires { internal::get_added_value(object); }) {
+    return format_object(object.value);
   } else if constexpr (requires { object.has_value(); }) {
     return object ? format_object(*object) : "none";
   } else if constexpr (requires { object.valueless_by_exception(); }) {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "simulator/cluster_operator.h"
+
 namespace coblob::simulator {
 namespace {
 
@@ -35,33 +37,34 @@ void RecoveryChecks::wait_for_full_replication() {
     return;
   }
   if (context_.get_violation()) return;
-  const protocol::NodeStatus status = draw_daemon().get_status();
-  context_.report_violation(status.lost_shard_count > 0 ? "data_lost" : "no_recovery",
-                            "lost_shard_count is {} and under_replicated_shard_count is {} after {} s without faults",
-                            status.lost_shard_count, status.under_replicated_shard_count, to_seconds(kRecoveryTimeout));
+  const std::vector<Daemon*> daemons = cluster_.get_running_daemons();
+  if (daemons.empty()) return context_.report_violation("no_recovery", "no daemon runs");
+  const auto unready_daemon =
+      std::ranges::find_if_not(daemons, [this](Daemon* daemon) { return cluster_.reports_full_replication(*daemon); });
+  const protocol::NodeStatus status = (*unready_daemon)->get_status();
+  context_.report_violation(
+      status.lost_shard_count > 0 ? "data_lost" : "no_recovery",
+      "lost_shard_count is {} and under_replicated_shard_count is {} after {} s without faults. {}",
+      status.lost_shard_count, status.under_replicated_shard_count, to_seconds(kRecoveryTimeout), status.wait_reason);
 }
 
 void RecoveryChecks::declare_destroyed(const std::vector<HostIndex>& hosts) {
-  if (context_.get_violation()) return;
-  Daemon& daemon = draw_daemon();
-  for (const HostIndex host : hosts) {
-    context_.write_trace("cluster: n{} declares h{} destroyed", daemon.get_id(), host);
-    bool is_declared = false;
-    const auto declare_host = [&] {
-      daemon.get_loop().post_handler([&](Time now) {
-        const Result<uint32_t> count = daemon.get_node().declare_destroyed({get_host_name(host)}, now);
-        is_declared = count ? *count == 0 : count.get_status() == Status::kInvalidArgument;
-      });
-      return is_declared;
-    };
-    if (!context_.poll_until(declare_host, kRecoveryTimeout))
-      context_.report_violation("no_progress", "h{} is not declared destroyed", host);
-  }
+  if (context_.get_violation() || hosts.empty()) return;
+  ClusterOperator cluster_operator(cluster_);
+  const HostIndex host = draw_daemon().get_host();
+  if (cluster_operator.declare_destroyed(host, hosts, /*is_forced=*/false) == Status::kOk) return;
+  context_.run_for(context_.config.node.quorum_lease);
+  const auto has_quorum_lease = [](Daemon* daemon) { return daemon->get_status().quorum.has_quorum_lease; };
+  const bool is_forced = std::ranges::none_of(cluster_.get_running_daemons(), has_quorum_lease);
+  context_.coverage.forced_declarations += is_forced ? 1 : 0;
+  if (cluster_operator.declare_destroyed(host, hosts, is_forced) != Status::kOk)
+    context_.report_violation("no_progress", "a declaration does not end: {}", cluster_operator.get_last_output());
 }
 
-void RecoveryChecks::accept_data_loss(const std::map<KeyIndex, VersionFloor>& retained_floors) {
+void RecoveryChecks::accept_data_loss(const std::map<KeyIndex, VersionFloor>& retained_floors,
+                                      Daemon* operator_daemon) {
   if (context_.get_violation()) return;
-  Daemon& daemon = draw_daemon();
+  Daemon& daemon = operator_daemon != nullptr ? *operator_daemon : draw_daemon();
   const protocol::NodeStatus status = daemon.get_status();
   if (status.lost_shard_count == 0) return;
   for (KeyIndex key = 0; key < context_.get_key_count(); ++key) {
@@ -102,7 +105,7 @@ void RecoveryChecks::repeat_loss_acceptance(Daemon& daemon) {
 }
 
 void RecoveryChecks::start_competing_writes(KeyIndex key) {
-  const VersionFloor settled = cluster_.checker.get_operation_start(kNoNode, key).settled;
+  const VersionFloor settled = cluster_.checker.get_operation_start(kNoDaemon, key).settled;
   const ClientWrite request{.key = key,
                             .condition = settled.is_present() ? WriteCondition::kIfVersion : WriteCondition::kIfAbsent,
                             .expected_version = settled.is_present() ? settled.value : 0};

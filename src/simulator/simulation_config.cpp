@@ -25,12 +25,13 @@ std::vector<Kind> draw_weighted_kinds(Random& random, Kind last) {
 
 void draw_topology(Random& random, SimulationConfig& config) {
   uint32_t minimum = config.profile == Profile::kNodeFaults ? 5 : 3;
-  if (config.profile == Profile::kOperatorMistakes) minimum = 6;
+  if (config.profile == Profile::kOperatorErrors) minimum = random.draw_element({3, 3, 6, 7, 9});
   const uint32_t maximum = std::max(minimum, random.draw_element({5U, 6U, 7U, 12U}));
   config.initial_host_count =
       random.draw_bool(0.005) ? random.draw_integer(40, 50) : random.draw_integer(minimum, maximum);
   config.max_host_count = config.initial_host_count + 3;
   config.failure_domain_count = random.draw_bool(0.2) ? random.draw_integer(1, 4) : config.max_host_count;
+  if (config.profile == Profile::kOperatorErrors && minimum == 9) config.failure_domain_count = 3;
   config.max_drift_ppm = random.draw_bool(0.7) ? kMaxDriftPpm : 0;
   config.wrong_clock_host = random.draw_index(config.max_host_count);
   config.node.expected_node_count = random.draw_bool(0.8) ? config.initial_host_count : 3;
@@ -69,6 +70,7 @@ void draw_budgets_and_leases(Random& random, protocol::NodeConfig& node) {
   }
   node.node_lease =
       std::min(random.draw_element<Duration>({400ms, node.node_lease}), node.cluster.ownership_lease - 1ms);
+  node.quorum_lease = random.draw_element<Duration>({500ms, 1s, 2s, node.quorum_lease});
 }
 
 void draw_cache_rates(Random& random, FaultRates& rates) {
@@ -88,7 +90,7 @@ void draw_io_rates(Random& random, FaultRates& rates) {
   rates.max_pull_delay = random.draw_element<Duration>({2ms, 50ms, 1s});
   rates.max_metadata_delay = random.draw_element<Duration>({2ms, 5ms, 50ms, 1s});
   rates.metadata_failure_probability = random.draw_element({0.0, 0.05, 0.4});
-  rates.stale_metadata_probability = random.draw_element({0.0, 0.2, 0.8});
+  rates.hedged_metadata_probability = random.draw_element({0.0, 0.2, 0.8});
 }
 
 void draw_workload(Random& random, SimulationConfig& config) {
@@ -142,25 +144,29 @@ SimulationConfig generate_config(uint64_t seed) {
   Random random(~seed);
   SimulationConfig config;
   config.seed = seed;
-  if (random.draw_bool(0.3)) {
-    config.profile = random.draw_element(
-        {Profile::kNodeFaults, Profile::kPlannedChanges, Profile::kExcessCrashes, Profile::kOperatorMistakes});
+  if (random.draw_bool(0.2)) {
+    config.profile = Profile::kOperatorErrors;
+  } else if (random.draw_bool(0.25)) {
+    config.profile = random.draw_element({Profile::kNodeFaults, Profile::kPlannedChanges, Profile::kExcessCrashes});
   }
   config.fault_phase_duration = random.draw_bool(0.02) ? kLongFaultPhaseDuration : random.draw_duration(2s, 8s);
   draw_topology(random, config);
   draw_node_limits(random, config.node);
   draw_workload(random, config);
   draw_cache_rates(random, config.rates);
-  if (config.profile != Profile::kNodeFaults && config.profile != Profile::kOperatorMistakes) {
+  if (config.profile != Profile::kNodeFaults && config.profile != Profile::kOperatorErrors) {
     draw_budgets_and_leases(random, config.node);
     draw_faults(random, config);
   }
+  if (config.profile == Profile::kOperatorErrors)
+    config.node.quorum_lease = random.draw_element<Duration>({1s, 2s, config.node.quorum_lease});
   if (config.profile == Profile::kMixedFaults || config.profile == Profile::kExcessCrashes) {
     draw_io_rates(random, config.rates);
     if (config.initial_host_count >= kMinHostsWithSlowSharer && random.draw_bool(0.5)) draw_slow_sharer(random, config);
   }
   config.subscription_change_probability = random.draw_element({0.0, 0.0, 0.01, 0.2});
   if (!config.fault_kinds.empty() && random.draw_bool(0.2)) config.short_node_lease = 300ms;
+  config.node.retained_entry_count = random.draw_element<size_t>({1, 4, 16, protocol::kRetainedEntryCount});
   return config;
 }
 

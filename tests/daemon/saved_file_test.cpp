@@ -25,8 +25,9 @@ SavedFile make_saved_file(size_t value_size) {
   const protocol::SavedReplica replica{
       "header",
       {{"a", 1, {NodeId{2}, 3}, make_value(value_size), 10s}, {"empty", 4, {}, make_value(0), 1s}, {"null", 5}}};
-  return {
-      "cluster", "node", {77, {NodeId{8}, NodeId{9}}, {replica, {"no blobs"}}, 100s, NodeId{9}, {{"key", "value"}}}};
+  return {"cluster",
+          "node",
+          {77, {NodeId{8}, NodeId{9}}, {replica, {"no blobs"}}, 100s, NodeId{9}, {{"key", "value"}}, {}, "log"}};
 }
 
 class SavedFileTest : public DirectoryFixture {
@@ -90,7 +91,7 @@ TEST_F(SavedFileTest, RejectsAReferenceToAMissingValue) {
 TEST_F(SavedFileTest, EncodingChangesOnlyWithTheFormatVersion) {
   const std::string bytes = save_sample_file();
   const std::optional<uint64_t> checksum = decode_object<uint64_t>(as_byte_span(bytes).last(sizeof(uint64_t)));
-  EXPECT_EQ(std::pair(kSavedFileVersion, checksum.value()), std::pair(3U, uint64_t{4484802883377827856U}));
+  EXPECT_EQ(std::pair(kSavedFileVersion, checksum.value()), std::pair(4U, uint64_t{4936420143042046922U}));
 }
 
 TEST_F(SavedFileTest, DetectsEveryFlippedBitAndTruncation) {

@@ -1,11 +1,15 @@
 coblob_add_test(protocol_test
-  SOURCES branch_order_test.cpp holder_states_test.cpp local_shard_test.cpp node_set_test.cpp peer_health_test.cpp
+  SOURCES counting_test.cpp lifecycle_test.cpp
+  holder_states_test.cpp local_shard_test.cpp node_set_test.cpp peer_health_test.cpp
   placement_test.cpp record_planner_test.cpp replica_test.cpp router_test.cpp staged_values_test.cpp
   relay_planner_test.cpp source_selector_test.cpp subscription_table_test.cpp absence_versions_test.cpp
-  detector_test.cpp lease_holder_test.cpp wall_clock_test.cpp
-  health_judge_test.cpp record_restore_test.cpp
-  dataset_format_test.cpp
+  detector_test.cpp domain_spread_test.cpp quorum_lease_test.cpp lease_holder_test.cpp
+  health_judge_test.cpp dataset_format_test.cpp wall_clock_test.cpp
   LIBRARIES coblob_protocol)
+
+coblob_add_test(record_log_test
+  SOURCES metadata_sync_test.cpp record_log_test.cpp ${PROJECT_SOURCE_DIR}/src/simulator/etcd_data.cpp
+  LIBRARIES coblob_protocol_metadata)
 
 add_test(NAME protocol_upward_include_fails
   COMMAND ${CMAKE_COMMAND} -DFILES=${PROJECT_SOURCE_DIR}/src/protocol/shards/shard_owner.h

@@ -31,7 +31,7 @@ inline std::vector<NodeRecord> make_node_records(uint32_t node_count, uint32_t d
 }
 
 // Discards all output, and completes no request.
-class NullEnvironment final : public Environment {
+class NullEnvironment : public Environment {
  public:
   void add_peer(NodeId, const std::string&) override {}
   void remove_peer(NodeId) override {}
@@ -44,10 +44,7 @@ class NullEnvironment final : public Environment {
   }
   void cancel_pull(ValueId id) override { pull_callbacks.erase(id); }
   void probe_address(const std::string&, std::function<void(ProbeResult, Time)>) override {}
-  void read_metadata(Revision, const MetadataGuard&,
-                     std::function<void(std::optional<MetadataChanges>, Time)>) override {}
-  void swap_metadata(MetadataItem, const MetadataGuard&,
-                     std::function<void(std::optional<SwapResult>, Time)>) override {}
+  void run_transaction(MetadataCall, std::function<void(std::optional<TransactionResult>, Time)>) override {}
   WallTime read_wall_clock() override { return wall_time; }
   void write_log(LogLevel, std::string_view) override {}
   void record_invalidation_latency(Duration) override {}
@@ -65,6 +62,22 @@ struct TestNode {
     context.map.apply_nodes(make_node_records(5, 5));
     context.map.apply_cluster({1, context.config.cluster, to_nodes({1, 2, 3})});
     context.detector.set_lease_requesters(context.map.get_roster());
+    std::vector<RecordChange> changes{
+        context.log.make_change(encode_record(ClusterRecord{1, context.config.cluster, to_nodes({1, 2, 3})}))};
+    for (const NodeRecord& record : make_node_records(5, 5))
+      changes.push_back(context.log.make_change(encode_record(record)));
+    context.log.mark_effective(append_entry(EntryKind::kCreation, std::move(changes)));
+  }
+
+  // The entry stays pending, and never reaches the map.
+  RecordPosition append_entry(EntryKind kind, std::vector<RecordChange> changes) {
+    RecordLog& log = context.log;
+    log.adopt_segment({log.get_newest_position(),
+                       {log.make_entry(context.allocate_id(), kind, context.config.id, std::move(changes))}});
+    return log.get_newest_position();
+  }
+  void renew_quorum_lease() {
+    context.quorum_lease.record_grants({{context.log.get_newest_position(), to_set({1, 2, 3, 4, 5})}}, context.now);
   }
 
   const ShardRecord& get_record() const { return context.map.get_record(kShard); }

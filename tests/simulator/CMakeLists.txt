@@ -12,6 +12,7 @@ coblob_add_test(scenario_test SHARD_COUNT 6
   drain_scenario_test.cpp
   expiry_scenario_test.cpp
   failover_scenario_test.cpp
+  fork_scenario_test.cpp
   full_memory_scenario_test.cpp
   history_scenario_test.cpp
   known_delay_scenario_test.cpp
@@ -20,9 +21,11 @@ coblob_add_test(scenario_test SHARD_COUNT 6
   late_expiry_scenario_test.cpp
   latency_scenario_test.cpp
   lease_scenario_test.cpp
+  lifecycle_scenario_test.cpp
   load_scenario_test.cpp
   loss_scenario_test.cpp
   node_lease_scenario_test.cpp
+  quorum_lease_scenario_test.cpp
   read_wait_scenario_test.cpp
   record_scenario_test.cpp
   recovery_scenario_test.cpp
@@ -50,6 +53,8 @@ if(CMAKE_BUILD_TYPE STREQUAL "Release")
   target_link_libraries(scale_test PRIVATE coblob_simulation GTest::gtest_main)
   include(GoogleTest)
   gtest_add_tests(TARGET scale_test)
-  coblob_add_test(timing_test SHARD_COUNT 8 SOURCES connection_storm_test.cpp timing_promises_test.cpp
+  coblob_add_test(restart_scale_test SOURCES restart_scale_test.cpp LIBRARIES coblob_simulation)
+  coblob_add_test(timing_test SHARD_COUNT 8 SOURCES connection_storm_test.cpp domain_failure_test.cpp
+    timing_promises_test.cpp
     LIBRARIES coblob_simulation)
 endif()

@@ -3,7 +3,10 @@
 #include <gtest/gtest-spi.h>
 
 #include "loss_scenario.h"
+
 #include "protocol/format/record_format.h"
+#include "simulator/cluster_operator.h"
+#include "simulator/record_forger.h"
 #include "simulator/recovery_checks.h"
 
 namespace coblob::simulator {
@@ -72,6 +75,15 @@ TEST_F(LossScenario, RemovedReplicaRecoversWhileOneCrashedMemberStaysDown) {
   crash_node(first_backup_);
   restart_node(owner_);
   run_for(60s);
+  // One voter and one successor of three are no quorum.
+  EXPECT_EQ(start_read(second_backup_).wait_for_outcome().status, Status::kUnavailable);
+  ClusterOperator cluster_operator(*cluster_);
+  const std::vector<HostIndex> missing_hosts = cluster_operator.find_missing_voters();
+  ASSERT_EQ(missing_hosts, std::vector{get_daemon(first_backup_).get_host()});
+  ASSERT_EQ(
+      cluster_operator.declare_destroyed(get_daemon(second_backup_).get_host(), missing_hosts, /*is_forced=*/true),
+      Status::kOk);
+  run_for(10s);
   expect_readable_version(second_backup_, version);
 }
 
@@ -328,7 +340,7 @@ class LateSwapScenario : public LossScenario {
   void crash_members_and_apply_swap() {
     crash_node(owner_);
     crash_node(second_backup_);
-    cluster_->metadata.apply_swap(late_swap_);
+    ASSERT_TRUE(append_record(*cluster_, late_swap_));
     run_for(30s);
   }
 
@@ -397,7 +409,7 @@ TEST_F(LateSwapScenario, OneCrashAndTwoDrainsWithoutEtcd) {
   crash_node(spares_[0]);
   drain_nodes({owner_, second_backup_});
   run_for(1s);
-  cluster_->metadata.apply_swap(late_swap_);
+  ASSERT_TRUE(append_record(*cluster_, late_swap_));
   set_etcd_reachable(true);
   run_for(30s);
   EXPECT_EQ(read_status(), "unavailable");

@@ -3,6 +3,8 @@
 
 #include "protocol/format/record_format.h"
 #include "scenario.h"
+#include "simulator/cluster_operator.h"
+#include "simulator/record_forger.h"
 
 namespace coblob::simulator {
 namespace {
@@ -13,9 +15,9 @@ class RecordScenario : public Scenario {
  protected:
   void overwrite_record(const std::string& key, const std::function<void(std::string&)>& edit_value) {
     cluster_->are_failures_expected = true;
-    MetadataItem item = cluster_->metadata.apply_swap({.key = key, .revision = kMaxRevision});
+    MetadataItem item{key, cluster_->log_monitor.get_log().get_effective_value(key)};
     edit_value(item.value);
-    cluster_->metadata.apply_swap(item);
+    ASSERT_TRUE(append_record(*cluster_, item));
     run_for(2s);
   }
 
@@ -26,38 +28,60 @@ class RecordScenario : public Scenario {
 
 TEST_F(RecordScenario, UnreadableRecordIsNamedAndStopsOnlyNewDaemons) {
   const Version version = start_with_cached_value();
-  overwrite_record("nodes/h0", [](std::string& value) { ++value.front(); });
+  overwrite_record("nodes/h0", [](std::string& value) { value.front() += 2; });
   EXPECT_EQ(cluster_->get_running_daemons().size(), config_.initial_host_count);
-  expect_problem_on_all_nodes(testing::HasSubstr("'nodes/h0' has format version 4"));
+  expect_problem_on_all_nodes(testing::HasSubstr("'nodes/h0' has format version 5"));
 
-  const Revision revision = cluster_->metadata.get_revision();
+  const RecordPosition position = read_etcd_log(cluster_->metadata)->get_newest_position();
   restart_node(spares_[0]);
   run_for(1s);
   EXPECT_EQ(cluster_->get_running_daemons().size(), config_.initial_host_count - 1);
-  EXPECT_EQ(cluster_->metadata.get_revision(), revision);
+  EXPECT_EQ(read_etcd_log(cluster_->metadata)->get_newest_position(), position);
 
   crash_node(owner_);
   EXPECT_EQ(read_version(writer_), version);
-  overwrite_record("nodes/h0", [](std::string& value) { --value.front(); });
+  overwrite_record("nodes/h0", [](std::string& value) { value.front() -= 2; });
   expect_problem_on_all_nodes("");
 }
 
 TEST_F(RecordScenario, NodesUseEtcdAgainWhenItsRecordsReturn) {
   start_with_cached_value();
   cluster_->are_failures_expected = true;
-  const Revision old_revision = cluster_->metadata.get_revision();
-  const ShardUpdate update = store_record(get_record().make_successor({first_backup_, owner_, second_backup_}));
+  const EtcdData snapshot = cluster_->metadata.get_data();
+  store_record(get_record().make_successor({first_backup_, owner_, second_backup_}));
   run_for(2s);
-  cluster_->metadata.restore_snapshot(old_revision, old_revision);
+  const EtcdData current_data = cluster_->metadata.get_data();
+  cluster_->metadata.replace_data(snapshot);
   run_for(2s);
   expect_problem_on_all_nodes(testing::HasSubstr("restored from an older state"));
   const Version version = write_key(writer_);
 
-  cluster_->metadata.apply_swap(encode_record(ShardUpdate{kShard, 0, update.record}));
+  cluster_->metadata.replace_data(current_data);
   run_for(5s);
   expect_problem_on_all_nodes("");
   crash_node(first_backup_);
   EXPECT_EQ(read_version(reader_), version);
+}
+
+// A firewall rejects the connections of the owner, so it suspects its backups while it still has a quorum lease. The
+// majority would confirm its entries as soon as it reads etcd again.
+TEST_F(RecordScenario, MinorityThatReachesEtcdTakesNoShard) {
+  const Version version = start_with_cached_value();
+  const std::vector<NodeId> minority{owner_, spares_[0], spares_[1], spares_[2]};
+  for (const NodeId node : {first_backup_, second_backup_, writer_, reader_, spares_[3]})
+    cluster_->metadata.set_outage(get_daemon(node).get_host(), 3500ms);
+  const RecordPosition position = read_etcd_log(cluster_->metadata)->get_newest_position();
+  partition_nodes(minority);
+  run_for(600ms);
+  Daemon& owner = get_daemon(owner_);
+  for (const NodeId backup : {first_backup_, second_backup_})
+    owner.get_loop().post_handler([&owner, backup](Time now) { owner.get_node().report_peer_refused(backup, now); });
+  run_for(2s);
+  EXPECT_EQ(read_etcd_log(cluster_->metadata)->get_newest_position().index, position.index);
+
+  run_for(20s);
+  for (const NodeId node : minority) cluster_->crash_daemon(get_daemon(node), CrashKind::kHost);
+  EXPECT_EQ(read_version(writer_), version);
 }
 
 TEST_F(RecordScenario, FalselyDeclaredNodesSaveTheirReplicas) {
@@ -73,8 +97,7 @@ TEST_F(RecordScenario, FalselyDeclaredNodesSaveTheirReplicas) {
   Daemon& daemon = get_daemon(writer_);
   EXPECT_EQ(daemon.get_status().awaited_nodes.size(), members.size());
   EXPECT_EQ(daemon.get_node().accept_data_loss(daemon.read_clock()).get_status(), Status::kPermissionDenied);
-  for (const HostIndex host : hosts)
-    EXPECT_TRUE(daemon.get_node().declare_destroyed({get_host_name(host)}, daemon.read_clock()));
+  EXPECT_EQ(ClusterOperator(*cluster_).declare_destroyed(daemon.get_host(), hosts, /*is_forced=*/false), Status::kOk);
   run_for(1s);
   EXPECT_EQ(*daemon.get_node().accept_data_loss(daemon.read_clock()), 1);
   run_for(10s);

@@ -56,6 +56,14 @@ class Etcd:
     def read_value(self, key):
         return self.read_items(key)[key].value
 
+    def find_record_key(self, key):
+        """Return the key of a record such as "cluster", also if a repair has moved it, or None."""
+        return next((name for name in self.read_items() if name.endswith(f"metadata/{key}")), None)
+
+    def read_record(self, key):
+        """Return the value of a record, or None."""
+        return next((item.value for name, item in self.read_items().items() if name.endswith(f"metadata/{key}")), None)
+
     def put_value(self, key, value):
         self._post_request("kv/put", {"key": encode_base64(KEY_PREFIX + key), "value": encode_base64(value)})
 
@@ -77,9 +85,10 @@ class Etcd:
         for _ in range(revision - self.get_revision()):
             self._post_request("kv/put", {"key": encode_base64("unrelated")})
 
-    def activate_nospace_alarm(self):
+    def set_space_alarm(self, is_active):
         member_id = self._post_request("maintenance/status", {})["header"]["member_id"]
-        self._post_request("maintenance/alarm", {"action": "ACTIVATE", "memberID": member_id, "alarm": "NOSPACE"})
+        action = "ACTIVATE" if is_active else "DEACTIVATE"
+        self._post_request("maintenance/alarm", {"action": action, "memberID": member_id, "alarm": "NOSPACE"})
 
     def kill_member(self):
         pid = self._cluster.read_description()["etcd"][0]["pid"]

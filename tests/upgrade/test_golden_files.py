@@ -1,19 +1,24 @@
 """The current build starts from what each release has stored. write_golden_files.py adds a release."""
 
+import contextlib
+import fcntl
 import hashlib
 import json
+import os
+import re
 import shutil
 import struct
+import tempfile
 import time
 from pathlib import Path
 
 import pytest
 
-from support.daemon import get_saved_file, remove_last_records
+from support.daemon import get_last_record_file, get_saved_file, remove_last_records
 from support.etcd import Etcd, Item
 from support.placement import Placement, get_required_distance, wait_until_spread
 from support.polling import wait_until
-from support.rebuild import rebuild_etcd
+from support.repair import restart_and_repair
 
 GOLDEN_DIRECTORY = Path(__file__).parent / "golden"
 DATA_SETS = sorted(str(path.parent.relative_to(GOLDEN_DIRECTORY)) for path in GOLDEN_DIRECTORY.glob("*/*/cluster.json"))
@@ -37,6 +42,10 @@ def decode_placement(items):
     return Placement(status)
 
 
+def get_address(node_item):
+    return re.search(rb"127\.[\d.]+:\d+", node_item.value)[0].decode()
+
+
 class UpgradedCluster:
     """A cluster that starts from a data set, with wall clocks that show downtime_seconds after its stop."""
 
@@ -47,7 +56,7 @@ class UpgradedCluster:
         self.rows = read_json_lines(directory / "blobs.jsonl")
         self.downtime_seconds = downtime_seconds
         clock_offset = description["stop_time"] + downtime_seconds - time.time()
-        self._environment = preload_library.make_wall_clock_environment(clock_offset)
+        self.environment = preload_library.make_wall_clock_environment(clock_offset)
 
         self.cluster = start_cluster(node_count=len(self.indices), memory="64MiB")
         self.cluster.kill_nodes(*self.indices)
@@ -56,15 +65,21 @@ class UpgradedCluster:
             key: Item(bytes.fromhex(row["value"]), row["revision"], row["version"]) for key, row in rows.items()
         }
         Etcd(self.cluster).replace_items(self.items)
-        # These are from the replaced cluster. The golden releases wrote no such file.
+        # These are from the replaced cluster.
         remove_last_records(self.cluster, *(node["index"] for node in self.cluster.read_description()["nodes"]))
         for index in self.indices:
             if (path := directory / f"node{index}.bin").exists():
                 shutil.copy(path, get_saved_file(self.cluster, index))
-        self.start_nodes()
+            else:
+                # Without a saved file, a daemon takes over the vote of its predecessor only at the same address.
+                node = self.cluster.get_node(index)
+                address = get_address(self.items[f"metadata/nodes/node{index}"])
+                Path(node["config"]).write_text(Path(node["config"]).read_text().replace(node["peer_address"], address))
+            if (path := directory / f"node{index}-last-record.bin").exists():
+                shutil.copy(path, get_last_record_file(self.cluster, index))
 
     def start_nodes(self):
-        self.cluster.restart_nodes(*self.indices, environment=self._environment)
+        self.cluster.restart_nodes(*self.indices, environment=self.environment)
         self.cluster.wait_until_ready()
         self.cluster.wait_until_replicated()
 
@@ -84,13 +99,32 @@ class UpgradedCluster:
         assert {entry.key for entry in client.list()} == set(expected_blobs)
 
 
-@pytest.mark.parametrize(("release", "data_set_count"), [("0.1.0", 4), ("0.2.0", 4), ("0.3.0", 5)])
+@pytest.fixture
+def address_locks():
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def prepare_upgrade(address_locks, start_cluster, preload_library):
+    """A function that returns a stopped UpgradedCluster. Tests of one data set take turns, as they share addresses."""
+
+    def prepare(data_set, downtime_seconds):
+        lock_path = Path(tempfile.gettempdir(), f"coblob-golden-{os.geteuid()}-{data_set.replace('/', '-')}.lock")
+        fcntl.flock(address_locks.enter_context(lock_path.open("w")), fcntl.LOCK_EX)
+        return UpgradedCluster(start_cluster, preload_library, data_set, downtime_seconds)
+
+    return prepare
+
+
+@pytest.mark.parametrize(("release", "data_set_count"), [("0.1.0", 4), ("0.2.0", 4), ("0.3.0", 5), ("0.4.0", 6)])
 def test_golden_files_exist(release, data_set_count):
     assert len([data_set for data_set in DATA_SETS if data_set.startswith(f"{release}/")]) == data_set_count
 
 
-def test_upgrade_spreads_the_replicas_that_neighbors_hold(start_cluster, preload_library):
-    upgrade = UpgradedCluster(start_cluster, preload_library, "0.1.0/planned_stop", downtime_seconds=600)
+def test_upgrade_spreads_the_replicas_that_neighbors_hold(prepare_upgrade):
+    upgrade = prepare_upgrade("0.1.0/planned_stop", downtime_seconds=600)
+    upgrade.start_nodes()
     node_count = len(upgrade.indices)
     assert decode_placement(upgrade.items).get_min_distance(node_count) == 1
     wait_until_spread(upgrade.cluster, node_count, get_required_distance(node_count))
@@ -98,8 +132,9 @@ def test_upgrade_spreads_the_replicas_that_neighbors_hold(start_cluster, preload
 
 
 @pytest.mark.parametrize("data_set", DATA_SETS)
-def test_values_and_versions_are_intact(start_cluster, preload_library, data_set):
-    upgrade = UpgradedCluster(start_cluster, preload_library, data_set, downtime_seconds=40 * YEAR_SECONDS)
+def test_values_and_versions_are_intact(prepare_upgrade, data_set):
+    upgrade = prepare_upgrade(data_set, downtime_seconds=40 * YEAR_SECONDS)
+    upgrade.start_nodes()
     cluster = upgrade.cluster
     upgrade.check_blobs(0)
     assert min(cluster.get_status(index)["id"] for index in upgrade.indices) > upgrade.items["node_counter"].version
@@ -114,15 +149,30 @@ def test_values_and_versions_are_intact(start_cluster, preload_library, data_set
 
 
 @pytest.mark.parametrize("data_set", [data_set for data_set in DATA_SETS if data_set.endswith("/planned_stop")])
-def test_upgraded_cluster_survives_a_rebuild_of_etcd(start_cluster, preload_library, data_set):
-    upgrade = UpgradedCluster(start_cluster, preload_library, data_set, downtime_seconds=600)
-    upgrade.cluster.terminate_nodes(*upgrade.indices)
-    rebuild_etcd(upgrade.cluster)
+def test_upgraded_cluster_survives_a_repair_of_etcd(prepare_upgrade, data_set):
+    upgrade = prepare_upgrade(data_set, downtime_seconds=600)
     upgrade.start_nodes()
+    upgrade.cluster.terminate_nodes(*upgrade.indices)
+    restart_and_repair(upgrade.cluster, upgrade.indices, upgrade.environment)
+    upgrade.check_blobs(0)
+
+
+@pytest.mark.parametrize("data_set", [data_set for data_set in DATA_SETS if data_set.endswith("/stop_without_etcd")])
+def test_upgrade_without_a_crashed_voter_needs_its_declaration(prepare_upgrade, data_set):
+    upgrade = prepare_upgrade(data_set, downtime_seconds=600)
+    cluster = upgrade.cluster
+    cluster.restart_nodes(0, 1, environment=upgrade.environment)
+    wait_until(lambda: cluster.get_status()["missing_voters"] == ["node2"], "node 2 to be the missing voter")
+    assert not cluster.get_status()["quorum"]["has_lease"]
+    cluster.run_cli(0, "declare-destroyed", "node2", "--force", "--timeout=60")
+    cluster.restart_nodes(2, environment=upgrade.environment)
+    cluster.wait_until_ready()
     upgrade.check_blobs(0)
 
 
 @pytest.mark.parametrize("downtime_seconds", [600, 60 * YEAR_SECONDS], ids=["ten_minutes", "sixty_years"])
 @pytest.mark.parametrize("data_set", DATA_SETS)
-def test_times_to_live_are_intact(start_cluster, preload_library, data_set, downtime_seconds):
-    UpgradedCluster(start_cluster, preload_library, data_set, downtime_seconds).check_blobs(0)
+def test_times_to_live_are_intact(prepare_upgrade, data_set, downtime_seconds):
+    upgrade = prepare_upgrade(data_set, downtime_seconds)
+    upgrade.start_nodes()
+    upgrade.check_blobs(0)

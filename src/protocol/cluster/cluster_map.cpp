@@ -42,15 +42,7 @@ void ClusterMap::apply_nodes(const std::vector<NodeRecord>& records, const std::
 
 void ClusterMap::apply_shard(const ShardUpdate& update) {
   if (update.shard >= shards_.size() || !update.record.is_valid()) return;
-  // An operator who repairs a record gives it a new revision.
-  if (ShardUpdate& known = shards_[update.shard]; update.record.epoch == known.record.epoch) {
-    known.revision = std::max(known.revision, update.revision);
-  }
-  const ShardRecord& current = get_record(update.shard);
-  if (update.record.epoch <= current.epoch) return;
-  const std::optional<WallTime> time =
-      find_proposal_time(update.record.proposal_times, update.record.epoch, current.epoch);
-  if (time && time != find_proposal_time(current.proposal_times, current.epoch, current.epoch)) return;
+  if (update.record.epoch <= get_record(update.shard).epoch) return;
   const ShardRecord previous = std::exchange(shards_[update.shard], update).record;
   shard_owners_[update.shard] = update.record.get_owner();
   unchecked_shards_.push_back(update.shard);
@@ -87,6 +79,13 @@ std::string ClusterMap::get_node_name(NodeId node) const {
 const NodeRecord* ClusterMap::find_node_by_name(const std::string& name) const {
   const auto found = ids_by_name_.find(name);
   return found == ids_by_name_.end() ? nullptr : find_node(found->second);
+}
+
+const NodeSet& ClusterMap::get_domain_nodes(NodeId node) const {
+  const auto name = roster_.contains(node) ? names_.end() : names_.find(node);
+  const NodeRecord* record = name != names_.end() ? find_node_by_name(name->second) : nullptr;
+  return record != nullptr ? domain_ranking_.find_domain_nodes(record->failure_domain)
+                           : domain_ranking_.get_domain_nodes(node);
 }
 
 void ClusterMap::set_replaced_nodes(const NodeSet& nodes) {
@@ -172,6 +171,8 @@ void ClusterMap::rebuild_roster() {
   ended_nodes_ |= predecessors | destroyed_nodes_ | displaced_nodes_;
   ranked_roster_ = sorted_roster_ = roster_.to_vector();
   std::ranges::sort(ranked_roster_, {}, [](NodeId node) { return hash_node(node, 0); });
+  domain_ranking_ = {ranked_roster_,
+                     [this](NodeId node) -> std::string_view { return nodes_.at(node).failure_domain; }};
 }
 
 }  // namespace coblob::protocol

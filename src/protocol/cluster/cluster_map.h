@@ -4,6 +4,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "protocol/cluster/domain_ranking.h"
 #include "protocol/common/node_set.h"
 #include "protocol/format/records.h"
 
@@ -14,7 +15,7 @@ struct NodeLoad {
   int replica_count = 0;
 };
 
-// This node's view of the records. Each record only moves forward.
+// This node's view of the records that have taken effect. Each record only moves forward.
 class ClusterMap {
  public:
   // Called synchronously after a shard record changed, so that no message of an older epoch is handled after it.
@@ -24,14 +25,14 @@ class ClusterMap {
 
   void apply_cluster(const ClusterRecord& cluster);
   void apply_nodes(const std::vector<NodeRecord>& records, const std::vector<RemovalRecord>& removals = {});
-  // Ignores an update that is invalid, not newer, or from another branch of a restored etcd.
+  // Ignores an update that is invalid or not newer.
   void apply_shard(const ShardUpdate& update);
-  // Declares that every change up to revision has been applied.
+  // Declares that every entry of the record log up to the index revision has been applied.
   void set_revision(Revision revision);
 
   // 0 until the cluster record is known. Shards may be accessed only after that.
   uint64_t get_cluster_id() const { return cluster_id_; }
-  // The map includes every change up to this revision.
+  // The map includes every entry of the record log up to this index.
   Revision get_revision() const { return revision_; }
 
   const std::vector<ShardUpdate>& get_shards() const { return shards_; }
@@ -56,9 +57,10 @@ class ClusterMap {
   // By ID.
   const std::vector<NodeId>& get_relay_candidates() const { return sorted_roster_; }
   const std::vector<NodeId>& get_lease_tree_members() const { return sorted_roster_; }
-  // In a pseudo-random order.
-  const std::vector<NodeId>& get_root_candidates() const { return ranked_roster_; }
+  // In a pseudo-random order. The first root candidates are in distinct failure domains.
+  const std::vector<NodeId>& get_root_candidates() const { return domain_ranking_.get_order(); }
   const std::vector<NodeId>& get_guardian_cycle() const { return ranked_roster_; }
+  const DomainRanking& get_domain_ranking() const { return domain_ranking_; }
 
   // The incarnations that are known to have left the roster.
   const NodeSet& get_ended_nodes() const { return ended_nodes_; }
@@ -83,6 +85,8 @@ class ClusterMap {
   std::string get_node_name(NodeId node) const;
   // Returns the newest incarnation with name, or null.
   const NodeRecord* find_node_by_name(const std::string& name) const;
+  // Returns the nodes of the roster in the failure domain of the name of node, which may have ended.
+  const NodeSet& get_domain_nodes(NodeId node) const;
   // nodes have crashed and hold no shard. Only placement depends on this, so nodes need not agree on it.
   void set_replaced_nodes(const NodeSet& nodes);
   // The roster without the replaced nodes, by failure domain and then by name, with numbers compared by value.
@@ -110,6 +114,7 @@ class ClusterMap {
   NodeSet roster_;
   std::vector<NodeId> sorted_roster_;
   std::vector<NodeId> ranked_roster_;
+  DomainRanking domain_ranking_;
   NodeSet ended_nodes_;
   NodeSet draining_nodes_;
   NodeSet drained_nodes_;

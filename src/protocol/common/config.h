@@ -19,8 +19,10 @@ struct ClusterSettings {
   friend bool operator==(const ClusterSettings&, const ClusterSettings&) = default;
 };
 
-// Holds NodeConfig::last_record in the state directory.
+// Holds NodeConfig::last_run in the state directory.
 inline constexpr const char* kLastRecordFileName = "last-record.bin";
+
+inline constexpr size_t kRetainedEntryCount = 4096;
 
 struct NodeConfig {
   NodeId id = kNoNode;
@@ -28,17 +30,21 @@ struct NodeConfig {
   std::string address;  // Opaque to the protocol; peers pass it to Environment::add_peer.
   std::string failure_domain;
   uint64_t random_seed = 0;  // Differs for each incarnation.
-  HistoryId history;         // The history of etcd that gave id.
   AllocationProof allocation_proof;
-  uint64_t etcd_endpoints_hash = 0;  // Nodes with the same value use the same etcd.
-  MetadataItem last_record;          // The record that an earlier run of this node stored in that history, if any.
-  // The cluster of that run, and the epoch of each shard. Unlike last_record, they also hold in other histories.
+  uint64_t etcd_endpoints_hash = 0;     // Nodes with the same value use the same etcd.
+  std::string last_run;                 // The last value of Environment::store_last_run on this machine, if any.
+  bool is_last_run_unreadable = false;  // There may be such a value, so the saved state counts as used.
+  // Release 0.4.0 stored these three instead of last_run: its node record, its cluster, and the epoch of each shard.
+  MetadataItem last_record;
   uint64_t last_cluster_id = 0;
   std::vector<Epoch> last_epochs;
 
   ClusterSettings cluster;
-  uint32_t expected_node_count = 3;  // The cluster is created when this many nodes, at least 3, have registered.
+  uint32_t expected_node_count = 3;  // Node::create_cluster waits for this many registrations, at least 3.
 
+  // All nodes must agree on it, so it is no option of the daemon. See journal/quorum-lease.md.
+  Duration quorum_lease = 5s;
+  size_t retained_entry_count = kRetainedEntryCount;  // Of the effective entries of the record log; at least 1.
   Duration node_lease = 750ms;    // Plus three round trips to the guardian.
   Duration drain_timeout = 10s;   // A drain that makes no progress for this long ends, and the replicas are saved.
   Duration rebalance_delay = 3s;  // How long a node must be responsive before the balancer moves shards to it.

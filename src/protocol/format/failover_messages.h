@@ -62,13 +62,4 @@ struct MoveProposal {
   MemoryFit max_fit = MemoryFit::kFull;  // On `to`, or on the chosen spare.
 };
 
-// Asks the receiver to propose successor to etcd, which has not answered the sender. The answer is a ShardUpdate.
-struct SwapRequest {
-  static constexpr uint8_t kTypeId = 54;
-  static constexpr TrafficClass kTrafficClass = TrafficClass::kOptionalData;
-
-  ShardUpdate current;
-  ShardRecord successor;
-};
-
 }  // namespace coblob::protocol

@@ -1,7 +1,9 @@
 // Messages of the lease trees (leases/).
 #pragma once
 
+#include "protocol/format/confirmation_messages.h"
 #include "protocol/format/health_report.h"
+#include "protocol/format/record_entry.h"
 #include "protocol/format/records.h"
 #include "protocol/format/traffic_class.h"
 
@@ -19,6 +21,8 @@ struct LeaseSummary {
   std::vector<ShardTerm> withheld;  // No grant for this or an earlier term.
   std::vector<LeaseExclusion> exclusions;
   std::optional<HealthReport> health;  // Only on the way to the root.
+  // They also grant quorum leases. An announcement has only the result of summarize_grants.
+  std::vector<Confirmation> confirmations;
 };
 
 struct LeaseAnnouncement {
@@ -27,7 +31,7 @@ struct LeaseAnnouncement {
 
   NodeId root = kNoNode;
   uint64_t cycle = 0;
-  Revision sender_revision = 0;
+  RecordPositions sender_positions;
   NodeSet children;                     // The receiver forwards the announcement to these and merges their reports.
   std::vector<LeaseSummary> summaries;  // The reports that have reached the root since the previous cycle began.
   HealthVerdict verdict;
@@ -38,7 +42,7 @@ struct LeaseReport {
   static constexpr TrafficClass kTrafficClass = TrafficClass::kLease;
 
   NodeId root = kNoNode;
-  Revision sender_revision = 0;
+  RecordPositions sender_positions;
   LeaseSummary summary;
 };
 

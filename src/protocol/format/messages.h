@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/codec.h"
+#include "protocol/format/confirmation_messages.h"
 #include "protocol/format/failover_messages.h"
 #include "protocol/format/heartbeat_messages.h"
 #include "protocol/format/lease_messages.h"
@@ -19,8 +20,10 @@ namespace coblob::protocol {
 
 // The order does not affect the encoding. A new type needs a kTypeId that no release has used.
 using Message = std::variant<
+    // confirmation_messages.h
+    CollectionRequest, ConfirmationRequest, ConfirmationReply,
     // failover_messages.h
-    SpareRequest, SpareReply, MemoryShortage, MoveProposal, SwapRequest,
+    SpareRequest, SpareReply, MemoryShortage, MoveProposal,
     // heartbeat_messages.h
     Heartbeat,
     // lease_messages.h
@@ -32,7 +35,7 @@ using Message = std::variant<
     RevalidationRequest, RevalidationReply, RefillRequest, BackupReadRequest, BackupReadReply, RemovalNotice,
     RemovalAnswer,
     // record_messages.h
-    RevisionNotice, MetadataRequest, MetadataReply, ShardUpdate,
+    RecordNotice, RecordRequest, RecordReply, SwapRequest, SwapReply, ShardUpdate,
     // recovery_messages.h
     LogRequest, LogReply, BackfillRequest, BackfillPage, BackfillProgress,
     // routing_messages.h

@@ -1,6 +1,7 @@
 // The records of a cluster. record_format.h defines how etcd stores them.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,7 +14,6 @@
 namespace coblob::protocol {
 
 inline constexpr size_t kReplicaCount = 3;
-inline constexpr size_t kMaxProposalTimeCount = 32;
 
 // Written once. A shard without a record of its own is in epoch 1 with its initial members.
 struct ClusterRecord {
@@ -28,6 +28,8 @@ enum class NodeState : uint8_t { kActive, kDraining, kStopped, kStoppedWithSaved
 struct Incarnation {
   NodeId id = kNoNode;
   uint64_t token = 0;  // See get_incarnation_token. 0 for a daemon before release 0.4.0.
+
+  friend bool operator==(const Incarnation&, const Incarnation&) = default;
 };
 
 // The newest incarnation with this name.
@@ -40,6 +42,7 @@ struct NodeRecord {
   std::vector<NodeId> predecessors;  // Incarnations whose saved replicas this one has loaded.
   uint64_t token = 0;
   std::vector<Incarnation> ancestors;  // Earlier incarnations with this name, oldest first; see cluster/lineage.h.
+  bool has_unused_file = false;        // No daemon has confirmed an entry since its saved file was written.
 };
 
 // An incarnation that left the roster without stopping itself: a daemon took its name while it was silent or from
@@ -47,6 +50,14 @@ struct NodeRecord {
 struct RemovalRecord {
   NodeRecord node;
   bool is_destroyed = false;
+};
+
+// The last expulsion or readmission of an incarnation with this name. An expelled node is no voter.
+struct ExpulsionRecord {
+  std::string name;
+  NodeId node = kNoNode;
+  bool is_expelled = false;
+  uint64_t change_count = 0;  // Makes each value of the key unique, so that a late swap fails.
 };
 
 struct ShardTerm {
@@ -90,10 +101,6 @@ struct ShardRecord {
   bool is_loss_accepted = false;  // The owner salvages what the holders have, and its backups copy that.
   // The nodes whose replicas were salvaged for the reset in reset_epoch, newest replica first.
   std::vector<NodeId> salvage_sources;
-  // When the records of the last epochs were proposed, ending with this one. Each identifies its record among the
-  // branches of a restored etcd. An initial record and those of releases before 0.4.0 count as time 0.
-  std::vector<WallTime> proposal_times;
-  WallTime rebuild_time{};  // Of the last `coblobd --restore-records`, or 0.
 
   NodeId get_owner() const { return members.front().node; }
   std::vector<NodeId> get_nodes() const;
@@ -112,7 +119,7 @@ struct ShardRecord {
   bool is_valid() const;
   void clear_history();
 
-  // Returns the record of the next epoch, whose proposal time is still 0; nodes.front() is its owner.
+  // Returns the record of the next epoch; nodes.front() is its owner.
   ShardRecord make_successor(const std::vector<NodeId>& nodes) const;
   // Returns the successor of a fully replicated record that has the same members, but is not fully replicated.
   ShardRecord make_intent() const;
@@ -123,15 +130,23 @@ struct ShardRecord {
   ShardRecord make_salvage_reset(std::vector<NodeId> sources) const;
 };
 
-// times are the ShardRecord::proposal_times of a record of last_epoch. Returns nullopt if they do not include epoch.
-std::optional<WallTime> find_proposal_time(const std::vector<WallTime>& times, uint64_t last_epoch, uint64_t epoch);
+// A shard record that has taken effect. Nodes build one only from their ClusterMap, so its receiver may apply it before
+// its own record log has the entry.
+// The highest node ID and epoch that some records name. A repair of etcd continues above those of all nodes.
+struct UsedNumbers {
+  NodeId node_id = kNoNode;
+  Epoch epoch = kNoEpoch;
+
+  void raise_to(const UsedNumbers& other) { *this = {std::max(node_id, other.node_id), std::max(epoch, other.epoch)}; }
+  friend bool operator==(const UsedNumbers&, const UsedNumbers&) = default;
+};
 
 struct ShardUpdate {
   static constexpr uint8_t kTypeId = 8;
   static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
 
   ShardId shard{};
-  Revision revision = 0;
+  Revision revision = 0;  // As MetadataItem::revision.
   ShardRecord record;
 };
 

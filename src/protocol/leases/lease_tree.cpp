@@ -2,10 +2,11 @@
 
 #include <cmath>
 
+#include "protocol/leases/leader_reservation.h"
+
 namespace coblob::protocol {
 namespace {
 
-constexpr size_t kRootCount = 3;
 // A root chooses leaders and judges nodes by the reports of this many cycles.
 constexpr size_t kLeaseCycleWindow = 3;
 // While most nodes are late, a leader gets this many cycles to connect to its group.
@@ -16,6 +17,7 @@ void merge_summary(LeaseSummary& target, const LeaseSummary& source) {
   target.reporters |= source.reporters;
   target.withheld.insert(target.withheld.end(), source.withheld.begin(), source.withheld.end());
   target.exclusions.insert(target.exclusions.end(), source.exclusions.begin(), source.exclusions.end());
+  merge_confirmations(target.confirmations, source.confirmations);
   if (!target.health) target.health.emplace();
   if (source.health) target.health->merge_report(*source.health);
 }
@@ -66,12 +68,13 @@ void LeaseTree::handle_announcement(NodeId sender, LeaseAnnouncement announcemen
     for (const NodeId child : (children - context_.detector.get_responsive_nodes()).to_vector())
       router_.report_late_answer(child);
   }
-  announcement.sender_revision = context_.get_advertised_revision();
+  announcement.sender_positions = context_.log.get_positions();
   router_.multicast_message(children.to_vector(), std::move(announcement));
 }
 
 void LeaseTree::apply_summaries(Tree& tree, const LeaseAnnouncement& announcement) {
-  const Time min_report_time = context_.now - context_.config.cluster.cache_lease;
+  const Time min_report_time =
+      context_.now - std::max(context_.config.cluster.cache_lease, context_.config.quorum_lease);
   while (!tree.cycles.empty() && tree.cycles.begin()->second.report_time < min_report_time)
     tree.cycles.erase(tree.cycles.begin());
   std::optional<Time> request_time;
@@ -80,7 +83,9 @@ void LeaseTree::apply_summaries(Tree& tree, const LeaseAnnouncement& announcemen
     if (found == tree.cycles.end()) continue;
     const Cycle& cycle = found->second;
     if (summary.reporters.contains(context_.config.id)) request_time = std::max(request_time, {cycle.report_time});
-    if (cycle.request_time) holder_.record_grants(summary, *cycle.request_time);
+    if (!cycle.request_time) continue;
+    holder_.record_grants(summary, *cycle.request_time);
+    context_.quorum_lease.record_grants(summary.confirmations, *cycle.request_time);
   }
   tree.cycles[announcement.cycle] = {context_.now, request_time};
   // The first cycles of a tree do not reach all nodes.
@@ -140,6 +145,7 @@ void LeaseTree::send_late_reports(NodeId root, Tree& tree) {
 
 void LeaseTree::send_report(NodeId root, const Tree& tree, LeaseSummary summary) {
   if (root == context_.config.id) {
+    context_.tally.record_confirmations(summary.confirmations);
     const auto target = std::ranges::find(own_summaries_, summary.cycle, &LeaseSummary::cycle);
     if (target != own_summaries_.end()) merge_summary(*target, summary);
     if (is_root()) add_summary(new_summaries_, std::move(summary));
@@ -147,7 +153,7 @@ void LeaseTree::send_report(NodeId root, const Tree& tree, LeaseSummary summary)
   }
   // The late report of a child goes to the root, because that child can be this node's parent by now.
   const NodeId destination = summary.reporters.contains(context_.config.id) ? tree.parent : root;
-  router_.send_message(destination, LeaseReport{root, context_.get_advertised_revision(), std::move(summary)});
+  router_.send_message(destination, LeaseReport{root, context_.log.get_positions(), std::move(summary)});
 }
 
 void LeaseTree::run_timers() {
@@ -196,8 +202,18 @@ void LeaseTree::update_root_role() {
   next_cycle_time_ = context_.now;
 }
 
+std::vector<NodeId> LeaseTree::get_active_roots() const {
+  std::vector<NodeId> roots;
+  for (const auto& [root, tree] : trees_) {
+    if (is_active(tree)) roots.push_back(root);
+  }
+  return roots;
+}
+
 size_t LeaseTree::count_better_roots(uint64_t min_cycle) const {
-  const auto get_rank = [this](NodeId node) { return std::pair(context_.health.is_slow(node), hash_node(node, 0)); };
+  const auto get_rank = [this](NodeId node) {
+    return std::pair(context_.health.is_slow(node), context_.map.get_domain_ranking().get_rank(node));
+  };
   return std::ranges::count_if(trees_, [&](const auto& entry) {
     const Tree& tree = entry.second;
     return is_active(tree) && tree.last_cycle >= min_cycle && get_rank(entry.first) < get_rank(context_.config.id);
@@ -218,6 +234,8 @@ void LeaseTree::start_cycle() {
     judge_.record_report(*newest->health, newest->reporters);
   const HealthVerdict verdict = judge_.make_verdict();
 
+  for (LeaseSummary& summary : new_summaries_)
+    summary.confirmations = summarize_grants(context_.log, std::move(summary.confirmations));
   // Its own request would be void. If this node can only send, that request would keep it a lease holder everywhere.
   if (!context_.node_lease.is_valid()) {
     for (LeaseSummary& summary : new_summaries_) summary.reporters.erase(context_.config.id);
@@ -230,6 +248,7 @@ void LeaseTree::start_cycle() {
   const auto group_size =
       node_count < context_.config.relay_min_sharers ? node_count : std::lround(std::ceil(std::sqrt(node_count)));
   // A leader that is still connecting to its group is late, and a new one would have to start again.
+  groups_.clear();
   NodeSet kept_leaders = std::exchange(leaders_, {});
   if (!context_.environment.are_handshakes_late()) kept_leaders = {};
   for (ptrdiff_t start = 0; start < node_count; start += group_size) {
@@ -254,10 +273,11 @@ void LeaseTree::start_cycle() {
 }
 
 void LeaseTree::announce_cycle(NodeId leader, const std::vector<NodeId>& group, const HealthVerdict& verdict) {
-  LeaseAnnouncement announcement{context_.config.id, own_cycle_, context_.get_advertised_revision(), NodeSet(group)};
+  LeaseAnnouncement announcement{context_.config.id, own_cycle_, context_.log.get_positions(), NodeSet(group)};
   announcement.summaries = filter_summaries(new_summaries_, announcement.children);
   announcement.verdict = verdict;
   announcement.children.erase(leader);
+  groups_.push_back({leader, announcement.children});
   const auto has_reported = [leader](const LeaseSummary& summary) { return summary.reporters.contains(leader); };
   if (!own_summaries_.empty() && std::ranges::none_of(own_summaries_, has_reported)) router_.report_late_answer(leader);
   router_.send_message(leader, std::move(announcement));
@@ -265,14 +285,15 @@ void LeaseTree::announce_cycle(NodeId leader, const std::vector<NodeId>& group, 
 
 // Returns the nodes of group that no other tree depends on, so that one failure interrupts only one tree.
 NodeSet LeaseTree::get_reserved_leaders(const std::vector<NodeId>& group) const {
-  const size_t rank = count_better_roots(0) % kRootCount;
-  NodeSet leaders;
-  size_t index = 0;
-  for (const NodeId node : group) {
+  std::vector<NodeId> candidates = group;
+  const bool has_own_node = std::erase(candidates, context_.config.id) > 0;
+  std::erase_if(candidates, [this](NodeId node) {
     const auto tree = trees_.find(node);
-    const bool is_active_root = tree != trees_.end() && is_active(tree->second);
-    if (node == context_.config.id || (!is_active_root && index++ % kRootCount == rank)) leaders.insert(node);
-  }
+    return tree != trees_.end() && is_active(tree->second);
+  });
+  NodeSet leaders =
+      reserve_leaders(context_.map.get_domain_ranking(), std::move(candidates), count_better_roots(0) % kRootCount);
+  if (has_own_node) leaders.insert(context_.config.id);
   return leaders;
 }
 

@@ -1,20 +1,31 @@
 // The components of this directory, with their messages and timers.
 #pragma once
 
-#include "protocol/metadata/registration.h"
+#include "protocol/metadata/cluster_creation.h"
+#include "protocol/metadata/etcd_repair.h"
+#include "protocol/metadata/node_declaration.h"
 
 namespace coblob::protocol {
 
 // Unlike the other subsystems, it also gets messages before the node has joined.
 struct MetadataSubsystem {
   MetadataSubsystem(Context& context, Router& router, const SavedState& saved_state,
-                    std::map<ShardId, Epoch> log_epochs)
-      : sync(context, router), registration(context, sync, saved_state, std::move(log_epochs)) {}
+                    const std::map<ShardId, Epoch>& log_epochs)
+      : sync(context, router),
+        registration(context, sync, saved_state, log_epochs),
+        creation(context, sync, registration),
+        declaration(context, sync),
+        repair(context, sync) {}
 
-  void handle_message(NodeId sender, MetadataRequest& message) { sync.handle_request(sender, message); }
-  void handle_message(NodeId /*sender*/, MetadataReply& message) { sync.handle_reply(std::move(message)); }
-  // Its only field is sender_revision, which the dispatcher records for all messages.
-  void handle_message(NodeId /*sender*/, RevisionNotice& /*message*/) {}
+  void handle_message(NodeId /*sender*/, RecordNotice& message) { sync.get_peers().handle_notice(message); }
+  void handle_message(NodeId sender, RecordRequest& message) { sync.get_peers().handle_request(sender, message); }
+  void handle_message(NodeId sender, RecordReply& message) {
+    sync.get_peers().handle_reply(sender, std::move(message));
+  }
+  void handle_message(NodeId sender, SwapRequest& message) {
+    sync.get_proposer().handle_request(sender, std::move(message));
+  }
+  void handle_message(NodeId sender, SwapReply& /*message*/) { sync.get_proposer().handle_reply(sender); }
 
   void run_timers() {
     registration.run_timers();
@@ -23,6 +34,9 @@ struct MetadataSubsystem {
 
   MetadataSync sync;
   Registration registration;
+  ClusterCreation creation;
+  NodeDeclaration declaration;
+  EtcdRepair repair;
 };
 
 }  // namespace coblob::protocol

@@ -21,6 +21,8 @@
 #include "protocol/detector/node_lease.h"
 #include "protocol/health/holder_states.h"
 #include "protocol/health/peer_health.h"
+#include "protocol/quorum/confirmations.h"
+#include "protocol/quorum/quorum_lease.h"
 #include "protocol/runtime/node_status.h"
 
 namespace coblob::protocol {
@@ -86,14 +88,18 @@ struct Context {
     replica_bytes -= byte_count;
   }
 
+  // Returns none unless can_confirm is set.
+  std::vector<Confirmation> make_own_confirmation() const {
+    if (!can_confirm) return {};
+    return {{log.get_newest_position(), NodeSet({config.id})}};
+  }
+
   // Returns the responsive nodes that should take shards and relay messages.
   NodeSet get_healthy_nodes() const { return detector.get_available_nodes() - health.get_slow_nodes(); }
   PlacementTable make_placement_table() const {
     return {map, config.cluster.shard_count, health.get_memory_table(), detector.get_available_nodes(),
             health.get_slow_nodes()};
   }
-  // A node that distrusts etcd reports the highest revision, so that its peers ask for the reason.
-  Revision get_advertised_revision() const { return has_etcd_regressed ? kMaxRevision : map.get_revision(); }
   // Keeps the first cause that is not empty.
   void report_failure(std::string_view cause) {
     if (failure_reason.empty()) failure_reason = cause;
@@ -117,10 +123,13 @@ struct Context {
   const NodeConfig config;
   Environment& environment;
   Time now;  // Read after the current event was received.
-  ClusterMap map;
+  RecordLog log{config.retained_entry_count};
+  ConfirmationTally tally{log};
+  QuorumLease quorum_lease{config, log, now};
+  ClusterMap map;  // The records that have taken effect.
   NodeLease node_lease{config, now};
   Guardian guardian{config.cluster, now};
-  LapseProofs proofs{config, map, now};
+  LapseProofs proofs{config, map, quorum_lease, now};
   FailureDetector detector{config, map, proofs, now};
   PeerHealth health{config, now};
   HolderStates holders{map, detector};
@@ -129,8 +138,12 @@ struct Context {
   // Set once the map includes the cluster record and is no older than this node's registration. Until then the node
   // exchanges only records, because an older map can name a deposed owner.
   bool has_joined = false;
-  bool has_etcd_regressed = false;  // etcd lacks a record that it once had.
-  bool is_rolled_back = false;      // This node runs from a restored snapshot of its memory.
+  bool can_confirm = false;            // Only then may this node report its position as a confirmation.
+  bool is_blank = true;                // It may have forgotten what an earlier daemon with its name has confirmed.
+  bool has_etcd_regressed = false;     // etcd's log does not contain the newest position of this node.
+  UsedNumbers last_run_numbers;        // From NodeConfig::last_run.
+  bool needs_new_incarnation = false;  // See Node.
+  bool is_rolled_back = false;         // This node runs from a restored snapshot of its memory.
   WallClock wall_clock{environment, now};
   NodeSet incarnations;        // This node and the predecessors whose replicas it has loaded.
   uint64_t replica_bytes = 0;  // Active replicas and reservations.
