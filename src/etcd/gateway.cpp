@@ -69,7 +69,7 @@ void Gateway::start_next_attempt(const std::shared_ptr<Request>& request) {
   const auto post_result = [&io_context = io_context_, attempt,
                             handler = lifetime_.guard([this, attempt] { finish_attempt(attempt); })] {
     attempt->is_finished = true;
-    asio::post(io_context, handler);
+    asio::post(io_context, std::function<void()>(handler));
   };
   try {
     attempt->thread = std::jthread([this, attempt, post_result] {
