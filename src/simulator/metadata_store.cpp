@@ -57,6 +57,10 @@ TransactionResult MetadataStore::apply_transaction(EtcdIndex etcd, const Metadat
   const Revision previous_revision = data_[etcd].get_revision();
   TransactionResult result = data_[etcd].apply_transaction(transaction);
   result.attempt_id = attempt_id;
+  ++usage_.transaction_count;
+  for (const RangeResult& range : result.ranges) {
+    for (const KeyState& state : range.keys) usage_.returned_bytes += state.key.size() + state.value.size();
+  }
   if (context_.is_tracing() && result.revision != previous_revision) {
     std::vector<std::string_view> keys;
     for (const MetadataOperation& operation : result.has_succeeded ? transaction.on_success : transaction.on_failure) {

@@ -16,6 +16,12 @@ class MetadataStore {
  public:
   using Callback = std::function<void(std::optional<TransactionResult>)>;
 
+  // Totals over all attempts that an etcd has run.
+  struct Usage {
+    uint64_t transaction_count = 0;
+    uint64_t returned_bytes = 0;  // Of keys and values.
+  };
+
   explicit MetadataStore(Context& context);
 
   void run_transaction(HostIndex host, MetadataCall call, Callback callback);
@@ -35,6 +41,7 @@ class MetadataStore {
 
   EtcdData& get_data(EtcdIndex etcd = kMainEtcd) { return data_[etcd]; }
   Revision get_revision() const { return data_[kMainEtcd].get_revision(); }
+  const Usage& get_usage() const { return usage_; }
   // Requests in flight reach the new data.
   void replace_data(EtcdData data, EtcdIndex etcd = kMainEtcd);
 
@@ -61,6 +68,7 @@ class MetadataStore {
   Context& context_;
   std::vector<HostAccess> hosts_;
   std::array<EtcdData, 2> data_;
+  Usage usage_;
   TrueTime space_alarm_end_{};
 };
 

@@ -55,6 +55,6 @@ if(CMAKE_BUILD_TYPE STREQUAL "Release")
   gtest_add_tests(TARGET scale_test)
   coblob_add_test(restart_scale_test SOURCES restart_scale_test.cpp LIBRARIES coblob_simulation)
   coblob_add_test(timing_test SHARD_COUNT 8 SOURCES connection_storm_test.cpp domain_failure_test.cpp
-    timing_promises_test.cpp
+    record_log_scale_test.cpp timing_promises_test.cpp
     LIBRARIES coblob_simulation)
 endif()
