@@ -26,6 +26,16 @@ with the proposer's index, and a read covers only the keys from 64 before its ow
 entries, so a read that has missed a proposer who was far behind notices that and repeats with the whole range. A poll with the count
 of the keys takes 3.2 ms, and the whole log with 2,300 records 125 ms.
 
+In the simulator, with 8 shards per node and the crash of one of four domains (`RecordLogScale`):
+
+| Nodes | Entries | Transactions | Returned by etcd | Until all nodes see full replication |
+|---|---|---|---|---|
+| 100 | 814 | 896 | 2.0 MiB | 850 ms |
+| 400 | 2,682 | 2,819 | 8.9 MiB | 900 ms |
+
+The shards were empty, and the simulated etcd has no limit on its throughput. At the 1.7 ms per append of the first table, a real one
+would need about 4.5 s for the second row. That was not run.
+
 ## Other choices
 
 | Question | Choice | Alternative and its fault |
