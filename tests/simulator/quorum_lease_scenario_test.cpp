@@ -16,14 +16,17 @@ class VotingScenario : public Scenario {
   bool wait_until(const std::function<bool()>& condition, Duration timeout) {
     return cluster_->context.run_until(condition, timeout);
   }
+  void set_node_count(uint32_t count) {
+    config_.initial_host_count = config_.max_host_count = config_.failure_domain_count =
+        config_.node.expected_node_count = count;
+  }
   bool has_readable_copy(NodeId node) { return get_daemon(node).get_cache().find_readable_entry(0) != nullptr; }
 
   // node keeps its heartbeats, and still answers the roots.
   MessageHold& hold_quorum_grants(NodeId node) {
     return hold_matching_messages([node](const RoutedMessage& routed) {
       return routed.destination == node && (std::holds_alternative<LeaseAnnouncement>(routed.message) ||
-                                            std::holds_alternative<LeaseReport>(routed.message) ||
-                                            std::holds_alternative<ConfirmationReply>(routed.message));
+                                            std::holds_alternative<LeaseReport>(routed.message));
     });
   }
   // node keeps its node lease, but learns nothing and answers nothing.
@@ -36,11 +39,12 @@ class VotingScenario : public Scenario {
   }
 };
 
-// The quorum lease ends long before all other leases.
+// The quorum lease ends long before all other leases, and the heartbeat peers of a node are no majority.
 class QuorumLeaseScenario : public VotingScenario {
  protected:
   void SetUp() override {
     config_.node.quorum_lease = 1s;
+    set_node_count(25);
     version_ = start_with_cached_value();
     set_etcd_reachable(false);
   }
@@ -104,12 +108,10 @@ TEST_F(QuorumLeaseScenario, BackupWithoutAMajorityAnswersNoMiss) {
 }
 
 TEST_F(QuorumLeaseScenario, LateQuorumGrantsCountFromTheirRequest) {
-  hold_lease_cycles(kAnyNode, reader_);
-  MessageHold& replies = hold_messages<ConfirmationReply>(kAnyNode, reader_);
-  run_for(1s);
-  hold_messages<ConfirmationRequest>(reader_, kAnyNode);
-  run_for(1s);
-  replies.release_messages();
+  MessageHold& grants = hold_quorum_grants(reader_);
+  run_for(1100ms);
+  hold_quorum_grants(reader_);
+  grants.release_messages();
   run_for(kStepDuration);
   EXPECT_FALSE(get_state(reader_).quorum_lease.is_valid());
 }
@@ -122,9 +124,10 @@ TEST_F(QuorumLeaseScenario, ClockDisruptionEndsTheQuorumLease) {
   EXPECT_FALSE(get_state(reader_).quorum_lease.is_valid());
 }
 
-TEST_F(QuorumLeaseScenario, SmallClusterRenewsWithoutLeaseTrees) {
+TEST_F(VotingScenario, HeartbeatsOfAMajorityRenewWithoutLeaseTrees) {
+  start_cluster();
   hold_lease_cycles(kAnyNode, kAnyNode);
-  EXPECT_FALSE(wait_until([&] { return !get_state(reader_).quorum_lease.is_valid(); }, 5s));
+  EXPECT_FALSE(wait_until([&] { return !get_state(reader_).quorum_lease.is_valid(); }, 10s));
 }
 
 TEST_F(QuorumLeaseScenario, MinorityWithAWholeShardStopsServing) {
@@ -257,8 +260,7 @@ TEST_F(LongCacheLeaseScenario, GrantOfANodeThatIsAheadDoesNotCount) {
 class ConfirmationScenario : public VotingScenario, public testing::WithParamInterface<uint32_t> {
  protected:
   void SetUp() override {
-    config_.initial_host_count = config_.max_host_count = config_.failure_domain_count = GetParam();
-    config_.node.expected_node_count = GetParam();
+    set_node_count(GetParam());
     start_with_cached_value();
   }
 };

@@ -5,7 +5,7 @@
 namespace coblob::protocol {
 namespace {
 
-// The announcements of three roots in a second.
+// A node gets a new position within a few lease cycles and heartbeats, and later grants replace the dropped ones.
 constexpr size_t kMaxEarlyGrantCount = 64;
 
 }  // namespace

@@ -41,6 +41,7 @@ void Heartbeats::handle_echo(NodeId sender, Peer& peer, const Heartbeat& heartbe
   const Time request_time(*heartbeat.echo_time);
   context_.detector.record_echo(sender, request_time);
   context_.node_lease.record_echo(sender, request_time, heartbeat.node_lease_grant);
+  context_.quorum_lease.record_grants({{heartbeat.sender_positions.newest, NodeSet({sender})}}, request_time);
   // A round trip that includes a stall of this node says nothing about the network.
   if (request_time >= context_.detector.get_resume_time() &&
       context_.now < next_send_time_ + context_.get_heartbeat_interval()) {

@@ -12,7 +12,6 @@ constexpr size_t kMaxRequestSegmentBytes = size_t{2} << 10;
 constexpr Duration kRoundGapPerTarget = 50us;
 // A root leaves a round to the one before it for this long, and a round trip.
 constexpr Duration kMinRankDelay = 8ms;
-constexpr size_t kMaxRoundStartCount = 64;
 constexpr Duration kConfirmerRetention = 3 * kMaxRetryTimeout;
 
 }  // namespace
@@ -39,8 +38,8 @@ void ConfirmationCollector::handle_collection_request(NodeId sender, const Colle
   if (context_.log.get_effective_position().index > request.positions.effective.index)
     router_.send_message(sender, RecordNotice{context_.log.get_positions()});
   notified_nodes_.insert(sender);
-  if (is_collecting_root()) return;
-  if (is_collector()) {
+  if (tree_.is_root()) return;
+  if (!tree_.is_member()) {
     is_round_due_ = is_round_due_ || context_.log.get_newest_position().index > requested_index_;
   } else if (!context_.map.get_roster().contains(sender)) {
     has_new_entries_ = true;  // A starting node does not know the roots.
@@ -64,8 +63,6 @@ void ConfirmationCollector::handle_reply(const ConfirmationReply& reply) {
   context_.tally.record_confirmations(reply.confirmations);
   for (const Confirmation& confirmation : reply.confirmations)
     answer_times_.raise_times(confirmation.nodes, context_.now);
-  const auto start = std::ranges::find(round_starts_, reply.round, &RoundStart::number);
-  if (start != round_starts_.end()) context_.quorum_lease.record_grants(reply.confirmations, start->time);
 }
 
 void ConfirmationCollector::run_timers() {
@@ -93,7 +90,7 @@ void ConfirmationCollector::count_confirmations() {
 
 void ConfirmationCollector::handle_new_entries() {
   if (retry_time_ == kDistantFuture) retry_time_ = context_.now + get_takeover_delay();
-  if (is_collecting_root()) {
+  if (tree_.is_root()) {
     has_new_entries_ = false;
     if (context_.log.get_newest_position().index <= requested_index_) {
       root_round_time_ = kDistantFuture;
@@ -102,12 +99,7 @@ void ConfirmationCollector::handle_new_entries() {
       root_round_time_ = context_.now + rank_delay * static_cast<int64_t>(tree_.get_root_rank());
     }
   }
-  if (!std::exchange(has_new_entries_, false)) return;
-  if (is_small_cluster()) {
-    is_round_due_ = is_round_due_ || context_.log.get_newest_position().index > requested_index_;
-  } else {
-    request_collection();
-  }
+  if (std::exchange(has_new_entries_, false)) request_collection();
 }
 
 void ConfirmationCollector::request_collection() {
@@ -126,15 +118,8 @@ void ConfirmationCollector::request_collection() {
 Time ConfirmationCollector::get_next_round_time() const {
   Time time = is_round_due_ ? kDistantPast : is_collector() ? retry_time_ : kDistantFuture;
   // A root has one round at a time, so that a slow network gets fewer.
-  if (is_collecting_root() && sent_position_.index <= context_.log.get_effective_position().index)
+  if (tree_.is_root() && sent_position_.index <= context_.log.get_effective_position().index)
     time = std::min(time, root_round_time_);
-  if (context_.has_joined && context_.can_confirm && is_small_cluster()) {
-    const Time renewal_time = context_.quorum_lease.is_valid()
-                                  ? context_.quorum_lease.get_deadline() - context_.config.quorum_lease / 2
-                                  : context_.now;
-    time = std::min(time, std::max(renewal_time,
-                                   lease_request_time_ + std::min(kResponseTimeout, context_.config.quorum_lease / 8)));
-  }
   return std::max({time, min_round_time_, budget_.get_ready_time()});
 }
 
@@ -159,26 +144,22 @@ void ConfirmationCollector::start_round() {
   const size_t target_count = std::max<size_t>(targets.size(), 1);
   budget_.take_tokens(target_count, context_.now);
   min_round_time_ = context_.now + kRoundGapPerTarget * static_cast<int64_t>(target_count);
-  lease_request_time_ = context_.now;
   root_round_time_ = kDistantFuture;
   if (std::exchange(is_round_due_, false)) retry_count_ = 0;
-  if (log.has_pending_entries()) retry_time_ = context_.now + context_.get_retry_timeout(retry_count_++);
+  retry_time_ = context_.now + context_.get_retry_timeout(retry_count_++);
 
-  // The next lease cycles tell the members of a tree about the effect.
-  const std::span groups = is_small_cluster() ? std::span<const LeaseTree::Group>() : tree_.get_groups();
-  for (const auto& [leader, children] : groups) {
-    if (leader == context_.config.id) {
-      router_.multicast_message(children.to_vector(), request);
-    } else {
-      request.children = children;
-      router_.send_message(leader, request);
-      request.children = {};
-    }
+  // Each node that gets the request from this one also gets a notice of the effect. The lease cycles tell the others.
+  for (const auto& [leader, children] : tree_.get_groups()) {
+    if (leader == context_.config.id) continue;
+    request.children = children;
+    router_.send_message(leader, request);
+    notified_nodes_.insert(leader);
     targets -= children;
     targets.erase(leader);
   }
+  request.children = {};
   router_.multicast_message(targets.to_vector(), std::move(request));
-  if (log.has_pending_entries()) notified_nodes_ |= targets;
+  notified_nodes_ |= targets;
 }
 
 void ConfirmationCollector::probe_nodes(const NodeSet& nodes) {
@@ -186,11 +167,9 @@ void ConfirmationCollector::probe_nodes(const NodeSet& nodes) {
 }
 
 ConfirmationRequest ConfirmationCollector::make_request() {
-  if (round_starts_.size() == kMaxRoundStartCount) round_starts_.pop_front();
-  round_starts_.push_back({++last_round_number_, context_.now});
   answer_times_.erase_times_before(context_.now - kConfirmerRetention);
   return {.collector = context_.config.id,
-          .round = last_round_number_,
+          .round = ++last_round_number_,
           .positions = context_.log.get_positions(),
           .confirmers = get_own_confirmers()};
 }

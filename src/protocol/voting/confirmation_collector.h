@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "congestion/token_bucket.h"
 #include "protocol/leases/lease_tree.h"
 #include "protocol/metadata/metadata_sync.h"
@@ -10,9 +8,8 @@ namespace coblob::protocol {
 
 // Makes pending entries take effect. In a round, a collector sends them to all nodes and counts the confirmations.
 //
-// In a small cluster, the node that has read the entries from etcd collects, and a node also starts rounds to renew its
-// quorum lease. In a large one, the roots collect along their lease trees. While entries stay pending and no root asks,
-// as after a restart of all nodes, the nodes start rounds in rank order. Safety does not depend on who collects.
+// The roots collect along their lease trees. While entries stay pending and no root asks, as after a restart of all
+// nodes, the nodes outside the trees start rounds in rank order. Safety does not depend on who collects.
 class ConfirmationCollector {
  public:
   ConfirmationCollector(Context& context, Router& router, MetadataSync& sync, const LeaseTree& tree);
@@ -36,18 +33,11 @@ class ConfirmationCollector {
   Time get_next_timer_time() const;
 
  private:
-  struct RoundStart {
-    uint64_t number = 0;
-    Time time;
-  };
-
   // One round of 400 nodes in each lease cycle, and eight in a burst.
   static constexpr uint64_t kTargetsPerSecond = 4000;
 
-  bool is_small_cluster() const { return context_.log.get_newest_roster().size() < context_.config.relay_min_sharers; }
   // False if the roots collect for this node.
-  bool is_collector() const { return is_small_cluster() || tree_.is_root() || !tree_.is_member(); }
-  bool is_collecting_root() const { return !is_small_cluster() && tree_.is_root(); }
+  bool is_collector() const { return tree_.is_root() || !tree_.is_member(); }
   void handle_new_entries();
   void count_confirmations();
   void request_collection();
@@ -68,13 +58,10 @@ class ConfirmationCollector {
   RecordPosition sent_position_;           // The newest one in the last round of this node.
   Time retry_time_ = kDistantFuture;       // While entries are pending.
   Time root_round_time_ = kDistantFuture;  // For the entries that no round has carried yet.
-  Time lease_request_time_ = kDistantPast;
   Time min_round_time_ = kDistantPast;
   uint32_t retry_count_ = 0;
   congestion::TokenBucket budget_{kTargetsPerSecond, 800ms};
-  // Node IDs can repeat on another branch, so the numbers start at random.
-  uint64_t last_round_number_ = context_.make_random_generator("confirmation_collector")() / 2;
-  std::deque<RoundStart> round_starts_;
+  uint64_t last_round_number_ = 0;
   NodeSet notified_nodes_;  // They get a notice when entries take effect.
   NodeTimes answer_times_;
   NodeSet reported_confirmers_;  // By another collector, at report_time_.

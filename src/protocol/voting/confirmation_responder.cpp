@@ -14,7 +14,6 @@ void ConfirmationResponder::handle_request(NodeId sender, ConfirmationRequest re
   NodeSet children = std::exchange(request.children, {});
   children.erase(context_.config.id);  // As its own parent, this node would pass a reply to itself for ever.
   Round& round = rounds_[request.collector];
-  // A confirmation that precedes this request must not count as a grant for it.
   send_reply(request.collector, round);
   round = {request.round, sender, context_.now, request.positions.newest.index,
            children & context_.detector.get_responsive_nodes()};
