@@ -34,7 +34,7 @@ bool Node::receive_frame(NodeId sender, ByteSpan frame, Time now) {
 
 void Node::report_peer_refused(NodeId peer, Time now) {
   components_->context.now = now;
-  if (peer != components_->context.config.id) components_->context.detector.record_refusal(peer);
+  if (peer != components_->context.config.id) components_->record_refusal(peer);
 }
 
 void Node::report_clock_disruption(Time now) {

@@ -82,9 +82,17 @@ void Node::Components::handle_local_messages() {
   while (std::optional<Envelope> envelope = router.take_local_message()) {
     const NodeId sender = envelope->sender;
     if (!is_running() && !is_stopping()) continue;
-    if (context.map.get_ended_nodes().contains(sender)) continue;
+    // A stopping node can be the only one that knows of the effect of its own stop and of later entries.
+    if (context.map.get_ended_nodes().contains(sender) && !std::holds_alternative<RecordNotice>(envelope->message))
+      continue;
     std::visit([&](auto& message) { dispatch_message(sender, message); }, envelope->message);
   }
+}
+
+void Node::Components::record_refusal(NodeId peer) {
+  // A failover may be due.
+  if (!context.detector.has_exited(peer)) next_tick_time_ = std::min(next_tick_time_, context.now);
+  context.detector.record_refusal(peer);
 }
 
 Time Node::Components::advance() {

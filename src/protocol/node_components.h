@@ -21,6 +21,7 @@ class Node::Components {
   // True from Node::stop until the node may save its state. It confirms nothing afterwards.
   bool is_stopping() const { return stop_time && !has_stopped_ && context.failure_reason.empty(); }
   void handle_local_messages();
+  void record_refusal(NodeId peer);
   // Returns the time of the next call.
   Time advance();
   // The same while is_stopping.

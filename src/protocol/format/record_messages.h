@@ -1,7 +1,7 @@
 // Messages that copy the record log between nodes (metadata/). ShardUpdate is also a message.
 //
 // A node that sees a sender_positions field in any message requests the entries that it lacks from the sender. That
-// field is no confirmation.
+// field is no confirmation, but in a Heartbeat it grants a quorum lease.
 #pragma once
 
 #include "protocol/format/record_entry.h"
