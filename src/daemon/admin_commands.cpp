@@ -74,8 +74,6 @@ Result<std::string> run_log_command(const LogCommand& command, const NameList& n
   if (!command.takes_names && !names.empty())
     return Outcome(Status::kInvalidArgument, fmt::format("the admin command {} takes no argument", command.name));
   Result<protocol::CommandProgress> progress = command.run_command(node, names, now);
-  // The client library would repeat the request, and lose the message.
-  if (progress.get_status() == Status::kTimeout) progress = protocol::CommandProgress{false, progress.get_message()};
   if (!progress) return progress.get_outcome();
   if (!progress->is_done && problems.has_etcd_space_alarm) return Outcome(Status::kPermissionDenied, kSpaceAlarmText);
   if (!progress->is_done && !problems.etcd_failure.empty())

@@ -362,7 +362,8 @@ TEST(EtcdAllocationTest, SkipsAnEndpointThatHasLostItsData) {
   EXPECT_EQ(starting_client.read_keys({"rank"}).value().at(0).version, 2);
 
   const MetadataTransaction guarded_put{{{{"rank"}, Target::kVersion, Relation::kEqual, 2}}, {{Type::kPut, {"key"}}}};
-  const MetadataCall call{[&](uint64_t /*attempt_id*/) { return guarded_put; }, &TransactionResult::has_succeeded};
+  const MetadataCall call{[&](uint64_t /*attempt_id*/) { return MetadataTransaction(guarded_put); },
+                          &TransactionResult::has_succeeded};
   EXPECT_TRUE(BlockingClient(options).run_call(call).value().has_succeeded);
   EXPECT_EQ(other_client.read_keys().value().size(), 1);
 }

@@ -139,9 +139,7 @@ def test_running_nodes_keep_serving_and_recover(start_cluster, start_daemon, tmp
         check_blobs(client, scenario.blobs)
 
 
-@pytest.mark.parametrize(
-    "regression", ["backup", "backup_with_bumped_revision", "imported_keys", "deleted_shard_records", "new_member"]
-)
+@pytest.mark.parametrize("regression", ["backup", "backup_with_bumped_revision", "imported_keys", "new_member"])
 def test_stopped_nodes_keep_their_files_and_recover(start_cluster, tmp_path, regression):
     scenario = RestoreScenario(start_cluster, tmp_path)
     cluster = scenario.cluster
@@ -157,6 +155,14 @@ def test_stopped_nodes_keep_their_files_and_recover(start_cluster, tmp_path, reg
     scenario.check_documented_recovery()
 
 
+def test_starting_nodes_restore_deleted_shard_records(start_cluster, tmp_path):
+    scenario = RestoreScenario(start_cluster, tmp_path)
+    scenario.cluster.terminate_nodes(*scenario.indices)
+    scenario.regress_etcd("deleted_shard_records")
+    scenario.cluster.restart_nodes(*scenario.indices)
+    scenario.check_return_to_service()
+
+
 def test_new_cluster_on_an_emptied_etcd_does_not_harm_the_running_nodes(start_cluster, start_daemon, tmp_path):
     scenario = RestoreScenario(start_cluster, tmp_path, node_count=3)
     scenario.regress_etcd("new_member")
@@ -170,6 +176,8 @@ def test_new_cluster_on_an_emptied_etcd_does_not_harm_the_running_nodes(start_cl
     for daemon in daemons:
         daemon.kill_process()
     scenario.cluster.restart_nodes(*scenario.indices)
+    assert "delete the cluster's keys" in run_repair(scenario.cluster, 0).stderr
+    scenario.etcd.delete_keys()
     scenario.check_documented_recovery()
 
 

@@ -16,7 +16,10 @@ def test_daemon_starts_although_each_lookup_outlasts_the_etcd_timeout(start_clus
 def test_repair_waits_for_a_slow_lookup(start_cluster, start_daemon, preload_library):
     cluster = start_cluster(node_count=3)
     url = urlsplit(cluster.read_description()["etcd"][0]["url"])
+    # No record changes without etcd, so no node saves a longer log than node 0.
+    Etcd(cluster).kill_member()
     cluster.terminate_nodes(0, 1, 2)
+    Etcd(cluster).restart_member()
     start_on_emptied_etcd(cluster, [1, 2])
     settings = {"etcd.endpoints": [f"http://etcd.invalid:{url.port}"], "etcd.allow_plain_tcp": True}
     environment = preload_library.make_slow_resolver_environment("etcd.invalid", url.hostname)

@@ -11,6 +11,7 @@ from support.commands import BINARY_DIRECTORY, run_command
 from support.polling import wait_until
 
 PR_SET_CHILD_SUBREAPER = 36
+UNAVAILABLE_EXIT_CODE = 13
 
 
 def format_node_options(indices):
@@ -145,7 +146,11 @@ class Cluster:
         return result.si_status if result.si_code == os.CLD_EXITED else -result.si_status
 
     def get_status(self, index=0):
-        return json.loads(self.run_cli(index, "status", "--json").stdout)
+        result = self.run_cli(index, "status", "--json", check=False)
+        if result.returncode == UNAVAILABLE_EXIT_CODE:  # The daemon may just have replaced its incarnation.
+            result = self.run_cli(index, "status", "--json", check=False)
+        assert result.returncode == 0, result.stderr
+        return json.loads(result.stdout)
 
     def fetch_page(self, index, path):
         return self.run_dev("fetch", f"--node={index}", path).stdout

@@ -111,7 +111,10 @@ def test_one_release_exits_if_both_start_together(start_cluster, start_daemon):
     exited_daemon = wait_until(
         lambda: next((daemon for daemon in daemons if daemon.process.poll() is not None), None), "one daemon to exit"
     )
-    assert len(set(re.findall(r"version (\d+)", exited_daemon.wait_for_refusal()))) == 2
+    error = exited_daemon.wait_for_refusal()
+    # The previous release can instead report that the upgrade has changed etcd.
+    if not (exited_daemon is previous_daemon and "does not hold the data on which a node started" in error):
+        assert len(set(re.findall(r"version (\d+)", error))) == 2, error
     daemons.remove(exited_daemon)
     wait_until(lambda: "started with ID" in daemons[0].read_log(), "the other daemon to start")
     assert daemons[0].process.poll() is None
