@@ -1,7 +1,6 @@
 #include "simulator/cluster.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/codec.h"
 #include "simulator/cluster_operator.h"
@@ -166,9 +165,10 @@ void Cluster::route_frame(Daemon& sender, NodeId receiver, std::string frame, bo
 Daemon* Cluster::find_destination(const Daemon& sender, NodeId receiver) {
   const std::optional<HostIndex> host = sender.find_peer_host(receiver);
   if (!host) return nullptr;
-  const auto daemons = std::views::reverse(hosts_[*host].daemons);
-  const auto found = std::ranges::find(daemons, receiver, &Daemon::get_id);
-  return found != daemons.end() ? *found : nullptr;
+  const std::vector<Daemon*>& daemons = hosts_[*host].daemons;
+  const auto found = std::find_if(daemons.rbegin(), daemons.rend(),
+                                  [receiver](const Daemon* daemon) { return daemon->get_id() == receiver; });
+  return found != daemons.rend() ? *found : nullptr;
 }
 
 bool Cluster::exchange_greetings(Daemon& sender, Daemon& destination) {

@@ -102,7 +102,8 @@ RangeResult EtcdData::apply_operation(const MetadataOperation& operation, Revisi
   } else if (operation.type == OperationType::kCount) {
     result.key_count = std::distance(begin, end);
   } else {
-    for (const auto& [name, key] : std::ranges::subrange(begin, end)) {
+    for (auto element = begin; element != end; ++element) {
+      const auto& [name, key] = *element;
       if (key.revision < operation.min_revision) continue;
       result.keys.push_back({name, operation.type == OperationType::kRead ? key.value : "", key.revision, key.version});
     }

@@ -57,8 +57,8 @@ void send_to_majority(Cluster& cluster, const protocol::RecordLog& log, ShardId 
   }
 }
 
-void await_effect(Cluster& cluster, const std::shared_ptr<protocol::RecordLog>& log, Scheduler::Action handle_effect,
-                  int check_count) {
+void await_effect(Cluster& cluster, const std::shared_ptr<protocol::RecordLog>& log,
+                  const Scheduler::Action& handle_effect, int check_count) {
   if (cluster.log_monitor.get_log().contains(log->get_newest_position()) ||
       cluster.log_monitor.apply_confirmed_entries(*log)) {
     return handle_effect();

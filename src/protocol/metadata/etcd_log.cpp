@@ -147,7 +147,8 @@ void rewind_records(std::map<std::string, MetadataItem>& records, const RecordLo
   for (auto entry = image.entries.rbegin(); entry != image.entries.rend(); ++entry) {
     if (entry->position.index <= image.effective.index) break;
     for (const RecordChange& change : entry->changes) {
-      MetadataItem& item = records.try_emplace(change.key, MetadataItem{change.key, "", image.effective.index}).first->second;
+      MetadataItem& item =
+          records.try_emplace(change.key, MetadataItem{change.key, "", image.effective.index}).first->second;
       item.value = change.previous_value;
       if (item.value.empty()) records.erase(change.key);
     }
