@@ -51,7 +51,8 @@ would need about 4.5 s for the second row. That was not run.
 
 - **A minority that reaches etcd.** The majority confirms any entry that it reads, and later entries tell the minority about the
   effect. Within its last 5 s of quorum lease, a cut-off rack could still take a shard and retire the other replicas. A shard record is
-  now submitted only if a majority has answered since 500 ms before it was planned.
+  now submitted only if a majority has answered since 500 ms before it was planned. The hole was found by reasoning: without
+  the rule, the scenario shows the minority storing an entry, but six other partitions did not reach the loss itself.
 - **No voter.** If the nodes with the replicas are expelled and all others then drain, no voter is left, and no entry could ever take
   effect again. A random seed found that. The voters must be a function of the records, so the fallback is the expelled or drained
   node with the highest ID. With all expelled nodes as the fallback, a root would expel a silent one of them again and again.

@@ -45,6 +45,7 @@ class NullEnvironment : public Environment {
   void cancel_pull(ValueId id) override { pull_callbacks.erase(id); }
   void probe_address(const std::string&, std::function<void(ProbeResult, Time)>) override {}
   void run_transaction(MetadataCall, std::function<void(std::optional<TransactionResult>, Time)>) override {}
+  void store_last_run(std::string, std::function<void(std::string, Time)>) override {}
   WallTime read_wall_clock() override { return wall_time; }
   void write_log(LogLevel, std::string_view) override {}
   void record_invalidation_latency(Duration) override {}

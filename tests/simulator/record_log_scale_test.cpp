@@ -1,4 +1,5 @@
 // The load on etcd and on the peers when most shards of a large cluster change at once.
+// COBLOB_LONG_TESTS=1 selects 400 nodes.
 #include <gtest/gtest.h>
 
 #include "protocol/runtime/context.h"
@@ -51,7 +52,9 @@ TEST_P(RecordLogScale, LossOfADomainCostsEtcdLittleMoreThanItsEntries) {
   EXPECT_EQ(cluster.context.get_violation().value_or(Violation()).description, "");
 }
 
-INSTANTIATE_TEST_SUITE_P(Nodes, RecordLogScale, testing::Values(100, 400), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Nodes, RecordLogScale,
+                         testing::Values(std::getenv("COBLOB_LONG_TESTS") != nullptr ? 400 : 100),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace coblob::simulator

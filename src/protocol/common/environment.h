@@ -70,7 +70,7 @@ class Environment {
 
   // Replaces NodeConfig::last_run of later daemons atomically. The callback gets an empty string once that is durable,
   // or else the cause of the failure. At most one call is in flight.
-  virtual void store_last_run(std::string /*last_run*/, std::function<void(std::string, Time)> /*callback*/) {}
+  virtual void store_last_run(std::string last_run, std::function<void(std::string, Time)> callback) = 0;
 
   // Limits the growth of the replicas if the process has less memory left than NodeConfig::replica_bytes permits.
   virtual uint64_t get_free_memory_bytes() { return UINT64_MAX; }
