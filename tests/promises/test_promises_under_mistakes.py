@@ -35,25 +35,26 @@ def read_summary(capsys):
     return json.loads(output.splitlines()[-1])
 
 
-def check_schedule(start_cluster, directory, create_schedule, kinds, settings, **options):
-    cluster = start_cluster(node_count=NODE_COUNT, memory="512MiB", settings=settings, **options)
+def check_schedule(start_cluster, directory, create_schedule, kinds, settings, node_count=NODE_COUNT, **options):
+    cluster = start_cluster(node_count=node_count, memory="512MiB", settings=settings, **options)
     import_option = f"--import-socket={start_cluster(node_count=3, memory='512MiB').get_socket(0)}"
     recorder_options = (*EXTENDED_OPTIONS, import_option)
-    check_cluster_under_faults(cluster, NODE_COUNT, directory, create_schedule, kinds, recorder_options)
+    check_cluster_under_faults(cluster, node_count, directory, create_schedule, kinds, recorder_options)
 
 
 @pytest.mark.parametrize(
-    ("kinds", "durations"),
+    ("kinds", "durations", "node_count"),
     [
-        pytest.param(["start_duplicate", "replace_paused_node", "corrupt_record"], [0.5], id="short"),
-        pytest.param([*MISTAKES, "kill_two", "limit_cpu"], [0.5, 1.5, 3], id="long", marks=require_long_run),
+        pytest.param(["start_duplicate", "replace_paused_node", "corrupt_record"], [0.5], NODE_COUNT, id="short"),
+        # The three members of a shard, which these mistakes pause, must be a minority.
+        pytest.param([*MISTAKES, "kill_two", "limit_cpu"], [0.5, 1.5, 3], 7, id="long", marks=require_long_run),
     ],
 )
-def test_mistakes(start_cluster, preload_library, tmp_path, kinds, durations):
+def test_mistakes(start_cluster, preload_library, tmp_path, kinds, durations, node_count):
     def create_schedule(cluster, recorders):
         return MistakeSchedule(cluster, recorders, SEED, durations, preload_library=preload_library)
 
-    check_schedule(start_cluster, tmp_path, create_schedule, kinds, SETTINGS)
+    check_schedule(start_cluster, tmp_path, create_schedule, kinds, SETTINGS, node_count)
 
 
 @require_long_run
