@@ -114,9 +114,8 @@ TEST_P(LargeQuorumModelTest, AllStatesAreSafe) {
 INSTANTIATE_TEST_SUITE_P(
     Bounds, LargeQuorumModelTest,
     testing::Values("nodes=4 voters=4 entries=3 repairs=2 crashes=3",
-                    "nodes=4 voters=4 entries=2 duplicates=1 crashes=1 forces=1 lease_ticks=1",
-                    "nodes=5 entries=3 lease_ticks=1", "nodes=5 entries=4 restores=1",
-                    "nodes=5 voters=5 entries=2 duplicates=1 crashes=1 forces=1",
+                    "nodes=4 voters=4 entries=2 duplicates=1 forces=1 lease_ticks=1", "nodes=5 entries=3 lease_ticks=1",
+                    "nodes=5 entries=4 restores=1", "nodes=5 voters=5 entries=2 duplicates=1 crashes=1 forces=1",
                     "nodes=4 voters=4 entries=2 duplicates=1 stops=2 old_disks=1",
                     "entries=3 repairs=2 stops=1 crashes=2 old_disks=1", "entries=3 restores=1 stops=2 old_disks=1",
                     "nodes=4 min_voters=1 entries=4 restores=1", "entries=4 restores=2 duplicates=1 crashes=1",
