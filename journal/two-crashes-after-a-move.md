@@ -16,7 +16,7 @@ old backups until it learns the new record.
 
 **Limits.** A joiner that has run for less than L does not know all replaced incarnations, and waits for the rest of it.
 Guardians testify for four node leases, so a node that has been silent for longer, or is displaced or declared, still costs
-P + L in this case. `JoinerWithoutAListDoesNotAwaitALongSilentNode` expects that failure. Silence alone is no proof, because the
+P + L in this case. The [quorum lease](quorum-lease.md) has since ended that wait for an expelled node. Silence alone is no proof, because the
 node may get leases from an owner and from guardians that the joiner does not hear.
 
 **Tests.** `JoinerWithoutAListAwaitsOnlyTheLapses`, `JoinerWithoutAListAwaitsTheWorkersOfAReplacedDaemon`; mutation
