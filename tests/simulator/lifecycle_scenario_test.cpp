@@ -7,6 +7,7 @@
 #include "scenario.h"
 #include "simulator/cluster_operator.h"
 #include "simulator/host_control.h"
+#include "simulator/record_forger.h"
 #include "simulator/recovery_checks.h"
 
 namespace coblob::simulator {
@@ -409,6 +410,37 @@ TEST_F(LifecycleScenario, ForcedRepairDeclaresTheAbsentVoters) {
   EXPECT_EQ(repair_etcd(0, {.is_forced = true, .absent_names = {"h2"}}), Status::kOk);
   start_daemons({3});
   expect_salvaged_value(3);
+}
+
+TEST_F(LifecycleScenario, RepairReplacesNoBranchThatHasTakenEffect) {
+  start_hosts(6);
+  const Hosts later_hosts{1, 2, 3, 4, 5};
+  cluster_->metadata.set_outage(0, 1h);
+  stop_hosts(*cluster_, {0});
+  cluster_->metadata.set_outage(0, 0h);
+  run_for(10s);
+  stop_hosts(*cluster_, later_hosts);
+  replace_etcd_data();
+  start_daemons({0});
+  run_for(1s);
+  cluster_->log_monitor.discard_entries_after(get_status(0).quorum.effective_index);
+  ASSERT_EQ(repair_etcd(0, {.is_forced = true, .absent_names = get_host_names(later_hosts)}), Status::kOk);
+  run_for(3s);
+  start_daemons(later_hosts);
+  EXPECT_EQ(repair_etcd(1), Status::kPermissionDenied);
+  EXPECT_THAT(operator_->get_last_output(), HasSubstr("have taken effect and contradict"));
+}
+
+// A starting node learns only from etcd that another branch than that of its file has taken effect.
+TEST_F(LifecycleScenario, EtcdNamesTheLastChangeOfAShardAsEffective) {
+  start_hosts(4);
+  change_members(get_record().get_nodes());
+  const uint64_t index = cluster_->log_monitor.get_log().get_effective_position().index;
+  run_for(3s);
+  EXPECT_GE(read_etcd_log(cluster_->metadata)->get_effective_position().index, index);
+  const Revision revision = cluster_->metadata.get_revision();
+  run_for(10s);
+  EXPECT_EQ(cluster_->metadata.get_revision(), revision);
 }
 
 TEST_F(LifecycleScenario, FileSurvivesAStartOnABranchThatTookNoEffect) {

@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kFreshReadCount = 2;
 // The waiting daemons need new IDs after a repair, and load their saved files again.
 constexpr Duration kQuorumCheckDelay = 10s;
+constexpr const char* kChangedEtcd = "etcd or this node's record log has changed during the repair; repeat it";
 constexpr const char* kUnansweredRead = "etcd does not answer; check etcd.endpoints";
 
 // True if the last repair was one with --new-cluster.
@@ -34,6 +35,7 @@ Result<CommandProgress> EtcdRepair::poll_command(const RepairOptions& options, c
     command_id_ = context_.allocate_id();
     read_count_ = metadata_.get_reader().get_read_count();
     failure_.clear();
+    is_contradicted_ = false;
   }
   Result<CommandProgress> progress = advance_command(missing_voters);
   if (!progress || progress->is_done) stage_ = Stage::kIdle;
@@ -72,8 +74,27 @@ void EtcdRepair::read_keys() {
         const Record record = decode_record({cluster_key, keys.empty() ? "" : keys.front().value});
         const auto* cluster = std::get_if<ClusterRecord>(&record);
         etcd_cluster_id_ = cluster != nullptr ? cluster->cluster_id : 0;
-        choose_next_stage();
+        context_.has_etcd_regressed ? compare_stored_log() : choose_next_stage();
       });
+}
+
+void EtcdRepair::compare_stored_log() {
+  const EtcdLogAnchor anchor = metadata_.get_reader().get_anchor();
+  const auto compare_logs = [this, anchor, id = command_id_](const std::optional<TransactionResult>& result, Time now) {
+    context_.now = now;
+    if (id != command_id_) return;
+    if (!result) return void(failure_ = kUnansweredRead);
+    const std::optional<EtcdLogLocation> location = decode_log_state(anchor, *result).location;
+    if (location && location != anchor.location) return void(failure_ = kChangedEtcd);
+    auto image = decode_image(anchor, *result);
+    if (auto* stored_log = std::get_if<RecordLogImage>(&image)) {
+      RecordLog log;
+      log.adopt_image(context_.log.make_image());
+      is_contradicted_ = log.adopt_image(std::move(*stored_log)) == Adoption::kContradiction;
+    }
+    choose_next_stage();
+  };
+  context_.environment.run_transaction(make_fixed_call(make_image_read(anchor)), compare_logs);
 }
 
 void EtcdRepair::choose_next_stage() {
@@ -154,6 +175,14 @@ Result<CommandProgress> EtcdRepair::finish_survey() {
       return CommandProgress{true, "etcd has the whole record log of this node, and needs no repair."};
   }
   if (Outcome outcome = check_cluster_id(); !outcome) return outcome;
+  if (is_contradicted_) {
+    return Outcome(
+        Status::kPermissionDenied,
+        "etcd holds entries that have taken effect and contradict those of this node, as after `coblob "
+        "repair-etcd --force` without it, and other nodes may be serving from them. To join those, move this "
+        "node's files out of node.state_directory. To give up their writes instead, stop all of them, "
+        "delete the cluster's keys in etcd, and repeat this command");
+  }
   for (const auto& [address, greeting] : daemons) {
     if (std::ranges::count(options_.absent_names, greeting.node_name) == 0) continue;
     return Outcome(Status::kInvalidArgument,
@@ -236,7 +265,7 @@ Result<CommandProgress> EtcdRepair::await_effect(const NodeSet& missing_voters) 
   // A log trims only entries that have taken effect.
   const bool is_trimmed = repair == nullptr && log.get_first_index() > repair_index_;
   if (context_.has_etcd_regressed || (repair == nullptr && !is_trimmed))
-    return Outcome(Status::kOutcomeUnknown, "etcd or this node's record log has changed during the repair; repeat it");
+    return Outcome(Status::kOutcomeUnknown, kChangedEtcd);
   if (has_pending_repair(log)) {
     if (Outcome outcome = check_quorum(is_forced_repair(*repair)); !outcome) return outcome;
     return CommandProgress{false, missing_voters.empty()

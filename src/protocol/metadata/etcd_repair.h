@@ -28,6 +28,7 @@ class EtcdRepair {
 
   Outcome validate_options() const;
   void read_keys();
+  void compare_stored_log();
   void choose_next_stage();
   Result<CommandProgress> advance_command(const NodeSet& missing_voters);
   // True if etcd has this node's whole log and a usable node counter.
@@ -56,6 +57,7 @@ class EtcdRepair {
   Time quorum_check_time_;
   uint64_t etcd_cluster_id_ = 0;
   bool is_counter_usable_ = false;
+  bool is_contradicted_ = false;  // Different entries with one index have taken effect in etcd and on this node.
   NodeId last_allocated_id_ = kNoNode;
   std::set<std::string> waiting_addresses_;
   std::string failure_;  // Of a request to etcd.

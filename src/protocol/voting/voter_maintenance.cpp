@@ -41,15 +41,24 @@ void VoterMaintenance::expel_silent_voters(const VoterSet& voters) {
   propose_entry(EntryKind::kExpulsion, std::move(changes));
 }
 
-// Any entry names the effective position of its proposer. A restart of all nodes then needs no former voter.
+// Any entry names the effective position of its proposer. A restart of all nodes then needs no former voter, and a node
+// whose saved file has entries of another branch can leave that.
 void VoterMaintenance::record_effect() {
   const RecordLog& log = context_.log;
-  const uint64_t change_index = log.get_last_voter_change_index();
-  if (log.get_recorded_effective_index() >= change_index || log.get_effective_position().index < change_index)
-    return unrecorded_effect_time_.reset();
-  if (!unrecorded_effect_time_) unrecorded_effect_time_ = context_.now;
-  if (can_propose() && context_.now >= *unrecorded_effect_time_ + kDelayPerRootRank * tree_.get_root_rank())
-    propose_entry(EntryKind::kEmpty, {});
+  const uint64_t recorded_index = log.get_recorded_effective_index();
+  const uint64_t effective_index = log.get_effective_position().index;
+  const bool has_voter_change =
+      recorded_index < log.get_last_voter_change_index() && log.get_last_voter_change_index() <= effective_index;
+  const bool is_last_entry_unrecorded = !log.has_pending_entries() && recorded_index < effective_index &&
+                                        log.find_entry(effective_index)->kind != EntryKind::kEmpty;
+  if (!has_voter_change && !is_last_entry_unrecorded) return unrecorded_effect_time_.reset();
+  if (!unrecorded_effect_time_ || (!has_voter_change && effective_index != unrecorded_index_))
+    unrecorded_effect_time_ = context_.now;
+  unrecorded_index_ = effective_index;
+  // Other changes come in bursts, whose entries name each other.
+  const Duration delay =
+      (has_voter_change ? Duration::zero() : kMaxRetryTimeout) + kDelayPerRootRank * tree_.get_root_rank();
+  if (can_propose() && context_.now >= *unrecorded_effect_time_ + delay) propose_entry(EntryKind::kEmpty, {});
 }
 
 void VoterMaintenance::request_readmission() {

@@ -32,6 +32,7 @@ class VoterMaintenance {
   ExpulsionPlanner planner_;
   NodeSet probed_voters_;  // In their present silence.
   std::optional<Time> unrecorded_effect_time_;
+  uint64_t unrecorded_index_ = 0;
   std::optional<Time> expulsion_time_;  // When this node adopted its own.
   bool is_proposing_ = false;
   Time min_proposal_time_ = kDistantPast;
