@@ -11,12 +11,12 @@ namespace {
 using testing::HasSubstr;
 
 TEST(LastRunFormat, KeepsItsBytes) {
-  const LastRun run{1, 2, {3, 4}, 5, {NodeId{6}, Epoch{7}}};
-  std::string bytes(49, '\0');
+  const LastRun run{1, 2, {3, 4}, {NodeId{6}, Epoch{7}}};
+  std::string bytes(41, '\0');
   bytes[0] = 1;
-  for (size_t field = 0; field < 5; ++field) bytes[1 + 8 * field] = static_cast<char>(field + 1);
-  bytes[41] = 6;
-  bytes[45] = 7;
+  for (size_t field = 0; field < 4; ++field) bytes[1 + 8 * field] = static_cast<char>(field + 1);
+  bytes[33] = 6;
+  bytes[37] = 7;
   EXPECT_EQ(encode_last_run(run), bytes);
   EXPECT_EQ(decode_last_run(bytes), run);
   EXPECT_EQ(decode_last_run(""), LastRun());
@@ -63,7 +63,8 @@ TEST(LastRunCheck, LogMustContainThePositionUnlessALaterRepairWasForced) {
   EXPECT_THAT(find_last_run_fault({0, 7, {50, 1}}, log), HasSubstr("lacks entry 50"));
   adopt_forced_repair(log);
   EXPECT_EQ(find_last_run_fault({0, 7, {50, 1}}, log), "");
-  EXPECT_THAT(find_last_run_fault({0, 7, {50, 1}, log.get_newest_position().id}, log), HasSubstr("lacks entry 50"));
+  EXPECT_THAT(find_last_run_fault({0, 7, {50, 1}, get_used_numbers(build_newest_map(log))}, log),
+              HasSubstr("lacks entry 50"));
   EXPECT_THAT(find_last_run_fault({0, 8, {50, 1}}, log), HasSubstr("etcd holds cluster 7"));
 }
 

@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "protocol/metadata/earlier_release_files.h"
-#include "protocol/quorum/newest_records.h"
+#include "protocol/quorum/operator_entries.h"
 
 namespace coblob::protocol {
 namespace {
@@ -11,11 +11,11 @@ constexpr char kLastRunVersion = 1;
 // A crashed node forgets the entries of at most this long, and an idle cluster writes nothing.
 constexpr Duration kPositionWriteInterval = 1s;
 
-uint64_t find_forced_repair_id(const RecordLog& log, uint64_t last_index) {
-  for (uint64_t index = last_index; index >= log.get_first_index(); --index) {
-    if (const RecordEntry& entry = *log.find_entry(index); is_forced_repair(entry)) return entry.position.id;
-  }
-  return 0;
+// Only a forced repair raises the epochs that much without the entries of run.
+bool has_later_forced_repair(const LastRun& run, const RecordLog& log) {
+  const Record record = log.get_newest_record(get_shard_key(ShardId{}));
+  const auto* update = std::get_if<ShardUpdate>(&record);
+  return update != nullptr && update->record.epoch > uint64_t{run.numbers.epoch} + kRestoreMargin / 2;
 }
 
 }  // namespace
@@ -45,23 +45,19 @@ std::string find_last_run_fault(const LastRun& run, const RecordLog& log) {
   if (run.cluster_id != log.get_cluster_id())
     return describe_other_cluster(run.cluster_id, log.get_cluster_id(), kLastRecordFileName);
   // An operator has given up the entries that the log of a later forced repair lacked.
-  const uint64_t repair_id = find_forced_repair_id(log, log.get_newest_position().index);
-  if (run.position.index < log.get_first_index() || (repair_id != 0 && repair_id != run.forced_repair_id)) return "";
+  if (run.position.index < log.get_first_index() || has_later_forced_repair(run, log)) return "";
   return absl::StrCat("etcd was restored from an older state or has lost data: its record log lacks entry ",
                       run.position.index, ", which took effect during the last run of this node. Put the current etcd ",
                       "data back, or run `coblob repair-etcd` on a node that has the record log");
 }
 
 void LastRunWriter::store_changes(bool is_urgent) {
-  const RecordLog& log = context_.log;
-  const RecordPosition& position = log.get_effective_position();
+  const RecordPosition& position = context_.log.get_effective_position();
   const bool is_due = context_.now >= next_write_time_ || (failure_.empty() && (is_urgent || !is_mark_stored()));
   const bool has_new_position = context_.has_joined && position != stored_run_.position;
   if (is_write_in_flight_ || !is_due || (is_mark_stored() && !has_new_position)) return;
   LastRun run = stored_run_;
-  if (has_new_position)
-    run = {0, context_.map.get_cluster_id(), position, find_forced_repair_id(log, position.index),
-           get_used_numbers(context_.map)};
+  if (has_new_position) run = {0, context_.map.get_cluster_id(), position, get_used_numbers(context_.map)};
   run.used_file_id = used_file_id_;
   is_write_in_flight_ = true;
   context_.environment.store_last_run(encode_last_run(run), [this, run](std::string failure, Time now) {

@@ -10,11 +10,10 @@ namespace coblob::protocol {
 
 // This is a stored format: every later release must read it.
 struct LastRun {
-  uint64_t used_file_id = 0;      // Of the last saved file after whose loading a daemon may have confirmed an entry.
-  uint64_t cluster_id = 0;        // 0 unless position is set.
-  RecordPosition position;        // Has taken effect.
-  uint64_t forced_repair_id = 0;  // Of the last retained entry of a forced repair up to position, or 0.
-  UsedNumbers numbers;            // At position.
+  uint64_t used_file_id = 0;  // Of the last saved file after whose loading a daemon may have confirmed an entry.
+  uint64_t cluster_id = 0;    // 0 unless position is set.
+  RecordPosition position;    // Has taken effect.
+  UsedNumbers numbers;        // At position.
 
   friend bool operator==(const LastRun&, const LastRun&) = default;
 };
