@@ -101,8 +101,11 @@ TEST_F(HistoryScenario, FailoverChangesNoOtherBranchWithTheSameRecords) {
   load_wrong_data(snapshot);
   for (uint64_t index = read_etcd_log(cluster_->metadata)->get_newest_position().index + 1;
        index <= log.get_effective_position().index; ++index) {
-    const protocol::RecordChange& change = log.find_entry(index)->changes.at(0);
-    append_to_etcd_log(cluster_->metadata, {change.key, change.value});
+    // A change to the same value stands for an empty entry.
+    const std::string key = protocol::get_node_key(get_daemon(owner_).get_name());
+    const std::vector<protocol::RecordChange>& changes = log.find_entry(index)->changes;
+    append_to_etcd_log(cluster_->metadata, changes.empty() ? MetadataItem{key, log.get_effective_value(key)}
+                                                           : MetadataItem{changes[0].key, changes[0].value});
   }
   const EtcdData other_branch = std::exchange(cluster_->metadata.get_data(), current_data_);
   expect_failover_only_on_current_data(other_branch);

@@ -76,6 +76,19 @@ class LifecycleScenario : public Scenario {
     ASSERT_STREQ(get_status_name(outcome.status), "ok");
     EXPECT_EQ(cluster_->checker.find_write(0, *outcome.value), cluster_->checker.find_write(kShard, version_));
   }
+  // Takes a snapshot, changes the records, crashes all nodes and starts them on the snapshot.
+  void expect_refusal_of_a_snapshot() {
+    const EtcdData snapshot = cluster_->metadata.get_data();
+    crash_daemons({0});
+    start_daemons({0});
+    expect_recovery();
+    run_for(10s);
+    crash_daemons(all_hosts_);
+    replace_etcd_data(snapshot);
+    start_daemons(all_hosts_);
+    run_for(10s);
+    for (const HostIndex host : all_hosts_) EXPECT_THAT(get_status(host).wait_reason, HasSubstr("lacks entry"));
+  }
   // Follows the advice to run the command on a node with a longer log.
   Status repair_etcd(HostIndex host, const protocol::RepairOptions& options = {}) {
     const Status status = operator_->repair_etcd(host, options);
@@ -387,16 +400,17 @@ TEST_F(LifecycleScenario, BlankDaemonDoesNotConfirmARepair) {
 
 TEST_F(LifecycleScenario, CrashedNodesRefuseAnOlderSnapshot) {
   start_hosts(4);
-  const EtcdData snapshot = cluster_->metadata.get_data();
-  crash_daemons({0});
-  start_daemons({0});
-  expect_recovery();
-  run_for(10s);
-  crash_daemons(all_hosts_);
-  replace_etcd_data(snapshot);
+  expect_refusal_of_a_snapshot();
+}
+
+TEST_F(LifecycleScenario, CrashedNodesRefuseASnapshotFromAfterAForcedRepair) {
+  start_hosts(4);
+  stop_hosts(*cluster_, all_hosts_);
+  replace_etcd_data();
   start_daemons(all_hosts_);
-  run_for(10s);
-  for (const HostIndex host : all_hosts_) EXPECT_THAT(get_status(host).wait_reason, HasSubstr("lacks entry"));
+  ASSERT_EQ(repair_etcd(0, {.is_forced = true}), Status::kOk);
+  expect_salvaged_value(0);
+  expect_refusal_of_a_snapshot();
 }
 
 TEST_F(LifecycleScenario, ForcedRepairDeclaresTheAbsentVoters) {
@@ -426,6 +440,7 @@ TEST_F(LifecycleScenario, RepairReplacesNoBranchThatHasTakenEffect) {
   cluster_->log_monitor.discard_entries_after(get_status(0).quorum.effective_index);
   ASSERT_EQ(repair_etcd(0, {.is_forced = true, .absent_names = get_host_names(later_hosts)}), Status::kOk);
   run_for(3s);
+  for (const HostIndex host : later_hosts) cluster_->log_monitor.ignore_host(host);
   start_daemons(later_hosts);
   EXPECT_EQ(repair_etcd(1), Status::kPermissionDenied);
   EXPECT_THAT(operator_->get_last_output(), HasSubstr("have taken effect and contradict"));

@@ -317,7 +317,14 @@ TEST_F(CrashedSpareScenario, ReplacementOfAPausedMemberSurvivesTheCrashOfItsSpar
 
 // A firewall rejects one connection to a running member.
 TEST_F(CrashedSpareScenario, ReplacementAfterARefusedConnectionSurvivesTheCrashOfItsSpare) {
-  expect_recovery_after([this] { get_daemon(owner_).deliver_refusal(first_backup_); });
+  expect_recovery_after([this] {
+    // Any frame from the member would end the suspicion, and one can arrive just before the consent.
+    const TrueTime end_time = get_time() + 100ms;
+    hold_matching_messages([=, this](const RoutedMessage& routed) {
+      return routed.origin == first_backup_ && routed.destination == owner_ && get_time() < end_time;
+    });
+    get_daemon(owner_).deliver_refusal(first_backup_);
+  });
 }
 
 // etcd applies a swap that names a spare which has stopped since its consent.
