@@ -101,6 +101,7 @@ def test_blocked_export_keeps_its_generation(shared_cluster, run_cli, client, pr
     tables = client.open_dataset(prefix + "tables", retained_generation_count=1)
     values = {str(index): bytes([index]) * (17 << 20) for index in range(3)}
     commit_values(tables, values)
+    client.flush()  # Waits for the automatic collection.
     command = [BINARY_DIRECTORY / "coblob", "export", "-q", prefix, "-o", "-"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, env=shared_cluster.make_environment(0)) as export:
         archive = export.stdout.read(1 << 20)
@@ -115,6 +116,15 @@ def test_blocked_export_keeps_its_generation(shared_cluster, run_cli, client, pr
     tables.collect_garbage()
     run_cli("import", "--overwrite", "-", input=archive)
     assert read_contents(tables) == (3, values)
+
+
+def test_export_from_a_cluster_that_takes_no_writes(start_cluster):
+    cluster = start_cluster(node_count=3)
+    commit_values(cluster.connect().open_dataset("market"), {"usd": b"0.0425"})
+    cluster.kill_nodes(2)
+    cluster.run_cli(0, "list")
+    result = cluster.run_cli(0, "export", "--timeout=1", "-o", "-")
+    assert b"cannot pin" in result.stderr and b"0.0425" in result.stdout
 
 
 def test_import_policies(run_cli, client, prefix):

@@ -157,16 +157,33 @@ void DatasetImporter::add_entry(const std::string& key, const std::string& value
   PendingDataset& pending = *pending_;
   if (pending.transaction) {
     std::ignore = check_dataset_outcome(pending.transaction->put(key, value), pending.name);
-    pending.buffered_size += value.size();
-    if (pending.buffered_size < kMaxDatasetBatchSize) return;
-    pending.buffered_size = 0;
-    std::ignore = check_dataset_outcome(pending.transaction->upload_values(), pending.name);
   } else if (policy_ == ExistingKeyPolicy::kCompare && !pending.is_different) {
-    const Result<View> view =
-        std::move(pending.existing_snapshot.get_many_uncached(std::array{std::string_view(key)})[0]);
+    pending.uncompared_entries.emplace_back(key, value);
+  }
+  pending.buffered_size += value.size();
+  if (pending.buffered_size < kMaxDatasetBatchSize &&
+      pending.uncompared_entries.size() < ArchiveWriter::kMaxBatchLength)
+    return;
+  pending.buffered_size = 0;
+  if (pending.transaction) {
+    std::ignore = check_dataset_outcome(pending.transaction->upload_values(), pending.name);
+  } else {
+    compare_entries(pending);
+  }
+}
+
+// An expired snapshot shows that the dataset has changed meanwhile.
+void DatasetImporter::compare_entries(PendingDataset& pending) {
+  const auto entries = std::exchange(pending.uncompared_entries, {});
+  std::vector<std::string_view> keys;
+  keys.reserve(entries.size());
+  for (const auto& [key, value] : entries) keys.emplace_back(key);
+  const std::vector<Result<View>> views = pending.existing_snapshot.get_many_uncached(keys);
+  for (size_t index = 0; index < views.size(); ++index) {
+    const Result<View>& view = views[index];
     if (view.get_status() != Status::kNotFound && view.get_status() != Status::kSnapshotExpired)
       std::ignore = check_dataset_outcome(view.get_outcome(), pending.name);
-    pending.is_different = !view || view->get_text() != value;
+    pending.is_different |= !view || view->get_text() != entries[index].second;
   }
 }
 
@@ -183,6 +200,7 @@ void DatasetImporter::finish_dataset() {
       return;
     }
   } else {
+    compare_entries(pending);
     pending.is_different |= pending.existing_snapshot.list().size() != pending.entry_count;
   }
   if (!pending.is_different || policy_ == ExistingKeyPolicy::kKeep) {

@@ -31,11 +31,13 @@ class DatasetImporter {
     std::optional<Transaction> transaction;  // Unset if the existing dataset is kept.
     BlobTotals totals;
     uint64_t buffered_size = 0;
+    std::vector<std::pair<std::string, std::string>> uncompared_entries;
     bool is_different = false;
   };
 
   void start_dataset(const std::string& name, const std::string& description);
   void add_entry(const std::string& key, const std::string& value);
+  static void compare_entries(PendingDataset& pending);
   void finish_dataset();
 
   const ConnectionOptions& connection_;
