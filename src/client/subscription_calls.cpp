@@ -53,6 +53,7 @@ void SubscriptionCall::close(CallScheduler& scheduler) {
 }
 
 void SubscriptionCall::add_events(std::vector<ChangeEvent> events) try {
+  if (discards_events_) return;
   for (ChangeEvent& event : events) events_.add_event(std::move(event));
   wake_waiters();
 } catch (const std::bad_alloc&) {

@@ -11,6 +11,8 @@ class SubscriptionCall final : public BackgroundCall {
  public:
   explicit SubscriptionCall(std::string_view prefix) : BackgroundCall(Duration::max()), prefix_(prefix) {}
 
+  // For a subscription that exists only for its pushes. Call it before the start.
+  void discard_events() { discards_events_ = true; }
   void add_events(std::vector<ChangeEvent> events);
   // Needs no memory.
   void add_gap();
@@ -35,6 +37,7 @@ class SubscriptionCall final : public BackgroundCall {
 
   const std::string prefix_;
   uint64_t handle_ = 0;  // 0 before the start and after the end.
+  bool discards_events_ = false;
   bool is_confirmed_ = false;
   bool has_gap_ = false;  // It precedes events_.
   std::atomic<bool> is_closed_ = false;

@@ -69,7 +69,7 @@ class TaskCall final : public TaskContext {
     if (!task_->await_ready()) return;
     result_.emplace(task_->await_resume());
     task_.reset();
-    finish_call(*result_);
+    finish_call(static_cast<const Outcome&>(*result_));
   }
   void destroy_task() override { task_.reset(); }
 

@@ -18,6 +18,11 @@ std::optional<std::string_view> find_dataset_name(std::string_view key) {
 
 bool is_valid_dataset_name(std::string_view name) { return find_dataset_name(DatasetKeys(name).get_prefix()) == name; }
 
+bool is_part_key(std::string_view key) {
+  const std::optional<std::string_view> name = find_dataset_name(key);
+  return name && DatasetKeys(*name).parse_part_key(key);
+}
+
 std::string DatasetKeys::get_part_key(const PartId& part) const {
   std::array<char, 3 * (2 * sizeof(uint64_t) + 1)> suffix{};
   char* end = suffix.data();

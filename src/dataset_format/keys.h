@@ -15,6 +15,7 @@ inline constexpr std::string_view kKeyInfix = "/.dataset/";
 // Returns the name of the dataset to which key belongs, if it has the form of such a key.
 std::optional<std::string_view> find_dataset_name(std::string_view key);
 bool is_valid_dataset_name(std::string_view name);
+bool is_part_key(std::string_view key);
 
 class DatasetKeys {
  public:

@@ -59,10 +59,14 @@ class DatasetTest : public ::testing::Test {
     return keys;
   }
 
-  const std::string name_ = ::testing::UnitTest::GetInstance()->current_test_info()->name();
+  // A collection in the background would change the counts of explicit ones.
+  void SetUp() override { ASSERT_OK(writer_client_.put(name_ + "/.dataset/timer", "")); }
+  void enable_automatic_collections() const { ASSERT_OK(writer_client_.remove(name_ + "/.dataset/timer")); }
+
+  static inline int test_count_ = 0;
+  const std::string name_ = std::to_string(++test_count_);
   Client writer_client_ = connect_to_node(0);
   Client reader_client_ = connect_to_node(1);
-  // No automatic collection follows the one of the first commit.
   const Dataset writer_ = open_dataset(writer_client_, {.collection_interval = 1h});
   const Dataset reader_ = open_dataset(reader_client_);
 };

@@ -47,6 +47,7 @@ TEST_F(DatasetTest, SnapshotsKeepTheirGeneration) {
 
 // Covers compactions, separate change lists, clear, and the reuse of the previous snapshot's entries.
 TEST_F(DatasetTest, EachRetainedGenerationMatchesAModel) {
+  enable_automatic_collections();
   const Dataset writer = open_dataset(writer_client_, {.retained_generation_count = 70, .collection_interval = 10ms});
   std::vector<Contents> generations(1);
   std::mt19937 random(1);
@@ -80,6 +81,7 @@ TEST_F(DatasetTest, EachRetainedGenerationMatchesAModel) {
 }
 
 TEST_F(DatasetTest, ConcurrentCommitsAndCollectionsDoNotConflict) {
+  enable_automatic_collections();
   constexpr size_t kPublisherCount = 6;
   constexpr size_t kCommitCount = 30;
   std::vector<std::future<std::vector<uint64_t>>> publishers;
@@ -164,6 +166,7 @@ TEST_F(DatasetTest, OneOfManyConcurrentPinsWins) {
 }
 
 TEST_F(DatasetTest, CommitsCollectReplacedValuesAndThoseOfAFailedWriter) {
+  enable_automatic_collections();
   const Dataset writer = open_dataset(writer_client_, {.collection_interval = 10ms});
   commit_values(writer, {{"usd", "old"}});
   ASSERT_OK(writer_client_.put(name_ + "/.dataset/0-1234-1", "xxx"));
@@ -186,6 +189,7 @@ TEST_F(DatasetTest, CommitRepeatsAnAttemptThatACollectionHasEnded) {
 }
 
 TEST_F(DatasetTest, UploadedValuesOutlastAutomaticCollectionsOnly) {
+  enable_automatic_collections();
   const Dataset writer = open_dataset(writer_client_, {.collection_interval = 10ms});
   const Transaction transaction = writer.begin_transaction();
   ASSERT_OK(transaction.put("a", "1"));
@@ -220,7 +224,7 @@ TEST_F(DatasetTest, CommitCompactsAFullHead) {
 
 TEST_F(DatasetTest, ManifestsAndPinsCanBeLarge) {
   Contents contents;
-  for (int index = 0; index < 300; ++index) contents.emplace(std::to_string(index).append(1000, 'n'), "1");
+  for (size_t size = 700; size < 1000; ++size) contents.emplace(std::string(size, 'k'), "1");
   commit_values(writer_, contents);
   while (commit_values(writer_, {}) < 32) continue;
   ASSERT_OK(writer_.pin_snapshot("run", 1h));
@@ -240,6 +244,38 @@ TEST_F(DatasetTest, SubscribedReadsAreHits) {
     ASSERT_EQ(read_contents(require_value(subscriber.get_snapshot())), (Contents{{"earlier", "1"}, {"usd", value}}));
   }
   EXPECT_EQ(reader_client_.get_miss_count(), miss_count);
+}
+
+// Part keys are never reused, so their absences would fill the caches and the owners' directories.
+TEST_F(DatasetTest, DeletedPartLeavesNoCachedAbsence) {
+  const Dataset subscriber = open_dataset(reader_client_, {.retained_generation_count = 1, .subscribe = true});
+  commit_values(subscriber, {{"usd", "old"}});
+  const std::string part_key = list_parts(kValueSize).at(0);
+  ASSERT_OK(reader_client_.get_cached(part_key));
+  commit_values(subscriber, {{"usd", "1"}});
+  ASSERT_OK(subscriber.collect_garbage());
+  EXPECT_STATUS(reader_client_.get_cached(part_key), Status::kUnavailable);
+}
+
+// As `coblob import --overwrite` does after a loss of data.
+TEST_F(DatasetTest, ClearRepairsADatasetThatHasLostItsParts) {
+  const Dataset writer = open_dataset(writer_client_, {.retained_generation_count = 1});
+  while (commit_values(writer, {{std::string(1024, 'k'), "old"}}) < 34) continue;
+  ASSERT_OK(writer_client_.close());
+  for (const ListEntry& entry : require_value(reader_client_.list(name_ + "/")).entries) {
+    if (!entry.key.ends_with("head")) std::ignore = reader_client_.remove(entry.key);
+  }
+  EXPECT_STATUS(reader_.get_snapshot(), Status::kDataLost);
+  EXPECT_STATUS(reader_.collect_garbage(), Status::kDataLost);
+
+  const Transaction transaction = reader_.begin_transaction();
+  ASSERT_OK(transaction.clear());
+  ASSERT_OK(transaction.put("usd", "new"));
+  ASSERT_OK(transaction.commit());
+  ASSERT_OK(reader_.collect_garbage());
+  while (commit_values(reader_, {}) < 70) continue;
+  ASSERT_OK(reader_.collect_garbage());
+  EXPECT_EQ(read_contents(require_value(open_dataset(reader_client_).get_snapshot())), (Contents{{"usd", "new"}}));
 }
 
 TEST_F(DatasetTest, WaitEndsWithACommitATimeoutOrClose) {

@@ -81,6 +81,7 @@ def test_bad_arguments(client, key):
 def test_pickled_snapshot_has_its_generation_or_fails(client, key):
     market = client.open_dataset(key, retained_generation_count=1)
     commit_values(market, usd=b"1")
+    client.flush()  # Waits for the automatic collection.
     pinned = pickle.dumps(market.pin_snapshot("run", ttl=60))
     commit_values(market, usd=b"2")
     unpinned = pickle.dumps(market.get_snapshot())

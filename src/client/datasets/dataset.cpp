@@ -66,6 +66,7 @@ Result<Dataset> DatasetAccess::create_dataset(const Client& client, std::string_
   if (options.subscribe) {
     dataset.subscription_ = std::make_shared<Subscription>(
         SubscriptionAccess::create_subscription(client, dataset.state_->keys.get_prefix()));
+    SubscriptionAccess::get_call(*dataset.subscription_)->discard_events();
   }
   return dataset;
 }

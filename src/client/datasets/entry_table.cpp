@@ -41,11 +41,10 @@ void EntryTable::add_entries(const dataset::DatasetKeys& keys, std::vector<datas
 }
 
 void EntryTable::apply_changes(const dataset::DatasetKeys& keys, const dataset::AttemptId& attempt,
-                               const dataset::ChangeList& list) {
-  if (list.clears_entries) *this = {};
+                               const std::vector<dataset::Change>& changes) {
   Block block;
-  block.reserve(list.changes.size());
-  for (const dataset::Change& change : list.changes)
+  block.reserve(changes.size());
+  for (const dataset::Change& change : changes)
     block.push_back(create_table_entry(keys, {change.name, {attempt, change.part_index}, change.size}));
   add_block(std::move(block));
 }

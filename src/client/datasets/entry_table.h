@@ -29,7 +29,7 @@ class EntryTable {
 
   void add_entries(const dataset::DatasetKeys& keys, std::vector<dataset::Entry> entries);
   void apply_changes(const dataset::DatasetKeys& keys, const dataset::AttemptId& attempt,
-                     const dataset::ChangeList& list);
+                     const std::vector<dataset::Change>& changes);
 
  private:
   using Block = std::vector<TableEntry>;

@@ -44,7 +44,7 @@ Task<Result<dataset::Manifest>> read_manifest(TaskContext& context, const Datase
   co_return manifest;
 }
 
-Task<Result<std::vector<dataset::ChangeList>>> read_change_lists(TaskContext& context, const DatasetState& state,
+Task<std::vector<Result<dataset::ChangeList>>> read_change_lists(TaskContext& context, const DatasetState& state,
                                                                  std::span<const dataset::Commit> commits) {
   std::vector<std::string> keys;
   for (const dataset::Commit& commit : commits) {
@@ -52,51 +52,56 @@ Task<Result<std::vector<dataset::ChangeList>>> read_change_lists(TaskContext& co
   }
   std::vector<Result<View>> views;
   if (!keys.empty()) views = co_await read_blobs(context, std::vector<std::string_view>(keys.begin(), keys.end()));
-  std::vector<dataset::ChangeList> lists;
+  std::vector<Result<dataset::ChangeList>> lists;
   size_t index = 0;
   for (const dataset::Commit& commit : commits) {
     if (commit.change_list) {
-      lists.push_back(*commit.change_list);
-      continue;
+      lists.emplace_back(dataset::ChangeList(*commit.change_list));
+    } else {
+      lists.push_back(decode_blob<dataset::ChangeList>(views[index], keys[index]));
+      ++index;
     }
-    Result<dataset::ChangeList> list = decode_blob<dataset::ChangeList>(views[index], keys[index]);
-    if (!list) co_return list.get_outcome();
-    lists.push_back(std::move(*list));
-    ++index;
   }
-  co_return std::move(lists);
+  co_return lists;
 }
 
 Task<Result<GenerationPointer>> load_generation(TaskContext& context, DatasetState& state, HeadPointer head,
                                                 uint64_t number) {
-  const bool continues_last =
-      state.last_generation && continues_log(state.last_generation_head->head, head->head, number);
-  if (continues_last && state.last_generation->number == number) co_return GenerationPointer(state.last_generation);
+  GenerationPointer base;  // Unset for that of the manifest.
+  if (state.last_generation && continues_log(state.last_generation_head->head, head->head, number))
+    base = state.last_generation;
+  if (base && base->number == number) co_return std::move(base);
 
-  const auto generation = std::make_shared<Generation>();
   const dataset::CommitLog* log = &head->head.log;
   dataset::CommitLog earlier_log;
-  if (continues_last) *generation = *state.last_generation;
-  while (!continues_last && log->manifest) {
+  for (; number < log->base_generation; log = &earlier_log) {
     Result<dataset::Manifest> manifest = co_await read_manifest(context, state, *log);
     if (!manifest) co_return manifest.get_outcome();
-    if (log->base_generation <= number) {
-      generation->table.add_entries(state.keys, std::move(manifest->entries));
-      generation->number = log->base_generation;
-      break;
-    }
     earlier_log = std::move(manifest->previous_log);
-    log = &earlier_log;
   }
+  const auto commits = std::span(log->commits)
+                           .first(number - log->base_generation)
+                           .subspan(base ? base->number - log->base_generation : 0);
+  const std::vector<Result<dataset::ChangeList>> lists = co_await read_change_lists(context, state, commits);
 
-  const auto commits =
-      std::span(log->commits).subspan(generation->number - log->base_generation, number - generation->number);
-  const Result<std::vector<dataset::ChangeList>> lists = co_await read_change_lists(context, state, commits);
-  if (!lists) co_return lists.get_outcome();
-  for (size_t index = 0; index < commits.size(); ++index)
-    generation->table.apply_changes(state.keys, commits[index].attempt, (*lists)[index]);
-  generation->dataset_id = head->head.dataset_id;
-  generation->number = number;
+  // Nothing before a commit that clears all entries is needed, so such a commit repairs a dataset that has lost parts.
+  const auto last_clear =
+      std::find_if(lists.rbegin(), lists.rend(), [](const auto& list) { return list->clears_entries; });
+  const auto generation = std::make_shared<Generation>(Generation{head->head.dataset_id, number});
+  size_t index = 0;
+  if (last_clear != lists.rend()) {
+    index = lists.rend() - last_clear - 1;
+  } else if (base) {
+    generation->table = base->table;
+  } else if (log->manifest) {
+    Result<dataset::Manifest> manifest = co_await read_manifest(context, state, *log);
+    if (!manifest) co_return manifest.get_outcome();
+    generation->table.add_entries(state.keys, std::move(manifest->entries));
+  }
+  for (; index < commits.size(); ++index) {
+    if (!lists[index]) co_return lists[index].get_outcome();
+    generation->table.apply_changes(state.keys, commits[index].attempt, lists[index]->changes);
+  }
   if (number == head->head.log.get_last_generation()) {
     state.last_generation = generation;
     state.last_generation_head = head;

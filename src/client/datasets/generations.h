@@ -10,7 +10,7 @@ namespace coblob::client {
 Task<Result<dataset::Manifest>> read_manifest(TaskContext& context, const DatasetState& state,
                                               const dataset::CommitLog& log);
 // Returns the change list of each commit.
-Task<Result<std::vector<dataset::ChangeList>>> read_change_lists(TaskContext& context, const DatasetState& state,
+Task<std::vector<Result<dataset::ChangeList>>> read_change_lists(TaskContext& context, const DatasetState& state,
                                                                  std::span<const dataset::Commit> commits);
 // number is at most the last generation of head.
 Task<Result<GenerationPointer>> load_generation(TaskContext& context, DatasetState& state, HeadPointer head,

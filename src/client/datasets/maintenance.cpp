@@ -45,13 +45,14 @@ Task<Result<std::vector<dataset::PartId>>> find_retained_parts(TaskContext& cont
   for (const TableEntry* entry : (*oldest)->table.get_entries()) parts.push_back(entry->part);
 
   for (dataset::CommitLog log = head->head.log;;) {
-    const Result<std::vector<dataset::ChangeList>> lists = co_await read_change_lists(context, state, log.commits);
-    if (!lists) co_return lists.get_outcome();
-    for (size_t index = 0; index < log.commits.size(); ++index) {
-      const dataset::AttemptId attempt = log.commits[index].attempt;
-      parts.push_back({attempt});
-      if (log.base_generation + index < min_generation) continue;
-      for (const dataset::Change& change : (*lists)[index].changes) parts.push_back({attempt, change.part_index});
+    for (const dataset::Commit& commit : log.commits) parts.push_back({commit.attempt});
+    const auto later_commits =
+        std::span(log.commits).subspan(std::max(min_generation, log.base_generation) - log.base_generation);
+    const std::vector<Result<dataset::ChangeList>> lists = co_await read_change_lists(context, state, later_commits);
+    for (size_t index = 0; index < lists.size(); ++index) {
+      if (!lists[index]) co_return lists[index].get_outcome();
+      for (const dataset::Change& change : lists[index]->changes)
+        parts.push_back({later_commits[index].attempt, change.part_index});
     }
     if (log.manifest) parts.push_back({*log.manifest});
     if (log.base_generation <= min_generation) co_return std::move(parts);

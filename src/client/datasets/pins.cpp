@@ -35,6 +35,37 @@ Task<Outcome> write_pin(TaskContext& context, std::string key, const dataset::Pi
   co_return co_await write_blob(context, std::move(key), dataset::encode_stored_object(pin), options);
 }
 
+Task<Result<GenerationPointer>> select_generation(TaskContext& context, DatasetState& state,
+                                                  std::optional<uint64_t> number) {
+  const Result<HeadPointer> head = co_await read_or_create_head(context, state);
+  if (!head) co_return head.get_outcome();
+  co_return co_await read_generation(context, state, number);
+}
+
+// Returns a stored, unconfirmed pin of generation or, without is_exact, of a later one. That can be the pin of a
+// concurrent or failed call: replacing every such pin could keep concurrent calls from ever finishing.
+Task<Result<dataset::Pin>> prepare_pin(TaskContext& context, const DatasetState& state, const std::string& name,
+                                       const Generation& generation, bool is_exact) {
+  const std::string key = state.keys.get_pin_key(name);
+  while (true) {
+    Result<dataset::Pin> stored = co_await read_pin(context, key, /*is_linearizable=*/true);
+    if (is_failure(stored)) co_return stored;
+    if (stored->is_confirmed) {
+      co_return Outcome(Status::kVersionMismatch,
+                        describe_pin(state, name) + " exists, for generation " + std::to_string(stored->generation),
+                        stored->generation);
+    }
+    const bool is_suitable =
+        is_exact ? stored->generation == generation.number : stored->generation >= generation.number;
+    if (stored && stored->dataset_id == generation.dataset_id && is_suitable) co_return stored;
+    dataset::Pin pin{generation.dataset_id, generation.number, false, generation.table.to_stored_entries()};
+    const Version version = stored ? stored.get_version() : 0;
+    const Outcome outcome = co_await write_pin(context, key, pin, version, kUnconfirmedPinTtl);
+    if (outcome) co_return Result<dataset::Pin>(std::move(pin), outcome.get_version());
+    if (outcome.get_status() != Status::kVersionMismatch) co_return to_definite_failure(outcome);
+  }
+}
+
 }  // namespace
 
 Task<Result<dataset::Pin>> read_confirmed_pin(TaskContext& context, const DatasetState& state, std::string name,
@@ -72,52 +103,28 @@ Task<Result<std::vector<StoredPin>>> read_listed_pins(TaskContext& context, cons
   co_return std::move(pins);
 }
 
-// A call confirms the pin of a concurrent or failed one if that generation suits it. Replacing every such pin could
-// keep concurrent calls from ever finishing.
 Task<Result<SnapshotPointer>> pin_snapshot(TaskContext& context, DatasetPointer state, std::string name, Duration ttl,
                                            std::optional<uint64_t> number) {
   if (Outcome outcome = validate_pin(name, ttl); !outcome) co_return outcome;
   const std::string key = state->keys.get_pin_key(name);
-  GenerationPointer generation;
-  while (true) {
-    if (!generation) {
-      const Result<HeadPointer> head = co_await read_or_create_head(context, *state);
-      if (!head) co_return head.get_outcome();
-      const Result<GenerationPointer> result = co_await read_generation(context, *state, number);
-      if (!result) co_return result.get_outcome();
-      generation = *result;
-    }
-    Result<dataset::Pin> stored = co_await read_pin(context, key, /*is_linearizable=*/true);
-    if (is_failure(stored)) co_return stored.get_outcome();
-    if (stored->is_confirmed) {
-      co_return Outcome(Status::kVersionMismatch,
-                        describe_pin(*state, name) + " exists, for generation " + std::to_string(stored->generation),
-                        stored->generation);
-    }
-    dataset::Pin& pin = *stored;
-    Version version = stored ? stored.get_version() : 0;
-    if (!stored || pin.dataset_id != generation->dataset_id || pin.generation < generation->number ||
-        (number && pin.generation != *number)) {
-      pin = {generation->dataset_id, generation->number, false, generation->table.to_stored_entries()};
-      const Outcome outcome = co_await write_pin(context, key, pin, version, kUnconfirmedPinTtl);
-      if (outcome.get_status() == Status::kVersionMismatch) continue;
-      if (!outcome) co_return to_definite_failure(outcome);
-      version = outcome.get_version();
-    }
-
+  Result<GenerationPointer> generation = co_await select_generation(context, *state, number);
+  while (generation) {
+    Result<dataset::Pin> pin = co_await prepare_pin(context, *state, name, **generation, number.has_value());
+    if (!pin) co_return pin.get_outcome();
     const Result<HeadPointer> head = co_await read_head(context, *state, /*is_linearizable=*/true);
     if (!head) co_return head.get_outcome();
-    if ((*head)->head.dataset_id != pin.dataset_id || (*head)->head.min_generation > pin.generation) {
-      const WriteOptions options{.if_version = version};
+    if ((*head)->head.dataset_id != pin->dataset_id || (*head)->head.min_generation > pin->generation) {
+      const WriteOptions options{.if_version = pin.get_version()};
       std::ignore = co_await delete_blob(context, key, options);
-      generation = nullptr;
+      generation = co_await select_generation(context, *state, number);
       continue;
     }
-    pin.is_confirmed = true;
-    const Outcome outcome = co_await write_pin(context, key, pin, version, ttl);
-    if (outcome) co_return create_pinned_snapshot(state, name, std::move(pin));
+    pin->is_confirmed = true;
+    const Outcome outcome = co_await write_pin(context, key, *pin, pin.get_version(), ttl);
+    if (outcome) co_return create_pinned_snapshot(state, name, std::move(*pin));
     if (outcome.get_status() != Status::kVersionMismatch) co_return outcome;
   }
+  co_return generation.get_outcome();
 }
 
 Task<Outcome> renew_pin(TaskContext& context, DatasetPointer state, std::string name, Duration ttl) {

@@ -1,5 +1,6 @@
 #include "protocol/shards/shard_owner.h"
 
+#include "dataset_format/keys.h"
 #include "protocol/leases/copy_expiry.h"
 
 namespace coblob::protocol {
@@ -354,7 +355,9 @@ void ShardOwner::publish_write(const LogEntry& entry) {
       if (knows_term && admit_sharer(subscriber)) directory_.add_subscriber(subscriber, entry.key, replica_);
     }
   }
-  const Time expiry = is_expired(entry.key) ? context_.now : context_.get_expiry(entry.time_to_live);
+  // A sharer drops its copy if the successor has expired. Nobody reads a deleted part, and its key is never reused.
+  const bool is_deleted_part = !entry.payload.is_present() && dataset::is_part_key(entry.key);
+  const Time expiry = is_deleted_part || is_expired(entry.key) ? context_.now : context_.get_expiry(entry.time_to_live);
   directory_.invalidate_key(entry.key, entry.version, entry.payload, expiry);
   if (subscribers.empty()) return;
   SettledChange change{{entry.key, entry.version, !entry.payload.is_present()}, std::move(subscribers)};
