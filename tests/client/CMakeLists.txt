@@ -27,7 +27,7 @@ if(NOT CMAKE_CXX_FLAGS_DEBUG MATCHES "-fsanitize")
     LIBRARIES coblob ${CMAKE_DL_LIBS})
   add_dependencies(client_failure_test coblob_fake_daemon)
   coblob_add_test(client_cluster_failure_test
-    SOURCES cluster_test_daemon.cpp failure_injection.cpp subscription_failure_test.cpp
+    SOURCES cluster_test_daemon.cpp dataset_failure_test.cpp failure_injection.cpp subscription_failure_test.cpp
     LIBRARIES coblob coblob_cluster ${CMAKE_DL_LIBS})
   add_dependencies(client_cluster_failure_test coblobd coblob_cli)
 endif()
