@@ -11,6 +11,7 @@ using DatasetFailureTest = ClientFixture;
 TEST_F(DatasetFailureTest, CommitIsWholeAndReportsNoFalseFailure) {
   const Result<Dataset> dataset = client_.open_dataset("market");
   ASSERT_OK(dataset);
+  ASSERT_OK(dataset->begin_transaction().commit());
   run_at_each_failure_point([&](FailurePoint point) {
     const std::string value = std::to_string(point.index) + (point.is_persistent ? "p" : "o");
     const Transaction transaction = dataset->begin_transaction();
@@ -20,12 +21,13 @@ TEST_F(DatasetFailureTest, CommitIsWholeAndReportsNoFalseFailure) {
     start_injection(point);
     try {
       status = transaction.commit().get_status();
-      std::ignore = dataset->get_snapshot();
     } catch (const std::bad_alloc&) {
       // Like put, commit throws only before it starts.
     }
     stop_injection();
-    ASSERT_OK(dataset->collect_garbage());
+    if (status == Status::kOutcomeUnknown) {
+      ASSERT_OK(dataset->collect_garbage());  // The commit cannot take effect afterwards.
+    }
     const Result<DatasetSnapshot> snapshot = dataset->get_snapshot();
     ASSERT_OK(snapshot);
     const bool is_committed = snapshot->get("usd")->get_text() == value;

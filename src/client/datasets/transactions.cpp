@@ -117,8 +117,9 @@ Task<std::optional<Outcome>> append_commit(TaskContext& context, DatasetState& s
   }
 }
 
-Task<Outcome> run_attempts(TaskContext& context, TransactionState& transaction, std::optional<uint64_t> if_generation,
+Task<Outcome> run_attempts(TaskContext& context, TransactionLock& lock, std::optional<uint64_t> if_generation,
                            Maintenance& maintenance) {
+  TransactionState& transaction = *lock;
   DatasetState& state = *transaction.dataset;
   dataset::CommitUpdate change{.commit = {.change_list = create_change_list(transaction)},
                                .if_generation = if_generation,
@@ -133,6 +134,7 @@ Task<Outcome> run_attempts(TaskContext& context, TransactionState& transaction, 
     if (!outcome) co_return outcome;
     change.commit.attempt = *transaction.attempt;
     const dataset::HeadUpdate update{transaction.dataset_id, change};
+    lock.set_finished(true);  // Also if an allocation fails while the update is undecided.
     const std::optional<Outcome> decision = co_await append_commit(context, state, update);
     if (decision) co_return *decision;
     if (transaction.has_released_values) {
@@ -207,9 +209,11 @@ Task<Outcome> upload_values(TaskContext& context, TransactionLock lock) {
 Task<Result<uint64_t>> commit_transaction(TaskContext& context, TransactionLock lock,
                                           std::optional<uint64_t> if_generation) {
   TransactionState& transaction = *lock;
-  lock.set_finished(true);  // Also if an allocation fails while the update is undecided.
+  lock.set_finished(transaction.has_released_values);
+  // A failed allocation may have ended an earlier call, whose change list can still arrive.
+  if (!transaction.has_released_values) transaction.attempt.reset();
   Maintenance maintenance;
-  const Outcome outcome = co_await run_attempts(context, transaction, if_generation, maintenance);
+  const Outcome outcome = co_await run_attempts(context, lock, if_generation, maintenance);
   if (!outcome && outcome.get_status() != Status::kOutcomeUnknown) {
     abandon_attempt(transaction, maintenance);
     lock.set_finished(transaction.has_released_values);
