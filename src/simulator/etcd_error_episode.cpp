@@ -242,9 +242,9 @@ void EtcdErrorEpisode::crash_host() {
 // A backup can be older than any snapshot, and so from a time with few voters. So only one is used.
 void EtcdErrorEpisode::replace_disk() {
   const HostIndex host = random_.draw_element(hosts_);
-  if (has_replaced_disk_ || !consume_fault_budget(host)) return;
+  if (has_false_vote_ || !consume_fault_budget(host)) return;
   context_.write_trace("cluster: h{} gets an empty disk or a backup", host);
-  has_replaced_disk_ = true;
+  has_false_vote_ = true;
   crash_hosts(cluster_, {host}, CrashKind::kProcess);
   if (random_.draw_bool(0.3) || !cluster_.restore_old_disk(host)) cluster_.get_disk(host) = {};
   cluster_.start_daemon(host);
@@ -257,15 +257,18 @@ void EtcdErrorEpisode::pause_host() {
   }
 }
 
+// One node that --force names is no majority with those that the command can do without.
 void EtcdErrorEpisode::declare_falsely() {
+  if (has_declared_host_ || sides_[0].hosts.empty() || sides_[1].hosts.empty()) return;
   const size_t side = random_.draw_index(2);
-  if (has_declared_host_ || sides_[0].hosts.empty() || sides_[1].hosts.empty() || !injector_.consume_crash_budget())
-    return;
-  has_declared_host_ = true;
-  cluster_.is_loss_impossible = false;
   const HostIndex host = random_.draw_element(sides_[side].hosts);
+  const bool is_forced = !has_false_vote_ && random_.draw_bool(0.4);
+  if (!(is_forced ? consume_fault_budget(host) : injector_.consume_crash_budget())) return;
+  has_declared_host_ = true;
+  has_false_vote_ = has_false_vote_ || is_forced;
+  cluster_.is_loss_impossible = false;
   cluster_.expect_declaration(host);
-  ClusterOperator(cluster_).declare_destroyed(random_.draw_element(sides_[1 - side].hosts), {host}, /*is_forced=*/false,
+  ClusterOperator(cluster_).declare_destroyed(random_.draw_element(sides_[1 - side].hosts), {host}, is_forced,
                                               random_.draw_duration({}, 3s));
 }
 

@@ -9,7 +9,7 @@ namespace coblob::simulator {
 // A random sequence in which etcd is restored, copied and emptied while hosts are partitioned, stop and crash.
 //
 // It stays just inside the limits of the guarantee: a quarter of the voters, or one of three, may forget entries, and
-// `--force` is never used. It also keeps to the two crashes of P1, so no write may be undone.
+// `--force` names at most one running node. It also keeps to the two crashes of P1, so no write may be undone.
 class EtcdErrorEpisode {
  public:
   EtcdErrorEpisode(Cluster& cluster, FaultInjector& injector);
@@ -78,7 +78,7 @@ class EtcdErrorEpisode {
   std::vector<EtcdData> snapshots_;
   bool has_second_etcd_ = false;
   std::set<HostIndex> forgetful_hosts_;
-  bool has_replaced_disk_ = false;
+  bool has_false_vote_ = false;  // By a disk from a backup or by --force. Unlike crashes, these also count in a repair.
   bool has_declared_host_ = false;
 };
 
