@@ -35,9 +35,8 @@ class LogMonitor {
   void check_daemons();
   // Lets the entries of log take effect for which a quorum has been observed. Returns true if those are all.
   bool apply_confirmed_entries(const protocol::RecordLog& log);
-  // Forgets the entries after last_index, as when all nodes that held them are destroyed and an operator forces a
-  // repair.
-  void discard_entries_after(uint64_t last_index);
+  // Forgets the effective entries that log lacks, before a forced repair from it. Returns true if there are any.
+  bool discard_missing_entries(const protocol::RecordLog& log);
   // The daemons on host belong to another cluster.
   void ignore_host(HostIndex host) { ignored_hosts_.insert(host); }
 

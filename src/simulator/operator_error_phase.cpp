@@ -123,21 +123,19 @@ void OperatorErrorPhase::force_repair() {
   const std::vector<HostIndex> losing_hosts = find_contradicting_hosts(daemon);
   ++(losing_hosts.empty() ? context_.coverage.forced_repairs : context_.coverage.split_votes);
   cluster_.is_loss_impossible = false;
-  stop_workload_();
-  std::map<KeyIndex, VersionFloor> retained_floors;
-  for (KeyIndex key = 0; key < context_.get_key_count() && losing_hosts.empty(); ++key)
-    retained_floors[key] = cluster_.checker.get_operation_start(kNoDaemon, key).settled;
+  // Nodes that drain completely keep only the position of their last entry.
+  const bool has_lost_entries = cluster_.log_monitor.discard_missing_entries(get_log(daemon));
   const HostIndex host = daemon.get_host();
   std::vector<HostIndex> absent_hosts = losing_hosts;
   std::erase_if(absent_hosts, [&](HostIndex losing_host) {
     return get_log(daemon).get_newest_value(protocol::get_node_key(get_host_name(losing_host))).empty();
   });
   stop_hosts(cluster_, losing_hosts);
-  finish_forced_repair(host, absent_hosts, retained_floors);
+  finish_forced_repair(host, absent_hosts, /*keeps_all_writes=*/losing_hosts.empty() && !has_lost_entries);
 }
 
 void OperatorErrorPhase::finish_forced_repair(HostIndex host, const std::vector<HostIndex>& absent_hosts,
-                                              const std::map<KeyIndex, VersionFloor>& retained_floors) {
+                                              bool keeps_all_writes) {
   ClusterOperator cluster_operator(cluster_);
   if (cluster_operator.repair_etcd_from_longest_log(
           host, {.is_forced = true, .absent_names = get_host_names(absent_hosts)}) != Status::kOk)
@@ -149,6 +147,10 @@ void OperatorErrorPhase::finish_forced_repair(HostIndex host, const std::vector<
   };
   context_.poll_until(do_all_nodes_serve, kRepairTimeout);
   context_.run_for(5s);
+  stop_workload_();
+  std::map<KeyIndex, VersionFloor> retained_floors;
+  for (KeyIndex key = 0; key < context_.get_key_count() && keeps_all_writes; ++key)
+    retained_floors[key] = cluster_.checker.get_operation_start(kNoDaemon, key).settled;
   recovery_.accept_data_loss(retained_floors);
 }
 
@@ -156,14 +158,23 @@ void OperatorErrorPhase::finish_forced_repair(HostIndex host, const std::vector<
 void OperatorErrorPhase::repair_from_outdated_file() {
   const HostIndex saved_host = draw_member_hosts(1).front();
   context_.write_trace("cluster: etcd is repaired from an outdated file of h{}", saved_host);
-  cluster_.metadata.set_outage(saved_host, kExitTimeout);
-  stop_hosts(cluster_, {saved_host});
+  const bool is_full_stop = random_.draw_bool(0.5);
+  if (!is_full_stop) cluster_.metadata.set_outage(saved_host, kExitTimeout);
+  const std::vector<HostIndex> stopped_hosts = is_full_stop ? get_running_hosts(cluster_) : std::vector{saved_host};
+  stop_hosts(cluster_, stopped_hosts);
   if (!cluster_.has_saved_file(saved_host)) return cluster_.metadata.set_outage(saved_host, {});
+  for (const HostIndex host : stopped_hosts) {
+    if (host != saved_host) cluster_.start_daemon(host);
+  }
+  if (is_full_stop) {
+    // The others may be no quorum without it.
+    context_.run_for(3s);
+    recovery_.declare_destroyed({saved_host});
+  }
   context_.run_for(random_.draw_duration(4s, 10s));
   const std::vector<HostIndex> lost_hosts = get_running_hosts(cluster_);
   crash_hosts(cluster_, lost_hosts, CrashKind::kProcess);
   for (const HostIndex host : lost_hosts) cluster_.get_disk(host) = {};
-  stop_workload_();
   cluster_.has_wrong_metadata = true;
   cluster_.metadata.replace_data({});
   cluster_.metadata.set_outage(saved_host, {});
@@ -171,12 +182,13 @@ void OperatorErrorPhase::repair_from_outdated_file() {
   if (!are_hosts_absent) {
     for (const HostIndex host : lost_hosts) cluster_.start_daemon(host);
   }
-  const uint64_t saved_index = get_log(cluster_.start_daemon(saved_host)).get_newest_position().index;
+  const protocol::RecordLog& saved_log = get_log(cluster_.start_daemon(saved_host));
+  cluster_.log_monitor.discard_missing_entries(saved_log);
   if (ClusterOperator(cluster_).repair_etcd(saved_host, {}, random_.draw_duration(1s, 8s)) == Status::kOk)
     return context_.report_violation("no_repair", "a repair from one of {} files needs no --force",
                                      lost_hosts.size() + 1);
-  cluster_.log_monitor.discard_entries_after(saved_index);
-  finish_forced_repair(saved_host, are_hosts_absent ? lost_hosts : std::vector<HostIndex>(), {});
+  finish_forced_repair(saved_host, are_hosts_absent ? lost_hosts : std::vector<HostIndex>(),
+                       /*keeps_all_writes=*/false);
 }
 
 std::vector<HostIndex> OperatorErrorPhase::find_expendable_domain() {

@@ -36,9 +36,8 @@ class OperatorErrorPhase {
   bool can_reach_quorum(Daemon& daemon);
   // Reports a violation if the longest log can reach a quorum.
   void force_repair();
-  // Runs `repair-etcd --force` on host, and accepts the loss. The salvage must keep the states of retained_floors.
-  void finish_forced_repair(HostIndex host, const std::vector<HostIndex>& absent_hosts,
-                            const std::map<KeyIndex, VersionFloor>& retained_floors);
+  // Runs `repair-etcd --force` on host, and accepts the loss.
+  void finish_forced_repair(HostIndex host, const std::vector<HostIndex>& absent_hosts, bool keeps_all_writes);
   void repair_from_outdated_file();
   // Returns the hosts of the failure domain of h0, or none unless the others can continue without them.
   std::vector<HostIndex> find_expendable_domain();

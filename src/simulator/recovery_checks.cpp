@@ -9,7 +9,6 @@
 namespace coblob::simulator {
 namespace {
 
-constexpr Duration kRecoveryTimeout = 60s;
 constexpr Duration kMaxMemoryReleaseDelay = 2s;
 constexpr Duration kMaxExpiryDelay = 3s;
 constexpr Duration kMaxDegradation = 520s;
@@ -31,8 +30,8 @@ bool RecoveryChecks::poll_full_replication(Duration timeout) {
   return context_.poll_until([this] { return is_fully_replicated(); }, timeout);
 }
 
-void RecoveryChecks::wait_for_full_replication() {
-  if (poll_full_replication(kRecoveryTimeout)) {
+void RecoveryChecks::wait_for_full_replication(Duration timeout) {
+  if (poll_full_replication(timeout)) {
     context_.write_trace("cluster: all nodes report full replication");
     return;
   }
@@ -48,14 +47,18 @@ void RecoveryChecks::wait_for_full_replication() {
       status.lost_shard_count, status.under_replicated_shard_count, to_seconds(kRecoveryTimeout), status.wait_reason);
 }
 
+bool RecoveryChecks::has_quorum_lease() {
+  return std::ranges::any_of(cluster_.get_running_daemons(),
+                             [](Daemon* daemon) { return daemon->get_status().quorum.has_quorum_lease; });
+}
+
 void RecoveryChecks::declare_destroyed(const std::vector<HostIndex>& hosts) {
   if (context_.get_violation() || hosts.empty()) return;
   ClusterOperator cluster_operator(cluster_);
   const HostIndex host = draw_daemon().get_host();
   if (cluster_operator.declare_destroyed(host, hosts, /*is_forced=*/false) == Status::kOk) return;
   context_.run_for(context_.config.node.quorum_lease);
-  const auto has_quorum_lease = [](Daemon* daemon) { return daemon->get_status().quorum.has_quorum_lease; };
-  const bool is_forced = std::ranges::none_of(cluster_.get_running_daemons(), has_quorum_lease);
+  const bool is_forced = !has_quorum_lease();
   context_.coverage.forced_declarations += is_forced ? 1 : 0;
   if (cluster_operator.declare_destroyed(host, hosts, is_forced) != Status::kOk)
     context_.report_violation("no_progress", "a declaration does not end: {}", cluster_operator.get_last_output());

@@ -7,12 +7,16 @@ namespace coblob::simulator {
 // The checks of progress, for a cluster without faults. Each call runs the simulation until it has its answer.
 class RecoveryChecks {
  public:
+  static constexpr Duration kRecoveryTimeout = 60s;
+
   explicit RecoveryChecks(Cluster& cluster);
 
   // Returns true once every node reports full replication, or false after timeout.
   bool poll_full_replication(Duration timeout);
-  // Reports a violation unless every node soon reports full replication.
-  void wait_for_full_replication();
+  // Reports a violation unless every node reports full replication within timeout.
+  void wait_for_full_replication(Duration timeout = kRecoveryTimeout);
+  // True if any daemon has one.
+  bool has_quorum_lease();
   // Uses --force only if the command fails without it, and no daemon has a quorum lease.
   void declare_destroyed(const std::vector<HostIndex>& hosts);
   // Checks that lost shards answer data_lost, and accepts their loss as an operator would.

@@ -67,6 +67,7 @@ class Simulation {
 
   // A host that has drained stays a voter for a restarted cluster that cannot tell whether its stop took effect.
   bool start_missing_voters() {
+    if (recovery_.has_quorum_lease()) return false;
     std::vector<HostIndex> hosts = ClusterOperator(cluster_).find_missing_voters();
     for (const HostIndex host : injector_.get_destroyed_hosts()) std::erase(hosts, host);
     for (const HostIndex host : hosts) injector_.add_host(host);
@@ -80,10 +81,13 @@ class Simulation {
     // The cluster cannot tell a host that stays silent from a partition, so it may need a confirmation.
     const bool may_need_confirmation = may_lose_data || !injector_.get_destroyed_hosts().empty();
     const bool may_need_memory = context_.config.has_small_memory();
-    const bool may_need_operator = may_need_confirmation || may_need_memory || injector_.has_removed_hosts();
-    if (!may_need_operator || recovery_.poll_full_replication(kOperatorDelay)) return;
+    const bool may_need_operator = may_need_confirmation || may_need_memory;
+    if (!(may_need_operator || injector_.has_removed_hosts()) || recovery_.poll_full_replication(kOperatorDelay))
+      return;
+    const bool has_started_voters = start_missing_voters();
+    if (!may_need_operator && !has_started_voters) return recovery_.wait_for_full_replication(/*timeout=*/{});
+    if (!may_need_operator || (has_started_voters && recovery_.poll_full_replication(kOperatorDelay))) return;
     stop_workload();
-    if (start_missing_voters() && recovery_.poll_full_replication(kOperatorDelay)) return;
     recovery_.declare_destroyed(injector_.get_destroyed_hosts());
     if (recovery_.poll_full_replication(kOperatorDelay)) return;
     if (may_need_memory) {

@@ -253,7 +253,7 @@ TEST_P(OutdatedFileScenario, RepairServesNoOlderValue) {
   EXPECT_EQ(repair_etcd(second_backup_), Status::kPermissionDenied);
   expect_no_service(old_nodes);
 
-  cluster_->log_monitor.discard_entries_after(get_log(second_backup_).get_newest_position().index);
+  cluster_->log_monitor.discard_missing_entries(get_log(second_backup_));
   const std::vector<HostIndex> absent_hosts = GetParam() ? std::vector<HostIndex>() : crashed_hosts;
   ASSERT_EQ(repair_etcd(second_backup_, {.is_forced = true, .absent_names = get_host_names(absent_hosts)}),
             Status::kOk);

@@ -361,7 +361,7 @@ TEST_F(LifecycleScenario, FileCountsOnlyOnceForARepair) {
   start_daemons(all_hosts_);
   EXPECT_EQ(repair_etcd(1), Status::kPermissionDenied);
   EXPECT_THAT(operator_->get_last_output(), HasSubstr("Without a log: h0."));
-  cluster_->log_monitor.discard_entries_after(get_status(1).quorum.newest_index);
+  cluster_->log_monitor.discard_missing_entries(cluster_->find_running_daemon(1)->get_node().get_context().log);
   EXPECT_EQ(repair_etcd(1, {.is_forced = true}), Status::kOk);
   expect_salvaged_value(1);
 }
