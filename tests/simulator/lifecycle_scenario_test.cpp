@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "protocol/metadata/etcd_log.h"
+#include "protocol/runtime/context.h"
 #include "scenario.h"
 #include "simulator/cluster_operator.h"
 #include "simulator/host_control.h"
@@ -437,7 +438,7 @@ TEST_F(LifecycleScenario, RepairReplacesNoBranchThatHasTakenEffect) {
   replace_etcd_data();
   start_daemons({0});
   run_for(1s);
-  cluster_->log_monitor.discard_entries_after(get_status(0).quorum.effective_index);
+  cluster_->log_monitor.discard_missing_entries(cluster_->find_running_daemon(0)->get_node().get_context().log);
   ASSERT_EQ(repair_etcd(0, {.is_forced = true, .absent_names = get_host_names(later_hosts)}), Status::kOk);
   run_for(3s);
   for (const HostIndex host : later_hosts) cluster_->log_monitor.ignore_host(host);
