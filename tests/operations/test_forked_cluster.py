@@ -1,6 +1,7 @@
 """No record that nodes store on a restored etcd takes effect. They serve no old value, and return to the majority."""
 
 import contextlib
+from pathlib import Path
 
 import pytest
 
@@ -14,6 +15,7 @@ from support.forked_cluster import (
     restore_etcd_after_full_stop,
     restore_etcd_during_partition,
 )
+from support.polling import wait_until
 from support.repair import check_unavailable, check_waits_for_repair, format_names, repair_etcd, restart_without_voters
 
 
@@ -40,7 +42,10 @@ def check_no_old_value(cluster, indices):
 def test_nodes_that_were_cut_off_since_the_snapshot_serve_no_old_value(start_cluster, tmp_path):
     cluster, cut_indices, other_indices = restore_etcd_during_partition(start_cluster, tmp_path)
     cluster.resume_nodes(*cut_indices)
-    check_unavailable(cluster.connect(cut_indices[0]), "key", timeout=30)
+    client = cluster.connect(cut_indices[0])
+    check_unavailable(client, "key", timeout=30)
+    with pytest.raises((coblob.UnavailableError, coblob.OutcomeUnknownError)):
+        client.put("forked_key", b"value", timeout=3)
     check_new_value(cluster, other_indices)
 
 
@@ -87,13 +92,17 @@ def test_forked_nodes_return_after_the_current_nodes_restart(start_cluster, tmp_
     check_all_nodes_return(cluster)
 
 
-def test_current_nodes_that_never_read_the_restored_etcd_outlast_the_fork(start_cluster, tmp_path):
+@pytest.mark.parametrize("clock_offset", [0, -3600])
+def test_current_nodes_that_never_read_the_restored_etcd_outlast_the_fork(
+    start_cluster, preload_library, tmp_path, clock_offset
+):
     cluster, cut_indices, other_indices = restore_etcd_during_partition(
         start_cluster, tmp_path, is_restore_observed=False
     )
-    attempt_fork(cluster, cut_indices)
+    environment = preload_library.make_wall_clock_environment(clock_offset)
+    attempt_fork(cluster, cut_indices, environment)
     cluster.terminate_nodes(*cut_indices)
-    cluster.restart_nodes(*cut_indices)
+    cluster.restart_nodes(*cut_indices, environment=environment)
     check_unavailable(cluster.connect(cut_indices[0]), "key")
     cluster.pause_nodes(*cut_indices)
     Etcd(cluster).kill_member()
@@ -108,6 +117,82 @@ def test_current_nodes_that_never_read_the_restored_etcd_outlast_the_fork(start_
     check_new_value(cluster, other_indices)
     cluster.heal_network()
     check_all_nodes_return(cluster)
+
+
+def get_newest_index(cluster, index):
+    return cluster.get_status(index)["quorum"]["newest_index"]
+
+
+def append_entries(cluster, index, min_newest_index):
+    """Restart a node until its log is that long. Each start appends a registration to etcd."""
+    while (newest_index := get_newest_index(cluster, index)) < min_newest_index:
+        cluster.kill_nodes(index)
+        cluster.restart_nodes(index)
+        wait_until(lambda old=newest_index: get_newest_index(cluster, index) > old, f"node {index} to register")
+
+
+def test_long_fork_is_not_adopted_after_a_crash(start_cluster, tmp_path):
+    cluster, cut_indices, other_indices = restore_etcd_during_partition(
+        start_cluster, tmp_path, is_restore_observed=False
+    )
+    attempt_fork(cluster, cut_indices)
+    append_entries(cluster, cut_indices[-1], get_newest_index(cluster, cut_indices[0]) + 50)
+    cluster.kill_nodes(other_indices[1])
+    running_indices = [other_indices[0], other_indices[2]]
+    cluster.resume_nodes(*running_indices)
+    for index in running_indices:
+        wait_until(lambda index=index: cluster.get_status(index)["record_problem"], f"node {index} to refuse etcd")
+        assert get_newest_index(cluster, cut_indices[-1]) > get_newest_index(cluster, index) + 32
+
+    cluster.heal_network()
+    check_no_old_value(cluster, cut_indices + running_indices)
+    repair_etcd(cluster, running_indices[0])
+    cluster.restart_nodes(other_indices[1])
+    check_all_nodes_return(cluster)
+
+
+def read_connections(cluster, index):
+    """Return the local and remote address of each established TCP connection in the node's network namespace."""
+    lines = Path(f"/proc/{cluster.get_node(index)['pid']}/net/tcp").read_text().splitlines()[1:]
+    return {(local, remote) for _, local, remote, state, *_ in map(str.split, lines) if state == "01"}
+
+
+def read_shared_connections(cluster, first_index, second_index):
+    reversed_connections = {(remote, local) for local, remote in read_connections(cluster, second_index)}
+    return read_connections(cluster, first_index) & reversed_connections
+
+
+def test_failover_on_connections_from_before_the_partition_hides_no_fork(
+    start_cluster, preload_library, monkeypatch, tmp_path
+):
+    for name, value in preload_library.make_no_tcp_timeout_environment().items():
+        monkeypatch.setenv(name, value)
+    connections = set()
+
+    def record_connections(cluster, cut_indices, other_indices):
+        connections.update(read_shared_connections(cluster, cut_indices[0], other_indices[0]))
+
+    cluster, cut_indices, other_indices = restore_etcd_during_partition(
+        start_cluster, tmp_path, before_partition=record_connections
+    )
+    cluster.resume_nodes(*cut_indices)
+    append_entries(cluster, cut_indices[-1], get_newest_index(cluster, other_indices[0]) + 1)
+    wait_until(
+        lambda: get_newest_index(cluster, cut_indices[0]) == get_newest_index(cluster, cut_indices[-1]),
+        f"node {cut_indices[0]} to adopt the fork",
+    )
+    Etcd(cluster).kill_member()
+    cluster.isolate_nodes(*cut_indices, target="etcd")
+    replace_etcd_data(cluster, tmp_path / "current")
+    wait_for_log(cluster, other_indices[0], "etcd has the current records again")
+
+    cluster.kill_nodes(other_indices[1])
+    assert connections & read_shared_connections(cluster, cut_indices[0], other_indices[0])
+    cluster.heal_network()
+    check_no_old_value(cluster, cut_indices)
+    cluster.restart_nodes(other_indices[1])
+    check_all_nodes_return(cluster)
+    assert {cluster.get_status(index)["record_problem"] for index in range(6)} == {""}
 
 
 def test_files_from_a_fork_with_a_slow_clock_stop_no_current_node(

@@ -44,6 +44,27 @@ TEST_F(RecordScenario, UnreadableRecordIsNamedAndStopsOnlyNewDaemons) {
   expect_problem_on_all_nodes("");
 }
 
+TEST_F(RecordScenario, StartingNodeOverwritesItsMalformedRecordButNotANewerOne) {
+  const Version version = start_with_cached_value();
+  const HostIndex host = get_daemon(spares_[0]).get_host();
+  const std::string key = get_node_key(get_host_name(host));
+  crash_node(spares_[0]);
+  run_for(5s);
+  overwrite_record(key, [](std::string& value) { value.front() += 2; });
+  const RecordPosition position = read_etcd_log(cluster_->metadata)->get_newest_position();
+  cluster_->start_daemon(host);
+  run_for(2s);
+  EXPECT_EQ(cluster_->find_running_daemon(host), nullptr);
+  EXPECT_EQ(read_etcd_log(cluster_->metadata)->get_newest_position(), position);
+
+  overwrite_record(key, [](std::string& value) { value = {static_cast<char>(value.front() - 2), '\0'}; });
+  cluster_->start_daemon(host);
+  run_for(5s);
+  ASSERT_NE(cluster_->find_running_daemon(host), nullptr);
+  EXPECT_EQ(read_version(cluster_->find_running_daemon(host)->get_id()), version);
+  expect_problem_on_all_nodes("");
+}
+
 TEST_F(RecordScenario, NodesUseEtcdAgainWhenItsRecordsReturn) {
   start_with_cached_value();
   cluster_->are_failures_expected = true;

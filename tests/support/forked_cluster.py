@@ -11,8 +11,8 @@ from support.placement import Placement
 from support.polling import wait_until
 from support.repair import check_unavailable, wait_for_readiness_failure
 
-# Twice the mean poll interval of seven nodes. A shorter interval between two reads is no outage.
-MIN_OUTAGE_SECONDS = 3.5
+# Twice the mean poll interval of six nodes. A shorter interval between two reads is no outage.
+MIN_OUTAGE_SECONDS = 3
 
 
 def replace_etcd_data(cluster, source_directory):
@@ -23,18 +23,22 @@ def replace_etcd_data(cluster, source_directory):
     cluster.restart_etcd()
 
 
-def restore_etcd_during_partition(start_cluster, backup_directory, is_restore_observed=True):
+def restore_etcd_during_partition(start_cluster, backup_directory, is_restore_observed=True, before_partition=None):
     """Return the cluster, the nodes for which "key" is b"old", and those for which it is b"new".
 
     etcd has the snapshot from before that write. Its current data is in backup_directory / "current". The first nodes
     are paused. The others refuse etcd if is_restore_observed, and have otherwise been paused since before the restore.
+    before_partition is called with the cluster and both groups.
     """
-    cluster = start_cluster(node_count=7, settings={"cluster.shard_count": 1}, namespaces=True)
+    cluster = start_cluster(node_count=6, settings={"cluster.shard_count": 1}, namespaces=True)
     cluster.connect().put("key", b"old", timeout=60)
-    member_indices = Placement(cluster.get_status()).shard_members[0]
-    spare_indices = sorted(set(range(7)) - set(member_indices))
+    # Half of the voters are a majority only with the first name, so node 0 is never cut off.
+    member_indices = sorted(Placement(cluster.get_status()).shard_members[0], key=lambda index: index != 0)
+    spare_indices = sorted(set(range(6)) - set(member_indices), key=lambda index: (index == 0, index))
     cut_indices = [member_indices[2], *spare_indices[:2]]
-    other_indices = [*member_indices[:2], *spare_indices[2:]]
+    other_indices = [*member_indices[:2], spare_indices[2]]
+    if before_partition:
+        before_partition(cluster, cut_indices, other_indices)
     etcd = Etcd(cluster)
     etcd.kill_member()
     [data_directory] = cluster.directory.glob("data-*/etcd0")
@@ -59,11 +63,11 @@ def restore_etcd_during_partition(start_cluster, backup_directory, is_restore_ob
     return cluster, cut_indices, other_indices
 
 
-def attempt_fork(cluster, cut_indices):
+def attempt_fork(cluster, cut_indices, environment=None):
     """Let the paused nodes, of which one restarts, append to the restored etcd. They must serve nothing."""
     cluster.resume_nodes(*cut_indices)
     cluster.terminate_nodes(cut_indices[-1])
-    cluster.restart_nodes(cut_indices[-1])
+    cluster.restart_nodes(cut_indices[-1], environment=environment)
     wait_for_readiness_failure(cluster, cut_indices[-1], "voters")
     client = cluster.connect(cut_indices[0])
     with pytest.raises((coblob.UnavailableError, coblob.OutcomeUnknownError)):

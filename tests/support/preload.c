@@ -4,6 +4,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <netdb.h>
+#include <netinet/tcp.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -40,6 +41,22 @@ int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*
     return EAGAIN;
   }
   return ((CreateThreadFunction*)dlsym(RTLD_NEXT, "pthread_create"))(thread, attributes, routine, argument);
+}
+
+int setsockopt(int descriptor, int level, int name, const void* value, socklen_t size) {
+  const int is_timeout =
+      (level == IPPROTO_TCP && name == TCP_USER_TIMEOUT) || (level == SOL_SOCKET && name == SO_KEEPALIVE);
+  if (is_timeout && getenv("COBLOB_TEST_NO_TCP_TIMEOUT") != NULL) return 0;
+  return ((__typeof__(&setsockopt))dlsym(RTLD_NEXT, "setsockopt"))(descriptor, level, name, value, size);
+}
+
+int getsockopt(int descriptor, int level, int name, void* value, socklen_t* size) {
+  const int result = ((__typeof__(&getsockopt))dlsym(RTLD_NEXT, "getsockopt"))(descriptor, level, name, value, size);
+  if (result == 0 && level == IPPROTO_TCP && name == TCP_INFO && getenv("COBLOB_TEST_NO_TCP_TIMEOUT") != NULL) {
+    struct tcp_info* info = value;
+    info->tcpi_unacked = info->tcpi_probes = 0;
+  }
+  return result;
 }
 
 int getaddrinfo(const char* host, const char* service, const struct addrinfo* hints, struct addrinfo** result) {

@@ -19,6 +19,10 @@ class PreloadLibrary:
         """While failure_file exists, pthread_create appends the process ID to it and fails with EAGAIN."""
         return self._environment | {"COBLOB_TEST_THREAD_FAILURE_FILE": str(failure_file)}
 
+    def make_no_tcp_timeout_environment(self):
+        """Connections outlast a partition: TCP_USER_TIMEOUT and SO_KEEPALIVE are ignored, and TCP_INFO hides stalls."""
+        return self._environment | {"COBLOB_TEST_NO_TCP_TIMEOUT": "1"}
+
     def make_slow_resolver_environment(self, host, address):
         """getaddrinfo resolves host to address after 5 s, as glibc does when the first name server is silent."""
         return self._environment | {"COBLOB_TEST_SLOW_HOST": host, "COBLOB_TEST_SLOW_HOST_ADDRESS": address}
