@@ -49,7 +49,7 @@ uint64_t estimate_writable_bytes(const Context& context) {
 
 // A running daemon can have taken the name of a missing voter, at another address and without its saved file.
 std::string describe_missing_quorum(const RecordLog& log, uint32_t voter_count, const NodeSet& missing_voters) {
-  const std::string text = absl::StrCat("waiting for a quorum of the ", voter_count, " voters");
+  std::string text = absl::StrCat("waiting for a quorum of the ", voter_count, " voters");
   if (missing_voters.empty()) return text;
   std::vector<std::string> names;
   for (const NodeId voter : missing_voters.to_vector()) {

@@ -386,7 +386,7 @@ TEST_F(LifecycleScenario, BlankDaemonDoesNotConfirmARepair) {
   start_daemons(all_hosts_);
   // Host 2 answers the survey, but loses its disk before it has confirmed the repair.
   cluster_->metadata.set_outage(2, 1h);
-  const Status status = std::ranges::min({operator_->repair_etcd(0, {}, 3s), operator_->repair_etcd(1, {}, 3s)});
+  const Status status = std::min({operator_->repair_etcd(0, {}, 3s), operator_->repair_etcd(1, {}, 3s)});
   ASSERT_EQ(status, Status::kTimeout);
   crash_daemons({2});
   cluster_->get_disk(2) = {};
