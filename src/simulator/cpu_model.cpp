@@ -9,6 +9,8 @@ namespace {
 // machines that lose over 52% of their CPU time cannot carry their share, as in the fan-out probe beside the recording.
 constexpr double kSecondsPerMessage = 42e-6;
 constexpr double kMinAvailableCores = 0.01;
+// The append windows keep a longer backlog at the owners.
+constexpr Duration kMaxHeavyQueueTime = 300ms;
 
 }  // namespace
 
@@ -27,13 +29,14 @@ CpuModel::Queue& CpuModel::update_queue(HostIndex host) {
   Queue& queue = queues_[host];
   const double cores = get_available_cores(host);
   const double elapsed = to_seconds(context_.get_time() - std::exchange(queue.update_time, context_.get_time()));
-  const auto advance_work = [&](double& work_seconds, double messages_per_second) {
-    // The operations that would wait for longer than their timeout add no further work.
-    work_seconds = std::clamp(work_seconds + (messages_per_second * kSecondsPerMessage - cores) * elapsed, 0.0,
-                              to_seconds(kDefaultTimeout) * cores);
+  const auto advance_work = [&](double& work_seconds, double messages_per_second, double max_work_seconds) {
+    work_seconds =
+        std::clamp(work_seconds + (messages_per_second * kSecondsPerMessage - cores) * elapsed, 0.0, max_work_seconds);
   };
-  advance_work(queue.light_work_seconds, queue.background_rates.light);
-  advance_work(queue.total_work_seconds, queue.background_rates.light + queue.background_rates.heavy);
+  // The operations that would wait for longer than their timeout add no further work.
+  advance_work(queue.light_work_seconds, queue.background_rates.light, to_seconds(kDefaultTimeout) * cores);
+  advance_work(queue.total_work_seconds, queue.background_rates.light + queue.background_rates.heavy,
+               queue.light_work_seconds + to_seconds(kMaxHeavyQueueTime) * cores);
   return queue;
 }
 
@@ -50,9 +53,18 @@ Duration CpuModel::get_queue_delay(HostIndex host, bool is_heavy) {
 
 Duration CpuModel::add_message(HostIndex host, bool is_heavy) {
   const Duration delay = get_queue_delay(host, is_heavy);
+  ++queues_[host].message_count;
   queues_[host].total_work_seconds += kSecondsPerMessage;
   if (!is_heavy) queues_[host].light_work_seconds += kSecondsPerMessage;
   return delay;
+}
+
+double CpuModel::take_heavy_supply(HostIndex host, Duration elapsed) {
+  Queue& queue = queues_[host];
+  const double simulated_rate = static_cast<double>(std::exchange(queue.message_count, 0)) / to_seconds(elapsed);
+  const double free_rate =
+      get_available_cores(host) / kSecondsPerMessage - queue.background_rates.light - simulated_rate;
+  return free_rate / std::max(queue.background_rates.heavy, 1.0);
 }
 
 Duration CpuModel::get_elapsed_time(HostIndex host, Duration cpu_time) const {

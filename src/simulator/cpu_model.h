@@ -25,6 +25,9 @@ class CpuModel {
   Duration add_message(HostIndex host, bool is_heavy);
   // Returns the elapsed time in which another thread of host gets cpu_time.
   Duration get_elapsed_time(HostIndex host, Duration cpu_time) const;
+  // Returns the ratio of the CPU time that was left for the heavy background messages to their demand, in the
+  // elapsed time since the previous call.
+  double take_heavy_supply(HostIndex host, Duration elapsed);
   // Returns how long a message would wait now.
   Duration get_queue_delay(HostIndex host, bool is_heavy);
 
@@ -33,6 +36,7 @@ class CpuModel {
     double light_work_seconds = 0;
     double total_work_seconds = 0;
     MessageRates background_rates;
+    uint64_t message_count = 0;  // Since take_heavy_supply.
     TrueTime update_time{};
   };
 

@@ -47,6 +47,7 @@ LoadSimulation::LoadSimulation(LoadConfig config)
   if (machines_) {
     machines_->start_replay(std::move(steal_trace));
     update_background_load();
+    backlog_.emplace(cluster_, *machines_);
   }
   for (BlockingReaders& readers : readers_) {
     if (config_.new_keys) readers.add_new_keys(*config_.new_keys, first_pool_key);
@@ -203,10 +204,15 @@ void LoadSimulation::start_write(HostIndex host, KeyIndex key) {
     }
   }
   const auto write = pending_writes_.insert(pending_writes_.end(), {host, key, context_.get_time()});
-  writers_[host].write_key({key, keys_[key].size}, [this, write](const WriteOutcome& outcome) {
+  const auto finish = [this, write](const WriteOutcome& outcome) {
     finish_write(*write, outcome.status);
     pending_writes_.erase(write);
-  });
+  };
+  const auto submit = [=, this](std::optional<Duration> wait) {
+    if (!wait) return finish({.status = Status::kResourceExhausted});
+    writers_[host].write_key({.key = key, .value_size = keys_[key].size, .timeout = kDefaultTimeout - *wait}, finish);
+  };
+  backlog_ ? backlog_->queue_write(context_.get_shard(key), submit) : submit(Duration::zero());
 }
 
 void LoadSimulation::finish_write(const PendingWrite& write, Status status) {

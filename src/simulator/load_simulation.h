@@ -6,7 +6,7 @@
 
 #include "simulator/blocking_readers.h"
 #include "simulator/load_config.h"
-#include "simulator/machine_model.h"
+#include "simulator/write_backlog.h"
 
 namespace coblob::simulator {
 
@@ -71,6 +71,7 @@ class LoadSimulation {
   Cluster cluster_;
   Context& context_;
   std::optional<MachineModel> machines_;
+  std::optional<WriteBacklog> backlog_;  // From the start of the replay.
   const LoadGroup pool_group_{"new"};
   std::deque<BlockingReaders> readers_;
   std::deque<Client> writers_;

@@ -6,6 +6,8 @@ namespace {
 // Of 2 tables per second, 38% are large, and 3 of their 5 pulls are from an arbitrary peer whose connection has closed.
 constexpr double kBulkConnectionsPerSecondPerHost = 2 * 0.38 * 3;
 constexpr double kMeanValueBytes = 13'400;
+constexpr double kMaxSupply = 3;
+constexpr double kSupplySlotCount = 10;
 
 }  // namespace
 
@@ -48,8 +50,11 @@ void MachineModel::update_hosts() {
     const HostIndex host = daemon->get_host();
     daemon->has_late_handshakes = monitors_[host].is_overloaded(Time(context_.get_time()));
     // One connection carries the shards of one owner, which are a third of the replicas of host.
-    tcp_.update_replication_lag(host, replication_rates_[host] / protocol::kReplicaCount * kMeanValueBytes,
-                                delay_trace::kSlotDuration);
+    const double bytes_per_second = std::max(replication_rates_[host] / protocol::kReplicaCount, 1.0) * kMeanValueBytes;
+    const double supply = std::min(cpu_->take_heavy_supply(host, delay_trace::kSlotDuration),
+                                   tcp_.get_max_connection_rate(host) / bytes_per_second);
+    replication_supplies_[host] +=
+        (std::clamp(supply, 0.0, kMaxSupply) - replication_supplies_[host]) / kSupplySlotCount;
   }
   context_.scheduler.schedule_action(delay_trace::kSlotDuration, [this] { update_hosts(); });
 }

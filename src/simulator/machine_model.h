@@ -16,6 +16,8 @@ class MachineModel {
   void start_replay(delay_trace::StealTrace steal_trace);
   // Sets the real rate of the writes to the shards of which host is a member.
   void set_replication_rate(HostIndex host, double writes_per_second) { replication_rates_[host] = writes_per_second; }
+  // Returns the ratio of the rate that host can replicate to that rate, as a mean over about half a second.
+  double get_replication_supply(HostIndex host) const { return replication_supplies_[host]; }
   // Only after start_replay.
   CpuModel& get_cpu() { return *cpu_; }
   TcpModel& get_tcp() { return tcp_; }
@@ -32,6 +34,7 @@ class MachineModel {
   std::optional<CpuModel> cpu_;
   std::vector<transport::HandshakeMonitor> monitors_;  // By host. They use the true time.
   std::vector<double> replication_rates_ = std::vector<double>(context_.config.max_host_count);
+  std::vector<double> replication_supplies_ = std::vector<double>(context_.config.max_host_count, 1);
 };
 
 }  // namespace coblob::simulator

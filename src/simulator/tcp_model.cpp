@@ -25,8 +25,7 @@ TcpModel::TcpModel(Context& context, DelayFunction get_host_delay, HandshakeObse
     : context_(context),
       get_host_delay_(std::move(get_host_delay)),
       observer_(std::move(observer)),
-      connections_(size_t{2} * context.config.max_host_count * context.config.max_host_count),
-      replication_lags_(context.config.max_host_count) {}
+      connections_(size_t{2} * context.config.max_host_count * context.config.max_host_count) {}
 
 Duration TcpModel::get_round_trip(Route route, TrueTime time) const {
   return get_host_delay_(route.source, time) + get_host_delay_(route.destination, time);
@@ -37,15 +36,11 @@ double TcpModel::get_loss_probability(Route route, TrueTime time) const {
   return delay > kFullQueueDelay ? kFullQueueLossProbability : 0;
 }
 
-void TcpModel::update_replication_lag(HostIndex host, double bytes_per_second, Duration elapsed) {
+double TcpModel::get_max_connection_rate(HostIndex host) const {
   const Duration delay = get_host_delay_(host, context_.get_time());
+  if (delay <= kFullQueueDelay) return kMaxConnectionBytesPerSecond;
   // The formula of Mathis et al. for a window that losses limit.
-  const double limit = delay > kFullQueueDelay
-                           ? 1.22 * kSegmentBytes / (to_seconds(delay) * std::sqrt(kFullQueueLossProbability))
-                           : kMaxConnectionBytesPerSecond;
-  const double growth = 1 - limit / std::max(bytes_per_second, 1e3);
-  Duration& lag = replication_lags_[host];
-  lag = std::clamp(lag + std::chrono::duration_cast<Duration>(elapsed * growth), Duration::zero(), kDefaultTimeout);
+  return 1.22 * kSegmentBytes / (to_seconds(delay) * std::sqrt(kFullQueueLossProbability));
 }
 
 Duration TcpModel::draw_retransmission_delay(Route route, TrueTime loss_time) {
@@ -100,6 +95,9 @@ TcpModel::Transmission TcpModel::transmit_frame(Route route, Duration network_de
 
   const size_t direction = route.source == first_host ? 0 : 1;
   const TrueTime previous_send_time = std::exchange(connection.last_send_times[direction], now);
+  TrueTime& arrival_time = connection.last_arrival_times[direction];
+  // The frames of one flush share a packet, and the system calls that make up most of their cost.
+  if (previous_send_time == now) return {arrival_time};
   TrueTime departure_time = std::max(now, connection.open_time);
   const double loss_probability = get_loss_probability(route, now);
   const bool is_lost = context_.random.draw_bool(loss_probability);
@@ -112,12 +110,8 @@ TcpModel::Transmission TcpModel::transmit_frame(Route route, Duration network_de
   }
 
   cpu_->add_message(route.source, route.is_heavy);
-  Duration queue_delay = cpu_->add_message(route.destination, route.is_heavy);
-  // A write passes the connection in both directions.
-  if (route.is_heavy)
-    queue_delay += std::max(replication_lags_[route.source], replication_lags_[route.destination]) / 2;
+  const Duration queue_delay = cpu_->add_message(route.destination, route.is_heavy);
   // The connections of the heartbeats have no backlog.
-  TrueTime& arrival_time = connection.last_arrival_times[direction];
   arrival_time = std::max(arrival_time, departure_time + network_delay + (route.is_urgent ? 0s : queue_delay));
   return {arrival_time, is_lost};
 }

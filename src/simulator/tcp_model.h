@@ -37,9 +37,8 @@ class TcpModel {
   void start_delays(CpuModel& cpu) { cpu_ = &cpu; }
   // Sets the rate of the frames on each data connection that are in the real workload, but not in the simulated sample.
   void set_background_rate(double frames_per_second) { background_rate_ = frames_per_second; }
-  // Advances the backlog of the replication connections of host, which in the real workload carry bytes_per_second
-  // each.
-  void update_replication_lag(HostIndex host, double bytes_per_second, Duration elapsed);
+  // Returns the bytes per second that one connection of host can carry now.
+  double get_max_connection_rate(HostIndex host) const;
   // Sends a frame now, which would take network_delay on an open connection without loss.
   Transmission transmit_frame(Route route, Duration network_delay);
   // Returns when the handshake of a new connection ends. Only after start_delays.
@@ -50,7 +49,7 @@ class TcpModel {
     TrueTime open_time = TrueTime::max();  // When the first handshake ends.
     TrueTime handshake_end{};              // Of the latest handshake.
     // By direction.
-    std::array<TrueTime, 2> last_send_times{};
+    std::array<TrueTime, 2> last_send_times{TrueTime::min(), TrueTime::min()};
     std::array<TrueTime, 2> last_arrival_times{};
   };
 
@@ -68,7 +67,6 @@ class TcpModel {
   CpuModel* cpu_ = nullptr;
   double background_rate_ = 0;
   std::vector<Connection> connections_;
-  std::vector<Duration> replication_lags_;  // By host.
 };
 
 }  // namespace coblob::simulator

@@ -23,7 +23,7 @@ TEST(CpuModelTest, BacklogGrowsOnlyAboveTheAvailableCpuTimeAndOnHeavyConnections
   };
   // The load needs 0.42 cores.
   EXPECT_EQ(measure_delay(50, true), 0);
-  EXPECT_NEAR(measure_delay(70, true), 5 * (0.42 - 0.3) / 0.3, 0.01);
+  EXPECT_NEAR(measure_delay(70, true), 0.3, 0.01);
   EXPECT_LT(measure_delay(70, false), 0.01);
 }
 
@@ -69,15 +69,30 @@ TEST_F(TcpModelTest, OnlyALateHostLosesPacketsAndItsFramesStayInOrder) {
   EXPECT_GT(handshake_count_, 0) << "stalled connections are replaced";
 }
 
-TEST_F(TcpModelTest, ReplicationLagsWhileLossesLimitTheWindow) {
-  constexpr double kBytesPerSecond = 5e6;
+TEST_F(TcpModelTest, LossesLimitTheRateOfAConnection) {
+  EXPECT_GT(tcp_.get_max_connection_rate(0), 10e6);
   round_trip_ = 1s;
-  tcp_.update_replication_lag(0, kBytesPerSecond, 4s);
-  round_trip_ = 100ms;
-  EXPECT_GT(transmit_frame({0, 1, false, true}).arrival_time, 1900ms);
-  EXPECT_LT(transmit_frame({0, 2}).arrival_time, 60ms);
-  tcp_.update_replication_lag(0, kBytesPerSecond, 2s);
-  EXPECT_LT(transmit_frame({0, 3, false, true}).arrival_time, 60ms);
+  EXPECT_LT(tcp_.get_max_connection_rate(0), 0.3e6);
+}
+
+TEST(WriteBacklogTest, RefusesTheWritesThatAMemberHasNoCpuTimeFor) {
+  Cluster cluster(make_simulation_config({.node_count = 3}), {});
+  MachineModel machines(cluster);
+  for (HostIndex host = 0; host < 3; ++host) cluster.start_daemon(host);
+  cluster.context.run_for(2s);
+  machines.start_replay(make_steal_trace(0));
+  // Twice the capacity of one core.
+  machines.get_cpu().set_background_rates(0, {.heavy = 2 / 42e-6});
+  WriteBacklog backlog(cluster, machines);
+  cluster.context.run_for(20s);
+  std::vector<std::optional<Duration>> waits;
+  for (int index = 0; index < 200; ++index)
+    backlog.queue_write(ShardId{0}, [&](std::optional<Duration> wait) { waits.push_back(wait); });
+  cluster.context.run_for(7s);
+  EXPECT_TRUE(waits.empty());
+  cluster.context.run_for(1s);
+  EXPECT_EQ(waits.size(), 200);
+  EXPECT_NEAR(std::ranges::count(waits, false, &std::optional<Duration>::has_value), 100, 25);
 }
 
 TEST(ReadFloorTest, FallsWithTheRoundTrip) {
