@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "protocol/format/messages.h"
-#include "protocol/runtime/context.h"
 #include "simulator/load_simulation.h"
 
 namespace coblob::simulator {
@@ -123,17 +122,42 @@ TEST(PacketOverloadTest, EndsWhenThePacketRateSufficesAgain) {
   expect_no_violation(cluster);
 }
 
-// Otherwise a rolling restart would prolong the timeouts of a recovery for as long as it lasts.
-TEST_F(LoadedFaultTest, HandoversDoNotExtendARecovery) {
-  const protocol::FailureDetector& detector = simulation_.get_daemon(0).get_node().get_context().detector;
-  cluster_.network.isolate_host(0, 1500ms);
-  simulation_.run_for(1500ms);
-  EXPECT_TRUE(detector.is_recovering());
-  for (HostIndex host = 1; host <= 6; ++host) {
-    cluster_.drain_daemon(simulation_.get_daemon(host));
-    simulation_.run_for(1s);
+// As on busy machines, handshakes stay late and several nodes have been silent in turn. The remedies must still apply.
+class LateHandshakeTest : public testing::Test {
+ protected:
+  LateHandshakeTest() {
+    for (Daemon* daemon : cluster_.get_running_daemons()) daemon->has_late_handshakes = true;
+    for (HostIndex host = 0; host < 6; ++host) {
+      simulation_.get_daemon(host).get_loop().pause_now(650ms);
+      simulation_.run_for(1s);
+    }
   }
-  EXPECT_FALSE(detector.is_recovering());
+
+  void TearDown() override { expect_no_violation(cluster_); }
+
+  LoadSimulation simulation_{{.node_count = 16}};
+  Cluster& cluster_ = simulation_.get_cluster();
+};
+
+TEST_F(LateHandshakeTest, MissAsksABackup) {
+  const HostIndex owner = simulation_.get_member_host(kHottestKey);
+  const HostIndex reader = (owner + 1) % cluster_.context.config.initial_host_count;
+  const KeyIndex key = cluster_.context.get_key_index(kHottestKey);
+  simulation_.get_daemon(owner).get_loop().pause_now(600ms);
+  simulation_.get_daemon(reader).get_cache().evict_entry(key);
+  Future<ReadOutcome> read(cluster_.context);
+  Client client(cluster_, reader);
+  client.read_from_daemon({key}, read.get_callback());
+  simulation_.run_for(100ms);
+  ASSERT_TRUE(read.is_ready());
+  EXPECT_EQ(read.wait_for_outcome().status, Status::kOk);
+}
+
+TEST_F(LateHandshakeTest, LateOwnerLosesItsShards) {
+  const HostIndex owner = simulation_.get_member_host(kHottestKey);
+  cluster_.network.delay_host(owner, 600ms, 1h);
+  simulation_.run_for(8s);
+  EXPECT_NE(simulation_.get_member_host(kHottestKey), owner);
 }
 
 // All nodes have lost their leases, and the network now passes about twice the normal packet rate of the busiest host.
@@ -162,7 +186,7 @@ TEST_F(OverloadRecoveryTest, ChangesNoRecord) {
   check_reads();
 }
 
-// The longer timeouts of a recovery must not prevent a failover.
+// The longer timeouts after long round trips must not prevent a failover.
 TEST_F(OverloadRecoveryTest, ReplacesACrashedOwner) {
   const HostIndex host = simulation_.get_member_host(kHottestKey);
   simulation_.exclude_host(host);

@@ -28,8 +28,7 @@ FetchHedger::Hedge FetchHedger::start_hedge(NodeId owner) const {
 }
 
 void FetchHedger::send_due_request(Hedge& hedge, ShardId shard, const std::string& key) {
-  if (context_.now < hedge.send_time || hedge.request_count == kMaxHedgeRequests || context_.detector.is_recovering())
-    return;
+  if (context_.now < hedge.send_time || hedge.request_count == kMaxHedgeRequests) return;
   const ShardRecord& record = context_.map.get_record(shard);
   if (record.get_owner() != context_.config.id) late_owners_.insert(record.get_owner());
   const uint64_t id = context_.allocate_id();

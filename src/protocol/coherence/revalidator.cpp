@@ -4,7 +4,8 @@ namespace coblob::protocol {
 namespace {
 
 constexpr size_t kMaxBatchesPerEvent = 8;
-constexpr size_t kMaxPacedRequests = 32;
+// The number of owners that have an unanswered request.
+constexpr size_t kOwnerWindowSize = 32;
 // Batches double this many times, so that many copies take few round trips.
 constexpr uint32_t kMaxBatchDoublings = 4;
 // A later reply halves the batch, so that the batches of all sharers pass the owner's link within the retry timeout.
@@ -23,11 +24,14 @@ void Revalidator::start_revalidation(ShardId shard) {
   cache_.mark_shard_entries(shard);
   leases_.suspend_shard(shard);
   Check& check = checks_[shard];
-  check = {.needs_answer = check.needs_answer,
-           .is_paced = context_.detector.is_recovering() && !leases_.has_lease(shard)};
-  // The new owner sends a TermNotice when it can answer. The requests of all nodes would only delay that.
-  if (is_large_cluster() && leases_.has_lease(shard)) check.send_time = context_.now + kMaxRetryTimeout;
+  check = {.needs_answer = check.needs_answer};
+  if (awaits_notice(shard)) check.send_time = context_.now + kMaxRetryTimeout;
   next_send_time_ = kDistantPast;
+}
+
+// The new owner sends a TermNotice when it can answer. The requests of all nodes would only delay that.
+bool Revalidator::awaits_notice(ShardId shard) const {
+  return leases_.has_lease(shard) && !context_.map.get_record(shard).has_member(context_.config.id);
 }
 
 void Revalidator::record_fetch(ShardId shard) {
@@ -52,7 +56,6 @@ void Revalidator::handle_reply(RevalidationReply& reply, const std::function<voi
   if (found == checks_.end() || found->second.request.id != reply.id || reply.id == 0) return;
   Check& check = found->second;
   const Duration round_trip = context_.now - std::min(std::exchange(check.wait_start, kDistantFuture), context_.now);
-  check.queue_time += std::max(round_trip - context_.health.get_round_trip(), Duration::zero());
   std::vector<CachedCopy>& copies = check.request.copies;
   check.is_refused = reply.is_tracked.empty();
   if (!check.is_refused && reply.is_tracked.size() <= copies.size()) {
@@ -72,16 +75,14 @@ void Revalidator::handle_reply(RevalidationReply& reply, const std::function<voi
     }
     copies.erase(copies.begin(), copies.begin() + std::ssize(reply.is_tracked));
     check.request.id = copies.empty() ? 0 : context_.allocate_id();
-    if (check.is_paced) context_.detector.extend_recovery();
     check.chunk_count = get_next_chunk_count(check.chunk_count, round_trip);
     check.first_reply_time = std::min(check.first_reply_time, context_.now);
-    check.queue_time = Duration::zero();
     check.retry_count = 0;
     check.send_time = kDistantPast;
     leases_.record_direct_grants(reply.leases, std::exchange(check.first_send_time, context_.now));
   } else {
-    const bool awaits_notice = is_large_cluster() && leases_.has_lease(reply.shard);
-    check.send_time = context_.now + (awaits_notice ? kResponseTimeout : context_.get_backoff(check.retry_count));
+    check.send_time =
+        context_.now + (awaits_notice(reply.shard) ? kResponseTimeout : context_.get_backoff(check.retry_count));
   }
   next_send_time_ = std::min(next_send_time_, check.send_time);
 }
@@ -102,7 +103,7 @@ bool Revalidator::send_batches() {
         checks_.erase(current);
         continue;
       }
-      if (check.is_paced && check.retry_count == 0) {
+      if (check.retry_count == 0) {
         waiting_checks.push_back(&check);
         continue;
       }
@@ -111,7 +112,7 @@ bool Revalidator::send_batches() {
     next_send_time_ = std::min(next_send_time_, check.send_time);
   }
   const bool has_due_batches = context_.now >= next_send_time_;
-  if (!waiting_checks.empty() && !has_due_batches) send_paced_requests(std::move(waiting_checks));
+  if (!waiting_checks.empty() && !has_due_batches) send_first_requests(std::move(waiting_checks));
   return has_due_batches;
 }
 
@@ -122,38 +123,28 @@ void Revalidator::send_answer(ShardId shard) {
 
 void Revalidator::send_request(Check& check) {
   const NodeId owner = context_.map.get_record(check.request.shard).get_owner();
-  // A running owner that is this late is overloaded by the requests of all nodes, as its successors would be.
   check.wait_start = std::min(check.wait_start, context_.now);
-  const Duration queue_time = check.queue_time + (context_.now - check.wait_start);
-  if (queue_time > context_.detector.get_responsiveness_timeout() && !check.is_paced &&
-      context_.detector.is_responsive(owner) && is_large_cluster()) {
-    check.is_paced = true;
-    context_.detector.extend_recovery();
-  }
   check.request.is_prolonged = check.first_reply_time <= context_.now - context_.config.max_revalidation_wait;
   router_.send_request(owner, check.request, check.retry_count);
   // Behind the requests of all other nodes, the first timeout is four times as long.
-  check.send_time = context_.now + context_.get_retry_timeout(check.retry_count++ + (is_large_cluster() ? 2 : 0));
+  check.send_time = context_.now + context_.get_retry_timeout(check.retry_count++ + 2);
 }
 
-void Revalidator::send_paced_requests(std::vector<Check*> waiting_checks) {
+void Revalidator::send_first_requests(std::vector<Check*> waiting_checks) {
   const std::vector<NodeId>& owners = context_.map.get_shard_owners();
-  NodeSet awaited_owners;
-  size_t request_count = 0;
+  NodeSet window;
   for (const auto& [shard, check] : checks_) {
-    if (check.retry_count > 0 && !check.is_refused) awaited_owners.insert(owners[shard]);
     // After its first timeout, a silent owner no longer delays the others.
-    request_count += check.retry_count == 1 ? 1 : 0;
+    if (check.retry_count == 1 && !check.is_refused) window.insert(owners[shard]);
   }
   // In a common order, all nodes would ask the same owners at once.
   const auto first_index = static_cast<ptrdiff_t>(random_() % waiting_checks.size());
   std::rotate(waiting_checks.begin(), waiting_checks.begin() + first_index, waiting_checks.end());
   std::stable_partition(waiting_checks.begin(), waiting_checks.end(), std::mem_fn(&Check::has_reader));
   for (Check* check : waiting_checks) {
-    if (request_count >= kMaxPacedRequests) break;
-    if (awaited_owners.contains(owners[check->request.shard])) continue;
-    awaited_owners.insert(owners[check->request.shard]);
-    ++request_count;
+    const NodeId owner = owners[check->request.shard];
+    if (window.size() < kOwnerWindowSize) window.insert(owner);
+    if (!window.contains(owner)) continue;
     send_request(*check);
     next_send_time_ = std::min(next_send_time_, check->send_time);
   }

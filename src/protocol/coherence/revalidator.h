@@ -20,7 +20,7 @@ class Revalidator {
   // Starts over if the shard is already being checked.
   void start_revalidation(ShardId shard);
   bool is_revalidating(ShardId shard) const { return checks_.contains(shard); }
-  // Gives shard priority during a recovery, because each of its reads is a fetch until it is revalidated.
+  // Gives shard priority, because each of its reads is a fetch until it is revalidated.
   void record_fetch(ShardId shard);
   // Answers once no worker can read a copy that the new owner does not track.
   void handle_term_notice(NodeId sender, const TermNotice& notice);
@@ -33,23 +33,20 @@ class Revalidator {
     RevalidationRequest request;  // Its ID is 0 until the next batch is taken.
     Time first_send_time;
     Time wait_start = kDistantFuture;  // When the first request since the last reply or refusal was sent.
-    Duration queue_time{};             // How late the refusals of the current batch were in total.
     Time send_time = kDistantPast;
     uint32_t retry_count = 0;
     uint32_t chunk_count = 1;                // The limit of the next batch, in units of revalidation_batch_size.
     Time first_reply_time = kDistantFuture;  // Without refusals.
     bool needs_answer = false;               // The owner has sent a TermNotice.
-    bool is_paced = false;                   // It has started a recovery, or has started without a lease during one.
     bool has_reader = false;
     bool is_refused = false;  // The owner cannot serve the shard, which must not delay its other shards.
   };
 
-  // True if the requests of all nodes can overload one owner.
-  bool is_large_cluster() const { return context_.map.get_node_count() >= context_.config.relay_min_sharers; }
+  bool awaits_notice(ShardId shard) const;
   void send_answer(ShardId shard);
   void send_request(Check& check);
-  // Sends some of the requests of waiting_checks, within a window that has at most one for each owner.
-  void send_paced_requests(std::vector<Check*> waiting_checks);
+  // Sends the requests of waiting_checks whose owners fit into a window. Those for one owner share their packets.
+  void send_first_requests(std::vector<Check*> waiting_checks);
   // Returns false if no copy remains to be checked.
   bool take_batch(ShardId shard, Check& check);
 

@@ -6,6 +6,9 @@
 namespace coblob::protocol {
 namespace {
 
+// On an unchanged route. With short round trips, the third timeout of a fetch ends after it.
+constexpr Duration kMinFetchResendInterval = 3 * kResponseTimeout;
+
 ReadOutcome make_outcome(const CacheEntry& entry, ByteBudget::Handle reservation = nullptr) {
   return {entry.value ? Status::kOk : Status::kNotFound, entry.version, entry.value, kNoNode, std::move(reservation)};
 }
@@ -76,6 +79,8 @@ void Sharer::send_fetch(Fetches::iterator position) {
   }
   // A retry repeats the same attempt, so that a reply which is only slow still counts.
   fetch.retry_time = context_.now + context_.get_retry_timeout(fetch.retry_count);
+  fetch.last_send_time = context_.now;
+  fetch.forwarder = router_.get_forwarder(record.get_owner());
   ++context_.counters.fetches;
   revalidator_.record_fetch(fetch.shard);
   router_.send_request(record.get_owner(),
@@ -385,8 +390,20 @@ void Sharer::check_fetch(Fetches::iterator position) {
   } else if (fetch.id == 0 || is_obsolete) {
     queue_fetch(position);
   } else {
-    send_fetch(position);
+    handle_fetch_timeout(position);
   }
+}
+
+// The request is usually in the owner's queue, to which the retries of all nodes would add.
+void Sharer::handle_fetch_timeout(Fetches::iterator position) {
+  Fetch& fetch = position->second;
+  const NodeId owner = context_.map.get_record(fetch.shard).get_owner();
+  if (context_.now >= fetch.last_send_time + kMinFetchResendInterval || fetch.has_reached_owner ||
+      router_.get_forwarder(owner) != fetch.forwarder)
+    return send_fetch(position);
+  ++fetch.retry_count;
+  router_.report_request_timeout(owner, fetch.retry_count);
+  fetch.retry_time = context_.now + context_.get_retry_timeout(fetch.retry_count);
 }
 
 void Sharer::abort_reads() {

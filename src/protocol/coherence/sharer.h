@@ -75,6 +75,8 @@ class Sharer {
     // The cached or backup copy when the attempt started. It is used only if the owner replies with its version.
     CacheEntry known_entry;
     Time first_send_time;
+    Time last_send_time;
+    NodeId forwarder = kNoNode;                  // Of the request at last_send_time.
     congestion::SendWindow::Range window_range;  // Its part of window_.
     bool is_queued = false;
     Time retry_time = kDistantPast;
@@ -95,6 +97,7 @@ class Sharer {
   void queue_fetch(Fetches::iterator position);
   void send_queued_fetches();
   void send_fetch(Fetches::iterator position);
+  void handle_fetch_timeout(Fetches::iterator position);
   void release_window(Fetch& fetch);
   void record_reply(Fetch& fetch, const FetchReply& reply);
   void check_fetch(Fetches::iterator position);

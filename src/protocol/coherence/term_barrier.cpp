@@ -95,11 +95,11 @@ void TermBarrier::run_timers() {
   next_notice_time_ = context_.now + context_.get_retry_timeout(notice_count_++);
 }
 
-// The backoff must not outlast the silence that caused it. Many silent sharers indicate an overload instead.
+// The backoff must not outlast the silence that caused it.
 void TermBarrier::notify_returned_sharers() {
   const NodeSet& responsive_nodes = context_.detector.get_responsive_nodes();
   const NodeSet silent_sharers = std::exchange(silent_sharers_, awaited_->sharers - responsive_nodes);
-  if (notice_count_ == 0 || context_.detector.is_recovering() || context_.detector.has_widespread_silence()) return;
+  if (notice_count_ == 0) return;
   const NodeSet returned_sharers = silent_sharers & responsive_nodes & awaited_->sharers;
   if (!returned_sharers.empty())
     router_.multicast_retry(returned_sharers.to_vector(), TermNotice{context_.map.get_update(shard_)});

@@ -10,8 +10,8 @@ namespace {
 
 // In a new cluster, a member that has not yet answered gets this many fallback timeouts to learn its shards.
 constexpr int kStartupTimeoutFactor = 3;
-// During a recovery the owners of hot keys are late, and their successors would get the same requests.
-constexpr int kRecoveryTimeoutFactor = 3;
+// The fallback timeout grows by this many typical round trips.
+constexpr int kFallbackRoundTripCount = 8;
 // The longest time that late handshakes count, in fallback timeouts.
 constexpr int kLateHandshakesTimeoutFactor = 5;
 
@@ -48,11 +48,6 @@ void FailureDetector::set_lease_requesters(const NodeSet& nodes) {
   has_widespread_silence_ = unexplained_nodes.size() > kGuardianCount + expected_nodes.size() / 8;
   if (!had_late_handshakes()) recently_silent_nodes_ = NodeSet();
   recently_silent_nodes_ |= unexplained_nodes;
-  if (!has_widespread_silence_ || is_half_responsive()) {
-    has_heard_peers_ = has_heard_peers_ || responsive_nodes_.size() > 1;
-  } else if (has_heard_peers_ && now_ > resume_time_ + config_.node_lease) {
-    extend_recovery();
-  }
   const NodeSet silent_nodes =
       has_silent_nodes && is_half_responsive() ? map_.get_roster() - responsive_nodes_ : NodeSet();
   silent_in_period_ &= silent_nodes;
@@ -68,7 +63,6 @@ void FailureDetector::record_late_handshakes() {
   if (!had_late_handshakes()) late_handshakes_start_ = now_;
   late_handshakes_expiry_ =
       now_ + std::clamp(now_ - late_handshakes_start_, timeout, kLateHandshakesTimeoutFactor * timeout);
-  if (has_many_silent_nodes()) extend_recovery();
 }
 
 bool FailureDetector::has_many_silent_nodes() const {
@@ -94,12 +88,13 @@ bool FailureDetector::is_suspected(NodeId node, const ShardRecord& record, Durat
   const auto& [echo_time, has_answered] = found->second;
   const Duration lag = std::min(std::max(now_ - echo_time, append_age), now_ - resume_time_);
   if (record.epoch == kFirstEpoch && !has_answered) return lag > kStartupTimeoutFactor * get_fallback_timeout(config_);
-  const int factor = is_recovering() ? kRecoveryTimeoutFactor : 1;
+  // A delay that most peers have is this node's own or that of the network, and a new member would have it too.
+  const Duration margin = kFallbackRoundTripCount * round_trip_;
   // P7 bounds the delay of a write by the long leases, also while most nodes are down.
   const Duration long_leases = config_.cluster.ownership_lease + config_.cluster.cache_lease;
   const Duration fallback_timeout = get_fallback_timeout(config_);
-  return lag > std::min(factor * fallback_timeout, std::max(long_leases, fallback_timeout)) ||
-         (now_ - echo_time > factor * get_responsiveness_timeout() &&
+  return lag > std::min(fallback_timeout + margin, std::max(long_leases, fallback_timeout)) ||
+         (now_ - echo_time > get_responsiveness_timeout() &&
           proofs_.prove_lapse(node, echo_time, LapseProofs::Purpose::kFailover));
 }
 

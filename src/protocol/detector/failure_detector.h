@@ -23,6 +23,8 @@ class FailureDetector {
   void set_peers(const NodeSet& nodes);
   // Reports that peer has answered the heartbeat that was sent at send_time.
   void record_echo(NodeId peer, Time send_time);
+  // Sets the typical round trip from this node to its peers, which lengthens the timeouts of is_suspected.
+  void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
   // Discounts the time for which this node did not run.
   void reset_timeouts() { resume_time_ = now_; }
   // Reports that this node has no node lease. Its own link or an overload is then the likely cause of silence, and it
@@ -52,15 +54,12 @@ class FailureDetector {
   bool is_half_responsive() const;
   // True if more nodes are silent than independent failures explain, as in an overload or a partition.
   bool has_widespread_silence() const { return has_widespread_silence_; }
-  // True shortly after most nodes were silent or a revalidation was late. All nodes may then be asking the same owners.
-  bool is_recovering() const { return now_ < recovery_end_; }
   // True after late handshakes, for as long again as they lasted. Other nodes may then still be connecting.
   bool had_late_handshakes() const { return now_ < late_handshakes_expiry_; }
   void record_late_handshakes();
   // True if more than kGuardianCount nodes are silent, or have been at different times while had_late_handshakes.
   // Otherwise the connections for probes and lapse queries are too few to sustain an overload.
   bool has_many_silent_nodes() const;
-  void extend_recovery() { recovery_end_ = now_ + get_fallback_timeout(config_); }
 
  private:
   struct Peer {
@@ -73,14 +72,13 @@ class FailureDetector {
   LapseProofs& proofs_;
   const Time& now_;
   std::map<NodeId, Peer> peers_;
+  Duration round_trip_{};
   Time resume_time_ = kDistantPast;
   Time own_lapse_time_ = kDistantPast;
   NodeSet refused_nodes_;
   Time last_refusal_time_;
   NodeSet responsive_nodes_;
   bool has_widespread_silence_ = false;
-  bool has_heard_peers_ = false;  // The silence of a starting cluster needs no recovery.
-  Time recovery_end_ = kDistantPast;
   Time late_handshakes_start_ = kDistantPast;
   Time late_handshakes_expiry_ = kDistantPast;
   NodeSet recently_silent_nodes_;  // See has_many_silent_nodes.

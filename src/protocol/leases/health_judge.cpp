@@ -46,11 +46,14 @@ void HealthJudge::record_report(const HealthReport& report, const NodeSet& repor
   // A root that hears few nodes is itself the one with the problem.
   if (2 * reporters.size() <= responsive_nodes.size()) return;
 
-  medians_.round_trip = get_median_delay(report, reporters.size(), &NodeDelays::round_trips);
-  // After an overload of the whole cluster, some nodes catch up much later than others.
-  const Duration previous_wait = std::min(medians_.write_wait, get_fallback_timeout(context_.config) / kSlownessFactor);
-  medians_.write_wait = std::max(get_median_delay(report, reporters.size(), &NodeDelays::write_waits),
-                                 previous_wait - previous_wait * (elapsed / 1ms) / (kMaxLateTime / 1ms));
+  // After an overload of the whole cluster, some nodes catch up much later than others, so the medians fall slowly.
+  const auto update_median = [&](Duration& median, LongestDurations NodeDelays::*field) {
+    const Duration previous = std::min(median, get_fallback_timeout(context_.config) / kSlownessFactor);
+    median = std::max(get_median_delay(report, reporters.size(), field),
+                      previous - previous * (elapsed / 1ms) / (kMaxLateTime / 1ms));
+  };
+  update_median(medians_.round_trip, &NodeDelays::round_trips);
+  update_median(medians_.write_wait, &NodeDelays::write_waits);
   if (report.capacity.congested_link_count > get_slow_node_limit(context_.map.get_node_count()))
     saturation_end_ = context_.now + kMaxLateTime;
   for (const NodeDelays& delays : report.delays) suspects_.try_emplace(delays.node);
@@ -67,7 +70,7 @@ void HealthJudge::record_report(const HealthReport& report, const NodeSet& repor
   }
 }
 
-// In a large cluster the revalidations of all nodes delay a new owner, as they would delay its successor.
+// The revalidations of all nodes delay a new owner, as they would delay its successor.
 void HealthJudge::update_new_owners() {
   const std::vector<NodeId>& owners = context_.map.get_shard_owners();
   NodeSet new_owners;
@@ -75,8 +78,7 @@ void HealthJudge::update_new_owners() {
     if (owners[shard] != shard_owners_[shard]) new_owners.insert(owners[shard]);
   }
   shard_owners_ = owners;
-  if (context_.map.get_node_count() >= context_.config.relay_min_sharers)
-    term_start_times_.raise_times(new_owners, context_.now);
+  term_start_times_.raise_times(new_owners, context_.now);
   term_start_times_.erase_times_before(context_.now - get_fallback_timeout(context_.config));
 }
 

@@ -228,10 +228,7 @@ void LeaseTree::start_cycle() {
     return 2 * summary.reporters.size() > context_.detector.get_responsive_nodes().size() ||
            &summary == &own_summaries_.front();
   });
-  // The owners of hot keys are late until the last node has recovered, and moves would start the next overload.
-  if (context_.detector.is_recovering()) judgment_start_ = context_.now + get_fallback_timeout(context_.config);
-  if (newest != own_summaries_.rend() && newest->health && context_.now >= judgment_start_)
-    judge_.record_report(*newest->health, newest->reporters);
+  if (newest != own_summaries_.rend() && newest->health) judge_.record_report(*newest->health, newest->reporters);
   const HealthVerdict verdict = judge_.make_verdict();
 
   for (LeaseSummary& summary : new_summaries_)

@@ -98,7 +98,6 @@ class LeaseTree {
 
   std::optional<Time> root_vacancy_start_;
   Time next_cycle_time_ = kDistantFuture;
-  Time judgment_start_ = kDistantPast;  // judge_ gets no earlier report.
   uint64_t own_cycle_ = 0;
   std::vector<Group> groups_;
   NodeSet leaders_;                          // Of the last cycle.

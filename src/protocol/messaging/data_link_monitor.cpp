@@ -3,9 +3,7 @@
 namespace coblob::protocol {
 
 void DataLinkMonitor::start_check(NodeId peer) {
-  const bool is_overloaded = context_.congestion.is_limiting() || context_.detector.is_recovering() ||
-                             context_.detector.has_widespread_silence() || context_.environment.are_handshakes_late();
-  if (is_overloaded || checks_.contains(peer) || start_times_.get_time(peer) != kDistantPast ||
+  if (context_.congestion.is_limiting() || checks_.contains(peer) || start_times_.get_time(peer) != kDistantPast ||
       !check_budget_.try_take_tokens(1, context_.now)) {
     return;
   }

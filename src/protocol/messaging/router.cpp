@@ -104,12 +104,15 @@ void Router::register_peer(NodeId peer) {
 
 void Router::send_request(NodeId destination, Message message, uint32_t retry_count) {
   if (retry_count == 0) return send_message(destination, std::move(message));
-  if (draw_probe(context_.get_retry_timeout(retry_count - 1))) report_late_request(destination);
+  report_request_timeout(destination, retry_count);
   send_retry({destination}, std::move(message));
 }
 
+void Router::report_request_timeout(NodeId peer, uint32_t timeout_count) {
+  if (draw_probe(context_.get_retry_timeout(timeout_count - 1))) report_late_request(peer);
+}
+
 bool Router::draw_probe(Duration wait) {
-  if (context_.detector.is_recovering()) return false;
   const auto node_count = static_cast<int64_t>(context_.map.get_node_count());
   const int64_t prober_count = wait * kProbesPerSecondAtPeer / 1s;
   return prober_count >= node_count || prober_count > static_cast<int64_t>(random_() % node_count);
@@ -160,7 +163,7 @@ void Router::report_late_answer(NodeId peer) {
       postpone_probe(peer) || !probe_budget_.has_tokens(context_.now)) {
     return;
   }
-  probe_budget_.take_tokens(get_probe_slowdown(), context_.now);
+  probe_budget_.take_tokens(1, context_.now);
   send_probes(peer, suspect_links_[peer]);
 }
 
@@ -180,7 +183,7 @@ void Router::run_timers() {
       if (context_.now < link.switch_time) continue;
       link.forwarder = link.answered_forwarder;
     }
-    if (context_.now - link.probe_time < context_.get_retry_timeout(0) * get_probe_slowdown()) continue;
+    if (context_.now - link.probe_time < context_.get_retry_timeout(0)) continue;
     if (link.forwarder == kNoNode) {
       suspect_links_.erase(current);
     } else {

@@ -48,6 +48,8 @@ class Router {
   void report_late_answer(NodeId peer);
   // The same for a request that is not urgent. If the direct link answers promptly, its data connection is checked.
   void report_late_request(NodeId peer);
+  // Calls report_late_request at random, because all nodes may be waiting for peer. timeout_count is at least 1.
+  void report_request_timeout(NodeId peer, uint32_t timeout_count);
   // Returns the node through which peer is reached at present, or kNoNode.
   NodeId get_forwarder(NodeId peer, bool is_urgent = false) const;
   void run_timers();
@@ -85,8 +87,6 @@ class Router {
   // A LateLink expires after this many of its round trips.
   static constexpr int kLateLinkRoundTrips = 8;
 
-  // In an overload, a detour only adds to the load.
-  int get_probe_slowdown() const { return context_.detector.has_widespread_silence() ? 4 : 1; }
   // Returns true if a request that has waited for wait should cause a probe. All nodes may be waiting for its peer.
   bool draw_probe(Duration wait);
   // Records a late answer, and returns true if the round trip of a LateLink to peer explains it.
@@ -117,7 +117,8 @@ class Router {
   std::map<NodeId, std::deque<WaitingRetry>> waiting_retries_;
   NodeSet known_peers_;
   std::map<NodeId, uint64_t> tentative_peers_;  // The token of each known peer that is not in the map yet.
-  congestion::TokenBucket probe_budget_{32, 500ms};
+  // In an overload most answers are late, and a detour only adds to the load.
+  congestion::TokenBucket probe_budget_{8, 2s};
   DataLinkMonitor data_links_;
 };
 

@@ -60,7 +60,6 @@ struct Context {
 
   // Returns how long to wait for an answer to a message that was sent retry_count times before.
   Duration get_retry_timeout(uint32_t retry_count) const {
-    if (detector.is_recovering()) return kMaxRetryTimeout;
     const Duration timeout = std::clamp(2 * health.get_round_trip(), kResponseTimeout / 2, kMaxRetryTimeout);
     return std::min(timeout * (1 << std::min(retry_count, 3U)), kMaxRetryTimeout);
   }

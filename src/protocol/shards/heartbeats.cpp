@@ -1,6 +1,13 @@
 #include "protocol/shards/heartbeats.h"
 
 namespace coblob::protocol {
+namespace {
+
+constexpr int kHeartbeatsPerRoundTrip = 4;
+// A peer that answers at this multiple of the heartbeat interval still counts as answering for PeerHealth.
+constexpr int kMaxIntervalFactor = 3;
+
+}  // namespace
 
 bool Heartbeats::reveals_rollback(const Heartbeat& heartbeat) const {
   return heartbeat.echo_number > sent_count_ ||
@@ -77,12 +84,22 @@ void Heartbeats::send_due_heartbeats() {
                                       static_cast<int>(table_.get_shards().size() / kMaxShardsPerEvent);
   next_send_time_ = context_.now + context_.get_heartbeat_interval();
   update_peers();
-  for (const auto& [node, peer] : peers_) {
-    send_heartbeat(node, peer, has_changed || !context_.node_lease.is_valid());
+  for (auto& [node, peer] : peers_) {
+    const Duration interval = get_peer_interval(peer);
+    const bool is_late = interval > context_.get_heartbeat_interval();
+    if (is_late && context_.now + context_.get_heartbeat_interval() / 2 < peer.send_time + interval) continue;
+    peer.send_time = context_.now;
+    send_heartbeat(node, peer, !is_late && (has_changed || !context_.node_lease.is_valid()));
     if (context_.now - std::max({peer.receive_time, peer.start_time, context_.detector.get_resume_time()}) >
-        context_.get_heartbeat_interval() * 3 / 2)
+        interval * 3 / 2)
       router_.report_late_answer(node);
   }
+}
+
+// Heartbeats are the largest part of an overloaded node's messages, and both ends measure its round trip.
+Duration Heartbeats::get_peer_interval(const Peer& peer) const {
+  const Duration interval = context_.get_heartbeat_interval();
+  return std::clamp(peer.get_round_trip() / kHeartbeatsPerRoundTrip, interval, kMaxIntervalFactor * interval);
 }
 
 void Heartbeats::update_peers() {
@@ -102,6 +119,7 @@ void Heartbeats::update_peers() {
   for (const auto& [node, peer] : peers_) {
     if (context_.now < peer.guardianship_end) nodes.insert(node);
   }
+  context_.detector.set_round_trip(context_.health.get_mean_round_trip());
   NodeSet suspected_nodes;
   for (const auto& [id, shard] : table_.get_shards()) {
     const ShardRecord& record = context_.map.get_record(id);
@@ -142,8 +160,6 @@ void Heartbeats::send_lapse_queries() {
     context_.detector.record_late_handshakes();
     if (context_.detector.has_many_silent_nodes()) return;
   }
-  // The silent nodes are more likely late than down.
-  if (context_.detector.is_recovering() && context_.detector.has_widespread_silence()) return;
   for (const NodeId node : context_.proofs.take_due_queries()) {
     // The answers of a responsive node are in the queue of this node's link, to which the queries would add.
     if (context_.detector.is_responsive(node) && context_.health.get_link_delay() >= kMinReportedDelay) continue;
@@ -159,20 +175,19 @@ void Heartbeats::send_lapse_queries() {
 }
 
 void Heartbeats::send_heartbeat(NodeId node, const Peer& peer, bool needs_reply) {
-  // The first answer after a pause of the peer must not lengthen the node lease.
-  const Duration round_trip = std::min(peer.round_trip, peer.previous_round_trip);
-  Heartbeat heartbeat{.send_time = context_.now.time_since_epoch(),
-                      .echo_time = peer.peer_send_time,
-                      .hold_time = peer.peer_send_time ? context_.now - peer.receive_time : Duration::zero(),
-                      .number = ++sent_count_,
-                      .echo_number = received_numbers_[node],
-                      .sender_positions = context_.log.get_positions(),
-                      .sender_wall_time = context_.environment.read_wall_clock(),
-                      .write_allowance = context_.get_write_allowance(),
-                      .grants = peer.grants,
-                      .node_lease_request = context_.node_lease.make_request(node, peer.receive_time, round_trip),
-                      .node_lease_grant = peer.node_lease_grant,
-                      .link_backlog = context_.health.get_link_backlog()};
+  Heartbeat heartbeat{
+      .send_time = context_.now.time_since_epoch(),
+      .echo_time = peer.peer_send_time,
+      .hold_time = peer.peer_send_time ? context_.now - peer.receive_time : Duration::zero(),
+      .number = ++sent_count_,
+      .echo_number = received_numbers_[node],
+      .sender_positions = context_.log.get_positions(),
+      .sender_wall_time = context_.environment.read_wall_clock(),
+      .write_allowance = context_.get_write_allowance(),
+      .grants = peer.grants,
+      .node_lease_request = context_.node_lease.make_request(node, peer.receive_time, peer.get_round_trip()),
+      .node_lease_grant = peer.node_lease_grant,
+      .link_backlog = context_.health.get_link_backlog()};
   // Each grant postpones the time from which a lapse of node counts, so a node that may be failing gets none.
   const bool may_read =
       context_.now < peer.receive_time + context_.get_retry_timeout(0) && context_.detector.is_responsive(node);

@@ -36,11 +36,16 @@ class Heartbeats {
     Duration round_trip{};
     Duration previous_round_trip{};  // The last one before sample_time.
     Time sample_time = kDistantPast;
+    Time send_time = kDistantPast;  // Of the last heartbeat that was not a reply.
+
+    // Ignores the first answer after a pause of the peer.
+    Duration get_round_trip() const { return std::min(round_trip, previous_round_trip); }
   };
 
   // True if the sender has received a heartbeat that this node, by its memory or its clock, has yet to send.
   bool reveals_rollback(const Heartbeat& heartbeat) const;
   void handle_echo(NodeId sender, Peer& peer, const Heartbeat& heartbeat);
+  Duration get_peer_interval(const Peer& peer) const;
   void update_peers();
   void log_suspicion(NodeId node);
   void send_heartbeat(NodeId node, const Peer& peer, bool needs_reply);
