@@ -12,10 +12,11 @@
 
 namespace coblob::daemon {
 
-// A stdio stream with a large buffer. A new file is private to the daemon's user.
+// A stdio stream with its own buffer. A new file is private to the daemon's user.
 class BufferedFile {
  public:
-  BufferedFile(const std::filesystem::path& path, int open_flags, const char* mode) {
+  BufferedFile(const std::filesystem::path& path, int open_flags, const char* mode, size_t buffer_size = 1 << 20)
+      : buffer_(buffer_size) {
     FileDescriptor descriptor(check_system_call(open(path.c_str(), open_flags | O_CLOEXEC, 0600), "open"));
     stream_.reset(fdopen(descriptor.get(), mode));
     if (!stream_) throw_errno("fdopen");
@@ -30,7 +31,7 @@ class BufferedFile {
     void operator()(std::FILE* stream) const { std::fclose(stream); }
   };
 
-  std::vector<char> buffer_ = std::vector<char>(1 << 20);
+  std::vector<char> buffer_;
   std::unique_ptr<std::FILE, StreamCloser> stream_;
 };
 

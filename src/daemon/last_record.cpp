@@ -13,6 +13,8 @@ namespace coblob::daemon {
 namespace {
 
 constexpr size_t kLegacyRecordCount = 4;
+// Each write has a new thread, and the malloc arena of each would keep a large buffer resident.
+constexpr size_t kLastRecordBufferSize = 4096;
 
 void apply_legacy_records(const protocol::SavedState& state, protocol::NodeConfig& config) {
   config.last_record = state.records[1];
@@ -59,7 +61,7 @@ std::string LastRecordFile::write_file(const std::string& last_run) const {
   const std::filesystem::path temporary_path = std::filesystem::path(path_).replace_extension("tmp");
   try {
     std::filesystem::create_directories(directory_);
-    const BufferedFile output(temporary_path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, "w");
+    const BufferedFile output(temporary_path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, "w", kLastRecordBufferSize);
     write_saved_file(output.get_stream(), {cluster_name_, node_name_, {.record_log = last_run}});
     check_system_call(std::fflush(output.get_stream()), "write");
     check_system_call(fsync(fileno(output.get_stream())), "fsync");

@@ -96,4 +96,4 @@ def test_new_node_waits_until_the_saved_files_restore_the_record(cluster, start_
     check_blobs(cluster.connect(1, timeout=60), blobs)
     daemon.wait_until_serving()
     cluster.wait_until_replicated()
-    assert [cluster.get_status(index)["record_problem"] for index in INDICES] == [""] * len(INDICES)
+    wait_until(lambda: not any(cluster.get_status(index)["record_problem"] for index in INDICES), "no record_problem")

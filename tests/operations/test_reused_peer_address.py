@@ -7,7 +7,7 @@ from support.daemon_process import copy_config, read_settings, write_extra_confi
 from support.etcd import Etcd
 from support.placement import Placement
 from support.polling import wait_until
-from support.repair import check_unavailable
+from support.repair import check_unavailable, repair_etcd
 
 
 def test_start_ignores_another_cluster_at_the_address_of_a_crashed_node(start_cluster, start_daemon):
@@ -49,7 +49,7 @@ def test_node_serves_nothing_from_the_old_etcd_beside_the_repaired_cluster(
     daemons = [start_daemon(copy_config(cluster, index, settings)) for index in range(4)]
     for daemon in daemons:
         daemon.wait_for_wait_reason("repair-etcd")
-    daemons[0].run_cli("repair-etcd", "--timeout=60")
+    repair_etcd(cluster)
     blobs = store_blobs(cluster.connect(timeout=60), seed=2, blob_count=10)
 
     cluster.restart_nodes(4)

@@ -72,19 +72,20 @@ class MistakeSchedule(FaultSchedule):
         self.wait_for_record_problems()
         self.hold_fault()
         repair_etcd(self.cluster, self.nodes[0])
-        return self.nodes[:]
 
     def repair_restored_etcd(self):
         with tempfile.TemporaryDirectory() as directory:
             Etcd(self.cluster).back_up_data(Path(directory, "backup"))
-            self.kill_one()
+            killed_nodes = self.kill_one()
             self.cluster.wait_until_ready()
             Etcd(self.cluster).restore_data(Path(directory, "backup"))
-        return self.repair_etcd()
+        self.repair_etcd()
+        return killed_nodes
 
     def repair_erased_etcd(self):
         Etcd(self.cluster).delete_keys()
-        return self.repair_etcd()
+        self.repair_etcd()
+        return []
 
     def corrupt_record(self):
         etcd = Etcd(self.cluster)

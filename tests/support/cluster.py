@@ -12,6 +12,8 @@ from support.polling import wait_until
 
 PR_SET_CHILD_SUBREAPER = 36
 UNAVAILABLE_EXIT_CODE = 13
+# An empty entry follows the last entry of the record log within 1 s.
+EMPTY_ENTRY_SECONDS = 1.5
 
 
 def format_node_options(indices):
@@ -218,7 +220,16 @@ class Cluster:
         wait_until(is_replicated, f"node {index} to report full replication", timeout)
 
     def wait_for_voter_count(self, voter_count, index=0):
-        wait_until(lambda: self.get_status(index)["quorum"]["voter_count"] == voter_count, f"{voter_count} voters")
+        """Also wait for the empty entry after the change. Until then, a restarted cluster needs the former voters."""
+
+        def is_stable():
+            quorum = self.get_status(index)["quorum"]
+            if quorum["voter_count"] != voter_count or quorum["effective_index"] != quorum["newest_index"]:
+                return False
+            time.sleep(EMPTY_ENTRY_SECONDS)
+            return self.get_status(index)["quorum"] == quorum
+
+        wait_until(is_stable, f"{voter_count} voters")
 
     def format_log_tails(self, line_count=30):
         lines = []

@@ -14,7 +14,7 @@ def format_names(indices):
 
 def run_repair(cluster, index, *options):
     """Run `coblob repair-etcd` on a running or waiting node, or on the one whose longer log it names."""
-    for _ in cluster.get_running_indices():
+    for _ in cluster.read_description()["nodes"]:
         result = cluster.run_cli(index, "repair-etcd", *options, "--timeout=60", check=False, text=True)
         if not (match := re.search(r"node 'node(\d+)' has a longer", result.stderr)):
             return result
