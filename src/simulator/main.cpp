@@ -159,7 +159,7 @@ void print_trace_figures(const LoadConfig& config, const LoadReport& report, Dur
                     100 * compute_read_floor(config, trace, warmup, duration));
   }
   for (delay_trace::Row& row : trace)
-    std::ranges::rotate(row, row.begin() + warmup / delay_trace::kSlotDuration % row.size());
+    std::rotate(row.begin(), row.begin() + warmup / delay_trace::kSlotDuration % row.size(), row.end());
   fmt::print("{}{}", format_write_floors(delay_trace::compute_write_floors(trace, duration)), read_figures);
 }
 
