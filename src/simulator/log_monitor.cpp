@@ -218,17 +218,16 @@ void LogMonitor::check_shard_records(Daemon& daemon) {
   }
 }
 
-bool LogMonitor::discard_missing_entries(const RecordLog& log) {
+void LogMonitor::discard_missing_entries(const RecordLog& log) {
   uint64_t last_index = std::min<uint64_t>(log.get_newest_position().index, entry_ids_.size() - 1);
   while (log.contradicts({last_index, entry_ids_[last_index]})) --last_index;
-  if (last_index + 1 == entry_ids_.size()) return false;
+  if (last_index + 1 == entry_ids_.size()) return;
   context_.write_trace("log: the entries after entry={} are lost", last_index);
   const protocol::RecordLog previous_log = std::exchange(log_, {});
   entry_ids_.resize(1);
   assignments_.assign(assignments_.size(), {});
   registrations_.clear();
   for (uint64_t index = 1; index <= last_index; ++index) apply_entry(previous_log, index);
-  return true;
 }
 
 }  // namespace coblob::simulator

@@ -124,14 +124,14 @@ void OperatorErrorPhase::force_repair() {
   ++(losing_hosts.empty() ? context_.coverage.forced_repairs : context_.coverage.split_votes);
   cluster_.is_loss_impossible = false;
   // Nodes that drain completely keep only the position of their last entry.
-  const bool has_lost_entries = cluster_.log_monitor.discard_missing_entries(get_log(daemon));
+  cluster_.log_monitor.discard_missing_entries(get_log(daemon));
   const HostIndex host = daemon.get_host();
   std::vector<HostIndex> absent_hosts = losing_hosts;
   std::erase_if(absent_hosts, [&](HostIndex losing_host) {
     return get_log(daemon).get_newest_value(protocol::get_node_key(get_host_name(losing_host))).empty();
   });
   stop_hosts(cluster_, losing_hosts);
-  finish_forced_repair(host, absent_hosts, /*keeps_all_writes=*/losing_hosts.empty() && !has_lost_entries);
+  finish_forced_repair(host, absent_hosts, /*keeps_all_writes=*/losing_hosts.empty());
 }
 
 void OperatorErrorPhase::finish_forced_repair(HostIndex host, const std::vector<HostIndex>& absent_hosts,

@@ -77,13 +77,12 @@ class Simulation {
   // Does what an operator must do in the cases from which the cluster cannot recover by itself.
   void act_as_operator() {
     const bool may_lose_data = injector_.has_exceeded_crash_budget();
-
-    // The cluster cannot tell a host that stays silent from a partition, so it may need a confirmation.
-    const bool may_need_confirmation = may_lose_data || !injector_.get_destroyed_hosts().empty();
     const bool may_need_memory = context_.config.has_small_memory();
-    const bool may_need_operator = may_need_confirmation || may_need_memory;
-    if (!(may_need_operator || injector_.has_removed_hosts()) || recovery_.poll_full_replication(kOperatorDelay))
+    if (!(may_lose_data || may_need_memory || injector_.has_removed_hosts()) ||
+        recovery_.poll_full_replication(kOperatorDelay))
       return;
+    // The cluster cannot tell a host that stays silent from a partition, so it may need a confirmation.
+    const bool may_need_operator = may_lose_data || may_need_memory || !injector_.get_destroyed_hosts().empty();
     const bool has_started_voters = start_missing_voters();
     if (!may_need_operator && !has_started_voters) return recovery_.wait_for_full_replication(/*timeout=*/{});
     if (!may_need_operator || (has_started_voters && recovery_.poll_full_replication(kOperatorDelay))) return;

@@ -80,6 +80,17 @@ TEST_F(HistoryScenario, FileFromARestoredEtcdAnswersForNoOtherIncarnation) {
   expect_no_answer_for_reused_id(snapshot, reused_id);
 }
 
+// Such a file has no record log, and its node had an ID that etcd has also given to another name.
+TEST_F(HistoryScenario, FileOfAnEarlierReleaseAnswersForNoOtherName) {
+  start_monitored_cluster();
+  crash_node(spares_[0]);
+  cluster_->get_disk(get_host(spares_[0])) = {{.cluster_id = get_status(owner_).cluster_id, .incarnations = {owner_}}};
+  start_successor(spares_[0]);
+  run_for(2s);
+  EXPECT_FALSE(get_running_daemon(spares_[0]).get_node().get_context().incarnations.contains(owner_));
+  expect_recovery();
+}
+
 TEST_F(HistoryScenario, FailoverChangesNoEmptyEtcd) {
   start_monitored_cluster();
   expect_failover_only_on_current_data({});
