@@ -104,6 +104,10 @@ bool LogMonitor::apply_confirmed_entries(const RecordLog& log) {
   return true;
 }
 
+void LogMonitor::assume_quorum(const RecordLog& log) {
+  for (uint64_t index = entry_ids_.size(); index <= log.get_newest_position().index; ++index) apply_entry(log, index);
+}
+
 void LogMonitor::apply_entry(const RecordLog& log, uint64_t index) {
   const protocol::RecordEntry& entry = *log.find_entry(index);
   context_.write_trace("log: entry={}:{:x} of n{} takes effect: {} forced_voters={}", index, entry.position.id,

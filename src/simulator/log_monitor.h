@@ -35,6 +35,8 @@ class LogMonitor {
   void check_daemons();
   // Lets the entries of log take effect for which a quorum has been observed. Returns true if those are all.
   bool apply_confirmed_entries(const protocol::RecordLog& log);
+  // Lets all entries of log take effect, although no daemon may hold them. log must contain the effective entries.
+  void assume_quorum(const protocol::RecordLog& log);
   // Forgets the effective entries that log lacks, before a forced repair from it.
   void discard_missing_entries(const protocol::RecordLog& log);
   // The daemons on host belong to another cluster.

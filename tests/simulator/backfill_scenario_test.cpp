@@ -12,11 +12,11 @@ class DeposedBackfillScenario : public Scenario {
   void SetUp() override {
     start_cluster();
     old_version_ = write_key(writer_);
-    set_etcd_reachable(false);
     deposed_owner_ = spares_[0];
     backfill_requests_ = &hold_messages<BackfillRequest>(deposed_owner_, kAnyNode);
     write_requests_ = &hold_messages<WriteRequest>(writer_, deposed_owner_);
     change_members({deposed_owner_, first_backup_, second_backup_});
+    set_etcd_reachable(false);
     run_for(1s);
     write_.emplace(start_write(writer_));
     write_requests_->wait_for_message();

@@ -138,20 +138,29 @@ void Scenario::partition_nodes(const std::vector<NodeId>& nodes, Duration durati
 }
 
 void Scenario::set_etcd_reachable(bool is_reachable) {
+  is_etcd_reachable_ = is_reachable;
   for (HostIndex host = 0; host < config_.max_host_count; ++host)
     cluster_->metadata.set_outage(host, is_reachable ? 0h : 1h);
 }
 
-protocol::ShardUpdate Scenario::store_members_silently(const std::vector<NodeId>& members) {
-  const protocol::ShardRecord record = get_record().make_successor(members);
-  confirm_record(*cluster_, kShard, record);
+protocol::ShardUpdate Scenario::store_record_silently(const protocol::ShardRecord& record) {
+  if (is_etcd_reachable_) {
+    confirm_record(*cluster_, kShard, record);
+  } else if (const auto log =
+                 append_record(*cluster_, protocol::encode_record(protocol::ShardUpdate{kShard, 0, record}))) {
+    cluster_->log_monitor.assume_quorum(*log);
+  }
   EXPECT_EQ(get_record().members, record.members) << "the record has not taken effect";
   return cluster_->get_assignment(kShard).update;
 }
 
+protocol::ShardUpdate Scenario::store_members_silently(const std::vector<NodeId>& members) {
+  return store_record_silently(get_record().make_successor(members));
+}
+
 protocol::ShardUpdate Scenario::store_record(const protocol::ShardRecord& record) {
-  cluster_->store_record(kShard, record);
-  EXPECT_EQ(get_record().members, record.members) << "the record has not taken effect";
+  const protocol::ShardUpdate update = store_record_silently(record);
+  deliver_message(*cluster_, {update.record.members.back().node, update.record.get_owner(), update});
   run_for(kStepDuration);
   return cluster_->get_assignment(kShard).update;
 }

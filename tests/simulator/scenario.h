@@ -79,7 +79,8 @@ class Scenario : public testing::Test {
   void restart_node(NodeId node);
   // Cuts the links between the hosts of nodes and all other hosts.
   void partition_nodes(const std::vector<NodeId>& nodes, Duration duration = 1h);
-  // While etcd is unreachable, the shard's record changes only by the script.
+  // While etcd is unreachable, the shard's record changes only by the script, and no node gets the entry of a change.
+  // The rules of a takeover do not depend on who has confirmed it, and holders would soon tell all nodes.
   void set_etcd_reachable(bool is_reachable);
   // Lets the record of the next epoch take effect, and tells only its owner. See confirm_record.
   protocol::ShardUpdate store_record(const protocol::ShardRecord& record);
@@ -99,8 +100,11 @@ class Scenario : public testing::Test {
   std::vector<NodeId> spares_;  // Four more nodes.
 
  private:
+  protocol::ShardUpdate store_record_silently(const protocol::ShardRecord& record);
+
   std::vector<Client> clients_;
   std::deque<MessageHold> holds_;
+  bool is_etcd_reachable_ = true;
 };
 
 void deliver_message(Cluster& cluster, const RoutedMessage& routed);
