@@ -58,6 +58,21 @@ TEST(DomainSpreadTest, GuardiansOfAReplacedIncarnationAreStillFound) {
   }
 }
 
+TEST(DomainSpreadTest, SilentGuardianIsNotReplacedFromItsFullDomain) {
+  const struct {
+    uint32_t domain_count;
+    Numbers peers;
+    Numbers expected_candidates;
+  } cases[] = {{3, {1, 2, 4, 5}, {2, 3, 4, 5, 6, 8, 9}},
+               {3, {1, 2, 3, 5}, {2, 3, 4, 5, 6, 7, 8, 9}},
+               {1, {1, 2, 4, 5}, {2, 3, 4, 5, 6, 7, 8, 9}}};
+  for (const auto& row : cases) {
+    const ClusterMap map = make_map_with_domains(9, row.domain_count);
+    EXPECT_EQ(to_numbers(exclude_failing_domains(map, map.get_roster() - to_set({1}), to_set(row.peers))),
+              row.expected_candidates);
+  }
+}
+
 TEST(DomainSpreadTest, ResponsiveGuardiansPrecedeThoseOfOtherDomains) {
   const ClusterMap map = make_map_with_domains(15, 3);
   const NodeSet& own_domain = map.get_domain_ranking().get_domain_nodes(NodeId{3});

@@ -11,13 +11,19 @@ constexpr uint32_t kDomainCount = 3;
 constexpr Duration kDomainFaultDuration = 8s;
 const Duration kMaxDomainWriteStall = 2 * protocol::NodeConfig().node_lease;
 
-enum class DomainFault : uint8_t { kPause, kCrash, kIsolation };
+enum class DomainFault : uint8_t { kPause, kCrash, kIsolation, kGradualPause };
 
 void inject_domain_fault(LoadSimulation& simulation, DomainFault fault, uint32_t domain, uint32_t node_count) {
   Cluster& cluster = simulation.get_cluster();
   for (HostIndex host = domain; host < node_count; host += kDomainCount) {
     simulation.exclude_host(host);
     if (fault == DomainFault::kPause) simulation.get_daemon(host).get_loop().pause_now(kDomainFaultDuration);
+    // The later nodes are still responsive when the first ones are replaced as guardians.
+    if (fault == DomainFault::kGradualPause) {
+      cluster.context.scheduler.schedule_action(
+          host / kDomainCount * 50ms,
+          [&loop = simulation.get_daemon(host).get_loop()] { loop.pause_now(kDomainFaultDuration); });
+    }
     if (fault == DomainFault::kCrash) cluster.crash_daemon(simulation.get_daemon(host), CrashKind::kHost);
     for (HostIndex other = 0; fault == DomainFault::kIsolation && other < node_count; ++other) {
       if (other % kDomainCount == domain) continue;
@@ -71,7 +77,7 @@ TEST_P(DomainFailureTest, StopsNoHealthyNode) {
 }
 
 std::string get_domain_test_name(const testing::TestParamInfo<DomainFailureTest::ParamType>& info) {
-  constexpr std::array kNames{"Pause", "Crash", "Isolation"};
+  constexpr std::array kNames{"Pause", "Crash", "Isolation", "GradualPause"};
   return fmt::format("{}Of{}Nodes", kNames.at(static_cast<size_t>(std::get<0>(info.param))), std::get<1>(info.param));
 }
 
@@ -79,6 +85,8 @@ INSTANTIATE_TEST_SUITE_P(Faults, DomainFailureTest,
                          testing::Combine(testing::Values(DomainFault::kPause, DomainFault::kCrash,
                                                           DomainFault::kIsolation),
                                           testing::Values(18, 39)),
+                         get_domain_test_name);
+INSTANTIATE_TEST_SUITE_P(GradualFaults, DomainFailureTest, testing::Values(std::tuple(DomainFault::kGradualPause, 18U)),
                          get_domain_test_name);
 
 }  // namespace

@@ -35,6 +35,16 @@ NodeSet find_guardians(const ClusterMap& map, NodeId node, const NodeSet& prefer
   return guardians;
 }
 
+NodeSet exclude_failing_domains(const ClusterMap& map, const NodeSet& candidates, const NodeSet& peers) {
+  NodeSet remaining_nodes = candidates;
+  for (const NodeId peer : (peers - candidates).to_vector()) {
+    const NodeSet& domain = map.get_domain_nodes(peer);
+    if ((peers & domain).size() >= kMaxGuardiansPerDomain) remaining_nodes -= domain - peers;
+  }
+  // One of the candidates is the node itself.
+  return remaining_nodes.size() > kGuardianCount ? remaining_nodes : candidates;
+}
+
 Duration Guardian::grant_lease(NodeId node, Duration send_time, Time echo_time,
                                const std::optional<NodeLeaseRequest>& request) {
   Ward& ward = wards_[node];

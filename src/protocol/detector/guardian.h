@@ -29,6 +29,11 @@ constexpr Duration get_testimony_duration(Duration grant_duration, const Cluster
 // proof. The result for a higher count includes that for a lower one.
 NodeSet find_guardians(const ClusterMap& map, NodeId node, const NodeSet& preferred_nodes, size_t count);
 
+// peers are a node's guardians and the former ones that may still testify. Returns candidates without those that would
+// exceed kMaxGuardiansPerDomain together with a peer that is no candidate, unless too few remain. The rest of a failed
+// domain can count as responsive for a little longer than its first nodes.
+NodeSet exclude_failing_domains(const ClusterMap& map, const NodeSet& candidates, const NodeSet& peers);
+
 // Grants node leases, and testifies when the grants expire.
 class Guardian {
  public:

@@ -111,6 +111,7 @@ void Heartbeats::update_peers() {
       if (context_.now < peer.receive_time + get_fallback_timeout(context_.config)) candidates.insert(node);
     }
   }
+  candidates = exclude_failing_domains(map, candidates, context_.node_lease.get_peers());
   context_.node_lease.set_guardians(find_guardians(map, context_.config.id, candidates, kGuardianCount),
                                     map.get_stopped_nodes());
   context_.guardian.forget_nodes(map.get_ended_nodes());
