@@ -122,6 +122,16 @@ TEST(PacketOverloadTest, EndsWhenThePacketRateSufficesAgain) {
   expect_no_violation(cluster);
 }
 
+TEST_F(LoadedFaultTest, DrainsAfterAnIsolationCauseNoWrongAnswer) {
+  cluster_.network.isolate_host(0, 1500ms);
+  simulation_.run_for(1500ms);
+  for (HostIndex host = 1; host <= 6; ++host) {
+    cluster_.drain_daemon(simulation_.get_daemon(host));
+    simulation_.run_for(1s);
+  }
+  EXPECT_FALSE(simulation_.get_daemon(1).is_running());
+}
+
 // As on busy machines, handshakes stay late and several nodes have been silent in turn. The remedies must still apply.
 class LateHandshakeTest : public testing::Test {
  protected:
