@@ -23,10 +23,10 @@ heartbeat peers in a cluster with few domains.
 
 **Two bugs.** The nodes of a paused domain become unresponsive one after another. A node replaced its first silent guardian by another of that domain, had three that
 might testify, and lost its node lease for 2 s. Three of five runs on real processes with busy cores showed it, but no simulated one, because those paused all nodes at one instant.
-Former guardians now count towards the limit of two.
+Former guardians now count towards the limit of two. After the loss of 133 of 400 busy hosts, 1,621 of 109,460 samples of the others lacked a node lease, and now 3 do; the
+recovery mode was also removed between these two runs.
 
 A node that restarted at once left the roster, and with it its domain. Owners then asked the wrong guardians, and a write waited for 3.3 s.
 
 **What remains.** An owner asks about at most 64 silent sharers. After the loss of 133 of 400 nodes, cached reads stayed hits, but writes waited for at least 4 s. On
-the busy hosts they waited for 6.3 s, and 1.5% of the samples of the remaining nodes lacked a node lease, against 0.01% without the loss. We did not trace that; each of those nodes had lost two
-guardians. Proofs that the roots collect once and announce would remove the limit of 64.
+the busy hosts they waited for 6.3 s. Proofs that the roots collect once and announce would remove the limit of 64.
