@@ -46,6 +46,12 @@ p50 is 3 to 5 times that of one put, because a commit is six writes and the node
   fill every cache and directory, and each failover would revalidate them. The owner now drops these copies.
 - **A restore did not repair.** A reader loaded the manifest before the commits, so after the loss of a manifest even
   `import --overwrite` gave an unreadable generation. Loading now starts at the last `clear`.
+- **Uploads extended the collection timer.** One key served all transactions. A publisher that called `upload_values` in
+  each one never collected: 105 blobs remained after 100 commits of one entry. And the commit of one upload shortened the
+  timer again, so a concurrent upload expired within a second instead of a minute. Each transaction now has a lease of its own,
+  which holds back only the oldest accepted epoch. Skipping the collection while any lease exists would keep the leak.
+- **A full head refused its repair.** Without its manifest, a head cannot be compacted, and was full after 1,710 commits. It
+  then refused `clear` too, so such a commit now has a reserve.
 - **Comparing an import.** One read for each entry took 25 s for 100,000 entries; batches take 0.8 s.
 - **Eight bytes in each log entry.** The generation was first encoded in every `WriteOutcome`. That failed
   `ExcessWritesAreRefusedAndTheOthersFinish` with 700 writes against a bound of 700, and so did a shorter encoding, with 698.

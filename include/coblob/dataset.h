@@ -105,7 +105,8 @@ class Dataset {
   COBLOB_API Transaction begin_transaction() const;
 
   // By default returns the current generation: that of each commit that has returned, or a newer one. Fails with
-  // kSnapshotExpired if options.pin does not exist, or options.generation is no longer retained.
+  // kSnapshotExpired if options.pin does not exist, or options.generation is no longer retained. With both options, it
+  // returns that generation if either the pin or the dataset retains it.
   COBLOB_API Result<DatasetSnapshot> get_snapshot(const SnapshotOptions& options = {}) const;
   // Waits until the current generation exceeds known_generation and returns it, or kTimeout.
   COBLOB_API Result<DatasetSnapshot> wait_for_change(uint64_t known_generation, Timeout timeout = {}) const;

@@ -18,6 +18,8 @@ inline constexpr uint8_t kFormatVersion = 1;
 inline constexpr size_t kMaxEntryNameSize = 1024;
 // Keeps a head small enough to travel inside a log entry.
 inline constexpr size_t kMaxHeadSize = size_t{64} << 10;
+// The part of that which only a commit with CommitUpdate::clears_entries can use.
+inline constexpr size_t kHeadReserveSize = size_t{2} << 10;
 inline constexpr Duration kMinCollectionInterval = std::chrono::milliseconds(10);
 inline constexpr Duration kMaxCollectionInterval = std::chrono::hours(24);
 
@@ -103,6 +105,7 @@ struct CommitUpdate {
   std::optional<uint64_t> if_generation;
   std::optional<uint32_t> retained_generation_count;
   std::optional<Duration> collection_interval;
+  bool clears_entries = false;  // As in its change list. It must fit a head that a lost part keeps from compaction.
 };
 
 // Replaces the commits up to generation by a manifest.
@@ -115,6 +118,7 @@ struct CompactionUpdate {
 // Starts an epoch. An automatic collection retains the attempts and the generations of the previous one.
 struct CollectionUpdate {
   bool is_forced = false;
+  std::optional<uint64_t> min_leased_epoch;  // An automatic collection also retains the attempts from this epoch on.
 };
 
 // The value of a write with WriteCondition::kDatasetUpdate.

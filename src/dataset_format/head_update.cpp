@@ -40,8 +40,14 @@ Refusal apply_change(Head& head, const CollectionUpdate& update) {
   head.min_generation = std::max(head.min_generation, min_generation);
   head.epoch_start_generation = generation;
   ++head.epoch;
-  head.min_epoch = update.is_forced ? head.epoch : head.epoch - 1;
+  const uint64_t retained_epoch = std::min(head.epoch - 1, update.min_leased_epoch.value_or(UINT64_MAX));
+  head.min_epoch = update.is_forced ? head.epoch : std::max(head.min_epoch, retained_epoch);
   return Refusal::kNone;
+}
+
+size_t get_max_head_size(const HeadUpdate& update) {
+  const auto* commit = std::get_if<CommitUpdate>(&update.change);
+  return commit != nullptr && !commit->clears_entries ? kMaxHeadSize - kHeadReserveSize : kMaxHeadSize;
 }
 
 }  // namespace
@@ -54,7 +60,7 @@ UpdatedHead apply_head_update(ByteSpan head_bytes, ByteSpan update_bytes) {
   const Refusal refusal = std::visit([&](auto& change) { return apply_change(*head, change); }, update->change);
   if (refusal != Refusal::kNone) return {refusal};
   std::string bytes = encode_stored_object(*head);
-  if (bytes.size() > kMaxHeadSize) return {Refusal::kHeadFull};
+  if (bytes.size() > get_max_head_size(*update)) return {Refusal::kHeadFull};
   return {Refusal::kNone, std::move(bytes), head->log.get_last_generation()};
 }
 

@@ -27,9 +27,16 @@ class DatasetKeys {
   std::string get_timer_key() const { return prefix_ + "timer"; }
   std::string get_pin_prefix() const { return prefix_ + "pin/"; }
   std::string get_pin_key(std::string_view pin) const { return get_pin_prefix().append(pin); }
+  // While the lease of an attempt exists, no automatic garbage collection ends that attempt or a later one.
+  std::string get_lease_prefix() const { return prefix_ + "lease/"; }
+  std::string get_lease_key(const AttemptId& attempt) const;
+  // The inverse of get_lease_key. Returns nullopt for any other key.
+  std::optional<AttemptId> parse_lease_key(std::string_view key) const;
   std::string get_part_key(const PartId& part) const;
   // The inverse of get_part_key. Returns nullopt for any other key.
   std::optional<PartId> parse_part_key(std::string_view key) const;
+  // False for any key that the methods above cannot return, also if it has the prefix.
+  bool contains_key(std::string_view key) const;
 
  private:
   std::string prefix_;

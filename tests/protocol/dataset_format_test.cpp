@@ -53,10 +53,10 @@ TEST(DatasetFormat, Version1HasGoldenBytes) {
                       "0000000100000000100000");
   expect_golden_bytes(kCommit,
                       "43424455017700000000000000000500000000000000dd0000000000000001000200000003000000757364010000"
-                      "00001000000300000064656d0000000000000000010c0000000000000001400000000100ca9a3b00000000");
+                      "00001000000300000064656d0000000000000000010c0000000000000001400000000100ca9a3b0000000000");
   expect_golden_bytes(HeadUpdate{0x77, CompactionUpdate{{5, 0xee}, 10, 12}},
                       "43424455017700000000000000010500000000000000ee000000000000000a000000000000000c00000000000000");
-  expect_golden_bytes(HeadUpdate{0x77, CollectionUpdate{true}}, "434244550177000000000000000201");
+  expect_golden_bytes(HeadUpdate{0x77, CollectionUpdate{true, 4}}, "434244550177000000000000000201010400000000000000");
 }
 
 TEST(DatasetHeadUpdate, Refusals) {
@@ -111,6 +111,14 @@ TEST(DatasetHeadUpdate, CollectionRetainsByCountAndByEpoch) {
     EXPECT_EQ(std::tuple(head.min_generation, head.min_epoch, head.epoch, head.epoch_start_generation),
               std::tuple(min_generation, min_epoch, 6, 12));
   }
+}
+
+TEST(DatasetHeadUpdate, AutomaticCollectionRetainsLeasedEpochs) {
+  // The leased epoch, whether it is forced, and the expected min_epoch.
+  const std::tuple<uint64_t, bool, uint64_t> cases[] = {
+      {3, false, 4}, {4, false, 4}, {5, false, 5}, {9, false, 5}, {4, true, 6}};
+  for (const auto& [leased_epoch, is_forced, min_epoch] : cases)
+    EXPECT_EQ(get_updated_head(kHead, {0x77, CollectionUpdate{is_forced, leased_epoch}}).min_epoch, min_epoch);
 }
 
 TEST(DatasetHeadUpdate, DamagedInputIsRefusedOrGivesAValidHead) {

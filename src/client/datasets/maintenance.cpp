@@ -103,28 +103,46 @@ Task<Result<std::vector<std::string>>> find_garbage(TaskContext& context, Datase
   co_return std::move(garbage_keys);
 }
 
+std::optional<uint64_t> find_min_leased_epoch(const dataset::DatasetKeys& keys, const std::vector<ListedKey>& leases) {
+  std::optional<uint64_t> min_epoch;
+  for (const ListedKey& lease : leases) {
+    if (const std::optional<dataset::AttemptId> attempt = keys.parse_lease_key(lease.key))
+      min_epoch = std::min(attempt->epoch, min_epoch.value_or(UINT64_MAX));
+  }
+  return min_epoch;
+}
+
 Task<Result<uint64_t>> run_collection(TaskContext& context, DatasetState& state, bool is_forced) {
-  const Result<HeadPointer> head = co_await read_head(context, state);
+  const Result<HeadPointer> head = co_await read_head(context, state, /*is_linearizable=*/is_forced);
   if (!head) co_return head.get_outcome();
-  const dataset::HeadUpdate update{(*head)->head.dataset_id, dataset::CollectionUpdate{is_forced}};
-  const Outcome outcome = co_await update_head(context, state, update);
+  if ((*head)->version == 0) co_return uint64_t{0};
+  // A forced collection restarts the timer. Otherwise an automatic one could end the new epoch at once.
+  const Duration interval = (*head)->head.settings.collection_interval;
+  const WriteOptions options{.if_absent = !is_forced, .ttl = interval};
+  Outcome outcome = co_await write_blob(context, state.keys.get_timer_key(), "", options);
+  // The garbage may be what fills the store.
+  if (!outcome && outcome.get_status() != Status::kOutOfMemory) co_return outcome;
+
+  dataset::CollectionUpdate change{is_forced};
+  if (!is_forced) {
+    const Result<std::vector<ListedKey>> leases = co_await list_blobs(context, state.keys.get_lease_prefix());
+    if (!leases) co_return leases.get_outcome();
+    change.min_leased_epoch = find_min_leased_epoch(state.keys, *leases);
+  }
+  const dataset::HeadUpdate update{(*head)->head.dataset_id, change};
+  outcome = co_await update_head(context, state, update);
   if (outcome.get_status() == Status::kVersionMismatch) co_return uint64_t{0};  // The dataset was deleted.
   if (!outcome) co_return outcome;
   Result<std::vector<std::string>> keys = co_await find_garbage(context, state);
   if (!keys) co_return keys.get_outcome();
-  const Duration duration = is_forced ? Duration() : std::min(get_collection_interval(state) / 2, kMaxDeletionTime);
+  const Duration duration = is_forced ? Duration() : std::min(interval / 2, kMaxDeletionTime);
   co_return co_await delete_gradually(context, std::move(*keys), duration);
 }
 
 Task<Outcome> run_maintenance(TaskContext& context, DatasetPointer state, Maintenance maintenance, bool checks_timer) {
   std::ignore = co_await delete_blobs(context, std::move(maintenance.abandoned_keys));
-  if (maintenance.restarts_timer) std::ignore = co_await restart_collection_timer(context, *state);
   if (maintenance.compacts_log) std::ignore = co_await compact_log(context, *state);
   if (!checks_timer) co_return Outcome();
-  const WriteOptions options{.if_absent = true, .ttl = get_collection_interval(*state)};
-  const Outcome outcome = co_await write_blob(context, state->keys.get_timer_key(), "", options);
-  // The garbage may be what fills the store.
-  if (!outcome && outcome.get_status() != Status::kOutOfMemory) co_return outcome;
   const Result<uint64_t> count = co_await run_collection(context, *state, /*is_forced=*/false);
   co_return count.get_outcome();
 }
@@ -153,12 +171,6 @@ Task<Outcome> compact_log(TaskContext& context, DatasetState& state) {
 }
 
 Task<Result<uint64_t>> collect_garbage(TaskContext& context, DatasetPointer state) {
-  const Result<HeadPointer> head = co_await read_head(context, *state, /*is_linearizable=*/true);
-  if (!head) co_return head.get_outcome();
-  if ((*head)->version == 0) co_return uint64_t{0};
-  // Otherwise an automatic collection could end the new epoch at once.
-  const Outcome outcome = co_await restart_collection_timer(context, *state);
-  if (!outcome && outcome.get_status() != Status::kOutOfMemory) co_return outcome;
   co_return co_await run_collection(context, *state, /*is_forced=*/true);
 }
 
@@ -167,16 +179,10 @@ Duration get_collection_interval(const DatasetState& state) {
   return state.options.collection_interval.value_or(settings.collection_interval);
 }
 
-Task<Outcome> restart_collection_timer(TaskContext& context, const DatasetState& state, Duration delay) {
-  const WriteOptions options{.ttl = get_collection_interval(state) + delay};
-  co_return co_await write_blob(context, state.keys.get_timer_key(), "", options);
-}
-
 void start_maintenance(CallScheduler& scheduler, const DatasetPointer& state, Maintenance maintenance) noexcept try {
   const Time now = read_clock();
   const bool checks_timer = now >= state->next_collection_time;
-  const bool has_work =
-      checks_timer || maintenance.compacts_log || maintenance.restarts_timer || !maintenance.abandoned_keys.empty();
+  const bool has_work = checks_timer || maintenance.compacts_log || !maintenance.abandoned_keys.empty();
   if (!has_work || scheduler.is_closing()) return;
   if (checks_timer) state->next_collection_time = now + get_collection_interval(*state) / kTimerChecksPerInterval;
   const auto call = create_task_call({}, run_maintenance, state, std::move(maintenance), checks_timer);

@@ -13,13 +13,10 @@ Task<Result<uint64_t>> collect_garbage(TaskContext& context, DatasetPointer stat
 
 // The one that the next commit through state sets, or else that of the last head.
 Duration get_collection_interval(const DatasetState& state);
-// Keeps automatic collections from starting for the collection interval plus delay.
-Task<Outcome> restart_collection_timer(TaskContext& context, const DatasetState& state, Duration delay = {});
 
 // What a commit leaves to do.
 struct Maintenance {
   std::vector<std::string> abandoned_keys;
-  bool restarts_timer = false;
   bool compacts_log = false;
 };
 

@@ -71,7 +71,8 @@ struct TransactionState {
   uint64_t dataset_id = 0;
   std::optional<dataset::AttemptId> attempt;
   bool has_released_values = false;  // So no other attempt is possible.
-  Duration collection_delay{};       // If not zero, each write of parts delays the next collection by this much.
+  Duration lease_ttl{};              // If not zero, each write of parts first creates or renews the lease.
+  std::string lease_key;             // Empty without a lease.
 };
 
 }  // namespace coblob::client

@@ -14,11 +14,12 @@ using Phase = TransactionState::Phase;
 constexpr uint64_t kCommitsPerCompaction = 32;
 constexpr size_t kMaxInlineChangeListSize = 1024;
 static_assert(kCommitsPerCompaction * kMaxInlineChangeListSize <= dataset::kMaxHeadSize / 2);
+static_assert(kMaxInlineChangeListSize <= dataset::kHeadReserveSize / 2);
 // An attempt lasts at least one collection interval from the read of its epoch. It may use a head of this part of it.
 constexpr int kHeadAgeDivisor = 8;
-// A repeated attempt delays the next collection by this multiple of the duration of the expired one.
-constexpr int kRetryDelayFactor = 4;
-constexpr Duration kUploadCollectionDelay = std::chrono::minutes(1);
+// The lease of a repeated attempt lasts this multiple of the duration of the expired one.
+constexpr int kRetryLeaseFactor = 4;
+constexpr Duration kUploadLeaseTtl = std::chrono::minutes(1);
 
 // Returns a lock of the mutex if the transaction takes changes.
 Result<std::unique_lock<std::mutex>> lock_open_transaction(TransactionState& transaction) {
@@ -38,8 +39,28 @@ dataset::ChangeList create_change_list(const TransactionState& transaction) {
   return list;
 }
 
+// A new lease names the epoch before its write, which is at most that of an attempt that starts after it.
+Task<Outcome> write_lease(TaskContext& context, TransactionState& transaction) {
+  DatasetState& state = *transaction.dataset;
+  if (transaction.lease_key.empty()) {
+    const Result<HeadPointer> head = co_await read_head(context, state);
+    if (!head) co_return head.get_outcome();
+    transaction.lease_key = state.keys.get_lease_key({(*head)->head.epoch, generate_random_id()});
+  }
+  const WriteOptions options{.ttl = transaction.lease_ttl};
+  co_return co_await write_blob(context, transaction.lease_key, "", options);
+}
+
+void release_lease(TransactionState& transaction, Maintenance& maintenance) noexcept try {
+  transaction.lease_ttl = {};
+  if (!transaction.lease_key.empty()) maintenance.abandoned_keys.push_back(std::exchange(transaction.lease_key, {}));
+} catch (const std::bad_alloc&) {
+  // The lease expires instead. This must not hide the outcome of a commit.
+}
+
 // No update of the attempt may be undecided.
 void abandon_attempt(TransactionState& transaction, Maintenance& maintenance) {
+  release_lease(transaction, maintenance);
   const std::optional<dataset::AttemptId> attempt = std::exchange(transaction.attempt, std::nullopt);
   if (!attempt) return;
   const dataset::DatasetKeys& keys = transaction.dataset->keys;
@@ -52,14 +73,14 @@ void abandon_attempt(TransactionState& transaction, Maintenance& maintenance) {
 // Starts an attempt unless there is one, and stores the values that it lacks and, unless it is empty, change_list.
 Task<Outcome> write_parts(TaskContext& context, TransactionState& transaction, const std::string& change_list) {
   DatasetState& state = *transaction.dataset;
-  const bool delays_collection = transaction.collection_delay > Duration::zero();
-  if (delays_collection) {
-    const Outcome outcome = co_await restart_collection_timer(context, state, transaction.collection_delay);
+  const bool needs_lease = transaction.lease_ttl > Duration::zero();
+  if (needs_lease) {
+    const Outcome outcome = co_await write_lease(context, transaction);
     if (!outcome) co_return to_definite_failure(outcome);
   }
   if (!transaction.attempt) {
     HeadPointer head = state.last_head;
-    if (!head || head->version == 0 || delays_collection ||
+    if (!head || head->version == 0 || needs_lease ||
         read_clock() - state.last_head_time > get_collection_interval(state) / kHeadAgeDivisor) {
       const Result<HeadPointer> result = co_await read_or_create_head(context, state);
       if (!result) co_return result.get_outcome();
@@ -124,7 +145,8 @@ Task<Outcome> run_attempts(TaskContext& context, TransactionLock& lock, std::opt
   dataset::CommitUpdate change{.commit = {.change_list = create_change_list(transaction)},
                                .if_generation = if_generation,
                                .retained_generation_count = state.options.retained_generation_count,
-                               .collection_interval = state.options.collection_interval};
+                               .collection_interval = state.options.collection_interval,
+                               .clears_entries = transaction.clears_entries};
   std::string separate_list = dataset::encode_stored_object(*change.commit.change_list);
   if (separate_list.size() <= kMaxInlineChangeListSize) separate_list.clear();
   if (!separate_list.empty()) change.commit.change_list.reset();
@@ -143,7 +165,7 @@ Task<Outcome> run_attempts(TaskContext& context, TransactionLock& lock, std::opt
                             " has removed the values of upload_values; repeat the transaction");
     }
     abandon_attempt(transaction, maintenance);
-    transaction.collection_delay = kRetryDelayFactor * (read_clock() - start_time);
+    transaction.lease_ttl = kRetryLeaseFactor * (read_clock() - start_time);
   }
 }
 
@@ -192,14 +214,14 @@ Task<Outcome> upload_values(TaskContext& context, TransactionLock lock) {
   TransactionState& transaction = *lock;
   lock.set_finished(true);
   transaction.has_released_values = true;
-  transaction.collection_delay = kUploadCollectionDelay;
+  transaction.lease_ttl = kUploadLeaseTtl;
   const std::string no_change_list;
   const Outcome outcome = co_await write_parts(context, transaction, no_change_list);
   if (outcome) {
     for (auto& [name, change] : transaction.changes) change.value = {};
     lock.set_finished(false);
   } else {
-    Maintenance maintenance{.restarts_timer = true};
+    Maintenance maintenance;
     abandon_attempt(transaction, maintenance);
     start_maintenance(context.get_scheduler(), transaction.dataset, std::move(maintenance));
   }
@@ -218,7 +240,7 @@ Task<Result<uint64_t>> commit_transaction(TaskContext& context, TransactionLock 
     abandon_attempt(transaction, maintenance);
     lock.set_finished(transaction.has_released_values);
   }
-  maintenance.restarts_timer = std::exchange(transaction.collection_delay, {}) > Duration::zero();
+  release_lease(transaction, maintenance);
   maintenance.compacts_log = outcome && outcome.get_version() % kCommitsPerCompaction == 0;
   start_maintenance(context.get_scheduler(), transaction.dataset, std::move(maintenance));
   if (!outcome) co_return outcome;
