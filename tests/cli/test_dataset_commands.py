@@ -70,6 +70,35 @@ def test_commands(run_cli, prefix, tmp_path):
     assert b"is empty" in run_cli("dataset", "get", name, "usd", "--pin", "", exit_code=2)
 
 
+def test_commit_refuses_two_values_from_standard_input(run_cli, client, prefix):
+    arguments = ["dataset", "commit", prefix + "market", "--put", "usd", "-", "--put", "eur", "-"]
+    assert b"standard input" in run_cli(*arguments, input=b"0.0425", exit_code=18)
+    assert client.list(prefix) == []
+
+
+def test_list_continues_after_an_unreadable_dataset(shared_cluster, client, prefix):
+    client.put(prefix + "a/.dataset/head", b"malformed")
+    commit_values(client.open_dataset(prefix + "b"), {"usd": b"1"})
+    result = shared_cluster.run_cli(0, "dataset", "list", prefix, check=False, text=True)
+    assert (result.returncode, result.stdout) == (18, f"1\t1\t1\t0\t{prefix}b\n")
+    assert prefix + "a/.dataset/head" in result.stderr
+
+
+def test_export_keeps_plain_blobs_among_the_keys_of_a_dataset(run_cli, client, prefix):
+    dataset = client.open_dataset(prefix + "market")
+    commit_values(dataset, {"usd": b"1"})
+    dataset.pin_snapshot("run", ttl=60)
+    keys = [prefix + "market/.dataset/" + name for name in ["+first", "notes", "zone"]]
+    for key in keys:
+        client.put(key, b"plain")
+    archive = run_cli("export", prefix, "-o", "-")
+    client.flush()
+    client.delete_prefix(prefix)
+    run_cli("import", "-", input=archive)
+    assert [client.get(key) for key in keys] == 3 * [b"plain"]
+    assert (read_contents(dataset), dataset.list_pins()) == ((1, {"usd": b"1"}), [])
+
+
 def test_export_under_a_publisher_holds_one_generation(run_cli, client, prefix):
     market = client.open_dataset(prefix + "market", retained_generation_count=1, collection_interval=0.01)
     keys = [f"curve/{index}" for index in range(20)]

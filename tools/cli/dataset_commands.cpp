@@ -34,18 +34,34 @@ Dataset open_existing_dataset(const Client& client, const std::string& name) {
   return dataset;
 }
 
+Outcome print_dataset_summary(const Client& client, std::string_view name) {
+  const Dataset dataset = *check_outcome(client.open_dataset(name));
+  const Result<DatasetSnapshot> snapshot = dataset.get_snapshot();
+  if (!snapshot) return snapshot.get_outcome();
+  const Result<std::vector<PinInfo>> pins = dataset.list_pins();
+  if (!pins) return pins.get_outcome();
+  const std::vector<DatasetEntry> entries = snapshot->list();
+  uint64_t size = 0;
+  for (const DatasetEntry& entry : entries) size += entry.size;
+  fmt::print("{}\t{}\t{}\t{}\t{}\n", snapshot->generation(), entries.size(), size, pins->size(),
+             absl::CHexEscape(dataset.get_name()));
+  return {};
+}
+
+// A damaged dataset must not hide the later ones.
 void list_datasets(const Client& client, const DatasetArguments& arguments) {
+  Outcome first_damage;
   visit_keys(client, arguments.name, [&](const ListEntry& listed) {
     const std::optional<std::string_view> name = dataset::find_dataset_name(listed.key);
     if (!name || listed.key != dataset::DatasetKeys(*name).get_head_key()) return;
-    const Dataset dataset = *check_outcome(client.open_dataset(*name));
-    const DatasetSnapshot snapshot = *check_outcome(dataset.get_snapshot());
-    const std::vector<DatasetEntry> entries = snapshot.list();
-    uint64_t size = 0;
-    for (const DatasetEntry& entry : entries) size += entry.size;
-    fmt::print("{}\t{}\t{}\t{}\t{}\n", snapshot.generation(), entries.size(), size,
-               check_outcome(dataset.list_pins())->size(), absl::CHexEscape(dataset.get_name()));
+    const Outcome outcome = print_dataset_summary(client, *name);
+    if (outcome.get_status() != Status::kInvalidArgument && outcome.get_status() != Status::kDataLost) {
+      std::ignore = check_outcome(outcome);
+    } else if (first_damage.is_ok()) {
+      first_damage = outcome;
+    }
   });
+  std::ignore = check_outcome(first_damage);
 }
 
 void show_dataset(const Client& client, const DatasetArguments& arguments) {
@@ -74,6 +90,9 @@ void get_dataset_entry(const Client& client, const DatasetArguments& arguments) 
 }
 
 void commit_dataset_changes(const Client& client, const DatasetArguments& arguments) {
+  if (std::ranges::count(arguments.keys_and_paths, "-", &std::pair<std::string, std::string>::second) > 1)
+    throw StatusError(Status::kInvalidArgument,
+                      "several --put options have the FILE -, but standard input can be read only once");
   const Transaction transaction =
       check_outcome(client.open_dataset(arguments.name, arguments.options))->begin_transaction();
   for (const std::string& key : arguments.deleted_keys) std::ignore = check_outcome(transaction.remove(key));

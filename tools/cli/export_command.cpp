@@ -157,7 +157,8 @@ void export_blobs(const Client& client, const ExportArguments& arguments) {
       is_last_dataset_exported = dataset::DatasetKeys(*name).get_prefix().starts_with(arguments.prefix) &&
                                  export_dataset(client, last_dataset_name, archive, progress);
     }
-    if (!name || !is_last_dataset_exported) pipeline.add_blob(entry);
+    if (!name || !is_last_dataset_exported || !dataset::DatasetKeys(*name).contains_key(entry.key))
+      pipeline.add_blob(entry);
   };
   visit_keys(client, arguments.prefix, export_key, start_time);
   pipeline.finish_batches();
