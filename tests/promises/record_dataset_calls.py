@@ -10,6 +10,7 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import coblob
 
@@ -79,25 +80,43 @@ class Recorder:
     def run_reader(self):
         dataset = self.open_dataset(subscribe=self.node % 2 == 0)
         for step in self.iterate_steps(0.02):
-            pin = None if step % 2 else str(random.randrange(self.node_count))
+            pin = None if step % 2 else self.read_pin_name(random.randrange(self.node_count))
             with self.record_call("read", pin=pin) as call:
                 self.read_snapshot(call, dataset.get_snapshot(pin=pin))
 
-    def run_pinner(self):
-        """After a write with an unknown outcome, it keeps the pin, so that no late delete can end another one."""
-        dataset = self.open_dataset()
+    def get_pin_name_path(self, node):
+        """The file through which the readers of all nodes find the name of a node's current pin."""
+        return Path(self.output.name).with_name(f"pin{node}")
+
+    def read_pin_name(self, node):
+        with contextlib.suppress(FileNotFoundError):
+            return self.get_pin_name_path(node).read_text()
+        return f"{node}.0"
+
+    def repeat_pin(self, dataset, pin):
+        """Pin, collect and unpin until a write of the pin has an unknown outcome."""
         for _ in self.iterate_steps(0.05):
-            with self.record_call("pin", pin=str(self.node)) as call:
-                call["generation"] = dataset.pin_snapshot(call["pin"], PIN_TTL).generation
+            with self.record_call("pin", pin=pin) as call:
+                call["generation"] = dataset.pin_snapshot(pin, PIN_TTL).generation
             if call["status"] == "outcome_unknown":
                 return
             self.stop.wait(random.uniform(0, 3))
             with self.record_call("collect"):
                 dataset.collect_garbage()
-            with self.record_call("unpin", pin=str(self.node)) as call:
-                dataset.delete_pin(call["pin"])
+            with self.record_call("unpin", pin=pin) as call:
+                dataset.delete_pin(pin)
             if call["status"] == "outcome_unknown":
                 return
+
+    def run_pinner(self):
+        """After a write with an unknown outcome, it takes a new name, so that no late delete can end another pin."""
+        dataset = self.open_dataset()
+        path = self.get_pin_name_path(self.node)
+        for step in self.iterate_steps(0):
+            pin = f"{self.node}.{step}"
+            path.with_suffix(".new").write_text(pin)
+            path.with_suffix(".new").replace(path)
+            self.repeat_pin(dataset, pin)
 
 
 def main():
