@@ -261,7 +261,9 @@ void Daemon::save_replicas(std::string_view label) {
     try {
       SavedFile file{config_.transport.cluster_name, config_.node.name,
                      node_->export_state_without_replicas(coblob::read_clock())};
-      if (file.state.incarnations.empty()) return;
+      // After a complete drain, only last-record.bin tells the next start that etcd is from before it.
+      if (file.state.incarnations.empty())
+        return node_->get_phase() == NodePhase::kStopped ? last_record_file_.finish_last_write() : void();
       if (label == kRollbackLabel) file.state.rolled_back_incarnations.push_back(config_.node.id);
       const std::vector<protocol::ReplicaSource> sources = node_->make_replica_sources();
       state_directory_.save_file(file, sources, label, node_->has_loaded_unreplaced_blobs());
@@ -278,7 +280,8 @@ void Daemon::save_replicas(std::string_view label) {
 DaemonProblems Daemon::get_problems() const {
   return {.socket_failure = socket_monitor_.get_failure(),
           .has_etcd_space_alarm = alarm_monitor_.has_space_alarm(),
-          .etcd_failure = environment_.get_etcd_failure()};
+          .etcd_failure = environment_.get_etcd_failure(),
+          .last_record_failure = last_record_file_.get_failure()};
 }
 
 Snapshot Daemon::take_snapshot(StatusDetail detail) {

@@ -49,12 +49,25 @@ void LastRecordFile::load_last_run(protocol::NodeConfig& config) const {
 }
 
 void LastRecordFile::store_last_run(std::string last_run, std::function<void(std::string)> callback) {
-  const auto write_and_report = [this, last_run = std::move(last_run), report = lifetime_.guard(std::move(callback))] {
+  unconfirmed_value_ = last_run;
+  auto record_result = [this, callback = std::move(callback)](std::string error) {
+    if (error.empty()) unconfirmed_value_.reset();
+    failure_ = error;
+    callback(std::move(error));
+  };
+  const auto write_and_report = [this, last_run = std::move(last_run), report = lifetime_.guard(record_result)] {
     asio::post(io_context_, [report = report, error = write_file(last_run)]() mutable { report(std::move(error)); });
   };
   write_ = std::async(std::launch::async | std::launch::deferred, write_and_report);
   // No thread could be started.
   if (write_.wait_for(Duration::zero()) == std::future_status::deferred) write_.get();
+}
+
+void LastRecordFile::finish_last_write() {
+  if (!unconfirmed_value_) return;
+  if (write_.valid()) write_.get();
+  if (const std::string error = write_file(*unconfirmed_value_); !error.empty()) throw std::runtime_error(error);
+  unconfirmed_value_.reset();
 }
 
 std::string LastRecordFile::write_file(const std::string& last_run) const {

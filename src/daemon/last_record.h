@@ -25,6 +25,10 @@ class LastRecordFile {
   void load_last_run(protocol::NodeConfig& config) const;
   // Follows the contract of Environment::store_last_run.
   void store_last_run(std::string last_run, std::function<void(std::string)> callback);
+  // Blocks until the last value is stored, or throws std::runtime_error.
+  void finish_last_write();
+  // The cause of the failure of the last write. It is empty if that has succeeded.
+  const std::string& get_failure() const { return failure_; }
 
  private:
   // Blocks. Returns the cause of a failure, or an empty string.
@@ -35,6 +39,8 @@ class LastRecordFile {
   const std::filesystem::path path_;
   const std::string cluster_name_;
   const std::string node_name_;
+  std::optional<std::string> unconfirmed_value_;
+  std::string failure_;
   Lifetime lifetime_;
   std::future<void> write_;  // Last, because its destructor joins a thread that uses the other members.
 };

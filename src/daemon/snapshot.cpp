@@ -177,6 +177,8 @@ std::vector<std::string> list_readiness_failures(const NodeStatus& status, const
         fmt::format("{} shards refuse writes, because no third node has room for them", status.read_only_shard_count));
   }
   if (problems.has_etcd_space_alarm) causes.emplace_back(kSpaceAlarmText);
+  if (status.phase == NodePhase::kServing && !problems.last_record_failure.empty())
+    causes.push_back(problems.last_record_failure);
   return causes;
 }
 

@@ -20,7 +20,8 @@ struct WriteStatistics {
 struct DaemonProblems {
   std::optional<std::string> socket_failure;  // Why no new worker can connect.
   bool has_etcd_space_alarm = false;
-  std::string etcd_failure;  // Why the last request to etcd failed, if it did.
+  std::string etcd_failure;         // Why the last request to etcd failed, if it did.
+  std::string last_record_failure;  // Why the last write of last-record.bin failed, if it did.
 };
 
 struct Snapshot {

@@ -9,6 +9,7 @@ import coblob
 from support.commands import run_command
 from support.daemon import (
     check_blobs,
+    get_last_record_file,
     get_saved_file,
     send_signal,
     store_blobs,
@@ -18,7 +19,7 @@ from support.daemon import (
 from support.etcd import Etcd
 from support.load import CheckedLoad
 from support.polling import wait_until
-from support.repair import check_waits_for_repair
+from support.repair import check_waits_for_repair, wait_for_readiness_failure
 
 INDICES = range(3)
 
@@ -209,3 +210,24 @@ def test_further_stop_signals_do_not_abandon_a_failing_save(cluster, full_disk):
     assert [path.name for path in get_saved_file(cluster, 0).parent.glob("replicas.*")] == ["replicas.bin"]
     cluster.restart_nodes(*INDICES)
     check_blobs(cluster.connect(), blobs)
+
+
+def test_drained_node_does_not_exit_before_it_has_stored_its_last_position(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=4)
+    etcd = Etcd(cluster)
+    wait_until(get_last_record_file(cluster, 0).exists, "node 0 to store its position")
+    obstacle = get_last_record_file(cluster, 0).with_suffix(".tmp")
+    wait_until(lambda: run_command("mkdir", obstacle, check=False).returncode == 0, "an interval between two writes")
+    cluster.add_nodes()
+    wait_for_readiness_failure(cluster, 0, "last-record.bin")
+    etcd.back_up_data(tmp_path / "backup")
+    send_signal(cluster, 0, signal.SIGTERM)
+    wait_for_log(cluster, 0, "the save is retried")
+    assert 0 in cluster.get_running_indices()
+
+    obstacle.rmdir()
+    assert cluster.wait_for_exit_code(0) == 0
+    assert not get_saved_file(cluster, 0).exists()
+    etcd.restore_data(tmp_path / "backup")
+    cluster.restart_nodes(0)
+    check_waits_for_repair(cluster, [0], "restored from an older state")

@@ -53,13 +53,15 @@ std::string find_last_run_fault(const LastRun& run, const RecordLog& log) {
 
 void LastRunWriter::store_changes(bool is_urgent) {
   const RecordPosition& position = context_.log.get_effective_position();
-  const bool is_due = context_.now >= next_write_time_ || (failure_.empty() && (is_urgent || !is_mark_stored()));
+  const bool is_due = context_.now >= next_write_time_ || (is_urgent && position != attempted_position_) ||
+                      (failure_.empty() && !is_mark_stored());
   const bool has_new_position = context_.has_joined && position != stored_run_.position;
   if (is_write_in_flight_ || !is_due || (is_mark_stored() && !has_new_position)) return;
   LastRun run = stored_run_;
   if (has_new_position) run = {0, context_.map.get_cluster_id(), position, get_used_numbers(context_.map)};
   run.used_file_id = used_file_id_;
   is_write_in_flight_ = true;
+  attempted_position_ = run.position;
   context_.environment.store_last_run(encode_last_run(run), [this, run](std::string failure, Time now) {
     context_.now = now;
     is_write_in_flight_ = false;

@@ -48,6 +48,7 @@ class LastRunWriter {
 
  private:
   Context& context_;
+  RecordPosition attempted_position_;
   LastRun stored_run_;
   uint64_t used_file_id_;
   bool is_write_in_flight_ = false;
