@@ -113,7 +113,11 @@ class Cluster:
         import coblob  # Tests that use only the command line run without the Python package.
 
         self._wait_for_socket(index)
-        client = coblob.connect(self.get_socket(index), **options)
+        try:
+            client = coblob.connect(self.get_socket(index), **options)
+        except coblob.UnavailableError:  # The daemon may just have replaced its incarnation.
+            self._wait_for_socket(index)
+            client = coblob.connect(self.get_socket(index), **options)
         self._clients.append(client)
         return client
 

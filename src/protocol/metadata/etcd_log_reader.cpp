@@ -181,8 +181,14 @@ void EtcdLogReader::audit_log(const EtcdLogAnchor& anchor) {
 void EtcdLogReader::adopt_image(const EtcdLogAnchor& anchor, RecordLogImage image, Revision revision) {
   const RecordPosition head = image.get_newest_position();
   const RecordPosition previous = context_.log.get_newest_position();
-  if (context_.log.adopt_image(std::move(image)) != Adoption::kAdopted)
-    return finish_read(describe_other_branch(head, anchor.position));
+  const Adoption adoption = context_.log.adopt_image(std::move(image));
+  if (adoption == Adoption::kContradiction) {
+    return finish_read(
+        "etcd holds entries that have taken effect and contradict those of this node: it has another cluster, or was "
+        "repaired with --force, and other nodes may be serving from it. Check etcd.endpoints. To give up the writes of "
+        "those nodes, stop them and delete the cluster's keys in etcd before you run `coblob repair-etcd`");
+  }
+  if (adoption != Adoption::kAdopted) return finish_read(describe_other_branch(head, anchor.position));
   const RecordPosition& newest = context_.log.get_newest_position();
   if (head.index < anchor.position.index && newest != head)
     return finish_read(describe_short_log(head, anchor.position));
