@@ -138,6 +138,7 @@ void Daemon::deliver_frame(const Daemon& sending_daemon, std::string frame) {
     if (!node_->receive_frame(sender, as_byte_span(frame), now)) {
       context_.report_violation("malformed_frame", "n{} rejected a frame from n{}", id_, sender);
     }
+    cluster_.log_monitor.observe_daemon(*this);
   });
 }
 

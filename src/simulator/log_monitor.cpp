@@ -41,7 +41,8 @@ void LogMonitor::observe_daemon(Daemon& daemon) {
       return context_.report_violation(
           "unconfirmed_entry", "entry {} has taken effect on n{}, but no quorum has held it", index, daemon.get_id());
     }
-    apply_entry(log, index);
+    // The daemon may have paused since it read its clock.
+    apply_entry(log, index, daemon.get_true_time(daemon.get_node().get_context().now));
   }
 }
 
@@ -99,16 +100,17 @@ bool LogMonitor::apply_confirmed_entries(const RecordLog& log) {
       if (holder->is_registered) votes.insert(holder->get_id());
     }
     if (!get_voters().is_majority(votes)) return false;
-    apply_entry(log, index);
+    apply_entry(log, index, context_.get_time());
   }
   return true;
 }
 
 void LogMonitor::assume_quorum(const RecordLog& log) {
-  for (uint64_t index = entry_ids_.size(); index <= log.get_newest_position().index; ++index) apply_entry(log, index);
+  for (uint64_t index = entry_ids_.size(); index <= log.get_newest_position().index; ++index)
+    apply_entry(log, index, context_.get_time());
 }
 
-void LogMonitor::apply_entry(const RecordLog& log, uint64_t index) {
+void LogMonitor::apply_entry(const RecordLog& log, uint64_t index, TrueTime effect_time) {
   const protocol::RecordEntry& entry = *log.find_entry(index);
   context_.write_trace("log: entry={}:{:x} of n{} takes effect: {} forced_voters={}", index, entry.position.id,
                        entry.proposer, format_object(entry.kind), format_object(entry.forced_voters));
@@ -117,7 +119,8 @@ void LogMonitor::apply_entry(const RecordLog& log, uint64_t index) {
   holders_.erase(entry.position.id);
   if (voter_history_.empty() || voter_history_.rbegin()->second.to_vector() != get_voters().get_nodes().to_vector()) {
     context_.write_trace("log: voters={}", format_object(get_voters().get_nodes()));
-    voter_history_.emplace(context_.get_time(), get_voters().get_nodes());
+    if (!voter_history_.empty()) effect_time = std::max(effect_time, voter_history_.rbegin()->first);
+    voter_history_.emplace(effect_time, get_voters().get_nodes());
   }
   context_.coverage.expulsions += entry.kind == protocol::EntryKind::kExpulsion ? 1 : 0;
   context_.coverage.etcd_repairs += entry.kind == protocol::EntryKind::kRepair ? 1 : 0;
@@ -231,7 +234,7 @@ void LogMonitor::discard_missing_entries(const RecordLog& log) {
   entry_ids_.resize(1);
   assignments_.assign(assignments_.size(), {});
   registrations_.clear();
-  for (uint64_t index = 1; index <= last_index; ++index) apply_entry(previous_log, index);
+  for (uint64_t index = 1; index <= last_index; ++index) apply_entry(previous_log, index, context_.get_time());
 }
 
 }  // namespace coblob::simulator

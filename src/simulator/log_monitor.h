@@ -29,7 +29,7 @@ class LogMonitor {
  public:
   explicit LogMonitor(Cluster& cluster);
 
-  // Must run after each iteration of the event loop of daemon, before its frames are sent.
+  // Must run after daemon has handled a frame, and before its frames are sent.
   void observe_daemon(Daemon& daemon);
   // Compares the shard records and the leases of all daemons with the effective entries.
   void check_daemons();
@@ -58,7 +58,7 @@ class LogMonitor {
   bool has_observed_quorum(const protocol::RecordLog& log, uint64_t index) const;
   MetadataItem get_node_item(const std::string& name) const;
   // Requires that the entry with index directly follows the effective ones.
-  void apply_entry(const protocol::RecordLog& log, uint64_t index);
+  void apply_entry(const protocol::RecordLog& log, uint64_t index, TrueTime effect_time);
   void apply_record(const MetadataItem& item);
   void apply_node_record(const protocol::NodeRecord& node);
   void apply_shard_record(const protocol::ShardUpdate& update);

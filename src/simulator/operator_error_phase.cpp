@@ -137,8 +137,11 @@ void OperatorErrorPhase::force_repair() {
 void OperatorErrorPhase::finish_forced_repair(HostIndex host, const std::vector<HostIndex>& absent_hosts,
                                               bool keeps_all_writes) {
   ClusterOperator cluster_operator(cluster_);
-  if (cluster_operator.repair_etcd_from_longest_log(
-          host, {.is_forced = true, .absent_names = get_host_names(absent_hosts)}) != Status::kOk)
+  const Status status = cluster_operator.repair_etcd_from_longest_log(
+      host, {.is_forced = true, .absent_names = get_host_names(absent_hosts)});
+  // The repair can let a declaration of its own node take effect.
+  if (status != Status::kOk &&
+      !(status == Status::kUnavailable && cluster_.find_latest_daemon(host)->is_declared_destroyed))
     return context_.report_violation("no_repair", "a forced repair fails: {}", cluster_operator.get_last_output());
   const auto do_all_nodes_serve = [this] {
     start_stopped_hosts(cluster_);
