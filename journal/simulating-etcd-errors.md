@@ -11,6 +11,7 @@ identified daemons by node ID, which a restored etcd repeats. All nine wrong ans
 | Model of etcd | Plain transactions with etcd's limits, 110 lines, shared with the fuzzers. The production code builds every key, the node counter and the repair. | A model of the log's operations would test a second implementation. |
 | Identity of a daemon | An index that does not repeat. A frame goes to the address that its sender knows. Every daemon has workers. | Keeping foreign daemons apart hides exactly the bugs with repeated IDs (the stale address below). |
 | Forced takeovers | Append a real entry, hand it to a bare majority, and tell the owner once the monitor has seen a majority hold it. | Marking the entry effective without holders breaks the guarantee by itself. Waiting for the protocol's own round would tell all nodes, and most scenarios need uninformed ones. |
+| Scripted takeovers without etcd | No node gets the entry, and the monitor assumes its quorum. | With a bare majority of holders, all scenarios passed, but 11 of them also passed with their planted bug: the holders soon told the deposed owner. Only running the old mutations showed that. |
 | Detecting a wrong count | The monitor counts the holders of each entry from the daemons' logs, and knows which voters really have ended. | A fork needs a partition, a restore and a crash in the right order. With the count, three planted counting bugs fail in seeds 0 to 2. |
 | Split votes | Allowed. The operator may use `--force` only if the longest log has no quorum of daemons with their logs. | Avoiding them needs foresight. Allowing `--force` after any failed repair would have hidden two dead ends below. |
 | Quorum lease | 0.5 to 5 s by seed | Most faults last under 3 s. With 5 s, the first 2,000 seeds had no stale read; with a random lease, 2 of 6,000 had. |
@@ -44,3 +45,8 @@ Only scenarios find these planted bugs; 1,200 seeds did not: both of the startin
 successor at another address, a readmission that revives cache leases, no expulsions, and a minority that proposes shard
 records. Most need more than two crashes, which the seeds exclude to keep the checks of the data. No seed migrates the
 records of an earlier release.
+
+Nine older mutations do not fail their scenario. Five of them did not in 0.4.0 either: `invalidation_not_resent`,
+`rule_06_reply_does_not_raise_floor`, `stop_assessment_compares_only_sums`, `silent_joiner_ends_a_drain` and
+`saved_replica_of_a_member_counted_as_a_third_copy`. Four did: `spare_ignores_its_retired_replicas`,
+`loaded_shard_has_no_size`, `read_only_membership_needs_two_restarts` and `resumed_root_announces_old_reports`.
