@@ -5,7 +5,7 @@ such tests expected: a minority served, a node exited on a restored etcd, and `-
 could also hide a bug.
 
 **Method.** The verdicts are model-reviewed. They come from reading every modified or deleted file in `tests`, `workloads` and
-`src/simulator` from 0.4.0 to commit 800d55b. Only the restored tests were run for this review, and none against a build without its fix. A row is
+`src/simulator` from 0.4.0 to commit f0e3e2f. Only the restored tests were run for this review, and none against a build without its fix. A row is
 *mechanical*, *approved* with the rule that requires it, or *weaker* without need. The rules are:
 
 - **Majority:** a record takes effect, and a node serves, only with a majority of the voters.
@@ -49,6 +49,7 @@ could also hide a bug.
 | Seeds: recovery | After any removal of a host, the limit was 180 s without load instead of 60 s under load. | **Weaker**. Restored: the operator acts only if no node has a quorum lease and a voter is missing. |
 | Seeds: repair from an outdated file | It lost the full stop, and the reads during the repair. | **Weaker**. Restored. |
 | Seeds: forced repair | The salvage could lose every write if drained nodes had taken entries with them. | **Weaker**. The exemption is removed. |
+| Seeds: two oracles, changed after a failing seed | An entry takes effect at the daemon's clock reading, not after a pause that follows it. A forced repair may end as `unavailable` if it lets a declaration of its own node take effect. | Approved: the daemon reads its clock after it has received the frame, and the data checks remain. |
 | Scenario harness | The majority that held a forged entry told the deposed owner, so several scenarios missed their race. The mutation run found this; reading did not. | **Weaker**. Restored: while etcd is unreachable, no node gets the entry. `DeposedBackfillScenario` cuts etcd after its first change (Majority). |
 | `HandoversDoNotExtendARecovery` | Deleted with the recovery mode, but it also checked the data under its faults. | **Weaker**. Restored as `DrainsAfterAnIsolationCauseNoWrongAnswer`. |
 | Load simulation | New machine model and traces. No limit of an existing load test changed. | Mechanical |
