@@ -5,7 +5,7 @@ such tests expected: a minority served, a node exited on a restored etcd, and `-
 could also hide a bug.
 
 **Method.** The verdicts are model-reviewed. They come from reading every modified or deleted file in `tests`, `workloads` and
-`src/simulator` from 0.4.0 to commit f0e3e2f. Only the restored tests were run for this review, and none against a build without its fix. A row is
+`src/simulator` from 0.4.0 to commit f0e3e2f. Only the restored tests were run for this review, and only one of them against a planted bug. A row is
 *mechanical*, *approved* with the rule that requires it, or *weaker* without need. The rules are:
 
 - **Majority:** a record takes effect, and a node serves, only with a majority of the voters.
@@ -16,7 +16,7 @@ could also hide a bug.
 
 | Test | Change | Verdict |
 |---|---|---|
-| Callers of changed interfaces; version numbers; fuzzers; `tests/support`; the split of `mutations.toml` | Names, arguments and formats. `get_status` repeats one `unavailable`, since a daemon that replaces its incarnation briefly has no socket. | Mechanical |
+| Callers of changed interfaces; version numbers; fuzzers; `tests/support`; the split of `mutations.toml` | Names, arguments and formats. `get_status` and `connect` repeat one `unavailable`, since a daemon that replaces its incarnation briefly has no socket. | Mechanical |
 | `test_init_command`, `test_config_check`, `test_recreated_cluster` | They run `coblob create`. | Approved: Create |
 | `support/forked_cluster.py`, partition | 3 + 4 nodes instead of 3 + 3. | **Weaker**: half suffices with the first name. 3 + 3 is restored. |
 | `support/forked_cluster.py`, full stop | 9 nodes instead of 5, so that 7 restart. | Approved: Restart |
@@ -55,6 +55,7 @@ could also hide a bug.
 | Load simulation | New machine model and traces. No limit of an existing load test changed. | Mechanical |
 | Mutation `rule_04_start_from_stale_records` | Deleted without a successor. | **Weaker**. Restored as `quorum_r07_start_from_stale_records`. |
 | Mutation `file_of_a_restored_etcd_is_adopted` | Only a scenario finds it, since only files of earlier releases lack a record log. | Approved: files have positions |
+| Mutation `regressed_etcd_is_used` | Deleted, although its check still guards the files of earlier releases, which no test then covered. | **Weaker**. `test_file_without_a_record_log_refuses_an_etcd_that_lacks_its_records` fails with that mutation. |
 | Eight other mutations | Deleted with their code. Five tested guards that the `quorum_r01_*` and `quorum_r02_*` mutations now cover. | Approved |
 | `docs/guarantees.md`, `data_lost` and assumption A | It still said that only three crashes cause a needless `data_lost`, and that two voters must forget an entry also if there are fewer than three. | Both promised too much. Corrected. |
 | `docs/guarantees.md`, availability | An expelled node that returns while etcd is down serves nothing of its own until etcd is back. In 0.4.0 it did. | Approved: it follows from expulsions, but the design had not counted this cost. |

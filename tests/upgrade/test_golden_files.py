@@ -18,7 +18,7 @@ from support.daemon import get_last_record_file, get_saved_file, remove_last_rec
 from support.etcd import Etcd, Item
 from support.placement import Placement, get_required_distance, wait_until_spread
 from support.polling import wait_until
-from support.repair import restart_and_repair
+from support.repair import check_waits_for_repair, restart_and_repair
 
 GOLDEN_DIRECTORY = Path(__file__).parent / "golden"
 DATA_SETS = sorted(str(path.parent.relative_to(GOLDEN_DIRECTORY)) for path in GOLDEN_DIRECTORY.glob("*/*/cluster.json"))
@@ -167,6 +167,24 @@ def test_upgrade_without_a_crashed_voter_needs_its_declaration(prepare_upgrade, 
     cluster.run_cli(0, "declare-destroyed", "node2", "--force", "--timeout=60")
     cluster.restart_nodes(2, environment=upgrade.environment)
     cluster.wait_until_ready()
+    upgrade.check_blobs(0)
+
+
+@pytest.mark.parametrize("key", ["shards/", "nodes/node1"])
+def test_file_without_a_record_log_refuses_an_etcd_that_lacks_its_records(prepare_upgrade, key):
+    upgrade = prepare_upgrade("0.4.0/stop_during_backfill", downtime_seconds=600)
+    cluster, etcd = upgrade.cluster, Etcd(upgrade.cluster)
+    remove_last_records(cluster, 0)
+    etcd.delete_keys(f"metadata/{key}")
+    records, contents = etcd.read_items("metadata/"), get_saved_file(cluster, 0).read_bytes()
+    cluster.restart_nodes(0, environment=upgrade.environment)
+    check_waits_for_repair(cluster, [0], f"has lost data: record '{key}")
+    cluster.terminate_nodes(0)
+    assert get_saved_file(cluster, 0).read_bytes() == contents
+    assert etcd.read_items("metadata/") == records
+
+    etcd.replace_items(upgrade.items)
+    upgrade.start_nodes()
     upgrade.check_blobs(0)
 
 
