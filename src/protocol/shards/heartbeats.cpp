@@ -170,6 +170,8 @@ void Heartbeats::send_lapse_queries() {
     // Nodes that have started since the node was last heard can be nearer than a guardian.
     if (const NodeSet joiners = context_.detector.get_later_joiners(node); !joiners.empty())
       guardians |= find_guardians(context_.map, node, responsive_nodes - joiners, kGuardianCount + 2);
+    // A second silent node shifts that choice, so the guardians from before any failure are asked too.
+    guardians |= find_guardians(context_.map, node, context_.map.get_roster(), kGuardianCount) & responsive_nodes;
     guardians |= context_.proofs.get_witnesses(node) & responsive_nodes;
     router_.multicast_message(guardians.to_vector(), LapseQuery{node, context_.now.time_since_epoch()});
   }
