@@ -54,7 +54,8 @@ class LifecycleScenario : public Scenario {
 
   void write_value(HostIndex host) {
     const Future<WriteOutcome> future(cluster_->context);
-    Client(*cluster_, host).write_key({}, future.get_callback());
+    Client client(*cluster_, host);
+    client.write_key({}, future.get_callback());
     version_ = finish_write(future);
   }
   ReadOutcome read_value(HostIndex host) {

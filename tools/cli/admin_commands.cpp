@@ -76,9 +76,12 @@ void accept_data_loss(const ConnectionOptions& connection, bool is_confirmed) {
   };
   const auto accept_losses = [&] { repeat_admin_command(request_acceptance, connection.client.timeout, pending_text); };
   accept_losses();
-  // The owner of another shard may still be asking its holders.
-  const auto deadline = std::chrono::steady_clock::now() + connection.client.timeout;
-  while (!lost_shards.empty() && std::chrono::steady_clock::now() < deadline) {
+  // The owner of another shard may still be asking its holders. A lost shard whose holder has just returned does not
+  // count as lost until then, so a shard without a lease is awaited briefly even if none is lost.
+  constexpr std::chrono::nanoseconds kHolderQueryTimeout = std::chrono::seconds(2);
+  const auto start_time = std::chrono::steady_clock::now();
+  while (std::chrono::steady_clock::now() - start_time <
+         (lost_shards.empty() ? kHolderQueryTimeout : connection.client.timeout)) {
     const nlohmann::json status = run_admin_command(client, "status_summary");
     if (status.at("lost_shard_count") != 0) {
       accept_losses();
