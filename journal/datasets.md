@@ -38,7 +38,8 @@ round trips without another's write.
 | Bytes for five curves | 146,200 | 173,400 | 173,900 |
 
 A collection deletes 6,000 values at once. The burst was the worst gap, and spreading it lowered the p99 by 4 to 21%. The
-p50 is 3 to 5 times that of one put, because a commit is six writes and the nodes shared four cores.
+p50 is 3 to 5 times that of one put, because a commit is six writes and the nodes shared four cores. On an idle machine, the
+ratio of the p99s was [2.84](quorum-costs.md#dataset-commits).
 
 ## Mistakes
 
