@@ -3,7 +3,8 @@
 namespace coblob::protocol {
 
 void EventSender::queue_event(const SettledChange& change) {
-  for (const NodeId subscriber : change.subscribers.to_vector()) {
+  // run_timers discards the stream of an ended node, which may still run. A new stream would omit events without a gap.
+  for (const NodeId subscriber : (change.subscribers - context_.map.get_ended_nodes()).to_vector()) {
     const auto [position, is_new] = streams_.try_emplace(subscriber, event_budget_);
     if (is_new) ready_subscribers_.push_back(subscriber);
     position->second.queue.add_event(change.event);
