@@ -6,7 +6,7 @@ one node pauses, and reads and writes while etcd is down. All three are met. The
 
 ## Method
 
-0.4.0 (cc2063b) and 0.5.0 (71615ec, before its release) alternated for three rounds on an otherwise idle 32-core machine, with
+0.4.0 (cc2063b) and 0.5.0 (64eb74d, before its release) alternated for three rounds on an otherwise idle 32-core machine, with
 default settings. Each round ran:
 
 ```sh

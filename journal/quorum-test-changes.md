@@ -5,7 +5,7 @@ such tests expected: a minority served, a node exited on a restored etcd, and `-
 could also hide a bug.
 
 **Method.** The verdicts are model-reviewed. They come from reading every modified or deleted file in `tests`, `workloads` and
-`src/simulator` from 0.4.0 to commit f0e3e2f. Only the restored tests were run for this review, and only one of them against a planted bug. A row is
+`src/simulator` from 0.4.0 to commit be29174. Only the restored tests were run for this review, and only one of them against a planted bug. A row is
 *mechanical*, *approved* with the rule that requires it, or *weaker* without need. The rules are:
 
 - **Majority:** a record takes effect, and a node serves, only with a majority of the voters.
