@@ -104,6 +104,7 @@ def test_replicas_return_to_a_restarted_node_of_a_full_domain(start_cluster, sta
         return sum(second_domain.isdisjoint(shard["members"]) for shard in status["shards"])
 
     wait_until(lambda: count_single_domain_shards() == 0, "all shards to have a replica in rack1", timeout=60)
+    wait_until_stable(cluster)  # Until then, one node of rack1 can have more than half of the shards.
     client = cluster.connect()
     # One copy fills 95% of rack1.
     for index in range(1900):

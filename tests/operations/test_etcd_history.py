@@ -119,6 +119,7 @@ def test_node_without_a_saved_file_refuses_an_older_etcd(start_cluster, tmp_path
         get_last_record_file(cluster, 3).unlink()
         cluster.restart_nodes(3)
         wait_until(get_last_record_file(cluster, 3).exists, "node 3 to keep its record")
+        wait_until(lambda: cluster.get_status(0)["quorum"]["voter_count"] == 4, "node 3 to become a voter")
         stop_without_etcd(cluster, crashed_indices=[3])
     else:
         cluster.terminate_nodes(0, 1, 2)
@@ -146,6 +147,7 @@ def test_nodes_without_saved_files_refuse_an_empty_etcd(start_cluster, tmp_path,
     for index in indices:
         check_blobs(cluster.connect(index, timeout=60), blobs)  # A node that stops before it has joined saves a file.
         wait_until(get_last_record_file(cluster, index).exists, f"node {index} to keep its record")
+    wait_until(lambda: cluster.get_status(0)["quorum"]["voter_count"] == 6, "the added nodes to become voters")
     (cluster.terminate_nodes if end == "drain" else cluster.kill_nodes)(*indices)
     cluster.terminate_nodes(0, 1, 2)
     assert not any(get_saved_file(cluster, index).exists() for index in indices)
