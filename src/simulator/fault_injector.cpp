@@ -45,7 +45,7 @@ void FaultInjector::start_slow_sharer() {
   const SimulationConfig& config = context_.config;
   if (config.slow_sharer_delay == Duration::zero()) return;
   const Duration duration = random_.draw_duration(config.fault_phase_duration / 2, config.fault_phase_duration);
-  const MessageFilter filter{.type_mask = ~uint64_t{0},
+  const MessageFilter filter{.type_mask = kAllMessageTypes,
                              .host = random_.draw_index(config.initial_host_count),
                              .delay = config.slow_sharer_delay,
                              .end_time = context_.get_time() + duration};
@@ -209,10 +209,18 @@ void FaultInjector::limit_bandwidth(HostIndex host, Duration duration) {
   }
 }
 
+TypeMask FaultInjector::draw_type_mask() {
+  TypeMask mask;
+  for (size_t offset = 0; offset <= std::variant_size_v<protocol::Message>; offset += 64) {
+    mask |= TypeMask(random_.draw_bits()) << offset;
+  }
+  return mask;
+}
+
 void FaultInjector::filter_messages(HostIndex host, Duration duration) {
   MessageFilter filter{
-      .type_mask = random_.draw_bits(), .is_lossy = random_.draw_bool(0.5), .end_time = context_.get_time() + duration};
-  for (uint32_t count = random_.draw_integer(1, 2); count > 0; --count) filter.type_mask &= random_.draw_bits();
+      .type_mask = draw_type_mask(), .is_lossy = random_.draw_bool(0.5), .end_time = context_.get_time() + duration};
+  for (uint32_t count = random_.draw_integer(1, 2); count > 0; --count) filter.type_mask &= draw_type_mask();
   // A backlog on the data connections lets only the urgent messages through.
   if (random_.draw_bool(0.2)) {
     filter.type_mask =
@@ -346,7 +354,7 @@ void FaultInjector::add_filter(const MessageFilter& filter) {
   cluster_.network.add_filter(filter);
 }
 
-void FaultInjector::lose_messages(uint64_t type_mask, const Daemon& daemon, Duration duration) {
+void FaultInjector::lose_messages(const TypeMask& type_mask, const Daemon& daemon, Duration duration) {
   if (random_.draw_bool(0.2)) return;
   const MessageFilter filter{type_mask, daemon.get_host(), true, std::nullopt, context_.get_time() + duration};
   add_filter(filter);

@@ -60,7 +60,8 @@ class FaultInjector {
   void promote_backup(ShardId shard);
   void depose_during_backfill(Duration duration);
   void add_filter(const MessageFilter& filter);
-  void lose_messages(uint64_t type_mask, const Daemon& daemon, Duration duration);
+  TypeMask draw_type_mask();
+  void lose_messages(const TypeMask& type_mask, const Daemon& daemon, Duration duration);
   void accept_loss(Daemon& daemon);
   bool has_declared_last_holder() const;
   void declare_falsely(Daemon& daemon, Duration duration);

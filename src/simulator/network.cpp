@@ -105,7 +105,7 @@ void Network::propagate_frame(HostIndex source, HostIndex destination, const Fra
   }
   for (const MessageFilter& filter : filters_) {
     const bool is_on_link = !filter.host || filter.host == source || filter.host == destination;
-    if (now >= filter.end_time || !is_on_link || (filter.type_mask >> frame.message_type) % 2 == 0) continue;
+    if (now >= filter.end_time || !is_on_link || !filter.type_mask[frame.message_type]) continue;
     if (filter.is_lossy) return;
     delay = filter.delay ? delay + *filter.delay : std::max(delay, filter.end_time - now);
   }

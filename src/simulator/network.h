@@ -1,13 +1,19 @@
 #pragma once
 
+#include <bitset>
+
 #include "delay_trace/delay_trace.h"
 #include "simulator/packet_limiter.h"
 #include "simulator/tcp_model.h"
 
 namespace coblob::simulator {
 
+using TypeMask = std::bitset<256>;  // Bit i selects alternative i of protocol::Message.
+
+inline const TypeMask kAllMessageTypes = TypeMask().set();
+
 struct MessageFilter {
-  uint64_t type_mask = 0;         // Bit i selects alternative i of protocol::Message.
+  TypeMask type_mask;
   std::optional<HostIndex> host;  // If set, only the links from and to this host are affected.
   bool is_lossy = false;          // Otherwise the messages arrive late.
   std::optional<Duration> delay;  // Added to each message. If not set, the messages arrive after end_time.

@@ -379,7 +379,7 @@ void OperatorErrorPhase::replace_slow_member(ShardId shard, Duration duration) {
   const size_t index = random_.draw_index(protocol::kReplicaCount);
   const HostIndex slow_host = get_member_hosts(cluster_, shard, 3).at(index);
   const auto drop_messages = [&](const protocol::Message& message, std::optional<HostIndex> host, Duration time) {
-    cluster_.network.add_filter({.type_mask = uint64_t{1} << message.index(),
+    cluster_.network.add_filter({.type_mask = TypeMask(1) << message.index(),
                                  .host = host,
                                  .is_lossy = true,
                                  .end_time = context_.get_time() + time});

@@ -51,7 +51,7 @@ uint8_t get_message_index(const std::string& frame) {
   return kIndexes[protocol::decode_frame_header(as_byte_span(frame)).value().type_id];
 }
 
-uint64_t get_record_type_mask() {
+TypeMask get_record_type_mask() {
   return get_type_mask<protocol::ShardUpdate, protocol::TermNotice, protocol::RecordReply,
                        protocol::ConfirmationRequest>();
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/format/messages.h"
+#include "simulator/network.h"
 
 namespace coblob::simulator {
 
@@ -23,15 +24,14 @@ std::string format_frame(const std::string& frame);
 uint8_t get_message_index(const std::string& frame);
 
 // The index after the last alternative stands for a connection refusal.
-static_assert(std::variant_size_v<protocol::Message> < 64, "MessageFilter::type_mask needs more bits");
+static_assert(std::variant_size_v<protocol::Message> < TypeMask().size(), "TypeMask needs more bits");
 
-// Returns a MessageFilter::type_mask.
 template <typename... MessageTypes>
-uint64_t get_type_mask() {
-  return ((uint64_t{1} << protocol::Message(MessageTypes()).index()) | ...);
+TypeMask get_type_mask() {
+  return ((TypeMask(1) << protocol::Message(MessageTypes()).index()) | ...);
 }
 
 // Selects the messages from which a node can learn a newer shard record, unless it is a member.
-uint64_t get_record_type_mask();
+TypeMask get_record_type_mask();
 
 }  // namespace coblob::simulator

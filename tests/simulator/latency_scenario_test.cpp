@@ -52,7 +52,7 @@ class LatencyScenario : public Scenario {
   void delay_nodes(const std::vector<NodeId>& nodes) {
     for (const NodeId node : nodes) {
       cluster_->network.add_filter(
-          {.type_mask = ~uint64_t{0}, .host = get_daemon(node).get_host(), .delay = kSharerDelay, .end_time = 1h});
+          {.type_mask = kAllMessageTypes, .host = get_daemon(node).get_host(), .delay = kSharerDelay, .end_time = 1h});
     }
   }
 

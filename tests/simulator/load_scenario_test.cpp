@@ -79,7 +79,7 @@ TEST(SaturationScenario, HotWritesShareRoundsAndBlockNoRead) {
   constexpr HostIndex kHostCount = 8;
   LoadSimulation simulation({.node_count = kHostCount, .groups = {{"curves", 1, 2000, 2000, std::nullopt, 1000, 400}}});
   Network& network = simulation.get_cluster().network;
-  network.add_filter({.type_mask = ~uint64_t{0}, .delay = 5ms, .end_time = 1h});
+  network.add_filter({.type_mask = kAllMessageTypes, .delay = 5ms, .end_time = 1h});
   for (HostIndex host = 0; host < kHostCount; ++host) network.limit_bandwidth(host, {2'500'000, 200ms, 1h});
   const LoadReport report = simulation.run_for(10s);
   EXPECT_FALSE(simulation.get_cluster().context.get_violation());
@@ -96,7 +96,7 @@ TEST_F(LoadScenario, NewOwnerServesOtherKeysDuringAMassExpiry) {
   run_for(100ms);
   const Version version = write_key(writer_);
   run_for(700ms);
-  cluster_->network.add_filter({.type_mask = ~uint64_t{0}, .delay = 10ms, .end_time = 1h});
+  cluster_->network.add_filter({.type_mask = kAllMessageTypes, .delay = 10ms, .end_time = 1h});
   crash_node(owner_);
   EXPECT_EQ(read_version(reader_), version);
   write_key(writer_);

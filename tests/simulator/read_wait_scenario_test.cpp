@@ -115,7 +115,7 @@ TEST(ReadWaitTest, BoundedOwnerListKeepsTheLateOwner) {
   LoadSimulation simulation({.node_count = 24, .groups = {{"created", 480, 16, 16, 24, 100'000, 300, 0, true}}});
   simulation.get_cluster().network.delay_host(5, 50ms, 1s);
   // Otherwise its backups would answer.
-  const uint64_t type_mask = uint64_t{1} << protocol::Message(protocol::BackupReadRequest()).index();
+  const TypeMask type_mask = TypeMask(1) << protocol::Message(protocol::BackupReadRequest()).index();
   simulation.get_cluster().network.add_filter({.type_mask = type_mask, .is_lossy = true, .end_time = TrueTime::max()});
   simulation.run_for(2s);
   const std::vector<protocol::OwnerWait> owners = simulation.get_daemon(0).get_status().read_waits.by_owner;

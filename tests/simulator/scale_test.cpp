@@ -83,7 +83,7 @@ class ScaleTest : public testing::Test {
 };
 
 TEST_F(ScaleTest, LeasesStayValidWith75MillisecondsOnEveryLink) {
-  cluster_.network.add_filter({.type_mask = ~uint64_t{0}, .delay = 75ms, .end_time = 1h});
+  cluster_.network.add_filter({.type_mask = kAllMessageTypes, .delay = 75ms, .end_time = 1h});
   const double fraction = measure_leased_fraction(40s);
   fmt::print("leased fraction {:.4f}\n", fraction);
   EXPECT_GE(fraction, 0.99);
@@ -92,7 +92,7 @@ TEST_F(ScaleTest, LeasesStayValidWith75MillisecondsOnEveryLink) {
 
 // A worker that reads a key of the paused owner blocks, so this bounds the stall of nearly all reads.
 TEST_F(ScaleTest, AllNodesReadAgainSoonAfterTheOwnerPauses) {
-  cluster_.network.add_filter({.type_mask = ~uint64_t{0}, .delay = 10ms, .end_time = 1h});
+  cluster_.network.add_filter({.type_mask = kAllMessageTypes, .delay = 10ms, .end_time = 1h});
   std::deque<Client> clients;
   for (HostIndex host = 0; host < kHostCount; ++host) clients.emplace_back(cluster_, host);
   clients.front().write_key({}, [](const WriteOutcome&) {});

@@ -111,10 +111,9 @@ Version Scenario::read_version(NodeId node, const ClientRead& request) {
 }
 
 MessageHold& Scenario::hold_records(NodeId node) {
-  const uint64_t type_mask = get_record_type_mask() | get_type_mask<protocol::SwapRequest>();
-  return hold_matching_messages([=](const RoutedMessage& routed) {
-    return routed.destination == node && (type_mask >> routed.message.index()) % 2 == 1;
-  });
+  const TypeMask type_mask = get_record_type_mask() | get_type_mask<protocol::SwapRequest>();
+  return hold_matching_messages(
+      [=](const RoutedMessage& routed) { return routed.destination == node && type_mask[routed.message.index()]; });
 }
 
 void Scenario::hold_lease_cycles(NodeId origin, NodeId destination) {
