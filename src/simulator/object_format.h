@@ -111,6 +111,8 @@ std::string format_object(const T& object) {
     std::transform(object.begin(), object.end(), std::back_inserter(elements),
                    [](const auto& element) { return format_object(element); });
     return fmt::format("[{}]", fmt::join(elements, " "));
+  } else if constexpr (requires { object.to_ullong(); }) {
+    return object.to_string();
   } else {
     return internal::format_aggregate(object, std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
   }
