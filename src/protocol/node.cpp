@@ -39,7 +39,7 @@ void Node::report_peer_refused(NodeId peer, Time now) {
 
 void Node::report_clock_disruption(Time now) {
   components_->context.now = now;
-  components_->context.guardian.cancel_testimonies();
+  components_->context.node_lease_grantor.cancel_attestations();
   components_->context.proofs.cancel_queries();
   components_->context.quorum_lease.cancel_lease();
   components_->leases.holder.cancel_leases();

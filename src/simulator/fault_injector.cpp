@@ -82,8 +82,8 @@ void FaultInjector::inject_fault(FaultKind kind, Daemon& daemon, Duration durati
       return disturb_links(kind, daemon.get_host(), duration);
     case FaultKind::kMessageFilter:
       return filter_messages(daemon.get_host(), duration);
-    case FaultKind::kGuardianChanges:
-      return change_guardians(daemon, context_.get_time() + duration);
+    case FaultKind::kGrantorChanges:
+      return change_grantors(daemon, context_.get_time() + duration);
     case FaultKind::kUnnoticedTakeover:
       return take_over_unnoticed(duration);
     case FaultKind::kForcedTakeover:
@@ -230,7 +230,7 @@ void FaultInjector::filter_messages(HostIndex host, Duration duration) {
   add_filter(filter);
 }
 
-void FaultInjector::change_guardians(Daemon& daemon, TrueTime end_time) {
+void FaultInjector::change_grantors(Daemon& daemon, TrueTime end_time) {
   if (is_stopped_ || context_.get_time() > end_time) return;
   const HostIndex host = daemon.get_host();
   const Duration node_lease = context_.config.node.node_lease;
@@ -245,7 +245,7 @@ void FaultInjector::change_guardians(Daemon& daemon, TrueTime end_time) {
     if (random_.draw_bool(0.5)) daemon.deliver_refusal(peer->get_id());
   }
   context_.scheduler.schedule_action(random_.draw_duration({}, 2 * node_lease),
-                                     [this, &daemon, end_time] { change_guardians(daemon, end_time); });
+                                     [this, &daemon, end_time] { change_grantors(daemon, end_time); });
 }
 
 // Some of the uninformed nodes also lose their node leases for a moment, before or after a takeover.

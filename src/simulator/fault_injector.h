@@ -55,7 +55,7 @@ class FaultInjector {
   void force_takeover(ShardId shard, Daemon& owner);
   void skip_term(Daemon& owner, Duration duration);
   void spread_skipped_term(const protocol::ShardUpdate& update, Daemon& owner, Duration duration);
-  void change_guardians(Daemon& daemon, TrueTime end_time);
+  void change_grantors(Daemon& daemon, TrueTime end_time);
   void take_over_unnoticed(Duration duration);
   void promote_backup(ShardId shard);
   void depose_during_backfill(Duration duration);

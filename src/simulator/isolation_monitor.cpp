@@ -72,7 +72,7 @@ void check_node_leases(Cluster& cluster, ShardId shard) {
       context.get_time() - (has_late_nodes ? protocol::add_drift(5 * node_lease) : node_lease + 100ms);
   for (Daemon* daemon : cluster.get_running_daemons()) {
     if (!daemon->get_cache().has_lease(shard) || !is_isolated_since(cluster, *daemon, start)) continue;
-    context.report_violation("lease_without_guardian",
+    context.report_violation("lease_without_grantor",
                              "n{} has a lease on shard={}, but has been cut off since {:.6f} s", daemon->get_id(),
                              shard, to_seconds(start));
   }

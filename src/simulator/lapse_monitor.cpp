@@ -38,7 +38,7 @@ class LapseMonitor {
     for (auto& [node, periods] : leases_) {
       record_lease(cluster_.get_daemon(node), periods);
       check_proofs(node, observers);
-      check_testimonies(node, observers);
+      check_attestations(node, observers);
     }
   }
 
@@ -85,27 +85,27 @@ class LapseMonitor {
   }
 
   // Covers the queries that no node has sent.
-  void check_testimonies(NodeId node, const std::vector<Daemon*>& observers) {
-    std::vector<std::pair<protocol::LapseAnswer, Period>> testimonies;
-    for (Daemon* guardian : observers) {
-      const protocol::Context& state = guardian->get_node().get_context();
-      const std::optional<protocol::LapseAnswer> answer = state.guardian.answer_query({node});
+  void check_attestations(NodeId node, const std::vector<Daemon*>& observers) {
+    std::vector<std::pair<protocol::LapseAnswer, Period>> attestations;
+    for (Daemon* grantor : observers) {
+      const protocol::Context& state = grantor->get_node().get_context();
+      const std::optional<protocol::LapseAnswer> answer = state.grantor.answer_query({node});
       if (!answer || answer->time_to_expiry > Duration::zero() ||
-          guardian->get_node().get_phase() != protocol::NodePhase::kServing) {
+          grantor->get_node().get_phase() != protocol::NodePhase::kServing) {
         continue;
       }
-      const TrueTime expiry = guardian->get_true_time(state.now + answer->time_to_expiry);
-      testimonies.emplace_back(*answer, Period{expiry, guardian->get_true_time(state.now)});
+      const TrueTime expiry = grantor->get_true_time(state.now + answer->time_to_expiry);
+      attestations.emplace_back(*answer, Period{expiry, grantor->get_true_time(state.now)});
     }
-    for (const auto& testimony : testimonies) {
-      for (const TrueTime time : {testimony.second.start, testimony.second.end}) {
-        const int64_t guardian_count = std::ranges::count_if(testimonies, [&](const auto& other) {
-          return other.first.generation == testimony.first.generation && other.second.contains(time);
+    for (const auto& attestation : attestations) {
+      for (const TrueTime time : {attestation.second.start, attestation.second.end}) {
+        const int64_t grantor_count = std::ranges::count_if(attestations, [&](const auto& other) {
+          return other.first.generation == attestation.first.generation && other.second.contains(time);
         });
-        if (guardian_count < testimony.first.proof_size || !had_lease(node, time)) continue;
+        if (grantor_count < attestation.first.proof_size || !had_lease(node, time)) continue;
         context_.report_violation("provable_lapse",
-                                  "{} guardians could testify against n{} at {:.6f} s, when it had a lease",
-                                  guardian_count, node, to_seconds(time));
+                                  "{} grantors could attest against n{} at {:.6f} s, when it had a lease",
+                                  grantor_count, node, to_seconds(time));
       }
     }
   }

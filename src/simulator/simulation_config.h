@@ -42,7 +42,7 @@ enum class FaultKind : uint8_t {
   kLinkStall,
   kBandwidthLimit,     // Of one host or of all.
   kMessageFilter,      // Some message types are lost, or delayed until the fault ends.
-  kGuardianChanges,    // A node is late at times, and loses and regains some peers, with no forwarding.
+  kGrantorChanges,     // A node is late at times, and loses and regains some peers, with no forwarding.
   kUnnoticedTakeover,  // Backups take over in turn, and the owner and some other nodes learn of that late.
   kForcedTakeover,     // Arbitrary nodes become the members of a shard.
   kSkippedTerm,        // A term that its owner learns of late or never, while some message types are lost.

@@ -21,7 +21,7 @@ constexpr int kProbeCount = 3;
 // In an overload most connections stall, and their handshakes would sustain it.
 constexpr size_t kReconnectWindowSize = 8;
 // Optional frames ask about late peers, and the handshakes for them make more peers late. The window admits the
-// guardians of a failed node at once, and has one slot while handshakes are late and many nodes are silent.
+// grantors of a failed node at once, and has one slot while handshakes are late and many nodes are silent.
 // See journal/connection-storm.md.
 constexpr size_t kOptionalWindowSize = 8;
 // A peer may queue this much even when others have used up max_total_queue_bytes.

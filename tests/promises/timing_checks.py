@@ -8,7 +8,7 @@ from subscription_checks import split_subscriptions
 MAX_SMALL_VALUE_SIZE = 128 << 10
 # Three in the node lease, and those of the lapse proof, the swap, the revalidation and the write itself.
 FAILOVER_ROUND_TRIP_COUNT = 10
-# Three of a failed node's four guardians must testify, so one other node may fail too.
+# Three of a failed node's four grantors must attest, so one other node may fail too.
 MAX_PROVABLE_FAILURE_COUNT = 2
 # Their nodes fail completely, and all other nodes reach each other.
 PROVABLE_FAULTS = {

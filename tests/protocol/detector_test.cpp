@@ -1,20 +1,20 @@
-// Node leases, their guardians, proofs of a lapse, and suspicion.
+// Node leases, their grantors, proofs of a lapse, and suspicion.
 #include "protocol/common/node_times.h"
 #include "test_context.h"
 
 namespace coblob::protocol {
 namespace {
 
-// Node 1 exchanges a heartbeat with its guardians every 50 ms.
+// Node 1 exchanges a heartbeat with its grantors every 50 ms.
 struct NodeLeaseHarness : TestNode {
   NodeLeaseHarness() : TestNode(1) {}
 
   // Returns true if the node lease was valid throughout.
-  bool run_for(Duration duration, const Numbers& guardians, const Numbers& answering_nodes) {
+  bool run_for(Duration duration, const Numbers& grantors, const Numbers& answering_nodes) {
     bool is_unbroken = true;
     for (const Time end_time = context.now + duration; context.now < end_time; context.now += 50ms) {
       is_unbroken = is_unbroken && lease.is_valid();
-      lease.set_guardians(to_set(guardians), {});
+      lease.set_grantors(to_set(grantors), {});
       for (const NodeId peer : lease.get_peers().to_vector()) {
         const bool answers = to_set(answering_nodes).contains(peer);
         if (answers) receive_times[peer] = context.now;
@@ -29,9 +29,9 @@ struct NodeLeaseHarness : TestNode {
   std::map<NodeId, Time> receive_times;
 };
 
-TEST(NodeLeaseTest, LapsesOnlyIfTheGuardiansCouldProveItOrNoneGrants) {
+TEST(NodeLeaseTest, LapsesOnlyIfTheGrantorsCouldProveItOrNoneGrants) {
   struct Step {
-    Numbers guardians;
+    Numbers grantors;
     Numbers answering_nodes;
   };
   const struct {
@@ -51,14 +51,14 @@ TEST(NodeLeaseTest, LapsesOnlyIfTheGuardiansCouldProveItOrNoneGrants) {
   };
   for (const auto& row : cases) {
     NodeLeaseHarness harness;
-    harness.run_for(50ms, row.steps.front().guardians, row.steps.front().answering_nodes);
+    harness.run_for(50ms, row.steps.front().grantors, row.steps.front().answering_nodes);
     bool is_unbroken = true;
-    for (const Step& step : row.steps) is_unbroken &= harness.run_for(1s, step.guardians, step.answering_nodes);
+    for (const Step& step : row.steps) is_unbroken &= harness.run_for(1s, step.grantors, step.answering_nodes);
     EXPECT_EQ(is_unbroken, row.is_unbroken) << row.name;
   }
 }
 
-TEST(NodeLeaseTest, NewGuardiansSufficeOnceTheLostOnesCannotTestify) {
+TEST(NodeLeaseTest, NewGrantorsSufficeOnceTheLostOnesCannotAttest) {
   NodeLeaseHarness harness;
   harness.run_for(1s, {2, 3, 4, 5}, {2, 3, 4, 5});
   const Time request_time = harness.context.now;
@@ -77,26 +77,26 @@ TEST(NodeLeaseTest, DurationFollowsTheRoundTrip) {
   } cases[] = {{0s, 0s, 750ms}, {0s, 600ms, 2550ms}, {0s, 1h, 3750ms}, {751ms, 0s, 0s}};
   for (const auto& row : cases) {
     NodeLeaseHarness harness;
-    harness.lease.set_guardians(to_set({2}), {});
+    harness.lease.set_grantors(to_set({2}), {});
     EXPECT_EQ(harness.lease.make_request(NodeId{2}, harness.context.now - row.silence, row.round_trip)->duration,
               row.expected_duration);
   }
 }
 
-TEST(GuardianTest, GuardiansGuardEachOtherAndAvoidSilentNodes) {
+TEST(GrantorTest, GrantorsGuardEachOtherAndAvoidSilentNodes) {
   ClusterMap map;
   map.apply_nodes(make_node_records(20, 20));
   for (const NodeId node : map.get_lease_tree_members()) {
-    const NodeSet guardians = find_guardians(map, node, map.get_roster(), kGuardianCount);
-    EXPECT_EQ(guardians.size(), kGuardianCount);
-    for (const NodeId guardian : guardians.to_vector())
-      EXPECT_TRUE(find_guardians(map, guardian, map.get_roster(), kGuardianCount).contains(node));
-    EXPECT_TRUE((find_guardians(map, node, map.get_roster() - guardians, kGuardianCount) & guardians).empty());
-    EXPECT_EQ(to_numbers(find_guardians(map, node, {}, kGuardianCount)), to_numbers(guardians));
+    const NodeSet grantors = find_grantors(map, node, map.get_roster(), kGrantorCount);
+    EXPECT_EQ(grantors.size(), kGrantorCount);
+    for (const NodeId grantor : grantors.to_vector())
+      EXPECT_TRUE(find_grantors(map, grantor, map.get_roster(), kGrantorCount).contains(node));
+    EXPECT_TRUE((find_grantors(map, node, map.get_roster() - grantors, kGrantorCount) & grantors).empty());
+    EXPECT_EQ(to_numbers(find_grantors(map, node, {}, kGrantorCount)), to_numbers(grantors));
   }
 }
 
-TEST(GuardianTest, TestifiesOnlyWhileTheWardCountsOnIt) {
+TEST(GrantorTest, TestifiesOnlyWhileTheWardCountsOnIt) {
   constexpr NodeId kWard{2};
   constexpr NodeLeaseRequest kRequest{1s, kProofSize};
   const struct {
@@ -107,42 +107,42 @@ TEST(GuardianTest, TestifiesOnlyWhileTheWardCountsOnIt) {
       {"valid grant", [](Context&) {}, 1010ms},
       {"expired grant", [](Context& context) { context.now += 2s; }, -990ms},
       {"long expired grant", [](Context& context) { context.now += 4s; }, std::nullopt},
-      {"clock disruption", [](Context& context) { context.guardian.cancel_testimonies(); }, std::nullopt},
+      {"clock disruption", [](Context& context) { context.node_lease_grantor.cancel_attestations(); }, std::nullopt},
       {"request delayed past the release",
        [&](Context& context) {
-         context.guardian.grant_lease(kWard, 3s, context.now, std::nullopt);
-         context.guardian.grant_lease(kWard, 2s, context.now, kRequest);
+         context.node_lease_grantor.grant_lease(kWard, 3s, context.now, std::nullopt);
+         context.node_lease_grantor.grant_lease(kWard, 2s, context.now, kRequest);
        },
        std::nullopt},
   };
   for (const auto& row : cases) {
     TestNode node(1);
-    node.context.guardian.grant_lease(kWard, 1s, node.context.now, kRequest);
+    node.context.node_lease_grantor.grant_lease(kWard, 1s, node.context.now, kRequest);
     row.event(node.context);
-    const std::optional<LapseAnswer> answer = node.context.guardian.answer_query({kWard});
+    const std::optional<LapseAnswer> answer = node.context.node_lease_grantor.answer_query({kWard});
     EXPECT_EQ(answer ? std::optional(answer->time_to_expiry) : std::nullopt, row.expected_time_to_expiry) << row.name;
   }
 }
 
-struct GuardianAnswer {
-  uint32_t guardian;
+struct GrantorAnswer {
+  uint32_t grantor;
   Duration time_to_expiry;
   uint64_t generation = 0;
 };
 
 // The answers arrive 20 ms after the query.
-void answer_lapse_query(Context& context, NodeId node, const std::vector<GuardianAnswer>& answers) {
+void answer_lapse_query(Context& context, NodeId node, const std::vector<GrantorAnswer>& answers) {
   const LapseQuery query{node, context.now.time_since_epoch()};
   context.now += 20ms;
-  for (const auto& [guardian, time_to_expiry, generation] : answers)
-    context.proofs.record_answer(NodeId{guardian}, {query, time_to_expiry, kProofSize, generation});
+  for (const auto& [grantor, time_to_expiry, generation] : answers)
+    context.proofs.record_answer(NodeId{grantor}, {query, time_to_expiry, kProofSize, generation});
 }
 
 TEST(LapseProofsTest, NeedsThreeGrantsThatHadExpiredWhenTheQueryWasSent) {
   constexpr NodeId kSilentNode{2};
   const struct {
     const char* name;
-    std::vector<GuardianAnswer> answers;
+    std::vector<GrantorAnswer> answers;
     bool is_proved;
   } cases[] = {
       {"three", {{3, -30ms}, {4, -1s}, {5, -30ms}}, true},

@@ -1,4 +1,4 @@
-// How roots, group leaders, guardians and relays are spread over failure domains.
+// How roots, group leaders, grantors and relays are spread over failure domains.
 #include "protocol/coherence/relay_planner.h"
 #include "protocol/leases/leader_reservation.h"
 #include "test_context.h"
@@ -23,13 +23,13 @@ TEST(DomainSpreadTest, FirstRootsAreInDistinctDomains) {
   for (uint32_t domain_count = 2; domain_count <= 6; ++domain_count) {
     const ClusterMap map = make_map_with_domains(39, domain_count);
     const std::vector<NodeId>& order = map.get_domain_ranking().get_order();
-    EXPECT_THAT(order, testing::UnorderedElementsAreArray(map.get_guardian_cycle()));
+    EXPECT_THAT(order, testing::UnorderedElementsAreArray(map.get_grantor_cycle()));
     EXPECT_EQ(count_largest_share({order.begin(), order.begin() + domain_count}, domain_count), 1) << domain_count;
     for (size_t rank = 0; rank < order.size(); ++rank) EXPECT_EQ(map.get_domain_ranking().get_rank(order[rank]), rank);
   }
 }
 
-TEST(DomainSpreadTest, GuardiansSurviveTheLossOfAnyDomain) {
+TEST(DomainSpreadTest, GrantorsSurviveTheLossOfAnyDomain) {
   const struct {
     uint32_t domain_count;
     size_t max_share;
@@ -37,28 +37,28 @@ TEST(DomainSpreadTest, GuardiansSurviveTheLossOfAnyDomain) {
   } cases[] = {{1, 4, 4}, {2, 2, 2}, {3, 2, 0}, {4, 2, 0}, {13, 2, 0}};
   for (const auto& row : cases) {
     const ClusterMap map = make_map_with_domains(39, row.domain_count);
-    for (const NodeId node : map.get_guardian_cycle()) {
+    for (const NodeId node : map.get_grantor_cycle()) {
       SCOPED_TRACE(absl::StrCat(row.domain_count, " domains, node ", node));
-      const NodeSet guardians = find_guardians(map, node, map.get_roster(), kGuardianCount);
-      EXPECT_EQ(guardians.size(), kGuardianCount);
-      EXPECT_LE(count_largest_share(guardians.to_vector(), row.domain_count), row.max_share);
-      EXPECT_EQ((guardians & map.get_domain_ranking().get_domain_nodes(node)).size(), row.own_domain_count);
-      EXPECT_TRUE(find_guardians(map, node, map.get_roster(), kGuardianCount + 2).contains_all(guardians));
+      const NodeSet grantors = find_grantors(map, node, map.get_roster(), kGrantorCount);
+      EXPECT_EQ(grantors.size(), kGrantorCount);
+      EXPECT_LE(count_largest_share(grantors.to_vector(), row.domain_count), row.max_share);
+      EXPECT_EQ((grantors & map.get_domain_ranking().get_domain_nodes(node)).size(), row.own_domain_count);
+      EXPECT_TRUE(find_grantors(map, node, map.get_roster(), kGrantorCount + 2).contains_all(grantors));
     }
   }
 }
 
-TEST(DomainSpreadTest, GuardiansOfAReplacedIncarnationAreStillFound) {
+TEST(DomainSpreadTest, GrantorsOfAReplacedIncarnationAreStillFound) {
   for (NodeRecord record : make_node_records(12, 3)) {
     ClusterMap map = make_map_with_domains(12, 3);
     const NodeId node = std::exchange(record.id, NodeId{13});
-    const NodeSet guardians = find_guardians(map, node, map.get_roster(), kGuardianCount);
+    const NodeSet grantors = find_grantors(map, node, map.get_roster(), kGrantorCount);
     map.apply_nodes({record});
-    EXPECT_EQ(to_numbers(find_guardians(map, node, map.get_roster(), kGuardianCount)), to_numbers(guardians));
+    EXPECT_EQ(to_numbers(find_grantors(map, node, map.get_roster(), kGrantorCount)), to_numbers(grantors));
   }
 }
 
-TEST(DomainSpreadTest, SilentGuardianIsNotReplacedFromItsFullDomain) {
+TEST(DomainSpreadTest, SilentGrantorIsNotReplacedFromItsFullDomain) {
   const struct {
     uint32_t domain_count;
     Numbers peers;
@@ -73,10 +73,10 @@ TEST(DomainSpreadTest, SilentGuardianIsNotReplacedFromItsFullDomain) {
   }
 }
 
-TEST(DomainSpreadTest, ResponsiveGuardiansPrecedeThoseOfOtherDomains) {
+TEST(DomainSpreadTest, ResponsiveGrantorsPrecedeThoseOfOtherDomains) {
   const ClusterMap map = make_map_with_domains(15, 3);
   const NodeSet& own_domain = map.get_domain_ranking().get_domain_nodes(NodeId{3});
-  EXPECT_EQ(to_numbers(find_guardians(map, NodeId{3}, own_domain, kGuardianCount)), Numbers({6, 9, 12, 15}));
+  EXPECT_EQ(to_numbers(find_grantors(map, NodeId{3}, own_domain, kGrantorCount)), Numbers({6, 9, 12, 15}));
 }
 
 TEST(DomainSpreadTest, TreesHaveSeparateLeaders) {

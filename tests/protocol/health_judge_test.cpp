@@ -168,8 +168,8 @@ TEST(HealthJudgeTest, ExcludesABackloggedNodeOnlyShortlyAfterALapse) {
   };
   EXPECT_EQ(find_excluded_nodes(1s), Numbers{});
   root.context.proofs.prove_lapse(NodeId{2}, kDistantPast);
-  for (const NodeId guardian : to_nodes({3, 4, 5}))
-    root.context.proofs.record_answer(guardian, {{NodeId{2}, now.time_since_epoch()}, -1s, kProofSize});
+  for (const NodeId grantor : to_nodes({3, 4, 5}))
+    root.context.proofs.record_answer(grantor, {{NodeId{2}, now.time_since_epoch()}, -1s, kProofSize});
   EXPECT_EQ(find_excluded_nodes(5s), Numbers{2});
   EXPECT_EQ(find_excluded_nodes(2s), Numbers{});
 }

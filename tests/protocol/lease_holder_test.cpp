@@ -27,10 +27,10 @@ class DeadlineCache final : public CacheStore {
 
 // Node 5, which shares the shard of node 1.
 struct HolderHarness : TestNode {
-  static constexpr NodeId kGuardian{4};
+  static constexpr NodeId kGrantor{4};
 
   HolderHarness() : TestNode(5) {
-    context.node_lease.set_guardians(to_set({kGuardian}), {});
+    context.node_lease.set_grantors(to_set({kGrantor}), {});
     run_with_node_lease(100ms);
   }
 
@@ -38,8 +38,8 @@ struct HolderHarness : TestNode {
     for (const Time end_time = context.now + duration; context.now < end_time;) {
       context.now += 100ms;
       if (has_majority) renew_quorum_lease();
-      const Duration grant = context.node_lease.make_request(kGuardian, context.now, {})->duration;
-      context.node_lease.record_echo(kGuardian, context.now, grant);
+      const Duration grant = context.node_lease.make_request(kGrantor, context.now, {})->duration;
+      context.node_lease.record_echo(kGrantor, context.now, grant);
       holder.publish_deadlines();
     }
   }

@@ -288,14 +288,14 @@ TEST_F(CoherenceScenario, IsolationMonitorExemptsAnInheritedLeaseForOneLeaseOnly
   expected_violation_kind_ = "lease_without_owner";
 }
 
-TEST_F(CoherenceScenario, IsolationMonitorReportsALeaseWithoutAGuardian) {
+TEST_F(CoherenceScenario, IsolationMonitorReportsALeaseWithoutAGrantor) {
   config_.profile = Profile::kNodeFaults;
   start_with_cached_value();
   start_isolation_monitor(*cluster_);
   get_daemon(reader_).get_cache().extend_all_leases(get_daemon(reader_).read_clock() + 1s);
   partition_nodes({reader_});
   run_for(1s);
-  expected_violation_kind_ = "lease_without_guardian";
+  expected_violation_kind_ = "lease_without_grantor";
 }
 
 TEST_F(CoherenceScenario, RetryAfterALostReplyIsNotAppliedAgain) {

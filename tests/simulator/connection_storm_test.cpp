@@ -4,7 +4,7 @@
 #include <ctime>
 #include <set>
 
-#include "protocol/detector/guardian.h"
+#include "protocol/detector/node_lease_grantor.h"
 #include "protocol/format/messages.h"
 #include "simulator/cluster.h"
 
@@ -133,7 +133,7 @@ TEST_F(SilentNodeTest, CausesNoProbesOrQueriesWhileHandshakesAreLateAfterManyWer
 TEST_F(SilentNodeTest, CausesNoProbesOrQueriesWhileHandshakesAreLateAfterManyWereSilentInTurn) {
   set_late_handshakes(true);
   // Each pause makes its node silent, but ends before its node lease.
-  for (HostIndex host = 0; host <= protocol::kGuardianCount + 1; ++host) {
+  for (HostIndex host = 0; host <= protocol::kGrantorCount + 1; ++host) {
     cluster_.find_latest_daemon(host)->get_loop().pause_now(650ms);
     run_for(1s);
   }

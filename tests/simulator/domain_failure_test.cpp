@@ -18,7 +18,7 @@ void inject_domain_fault(LoadSimulation& simulation, DomainFault fault, uint32_t
   for (HostIndex host = domain; host < node_count; host += kDomainCount) {
     simulation.exclude_host(host);
     if (fault == DomainFault::kPause) simulation.get_daemon(host).get_loop().pause_now(kDomainFaultDuration);
-    // The later nodes are still responsive when the first ones are replaced as guardians.
+    // The later nodes are still responsive when the first ones are replaced as grantors.
     if (fault == DomainFault::kGradualPause) {
       cluster.context.scheduler.schedule_action(
           host / kDomainCount * 50ms,

@@ -246,7 +246,7 @@ TEST(PacketOverloadTest, CascadeOfTakeoversEndsWithOtherSeeds) {
   }
 }
 
-// A node starts with four guardians and four fellow members. A spare for each shard would raise that to 19 or more.
+// A node starts with four grantors and four fellow members. A spare for each shard would raise that to 19 or more.
 TEST(HeartbeatPeerTest, FailoverAndRebalancingAddFewPeers) {
   LoadSimulation simulation({.node_count = 64});
   Cluster& cluster = simulation.get_cluster();

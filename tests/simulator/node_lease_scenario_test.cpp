@@ -16,7 +16,7 @@ class NodeLeaseScenario : public Scenario {
     start_with_cached_value();
     start_lapse_monitor(*cluster_);
     const ClusterMap& map = get_state(reader_).map;
-    guardians_ = find_guardians(map, reader_, map.get_roster(), kGuardianCount).to_vector();
+    grantors_ = find_grantors(map, reader_, map.get_roster(), kGrantorCount).to_vector();
   }
 
   const protocol::Context& get_state(NodeId node) { return get_daemon(node).get_node().get_context(); }
@@ -26,8 +26,8 @@ class NodeLeaseScenario : public Scenario {
   }
 
   // reader_ chooses the other four nodes after about 600 ms.
-  void make_guardians_unresponsive() {
-    for (const NodeId guardian : guardians_) hold_lease_cycles(guardian, kAnyNode);
+  void make_grantors_unresponsive() {
+    for (const NodeId grantor : grantors_) hold_lease_cycles(grantor, kAnyNode);
   }
   void hold_heartbeats(NodeId first, NodeId second) {
     hold_messages<Heartbeat>(first, second);
@@ -38,9 +38,9 @@ class NodeLeaseScenario : public Scenario {
   }
   bool is_request(const RoutedMessage& routed) const {
     return std::holds_alternative<Heartbeat>(routed.message) && routed.origin == reader_ &&
-           is_guardian(routed.destination);
+           is_grantor(routed.destination);
   }
-  bool is_guardian(NodeId node) const { return std::ranges::count(guardians_, node) != 0; }
+  bool is_grantor(NodeId node) const { return std::ranges::count(grantors_, node) != 0; }
 
   void stop_node(NodeId node) {
     Daemon& daemon = get_daemon(node);
@@ -53,7 +53,7 @@ class NodeLeaseScenario : public Scenario {
     run_for(8s);
   }
 
-  // reader_ requests 5 * node_lease from its guardians. Its delay ends 100 ms after this returns.
+  // reader_ requests 5 * node_lease from its grantors. Its delay ends 100 ms after this returns.
   void request_longest_node_lease() {
     cluster_->network.delay_host(get_daemon(reader_).get_host(), 1200ms, 6s);
     run_for(5900ms);
@@ -71,28 +71,28 @@ class NodeLeaseScenario : public Scenario {
     return get_time() - start_time;
   }
 
-  std::vector<NodeId> guardians_;
+  std::vector<NodeId> grantors_;
 };
 
-TEST_F(NodeLeaseScenario, LostGuardiansStopTestifyingBeforeTheNextLease) {
+TEST_F(NodeLeaseScenario, LostGrantorsStopAttestingBeforeTheNextLease) {
   hold_requests();
-  make_guardians_unresponsive();
+  make_grantors_unresponsive();
   run_for(2s);
   EXPECT_FALSE(has_node_lease());
   run_for(2s);
   EXPECT_TRUE(keeps_node_lease(1s));
 }
 
-TEST_F(NodeLeaseScenario, LateNodeRegainsItsLeaseAfterThreeGuardiansCrash) {
+TEST_F(NodeLeaseScenario, LateNodeRegainsItsLeaseAfterThreeGrantorsCrash) {
   request_longest_node_lease();
-  for (const size_t index : {0, 1, 2}) cluster_->crash_daemon(get_daemon(guardians_[index]), CrashKind::kHost);
+  for (const size_t index : {0, 1, 2}) cluster_->crash_daemon(get_daemon(grantors_[index]), CrashKind::kHost);
   expect_bounded_lapse();
 }
 
 // A known issue of the README. Without its node lease, a node serves neither its shards nor its cached copies.
-TEST_F(NodeLeaseScenario, LateNodeServesNoReadsAfterThreeGuardiansCrash) {
+TEST_F(NodeLeaseScenario, LateNodeServesNoReadsAfterThreeGrantorsCrash) {
   request_longest_node_lease();
-  for (const size_t index : {0, 1, 2}) cluster_->crash_daemon(get_daemon(guardians_[index]), CrashKind::kHost);
+  for (const size_t index : {0, 1, 2}) cluster_->crash_daemon(get_daemon(grantors_[index]), CrashKind::kHost);
   constexpr Duration kSampleInterval = 50ms;
   Duration lapse_duration{};
   for (Duration elapsed{}; elapsed < 12s; elapsed += kSampleInterval) {
@@ -104,19 +104,19 @@ TEST_F(NodeLeaseScenario, LateNodeServesNoReadsAfterThreeGuardiansCrash) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(lapse_duration / 1ms, config_.node.node_lease / 1ms), "lapse_duration");
 }
 
-// The lapse monitor fails this test if the guardians can still testify when the next lease starts.
-TEST_F(NodeLeaseScenario, LostGuardiansOfALateNodeStopTestifyingWithTheLongLeases) {
+// The lapse monitor fails this test if the grantors can still attest when the next lease starts.
+TEST_F(NodeLeaseScenario, LostGrantorsOfALateNodeStopAttestingWithTheLongLeases) {
   request_longest_node_lease();
   hold_requests();
-  make_guardians_unresponsive();
+  make_grantors_unresponsive();
   expect_bounded_lapse();
 }
 
-TEST_F(NodeLeaseScenario, ReleasedGuardiansIgnoreADelayedRequest) {
+TEST_F(NodeLeaseScenario, ReleasedGrantorsIgnoreADelayedRequest) {
   MessageHold& requests = hold_requests();
   run_for(100ms);
   requests.stop_holding();
-  make_guardians_unresponsive();
+  make_grantors_unresponsive();
   EXPECT_TRUE(keeps_node_lease(1s));
   hold_requests();
   run_for(kStepDuration);
@@ -124,30 +124,30 @@ TEST_F(NodeLeaseScenario, ReleasedGuardiansIgnoreADelayedRequest) {
   EXPECT_TRUE(keeps_node_lease(2s));
 }
 
-TEST_F(NodeLeaseScenario, NewGuardiansCountBeforeTheirFirstGrant) {
+TEST_F(NodeLeaseScenario, NewGrantorsCountBeforeTheirFirstGrant) {
   hold_matching_messages([this](const RoutedMessage& routed) {
     const auto* heartbeat = std::get_if<Heartbeat>(&routed.message);
-    return heartbeat != nullptr && routed.destination == reader_ && !is_guardian(routed.origin) &&
+    return heartbeat != nullptr && routed.destination == reader_ && !is_grantor(routed.origin) &&
            heartbeat->node_lease_grant > 0s;
   });
-  make_guardians_unresponsive();
+  make_grantors_unresponsive();
   run_for(1s);
-  for (const NodeId node : (get_state(reader_).map.get_roster() - NodeSet(guardians_)).to_vector())
+  for (const NodeId node : (get_state(reader_).map.get_roster() - NodeSet(grantors_)).to_vector())
     hold_heartbeats(reader_, node);
   EXPECT_FALSE(keeps_node_lease(2s));
 }
 
-TEST_F(NodeLeaseScenario, FormerGuardiansStayUntilTheNewOnesGrant) {
-  for (const NodeId node : (get_state(reader_).map.get_roster() - NodeSet(guardians_)).to_vector())
+TEST_F(NodeLeaseScenario, FormerGrantorsStayUntilTheNewOnesGrant) {
+  for (const NodeId node : (get_state(reader_).map.get_roster() - NodeSet(grantors_)).to_vector())
     hold_heartbeats(reader_, node);
-  make_guardians_unresponsive();
+  make_grantors_unresponsive();
   EXPECT_TRUE(keeps_node_lease(3s));
 }
 
-TEST_F(NodeLeaseScenario, GrantsOfNewGuardiansOutlastALongLease) {
+TEST_F(NodeLeaseScenario, GrantsOfNewGrantorsOutlastALongLease) {
   cluster_->network.delay_host(get_daemon(reader_).get_host(), 1200ms, 6s);
   run_for(6300ms);
-  make_guardians_unresponsive();
+  make_grantors_unresponsive();
   run_for(1100ms);
   partition_nodes({reader_});
   EXPECT_TRUE(keeps_node_lease(1s));
@@ -166,20 +166,20 @@ TEST_F(NodeLeaseScenario, ShorterRequestDoesNotShortenAGrant) {
   EXPECT_TRUE(keeps_node_lease(400ms));
 }
 
-TEST_F(NodeLeaseScenario, SuccessiveGuardianFailuresDoNotAddUp) {
+TEST_F(NodeLeaseScenario, SuccessiveGrantorFailuresDoNotAddUp) {
   hold_lease_cycles(reader_, kAnyNode);
-  hold_heartbeats(reader_, guardians_[0]);
+  hold_heartbeats(reader_, grantors_[0]);
   run_for(1200ms);
-  hold_heartbeats(reader_, guardians_[1]);
-  hold_heartbeats(reader_, guardians_[2]);
+  hold_heartbeats(reader_, grantors_[1]);
+  hold_heartbeats(reader_, grantors_[2]);
   EXPECT_TRUE(keeps_node_lease(2s));
 }
 
-TEST_F(NodeLeaseScenario, GuardiansThatMissANewGenerationCountInTheOldOne) {
-  hold_heartbeats(reader_, guardians_[0]);
+TEST_F(NodeLeaseScenario, GrantorsThatMissANewGenerationCountInTheOldOne) {
+  hold_heartbeats(reader_, grantors_[0]);
   run_for(500ms);
-  hold_messages<Heartbeat>(reader_, guardians_[1]);
-  hold_messages<Heartbeat>(reader_, guardians_[2]);
+  hold_messages<Heartbeat>(reader_, grantors_[1]);
+  hold_messages<Heartbeat>(reader_, grantors_[2]);
   EXPECT_FALSE(keeps_node_lease(1s));
 }
 
@@ -187,37 +187,37 @@ TEST_F(NodeLeaseScenario, EarlierAnswersDoNotCompleteAProof) {
   hold_lease_cycles(reader_, kAnyNode);
   run_for(1s);
   for (const size_t index : {0, 1}) {
-    hold_messages<LapseAnswer>(guardians_[index], kAnyNode);
-    hold_heartbeats(reader_, guardians_[index + 2]);
+    hold_messages<LapseAnswer>(grantors_[index], kAnyNode);
+    hold_heartbeats(reader_, grantors_[index + 2]);
   }
   EXPECT_TRUE(keeps_node_lease(2s));
 }
 
-TEST_F(NodeLeaseScenario, GuardiansThatAreDeclaredDestroyedStillCount) {
-  partition_nodes(guardians_);
+TEST_F(NodeLeaseScenario, GrantorsThatAreDeclaredDestroyedStillCount) {
+  partition_nodes(grantors_);
   std::vector<std::string> names;
-  for (const NodeId guardian : guardians_) {
-    cluster_->metadata.set_outage(get_daemon(guardian).get_host(), 1h);
-    names.push_back(get_host_name(get_daemon(guardian).get_host()));
+  for (const NodeId grantor : grantors_) {
+    cluster_->metadata.set_outage(get_daemon(grantor).get_host(), 1h);
+    names.push_back(get_host_name(get_daemon(grantor).get_host()));
   }
   run_for(1500ms);
   EXPECT_TRUE(
       get_daemon(reader_).get_node().declare_destroyed(names, /*is_forced=*/false, get_daemon(reader_).read_clock()));
   run_for(1s);
-  EXPECT_TRUE(get_state(reader_).map.get_ended_nodes().contains_all(NodeSet(guardians_)));
+  EXPECT_TRUE(get_state(reader_).map.get_ended_nodes().contains_all(NodeSet(grantors_)));
   EXPECT_FALSE(has_node_lease());
 }
 
-TEST_F(NodeLeaseScenario, TwoGuardiansProveALapseInAClusterOfThree) {
+TEST_F(NodeLeaseScenario, TwoGrantorsProveALapseInAClusterOfThree) {
   shrink_to_three_nodes();
   get_daemon(reader_).get_loop().pause_now(1h);
   run_for(1s);
   EXPECT_GT(get_state(owner_).proofs.get_lapse_time(reader_), kDistantPast);
 }
 
-TEST_F(NodeLeaseScenario, FourthNodeDoesNotOutvoteTwoGuardians) {
+TEST_F(NodeLeaseScenario, FourthNodeDoesNotOutvoteTwoGrantors) {
   shrink_to_three_nodes();
-  for (const NodeId guardian : {owner_, first_backup_}) hold_messages<Heartbeat>(reader_, guardian);
+  for (const NodeId grantor : {owner_, first_backup_}) hold_messages<Heartbeat>(reader_, grantor);
   cluster_->start_daemon(get_daemon(writer_).get_host());
   run_for(2500ms);
   EXPECT_EQ(get_state(reader_).map.get_roster().size(), 4);
@@ -232,17 +232,17 @@ TEST_F(NodeLeaseScenario, SuspendedNodeUsesNoEarlierGrant) {
   EXPECT_FALSE(has_node_lease());
 }
 
-TEST_F(NodeLeaseScenario, SuspendedGuardiansDoNotTestifyLater) {
-  for (const NodeId guardian : guardians_) get_daemon(guardian).suspend_host(5s);
+TEST_F(NodeLeaseScenario, SuspendedGrantorsDoNotAttestLater) {
+  for (const NodeId grantor : grantors_) get_daemon(grantor).suspend_host(5s);
   run_for(100ms);
   hold_requests();
-  make_guardians_unresponsive();
+  make_grantors_unresponsive();
   run_for(4s);
   EXPECT_TRUE(keeps_node_lease(3s));
 }
 
 TEST_F(NodeLeaseScenario, QueryFromBeforeASuspensionProvesNothing) {
-  const NodeSet others = get_state(reader_).map.get_roster() - NodeSet(guardians_) - NodeSet(std::vector{reader_});
+  const NodeSet others = get_state(reader_).map.get_roster() - NodeSet(grantors_) - NodeSet(std::vector{reader_});
   const NodeId observer = others.to_vector().front();
   MessageHold& queries = hold_messages<LapseQuery>(observer, kAnyNode);
   hold_lease_cycles(reader_, kAnyNode);
@@ -275,7 +275,7 @@ TEST_F(NodeLeaseScenario, LapseMonitorAllowsALeaseThatStartedJustBeforeACrash) {
 }
 
 TEST_F(NodeLeaseScenario, LeaseCyclesContinueWhenTwoRootsFail) {
-  const std::vector<NodeId> roster = get_state(reader_).map.get_guardian_cycle();
+  const std::vector<NodeId> roster = get_state(reader_).map.get_grantor_cycle();
   for (const NodeId root : {roster[0], roster[1]}) get_daemon(root).get_loop().pause_now(1h);
   EXPECT_FALSE(cluster_->context.run_until([this] { return !get_state(reader_).detector.is_responsive(writer_); }, 2s));
 }
@@ -290,7 +290,7 @@ TEST_F(NodeLeaseScenario, LateNodeKeepsItsLeases) {
 
 TEST_F(NodeLeaseScenario, OneLateAnswerDoesNotLengthenTheLease) {
   std::vector<MessageHold*> answers;
-  for (const size_t index : {0, 1}) answers.push_back(&hold_messages<Heartbeat>(guardians_[index], reader_));
+  for (const size_t index : {0, 1}) answers.push_back(&hold_messages<Heartbeat>(grantors_[index], reader_));
   run_for(1s);
   for (MessageHold* answer : answers) answer->deliver_first_message();
   run_for(70ms);
@@ -301,8 +301,8 @@ TEST_F(NodeLeaseScenario, OneLateAnswerDoesNotLengthenTheLease) {
 }
 
 TEST_F(NodeLeaseScenario, LapseOfANodeThatOnlySendsIsProved) {
-  // The grants of two guardians expire while reader_ still sends requests to the others.
-  for (const size_t index : {0, 1}) hold_messages<Heartbeat>(guardians_[index], reader_);
+  // The grants of two grantors expire while reader_ still sends requests to the others.
+  for (const size_t index : {0, 1}) hold_messages<Heartbeat>(grantors_[index], reader_);
   run_for(70ms);
   hold_matching_messages([this](const RoutedMessage& routed) { return routed.destination == reader_; });
   EXPECT_LT(measure_write(), 2 * config_.node.node_lease + 200ms);
@@ -310,7 +310,7 @@ TEST_F(NodeLeaseScenario, LapseOfANodeThatOnlySendsIsProved) {
 
 TEST_F(NodeLeaseScenario, LapseOfARootThatOnlySendsIsProved) {
   const NodeId root = spares_.back();
-  const std::vector<NodeId>& roster = get_state(root).map.get_guardian_cycle();
+  const std::vector<NodeId>& roster = get_state(root).map.get_grantor_cycle();
   ASSERT_LT(std::ranges::find(roster, root) - roster.begin(), 3);
   read_version(root);
   hold_matching_messages([root](const RoutedMessage& routed) { return routed.destination == root; });
@@ -338,15 +338,15 @@ TEST_F(NodeLeaseScenario, GrantThatArrivesAfterALapseIsVoid) {
   write_key(writer_);
 }
 
-// The proof needs the resumed guardian, because another one fails together with reader_.
-TEST_F(NodeLeaseScenario, BurstFromAResumedGuardianDelaysNoLaterProof) {
-  std::erase(guardians_, owner_);
-  MessageHold& heartbeats = hold_messages<Heartbeat>(reader_, guardians_[0]);
+// The proof needs the resumed grantor, because another one fails together with reader_.
+TEST_F(NodeLeaseScenario, BurstFromAResumedGrantorDelaysNoLaterProof) {
+  std::erase(grantors_, owner_);
+  MessageHold& heartbeats = hold_messages<Heartbeat>(reader_, grantors_[0]);
   run_for(1200ms);
-  // The guardian answers each queued heartbeat, and asks for replies as a node without a lease does.
+  // The grantor answers each queued heartbeat, and asks for replies as a node without a lease does.
   MessageHold& replies = hold_matching_messages([&, remaining_count = 6](RoutedMessage routed) mutable {
     auto* heartbeat = std::get_if<Heartbeat>(&routed.message);
-    if (heartbeat == nullptr || routed.origin != guardians_[0] || routed.destination != reader_) return false;
+    if (heartbeat == nullptr || routed.origin != grantors_[0] || routed.destination != reader_) return false;
     heartbeat->hold_time = {};
     heartbeat->needs_reply = true;
     for (; remaining_count > 0; --remaining_count) deliver_message(*cluster_, routed);
@@ -356,7 +356,7 @@ TEST_F(NodeLeaseScenario, BurstFromAResumedGuardianDelaysNoLaterProof) {
   replies.stop_holding();
   heartbeats.release_messages();
   run_for(700ms);
-  for (const NodeId node : {reader_, guardians_[1]}) cluster_->crash_daemon(get_daemon(node), CrashKind::kHost);
+  for (const NodeId node : {reader_, grantors_[1]}) cluster_->crash_daemon(get_daemon(node), CrashKind::kHost);
   const TrueTime crash_time = get_time();
   write_key(owner_);
   EXPECT_LT((get_time() - crash_time) / 1ms, 1300);

@@ -193,7 +193,7 @@ TEST_F(ExpulsionScenario, NodeThatReachesOnlyEtcdStaysExpelled) {
   EXPECT_TRUE(wait_until([&] { return get_state(reader_).quorum_lease.is_valid(); }, 5s));
 }
 
-// The guardians of the silent node no longer testify, but its quorum lease has ended.
+// The grantors of the silent node no longer attest, but its quorum lease has ended.
 TEST_F(ExpulsionScenario, JoinerWithoutAListDoesNotAwaitALongSilentNode) {
   start_with_cached_value();
   get_daemon(reader_).get_loop().pause_now(1h);

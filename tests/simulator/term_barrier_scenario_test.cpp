@@ -305,11 +305,11 @@ TEST_F(TermBarrierScenario, ProvedLapseCountsDespiteADelayedRequest) {
   get_daemon(reader_).get_loop().pause_now(1h);
   promote_first_backup();
   const auto write = start_write(first_backup_);
-  MessageHold& testimonies = hold_messages<LapseAnswer>(kAnyNode, first_backup_);
+  MessageHold& attestations = hold_messages<LapseAnswer>(kAnyNode, first_backup_);
   run_for(kPauseDuration);
   announce_delayed_request(first_backup_);
   run_for(kStepDuration);
-  testimonies.release_messages();
+  attestations.release_messages();
   const TrueTime proof_time = get_time();
   finish_write(write);
   EXPECT_LT(get_time() - proof_time, 200ms);

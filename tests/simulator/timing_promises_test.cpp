@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "protocol/detector/guardian.h"
+#include "protocol/detector/node_lease_grantor.h"
 #include "protocol/format/messages.h"
 #include "simulator/load_simulation.h"
 
@@ -232,7 +232,7 @@ TEST(KnownTimingIssue, PartialEtcdOutageDelaysAFailover) {
 TEST(KnownTimingIssue, LateHandshakesAfterManySilentNodesDelayAFailover) {
   const FaultFunction crash_after_pauses = [](LoadSimulation& simulation, HostIndex host) {
     set_late_handshakes(simulation, true);
-    for (uint32_t offset = 1; offset <= protocol::kGuardianCount; ++offset) {
+    for (uint32_t offset = 1; offset <= protocol::kGrantorCount; ++offset) {
       simulation.get_daemon((host + offset) % kTimingNodeCount).get_loop().pause_now(650ms);
       simulation.run_for(1s);
     }

@@ -58,7 +58,7 @@ class WriteStallScenario : public Scenario {
   }
 };
 
-// The guardians of reader_ testify for only 4 N after its pause.
+// The grantors of reader_ attest for only 4 N after its pause.
 TEST_F(WriteStallScenario, ResumedRootDoesNotListAFailedNodeAgain) {
   start_with_cached_value();
   const NodeId root = spares_.back();
@@ -100,13 +100,13 @@ TEST_F(WriteStallScenario, LapseOfTheOwnerPostponesNoTermNotice) {
   config_.node.relay_min_sharers = 1;
   start_with_cached_value();
   MessageHold& notices = hold_messages<protocol::TermNotice>(kAnyNode, reader_);
-  MessageHold& testimonies = hold_messages<protocol::LapseAnswer>(kAnyNode, kAnyNode);
+  MessageHold& attestations = hold_messages<protocol::LapseAnswer>(kAnyNode, kAnyNode);
   const TrueTime start_time = get_time();
   crash_node(owner_);
   const auto write = start_write(writer_);
   run_for(900ms);
   notices.stop_holding();
-  testimonies.release_messages();
+  attestations.release_messages();
   finish_write(write);
   EXPECT_LT((get_time() - start_time) / 1ms, 1300);
 }
@@ -140,8 +140,8 @@ TEST_F(WriteStallScenario, LongKeysOnASlowLinkStayHitsThroughAFailover) {
   expect_hits_and_short_stall();
 }
 
-// The joiners become the neighbors of reader_ in the cycle of guardians, but cannot testify.
-TEST_F(WriteStallScenario, JoinersDoNotHideTheGuardiansOfACrashedSharer) {
+// The joiners become the neighbors of reader_ in the cycle of grantors, but cannot attest.
+TEST_F(WriteStallScenario, JoinersDoNotHideTheGrantorsOfACrashedSharer) {
   config_.max_host_count = 60;
   start_with_cached_value();
   cluster_->crash_daemon(get_daemon(reader_), CrashKind::kHost);
@@ -157,8 +157,8 @@ TEST_F(WriteStallScenario, JoinersDoNotHideTheGuardiansOfACrashedSharer) {
   finish_write(write);
 }
 
-// The joiners become the neighbors of reader_ in the cycle of guardians before any guardian has answered a query.
-TEST_F(WriteStallScenario, EarlyJoinersDoNotHideTheGuardiansOfACrashedSharer) {
+// The joiners become the neighbors of reader_ in the cycle of grantors before any grantor has answered a query.
+TEST_F(WriteStallScenario, EarlyJoinersDoNotHideTheGrantorsOfACrashedSharer) {
   config_.max_host_count = 60;
   start_with_cached_value();
   MessageHold& queries = hold_messages<protocol::LapseQuery>(owner_, kAnyNode);

@@ -64,11 +64,11 @@ TEST_P(OverloadTest, OptionalFramesAboutFewSilentNodesConnectConcurrentlyWhileHa
   TestNode& sender = add_node();
   sender.has_many_silent_nodes = false;
   const std::vector<TestNode*> required_peers = add_peers(3, /*is_paused=*/true);
-  const std::vector<TestNode*> guardians = add_peers(6, /*is_paused=*/true);
+  const std::vector<TestNode*> grantors = add_peers(6, /*is_paused=*/true);
   for (const TestNode* peer : required_peers) sender.send_frame(peer->id, "required");
   ASSERT_TRUE(run_until([&] { return sender.transport->are_handshakes_late(); }));
-  send_optional_frames(sender, guardians);
-  EXPECT_TRUE(wait_for_socket_count(required_peers.size() + guardians.size()));
+  send_optional_frames(sender, grantors);
+  EXPECT_TRUE(wait_for_socket_count(required_peers.size() + grantors.size()));
 }
 
 TEST_P(OverloadTest, HandshakeWithABusyPeerOutlastsTheConnectTimeout) {

@@ -59,7 +59,7 @@ class ClusterMap {
   const std::vector<NodeId>& get_lease_tree_members() const { return sorted_roster_; }
   // In a pseudo-random order. The first root candidates are in distinct failure domains.
   const std::vector<NodeId>& get_root_candidates() const { return domain_ranking_.get_order(); }
-  const std::vector<NodeId>& get_guardian_cycle() const { return ranked_roster_; }
+  const std::vector<NodeId>& get_grantor_cycle() const { return ranked_roster_; }
   const DomainRanking& get_domain_ranking() const { return domain_ranking_; }
 
   // The incarnations that are known to have left the roster.

@@ -45,7 +45,7 @@ struct NodeConfig {
   // All nodes must agree on it, so it is no option of the daemon. See journal/quorum-lease.md.
   Duration quorum_lease = 5s;
   size_t retained_entry_count = kRetainedEntryCount;  // Of the effective entries of the record log; at least 1.
-  Duration node_lease = 750ms;                        // Plus three round trips to the guardian.
+  Duration node_lease = 750ms;                        // Plus three round trips to the grantor.
   Duration drain_timeout = 10s;   // A drain that makes no progress for this long ends, and the replicas are saved.
   Duration rebalance_delay = 3s;  // How long a node must be responsive before the balancer moves shards to it.
   Duration backfill_delay = 30s;  // How long the backfill of a large shard waits for a silent replica to return.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/detector/guardian.h"
+#include "protocol/detector/node_lease_grantor.h"
 
 namespace coblob::protocol {
 namespace {
@@ -45,7 +45,7 @@ void FailureDetector::set_lease_requesters(const NodeSet& nodes) {
   const bool has_silent_nodes = !responsive_nodes_.contains_all(map_.get_roster());
   const NodeSet expected_nodes = get_expected_nodes();
   const NodeSet unexplained_nodes = has_silent_nodes ? expected_nodes - responsive_nodes_ - refused_nodes_ : NodeSet();
-  has_widespread_silence_ = unexplained_nodes.size() > kGuardianCount + expected_nodes.size() / 8;
+  has_widespread_silence_ = unexplained_nodes.size() > kGrantorCount + expected_nodes.size() / 8;
   if (!had_late_handshakes()) recently_silent_nodes_ = NodeSet();
   recently_silent_nodes_ |= unexplained_nodes;
   const NodeSet silent_nodes =
@@ -67,7 +67,7 @@ void FailureDetector::record_late_handshakes() {
 
 bool FailureDetector::has_many_silent_nodes() const {
   // A node that has not joined has heard nobody.
-  return responsive_nodes_.empty() || recently_silent_nodes_.size() > kGuardianCount;
+  return responsive_nodes_.empty() || recently_silent_nodes_.size() > kGrantorCount;
 }
 
 void FailureDetector::set_peers(const NodeSet& nodes) {

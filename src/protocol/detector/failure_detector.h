@@ -57,7 +57,7 @@ class FailureDetector {
   // True after late handshakes, for as long again as they lasted. Other nodes may then still be connecting.
   bool had_late_handshakes() const { return now_ < late_handshakes_expiry_; }
   void record_late_handshakes();
-  // True if more than kGuardianCount nodes are silent, or have been at different times while had_late_handshakes.
+  // True if more than kGrantorCount nodes are silent, or have been at different times while had_late_handshakes.
   // Otherwise the connections for probes and lapse queries are too few to sustain an overload.
   bool has_many_silent_nodes() const;
 

@@ -30,7 +30,7 @@ std::vector<NodeId> LapseProofs::take_due_queries() {
     if (purpose && now_ >= inquiry.next_query_time) requests.emplace_back(*purpose, inquiry.query_time, node);
   }
   // If more sharers are silent than a full budget can query, the cause is this node or the network, or some of them
-  // have also lost their guardians. Writes then wait for the cache leases in any case.
+  // have also lost their grantors. Writes then wait for the cache leases in any case.
   if (requests.size() > size_t{4} * kQueriesPerNodeLease)
     std::erase_if(requests, [](const auto& request) { return std::get<Purpose>(request) == Purpose::kSettlement; });
   std::ranges::sort(requests);
@@ -39,7 +39,7 @@ std::vector<NodeId> LapseProofs::take_due_queries() {
     if (!query_budget_.try_take_tokens(1, now_)) break;
     nodes.push_back(node);
     inquiries_[node].query_time = now_;
-    // Every owner asks the same guardians about a sharer, so their answers take longer the more nodes there are.
+    // Every owner asks the same grantors about a sharer, so their answers take longer the more nodes there are.
     const int64_t asker_count = purpose == Purpose::kSettlement ? static_cast<int64_t>(map_.get_node_count()) : 0;
     inquiries_[node].next_query_time =
         now_ + config_.node_lease / 4 * std::max<int64_t>(asker_count / kAskersPerInterval, 1);
@@ -47,28 +47,28 @@ std::vector<NodeId> LapseProofs::take_due_queries() {
   return nodes;
 }
 
-NodeSet LapseProofs::get_witnesses(NodeId node) const {
-  NodeSet witnesses;
+NodeSet LapseProofs::get_attesting_nodes(NodeId node) const {
+  NodeSet nodes;
   if (const auto found = inquiries_.find(node); found != inquiries_.end()) {
-    for (const auto& [guardian, testimony] : found->second.testimonies) witnesses.insert(guardian);
+    for (const auto& [grantor, attestation] : found->second.attestations) nodes.insert(grantor);
   }
-  return witnesses;
+  return nodes;
 }
 
-bool LapseProofs::record_answer(NodeId guardian, const LapseAnswer& answer) {
+bool LapseProofs::record_answer(NodeId grantor, const LapseAnswer& answer) {
   const auto found = inquiries_.find(answer.query.node);
   const Time query_time(answer.query.send_time);
   if (found == inquiries_.end() || query_time <= cancellation_time_ || query_time > now_) return false;
   Inquiry& inquiry = found->second;
-  if (query_time <= std::max(inquiry.lapse_time, inquiry.testimonies[guardian].end_time)) return false;
-  // The guardian answered at an unknown time between query_time and now.
+  if (query_time <= std::max(inquiry.lapse_time, inquiry.attestations[grantor].end_time)) return false;
+  // The grantor answered at an unknown time between query_time and now.
   const Time expiry = now_ + std::max(add_drift(answer.time_to_expiry), subtract_drift(answer.time_to_expiry));
-  inquiry.testimonies[guardian] = {expiry, query_time, answer.generation};
+  inquiry.attestations[grantor] = {expiry, query_time, answer.generation};
 
   std::vector<Time> start_times;
-  for (const auto& [node, testimony] : inquiry.testimonies) {
-    if (testimony.end_time >= query_time && testimony.generation == answer.generation)
-      start_times.push_back(testimony.start_time);
+  for (const auto& [node, attestation] : inquiry.attestations) {
+    if (attestation.end_time >= query_time && attestation.generation == answer.generation)
+      start_times.push_back(attestation.start_time);
   }
   if (start_times.size() < answer.proof_size) return false;
   std::ranges::sort(start_times);

@@ -9,10 +9,10 @@
 
 namespace coblob::protocol {
 
-// The short lease on which all cache and ownership leases of this node depend. Its guardians grant it in heartbeats.
+// The short lease on which all cache and ownership leases of this node depend. Its grantors grant it in heartbeats.
 //
-// Invariant: at no instant before get_deadline can enough guardians testify that their grants have expired.
-// So whoever collects such testimony (lapse_proofs.h) knows that this node has lost every lease requested before.
+// Invariant: at no instant before get_deadline can enough grantors attest that their grants have expired.
+// So whoever collects such attestation (lapse_proofs.h) knows that this node has lost every lease requested before.
 // See journal/node-leases.md.
 class NodeLease {
  public:
@@ -24,8 +24,8 @@ class NodeLease {
   Time get_start_time() const { return start_time_; }
   Time get_deadline() const { return deadline_; }
 
-  // Former guardians stay until the new ones have granted. stopped_nodes can no longer testify.
-  void set_guardians(NodeSet guardians, const NodeSet& stopped_nodes);
+  // Former grantors stay until the new ones have granted. stopped_nodes can no longer attest.
+  void set_grantors(NodeSet grantors, const NodeSet& stopped_nodes);
   // Returns the nodes that need heartbeats.
   NodeSet get_peers() const;
   // Returns the request for a heartbeat that is sent to peer now and echoes one that arrived at receive_time.
@@ -35,21 +35,21 @@ class NodeLease {
 
   // Ends the lease now. Only later requests can start another.
   void cancel_lease();
-  // Lets the lease run out, so that the guardians can prove it.
+  // Lets the lease run out, so that the grantors can prove it.
   void stop_renewing() { is_renewing_ = false; }
 
  private:
-  // A new one starts when a grant has expired, so that this guardian cannot testify together with those that fail
+  // A new one starts when a grant has expired, so that this grantor cannot attest together with those that fail
   // later.
   struct Generation {
     uint64_t number = 0;
     Time start_time = kDistantPast;
     uint8_t proof_size = 0;
   };
-  // A guardian that may have received a request.
-  struct Obligation {
-    Time testimony_start;  // It cannot testify earlier.
-    Time testimony_end = kDistantPast;
+  // A grantor that may have received a request.
+  struct GrantorState {
+    Time attestation_start;  // It cannot attest earlier.
+    Time attestation_end = kDistantPast;
     Time grant_expiry = kDistantPast;
     // The newest request that it has is from one of these generations.
     Generation oldest_generation;
@@ -58,15 +58,15 @@ class NodeLease {
     Time release_time = kDistantFuture;  // Every heartbeat after this time has released it.
   };
 
-  bool needs_former_guardians() const;
-  // Returns the earliest time at which the guardians of generation could prove a lapse.
+  bool needs_former_grantors() const;
+  // Returns the earliest time at which the grantors of generation could prove a lapse.
   Time find_proof_time(uint64_t generation, uint8_t proof_size) const;
   void extend_deadline();
 
   const NodeConfig& config_;
   const Time& now_;
-  NodeSet guardians_;
-  std::map<NodeId, Obligation> obligations_;
+  NodeSet grantors_;
+  std::map<NodeId, GrantorState> grantor_states_;
   Generation generation_;
   Time start_time_ = kDistantPast;
   Time deadline_ = kDistantPast;

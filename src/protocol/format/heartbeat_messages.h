@@ -22,7 +22,7 @@ struct OwnershipRequest {
   uint8_t complete_replica_count = 0;
   bool is_backfill_delayed = false;
   std::optional<TermReaders> earlier_readers;  // See TermBarrier::get_awaited_nodes.
-  bool grants_read_lease = false;              // It counts from Heartbeat::echo_time.
+  bool grants_backup_lease = false;            // It counts from Heartbeat::echo_time.
   std::optional<uint64_t> shard_bytes;         // For the reservation of a joiner.
 };
 

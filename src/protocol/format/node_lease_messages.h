@@ -11,10 +11,10 @@ constexpr bool is_valid_grant_duration(Duration duration) {
   return duration > Duration::min() / 64 && duration < Duration::max() / 64;
 }
 
-// Part of a heartbeat to a guardian. A heartbeat without it releases the guardian.
+// Part of a heartbeat to a grantor. A heartbeat without it releases the grantor.
 struct NodeLeaseRequest {
   Duration duration{};      // Zero asks only for heartbeats.
-  uint8_t proof_size = 1;   // How many guardians prove a lapse together.
+  uint8_t proof_size = 1;   // How many grantors prove a lapse together.
   uint64_t generation = 0;  // Their last requests must agree on this.
 
   bool is_valid() const { return is_valid_grant_duration(duration) && proof_size > 0; }
@@ -28,13 +28,13 @@ struct LapseQuery {
   Duration send_time{};  // On the sender's clock.
 };
 
-// Only a guardian of node answers.
+// Only a grantor of node answers.
 struct LapseAnswer {
   static constexpr uint8_t kTypeId = 12;
   static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
 
   LapseQuery query;
-  Duration time_to_expiry{};  // Of the guardian's last grant. Negative if that has expired.
+  Duration time_to_expiry{};  // Of the grantor's last grant. Negative if that has expired.
   uint8_t proof_size = 1;
   uint64_t generation = 0;
 

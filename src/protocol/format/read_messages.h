@@ -62,7 +62,7 @@ struct BackupReadReply {
   bool has_time_to_live = false;
 };
 
-// Ends the read lease of a removed backup. All commits of the shard wait for the answer.
+// Ends the backup lease of a removed backup. All commits of the shard wait for the answer.
 struct RemovalNotice {
   static constexpr uint8_t kTypeId = 52;
   static constexpr TrafficClass kTrafficClass = TrafficClass::kUrgent;

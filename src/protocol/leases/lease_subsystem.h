@@ -12,7 +12,7 @@ struct LeaseSubsystem {
   }
   void handle_message(NodeId /*sender*/, LeaseReport& message) { tree.handle_report(message); }
   void handle_message(NodeId sender, LapseQuery& message) {
-    if (const auto answer = context.guardian.answer_query(message)) router.send_message(sender, *answer);
+    if (const auto answer = context.node_lease_grantor.answer_query(message)) router.send_message(sender, *answer);
   }
 
   void run_timers() {

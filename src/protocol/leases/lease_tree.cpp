@@ -120,7 +120,7 @@ void LeaseTree::handle_report(const LeaseReport& report) {
 }
 
 // What this node has collected or queued during a stall can name a node that has failed since. The owners would list
-// that node again when its guardians no longer testify, and a successor would wait for the cache lease.
+// that node again when its grantors no longer attest, and a successor would wait for the cache lease.
 void LeaseTree::discard_reports_after_stall() {
   if (context_.now - std::exchange(last_event_time_, context_.now) <= context_.config.node_lease) return;
   for (auto& [root, tree] : trees_) {

@@ -282,7 +282,7 @@ void Router::send_probes(NodeId peer, Link& link) {
 NodeId Router::choose_forwarder(NodeId peer) {
   const NodeSet endpoints({peer, context_.config.id});
   const NodeSet healthy_nodes = context_.get_healthy_nodes() - endpoints;
-  // This node already has connections to its guardians.
+  // This node already has connections to its grantors.
   std::vector<NodeId> candidates = (healthy_nodes & context_.node_lease.get_peers()).to_vector();
   std::erase_if(candidates, [this](NodeId node) { return suspect_links_.contains(node); });
   if (candidates.size() < kProofSize) candidates = healthy_nodes.to_vector();

@@ -17,8 +17,8 @@
 #include "protocol/common/recent_key_set.h"
 #include "protocol/common/wall_clock.h"
 #include "protocol/detector/failure_detector.h"
-#include "protocol/detector/guardian.h"
 #include "protocol/detector/node_lease.h"
+#include "protocol/detector/node_lease_grantor.h"
 #include "protocol/health/holder_states.h"
 #include "protocol/health/peer_health.h"
 #include "protocol/quorum/confirmations.h"
@@ -127,7 +127,7 @@ struct Context {
   QuorumLease quorum_lease{config, log, now};
   ClusterMap map;  // The records that have taken effect.
   NodeLease node_lease{config, now};
-  Guardian guardian{config.cluster, now};
+  NodeLeaseGrantor node_lease_grantor{config.cluster, now};
   LapseProofs proofs{config, map, quorum_lease, now};
   FailureDetector detector{config, map, proofs, now};
   PeerHealth health{config, now};

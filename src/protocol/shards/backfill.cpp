@@ -76,7 +76,7 @@ void Backfill::send_page(NodeId sender, const BackfillRequest& request) {
     return router_.send_message(sender, BackfillPage{request.shard, request.id});
   }
   // A deposed owner may not have committed these entries, and still serves the states before them.
-  shard->end_read_leases_before(request.epoch);
+  shard->end_backup_leases_before(request.epoch);
   source->commit_through(request.base.index);
   BackfillPage page = source->read_page(request);
   for (const BlobState& blob : page.blobs) {

@@ -34,7 +34,7 @@ const Replica* BackupReader::find_readable_replica(const BackupReadRequest& requ
   // A new owner publishes writes while the previous term still serves reads.
   if (request.term != context_.map.get_record(request.shard).term) return nullptr;
   const LocalShard* shard = table_.find_shard(request.shard);
-  return shard == nullptr || !shard->is_complete() || !shard->has_read_lease() ? nullptr : shard->get_replica();
+  return shard == nullptr || !shard->is_complete() || !shard->has_backup_lease() ? nullptr : shard->get_replica();
 }
 
 bool BackupReader::answer_request(NodeId sender, const WaitingRequest& waiting) {

@@ -6,8 +6,8 @@
 
 namespace coblob::protocol {
 
-// Answers default reads from this node's backup replicas. A commit needs every backup, so under a read lease
-// (read_lease_grantor.h) a blob without an uncommitted entry is the newest published state of its key.
+// Answers default reads from this node's backup replicas. A commit needs every backup, so under a backup lease
+// (backup_lease_grantor.h) a blob without an uncommitted entry is the newest published state of its key.
 // With such an entry, no newer state is published, so the request waits until that entry is known to be committed.
 class BackupReader {
  public:
@@ -18,7 +18,7 @@ class BackupReader {
   void handle_removal(NodeId sender, const RemovalNotice& notice);
   // Checks the waiting requests of the shards that have committed entries since the last call.
   void answer_committed_requests();
-  // Checks all waiting requests, because each can also expire or lose its read lease.
+  // Checks all waiting requests, because each can also expire or lose its backup lease.
   void run_timers();
 
  private:

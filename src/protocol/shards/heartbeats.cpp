@@ -33,10 +33,11 @@ void Heartbeats::handle_heartbeat(NodeId sender, const Heartbeat& heartbeat) {
   }
   const bool has_echo =
       heartbeat.echo_time && Time(*heartbeat.echo_time) > kDistantPast && Time(*heartbeat.echo_time) <= context_.now;
-  peer.node_lease_grant = context_.guardian.grant_lease(
+  peer.node_lease_grant = context_.node_lease_grantor.grant_lease(
       sender, heartbeat.send_time, has_echo ? Time(*heartbeat.echo_time) : kDistantPast, heartbeat.node_lease_request);
   if (heartbeat.node_lease_request)
-    peer.guardianship_end = context_.now + get_testimony_duration(context_.config.node_lease, context_.config.cluster);
+    peer.grantor_role_end =
+        context_.now + get_attestation_duration(context_.config.node_lease, context_.config.cluster);
   if (has_echo) handle_echo(sender, peer, heartbeat);
   if (heartbeat.needs_reply) send_heartbeat(sender, peer, false);
   // Peers converge on one phase, so that a node handles all heartbeats of an interval with warm CPU caches.
@@ -63,8 +64,8 @@ void Heartbeats::handle_echo(NodeId sender, Peer& peer, const Heartbeat& heartbe
     context_.congestion.record_heartbeat(sender, {request_time, peer.round_trip}, context_.now);
   }
   for (const OwnershipRequest& request : heartbeat.requests) {
-    LocalShard* shard = request.grants_read_lease ? table_.find_shard(request.shard) : nullptr;
-    if (shard != nullptr) shard->record_read_lease(request.epoch, request_time);
+    LocalShard* shard = request.grants_backup_lease ? table_.find_shard(request.shard) : nullptr;
+    if (shard != nullptr) shard->record_backup_lease(request.epoch, request_time);
   }
   for (const ShardTerm& grant : heartbeat.grants) {
     if (const OwnerHandle owner = table_.activate_owner(grant.shard, grant.term)) {
@@ -105,20 +106,20 @@ Duration Heartbeats::get_peer_interval(const Peer& peer) const {
 void Heartbeats::update_peers() {
   const ClusterMap& map = context_.map;
   NodeSet candidates = context_.detector.get_available_nodes();
-  // In an overload the responsive nodes change all the time, and each former guardian needs heartbeats for seconds.
+  // In an overload the responsive nodes change all the time, and each former grantor needs heartbeats for seconds.
   if (context_.detector.has_widespread_silence()) {
     for (const auto& [node, peer] : peers_) {
       if (context_.now < peer.receive_time + get_fallback_timeout(context_.config)) candidates.insert(node);
     }
   }
   candidates = exclude_failing_domains(map, candidates, context_.node_lease.get_peers());
-  context_.node_lease.set_guardians(find_guardians(map, context_.config.id, candidates, kGuardianCount),
-                                    map.get_stopped_nodes());
-  context_.guardian.forget_nodes(map.get_ended_nodes());
+  context_.node_lease.set_grantors(find_grantors(map, context_.config.id, candidates, kGrantorCount),
+                                   map.get_stopped_nodes());
+  context_.node_lease_grantor.forget_nodes(map.get_ended_nodes());
   std::erase_if(received_numbers_, [&](const auto& entry) { return map.get_ended_nodes().contains(entry.first); });
   NodeSet nodes = context_.node_lease.get_peers();
   for (const auto& [node, peer] : peers_) {
-    if (context_.now < peer.guardianship_end) nodes.insert(node);
+    if (context_.now < peer.grantor_role_end) nodes.insert(node);
   }
   context_.detector.set_round_trip(context_.health.get_mean_round_trip());
   NodeSet suspected_nodes;
@@ -151,7 +152,7 @@ void Heartbeats::log_suspicion(NodeId node) {
   const Time receive_time = std::max(found->second.receive_time, found->second.start_time);
   context_.write_log(LogLevel::kInfo, "node ", node, " is suspected: its last heartbeat arrived ",
                      (context_.now - receive_time) / 1ms, " ms ago, an append has waited for ",
-                     context_.health.get_append_age(node) / 1ms, " ms, and its guardians ",
+                     context_.health.get_append_age(node) / 1ms, " ms, and its grantors ",
                      context_.proofs.get_lapse_time(node) != kDistantPast ? "confirm" : "do not confirm",
                      " that its node lease has lapsed");
 }
@@ -166,14 +167,14 @@ void Heartbeats::send_lapse_queries() {
     if (context_.detector.is_responsive(node) && context_.health.get_link_delay() >= kMinReportedDelay) continue;
     // The node may have had another view of who is responsive, so one more neighbor on each side is asked.
     const NodeSet& responsive_nodes = context_.detector.get_responsive_nodes();
-    NodeSet guardians = find_guardians(context_.map, node, responsive_nodes, kGuardianCount + 2);
-    // Nodes that have started since the node was last heard can be nearer than a guardian.
+    NodeSet grantors = find_grantors(context_.map, node, responsive_nodes, kGrantorCount + 2);
+    // Nodes that have started since the node was last heard can be nearer than a grantor.
     if (const NodeSet joiners = context_.detector.get_later_joiners(node); !joiners.empty())
-      guardians |= find_guardians(context_.map, node, responsive_nodes - joiners, kGuardianCount + 2);
-    // A second silent node shifts that choice, so the guardians from before any failure are asked too.
-    guardians |= find_guardians(context_.map, node, context_.map.get_roster(), kGuardianCount) & responsive_nodes;
-    guardians |= context_.proofs.get_witnesses(node) & responsive_nodes;
-    router_.multicast_message(guardians.to_vector(), LapseQuery{node, context_.now.time_since_epoch()});
+      grantors |= find_grantors(context_.map, node, responsive_nodes - joiners, kGrantorCount + 2);
+    // A second silent node shifts that choice, so the grantors from before any failure are asked too.
+    grantors |= find_grantors(context_.map, node, context_.map.get_roster(), kGrantorCount) & responsive_nodes;
+    grantors |= context_.proofs.get_attesting_nodes(node) & responsive_nodes;
+    router_.multicast_message(grantors.to_vector(), LapseQuery{node, context_.now.time_since_epoch()});
   }
 }
 
@@ -202,7 +203,7 @@ void Heartbeats::send_heartbeat(NodeId node, const Peer& peer, bool needs_reply)
     heartbeat.requests.push_back({id, record.epoch, record.term, shard->get_replica()->get_commit().index,
                                   repair.complete_replica_count, repair.is_backfill_delayed,
                                   owner->get_directory().get_barrier().get_awaited_nodes(),
-                                  may_read && owner->grant_read_lease(node)});
+                                  may_read && owner->grant_backup_lease(node)});
     if (!record.is_fully_replicated() && shard->is_complete())
       heartbeat.requests.back().shard_bytes = shard->get_replica()->get_blob_bytes();
   }

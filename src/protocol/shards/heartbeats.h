@@ -4,8 +4,8 @@
 
 namespace coblob::protocol {
 
-// Exchanges one periodic message with each node that shares a shard with this one, guards it or is guarded by it. The
-// message renews ownership leases and node leases.
+// Exchanges one periodic message with each node that shares a shard with this one, or grants or holds a node lease of
+// it. The message renews ownership leases and node leases.
 class Heartbeats {
  public:
   Heartbeats(Context& context, Router& router, ShardTable& table, const LeaseGrantor& grantor)
@@ -15,7 +15,7 @@ class Heartbeats {
   // Sends heartbeats if they are due, or if a lease waits for their answers.
   void send_due_heartbeats();
   Time get_next_send_time() const { return next_send_time_; }
-  // Asks the guardians of the nodes that LapseProofs needs answers about.
+  // Asks the grantors of the nodes that LapseProofs needs answers about.
   void send_lapse_queries();
 
   // See FailureDetector::is_suspected.
@@ -32,7 +32,7 @@ class Heartbeats {
     std::vector<ShardTerm> grants;
     Duration node_lease_grant{};
 
-    Time guardianship_end = kDistantPast;  // Until then the peer needs heartbeats as a ward.
+    Time grantor_role_end = kDistantPast;  // Until then the peer needs heartbeats as a holder of a node lease.
     Duration round_trip{};
     Duration previous_round_trip{};  // The last one before sample_time.
     Time sample_time = kDistantPast;

@@ -130,10 +130,10 @@ void LocalShard::grant_ownership_lease(const OwnershipRequest& request, const No
   if (replica != nullptr && replica->get_log_epoch() == request.epoch) replica->commit_through(request.commit_index);
 }
 
-bool LocalShard::has_read_lease() const {
-  if (read_lease_.epoch < min_read_epoch_ || !context_.quorum_lease.is_valid()) return false;
-  return read_lease_.epoch == get_record().epoch && context_.node_lease.covers_request(read_lease_.request_time) &&
-         context_.now < read_lease_.request_time + subtract_drift(context_.config.cluster.cache_lease);
+bool LocalShard::has_backup_lease() const {
+  if (backup_lease_.epoch < min_read_epoch_ || !context_.quorum_lease.is_valid()) return false;
+  return backup_lease_.epoch == get_record().epoch && context_.node_lease.covers_request(backup_lease_.request_time) &&
+         context_.now < backup_lease_.request_time + subtract_drift(context_.config.cluster.cache_lease);
 }
 
 Replica* LocalShard::get_replica() const {

@@ -72,10 +72,10 @@ class LocalShard {
   Time get_last_grant_time() const { return grants_.last_grant_time; }
 
   // The owner of epoch granted the lease after it received a heartbeat that was sent at request_time.
-  void record_read_lease(Epoch epoch, Time request_time) { read_lease_ = {epoch, request_time}; }
+  void record_backup_lease(Epoch epoch, Time request_time) { backup_lease_ = {epoch, request_time}; }
   // Also voids the grants of earlier epochs that have yet to arrive.
-  void end_read_leases_before(Epoch epoch) { min_read_epoch_ = std::max(min_read_epoch_, epoch); }
-  bool has_read_lease() const;
+  void end_backup_leases_before(Epoch epoch) { min_read_epoch_ = std::max(min_read_epoch_, epoch); }
+  bool has_backup_lease() const;
 
   // Returns the replica of the current membership, or null.
   Replica* get_replica() const;
@@ -98,7 +98,7 @@ class LocalShard {
   void set_repair_state(RepairState state);
 
  private:
-  struct ReadLease {
+  struct BackupLease {
     Epoch epoch = kNoEpoch;
     Time request_time = kDistantPast;
   };
@@ -121,7 +121,7 @@ class LocalShard {
   CommitBound discarded_bound_;  // Of the newest log that a synchronization has discarded and that had a bound.
   GrantKnowledge grants_;
   RepairState repair_state_;
-  ReadLease read_lease_;
+  BackupLease backup_lease_;
   Epoch min_read_epoch_ = kNoEpoch;
 };
 

@@ -89,9 +89,9 @@ bool ShardOwner::grant_direct_lease(NodeId sharer) {
   return can_grant_leases() && grantor_.grant_direct_lease(sharer, replicator_.get_ownership_time());
 }
 
-bool ShardOwner::grant_read_lease(NodeId backup) {
+bool ShardOwner::grant_backup_lease(NodeId backup) {
   if (!grant_direct_lease(backup)) return false;
-  read_leases_.record_grant(backup);
+  backup_leases_.record_grant(backup);
   return true;
 }
 
@@ -318,7 +318,7 @@ void ShardOwner::handle_append_reply(NodeId sender, const AppendReply& reply) {
 }
 
 void ShardOwner::commit_entries() {
-  if (replica_.get_log().empty() || read_leases_.has_removed_holder() || !context_.quorum_lease.is_valid()) return;
+  if (replica_.get_log().empty() || backup_leases_.has_removed_holder() || !context_.quorum_lease.is_valid()) return;
   size_t request_count = 0;
   for (const uint64_t index = replicator_.get_committable_index(); replica_.get_commit().index < index;) {
     const bool is_inherited = replicator_.count_inherited_entries() > 0;
@@ -369,7 +369,7 @@ NodeSet ShardOwner::get_recipients(const std::string& key) const {
 }
 
 void ShardOwner::send_batches() {
-  read_leases_.check_removed_holders();
+  backup_leases_.check_removed_holders();
   commit_entries();
   send_confirmed_replies();
   answer_waiting_lists();

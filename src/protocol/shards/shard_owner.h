@@ -4,8 +4,8 @@
 #include <absl/functional/function_ref.h>
 
 #include "dataset_format/head_update.h"
+#include "protocol/coherence/backup_lease_grantor.h"
 #include "protocol/coherence/directory.h"
-#include "protocol/coherence/read_lease_grantor.h"
 #include "protocol/replication/replicator.h"
 
 namespace coblob::protocol {
@@ -25,7 +25,7 @@ class ShardOwner {
   // Returns true, and counts sharer as a lease holder from now, if it may have a lease on the shard.
   bool grant_direct_lease(NodeId sharer);
   // Returns true if backup may answer reads of the current epoch for one cache lease.
-  bool grant_read_lease(NodeId backup);
+  bool grant_backup_lease(NodeId backup);
   // Their replies also carry leases.
   void serve_fetch(NodeId sender, const FetchRequest& request, std::vector<ShardTerm> leases);
   void serve_revalidation(NodeId sender, const RevalidationRequest& request, std::vector<ShardTerm> leases);
@@ -48,7 +48,9 @@ class ShardOwner {
   NodeSet get_recipients(const std::string& key) const;
 
   void handle_append_reply(NodeId sender, const AppendReply& reply);
-  void handle_removal_answer(NodeId sender, const RemovalAnswer& answer) { read_leases_.handle_answer(sender, answer); }
+  void handle_removal_answer(NodeId sender, const RemovalAnswer& answer) {
+    backup_leases_.handle_answer(sender, answer);
+  }
   void send_batches();
   void run_timers();
 
@@ -111,7 +113,7 @@ class ShardOwner {
   Replica& replica_;
   Replicator replicator_;
   Directory directory_;
-  ReadLeaseGrantor read_leases_{context_, router_, grantor_, shard_};
+  BackupLeaseGrantor backup_leases_{context_, router_, grantor_, shard_};
   absl::flat_hash_set<std::pair<NodeId, uint64_t>> open_requests_;  // Those of the log and of unconfirmed_replies_.
   absl::flat_hash_set<std::string> expiring_keys_;  // Those whose expiry this owner has ordered but not committed.
   std::deque<UnconfirmedReply> unconfirmed_replies_;

@@ -1,8 +1,8 @@
-#include "protocol/coherence/read_lease_grantor.h"
+#include "protocol/coherence/backup_lease_grantor.h"
 
 namespace coblob::protocol {
 
-void ReadLeaseGrantor::record_grant(NodeId backup) {
+void BackupLeaseGrantor::record_grant(NodeId backup) {
   const ShardRecord& record = context_.map.get_record(shard_);
   std::erase_if(grants_, [&](const Grant& grant) { return grant.holder.node == backup && !is_removed(grant.holder); });
   grants_.push_back({{backup, record.get_join_epoch(backup)},
@@ -10,19 +10,19 @@ void ReadLeaseGrantor::record_grant(NodeId backup) {
                      context_.now + add_drift(context_.config.cluster.cache_lease)});
 }
 
-bool ReadLeaseGrantor::is_removed(const ShardMember& holder) const {
+bool BackupLeaseGrantor::is_removed(const ShardMember& holder) const {
   return context_.map.get_record(shard_).get_join_epoch(holder.node) != holder.join_epoch;
 }
 
-bool ReadLeaseGrantor::has_removed_holder() const {
+bool BackupLeaseGrantor::has_removed_holder() const {
   return std::ranges::any_of(grants_, [this](const Grant& grant) { return is_removed(grant.holder); });
 }
 
-void ReadLeaseGrantor::handle_answer(NodeId sender, const RemovalAnswer& answer) {
+void BackupLeaseGrantor::handle_answer(NodeId sender, const RemovalAnswer& answer) {
   std::erase_if(grants_, [&](const Grant& grant) { return grant.holder.node == sender && grant.epoch < answer.epoch; });
 }
 
-void ReadLeaseGrantor::check_removed_holders() {
+void BackupLeaseGrantor::check_removed_holders() {
   if (!has_removed_holder()) return;
   std::erase_if(grants_, [this](const Grant& grant) {
     return context_.now >= grant.expiry || !grantor_.get_lease_holders().contains(grant.holder.node);

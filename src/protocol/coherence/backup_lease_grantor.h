@@ -5,13 +5,13 @@
 
 namespace coblob::protocol {
 
-// Tracks the read leases under which the backups of one shard answer misses (backup_reader.h). A read lease is a direct
-// cache lease that also ends when its holder learns a later epoch, so a TermBarrier awaits it like any other.
+// Tracks the backup leases under which the backups of one shard answer misses (backup_reader.h). A backup lease is a
+// direct cache lease that also ends when its holder learns a later epoch, so a TermBarrier awaits it like any other.
 //
-// Invariant: a node with a read lease of this term has every committed entry in its log.
-class ReadLeaseGrantor {
+// Invariant: a node with a backup lease of this term has every committed entry in its log.
+class BackupLeaseGrantor {
  public:
-  ReadLeaseGrantor(Context& context, Router& router, const LeaseGrantor& grantor, ShardId shard)
+  BackupLeaseGrantor(Context& context, Router& router, const LeaseGrantor& grantor, ShardId shard)
       : context_(context), router_(router), grantor_(grantor), shard_(shard) {}
 
   // backup must have just been granted a direct cache lease.

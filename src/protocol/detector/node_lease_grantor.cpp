@@ -1,0 +1,81 @@
+#include "protocol/detector/node_lease_grantor.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace coblob::protocol {
+
+NodeSet find_grantors(const ClusterMap& map, NodeId node, const NodeSet& preferred_nodes, size_t count) {
+  const std::vector<NodeId>& cycle = map.get_grantor_cycle();
+  const auto get_rank = [](NodeId member) { return hash_node(member, 0); };
+  const size_t node_index = std::ranges::lower_bound(cycle, get_rank(node), {}, get_rank) - cycle.begin();
+  const DomainRanking& ranking = map.get_domain_ranking();
+  const NodeSet& own_domain = map.get_domain_nodes(node);
+  NodeSet grantors;
+  for (size_t index = 0; index < count; ++index) {
+    NodeSet full_domains;
+    for (const NodeId grantor : grantors.to_vector()) {
+      const NodeSet& domain = ranking.get_domain_nodes(grantor);
+      if ((grantors & domain).size() >= std::max(kMaxGrantorsPerDomain, index / 2 + 1)) full_domains |= domain;
+    }
+    NodeSet candidates = (map.get_roster() & preferred_nodes) - grantors;
+    candidates.erase(node);
+    if (candidates.empty()) candidates = map.get_roster() - grantors;
+    candidates.erase(node);
+    if (candidates.empty()) break;
+    for (const NodeSet* avoided_nodes : {&std::as_const(full_domains), &own_domain}) {
+      if (!avoided_nodes->contains_all(candidates)) candidates -= *avoided_nodes;
+    }
+    for (size_t distance = 0; grantors.size() == index; ++distance) {
+      const NodeId neighbor =
+          cycle[(node_index + (index % 2 == 0 ? distance : cycle.size() - 1 - distance)) % cycle.size()];
+      if (candidates.contains(neighbor)) grantors.insert(neighbor);
+    }
+  }
+  return grantors;
+}
+
+NodeSet exclude_failing_domains(const ClusterMap& map, const NodeSet& candidates, const NodeSet& peers) {
+  NodeSet remaining_nodes = candidates;
+  for (const NodeId peer : (peers - candidates).to_vector()) {
+    const NodeSet& domain = map.get_domain_nodes(peer);
+    if ((peers & domain).size() >= kMaxGrantorsPerDomain) remaining_nodes -= domain - peers;
+  }
+  // One of the candidates is the node itself.
+  return remaining_nodes.size() > kGrantorCount ? remaining_nodes : candidates;
+}
+
+Duration NodeLeaseGrantor::grant_lease(NodeId node, Duration send_time, Time echo_time,
+                                       const std::optional<NodeLeaseRequest>& request) {
+  GrantState& grant = grants_[node];
+  if (send_time < grant.send_time) return Duration::zero();
+  grant.send_time = send_time;
+  if (!request) grant.attestation_end = kDistantPast;
+  if (!request || request->duration == Duration::zero()) return Duration::zero();
+  grant.grant_expiry = std::max(grant.grant_expiry, now_ + add_drift(request->duration));
+  grant.proof_size = request->proof_size;
+  grant.generation = request->generation;
+  if (echo_time > cancellation_time_) {
+    grant.attestation_end = std::max(
+        grant.attestation_end, echo_time + subtract_drift(get_attestation_duration(request->duration, settings_)));
+  }
+  return request->duration;
+}
+
+std::optional<LapseAnswer> NodeLeaseGrantor::answer_query(const LapseQuery& query) const {
+  const auto found = grants_.find(query.node);
+  if (found == grants_.end() || now_ >= found->second.attestation_end) return std::nullopt;
+  return LapseAnswer{query, found->second.grant_expiry - now_, found->second.proof_size, found->second.generation};
+}
+
+void NodeLeaseGrantor::cancel_attestations() {
+  cancellation_time_ = now_;
+  for (auto& [node, grant] : grants_) grant.attestation_end = kDistantPast;
+}
+
+void NodeLeaseGrantor::forget_nodes(const NodeSet& nodes) {
+  std::erase_if(grants_,
+                [&](const auto& entry) { return nodes.contains(entry.first) && entry.second.attestation_end <= now_; });
+}
+
+}  // namespace coblob::protocol
