@@ -89,7 +89,7 @@ class LapseMonitor {
     std::vector<std::pair<protocol::LapseAnswer, Period>> attestations;
     for (Daemon* grantor : observers) {
       const protocol::Context& state = grantor->get_node().get_context();
-      const std::optional<protocol::LapseAnswer> answer = state.grantor.answer_query({node});
+      const std::optional<protocol::LapseAnswer> answer = state.node_lease_grantor.answer_query({node});
       if (!answer || answer->time_to_expiry > Duration::zero() ||
           grantor->get_node().get_phase() != protocol::NodePhase::kServing) {
         continue;
