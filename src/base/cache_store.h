@@ -15,6 +15,7 @@ struct CacheEntry {
   bool is_settled = false;       // A linearizable read may return the entry.
   Time expiry = kDistantFuture;  // The end of its time to live. Workers do not check it.
   bool is_pushed = false;        // No worker has read it, so it is evicted first. A replaced entry keeps its flag.
+  bool is_delegated = false;     // Only cache-only nodes below this one have the copy, so value is null.
 };
 
 struct KeyedEntry {

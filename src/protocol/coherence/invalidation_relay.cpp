@@ -34,14 +34,31 @@ void InvalidationRelay::send_invalidation(Invalidation invalidation, const NodeS
 void InvalidationRelay::relay_invalidation(NodeId sender, Invalidation invalidation, InvalidationAnswer own_answer) {
   if (invalidation.relay_timeout != Duration::zero())
     own_answer.round_trips = {make_node_round_trip(context_.config.id, context_.health.get_mean_round_trip())};
+  NodeSet awaited_nodes = invalidation.subtree;
+  if (context_.child_barrier.has_pending_change(invalidation.key)) {
+    withhold_answer(sender, invalidation, own_answer);
+    awaited_nodes.insert(context_.config.id);
+  }
   if (invalidation.chain_head != kNoNode) return continue_chain(std::move(invalidation), std::move(own_answer));
   const NodeSet subtree = std::exchange(invalidation.subtree, {});
-  if (subtree.empty()) return router_.send_message(sender, std::move(own_answer));
-  rounds_[{invalidation.owner, invalidation.round}] = {sender, subtree, std::move(own_answer),
+  if (subtree.empty()) return send_answer(sender, std::move(own_answer));
+  rounds_[{invalidation.owner, invalidation.round}] = {sender, awaited_nodes, std::move(own_answer),
                                                        context_.get_deadline(invalidation.relay_timeout)};
   if (invalidation.relay_depth == 0) return start_chains(std::move(invalidation), subtree);
   invalidation.relay_timeout -= invalidation.relay_timeout / 4;
   send_invalidation(std::move(invalidation), subtree);
+}
+
+void InvalidationRelay::withhold_answer(NodeId sender, const Invalidation& invalidation, InvalidationAnswer& answer) {
+  NodeId collector = invalidation.subtree.empty() ? sender : context_.config.id;
+  if (invalidation.chain_head != kNoNode) collector = invalidation.chain_head;
+  context_.child_barrier.run_after_key_changes(invalidation.key,
+                                               [this, collector, answer] { router_.send_message(collector, answer); });
+  answer = {.owner = answer.owner, .shard = answer.shard, .round = answer.round, .is_urgent = answer.is_urgent};
+}
+
+void InvalidationRelay::send_answer(NodeId destination, InvalidationAnswer answer) {
+  if (!answer.answered.empty()) router_.send_message(destination, std::move(answer));
 }
 
 void InvalidationRelay::start_chains(Invalidation invalidation, const NodeSet& targets) {
@@ -63,7 +80,7 @@ void InvalidationRelay::continue_chain(Invalidation invalidation, InvalidationAn
   own_answer.answered |= invalidation.chain_answered;
   own_answer.kept |= invalidation.chain_kept;
   std::ranges::copy(invalidation.chain_round_trips, std::back_inserter(own_answer.round_trips));
-  if (invalidation.subtree.empty()) return router_.send_message(invalidation.chain_head, std::move(own_answer));
+  if (invalidation.subtree.empty()) return send_answer(invalidation.chain_head, std::move(own_answer));
   const NodeId next_node = invalidation.subtree.to_vector().front();
   invalidation.subtree.erase(next_node);
   invalidation.chain_answered = std::move(own_answer.answered);

@@ -37,6 +37,9 @@ class InvalidationRelay {
     Time deadline;
   };
 
+  // Sends answer separately once the children of this node have applied invalidation, and leaves an empty one.
+  void withhold_answer(NodeId sender, const Invalidation& invalidation, InvalidationAnswer& answer);
+  void send_answer(NodeId destination, InvalidationAnswer answer);
   void start_chains(Invalidation invalidation, const NodeSet& targets);
   void continue_chain(Invalidation invalidation, InvalidationAnswer own_answer);
   std::vector<std::vector<NodeId>> split_targets(const NodeSet& targets, uint32_t relay_depth) const;

@@ -47,7 +47,7 @@ void Revalidator::handle_term_notice(NodeId sender, const TermNotice& notice) {
   const auto check = checks_.find(shard);
   if (check != checks_.end() && check->second.wait_start == kDistantFuture)
     next_send_time_ = check->second.send_time = kDistantPast;
-  if (check == checks_.end() || !leases_.has_lease(shard)) return router_.send_message(sender, answer);
+  if (check == checks_.end() || !leases_.has_lease(shard)) return send_answer(sender, answer);
   if (record.term == context_.map.get_record(shard).term) check->second.needs_answer = true;
 }
 
@@ -118,7 +118,11 @@ bool Revalidator::send_batches() {
 
 void Revalidator::send_answer(ShardId shard) {
   const ShardRecord& record = context_.map.get_record(shard);
-  router_.send_message(record.get_owner(), TermNoticeAnswer{shard, record.term});
+  send_answer(record.get_owner(), TermNoticeAnswer{shard, record.term});
+}
+
+void Revalidator::send_answer(NodeId owner, const TermNoticeAnswer& answer) {
+  context_.child_barrier.run_after_all_changes([this, owner, answer] { router_.send_message(owner, answer); });
 }
 
 void Revalidator::send_request(Check& check) {

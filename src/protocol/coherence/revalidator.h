@@ -44,6 +44,7 @@ class Revalidator {
 
   bool awaits_notice(ShardId shard) const;
   void send_answer(ShardId shard);
+  void send_answer(NodeId owner, const TermNoticeAnswer& answer);
   void send_request(Check& check);
   // Sends the requests of waiting_checks whose owners fit into a window. Those for one owner share their packets.
   void send_first_requests(std::vector<Check*> waiting_checks);

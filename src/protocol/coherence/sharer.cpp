@@ -15,13 +15,14 @@ ReadOutcome make_outcome(const CacheEntry& entry, ByteBudget::Handle reservation
 
 }  // namespace
 
-void Sharer::start_read(ReadOperation operation, OperationService::ReadCallback callback, std::stop_token stop_token) {
+void Sharer::start_read(ReadOperation operation, OperationService::ReadCallback callback, std::stop_token stop_token,
+                        bool needs_fetch) {
   const ShardId shard = context_.get_shard(operation.key);
   PendingRead read{context_.allocate_id(), operation.is_linearizable,
                    operation.min_version,  context_.get_deadline(operation.timeout),
                    std::move(callback),    operation.bypasses_cache,
-                   std::move(stop_token)};
-  if (const auto entry = find_readable_entry(operation.key, shard); entry && read.accepts(*entry)) {
+                   std::move(stop_token),  needs_fetch};
+  if (const auto entry = find_readable_entry(operation.key, shard); entry && !needs_fetch && read.accepts(*entry)) {
     return read.callback(make_outcome(*entry));
   }
   if (pending_read_count_ >= context_.config.max_pending_operations) return read.callback({Status::kResourceExhausted});
@@ -52,7 +53,7 @@ void Sharer::release_window(Fetch& fetch) { window_.release_range(std::exchange(
 
 std::optional<CacheEntry> Sharer::find_readable_entry(const std::string& key, ShardId shard) {
   std::optional<CacheEntry> entry = leases_.has_lease(shard) ? cache_.find_entry(key) : std::nullopt;
-  if (entry && is_copy_overdue(entry->expiry, context_.now)) entry.reset();
+  if (entry && (entry->is_delegated || is_copy_overdue(entry->expiry, context_.now))) entry.reset();
   return entry;
 }
 
@@ -67,6 +68,7 @@ void Sharer::send_fetch(Fetches::iterator position) {
     fetch.bypasses_cache = std::ranges::all_of(fetch.reads, &PendingRead::bypasses_cache);
     fetch.min_cacheable_version = 0;
     fetch.known_entry = cache_.find_entry(key).value_or(CacheEntry());
+    if (fetch.known_entry.is_delegated) fetch.known_entry = {};
     // The cache then shares the replica's bytes, so the entry takes almost none of its budget.
     if (CacheEntry copy = find_backup_copy_(fetch.shard, key); copy.version > fetch.known_entry.version) {
       fetch.known_entry = std::move(copy);
@@ -150,7 +152,7 @@ void Sharer::handle_fetch_reply(NodeId sender, FetchReply reply) {
   const bool has_later_reads = !fetch.reads.empty() && fetch.reads.back().id > fetch.id;
   const std::optional<CacheEntry> cached = has_later_reads ? find_readable_entry(reply.key, fetch.shard) : std::nullopt;
   pending_read_count_ -= std::erase_if(fetch.reads, [&](const PendingRead& read) {
-    if (read.id > fetch.id && !cached) return false;
+    if (read.id > fetch.id && (!cached || read.needs_fetch)) return false;
     const CacheEntry& entry = read.id < fetch.id ? fetched : *cached;
     if (!read.accepts(entry)) return false;
     read.callback(make_outcome(entry, granted_reservation));
@@ -266,7 +268,10 @@ void Sharer::pull_fetched_value(NodeId sender, Fetch& fetch, FetchReply reply) {
 
 void Sharer::fill_cache(const std::string& key, const CacheEntry& entry, bool is_cacheable) {
   const std::optional<CacheEntry> cached = cache_.find_entry(key);
-  if (cached && std::pair(cached->version, cached->is_settled) >= std::pair(entry.version, entry.is_settled)) return;
+  const bool adds_value = cached && cached->is_delegated && cached->version == entry.version && is_cacheable;
+  if (cached && !adds_value &&
+      std::pair(cached->version, cached->is_settled) >= std::pair(entry.version, entry.is_settled))
+    return;
   if (is_cacheable && !is_copy_overdue(entry.expiry, context_.now)) {
     store_copy(key, entry);
   } else if (cached) {

@@ -34,7 +34,9 @@ class Sharer {
         find_backup_copy_(std::move(find_backup_copy)),
         min_fetch_ids_(context.config.cluster.shard_count) {}
 
-  void start_read(ReadOperation operation, OperationService::ReadCallback callback, std::stop_token stop_token);
+  // With needs_fetch, only the reply to a request that follows this call answers the read.
+  void start_read(ReadOperation operation, OperationService::ReadCallback callback, std::stop_token stop_token,
+                  bool needs_fetch = false);
   void handle_fetch_reply(NodeId sender, FetchReply reply);
   void handle_backup_reply(const BackupReadReply& reply);
 
@@ -61,6 +63,7 @@ class Sharer {
     OperationService::ReadCallback callback;
     bool bypasses_cache = false;
     std::stop_token stop_token;
+    bool needs_fetch = false;
 
     bool accepts(const CacheEntry& entry) const {
       return entry.version >= min_version && (entry.is_settled || !is_linearizable);

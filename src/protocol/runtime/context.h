@@ -11,6 +11,7 @@
 #include "protocol/cluster/cluster_map.h"
 #include "protocol/cluster/placement_table.h"
 #include "protocol/common/check.h"
+#include "protocol/common/child_barrier.h"
 #include "protocol/common/config.h"
 #include "protocol/common/environment.h"
 #include "protocol/common/incremental_work.h"
@@ -134,6 +135,7 @@ struct Context {
   HolderStates holders{map, detector};
   congestion::Controller congestion;
   Reclaimer reclaimer;
+  ChildBarrier child_barrier{now};
   // Set once the map includes the cluster record and is no older than this node's registration. Until then the node
   // exchanges only records, because an older map can name a deposed owner.
   bool has_joined = false;
