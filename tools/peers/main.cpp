@@ -11,8 +11,16 @@ namespace coblob::peers {
 namespace {
 
 const std::vector<std::pair<std::string, void (*)(const Options&)>> kBenchmarks = {
-    {"warm-view", compare_warm_views},    {"cold-view", compare_cold_views}, {"large-view", compare_view_sizes},
-    {"hot-key", compare_reader_counts},   {"miss", compare_misses},          {"small-write", compare_small_writes},
+    {"warm-view", compare_warm_views},
+    {"cold-view", compare_cold_views},
+    {"large-view", compare_view_sizes},
+    {"hot-key", compare_reader_counts},
+    {"miss", compare_misses},
+    {"miss-batch", compare_miss_batches},
+    {"lone-write", compare_lone_writes},
+    {"async-write", compare_async_writes},
+    {"gateway-write", compare_gateway_writes},
+    {"small-write", compare_small_writes},
     {"large-write", compare_large_writes}};
 
 void add_options(CLI::App& app, Options& options) {
@@ -26,6 +34,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--readers", options.max_reader_count, "Most workers on the hot key")->check(CLI::Range(2, 256));
   app.add_option("--writers", options.writer_count, "Concurrent writers of small values")->check(CLI::Range(1, 256));
   app.add_flag("--tls", options.use_tls, "Use TLS between the coblob nodes (not for Redis)");
+  app.add_option("--redis-program", options.redis_program, "Redis or a compatible server, such as valkey-server");
   app.add_option("--set", options.config_overrides, "Daemon setting, as SECTION.KEY=VALUE")->allow_extra_args(false);
 }
 

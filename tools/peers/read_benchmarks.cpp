@@ -3,6 +3,7 @@
 #include "peers/bare_sockets.h"
 #include "peers/coblob_cluster.h"
 #include "peers/lmdb_store.h"
+#include "peers/redis_cluster.h"
 
 namespace coblob::peers {
 namespace {
@@ -172,8 +173,50 @@ void compare_misses(const Options& options) {
   Series floor{"2 bare round trips", [&] { return time_bare_misses(options.seconds, miss_count); }};
   run_alternately(options, {&coblob, &floor});
   if (client.get_miss_count() < next_index) throw std::runtime_error("a read of an unread key was a cache hit");
-  print_comparison("512 B miss", Metric::kMedianLatency, coblob, floor, 1 / 1.5);
+  print_comparison("512 B miss", Metric::kMedianLatency, coblob, floor, 1 / 1.3);
   print_comparison("512 B miss", Metric::kP99Latency, coblob, floor);
+}
+
+void compare_miss_batches(const Options& options) {
+  constexpr uint32_t kBatchSize = 1000;
+  const auto batch_count = static_cast<uint32_t>(std::ceil(30 * options.seconds));
+  const uint32_t key_count = kBatchSize * batch_count * (options.repeat_count + 1);
+  const CoblobCluster cluster(options, kGatewayClusterSize, kSmallValueSize * key_count);
+  cluster.store_keys(0, key_count);
+  const Client client = cluster.connect_client(0);
+  const RedisCluster redis_cluster(options);
+  RedisConnection connection = redis_cluster.connect_client();
+  for (uint32_t index = 0; index < key_count; ++index)
+    connection.start_write(Key(index).get_text(), make_value(kSmallValueSize, index));
+  connection.finish_writes();
+
+  // Each series reads each key once, in a random order.
+  std::vector<Key> keys;
+  for (uint32_t index = 0; index < key_count; ++index) keys.emplace_back(index);
+  std::ranges::shuffle(keys, bench::Random(options.seed));
+  std::vector<std::string_view> texts(key_count);
+  std::ranges::transform(keys, texts.begin(), &Key::get_text);
+  const auto make_series = [&](const std::string& name, const auto& read_batch) {
+    return Series{name, [&, read_batch, next_index = size_t{0}]() mutable {
+                    return time_operations(
+                        options.seconds,
+                        [&](uint64_t) { read_batch(std::exchange(next_index, next_index + kBatchSize)); }, [] {},
+                        batch_count);
+                  }};
+  };
+  Series coblob = make_series("coblob", [&](size_t index) {
+    for (const Result<View>& view : client.get_many(std::span(texts).subspan(index, kBatchSize))) {
+      check_outcome(view);
+      check_tag(get_tag(view->get_text()), keys[index++].get_index());
+    }
+  });
+  Series redis = make_series("Redis", [&](size_t index) {
+    for (const Key& key : std::span(keys).subspan(index, kBatchSize)) connection.start_read(key.get_text());
+    for (const Key& key : std::span(keys).subspan(index, kBatchSize))
+      check_tag(get_tag(connection.finish_read()), key.get_index());
+  });
+  run_alternately(options, {&coblob, &redis});
+  print_comparison("1,000 misses of 512 B", Metric::kMedianLatency, coblob, redis, 1);
 }
 
 }  // namespace coblob::peers

@@ -23,19 +23,26 @@ RedisConnection::RedisConnection(const std::string& socket_path)
   if (context_->err != 0) throw std::runtime_error(fmt::format("cannot connect to Redis: {}", context_->errstr));
 }
 
-void RedisConnection::write_value(std::string_view key, std::string_view value) {
+void RedisConnection::start_write(std::string_view key, std::string_view value) {
   const char* arguments[] = {"SET", key.data(), value.data()};
   const size_t sizes[] = {3, key.size(), value.size()};
   redisAppendCommandArgv(context_.get(), std::size(arguments), arguments, sizes);
+  ++started_write_count_;
+}
+
+void RedisConnection::finish_writes() {
   redisAppendCommand(context_.get(), "WAIT %d %d", kReplicaCount, static_cast<int>(kTimeout.count()));
-  receive_reply(REDIS_REPLY_STATUS);
+  for (; started_write_count_ > 0; --started_write_count_) receive_reply(REDIS_REPLY_STATUS);
   if (receive_reply(REDIS_REPLY_INTEGER)->integer != kReplicaCount) throw std::runtime_error("Redis WAIT timed out");
 }
 
-std::string RedisConnection::read_value(std::string_view key) {
+void RedisConnection::start_read(std::string_view key) {
   redisAppendCommand(context_.get(), "GET %b", key.data(), key.size());
-  const Reply reply = receive_reply(REDIS_REPLY_STRING);
-  return {reply->str, reply->len};
+}
+
+std::string_view RedisConnection::finish_read() {
+  last_value_ = receive_reply(REDIS_REPLY_STRING);
+  return {last_value_->str, last_value_->len};
 }
 
 RedisConnection::Reply RedisConnection::receive_reply(int expected_type) {
@@ -50,7 +57,8 @@ RedisConnection::Reply RedisConnection::receive_reply(int expected_type) {
   return reply;
 }
 
-RedisCluster::RedisCluster(const std::filesystem::path& directory) : socket_path_(directory / "redis0/socket") {
+RedisCluster::RedisCluster(const Options& options) : socket_path_(options.directory / "redis0/socket") {
+  const std::filesystem::path& directory = options.directory;
   const cluster::Endpoint primary = cluster::Network::allocate_addresses(/*has_namespaces=*/false).get_peer_endpoint(0);
   const std::string port = std::to_string(primary.port);
   const std::filesystem::path log_path = directory / "redis.log";
@@ -63,7 +71,7 @@ RedisCluster::RedisCluster(const std::filesystem::path& directory) : socket_path
         {"--repl-diskless-sync", "no"},     {"--client-output-buffer-limit", "replica 0 0 0"}, {"--bind", primary.host},
         {"--port", index == 0 ? port : "0"}};
     if (index > 0) settings.push_back({"--replicaof", primary.host, port});
-    cluster::CommandLine command = {"setpriv", "--pdeathsig=KILL", "redis-server"};
+    cluster::CommandLine command = {"setpriv", "--pdeathsig=KILL", options.redis_program};
     for (const auto& setting : settings) command.insert(command.end(), setting.begin(), setting.end());
     processes_.push_back(batch.add_process(command, log_path));
   }

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cluster/local_cluster.h"
+#include "peers/benchmarks.h"
 
 namespace coblob::peers {
 
@@ -12,21 +13,35 @@ class RedisConnection {
  public:
   explicit RedisConnection(const std::string& socket_path);
 
-  // Pipelines SET and WAIT 2, and returns once both replicas have the value.
-  void write_value(std::string_view key, std::string_view value);
-  std::string read_value(std::string_view key);
+  void start_write(std::string_view key, std::string_view value);
+  // Sends the started writes and one WAIT 2 in a pipeline, and returns once both replicas have the values.
+  void finish_writes();
+  void write_value(std::string_view key, std::string_view value) {
+    start_write(key, value);
+    finish_writes();
+  }
+
+  void start_read(std::string_view key);
+  // Sends the started reads in a pipeline, and returns the next value. It is valid until the next call.
+  std::string_view finish_read();
+  std::string read_value(std::string_view key) {
+    start_read(key);
+    return std::string(finish_read());
+  }
 
  private:
   using Reply = std::unique_ptr<redisReply, decltype(&freeReplyObject)>;
   Reply receive_reply(int expected_type);
 
   std::unique_ptr<redisContext, decltype(&redisFree)> context_;
+  Reply last_value_{nullptr, freeReplyObject};
+  size_t started_write_count_ = 0;
 };
 
 // A Redis primary on a Unix socket and two replicas, without persistence, for the lifetime of this object.
 class RedisCluster {
  public:
-  explicit RedisCluster(const std::filesystem::path& directory);
+  explicit RedisCluster(const Options& options);
   RedisCluster(const RedisCluster&) = delete;
   RedisCluster& operator=(const RedisCluster&) = delete;
   ~RedisCluster();
