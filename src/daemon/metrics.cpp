@@ -3,7 +3,10 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <boost/core/demangle.hpp>
 #include <limits>
+
+#include "protocol/format/messages.h"
 
 namespace coblob::daemon {
 namespace {
@@ -92,7 +95,31 @@ void add_read_families(Families& families, const protocol::ReadWaits& waits) {
   for (const auto& [name, wait] : waits.by_owner) add_sample(owners, convert_to_seconds(wait), {{"owner", name}});
 }
 
+template <typename... MessageTypes>
+void add_message_family(Families& families, const protocol::MessageCounts& counts,
+                        std::variant<MessageTypes...>* /*tag*/) {
+  MetricFamily& family = add_family(families, "sent_messages_by_type_total",
+                                    "Messages to other nodes. The types can change in any release.");
+  const auto add_type = [&](uint8_t type_id, const std::type_info& type) {
+    if (counts[type_id] == 0) return;
+    const std::string name = boost::core::demangle(type.name());
+    add_sample(family, counts[type_id], {{"type", name.substr(name.rfind(':') + 1)}});
+  };
+  (add_type(MessageTypes::kTypeId, typeid(MessageTypes)), ...);
+}
+
+void add_stage_family(Families& families, const protocol::WaitingWrites& writes) {
+  MetricFamily& family = add_family(families, "waiting_writes", "Writes that wait on this node, by stage.");
+  add_sample(family, writes.writer_queue, {{"stage", "writer_queue"}});
+  add_sample(family, writes.owner_queue, {{"stage", "owner_queue"}});
+  add_sample(family, writes.staging, {{"stage", "staging"}});
+  add_sample(family, writes.replication, {{"stage", "replication"}});
+  add_sample(family, writes.invalidation, {{"stage", "invalidation"}});
+  add_sample(family, writes.term_barrier, {{"stage", "term_barrier"}});
+}
+
 void add_write_families(Families& families, const Snapshot& snapshot) {
+  add_stage_family(families, snapshot.node.waiting_writes);
   MetricFamily& counts = add_family(families, "writes_total", "Writes of this node's workers, by outcome.");
   for (size_t index = 0; index < snapshot.writes.counts_by_status.size(); ++index) {
     add_sample(counts, snapshot.writes.counts_by_status[index],
@@ -118,6 +145,7 @@ std::string format_metrics(const Snapshot& snapshot) {
   add_memory_families(families, list_memory_budgets(snapshot));
   add_read_families(families, snapshot.node.read_waits);
   add_write_families(families, snapshot);
+  add_message_family(families, snapshot.node.sent_message_counts, static_cast<protocol::Message*>(nullptr));
   add_histogram(families, "control_batch_duration_seconds",
                 "Time that the control thread spends on one batch of events.", snapshot.batch_durations);
   for (const Measurement& measurement : list_measurements(snapshot)) {

@@ -223,6 +223,10 @@ NodeStatus Node::get_status(Time now, StatusDetail detail) {
   add_quorum_status(components.context, components.metadata, components.find_missing_voters(), status);
   assess_stop(components.context, components.shards.table, status);
   status.has_etcd_regressed = components.context.has_etcd_regressed;
+  status.waiting_writes.writer_queue = components.gateway.writes.count_queued_writes();
+  status.waiting_writes.owner_queue = components.shards.admission.get_queued_count();
+  status.waiting_writes.staging = components.shards.admission.get_staged_count();
+  status.sent_message_counts = components.context.sent_message_counts;
   status.staging_bytes = components.gateway.writes.get_pending_bytes();
   status.pending_operation_count =
       components.gateway.writes.get_pending_count() + components.coherence.sharer.get_pending_count();

@@ -134,6 +134,8 @@ NodeStatus build_status_report(const Context& context, ShardTable& table, const 
     if (const Replica* replica = shard.get_replica()) status.replica_blob_count += replica->get_blob_count();
     if (const OwnerHandle owner = shard.borrow_owner()) {
       status.directory_entry_count += owner->get_directory().get_entry_count();
+      owner->get_directory().count_waiting_writes(status.waiting_writes);
+      status.waiting_writes.replication += owner->get_open_request_count();
     }
   }
   return status;

@@ -51,6 +51,9 @@ def test_merges_the_reports_of_all_machines(start_machines, start_cluster):
     assert "1-2 s on 4 nodes: reads served" in summary
     assert [node["index"] for node in report["nodes"]] == list(range(6))
     assert [machine["incomplete_peer_count"] for machine in report["machines"]] == [0] * 4
+    phases = [machine["phases"] for machine in report["machines"]]
+    assert all(0 < times["measurement"]["seconds"] < times["run"]["seconds"] for times in phases)
+    assert all(times["load"]["start_unix_seconds"] < times["run"]["start_unix_seconds"] for times in phases)
 
 
 def test_finds_stale_reads_across_machines(start_machines, start_cluster):

@@ -85,6 +85,25 @@ def test_metrics_and_status_give_read_waits_by_cause_and_owner(start_cluster):
     assert re.search(rf"FOR OWNER\n[\d.]+ +{owner}\n", text)
 
 
+def test_metrics_give_the_stage_of_a_waiting_write_and_the_message_types(start_cluster):
+    cluster = start_cluster(node_count=3, settings={"cluster.shard_count": 1})
+    status = cluster.get_status()
+    indices = {node["id"]: int(node["name"].removeprefix("node")) for node in status["nodes"]}
+    owner_index, backup_index, _ = (indices[member] for member in status["shards"][0]["members"])
+    client = cluster.connect(owner_index)
+    name = 'coblob_waiting_writes{stage="replication"}'
+    client.put("key", b"1")
+    assert fetch_metrics(cluster, owner_index)[name] == 0
+
+    cluster.pause_nodes(backup_index)
+    with pytest.raises(coblob.Error):
+        client.put("key", b"2", timeout=0.2)
+
+    metrics = fetch_metrics(cluster, owner_index)
+    assert metrics[name] == 1
+    assert metrics['coblob_sent_messages_by_type_total{type="Append"}'] >= 4
+
+
 def test_polling_with_a_zero_timeout_counts_no_failed_read(start_cluster):
     cluster = start_cluster()
     client = cluster.connect(0)

@@ -6,7 +6,6 @@ namespace coblob::bench {
 namespace {
 
 constexpr Nanoseconds kHeartbeatInterval = 500 * kMillisecond;
-constexpr Nanoseconds kReplicationTimeout = 90 * kSecond;
 constexpr uint64_t kMinClockSampleCount = 3;
 
 // Readers learn of new keys and of notifications through the agent, so its delay must be short if there are any.
@@ -156,7 +155,8 @@ bool Agent::is_phase_complete(Nanoseconds now) const {
   }
   if (phase_ != Phase::kRun) return true;
   if (faults && !faults->is_finished()) return false;
-  return is_fully_replicated(machine.get_state(), now) || now > machine.get_measurement_end() + kReplicationTimeout;
+  return is_fully_replicated(machine.get_state(), now) ||
+         now > machine.get_measurement_end() + options_.replication_timeout_seconds * kSecond;
 }
 
 void Agent::complete_phase() {

@@ -24,6 +24,11 @@ void add_general_options(CLI::App& command, Options& options) {
       ->check(CLI::Range(1U, kMaxTimeout))
       ->capture_default_str();
   command
+      .add_option("--replication-timeout", options.replication_timeout_seconds,
+                  "Seconds for which the read-back waits for three copies of every shard")
+      ->check(CLI::Range(0U, kMaxTimeout))
+      ->capture_default_str();
+  command
       .add_option("--load-timeout", options.load_timeout_seconds,
                   "Seconds for which a worker retries a load or preload without progress")
       ->check(CLI::Range(1U, kMaxTimeout))

@@ -5,6 +5,7 @@
 namespace coblob::bench {
 namespace {
 
+constexpr std::array kPhaseNames{"join", "connect", "load", "preload", "run", "read_back", "report"};
 constexpr Nanoseconds kPollInterval = 50 * kMillisecond;
 constexpr Nanoseconds kEndTimeout = 5 * kSecond;
 // From the announcement of the run to the start of warm-up.
@@ -43,6 +44,10 @@ void Coordinator::handle_message(Connection& connection, Message& message) {
   if (!index) return;
   if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
     connection.send_message(HeartbeatReply{heartbeat->send_time, read_time()});
+    if (phase_ != Phase::kJoin && heartbeat->completed_phase == phase_) {
+      outcomes_[*index].phase_times.try_emplace(kPhaseNames.at(static_cast<size_t>(phase_)),
+                                                PhaseTime{phase_start_unix_seconds_, read_time() - phase_start_time_});
+    }
     members_[*index].heartbeat = *heartbeat;
     members_[*index].heartbeat_gap = 0;
   } else if (auto* result = std::get_if<MachineResult>(&message)) {
@@ -140,6 +145,9 @@ void Coordinator::poll_members() {
 void Coordinator::start_next_phase() {
   if (phase_ == Phase::kReport) return end_run(handle_outcomes_(outcomes_));
   phase_ = static_cast<Phase>(static_cast<int>(phase_) + 1);
+  phase_start_time_ = read_time();
+  phase_start_unix_seconds_ =
+      std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
   PhaseStart start{phase_};
   uint32_t node_count = 0;
   for (uint32_t index = 0; index < members_.size(); ++index) {
@@ -157,6 +165,10 @@ void Coordinator::start_next_phase() {
   if (phase_ == Phase::kRun) {
     start.warmup_start = read_time() + kBaseStartDelay + kStartDelayPerMachine * options_.machine_count;
     printer_.set_warmup_start(start.warmup_start);
+    const Nanoseconds delay = start.warmup_start + workload_.warmup - phase_start_time_;
+    for (MachineOutcome& outcome : outcomes_) {
+      outcome.phase_times["measurement"] = {phase_start_unix_seconds_ + to_seconds(delay), workload_.duration};
+    }
   }
   for (const Member& member : members_) {
     if (member.connection) member.connection->send_message(start);

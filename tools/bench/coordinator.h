@@ -46,6 +46,8 @@ class Coordinator {
   std::vector<MachineOutcome> outcomes_;
   Phase phase_ = Phase::kJoin;
   const Nanoseconds start_time_ = read_time();
+  Nanoseconds phase_start_time_ = start_time_;
+  double phase_start_unix_seconds_ = 0;
   Nanoseconds poll_time_ = start_time_;
   std::optional<Nanoseconds> end_time_;
   std::string error_;

@@ -19,6 +19,7 @@ struct Options {
   bool use_key_handles = false;
   uint32_t read_timeout_ms = 10'000;
   uint32_t load_timeout_seconds = 300;
+  uint32_t replication_timeout_seconds = 90;
 
   // For a local cluster.
   std::vector<std::string> daemon_overrides;

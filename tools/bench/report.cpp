@@ -164,6 +164,10 @@ Json describe_machine(const MachineOutcome& machine, size_t index, bool is_healt
                       {"is_lost", !machine.result},
                       {"is_healthy", is_healthy},
                       {"longest_heartbeat_gap_ms", to_milliseconds(machine.longest_heartbeat_gap)}};
+  for (const auto& [name, time] : machine.phase_times) {
+    description["phases"][name] = {{"start_unix_seconds", time.start_unix_seconds},
+                                   {"seconds", to_seconds(time.duration)}};
+  }
   if (!machine.result) {
     description["loss_reason"] = machine.loss_reason;
     return description;

@@ -62,7 +62,13 @@ struct MachineResult {
   uint32_t incomplete_peer_count = 0;  // Machines that were not lost, but whose last write records did not arrive.
 };
 
+struct PhaseTime {
+  double start_unix_seconds = 0;  // The same for all machines.
+  Nanoseconds duration = 0;       // Until the coordinator learned that the machine had completed the phase.
+};
+
 struct MachineOutcome {
+  std::map<std::string, PhaseTime> phase_times;
   std::optional<MachineResult> result;  // nullopt if the machine was lost.
   std::string loss_reason;
   bool has_failed = false;  // The benchmark itself failed there.

@@ -483,6 +483,18 @@ void Directory::send_after_barrier(Reply reply) {
   services_.router.send_message(reply.destination, std::move(reply.message));
 }
 
+void Directory::count_waiting_writes(WaitingWrites& counts) const {
+  const auto count_writes = [](const std::vector<Reply>& replies) {
+    return std::ranges::count_if(replies,
+                                 [](const Reply& reply) { return holds_alternative<WriteReply>(reply.message); });
+  };
+  for (const auto& [id, position] : open_rounds_) {
+    counts.invalidation += count_writes(std::ranges::find(position->second.rounds, id, &Round::id)->replies);
+  }
+  counts.term_barrier += count_writes(barrier_replies_);
+  for (const auto& [key, replies] : check_replies_) counts.term_barrier += count_writes(replies);
+}
+
 NodeSet Directory::get_sharers(const std::string& key) const {
   const auto position = entries_.find(key);
   if (position == entries_.end()) return {};

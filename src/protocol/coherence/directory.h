@@ -75,6 +75,8 @@ class Directory {
   // Returns the sharers that must get no further lease, so that the rounds which wait for them end.
   NodeSet get_late_sharers() const;
   size_t get_entry_count() const { return entries_.size(); }
+  // Adds the writes whose replies wait for a round or for the barrier.
+  void count_waiting_writes(WaitingWrites& counts) const;
 
  private:
   struct Reply {

@@ -26,6 +26,9 @@ class WriteGateway {
   void abort_writes();
 
   size_t get_pending_count() const { return writes_.size(); }
+  size_t count_queued_writes() const {
+    return std::ranges::count_if(writes_, [](const auto& entry) { return !entry.second.is_admitted; });
+  }
   uint64_t get_pending_bytes() const { return pending_bytes_; }
 
  private:

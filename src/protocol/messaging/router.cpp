@@ -323,6 +323,7 @@ void Router::send_frame(NodeId peer, const std::string& frame, FrameClass frame_
   if (context_.map.get_ended_nodes().contains(peer)) return;
   register_peer(peer);
   ++context_.counters.messages_sent;
+  ++context_.sent_message_counts[static_cast<uint8_t>(frame.front())];
   context_.counters.message_bytes_sent += frame.size();
   if (is_optional) return context_.environment.send_optional_frame(peer, as_byte_span(frame), is_urgent);
   if (is_urgent) return context_.environment.send_urgent_frame(peer, as_byte_span(frame));

@@ -156,6 +156,7 @@ struct Context {
   uint64_t last_id = 0;
   LeaseCycle last_lease_cycle;
   NodeCounters counters;
+  MessageCounts sent_message_counts{};
   RecentKeySet dropped_keys;   // Whose copies the protocol removed from the cache.
   std::string failure_reason;  // Not empty if this node cannot be part of the cluster.
 };

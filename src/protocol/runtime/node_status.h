@@ -49,6 +49,18 @@ struct NodeCounters {
   uint64_t backfill_bytes = 0;
 };
 
+// How many writes wait in each stage on this node. The mean of a count, divided by the write rate, is the mean wait.
+struct WaitingWrites {
+  uint64_t writer_queue = 0;  // For this node's send windows or rate limit.
+  uint64_t owner_queue = 0;   // For the append windows of the backups.
+  uint64_t staging = 0;       // For the transfer of a large value, or for a reservation of memory.
+  uint64_t replication = 0;   // For the backups.
+  uint64_t invalidation = 0;  // For the sharers.
+  uint64_t term_barrier = 0;  // For the sharers of an earlier owner.
+};
+
+using MessageCounts = std::array<uint64_t, 256>;  // Indexed by kTypeId.
+
 struct PeerStatus {
   NodeId id = kNoNode;
   std::string name;
@@ -152,7 +164,9 @@ struct NodeStatus {
   uint64_t pending_operation_count = 0;
   uint64_t registered_prefix_count = 0;  // Of all nodes, with this one as an owner.
   NodeCounters counters;
+  MessageCounts sent_message_counts{};
   ReadWaits read_waits;
+  WaitingWrites waiting_writes;
   std::vector<PeerStatus> nodes;  // Includes the reporting node.
   std::vector<ShardStatus> shards;
   std::vector<PrefixStatus> subscriptions;

@@ -17,6 +17,7 @@ class ShardOwner {
 
   Replicator& get_replicator() { return replicator_; }
   Directory& get_directory() { return directory_; }
+  size_t get_open_request_count() const { return open_requests_.size(); }
 
   // True if the replica holds every committed write and no other node can be serving the shard.
   bool can_serve_reads() const;

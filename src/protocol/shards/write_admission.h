@@ -26,6 +26,9 @@ class WriteAdmission {
   void order_queued_writes();
   void run_timers();
 
+  size_t get_queued_count() const { return queued_requests_.size(); }
+  size_t get_staged_count() const { return stages_.size(); }
+
  private:
   struct ReceivedAttempt {
     WriteRequest request;
