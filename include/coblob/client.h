@@ -56,11 +56,13 @@ struct ReadOptions {
 };
 
 // A failed condition gives kVersionMismatch. if_version and if_absent exclude each other.
-struct WriteOptions {
+// The tag renames the symbols of the writes. Programs that were built without durable call the untagged ones.
+struct [[gnu::abi_tag("durable")]] WriteOptions {
   std::optional<uint64_t> if_version;  // The key must be present with this version.
   bool if_absent = false;              // Not valid for a delete.
   std::chrono::nanoseconds ttl{};      // Deletes this version after that time; zero means never. Not for a delete.
   Timeout timeout;
+  bool durable = false;  // kOk also means that the write survives a power loss. It needs persistence.enabled.
 };
 
 struct ListOptions {
@@ -324,6 +326,10 @@ class Client {
 
   // Waits until no asynchronous call is unfinished and all callbacks have returned.
   COBLOB_API Outcome flush(Timeout timeout = {}) const;
+
+  // Returns once all writes that any client had acknowledged before this call survive a power loss. It needs
+  // persistence.enabled, and does not wait for unfinished asynchronous writes.
+  COBLOB_API Outcome sync_writes(Timeout timeout = {}) const;
 
   // Filling a Buffer in place and publishing it is a put with one copy less. The bytes must not change during publish.
   // Afterwards the Buffer may be reused; changes never reach the published value, whatever publish returned.

@@ -114,7 +114,15 @@ typedef struct {
   bool if_absent;
   uint64_t ttl_ns;
   uint64_t timeout_ns;
+  bool durable; /* COBLOB_OK also means that the write survives a power loss. It needs persistence.enabled. */
 } coblob_write_options;
+
+/* The symbols without the suffix are for programs that were built without durable, and do not read that field. */
+#define coblob_put coblob_put_v2
+#define coblob_delete coblob_delete_v2
+#define coblob_put_async coblob_put_async_v2
+#define coblob_delete_async coblob_delete_async_v2
+#define coblob_publish coblob_publish_v2
 
 typedef struct {
   coblob_key start_after;
@@ -144,6 +152,7 @@ typedef struct {
 typedef struct {
   const uint64_t* if_generation; /* NULL means no condition. Read during the call only. */
   uint64_t timeout_ns;
+  bool durable;
 } coblob_commit_options;
 
 /* key and name are valid during the call only. */
@@ -215,6 +224,7 @@ COBLOB_API coblob_status coblob_delete_async(coblob_client* client, const char* 
                                              const coblob_write_options* options, coblob_write_callback callback,
                                              void* context);
 COBLOB_API coblob_status coblob_flush(coblob_client* client, uint64_t timeout_ns);
+COBLOB_API coblob_status coblob_sync_writes(coblob_client* client, uint64_t timeout_ns);
 
 COBLOB_API coblob_status coblob_create_buffer(coblob_client* client, size_t size, coblob_buffer* buffer);
 /* Releases buffer, whatever the status. */

@@ -28,6 +28,7 @@ struct PinOptions {
 struct CommitOptions {
   std::optional<uint64_t> if_generation;  // The commit fails with kVersionMismatch unless this generation is current.
   Timeout timeout;
+  bool durable = false;  // As in WriteOptions. The values reach the disks before the commit takes effect.
 };
 
 struct DatasetEntry {

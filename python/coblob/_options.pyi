@@ -25,6 +25,7 @@ class ReadOptions(TypedDict, total=False):
 
 class DeleteOptions(TypedDict, total=False):
     if_version: int | None
+    durable: bool
     timeout: Seconds
 
 class PutOptions(DeleteOptions, total=False):
@@ -39,6 +40,7 @@ class DatasetOptions(TypedDict, total=False):
 
 class CommitOptions(TypedDict, total=False):
     if_generation: int | None
+    durable: bool
     timeout: Seconds
 
 class SnapshotOptions(TypedDict, total=False):

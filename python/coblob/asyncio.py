@@ -413,6 +413,9 @@ class Client:
     async def delete_prefix(self, prefix: Key, *, timeout: Seconds = None) -> int:
         return await _run_call(self._calls.delete_prefix(prefix, timeout=timeout))
 
+    async def sync_writes(self, *, timeout: Seconds = None) -> None:
+        await _run_call(self._calls.sync_writes(timeout=timeout))
+
     async def run_admin_command(self, command: str, *, timeout: Seconds = None) -> Any:
         return await _run_call(self._calls.run_admin_command(command, timeout))
 

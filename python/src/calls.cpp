@@ -120,6 +120,12 @@ PreparedCall prepare_stat(const CallFactory& factory, nb::handle key, const Seco
                       });
 }
 
+PreparedCall prepare_sync(const CallFactory& factory, const Seconds& timeout) {
+  auto call = std::make_shared<client::RequestCall>(client::create_sync_request(), convert_duration(timeout));
+  return prepare_call(factory, std::move(call), nb::none(),
+                      [](const client::RequestCall& /*call*/) { return nb::none(); });
+}
+
 PreparedCall prepare_admin_command(const CallFactory& factory, std::string_view command, const Seconds& timeout) {
   const client::RequestPointer request = client::create_admin_request(command);
   return prepare_call(factory, std::make_shared<client::RequestCall>(request, convert_duration(timeout)), nb::none(),
@@ -173,6 +179,8 @@ void bind_calls(nb::class_<CallFactory>& factory_class, nb::class_<BoundClient>&
                   "Return a ListEntry for each key that starts with prefix, in byte order.");
   bind_both_forms(factory_class, client_class, "delete_prefix", prepare_delete_prefix, "prefix"_a, nb::kw_only(),
                   timeout, "Delete the keys that start with prefix and return their count. Not atomic.");
+  bind_both_forms(factory_class, client_class, "sync_writes", prepare_sync, nb::kw_only(), timeout,
+                  "Wait until all writes that were acknowledged before this call survive a power loss.");
 }
 
 }  // namespace coblob::python

@@ -37,6 +37,7 @@ struct BoundTransaction {
   CallFactory factory;
   Transaction transaction;
   OptionalGeneration if_generation;
+  bool is_durable = false;
   Seconds timeout;
   bool has_started_commit = false;
   OptionalGeneration generation;
@@ -224,8 +225,9 @@ nb::list list_entries(const BoundSnapshot& self, nb::handle prefix) {
   return entries;
 }
 
-BoundTransaction begin_transaction(const BoundDataset& self, OptionalGeneration if_generation, const Seconds& timeout) {
-  return {self.factory, self.dataset.begin_transaction(), if_generation, timeout};
+BoundTransaction begin_transaction(const BoundDataset& self, OptionalGeneration if_generation, bool is_durable,
+                                   const Seconds& timeout) {
+  return {self.factory, self.dataset.begin_transaction(), if_generation, is_durable, timeout};
 }
 
 void put_entry(const BoundTransaction& self, nb::handle key_object, nb::handle value) {
@@ -259,12 +261,13 @@ PreparedCall prepare_upload_values(const BoundTransaction& self, const Seconds& 
 }
 
 PreparedCall prepare_commit(nb::pointer_and_handle<BoundTransaction> self, OptionalGeneration if_generation,
-                            const Seconds& seconds) {
+                            std::optional<bool> is_durable, const Seconds& seconds) {
   BoundTransaction& transaction = *self.p;
   transaction.has_started_commit = true;
   const Timeout timeout = convert_duration(seconds ? seconds : transaction.timeout);
-  auto call = create_task_call(timeout, client::commit_transaction, lock_transaction(transaction),
-                               if_generation ? if_generation : transaction.if_generation);
+  const CommitOptions options{.if_generation = if_generation ? if_generation : transaction.if_generation,
+                              .durable = is_durable.value_or(transaction.is_durable)};
+  auto call = create_task_call(timeout, client::commit_transaction, lock_transaction(transaction), options);
   return prepare_task(transaction.factory, std::move(call), nb::none(),
                       [&transaction, owner = nb::borrow(self.h)](const Result<uint64_t>& generation) {
                         transaction.generation = *generation;
@@ -274,7 +277,7 @@ PreparedCall prepare_commit(nb::pointer_and_handle<BoundTransaction> self, Optio
 
 void exit_transaction(nb::pointer_and_handle<BoundTransaction> self, const nb::args& exception) {
   if ((exception.empty() || exception[0].is_none()) && !self.p->has_started_commit)
-    run_prepared_call(prepare_commit(self, {}, {}));
+    run_prepared_call(prepare_commit(self, {}, {}, {}));
 }
 
 void bind_snapshot(nb::module_& module) {
@@ -323,7 +326,8 @@ void bind_transaction(nb::module_& module) {
           "size"_a, "Return a Buffer of size zero bytes.");
   bind_both_forms(transaction_class, "upload_values", prepare_upload_values, nb::kw_only(), timeout,
                   "Store the values so far, still invisibly, and free their memory in this process.");
-  bind_both_forms(transaction_class, "commit", prepare_commit, nb::kw_only(), "if_generation"_a = nb::none(), timeout,
+  bind_both_forms(transaction_class, "commit", prepare_commit, nb::kw_only(), "if_generation"_a = nb::none(),
+                  "durable"_a = nb::none(), timeout,
                   "Return the new generation. The defaults are the arguments of begin_transaction.");
 }
 
@@ -335,7 +339,8 @@ void bind_datasets(nb::module_& module, nb::class_<BoundClient>& client_class) {
   const auto timeout = "timeout"_a = nb::none();
   nb::class_<BoundDataset> dataset_class(module, "Dataset", "The result of Client.open_dataset.", nb::is_final());
   dataset_class.def_ro("name", &BoundDataset::name)
-      .def("begin_transaction", begin_transaction, nb::kw_only(), "if_generation"_a = nb::none(), timeout,
+      .def("begin_transaction", begin_transaction, nb::kw_only(), "if_generation"_a = nb::none(), "durable"_a = false,
+           timeout,
            "Return a Transaction. With if_generation, its commit raises VersionMismatchError in any other generation.")
       .def("__reduce__", reduce_dataset)
       .def("_prepare_subscribe", prepare_subscribe)

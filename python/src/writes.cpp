@@ -46,10 +46,11 @@ struct PendingWrite {
 
 using OptionalVersion = std::optional<uint64_t>;
 
-WriteOptions make_put_options(OptionalVersion if_version, bool if_absent, const Seconds& ttl, const Seconds& timeout) {
+WriteOptions make_put_options(OptionalVersion if_version, bool if_absent, const Seconds& ttl, bool durable,
+                              const Seconds& timeout) {
   const Timeout time_to_live = convert_duration(ttl, "ttl");
   if (time_to_live == 0ns) throw_invalid_argument(nb::str("ttl must be above 0 seconds, or None for no expiry"));
-  return {if_version, if_absent, time_to_live.value_or(0ns), convert_duration(timeout)};
+  return {if_version, if_absent, time_to_live.value_or(0ns), convert_duration(timeout), durable};
 }
 
 // Binds function(self, key, value, options) with the keyword arguments that all forms of put share.
@@ -59,11 +60,11 @@ void bind_put(nb::class_<Self>& self_class, const char* name, const char* value_
   self_class.def(
       name,
       [function](const Self& self, nb::handle key, Value value, OptionalVersion if_version, bool if_absent,
-                 const Seconds& ttl, const Seconds& timeout) {
-        return function(self, key, value, make_put_options(if_version, if_absent, ttl, timeout));
+                 const Seconds& ttl, bool durable, const Seconds& timeout) {
+        return function(self, key, value, make_put_options(if_version, if_absent, ttl, durable, timeout));
       },
       "key"_a, nb::arg(value_name), nb::kw_only(), "if_version"_a = nb::none(), "if_absent"_a = false,
-      "ttl"_a = nb::none(), "timeout"_a = nb::none(), docstring);
+      "ttl"_a = nb::none(), "durable"_a = false, "timeout"_a = nb::none(), docstring);
 }
 
 template <typename Self, typename Return>
@@ -71,10 +72,11 @@ void bind_delete(nb::class_<Self>& self_class, const char* name,
                  Return (*function)(const Self&, nb::handle, const WriteOptions&), const char* docstring = "") {
   self_class.def(
       name,
-      [function](const Self& self, nb::handle key, OptionalVersion if_version, const Seconds& timeout) {
-        return function(self, key, {.if_version = if_version, .timeout = convert_duration(timeout)});
+      [function](const Self& self, nb::handle key, OptionalVersion if_version, bool durable, const Seconds& timeout) {
+        return function(self, key,
+                        {.if_version = if_version, .timeout = convert_duration(timeout), .durable = durable});
       },
-      "key"_a, nb::kw_only(), "if_version"_a = nb::none(), "timeout"_a = nb::none(), docstring);
+      "key"_a, nb::kw_only(), "if_version"_a = nb::none(), "durable"_a = false, "timeout"_a = nb::none(), docstring);
 }
 
 // Calls write(key) and returns the version.

@@ -55,26 +55,31 @@ struct WriteOperation {
   Duration time_to_live{};       // Zero means unlimited.
   Duration timeout{};
   Since<6, WallTime> expiry_time;  // Unless it is zero, the owner shortens time_to_live so that it ends by then.
+  Since<6, bool> is_durable;       // kOk waits for the disks of the members.
 };
 
 // A delete of an absent key gives kNotFound; a failed condition gives kVersionMismatch.
 struct WriteOutcome {
   Status status = Status::kOk;
   Version version = 0;  // kOk: the version of the write. kVersionMismatch: the current version, or 0 if absent.
-  NodeId limiting_node = kNoNode;  // The node that refused the write, or the owner that did not answer, if known.
-  uint64_t generation = 0;         // Of the head after a kDatasetUpdate with kOk. A saved file does not keep it.
+  NodeId limiting_node = kNoNode;    // The node that refused the write, or the owner that did not answer, if known.
+  uint64_t generation = 0;           // Of the head after a kDatasetUpdate with kOk. A saved file does not keep it.
+  bool is_limited_by_disks = false;  // Of a refusal: no member of the shard can store its log.
 
   // Each log entry has an outcome, so only one with a generation takes the bytes for it.
   static constexpr uint8_t kGenerationFlag = 0x80;
+  static constexpr uint8_t kDiskFlag = 0x40;
   void encode(auto& encoder) const {
-    encoder.write(static_cast<uint8_t>(static_cast<uint8_t>(status) | (generation != 0 ? kGenerationFlag : 0)));
+    encoder.write(static_cast<uint8_t>(static_cast<uint8_t>(status) | (generation != 0 ? kGenerationFlag : 0) |
+                                       (is_limited_by_disks ? kDiskFlag : 0)));
     encoder.write(version);
     encoder.write(limiting_node);
     if (generation != 0) encoder.write(generation);
   }
   void decode(auto& decoder) {
     const auto tag = decoder.template read<uint8_t>();
-    status = static_cast<Status>(tag & ~kGenerationFlag);
+    status = static_cast<Status>(tag & ~(kGenerationFlag | kDiskFlag));
+    is_limited_by_disks = (tag & kDiskFlag) != 0;
     decoder.require(status <= get_last_enumerator(status));
     decoder.read(version);
     decoder.read(limiting_node);
@@ -90,6 +95,9 @@ struct ListOperation {
   uint32_t limit = 0;       // 1 to kMaxListLimit.
   Duration timeout{};
   bool is_exact = false;  // Only the key that equals prefix. Asks one owner instead of all.
+  // Lists no key. Each owner answers once the writes that it has acknowledged are on the disks of the members.
+  // kResourceExhausted with a limiting node says that those disks have failed.
+  Since<6, bool> is_sync;
 };
 
 struct ListedKey {

@@ -19,6 +19,7 @@ set(client_objects
   $<TARGET_OBJECTS:coblob_platform> $<TARGET_OBJECTS:coblob_dataset_format>)
 add_library(coblob SHARED ${client_objects})
 add_library(coblob_static STATIC ${client_objects})
+set_source_files_properties(compatibility.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 foreach(library coblob coblob_static)
   add_library(coblob::${library} ALIAS ${library})
   target_include_directories(${library} PUBLIC

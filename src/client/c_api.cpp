@@ -47,7 +47,7 @@ coblob::ReadOptions convert_options(const coblob_read_options* options) {
 coblob::WriteOptions convert_options(const coblob_write_options* options) {
   if (options == nullptr) return {};
   return {options->if_version == nullptr ? std::nullopt : std::optional(*options->if_version), options->if_absent,
-          convert_duration(options->ttl_ns), convert_timeout(options->timeout_ns)};
+          convert_duration(options->ttl_ns), convert_timeout(options->timeout_ns), options->durable};
 }
 
 coblob::ListOptions convert_options(const coblob_list_options* options) {
@@ -246,6 +246,12 @@ coblob_status coblob_delete_async(coblob_client* client, const char* key, size_t
 
 coblob_status coblob_flush(coblob_client* client, uint64_t timeout_ns) try {
   return report_outcome(require_client(client).flush(convert_timeout(timeout_ns)));
+} catch (const std::exception&) {
+  return report_exception();
+}
+
+coblob_status coblob_sync_writes(coblob_client* client, uint64_t timeout_ns) try {
+  return report_outcome(require_client(client).sync_writes(convert_timeout(timeout_ns)));
 } catch (const std::exception&) {
   return report_exception();
 }

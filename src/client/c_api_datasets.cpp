@@ -54,7 +54,7 @@ coblob::PinOptions convert_options(const coblob_pin_options* options) {
 
 coblob::CommitOptions convert_options(const coblob_commit_options* options) {
   if (options == nullptr) return {};
-  return {convert_generation(options->if_generation), convert_timeout(options->timeout_ns)};
+  return {convert_generation(options->if_generation), convert_timeout(options->timeout_ns), options->durable};
 }
 
 coblob_status export_snapshot(Result<coblob::DatasetSnapshot> result, coblob_dataset_snapshot*& output) {

@@ -1,5 +1,8 @@
 // The symbols that programs built with the headers of an earlier release call, and whose types have changed since.
+#include <cstring>
+
 #include "client/connection.h"
+#include "coblob/coblob.h"
 
 namespace coblob::client {
 
@@ -41,4 +44,102 @@ COBLOB_API void close_without_outcome(Client& client) noexcept asm("_ZN6coblob6C
 
 void close_without_outcome(Client& client) noexcept { ClientAccess::close_and_print_failure(client); }
 
+// The writes from before WriteOptions::durable.
+struct OptionsWithoutDurable {
+  std::optional<uint64_t> if_version;
+  bool if_absent;
+  std::chrono::nanoseconds ttl;
+  Timeout timeout;
+
+  WriteOptions convert_options() const { return {if_version, if_absent, ttl, timeout}; }
+};
+
+#define COBLOB_WRITE_SYMBOL(name, parameters) \
+  asm("_ZNK6coblob6Client" name "ESt17basic_string_viewIcSt11char_traitsIcEE" parameters "RKNS_12WriteOptionsE")
+
+COBLOB_API Outcome put_without_durable(const Client&, std::string_view, ByteSpan, const OptionsWithoutDurable&)
+    COBLOB_WRITE_SYMBOL("3put", "St4spanIKSt4byteLm18446744073709551615EE");
+COBLOB_API Outcome remove_without_durable(const Client&, std::string_view, const OptionsWithoutDurable&)
+    COBLOB_WRITE_SYMBOL("6remove", "");
+COBLOB_API Outcome put_async_without_durable(const Client&, std::string_view, ByteSpan, Client::WriteCallback,
+                                             const OptionsWithoutDurable&)
+    COBLOB_WRITE_SYMBOL("9put_async", "St4spanIKSt4byteLm18446744073709551615EESt8functionIFvRKNS_7OutcomeEEE");
+COBLOB_API Outcome remove_async_without_durable(const Client&, std::string_view, Client::WriteCallback,
+                                                const OptionsWithoutDurable&)
+    COBLOB_WRITE_SYMBOL("12remove_async", "St8functionIFvRKNS_7OutcomeEEE");
+COBLOB_API Outcome publish_without_durable(const Client&, std::string_view, const Buffer&, const OptionsWithoutDurable&)
+    COBLOB_WRITE_SYMBOL("7publish", "RKNS_6BufferE");
+
+Outcome put_without_durable(const Client& client, std::string_view key, ByteSpan value,
+                            const OptionsWithoutDurable& options) {
+  return client.put(key, value, options.convert_options());
+}
+
+Outcome remove_without_durable(const Client& client, std::string_view key, const OptionsWithoutDurable& options) {
+  return client.remove(key, options.convert_options());
+}
+
+Outcome put_async_without_durable(const Client& client, std::string_view key, ByteSpan value,
+                                  Client::WriteCallback callback, const OptionsWithoutDurable& options) {
+  return client.put_async(key, value, std::move(callback), options.convert_options());
+}
+
+Outcome remove_async_without_durable(const Client& client, std::string_view key, Client::WriteCallback callback,
+                                     const OptionsWithoutDurable& options) {
+  return client.remove_async(key, std::move(callback), options.convert_options());
+}
+
+Outcome publish_without_durable(const Client& client, std::string_view key, const Buffer& buffer,
+                                const OptionsWithoutDurable& options) {
+  return client.publish(key, buffer, options.convert_options());
+}
+
+// Copies the fields that precede durable. Null options equal those that are all zero.
+static coblob_write_options extend_write_options(const void* options) {
+  coblob_write_options extended{};
+  if (options != nullptr) std::memcpy(&extended, options, offsetof(coblob_write_options, durable));
+  return extended;
+}
+
 }  // namespace coblob::client
+
+// This file is outside the unity build, so that these affect no other.
+#undef coblob_put
+#undef coblob_delete
+#undef coblob_put_async
+#undef coblob_delete_async
+#undef coblob_publish
+
+extern "C" {
+
+COBLOB_API coblob_status coblob_put(coblob_client* client, const char* key, size_t key_size, const void* data,
+                                    size_t size, const void* options, uint64_t* version) {
+  const coblob_write_options extended = coblob::client::extend_write_options(options);
+  return coblob_put_v2(client, key, key_size, data, size, &extended, version);
+}
+
+COBLOB_API coblob_status coblob_delete(coblob_client* client, const char* key, size_t key_size, const void* options) {
+  const coblob_write_options extended = coblob::client::extend_write_options(options);
+  return coblob_delete_v2(client, key, key_size, &extended);
+}
+
+COBLOB_API coblob_status coblob_put_async(coblob_client* client, const char* key, size_t key_size, const void* data,
+                                          size_t size, const void* options, coblob_write_callback callback,
+                                          void* context) {
+  const coblob_write_options extended = coblob::client::extend_write_options(options);
+  return coblob_put_async_v2(client, key, key_size, data, size, &extended, callback, context);
+}
+
+COBLOB_API coblob_status coblob_delete_async(coblob_client* client, const char* key, size_t key_size,
+                                             const void* options, coblob_write_callback callback, void* context) {
+  const coblob_write_options extended = coblob::client::extend_write_options(options);
+  return coblob_delete_async_v2(client, key, key_size, &extended, callback, context);
+}
+
+COBLOB_API coblob_status coblob_publish(coblob_client* client, const char* key, size_t key_size, coblob_buffer* buffer,
+                                        const void* options, uint64_t* version) {
+  const coblob_write_options extended = coblob::client::extend_write_options(options);
+  return coblob_publish_v2(client, key, key_size, buffer, &extended, version);
+}
+
+}  // extern "C"

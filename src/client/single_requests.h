@@ -28,6 +28,8 @@ Result<RequestPointer> create_put_request(const Client& client, std::string_view
                                           const WriteOptions& options);
 Result<RequestPointer> create_publish_request(const Client& client, std::string_view key, const Buffer& buffer,
                                               const WriteOptions& options);
+// With a key, it covers only the writes to the shard of that key.
+RequestPointer create_sync_request(std::string_view key = {});
 
 // client.cpp
 RequestPointer create_admin_request(std::string_view command);

@@ -51,7 +51,8 @@ Result<RequestPointer> client::create_delete_request(std::string_view key, const
   }
   WriteOperation operation{.key = std::string(key),
                            .expected_version = options.if_version.value_or(0),
-                           .time_to_live = std::min(options.ttl, ipc::kMaxTimeToLive)};
+                           .time_to_live = std::min(options.ttl, ipc::kMaxTimeToLive),
+                           .is_durable = {options.durable}};
   if (options.if_version) operation.condition = WriteCondition::kIfVersion;
   if (options.if_absent) operation.condition = WriteCondition::kIfAbsent;
   return std::make_shared<PendingRequest>(ipc::WriteRequest{std::move(operation)});
@@ -121,6 +122,15 @@ Outcome Client::remove_async(std::string_view key, WriteCallback callback, const
 }
 
 Outcome Client::flush(Timeout timeout) const { return connection_->flush_requests(timeout); }
+
+RequestPointer client::create_sync_request(std::string_view key) {
+  return std::make_shared<PendingRequest>(
+      ipc::ListRequest{{.prefix = std::string(key), .limit = 1, .is_exact = !key.empty(), .is_sync = {true}}});
+}
+
+Outcome Client::sync_writes(Timeout timeout) const {
+  return run_write(*connection_, client::create_sync_request(), timeout);
+}
 
 Result<Buffer> Client::create_buffer(size_t size) const {
   Result<std::shared_ptr<client::StagingExtent>> extent = connection_->allocate_extent(size);

@@ -33,6 +33,8 @@ std::string describe_failure(Status status, const std::string& node_name, bool i
     return fmt::format("node {} did not acknowledge the write before the timeout; it may or may not take effect",
                        node_name);
   }
+  if (status == Status::kInvalidArgument)
+    return fmt::format("durable writes and sync_writes need persistence.enabled, which node {} lacks", node_name);
   if (status == Status::kTimeout) return fmt::format("node {} did not answer before the timeout", node_name);
   if (status != Status::kResourceExhausted) {
     return fmt::format("node {} was unreachable, or the key's shard had too few replicas, until the timeout",

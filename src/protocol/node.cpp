@@ -60,6 +60,7 @@ void Node::start_write(WriteOperation operation, Time now, WriteCallback callbac
     return callback({Status::kInvalidArgument});
   }
   if (!components_->is_running()) return callback({Status::kUnavailable});
+  if (operation.is_durable.value) return callback({Status::kInvalidArgument, 0, components_->context.config.id});
   components_->gateway.writes.start_write(std::move(operation), std::move(callback));
 }
 
@@ -70,6 +71,7 @@ void Node::start_list(ListOperation operation, Time now, ListCallback callback, 
     return callback({{Status::kInvalidArgument}});
   }
   if (!components_->is_running()) return callback({{Status::kUnavailable}});
+  if (operation.is_sync.value) return callback({{Status::kInvalidArgument}, components_->context.config.id});
   components_->gateway.lists.start_list(std::move(operation), std::move(callback), std::move(stop_token));
 }
 

@@ -16,9 +16,15 @@ ipc::Reply make_failure_reply(uint64_t id, const Outcome& failure) {
   return {.id = id, .status = failure.get_status(), .payload = std::string(failure.get_message())};
 }
 
-ipc::Reply describe_limiting_node(const Channel& channel, ipc::Reply reply, NodeId limiting_node) {
+ipc::Reply describe_limiting_node(const Channel& channel, ipc::Reply reply, NodeId limiting_node,
+                                  bool is_limited_by_disks = false) {
   const auto& describe_failure = channel.get_context().options.describe_failure;
   if (limiting_node != kNoNode && describe_failure) reply.payload = describe_failure(reply.status, limiting_node);
+  if (is_limited_by_disks) {
+    reply.payload = std::string(
+        "the disks of all members of a shard are full, failing or slower than the writes; `coblob status` on those "
+        "nodes has the cause");
+  }
   return reply;
 }
 
@@ -160,7 +166,8 @@ void submit_write(Channel& channel, const WriteReceipt& receipt, WriteOperation 
       return;
     }
     if (is_dataset_update && outcome.status == Status::kOk) outcome.version = outcome.generation;
-    channel.send_reply(make_reply(channel, receipt.request_id, outcome));
+    channel.send_reply(describe_limiting_node(channel, {receipt.request_id, outcome.status, outcome.version},
+                                              outcome.limiting_node, outcome.is_limited_by_disks));
     const auto& record_latency = channel.get_context().options.record_write_latency;
     if (record_latency) record_latency(outcome.status, read_clock() - receipt.receive_time);
   };
@@ -265,8 +272,9 @@ void start_body(Channel& channel, uint64_t id, ipc::ListRequest& request, Time n
   auto complete = [id](Channel& channel, const LocalListOutcome& outcome) {
     if (!channel.remove_waiting_read(id)) return;
     const ListOutcome& page = outcome;
-    channel.send_reply(
-        describe_limiting_node(channel, {.id = id, .status = page.status, .payload = page}, outcome.limiting_node));
+    const bool is_limited_by_disks = page.status == Status::kResourceExhausted && outcome.limiting_node != kNoNode;
+    channel.send_reply(describe_limiting_node(channel, {.id = id, .status = page.status, .payload = page},
+                                              outcome.limiting_node, is_limited_by_disks));
   };
   channel.get_context().service.start_list(std::move(request.operation), now, bind_to_channel(channel, complete),
                                            channel.add_waiting_read(id));

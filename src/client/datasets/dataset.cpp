@@ -213,8 +213,8 @@ Outcome Transaction::upload_values(Timeout timeout) const {
 Result<uint64_t> Transaction::commit(const CommitOptions& options) const {
   Result<client::TransactionLock> lock = client::TransactionLock::lock_transaction(state_);
   if (!lock) return lock.get_outcome();
-  return run_task_call(*connection_, create_task_call(options.timeout, client::commit_transaction, std::move(*lock),
-                                                      options.if_generation));
+  return run_task_call(*connection_,
+                       create_task_call(options.timeout, client::commit_transaction, std::move(*lock), options));
 }
 
 }  // namespace coblob

@@ -135,6 +135,9 @@ Task<Result<uint64_t>> run_collection(TaskContext& context, DatasetState& state,
   if (!outcome) co_return outcome;
   Result<std::vector<std::string>> keys = co_await find_garbage(context, state);
   if (!keys) co_return keys.get_outcome();
+  // A power loss must not return to a head that has these parts.
+  if (!keys->empty()) outcome = co_await sync_blob(context, state.keys.get_head_key());
+  if (!outcome) co_return outcome;
   const Duration duration = is_forced ? Duration() : std::min(interval / 2, kMaxDeletionTime);
   co_return co_await delete_gradually(context, std::move(*keys), duration);
 }
@@ -161,6 +164,8 @@ Task<Outcome> compact_log(TaskContext& context, DatasetState& state) {
   const std::string key = state.keys.get_part_key({attempt});
   const WriteOptions options;
   Outcome outcome = co_await write_blob(context, key, dataset::encode_stored_object(manifest), options);
+  // A power loss must not leave a head without its manifest.
+  if (outcome) outcome = co_await sync_blob(context, key);
   if (!outcome) co_return outcome;
   const dataset::HeadUpdate update{
       head->head.dataset_id, dataset::CompactionUpdate{attempt, head->head.log.base_generation, generation->number}};

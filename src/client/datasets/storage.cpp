@@ -78,6 +78,11 @@ Task<Result<uint64_t>> delete_blobs(TaskContext& context, std::vector<std::strin
       std::ranges::count_if(requests, [](const RequestPointer& request) { return request->outcome.is_ok(); }));
 }
 
+Task<Outcome> sync_blob(TaskContext& context, std::string key) {
+  const Outcome outcome = co_await context.run_request(create_sync_request(key));
+  co_return outcome.get_status() == Status::kInvalidArgument ? Outcome() : outcome;
+}
+
 Outcome to_definite_failure(const Outcome& failure) {
   if (failure.get_status() != Status::kOutcomeUnknown) return failure;
   return make_failure(Status::kUnavailable,
@@ -116,9 +121,10 @@ Task<Result<HeadPointer>> read_or_create_head(TaskContext& context, DatasetState
   }
 }
 
-Task<Outcome> update_head(TaskContext& context, const DatasetState& state, const dataset::HeadUpdate& update) {
-  const Result<RequestPointer> request =
-      create_blob_request(context, state.keys.get_head_key(), dataset::encode_stored_object(update), {});
+Task<Outcome> update_head(TaskContext& context, const DatasetState& state, const dataset::HeadUpdate& update,
+                          bool is_durable) {
+  const Result<RequestPointer> request = create_blob_request(
+      context, state.keys.get_head_key(), dataset::encode_stored_object(update), {.durable = is_durable});
   if (!request) co_return request.get_outcome();
   std::get<ipc::WriteRequest>((*request)->body).operation.condition = WriteCondition::kDatasetUpdate;
   co_return co_await context.run_request(*request);

@@ -20,6 +20,8 @@ Task<Outcome> delete_blob(TaskContext& context, std::string key, const WriteOpti
 Task<Result<uint64_t>> delete_blobs(TaskContext& context, std::vector<std::string> keys);
 Result<RequestPointer> create_blob_request(TaskContext& context, std::string_view key, const std::string& bytes,
                                            const WriteOptions& options);
+// Waits until the acknowledged writes to key survive a power loss. Returns kOk at once without persistence.
+Task<Outcome> sync_blob(TaskContext& context, std::string key);
 
 // For a write that only prepares the effect of its call: the call has no effect, whatever the outcome of that write.
 Outcome to_definite_failure(const Outcome& failure);
@@ -38,6 +40,7 @@ Result<Object> decode_blob(const Result<View>& view, std::string_view key) {
 Task<Result<HeadPointer>> read_head(TaskContext& context, DatasetState& state, bool is_linearizable = false);
 Task<Result<HeadPointer>> read_or_create_head(TaskContext& context, DatasetState& state);
 // The version of kOk is the last generation of the new head. Any dataset::Refusal gives kVersionMismatch.
-Task<Outcome> update_head(TaskContext& context, const DatasetState& state, const dataset::HeadUpdate& update);
+Task<Outcome> update_head(TaskContext& context, const DatasetState& state, const dataset::HeadUpdate& update,
+                          bool is_durable = false);
 
 }  // namespace coblob::client

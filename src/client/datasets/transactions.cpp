@@ -71,7 +71,8 @@ void abandon_attempt(TransactionState& transaction, Maintenance& maintenance) {
 }
 
 // Starts an attempt unless there is one, and stores the values that it lacks and, unless it is empty, change_list.
-Task<Outcome> write_parts(TaskContext& context, TransactionState& transaction, const std::string& change_list) {
+Task<Outcome> write_parts(TaskContext& context, TransactionState& transaction, const std::string& change_list,
+                          bool is_durable) {
   DatasetState& state = *transaction.dataset;
   const bool needs_lease = transaction.lease_ttl > Duration::zero();
   if (needs_lease) {
@@ -90,15 +91,17 @@ Task<Outcome> write_parts(TaskContext& context, TransactionState& transaction, c
     transaction.attempt = {head->head.epoch, generate_random_id()};
   }
 
+  const WriteOptions options{.durable = is_durable};
   std::vector<RequestPointer> requests;
+  if (is_durable && transaction.has_released_values) requests.push_back(create_sync_request());
   for (const auto& [name, change] : transaction.changes) {
     if (change.value.is_empty()) continue;
     const std::string key = state.keys.get_part_key({*transaction.attempt, change.part_index});
-    requests.push_back(*create_put_request(key, change.value, {}));
+    requests.push_back(*create_put_request(key, change.value, options));
   }
   if (!change_list.empty()) {
     const std::string key = state.keys.get_part_key({*transaction.attempt});
-    const Result<RequestPointer> request = create_blob_request(context, key, change_list, {});
+    const Result<RequestPointer> request = create_blob_request(context, key, change_list, options);
     if (!request) co_return request.get_outcome();
     requests.push_back(*request);
   }
@@ -108,10 +111,10 @@ Task<Outcome> write_parts(TaskContext& context, TransactionState& transaction, c
 
 // Returns the outcome of the commit, or nullopt if it needs another attempt. The reply to a refused update has no
 // cause, so this applies the update to the current head to find it.
-Task<std::optional<Outcome>> append_commit(TaskContext& context, DatasetState& state,
-                                           const dataset::HeadUpdate& update) {
+Task<std::optional<Outcome>> append_commit(TaskContext& context, DatasetState& state, const dataset::HeadUpdate& update,
+                                           bool is_durable) {
   while (true) {
-    Outcome outcome = co_await update_head(context, state, update);
+    Outcome outcome = co_await update_head(context, state, update, is_durable);
     if (outcome && outcome.get_version() == 0) {
       co_return Outcome(Status::kOutcomeUnknown,
                         "the commit has taken effect, but the restart of its replicas has lost its generation");
@@ -138,12 +141,12 @@ Task<std::optional<Outcome>> append_commit(TaskContext& context, DatasetState& s
   }
 }
 
-Task<Outcome> run_attempts(TaskContext& context, TransactionLock& lock, std::optional<uint64_t> if_generation,
+Task<Outcome> run_attempts(TaskContext& context, TransactionLock& lock, const CommitOptions& options,
                            Maintenance& maintenance) {
   TransactionState& transaction = *lock;
   DatasetState& state = *transaction.dataset;
   dataset::CommitUpdate change{.commit = {.change_list = create_change_list(transaction)},
-                               .if_generation = if_generation,
+                               .if_generation = options.if_generation,
                                .retained_generation_count = state.options.retained_generation_count,
                                .collection_interval = state.options.collection_interval,
                                .clears_entries = transaction.clears_entries};
@@ -152,12 +155,12 @@ Task<Outcome> run_attempts(TaskContext& context, TransactionLock& lock, std::opt
   if (!separate_list.empty()) change.commit.change_list.reset();
   while (true) {
     const Time start_time = read_clock();
-    const Outcome outcome = co_await write_parts(context, transaction, separate_list);
+    const Outcome outcome = co_await write_parts(context, transaction, separate_list, options.durable);
     if (!outcome) co_return outcome;
     change.commit.attempt = *transaction.attempt;
     const dataset::HeadUpdate update{transaction.dataset_id, change};
     lock.set_finished(true);  // Also if an allocation fails while the update is undecided.
-    const std::optional<Outcome> decision = co_await append_commit(context, state, update);
+    const std::optional<Outcome> decision = co_await append_commit(context, state, update, options.durable);
     if (decision) co_return *decision;
     if (transaction.has_released_values) {
       co_return Outcome(Status::kSnapshotExpired,
@@ -216,7 +219,7 @@ Task<Outcome> upload_values(TaskContext& context, TransactionLock lock) {
   transaction.has_released_values = true;
   transaction.lease_ttl = kUploadLeaseTtl;
   const std::string no_change_list;
-  const Outcome outcome = co_await write_parts(context, transaction, no_change_list);
+  const Outcome outcome = co_await write_parts(context, transaction, no_change_list, /*is_durable=*/false);
   if (outcome) {
     for (auto& [name, change] : transaction.changes) change.value = {};
     lock.set_finished(false);
@@ -228,14 +231,13 @@ Task<Outcome> upload_values(TaskContext& context, TransactionLock lock) {
   co_return outcome;
 }
 
-Task<Result<uint64_t>> commit_transaction(TaskContext& context, TransactionLock lock,
-                                          std::optional<uint64_t> if_generation) {
+Task<Result<uint64_t>> commit_transaction(TaskContext& context, TransactionLock lock, CommitOptions options) {
   TransactionState& transaction = *lock;
   lock.set_finished(transaction.has_released_values);
   // A failed allocation may have ended an earlier call, whose change list can still arrive.
   if (!transaction.has_released_values) transaction.attempt.reset();
   Maintenance maintenance;
-  const Outcome outcome = co_await run_attempts(context, lock, if_generation, maintenance);
+  const Outcome outcome = co_await run_attempts(context, lock, options, maintenance);
   if (!outcome && outcome.get_status() != Status::kOutcomeUnknown) {
     abandon_attempt(transaction, maintenance);
     lock.set_finished(transaction.has_released_values);

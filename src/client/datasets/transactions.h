@@ -30,7 +30,6 @@ class TransactionLock {
 
 // The methods of Transaction with these names.
 Task<Outcome> upload_values(TaskContext& context, TransactionLock lock);
-Task<Result<uint64_t>> commit_transaction(TaskContext& context, TransactionLock lock,
-                                          std::optional<uint64_t> if_generation);
+Task<Result<uint64_t>> commit_transaction(TaskContext& context, TransactionLock lock, CommitOptions options);
 
 }  // namespace coblob::client
