@@ -1,16 +1,13 @@
 #pragma once
 
-#include <openssl/bio.h>
-
 #include <memory>
 #include <string>
 
 #include "base/types.h"
 #include "platform/file_descriptor.h"
+#include "transport/tls_handshake.h"
 
 namespace coblob::transport {
-
-enum class Role : bool { kInitiator, kAcceptor };
 
 // A non-blocking TCP socket with optional TLS. It belongs to no event loop, so it can move between threads.
 // Methods throw ConnectionError on failure and at the end of input.
@@ -19,7 +16,6 @@ class Stream {
   Stream(FileDescriptor socket, std::string remote_address);
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
-  ~Stream();
 
   int get_descriptor() const { return socket_.get(); }
   const std::string& get_remote_address() const { return remote_address_; }
@@ -28,10 +24,8 @@ class Stream {
   void start_tls(SSL_CTX& context, Role role);
   // Returns false if the handshake needs more input.
   bool advance_tls_handshake();
-  // Lets one system call read several TLS records.
-  void set_tls_read_buffer_size(size_t size);
 
-  // Returns 0 if no input is available. buffer is not empty.
+  // Returns 0 if it needs more input. buffer is not empty, and any of its bytes may be overwritten.
   size_t read_some(std::span<std::byte> buffer);
   // True if the last read_some consumed all input, so that another call can wait for the next readiness event.
   bool is_input_drained() const { return is_input_drained_; }
@@ -43,20 +37,23 @@ class Stream {
   bool has_pending_output() const { return !pending_ciphertext_.empty(); }
 
  private:
-  static const BIO_METHOD* create_bio_method();
-
   size_t receive_bytes(std::span<std::byte> buffer) noexcept;
   void check_receive_error() const;
   size_t send_bytes(ByteSpan bytes);
   size_t decrypt_input(std::span<std::byte> buffer);
-  bool finish_tls_call(int result);
-  void send_new_ciphertext();
+  // Returns how many bytes it has written to buffer. The others go to unread_plaintext_.
+  size_t decrypt_records(ByteSpan input, std::span<std::byte> buffer);
+  size_t take_unread_plaintext(std::span<std::byte> buffer);
+  void send_ciphertext(ByteSpan ciphertext);
 
   FileDescriptor socket_;
   std::string remote_address_;
-  SSL* tls_ = nullptr;
+  std::unique_ptr<TlsHandshake> handshake_;
+  std::optional<TlsRecordCipher> sending_cipher_;  // Both are set by the end of the handshake.
+  std::optional<TlsRecordCipher> receiving_cipher_;
   std::string pending_ciphertext_;
-  uint64_t bytes_since_key_update_ = 0;
+  std::string partial_record_;
+  std::string unread_plaintext_;
   int send_flags_ = 0;
   int receive_errno_ = 0;  // ECONNRESET also stands for the end of input.
   bool is_socket_drained_ = false;

@@ -6,6 +6,8 @@
 
 #include <system_error>
 
+#include "transport/tls_handshake.h"
+
 namespace coblob::transport {
 namespace {
 
@@ -41,10 +43,12 @@ TlsContext create_tls_context(const TlsFiles& files) {
     throw std::runtime_error("cannot create a TLS 1.3 context: " + take_tls_error());
   }
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, verify_peer_certificate);
-  // Idle connections keep no buffers, and the CA certificate, which each peer has, is not sent.
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_set_read_ahead(context, 1);
+  // The CA certificate, which each peer has, is not sent.
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  // TlsRecordCipher takes over with the traffic secrets, so OpenSSL must not use them for a ticket or read ahead.
+  SSL_CTX_set_keylog_callback(context, TlsHandshake::record_secret);
+  SSL_CTX_set_read_ahead(context, 0);
   SSL_CTX_set_num_tickets(context, 0);
   // An encrypted key fails to load instead of prompting on the terminal.
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });

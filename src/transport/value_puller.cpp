@@ -8,7 +8,6 @@ namespace {
 
 constexpr size_t kMaxTransfersPerQueue = 32;
 constexpr size_t kMaxSmallValueSize = size_t{1} << 20;
-constexpr size_t kTlsReadBufferSize = size_t{96} << 10;
 
 }  // namespace
 
@@ -91,7 +90,6 @@ void ValuePuller::connect_to_source(NodeId source_id, const std::string& address
                                           [this, source_id](TaskResult<PeerStream> result) {
                                             --sources_.at(source_id).connecting_count;
                                             if (!result.error) {
-                                              result.value.stream->set_tls_read_buffer_size(kTlsReadBufferSize);
                                               enlarge_receive_buffer(result.value.stream->get_descriptor());
                                               return add_idle_stream(source_id, std::move(result.value.stream));
                                             }
