@@ -27,9 +27,11 @@ target_link_libraries(coblob_daemon
 
 if(TARGET coblob_protocol AND TARGET coblob_worker_server)
   add_library(coblobd_objects OBJECT
-    admin_commands.cpp clock_monitor.cpp core_dump.cpp daemon.cpp main.cpp socket_monitor.cpp)
+    admin_commands.cpp allocation_cache.cpp clock_monitor.cpp core_dump.cpp daemon.cpp main.cpp socket_monitor.cpp)
   target_link_libraries(coblobd_objects PUBLIC
     coblob_daemon coblob_mirror_writer coblob_protocol coblob_worker_server absl::strings CLI11::CLI11 PkgConfig::systemd)
+  # GCC reports inlined replacements of operator new and delete as mismatched.
+  set_source_files_properties(allocation_cache.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
   add_executable(coblobd)
   target_link_libraries(coblobd PRIVATE coblobd_objects)
 endif()

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "daemon/allocation_cache.h"
 #include "daemon/core_dump.h"
 #include "daemon/daemon.h"
 #include "daemon/logging.h"
@@ -43,6 +44,7 @@ void run_daemon(const std::string& config_path, const DaemonConfig& config) {
   raise_descriptor_limit();
   // glibc merges all chunks of its fast bins in one later call, which takes 40 ms after a large replica was freed.
   mallopt(M_MXFAST, 0);
+  enable_allocation_cache();
   start_logging(config.log_level);
   const AccessControl access_control(config_path, config.access_rules);
   while (!Daemon(config, access_control).run_until_stopped()) spdlog::info("starting a new incarnation");

@@ -1,0 +1,65 @@
+#include "daemon/allocation_cache.h"
+
+#include <array>
+#include <cstdlib>
+#include <new>
+#include <utility>
+
+namespace coblob::daemon {
+namespace {
+
+// The classes are glibc's chunk sizes, so rounding a size up to its class takes no memory.
+constexpr size_t kClassSpacing = 16;
+constexpr size_t kChunkHeaderSize = 8;
+constexpr size_t kClassCount = 64;
+constexpr size_t kMaxBlocksPerClass = 1024;
+constexpr size_t kMaxBytesPerClass = 256 << 10;
+
+struct FreeBlock {
+  FreeBlock* next;
+};
+
+struct FreeList {
+  FreeBlock* first = nullptr;
+  size_t block_count = 0;
+};
+
+constinit std::array<FreeList, kClassCount> free_lists;
+[[gnu::tls_model("initial-exec")]] thread_local constinit bool is_cache_enabled = false;
+
+constexpr size_t get_class_size(size_t index) { return index * kClassSpacing + kChunkHeaderSize; }
+constexpr size_t get_class_index(size_t size) { return (size + kChunkHeaderSize - 1) / kClassSpacing; }
+constexpr size_t kMaxCachedSize = get_class_size(kClassCount - 1);
+
+[[maybe_unused]] void* allocate_block(size_t size) {
+  if (size <= kMaxCachedSize) {
+    const size_t index = get_class_index(size);
+    if (FreeList& list = free_lists[index]; is_cache_enabled && list.first != nullptr) {
+      --list.block_count;
+      return std::exchange(list.first, list.first->next);
+    }
+    size = get_class_size(index);  // Any thread's block can end in the cache.
+  }
+  void* const block = std::malloc(size);
+  if (block == nullptr) throw std::bad_alloc();
+  return block;
+}
+
+[[maybe_unused]] void free_block(void* block, size_t size) {
+  if (size > kMaxCachedSize || !is_cache_enabled || block == nullptr) return std::free(block);
+  FreeList& list = free_lists[get_class_index(size)];
+  if (list.block_count == kMaxBlocksPerClass || list.block_count * size >= kMaxBytesPerClass) return std::free(block);
+  list = {new (block) FreeBlock{list.first}, list.block_count + 1};
+}
+
+}  // namespace
+
+void enable_allocation_cache() { is_cache_enabled = true; }
+
+}  // namespace coblob::daemon
+
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+void* operator new(size_t size) { return coblob::daemon::allocate_block(size); }
+void operator delete(void* block) noexcept { std::free(block); }
+void operator delete(void* block, size_t size) noexcept { coblob::daemon::free_block(block, size); }
+#endif

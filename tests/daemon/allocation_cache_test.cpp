@@ -1,0 +1,35 @@
+#include "daemon/allocation_cache.h"
+
+#include <gtest/gtest.h>
+#include <malloc.h>
+
+#include <thread>
+#include <vector>
+
+namespace coblob::daemon {
+namespace {
+
+TEST(AllocationCacheTest, BlocksOfOtherThreadsAndSizesAreLargeEnough) {
+  enable_allocation_cache();
+  for (size_t size = 0; size < 1100; ++size) {
+    void* block = nullptr;
+    std::thread([&] { block = ::operator new(size); }).join();
+    ::operator delete(block, size);
+    block = ::operator new(size + 1);
+    EXPECT_GT(malloc_usable_size(block), size);
+    std::thread([&] { ::operator delete(block, size + 1); }).join();
+  }
+}
+
+TEST(AllocationCacheTest, ReturnsMostOfManyFreedBlocksToTheHeap) {
+  constexpr size_t kSize = 500;
+  enable_allocation_cache();
+  std::vector<void*> blocks(20'000);
+  const size_t initial_bytes = mallinfo2().uordblks;
+  for (void*& block : blocks) block = ::operator new(kSize);
+  for (void* block : blocks) ::operator delete(block, kSize);
+  EXPECT_LT(mallinfo2().uordblks, initial_bytes + (300 << 10));
+}
+
+}  // namespace
+}  // namespace coblob::daemon
