@@ -32,8 +32,10 @@ std::optional<uint64_t> Arena::allocate_extent(uint64_t size, bool may_grow) {
 
 std::shared_ptr<Block> Arena::allocate_block(size_t size) {
   collect_released_blocks(get_collection_count(size));
-  std::optional<uint64_t> offset = allocate_extent(get_extent_size(size), /*may_grow=*/true);
+  std::optional<uint64_t> offset = extent_cache_.take_extent(get_extent_size(size));
+  if (!offset) offset = allocate_extent(get_extent_size(size), /*may_grow=*/true);
   if (!offset) {
+    flush_extent_cache();
     reclaimer_.request_scan(1);
     collect_released_blocks(get_collection_count(size));
     offset = allocate_extent(get_extent_size(size), /*may_grow=*/true);
@@ -60,14 +62,9 @@ std::shared_ptr<Block> Arena::copy_bytes(ByteSpan bytes) {
   return block;
 }
 
-Block* Arena::find_block_at(uint64_t offset) const {
-  const auto position = block_by_offset_.find(offset);
-  return position != block_by_offset_.end() ? position->second : nullptr;
-}
-
-Block* Arena::find_block_below(uint64_t offset) const {
-  const auto next = block_by_offset_.lower_bound(offset);
-  return next != block_by_offset_.begin() ? std::prev(next)->second : nullptr;
+void Arena::recycle_extent(Extent extent) {
+  const uint64_t max_cached_bytes = std::min(kMaxBytesPerScan, capacity_ / 128);
+  if (!is_extent_cache_enabled_ || !extent_cache_.add_extent(extent, max_cached_bytes)) free_extent(extent);
 }
 
 std::byte* Arena::prepare_destination(Extent extent) {
@@ -86,7 +83,7 @@ void Arena::set_resident_storage(Block& block, uint64_t offset) {
   prepare_destination(extent);
   retire_storage(block);
   blocks_->set_resident_storage(block, offset);
-  block_by_offset_.emplace(offset, &block);
+  block_index_.insert_block(block);
   resident_bytes_ += extent.size;
   used_end_ = std::max(used_end_, extent.get_end());
   max_extent_size_ = std::max(max_extent_size_, extent.size);
@@ -100,7 +97,7 @@ void Arena::set_private_storage(Block& block, Value bytes) {
 
 void Arena::retire_storage(Block& block) {
   if (block.is_resident()) {
-    block_by_offset_.erase(get_offset(block.get_location()));
+    BlockIndex::erase_block(block);
     reclaimer_.retire_location(block.get_location());
     resident_bytes_ -= get_extent_size(block.size());
   } else if (overflow_bytes_ != 0 && is_overflowed(&block)) {
@@ -116,11 +113,15 @@ bool Arena::collect_released_blocks(size_t max_count) {
     retire_storage(*block);
     blocks_->destroy_block(block);
   }
+  const auto has_extents_to_flush = [this] { return !is_extent_cache_enabled_ && extent_cache_.get_byte_count() != 0; };
+  for (size_t count = 0; count < max_count && has_extents_to_flush(); ++count)
+    free_extent(extent_cache_.take_largest_extent().value());
   reclaimer_.request_scan(std::clamp(resident_bytes_ / 64, kMinBytesPerScan, kMaxBytesPerScan));
-  return reclaimer_.run_step(max_count) || blocks_->get_released_bytes() != 0;
+  return reclaimer_.run_step(max_count) || blocks_->get_released_bytes() != 0 || has_extents_to_flush();
 }
 
 bool Arena::reclaim_extents() {
+  flush_extent_cache();
   if (collect_released_blocks()) return true;
   reclaimer_.request_scan(1);
   return reclaimer_.run_step(Reclaimer::kMaxCountPerStep);

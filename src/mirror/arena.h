@@ -1,8 +1,7 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
-#include "mirror/block.h"
+#include "mirror/block_index.h"
+#include "mirror/extent_cache.h"
 #include "mirror/reclaimer.h"
 
 namespace coblob::mirror {
@@ -24,8 +23,11 @@ class Arena {
   // Destroys up to max_count blocks whose last reference is gone, and runs one step of the Reclaimer. Returns true if
   // more calls must follow.
   bool collect_released_blocks(size_t max_count = Reclaimer::kMaxCountPerStep);
-  // The same, but requests a pin scan however little is retired.
+  // The same, but requests a pin scan however little is retired, and calls flush_extent_cache.
   bool reclaim_extents();
+  // Until resume_extent_cache, get_free_extents gets all freed extents. Later collections add the cached ones.
+  void flush_extent_cache() { is_extent_cache_enabled_ = false; }
+  void resume_extent_cache() { is_extent_cache_enabled_ = true; }
 
   // True if the blocks and the retained extents leave too little of the arena free to compact it.
   bool is_overcommitted() const { return get_spare_bytes() == 0; }
@@ -35,8 +37,10 @@ class Arena {
   bool is_fragmented(uint64_t reserved_free_bytes) const;
   void collect_statistics(MirrorStatistics& statistics) const;
 
-  // Of the extents that collect_released_blocks will free unless they are pinned.
-  uint64_t get_reclaimable_bytes() const { return blocks_->get_released_bytes() + reclaimer_.get_unscanned_bytes(); }
+  // Of the extents that reclaim_extents will free unless they are pinned.
+  uint64_t get_reclaimable_bytes() const {
+    return blocks_->get_released_bytes() + reclaimer_.get_unscanned_bytes() + extent_cache_.get_byte_count();
+  }
   // Of the resident blocks and the retained extents, without the pages under overlays.
   uint64_t get_occupied_bytes() const;
   // Returns one page of a free extent, or under overlays, to the kernel. Returns false if none is committed.
@@ -56,11 +60,13 @@ class Arena {
   }
   void take_free_extent(Extent extent) { free_extents_.remove_extent(extent); }
   void free_extent(Extent extent) { free_extents_.free_extent(extent); }
+  // The same for an extent from the Reclaimer, which may be cached for the next block of its size.
+  void recycle_extent(Extent extent);
 
   // A plain pointer to a block is valid until the next call that allocates or collects blocks.
-  Block* find_block_at(uint64_t offset) const;
+  Block* find_block_at(uint64_t offset) const { return block_index_.find_block_at(offset); }
   // Returns the last block that starts below offset, or null.
-  Block* find_block_below(uint64_t offset) const;
+  Block* find_block_below(uint64_t offset) const { return block_index_.find_block_below(offset); }
   // Returns the blocks that allocate_block and wrap_value have left in private memory since the last call.
   std::vector<Block*> take_overflowed_blocks() { return std::exchange(overflowed_blocks_, {}); }
   // block may be a pointer that is no longer valid.
@@ -84,7 +90,9 @@ class Arena {
   BlockStore::Pointer blocks_;
 
   ExtentAllocator free_extents_;
-  absl::btree_map<uint64_t, Block*> block_by_offset_;
+  ExtentCache extent_cache_;
+  bool is_extent_cache_enabled_ = false;
+  BlockIndex block_index_{file_.get_size()};
   std::vector<Block*> overflowed_blocks_;
   Block* moving_block_ = nullptr;
 

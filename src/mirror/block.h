@@ -26,6 +26,7 @@ class Block final : public ValueBuffer {
   bool was_cached = false;  // It has been the value of an entry before.
 
  private:
+  friend class BlockIndex;
   friend class BlockStore;
   Block(BlockStore& store, size_t size) : ValueBuffer(nullptr, size), store_(store) {}
 
@@ -36,11 +37,13 @@ class Block final : public ValueBuffer {
 
  private:
   BlockStore& store_;
+  Block* next_in_range_ = nullptr;  // These two link the list of the BlockIndex.
+  Block** link_to_this_ = nullptr;
 };
 // The flags and slot_index fill the tail padding of ValueBuffer. Eight more bytes would cost 16 in malloc.
-static_assert(sizeof(Block) == 40);
-// The Block, its reference counts, and its element in a B-tree that is half full.
-inline constexpr uint32_t kPrivateBytesPerBlock = 48 + 32 + 32;
+static_assert(sizeof(Block) == 56);
+// The Block and its reference counts.
+inline constexpr uint32_t kPrivateBytesPerBlock = 64 + 32;
 
 // Owns the Block objects and their private memory. The last reference to a block can be released on any thread. The
 // block then waits here until the control thread destroys it, so that thread may keep plain pointers to blocks.

@@ -46,6 +46,9 @@ class MemoryLimiter {
   bool has_shortage() const { return shortage_period_count_ != 0; }
   // True if that value needs the memory of further cached copies.
   bool needs_eviction() const;
+  bool is_limit_exceeded() const {
+    return get_used_bytes() > get_limit() || (awaited_size_ != 0 && !has_room(awaited_size_));
+  }
 
  private:
   uint64_t get_private_bytes() const { return read_private_bytes_ ? heap_bytes_ + arena_.get_overflow_bytes() : 0; }
@@ -56,9 +59,6 @@ class MemoryLimiter {
   uint64_t get_hard_limit() const { return file_.get_size() + kProcessOverheadBytes * 3 / 4; }
   bool has_room(uint64_t size) const;
   uint64_t get_limit() const { return file_.get_size() + kProcessOverheadBytes / 2; }
-  bool is_limit_exceeded() const {
-    return get_used_bytes() > get_limit() || (awaited_size_ != 0 && !has_room(awaited_size_));
-  }
 
   MirrorFile& file_;
   const Arena& arena_;

@@ -11,6 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPeriodicWorkInterval = 50ms;
+// Sizes that are no longer written must not fill the extent cache.
+constexpr uint64_t kPeriodsPerExtentFlush = 32;
 constexpr Duration kMaxMaintenanceTime = 500us;
 constexpr int kMaxReclamationStepsForStatistics = 3;
 constexpr int kMaxImmediateScanSteps = 3;
@@ -89,7 +91,7 @@ struct MirrorWriter::Components {
 
   void free_extent(Extent extent) {
     extent.offset < file->get_header().arena_offset ? cache.get_hot_zone().free_extent(extent)
-                                                    : arena.free_extent(extent);
+                                                    : arena.recycle_extent(extent);
   }
 
   bool run_maintenance(Time now) {
@@ -98,6 +100,8 @@ struct MirrorWriter::Components {
     if (now >= next_periodic_work_time) {
       next_periodic_work_time = now + kPeriodicWorkInterval;
       limiter.run_periodic_work(now);
+      const bool is_flush_due = ++period_count % kPeriodsPerExtentFlush == 0 || limiter.is_limit_exceeded();
+      is_flush_due ? arena.flush_extent_cache() : arena.resume_extent_cache();
       cache.run_periodic_work(now);
       arena.collect_released_blocks();
       if (has_excess_views() && get_available_bytes() < file->get_size() / 8) request_overlays();
@@ -130,6 +134,7 @@ struct MirrorWriter::Components {
   Compactor compactor;
   std::function<uint64_t()> read_replica_bytes;
   Time next_periodic_work_time;
+  uint64_t period_count = 0;
   Time next_immediate_scan_time;
 };
 

@@ -254,6 +254,19 @@ TEST(Arena, FreesManyReleasedValuesInBoundedSteps) {
   EXPECT_EQ(mirror.writer.collect_statistics().value_bytes, 48 * kMiB);
 }
 
+TEST(Arena, CachedExtentsYieldToALargeValue) {
+  TestMirror mirror({.memory_bytes = 64 * kMiB, .cache_bytes = 4 * kMiB});
+  std::vector<Value> values(100'000);
+  for (Value& value : values) value = mirror.writer.allocate_value(512);
+  std::ranges::shuffle(values, std::mt19937_64(1));
+  values.clear();
+  mirror.finish_maintenance();
+  const Value large_value = mirror.writer.allocate_value(56 * kMiB);
+  EXPECT_EQ(mirror.writer.collect_statistics().overflow_bytes, 56 * kMiB);  // They divide the free memory.
+  mirror.finish_maintenance();
+  EXPECT_EQ(mirror.writer.collect_statistics().value_bytes, 56 * kMiB);
+}
+
 TEST(Arena, CommitsPagesForSeveralThreadsThatFillValues) {
   MirrorWriter writer({});
   std::vector<MutableValue> values(4);
