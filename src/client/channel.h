@@ -7,6 +7,7 @@
 #include "client/request_queue.h"
 #include "ipc/frame_stream.h"
 #include "mirror/reader.h"
+#include "platform/poll_predictor.h"
 
 namespace coblob::client {
 
@@ -73,6 +74,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
     PendingRequest* request = nullptr;
   };
 
+  void wait_for_input(pollfd descriptor, Deadline& deadline);
   bool is_read_window_full() const;
   // Returns null if no request may be sent.
   RequestPointer take_next_request();
@@ -102,6 +104,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   boost::intrusive::list<Waiter> waiters_;
   bool is_polled_ = false;
+  PollPredictor poll_predictor_;  // Used without the mutex by the thread that has set is_polled_.
   bool accepts_pinned_values_ = true;
   bool is_daemon_stopping_ = false;
   bool has_failed_ = false;

@@ -1,6 +1,7 @@
 #include "daemon/control_loop.h"
 
 #include <asio/executor_work_guard.hpp>
+#include <thread>
 
 #include "platform/clock.h"
 
@@ -21,19 +22,34 @@ void ControlLoop::run_batches(const SchedulingConfig& scheduling, const FinishBa
   Time yield_time = batch_start;
   while (true) {
     const bool has_backlog = run_ready_handlers(batch_start);
-    const std::optional<Time> deadline = finish_batch(read_clock());
-    if (!deadline) return;
+    const std::optional<NextBatch> next = finish_batch(read_clock());
+    if (!next) return;
     const Time now = read_clock();
     record_batch(batch_start, now);
     if (now - yield_time >= kMaxBatchTime) {
       priority.yield_to_other_daemons();
       yield_time = read_clock();
     }
-    if (!has_backlog && *deadline > now && !poll_for_event(now, std::min(now + poll_time, *deadline))) {
-      wait_for_event(*deadline);
+    const Time poll_end = std::max(now + poll_time, update_phase(next->is_reply_due, batch_start, now));
+    const Time paced_start = pacer_.record_batch(batch_start, std::exchange(event_count_, 0), next->round_trip);
+    if (!has_backlog && next->deadline > now) {
+      const bool is_paced = paced_start > poll_end;
+      if (is_paced) std::this_thread::sleep_for(std::min(paced_start, next->deadline) - now);
+      if (is_paced || !poll_for_event(now, std::min(poll_end, next->deadline))) wait_for_event(next->deadline);
+      ++event_count_;
     }
     batch_start = read_clock();
   }
+}
+
+// Under concurrent load, events are as frequent as for a lone caller, but the phases are long.
+Time ControlLoop::update_phase(bool is_reply_due, Time batch_start, Time now) {
+  if (is_reply_due != is_reply_due_) {
+    phase_predictors_[is_reply_due_ ? 1 : 0].record_wait(batch_start - phase_start_);
+    is_reply_due_ = is_reply_due;
+    phase_start_ = now;
+  }
+  return phase_start_ + phase_predictors_[is_reply_due_ ? 1 : 0].get_poll_time();
 }
 
 void ControlLoop::record_batch(Time start, Time end) {
@@ -66,6 +82,7 @@ void ControlLoop::wait_for_event(Time deadline) {
 
 bool ControlLoop::run_ready_handlers(Time batch_start) {
   while (io_context_.poll_one() != 0) {
+    ++event_count_;
     if (read_clock() - batch_start >= kMaxBatchTime) return true;
   }
   return false;

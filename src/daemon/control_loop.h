@@ -5,17 +5,24 @@
 #include <functional>
 #include <optional>
 
+#include "congestion/batch_pacer.h"
 #include "daemon/latency_histogram.h"
 #include "daemon/thread_priority.h"
 #include "platform/lifetime.h"
+#include "platform/poll_predictor.h"
 
 namespace coblob::daemon {
 
 // The event loop of the control thread. It runs the ready handlers in batches, so that their output is sent together.
 class ControlLoop {
  public:
-  // Returns the time of its next call if no event comes first, or nullopt to end the loop.
-  using FinishBatch = std::function<std::optional<Time>(Time now)>;
+  struct NextBatch {
+    Time deadline = Time::max();  // Its time if no event comes first.
+    bool is_reply_due = false;    // A worker or a write waits for another node.
+    Duration round_trip{};        // Of the network.
+  };
+  // Returns nullopt to end the loop.
+  using FinishBatch = std::function<std::optional<NextBatch>(Time now)>;
 
   asio::io_context& get_io_context() { return io_context_; }
   const LatencyHistogram& get_batch_durations() const { return batch_durations_; }
@@ -27,6 +34,8 @@ class ControlLoop {
 
  private:
   void record_batch(Time start, Time end);
+  // Returns until when the loop should poll.
+  Time update_phase(bool is_reply_due, Time batch_start, Time now);
   // Returns true if a handler ran before end.
   bool poll_for_event(Time now, Time end);
   void wait_for_event(Time deadline);
@@ -36,6 +45,12 @@ class ControlLoop {
   asio::io_context io_context_{1};
   asio::steady_timer timer_{io_context_};
   std::optional<Time> timer_deadline_;
+  congestion::BatchPacer pacer_;
+  uint64_t event_count_ = 0;  // Of the present batch.
+  // The phases in which a reply is due, and those in which none is, each have a predictor of their duration.
+  std::array<PollPredictor, 2> phase_predictors_;
+  bool is_reply_due_ = false;
+  Time phase_start_;
   LatencyHistogram batch_durations_;
   std::array<Duration, 2> max_batch_durations_{};  // Of the present and the previous period.
   Time period_end_;

@@ -189,8 +189,8 @@ void Daemon::start_worker_server() {
   worker_server_.emplace(loop_.get_io_context(), std::move(options), clock_monitor_, mirror_);
 }
 
-std::optional<Time> Daemon::finish_batch(Time now) {
-  if (!node_) return stage_ != ShutdownStage::kNone ? std::nullopt : std::optional(Time::max());
+std::optional<ControlLoop::NextBatch> Daemon::finish_batch(Time now) {
+  if (!node_) return stage_ != ShutdownStage::kNone ? std::nullopt : std::optional(ControlLoop::NextBatch());
   Time deadline = node_->advance(clock_monitor_.check_reading(now));
   if (node_->get_phase() == NodePhase::kFailed) clock_monitor_.stop_node(now);
   keep_lost_blobs();
@@ -203,7 +203,8 @@ std::optional<Time> Daemon::finish_batch(Time now) {
   if (node_->get_phase() == NodePhase::kStopped || node_->get_phase() == NodePhase::kFailed) return std::nullopt;
   deadline = std::min(deadline, advance_shutdown(now));
   sort_freed_chunks();
-  return mirror_.run_maintenance(now) ? now : deadline;
+  if (mirror_.run_maintenance(now)) deadline = now;
+  return ControlLoop::NextBatch{deadline, node_->is_reply_due(), node_->get_round_trip()};
 }
 
 void Daemon::keep_lost_blobs() {

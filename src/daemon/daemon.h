@@ -38,7 +38,7 @@ class Daemon {
   void request_node_id();
   void start_node(const NodeIdAllocation& allocation);
   void start_worker_server();
-  std::optional<Time> finish_batch(Time now);
+  std::optional<ControlLoop::NextBatch> finish_batch(Time now);
   void keep_lost_blobs();
   void remove_obsolete_file();
 

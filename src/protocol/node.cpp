@@ -186,6 +186,13 @@ bool Node::is_half_responsive() const { return components_->context.detector.is_
 
 bool Node::has_many_silent_nodes() const { return components_->context.detector.has_many_silent_nodes(); }
 
+bool Node::is_reply_due() const {
+  return components_->context.unanswered_entry_count != 0 || components_->gateway.writes.get_pending_count() != 0 ||
+         components_->coherence.sharer.get_pending_count() != 0;
+}
+
+Duration Node::get_round_trip() const { return components_->context.health.get_round_trip(); }
+
 std::string Node::get_node_name(NodeId node) const { return components_->context.map.get_node_name(node); }
 
 std::string Node::get_greeting() const { return encode_object(make_greeting(components_->context)); }

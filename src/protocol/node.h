@@ -85,6 +85,10 @@ class Node final : public OperationService {
   // See FailureDetector for both.
   bool is_half_responsive() const;
   bool has_many_silent_nodes() const;
+  // True while a read, a write or a log entry waits for another node.
+  bool is_reply_due() const;
+  // See PeerHealth::get_round_trip.
+  Duration get_round_trip() const;
   // See ClusterMap::get_node_name.
   std::string get_node_name(NodeId node) const;
   // Returns what this node sends in each handshake, and answers to a peer's Environment::probe_address.

@@ -13,6 +13,7 @@ namespace coblob::daemon {
 namespace {
 
 using namespace std::chrono_literals;
+using NextBatch = ControlLoop::NextBatch;
 
 constexpr SchedulingConfig kInheritedScheduling{SchedulingPolicy::kInherit};
 
@@ -22,12 +23,12 @@ TEST(ControlLoopTest, SleepsUntilADeadlineThatMovedEarlier) {
   ControlLoop loop;
   std::optional<Time> deadline;
   int batch_count = 0;
-  loop.run_batches(kInheritedScheduling, [&](Time now) -> std::optional<Time> {
+  loop.run_batches(kInheritedScheduling, [&](Time now) -> std::optional<NextBatch> {
     if (++batch_count == 1) {
       asio::post(loop.get_io_context(), [&] { deadline = read_clock() + 20ms; });
-      return Time::max();
+      return NextBatch();
     }
-    return now < deadline.value() ? deadline : std::nullopt;
+    return now < deadline.value() ? std::optional(NextBatch{*deadline}) : std::nullopt;
   });
   EXPECT_LE(batch_count, 5);
 }
@@ -42,7 +43,7 @@ TEST(ControlLoopTest, FinishesBatchesWhileAHandlerIsAlwaysReady) {
   repost_handler();
   int batch_count = 0;
   loop.run_batches(kInheritedScheduling,
-                   [&](Time /*now*/) { return ++batch_count < 3 ? std::optional(Time::max()) : std::nullopt; });
+                   [&](Time /*now*/) { return ++batch_count < 3 ? std::optional(NextBatch()) : std::nullopt; });
   EXPECT_GT(handler_count, batch_count);
 }
 
@@ -51,10 +52,10 @@ TEST(ControlLoopTest, BusyPollingRunsAHandlerAndThenSleeps) {
   std::optional<Time> deadline;
   const std::clock_t start_cpu_time = std::clock();
   loop.run_batches({.policy = SchedulingPolicy::kInherit, .busy_poll_microseconds = 1000},
-                   [&](Time now) -> std::optional<Time> {
-                     if (deadline) return now < *deadline ? deadline : std::nullopt;
+                   [&](Time now) -> std::optional<NextBatch> {
+                     if (deadline) return now < *deadline ? std::optional(NextBatch{*deadline}) : std::nullopt;
                      asio::post(loop.get_io_context(), [&] { deadline = read_clock() + 200ms; });
-                     return Time::max();
+                     return NextBatch();
                    });
   EXPECT_LT(std::clock() - start_cpu_time, CLOCKS_PER_SEC / 10);
 }

@@ -36,6 +36,7 @@ void Replicator::start_epoch() {
 
 void Replicator::release_windows() {
   for (Backup& backup : backups_) {
+    context_.unanswered_entry_count -= backup.unanswered_entries.size();
     for (const SentEntry& entry : std::exchange(backup.unanswered_entries, {}))
       backup.path->window.release_range(entry.range);
   }
@@ -52,6 +53,7 @@ void Replicator::record_new_entry() {
   const uint64_t cost = get_message_cost(entry.key, entry.payload);
   for (Backup& backup : backups_)
     backup.unanswered_entries.push_back({replica_.get_last_index(), backup.path->window.add_bytes(cost), context_.now});
+  context_.unanswered_entry_count += backups_.size();
   context_.congestion.record_send(congestion::Traffic::kReplication, cost * backups_.size(), context_.now);
 }
 
@@ -74,6 +76,7 @@ void Replicator::record_answered_entries(Backup& backup) {
   for (auto entry = entries.begin(); entry != end; ++entry)
     backup.path->window.record_answer(entry->range, backup.path->heartbeat.duration, context_.now);
   context_.congestion.record_round_trip(std::prev(end)->send_time, context_.now);
+  context_.unanswered_entry_count -= end - entries.begin();
   entries.erase(entries.begin(), end);
 }
 

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.h"
+
+namespace coblob::congestion {
+
+// Spaces the batches of a busy control thread by a fraction of the network's round trip. Its events then share a
+// wake-up, and its frames to one peer a packet. See journal/polling-and-pacing.md.
+class BatchPacer {
+ public:
+  // Returns the earliest start of the next batch.
+  Time record_batch(Time start, uint64_t event_count, Duration round_trip) {
+    event_count_ += event_count;
+    if (start - period_start_ >= kPeriod) {
+      event_interval_ = (start - period_start_) / std::max<Duration::rep>(event_count_, 1);
+      period_start_ = start;
+      event_count_ = 0;
+    }
+    const Duration interval = std::min(round_trip / kIntervalsPerRoundTrip, kMaxInterval);
+    return interval >= kMinInterval && interval / kMinEventsPerBatch >= event_interval_ ? start + interval : start;
+  }
+
+ private:
+  static constexpr Duration kPeriod = std::chrono::milliseconds(50);
+  static constexpr int kIntervalsPerRoundTrip = 8;
+  // A shorter interval, or one with fewer events, saves no more wake-ups than its timer adds.
+  static constexpr Duration kMinInterval = std::chrono::microseconds(250);
+  static constexpr int kMinEventsPerBatch = 2;
+  static constexpr Duration kMaxInterval = std::chrono::milliseconds(2);
+
+  Time period_start_{};
+  uint64_t event_count_ = 0;
+  Duration event_interval_ = Duration::max();  // The mean of the last period.
+};
+
+}  // namespace coblob::congestion
