@@ -103,6 +103,10 @@ std::vector<Measurement> measure_protocol(const protocol::NodeCounters& counters
       {"/counters/backup_replacements", "backup_replacements_total", counters.backup_replacements,
        "Backups that this node replaced."},
       {"/counters/handovers", "handovers_total", counters.handovers, "Planned transfers of shard ownership."},
+      {"/counters/directory_transfers", "directory_transfers_total", counters.directory_transfers,
+       "Shards that this node took over with their directory, so that no cache was revalidated."},
+      {"/counters/revalidated_copies", "revalidated_copies_total", counters.revalidated_copies,
+       "Cached copies whose versions this node sent to an owner, after a takeover or a gap in its lease."},
       {"/counters/backfill_bytes", "backfill_bytes_total", counters.backfill_bytes, "Data copied for new replicas."},
   };
 }

@@ -177,9 +177,10 @@ bool Node::Components::send_batches() {
   shards.table.send_batches();
   shards.backup_reader.answer_committed_requests();
   const bool has_more_revalidations = coherence.revalidator.send_batches();
+  const bool has_more_pages = shards.table.get_directory_sender().send_pages();
   subscriptions.send_batches();
   shards.heartbeats.send_due_heartbeats();
-  return has_more_revalidations;
+  return has_more_revalidations || has_more_pages;
 }
 
 Time Node::Components::update_send_rates() {

@@ -33,6 +33,7 @@ struct Coverage {
   uint64_t forced_repairs = 0;
   uint64_t split_votes = 0;
   uint64_t accepted_losses = 0;
+  uint64_t directory_transfers = 0;     // To the daemons that run at the end.
   uint64_t slow_sharer_exclusions = 0;  // By the daemons that run at the end.
 };
 

@@ -86,6 +86,8 @@ void FaultInjector::inject_fault(FaultKind kind, Daemon& daemon, Duration durati
       return change_grantors(daemon, context_.get_time() + duration);
     case FaultKind::kUnnoticedTakeover:
       return take_over_unnoticed(duration);
+    case FaultKind::kHandovers:
+      return start_handovers(daemon, duration);
     case FaultKind::kForcedTakeover:
       return force_takeover(draw_shard(), daemon);
     case FaultKind::kSkippedTerm:
@@ -263,20 +265,37 @@ void FaultInjector::take_over_unnoticed(Duration duration) {
     });
   }
   for (uint32_t count = random_.draw_integer(1, 2); count > 0; --count)
-    context_.scheduler.schedule_action(random_.draw_duration({}, duration), [this, shard] { promote_backup(shard); });
+    context_.scheduler.schedule_action(random_.draw_duration({}, duration),
+                                       [this, shard] { promote_backup(shard, 0); });
 }
 
-void FaultInjector::promote_backup(ShardId shard) {
+void FaultInjector::promote_backup(ShardId shard, double handover_probability) {
   Daemon* spare = is_stopped_ ? nullptr : draw_daemon();
-  if (spare == nullptr) return;
   const ShardAssignment& assignment = cluster_.get_assignment(shard);
+  if (spare == nullptr || assignment.members.empty()) return;
   std::vector<NodeId> members(assignment.members.begin() + 1, assignment.members.end());
-  members.push_back(std::ranges::count(members, spare->get_id()) == 0 ? spare->get_id() : assignment.members.front());
+  const bool keeps_owner = std::ranges::count(members, spare->get_id()) != 0 || random_.draw_bool(handover_probability);
+  members.push_back(keeps_owner ? assignment.members.front() : spare->get_id());
   for (const NodeId member : members) {
     Daemon& daemon = cluster_.get_daemon(member);
     if (!daemon.is_running() || daemon.get_node().get_phase() != protocol::NodePhase::kServing) return;
   }
   cluster_.store_record(shard, assignment.update.record.make_successor(members));
+}
+
+void FaultInjector::start_handovers(Daemon& daemon, Duration duration) {
+  using namespace protocol;
+  for (const TypeMask& type_mask :
+       {get_type_mask<Invalidation>(), get_type_mask<DirectoryPage>(), get_record_type_mask(),
+        get_type_mask<FetchReply>(), get_type_mask<AppendReply>()}) {
+    if (random_.draw_bool(0.7)) continue;
+    add_filter({type_mask, daemon.get_host(), random_.draw_bool(0.3), std::nullopt,
+                context_.get_time() + random_.draw_duration({}, 2 * duration)});
+  }
+  const ShardId shard = draw_shard();
+  for (uint32_t count = random_.draw_integer(1, 4); count > 0; --count)
+    context_.scheduler.schedule_action(random_.draw_duration({}, duration),
+                                       [this, shard] { promote_backup(shard, 0.8); });
 }
 
 // Every valid successor record must be safe, whoever proposes it and whatever it suspects.

@@ -57,7 +57,9 @@ class FaultInjector {
   void spread_skipped_term(const protocol::ShardUpdate& update, Daemon& owner, Duration duration);
   void change_grantors(Daemon& daemon, TrueTime end_time);
   void take_over_unnoticed(Duration duration);
-  void promote_backup(ShardId shard);
+  void start_handovers(Daemon& daemon, Duration duration);
+  // The owner stays a member with at least handover_probability.
+  void promote_backup(ShardId shard, double handover_probability);
   void depose_during_backfill(Duration duration);
   void add_filter(const MessageFilter& filter);
   TypeMask draw_type_mask();

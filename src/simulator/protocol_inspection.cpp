@@ -52,7 +52,7 @@ uint8_t get_message_index(const std::string& frame) {
 }
 
 TypeMask get_record_type_mask() {
-  return get_type_mask<protocol::ShardUpdate, protocol::TermNotice, protocol::RecordReply,
+  return get_type_mask<protocol::ShardUpdate, protocol::TermNotice, protocol::DirectoryPage, protocol::RecordReply,
                        protocol::ConfirmationRequest>();
 }
 

@@ -51,6 +51,8 @@ class Simulation {
     check_recovery();
     for (Daemon* daemon : cluster_.get_running_daemons())
       context_.coverage.slow_sharer_exclusions += daemon->get_status().counters.slow_sharer_exclusions;
+    for (Daemon* daemon : cluster_.get_running_daemons())
+      context_.coverage.directory_transfers += daemon->get_status().counters.directory_transfers;
     context_.coverage.simulated_milliseconds = context_.get_time() / 1ms;
     context_.coverage.events = context_.scheduler.get_event_count();
     return {config.seed, context_.get_violation(), context_.get_digest(), context_.coverage};

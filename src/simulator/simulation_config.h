@@ -44,6 +44,7 @@ enum class FaultKind : uint8_t {
   kMessageFilter,      // Some message types are lost, or delayed until the fault ends.
   kGrantorChanges,     // A node is late at times, and loses and regains some peers, with no forwarding.
   kUnnoticedTakeover,  // Backups take over in turn, and the owner and some other nodes learn of that late.
+  kHandovers,          // The members of a shard own it in turn, while one node gets some message types late or never.
   kForcedTakeover,     // Arbitrary nodes become the members of a shard.
   kSkippedTerm,        // A term that its owner learns of late or never, while some message types are lost.
   kSlowBackfill,       // An incomplete owner is deposed, and its backfill continues before it learns of that.

@@ -14,6 +14,7 @@ coblob_add_test(scenario_test SHARD_COUNT 6
   failover_scenario_test.cpp
   fork_scenario_test.cpp
   full_memory_scenario_test.cpp
+  handover_scenario_test.cpp
   history_scenario_test.cpp
   known_delay_scenario_test.cpp
   known_issue_scenario_test.cpp

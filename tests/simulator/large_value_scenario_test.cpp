@@ -245,12 +245,12 @@ TEST_F(LargeValueScenario, WriteWaitsForItsSharersAcrossAHandover) {
   for (const NodeId node : {writer_, owner_, first_backup_, second_backup_}) set_transfer_time(node, 10ms);
   const auto write = start_write(writer_, kLargeWrite);
   run_for(100ms);
-  MessageHold& revalidations = hold_messages<protocol::RevalidationRequest>(kAnyNode, kAnyNode);
+  MessageHold& pages = hold_messages<protocol::DirectoryPage>(kAnyNode, kAnyNode);
   deliver_message(*cluster_,
                   {writer_, owner_, protocol::MoveProposal{kShard, get_record().epoch, owner_, first_backup_}});
   run_for(200ms);
   ASSERT_EQ(get_record().get_owner(), first_backup_);
-  revalidations.release_messages();
+  pages.release_messages();
   EXPECT_LT(measure_completion(write), 1);
   EXPECT_EQ(count_nodes_without_copy(), 0);
 }

@@ -212,20 +212,5 @@ TEST_F(LatencyScenario, FailoversDoNotAllChooseTheEmptiestNode) {
   EXPECT_LT(std::ranges::find(nodes, empty_node, &PeerStatus::id)->replica_count, 8);
 }
 
-TEST_F(LatencyScenario, HandoverIsPostponedWhileASilentSharerHoldsALease) {
-  start_with_cached_value();
-  const auto propose_handover = [this] {
-    deliver_message(*cluster_, {writer_, owner_, MoveProposal{kShard, get_record().epoch, owner_, first_backup_}});
-    run_for(100ms);
-  };
-  get_daemon(reader_).get_loop().pause_now(10s);
-  run_for(300ms);
-  propose_handover();
-  EXPECT_EQ(get_record().get_owner(), owner_);
-  run_for(1s);
-  propose_handover();
-  EXPECT_EQ(get_record().get_owner(), first_backup_);
-}
-
 }  // namespace
 }  // namespace coblob::simulator

@@ -158,8 +158,16 @@ protocol::ShardUpdate Scenario::store_members_silently(const std::vector<NodeId>
 }
 
 protocol::ShardUpdate Scenario::store_record(const protocol::ShardRecord& record) {
+  const bool is_takeover = record.term == record.epoch && !transfers_directories_;
+  if (is_takeover) {
+    hold_matching_messages([term = record.term](const RoutedMessage& routed) {
+      const auto* page = std::get_if<protocol::DirectoryPage>(&routed.message);
+      return page != nullptr && page->update.record.term == term;
+    });
+  }
   const protocol::ShardUpdate update = store_record_silently(record);
-  deliver_message(*cluster_, {update.record.members.back().node, update.record.get_owner(), update});
+  const protocol::Message message = is_takeover ? protocol::Message(protocol::DirectoryPage{update}) : update;
+  deliver_message(*cluster_, {update.record.members.back().node, update.record.get_owner(), message});
   run_for(kStepDuration);
   return cluster_->get_assignment(kShard).update;
 }

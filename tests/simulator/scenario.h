@@ -82,7 +82,8 @@ class Scenario : public testing::Test {
   // While etcd is unreachable, the shard's record changes only by the script, and no node gets the entry of a change.
   // The rules of a takeover do not depend on who has confirmed it, and holders would soon tell all nodes.
   void set_etcd_reachable(bool is_reachable);
-  // Lets the record of the next epoch take effect, and tells only its owner. See confirm_record.
+  // Lets the record of the next epoch take effect, and tells only its owner. See confirm_record. A new term is a
+  // takeover, whose owner does not get the previous directory, unless transfers_directories_ is set.
   protocol::ShardUpdate store_record(const protocol::ShardRecord& record);
   // The same, but tells no node.
   protocol::ShardUpdate store_members_silently(const std::vector<NodeId>& members);
@@ -91,6 +92,7 @@ class Scenario : public testing::Test {
 
   SimulationConfig config_;
   std::string expected_violation_kind_;
+  bool transfers_directories_ = false;
   std::unique_ptr<Cluster> cluster_;
   NodeId owner_ = kNoNode;
   NodeId first_backup_ = kNoNode;

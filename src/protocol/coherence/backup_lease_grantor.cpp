@@ -10,6 +10,12 @@ void BackupLeaseGrantor::record_grant(NodeId backup) {
                      context_.now + add_drift(context_.config.cluster.cache_lease)});
 }
 
+NodeSet BackupLeaseGrantor::get_holders() const {
+  NodeSet holders;
+  for (const Grant& grant : grants_) holders.insert(grant.holder.node);
+  return holders;
+}
+
 bool BackupLeaseGrantor::is_removed(const ShardMember& holder) const {
   return context_.map.get_record(shard_).get_join_epoch(holder.node) != holder.join_epoch;
 }

@@ -16,6 +16,7 @@ class BackupLeaseGrantor {
 
   // backup must have just been granted a direct cache lease.
   void record_grant(NodeId backup);
+  NodeSet get_holders() const;
   // While this is true, the owner must not commit.
   bool has_removed_holder() const;
   void handle_answer(NodeId sender, const RemovalAnswer& answer);

@@ -89,6 +89,7 @@ void Directory::add_subscriber(NodeId subscriber, const std::string& key, const 
 // An accepted loss removes blobs without a log entry, and their absence must be newer than their versions.
 Version Directory::get_untracked_version(const std::string& key, const Replica& replica) {
   const ShardRecord& record = context_.map.get_record(shard_);
+  if (!barrier_.is_open() && replica.find_blob(key) == nullptr) record_changed_key(key);
   return absence_versions_.get_version(key, record.epoch,
                                        std::max(replica.get_commit().version, make_version(record.reset_epoch, 0)));
 }
@@ -191,6 +192,7 @@ void Directory::promote_pushed_entry(Entry& entry) {
 
 void Directory::invalidate_key(const std::string& key, Version version, const Payload& successor, Time expiry) {
   if (!successor.is_present()) absence_versions_.record_delete(key, version);
+  record_changed_key(key);
   const auto position = entries_.find(key);
   if (position == entries_.end()) return;
   Entry& entry = position->second;
@@ -236,14 +238,20 @@ bool Directory::prepare_key_check(const std::string& key, const Replica& replica
   if (position == entries_.end()) position = insert_entry(position, key, replica);
   Entry& entry = position->second;
   if (!entry.rounds.empty() && entry.rounds.back().version == kEvictionVersion) return false;
+  Round& round = prepare_current_round(position, replica);
+  round.awaited_nodes |= barrier_.get_awaited_nodes().value_or(TermReaders()).sharers;
+  round.checks_key = true;
+  return true;
+}
+
+Directory::Round& Directory::prepare_current_round(Entries::iterator position, const Replica& replica) {
+  auto& [key, entry] = *position;
   const Replica::Blob* blob = replica.find_blob(key);
   Round& round = open_round(position);
   round.version = blob != nullptr ? blob->version : entry.absence_version;
-  round.awaited_nodes |= barrier_.get_awaited_nodes().value_or(TermReaders()).sharers;
-  round.checks_key = true;
   if (context_.config.refill) entry.successor = blob != nullptr ? blob->payload : Payload();
   entry.successor_expiry = blob != nullptr ? blob->expiry : kDistantFuture;
-  return true;
+  return round;
 }
 
 void Directory::finish_key_check(const std::string& key) {
@@ -375,6 +383,7 @@ void Directory::send_barrier_replies() {
   if (!barrier_.is_open()) return;
   while (!check_replies_.empty()) finish_key_check(check_replies_.begin()->first);
   checked_keys_.clear();
+  changed_key_hashes_ = {};
   for (Reply& reply : std::exchange(barrier_replies_, {})) send_after_barrier(std::move(reply));
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <set>
 
 #include "protocol/coherence/absence_versions.h"
@@ -78,6 +80,18 @@ class Directory {
   // Adds the writes whose replies wait for a round or for the barrier.
   void count_waiting_writes(WaitingWrites& counts) const;
 
+  // The transfer to the next term (directory_transfer.h).
+  using RowSource = std::function<std::optional<DirectoryRow>()>;
+  // Returns a function that owns the entries, and removes one for each call. Only the destructor may follow.
+  RowSource release_rows();
+  // Requires that the barrier is closed, and that replica has committed all entries of earlier terms.
+  void import_row(const DirectoryRow& row, const Replica& replica);
+  // Reports that all rows have been imported. See DirectoryHeader for backup_readers.
+  void finish_import(const NodeSet& backup_readers);
+  void cancel_import() { barrier_.stop_awaiting_transfer(); }
+  // See TermBarrier.
+  void record_informed_backup(NodeId backup);
+
  private:
   struct Reply {
     NodeId destination = kNoNode;
@@ -135,6 +149,10 @@ class Directory {
   Entries::iterator insert_entry(Entries::iterator hint, const std::string& key, const Replica& replica);
   // Returns false if the key cannot be checked yet.
   bool prepare_key_check(const std::string& key, const Replica& replica);
+  // Returns the newest round, which it prepares with the committed state of the key. The sharers stay in the entry.
+  Round& prepare_current_round(Entries::iterator position, const Replica& replica);
+  // Notes that an imported copy of key may have another version than this term reports.
+  void record_changed_key(const std::string& key);
   void finish_key_check(const std::string& key);
   // Returns the newest round, after adding one if that has been sent.
   Round& open_round(Entries::iterator position);
@@ -158,6 +176,7 @@ class Directory {
   const ShardId shard_;
   const Epoch term_;
   TermBarrier barrier_;
+  absl::flat_hash_set<uint64_t> changed_key_hashes_;  // While the barrier is closed.
   Entries entries_;
   uint64_t key_bytes_ = 0;  // Of entries_.
   AbsenceVersions absence_versions_;

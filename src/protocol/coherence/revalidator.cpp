@@ -20,18 +20,24 @@ uint32_t get_next_chunk_count(uint32_t chunk_count, Duration round_trip) {
 
 }  // namespace
 
+Revalidator::Revalidator(Context& context, Router& router, CacheStore& cache, LeaseHolder& leases)
+    : context_(context), router_(router), cache_(cache), leases_(leases) {
+  leases.set_inheritance_listener([this](ShardId shard) {
+    if (const auto position = checks_.find(shard); position != checks_.end()) finish_check(position);
+  });
+}
+
 void Revalidator::start_revalidation(ShardId shard) {
   cache_.mark_shard_entries(shard);
   leases_.suspend_shard(shard);
   Check& check = checks_[shard];
   check = {.needs_answer = check.needs_answer};
-  if (awaits_notice(shard)) check.send_time = context_.now + kMaxRetryTimeout;
+  // The new owner sends a TermNotice when it needs the requests and can answer. Earlier ones would only delay that.
+  if (leases_.has_lease(shard)) {
+    check.send_time = std::max(context_.now + kMaxRetryTimeout,
+                               leases_.get_suspended_expiry(shard) - context_.config.cluster.cache_lease / 2);
+  }
   next_send_time_ = kDistantPast;
-}
-
-// The new owner sends a TermNotice when it can answer. The requests of all nodes would only delay that.
-bool Revalidator::awaits_notice(ShardId shard) const {
-  return leases_.has_lease(shard) && !context_.map.get_record(shard).has_member(context_.config.id);
 }
 
 void Revalidator::record_fetch(ShardId shard) {
@@ -81,8 +87,10 @@ void Revalidator::handle_reply(RevalidationReply& reply, const std::function<voi
     check.send_time = kDistantPast;
     leases_.record_direct_grants(reply.leases, std::exchange(check.first_send_time, context_.now));
   } else {
-    check.send_time =
-        context_.now + (awaits_notice(reply.shard) ? kResponseTimeout : context_.get_backoff(check.retry_count));
+    // The members are few, so their retries delay nothing.
+    const bool can_wait =
+        leases_.has_lease(reply.shard) && !context_.map.get_record(reply.shard).has_member(context_.config.id);
+    check.send_time = context_.now + (can_wait ? kResponseTimeout : context_.get_backoff(check.retry_count));
   }
   next_send_time_ = std::min(next_send_time_, check.send_time);
 }
@@ -98,9 +106,7 @@ bool Revalidator::send_batches() {
     if (context_.now >= check.send_time && (check.request.id != 0 || batch_count++ < kMaxBatchesPerEvent)) {
       if (check.request.id == 0 && !take_batch(shard, check)) {
         --batch_count;  // Each event visits all checks, so thousands of empty shards must not take as many events.
-        leases_.resume_shard(shard);
-        if (check.needs_answer) send_answer(shard);
-        checks_.erase(current);
+        finish_check(current);
         continue;
       }
       if (check.retry_count == 0) {
@@ -116,9 +122,12 @@ bool Revalidator::send_batches() {
   return has_due_batches;
 }
 
-void Revalidator::send_answer(ShardId shard) {
+void Revalidator::finish_check(Checks::iterator position) {
+  const ShardId shard = position->first;
   const ShardRecord& record = context_.map.get_record(shard);
-  send_answer(record.get_owner(), TermNoticeAnswer{shard, record.term});
+  leases_.resume_shard(shard);
+  if (position->second.needs_answer) send_answer(record.get_owner(), TermNoticeAnswer{shard, record.term});
+  checks_.erase(position);
 }
 
 void Revalidator::send_answer(NodeId owner, const TermNoticeAnswer& answer) {
@@ -169,6 +178,7 @@ bool Revalidator::take_batch(ShardId shard, Check& check) {
       break;
   }
   if (copies.empty()) return false;
+  context_.counters.revalidated_copies += copies.size();
   check.request = {shard, context_.map.get_record(shard).term, context_.allocate_id(), std::move(copies)};
   check.first_send_time = context_.now;
   return true;

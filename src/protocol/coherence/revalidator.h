@@ -11,11 +11,11 @@ namespace coblob::protocol {
 
 // Asks a shard's owner, in batches, to track the cached copies, and replaces or drops the outdated ones. That is needed
 // in a new term and after a gap between two leases. No new lease covers the shard until all copies are checked. Workers
-// keep reading them under a lease of the earlier term, which the new owner awaits (term_barrier.h).
+// keep reading them under a lease of the earlier term, which the new owner awaits (term_barrier.h). If that owner
+// inherits the directory before this lease ends, no copy needs a check (directory_transfer.h).
 class Revalidator {
  public:
-  Revalidator(Context& context, Router& router, CacheStore& cache, LeaseHolder& leases)
-      : context_(context), router_(router), cache_(cache), leases_(leases) {}
+  Revalidator(Context& context, Router& router, CacheStore& cache, LeaseHolder& leases);
 
   // Starts over if the shard is already being checked.
   void start_revalidation(ShardId shard);
@@ -42,8 +42,9 @@ class Revalidator {
     bool is_refused = false;  // The owner cannot serve the shard, which must not delay its other shards.
   };
 
-  bool awaits_notice(ShardId shard) const;
-  void send_answer(ShardId shard);
+  using Checks = std::map<ShardId, Check>;
+
+  void finish_check(Checks::iterator position);
   void send_answer(NodeId owner, const TermNoticeAnswer& answer);
   void send_request(Check& check);
   // Sends the requests of waiting_checks whose owners fit into a window. Those for one owner share their packets.
@@ -56,7 +57,7 @@ class Revalidator {
   Router& router_;
   CacheStore& cache_;
   LeaseHolder& leases_;
-  std::map<ShardId, Check> checks_;
+  Checks checks_;
   Time next_send_time_ = kDistantFuture;
 };
 

@@ -327,24 +327,19 @@ void Sharer::repeat_overwritten_fetch(Fetch& fetch, Invalidation& invalidation) 
 
 bool Sharer::store_successor(Invalidation& invalidation, bool is_cached, Time min_send_time) {
   std::optional<Payload>& successor = invalidation.successor;
-  const Epoch term = context_.map.get_record(invalidation.shard).term;
-  // A round that was in flight when its term ended replaces a copy that the new owner has yet to check.
-  const bool needs_revalidation =
-      is_cached && invalidation.term < term && revalidator_.is_revalidating(invalidation.shard);
-  if (!successor || (invalidation.term != term && !needs_revalidation) || !resolver_.resolve_payload(*successor)) {
-    return false;
-  }
-  // After a longer delay than both leases, the copy is revalidated before a worker reads it.
-  const ClusterSettings& settings = context_.config.cluster;
+  // A round of any term may replace a copy, because that changes nothing about who tracks the key.
+  if (!successor || !resolver_.resolve_payload(*successor)) return false;
+  // After a longer delay than both leases, the copy is revalidated before a worker reads it, unless its term has ended.
+  const Duration long_leases = context_.config.cluster.ownership_lease + context_.config.cluster.cache_lease;
+  const bool has_term_ended = invalidation.term < context_.map.get_record(invalidation.shard).term;
   const Duration max_delay =
-      context_.now - std::max(min_send_time, context_.now - settings.ownership_lease - settings.cache_lease);
+      has_term_ended ? context_.now - min_send_time : std::min(context_.now - min_send_time, long_leases);
   Time expiry = context_.get_expiry(invalidation.time_to_live);
   if (expiry != kDistantFuture && max_delay > kMaxRefillDelay) expiry -= max_delay - kMaxRefillDelay;
   if (is_copy_overdue(expiry, context_.now)) return false;
   const bool is_push = successor->is_present() && push_gate_.is_push(invalidation);
   if (!is_push && !(is_cached && cache_.should_refill(invalidation.key))) return false;
 
-  if (needs_revalidation) revalidator_.start_revalidation(invalidation.shard);
   ++(is_cached ? context_.counters.refills : context_.counters.pushed_copies);
   context_.counters.refill_bytes += successor->size;
   return store_copy(

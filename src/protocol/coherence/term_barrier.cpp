@@ -14,6 +14,7 @@ TermBarrier::TermBarrier(Context& context, Router& router, const LeaseGrantor& g
       router_(router),
       grantor_(grantor),
       shard_(shard),
+      previous_owner_(knowledge.previous_owner),
       has_list_(knowledge.readers.has_value()),
       last_grant_time_(knowledge.last_grant_time),
       horizon_(last_grant_time_ + add_drift(context.config.cluster.ownership_lease)),
@@ -23,11 +24,43 @@ TermBarrier::TermBarrier(Context& context, Router& router, const LeaseGrantor& g
   if (awaited_) awaited_->sharers |= awaited_->owners;
   // The requests of many sharers would delay the answers of the backups, without which they must be refused.
   if (awaited_ && is_wide()) next_notice_time_ = context.now + kMaxRetryTimeout;
+  // An owner that has been silent for a node lease has failed.
+  if (awaited_ && previous_owner_ != context.config.id && context.now < last_grant_time_ + context.config.node_lease) {
+    transfer_deadline_ = last_grant_time_ + context.config.cluster.cache_lease / 2;
+    router.send_urgent_message(previous_owner_, context.map.get_update(shard));
+  }
   run_timers();
 }
 
+void TermBarrier::stop_awaiting_transfer() {
+  transfer_deadline_ = kDistantPast;
+  run_timers();
+}
+
+bool TermBarrier::awaits_transfer() const {
+  return context_.now < transfer_deadline_ && !context_.detector.has_exited(previous_owner_) &&
+         context_.proofs.get_lapse_time(previous_owner_) <= last_grant_time_;
+}
+
+void TermBarrier::record_transfer(const NodeSet& backup_readers) {
+  if (!awaited_ || !awaited_->owners.empty()) fence_time_ = context_.now;
+  NodeSet sharers = awaited_ ? awaited_->sharers & backup_readers : backup_readers;
+  sharers.erase(context_.config.id);
+  awaited_ = {{}, sharers - informed_backups_};
+  has_transfer_ = true;
+  transfer_deadline_ = kDistantPast;
+  // A backup that has stayed a member needs no notice.
+  next_notice_time_ = context_.now + context_.get_retry_timeout(0);
+  notice_count_ = 1;
+}
+
+void TermBarrier::record_informed_backup(NodeId backup) {
+  informed_backups_.insert(backup);
+  if (has_transfer_) awaited_->sharers.erase(backup);
+}
+
 void TermBarrier::send_first_notices() {
-  if (notice_count_ > 0) return;
+  if (notice_count_ > 0 || awaits_transfer()) return;
   next_notice_time_ = kDistantPast;
   run_timers();
 }
@@ -68,7 +101,7 @@ void TermBarrier::run_timers() {
   if (awaited_) drop_lapsed_nodes();
   const Time last_lease_time = awaited_ && awaited_->owners.empty() ? std::min(fence_time_, horizon_) : horizon_;
   if (context_.now >= last_lease_time + add_drift(context_.config.cluster.cache_lease)) awaited_ = TermReaders();
-  if (!awaited_) return;
+  if (!awaited_ || awaits_transfer()) return;
   notify_returned_sharers();
   if (context_.now < next_notice_time_) return;
 

@@ -9,10 +9,12 @@ namespace coblob::protocol {
 struct GrantKnowledge {
   Time last_grant_time = kDistantPast;  // No other owner has an ownership lease that counts from a later time.
   std::optional<TermReaders> readers;   // Unset until this node has granted a lease as a member.
+  NodeId previous_owner = kNoNode;      // In the record that the newest one has replaced.
 };
 
 // Tells a new owner when no node can read a state of an earlier term. It sends a TermNotice to each possible reader,
-// and waits for its answer, for a proof that its node lease has lapsed, or for the expiry of its leases.
+// and waits for its answer, for a proof that its node lease has lapsed, or for the expiry of its leases. The directory
+// of the previous owner replaces all of that, so the notices wait while it is likely to arrive.
 class TermBarrier {
  public:
   TermBarrier(Context& context, Router& router, const LeaseGrantor& grantor, ShardId shard, GrantKnowledge knowledge);
@@ -32,10 +34,16 @@ class TermBarrier {
   void send_first_notices();
   // Returns the nodes that will learn of the term from those notices.
   NodeSet get_unnotified_nodes() const { return awaited_ && notice_count_ == 0 ? awaited_->sharers : NodeSet(); }
+  // Reports that the directory tracks all copies of earlier terms. Only those of backup_readers that do not know this
+  // term remain to be awaited.
+  void record_transfer(const NodeSet& backup_readers);
+  void record_informed_backup(NodeId backup);
+  void stop_awaiting_transfer();
   void run_timers();
 
  private:
   bool is_wide() const { return awaited_->sharers.size() >= context_.config.relay_min_sharers; }
+  bool awaits_transfer() const;
   void fence_owner(NodeId node);
   void await_possible_readers();
   void drop_lapsed_nodes();
@@ -45,11 +53,15 @@ class TermBarrier {
   Router& router_;
   const LeaseGrantor& grantor_;
   const ShardId shard_;
+  const NodeId previous_owner_;
   const bool has_list_;
   const Time last_grant_time_;
   const Time horizon_;  // No earlier owner can grant a cache lease after this time.
   std::optional<TermReaders> awaited_;
   Time fence_time_;  // The owners that have left awaited_ granted nothing after this time.
+  Time transfer_deadline_ = kDistantPast;
+  bool has_transfer_ = false;
+  NodeSet informed_backups_;
   Time next_notice_time_ = kDistantPast;
   uint32_t notice_count_ = 0;
   bool has_new_answer_ = false;  // Since a notice was last due.

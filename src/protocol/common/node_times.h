@@ -10,6 +10,12 @@ namespace coblob::protocol {
 // number of distinct times.
 class NodeTimes {
  public:
+  struct Group {
+    Time time;
+    NodeSet nodes;
+  };
+
+  const std::vector<Group>& get_groups() const { return groups_; }
   void raise_times(NodeSet nodes, Time time);
   // Returns kDistantPast if node has no time.
   Time get_time(NodeId node) const;
@@ -30,11 +36,6 @@ class NodeTimes {
   void erase_times_before(Time min_time);
 
  private:
-  struct Group {
-    Time time;
-    NodeSet nodes;
-  };
-
   std::vector<Group> groups_;  // Disjoint, not empty, latest first.
 };
 

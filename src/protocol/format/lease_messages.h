@@ -23,6 +23,7 @@ struct LeaseSummary {
   std::optional<HealthReport> health;  // Only on the way to the root.
   // They also grant quorum leases. An announcement has only the result of summarize_grants.
   std::vector<Confirmation> confirmations;
+  std::vector<ShardTerm> inherited_terms;  // Their owners have the directory of the previous term.
 };
 
 struct LeaseAnnouncement {

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "protocol/format/confirmation_messages.h"
 #include "protocol/format/failover_messages.h"
+#include "protocol/format/handover_messages.h"
 #include "protocol/format/heartbeat_messages.h"
 #include "protocol/format/lease_messages.h"
 #include "protocol/format/node_lease_messages.h"
@@ -24,6 +25,8 @@ using Message = std::variant<
     CollectionRequest, ConfirmationRequest, ConfirmationReply,
     // failover_messages.h
     SpareRequest, SpareReply, MemoryShortage, MoveProposal,
+    // handover_messages.h
+    DirectoryPage, DirectoryPageReply,
     // heartbeat_messages.h
     Heartbeat,
     // lease_messages.h

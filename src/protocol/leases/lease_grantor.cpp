@@ -57,11 +57,7 @@ bool LeaseGrantor::grant_direct_lease(NodeId sharer, Time ownership_time) {
 NodeSet LeaseGrantor::record_grants(const NodeSet& requesters, Time ownership_time) {
   NodeSet sharers = requesters & context_.map.get_readers();
   sharers &= context_.log.get_voters_after(context_.log.get_newest_position().index).get_nodes();
-  if (!listed_sharers_.contains_all(sharers)) {
-    listing_times_.raise_times(sharers - listed_sharers_, context_.now);
-    listed_sharers_ |= sharers;
-    ++listing_count_;
-  }
+  list_sharers(sharers);
   sharers -= listing_times_.get_nodes_since(ownership_time);
   sharers -= late_sharers_;
   sharers -= context_.health.get_excluded_nodes();
@@ -72,6 +68,28 @@ NodeSet LeaseGrantor::record_grants(const NodeSet& requesters, Time ownership_ti
   grant_times_.raise_times(sharers, context_.now);
   holders_ |= sharers;
   return sharers;
+}
+
+void LeaseGrantor::list_sharers(const NodeSet& sharers) {
+  if (listed_sharers_.contains_all(sharers)) return;
+  listing_times_.raise_times(sharers - listed_sharers_, context_.now);
+  listed_sharers_ |= sharers;
+  ++listing_count_;
+}
+
+std::vector<GrantAge> LeaseGrantor::get_grant_ages() const {
+  std::vector<GrantAge> grants;
+  for (const auto& [time, sharers] : grant_times_.get_groups()) grants.push_back({context_.now - time, sharers});
+  return grants;
+}
+
+void LeaseGrantor::inherit_grants(const std::vector<GrantAge>& grants) {
+  for (const auto& [age, sharers] : grants) {
+    const Duration own_age = subtract_drift(std::min(age, context_.config.cluster.cache_lease));
+    grant_times_.raise_times(sharers, context_.now - own_age);
+    holders_ |= sharers;
+    list_sharers(sharers);
+  }
 }
 
 // A sharer that misses the next record sees its lease expire meanwhile, and then revalidates the shard.

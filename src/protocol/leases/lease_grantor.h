@@ -28,13 +28,9 @@ class LeaseGrantor {
   void record_ended_term(ShardId shard, Epoch term);
 
   const NodeSet& get_lease_holders() const { return holders_; }
-  // True if a listed sharer has missed the last lease cycles, which is well before it counts as unresponsive.
-  // A node that is listed without a lease counts too, because a delayed request may have named it long after its crash.
-  bool has_silent_holder() const {
-    return !report_times_.get_nodes_since(context_.now - 3 * context_.get_heartbeat_interval())
-                .contains_all(listed_sharers_) ||
-           !holders_.contains_all(listed_sharers_);
-  }
+  std::vector<GrantAge> get_grant_ages() const;
+  // Counts the grants of a shard's previous owner as its own.
+  void inherit_grants(const std::vector<GrantAge>& grants);
   // The holders and the recent requesters. Each heartbeat to a backup carries them.
   const NodeSet& get_listed_sharers() const { return listed_sharers_; }
   // Increases when get_listed_sharers gains a node.
@@ -54,6 +50,7 @@ class LeaseGrantor {
 
   // Returns those of requesters that get a lease.
   NodeSet record_grants(const NodeSet& requesters, Time ownership_time);
+  void list_sharers(const NodeSet& sharers);
   void update_responsive_nodes();
 
   Context& context_;

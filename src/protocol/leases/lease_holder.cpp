@@ -43,6 +43,12 @@ void LeaseHolder::record_grants(const LeaseSummary& summary, Time request_time) 
     }
   }
   owner_expiries_.raise_times(std::move(unrestricted_grantors), *expiry);
+
+  for (const auto& [shard, term] : summary.inherited_terms) {
+    // After a gap, an earlier owner may have stopped waiting for this node.
+    if (has_lease(shard) && grantors.contains(shard_owners[shard]) && context_.map.get_record(shard).term == term)
+      inheritance_listener_(shard);
+  }
 }
 
 void LeaseHolder::record_direct_grants(const std::vector<ShardTerm>& terms, Time request_time) {
@@ -68,6 +74,11 @@ void LeaseHolder::resume_shard(ShardId shard) {
   const size_t erased_count = suspended_shards_.erase(shard);
   COBLOB_CHECK(erased_count == 1, "shard ", shard);
   publish_shard_deadline(shard);
+}
+
+Time LeaseHolder::get_suspended_expiry(ShardId shard) const {
+  const auto suspended = suspended_shards_.find(shard);
+  return suspended != suspended_shards_.end() ? suspended->second : kDistantPast;
 }
 
 void LeaseHolder::cancel_suspended_lease(ShardId shard) {

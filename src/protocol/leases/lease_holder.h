@@ -24,6 +24,9 @@ class LeaseHolder {
         revalidate_shard_(std::move(revalidate_shard)),
         shard_expiries_(context.config.cluster.shard_count, kDistantPast) {}
 
+  // listener gets each shard whose owner has inherited the directory, and has extended the lease without a gap.
+  void set_inheritance_listener(std::function<void(ShardId)> listener) { inheritance_listener_ = std::move(listener); }
+
   // Every reporter of summary made its grant after it saw the request that this node sent at request_time.
   void record_grants(const LeaseSummary& summary, Time request_time);
   // The owners of these terms made their grants after they received a request that was first sent at request_time.
@@ -33,6 +36,8 @@ class LeaseHolder {
   // While a shard is suspended, workers read it only under the lease that it had before.
   void suspend_shard(ShardId shard) { suspended_shards_.try_emplace(shard, get_expiry(shard)); }
   void resume_shard(ShardId shard);
+  // Returns the expiry of that lease, or kDistantPast if shard is not suspended.
+  Time get_suspended_expiry(ShardId shard) const;
   // Ends that earlier lease now, if shard is suspended.
   void cancel_suspended_lease(ShardId shard);
   // Ends the node lease, and with it all others.
@@ -63,6 +68,7 @@ class LeaseHolder {
   Context& context_;
   CacheStore& cache_;
   std::function<void(ShardId)> revalidate_shard_;
+  std::function<void(ShardId)> inheritance_listener_;
   Time node_lease_start_ = kDistantPast;  // Of the node lease under which the expiries were granted.
   NodeTimes owner_expiries_;              // For all shards of each owner.
   std::vector<Time> shard_expiries_;

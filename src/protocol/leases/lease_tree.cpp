@@ -17,6 +17,7 @@ void merge_summary(LeaseSummary& target, const LeaseSummary& source) {
   target.reporters |= source.reporters;
   target.withheld.insert(target.withheld.end(), source.withheld.begin(), source.withheld.end());
   target.exclusions.insert(target.exclusions.end(), source.exclusions.begin(), source.exclusions.end());
+  std::ranges::copy(source.inherited_terms, std::back_inserter(target.inherited_terms));
   merge_confirmations(target.confirmations, source.confirmations);
   if (!target.health) target.health.emplace();
   if (source.health) target.health->merge_report(*source.health);

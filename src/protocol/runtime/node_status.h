@@ -46,6 +46,8 @@ struct NodeCounters {
   uint64_t takeovers = 0;
   uint64_t backup_replacements = 0;
   uint64_t handovers = 0;
+  uint64_t directory_transfers = 0;  // Completed, as the new owner.
+  uint64_t revalidated_copies = 0;
   uint64_t backfill_bytes = 0;
 };
 

@@ -10,6 +10,7 @@ void LocalShard::apply_record(const ShardRecord& previous) {
   }
 
   std::unique_ptr<Replica> replica = end_role();
+  grants_.previous_owner = previous.epoch != kNoEpoch ? previous.get_owner() : kNoNode;
   if (has_membership_changed(previous)) {
     retire_replica(std::exchange(replica, nullptr));
     repair_state_.is_backfill_delayed = true;

@@ -40,7 +40,8 @@ ShardOwner::ShardOwner(const OwnerServices& services, ShardId shard, Replica& re
       shard_(shard),
       replica_(replica),
       replicator_(services.context, services.router, shard, replica),
-      directory_(services, shard, std::move(earlier_grants)) {
+      directory_(services, shard, std::move(earlier_grants)),
+      directory_receiver_(services, shard, directory_) {
   for (const LogEntry& entry : replica.get_log()) open_requests_.emplace(entry.request.origin, entry.request.sequence);
   replicator_.start_epoch();
   // The former members could commit without this node until it recovered their log, also after it had answered a
@@ -314,6 +315,7 @@ void ShardOwner::handle_append_reply(NodeId sender, const AppendReply& reply) {
   COBLOB_CHECK(record.get_owner() == context_.config.id && record.epoch == replica_.get_log_epoch(), "shard ", shard_,
                ", epoch ", record.epoch, ", log epoch ", replica_.get_log_epoch());
   replicator_.handle_reply(sender, reply);
+  if (reply.epoch >= record.term) directory_.record_informed_backup(sender);
   commit_entries();
 }
 
@@ -375,6 +377,8 @@ void ShardOwner::send_batches() {
   answer_waiting_lists();
   order_expiries(0);
   replicator_.send_new_entries();
+  if (directory_receiver_.has_pages() && has_all_data() && replicator_.count_inherited_entries() == 0)
+    directory_receiver_.import_pages(replica_);
   if (!directory_.get_barrier().is_open() && can_grant_leases()) directory_.send_first_term_notices();
   if (!directory_.get_barrier().is_open() && can_serve_reads() && replicator_.count_inherited_entries() == 0)
     directory_.check_awaited_keys(replica_);

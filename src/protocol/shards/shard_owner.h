@@ -5,7 +5,7 @@
 
 #include "dataset_format/head_update.h"
 #include "protocol/coherence/backup_lease_grantor.h"
-#include "protocol/coherence/directory.h"
+#include "protocol/coherence/directory_transfer.h"
 #include "protocol/replication/replicator.h"
 
 namespace coblob::protocol {
@@ -17,6 +17,8 @@ class ShardOwner {
 
   Replicator& get_replicator() { return replicator_; }
   Directory& get_directory() { return directory_; }
+  DirectoryReceiver& get_directory_receiver() { return directory_receiver_; }
+  NodeSet get_backup_readers() const { return backup_leases_.get_holders(); }
   size_t get_open_request_count() const { return open_requests_.size(); }
 
   // True if the replica holds every committed write and no other node can be serving the shard.
@@ -114,6 +116,7 @@ class ShardOwner {
   Replica& replica_;
   Replicator replicator_;
   Directory directory_;
+  DirectoryReceiver directory_receiver_;
   BackupLeaseGrantor backup_leases_{context_, router_, grantor_, shard_};
   absl::flat_hash_set<std::pair<NodeId, uint64_t>> open_requests_;  // Those of the log and of unconfirmed_replies_.
   absl::flat_hash_set<std::string> expiring_keys_;  // Those whose expiry this owner has ordered but not committed.

@@ -56,6 +56,12 @@ void ShardSubsystem::handle_message(NodeId sender, TermNoticeAnswer& message) {
     owner->get_directory().handle_term_answer(sender);
 }
 
+void ShardSubsystem::handle_message(NodeId sender, DirectoryPage& message) {
+  context.map.apply_shard(message.update);
+  if (const OwnerHandle owner = table.activate_owner(message.update.shard, message.update.record.term))
+    owner->get_directory_receiver().handle_page(sender, std::move(message));
+}
+
 void ShardSubsystem::handle_message(NodeId sender, Append& message) {
   if (message.synchronization) context.map.apply_shard(*message.synchronization);
   if (!resolver.resolve_or_redeliver(sender, message, message.entries)) return;

@@ -19,6 +19,10 @@ struct ShardSubsystem {
   void handle_message(NodeId sender, InvalidationAnswer& message);
   void handle_message(NodeId sender, RefillRequest& message);
   void handle_message(NodeId sender, TermNoticeAnswer& message);
+  void handle_message(NodeId sender, DirectoryPage& message);
+  void handle_message(NodeId /*sender*/, DirectoryPageReply& message) {
+    table.get_directory_sender().handle_reply(message);
+  }
   void handle_message(NodeId sender, Append& message);
   void handle_message(NodeId sender, AppendReply& message);
   void handle_message(NodeId sender, AppendRefusal& message);

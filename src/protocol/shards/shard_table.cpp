@@ -57,7 +57,11 @@ void ShardTable::apply_record(ShardId id, const ShardRecord& previous) {
   ++change_count_;
   activate_shard(id);
 
-  if (shard.is_term_ending(previous)) services_.grantor.record_ended_term(id, previous.term);
+  if (shard.is_term_ending(previous)) {
+    services_.grantor.record_ended_term(id, previous.term);
+    const OwnerHandle owner = shard.borrow_owner();
+    directory_sender_.start_transfer(id, previous, owner->get_directory(), owner->get_backup_readers());
+  }
   shard.apply_record(previous);
   renew_rolled_back_replicas(id, shard);
   discard_obsolete_replicas(id, shard);
@@ -222,20 +226,25 @@ std::vector<ShardTerm> ShardTable::grant_direct_leases(NodeId sharer, ShardId sh
 
 LeaseSummary ShardTable::grant_cache_leases(uint64_t cycle, const NodeSet& requesters) {
   std::vector<ShardTerm> withheld;
+  std::vector<ShardTerm> inherited_terms;
   Time ownership_time = kDistantFuture;
   for (const auto& [id, shard] : owned_shards_) {
     if (const OwnerHandle owner = shard->borrow_owner(); owner && owner->can_grant_leases()) {
       ownership_time = std::min(ownership_time, owner->get_replicator().get_ownership_time());
+      if (owner->get_directory_receiver().has_recent_transfer())
+        inherited_terms.push_back({id, context_.map.get_record(id).term});
     } else {
       withheld.push_back({id, context_.map.get_record(id).term});
     }
   }
-  return services_.grantor.grant_leases(cycle, requesters, std::move(withheld), ownership_time);
+  LeaseSummary report = services_.grantor.grant_leases(cycle, requesters, std::move(withheld), ownership_time);
+  report.inherited_terms = std::move(inherited_terms);
+  return report;
 }
 
 bool ShardTable::can_release_term(ShardId id) const {
   const OwnerHandle owner = shards_.at(id).borrow_owner();
-  return owner && owner->get_directory().get_barrier().is_open() && !services_.grantor.has_silent_holder();
+  return owner && owner->get_directory().get_barrier().is_open();
 }
 
 void ShardTable::send_batches() {

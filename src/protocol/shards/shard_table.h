@@ -64,8 +64,9 @@ class ShardTable {
   LeaseSummary grant_cache_leases(uint64_t cycle, const NodeSet& requesters);
   // Returns the cache leases for the reply to a request of sharer about shard: on that one and on others of this node.
   std::vector<ShardTerm> grant_direct_leases(NodeId sharer, ShardId shard);
-  // True if every possible reader can confirm a handover. Otherwise the successor would wait for their leases.
+  // True if a handover can transfer the directory. Otherwise all sharers would have to revalidate.
   bool can_release_term(ShardId id) const;
+  DirectorySender& get_directory_sender() { return directory_sender_; }
   void send_batches();
   void run_timers();
 
@@ -88,6 +89,7 @@ class ShardTable {
 
   const OwnerServices services_;
   Context& context_;
+  DirectorySender directory_sender_{context_, services_.router, services_.grantor};
   std::map<ShardId, LocalShard> shards_;
   OwnedShards owned_shards_;
   std::vector<SupersededReplica> superseded_replicas_;
