@@ -76,6 +76,33 @@ TEST_P(DomainFailureTest, StopsNoHealthyNode) {
   }
 }
 
+// A firewall that rejects connections makes each side suspect the other at once, while the last answers of a majority
+// are still recent.
+TEST(RejectedDomainTest, TakesNoShard) {
+  constexpr uint32_t kNodeCount = 12;
+  for (uint32_t seed = 0; seed < 6; ++seed) {
+    LoadSimulation simulation({.node_count = kNodeCount,
+                               .seed = seed,
+                               .groups = {{"private", 200, 512, 4 << 10, 3, 2000, 200}},
+                               .workers_per_node = 1,
+                               .failure_domain_count = kDomainCount});
+    Cluster& cluster = simulation.get_cluster();
+    simulation.run_for(cluster.context.random.draw_duration(1s, 2s));
+    const uint32_t domain = seed % kDomainCount;
+    inject_domain_fault(simulation, DomainFault::kIsolation, domain, kNodeCount);
+    for (Daemon* daemon : cluster.get_running_daemons()) {
+      for (const Daemon* peer : cluster.get_running_daemons()) {
+        if ((daemon->get_host() % kDomainCount == domain) == (peer->get_host() % kDomainCount == domain)) continue;
+        cluster.context.scheduler.schedule_action(cluster.context.random.draw_duration({}, seed * 60ms),
+                                                  [daemon, peer] { daemon->deliver_refusal(peer->get_id()); });
+      }
+    }
+    simulation.run_for(4s);
+    EXPECT_EQ(count_shards_within_domain(cluster, domain), 0) << "seed " << seed;
+    EXPECT_EQ(cluster.context.get_violation().value_or(Violation()).description, "");
+  }
+}
+
 std::string get_domain_test_name(const testing::TestParamInfo<DomainFailureTest::ParamType>& info) {
   constexpr std::array kNames{"Pause", "Crash", "Isolation", "GradualPause"};
   return fmt::format("{}Of{}Nodes", kNames.at(static_cast<size_t>(std::get<0>(info.param))), std::get<1>(info.param));

@@ -20,8 +20,23 @@ Epoch get_settled_epoch(const RecordLog& log, ShardId shard) {
 }  // namespace
 
 void RecordProposer::propose_record(ShardId shard, const ShardRecord& record, Callback on_completion) {
-  proposals_[shard] = {record, std::move(on_completion), context_.now};
+  record_refusals();
+  proposals_[shard] = {record, std::move(on_completion), context_.now,
+                       std::max(context_.now - kMaxMajorityAge, partition_time_)};
   advance_proposal(shard);
+}
+
+// A firewall that rejects connections makes a minority suspect all others at once, without a silence.
+void RecordProposer::record_refusals() {
+  const RecordLog& log = context_.log;
+  const NodeSet& voters = log.get_voters_after(log.get_newest_position().index).get_nodes();
+  NodeSet refusing_voters;
+  for (const NodeId voter : (voters & context_.map.get_roster()).to_vector()) {
+    if (context_.detector.has_exited(voter)) refusing_voters.insert(voter);
+  }
+  if (refusing_voters.size() < 2) refusing_voters = {};
+  if (!refusing_voters_.contains_all(refusing_voters)) partition_time_ = context_.now;
+  refusing_voters_ = std::move(refusing_voters);
 }
 
 void RecordProposer::run_timers() {
@@ -37,7 +52,7 @@ void RecordProposer::advance_proposal(ShardId shard) {
   if (context_.now >= proposal.plan_time + kSubmissionTimeout) return complete_proposal(shard, false);
   // The log can be behind the map, or hold a rival that has yet to take effect.
   if (get_next_epoch(get_settled_epoch(context_.log, shard)) != epoch) return;
-  if (context_.quorum_lease.find_majority_time() < proposal.plan_time - kMaxMajorityAge) return;
+  if (context_.quorum_lease.find_majority_time() < proposal.min_majority_time) return;
   proposal.is_submitted = true;
   RecordChange change = context_.log.make_change(encode_record(ShardUpdate{shard, 0, proposal.record}));
   metadata_.propose_entry({EntryKind::kShardChange, {std::move(change)}},
