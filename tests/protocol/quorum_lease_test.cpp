@@ -175,6 +175,7 @@ TEST(ExpulsionPlannerTest, ExpelsLongSilentVotersWhileAMajorityIsHeard) {
     Numbers voters;
     std::vector<Numbers> heard_nodes;  // In consecutive seconds.
     Numbers expected_nodes;
+    Numbers draining_voters{};
   } cases[] = {
       {"two of five", {1, 2, 3, 4, 5}, {{1, 2, 3}, {1, 2, 3}, {1, 2, 3}}, {4, 5}},
       {"short silence", {1, 2, 3, 4, 5}, {{1, 2, 3, 4}, {1, 2, 3}, {1, 2, 3}}, {5}},
@@ -183,13 +184,17 @@ TEST(ExpulsionPlannerTest, ExpelsLongSilentVotersWhileAMajorityIsHeard) {
       {"interrupted majority", {1, 2, 3, 4, 5}, {{1, 2, 3}, {1}, {1, 2, 3}}, {}},
       {"three remain", {1, 2, 3, 4}, {{1, 2}, {1, 2}, {1, 2}}, {3}},
       {"three voters", {1, 2, 3}, {{1, 2}, {1, 2}, {1, 2}}, {}},
+      {"one drains", {1, 2, 3, 4, 5}, {{1, 2, 3}, {1, 2, 3}, {1, 2, 3}}, {4}, {3}},
+      {"the silent ones drain", {1, 2, 3, 4, 5}, {{1, 2, 3}, {1, 2, 3}, {1, 2, 3}}, {4, 5}, {4, 5}},
   };
   for (const auto& row : cases) {
     ExpulsionPlanner planner;
     const VoterSet voters(to_set(row.voters), NodeId{1});
     Time now(1h);
     for (const Numbers& nodes : row.heard_nodes) planner.record_heard_nodes(voters, to_set(nodes), now += 1s);
-    EXPECT_EQ(to_numbers(planner.choose_expelled_voters(voters, now - 1500ms, 10)), row.expected_nodes) << row.name;
+    EXPECT_EQ(to_numbers(planner.choose_expelled_voters(voters, to_set(row.draining_voters), now - 1500ms, 10)),
+              row.expected_nodes)
+        << row.name;
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/quorum/counting.h"
+#include "protocol/quorum/voter_departure.h"
 
 namespace coblob::protocol {
 namespace {
@@ -92,8 +93,12 @@ void Registration::run_timers() {
   }
   if (is_proposal_in_flight_ || context_.now < next_proposal_time_) return;
   if (!is_registered()) return advance_registration();
-  if (stored_state_ != own_record_.state && !context_.has_etcd_regressed)
-    propose_entry({EntryKind::kNodeChange, {context_.log.make_change(encode_record(own_record_))}});
+  if (context_.has_etcd_regressed) return;
+  if (stored_state_ != own_record_.state) {
+    propose_node_state();
+  } else if (needs_entry_after_removal()) {
+    propose_entry({EntryKind::kEmpty});
+  }
 }
 
 void Registration::follow_own_record() {
@@ -145,12 +150,24 @@ std::string Registration::describe_obstacle() const {
 }
 
 void Registration::set_node_state(NodeState state) {
-  // One of the last three voters keeps its vote and its log, even without replicas.
-  const VoterSet& voters = context_.log.get_voters_after(context_.log.get_newest_position().index);
-  const bool is_needed_voter = voters.contains(own_record_.id) && voters.size() <= kReplicaCount;
-  own_record_.state = state == NodeState::kStopped && is_needed_voter ? NodeState::kStoppedWithSavedState : state;
+  own_record_.state = state;
+  is_departure_undecided_ = state == NodeState::kStopped;
   followed_positions_ = {};
   if (state >= NodeState::kStopped) stop_time_ = std::min(stop_time_, context_.now);
+}
+
+void Registration::propose_node_state() {
+  const RecordLog& log = context_.log;
+  NodeRecord record = own_record_;
+  if (std::exchange(is_departure_undecided_, false) && is_voting_name(log, record.name)) {
+    if (stored_state_ != NodeState::kDraining) {
+      is_departure_undecided_ = true;
+      record.state = NodeState::kDraining;
+    } else if (!can_leave_voters(log, record)) {
+      record.state = own_record_.state = NodeState::kStoppedWithSavedState;
+    }
+  }
+  propose_entry({EntryKind::kNodeChange, {log.make_change(encode_record(record))}});
 }
 
 // A node without a saved file must outlast its time as a voter, because the others may be no quorum.
@@ -159,10 +176,16 @@ bool Registration::is_stop_recorded() const {
   return !has_proposed_record_ || (leaves_voters ? effective_state_ : stored_state_) == own_record_.state;
 }
 
+// The remaining voters may be no quorum for the removal, and may have lost all notices of its effect.
+bool Registration::needs_entry_after_removal() const {
+  return stored_state_ == NodeState::kStopped && has_unrecorded_effect(context_.log, own_record_);
+}
+
 bool Registration::is_stop_complete() const {
   const bool awaits_removal = stored_state_ == NodeState::kStopped;
   if (awaits_removal && !is_stop_recorded() && !can_next_entry_take_effect(context_.log)) return true;
-  return context_.has_etcd_regressed || (is_stop_recorded() && !last_run_writer_.is_write_in_flight()) ||
+  return context_.has_etcd_regressed ||
+         (is_stop_recorded() && !needs_entry_after_removal() && !last_run_writer_.is_write_in_flight()) ||
          context_.now - stop_time_ >= (awaits_removal ? kRemovalTimeout : kMaxRetryTimeout);
 }
 

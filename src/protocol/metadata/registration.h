@@ -33,6 +33,8 @@ class Registration {
   void advance_registration();
   bool may_have_unloaded_file(const NodeRecord& name_holder) const;
   void adopt_predecessors(const Admission::Result& admitted);
+  // One of the last three voters keeps its vote and its log, even without replicas.
+  void propose_node_state();
   void propose_entry(Proposal proposal);
   // Runs after each change of the log.
   void follow_own_record();
@@ -40,6 +42,7 @@ class Registration {
   void join_cluster();
   // True if the cluster needs nothing more from this stopped node.
   bool is_stop_recorded() const;
+  bool needs_entry_after_removal() const;
 
   Context& context_;
   MetadataSync& metadata_;
@@ -57,6 +60,7 @@ class Registration {
   std::optional<NodeState> stored_state_;     // At the newest position of the log.
   std::optional<NodeState> effective_state_;  // At its effective position.
   Time stop_time_ = kDistantFuture;
+  bool is_departure_undecided_ = false;  // The state is kStopped, but the node may have to stay a voter.
   bool is_proposal_in_flight_ = false;
   Time next_proposal_time_ = kDistantPast;
   Time next_read_time_ = kDistantPast;

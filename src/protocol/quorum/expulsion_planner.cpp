@@ -20,10 +20,18 @@ NodeSet ExpulsionPlanner::find_silent_voters(Time max_start_time) const {
   return silent_voters_ - start_times_.get_nodes_since(max_start_time);
 }
 
-std::vector<NodeId> ExpulsionPlanner::choose_expelled_voters(const VoterSet& voters, Time max_start_time,
-                                                             size_t max_count) const {
-  std::vector<NodeId> nodes = (find_silent_voters(max_start_time) & voters.get_nodes()).to_vector();
-  nodes.resize(std::min({nodes.size(), max_count, voters.size() - std::min(voters.size(), kMinVoterCount)}));
+std::vector<NodeId> ExpulsionPlanner::choose_expelled_voters(const VoterSet& voters, const NodeSet& draining_voters,
+                                                             Time max_start_time, size_t max_count) const {
+  NodeSet remaining_voters = voters.get_nodes();
+  std::vector<NodeId> nodes;
+  for (const NodeId node : (find_silent_voters(max_start_time) & voters.get_nodes()).to_vector()) {
+    remaining_voters.erase(node);
+    if (nodes.size() < max_count && (remaining_voters - draining_voters).size() >= kMinVoterCount) {
+      nodes.push_back(node);
+    } else {
+      remaining_voters.insert(node);
+    }
+  }
   return nodes;
 }
 

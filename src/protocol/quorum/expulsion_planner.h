@@ -5,7 +5,7 @@
 
 namespace coblob::protocol {
 
-// No expulsion leaves fewer voters.
+// No expulsion or drain leaves fewer voters.
 inline constexpr size_t kMinVoterCount = 3;
 
 // Measures for how long each voter has been silent while a majority was not, and chooses those to expel. Only liveness
@@ -21,8 +21,9 @@ class ExpulsionPlanner {
   }
   // Returns the voters whose silence started before max_start_time.
   NodeSet find_silent_voters(Time max_start_time) const;
-  // Returns at most max_count of them, and as many as leave kMinVoterCount of voters.
-  std::vector<NodeId> choose_expelled_voters(const VoterSet& voters, Time max_start_time, size_t max_count) const;
+  // Returns at most max_count of them, and as many as leave kMinVoterCount of the voters that are not draining.
+  std::vector<NodeId> choose_expelled_voters(const VoterSet& voters, const NodeSet& draining_voters,
+                                             Time max_start_time, size_t max_count) const;
 
  private:
   NodeSet silent_voters_;

@@ -1,5 +1,7 @@
 #include "protocol/voting/voter_maintenance.h"
 
+#include "protocol/quorum/voter_departure.h"
+
 namespace coblob::protocol {
 namespace {
 
@@ -32,8 +34,9 @@ void VoterMaintenance::expel_silent_voters(const VoterSet& voters) {
     planner_.limit_silence(suspects - probed_voters_, max_start_time + timeout / 2);
   }
   probed_voters_ = suspects;
-  if (!can_propose()) return;
-  const std::vector<NodeId> nodes = planner_.choose_expelled_voters(voters, max_start_time, kMaxChangesPerEntry);
+  if (!can_propose() || suspects.empty()) return;
+  const std::vector<NodeId> nodes =
+      planner_.choose_expelled_voters(voters, find_draining_voters(context_.log), max_start_time, kMaxChangesPerEntry);
   if (nodes.empty()) return;
   std::vector<RecordChange> changes;
   changes.reserve(nodes.size());
