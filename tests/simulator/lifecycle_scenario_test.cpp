@@ -4,6 +4,8 @@
 #include <numeric>
 
 #include "protocol/metadata/etcd_log.h"
+#include "protocol/metadata/greeting.h"
+#include "protocol/quorum/operator_entries.h"
 #include "protocol/runtime/context.h"
 #include "scenario.h"
 #include "simulator/cluster_operator.h"
@@ -263,6 +265,34 @@ TEST_F(LifecycleScenario, LastThreeVotersSaveTheirLogsWithoutReplicas) {
   EXPECT_EQ(get_status(spares[2]).quorum.voter_count, 3U);
 }
 
+TEST_F(LifecycleScenario, SimultaneousDrainsLeaveThreeVoters) {
+  start_hosts(7);
+  const Hosts spares = get_spare_hosts();
+  crash_daemons(get_member_hosts(*cluster_, kShard));
+  run_for(10s);
+  // Each decides before etcd has the stop of another.
+  cluster_->context.rates.max_metadata_delay = 100ms;
+  stop_hosts(*cluster_, {spares[0], spares[1], spares[2]});
+  EXPECT_EQ(read_etcd_log(cluster_->metadata)->get_voter_sets().rbegin()->second.size(), 3U);
+}
+
+// Only the nodes that exit know that their removals have taken effect.
+TEST_F(LifecycleScenario, MajorityDrainsWhileItIsCutOff) {
+  start_hosts(10);
+  const Hosts members = get_member_hosts(*cluster_, kShard);
+  const Hosts spares = get_spare_hosts();
+  for (const HostIndex host : spares) cluster_->drain_daemon(*cluster_->find_running_daemon(host));
+  run_for(200ms);
+  separate_hosts(*cluster_, spares, 1h);
+  for (const HostIndex host : spares) {
+    Daemon& daemon = *cluster_->find_running_daemon(host);
+    daemon.get_loop().post_handler([&daemon](Time now) { daemon.get_node().stop(now); });
+  }
+  run_for(20s);
+  EXPECT_EQ(get_status(members[0]).quorum.voter_count, 3U);
+  write_value(members[0]);
+}
+
 TEST_F(LifecycleScenario, DeclarationOfAMajorityNeedsForce) {
   start_hosts(3);
   crash_daemons({0, 1});
@@ -446,6 +476,43 @@ TEST_F(LifecycleScenario, RepairReplacesNoBranchThatHasTakenEffect) {
   start_daemons(later_hosts);
   EXPECT_EQ(repair_etcd(1), Status::kPermissionDenied);
   EXPECT_THAT(operator_->get_last_output(), HasSubstr("have taken effect and contradict"));
+
+  // The operator follows the advice. No node of the first repair answers the second.
+  const Epoch first_epoch = get_record().epoch;
+  stop_hosts(*cluster_, {0});
+  replace_etcd_data();
+  ASSERT_EQ(repair_etcd(1, {.is_forced = true}), Status::kOk);
+  const protocol::ClusterMap map = protocol::build_newest_map(read_etcd_log(cluster_->metadata).value());
+  EXPECT_GT(map.get_record(kShard).epoch, first_epoch + protocol::kRestoreMargin);
+}
+
+// The second repair has the same inputs as the first.
+TEST_F(LifecycleScenario, ForcedRepairsFromOneFileChooseDifferentEpochs) {
+  start_hosts(3);
+  stop_hosts(*cluster_, all_hosts_);
+  const auto disk = cluster_->get_disk(0);
+  const auto repair_from_file = [&] {
+    crash_daemons({0});
+    replace_etcd_data();
+    cluster_->get_disk(0) = disk;
+    cluster_->log_monitor.discard_missing_entries(cluster_->start_daemon(0).get_node().get_context().log);
+    EXPECT_EQ(repair_etcd(0, {.is_forced = true, .absent_names = {"h1", "h2"}}), Status::kOk);
+    return get_record().epoch;
+  };
+  const Epoch first_epoch = repair_from_file();
+  EXPECT_NE(repair_from_file(), first_epoch);
+}
+
+// A later repair continues above the epochs of each node that answers it.
+TEST_F(LifecycleScenario, GreetingHasTheEpochsOfAForcedRepair) {
+  start_hosts(3);
+  stop_hosts(*cluster_, all_hosts_);
+  replace_etcd_data();
+  start_daemons(all_hosts_);
+  ASSERT_EQ(repair_etcd(0, {.is_forced = true}), Status::kOk);
+  run_for(5s);
+  const protocol::Greeting greeting = make_greeting(cluster_->find_running_daemon(1)->get_node().get_context());
+  EXPECT_EQ(greeting.last_run_numbers.epoch, get_record().epoch);
 }
 
 // A starting node learns only from etcd that another branch than that of its file has taken effect.

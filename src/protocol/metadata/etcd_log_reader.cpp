@@ -185,8 +185,8 @@ void EtcdLogReader::adopt_image(const EtcdLogAnchor& anchor, RecordLogImage imag
   if (adoption == Adoption::kContradiction) {
     return finish_read(
         "etcd holds entries that have taken effect and contradict those of this node: it has another cluster, or was "
-        "repaired with --force, and other nodes may be serving from it. Check etcd.endpoints. To give up the writes of "
-        "those nodes, stop them and delete the cluster's keys in etcd before you run `coblob repair-etcd`");
+        "repaired with --force, and other nodes may be serving from it. Check etcd.endpoints, and run "
+        "`coblob repair-etcd` for the ways back");
   }
   if (adoption != Adoption::kAdopted) return finish_read(describe_other_branch(head, anchor.position));
   const RecordPosition& newest = context_.log.get_newest_position();

@@ -12,6 +12,9 @@ namespace {
 constexpr uint64_t kFreshReadCount = 2;
 // The waiting daemons need new IDs after a repair, and load their saved files again.
 constexpr Duration kQuorumCheckDelay = 10s;
+// A forced repair also skips a random number of epochs below this, because an earlier one from the same files may have
+// left no trace. Neither must pass for later than the other in find_last_run_fault.
+constexpr uint32_t kRepairEpochRange = kRestoreMargin / 4;
 constexpr const char* kChangedEtcd = "etcd or this node's record log has changed during the repair; repeat it";
 constexpr const char* kUnansweredRead = "etcd does not answer; check etcd.endpoints";
 
@@ -88,6 +91,10 @@ void EtcdRepair::compare_stored_log() {
     if (location && location != anchor.location) return void(failure_ = kChangedEtcd);
     auto image = decode_image(anchor, *result);
     if (auto* stored_log = std::get_if<RecordLogImage>(&image)) {
+      // The operator may delete these records, and then repeat the command.
+      if (RecordLog log;
+          log.adopt_image(*stored_log) == Adoption::kAdopted && log.get_cluster_id() == context_.log.get_cluster_id())
+        context_.last_run_numbers.raise_to(get_used_numbers(build_newest_map(log)));
       RecordLog log;
       log.adopt_image(context_.log.make_image());
       is_contradicted_ = log.adopt_image(std::move(*stored_log)) == Adoption::kContradiction;
@@ -219,6 +226,7 @@ Outcome EtcdRepair::write_copy(const std::vector<SurveyedDaemon>& daemons) {
   for (const auto& [address, greeting] : daemons) used.raise_to(greeting.last_run_numbers);
   std::vector<RecordChange> changes;
   if (options_.is_forced) {
+    used.epoch = Epoch{used.epoch + static_cast<uint32_t>(random_() % kRepairEpochRange)};
     std::optional<std::vector<RecordChange>> losses = plan_shard_losses(log, map, used);
     if (!losses) return {Status::kResourceExhausted, absl::StrCat("the next epoch exceeds the limit of ", kMaxEpoch)};
     changes = std::move(*losses);

@@ -60,6 +60,7 @@ void LastRunWriter::store_changes(bool is_urgent) {
   LastRun run = stored_run_;
   if (has_new_position) run = {0, context_.map.get_cluster_id(), position, get_used_numbers(context_.map)};
   run.used_file_id = used_file_id_;
+  context_.last_run_numbers.raise_to(run.numbers);
   is_write_in_flight_ = true;
   attempted_position_ = run.position;
   context_.environment.store_last_run(encode_last_run(run), [this, run](std::string failure, Time now) {
