@@ -48,9 +48,52 @@ each waiting node searched for successors after every event; it now stops at onc
 | `last-record.bin` can recognize a later forced repair by its entry ID. | Once the log had trimmed an old one, a snapshot that contained it passed as later, and drained nodes served old values. | The epochs decide. |
 | Only a change of the voters needs an empty entry after it. | A node with a lost branch in its file waited until an unrelated entry named the winning ones as effective. | Any last change gets one after 1 s. |
 
+## Simultaneous drains
+
+A node left the voters if its log showed more than three. Three that decided at once left one of four.
+
+| Option | Verdict |
+|---|---|
+| The stop must directly follow the proposer's position | Not built. It is exact, but 300 drains would retry each other's entries within a timeout of 1 s. |
+| Count only the voters that are not draining | Not built. If two nodes remain, all others stay voters, and the two have no majority. |
+| Count those that have not *started* to drain earlier | Chosen. The log already orders the starts, so the last three stay, without a retry. A root's expulsion counts no draining voter either. |
+
+The first version kept every node as a voter that stopped before its drain was in the log, and six of nine such stops left no quorum. Such
+a node now stores the start first. A drained node also knew alone that its removal had taken effect, if the notices were lost; three of ten
+voters then waited for `--force`. It now appends an empty entry before it exits.
+
+## A drained node that loses its disk
+
+Its `last-record.bin` refuses an etcd from before the drain. Without that file it is the same daemon as one that has crashed and lost its disk.
+`DrainedNodeWithoutItsDiskIsACrashedOne` searches both sides of that:
+
+| Variant | Two drains and a restore | Two of three crash with their disks, and etcd is intact |
+|---|---|---|
+| The file is kept | Safe, 178,559 states | |
+| It is lost | Fork | They rejoin. |
+| It is lost, and a daemon without any file is no successor | Safe, 201,053 states | They never rejoin. |
+
+The last row would demand `--force` after ordinary crashes on machines without a persistent disk. So an empty disk stays part of limit A.
+
+## A second forced repair
+
+All salvaged blobs get the version (epoch, 0), so two repairs from the same files gave *every* key the same version, whatever its value.
+Three cases remained.
+
+| Case | Now |
+|---|---|
+| A node of the first repair answers, but has run since then. Its greeting had the numbers from its start. | The greeting follows `last-record.bin`. |
+| The command refuses an etcd with the first repair, and the operator deletes its keys as advised. | The node remembers that branch's epochs. |
+| No trace is left. The inputs are then the same, so only randomness or a wall clock can differ. | A random skip below 4,096 epochs. With a few epochs used by each side, about 1 in 1,000 versions repeats, by calculation. |
+
+A wall clock would need a step of seconds, which 24 bits of epochs do not have. A larger random range would let one repair pass for later
+than the other, which the epochs decide.
+
 ## Remaining limits
 
-- A second forced repair can repeat versions if no node of the first one answers.
-- A saved file with later effective entries than a forced repair is refused, so its replicas are no source for that salvage.
+Neither loses data or gives a wrong answer.
+
+- A saved file with later effective entries than a forced repair is refused and kept, so its replicas are no source for that salvage.
+  `repair-etcd --force --new-cluster` opens a copy. A repair refuses to start while such a node answers.
 - After a stop of all nodes, their logs differ by the last entries, so `repair-etcd` often has to be repeated on the node that it names. Fetching
   that log would need a request that is not addressed by node ID.

@@ -22,9 +22,11 @@ namespace coblob::models {
 
 enum class Outcome : uint8_t {
   kSafe,
-  kFork,       // Entries of two branches have taken effect.
-  kStaleRead,  // A node serves although it must not.
-  kGoal,       // The state is the one that the option `goal` names.
+  kFork,        // Entries of two branches have taken effect.
+  kStaleRead,   // A node serves although it must not.
+  kDataLoss,    // The crash of a minority would destroy all replicas of a shard.
+  kLostQuorum,  // The nodes that were a majority no longer are.
+  kGoal,        // The state is the one that the option `goal` names.
 };
 
 struct Action {

@@ -23,6 +23,7 @@ enum QuorumActionKind : uint8_t {
   kCreate,
   kAdopt,
   kStop,
+  kDrain,
   kCrash,
   kRestoreDisk,
   kForce,
@@ -46,6 +47,7 @@ constexpr std::array kQuorumActionFormats{
     "the blank nodes create a cluster in etcd {0}",
     "node {0} adopts entry {1}",
     "node {0} restarts from its saved file, of which {1} copies remain",
+    "node {0} drains once its removal in entry {1} has taken effect, and restarts without a log",
     "node {0} crashes and restarts",
     "node {0} restarts from a backup of its disk",
     "an operator or another daemon confirms entry {1} for node {0}, which still runs",
@@ -85,7 +87,7 @@ QuorumOptions parse_quorum_options(std::string_view text) {
   const auto options = parse_options<QuorumOptions>(text, {COBLOB_QUORUM_OPTIONS(COBLOB_NAME_OPTION)});
 #undef COBLOB_NAME_OPTION
   if (options.nodes > QuorumModel::kMaxNodeCount || options.entries >= QuorumModel::kMaxEntryCount ||
-      options.stops + options.crashes + options.old_disks > 6) {
+      options.stops + options.drains + options.crashes + options.old_disks > 6) {
     throw std::invalid_argument(fmt::format("'{}' has too many nodes, entries or restarts", text));
   }
   return options;
@@ -175,6 +177,7 @@ bool QuorumModel::can_adopt(const QuorumOptions& options, int name, int entry) c
   if (has_bit(options.late_silent_mask, name) && entries_[entry].index > 2) return false;
   const bool is_head = entry == etcd_heads_[0] || entry == etcd_heads_[1];
   if (node.is_admitted ? entry == node.position : !is_head && options.read_etcd_first) return false;
+  if (!is_prefix(node.last_run_position, entry) && node.last_run_position != 0) return false;
   if (node.position == kNoEntry && has_pending_repair(entry) && options.blank_awaits_repair) return false;
   if (appears_to_extend(options, entry, node.position)) return true;
   if (!options.retract || is_prefix(entry, node.position)) return false;
@@ -237,6 +240,11 @@ void QuorumModel::list_node_actions(const QuorumOptions& options, int name, std:
     add_action(actions, kStop, name, 0);
     if (old_disk_count_ < options.old_disks || !options.consume_file) add_action(actions, kStop, name, 1);
   }
+  for (int entry = node.position;
+       drain_count_ < options.drains && node.is_admitted && entry != kNoEntry && entries_[entry].voters[name] == 0;
+       entry = entries_[entry].parent) {
+    if (entries_[entry].is_effective) add_action(actions, kDrain, name, entry);
+  }
   const bool can_be_faulty = count_bits(faulty_mask_ | 1 << name) <= options.fault_limit;
   if (crash_count_ < options.crashes && (!is_crash_a_fault(options) || can_be_faulty))
     add_action(actions, kCrash, name);
@@ -291,7 +299,8 @@ void QuorumModel::confirm_position(const QuorumOptions& options, int name, int p
       entry.voter_mask |= 1 << name;
     } else if (!is_forced && has_bit(nodes_[name].inherited_mask, voter) && has_file_variant(options)) {
       entry.file_mask |= 1 << name;
-    } else {
+    } else if (is_forced || !options.successor_needs_a_file || nodes_[name].inherited_mask != 0 ||
+               nodes_[name].last_run_position != 0) {
       entry.blank_mask |= 1 << name;
     }
   }
@@ -400,7 +409,13 @@ void QuorumModel::apply_node_action(const QuorumOptions& options, const Action& 
       ++stop_count_;
       break;
     }
+    case kDrain:
+      node.last_run_position = options.keep_last_run ? action.choice : 0;
+      restart_node(name, kNoEntry, 0);
+      ++drain_count_;
+      break;
     case kCrash:
+      node.last_run_position = 0;
       if (!options.consume_file && node.file_inherited_mask != 0) {
         restart_node(name, node.file_position, node.file_inherited_mask);
       } else {
@@ -410,6 +425,7 @@ void QuorumModel::apply_node_action(const QuorumOptions& options, const Action& 
       ++crash_count_;
       break;
     case kRestoreDisk:
+      node.last_run_position = 0;
       restart_node(name, node.file_position, node.file_inherited_mask);
       faulty_mask_ |= 1 << name;
       ++old_disk_count_;

@@ -13,17 +13,18 @@ namespace coblob::models {
 // clang-format off
 #define COBLOB_QUORUM_BOUNDS(X) \
   X(nodes, 3) X(voters, 3) X(entries, 3) X(voter_changes, 9) X(min_voters, 3) X(restores, 0) X(duplicates, 0) \
-  X(wipes, 0) X(repairs, 0) X(stops, 0) X(crashes, 0) X(old_disks, 0) X(forces, 0) X(fault_limit, 1) \
-  X(lease_ticks, 0) X(silent_mask, 0) X(late_silent_mask, 0) X(goal, 0)
+  X(wipes, 0) X(repairs, 0) X(stops, 0) X(drains, 0) X(crashes, 0) X(old_disks, 0) X(forces, 0) \
+  X(fault_limit, 1) X(lease_ticks, 0) X(silent_mask, 0) X(late_silent_mask, 0) X(goal, 0)
 #define COBLOB_QUORUM_RULES(X) \
   X(check_branch, 1) X(fresh_attempt_id, 1) X(require_quorum, 1) X(reject_other_half, 1) X(break_tie, 1) \
   X(count_in_order, 1) X(count_previous_voters, 1) X(retract, 1) X(retract_only_for_effect, 1) \
   X(count_successors, 1) X(require_three_quarters, 1) X(save_position, 1) X(require_same_address, 1) \
   X(read_etcd_first, 1) X(blank_awaits_repair, 1) X(consume_file, 1) X(explicit_creation, 1) X(require_lease, 1) \
   X(count_from_request, 1) X(await_lease, 1) X(check_grant_position, 1) X(merge_to_newest, 1) \
-  X(lease_from_effective_set, 1) X(lease_from_pending_sets, 1) X(grant_by_incarnation, 1)
+  X(lease_from_effective_set, 1) X(lease_from_pending_sets, 1) X(grant_by_incarnation, 1) X(keep_last_run, 1)
+#define COBLOB_QUORUM_VARIANTS(X) \
+  X(joint_quorum, 0) X(file_counts_in_majority, 0) X(repair_ignores_blank, 0) X(successor_needs_a_file, 0)
 // clang-format on
-#define COBLOB_QUORUM_VARIANTS(X) X(joint_quorum, 0) X(file_counts_in_majority, 0) X(repair_ignores_blank, 0)
 #define COBLOB_QUORUM_OPTIONS(X) COBLOB_QUORUM_BOUNDS(X) COBLOB_QUORUM_RULES(X) COBLOB_QUORUM_VARIANTS(X)
 
 struct QuorumOptions {
@@ -80,6 +81,7 @@ class QuorumModel {
     // A saved file that can come back. The mask is 0 without one.
     uint8_t file_position = 0;
     uint8_t file_inherited_mask = 0;
+    uint8_t last_run_position = 0;  // In last-record.bin after a drain. A crash loses that file too.
   };
   // The grants that a lease tree has merged for the last request of node 0.
   struct Summary {
@@ -133,6 +135,7 @@ class QuorumModel {
   uint8_t wipe_count_ = 0;
   uint8_t repair_count_ = 0;
   uint8_t stop_count_ = 0;
+  uint8_t drain_count_ = 0;
   uint8_t crash_count_ = 0;
   uint8_t old_disk_count_ = 0;
   uint8_t force_count_ = 0;

@@ -76,6 +76,19 @@ TEST(QuorumModelTest, AssumptionsAreNeeded) {
                         40);
 }
 
+// A daemon with an empty disk has the same state after a drain as after a crash. So a rule that makes the first safe on
+// a restored etcd also keeps the second from recovering on an intact one.
+TEST(QuorumModelTest, DrainedNodeWithoutItsDiskIsACrashedOne) {
+  expect_outcomes({
+      {Outcome::kSafe, "min_voters=1 restores=1 drains=2"},
+      {Outcome::kFork, "min_voters=1 restores=1 drains=2 keep_last_run=0"},
+      {Outcome::kSafe, "min_voters=1 restores=1 drains=2 keep_last_run=0 successor_needs_a_file=1"},
+      {Outcome::kGoal, "crashes=2 goal=1"},
+      {Outcome::kSafe, "crashes=2 goal=1 successor_needs_a_file=1"},
+      {Outcome::kSafe, "min_voters=1 repairs=1 drains=2 keep_last_run=0"},
+  });
+}
+
 // A goal is reachable with its rule and unreachable without it. The nodes of silent_mask never act, and those of
 // late_silent_mask fail after two entries.
 TEST(QuorumModelTest, RulesAllowProgress) {
@@ -136,6 +149,7 @@ TEST(QuorumModelTest, RandomRunsAreSafe) {
   for (const char* options : {"nodes=3 wipes=2 repairs=4 stops=2 crashes=3 old_disks=1 forces=1",
                               "nodes=5 voters=4 wipes=2 repairs=4 stops=1 crashes=5 lease_ticks=2",
                               "nodes=5 min_voters=1 restores=4 duplicates=1 repairs=2 stops=6 lease_ticks=2",
+                              "nodes=6 min_voters=1 restores=3 duplicates=1 repairs=1 drains=4 stops=2",
                               "nodes=5 min_voters=1 repairs=3 stops=2 crashes=4",
                               "nodes=5 voters=5 stops=2 crashes=2 old_disks=2 fault_limit=5 lease_ticks=2"})
     expect_random_outcome(Outcome::kSafe, options + std::string(" entries=12"), run_count, 140);
