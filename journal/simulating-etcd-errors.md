@@ -41,12 +41,20 @@ identified daemons by node ID, which a restored etcd repeats. All nine wrong ans
 
 ## What the seeds do not find
 
-Only scenarios find these planted bugs; 1,200 seeds did not: both of the starting rule, a saved file that is used twice, a
-successor at another address, a readmission that revives cache leases, no expulsions, and a minority that proposes shard
-records. Most need more than two crashes, which the seeds exclude to keep the checks of the data. No seed migrates the
-records of an earlier release.
+Only scenarios find these planted bugs; 1,200 seeds did not: a saved file that is used twice, a successor at another address, a
+readmission that revives cache leases, and no expulsions. Most need more than two crashes, which the seeds exclude to keep the checks of
+the data. No seed migrates the records of an earlier release.
 
-Nine older mutations do not fail their scenario. Five of them did not in 0.4.0 either: `invalidation_not_resent`,
+Three more needed an opening of their own, because random steps did not line up:
+
+| Planted bug | What the seeds lacked | First failing seed at the time |
+|---|---|---|
+| A blank daemon confirms a repair | Crashes between the command's survey and its entry. The monitor also took any daemon for a successor. | 356 |
+| `last-record.bin` is ignored | A replacement of all hosts by drains before the restore | 288 |
+| A minority proposes shard records | Refusals alone did not suffice in 3,000 seeds, because the majority changed each shard first. It now often lacks spares. | 132 |
+
+Five older mutations do not fail their scenario, and did not in 0.4.0 either: `invalidation_not_resent`,
 `rule_06_reply_does_not_raise_floor`, `stop_assessment_compares_only_sums`, `silent_joiner_ends_a_drain` and
-`saved_replica_of_a_member_counted_as_a_third_copy`. Four did: `spare_ignores_its_retired_replicas`,
-`loaded_shard_has_no_size`, `read_only_membership_needs_two_restarts` and `resumed_root_announces_old_reports`.
+`saved_replica_of_a_member_counted_as_a_third_copy`. Four others stopped failing with the quorum, which had removed the situation from their
+scenarios: the first nodes of a staggered start no longer serve, a forced declaration ends a crashed member, and no owner lists an expelled node.
+Each has a scenario again.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/quorum/newest_records.h"
 #include "protocol/runtime/context.h"
 #include "simulator/cluster_operator.h"
 #include "simulator/host_control.h"
@@ -33,7 +34,13 @@ void EtcdErrorEpisode::run_steps() {
   if (is_snapshot_of_full_stop) stop_hosts(cluster_, get_running_hosts(cluster_));
   take_snapshot();
   if (is_snapshot_of_full_stop) run_step(&EtcdErrorEpisode::start_hosts);
-  if (!is_etcd_only_emptied_ && random_.draw_bool(0.6)) start_fork();
+  if (is_etcd_only_emptied_) {
+    if (random_.draw_bool(0.5)) run_step(&EtcdErrorEpisode::crash_during_repair);
+  } else if (random_.draw_bool(0.1)) {
+    start_fork_of_drained_hosts();
+  } else if (random_.draw_bool(0.6)) {
+    start_fork();
+  }
   const std::vector<Step> steps = draw_steps();
   for (uint32_t count = random_.draw_integer(2, 12); count > 0; --count) run_step(random_.draw_element(steps));
   end_faults();
@@ -86,6 +93,18 @@ void EtcdErrorEpisode::start_fork() {
   if (random_.draw_bool(0.5)) run_step(&EtcdErrorEpisode::move_host);
 }
 
+// New hosts replace all others, which then start on a snapshot in which they are the voters.
+void EtcdErrorEpisode::start_fork_of_drained_hosts() {
+  const std::vector<HostIndex> former_hosts = hosts_;
+  add_unused_hosts(sides_[1]);
+  end_partition();
+  context_.run_for(random_.draw_duration(1s, 3s));
+  stop_hosts(cluster_, former_hosts);
+  replace_etcd_data(snapshots_.front(), kMainEtcd);
+  apply_sides();
+  run_step(&EtcdErrorEpisode::start_hosts);
+}
+
 void EtcdErrorEpisode::end_faults() {
   context_.write_trace("cluster: the episode ends, and one etcd remains");
   if (draw_etcd() == kSecondEtcd) cluster_.metadata.replace_data(cluster_.metadata.get_data(kSecondEtcd));
@@ -128,6 +147,31 @@ void EtcdErrorEpisode::replace_etcd_data(EtcdData data, EtcdIndex etcd) {
 void EtcdErrorEpisode::repair_etcd() {
   if (const Daemon* daemon = draw_daemon())
     ClusterOperator(cluster_).repair_etcd(daemon->get_host(), {}, random_.draw_duration({}, 5s));
+}
+
+// Voters that have answered the command lose their logs before they can confirm its entry.
+void EtcdErrorEpisode::crash_during_repair() {
+  const Daemon* daemon = draw_daemon();
+  if (daemon == nullptr) return;
+  const HostIndex host = daemon->get_host();
+  empty_etcd();
+  const auto has_repair = [this] {
+    const std::optional<protocol::RecordLog> log = read_etcd_log(cluster_.metadata);
+    return log && protocol::has_pending_repair(*log);
+  };
+  const auto poll_repair = [&] {
+    Daemon* repairer = cluster_.find_running_daemon(host);
+    if (repairer == nullptr) return true;
+    repairer->get_loop().post_handler(
+        [repairer](Time now) { std::ignore = repairer->get_node().repair_etcd({}, now); });
+    return context_.run_until(has_repair, 50ms);
+  };
+  if (!context_.poll_until(poll_repair, 5s)) return;
+  for (const HostIndex other : get_running_hosts(cluster_)) {
+    if (other == host || !consume_fault_budget(other)) continue;
+    crash_hosts(cluster_, {other}, CrashKind::kProcess);
+    cluster_.start_daemon(other);
+  }
 }
 
 void EtcdErrorEpisode::raise_space_alarm() {
@@ -220,7 +264,10 @@ void EtcdErrorEpisode::start_hosts() {
 // They are blank, and can be as many as cluster.expected_node_count.
 void EtcdErrorEpisode::add_hosts() {
   if (random_.draw_bool(0.5)) empty_etcd();
-  Side& side = sides_[random_.draw_index(2)];
+  add_unused_hosts(sides_[random_.draw_index(2)]);
+}
+
+void EtcdErrorEpisode::add_unused_hosts(Side& side) {
   for (HostIndex host = 0; host < context_.config.max_host_count; ++host) {
     if (cluster_.find_latest_daemon(host) != nullptr) continue;
     hosts_.push_back(host);

@@ -31,6 +31,7 @@ class EtcdErrorEpisode {
   std::vector<Step> draw_steps();
   void run_step(Step step);
   void start_fork();
+  void start_fork_of_drained_hosts();
   void check_etcd_log(EtcdIndex etcd);
   void end_faults();
 
@@ -39,6 +40,7 @@ class EtcdErrorEpisode {
   void copy_etcd();
   void empty_etcd();
   void repair_etcd();
+  void crash_during_repair();
   void raise_space_alarm();
   void change_etcd_access();
 
@@ -57,6 +59,7 @@ class EtcdErrorEpisode {
   void declare_falsely();
   void set_wrong_wall_clock();
 
+  void add_unused_hosts(Side& side);
   // Each replacement of data is also a snapshot, so that the current data can be put back.
   void replace_etcd_data(EtcdData data, EtcdIndex etcd);
   EtcdIndex draw_etcd();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/quorum/newest_records.h"
 #include "protocol/runtime/context.h"
 #include "simulator/cluster.h"
 #include "simulator/object_format.h"
@@ -46,7 +47,7 @@ void LogMonitor::observe_daemon(Daemon& daemon) {
   }
 }
 
-void LogMonitor::record_holder(const Daemon& daemon, const RecordLog& log) {
+void LogMonitor::record_holder(Daemon& daemon, const RecordLog& log) {
   // A saved file can contain entries that no iteration has shown, and a daemon can change its branch.
   for (uint64_t index = log.get_newest_position().index; index > 0; --index) {
     const protocol::RecordEntry* entry = log.find_entry(index);
@@ -54,6 +55,8 @@ void LogMonitor::record_holder(const Daemon& daemon, const RecordLog& log) {
     std::vector<const Daemon*>& holders = holders_[entry->position.id];
     if (std::ranges::count(holders, &daemon) != 0) return;
     holders.push_back(&daemon);
+    if (entry->kind == protocol::EntryKind::kRepair && daemon.get_node().get_context().is_blank)
+      blank_holders_.emplace(entry->position.id, &daemon);
   }
 }
 
@@ -66,19 +69,22 @@ bool LogMonitor::check_branch(const Daemon& daemon, const RecordLog& log) {
 }
 
 // This is independent of the protocol's counting, and accepts more than it: any daemon with the name of an ended voter
-// is taken for its successor, and a later forced entry of log counts.
+// is taken for its successor, and a later forced entry of log counts. A blank daemon counts for no repair without one.
 bool LogMonitor::has_observed_quorum(const RecordLog& log, uint64_t index) const {
   // The entries up to the one that creates the cluster have no earlier voters.
   const protocol::NodeSet& voters = get_voters().get_nodes();
   if (log_.get_cluster_id() == 0) return true;
   protocol::NodeSet own_votes;
   protocol::NodeSet all_votes;
-  for (uint64_t later = index; later <= log.get_newest_position().index; ++later)
+  bool has_forced_repair = false;
+  for (uint64_t later = index; later <= log.get_newest_position().index; ++later) {
     all_votes |= protocol::NodeSet(log.find_entry(later)->forced_voters);
+    has_forced_repair = has_forced_repair || protocol::is_forced_repair(*log.find_entry(later));
+  }
   if (const auto holders = holders_.find(log.find_entry(index)->position.id); holders != holders_.end()) {
     for (const Daemon* holder : holders->second) {
       const std::optional<protocol::NodeRecord> voter = protocol::decode_node_record(get_node_item(holder->get_name()));
-      if (!voter) continue;
+      if (!voter || (!has_forced_repair && blank_holders_.contains({holders->first, holder}))) continue;
       const bool is_voter = voter->token == holder->get_token();
       if (is_voter) own_votes.insert(voter->id);
       if (is_voter || !cluster_.get_daemon(voter->id).is_running()) all_votes.insert(voter->id);

@@ -52,7 +52,7 @@ class LogMonitor {
   TrueTime get_last_record_change() const { return last_record_change_; }
 
  private:
-  void record_holder(const Daemon& daemon, const protocol::RecordLog& log);
+  void record_holder(Daemon& daemon, const protocol::RecordLog& log);
   // Returns false if the daemon's log contradicts the effective entries.
   bool check_branch(const Daemon& daemon, const protocol::RecordLog& log);
   bool has_observed_quorum(const protocol::RecordLog& log, uint64_t index) const;
@@ -71,8 +71,9 @@ class LogMonitor {
   std::vector<uint64_t> entry_ids_{0};  // By index.
   // By entry ID, for the entries that have not taken effect.
   absl::flat_hash_map<uint64_t, std::vector<const Daemon*>> holders_;
-  std::vector<protocol::RecordPositions> observed_positions_;  // By DaemonIndex.
-  std::multimap<TrueTime, protocol::NodeSet> voter_history_;   // By the time from which they were the voters.
+  std::set<std::pair<uint64_t, const Daemon*>> blank_holders_;  // Of repairs, with the entry ID.
+  std::vector<protocol::RecordPositions> observed_positions_;   // By DaemonIndex.
+  std::multimap<TrueTime, protocol::NodeSet> voter_history_;    // By the time from which they were the voters.
   std::vector<ShardAssignment> assignments_;
   std::map<std::pair<ShardId, Epoch>, std::vector<protocol::ShardMember>> effective_members_;
   std::map<NodeId, protocol::NodeRecord> registrations_;

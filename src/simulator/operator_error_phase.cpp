@@ -213,11 +213,28 @@ void OperatorErrorPhase::crash_isolated_domain() {
   context_.write_trace("cluster: a failure domain reaches only etcd, and then crashes");
   cluster_.is_loss_impossible = true;
   separate_hosts(cluster_, hosts, duration);
-  // The domain then has a head start.
-  const Duration outage = random_.draw_bool(0.5) ? random_.draw_duration({}, duration) : Duration::zero();
-  for (const HostIndex host : get_running_hosts(cluster_))
-    cluster_.metadata.set_outage(host, std::ranges::count(hosts, host) == 0 ? outage : Duration::zero());
-  context_.run_for(duration);
+  // The other nodes then change no shard first, because they lack etcd or spares.
+  const Duration outage = random_.draw_bool(0.3) ? random_.draw_duration({}, duration) : Duration::zero();
+  const bool has_spares = random_.draw_bool(0.3);
+  for (const HostIndex host : get_running_hosts(cluster_)) {
+    if (std::ranges::count(hosts, host) != 0) continue;
+    cluster_.metadata.set_outage(host, outage);
+    if (has_spares) continue;
+    cluster_.network.add_filter(
+        {get_type_mask<protocol::SpareRequest>(), host, true, std::nullopt, context_.get_time() + duration});
+  }
+  // A firewall that rejects connections makes each side take the other for ended.
+  const Duration refusal_delay = random_.draw_duration({}, random_.draw_element<Duration>({100ms, 1s}));
+  context_.run_for(refusal_delay);
+  for (const HostIndex host : random_.draw_bool(0.8) ? hosts : std::vector<HostIndex>()) {
+    Daemon& daemon = *cluster_.find_running_daemon(host);
+    for (Daemon* peer : cluster_.get_running_daemons()) {
+      if (std::ranges::count(hosts, peer->get_host()) != 0) continue;
+      daemon.deliver_refusal(peer->get_id());
+      peer->deliver_refusal(daemon.get_id());
+    }
+  }
+  context_.run_for(duration - refusal_delay);
   crash_hosts(cluster_, hosts, random_.draw_element({CrashKind::kProcess, CrashKind::kHost}));
   context_.run_for(random_.draw_duration({}, 3s));
 }

@@ -87,6 +87,19 @@ TEST_F(LossScenario, RemovedReplicaRecoversWhileOneCrashedMemberStaysDown) {
   expect_readable_version(second_backup_, version);
 }
 
+// The other voters are a majority, so nothing says that the crashed member has ended.
+TEST_F(LossScenario, RestartOfOneOfTwoMembersEndsTheirMembership) {
+  config_.initial_host_count = config_.node.expected_node_count = 5;
+  const Version version = start_with_cached_value();
+  refuse_spare_requests({writer_, reader_});
+  get_daemon(second_backup_).get_loop().pause_now(1500ms);
+  wait_until([this] { return get_record().members.size() == 2; });
+  cluster_->crash_daemon(get_daemon(first_backup_), CrashKind::kHost);
+  restart_node(owner_);
+  run_for(60s);
+  expect_readable_version(second_backup_, version);
+}
+
 // The second host fails while the swap that replaces the first is undecided.
 TEST_F(LossScenario, LastCompleteReplicaIsCopiedWithoutDelay) {
   config_.node.backfill_delay_min_bytes = 1;

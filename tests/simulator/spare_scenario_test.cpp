@@ -3,6 +3,8 @@
 
 #include "protocol/runtime/context.h"
 #include "scenario.h"
+#include "simulator/cluster_operator.h"
+#include "simulator/host_control.h"
 #include "simulator/recovery_checks.h"
 
 namespace coblob::simulator {
@@ -99,6 +101,20 @@ TEST_F(SpareScenario, FirstNodesOfAStaggeredStartStayWithinTheirLimit) {
   cluster_->context.run_for(60s);
   for (Daemon* daemon : cluster_->get_running_daemons())
     EXPECT_LT(count_stored_bytes(*daemon), config_.node.replica_bytes);
+}
+
+// Without the declaration, the first nodes are no quorum and take no shard.
+TEST_F(SpareScenario, NodesThatStartWithoutTheOthersStayWithinTheirLimit) {
+  start_cluster(10, 10, 75);
+  stop_hosts(*cluster_, get_running_hosts(*cluster_));
+  start_hosts(0, 5);
+  cluster_->context.run_for(2s);
+  ASSERT_EQ(ClusterOperator(*cluster_).declare_destroyed(0, {5, 6, 7, 8, 9}, /*is_forced=*/true), Status::kOk);
+  for (int step = 0; step < 60; ++step) {
+    cluster_->context.run_for(250ms);
+    for (Daemon* daemon : cluster_->get_running_daemons())
+      ASSERT_LE(count_stored_bytes(*daemon), config_.node.replica_bytes * 9 / 8);
+  }
 }
 
 TEST_F(SpareScenario, RollingRestartLeavesMemoryForWrites) {

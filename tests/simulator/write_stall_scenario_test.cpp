@@ -64,9 +64,12 @@ TEST_F(WriteStallScenario, ResumedRootDoesNotListAFailedNodeAgain) {
   const NodeId root = spares_.back();
   const std::vector<NodeId>& roster = get_daemon(root).get_node().get_context().map.get_root_candidates();
   ASSERT_LT(std::ranges::find(roster, root) - roster.begin(), 3);
+  // No owner lists a node that has been expelled.
+  set_etcd_reachable(false);
   get_daemon(reader_).get_loop().pause_now(1h);
   get_daemon(root).get_loop().pause_now(3400ms);
   run_for(3600ms);
+  set_etcd_reachable(true);
   EXPECT_LT(measure_stall_milliseconds(), 1000);
 }
 
