@@ -2,6 +2,7 @@
 
 import http.server
 import json
+import struct
 import threading
 import urllib.error
 import urllib.request
@@ -18,6 +19,10 @@ from support.polling import wait_until
 NOSPACE_REPLY = json.dumps({"code": 8, "message": "etcdserver: mvcc: database space exceeded"}).encode()
 NODE_COUNT = 5
 KILLED_INDEX = 4
+RETAINED_ENTRY_COUNT = 4096
+EMPTY_ENTRY_KIND = 0
+# The version, the position, the kind, the proposer and its two positions. Each position is an index and an ID.
+ENTRY_HEADER = struct.Struct("<B2QBI4Q")
 
 
 def has_put(transaction):
@@ -125,3 +130,46 @@ def test_status_reports_that_the_alarm_prevents_a_restart(start_cluster, start_d
     wait_until(is_stop_without_consequence, "node 0 to be safe to stop")
     with coblob.connect(daemon.socket, timeout=60) as client:
         check_blobs(client, blobs)
+
+
+def read_last_entry(etcd):
+    return max(etcd.read_items("log/").values(), key=lambda item: item.revision).value
+
+
+def append_empty_entries(etcd, count):
+    """Append copies of the last entry, which must be empty. Each names the one before it as effective."""
+    last_entry, last_index = read_last_entry(etcd), etcd.read_items("log_head")["log_head"].version
+    version, _, entry_id, kind, proposer, *_ = ENTRY_HEADER.unpack_from(last_entry)
+    for index in range(last_index, last_index + count):
+        base, entry_id = (index, entry_id), entry_id + 1
+        header = ENTRY_HEADER.pack(version, 0, entry_id, kind, proposer, *base, *base)
+        etcd.put_values(
+            {
+                f"log/{index:016x}/{entry_id:016x}": header + last_entry[ENTRY_HEADER.size :],
+                "log_head": struct.pack("<Q", entry_id),
+            }
+        )
+
+
+def test_log_is_trimmed_under_the_alarm(start_cluster):
+    cluster = start_cluster(node_count=3)
+    etcd = Etcd(cluster)
+    blobs = store_blobs(cluster.connect(), blob_count=10)
+    wait_until(lambda: ENTRY_HEADER.unpack_from(read_last_entry(etcd))[3] == EMPTY_ENTRY_KIND, "an empty entry")
+    cluster.pause_nodes(0, 1, 2)
+    append_empty_entries(etcd, RETAINED_ENTRY_COUNT + 200)
+    etcd.set_space_alarm(True)
+    assert len(etcd.read_items("log/")) > RETAINED_ENTRY_COUNT + 200
+    cluster.resume_nodes(0, 1, 2)
+
+    wait_for_alarm(cluster, 0)
+    wait_until(lambda: len(etcd.read_items("log/")) <= RETAINED_ENTRY_COUNT + 1, "the trimming of the log")
+    assert len(etcd.read_items("log/")) >= RETAINED_ENTRY_COUNT
+    with pytest.raises(urllib.error.HTTPError):
+        etcd.put_value("unrelated", b"")
+
+    # A starting node checks the whole log.
+    etcd.set_space_alarm(False)
+    cluster.kill_nodes(0)
+    cluster.restart_nodes(0)
+    check_blobs(cluster.connect(0, timeout=30), blobs)

@@ -67,6 +67,13 @@ class Etcd:
     def put_value(self, key, value):
         self._post_request("kv/put", {"key": encode_base64(KEY_PREFIX + key), "value": encode_base64(value)})
 
+    def put_values(self, values):
+        """Store all values in one transaction."""
+        puts = [
+            {"key": encode_base64(KEY_PREFIX + key), "value": encode_base64(value)} for key, value in values.items()
+        ]
+        self._post_request("kv/txn", {"success": [{"request_put": put} for put in puts]})
+
     def delete_keys(self, prefix=""):
         self._post_request("kv/deleterange", encode_range(prefix))
 
