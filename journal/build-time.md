@@ -26,3 +26,15 @@ uses `-O1`; that was not measured by itself. clang-tidy runs on the unity files 
 - With `-fsanitize=address` in the compile commands, Abseil includes a header that clang-tidy has only with
   `libclang-rt-dev`. The result was a long list of false findings.
 - One test fixture changed a socket's group before it checked for root.
+
+## Overlapping the stages
+
+CI took 25 to 27 minutes on 32 cores: 835 s for `process` with 8 pytest workers, 317 s for `unit`, 244 s for `asan`, 84 s for `tsan` and 70 s
+for `fuzz`. The process tests mostly wait, and the simulated tests do not depend on real time.
+
+| Change | Why it is safe for timed tests |
+|---|---|
+| The simulated tests of `unit` and `asan`, clang-tidy and all later builds run beside the other stages | They have the idle scheduling policy, as the sanitizer builds had before. |
+| 16 pytest workers, which take one test at a time, from the slowest directories first | The stage has passed with 20. |
+
+Timed stages still never overlap. The estimate is 14 to 15 minutes. So far only the order and the failure reports were checked, with stubs for the tools.

@@ -11,6 +11,9 @@ from support.commands import BINARY_DIRECTORY
 from support.daemon_process import DaemonProcess
 from support.preload import PreloadLibrary
 
+# The tests of these directories take longest, so they start first and the short ones fill the end of a parallel run.
+SLOW_DIRECTORIES = ["promises", "faults", "bench", "upgrade", "known_issues", "operations", "clocks"]
+
 running_clusters = []
 
 
@@ -62,6 +65,11 @@ def start_daemon():
 @pytest.fixture(scope="session")
 def preload_library(tmp_path_factory):
     return PreloadLibrary(tmp_path_factory.mktemp("preload"))
+
+
+def pytest_collection_modifyitems(items):
+    ranks = {name: rank for rank, name in enumerate(SLOW_DIRECTORIES)}
+    items.sort(key=lambda item: ranks.get(item.path.parent.name, len(ranks)))
 
 
 @pytest.hookimpl(wrapper=True)

@@ -1,9 +1,12 @@
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 
+# scripts/test runs the tests with this label at idle priority, so none may depend on real time.
+set_directory_properties(PROPERTIES LABELS simulated)
+
 coblob_add_test(simulator_test SOURCES checker_test.cpp seed_runner_test.cpp trace_test.cpp LIBRARIES coblob_simulation)
 coblob_add_test(load_simulation_test SOURCES delay_trace_test.cpp load_simulation_test.cpp machine_model_test.cpp
   subscription_scale_test.cpp LIBRARIES coblob_simulation)
-coblob_add_test(scenario_test SHARD_COUNT 6
+coblob_add_test(scenario_test SHARD_COUNT 12
   SOURCES
   backfill_scenario_test.cpp
   backup_read_scenario_test.cpp
