@@ -4,6 +4,7 @@
 import argparse
 import collections
 import contextlib
+import http.client
 import json
 import os
 import time
@@ -31,7 +32,7 @@ def read_machine_totals() -> dict[str, float]:
 def add_process_times(process_times: dict[tuple[str, str], float]) -> dict[str, float]:
     """Return the CPU seconds by program name. `process_times` retains those of processes that have exited."""
     for path in Path("/proc").glob("[0-9]*/stat"):
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, ValueError):  # The process has exited, or its name is not UTF-8.
             head, _, tail = path.read_text().rpartition(")")
             user_ticks, system_ticks = map(int, tail.split()[11:13])
             process_times[path.parent.name, head.partition("(")[2].split("/")[0]] = user_ticks + system_ticks
@@ -43,7 +44,7 @@ def add_process_times(process_times: dict[tuple[str, str], float]) -> dict[str, 
 
 def read_daemon_totals(pid: int, metrics_url: str) -> dict[str, float]:
     totals = {}
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(OSError, http.client.HTTPException):
         running_ns, runnable_ns, _ = map(int, Path(f"/proc/{pid}/schedstat").read_text().split())
         totals = {"control.running": round(running_ns / 1e9, 2), "control.runnable": round(runnable_ns / 1e9, 2)}
         with urllib.request.urlopen(metrics_url, timeout=INTERVAL_SECONDS) as response:

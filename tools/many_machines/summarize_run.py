@@ -151,6 +151,9 @@ def main() -> None:
     samples = {
         index: [json.loads(line) for line in files["usage.jsonl"].splitlines()] for index, files in archives.items()
     }
+    end_time = report["machines"][0]["phases"]["read_back"]["start_unix_seconds"]
+    samples = {index: rows for index, rows in samples.items() if rows[-1]["time"] > end_time}
+    print(f"{len(samples)} of {len(archives)} machines have a complete recording.")
     print("Three figures are the median, the 90th percentile and the maximum of the machines; others are their means.")
     print_phases(report, samples)
     print_measurement(report, samples, options.period_seconds)
