@@ -16,18 +16,12 @@ class RetryWindow {
  public:
   explicit RetryWindow(size_t slot_count) : slot_count_(slot_count) {}
 
-  void set_slot_count(size_t slot_count) { slot_count_ = slot_count; }
-
   // Returns true if peer holds a slot, or has obtained a free one for which no other peer waits.
   bool acquire_slot(NodeId peer, Time deadline) {
     if (waiting_peers_.empty() && deadlines_.size() < slot_count_) deadlines_.try_emplace(peer, deadline);
     return deadlines_.contains(peer);
   }
   void release_slot(NodeId peer) { deadlines_.erase(peer); }
-  void remove_peer(NodeId peer) {
-    release_slot(peer);
-    std::erase(waiting_peers_, peer);
-  }
 
   void add_waiting_peer(NodeId peer) { waiting_peers_.push_back(peer); }
   bool has_waiting_peers() const { return !waiting_peers_.empty(); }

@@ -154,8 +154,6 @@ void Daemon::start_node(const NodeIdAllocation& allocation) {
           .log_warning = [](std::string_view text) { spdlog::warn(text); },
           .get_greeting = [this] { return node_->get_greeting(); },
           .find_peer_fault = [this](NodeId peer, ByteSpan greeting) { return node_->find_peer_fault(peer, greeting); },
-          .is_half_responsive = [this] { return node_ && node_->is_half_responsive(); },
-          .has_many_silent_nodes = [this] { return !node_ || node_->has_many_silent_nodes(); },
           .get_node_name = [this](NodeId node) { return node_->get_node_name(node); },
       });
 

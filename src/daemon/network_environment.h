@@ -28,7 +28,9 @@ class NetworkEnvironment final : public protocol::Environment {
   void send_optional_frame(NodeId peer, ByteSpan frame, bool is_urgent) override {
     transport_.send_optional_frame(peer, frame, is_urgent);
   }
-  bool are_handshakes_late() override { return transport_.are_handshakes_late(); }
+  void open_connection(NodeId peer) override { transport_.open_connection(peer); }
+  bool is_connecting(NodeId peer) override { return transport_.is_connecting(peer); }
+  size_t count_opening_connections() override { return transport_.count_opening_connections(); }
   bool has_lost_packets(NodeId peer, Duration interval) override { return transport_.has_lost_packets(peer, interval); }
   void share_value(ValueId id, const Value& value) override { transport_.share_value(id, value); }
   Value find_shared_value(ValueId id) override { return transport_.find_shared_value(id); }

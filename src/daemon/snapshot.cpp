@@ -232,9 +232,12 @@ std::optional<std::string> find_readiness_failure(const NodeStatus& status, cons
   if (status.phase == NodePhase::kStarting && !causes.empty()) return "starting: " + causes;
   if (status.phase != NodePhase::kServing) return get_phase_name(status.phase);
   if (!causes.empty()) return causes;
-  if (status.leased_shard_count >= config.cluster.shard_count) return std::nullopt;
-  return fmt::format("this node has cache leases on {} of {} shards", status.leased_shard_count,
-                     config.cluster.shard_count);
+  if (status.leased_shard_count < config.cluster.shard_count) {
+    return fmt::format("this node has cache leases on {} of {} shards", status.leased_shard_count,
+                       config.cluster.shard_count);
+  }
+  if (status.unconnected_peer_count == 0) return std::nullopt;
+  return fmt::format("this node is still connecting to {} peers", status.unconnected_peer_count);
 }
 
 std::string describe_stop_consequence(const Snapshot& snapshot) {

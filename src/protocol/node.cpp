@@ -182,10 +182,6 @@ Result<KeyLocation> Node::locate_key(std::string_view key) const {
   return KeyLocation{shard, context.map.get_record(shard).get_nodes(), components_->cache.find_entry(key).has_value()};
 }
 
-bool Node::is_half_responsive() const { return components_->context.detector.is_half_responsive(); }
-
-bool Node::has_many_silent_nodes() const { return components_->context.detector.has_many_silent_nodes(); }
-
 bool Node::is_reply_due() const {
   return components_->context.unanswered_entry_count != 0 || components_->gateway.writes.get_pending_count() != 0 ||
          components_->coherence.sharer.get_pending_count() != 0;
@@ -225,6 +221,7 @@ NodeStatus Node::get_status(Time now, StatusDetail detail) {
   NodeStatus status = build_status_report(components.context, components.shards.table, components.leases.holder,
                                           components.coherence.round_monitor, detail);
   status.phase = get_phase();
+  status.unconnected_peer_count = components.router.count_unconnected_peers();
   status.read_waits = components.coherence.read_monitor.get_waits();
   status.subscriptions = components.subscriptions.table.get_status();
   status.registered_prefix_count = components.subscriptions.subscribers.get_prefix_count();

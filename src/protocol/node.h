@@ -83,8 +83,6 @@ class Node final : public OperationService {
   // Answers from this node's records, without a message. Fails until the node has joined the cluster.
   Result<KeyLocation> locate_key(std::string_view key) const;
   // See FailureDetector for both.
-  bool is_half_responsive() const;
-  bool has_many_silent_nodes() const;
   // True while a read, a write or a log entry waits for another node.
   bool is_reply_due() const;
   // See PeerHealth::get_round_trip.

@@ -90,6 +90,8 @@ void Node::Components::handle_local_messages() {
 }
 
 void Node::Components::record_refusal(NodeId peer) {
+  // A firewall can refuse for a running peer. After an exit, the refusals outlast the forwarded frames.
+  if (router.is_forwarding_from(peer)) return;
   // A failover may be due.
   if (!context.detector.has_exited(peer)) next_tick_time_ = std::min(next_tick_time_, context.now);
   context.detector.record_refusal(peer);
@@ -158,6 +160,9 @@ void Node::Components::run_timers() {
   subscriptions.table.run_timers();
   if (!context.has_joined) return;
   leases.run_timers();
+  // The handshakes must not delay the first leases.
+  if (!router.has_opened_connections() && leases.holder.count_leased_shards() == context.config.cluster.shard_count)
+    router.open_connections();
   voting.maintenance.run_timers();
   coherence.run_timers();
   subscriptions.run_timers();

@@ -147,14 +147,14 @@ void Cluster::close_connections() {
   for (Daemon* daemon : get_running_daemons()) daemon->greeted_peers.clear();
 }
 
-void Cluster::route_frame(Daemon& sender, NodeId receiver, std::string frame, bool is_urgent) {
+void Cluster::route_frame(Daemon& sender, NodeId receiver, std::string frame, bool is_urgent, bool is_optional) {
   context.update_digest(as_byte_span(frame));
   if (context.is_tracing()) context.write_trace("n{} -> n{} {}", sender.get_id(), receiver, format_frame(frame));
   if (intercept_frame(sender.get_id(), receiver, frame)) return;
   Daemon* found = find_destination(sender, receiver);
   if (found == nullptr || (found->is_running() && !exchange_greetings(sender, *found))) return;
   Daemon& destination = *found;
-  const FrameInfo info{get_message_index(frame), frame.size(), is_urgent};
+  const FrameInfo info{get_message_index(frame), frame.size(), is_urgent, is_optional};
   network.transmit_frame(sender.get_host(), destination.get_host(), info,
                          [this, &sender, &destination, frame = std::move(frame)]() mutable {
                            if (is_refusing(destination)) send_refusal(destination, sender);

@@ -89,7 +89,7 @@ class Cluster {
   void record_registration(const protocol::NodeRecord& node);
 
   // Called by Daemon.
-  void route_frame(Daemon& sender, NodeId receiver, std::string frame, bool is_urgent);
+  void route_frame(Daemon& sender, NodeId receiver, std::string frame, bool is_urgent, bool is_optional);
   void update_saved_file(Daemon& daemon);
   bool is_refusing(const Daemon& daemon) const { return !daemon.is_running() && !hosts_[daemon.get_host()].is_silent; }
 

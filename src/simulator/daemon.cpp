@@ -172,7 +172,8 @@ Time Daemon::advance_node(Time now) {
 
 void Daemon::flush_output() {
   cluster_.log_monitor.observe_daemon(*this);
-  for (auto& [peer, frame, is_urgent] : queued_frames_) cluster_.route_frame(*this, peer, std::move(frame), is_urgent);
+  for (auto& [peer, frame, is_urgent, is_optional] : queued_frames_)
+    cluster_.route_frame(*this, peer, std::move(frame), is_urgent, is_optional);
   queued_frames_.clear();
   const bool has_stopped = node_->get_phase() >= protocol::NodePhase::kStopped;
   if (has_stopped) finish_last_run_write();
@@ -202,6 +203,18 @@ void Daemon::share_value(ValueId id, const Value& value) {
 
 void Daemon::remove_peer(NodeId peer) { get_peer(peer).is_known = false; }
 
+void Daemon::open_connection(NodeId peer) {
+  if (const std::optional<HostIndex> host = find_peer_host(peer))
+    cluster_.network.get_connections().open_data_connection(host_, *host);
+}
+
+bool Daemon::is_connecting(NodeId peer) {
+  const std::optional<HostIndex> host = find_peer_host(peer);
+  Network& network = cluster_.network;
+  return host && network.get_connections().is_connecting(host_, *host) && !network.is_cut(host_, *host) &&
+         !network.is_cut(*host, host_);
+}
+
 bool Daemon::has_lost_packets(NodeId peer, Duration interval) {
   const std::optional<HostIndex> host = find_peer_host(peer);
   return host && cluster_.network.has_lost_packets(host_, *host, interval);
@@ -212,13 +225,13 @@ Daemon::Peer& Daemon::get_peer(NodeId peer) {
   return peers_[peer];
 }
 
-void Daemon::queue_frame(NodeId peer, ByteSpan frame, bool is_urgent) {
+void Daemon::queue_frame(NodeId peer, ByteSpan frame, bool is_urgent, bool is_optional) {
   if (peer == id_ || peer == kNoNode || frame.size() > protocol::kMaxFrameSize) {
     context_.report_violation("environment_misuse", "n{} sent {} bytes to n{}", id_, frame.size(), peer);
   }
   if (is_peer_known(peer)) {
-    queued_frames_.emplace_back(peer, std::string(reinterpret_cast<const char*>(frame.data()), frame.size()),
-                                is_urgent);
+    queued_frames_.emplace_back(peer, std::string(reinterpret_cast<const char*>(frame.data()), frame.size()), is_urgent,
+                                is_optional);
   } else {
     context_.write_trace("n{} -> n{} has no address", id_, peer);
   }

@@ -66,7 +66,11 @@ class Daemon final : public protocol::Environment {
   void remove_peer(NodeId peer) override;
   void send_frame(NodeId peer, ByteSpan frame) override { queue_frame(peer, frame, false); }
   void send_urgent_frame(NodeId peer, ByteSpan frame) override { queue_frame(peer, frame, true); }
-  bool are_handshakes_late() override { return has_late_handshakes; }
+  void send_optional_frame(NodeId peer, ByteSpan frame, bool is_urgent) override {
+    queue_frame(peer, frame, is_urgent, /*is_optional=*/true);
+  }
+  void open_connection(NodeId peer) override;
+  bool is_connecting(NodeId peer) override;
   bool has_lost_packets(NodeId peer, Duration interval) override;
   void share_value(ValueId id, const Value& value) override;
   Value find_shared_value(ValueId id) override { return transfers.find_shared_value(id); }
@@ -92,7 +96,6 @@ class Daemon final : public protocol::Environment {
   std::function<void(std::string_view)> log_observer;
   bool is_disk_full = false;  // Only store_last_run fails.
   bool is_declared_destroyed = false;
-  bool has_late_handshakes = false;
   bool has_stop_signal = false;
   bool is_registered = false;  // Its registration has taken effect.
   absl::flat_hash_set<const Daemon*> greeted_peers;
@@ -112,7 +115,7 @@ class Daemon final : public protocol::Environment {
   template <typename Result>
   std::function<void(Result)> bind_to_loop(std::function<void(Result, Time)> callback);
   Time advance_node(Time now);
-  void queue_frame(NodeId peer, ByteSpan frame, bool is_urgent);
+  void queue_frame(NodeId peer, ByteSpan frame, bool is_urgent, bool is_optional = false);
   void flush_output();
   Peer& get_peer(NodeId peer);
   void finish_last_run_write();
@@ -132,7 +135,7 @@ class Daemon final : public protocol::Environment {
 
   std::vector<Peer> peers_;  // By NodeId.
   std::optional<std::string> unwritten_last_run_;
-  std::vector<std::tuple<NodeId, std::string, bool>> queued_frames_;
+  std::vector<std::tuple<NodeId, std::string, bool, bool>> queued_frames_;
   std::map<uint64_t, PendingOperation> pending_operations_;
   Time min_operation_deadline_ = kDistantFuture;  // No deadline in pending_operations_ is earlier.
   uint64_t next_operation_id_ = 0;

@@ -2,11 +2,10 @@
 
 #include "simulator/cluster.h"
 #include "simulator/tcp_model.h"
-#include "transport/handshake_monitor.h"
 
 namespace coblob::simulator {
 
-// Adds a TcpModel and a CpuModel to a cluster, and reports late handshakes to its daemons as their transports would.
+// Adds a TcpModel and a CpuModel to a cluster.
 class MachineModel {
  public:
   // Call it before the first daemon starts.
@@ -23,16 +22,12 @@ class MachineModel {
   TcpModel& get_tcp() { return tcp_; }
 
  private:
-  void record_handshake(const TcpModel::Handshake& handshake);
   void update_hosts();
-  // The simulated sample has no large tables, but their handshakes count.
-  void open_bulk_connection();
 
   Cluster& cluster_;
   Context& context_;
   TcpModel tcp_;
   std::optional<CpuModel> cpu_;
-  std::vector<transport::HandshakeMonitor> monitors_;  // By host. They use the true time.
   std::vector<double> replication_rates_ = std::vector<double>(context_.config.max_host_count);
   std::vector<double> replication_supplies_ = std::vector<double>(context_.config.max_host_count, 1);
 };

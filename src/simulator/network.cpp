@@ -18,10 +18,12 @@ bool is_replication_message(size_t index) {
 
 Network::Network(Context& context)
     : context_(context),
+      connections_(context, std::bind_front(&Network::write_frame, this),
+                   std::bind_front(&Network::get_round_trip, this)),
       links_(size_t{context.config.max_host_count} * context.config.max_host_count),
       interfaces_(context.config.max_host_count) {}
 
-void Network::transmit_frame(HostIndex source, HostIndex destination, FrameInfo frame, Scheduler::Action deliver) {
+void Network::write_frame(HostIndex source, HostIndex destination, FrameInfo frame, Scheduler::Action deliver) {
   const size_t link_index = get_link_index(source, destination);
   const Link& link = links_[link_index];
   if (!frame.is_urgent && context_.get_time() < link.data_cut_end && frame.size >= link.min_cut_size) return;

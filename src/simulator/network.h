@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "delay_trace/delay_trace.h"
+#include "simulator/connection_model.h"
 #include "simulator/packet_limiter.h"
 #include "simulator/tcp_model.h"
 
@@ -27,19 +28,16 @@ struct BandwidthLimit {
   TrueTime end_time{};
 };
 
-struct FrameInfo {
-  uint8_t message_type = 0;
-  size_t size = 0;
-  bool is_urgent = false;  // It has a connection of its own, and so waits only in the queue.
-};
-
 // The directed links between hosts. A link keeps the order of its frames unless FaultRates says otherwise.
 class Network {
  public:
   explicit Network(Context& context);
 
   // Runs deliver once for each copy of a frame that arrives.
-  void transmit_frame(HostIndex source, HostIndex destination, FrameInfo frame, Scheduler::Action deliver);
+  void transmit_frame(HostIndex source, HostIndex destination, FrameInfo frame, Scheduler::Action deliver) {
+    connections_.send_frame(source, destination, frame, std::move(deliver));
+  }
+  ConnectionModel& get_connections() { return connections_; }
 
   // Loses what source sends to destination for at least duration.
   void cut_link(HostIndex source, HostIndex destination, Duration duration);
@@ -94,6 +92,7 @@ class Network {
   Duration get_round_trip(HostIndex source, HostIndex destination) const {
     return get_host_delay(source, context_.get_time()) + get_host_delay(destination, context_.get_time());
   }
+  void write_frame(HostIndex source, HostIndex destination, FrameInfo frame, Scheduler::Action deliver);
   // Returns how long frame takes to pass one direction of the interface of host.
   Duration enqueue_frame(HostIndex host, TrueTime Interface::*end_time, size_t link_index, const FrameInfo& frame);
   void propagate_frame(HostIndex source, HostIndex destination, const FrameInfo& frame, Duration egress_delay,
@@ -103,6 +102,7 @@ class Network {
   }
 
   Context& context_;
+  ConnectionModel connections_;
   PacketLimiter packet_limiter_{context_};
   TcpModel* tcp_model_ = nullptr;
   std::vector<Link> links_;

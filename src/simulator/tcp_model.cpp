@@ -11,20 +11,18 @@ constexpr Duration kFullQueueDelay = 250ms;
 constexpr double kFullQueueLossProbability = 0.08;
 // Linux adds at least this to the round trip.
 constexpr Duration kRetransmissionMargin = 200ms;
-constexpr Duration kConnectionStallTimeout = 500ms;  // TransportOptions::stall_timeout.
-constexpr Duration kHandshakeCpuTime = 4500us;       // On each side.
-// One for TLS and one for the Hello.
-constexpr int kHandshakeRoundTripCount = 2;
+constexpr Duration kHandshakeCpuTime = 4500us;  // On each side.
+// One each for TCP, TLS and the Hello.
+constexpr int kHandshakeRoundTripCount = 3;
 constexpr double kSegmentBytes = 60'000;
 // The machines' limit of 100 MB/s is shared by the load and by four replication connections.
 constexpr double kMaxConnectionBytesPerSecond = 15e6;
 
 }  // namespace
 
-TcpModel::TcpModel(Context& context, DelayFunction get_host_delay, HandshakeObserver observer)
+TcpModel::TcpModel(Context& context, DelayFunction get_host_delay)
     : context_(context),
       get_host_delay_(std::move(get_host_delay)),
-      observer_(std::move(observer)),
       connections_(size_t{2} * context.config.max_host_count * context.config.max_host_count) {}
 
 Duration TcpModel::get_round_trip(Route route, TrueTime time) const {
@@ -56,27 +54,11 @@ TrueTime TcpModel::draw_packet_arrival(Route route, TrueTime send_time) {
   return send_time + get_round_trip(route, send_time) / 2;
 }
 
-TrueTime TcpModel::start_handshake(Route route, TrueTime start_time) {
-  Handshake handshake{route.source, route.destination, {}, Duration::max()};
-  const auto exchange_packets = [&](TrueTime time) {
-    const TrueTime end_time = draw_packet_arrival(route, draw_packet_arrival(route, time));
-    handshake.min_round_trip = std::min(handshake.min_round_trip, end_time - time);
-    return end_time;
-  };
-  handshake.start_time = exchange_packets(start_time);
-  TrueTime end_time = handshake.start_time + cpu_->get_elapsed_time(route.source, kHandshakeCpuTime) +
-                      cpu_->get_elapsed_time(route.destination, kHandshakeCpuTime);
-  for (int count = 0; count < kHandshakeRoundTripCount; ++count) end_time = exchange_packets(end_time);
-  context_.scheduler.schedule_action(std::max(end_time - context_.get_time(), Duration::zero()),
-                                     [this, handshake] { observer_(handshake); });
-  return end_time;
-}
-
-TrueTime TcpModel::recover_packet(Route route, Connection& connection, TrueTime loss_time) {
-  const Duration delay = draw_retransmission_delay(route, loss_time);
-  if (delay > kConnectionStallTimeout && loss_time >= connection.handshake_end)
-    connection.handshake_end = start_handshake(route, loss_time + kConnectionStallTimeout);
-  return loss_time + delay;
+TrueTime TcpModel::draw_handshake_end(Route route) {
+  TrueTime time = context_.get_time() + cpu_->get_elapsed_time(route.source, kHandshakeCpuTime) +
+                  cpu_->get_elapsed_time(route.destination, kHandshakeCpuTime);
+  for (int count = 0; count < 2 * kHandshakeRoundTripCount; ++count) time = draw_packet_arrival(route, time);
+  return time;
 }
 
 TcpModel::Transmission TcpModel::transmit_frame(Route route, Duration network_delay) {
@@ -88,10 +70,9 @@ TcpModel::Transmission TcpModel::transmit_frame(Route route, Duration network_de
     connection.open_time = now;
     return {now + network_delay};
   }
-  // The real workload uses all data connections within a second.
+  // A node opens its data connections before it is ready.
   if (!route.is_urgent) connection.open_time = TrueTime::zero();
-  if (connection.open_time == TrueTime::max())
-    connection.open_time = connection.handshake_end = start_handshake(route, now);
+  if (connection.open_time == TrueTime::max()) connection.open_time = draw_handshake_end(route);
 
   const size_t direction = route.source == first_host ? 0 : 1;
   const TrueTime previous_send_time = std::exchange(connection.last_send_times[direction], now);
@@ -101,12 +82,12 @@ TcpModel::Transmission TcpModel::transmit_frame(Route route, Duration network_de
   TrueTime departure_time = std::max(now, connection.open_time);
   const double loss_probability = get_loss_probability(route, now);
   const bool is_lost = context_.random.draw_bool(loss_probability);
-  if (is_lost) departure_time = recover_packet(route, connection, departure_time);
+  if (is_lost) departure_time += draw_retransmission_delay(route, departure_time);
   if (!route.is_urgent && loss_probability > 0) {
     // The frame also waits behind the last background frame that was lost.
     const TrueTime loss_time = now - context_.random.draw_arrival_interval(background_rate_ * loss_probability);
     if (loss_time > previous_send_time && get_loss_probability(route, loss_time) > 0)
-      departure_time = std::max(departure_time, recover_packet(route, connection, loss_time));
+      departure_time = std::max(departure_time, loss_time + draw_retransmission_delay(route, loss_time));
   }
 
   cpu_->add_message(route.source, route.is_heavy);

@@ -6,7 +6,7 @@
 
 namespace coblob::simulator {
 
-// The two TCP connections between each pair of hosts: their handshakes, retransmissions, windows and replacements, and
+// The two TCP connections between each pair of hosts: their handshakes, retransmissions and windows, and
 // the CPU queue behind the data connection. It only delays frames. See journal/busy-hosts.md for the parameters.
 class TcpModel {
  public:
@@ -16,22 +16,14 @@ class TcpModel {
     bool is_urgent = false;
     bool is_heavy = false;  // See CpuModel.
   };
-  struct Handshake {
-    HostIndex initiator = 0;
-    HostIndex acceptor = 0;
-    TrueTime start_time{};  // When TCP had connected.
-    Duration min_round_trip{};
-  };
   struct Transmission {
     TrueTime arrival_time{};
     bool has_lost_packet = false;
   };
   // Returns what a host adds to a round trip at a time.
   using DelayFunction = std::function<Duration(HostIndex, TrueTime)>;
-  // Called at the end of each handshake.
-  using HandshakeObserver = std::function<void(const Handshake&)>;
 
-  TcpModel(Context& context, DelayFunction get_host_delay, HandshakeObserver observer);
+  TcpModel(Context& context, DelayFunction get_host_delay);
 
   // Until this call, a connection opens at once and delays nothing. cpu must outlive the simulation's events.
   void start_delays(CpuModel& cpu) { cpu_ = &cpu; }
@@ -41,13 +33,10 @@ class TcpModel {
   double get_max_connection_rate(HostIndex host) const;
   // Sends a frame now, which would take network_delay on an open connection without loss.
   Transmission transmit_frame(Route route, Duration network_delay);
-  // Returns when the handshake of a new connection ends. Only after start_delays.
-  TrueTime start_handshake(Route route, TrueTime start_time);
 
  private:
   struct Connection {
     TrueTime open_time = TrueTime::max();  // When the first handshake ends.
-    TrueTime handshake_end{};              // Of the latest handshake.
     // By direction.
     std::array<TrueTime, 2> last_send_times{TrueTime::min(), TrueTime::min()};
     std::array<TrueTime, 2> last_arrival_times{};
@@ -58,12 +47,11 @@ class TcpModel {
   // Returns the time until a packet that was lost at loss_time is sent for the last time.
   Duration draw_retransmission_delay(Route route, TrueTime loss_time);
   TrueTime draw_packet_arrival(Route route, TrueTime send_time);
-  // Returns the time of the last retransmission of a packet lost at loss_time, and replaces a connection that stalls.
-  TrueTime recover_packet(Route route, Connection& connection, TrueTime loss_time);
+  // Returns when a handshake that starts now ends.
+  TrueTime draw_handshake_end(Route route);
 
   Context& context_;
   DelayFunction get_host_delay_;
-  HandshakeObserver observer_;
   CpuModel* cpu_ = nullptr;
   double background_rate_ = 0;
   std::vector<Connection> connections_;

@@ -24,7 +24,6 @@ struct HandshakeParameters {
   uint32_t wire_version;
   TlsContext tls_context;
   Duration timeout;
-  std::shared_ptr<std::atomic<Time>> start_time;  // Of a HandshakeMonitor::Handshake. Only for the initiator.
 };
 
 HandshakeParameters make_parameters(const TransportContext& context, const TlsContext& tls_context, Role role) {
@@ -75,13 +74,15 @@ asio::awaitable<PeerStream> exchange_hellos(StreamPointer stream, HandshakeParam
 }
 
 asio::awaitable<PeerStream> initiate_connection(std::string address, Duration connect_timeout,
-                                                CancellationFlag is_cancelled, std::shared_ptr<ConnectBudget> budget,
+                                                std::shared_ptr<AttemptState> attempt,
+                                                std::shared_ptr<ExtraAttemptLimiter> budget,
                                                 HandshakeParameters local) {
+  CancellationFlag is_cancelled(attempt, &attempt->is_cancelled);
   auto endpoints = co_await resolve_address(address);
   FileDescriptor socket =
       co_await connect_to_endpoints(std::move(endpoints), connect_timeout, std::move(is_cancelled), std::move(budget));
   auto stream = std::make_unique<Stream>(std::move(socket), std::move(address));
-  *local.start_time = read_clock();
+  attempt->is_accepted = true;
   co_return co_await exchange_hellos(std::move(stream), std::move(local));
 }
 
@@ -99,30 +100,21 @@ Connector::Connector(TransportContext& context)
             context.options.handshake_nice_increment) {}
 
 void Connector::connect_to_peer(NodeId peer, const std::string& address, Channel channel, Callback callback,
-                                CancellationFlag is_cancelled) {
+                                std::shared_ptr<AttemptState> attempt) {
   HandshakeParameters local = make_parameters(context_, tls_context_, Role::kInitiator);
   local.hello.receiver = peer;
   local.hello.channel = channel;
   // The caller of a probe waits for its failure. The others use their own timers.
   const Duration timeout =
       channel == Channel::kProbe ? context_.options.stall_timeout : context_.options.connect_timeout;
-  const auto handshake = monitor_.add_handshake(peer);
-  local.start_time = handshake->start_time;
-  run_handshake(initiate_connection(address, timeout, std::move(is_cancelled), budget_, std::move(local)), address,
-                [this, handshake, callback = std::move(callback)](TaskResult<PeerStream> result) {
-                  monitor_.finish_handshake(handshake, result.value.round_trip, read_clock());
-                  callback(std::move(result));
-                });
+  run_handshake(initiate_connection(address, timeout, std::move(attempt), budget_, std::move(local)), address,
+                std::move(callback));
 }
 
 void Connector::accept_peer(FileDescriptor socket, const std::string& remote_address, Callback callback) {
   HandshakeParameters local = make_parameters(context_, tls_context_, Role::kAcceptor);
   run_handshake(accept_connection(std::move(socket), remote_address, std::move(local)), remote_address,
-                [this, start_time = read_clock(), callback = std::move(callback)](TaskResult<PeerStream> result) {
-                  if (const PeerStream& peer = result.value; peer.round_trip)
-                    monitor_.record_duration(peer.hello.sender, start_time, *peer.round_trip, read_clock());
-                  callback(std::move(result));
-                });
+                std::move(callback));
 }
 
 void Connector::check_greeting(TaskResult<PeerStream>& result) const {

@@ -3,7 +3,6 @@
 #include <functional>
 
 #include "transport/context.h"
-#include "transport/handshake_monitor.h"
 #include "transport/hello.h"
 #include "transport/stream.h"
 #include "transport/task_pool.h"
@@ -21,6 +20,12 @@ struct PeerStream {
   bool is_probe = false;
 };
 
+// What the control thread and the thread of a handshake share.
+struct AttemptState {
+  std::atomic<bool> is_cancelled = false;
+  std::atomic<bool> is_accepted = false;  // TCP has connected.
+};
+
 // Establishes connections. TLS handshakes cost about a millisecond of CPU time each, so they run on other threads.
 class Connector {
  public:
@@ -29,9 +34,8 @@ class Connector {
   explicit Connector(TransportContext& context);
 
   void connect_to_peer(NodeId peer, const std::string& address, Channel channel, Callback callback,
-                       CancellationFlag is_cancelled = nullptr);
+                       std::shared_ptr<AttemptState> attempt = std::make_shared<AttemptState>());
   void accept_peer(FileDescriptor socket, const std::string& remote_address, Callback callback);
-  const HandshakeMonitor& get_monitor() const { return monitor_; }
 
  private:
   // Replaces result by an error if TransportHandlers::find_peer_fault rejects the peer.
@@ -40,8 +44,7 @@ class Connector {
 
   TransportContext& context_;
   TlsContext tls_context_;  // Null without TLS.
-  std::shared_ptr<ConnectBudget> budget_ = std::make_shared<ConnectBudget>();
-  HandshakeMonitor monitor_{[this] { return context_.handlers.is_half_responsive(); }};
+  std::shared_ptr<ExtraAttemptLimiter> budget_ = std::make_shared<ExtraAttemptLimiter>();
   TaskPool pool_;
 };
 

@@ -37,6 +37,9 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   // True if the peer's kernel has acknowledged nothing for stall_timeout. That needs no retransmission, because after a
   // long queue the first one can take 10 s.
   bool is_stalled() const { return stalled_check_count_ > kChecksPerStallTimeout; }
+  // True if the peer's kernel has acknowledged all written bytes.
+  bool is_acknowledged() const { return !has_unacknowledged_bytes(stream_->get_descriptor()); }
+  Duration get_round_trip() const { return path_->get_round_trip(); }
   void start();
   // Writes the owner's batches, unless a write is already pending.
   void flush();

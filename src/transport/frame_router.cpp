@@ -12,18 +12,13 @@ namespace coblob::transport {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+using congestion::SlotKind;
 
 // Least time between the starts of two connection attempts to a peer: in general, and once it is known to be down.
 constexpr std::chrono::milliseconds kProbeInterval{5};
 // Attempts that follow the loss of a connection even if no frame is queued. One is not enough, because an exiting
 // process can close its listening socket after its connections.
 constexpr int kProbeCount = 3;
-// In an overload most connections stall, and their handshakes would sustain it.
-constexpr size_t kReconnectWindowSize = 8;
-// Optional frames ask about late peers, and the handshakes for them make more peers late. The window admits the
-// grantors of a failed node at once, and has one slot while handshakes are late and many nodes are silent.
-// See journal/connection-storm.md.
-constexpr size_t kOptionalWindowSize = 8;
 // A peer may queue this much even when others have used up max_total_queue_bytes.
 constexpr size_t kReservedQueueBytes = size_t{64} << 10;
 
@@ -39,7 +34,7 @@ struct FrameRouter::Peer {
 
   bool needs_connection() const { return sending_connection == nullptr || sending_connection->is_stalled(); }
   void cancel_connect() const {
-    if (is_connect_cancelled) *is_connect_cancelled = true;
+    if (attempt) attempt->is_cancelled = true;
   }
 
   NodeId id;
@@ -56,25 +51,19 @@ struct FrameRouter::Peer {
   size_t queued_bytes = 0;
   bool is_unflushed = false;
   bool has_only_optional_frames = false;  // In batches.
-  std::optional<Time> optional_deadline;  // Set while it waits for optional_window_.
 
-  bool is_connecting = false;
-  CancellationFlag is_connect_cancelled;
-  bool has_logged_failure = false;  // Since the last connection.
-  bool is_unreachable = false;      // The last attempt was neither accepted nor refused.
+  bool is_connecting = false;             // An attempt or connect_timer is pending.
+  std::shared_ptr<AttemptState> attempt;  // The last one.
+  bool has_logged_failure = false;        // Since the last connection.
+  bool is_unreachable = false;            // The last attempt was neither accepted nor refused.
   int remaining_probe_count = 0;
   Clock::time_point next_connect_time;
   asio::steady_timer connect_timer;
   Lifetime lifetime;
 };
 
-FrameRouter::FrameRouter(TransportContext& context, Connector& connector, Channel channel)
-    : context_(context),
-      connector_(connector),
-      channel_(channel),
-      reconnect_window_(kReconnectWindowSize),
-      optional_window_(kOptionalWindowSize),
-      reconnect_timer_(context.io_context) {}
+FrameRouter::FrameRouter(TransportContext& context, Connector& connector, ConnectionGate& gate, Channel channel)
+    : context_(context), connector_(connector), gate_(gate), channel_(channel) {}
 
 FrameRouter::~FrameRouter() = default;
 
@@ -86,8 +75,6 @@ void FrameRouter::add_peer(NodeId id, const std::string& address) {
 
 void FrameRouter::remove_peer(NodeId id) {
   if (Peer* peer = find_peer(id)) clear_queue(*peer);
-  reconnect_window_.remove_peer(id);
-  optional_window_.remove_peer(id);
   peers_.erase(id);
 }
 
@@ -99,6 +86,13 @@ const std::string* FrameRouter::find_address(NodeId id) const {
 Time FrameRouter::get_packet_loss_time(NodeId id) const {
   const Peer* peer = find_peer(id);
   return peer != nullptr ? peer->packet_loss_time : kDistantPast;
+}
+
+FrameRouter::Progress FrameRouter::get_progress(NodeId id) const {
+  const Peer* peer = find_peer(id);
+  if (peer == nullptr) return Progress::kNone;
+  if (peer->sending_connection != nullptr || peer->is_unreachable) return Progress::kEnded;
+  return peer->is_connecting && peer->attempt && peer->attempt->is_accepted ? Progress::kAccepted : Progress::kNone;
 }
 
 void FrameRouter::learn_address(const Hello& hello) {
@@ -138,16 +132,42 @@ void FrameRouter::flush() {
     Peer* peer = find_peer(id);
     if (peer == nullptr) continue;
     peer->is_unflushed = false;
-    if (peer->sending_connection != nullptr) {
-      peer->sending_connection->flush();
-    } else if (peer->has_only_optional_frames) {
-      request_optional_connect(*peer);
-    } else {
+    if (peer->sending_connection == nullptr) {
       schedule_connect(*peer);
+    } else if (may_write(*peer)) {
+      peer->sending_connection->flush();
     }
   }
   unflushed_peers_.clear();
-  if (optional_window_.has_waiting_peers()) start_optional_connects();
+}
+
+// A write on a stalled connection causes no packet.
+bool FrameRouter::may_write(const Peer& peer) {
+  return channel_ == Channel::kUrgent || peer.sending_connection->is_stalled() ||
+         gate_.budget.request_write(peer.id, peer.sending_connection->get_round_trip(), read_clock());
+}
+
+bool FrameRouter::is_acknowledged(NodeId id) const {
+  const Peer* peer = find_peer(id);
+  return peer != nullptr && peer->sending_connection != nullptr && peer->sending_connection->is_acknowledged();
+}
+
+void FrameRouter::open_connection(NodeId id) {
+  if (const Peer* peer = find_peer(id); peer != nullptr && peer->sending_connection == nullptr && !peer->is_connecting)
+    gate_.budget.request_handshake(get_connection_id(*peer), SlotKind::kEarlyHandshake, read_clock());
+}
+
+void FrameRouter::apply_decision(const ConnectionGate::Budget::Decision& decision) {
+  Peer* peer = find_peer(decision.connection.peer);
+  if (decision.kind == SlotKind::kWrite) {
+    if (peer != nullptr && peer->sending_connection != nullptr) peer->sending_connection->flush();
+  } else if (peer == nullptr || !peer->needs_connection()) {
+    gate_.budget.finish_handshake(decision.connection, /*has_succeeded=*/false, read_clock());
+  } else if (decision.is_granted) {
+    start_connect(*peer);
+  } else if (peer->has_only_optional_frames) {
+    clear_queue(*peer);
+  }
 }
 
 std::string FrameRouter::take_batch(const FrameConnection& connection) {
@@ -219,7 +239,8 @@ void FrameRouter::attach_stream(Peer& peer, StreamPointer stream, Role role) {
       std::make_shared<FrameConnection>(context_, static_cast<Owner&>(*this), peer.id, std::move(stream));
   close_stalled_connections(peer);
   peer.cancel_connect();
-  optional_window_.release_slot(peer.id);
+  if (!peer.is_connecting)
+    gate_.budget.finish_handshake(get_connection_id(peer), /*has_succeeded=*/false, read_clock());
   peer.has_logged_failure = peer.is_unreachable = false;
   auto& slot = role == Role::kInitiator ? peer.initiated_connection : peer.accepted_connection;
   if (slot) slot->close();
@@ -230,81 +251,49 @@ void FrameRouter::attach_stream(Peer& peer, StreamPointer stream, Role role) {
   connection->flush();
 }
 
-void FrameRouter::request_optional_connect(Peer& peer) {
-  if (peer.is_connecting || peer.optional_deadline) return;
-  peer.optional_deadline = read_clock() + kMaxRetryTimeout;
-  optional_window_.add_waiting_peer(peer.id);
+congestion::ConnectionId FrameRouter::get_connection_id(const Peer& peer) const {
+  return {peer.id, channel_ == Channel::kUrgent};
 }
 
-void FrameRouter::start_optional_connects() {
-  const Time now = read_clock();
-  const bool is_overloaded = connector_.get_monitor().is_overloaded(now) && context_.handlers.has_many_silent_nodes();
-  optional_window_.set_slot_count(is_overloaded ? 1 : kOptionalWindowSize);
-  const Time slot_deadline = now + (is_overloaded ? context_.options.connect_timeout : kMaxRetryTimeout);
-  while (const std::optional<NodeId> id = optional_window_.admit_next_peer(now, slot_deadline)) {
-    Peer& peer = *peers_.at(*id);
-    const Time deadline = *std::exchange(peer.optional_deadline, std::nullopt);
-    const bool is_waiting = peer.sending_connection == nullptr && !peer.is_connecting && !peer.batches.empty();
-    if (is_waiting && now < deadline) {
-      schedule_connect(peer);
-      continue;
-    }
-    if (is_waiting) clear_queue(peer);
-    optional_window_.release_slot(*id);
-  }
+SlotKind FrameRouter::choose_slot_kind(const Peer& peer) const {
+  const bool is_urgent = channel_ == Channel::kUrgent;
+  if (peer.sending_connection == nullptr && peer.has_only_optional_frames && !peer.batches.empty())
+    return SlotKind::kOptionalHandshake;
+  if (peer.sending_connection != nullptr || peer.is_unreachable)
+    return is_urgent ? SlotKind::kUrgentReconnect : SlotKind::kDataReconnect;
+  return is_urgent ? SlotKind::kUrgentHandshake : SlotKind::kDataHandshake;
 }
 
 void FrameRouter::schedule_connect(Peer& peer) {
-  if (std::exchange(peer.is_connecting, true)) return;
-  if (Clock::now() >= peer.next_connect_time) return request_connect(peer);
+  if (peer.is_connecting) return;
+  if (Clock::now() >= peer.next_connect_time) {
+    gate_.budget.request_handshake(get_connection_id(peer), choose_slot_kind(peer), read_clock());
+    return gate_.apply_decisions();
+  }
+  peer.is_connecting = true;
   peer.connect_timer.expires_at(peer.next_connect_time);
   peer.connect_timer.async_wait(peer.lifetime.guard([this, &peer](asio::error_code) {
-    peer.is_connecting = peer.needs_connection();
-    if (peer.is_connecting) request_connect(peer);
-  }));
-}
-
-void FrameRouter::request_connect(Peer& peer) {
-  if (peer.sending_connection == nullptr && !peer.is_unreachable) return start_connect(peer);
-  reconnect_window_.add_waiting_peer(peer.id);
-  start_waiting_connects();
-}
-
-void FrameRouter::start_waiting_connects() {
-  const Time now = read_clock();
-  while (const std::optional<NodeId> id = reconnect_window_.admit_next_peer(now, now + kMaxRetryTimeout)) {
-    Peer& peer = *peers_.at(*id);
-    peer.is_connecting = peer.needs_connection();
-    if (peer.is_connecting) {
-      start_connect(peer);
-    } else {
-      reconnect_window_.release_slot(*id);
-    }
-  }
-  if (!reconnect_window_.has_waiting_peers() || std::exchange(is_reconnect_timer_set_, true)) return;
-  reconnect_timer_.expires_after(kIoRetryDelay);
-  reconnect_timer_.async_wait(lifetime_.guard([this](asio::error_code) {
-    is_reconnect_timer_set_ = false;
-    start_waiting_connects();
+    peer.is_connecting = false;
+    if (peer.needs_connection()) schedule_connect(peer);
   }));
 }
 
 void FrameRouter::start_connect(Peer& peer) {
+  peer.is_connecting = true;
   peer.next_connect_time = Clock::now() + kProbeInterval;
-  peer.is_connect_cancelled = std::make_shared<std::atomic<bool>>(false);
+  peer.attempt = std::make_shared<AttemptState>();
   connector_.connect_to_peer(peer.id, peer.address, channel_,
                              peer.lifetime.guard([this, &peer](TaskResult<PeerStream> result) {
                                peer.is_connecting = false;
-                               reconnect_window_.release_slot(peer.id);
-                               optional_window_.release_slot(peer.id);
-                               start_waiting_connects();
+                               gate_.budget.finish_handshake(get_connection_id(peer), !result.error, read_clock());
                                if (!result.error) {
                                  attach_stream(peer, std::move(result.value.stream), Role::kInitiator);
                                } else if (peer.needs_connection()) {
                                  handle_connect_failure(peer, *result.error);
                                }
+                               gate_.apply_decisions();
                              }),
-                             peer.is_connect_cancelled);
+                             peer.attempt);
 }
 
 void FrameRouter::handle_connect_failure(Peer& peer, const ConnectionError& error) {

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "congestion/retry_window.h"
+#include "transport/connection_gate.h"
 #include "transport/connector.h"
 #include "transport/frame_connection.h"
 
@@ -13,7 +13,10 @@ namespace coblob::transport {
 // The table of peers for one channel: the address, frame queue and control connections of each.
 class FrameRouter final : FrameConnection::Owner {
  public:
-  FrameRouter(TransportContext& context, Connector& connector, Channel channel);
+  // Of the first connection to a peer.
+  enum class Progress : uint8_t { kNone, kAccepted, kEnded };
+
+  FrameRouter(TransportContext& context, Connector& connector, ConnectionGate& gate, Channel channel);
   ~FrameRouter();
 
   void add_peer(NodeId id, const std::string& address);
@@ -22,12 +25,19 @@ class FrameRouter final : FrameConnection::Owner {
   const std::string* find_address(NodeId id) const;
   // Returns when a lost packet to that peer was last detected, or kDistantPast.
   Time get_packet_loss_time(NodeId id) const;
+  Progress get_progress(NodeId id) const;
 
   // Makes the sender of hello reachable without add_peer.
   void learn_address(const Hello& hello);
   void accept_stream(PeerStream accepted);
   void send_frame(NodeId id, ByteSpan frame, bool is_optional = false);
   void flush();
+  // Connects to that peer although no frame is queued.
+  void open_connection(NodeId id);
+
+  // For the ConnectionGate.
+  bool is_acknowledged(NodeId id) const;
+  void apply_decision(const ConnectionGate::Budget::Decision& decision);
 
  private:
   struct Peer;
@@ -43,26 +53,20 @@ class FrameRouter final : FrameConnection::Owner {
   void clear_queue(Peer& peer);
   void close_stalled_connections(Peer& peer);
   void attach_stream(Peer& peer, StreamPointer stream, Role role);
-  // Calls schedule_connect when optional_window_ has a slot.
-  void request_optional_connect(Peer& peer);
-  void start_optional_connects();
+  bool may_write(const Peer& peer);
+  congestion::ConnectionId get_connection_id(const Peer& peer) const;
+  congestion::SlotKind choose_slot_kind(const Peer& peer) const;
+  // Calls start_connect once the interval since the last attempt has passed and the budget has a slot.
   void schedule_connect(Peer& peer);
-  // Calls start_connect now, or when reconnect_window_ has a slot if peer has timed out.
-  void request_connect(Peer& peer);
-  void start_waiting_connects();
   void start_connect(Peer& peer);
   void handle_connect_failure(Peer& peer, const ConnectionError& error);
 
   TransportContext& context_;
   Connector& connector_;
+  ConnectionGate& gate_;
   const Channel channel_;
   absl::flat_hash_map<NodeId, std::unique_ptr<Peer>> peers_;
   std::vector<NodeId> unflushed_peers_;
-  congestion::RetryWindow reconnect_window_;
-  congestion::RetryWindow optional_window_;
-  asio::steady_timer reconnect_timer_;
-  bool is_reconnect_timer_set_ = false;
-  Lifetime lifetime_;
 };
 
 }  // namespace coblob::transport

@@ -43,10 +43,6 @@ struct TransportHandlers {
   std::function<std::string()> get_greeting = [] { return ""; };
   // Returns why the peer that sent greeting is rejected, or an empty string.
   std::function<std::string(NodeId peer, ByteSpan greeting)> find_peer_fault = [](NodeId, ByteSpan) { return ""; };
-  // True if at least half of the nodes answer. Only this handler and the next can run inside a call to the Transport.
-  std::function<bool()> is_half_responsive = [] { return false; };
-  // False if the optional frames are about so few peers that their connections cannot sustain an overload.
-  std::function<bool()> has_many_silent_nodes = [] { return true; };
   // Returns the name of a node for a warning.
   std::function<std::string(NodeId node)> get_node_name = [](NodeId node) { return std::to_string(node); };
 };

@@ -54,7 +54,7 @@ class ConnectAttempt {
 };
 
 struct EndpointAttempts {
-  void start_attempt(const TimerPointer& timer, ConnectBudget& budget) {
+  void start_attempt(const TimerPointer& timer, ExtraAttemptLimiter& budget) {
     if (!first || budget.take_attempt()) (first ? latest : first).emplace(endpoint, timer);
   }
 
@@ -104,7 +104,7 @@ asio::awaitable<tcp::resolver::results_type> resolve_in_own_thread(HostAndPort a
 
 }  // namespace
 
-bool ConnectBudget::take_attempt() {
+bool ExtraAttemptLimiter::take_attempt() {
   const std::lock_guard lock(mutex_);
   return attempts_.try_take_tokens(1, read_clock());
 }
@@ -129,7 +129,7 @@ asio::awaitable<std::vector<tcp::endpoint>> resolve_address(std::string address)
 
 asio::awaitable<FileDescriptor> connect_to_endpoints(std::vector<tcp::endpoint> endpoints, Duration timeout,
                                                      CancellationFlag is_cancelled,
-                                                     std::shared_ptr<ConnectBudget> budget) {
+                                                     std::shared_ptr<ExtraAttemptLimiter> budget) {
   const auto timer = std::make_shared<asio::steady_timer>(co_await asio::this_coro::executor);
   std::vector<EndpointAttempts> targets;
   targets.reserve(endpoints.size());

@@ -18,7 +18,7 @@ namespace coblob::transport {
 using CancellationFlag = std::shared_ptr<std::atomic<bool>>;
 
 // Limits the rate of the extra attempts of all calls to connect_to_endpoints that share it. Thread-safe.
-class ConnectBudget {
+class ExtraAttemptLimiter {
  public:
   bool take_attempt();
 
@@ -36,6 +36,6 @@ asio::awaitable<std::vector<asio::ip::tcp::endpoint>> resolve_address(std::strin
 // endpoint, and is kRefused only if all have refused.
 asio::awaitable<FileDescriptor> connect_to_endpoints(std::vector<asio::ip::tcp::endpoint> endpoints, Duration timeout,
                                                      CancellationFlag is_cancelled,
-                                                     std::shared_ptr<ConnectBudget> budget);
+                                                     std::shared_ptr<ExtraAttemptLimiter> budget);
 
 }  // namespace coblob::transport

@@ -40,6 +40,11 @@ TcpState read_tcp_state(int descriptor) {
           .is_awaiting_peer = info.tcpi_unacked > 0 || info.tcpi_probes > 0};
 }
 
+bool has_unacknowledged_bytes(int descriptor) {
+  int byte_count = 0;
+  return ioctl(descriptor, SIOCOUTQ, &byte_count) != 0 || byte_count > 0;
+}
+
 void shorten_retransmission_timeouts(int descriptor) {
   const int is_enabled = 1;
   // Both options together would repeat a segment of each connection eight times in a queue of 0.7 s.

@@ -18,6 +18,8 @@ struct TcpState {
 
 // Throws ConnectionError.
 TcpState read_tcp_state(int descriptor);
+// Cheaper than read_tcp_state. Also true if the socket has failed.
+bool has_unacknowledged_bytes(int descriptor);
 
 // Lets a lost segment be retransmitted earlier than by default. The kernel may not support all of it.
 void shorten_retransmission_timeouts(int descriptor);

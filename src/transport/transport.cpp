@@ -13,8 +13,12 @@ struct Transport::Components {
   TransportContext context;
   Connector connector{context};
   Listener listener{context, connector};
-  FrameRouter router{context, connector, Channel::kControl};
-  FrameRouter urgent_router{context, connector, Channel::kUrgent};
+  ConnectionGate gate{context.io_context, [this](NodeId peer) { return router.is_acknowledged(peer); },
+                      [this](const ConnectionGate::Budget::Decision& decision) {
+                        (decision.connection.is_urgent ? urgent_router : router).apply_decision(decision);
+                      }};
+  FrameRouter router{context, connector, gate, Channel::kControl};
+  FrameRouter urgent_router{context, connector, gate, Channel::kUrgent};
   SharedValueTable table;
   congestion::TransferScheduler inbound_scheduler;
   congestion::TransferScheduler outbound_scheduler;
@@ -56,6 +60,7 @@ void Transport::add_peer(NodeId peer, const std::string& address) {
 void Transport::remove_peer(NodeId peer) {
   components_->router.remove_peer(peer);
   components_->urgent_router.remove_peer(peer);
+  components_->gate.budget.remove_peer(peer);
   components_->puller.close_idle_streams(peer);
   components_->context.paths.erase(peer);
 }
@@ -68,7 +73,21 @@ void Transport::send_optional_frame(NodeId peer, ByteSpan frame, bool is_urgent)
   (is_urgent ? components_->urgent_router : components_->router).send_frame(peer, frame, /*is_optional=*/true);
 }
 
-bool Transport::are_handshakes_late() const { return components_->connector.get_monitor().is_overloaded(read_clock()); }
+// The daemons of one machine share its CPU time, and their handshakes would grow with the square of their number.
+void Transport::open_connection(NodeId peer) {
+  const auto get_host = [](std::string_view address) { return address.substr(0, address.rfind(':')); };
+  const std::string* address = components_->router.find_address(peer);
+  if (address != nullptr && get_host(*address) != get_host(get_address())) components_->router.open_connection(peer);
+}
+
+bool Transport::is_connecting(NodeId peer) const {
+  return std::max(components_->router.get_progress(peer), components_->urgent_router.get_progress(peer)) ==
+         FrameRouter::Progress::kAccepted;
+}
+
+size_t Transport::count_opening_connections() const {
+  return components_->gate.budget.count_requests(congestion::SlotKind::kEarlyHandshake, read_clock());
+}
 
 bool Transport::has_lost_packets(NodeId peer, Duration interval) const {
   return components_->urgent_router.get_packet_loss_time(peer) > read_clock() - interval;
@@ -77,6 +96,7 @@ bool Transport::has_lost_packets(NodeId peer, Duration interval) const {
 void Transport::flush() {
   components_->urgent_router.flush();
   components_->router.flush();
+  components_->gate.apply_decisions();
 }
 
 void Transport::probe_address(const std::string& address, std::function<void(ProbeResult)> callback) {

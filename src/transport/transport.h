@@ -34,7 +34,9 @@ class Transport {
   void send_urgent_frame(NodeId peer, ByteSpan frame);
   // Like those, but a new connection for such frames waits for a slot, and the frames are dropped if that takes 1 s.
   void send_optional_frame(NodeId peer, ByteSpan frame, bool is_urgent);
-  bool are_handshakes_late() const;
+  void open_connection(NodeId peer);
+  bool is_connecting(NodeId peer) const;
+  size_t count_opening_connections() const;
   // True if the connection for urgent frames has detected a lost packet to peer within the last interval.
   bool has_lost_packets(NodeId peer, Duration interval) const;
   // Makes one write for each peer that has new frames. Never blocks.

@@ -1,2 +1,3 @@
-coblob_add_test(congestion_test SOURCES batch_pacer_test.cpp controller_test.cpp send_window_test.cpp transfer_scheduler_test.cpp
+coblob_add_test(congestion_test SOURCES batch_pacer_test.cpp connection_budget_test.cpp
+  controller_test.cpp send_window_test.cpp transfer_scheduler_test.cpp
   LIBRARIES coblob_congestion coblob_delay_trace)

@@ -6,6 +6,7 @@
 
 #include "protocol/detector/node_lease_grantor.h"
 #include "protocol/format/messages.h"
+#include "protocol/runtime/context.h"
 #include "simulator/cluster.h"
 
 namespace coblob::simulator {
@@ -27,31 +28,26 @@ size_t count_tree_links(Duration handshake_duration) {
   config.node.expected_node_count = kStartingHostCount;
   config.node.cluster.shard_count = kStartingHostCount;
   Cluster cluster(config, {});
-  std::set<std::pair<NodeId, NodeId>> links;
   std::set<std::pair<NodeId, NodeId>> tree_links;
-  size_t investigation_count = 0;
   cluster.set_frame_interceptor([&](NodeId sender, NodeId receiver, const std::string& frame) {
     const std::pair<NodeId, NodeId> link = std::minmax(sender, receiver);
-    if (links.insert(link).second) {
-      const HostIndex first_host = cluster.get_daemon(sender).get_host();
-      const HostIndex second_host = cluster.get_daemon(receiver).get_host();
-      cluster.network.stall_link(first_host, second_host, handshake_duration);
-      cluster.network.stall_link(second_host, first_host, handshake_duration);
-    }
     if (has_type<protocol::LeaseAnnouncement>(frame)) tree_links.insert(link);
-    if (has_type<protocol::LinkProbe>(frame) || has_type<protocol::LapseQuery>(frame)) ++investigation_count;
     return false;
   });
-  for (HostIndex host = 0; host < kStartingHostCount; ++host)
-    cluster.start_daemon(host).has_late_handshakes = handshake_duration > kResponseTimeout;
+  cluster.network.get_connections().set_handshake_duration(handshake_duration);
+  for (HostIndex host = 0; host < kStartingHostCount; ++host) cluster.start_daemon(host);
   const auto have_all_leases = [&] {
     return std::ranges::all_of(cluster.get_running_daemons(),
                                [](Daemon* daemon) { return daemon->get_cache().has_lease(ShardId{0}); });
   };
   EXPECT_TRUE(cluster.context.poll_until(have_all_leases, 30s));
   EXPECT_EQ(cluster.context.get_violation().value_or(Violation()).description, "");
-  EXPECT_EQ(investigation_count, 0) << "link probes and lapse queries";
-  fmt::print("{} tree links after {:.1f} s\n", tree_links.size(), to_seconds(cluster.context.get_time()));
+  const size_t optional_count = cluster.network.get_connections().get_optional_handshake_count();
+  // The start lasts for two handshakes.
+  EXPECT_LE(optional_count, 2 * congestion::ConnectionBudget::kMaxOptionalCount * kStartingHostCount)
+      << "connections for link probes and lapse queries";
+  fmt::print("{} tree links and {} optional connections after {:.1f} s\n", tree_links.size(), optional_count,
+             to_seconds(cluster.context.get_time()));
   return tree_links.size();
 }
 
@@ -85,7 +81,7 @@ class SilentNodeTest : public testing::Test {
   }
 
   void set_late_handshakes(bool are_late) {
-    for (Daemon* daemon : cluster_.get_running_daemons()) daemon->has_late_handshakes = are_late;
+    cluster_.network.get_connections().set_handshake_duration(are_late ? 300ms : 0ms);
   }
 
   // Drops the frames of one node for 2 s, and records which others investigate it.
@@ -105,50 +101,27 @@ class SilentNodeTest : public testing::Test {
   std::set<NodeId> querying_nodes_;
 };
 
-// So the unfinished handshakes with the paused nodes do not count as late.
 TEST_F(SilentNodeTest, OtherHalfOfAPausedClusterCountsAsResponsive) {
   const std::vector<Daemon*> daemons = cluster_.get_running_daemons();
   const auto pause_node = [&](size_t index) { daemons[index]->get_loop().pause_now(10s); };
   for (size_t index = 0; index < kHostCount / 2; ++index) pause_node(index);
   run_for(2s);
-  EXPECT_TRUE(daemons.back()->get_node().is_half_responsive());
+  EXPECT_TRUE(daemons.back()->get_node().get_context().detector.is_half_responsive());
   pause_node(kHostCount / 2);
   run_for(2s);
-  EXPECT_FALSE(daemons.back()->get_node().is_half_responsive());
+  EXPECT_FALSE(daemons.back()->get_node().get_context().detector.is_half_responsive());
 }
 
 // As at the start of a cluster. The other nodes are responsive again when this one falls silent.
-TEST_F(SilentNodeTest, CausesNoProbesOrQueriesWhileHandshakesAreLateAfterManyWereSilent) {
+TEST_F(SilentNodeTest, IsInvestigatedWhileHandshakesAreLateAfterManyWereSilent) {
   set_late_handshakes(true);
   cluster_.set_frame_interceptor([](NodeId, NodeId, const std::string&) { return true; });
   run_for(1s);
   cluster_.set_frame_interceptor({});
   run_for(8s);
-  ASSERT_TRUE(cluster_.get_running_daemons().front()->get_node().is_half_responsive());
   silence_node();
-  EXPECT_EQ(probing_nodes_.size(), 0);
-  EXPECT_EQ(querying_nodes_.size(), 0);
-}
-
-TEST_F(SilentNodeTest, CausesNoProbesOrQueriesWhileHandshakesAreLateAfterManyWereSilentInTurn) {
-  set_late_handshakes(true);
-  // Each pause makes its node silent, but ends before its node lease.
-  for (HostIndex host = 0; host <= protocol::kGrantorCount + 1; ++host) {
-    cluster_.find_latest_daemon(host)->get_loop().pause_now(650ms);
-    run_for(1s);
-  }
-  silence_node();
-  EXPECT_EQ(probing_nodes_.size(), 0);
-  EXPECT_EQ(querying_nodes_.size(), 0);
-}
-
-TEST_F(SilentNodeTest, IsQueriedOnlyByTheOtherMembersSoonAfterLateHandshakes) {
-  set_late_handshakes(true);
-  run_for(8s);
-  set_late_handshakes(false);
-  run_for(5s);
-  silence_node();
-  EXPECT_LE(querying_nodes_.size(), 2);
+  EXPECT_GT(probing_nodes_.size(), 0);
+  EXPECT_GT(querying_nodes_.size(), 0);
 }
 
 TEST_F(SilentNodeTest, IsInvestigatedByAllLongAfterLateHandshakes) {

@@ -136,7 +136,7 @@ TEST_F(LoadedFaultTest, DrainsAfterAnIsolationCauseNoWrongAnswer) {
 class LateHandshakeTest : public testing::Test {
  protected:
   LateHandshakeTest() {
-    for (Daemon* daemon : cluster_.get_running_daemons()) daemon->has_late_handshakes = true;
+    cluster_.network.get_connections().set_handshake_duration(300ms);
     for (HostIndex host = 0; host < 6; ++host) {
       simulation_.get_daemon(host).get_loop().pause_now(650ms);
       simulation_.run_for(1s);

@@ -35,18 +35,15 @@ class TcpModelTest : public testing::Test {
   TcpModel::Transmission transmit_frame(TcpModel::Route route) { return tcp_.transmit_frame(route, round_trip_ / 2); }
 
   Duration round_trip_ = 100ms;
-  int handshake_count_ = 0;
   Context context_{{}, {}};
   CpuModel cpu_{context_, {}};
-  TcpModel tcp_{context_, [this](HostIndex host, TrueTime) { return host == 0 ? round_trip_ : 0s; },
-                [this](const TcpModel::Handshake&) { ++handshake_count_; }};
+  TcpModel tcp_{context_, [this](HostIndex host, TrueTime) { return host == 0 ? round_trip_ : 0s; }};
 };
 
 TEST_F(TcpModelTest, FirstUrgentFrameWaitsForAHandshakeOfThreeRoundTrips) {
   EXPECT_NEAR(to_seconds(transmit_frame({0, 1, true}).arrival_time), 0.359, 0.001);
   context_.run_for(1s);
   EXPECT_EQ(transmit_frame({1, 0, true}).arrival_time, 1050ms);
-  EXPECT_EQ(handshake_count_, 1);
 }
 
 TEST_F(TcpModelTest, OnlyALateHostLosesPacketsAndItsFramesStayInOrder) {
@@ -63,10 +60,8 @@ TEST_F(TcpModelTest, OnlyALateHostLosesPacketsAndItsFramesStayInOrder) {
     return loss_count;
   };
   EXPECT_EQ(count_losses(), 0);
-  EXPECT_EQ(handshake_count_, 0);
   round_trip_ = 400ms;
   EXPECT_NEAR(count_losses(), 80, 30);
-  EXPECT_GT(handshake_count_, 0) << "stalled connections are replaced";
 }
 
 TEST_F(TcpModelTest, LossesLimitTheRateOfAConnection) {

@@ -67,7 +67,7 @@ void crash_two_hosts(LoadSimulation& simulation, HostIndex host) {
 }
 
 void set_late_handshakes(LoadSimulation& simulation, bool are_late) {
-  for (Daemon* daemon : simulation.get_cluster().get_running_daemons()) daemon->has_late_handshakes = are_late;
+  simulation.get_cluster().network.get_connections().set_handshake_duration(are_late ? 300ms : 0ms);
 }
 
 FaultFunction add_late_handshakes(const FaultFunction& inject) {
@@ -228,8 +228,7 @@ TEST(KnownTimingIssue, PartialEtcdOutageDelaysAFailover) {
   EXPECT_NONFATAL_FAILURE(expect_bounded_writes(report, kMaxStallWithProof), "P7");
 }
 
-// A known issue of the README: no lapse is proved until the handshakes are prompt again.
-TEST(KnownTimingIssue, LateHandshakesAfterManySilentNodesDelayAFailover) {
+TEST(LateHandshakeTimingTest, ManySilentNodesDelayNoLaterFailover) {
   const FaultFunction crash_after_pauses = [](LoadSimulation& simulation, HostIndex host) {
     set_late_handshakes(simulation, true);
     for (uint32_t offset = 1; offset <= protocol::kGrantorCount; ++offset) {
@@ -238,9 +237,7 @@ TEST(KnownTimingIssue, LateHandshakesAfterManySilentNodesDelayAFailover) {
     }
     crash_host(simulation, host);
   };
-  const LoadReport report = measure_fault(crash_after_pauses, 0);
-  expect_bounded_writes(report, kMaxStallWithoutProof);
-  EXPECT_NONFATAL_FAILURE(expect_bounded_writes(report, kMaxStallWithProof), "P7");
+  expect_bounded_writes(measure_fault(crash_after_pauses, 0), kMaxStallWithProof);
 }
 
 // A known issue of the README. On a real link, lost packets make this stall several times longer.
@@ -281,8 +278,8 @@ INSTANTIATE_TEST_SUITE_P(Faults, StalledDataConnectionTest,
                                          DataConnectionFault{"LargeReplies", false, 1400}),
                          testing::PrintToStringParamName());
 
-// A known issue of the README: small probes choose the forwarder of a cut link, which takes no further detour.
-TEST(KnownTimingIssue, ForwarderThatDropsLargePacketsFailsWrites) {
+// Small probes choose the forwarder of a cut link.
+TEST(BrokenLinkTest, DataAvoidsAForwarderThatDropsLargePackets) {
   const FaultFunction cut_links = [](LoadSimulation& simulation, HostIndex host) {
     for (const uint32_t offset : {2, 3, 4})
       simulation.get_cluster().network.cut_data_connection((host + offset) % kTimingNodeCount, host, 1h, 1400);
@@ -292,7 +289,7 @@ TEST(KnownTimingIssue, ForwarderThatDropsLargePacketsFailsWrites) {
   Duration stall{};
   for (uint64_t seed = 0; seed < 16 && stall <= kMaxStallWithoutProof; ++seed)
     stall = measure_fault(cut_links, seed).get_longest_write_stall();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall / 1ms, kMaxStallWithoutProof / 1ms), "stall");
+  EXPECT_LE(stall / 1ms, kMaxStallWithoutProof / 1ms);
 }
 
 // Returns the number of record changes while one link of three nodes is cut, with or without refused reconnections.
@@ -311,13 +308,13 @@ uint64_t count_record_changes_during_cut(bool is_refusing) {
   return change_count;
 }
 
-// A known issue of the README: each refusal removes the peer, and its next forwarded frame makes it a spare again.
-TEST(KnownTimingIssue, RefusingLinkRepeatsMemberChanges) {
+// Each refusal could remove the peer, and its next forwarded frame make it a spare again.
+TEST(BrokenLinkTest, RefusalsChangeTheMembersAtMostOnce) {
   // One removal, one join and its completion for each of the default number of shards.
   constexpr uint64_t kMaxChangeCount = uint64_t{3} * 24;
   EXPECT_LE(count_record_changes_during_cut(/*is_refusing=*/false), kMaxChangeCount);
   const uint64_t change_count = count_record_changes_during_cut(/*is_refusing=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(change_count, kMaxChangeCount), "change_count");
+  EXPECT_LE(change_count, kMaxChangeCount);
 }
 
 // A known issue of the README. The last two hosts replay the latest of the 400 recorded machines.

@@ -28,7 +28,7 @@ class ConnectTest : public testing::Test {
   tcp::endpoint connect(std::vector<tcp::endpoint> endpoints, Duration timeout = 60s, CancellationFlag flag = nullptr) {
     auto result = asio::co_spawn(
         io_context_,
-        connect_to_endpoints(std::move(endpoints), timeout, std::move(flag), std::make_shared<ConnectBudget>()),
+        connect_to_endpoints(std::move(endpoints), timeout, std::move(flag), std::make_shared<ExtraAttemptLimiter>()),
         asio::use_future);
     io_context_.restart();
     io_context_.run();

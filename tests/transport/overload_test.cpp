@@ -1,5 +1,5 @@
+#include "congestion/connection_budget.h"
 #include "test_network.h"
-#include "transport/handshake_monitor.h"
 
 namespace coblob::transport {
 namespace {
@@ -39,10 +39,10 @@ INSTANTIATE_TEST_SUITE_P(, OverloadTest, testing::Bool(), get_security_name);
 
 TEST_P(OverloadTest, OptionalFramesOpenOneConnectionWhileHandshakesAreLate) {
   TestNode& sender = add_node();
-  const std::vector<TestNode*> required_peers = add_peers(3, /*is_paused=*/true);
+  const std::vector<TestNode*> required_peers =
+      add_peers(congestion::ConnectionBudget::kMaxOptionalCount, /*is_paused=*/true);
   const std::vector<TestNode*> optional_peers = add_peers(12, /*is_paused=*/true);
-  for (const TestNode* peer : required_peers) sender.send_frame(peer->id, "required");
-  ASSERT_TRUE(run_until([&] { return sender.transport->are_handshakes_late(); }));
+  for (const TestNode* peer : required_peers) sender.transport->send_urgent_frame(peer->id, as_byte_span("required"));
   for (int round = 0; round < 3; ++round) {
     send_optional_frames(sender, optional_peers);
     run_for(100ms);
@@ -62,11 +62,9 @@ TEST_P(OverloadTest, OptionalFramesOpenOneConnectionWhileHandshakesAreLate) {
 
 TEST_P(OverloadTest, OptionalFramesAboutFewSilentNodesConnectConcurrentlyWhileHandshakesAreLate) {
   TestNode& sender = add_node();
-  sender.has_many_silent_nodes = false;
   const std::vector<TestNode*> required_peers = add_peers(3, /*is_paused=*/true);
-  const std::vector<TestNode*> grantors = add_peers(6, /*is_paused=*/true);
+  const std::vector<TestNode*> grantors = add_peers(5, /*is_paused=*/true);
   for (const TestNode* peer : required_peers) sender.send_frame(peer->id, "required");
-  ASSERT_TRUE(run_until([&] { return sender.transport->are_handshakes_late(); }));
   send_optional_frames(sender, grantors);
   EXPECT_TRUE(wait_for_socket_count(required_peers.size() + grantors.size()));
 }
@@ -95,63 +93,18 @@ TEST_P(OverloadTest, HandshakeEndsWhenThePeerIsCutOff) {
   EXPECT_THAT(sender.warnings, testing::HasSubstr("timed out"));
 }
 
-TEST_P(OverloadTest, LateAcceptedHandshakesCount) {
-  TestNode& receiver = *add_peers(1, /*is_paused=*/true).front();
-  for (TestNode* sender : add_peers(3, /*is_paused=*/false)) sender->send_frame(receiver.id, "ping");
-  // The start and the end of a handshake are separate events of the receiver.
-  EXPECT_TRUE(run_until([&] {
-    if (receiver.io_context.poll_one() > 0) run_for(kResponseTimeout + 10ms);
-    return receiver.transport->are_handshakes_late();
-  }));
-}
-
-class HandshakeMonitorTest : public testing::Test {
- protected:
-  HandshakeMonitor::Handle start_handshake(uint32_t peer) {
-    const auto handshake = monitor_.add_handshake(NodeId{peer});
-    *handshake->start_time = now_;
-    return handshake;
-  }
-
-  void complete_handshakes(Duration duration, Duration round_trip) {
-    const auto handshakes = {start_handshake(1), start_handshake(2), start_handshake(3)};
-    now_ += duration;
-    for (const auto handshake : handshakes) monitor_.finish_handshake(handshake, round_trip, now_);
-  }
-
-  Time now_{1h};
-  bool is_half_responsive_ = false;
-  HandshakeMonitor monitor_{[this] { return is_half_responsive_; }};
-};
-
-TEST_F(HandshakeMonitorTest, DetectsOnlyLateHandshakesWithThreeRunningPeers) {
-  complete_handshakes(600ms, 300ms);
-  EXPECT_FALSE(monitor_.is_overloaded(now_)) << "a long path";
-  complete_handshakes(600ms, 1ms);
-  EXPECT_TRUE(monitor_.is_overloaded(now_));
-  EXPECT_FALSE(monitor_.is_overloaded(now_ += 2s));
-
-  for (uint32_t peer = 10; peer < 20; ++peer) monitor_.add_handshake(NodeId{peer});
-  for (const uint32_t peer : {1, 1, 2, 2}) start_handshake(peer);
-  EXPECT_FALSE(monitor_.is_overloaded(now_ += 1s)) << "ten unreachable and two late peers";
-  start_handshake(3);
-  EXPECT_TRUE(monitor_.is_overloaded(now_ += 1s));
-}
-
-TEST_F(HandshakeMonitorTest, StuckHandshakesAreNoOverloadWhileMostNodesAnswer) {
-  is_half_responsive_ = true;
-  const auto handshakes = {start_handshake(1), start_handshake(2), start_handshake(3)};
-  EXPECT_FALSE(monitor_.is_overloaded(now_ += 30s));
-  for (const auto handshake : handshakes) monitor_.finish_handshake(handshake, std::nullopt, now_);
-  EXPECT_FALSE(monitor_.is_overloaded(now_));
-  complete_handshakes(1s, 1ms);
-  EXPECT_TRUE(monitor_.is_overloaded(now_)) << "late peers that run";
-}
-
-TEST_F(HandshakeMonitorTest, PromptHandshakeDoesNotEndAnOverload) {
-  complete_handshakes(1s, 1ms);
-  complete_handshakes(2ms, 1ms);
-  EXPECT_TRUE(monitor_.is_overloaded(now_));
+// Another loopback address stands for another machine.
+TEST_P(OverloadTest, OpensEarlyConnectionsOnlyToOtherMachines) {
+  TransportOptions options = make_options();
+  options.listen_address = "127.0.0.2:0";
+  TestNode& sender = add_node(options);
+  const TestNode& neighbor = add_node(options);
+  const std::vector<TestNode*> peers = add_peers(20, /*is_paused=*/false);
+  sender.transport->open_connection(neighbor.id);
+  for (const TestNode* peer : peers) sender.transport->open_connection(peer->id);
+  EXPECT_EQ(sender.transport->count_opening_connections(), peers.size());
+  EXPECT_TRUE(run_until([&] { return sender.get_statistics().control_connection_count == peers.size(); }));
+  EXPECT_EQ(sender.transport->count_opening_connections(), 0);
 }
 
 }  // namespace

@@ -65,8 +65,7 @@ struct TestNode {
                                 return frames.back().second != kMalformedFrame;
                               },
                           .report_peer_refused = [this](NodeId peer) { refused_peers.push_back(peer); },
-                          .log_warning = [this](std::string_view text) { warnings += text; },
-                          .has_many_silent_nodes = [this] { return has_many_silent_nodes; }});
+                          .log_warning = [this](std::string_view text) { warnings += text; }});
   }
 
   void add_peer(const TestNode& peer) { transport->add_peer(peer.id, peer.address); }
@@ -79,7 +78,6 @@ struct TestNode {
   std::optional<Transport> transport;  // Reset to kill the node.
   std::string address = transport->get_address();
   bool is_paused = false;
-  bool has_many_silent_nodes = true;
   std::function<void()> frame_hook;
   std::vector<std::pair<NodeId, std::string>> frames;
   std::vector<NodeId> refused_peers;

@@ -39,8 +39,12 @@ class Environment {
   virtual void send_optional_frame(NodeId peer, ByteSpan frame, bool is_urgent) {
     is_urgent ? send_urgent_frame(peer, frame) : send_frame(peer, frame);
   }
-  // True while new connections to running peers take longer than kResponseTimeout.
-  virtual bool are_handshakes_late() { return false; }
+  // Opens the connection for send_frame ahead of its first frame.
+  virtual void open_connection(NodeId /*peer*/) {}
+  // Returns how many of those calls have neither ended nor timed out.
+  virtual size_t count_opening_connections() { return 0; }
+  // True if there is no connection to peer yet, but its kernel has accepted one, whose handshake continues.
+  virtual bool is_connecting(NodeId /*peer*/) { return false; }
   // True if the network has lost a packet of an urgent frame to peer within about the last interval.
   virtual bool has_lost_packets(NodeId /*peer*/, Duration /*interval*/) { return false; }
 

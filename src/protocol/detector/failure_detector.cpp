@@ -12,16 +12,15 @@ namespace {
 constexpr int kStartupTimeoutFactor = 3;
 // The fallback timeout grows by this many typical round trips.
 constexpr int kFallbackRoundTripCount = 8;
-// The longest time that late handshakes count, in fallback timeouts.
-constexpr int kLateHandshakesTimeoutFactor = 5;
+// A grantor is retained for the whole fallback timeout if one in this many nodes is silent.
+constexpr size_t kRetentionSlope = 8;
 
 }  // namespace
 
 void FailureDetector::record_refusal(NodeId peer) {
-  if (!refused_nodes_.contains(peer)) last_refusal_time_ = now_;
-  refused_nodes_.insert(peer);
-  if (responsive_nodes_.contains(peer)) last_heard_times_.raise_times(NodeSet({peer}), now_);
-  responsive_nodes_.erase(peer);
+  if (!get_refusing_nodes().contains(peer)) last_refusal_time_ = now_;
+  if (is_responsive(peer)) last_heard_times_.raise_times(NodeSet({peer}), now_);
+  states_.apply_event(PeerEvent::kRefusal, NodeSet({peer}));
 }
 
 NodeSet FailureDetector::get_later_joiners(NodeId node) const {
@@ -30,44 +29,32 @@ NodeSet FailureDetector::get_later_joiners(NodeId node) const {
 }
 
 void FailureDetector::set_lease_requesters(const NodeSet& nodes) {
-  // A node that still requests leases long after the last refusal is running.
-  if (now_ - last_refusal_time_ > 2 * get_responsiveness_timeout()) refused_nodes_ -= nodes;
-  const NodeSet previous_nodes = std::exchange(responsive_nodes_, (nodes & map_.get_roster()) - refused_nodes_);
-  responsive_nodes_.insert(config_.id);
-  last_heard_times_.raise_times(previous_nodes - responsive_nodes_, now_ - get_responsiveness_timeout());
-  join_times_.raise_times(responsive_nodes_ - heard_nodes_, now_);
+  if (now_ - last_refusal_time_ > 2 * get_responsiveness_timeout())
+    states_.apply_event(PeerEvent::kRefusalDisproved, nodes & get_refusing_nodes());
+  const NodeSet& silent_nodes = states_.get_nodes(PeerState::kSilent);
+  NodeSet requesters = (nodes & map_.get_roster()) - get_refusing_nodes();
+  requesters.insert(config_.id);
+  const NodeSet missing_nodes = get_responsive_nodes() - requesters;
+  const NodeSet new_nodes = requesters - get_responsive_nodes();
+  last_heard_times_.raise_times(missing_nodes, now_ - get_responsiveness_timeout());
+  join_times_.raise_times(new_nodes - silent_nodes, now_);
   for (NodeTimes* times : {&last_heard_times_, &join_times_})
     times->erase_times_before(now_ - config_.cluster.cache_lease);
-  heard_nodes_ -= long_silent_nodes_;
-  heard_nodes_ |= responsive_nodes_;
-  if (responsive_nodes_.size() > 1) replaced_nodes_ = map_.get_roster() - heard_nodes_ - map_.get_members();
-
-  const bool has_silent_nodes = !responsive_nodes_.contains_all(map_.get_roster());
-  const NodeSet expected_nodes = get_expected_nodes();
-  const NodeSet unexplained_nodes = has_silent_nodes ? expected_nodes - responsive_nodes_ - refused_nodes_ : NodeSet();
-  has_widespread_silence_ = unexplained_nodes.size() > kGrantorCount + expected_nodes.size() / 8;
-  if (!had_late_handshakes()) recently_silent_nodes_ = NodeSet();
-  recently_silent_nodes_ |= unexplained_nodes;
-  const NodeSet silent_nodes =
-      has_silent_nodes && is_half_responsive() ? map_.get_roster() - responsive_nodes_ : NodeSet();
-  silent_in_period_ &= silent_nodes;
-  long_silent_nodes_ &= silent_nodes;
-  if (now_ - period_start_ >= get_fallback_timeout(config_)) {
-    long_silent_nodes_ = std::exchange(silent_in_period_, silent_nodes);
-    period_start_ = now_;
-  }
+  states_.apply_event(PeerEvent::kLeaseRequest, new_nodes);
+  states_.apply_event(PeerEvent::kMissedLeaseRequest, missing_nodes);
+  states_.apply_event(PeerEvent::kForgotten, silent_nodes - map_.get_roster());
+  update_silence_timeouts();
+  if (requesters.size() > 1) replaced_nodes_ = map_.get_roster() - requesters - silent_nodes - map_.get_members();
 }
 
-void FailureDetector::record_late_handshakes() {
-  const Duration timeout = get_fallback_timeout(config_);
-  if (!had_late_handshakes()) late_handshakes_start_ = now_;
-  late_handshakes_expiry_ =
-      now_ + std::clamp(now_ - late_handshakes_start_, timeout, kLateHandshakesTimeoutFactor * timeout);
-}
-
-bool FailureDetector::has_many_silent_nodes() const {
-  // A node that has not joined has heard nobody.
-  return responsive_nodes_.empty() || recently_silent_nodes_.size() > kGrantorCount;
+void FailureDetector::update_silence_timeouts() {
+  NodeSet nodes = map_.get_roster() - get_responsive_nodes();
+  if (!nodes.empty() && !is_half_responsive())
+    states_.apply_event(PeerEvent::kMajorityLost, std::exchange(nodes, NodeSet()));
+  silence_starts_.raise_times(nodes - timed_nodes_, now_);
+  timed_nodes_ = std::move(nodes);
+  silence_starts_.erase_times_before(now_ - get_fallback_timeout(config_));
+  states_.apply_event(PeerEvent::kSilenceTimeout, timed_nodes_ - silence_starts_.get_nodes_since(kDistantPast));
 }
 
 void FailureDetector::set_peers(const NodeSet& nodes) {
@@ -98,8 +85,16 @@ bool FailureDetector::is_suspected(NodeId node, const ShardRecord& record, Durat
           proofs_.prove_lapse(node, echo_time, LapseProofs::Purpose::kFailover));
 }
 
+Duration FailureDetector::get_grantor_retention() const {
+  const NodeSet expected_nodes = get_expected_nodes();
+  const size_t silent_count = (expected_nodes - get_responsive_nodes() - get_refusing_nodes()).size();
+  const size_t excess_count = silent_count - std::min<size_t>(silent_count, kGrantorCount);
+  const size_t node_count = std::max<size_t>(expected_nodes.size(), 1);
+  return get_fallback_timeout(config_) * std::min(kRetentionSlope * excess_count, node_count) / node_count;
+}
+
 bool FailureDetector::is_half_responsive() const {
-  return 2 * responsive_nodes_.size() >= (get_expected_nodes() - refused_nodes_).size();
+  return 2 * get_responsive_nodes().size() >= (get_expected_nodes() - get_refusing_nodes()).size();
 }
 
 }  // namespace coblob::protocol

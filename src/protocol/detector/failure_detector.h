@@ -2,6 +2,7 @@
 
 #include "protocol/common/node_times.h"
 #include "protocol/detector/lapse_proofs.h"
+#include "protocol/detector/peer_states.h"
 
 namespace coblob::protocol {
 
@@ -9,10 +10,12 @@ namespace coblob::protocol {
 class FailureDetector {
  public:
   FailureDetector(const NodeConfig& config, const ClusterMap& map, LapseProofs& proofs, const Time& now)
-      : config_(config), map_(map), proofs_(proofs), now_(now), period_start_(now) {}
+      : config_(config), map_(map), proofs_(proofs), now_(now) {}
 
-  void record_frame(NodeId peer) { forget_refusal(peer); }
-  void forget_refusal(NodeId peer) { refused_nodes_.erase(peer); }
+  void record_frame(NodeId peer) {
+    if (get_refusing_nodes().contains(peer)) states_.apply_event(PeerEvent::kRefusalDisproved, NodeSet({peer}));
+  }
+  void forget_peer(NodeId peer) { states_.apply_event(PeerEvent::kForgotten, NodeSet({peer})); }
   void record_refusal(NodeId peer);
   // nodes are those that requested a cache lease within get_responsiveness_timeout.
   void set_lease_requesters(const NodeSet& nodes);
@@ -36,36 +39,38 @@ class FailureDetector {
   bool is_suspected(NodeId node, const ShardRecord& record, Duration append_age) const;
 
   // The nodes of the roster that take part in lease cycles.
-  const NodeSet& get_responsive_nodes() const { return responsive_nodes_; }
-  bool is_responsive(NodeId node) const { return responsive_nodes_.contains(node); }
+  const NodeSet& get_responsive_nodes() const { return states_.get_nodes(PeerState::kResponsive); }
+  bool is_responsive(NodeId node) const { return get_responsive_nodes().contains(node); }
   // Returns the nodes that were first heard after node, which has recently fallen silent, was last heard.
   NodeSet get_later_joiners(NodeId node) const;
   // The responsive nodes that can take shards.
   NodeSet get_available_nodes() const {
-    return (responsive_nodes_ & map_.get_replica_candidates()) - map_.get_draining_nodes();
+    return (get_responsive_nodes() & map_.get_replica_candidates()) - map_.get_draining_nodes();
   }
   // True if the process of node has exited, as opposed to being silent.
-  bool has_exited(NodeId node) const { return refused_nodes_.contains(node) || map_.get_ended_nodes().contains(node); }
-  bool is_presumed_dead(NodeId node) const { return has_exited(node) || long_silent_nodes_.contains(node); }
+  bool has_exited(NodeId node) const {
+    return get_refusing_nodes().contains(node) || map_.get_ended_nodes().contains(node);
+  }
+  bool is_presumed_dead(NodeId node) const {
+    return has_exited(node) || states_.get_state(node) == PeerState::kPresumedDead;
+  }
   // The roster without the silent nodes that have been replaced, which may never return. Only these nodes count when
   // the silence of a share of the cluster is taken for a partition or an overload.
   NodeSet get_expected_nodes() const { return map_.get_roster() - replaced_nodes_; }
   // False on the minority side of a partition.
   bool is_half_responsive() const;
-  // True if more nodes are silent than independent failures explain, as in an overload or a partition.
-  bool has_widespread_silence() const { return has_widespread_silence_; }
-  // True after late handshakes, for as long again as they lasted. Other nodes may then still be connecting.
-  bool had_late_handshakes() const { return now_ < late_handshakes_expiry_; }
-  void record_late_handshakes();
-  // True if more than kGrantorCount nodes are silent, or have been at different times while had_late_handshakes.
-  // Otherwise the connections for probes and lapse queries are too few to sustain an overload.
-  bool has_many_silent_nodes() const;
+  // Returns how long a silent node stays a grantor. That grows with the share of the silent nodes, up to the fallback
+  // timeout, because the more are silent, the likelier a replacement is to fall silent too.
+  Duration get_grantor_retention() const;
 
  private:
   struct Peer {
     Time echo_time;  // When this node sent the newest heartbeat that the peer has answered, or else the first.
     bool has_answered = false;
   };
+
+  const NodeSet& get_refusing_nodes() const { return states_.get_nodes(PeerState::kRefusing); }
+  void update_silence_timeouts();
 
   const NodeConfig& config_;
   const ClusterMap& map_;
@@ -75,21 +80,14 @@ class FailureDetector {
   Duration round_trip_{};
   Time resume_time_ = kDistantPast;
   Time own_lapse_time_ = kDistantPast;
-  NodeSet refused_nodes_;
+  PeerStates states_;
   Time last_refusal_time_;
-  NodeSet responsive_nodes_;
-  bool has_widespread_silence_ = false;
-  Time late_handshakes_start_ = kDistantPast;
-  Time late_handshakes_expiry_ = kDistantPast;
-  NodeSet recently_silent_nodes_;  // See has_many_silent_nodes.
-  Time period_start_;
-  NodeSet silent_in_period_;
-  NodeSet long_silent_nodes_;  // Silent for a whole period, while at least half of the nodes were responsive.
-  NodeSet heard_nodes_;        // Responsive at some time, and not long silent since.
-  NodeSet replaced_nodes_;     // Neither heard nor a member of any shard.
+  NodeSet timed_nodes_;       // Not responsive, while at least half of the nodes are.
+  NodeTimes silence_starts_;  // Of those whose timeout has not passed.
+  NodeSet replaced_nodes_;    // Neither responsive, nor kSilent, nor a member of any shard.
   // Both only for a cache lease, after which nobody needs a proof.
-  NodeTimes join_times_;        // When each node entered heard_nodes_.
-  NodeTimes last_heard_times_;  // Of the nodes that have left responsive_nodes_.
+  NodeTimes join_times_;        // When each node first became responsive, or again after it was presumed dead.
+  NodeTimes last_heard_times_;  // Of the nodes that have fallen silent.
 };
 
 }  // namespace coblob::protocol

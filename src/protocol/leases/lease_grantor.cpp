@@ -123,11 +123,8 @@ void LeaseGrantor::run_timers() {
   while (!ended_terms_.empty() && ended_terms_.front().expiry <= context_.now) ended_terms_.pop_front();
 
   NodeSet lapsed_sharers;
-  // The queries of all owners about the last late nodes would open enough connections to renew the overload.
-  if (!context_.detector.had_late_handshakes() || context_.health.count_awaited_nodes(Duration::zero()) > 0) {
-    for (const NodeId sharer : (holders_ - context_.detector.get_responsive_nodes()).to_vector()) {
-      if (context_.proofs.prove_lapse(sharer, grant_times_.get_time(sharer))) lapsed_sharers.insert(sharer);
-    }
+  for (const NodeId sharer : (holders_ - context_.detector.get_responsive_nodes()).to_vector()) {
+    if (context_.proofs.prove_lapse(sharer, grant_times_.get_time(sharer))) lapsed_sharers.insert(sharer);
   }
   grant_times_.erase_nodes(lapsed_sharers);
   grant_times_.erase_times_before(context_.now - add_drift(context_.config.cluster.cache_lease));

@@ -186,9 +186,6 @@ void LeaseTree::update_root_role() {
   // Nodes fill a vacancy one at a time in rank order, so that an overloaded cluster does not start many trees.
   if (!root_vacancy_start_) root_vacancy_start_ = context_.now;
   const Duration step_duration = 2 * get_cycle_interval();
-  // The trees of the better nodes are still connecting, and another tree would delay them.
-  if (context_.environment.are_handshakes_late())
-    root_vacancy_start_ = std::max(*root_vacancy_start_, context_.now - int64_t{kRootCount} * step_duration);
   const int64_t step_count = (context_.now - *root_vacancy_start_) / step_duration;
   // After as many steps as there are roots, the better nodes are more likely late than down.
   int64_t eligible_count = int64_t{kRootCount} + std::min(step_count, int64_t{kRootCount} + step_count / 8);
@@ -245,20 +242,14 @@ void LeaseTree::start_cycle() {
   const auto node_count = std::ssize(roster);
   const auto group_size =
       node_count < context_.config.relay_min_sharers ? node_count : std::lround(std::ceil(std::sqrt(node_count)));
-  // A leader that is still connecting to its group is late, and a new one would have to start again.
   groups_.clear();
-  NodeSet kept_leaders = std::exchange(leaders_, {});
-  if (!context_.environment.are_handshakes_late()) kept_leaders = {};
   for (ptrdiff_t start = 0; start < node_count; start += group_size) {
     std::vector<NodeId> group(roster.begin() + start, roster.begin() + std::min(start + group_size, node_count));
     // A root that also led a large group would have twice the messages of any other node.
     if (group_size < node_count && group.size() > 3 * kRootCount && std::erase(group, context_.config.id) == 1)
       announce_cycle(context_.config.id, {context_.config.id}, verdict);
     const NodeSet reserved_leaders = get_reserved_leaders(group);
-    const auto kept_leader = std::ranges::find_if(
-        group, [&](NodeId node) { return kept_leaders.contains(node) && !context_.detector.has_exited(node); });
-    const NodeId leader = kept_leader != group.end() ? *kept_leader : choose_group_leader(group, reserved_leaders);
-    leaders_.insert(leader);
+    const NodeId leader = choose_group_leader(group, reserved_leaders);
     if (reserved_leaders.contains(leader) || group.size() > 2 * kRootCount) {
       announce_cycle(leader, group, verdict);
     } else {

@@ -100,7 +100,6 @@ class LeaseTree {
   Time next_cycle_time_ = kDistantFuture;
   uint64_t own_cycle_ = 0;
   std::vector<Group> groups_;
-  NodeSet leaders_;                          // Of the last cycle.
   uint64_t last_answered_cycle_ = 0;         // The last one that began with reports of most nodes in own_summaries_.
   std::vector<LeaseSummary> own_summaries_;  // Of the last few cycles, oldest first.
   std::vector<LeaseSummary> new_summaries_;  // For the next announcement.

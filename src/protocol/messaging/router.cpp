@@ -102,6 +102,27 @@ void Router::register_peer(NodeId peer) {
   }
 }
 
+std::vector<NodeId> Router::get_earlier_peers() const {
+  std::vector<NodeId> peers = context_.detector.get_responsive_nodes().to_vector();
+  std::erase_if(peers, [this](NodeId peer) { return peer >= context_.config.id; });
+  return peers;
+}
+
+void Router::open_connections() {
+  has_opened_connections_ = true;
+  std::vector<NodeId> peers = get_earlier_peers();
+  // The nodes of a starting cluster must not all connect to the same peer first.
+  std::ranges::sort(peers, {}, [this](NodeId peer) { return hash_node(peer, context_.config.id); });
+  for (const NodeId peer : peers) {
+    register_peer(peer);
+    context_.environment.open_connection(peer);
+  }
+}
+
+size_t Router::count_unconnected_peers() const {
+  return has_opened_connections_ ? context_.environment.count_opening_connections() : get_earlier_peers().size();
+}
+
 void Router::send_request(NodeId destination, Message message, uint32_t retry_count) {
   if (retry_count == 0) return send_message(destination, std::move(message));
   report_request_timeout(destination, retry_count);
@@ -157,10 +178,8 @@ bool Router::postpone_probe(NodeId peer) {
 }
 
 void Router::report_late_answer(NodeId peer) {
-  // The cause is an overload, to which the connections for a probe would add.
-  if (context_.environment.are_handshakes_late() && context_.detector.has_many_silent_nodes()) return;
   if (peer == context_.config.id || suspect_links_.contains(peer) || context_.map.get_ended_nodes().contains(peer) ||
-      postpone_probe(peer) || !probe_budget_.has_tokens(context_.now)) {
+      postpone_probe(peer) || !probe_budget_.has_tokens(context_.now) || context_.environment.is_connecting(peer)) {
     return;
   }
   probe_budget_.take_tokens(1, context_.now);
@@ -169,7 +188,17 @@ void Router::report_late_answer(NodeId peer) {
 
 void Router::report_late_request(NodeId peer) {
   report_late_answer(peer);
-  if (const auto link = suspect_links_.find(peer); link != suspect_links_.end()) link->second.has_late_request = true;
+  const auto link = suspect_links_.find(peer);
+  if (link == suspect_links_.end()) return;
+  link->second.has_late_request = true;
+  // The links of that forwarder can drop large packets.
+  if (link->second.forwarder != kNoNode) data_links_.start_check(peer);
+}
+
+bool Router::is_forwarding_from(NodeId peer) const {
+  const auto link = suspect_links_.find(peer);
+  return link != suspect_links_.end() &&
+         context_.now < link->second.forwarded_frame_time + context_.get_retry_timeout(1);
 }
 
 void Router::run_timers() {
@@ -207,7 +236,7 @@ void Router::check_tentative_peers() {
       return context_.map.find_node(peer) != nullptr;
     if (known_peers_.contains(peer)) context_.environment.remove_peer(peer);
     known_peers_.erase(peer);
-    context_.detector.forget_refusal(peer);
+    context_.detector.forget_peer(peer);
     return true;
   });
 }
@@ -227,6 +256,8 @@ void Router::accept_message(NodeId sender, NodeId forwarder, Message message) {
   context_.detector.record_frame(sender);
   if (const auto link = late_links_.find(sender); link != late_links_.end() && forwarder == kNoNode)
     link->second.silence_start = kDistantFuture;
+  if (const auto link = suspect_links_.find(sender); link != suspect_links_.end() && forwarder != kNoNode)
+    link->second.forwarded_frame_time = context_.now;
   retry_window_.release_slot(sender);
   if (retry_window_.has_waiting_peers()) send_waiting_retries();
   if (const auto* probe = std::get_if<LinkProbe>(&message)) return handle_probe(sender, forwarder, *probe);
@@ -292,8 +323,8 @@ NodeId Router::choose_forwarder(NodeId peer) {
 
 NodeId Router::get_forwarder(NodeId peer, bool is_urgent) const {
   const auto link = suspect_links_.find(peer);
-  if (link != suspect_links_.end() && link->second.forwarder != kNoNode) return link->second.forwarder;
-  return is_urgent ? kNoNode : data_links_.get_forwarder(peer);
+  const NodeId data_forwarder = is_urgent ? kNoNode : data_links_.get_forwarder(peer);
+  return data_forwarder != kNoNode || link == suspect_links_.end() ? data_forwarder : link->second.forwarder;
 }
 
 void Router::encode_message(const Message& message) {

@@ -44,6 +44,12 @@ class Router {
 
   // Gives the address of peer to the Environment, unless that has been done.
   void register_peer(NodeId peer);
+  // Connects to the responsive nodes with a lower ID, so that no first miss waits for a handshake. Each later node
+  // connects to this one.
+  void open_connections();
+  bool has_opened_connections() const { return has_opened_connections_; }
+  // Returns the number of those peers to which no connection attempt has ended.
+  size_t count_unconnected_peers() const;
   // Compares the direct link to peer with one through a forwarder, within a budget.
   void report_late_answer(NodeId peer);
   // The same for a request that is not urgent. If the direct link answers promptly, its data connection is checked.
@@ -52,6 +58,8 @@ class Router {
   void report_request_timeout(NodeId peer, uint32_t timeout_count);
   // Returns the node through which peer is reached at present, or kNoNode.
   NodeId get_forwarder(NodeId peer, bool is_urgent = false) const;
+  // True if frames of peer are arriving through a forwarder.
+  bool is_forwarding_from(NodeId peer) const;
   void run_timers();
 
  private:
@@ -60,6 +68,7 @@ class Router {
     NodeId answered_forwarder = kNoNode;  // Returned the current probe.
     Time probe_time = kDistantPast;
     Time switch_time;  // When answered_forwarder comes into use, unless the direct link answers.
+    Time forwarded_frame_time = kDistantPast;  // Of the last frame of the peer that came through any forwarder.
     bool has_late_request = false;
   };
 
@@ -94,6 +103,7 @@ class Router {
   void send_retry(const std::vector<NodeId>& destinations, Message message);
   void send_waiting_retries();
   void check_tentative_peers();
+  std::vector<NodeId> get_earlier_peers() const;
   Time get_retry_deadline() const { return context_.now + context_.get_retry_timeout(2); }
   std::optional<Message> decode_message(ByteSpan frame);
   void accept_message(NodeId sender, NodeId forwarder, Message message);
@@ -116,6 +126,7 @@ class Router {
   congestion::RetryWindow retry_window_{kRetryWindowSize};
   std::map<NodeId, std::deque<WaitingRetry>> waiting_retries_;
   NodeSet known_peers_;
+  bool has_opened_connections_ = false;
   std::map<NodeId, uint64_t> tentative_peers_;  // The token of each known peer that is not in the map yet.
   // In an overload most answers are late, and a detour only adds to the load.
   congestion::TokenBucket probe_budget_{8, 2s};

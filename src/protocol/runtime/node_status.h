@@ -148,6 +148,7 @@ struct NodeStatus {
   uint32_t responsive_node_count = 0;
   uint32_t under_replicated_shard_count = 0;  // In the cluster.
   uint32_t lost_shard_count = 0;              // In the cluster.
+  size_t unconnected_peer_count = 0;          // See Router::count_unconnected_peers.
   uint32_t leased_shard_count = 0;            // Shards for which this node holds a cache lease.
   uint32_t read_only_shard_count = 0;         // In the cluster.
   uint32_t degraded_node_count = 0;

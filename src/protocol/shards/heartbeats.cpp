@@ -107,10 +107,9 @@ void Heartbeats::update_peers() {
   const ClusterMap& map = context_.map;
   NodeSet candidates = context_.detector.get_available_nodes();
   // In an overload the responsive nodes change all the time, and each former grantor needs heartbeats for seconds.
-  if (context_.detector.has_widespread_silence()) {
-    for (const auto& [node, peer] : peers_) {
-      if (context_.now < peer.receive_time + get_fallback_timeout(context_.config)) candidates.insert(node);
-    }
+  const Duration retention = context_.detector.get_grantor_retention();
+  for (const auto& [node, peer] : peers_) {
+    if (context_.now < peer.receive_time + retention && !context_.detector.is_responsive(node)) candidates.insert(node);
   }
   candidates = exclude_failing_domains(map, candidates, context_.node_lease.get_peers());
   context_.node_lease.set_grantors(find_grantors(map, context_.config.id, candidates, kGrantorCount),
@@ -158,10 +157,6 @@ void Heartbeats::log_suspicion(NodeId node) {
 }
 
 void Heartbeats::send_lapse_queries() {
-  if (context_.environment.are_handshakes_late()) {
-    context_.detector.record_late_handshakes();
-    if (context_.detector.has_many_silent_nodes()) return;
-  }
   for (const NodeId node : context_.proofs.take_due_queries()) {
     // The answers of a responsive node are in the queue of this node's link, to which the queries would add.
     if (context_.detector.is_responsive(node) && context_.health.get_link_delay() >= kMinReportedDelay) continue;
