@@ -58,6 +58,11 @@ struct WriteOperation {
   Since<6, bool> is_durable;       // kOk waits for the disks of the members.
 };
 
+inline bool is_valid_write(const WriteOperation& operation) {
+  return is_valid_key(operation.key) && (!operation.value || operation.value->size() <= kMaxValueSize) &&
+         is_valid_time_to_live(operation.time_to_live, operation.value != nullptr);
+}
+
 // A delete of an absent key gives kNotFound; a failed condition gives kVersionMismatch.
 struct WriteOutcome {
   Status status = Status::kOk;
@@ -99,6 +104,11 @@ struct ListOperation {
   // kResourceExhausted with a limiting node says that those disks have failed.
   Since<6, bool> is_sync;
 };
+
+inline bool is_valid_list(const ListOperation& operation) {
+  return operation.limit != 0 && operation.limit <= kMaxListLimit && operation.prefix.size() <= kMaxKeySize &&
+         operation.start_after.size() <= kMaxKeySize;
+}
 
 struct ListedKey {
   std::string key;

@@ -18,6 +18,9 @@ enum NodeId : uint32_t {};
 constexpr NodeId& operator++(NodeId& node) { return node = NodeId{node + 1}; }
 inline constexpr NodeId kNoNode{0};
 
+// One connection between a cache-only node and a storage node. Each side has its own IDs, which never repeat.
+using StreamId = uint64_t;
+
 enum ShardId : uint32_t {};
 constexpr ShardId& operator++(ShardId& shard) { return shard = ShardId{shard + 1}; }
 

@@ -13,7 +13,8 @@ Outcome make_stopping_outcome() { return {Status::kUnavailable, "this node is st
 
 Node::Node(NodeConfig config, Environment& environment, CacheStore& cache, ValueAllocator& allocator,
            SavedState saved_state, Time now)
-    : components_(std::make_unique<Components>(std::move(config), environment, cache, allocator, saved_state, now)) {}
+    : components_(
+          std::make_unique<Components>(*this, std::move(config), environment, cache, allocator, saved_state, now)) {}
 
 Node::~Node() = default;
 
@@ -30,6 +31,17 @@ bool Node::receive_frame(NodeId sender, ByteSpan frame, Time now) {
   if (!components_->router.receive_frame(sender, frame)) return false;
   components_->handle_local_messages();
   return true;
+}
+
+bool Node::receive_child_frame(StreamId stream, ByteSpan frame, Time now) {
+  components_->context.now = now;
+  if (!components_->is_running() && !components_->is_stopping()) return true;
+  return components_->children.admission.receive_frame(stream, frame);
+}
+
+void Node::report_child_stream_closed(StreamId stream, Time now) {
+  components_->context.now = now;
+  components_->children.admission.handle_closed_stream(stream);
 }
 
 void Node::report_peer_refused(NodeId peer, Time now) {
@@ -55,10 +67,7 @@ void Node::start_read(ReadOperation operation, Time now, ReadCallback callback, 
 
 void Node::start_write(WriteOperation operation, Time now, WriteCallback callback) {
   components_->context.now = now;
-  if (!is_valid_key(operation.key) || (operation.value && operation.value->size() > kMaxValueSize) ||
-      !is_valid_time_to_live(operation.time_to_live, operation.value != nullptr)) {
-    return callback({Status::kInvalidArgument});
-  }
+  if (!is_valid_write(operation)) return callback({Status::kInvalidArgument});
   if (!components_->is_running()) return callback({Status::kUnavailable});
   if (operation.is_durable.value) return callback({Status::kInvalidArgument, 0, components_->context.config.id});
   components_->gateway.writes.start_write(std::move(operation), std::move(callback));
@@ -66,10 +75,7 @@ void Node::start_write(WriteOperation operation, Time now, WriteCallback callbac
 
 void Node::start_list(ListOperation operation, Time now, ListCallback callback, std::stop_token stop_token) {
   components_->context.now = now;
-  if (operation.limit == 0 || operation.limit > kMaxListLimit || operation.prefix.size() > kMaxKeySize ||
-      operation.start_after.size() > kMaxKeySize) {
-    return callback({{Status::kInvalidArgument}});
-  }
+  if (!is_valid_list(operation)) return callback({{Status::kInvalidArgument}});
   if (!components_->is_running()) return callback({{Status::kUnavailable}});
   if (operation.is_sync.value) return callback({{Status::kInvalidArgument}, components_->context.config.id});
   components_->gateway.lists.start_list(std::move(operation), std::move(callback), std::move(stop_token));
@@ -94,11 +100,13 @@ void Node::start_drain(Time now) {
   if (components.failover.drain || components.stop_time) return;
   components.failover.drain.emplace(components.context, components.shards.table, components.leases.tree);
   components.failover.reconfigurator.start_drain();
+  components.children.admission.dismiss_children();
   components.metadata.registration.set_node_state(NodeState::kDraining);
 }
 
 bool Node::is_drain_finished() const {
-  return components_->failover.drain && components_->failover.drain->is_finished();
+  return components_->failover.drain && components_->failover.drain->is_finished() &&
+         components_->children.admission.is_dismissal_finished();
 }
 
 void Node::stop(Time now) {
@@ -111,7 +119,11 @@ void Node::stop(Time now) {
   components.leases.holder.cancel_leases();
   if (components.failover.drain) components.failover.drain->log_remaining_shards();
   const bool has_state = !components.shards.table.get_needed_incarnations().empty();
-  components.metadata.registration.set_node_state(has_state ? NodeState::kStoppedWithSavedState : NodeState::kStopped);
+  components.children.admission.stop_service();
+  components.context.child_barrier.run_after_all_changes([&components, has_state] {
+    components.metadata.registration.set_node_state(has_state ? NodeState::kStoppedWithSavedState
+                                                              : NodeState::kStopped);
+  });
   components.coherence.sharer.abort_reads();
   components.gateway.writes.abort_writes();
   components.gateway.lists.abort_lists();
@@ -225,6 +237,8 @@ NodeStatus Node::get_status(Time now, StatusDetail detail) {
   status.read_waits = components.coherence.read_monitor.get_waits();
   status.subscriptions = components.subscriptions.table.get_status();
   status.registered_prefix_count = components.subscriptions.subscribers.get_prefix_count();
+  status.children = components.child_caches.streams.get_status();
+  status.child_directory_entry_count = components.child_caches.directory.get_entry_count();
   status.record_problem = components.metadata.sync.describe_problem();
   add_quorum_status(components.context, components.metadata, components.find_missing_voters(), status);
   assess_stop(components.context, components.shards.table, status);

@@ -32,6 +32,10 @@ class Node final : public OperationService {
 
   // Returns false, and changes nothing, if frame is malformed.
   bool receive_frame(NodeId sender, ByteSpan frame, Time now);
+  // The frames of a cache-only node, in order. Returns false if frame is malformed; then close the stream and report
+  // that.
+  bool receive_child_frame(StreamId stream, ByteSpan frame, Time now);
+  void report_child_stream_closed(StreamId stream, Time now);
   // Reports that the address of peer refused a connection or answered as another incarnation. Only a hint.
   void report_peer_refused(NodeId peer, Time now);
   // Reports that the clock stood still for an unknown time, before any other call with a later reading. The leases that

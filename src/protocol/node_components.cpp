@@ -23,12 +23,13 @@ void pass_to_handler(NodeId sender, MessageType& message, Subsystems&... subsyst
 
 }  // namespace
 
-Node::Components::Components(NodeConfig config, Environment& environment, CacheStore& cache_store,
-                             ValueAllocator& allocator, SavedState& saved_state, Time now)
+Node::Components::Components(OperationService& node, NodeConfig config, Environment& environment,
+                             CacheStore& cache_store, ValueAllocator& allocator, SavedState& saved_state, Time now)
     : context(std::move(config), environment, now),
       cache(cache_store),
       messaging(context, allocator),
       metadata(context, router, saved_state, load_replicas(saved_state)),
+      children{context, child_caches, allocator, coherence.sharer, node},
       next_tick_time_(now) {
   context.map.set_shard_listener(std::bind_front(&Components::handle_shard_change, this));
   context.quorum_lease.set_admission_listener([this] {
@@ -73,8 +74,10 @@ void Node::Components::dispatch_message(NodeId sender, MessageType& message) {
     // Any timer may be waiting for this proof.
     if (context.proofs.record_answer(sender, message)) next_tick_time_ = std::min(next_tick_time_, context.now);
   } else {
+    children.observe_message(sender, message);
     pass_to_handler(sender, message, messaging, metadata, voting, leases, subscriptions, coherence, shards, gateway,
                     failover);
+    child_caches.directory.clear_push_targets();
   }
 }
 
@@ -130,18 +133,20 @@ Time Node::Components::advance() {
   if (is_tick_due) schedule_tick(tick_interval);
   const Time resume_time = update_send_rates();
   has_more_work = subscriptions.table.deliver_pending_events() || has_more_work;
+  const Time child_time = children.advance();
   return has_more_work || router.has_local_messages()
              ? context.now
-             : std::min(
-                   {next_tick_time_, resume_time, voting.get_next_timer_time(), metadata.sync.get_next_timer_time()});
+             : std::min({next_tick_time_, resume_time, child_time, voting.get_next_timer_time(),
+                         metadata.sync.get_next_timer_time()});
 }
 
 Time Node::Components::advance_stop() {
   voting.run_timers();
   metadata.run_timers();
   handle_local_messages();
-  has_stopped_ = metadata.registration.is_stop_complete();
-  return std::min(voting.get_next_timer_time(), metadata.sync.get_next_timer_time());
+  const Time child_time = children.advance();
+  has_stopped_ = !context.child_barrier.has_pending_changes() && metadata.registration.is_stop_complete();
+  return std::min({child_time, voting.get_next_timer_time(), metadata.sync.get_next_timer_time()});
 }
 
 NodeSet Node::Components::find_missing_voters() const {

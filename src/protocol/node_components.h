@@ -1,6 +1,7 @@
 // The parts of a Node, and the order in which they get messages and timer ticks.
 #pragma once
 
+#include "protocol/children/child_subsystem.h"
 #include "protocol/failover/failover_subsystem.h"
 #include "protocol/gateway/gateway_subsystem.h"
 #include "protocol/messaging/messaging_subsystem.h"
@@ -14,8 +15,8 @@ namespace coblob::protocol {
 // Each message type has one handle_message overload, in exactly one subsystem.
 class Node::Components {
  public:
-  Components(NodeConfig config, Environment& environment, CacheStore& cache_store, ValueAllocator& allocator,
-             SavedState& saved_state, Time now);
+  Components(OperationService& node, NodeConfig config, Environment& environment, CacheStore& cache_store,
+             ValueAllocator& allocator, SavedState& saved_state, Time now);
 
   bool is_running() const { return !stop_time && context.failure_reason.empty(); }
   // True from Node::stop until the node may save its state. It confirms nothing afterwards.
@@ -33,14 +34,15 @@ class Node::Components {
   CacheStore& cache;
   MessagingSubsystem messaging;
   Router& router = messaging.router;
+  ChildCaches child_caches{context, cache, messaging.resolver};
   LeaseSubsystem leases{
-      context, router, cache, [this](ShardId shard) { coherence.sharer.restart_shard(shard); },
+      context, router, child_caches.directory, [this](ShardId shard) { coherence.sharer.restart_shard(shard); },
       [this](uint64_t cycle, const NodeSet& requesters) { return shards.table.grant_cache_leases(cycle, requesters); }};
   SubscriptionSubsystem subscriptions{context, router};
   CoherenceSubsystem coherence{
       context,
       router,
-      cache,
+      child_caches.directory,
       messaging.resolver,
       leases,
       subscriptions.push_gate,
@@ -50,6 +52,7 @@ class Node::Components {
   MetadataSubsystem metadata;
   VotingSubsystem voting{context, router, metadata.sync, leases.tree};
   FailoverSubsystem failover{context, router, metadata.sync, shards};
+  ChildSubsystem children;
   std::optional<Time> stop_time;
 
  private:

@@ -57,6 +57,7 @@ void BlockingReaders::start_workers() {
 }
 
 void BlockingReaders::run_tick() {
+  if (is_stopped_) return;
   if (new_keys_) new_keys_->create_due_keys();
   workers_.run_tick(find_misses());
   context_.scheduler.schedule_action(kReadTickInterval, [this] { run_tick(); });

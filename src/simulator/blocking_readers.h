@@ -21,6 +21,7 @@ class BlockingReaders {
   // Reads up to batch_size uncached keys, unless the previous batch is pending. Returns true if all keys are cached.
   bool preload_cache(uint32_t batch_size);
   void start_workers();
+  void stop_workers() { is_stopped_ = true; }
   // Returns the totals since the previous call.
   HostReads take_totals() { return workers_.take_totals(); }
 
@@ -32,7 +33,7 @@ class BlockingReaders {
     double rate = 0;  // Reads per second of one worker.
   };
 
-  Daemon& get_daemon() { return *cluster_.find_latest_daemon(client_.get_host()); }
+  DaemonProcess& get_daemon() { return *cluster_.find_latest_process(client_.get_host()); }
   bool create_key(KeyIndex key);
   void run_tick();
   std::vector<WorkerPool::Miss> find_misses();
@@ -44,6 +45,7 @@ class BlockingReaders {
   std::vector<ReadKey> keys_;
   std::optional<NewKeyStream> new_keys_;
   bool are_new_keys_pushed_ = false;
+  bool is_stopped_ = false;
   uint32_t pending_preload_count_ = 0;
 
   // A scan of all keys in each tick would dominate the cost of a simulation. The keys that were readable stay so until

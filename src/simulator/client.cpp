@@ -6,8 +6,8 @@ namespace coblob::simulator {
 
 template <typename Outcome>
 bool Client::attach_or_fail(const Callback<Outcome>& callback) {
-  Daemon* daemon = cluster_.find_running_daemon(host_);
-  if (daemon == nullptr) {
+  DaemonProcess* daemon = cluster_.find_latest_process(host_);
+  if (daemon == nullptr || !daemon->is_running()) {
     schedule_callback(callback, Outcome{.status = Status::kUnavailable});
     return false;
   }

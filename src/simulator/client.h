@@ -32,7 +32,7 @@ class Client {
   Cluster& cluster_;
   Context& context_;
   HostIndex host_;
-  Daemon* daemon_ = nullptr;
+  DaemonProcess* daemon_ = nullptr;
 };
 
 // Receives the outcome of one operation of a Client, for code that runs outside the events of the simulation.

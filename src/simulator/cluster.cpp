@@ -1,6 +1,7 @@
 #include "simulator/cluster.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/codec.h"
 #include "simulator/cluster_operator.h"
@@ -19,12 +20,38 @@ Cluster::Cluster(SimulationConfig config, TraceSink trace_sink)
       metadata(context),
       checker(context),
       log_monitor(*this),
-      hosts_(context.config.max_host_count) {
-  for (Host& host : hosts_) {
-    host.clock.offset = context.random.draw_duration(10s, context.random.draw_element<Duration>({11s, 1000h}));
-    host.clock.drift_ppm = context.config.max_drift_ppm * context.random.draw_element({-1, -1, 0, 1, 1});
-  }
+      hosts_(context.config.max_host_count),
+      child_hosts_(context.config.child_count) {
+  for (Host& host : hosts_) host.clock = draw_clock();
+  for (ChildHost& host : child_hosts_) host.clock = draw_clock();
   start_cluster_creation(*this);
+}
+
+HostClock Cluster::draw_clock() {
+  return {.offset = context.random.draw_duration(10s, context.random.draw_element<Duration>({11s, 1000h})),
+          .drift_ppm = context.config.max_drift_ppm * context.random.draw_element({-1, -1, 0, 1, 1})};
+}
+
+std::vector<HostIndex> Cluster::get_child_hosts() const {
+  std::vector<HostIndex> hosts(child_hosts_.size());
+  std::iota(hosts.begin(), hosts.end(), hosts_.size());
+  return hosts;
+}
+
+ChildDaemon& Cluster::start_child(HostIndex host) {
+  // A cache-only node has no NodeId. This number names it in the trace.
+  constexpr uint32_t kFirstChildId = 100'001;
+  const NodeId id{kFirstChildId + static_cast<uint32_t>(children_.size())};
+  ChildHost& state = child_hosts_[host - hosts_.size()];
+  context.write_trace("cluster: cache-only n{} starts on h{}, drift_ppm={}", id, host, state.clock.drift_ppm);
+  const DaemonIndex predecessor = state.daemon != nullptr ? state.daemon->get_index() : kNoDaemon;
+  state.daemon = children_.emplace_back(std::make_unique<ChildDaemon>(*this, host, state.clock, id, predecessor)).get();
+  return *state.daemon;
+}
+
+DaemonProcess* Cluster::find_latest_process(HostIndex host) {
+  if (host < hosts_.size()) return find_latest_daemon(host);
+  return find_latest_child(host);
 }
 
 Daemon& Cluster::start_daemon(HostIndex host, std::optional<HostIndex> name_host) {

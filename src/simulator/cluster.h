@@ -2,6 +2,8 @@
 
 #include "protocol/format/records.h"
 #include "simulator/checker.h"
+#include "simulator/child_daemon.h"
+#include "simulator/child_network.h"
 #include "simulator/daemon.h"
 #include "simulator/log_monitor.h"
 #include "simulator/metadata_store.h"
@@ -39,6 +41,14 @@ class Cluster {
   void crash_daemon(Daemon& daemon, CrashKind kind);
   // The daemon exits when its drain ends, and saves the replicas that the cluster still needs.
   void drain_daemon(Daemon& daemon);
+
+  // The hosts of the cache-only nodes, whose indexes follow those of all storage hosts.
+  std::vector<HostIndex> get_child_hosts() const;
+  // host is one of those, and has no running daemon.
+  ChildDaemon& start_child(HostIndex host);
+  // Both return null if host has never had a daemon.
+  ChildDaemon* find_latest_child(HostIndex host) { return child_hosts_[host - hosts_.size()].daemon; }
+  DaemonProcess* find_latest_process(HostIndex host);
 
   bool has_saved_file(HostIndex host) const { return !hosts_[host].disk.saved_file.incarnations.empty(); }
   // True if host has a saved file, or etcd says so.
@@ -95,6 +105,7 @@ class Cluster {
 
   Context context;
   Network network;
+  ChildNetwork child_network{*this};
   MetadataStore metadata;
   Checker checker;
   LogMonitor log_monitor;
@@ -113,6 +124,12 @@ class Cluster {
     std::vector<Disk> old_disks;
   };
 
+  struct ChildHost {
+    HostClock clock;
+    ChildDaemon* daemon = nullptr;
+  };
+
+  HostClock draw_clock();
   // Returns kStopped if etcd has no record with the name of host.
   protocol::NodeState read_recorded_state(HostIndex host);
   // Returns the daemon with the ID receiver at the address that sender knows for it, or null.
@@ -121,6 +138,8 @@ class Cluster {
   void send_refusal(const Daemon& ended_daemon, Daemon& sender);
 
   std::vector<Host> hosts_;
+  std::vector<ChildHost> child_hosts_;
+  std::vector<std::unique_ptr<ChildDaemon>> children_;
   FrameInterceptor interceptor_;
   std::vector<std::unique_ptr<Daemon>> daemons_;
   absl::flat_hash_map<NodeId, Daemon*> daemons_by_id_;

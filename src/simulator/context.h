@@ -24,6 +24,7 @@ struct Coverage {
   uint64_t unknown_writes = 0;
   uint64_t pushed_copies = 0;
   uint64_t subscription_events = 0;
+  uint64_t child_admissions = 0;
   uint64_t crashes = 0;
   uint64_t saved_files = 0;
   uint64_t owner_changes = 0;

@@ -12,7 +12,6 @@
 namespace coblob::simulator {
 namespace {
 
-constexpr Duration kMaxCallbackDelay = 200ms;
 constexpr Duration kProbeTimeout = 300ms;
 constexpr Duration kMaxDiskDelay = 20ms;
 constexpr WallTime kWallClockStart = 500'000h;
@@ -21,24 +20,10 @@ constexpr WallTime kWallClockStart = 500'000h;
 
 Daemon::Daemon(Cluster& cluster, HostIndex host, HostClock clock, const protocol::NodeConfig& config,
                DaemonIndex predecessor)
-    : transfers(cluster, *this),
-      cluster_(cluster),
-      context_(cluster.context),
-      host_(host),
-      clock_(clock),
-      id_(config.id),
+    : DaemonProcess(cluster, host, clock, config.id, predecessor),
+      transfers(cluster, *this),
       name_(config.name),
-      token_(protocol::get_incarnation_token(config)),
-      loop_(
-          context_, clock_, [this](Time now) { return advance_node(now); }, [this] { flush_output(); }),
-      cache_(context_, clock_,
-             [this](KeyIndex key, const CacheEntry& entry) {
-               context_.write_trace("n{} caches key={:?} version={} is_present={} is_settled={}", id_,
-                                    context_.config.keys[key], format_version(entry.version), entry.value != nullptr,
-                                    entry.is_settled);
-               cluster_.checker.check_cache_entry(index_, key, entry);
-             }),
-      index_(cluster.checker.add_node(id_, predecessor, cache_)) {}
+      token_(protocol::get_incarnation_token(config)) {}
 
 void Daemon::start_node(protocol::NodeConfig config, protocol::SavedState saved_state) {
   // A file does not keep the identity of buffers.
@@ -68,62 +53,8 @@ void Daemon::end_process() {
   loop_.stop_thread();
   node_.reset();
   transfers.cancel_all_pulls();
-  for (const auto& [id, operation] : std::exchange(pending_operations_, {})) operation.abort();
-}
-
-void Daemon::suspend_host(Duration duration) {
-  if (loop_.is_paused()) return;
-  clock_.stop_time = context_.get_time();
-  cache_.cancel_leases();
-  loop_.pause_now(duration);
-  loop_.set_resume_action([this] {
-    suspensions_[read_clock()] += context_.get_time() - clock_.stop_time;
-    clock_.resume_clock(context_.get_time());
-    node_->report_clock_disruption(read_clock());
-  });
-}
-
-TrueTime Daemon::get_true_time(Time reading) const {
-  TrueTime time = context_.get_time() - clock_.get_true_duration(read_clock() - reading);
-  for (auto later = suspensions_.upper_bound(reading); later != suspensions_.end(); ++later) time -= later->second;
-  return time;
-}
-
-template <typename StartFunction, typename Operation, typename Outcome>
-void Daemon::submit_operation(StartFunction start, Operation operation, Callback<Outcome> callback,
-                              Status status_after_exit) {
-  const uint64_t id = next_operation_id_++;
-  pending_operations_[id].abort = [callback, status_after_exit] { callback({.status = status_after_exit}); };
-  auto finish = [this, id, callback = std::move(callback)](const Outcome& outcome) {
-    if (pending_operations_.erase(id) == 1) {
-      callback(outcome);
-    } else {
-      context_.report_violation("repeated_callback", "n{} ran the callback of operation {} twice", id_, id);
-    }
-  };
-  loop_.post_handler([this, id, start, operation = std::move(operation), finish = std::move(finish)](Time now) mutable {
-    pending_operations_[id].deadline = now + operation.timeout;
-    min_operation_deadline_ = std::min(min_operation_deadline_, now + operation.timeout);
-    std::invoke(start, *node_, std::move(operation), now, std::move(finish));
-  });
-}
-
-void Daemon::submit_read(ReadOperation operation, Callback<ReadOutcome> callback) {
-  const auto start_read = [](protocol::Node& node, ReadOperation read, Time now, Callback<ReadOutcome> finish) {
-    node.start_read(std::move(read), now, std::move(finish), {});
-  };
-  submit_operation(start_read, std::move(operation), std::move(callback), Status::kUnavailable);
-}
-
-void Daemon::submit_write(WriteOperation operation, Callback<WriteOutcome> callback) {
-  submit_operation(&protocol::Node::start_write, std::move(operation), std::move(callback), Status::kOutcomeUnknown);
-}
-
-void Daemon::submit_list(ListOperation operation, Callback<ListOutcome> callback) {
-  const auto start_list = [](protocol::Node& node, ListOperation list, Time now, Callback<ListOutcome> finish) {
-    node.start_list(std::move(list), now, std::move(finish), {});
-  };
-  submit_operation(start_list, std::move(operation), std::move(callback), Status::kUnavailable);
+  cluster_.child_network.handle_parent_exit(*this);
+  abort_operations();
 }
 
 void Daemon::deliver_frame(NodeId sender, std::string frame) {
@@ -159,14 +90,7 @@ Time Daemon::advance_node(Time now) {
     }
     node_->stop(now);
   }
-  if (next_time - kMaxCallbackDelay <= min_operation_deadline_) return next_time;
-  min_operation_deadline_ = kDistantFuture;
-  for (const auto& [id, operation] : pending_operations_) {
-    min_operation_deadline_ = std::min(min_operation_deadline_, operation.deadline);
-    if (next_time - kMaxCallbackDelay > operation.deadline && node_->get_phase() < protocol::NodePhase::kStopped) {
-      context_.report_violation("missing_callback", "n{} lets operation {} run past its timeout", id_, id);
-    }
-  }
+  if (node_->get_phase() < protocol::NodePhase::kStopped) check_operation_deadlines(next_time);
   return next_time;
 }
 
@@ -175,6 +99,7 @@ void Daemon::flush_output() {
   for (auto& [peer, frame, is_urgent, is_optional] : queued_frames_)
     cluster_.route_frame(*this, peer, std::move(frame), is_urgent, is_optional);
   queued_frames_.clear();
+  cluster_.child_network.flush_frames(*this);
   const bool has_stopped = node_->get_phase() >= protocol::NodePhase::kStopped;
   if (has_stopped) finish_last_run_write();
   cluster_.update_saved_file(*this);
@@ -200,6 +125,12 @@ void Daemon::share_value(ValueId id, const Value& value) {
   }
   transfers.share_value(id, value);
 }
+
+void Daemon::send_child_frame(StreamId stream, ByteSpan frame) {
+  cluster_.child_network.queue_frame(*this, stream, frame);
+}
+
+void Daemon::close_child_stream(StreamId stream) { cluster_.child_network.close_stream(*this, stream); }
 
 void Daemon::remove_peer(NodeId peer) { get_peer(peer).is_known = false; }
 

@@ -5,22 +5,15 @@
 #include <map>
 
 #include "protocol/node.h"
-#include "simulator/checker.h"
-#include "simulator/event_loop.h"
-#include "simulator/simulated_cache.h"
+#include "simulator/daemon_process.h"
 #include "simulator/simulated_transfers.h"
 
 namespace coblob::simulator {
 
-class Cluster;
-
 // The model of one coblobd process: a production Node, its Environment and its cache.
 // It reports a violation when the Node breaks the contract of Environment or OperationService.
-class Daemon final : public protocol::Environment {
+class Daemon final : public DaemonProcess, public protocol::Environment {
  public:
-  template <typename Outcome>
-  using Callback = std::function<void(const Outcome&)>;
-
   // predecessor is the previous daemon on host.
   Daemon(Cluster& cluster, HostIndex host, HostClock clock, const protocol::NodeConfig& config,
          DaemonIndex predecessor);
@@ -28,35 +21,19 @@ class Daemon final : public protocol::Environment {
   void start_node(protocol::NodeConfig config, protocol::SavedState saved_state);
   // Ends the process. Its cache stays readable, and its pending operations fail as they would in a worker.
   void end_process();
-  // Freezes the daemon and its clock, as a hypervisor does. Workers notice that, and use no earlier lease.
-  void suspend_host(Duration duration);
 
-  NodeId get_id() const { return id_; }
-  DaemonIndex get_index() const { return index_; }
   const std::string& get_name() const { return name_; }
   uint64_t get_token() const { return token_; }
-  HostIndex get_host() const { return host_; }
-  bool is_running() const { return !loop_.is_stopped(); }
   bool is_peer_known(NodeId peer) const { return peer < peers_.size() && peers_[peer].is_known; }
   // Returns the last address that this daemon has had for peer.
   std::optional<HostIndex> find_peer_host(NodeId peer) const {
     return peer < peers_.size() ? peers_[peer].host : std::nullopt;
   }
-  Time read_clock() const { return clock_.get_reading(context_.get_time()); }
-  bool is_suspended() const { return clock_.is_stopped(); }
-  // Returns when the clock had an earlier reading. Not while is_suspended.
-  TrueTime get_true_time(Time reading) const;
-  EventLoop& get_loop() { return loop_; }
-  SimulatedCache& get_cache() { return cache_; }
   // Only while is_running.
   protocol::Node& get_node() { return *node_; }
+  OperationService& get_service() override { return *node_; }
   // Returns the full status, and reports a violation if the summary contradicts it.
   protocol::NodeStatus get_status();
-
-  // Only while is_running. A callback runs inside the Node, so it must not submit an operation.
-  void submit_read(ReadOperation operation, Callback<ReadOutcome> callback);
-  void submit_write(WriteOperation operation, Callback<WriteOutcome> callback);
-  void submit_list(ListOperation operation, Callback<ListOutcome> callback);
 
   void deliver_frame(const Daemon& sending_daemon, std::string frame);
   void deliver_frame(NodeId sender, std::string frame);
@@ -72,6 +49,8 @@ class Daemon final : public protocol::Environment {
   void open_connection(NodeId peer) override;
   bool is_connecting(NodeId peer) override;
   bool has_lost_packets(NodeId peer, Duration interval) override;
+  void send_child_frame(StreamId stream, ByteSpan frame) override;
+  void close_child_stream(StreamId stream) override;
   void share_value(ValueId id, const Value& value) override;
   Value find_shared_value(ValueId id) override { return transfers.find_shared_value(id); }
   void pull_value(ValueId id, size_t size, NodeId source, std::function<void(Value, Time)> callback) override {
@@ -105,40 +84,22 @@ class Daemon final : public protocol::Environment {
     bool is_known = false;
     std::optional<HostIndex> host;
   };
-  struct PendingOperation {
-    Time deadline = Time::max();
-    std::function<void()> abort;
-  };
 
-  template <typename StartFunction, typename Operation, typename Outcome>
-  void submit_operation(StartFunction start, Operation operation, Callback<Outcome> callback, Status status_after_exit);
   template <typename Result>
   std::function<void(Result)> bind_to_loop(std::function<void(Result, Time)> callback);
-  Time advance_node(Time now);
+  void report_clock_disruption() override { node_->report_clock_disruption(read_clock()); }
+  Time advance_node(Time now) override;
   void queue_frame(NodeId peer, ByteSpan frame, bool is_urgent, bool is_optional = false);
-  void flush_output();
+  void flush_output() override;
   Peer& get_peer(NodeId peer);
   void finish_last_run_write();
 
-  Cluster& cluster_;
-  Context& context_;
-  HostIndex host_;
-  HostClock clock_;
-  std::map<Time, Duration> suspensions_;  // By the reading at which the clock stood still.
-  NodeId id_;
   std::string name_;
   uint64_t token_;
-  EventLoop loop_;
-  SimulatedCache cache_;
-  DaemonIndex index_;
-  HeapAllocator allocator_;
 
   std::vector<Peer> peers_;  // By NodeId.
   std::optional<std::string> unwritten_last_run_;
   std::vector<std::tuple<NodeId, std::string, bool, bool>> queued_frames_;
-  std::map<uint64_t, PendingOperation> pending_operations_;
-  Time min_operation_deadline_ = kDistantFuture;  // No deadline in pending_operations_ is earlier.
-  uint64_t next_operation_id_ = 0;
   uint64_t memory_request_count_ = 0;
   std::unique_ptr<protocol::Node> node_;
 };

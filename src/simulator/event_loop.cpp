@@ -58,6 +58,8 @@ void EventLoop::handle_wakeup() {
     return;
   }
   due_time_ = TrueTime::max();
+  // The paused iteration may be past its call of advance.
+  if (is_paused() && is_in_iteration_) queued_handlers_.emplace_back([](Time /*now*/) {});
   run_iteration();
 }
 

@@ -36,6 +36,7 @@ SimulationConfig make_simulation_config(const LoadConfig& load) {
                           .max_host_count = load.node_count + 1,
                           .failure_domain_count = load.failure_domain_count,
                           .max_event_count = std::numeric_limits<uint32_t>::max() / 2};
+  config.child_count = load.cache_node_count;
   config.node = load.node;
   config.node.expected_node_count = load.node_count;
   config.node.cluster.shard_count = 8 * load.node_count;

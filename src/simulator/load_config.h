@@ -55,6 +55,7 @@ struct LoadConfig {
   uint32_t failure_domain_count = node_count + 1;  // The hosts take turns in them.
   std::optional<NewKeyLoad> new_keys;
   std::optional<MachineOptions> machines;
+  uint32_t cache_node_count = 0;  // The hosts for a CacheNodeLoad.
 };
 
 // Replaces the load of config by one that fails as real machines do: each node reads keys of all owners and gets new

@@ -2,7 +2,7 @@
 #include <map>
 #include <thread>
 
-#include "simulator/load_simulation.h"
+#include "simulator/cache_node_load.h"
 #include "simulator/object_format.h"
 #include "simulator/read_floor.h"
 #include "simulator/seed_runner.h"
@@ -29,6 +29,9 @@ struct LoadOptions {
   MachineOptions machines{.write_scale = kDefaultWriteScale};
   uint32_t warmup_seconds = 10;
   uint32_t seconds = 60;
+  uint32_t cache_node_count = 0;
+  uint32_t joining_cache_node_count = 0;
+  uint32_t vanishing_cache_node_count = 0;
   bool is_calm = false;
   bool is_subscribed = false;
   bool has_only_delays = false;
@@ -105,6 +108,13 @@ CLI::App* add_load_command(CLI::App& app, LoadOptions& options) {
   command->option_defaults()->always_capture_default();
   LoadConfig& config = options.config;
   command->add_option("--nodes", config.node_count, "Number of nodes")->check(CLI::Range(3, 1000));
+  command->add_option("--cache-nodes", options.cache_node_count, "Number of cache-only nodes")
+      ->check(CLI::Range(0, 16'000));
+  command
+      ->add_option("--joining-cache-nodes", options.joining_cache_node_count,
+                   "Further ones that start in the first three quarters of the measurement")
+      ->check(CLI::Range(0, 16'000));
+  command->add_option("--vanishing-cache-nodes", options.vanishing_cache_node_count, "Those that then vanish at once");
   command->add_option("--warmup-seconds", options.warmup_seconds, "Simulated time before the measurement")
       ->check(CLI::Range(0, 3600));
   command->add_option("--seconds", options.seconds, "Simulated duration of the measurement")
@@ -142,6 +152,7 @@ LoadConfig make_load_config(LoadOptions options) {
       throw std::invalid_argument("--steal-trace needs a delay trace, but --delay-trace is \"none\"");
     config.trace.source.clear();
   }
+  config.cache_node_count = options.cache_node_count + options.joining_cache_node_count;
   if (options.has_only_delays) {
     config.groups = make_reference_groups(config.node_count, options.machines.write_scale);
   } else {
@@ -169,14 +180,27 @@ int run_load_command(const LoadOptions& options) {
   const Duration duration = std::chrono::seconds(options.seconds);
   LoadSimulation simulation(config);
   const std::optional<Violation>& violation = simulation.get_cluster().context.get_violation();
+  CacheNodeLoad cache_nodes(simulation.get_cluster(), config);
+  cache_nodes.start_warm_nodes(options.cache_node_count);
   simulation.run_for(warmup);
+  cache_nodes.take_report();
+  if (config.cache_node_count != 0) {
+    cache_nodes.schedule_joins(options.joining_cache_node_count, duration * 3 / 4);
+    simulation.get_cluster().context.scheduler.schedule_action(
+        duration * 3 / 4, [&] { cache_nodes.destroy_nodes(options.vanishing_cache_node_count); });
+  }
   LoadReport report;
+  LoadReport cache_report;
   for (Duration elapsed{}; elapsed < duration && !violation;) {
     const Duration interval = std::min(duration - elapsed, kLoadProgressInterval);
     const LoadReport part = simulation.run_for(interval);
     elapsed += interval;
     fmt::print(stderr, "second {}: {}", elapsed / 1s, format_load_summary(part));
     report.add_report(part);
+    if (config.cache_node_count == 0) continue;
+    const LoadReport cache_part = cache_nodes.take_report();
+    fmt::print(stderr, "  cache-only: {}", format_load_summary(cache_part));
+    cache_report.add_report(cache_part);
   }
   if (violation) {
     fmt::print("{} {}\n", violation->kind, violation->description);
@@ -184,6 +208,8 @@ int run_load_command(const LoadOptions& options) {
   }
   fmt::print("{}", format_load_report(report));
   if (!config.trace.source.empty()) print_trace_figures(config, report, warmup, duration);
+  if (config.cache_node_count != 0)
+    fmt::print("\ncache-only nodes: {}{}", format_load_report(cache_report), cache_nodes.format_parents());
   return EXIT_SUCCESS;
 }
 

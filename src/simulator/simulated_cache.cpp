@@ -10,7 +10,7 @@ SimulatedCache::SimulatedCache(Context& context, const HostClock& clock, EntryOb
       lease_deadlines_(context.config.node.cluster.shard_count) {}
 
 const CacheEntry* SimulatedCache::find_readable_entry(KeyIndex key) const {
-  const std::optional<CacheEntry>& entry = entries_[key];
+  const std::unique_ptr<CacheEntry>& entry = entries_[key];
   return entry && has_lease(context_.get_shard(key)) ? &*entry : nullptr;
 }
 
@@ -19,7 +19,8 @@ bool SimulatedCache::has_lease(ShardId shard) const {
 }
 
 std::optional<CacheEntry> SimulatedCache::find_entry(std::string_view key) {
-  return entries_[context_.get_key_index(key)];
+  const std::unique_ptr<CacheEntry>& entry = entries_[context_.get_key_index(key)];
+  return entry ? std::optional(*entry) : std::nullopt;
 }
 
 bool SimulatedCache::store_entry(std::string_view key, const CacheEntry& entry) {
@@ -38,7 +39,7 @@ void SimulatedCache::set_entry(KeyIndex key, std::optional<CacheEntry> entry) {
   if (entries_[key]) expiries_.erase({entries_[key]->expiry, key});
   if (entry && entry->expiry != kDistantFuture) expiries_.emplace(entry->expiry, key);
   revocation_count_ += entries_[key] && !entry ? 1 : 0;
-  entries_[key] = std::move(entry);
+  entries_[key] = entry ? std::make_unique<CacheEntry>(std::move(*entry)) : nullptr;
 }
 
 void SimulatedCache::erase_entry(std::string_view key) { evict_entry(context_.get_key_index(key)); }

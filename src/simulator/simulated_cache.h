@@ -18,7 +18,7 @@ class SimulatedCache final : public CacheStore {
 
   // Returns what a worker reads now: null if key has no entry or its lease has expired.
   const CacheEntry* find_readable_entry(KeyIndex key) const;
-  bool has_entry(KeyIndex key) const { return entries_[key].has_value(); }
+  bool has_entry(KeyIndex key) const { return entries_[key] != nullptr; }
   Time get_deadline(ShardId shard) const { return std::max(common_deadline_, lease_deadlines_.at(shard)); }
   // Counts the evictions, and the calls that end leases early.
   uint64_t get_revocation_count() const { return revocation_count_; }
@@ -56,7 +56,7 @@ class SimulatedCache final : public CacheStore {
   Context& context_;
   const HostClock& clock_;
   EntryObserver observer_;
-  std::vector<std::optional<CacheEntry>> entries_;
+  std::vector<std::unique_ptr<CacheEntry>> entries_;
   std::set<KeyIndex> marked_keys_;
   std::set<std::pair<Time, KeyIndex>> expiries_;
   std::map<ShardId, TrueTime> mark_times_;

@@ -1,6 +1,7 @@
 #include "simulator/simulation.h"
 
 #include "protocol/common/check.h"
+#include "simulator/child_faults.h"
 #include "simulator/cluster_operator.h"
 #include "simulator/domain_monitor.h"
 #include "simulator/fault_injector.h"
@@ -41,6 +42,7 @@ class Simulation {
       OperatorErrorPhase(cluster_, injector_, recovery_, [this] { stop_workload(); }).run_episodes();
     } else {
       workload_.start_workers();
+      children_.start_children();
       injector_.start_faults();
       injector_.start_slow_sharer();
       context_.run_for(config.fault_phase_duration);
@@ -104,6 +106,7 @@ class Simulation {
     recovery_.wait_for_full_replication();
     stop_workload();
     recovery_.check_service();
+    children_.check_service();
     recovery_.check_stability();
     workload_.check_subscriptions();
     cluster_.checker.check_histories();
@@ -115,6 +118,7 @@ class Simulation {
   FaultInjector injector_;
   RecoveryChecks recovery_;
   NodeFaultPhase node_faults_;
+  ChildFaults children_{cluster_};
 };
 
 }  // namespace

@@ -167,6 +167,10 @@ SimulationConfig generate_config(uint64_t seed) {
   config.subscription_change_probability = random.draw_element({0.0, 0.0, 0.01, 0.2});
   if (!config.fault_kinds.empty() && random.draw_bool(0.2)) config.short_node_lease = 300ms;
   config.node.retained_entry_count = random.draw_element<size_t>({1, 4, 16, protocol::kRetainedEntryCount});
+  if (config.profile != Profile::kNodeFaults && config.profile != Profile::kOperatorErrors) {
+    config.child_count = random.draw_element({0, 0, 0, 1, 2, 4});
+    config.node.max_child_count = random.draw_element({2, 16});
+  }
   return config;
 }
 

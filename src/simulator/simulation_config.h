@@ -90,6 +90,7 @@ struct SimulationConfig {
   uint32_t initial_host_count = 5;
   uint32_t max_host_count = 5;
   uint32_t failure_domain_count = 5;
+  uint32_t child_count = 0;  // The hosts of cache-only nodes.
   int64_t max_drift_ppm = 0;
   std::optional<HostIndex> wrong_clock_host;  // Its wall clock may be hours off, differently at each start.
   protocol::NodeConfig node;                  // The identity fields are set for each daemon.

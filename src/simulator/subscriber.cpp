@@ -4,7 +4,7 @@
 
 namespace coblob::simulator {
 
-std::shared_ptr<Subscriber> Subscriber::subscribe(Cluster& cluster, Daemon& daemon, const std::string& prefix) {
+std::shared_ptr<Subscriber> Subscriber::subscribe(Cluster& cluster, DaemonProcess& daemon, const std::string& prefix) {
   auto subscriber = std::make_shared<Subscriber>(cluster, daemon, prefix);
   const auto record_status = [subscriber](Status status) {
     subscriber->context_.write_trace("n{} client: subscription to {:?}: {}", subscriber->daemon_.get_id(),
@@ -14,8 +14,8 @@ std::shared_ptr<Subscriber> Subscriber::subscribe(Cluster& cluster, Daemon& daem
   };
   daemon.get_loop().post_handler([subscriber, record_status](Time now) {
     subscriber->id_ =
-        subscriber->daemon_.get_node().start_subscription({subscriber->prefix_, kDefaultTimeout}, now, record_status,
-                                                          std::bind_front(&Subscriber::record_event, subscriber));
+        subscriber->daemon_.get_service().start_subscription({subscriber->prefix_, kDefaultTimeout}, now, record_status,
+                                                             std::bind_front(&Subscriber::record_event, subscriber));
   });
   return subscriber;
 }
@@ -23,7 +23,7 @@ std::shared_ptr<Subscriber> Subscriber::subscribe(Cluster& cluster, Daemon& daem
 void Subscriber::unsubscribe() {
   if (!daemon_.is_running()) return;
   daemon_.get_loop().post_handler(
-      [self = shared_from_this()](Time /*now*/) { self->daemon_.get_node().end_subscription(self->id_); });
+      [self = shared_from_this()](Time /*now*/) { self->daemon_.get_service().end_subscription(self->id_); });
 }
 
 void Subscriber::record_event(const ChangeEvent& event) {

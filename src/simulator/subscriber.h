@@ -9,9 +9,9 @@ namespace coblob::simulator {
 // One subscription of a worker, until its daemon exits. It checks that each event is true, settled and in order.
 class Subscriber : public std::enable_shared_from_this<Subscriber> {
  public:
-  static std::shared_ptr<Subscriber> subscribe(Cluster& cluster, Daemon& daemon, const std::string& prefix);
+  static std::shared_ptr<Subscriber> subscribe(Cluster& cluster, DaemonProcess& daemon, const std::string& prefix);
 
-  Subscriber(Cluster& cluster, Daemon& daemon, std::string prefix)
+  Subscriber(Cluster& cluster, DaemonProcess& daemon, std::string prefix)
       : cluster_(cluster), context_(cluster.context), daemon_(daemon), prefix_(std::move(prefix)) {}
 
   void unsubscribe();
@@ -29,7 +29,7 @@ class Subscriber : public std::enable_shared_from_this<Subscriber> {
 
   Cluster& cluster_;
   Context& context_;
-  Daemon& daemon_;
+  DaemonProcess& daemon_;
   const std::string prefix_;
   SubscriptionId id_ = 0;
   std::optional<Status> status_;

@@ -15,6 +15,9 @@ Workload::Workload(Cluster& cluster)
   for (uint32_t index = 0; index < config.max_host_count * config.workers_per_host; ++index) {
     workers_.push_back({Client(cluster, index % config.max_host_count)});
   }
+  for (const HostIndex host : cluster.get_child_hosts()) {
+    for (uint32_t index = 0; index <= config.workers_per_host; ++index) workers_.push_back({Client(cluster, host)});
+  }
 }
 
 void Workload::start_workers() {
@@ -36,7 +39,8 @@ void Workload::schedule_operation(Worker& worker) {
 }
 
 void Workload::start_operation(Worker& worker) {
-  Daemon* daemon = cluster_.find_running_daemon(worker.client.get_host());
+  DaemonProcess* daemon = cluster_.find_latest_process(worker.client.get_host());
+  if (daemon != nullptr && !daemon->is_running()) daemon = nullptr;
   if (daemon != nullptr && !daemon->get_loop().is_paused() && random_.draw_bool(context_.rates.eviction_probability)) {
     daemon->get_cache().evict_entry(draw_key(0));
   }
@@ -58,7 +62,7 @@ void Workload::start_operation(Worker& worker) {
   }
 }
 
-void Workload::update_subscription(Worker& worker, Daemon& daemon) {
+void Workload::update_subscription(Worker& worker, DaemonProcess& daemon) {
   const double probability = context_.config.subscription_change_probability;
   if (probability == 0) return;
   if (!worker.subscriber) {

@@ -32,7 +32,7 @@ class Workload {
 
   void schedule_operation(Worker& worker);
   void start_operation(Worker& worker);
-  void update_subscription(Worker& worker, Daemon& daemon);
+  void update_subscription(Worker& worker, DaemonProcess& daemon);
   void start_read(Worker& worker, OperationKind kind);
   void start_write(Worker& worker, OperationKind kind);
   void start_list(Worker& worker, const ListOperation& operation);

@@ -10,6 +10,7 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   SOURCES
   backfill_scenario_test.cpp
   backup_read_scenario_test.cpp
+  child_scenario_test.cpp
   coherence_scenario_test.cpp
   dataset_scenario_test.cpp
   drain_scenario_test.cpp

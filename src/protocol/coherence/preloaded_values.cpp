@@ -15,7 +15,7 @@ void PreloadedValues::handle_request(NodeId sender, PreloadRequest request) {
   Preload& preload = preloads_.at(id);
   preload.owner = sender;
   preload.expiry = context_.now + kValueRetention;
-  if (resolver_.resolve_payload(preload.payload)) return router_.send_message(sender, StageReply{id});
+  if (resolver_.resolve_payload(preload.payload)) return confirm_value(sender, id);
   if (const Status status = resolver_.make_room(preload.payload); status != Status::kOk) {
     const bool is_blocked =
         status == Status::kOutOfMemory || context_.environment.is_blocked_by_views(preload.payload.size);
@@ -48,7 +48,11 @@ void PreloadedValues::finish_pull(ValueId id, const Value& value) {
   if (!value) return;
   Preload& preload = preloads_.at(id);
   preload.payload.value = value;
-  router_.send_message(preload.owner, StageReply{id});
+  confirm_value(preload.owner, id);
+}
+
+void PreloadedValues::confirm_value(NodeId owner, ValueId id) {
+  context_.child_barrier.run_after_preload(id, [this, owner, id] { router_.send_message(owner, StageReply{id}); });
 }
 
 void PreloadedValues::handle_invalidation(const Invalidation& invalidation) {

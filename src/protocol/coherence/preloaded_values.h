@@ -30,6 +30,7 @@ class PreloadedValues {
   bool has_room() const;
   // Evicts complete values. The owner of another key first gets time to order its write. Returns has_room.
   bool make_room(const std::string& key);
+  void confirm_value(NodeId owner, ValueId id);
   void finish_pull(ValueId id, const Value& value);
 
   Context& context_;

@@ -28,6 +28,16 @@ void ChildBarrier::run_after_all_changes(Action action) {
   }
 }
 
+void ChildBarrier::run_after_preload(ValueId id, Action action) {
+  const auto preload = preload_actions_.find(id);
+  if (preload == preload_actions_.end()) return action();
+  preload->second = std::move(action);
+}
+
+void ChildBarrier::finish_preload(ValueId id) {
+  if (const auto preload = preload_actions_.extract(id); preload && preload.mapped()) preload.mapped()();
+}
+
 void ChildBarrier::record_grant(ChildIndex child, Time deadline) {
   if (child >= children_.size()) children_.resize(child + 1);
   children_[child].deadline = std::max(children_[child].deadline, deadline);

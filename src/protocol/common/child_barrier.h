@@ -5,10 +5,11 @@
 #include <bit>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
-#include "base/types.h"
+#include "base/value.h"
 
 namespace coblob::protocol {
 
@@ -39,7 +40,11 @@ class ChildBarrier {
   // Both run action at once if no such change is pending. Later changes do not delay it.
   void run_after_key_changes(std::string_view key, Action action);
   void run_after_all_changes(Action action);
+  // The same for the report that this node has a large value. It replaces an earlier action for id.
+  void run_after_preload(ValueId id, Action action);
 
+  void start_preload(ValueId id) { preload_actions_.try_emplace(id); }
+  void finish_preload(ValueId id);
   // Returns a number above those of all earlier changes.
   uint64_t allocate_number() { return ++last_number_; }
   void record_grant(ChildIndex child, Time deadline);
@@ -77,6 +82,7 @@ class ChildBarrier {
   const Time& now_;
   std::vector<Child> children_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Change>> last_changes_;  // By key hash. A collision only adds a wait.
+  std::map<ValueId, Action> preload_actions_;
   uint64_t last_number_ = 0;
 };
 

@@ -39,6 +39,9 @@ struct NodeConfig {
   uint64_t last_cluster_id = 0;
   std::vector<Epoch> last_epochs;
 
+  std::vector<std::string> seed_addresses;  // Only for a CacheNode: the storage nodes that it asks for a parent.
+  uint32_t max_child_count = 16;            // Of cache-only nodes; at most kMaxChildCount.
+
   ClusterSettings cluster;
   uint32_t expected_node_count = 3;  // Node::create_cluster waits for this many registrations, at least 3.
 

@@ -48,6 +48,11 @@ class Environment {
   // True if the network has lost a packet of an urgent frame to peer within about the last interval.
   virtual bool has_lost_packets(NodeId /*peer*/, Duration /*interval*/) { return false; }
 
+  // Copies frame. The frames of a stream arrive once and in order, or the stream ends.
+  virtual void send_child_frame(StreamId /*stream*/, ByteSpan /*frame*/) {}
+  // No event of stream follows.
+  virtual void close_child_stream(StreamId /*stream*/) {}
+
   // Lets peers pull value for as long as something else on this node references it (a weak reference).
   virtual void share_value(ValueId id, const Value& value) = 0;
   // Returns a complete value that was shared or pulled and is still referenced, or null.

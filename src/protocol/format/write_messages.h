@@ -63,6 +63,7 @@ struct StageRequest {
   uint64_t reserved_bytes = 0;  // Of the receiver's replica budget.
   NodeSet members;
   uint64_t peer_bytes_per_second = 0;  // If not 0, the other members have received the value at least this fast.
+  std::string blob_key;                // For the children of the receiver that cache it.
 };
 
 // Tells a sharer to pull a large value that is about to replace its copy. The answer is a StageReply.

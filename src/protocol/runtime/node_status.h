@@ -49,6 +49,12 @@ struct NodeCounters {
   uint64_t directory_transfers = 0;  // Completed, as the new owner.
   uint64_t revalidated_copies = 0;
   uint64_t backfill_bytes = 0;
+  uint64_t child_frames_sent = 0;
+  uint64_t child_bytes_sent = 0;
+  uint64_t child_refills = 0;
+  uint64_t child_reads = 0;
+  uint64_t child_writes = 0;
+  uint64_t parent_changes = 0;  // Of a cache-only node, with the first parent.
 };
 
 // How many writes wait in each stage on this node. The mean of a count, divided by the write rate, is the mean wait.
@@ -74,6 +80,17 @@ struct PeerStatus {
   uint32_t replica_count = 0;
   Duration write_delay{};  // How long writes owned by the reporting node recently waited for this late peer.
   bool is_slow = false;
+};
+
+struct ChildStatus {
+  std::string name;
+  bool has_lease = false;
+  Duration acknowledgement_delay{};  // The age of the oldest frame that it has not acknowledged.
+};
+
+struct ParentStatus {
+  std::string name;
+  std::string address;
 };
 
 struct ShardStatus {
@@ -180,6 +197,9 @@ struct NodeStatus {
   // Why the node has not joined or has no quorum lease, and the command that helps. Empty if it serves.
   std::string wait_reason;
   std::vector<HotKey> hot_keys;  // Among the keys that this node owns, hottest first.
+  std::vector<ChildStatus> children;
+  uint64_t child_directory_entry_count = 0;
+  std::optional<ParentStatus> parent;  // Of a cache-only node.
 };
 
 }  // namespace coblob::protocol

@@ -79,16 +79,22 @@ void StagedValues::handle_request(NodeId sender, StageRequest request) {
   staged.owner = sender;
   staged.expiry = expiry;
   staged.meter.set_peer_rate(request.peer_bytes_per_second);
-  if (staged.payload.value) router_.send_message(sender, StageReply{id, Status::kOk, staged.meter.get_rate()});
+  if (staged.payload.value) confirm_value(id);
+}
+
+void StagedValues::confirm_value(ValueId id) {
+  context_.child_barrier.run_after_preload(id, [this, id] {
+    if (const auto staged = values_.find(id); staged != values_.end() && staged->second.payload.value)
+      router_.send_message(staged->second.owner, StageReply{id, Status::kOk, staged->second.meter.get_rate()});
+  });
 }
 
 void StagedValues::finish_pull(ValueId id, const Value& value) {
   StagedValue& staged = values_.at(id);
   staged.payload.value = value;
   staged.meter.record_completion(staged.payload.size, context_.now);
-  router_.send_message(staged.owner,
-                       StageReply{id, value ? Status::kOk : Status::kUnavailable, staged.meter.get_rate()});
-  if (value) return;
+  if (value) return confirm_value(id);
+  router_.send_message(staged.owner, StageReply{id, Status::kUnavailable, staged.meter.get_rate()});
   release_value(id);
   release_reservation(id);
 }

@@ -49,6 +49,7 @@ class StagedValues {
   // Raises the reservation of id to byte_count.
   Status reserve_memory(ValueId id, uint64_t byte_count, Time expiry);
   Status start_pull(StageRequest& request);
+  void confirm_value(ValueId id);
   void finish_pull(ValueId id, const Value& value);
 
   Context& context_;

@@ -190,6 +190,7 @@ void WriteAdmission::send_stage_requests(ValueId id, Stage& stage) {
   stage.resend_time = context_.now + context_.get_retry_timeout(stage.send_count++);
   const Payload& payload = stage.attempt.request.payload;
   StageRequest request{{nullptr, id, payload.size}, kNoNode, stage.reserved_bytes, NodeSet(stage.members)};
+  request.blob_key = stage.attempt.request.key;
   if (stage.awaited_members.size() == 1) request.peer_bytes_per_second = stage.member_bytes_per_second;
   NodeId source = id.origin;
   for (const NodeId member : stage.members) {
