@@ -14,7 +14,7 @@ target_link_libraries(coblob_saved_file PUBLIC coblob_platform PRIVATE absl::fla
 add_library(coblob_config STATIC config.cpp config_file.cpp)
 target_link_libraries(coblob_config
   PUBLIC coblob_transport spdlog::spdlog
-  PRIVATE absl::strings absl::time CLI11::CLI11 PkgConfig::tomlplusplus)
+  PRIVATE absl::flat_hash_map absl::strings absl::time CLI11::CLI11 PkgConfig::tomlplusplus)
 
 add_library(coblob_daemon STATIC
   access_control.cpp certificates.cpp control_loop.cpp http_server.cpp lock_file.cpp metrics.cpp
@@ -27,7 +27,8 @@ target_link_libraries(coblob_daemon
 
 if(TARGET coblob_protocol AND TARGET coblob_worker_server)
   add_library(coblobd_objects OBJECT
-    admin_commands.cpp allocation_cache.cpp clock_monitor.cpp core_dump.cpp daemon.cpp main.cpp socket_monitor.cpp)
+    admin_commands.cpp allocation_cache.cpp cache_daemon.cpp clock_monitor.cpp core_dump.cpp daemon.cpp main.cpp
+    socket_monitor.cpp worker_options.cpp)
   target_link_libraries(coblobd_objects PUBLIC
     coblob_daemon coblob_mirror_writer coblob_protocol coblob_worker_server absl::strings CLI11::CLI11 PkgConfig::systemd)
   # GCC reports inlined replacements of operator new and delete as mismatched.

@@ -85,8 +85,12 @@ std::optional<std::string> CertificateExpiry::find_warning() const {
                      description, time <= now ? "expired" : "expires", format_utc_time(time));
 }
 
-CertificateExpiry verify_certificates(const TlsFiles& files) {
+CertificateExpiry verify_certificates(const TlsFiles& files, NodeRole role) {
   const transport::TlsContext context = transport::create_tls_context(files);
+  if (role == NodeRole::kStorage && transport::is_cache_certificate(SSL_CTX_get0_certificate(context.get()))) {
+    throw std::runtime_error(fmt::format(R"(tls.certificate_file '{}' has OU={}, which needs node.role = "cache")",
+                                         files.certificate_file, kCacheOrganizationalUnit));
+  }
   verify_chain(context.get(), X509_PURPOSE_SSL_CLIENT, files);
   const Verification verification = verify_chain(context.get(), X509_PURPOSE_SSL_SERVER, files);
   const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verification.get());
@@ -98,9 +102,10 @@ CertificateExpiry verify_certificates(const TlsFiles& files) {
   return expiry;
 }
 
-CertificateMonitor::CertificateMonitor(asio::io_context& io_context, const std::optional<TlsFiles>& files)
+CertificateMonitor::CertificateMonitor(asio::io_context& io_context, const std::optional<TlsFiles>& files,
+                                       NodeRole role)
     : timer_(io_context) {
-  if (files) expiry_ = verify_certificates(*files);
+  if (files) expiry_ = verify_certificates(*files, role);
   check_expiry();
 }
 

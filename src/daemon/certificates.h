@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "daemon/config.h"
 #include "platform/tls_files.h"
 
 namespace coblob::daemon {
@@ -20,13 +21,13 @@ struct CertificateExpiry {
 };
 
 // Throws std::runtime_error with the file and the cause unless a peer with the same ca_file accepts the node now.
-CertificateExpiry verify_certificates(const TlsFiles& files);
+CertificateExpiry verify_certificates(const TlsFiles& files, NodeRole role);
 
 // Logs the warning of CertificateExpiry every hour, and at the expiry.
 class CertificateMonitor {
  public:
   // Throws like verify_certificates.
-  CertificateMonitor(asio::io_context& io_context, const std::optional<TlsFiles>& files);
+  CertificateMonitor(asio::io_context& io_context, const std::optional<TlsFiles>& files, NodeRole role);
 
   std::optional<std::chrono::sys_seconds> get_expiry_time() const;
 

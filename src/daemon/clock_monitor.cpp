@@ -10,6 +10,7 @@
 #include "platform/clock.h"
 #include "platform/system_error.h"
 #include "platform/vm_clock.h"
+#include "protocol/cache_node/cache_node.h"
 
 namespace coblob::daemon {
 namespace {
@@ -44,10 +45,16 @@ FileDescriptor open_vm_clock() try {
   return {};
 }
 
-Time ClockMonitor::read_clock() { return check_reading(coblob::read_clock()); }
+template <typename NodeType>
+Time ClockMonitor<NodeType>::read_clock() {
+  return check_reading(coblob::read_clock());
+}
 
-Time ClockMonitor::check_reading(Time now) {
-  if (node_ && node_->is_rolled_back()) throw PossibleRollback(node_->get_failure_reason());
+template <typename NodeType>
+Time ClockMonitor<NodeType>::check_reading(Time now) {
+  if constexpr (std::is_same_v<NodeType, protocol::Node>) {
+    if (node_ && node_->is_rolled_back()) throw PossibleRollback(node_->get_failure_reason());
+  }
   if (!mirror_.detect_clock_disruption()) return now;
   if (mirror_.may_be_rolled_back() && !is_node_stopped_)
     throw PossibleRollback(fmt::format("{} signals a clock disruption", kVmClockPath));
@@ -60,29 +67,42 @@ Time ClockMonitor::check_reading(Time now) {
   return now;
 }
 
-void ClockMonitor::stop_node(Time now) {
+template <typename NodeType>
+void ClockMonitor<NodeType>::stop_node(Time now) {
   node_->stop(check_reading(now));
   is_node_stopped_ = true;
 }
 
-void ClockMonitor::start_read(ReadOperation operation, Time now, ReadCallback callback, std::stop_token stop_token) {
+template <typename NodeType>
+void ClockMonitor<NodeType>::start_read(ReadOperation operation, Time now, ReadCallback callback,
+                                        std::stop_token stop_token) {
   node_->start_read(std::move(operation), check_reading(now), std::move(callback), std::move(stop_token));
 }
 
-void ClockMonitor::start_write(WriteOperation operation, Time now, WriteCallback callback) {
+template <typename NodeType>
+void ClockMonitor<NodeType>::start_write(WriteOperation operation, Time now, WriteCallback callback) {
   node_->start_write(std::move(operation), check_reading(now), std::move(callback));
 }
 
-void ClockMonitor::start_list(ListOperation operation, Time now, ListCallback callback, std::stop_token stop_token) {
+template <typename NodeType>
+void ClockMonitor<NodeType>::start_list(ListOperation operation, Time now, ListCallback callback,
+                                        std::stop_token stop_token) {
   node_->start_list(std::move(operation), check_reading(now), std::move(callback), std::move(stop_token));
 }
 
-SubscriptionId ClockMonitor::start_subscription(SubscribeOperation operation, Time now, SubscribeCallback callback,
-                                                EventCallback event_callback) {
+template <typename NodeType>
+SubscriptionId ClockMonitor<NodeType>::start_subscription(SubscribeOperation operation, Time now,
+                                                          SubscribeCallback callback, EventCallback event_callback) {
   return node_->start_subscription(std::move(operation), check_reading(now), std::move(callback),
                                    std::move(event_callback));
 }
 
-void ClockMonitor::end_subscription(SubscriptionId id) { node_->end_subscription(id); }
+template <typename NodeType>
+void ClockMonitor<NodeType>::end_subscription(SubscriptionId id) {
+  node_->end_subscription(id);
+}
+
+template class ClockMonitor<protocol::Node>;
+template class ClockMonitor<protocol::CacheNode>;
 
 }  // namespace coblob::daemon

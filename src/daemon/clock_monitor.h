@@ -20,9 +20,11 @@ struct PossibleRollback : std::runtime_error {
 
 // Tells a Node of a clock disruption before the Node gets a later reading of the clock. So every `now` for the Node
 // comes from read_clock or passes check_reading, and the operations of workers pass through this object.
+// NodeType is protocol::Node or protocol::CacheNode.
+template <typename NodeType>
 class ClockMonitor final : public OperationService {
  public:
-  ClockMonitor(mirror::MirrorWriter& mirror, std::optional<protocol::Node>& node) : mirror_(mirror), node_(node) {}
+  ClockMonitor(mirror::MirrorWriter& mirror, std::optional<NodeType>& node) : mirror_(mirror), node_(node) {}
 
   Time read_clock();
   // Returns now, which is the latest reading of the clock, or throws PossibleRollback.
@@ -39,7 +41,7 @@ class ClockMonitor final : public OperationService {
 
  private:
   mirror::MirrorWriter& mirror_;
-  std::optional<protocol::Node>& node_;
+  std::optional<NodeType>& node_;
   Time next_warning_time_{};
   bool is_node_stopped_ = false;
 };

@@ -12,6 +12,7 @@
 #include "daemon/config_file.h"
 #include "mirror/layout.h"
 #include "platform/dns_name.h"
+#include "protocol/common/child_barrier.h"
 #include "protocol/common/environment.h"
 #include "transport/address.h"
 
@@ -29,6 +30,7 @@ constexpr Duration kMinTimeout = 10ms;
 
 void read_node_section(ConfigFile& file, DaemonConfig& config) {
   config.node.name = config.node.failure_domain = asio::ip::host_name();
+  file.read_choice("node.role", config.role, {{"storage", NodeRole::kStorage}, {"cache", NodeRole::kCache}});
   file.read_string("node.name", config.node.name);
   file.read_string("node.failure_domain", config.node.failure_domain);
   file.read_path("node.socket", config.socket_path);
@@ -106,14 +108,22 @@ void read_protocol_section(ConfigFile& file, protocol::NodeConfig& node) {
   file.read_integer("protocol.relay_min_sharers", node.relay_min_sharers, 1, UINT32_MAX);
 }
 
+void read_cache_section(ConfigFile& file, protocol::NodeConfig& node) {
+  file.read_strings("cache.seed_addresses", node.seed_addresses);
+  file.read_integer("cache.max_child_count", node.max_child_count, 0, protocol::kMaxChildCount);
+}
+
 void read_memory_section(ConfigFile& file, DaemonConfig& config) {
   struct Budget {
     const char* key;
     uint64_t percentage;
     uint64_t& bytes;
   };
-  const std::array<Budget, 4> budgets = {{{"memory.replicas", 55, config.node.replica_bytes},
-                                          {"memory.cache", 30, config.mirror.cache_bytes},
+  const bool has_replicas = config.role == NodeRole::kStorage;
+  if (!has_replicas && file.has_key("memory.replicas"))
+    file.reject_value("memory.replicas", R"(a node with node.role = "cache" holds no replicas)");
+  const std::array<Budget, 4> budgets = {{{"memory.replicas", has_replicas ? 55U : 0U, config.node.replica_bytes},
+                                          {"memory.cache", has_replicas ? 30U : 85U, config.mirror.cache_bytes},
                                           {"memory.staging", 10, config.node.staging_bytes},
                                           {"memory.pins", 5, config.mirror.pin_bytes}}};
   uint64_t given_bytes = 0;
@@ -135,7 +145,8 @@ void read_memory_section(ConfigFile& file, DaemonConfig& config) {
                                      given_bytes, unset_percentage ? ", and the others" : ""));
   }
   for (const Budget& budget : budgets) {
-    if (budget.bytes == 0) budget.bytes = (total_bytes - given_bytes) * budget.percentage / unset_percentage;
+    if (budget.bytes == 0 && budget.percentage != 0)
+      budget.bytes = (total_bytes - given_bytes) * budget.percentage / unset_percentage;
   }
   config.node.total_bytes = total_bytes;
 }
@@ -237,6 +248,21 @@ void check_peer_addresses(const ConfigFile& file, const transport::TransportOpti
   }
 }
 
+void check_seed_addresses(const ConfigFile& file, const DaemonConfig& config, bool allows_plain_tcp) {
+  const std::string key = "cache.seed_addresses";
+  if (config.node.seed_addresses.empty())
+    file.reject_conflict(key, "node.role",
+                         R"(expected the peer addresses of storage nodes, such as ["10.0.0.1:7400"])");
+  for (const std::string& address : config.node.seed_addresses) {
+    const AddressKind kind = classify_address(file, key, address);
+    if (kind.is_wildcard || !kind.has_port) file.reject_value(key, "cannot connect to a wildcard address or to port 0");
+    if (!kind.is_loopback && !config.transport.tls && !allows_plain_tcp) {
+      file.reject_value(
+          key, "an address outside loopback needs [tls], which `coblob init` writes, or peer.allow_plain_tcp = true");
+    }
+  }
+}
+
 // Returns true if the endpoints use https.
 bool check_etcd_endpoints(const ConfigFile& file, const DaemonConfig& config, bool allows_plain_tcp) {
   const std::string key = "etcd.endpoints";
@@ -287,6 +313,7 @@ DaemonConfig read_config(ConfigFile file) {
   config.access_rules = read_access_rules(file);
   read_cluster_section(file, config);
   read_protocol_section(file, config.node);
+  read_cache_section(file, config.node);
   read_memory_section(file, config);
   read_tuning_sections(file, config);
   const SecuritySettings security = read_network_sections(file, config);
@@ -296,6 +323,12 @@ DaemonConfig read_config(ConfigFile file) {
   check_node_settings(file, config);
   check_access_rules(file, config.access_rules);
   config.transport.tls = check_tls_files(file, security.tls);
+  if (config.role == NodeRole::kCache) {
+    config.transport.accepts_connections = false;
+    check_seed_addresses(file, config, security.allows_plain_peers);
+    return config;
+  }
+  if (!config.node.seed_addresses.empty()) file.reject_value("cache.seed_addresses", R"(it needs node.role = "cache")");
   check_peer_addresses(file, config.transport, security.allows_plain_peers);
   if (check_etcd_endpoints(file, config, security.allows_plain_etcd)) config.etcd.tls = config.transport.tls;
   return config;

@@ -18,8 +18,11 @@ struct AccessRule {
   std::vector<std::string> write_prefixes;
 };
 
+enum class NodeRole : uint8_t { kStorage, kCache };
+
 // The validated contents of a file in the format of docs/configuration.md.
 struct DaemonConfig {
+  NodeRole role = NodeRole::kStorage;
   protocol::NodeConfig node;  // Without id, address and random_seed, which each start assigns.
   mirror::MirrorConfig mirror;
   transport::TransportOptions transport{.listen_address = "127.0.0.1:7400", .cluster_name = "default"};

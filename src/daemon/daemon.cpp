@@ -1,6 +1,5 @@
 #include "daemon/daemon.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <systemd/sd-daemon.h>
 
@@ -8,9 +7,7 @@
 #include <thread>
 
 #include "daemon/metrics.h"
-#include "platform/available_memory.h"
 #include "platform/clock.h"
-#include "platform/system_error.h"
 #include "platform/vm_clock.h"
 #include "protocol/runtime/context.h"
 
@@ -22,34 +19,8 @@ using protocol::NodePhase;
 using protocol::StatusDetail;
 
 constexpr Duration kMaxNodeIdRetryDelay = 500ms;
-constexpr Duration kFinalOperationTimeout = 5s;
 constexpr auto kSaveRetryDelay = 1s;
 constexpr std::string_view kRollbackLabel = "rolled-back";
-
-std::string describe_failure(Status status, const std::string& node_name, bool is_local) {
-  if (status == Status::kOutOfMemory)
-    return fmt::format("memory.total or memory.replicas of node {} is full", node_name);
-  if (status == Status::kOutcomeUnknown) {
-    return fmt::format("node {} did not acknowledge the write before the timeout; it may or may not take effect",
-                       node_name);
-  }
-  if (status == Status::kInvalidArgument)
-    return fmt::format("durable writes and sync_writes need persistence.enabled, which node {} lacks", node_name);
-  if (status == Status::kTimeout) return fmt::format("node {} did not answer before the timeout", node_name);
-  if (status != Status::kResourceExhausted) {
-    return fmt::format("node {} was unreachable, or the key's shard had too few replicas, until the timeout",
-                       node_name);
-  }
-  return fmt::format("more is written than node {} or its link can carry{}, or open views use its memory", node_name,
-                     is_local ? ", or than its memory.staging and protocol.max_pending_operations permit" : "");
-}
-
-void log_pin_refusal(int process_id, uint64_t byte_count) {
-  spdlog::warn(
-      "the open views of worker process {} keep {} bytes, so its reads are now private copies; "
-      "release the views, or raise memory.pins",
-      process_id, byte_count);
-}
 
 // glibc sorts freed chunks only in an allocation that no bin can serve, 10,000 at a time. Without one in each batch,
 // those of a whole replica accumulate, and a later batch sorts them all.
@@ -73,7 +44,6 @@ Daemon::Daemon(DaemonConfig config, const AccessControl& access_control)
       socket_monitor_(config_.socket_path),
       state_directory_(config_.state_directory, config_.transport.cluster_name, config_.node.name),
       stop_signals_(loop_.get_io_context()),
-      statm_file_(check_system_call(open("/proc/self/statm", O_RDONLY | O_CLOEXEC), "opening /proc/self/statm")),
       mirror_(config_.mirror, open_vm_clock()),
       transport_(loop_.get_io_context(), config_.transport, mirror_),
       metadata_(loop_.get_io_context(), config_.etcd),
@@ -88,11 +58,7 @@ Daemon::Daemon(DaemonConfig config, const AccessControl& access_control)
     http_server_.emplace(loop_.get_io_context(), config_.admin_address,
                          std::bind_front(&Daemon::handle_http_request, this));
   }
-#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // Their shadow memory is private memory too.
-  mirror_.set_private_memory_source([this] { return read_private_memory(statm_file_.get()); });
-#endif
   mirror_.set_replica_size_source([this] { return node_ ? node_->get_context().blob_bytes : 0; });
-  mirror_.set_pin_refusal_listener(log_pin_refusal);
   loaded_file_ = state_directory_.load_file(mirror_);
   state_directory_.warn_about_free_space(config_.node.replica_bytes);
 }
@@ -155,6 +121,14 @@ void Daemon::start_node(const NodeIdAllocation& allocation) {
           .get_greeting = [this] { return node_->get_greeting(); },
           .find_peer_fault = [this](NodeId peer, ByteSpan greeting) { return node_->find_peer_fault(peer, greeting); },
           .get_node_name = [this](NodeId node) { return node_->get_node_name(node); },
+          .receive_stream_frame =
+              [this](StreamId stream, ByteSpan frame) {
+                return node_->receive_child_frame(stream, frame, read_clock());
+              },
+          .report_stream_closed =
+              [this](StreamId stream, const std::string& /*cause*/, bool /*is_rejection*/) {
+                node_->report_child_stream_closed(stream, read_clock());
+              },
       });
 
   node_.emplace(config_.node, environment_, mirror_, mirror_, std::move(loaded_file_.state), read_clock());
@@ -168,22 +142,9 @@ void Daemon::start_node(const NodeIdAllocation& allocation) {
 }
 
 void Daemon::start_worker_server() {
-  const auto record_write = [this](Status status, Duration latency) {
-    ++write_statistics_.counts_by_status[static_cast<size_t>(status)];
-    write_statistics_.latencies.record_duration(latency);
-  };
-  worker_server::ServerOptions options{
-      .socket_path = config_.socket_path,
-      .socket_mode = config_.socket_mode,
-      .socket_group = config_.socket_group,
-      .staging_bytes = config_.node.staging_bytes,
-      .handle_admin_command = std::bind_front(&Daemon::handle_admin_command, this),
-      .describe_failure =
-          [this](Status status, NodeId node) {
-            return describe_failure(status, node_->get_node_name(node), node == config_.node.id);
-          },
-      .record_write_latency = record_write,
-      .check_write_access = std::bind_front(&AccessControl::check_write, &access_control_)};
+  worker_server::ServerOptions options = make_server_options(
+      config_, access_control_, write_statistics_, [this](NodeId node) { return node_->get_node_name(node); });
+  options.handle_admin_command = std::bind_front(&Daemon::handle_admin_command, this);
   worker_server_.emplace(loop_.get_io_context(), std::move(options), clock_monitor_, mirror_);
 }
 

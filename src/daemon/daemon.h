@@ -13,6 +13,7 @@
 #include "daemon/socket_monitor.h"
 #include "daemon/state_directory.h"
 #include "daemon/stop_signals.h"
+#include "daemon/worker_options.h"
 #include "mirror/writer.h"
 #include "protocol/node.h"
 
@@ -61,10 +62,10 @@ class Daemon {
   StateDirectory state_directory_;
   ControlLoop loop_;
   StopSignals stop_signals_;
-  CertificateMonitor certificate_monitor_{loop_.get_io_context(), config_.transport.tls};
-  FileDescriptor statm_file_;
+  CertificateMonitor certificate_monitor_{loop_.get_io_context(), config_.transport.tls, config_.role};
   mirror::MirrorWriter mirror_;
-  ClockMonitor clock_monitor_{mirror_, node_};
+  FileDescriptor statm_file_ = monitor_memory(mirror_);
+  ClockMonitor<protocol::Node> clock_monitor_{mirror_, node_};
   transport::Transport transport_;
   etcd::MetadataClient metadata_;
   AlarmMonitor alarm_monitor_;

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "daemon/allocation_cache.h"
+#include "daemon/cache_daemon.h"
 #include "daemon/core_dump.h"
 #include "daemon/daemon.h"
 #include "daemon/logging.h"
@@ -47,7 +48,9 @@ void run_daemon(const std::string& config_path, const DaemonConfig& config) {
   enable_allocation_cache();
   start_logging(config.log_level);
   const AccessControl access_control(config_path, config.access_rules);
-  while (!Daemon(config, access_control).run_until_stopped()) spdlog::info("starting a new incarnation");
+  while (!(config.role == NodeRole::kCache ? CacheDaemon(config, access_control).run_until_stopped()
+                                           : Daemon(config, access_control).run_until_stopped()))
+    spdlog::info("starting a new incarnation");
 }
 
 }  // namespace

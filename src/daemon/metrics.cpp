@@ -46,6 +46,8 @@ void add_node_families(Families& families, const Snapshot& snapshot) {
   const DaemonConfig& config = snapshot.config;
   add_sample(add_family(families, "node_info", "Identity of this node."), 1,
              {{"node", config.node.name}, {"cluster", config.transport.cluster_name}, {"version", COBLOB_VERSION}});
+  add_sample(add_family(families, "cache_only", "1 if this node has node.role = \"cache\"."),
+             config.role == NodeRole::kCache);
   add_sample(add_family(families, "ready", "1 if this node is serving and holds its cache leases."),
              !find_readiness_failure(snapshot.node, config.node, snapshot.problems));
   add_sample(add_family(families, "safe_to_stop", "1 if the other nodes have and can keep all data of this one."),

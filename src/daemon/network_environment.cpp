@@ -71,7 +71,7 @@ void NetworkEnvironment::store_last_run(std::string last_run, std::function<void
   });
 }
 
-void NetworkEnvironment::write_log(protocol::LogLevel level, std::string_view text) {
+void write_protocol_log(protocol::LogLevel level, std::string_view text) {
   switch (level) {
     case protocol::LogLevel::kDebug:
       return spdlog::debug(text);

@@ -9,6 +9,8 @@
 
 namespace coblob::daemon {
 
+void write_protocol_log(protocol::LogLevel level, std::string_view text);
+
 // The I/O of a Node over TCP and etcd.
 class NetworkEnvironment final : public protocol::Environment {
  public:
@@ -32,6 +34,8 @@ class NetworkEnvironment final : public protocol::Environment {
   bool is_connecting(NodeId peer) override { return transport_.is_connecting(peer); }
   size_t count_opening_connections() override { return transport_.count_opening_connections(); }
   bool has_lost_packets(NodeId peer, Duration interval) override { return transport_.has_lost_packets(peer, interval); }
+  void send_child_frame(StreamId stream, ByteSpan frame) override { transport_.send_stream_frame(stream, frame); }
+  void close_child_stream(StreamId stream) override { transport_.close_stream(stream); }
   void share_value(ValueId id, const Value& value) override { transport_.share_value(id, value); }
   Value find_shared_value(ValueId id) override { return transport_.find_shared_value(id); }
   void pull_value(ValueId id, size_t size, NodeId source, std::function<void(Value, Time)> callback) override;
@@ -44,7 +48,7 @@ class NetworkEnvironment final : public protocol::Environment {
   void run_transaction(MetadataCall call,
                        std::function<void(std::optional<TransactionResult>, Time)> callback) override;
   void store_last_run(std::string last_run, std::function<void(std::string, Time)> callback) override;
-  void write_log(protocol::LogLevel level, std::string_view text) override;
+  void write_log(protocol::LogLevel level, std::string_view text) override { write_protocol_log(level, text); }
   void set_transfer_rate(uint64_t bytes_per_second) override { transport_.set_transfer_rate(bytes_per_second); }
   TransferTotals get_transfer_totals() override { return transport_.get_transfer_totals(); }
   void cancel_pull(ValueId id) override { transport_.cancel_pull(id); }

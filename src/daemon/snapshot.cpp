@@ -111,6 +111,25 @@ std::vector<Measurement> measure_protocol(const protocol::NodeCounters& counters
   };
 }
 
+std::vector<Measurement> measure_children(const NodeStatus& status) {
+  const protocol::NodeCounters& counters = status.counters;
+  return {
+      {"/child_count", "children", status.children.size(), "Cache-only nodes whose parent this node is."},
+      {"/child_directory_entry_count", "child_directory_entries", status.child_directory_entry_count,
+       "Keys that the children of this node cache."},
+      {"/counters/child_frames_sent", "child_sent_frames_total", counters.child_frames_sent,
+       "Frames sent to children."},
+      {"/counters/child_bytes_sent", "child_sent_bytes_total", counters.child_bytes_sent,
+       "Size of the frames sent to children."},
+      {"/counters/child_refills", "child_refills_total", counters.child_refills,
+       "Copies on children that this node replaced or pushed."},
+      {"/counters/child_reads", "child_reads_total", counters.child_reads, "Misses of children."},
+      {"/counters/child_writes", "child_writes_total", counters.child_writes, "Writes of children."},
+      {"/counters/parent_changes", "parent_changes_total", counters.parent_changes,
+       "Parents that have admitted this cache-only node."},
+  };
+}
+
 std::vector<Measurement> measure_mirror(const mirror::MirrorStatistics& mirror) {
   return {
       {"/mirror/hit_count", "cache_hits_total", mirror.hit_count, "Reads answered from shared memory."},
@@ -193,7 +212,7 @@ std::vector<Measurement> list_measurements(const Snapshot& snapshot) {
       {"/etcd_failure_count", "etcd_failures_total", snapshot.etcd_failure_count, "Requests to etcd that failed."}};
   for (const auto& group :
        {measure_node_state(snapshot.node, snapshot.config.node), measure_quorum(snapshot.node.quorum),
-        measure_protocol(snapshot.node.counters), measure_mirror(snapshot.mirror),
+        measure_protocol(snapshot.node.counters), measure_children(snapshot.node), measure_mirror(snapshot.mirror),
         measure_transport(snapshot.transport), measure_worker_server(snapshot.worker_server)}) {
     measurements.insert(measurements.end(), group.begin(), group.end());
   }
@@ -208,6 +227,8 @@ std::vector<MemoryBudget> list_memory_budgets(const Snapshot& snapshot) {
           {"staging", snapshot.node.staging_bytes, config.node.staging_bytes},
           {"pins", snapshot.mirror.retained_bytes, config.mirror.pin_bytes}};
 }
+
+const char* get_role_name(NodeRole role) { return role == NodeRole::kCache ? "cache" : "storage"; }
 
 const char* get_phase_name(NodePhase phase) {
   switch (phase) {

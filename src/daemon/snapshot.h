@@ -57,6 +57,7 @@ struct MemoryBudget {
 std::vector<Measurement> list_measurements(const Snapshot& snapshot);
 std::vector<MemoryBudget> list_memory_budgets(const Snapshot& snapshot);
 
+const char* get_role_name(NodeRole role);
 const char* get_phase_name(protocol::NodePhase phase);
 // Returns nullopt if the node is ready.
 std::optional<std::string> find_readiness_failure(const protocol::NodeStatus& status,

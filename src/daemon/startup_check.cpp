@@ -78,8 +78,10 @@ class MachineCheck {
     check_addresses();
     check_memory();
     check_resource_limits();
-    check_directory("node.state_directory", config.state_directory);
-    check_lock_file("node.state_directory", fs::path(config.state_directory) / "lock");
+    if (config.role == NodeRole::kStorage) {
+      check_directory("node.state_directory", config.state_directory);
+      check_lock_file("node.state_directory", fs::path(config.state_directory) / "lock");
+    }
     check_socket();
     check_access_groups();
   }
@@ -100,7 +102,9 @@ class MachineCheck {
   }
 
   void check_addresses() {
-    const tcp::endpoint peer = check_address("peer.listen", config_.transport.listen_address);
+    const tcp::endpoint peer = config_.role == NodeRole::kStorage
+                                   ? check_address("peer.listen", config_.transport.listen_address)
+                                   : tcp::endpoint();
     if (config_.admin_address.empty()) return;
     const tcp::endpoint admin = check_address("admin.listen", config_.admin_address);
     if (peer.port() != 0 && peer.port() == admin.port() &&
@@ -197,14 +201,16 @@ StartupProblems find_startup_problems(const DaemonConfig& config) {
   StartupProblems problems = MachineCheck(config).problems;
   const BindResult listener = try_bind(transport.listen_address);
   const bool is_wildcard = listener.endpoint.address().is_unspecified();
-  if (!listener.is_local() || (is_wildcard && !is_own_address(transport.advertised_address))) {
+  if (config.role == NodeRole::kStorage &&
+      (!listener.is_local() || (is_wildcard && !is_own_address(transport.advertised_address)))) {
     for (const std::string& error : std::exchange(problems.errors, {})) {
       problems.warnings.push_back("the peer address is of another machine, and on this one a start fails: " + error);
     }
   }
   try {
     if (!transport.tls) return problems;
-    if (const auto warning = verify_certificates(*transport.tls).find_warning()) problems.warnings.push_back(*warning);
+    if (const auto warning = verify_certificates(*transport.tls, config.role).find_warning())
+      problems.warnings.push_back(*warning);
   } catch (const std::runtime_error& error) {
     problems.errors.emplace_back(error.what());
   }

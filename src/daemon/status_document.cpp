@@ -34,6 +34,7 @@ Json describe_summary(const Snapshot& snapshot) {
   const protocol::NodeConfig& config = snapshot.config.node;
   const std::optional<std::string> readiness_failure = find_readiness_failure(snapshot.node, config, snapshot.problems);
   Json summary = {{"name", config.name},
+                  {"role", get_role_name(snapshot.config.role)},
                   {"id", config.id},
                   {"pid", getpid()},
                   {"version", COBLOB_VERSION},
@@ -60,6 +61,8 @@ Json describe_summary(const Snapshot& snapshot) {
                   {"node_lease_ms", convert_to_milliseconds(config.node_lease)},
                   {"cache_lease_ms", convert_to_milliseconds(config.cluster.cache_lease)},
                   {"ownership_lease_ms", convert_to_milliseconds(config.cluster.ownership_lease)}};
+  const std::optional<protocol::ParentStatus>& parent = snapshot.node.parent;
+  summary["parent"] = parent ? Json{{"name", parent->name}, {"address", parent->address}} : Json();
   summary["read_waits"] = describe_read_waits(snapshot.node.read_waits);
   for (const MemoryBudget& budget : list_memory_budgets(snapshot)) {
     summary["memory"][budget.name] = {{"used_bytes", budget.used_bytes}, {"limit_bytes", budget.limit_bytes}};
@@ -90,6 +93,12 @@ std::string format_element(const protocol::AwaitedNode& node) {
                          {"name", node.name},
                          {"address", node.address},
                          {"state", protocol::get_holder_state_name(node.state)}});
+}
+
+std::string format_element(const protocol::ChildStatus& child) {
+  return serialize_json({{"name", child.name},
+                         {"has_lease", child.has_lease},
+                         {"acknowledgement_delay_ms", convert_to_milliseconds(child.acknowledgement_delay)}});
 }
 
 std::string format_element(const std::string& name) { return serialize_json(name); }
@@ -137,6 +146,7 @@ std::string format_status_document(const Snapshot& snapshot) {
   append_array(document, "most_invalidated_keys", snapshot.node.hot_keys);
   append_array(document, "subscriptions", snapshot.node.subscriptions);
   append_array(document, "nodes", snapshot.node.nodes);
+  append_array(document, "children", snapshot.node.children);
   append_array(document, "awaited_nodes", snapshot.node.awaited_nodes);
   append_array(document, "missing_voters", snapshot.node.quorum.missing_voters);
   append_array(document, "shards", snapshot.node.shards);

@@ -4,7 +4,8 @@ find_package(OpenSSL 3 REQUIRED)
 pkg_check_modules(gcrypt REQUIRED IMPORTED_TARGET libgcrypt)
 
 add_library(coblob_transport STATIC
-  address.cpp async_stream.cpp connector.cpp context.cpp frame_connection.cpp frame_router.cpp hello.cpp listener.cpp
+  address.cpp async_stream.cpp child_connections.cpp
+  connector.cpp context.cpp frame_connection.cpp frame_router.cpp hello.cpp listener.cpp
   shared_values.cpp stream.cpp task_pool.cpp tcp_connect.cpp tcp_state.cpp tls_context.cpp tls_handshake.cpp
   tls_records.cpp transfer_stream.cpp transport.cpp value_puller.cpp value_server.cpp
   value_transfer.cpp)

@@ -64,6 +64,7 @@ asio::awaitable<PeerStream> exchange_hellos(StreamPointer stream, HandshakeParam
   PeerStream peer{.wire_version = prefix.wire_version};
   if (is_probe && prefix.wire_version != local.wire_version) co_return peer;
   peer.hello = decode_hello(prefix, as_byte_span(hello_bytes), local.wire_version);
+  check_certificate_role(peer.hello, stream->has_cache_certificate());
   if (!is_probe) check_hello_pair(is_initiator ? local.hello : peer.hello, is_initiator ? peer.hello : local.hello);
   const Channel channel = is_initiator ? local.hello.channel : peer.hello.channel;
   peer.is_probe = channel == Channel::kProbe;
@@ -119,6 +120,7 @@ void Connector::accept_peer(FileDescriptor socket, const std::string& remote_add
 
 void Connector::check_greeting(TaskResult<PeerStream>& result) const {
   const Hello& hello = result.value.hello;
+  if (is_cache_node_id(hello.sender)) return;
   const std::string fault = context_.handlers.find_peer_fault(hello.sender, as_byte_span(hello.greeting));
   if (fault.empty()) return;
   result.value = {};

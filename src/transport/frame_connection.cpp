@@ -67,7 +67,7 @@ void FrameConnection::read_frames() {
     if (!stream_) return;  // The handler of an earlier frame closed the connection.
     ++context_.statistics.received_frame_count;
     context_.statistics.received_frame_bytes += frame.size();
-    if (!context_.handlers.receive_frame(peer_, frame)) {
+    if (!(receive_frame_ ? receive_frame_(frame) : context_.handlers.receive_frame(peer_, frame))) {
       throw ConnectionError(FailureCause::kRejected,
                             "malformed frame from node " + context_.handlers.get_node_name(peer_));
     }

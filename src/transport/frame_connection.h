@@ -40,6 +40,8 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   // True if the peer's kernel has acknowledged all written bytes.
   bool is_acknowledged() const { return !has_unacknowledged_bytes(stream_->get_descriptor()); }
   Duration get_round_trip() const { return path_->get_round_trip(); }
+  // receive_frame then replaces TransportHandlers::receive_frame.
+  void set_frame_handler(std::function<bool(ByteSpan)> receive_frame) { receive_frame_ = std::move(receive_frame); }
   void start();
   // Writes the owner's batches, unless a write is already pending.
   void flush();
@@ -68,6 +70,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   StreamPointer stream_;  // Null once closed.
   std::optional<EdgeWatcher> watcher_;
   FrameParser parser_;
+  std::function<bool(ByteSpan)> receive_frame_;
   std::string batch_;  // Not empty while a write is pending.
   size_t written_size_ = 0;
   asio::steady_timer progress_timer_;

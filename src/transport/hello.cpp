@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "transport/connection_error.h"
+#include "transport/options.h"
 
 namespace coblob::transport {
 namespace {
@@ -48,11 +49,21 @@ void check_hello_pair(const Hello& initiator, const Hello& acceptor) {
     reject_connection(fmt::format("a node of cluster {} connected to a node of cluster {}", initiator.cluster_name,
                                   acceptor.cluster_name));
   }
+  const bool is_from_child = is_cache_node_id(initiator.sender);
+  if (is_cache_node_id(acceptor.sender) ||
+      (initiator.channel != Channel::kBulk && is_from_child != (initiator.channel == Channel::kChild)))
+    reject_connection("a cache-only node can only be the child of a storage node");
+  if (initiator.channel == Channel::kChild) return;
   if (initiator.channel != Channel::kProbe && initiator.receiver != acceptor.sender) {
     throw ConnectionError(FailureCause::kRefused,
                           fmt::format("a connection for the incarnation with ID {} reached the one with ID {}",
                                       initiator.receiver, acceptor.sender));
   }
+}
+
+void check_certificate_role(const Hello& peer, bool has_cache_certificate) {
+  if (has_cache_certificate && !is_cache_node_id(peer.sender))
+    reject_connection(fmt::format("a storage node has a certificate with OU={}", kCacheOrganizationalUnit));
 }
 
 }  // namespace coblob::transport

@@ -7,9 +7,10 @@
 
 namespace coblob::transport {
 
-// A connection of kProbe ends after the handshake, and accepts any incarnation.
-enum class Channel : uint8_t { kControl, kUrgent, kBulk, kProbe };
-constexpr Channel get_last_enumerator(Channel /*tag*/) { return Channel::kProbe; }
+// A connection of kProbe ends after the handshake, and accepts any incarnation. So does one of kChild, from a
+// cache-only node, which may use only that channel and kBulk.
+enum class Channel : uint8_t { kControl, kUrgent, kBulk, kProbe, kChild };
+constexpr Channel get_last_enumerator(Channel /*tag*/) { return Channel::kChild; }
 
 // The same in every wire version, so that both sides of a mismatch can name both versions.
 struct HelloPrefix {
@@ -35,5 +36,6 @@ std::string encode_hello(uint32_t wire_version, const Hello& hello);
 HelloPrefix decode_hello_prefix(ByteSpan bytes);
 Hello decode_hello(const HelloPrefix& prefix, ByteSpan bytes, uint32_t local_wire_version);
 void check_hello_pair(const Hello& initiator, const Hello& acceptor);
+void check_certificate_role(const Hello& peer, bool has_cache_certificate);
 
 }  // namespace coblob::transport

@@ -10,7 +10,13 @@
 
 namespace coblob::transport {
 
+// A cache-only node has no NodeId, so it names itself in its handshakes by a random number above all of them.
+inline constexpr uint32_t kMinCacheNodeId = uint32_t{1} << 31;
+constexpr NodeId make_cache_node_id(uint32_t random_number) { return NodeId{random_number | kMinCacheNodeId}; }
+constexpr bool is_cache_node_id(NodeId node) { return node >= kMinCacheNodeId; }
+
 struct TransportOptions {
+  bool accepts_connections = true;  // False on a cache-only node, which has neither of the next two addresses.
   std::string listen_address = "127.0.0.1:0";  // HOST:PORT or [IPV6]:PORT. Port 0 selects a free port.
   std::string advertised_address;              // What peers connect to. Empty means the bound address.
   std::string cluster_name;                    // A peer with another name is refused.
@@ -45,6 +51,11 @@ struct TransportHandlers {
   std::function<std::string(NodeId peer, ByteSpan greeting)> find_peer_fault = [](NodeId, ByteSpan) { return ""; };
   // Returns the name of a node for a warning.
   std::function<std::string(NodeId node)> get_node_name = [](NodeId node) { return std::to_string(node); };
+  // The streams between cache-only nodes and their parents. Returning false (a malformed frame) closes the stream.
+  std::function<bool(StreamId stream, ByteSpan frame)> receive_stream_frame = [](StreamId, ByteSpan) { return false; };
+  // Not after Transport::close_stream. is_rejection: the handshake has found bad credentials, or another cluster.
+  std::function<void(StreamId stream, const std::string& cause, bool is_rejection)> report_stream_closed =
+      [](StreamId, const std::string&, bool) {};
 };
 
 struct TransportStatistics {

@@ -10,6 +10,7 @@
 #include "base/codec.h"
 #include "transport/connection_error.h"
 #include "transport/tcp_state.h"
+#include "transport/tls_context.h"
 
 namespace coblob::transport {
 namespace {
@@ -64,6 +65,7 @@ bool Stream::advance_tls_handshake() {
     return false;
   }
   const std::unique_ptr<TlsHandshake> handshake = std::move(handshake_);
+  has_cache_certificate_ = is_cache_certificate(handshake->get_peer_certificate());
   sending_cipher_.emplace(handshake->get_sending_secret());
   receiving_cipher_.emplace(handshake->get_receiving_secret());
   decrypt_records(as_byte_span(handshake->take_unused_input()), {});

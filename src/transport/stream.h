@@ -24,6 +24,8 @@ class Stream {
   void start_tls(SSL_CTX& context, Role role);
   // Returns false if the handshake needs more input.
   bool advance_tls_handshake();
+  // True if the peer has shown the certificate of a cache-only node.
+  bool has_cache_certificate() const { return has_cache_certificate_; }
 
   // Returns 0 if it needs more input. buffer is not empty, and any of its bytes may be overwritten.
   size_t read_some(std::span<std::byte> buffer);
@@ -58,6 +60,7 @@ class Stream {
   int receive_errno_ = 0;  // ECONNRESET also stands for the end of input.
   bool is_socket_drained_ = false;
   bool is_input_drained_ = false;
+  bool has_cache_certificate_ = false;
 };
 
 using StreamPointer = std::unique_ptr<Stream>;

@@ -16,24 +16,34 @@ void check_loaded(int result, std::string_view parameter, const std::string& pat
     throw std::runtime_error(fmt::format("cannot use TLS {} '{}': {}", parameter, path, take_tls_error()));
 }
 
-bool is_etcd_certificate(const X509* certificate) {
+bool has_organizational_unit(const X509* certificate, std::string_view expected_unit) {
   const X509_NAME* subject = X509_get_subject_name(certificate);
   for (int index = -1; (index = X509_NAME_get_index_by_NID(subject, NID_organizationalUnitName, index)) >= 0;) {
     const ASN1_STRING* unit = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
     const std::string_view text(reinterpret_cast<const char*>(ASN1_STRING_get0_data(unit)), ASN1_STRING_length(unit));
-    if (text == kEtcdOrganizationalUnit) return true;
+    if (text == expected_unit) return true;
   }
   return false;
 }
 
 // The CA also signs the certificates of the etcd members, which must have no access to blobs.
 int verify_peer_certificate(int is_valid, X509_STORE_CTX* store) {
-  if (is_valid == 0 || !is_etcd_certificate(X509_STORE_CTX_get0_cert(store))) return is_valid;
+  const X509* certificate = X509_STORE_CTX_get0_cert(store);
+  if (X509_STORE_CTX_get_error(store) == X509_V_ERR_INVALID_PURPOSE && X509_STORE_CTX_get_error_depth(store) == 0 &&
+      is_valid == 0 && is_cache_certificate(certificate)) {
+    X509_STORE_CTX_set_error(store, X509_V_OK);
+    is_valid = 1;
+  }
+  if (is_valid == 0 || !has_organizational_unit(certificate, kEtcdOrganizationalUnit)) return is_valid;
   X509_STORE_CTX_set_error(store, X509_V_ERR_INVALID_PURPOSE);
   return 0;
 }
 
 }  // namespace
+
+bool is_cache_certificate(const X509* certificate) {
+  return has_organizational_unit(certificate, kCacheOrganizationalUnit);
+}
 
 TlsContext create_tls_context(const TlsFiles& files) {
   TlsContext owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);

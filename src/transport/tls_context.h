@@ -15,6 +15,8 @@ using TlsContext = std::shared_ptr<SSL_CTX>;
 // Throws std::runtime_error, naming the file, if one is unusable.
 TlsContext create_tls_context(const TlsFiles& files);
 
+bool is_cache_certificate(const X509* certificate);
+
 // Describes the oldest error in the calling thread's OpenSSL error queue, and clears the queue.
 std::string take_tls_error();
 

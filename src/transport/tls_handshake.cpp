@@ -66,6 +66,8 @@ bool TlsHandshake::process_input(ByteSpan input, std::string& output) {
 }
 
 // Without read-ahead, OpenSSL takes no byte after the last record of the handshake.
+const X509* TlsHandshake::get_peer_certificate() const { return SSL_get0_peer_certificate(connection_.get()); }
+
 std::string TlsHandshake::take_unused_input() { return take_buffered_bytes(SSL_get_rbio(connection_.get())); }
 
 }  // namespace coblob::transport

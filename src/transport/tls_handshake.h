@@ -29,6 +29,7 @@ class TlsHandshake {
   bool process_input(ByteSpan input, std::string& output);
   // These three require a complete handshake.
   std::string take_unused_input();
+  const X509* get_peer_certificate() const;
   const TrafficSecret& get_sending_secret() const { return sending_secret_.value(); }
   const TrafficSecret& get_receiving_secret() const { return receiving_secret_.value(); }
 

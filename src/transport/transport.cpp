@@ -1,5 +1,7 @@
 #include "transport/transport.h"
 
+#include "platform/clock.h"
+#include "transport/child_connections.h"
 #include "transport/listener.h"
 #include "transport/value_puller.h"
 
@@ -12,7 +14,8 @@ struct Transport::Components {
 
   TransportContext context;
   Connector connector{context};
-  Listener listener{context, connector};
+  std::optional<Listener> listener;
+  ChildConnections children{context, connector};
   ConnectionGate gate{context.io_context, [this](NodeId peer) { return router.is_acknowledged(peer); },
                       [this](const ConnectionGate::Budget::Decision& decision) {
                         (decision.connection.is_urgent ? urgent_router : router).apply_decision(decision);
@@ -29,8 +32,10 @@ struct Transport::Components {
 
 Transport::Transport(asio::io_context& io_context, TransportOptions options, ValueAllocator& allocator)
     : components_(std::make_unique<Components>(io_context, std::move(options), allocator)) {
+  if (!components_->context.options.accepts_connections) return;
+  const Listener& listener = components_->listener.emplace(components_->context, components_->connector);
   std::string& address = components_->context.options.advertised_address;
-  if (address.empty()) address = components_->listener.get_bound_address();
+  if (address.empty()) address = listener.get_bound_address();
 }
 
 Transport::~Transport() = default;
@@ -40,9 +45,11 @@ const std::string& Transport::get_address() const { return components_->context.
 void Transport::start(NodeId local_id, TransportHandlers handlers) {
   components_->context.local_id = local_id;
   components_->context.handlers = std::move(handlers);
-  components_->listener.start([this](PeerStream accepted) {
+  if (!components_->listener) return;
+  components_->listener->start([this](PeerStream accepted) {
     const Hello& hello = accepted.hello;
     if (hello.channel == Channel::kProbe) return;
+    if (hello.channel == Channel::kChild) return components_->children.accept_child(std::move(accepted));
     if (hello.channel == Channel::kBulk)
       return components_->server.serve_stream(hello.sender, std::move(accepted.stream));
     components_->router.learn_address(hello);
@@ -95,9 +102,18 @@ bool Transport::has_lost_packets(NodeId peer, Duration interval) const {
 
 void Transport::flush() {
   components_->urgent_router.flush();
+  components_->children.flush();
   components_->router.flush();
   components_->gate.apply_decisions();
 }
+
+void Transport::open_stream(StreamId stream, const std::string& address) {
+  components_->children.connect_to_parent(stream, address);
+}
+
+void Transport::send_stream_frame(StreamId stream, ByteSpan frame) { components_->children.send_frame(stream, frame); }
+
+void Transport::close_stream(StreamId stream) { components_->children.close_stream(stream); }
 
 void Transport::probe_address(const std::string& address, std::function<void(ProbeResult)> callback) {
   const TransportOptions& options = components_->context.options;

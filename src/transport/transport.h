@@ -42,6 +42,11 @@ class Transport {
   // Makes one write for each peer that has new frames. Never blocks.
   void flush();
 
+  // A cache-only node opens streams to storage nodes, which learn of each through its first frame.
+  void open_stream(StreamId stream, const std::string& address);
+  void send_stream_frame(StreamId stream, ByteSpan frame);
+  void close_stream(StreamId stream);
+
   void probe_address(const std::string& address, std::function<void(ProbeResult)> callback);
 
   void share_value(ValueId id, const Value& value);

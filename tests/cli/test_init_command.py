@@ -34,14 +34,16 @@ def test_written_files_run_a_cluster(tmp_path, etcd_host_format):
     etcd_host = etcd_host_format.format(hosts[0])
     settings = ["--set=node.socket=s", "--set=node.state_directory=state", "--set=admin.listen=", "--memory=64MiB"]
     ports = [f"--peer-port={port}", f"--etcd-port={port + 1}"]
-    result = run_coblob("init", "--dir", tmp_path, "--node", *hosts, "--etcd", etcd_host, *ports, *settings)
+    result = run_coblob(
+        "init", "--dir", tmp_path, "--node", *hosts, "--etcd", etcd_host, *ports, *settings, "--cache-config"
+    )
     assert b"coblob create" in result.stdout
 
     etcd_directory = tmp_path / "etcd" / etcd_host
     lines = (etcd_directory / "etcd.env").read_text().replace("/etc/etcd", str(etcd_directory)).splitlines()
     environment = dict(line.split("=", 1) for line in lines)
     environment |= {"ETCD_DATA_DIR": str(etcd_directory / "data"), "PATH": os.environ["PATH"]}
-    sockets = [tmp_path / "nodes" / host / "s" for host in hosts]
+    sockets = [tmp_path / "nodes" / host / "s" for host in hosts] + [tmp_path / "cache" / "s"]
     with contextlib.ExitStack() as stack:
         start_process(stack, ["etcd"], env=environment)
         for socket in sockets:
@@ -50,6 +52,7 @@ def test_written_files_run_a_cluster(tmp_path, etcd_host_format):
         run_coblob("create", "--socket", sockets[1], "--timeout=60")
         run_coblob("put", "key", "-", "--socket", sockets[0], "--timeout=60", input=b"value")
         assert run_coblob("get", "key", "--socket", sockets[2]).stdout == b"value"
+        assert run_coblob("get", "key", "--socket", sockets[3]).stdout == b"value"
 
 
 def test_second_run_adds_nodes_and_changes_no_file(tmp_path):

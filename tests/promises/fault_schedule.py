@@ -253,6 +253,30 @@ class FaultSchedule:
         return self.nodes[:3]
 
 
+class CacheNodeSchedule(FaultSchedule):
+    """Injects each kind of fault into a cache-only node, and then into a parent."""
+
+    def __init__(self, *arguments, storage_node_count, **options):
+        super().__init__(*arguments, **options)
+        self.children = self.nodes[storage_node_count:]
+        self.targets_parent = False
+        self.parents = {}
+
+    def run_faults(self, kinds):
+        for self.targets_parent, kind in itertools.product([False, True], kinds):
+            super().run_faults([kind])
+            fault = self.faults[-1]
+            # The writes of a child end as outcome_unknown if its parent fails, but not if it drains.
+            if not kind.startswith("terminate"):
+                fault.nodes.extend(child for child, parent in self.parents.items() if parent in fault.nodes)
+
+    def order_nodes(self):
+        self.random.shuffle(self.nodes)
+        self.parents = {child: self.cluster.get_parent_index(child) for child in self.children}
+        targets = self.parents.values() if self.targets_parent else self.children
+        self.nodes.sort(key=lambda node: node not in targets)
+
+
 @contextlib.contextmanager
 def run_delay_emulator(cluster):
     """Yield a function that sets the extra round-trip time of a node, in milliseconds."""

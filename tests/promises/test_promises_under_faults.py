@@ -17,6 +17,7 @@ from fault_schedule import (
     OVERLAPPING_FAULTS,
     PROCESS_FAULTS,
     SLOWDOWNS,
+    CacheNodeSchedule,
     DelaySchedule,
     FaultSchedule,
     run_delay_emulator,
@@ -91,6 +92,31 @@ def test_network_faults(start_cluster, tmp_path):
 
 def test_slowdowns(start_cluster, tmp_path):
     check_under_faults(start_cluster, tmp_path, SLOWDOWNS, [2.5], node_count=5, refill=True, tls=False)
+
+
+@pytest.mark.parametrize(
+    ("kinds", "durations"),
+    [
+        pytest.param(["kill_one", "pause_node", "terminate_one"], [0.3, 1.2], id="short"),
+        pytest.param(
+            ["kill_two", "pause_node", "pause_daemon", "terminate_one", "isolate_node", "cut_links_one_way"] * 2,
+            [0.2, 0.8, 1.5, 4],
+            id="long",
+            marks=require_long_run,
+        ),
+    ],
+)
+def test_cache_only_nodes(start_cluster, tmp_path, kinds, durations):
+    cluster = start_cluster(
+        node_count=5,
+        cache_node_count=2,
+        memory="512MiB",
+        settings={"mirror.poison_freed_values": True},
+        tls=True,
+        namespaces=not set(kinds).issubset(PROCESS_FAULTS),
+    )
+    create_schedule = functools.partial(CacheNodeSchedule, seed=SEED, durations=durations, storage_node_count=5)
+    check_cluster_under_faults(cluster, 7, tmp_path, create_schedule, kinds)
 
 
 @pytest.mark.parametrize(

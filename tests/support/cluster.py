@@ -68,10 +68,21 @@ class Cluster:
         self._adopted_pids = set()
         self._clients = []
 
-    def start(self, node_count=5, memory="128MiB", settings=None, etcd_member_count=1, tls=False, namespaces=False):
+    def start(
+        self,
+        node_count=5,
+        memory="128MiB",
+        settings=None,
+        etcd_member_count=1,
+        tls=False,
+        namespaces=False,
+        cache_node_count=0,
+    ):
         """Return when all nodes are ready. settings maps "SECTION.KEY" to a value; network faults need namespaces."""
         options = [f"--nodes={node_count}", f"--memory={memory}", f"--etcd-members={etcd_member_count}"]
         options += [f"--set={key}={json.dumps(value)}" for key, value in (settings or {}).items()]
+        if cache_node_count:
+            options.append(f"--cache-nodes={cache_node_count}")
         if tls:
             options.append("--tls")
         if namespaces:
@@ -178,6 +189,14 @@ class Cluster:
 
     def add_nodes(self, node_count=1):
         return [int(index) for index in self._launch_processes("add", f"--nodes={node_count}").stdout.split()]
+
+    def add_cache_nodes(self, node_count=1):
+        return [int(index) for index in self._launch_processes("add", f"--cache-nodes={node_count}").stdout.split()]
+
+    def get_parent_index(self, index):
+        """Return the index of the parent of a cache-only node, or None."""
+        parent = self.get_status(index)["parent"]
+        return parent and int(parent["name"].removeprefix("node"))
 
     def pause_nodes(self, *indices):
         for index in indices:

@@ -22,7 +22,7 @@ struct DevArguments {
   bool should_kill = false;
   bool is_one_way = false;
   pid_t after_pid = 0;
-  uint32_t added_node_count = 1;
+  std::optional<uint32_t> added_node_count;
   cluster::NodeIndices node_indices;
   std::vector<uint32_t> etcd_indices;
   std::string admin_path;
@@ -45,8 +45,8 @@ void start_cluster(const DevArguments& arguments) {
   sigemptyset(&signals);
   for (const int signal_number : {SIGINT, SIGTERM}) sigaddset(&signals, signal_number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  fmt::print("{} nodes are ready. The socket of node 0 is:\nCOBLOB_SOCKET={}\n", options.node_count,
-             cluster.get_nodes().front().socket);
+  fmt::print("{} nodes are ready. The socket of node 0 is:\nCOBLOB_SOCKET={}\n",
+             options.node_count + options.cache_node_count, cluster.get_nodes().front().socket);
   if (arguments.should_detach) return;
   fmt::print("Press Ctrl-C to stop the cluster.\n");
   flush_standard_output();
@@ -77,7 +77,9 @@ void stop_nodes(const DevArguments& arguments) {
 }
 
 void add_nodes(const DevArguments& arguments) {
-  fmt::print("{}\n", fmt::join(arguments.open_cluster().add_nodes(arguments.added_node_count), "\n"));
+  const uint32_t cache_node_count = arguments.options.cache_node_count;
+  const uint32_t node_count = arguments.added_node_count.value_or(cache_node_count == 0 ? 1 : 0);
+  fmt::print("{}\n", fmt::join(arguments.open_cluster().add_nodes(node_count, cache_node_count), "\n"));
 }
 
 void wait_until_ready(const DevArguments& arguments) {
@@ -143,7 +145,8 @@ class DevCommandBuilder {
   void add_up_command() {
     cluster::ClusterOptions& options = arguments_->options;
     CLI::App& command = add_command("up", "Start etcd and the nodes, and wait until they are ready", start_cluster);
-    command.add_option("--nodes", options.node_count, "Node count")->capture_default_str();
+    command.add_option("--nodes", options.node_count, "Storage node count")->capture_default_str();
+    add_cache_node_option(command);
     add_memory_option(command, options.memory_bytes)->default_str(fmt::format("{}MiB", options.memory_bytes >> 20));
     CLI::Option* detach = command.add_flag("--detach", arguments_->should_detach, "Exit and leave the cluster running");
     command.add_option("--owner-pid", options.owner_pid, "Stop the cluster when this process exits")->needs(detach);
@@ -166,10 +169,10 @@ class DevCommandBuilder {
     add_node_option(stop);
     stop.add_flag("--kill", arguments_->should_kill, "Send SIGKILL instead");
 
-    add_command("add", "Start more nodes and print their indices", add_nodes)
-        .add_option("--nodes", arguments_->added_node_count, "Number of nodes to add")
-        ->check(CLI::Range(1U, cluster::kMaxNodeCount))
-        ->capture_default_str();
+    CLI::App& add = add_command("add", "Start more nodes and print their indices", add_nodes);
+    add.add_option("--nodes", arguments_->added_node_count, "Number of storage nodes; 1 without --cache-nodes")
+        ->check(CLI::Range(1U, cluster::kMaxNodeCount));
+    add_cache_node_option(add);
 
     add_duration_option(add_command("wait", "Wait until all running nodes are ready", wait_until_ready), "--timeout",
                         arguments_->ready_timeout,
@@ -220,6 +223,11 @@ class DevCommandBuilder {
     command.add_option("--dir", arguments_->options.directory, "Cluster directory")->type_name("DIR")->required();
     command.callback([arguments = arguments_, action] { action(*arguments); });
     return command;
+  }
+
+  void add_cache_node_option(CLI::App& command) {
+    command.add_option("--cache-nodes", arguments_->options.cache_node_count, "Number of cache-only nodes")
+        ->check(CLI::Range(0U, cluster::kMaxNodeCount));
   }
 
   CLI::Option* add_node_option(CLI::App& command) {

@@ -48,6 +48,7 @@ struct InitArguments {
   uint16_t peer_port = 7400;
   uint16_t etcd_port = 2379;
   bool should_expose_metrics = false;
+  bool should_write_cache_config = false;
 };
 
 std::string format_url_host(const std::string& host) {
@@ -192,6 +193,27 @@ toml::table read_shared_config(const std::string& path) {
   }
 }
 
+// All cache-only machines share these files, and each takes its host name as node.name.
+void write_cache_files(const InitArguments& arguments, toml::table config) {
+  std::set<std::string> addresses;
+  for (const fs::directory_entry& entry : fs::directory_iterator(arguments.directory / "nodes")) {
+    if (const fs::path path = entry.path() / kNodeConfigFileName; fs::exists(path))
+      addresses.insert(read_shared_config(path)["peer"]["advertise"].value_or(""));
+  }
+  cluster::set_cache_role({addresses.begin(), addresses.end()}, config);
+  if (toml::value<std::string>* address = config["admin"]["listen"].as_string())
+    *address = absl::StrReplaceAll(address->get(), {{kHostPlaceholder, "0.0.0.0"}});
+  const std::string text = cluster::format_config(config);
+  daemon::parse_config(fs::path("/etc/coblob") / kNodeConfigFileName, text);
+  const fs::path directory = arguments.directory / "cache";
+  fs::create_directories(directory);
+  if (!fs::exists(directory / cluster::kCertificateFileName))
+    cluster::issue_certificate(arguments.directory, "coblob cache-only nodes", directory,
+                               cluster::CertificateRole::kCacheNode);
+  cluster::write_text_file(directory / kNodeConfigFileName, text);
+  fmt::print("Wrote the files for any number of cache-only nodes to {}.\n", directory.string());
+}
+
 void write_deployment(InitArguments arguments) {
   const std::vector<std::string> hosts = read_hosts("--node", arguments.node_hosts, arguments.node_list_path);
   arguments.etcd_hosts = read_hosts("--etcd", arguments.etcd_hosts);
@@ -216,6 +238,7 @@ void write_deployment(InitArguments arguments) {
   }
   fmt::print("Wrote the files of {} nodes to {}; {} existed already.\n", written_count,
              (arguments.directory / "nodes").string(), hosts.size() - written_count);
+  if (arguments.should_write_cache_config) write_cache_files(arguments, config);
   if (is_new_cluster) fmt::print("Start etcd and the nodes, and then run `coblob create` once, on any node.\n");
   if (find_metrics_port(config)) {
     fmt::print("Give Prometheus the targets in {} with file_sd_configs.\n",
@@ -248,6 +271,8 @@ void add_init_command(CLI::App& app) {
       ->capture_default_str();
   command.add_flag("--expose-metrics", arguments->should_expose_metrics,
                    "Serve metrics, without authentication, on port 7401 of each node's address instead of on loopback");
+  command.add_flag("--cache-config", arguments->should_write_cache_config,
+                   "Also write DIR/cache, the config and the certificate that all cache-only nodes share");
   command.callback([arguments] { write_deployment(*arguments); });
 }
 

@@ -87,14 +87,28 @@ std::string format_quorum(const json& status) {
          (missing_names.empty() ? "" : fmt::format("Missing       {}\n", fmt::join(missing_names, " ")));
 }
 
-std::string format_summary(const json& status) {
+std::string format_node_line(const json& status) {
   const auto get_count = [&](const char* field) { return format_number(status.at(field)); };
   return fmt::format("Node          {} (pid {}): {}, {}, up {} s\n", format_name(status.at("name")), get_count("pid"),
                      format_name(status.at("phase")),
                      status.at("is_ready")
                          ? "ready"
                          : fmt::format("not ready ({})", status.at("readiness_failure").get<std::string>()),
-                     get_count("uptime_seconds")) +
+                     get_count("uptime_seconds"));
+}
+
+std::string format_cache_node_summary(const json& status) {
+  const json& parent = status.at("parent");
+  return format_node_line(status) +
+         fmt::format(
+             "Cluster       {}: this node is cache-only\nParent        {}\n", format_name(status.at("cluster_name")),
+             parent.is_null() ? "none" : format_name(parent.at("name")) + " at " + format_name(parent.at("address")));
+}
+
+std::string format_summary(const json& status) {
+  if (status.value("role", "") == "cache") return format_cache_node_summary(status);
+  const auto get_count = [&](const char* field) { return format_number(status.at(field)); };
+  return format_node_line(status) +
          fmt::format("Cluster       {}: {} of {} nodes responsive\n", format_name(status.at("cluster_name")),
                      get_count("responsive_node_count"), get_count("node_count")) +
          format_quorum(status) +
@@ -169,7 +183,12 @@ std::string format_status(const json& status) {
                       {{"MAY HAVE THE ONLY COPY", "name", format_name},
                        {"ADDRESS", "address", format_name},
                        {"STATE", "state", format_name}}) +
-         format_memory(status.at("memory")) + format_nodes(status.at("nodes")) + format_read_waits(status) +
+         format_memory(status.at("memory")) + format_nodes(status.at("nodes")) +
+         format_table(status.value("children", json::array()), kMaxNodeRowCount,
+                      {{"CACHE-ONLY CHILD", "name", format_key},
+                       {"LEASE", "has_lease", [](const json& value) { return std::string(value ? "yes" : "NO"); }},
+                       {"DELAY (ms)", "acknowledgement_delay_ms"}}) +
+         format_read_waits(status) +
          format_table(status.at("most_read_keys"), kMaxRankingRowCount,
                       {{"READS/S", "reads_per_second"}, {"KEY", "key", format_key}}) +
          format_table(status.at("most_invalidated_keys"), kMaxRankingRowCount,

@@ -46,6 +46,9 @@ ClusterState parse_state_file(const std::string& path, const std::filesystem::pa
                        .nodes = document.at("nodes"),
                        .etcd_members = document.at("etcd")};
     state.options.directory = directory;
+    for (const nlohmann::json& node : document.at("nodes")) {
+      if (node.value("role", "") == "cache") state.cache_node_indices.insert(node.at("index").get<uint32_t>());
+    }
     reject_copy(state, document.at("nodes").at(0).at("config").get<std::string>());
     return state;
   } catch (const nlohmann::json::exception& error) {
@@ -69,6 +72,7 @@ void ClusterState::save() const {
   for (uint32_t index = 0; index < nodes.size(); ++index) {
     const NodeRecord node = get_node(index);
     document["nodes"][index].update({{"index", index},
+                                     {"role", node.is_cache_only ? "cache" : "storage"},
                                      {"socket", node.socket},
                                      {"peer_address", node.peer_address},
                                      {"admin_url", node.admin_url},
@@ -94,7 +98,8 @@ NodeRecord ClusterState::get_node(uint32_t index) const {
           .peer_address = network.get_peer_endpoint(index).to_string(),
           .admin_url = "http://" + network.get_admin_endpoint(index).to_string(),
           .config_path = get_node_directory(index) / "coblobd.toml",
-          .log_path = get_node_directory(index) / "coblobd.log"};
+          .log_path = get_node_directory(index) / "coblobd.log",
+          .is_cache_only = cache_node_indices.contains(index)};
 }
 
 EtcdRecord ClusterState::get_etcd_member(uint32_t index) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <vector>
 
 #include "cluster/local_cluster.h"
@@ -16,6 +17,7 @@ struct ClusterState {
   ProcessId watchdog;  // Destroys the cluster when its owner exits.
   std::vector<ProcessId> nodes;
   std::vector<ProcessId> etcd_members;
+  std::set<uint32_t> cache_node_indices;
 
   static bool is_stored_in(const std::filesystem::path& directory);
   static ClusterState load(const std::filesystem::path& directory);

@@ -9,6 +9,8 @@ namespace coblob::cluster {
 namespace {
 
 constexpr size_t kMaxCommonNameSize = 64;
+// An object identifier from a UUID. etcd accepts every certificate of the authority whose usage includes clientAuth.
+constexpr const char* kCacheNodeKeyUsage = "2.25.194437086660406654546576132147812867686";
 
 // openssl creates the key file with mode 0600.
 void create_certificate(const std::filesystem::path& certificate_path, const std::filesystem::path& key_path,
@@ -37,13 +39,22 @@ void create_certificate_authority(const std::filesystem::path& authority_directo
 
 void issue_certificate(const std::filesystem::path& authority_directory, const std::string& host,
                        const std::filesystem::path& output_directory, CertificateRole role) {
-  const std::string unit = role == CertificateRole::kEtcdMember ? std::string("/OU=") + kEtcdOrganizationalUnit : "";
-  create_certificate(
-      output_directory / kCertificateFileName, output_directory / kPrivateKeyFileName,
-      {"-CA", authority_directory / kAuthorityFileName, "-CAkey", authority_directory / kAuthorityKeyFileName,
-       "-subj=" + unit + "/CN=" + host.substr(0, kMaxCommonNameSize), "-addext=basicConstraints=critical,CA:FALSE",
-       "-addext=keyUsage=critical,digitalSignature", "-addext=extendedKeyUsage=serverAuth,clientAuth",
-       std::string("-addext=subjectAltName=") + (is_ip_address(host) ? "IP:" : "DNS:") + host});
+  CommandLine arguments = {"-CA",
+                           authority_directory / kAuthorityFileName,
+                           "-CAkey",
+                           authority_directory / kAuthorityKeyFileName,
+                           "-addext=basicConstraints=critical,CA:FALSE",
+                           "-addext=keyUsage=critical,digitalSignature"};
+  std::string unit = role == CertificateRole::kEtcdMember ? std::string("/OU=") + kEtcdOrganizationalUnit : "";
+  if (role == CertificateRole::kCacheNode) {
+    unit = std::string("/OU=") + kCacheOrganizationalUnit;
+    arguments.push_back(std::string("-addext=extendedKeyUsage=") + kCacheNodeKeyUsage);
+  } else {
+    arguments.emplace_back("-addext=extendedKeyUsage=serverAuth,clientAuth");
+    arguments.push_back(std::string("-addext=subjectAltName=") + (is_ip_address(host) ? "IP:" : "DNS:") + host);
+  }
+  arguments.push_back("-subj=" + unit + "/CN=" + host.substr(0, kMaxCommonNameSize));
+  create_certificate(output_directory / kCertificateFileName, output_directory / kPrivateKeyFileName, arguments);
   std::filesystem::copy_file(authority_directory / kAuthorityFileName, output_directory / kAuthorityFileName,
                              std::filesystem::copy_options::overwrite_existing);
 }

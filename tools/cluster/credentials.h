@@ -11,7 +11,7 @@ inline constexpr const char* kAuthorityKeyFileName = "ca.key";
 inline constexpr const char* kCertificateFileName = "tls.crt";
 inline constexpr const char* kPrivateKeyFileName = "tls.key";
 
-enum class CertificateRole : bool { kNode, kEtcdMember };
+enum class CertificateRole : uint8_t { kNode, kEtcdMember, kCacheNode };
 
 bool is_ip_address(const std::string& host);
 
@@ -19,7 +19,7 @@ bool is_ip_address(const std::string& host);
 void create_certificate_authority(const std::filesystem::path& authority_directory);
 
 // Writes a private key, a client and server certificate for host, and a copy of the authority's certificate to
-// output_directory. host is an IP address or a DNS name.
+// output_directory. host is an IP address or a DNS name. The certificate of kCacheNode is valid on any machine.
 void issue_certificate(const std::filesystem::path& authority_directory, const std::string& host,
                        const std::filesystem::path& output_directory, CertificateRole role = CertificateRole::kNode);
 

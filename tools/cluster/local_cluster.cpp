@@ -39,6 +39,8 @@ void check_range(std::string_view name, uint64_t value, uint64_t minimum, uint64
 
 ClusterState make_initial_state(ClusterOptions options) {
   check_range("node count", options.node_count, kMinNodeCount, kMaxNodeCount);
+  check_range("total node count", uint64_t{options.node_count} + options.cache_node_count, kMinNodeCount,
+              kMaxNodeCount);
   check_range("etcd member count", options.etcd_member_count, 1, kMaxEtcdMemberCount);
   if (options.directory.empty()) throw std::runtime_error("the path of the cluster directory is empty");
   if (options.use_network_namespaces && geteuid() != 0) throw std::runtime_error("network namespaces require root");
@@ -155,10 +157,21 @@ void prepare_nodes(const ClusterState& state, const NodeIndices& indices) {
     fs::remove(state.get_node(index).log_path);
     write_text_file(state.get_node(index).config_path, format_node_config(state, index));
     if (state.options.use_tls) {
-      issue_certificate(state.options.directory, state.network.get_peer_endpoint(index).host, directory);
+      issue_certificate(state.options.directory, state.network.get_peer_endpoint(index).host, directory,
+                        state.get_node(index).is_cache_only ? CertificateRole::kCacheNode : CertificateRole::kNode);
     }
     state.network.connect_node(index);
   }
+}
+
+NodeIndices launch_new_nodes(ClusterState& state, uint32_t node_count, uint32_t cache_node_count) {
+  NodeIndices indices = make_index_range(state.nodes.size(), node_count + cache_node_count);
+  state.nodes.resize(state.nodes.size() + indices.size());
+  state.cache_node_indices.insert(indices.begin() + node_count, indices.end());
+  state.save();
+  prepare_nodes(state, indices);
+  launch_nodes(state, indices);
+  return indices;
 }
 
 void start_processes(ClusterState& state, const NetworkHook& prepare_network) {
@@ -175,6 +188,8 @@ void start_processes(ClusterState& state, const NetworkHook& prepare_network) {
   launch_nodes(state, indices);
   create_cluster(state, indices);
   wait_for_ready_nodes(state, indices, kDefaultReadyTimeout);
+  if (state.options.cache_node_count != 0)
+    wait_for_ready_nodes(state, launch_new_nodes(state, 0, state.options.cache_node_count), kDefaultReadyTimeout);
   if (state.options.owner_pid != getpid()) launch_watchdog(state, state.options.owner_pid);
 }
 
@@ -311,15 +326,11 @@ void LocalCluster::restart_nodes(const NodeIndices& indices) const {
   wait_for_node_sockets(state, indices);
 }
 
-NodeIndices LocalCluster::add_nodes(uint32_t node_count) const {
+NodeIndices LocalCluster::add_nodes(uint32_t node_count, uint32_t cache_node_count) const {
   FileDescriptor lock = lock_directory(directory_);
   ClusterState state = load_undestroyed_state(directory_);
-  check_range("total node count", state.nodes.size() + node_count, kMinNodeCount, kMaxNodeCount);
-  NodeIndices indices = make_index_range(state.nodes.size(), node_count);
-  state.nodes.resize(state.nodes.size() + node_count);
-  state.save();
-  prepare_nodes(state, indices);
-  launch_nodes(state, indices);
+  check_range("total node count", state.nodes.size() + node_count + cache_node_count, kMinNodeCount, kMaxNodeCount);
+  NodeIndices indices = launch_new_nodes(state, node_count, cache_node_count);
   lock.reset();
   wait_for_node_sockets(state, indices);
   return indices;

@@ -24,6 +24,7 @@ inline constexpr std::chrono::seconds kDefaultReadyTimeout(180);
 struct ClusterOptions {
   std::filesystem::path directory;  // Created if missing. It must not hold a running cluster or saved replicas.
   uint32_t node_count = 5;
+  uint32_t cache_node_count = 0;  // Their indices follow those of the node_count storage nodes.
   uint32_t etcd_member_count = 1;
   uint64_t memory_bytes = uint64_t{256} << 20;  // Per node. 0 leaves memory.total unset.
   // Each is "SECTION.KEY=VALUE" for a key of docs/configuration.md. VALUE is TOML, or else a bare string.
@@ -49,6 +50,7 @@ struct NodeRecord {
   std::string admin_url;  // Without a path. With network namespaces, only fetch_admin_page reaches it.
   std::string config_path;
   std::string log_path;
+  bool is_cache_only = false;
 };
 
 struct EtcdRecord {
@@ -112,8 +114,8 @@ class LocalCluster {
   void stop_nodes(const NodeIndices& indices, int signal_number) const;
   // Starts nodes that have exited, and returns when their sockets accept connections.
   void restart_nodes(const NodeIndices& indices) const;
-  // Starts node_count more nodes, and returns their indices when their sockets accept connections.
-  NodeIndices add_nodes(uint32_t node_count) const;
+  // Starts more storage and cache-only nodes, and returns their indices when their sockets accept connections.
+  NodeIndices add_nodes(uint32_t node_count, uint32_t cache_node_count = 0) const;
 
   // Limits the running daemons of the nodes to core_count cores each. Requires root.
   void limit_cpu(const NodeIndices& indices, double core_count) const;

@@ -45,6 +45,12 @@ toml::table make_node_config(const ClusterState& state, uint32_t index) {
       {"admin", toml::table{{"listen", state.network.get_admin_endpoint(index).to_string()}}},
   };
   if (state.options.use_tls) config.insert("tls", make_tls_section());
+  if (node.is_cache_only) {
+    std::vector<std::string> addresses;
+    for (uint32_t seed_index = 0; seed_index < state.options.node_count; ++seed_index)
+      addresses.push_back(state.get_node(seed_index).peer_address);
+    set_cache_role(addresses, config);
+  }
   return config;
 }
 
@@ -63,13 +69,38 @@ toml::table make_tls_section() {
       {"ca_file", kAuthorityFileName}, {"certificate_file", kCertificateFileName}, {"key_file", kPrivateKeyFileName}};
 }
 
+void remove_storage_settings(toml::table& config) {
+  config.erase("etcd");
+  config.erase("persistence");
+  for (const auto& [section, key] : {std::pair("node", "state_directory"),
+                                     {"memory", "replicas"},
+                                     {"peer", "listen"},
+                                     {"peer", "advertise"},
+                                     {"cache", "max_child_count"}}) {
+    if (toml::table* table = config[section].as_table()) table->erase(key);
+  }
+}
+
+void set_cache_role(const std::vector<std::string>& storage_addresses, toml::table& config) {
+  constexpr size_t kMaxSeedCount = 16;
+  const size_t seed_count = std::min(storage_addresses.size(), kMaxSeedCount);
+  toml::array seeds;
+  for (size_t index = 0; index < seed_count; ++index)
+    seeds.push_back(storage_addresses[index * storage_addresses.size() / seed_count]);
+  remove_storage_settings(config);
+  apply_override("node.role='cache'", config);
+  config.emplace<toml::table>("cache").first->second.as_table()->insert_or_assign("seed_addresses", seeds);
+}
+
 std::string format_config(const toml::table& config) { return (std::ostringstream() << config << '\n').str(); }
 
 std::string format_node_config(const ClusterState& state, uint32_t index) {
   const toml::table base_config = make_node_config(state, index);
   toml::table config = base_config;
   apply_overrides(state.options.config_overrides, config);
-  for (const char* path : {"node.name", "node.socket", "node.state_directory", "peer.listen", "admin.listen"}) {
+  if (state.get_node(index).is_cache_only) remove_storage_settings(config);
+  for (const char* path :
+       {"node.name", "node.role", "node.socket", "node.state_directory", "peer.listen", "admin.listen"}) {
     if (config.at_path(path).value<std::string>() != base_config.at_path(path).value<std::string>()) {
       throw std::runtime_error(fmt::format("{} differs between the nodes and cannot be overridden", path));
     }

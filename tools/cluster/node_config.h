@@ -17,6 +17,11 @@ toml::table make_memory_section(uint64_t total_bytes);  // Empty if total_bytes 
 // Returns the [tls] section for the files of issue_certificate in the directory of the config file.
 toml::table make_tls_section();
 
+// Removes what a cache-only node does not use.
+void remove_storage_settings(toml::table& config);
+// Turns config into that of a cache-only node, with some of storage_addresses as its seeds.
+void set_cache_role(const std::vector<std::string>& storage_addresses, toml::table& config);
+
 std::string format_config(const toml::table& config);
 std::string format_node_config(const ClusterState& state, uint32_t index);
 
