@@ -24,6 +24,22 @@ TEST(GroupLayout, ReaderNodesAreDistinctExcludeTheWriterAndMatchTheReadableLists
   }
 }
 
+TEST(GroupLayout, ReadersOnCacheOnlyNodesMatchTheReadableLists) {
+  for (const char* setting : {"cache_node_blob_count=3", "node_role=cache", "reader_nodes=all"}) {
+    const Workload workload = make_workload({"cache_nodes=23", std::string("group.first.") + setting});
+    const GroupLayout layout(workload, 0);
+    std::vector<std::vector<BlobId>> expected_blobs(workload.node_count);
+    for (BlobId blob = 0; blob < layout.get_group().blob_count; ++blob) {
+      EXPECT_EQ(layout.get_writer_node(blob) >= workload.storage_node_count, layout.get_group().is_on_cache_nodes);
+      for (uint32_t index = 0; index < layout.get_reader_count(blob); ++index)
+        expected_blobs.at(layout.get_reader_node(blob, index)).push_back(blob);
+    }
+    for (uint32_t node = 0; node < workload.node_count; ++node)
+      EXPECT_EQ(layout.list_readable_blobs(node), expected_blobs[node]) << setting << ", node " << node;
+    EXPECT_FALSE(expected_blobs.back().empty()) << setting;
+  }
+}
+
 TEST(GroupLayout, InitialRowsCoverEachBlobOnce) {
   for (const int blob_count : {1, 5, 103}) {
     const Workload workload = make_workload({"group.first.blob_count=" + std::to_string(blob_count)});

@@ -151,3 +151,13 @@ def test_subscribed_workload_differs_from_the_reference_by_one_field(suffix):
     )
     reference["group"][-1]["subscribe"] = True
     assert subscribed == reference | {"name": f"reference_subscribed{suffix}"}
+
+
+def test_cache_only_nodes_read_and_write(start_bench):
+    settings = ["nodes=3", "cache_nodes=3", "group.copied.cache_node_blob_count=4", "group.created.node_role=cache"]
+    report = start_bench(*(f"--set={setting}" for setting in settings)).wait_for_report()
+
+    assert report["violation_count"] == 0
+    assert (report["node_count"], report["cache_node_count"]) == (6, 3)
+    assert report["reads_by_role"]["cache"]["fraction_hit"] > 0
+    assert report["groups"]["created"]["writes"]["count"] > 0

@@ -23,6 +23,7 @@ void print_memory_plan(const Workload& workload) {
              workload.node_count, format_bytes(plan.expected_use), format_bytes(plan.get_total()));
   fmt::print("[memory]\nreplicas = {}\ncache = {}\nstaging = {}\npins = {}\n", plan.replicas, plan.cache, plan.staging,
              plan.pins);
+  if (workload.get_cache_node_count() != 0) fmt::print("# A cache-only node needs the same without replicas.\n");
 }
 
 // Fails before the run, not after it, if an output cannot be written. An existing report stays until it is replaced.

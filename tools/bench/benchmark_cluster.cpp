@@ -18,8 +18,9 @@ void check_capacity(const Workload& workload, const MemoryPlan& memory) {
     throw std::runtime_error(
         fmt::format("nodes = {}, but a local cluster has at most {}", workload.node_count, cluster::kMaxNodeCount));
   }
-  const uint64_t required_bytes =
-      (memory.expected_use + workload.workers_per_node * kBytesPerWorker) * workload.node_count;
+  const uint64_t required_bytes = memory.expected_use * workload.storage_node_count +
+                                  memory.expected_cache_node_use * workload.get_cache_node_count() +
+                                  workload.workers_per_node * kBytesPerWorker * workload.node_count;
   if (const uint64_t available_bytes = read_available_memory(); required_bytes > available_bytes) {
     throw std::runtime_error(fmt::format(
         "the {} nodes of the workload need about {} of memory, but {} is available; reduce it with --set or run it on "
@@ -39,7 +40,8 @@ cluster::ClusterOptions make_cluster_options(const Workload& workload, const Opt
                  fmt::format("memory.staging={}", memory.staging), fmt::format("memory.pins={}", memory.pins)};
   }
   overrides.insert(overrides.end(), options.daemon_overrides.begin(), options.daemon_overrides.end());
-  return {.node_count = workload.node_count,
+  return {.node_count = workload.storage_node_count,
+          .cache_node_count = workload.get_cache_node_count(),
           .memory_bytes = 0,
           .config_overrides = std::move(overrides),
           .use_tls = options.use_tls,

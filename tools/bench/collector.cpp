@@ -56,7 +56,7 @@ void Collector::add_write(const WriteRecord& record, std::optional<uint32_t> not
   const GroupLayout& layout = machine_.get_layout(record.blob);
   const bool is_new_key = layout.get_group().creates_keys;
   if (record.kind != WriteKind::kPut || record.status != Status::kOk || (!is_new_key && !notified_node)) return;
-  for (uint32_t reader_index = 0; reader_index < layout.get_reader_count(); ++reader_index) {
+  for (uint32_t reader_index = 0; reader_index < layout.get_reader_count(record.blob); ++reader_index) {
     const uint32_t node = layout.get_reader_node(record.blob, reader_index);
     if (!machine_.has_node(node)) continue;
     ReadSet& read_set = machine_.get_access(node, get_group_index(record.blob)).read_set;

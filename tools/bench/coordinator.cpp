@@ -158,9 +158,12 @@ void Coordinator::start_next_phase() {
     if (!member.connection) start.lost_machines.push_back(index);
   }
   if (node_count != workload_.node_count) {
-    return end_run(
-        fmt::format("the workload has nodes = {}, but the machines gave {} --socket options; use --set nodes={}",
-                    workload_.node_count, node_count, node_count));
+    return end_run(fmt::format(
+        "the workload has nodes = {}{}, but the machines gave {} --socket options; use --set nodes={}",
+        workload_.storage_node_count,
+        workload_.get_cache_node_count() == 0 ? ""
+                                              : fmt::format(" and cache_nodes = {}", workload_.get_cache_node_count()),
+        node_count, int64_t{node_count} - workload_.get_cache_node_count()));
   }
   if (phase_ == Phase::kRun) {
     start.warmup_start = read_time() + kBaseStartDelay + kStartDelayPerMachine * options_.machine_count;

@@ -55,7 +55,8 @@ Json describe_node(const std::vector<DaemonSample>& samples, Nanoseconds duratio
 std::vector<DaemonSample> list_healthy_samples(const SamplesByNode& samples) {
   std::vector<DaemonSample> healthy_samples;
   for (const auto& [node, node_samples] : samples) {
-    std::ranges::copy_if(node_samples, std::back_inserter(healthy_samples), &DaemonSample::is_node_healthy);
+    std::ranges::copy_if(node_samples, std::back_inserter(healthy_samples),
+                         [](const DaemonSample& sample) { return sample.is_node_healthy && !sample.is_cache_only; });
   }
   std::ranges::sort(healthy_samples, {}, &DaemonSample::time);
   return healthy_samples;

@@ -33,6 +33,7 @@ std::optional<DaemonSample> sample_daemon(const Client& client, Nanoseconds time
   const auto status = nlohmann::json::parse(*reply);
   DaemonSample sample;
   sample.pid = status.at("pid");
+  sample.is_cache_only = status.value("role", "") == "cache";
   sample.under_replicated_shard_count = status.at("under_replicated_shard_count");
   sample.lost_shard_count = status.at("lost_shard_count");
   sample.node_lease = std::llround(status.at("node_lease_ms").get<double>() * kMillisecond);

@@ -36,6 +36,7 @@ struct DaemonSample {
   Nanoseconds cpu_time = 0;
   uint64_t resident_bytes = 0;
   uint64_t private_bytes = 0;
+  bool is_cache_only = false;  // It knows nothing of the replication.
   uint32_t under_replicated_shard_count = 0;
   uint32_t lost_shard_count = 0;
   Nanoseconds node_lease = 0;

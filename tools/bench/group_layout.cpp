@@ -11,7 +11,9 @@ namespace coblob::bench {
 GroupLayout::GroupLayout(const Workload& workload, uint32_t group_index)
     : group_(workload.groups[group_index]),
       group_index_(group_index),
-      node_count_(workload.node_count),
+      first_node_(group_.is_on_cache_nodes ? workload.storage_node_count : 0),
+      node_count_(workload.get_writer_count(group_)),
+      total_node_count_(workload.node_count),
       seed_(hash_pair(workload.seed, group_index)),
       first_writer_node_(seed_ % node_count_),
       reader_offsets_(node_count_ - 1) {
@@ -32,19 +34,34 @@ uint64_t GroupLayout::get_size(BlobId blob) const {
 }
 
 uint32_t GroupLayout::get_reader_offset(uint64_t row, uint32_t reader_index) const {
-  if (!group_.reader_node_count) return reader_index;
   return reader_offsets_[(hash_pair(seed_, row) / 2 + reader_index) % reader_offsets_.size()];
 }
 
+// A cache-only node reads the blobs of the storage node whose index it has modulo their count.
+uint32_t GroupLayout::get_reader_count(BlobId blob) const {
+  if (!group_.reader_node_count) return total_node_count_;
+  const bool has_cache_readers = get_blob_index(blob) / node_count_ < group_.cache_node_blob_count;
+  return *group_.reader_node_count +
+         (has_cache_readers ? (total_node_count_ - 1 - get_writer_node(blob)) / node_count_ : 0);
+}
+
 uint32_t GroupLayout::get_reader_node(BlobId blob, uint32_t reader_index) const {
-  return (get_writer_node(blob) + get_reader_offset(get_blob_index(blob) / node_count_, reader_index)) % node_count_;
+  const uint32_t writer_node = get_writer_node(blob);
+  if (!group_.reader_node_count) return (writer_node + reader_index) % total_node_count_;
+  if (reader_index >= *group_.reader_node_count)
+    return writer_node + (reader_index - *group_.reader_node_count + 1) * node_count_;
+  return first_node_ +
+         (writer_node - first_node_ + get_reader_offset(get_blob_index(blob) / node_count_, reader_index)) %
+             node_count_;
 }
 
 BlobId GroupLayout::get_blob(uint32_t writer_node, uint64_t row) const {
-  return make_blob_id(group_index_, row * node_count_ + (writer_node + node_count_ - first_writer_node_) % node_count_);
+  return make_blob_id(group_index_,
+                      row * node_count_ + (writer_node - first_node_ + node_count_ - first_writer_node_) % node_count_);
 }
 
 uint64_t GroupLayout::get_initial_row_count(uint32_t writer_node) const {
+  if (!is_writer_node(writer_node)) return 0;
   return (group_.blob_count + node_count_ - 1 - get_blob_index(get_blob(writer_node, 0))) / node_count_;
 }
 
@@ -55,10 +72,16 @@ std::vector<BlobId> GroupLayout::list_readable_blobs(uint32_t reader_node) const
     std::iota(blobs.begin(), blobs.end(), make_blob_id(group_index_, 0));
     return blobs;
   }
+  if (!is_writer_node(reader_node)) {
+    for (uint64_t row = 0; row < group_.cache_node_blob_count; ++row)
+      blobs.push_back(get_blob(reader_node % node_count_, row));
+    return blobs;
+  }
   for (uint64_t row = 0; row * node_count_ < group_.blob_count; ++row) {
-    for (uint32_t reader_index = 0; reader_index < get_reader_count(); ++reader_index) {
-      const BlobId blob =
-          get_blob((reader_node + node_count_ - get_reader_offset(row, reader_index)) % node_count_, row);
+    for (uint32_t reader_index = 0; reader_index < *group_.reader_node_count; ++reader_index) {
+      const BlobId blob = get_blob(
+          first_node_ + (reader_node - first_node_ + node_count_ - get_reader_offset(row, reader_index)) % node_count_,
+          row);
       if (get_blob_index(blob) < group_.blob_count) blobs.push_back(blob);
     }
   }

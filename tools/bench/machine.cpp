@@ -46,14 +46,14 @@ void Machine::add_access(uint32_t node, const GroupLayout& layout) {
     access.read_ranks = get_zipf_distribution(blobs.size(), group.zipf_exponent);
     access.reads_per_second = group.reads_per_second_per_node;
   }
-  if (group.writes_per_second > 0) plan_writes(node, layout, access);
+  if (group.writes_per_second > 0 && layout.is_writer_node(node)) plan_writes(node, layout, access);
 }
 
 void Machine::plan_writes(uint32_t node, const GroupLayout& layout, GroupAccess& access) {
   const Group& group = layout.get_group();
   const double exponent = group.write_zipf_exponent;
   const uint64_t row_count = layout.get_initial_row_count(node);
-  double share = 1.0 / workload_.node_count;
+  double share = 1.0 / workload_.get_writer_count(group);
   if (layout.is_written_by_all_nodes()) {
     access.write_targets = get_zipf_distribution(group.blob_count, exponent);
   } else if (group.creates_keys) {
@@ -61,8 +61,8 @@ void Machine::plan_writes(uint32_t node, const GroupLayout& layout, GroupAccess&
   } else if (group.is_per_node) {
     access.write_targets = get_zipf_distribution(row_count, exponent);
   } else {
-    const std::vector<double> weights =
-        list_zipf_weights(get_blob_index(layout.get_blob(node, 0)), group.blob_count, workload_.node_count, exponent);
+    const std::vector<double> weights = list_zipf_weights(get_blob_index(layout.get_blob(node, 0)), group.blob_count,
+                                                          workload_.get_writer_count(group), exponent);
     access.write_targets = std::make_shared<IndexDistribution>(weights);
     share = sum_weights(weights) / sum_weights(list_zipf_weights(0, group.blob_count, 1, exponent));
   }

@@ -57,17 +57,19 @@ double count_surviving_nodes(const Workload& workload) {
     size_t failed_count = 0;
     for (const Fault& other : workload.faults) {
       if (other.start <= fault.start && fault.start <= other.end && !is_link_fault(other.kind))
-        failed_count += other.nodes.size();
+        failed_count +=
+            std::ranges::count_if(other.nodes, [&](uint32_t node) { return node < workload.storage_node_count; });
     }
     max_failed_count = std::max(max_failed_count, failed_count);
   }
-  return std::max(kReplicaCount, static_cast<double>(workload.node_count) - static_cast<double>(max_failed_count));
+  return std::max(kReplicaCount,
+                  static_cast<double>(workload.storage_node_count) - static_cast<double>(max_failed_count));
 }
 
 }  // namespace
 
 MemoryPlan plan_memory(const Workload& workload) {
-  const double node_count = workload.node_count;
+  const double node_count = workload.storage_node_count;
   const double replica_share = std::min(1.0, kPlacementFactor * kReplicaCount / count_surviving_nodes(workload));
   ByteTotal replicas;
   ByteTotal cache;
@@ -80,14 +82,17 @@ MemoryPlan plan_memory(const Workload& workload) {
     const Group& group = layout.get_group();
     const SizeMoments sizes = measure_sizes(layout, group_index);
     const auto blob_count = static_cast<double>(group.blob_count);
-    const double reader_share = layout.get_reader_count() / node_count;
+    const double writer_count = workload.get_writer_count(group);
+    const double reader_share = std::max(group.reader_node_count.value_or(writer_count) / writer_count,
+                                         static_cast<double>(group.cache_node_blob_count) / blob_count);
     const double unfinished_count = group.writes_per_second * (kStallSeconds + to_seconds(group.burst_period));
     stored_bytes += blob_count * sizes.mean;
     if (group.writes_per_second > 0) max_write_size = std::max<uint64_t>(max_write_size, group.max_size);
     replicas.add_blobs((blob_count + unfinished_count) * replica_share, sizes);
     cache.add_blobs(blob_count * reader_share, sizes);
     staging.add_blobs(
-        unfinished_count / (layout.is_written_by_all_nodes() ? node_count : std::min(node_count, blob_count)), sizes);
+        unfinished_count / (layout.is_written_by_all_nodes() ? writer_count : std::min(writer_count, blob_count)),
+        sizes);
     // A held view keeps memory once its value is replaced or, with a limited cache, evicted.
     const double retirement_rate =
         workload.cache_bytes_per_node ? group.reads_per_second_per_node : group.writes_per_second * reader_share;
@@ -99,6 +104,7 @@ MemoryPlan plan_memory(const Workload& workload) {
                                                    // A cached copy of a local replica takes no further memory.
   const double cached_bytes = std::min(cache.mean * (1 - kReplicaCount / node_count), static_cast<double>(plan.cache));
   plan.expected_use = static_cast<uint64_t>(stored_bytes * kReplicaCount / node_count + cached_bytes);
+  plan.expected_cache_node_use = static_cast<uint64_t>(std::min(cache.mean, static_cast<double>(plan.cache)));
   return plan;
 }
 

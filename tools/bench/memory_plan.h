@@ -11,6 +11,7 @@ struct MemoryPlan {
   uint64_t staging = 0;
   uint64_t pins = 0;
   uint64_t expected_use = 0;  // The mean over the nodes without a fault. Memory is committed as it is used.
+  uint64_t expected_cache_node_use = 0;
 
   uint64_t get_total() const { return replicas + cache + staging + pins; }
 };

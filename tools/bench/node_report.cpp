@@ -50,6 +50,31 @@ Json describe_read_waits(const Workload& workload, const std::vector<MachineOutc
   return {{"by_cause", causes}, {"by_owner", owners}};
 }
 
+Json describe_reads_by_role(const Workload& workload, const std::vector<MachineOutcome>& machines) {
+  std::map<std::string, OperationCounts> totals;
+  for (const MachineOutcome& machine : machines) {
+    if (!machine.result) continue;
+    uint32_t node_index = machine.result->first_node;
+    for (const NodeStatistics& node : machine.result->nodes) {
+      OperationCounts& total = totals[node_index++ < workload.storage_node_count ? "storage" : "cache"];
+      for (const NodeSecond& second : node.seconds) {
+        for (const OperationCounts& counts : second.groups) merge_statistics(total, counts);
+      }
+    }
+  }
+  Json roles = Json::object();
+  for (const auto& [role, total] : totals) {
+    const auto divide_count = [&reads = total.reads](uint64_t count) {
+      return static_cast<double>(count) / static_cast<double>(std::max<uint64_t>(reads.scheduled, 1));
+    };
+    roles[role] = {{"scheduled_count", total.reads.scheduled},
+                   {"fraction_answered", divide_count(total.reads.get_answered_count())},
+                   {"fraction_hit", divide_count(total.reads.hits)},
+                   {"fraction_within_1us", divide_count(total.reads.fast)}};
+  }
+  return roles;
+}
+
 Json describe_node_timelines(const Workload& workload, const std::vector<MachineOutcome>& machines) {
   Json timelines = Json::array();
   for (size_t machine_index = 0; machine_index < machines.size(); ++machine_index) {

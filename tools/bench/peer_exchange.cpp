@@ -36,7 +36,7 @@ PeerExchange::PeerExchange(asio::io_context& context, const Machine& machine, Co
 std::optional<uint32_t> PeerExchange::choose_notified_node(const WriteRecord& record) {
   const GroupLayout& layout = machine_.get_layout(record.blob);
   if (record.end < next_notification_time_ || layout.get_group().reads_per_second_per_node == 0) return std::nullopt;
-  const uint32_t node = layout.get_reader_node(record.blob, random_() % layout.get_reader_count());
+  const uint32_t node = layout.get_reader_node(record.blob, random_() % layout.get_reader_count(record.blob));
   if (machine_.has_node(node)) return std::nullopt;
   next_notification_time_ = record.end + kNotificationInterval;
   return node;
@@ -51,7 +51,7 @@ void PeerExchange::forward_write(const WriteRecord& record) {
   write.record.end = clock_offset_.get_latest_coordinator_time(record.end);
 
   std::vector<bool> is_forwarded(peers_.size());
-  for (uint32_t reader_index = 0; reader_index < layout.get_reader_count(); ++reader_index) {
+  for (uint32_t reader_index = 0; reader_index < layout.get_reader_count(record.blob); ++reader_index) {
     const uint32_t machine_index = machine_of_node_[layout.get_reader_node(record.blob, reader_index)];
     Peer& peer = peers_[machine_index];
     if (!peer.connection || is_forwarded[machine_index]) continue;

@@ -34,7 +34,9 @@ std::string ProgressPrinter::describe_phase(Phase phase, const Progress& progres
   uint64_t copy_count = 0;
   for (const Group& group : workload_.groups) {
     blob_count += group.blob_count;
-    if (group.preload_cache) copy_count += group.blob_count * group.reader_node_count.value_or(workload_.node_count);
+    if (group.preload_cache)
+      copy_count += group.blob_count * group.reader_node_count.value_or(workload_.node_count) +
+                    group.cache_node_blob_count * workload_.get_cache_node_count();
   }
   switch (phase) {
     case Phase::kJoin:

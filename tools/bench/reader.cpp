@@ -218,7 +218,7 @@ void Reader::preload_cache() {
 // records that were sent before.
 uint32_t Reader::find_read_back_node(const GroupLayout& layout, BlobId blob) const {
   uint32_t node = layout.get_writer_node(blob);
-  for (uint32_t index = 0; index < layout.get_reader_count() && context_.machine.get_lost_flag(node); ++index) {
+  for (uint32_t index = 0; index < layout.get_reader_count(blob) && context_.machine.get_lost_flag(node); ++index) {
     node = layout.get_reader_node(blob, index);
   }
   return node;

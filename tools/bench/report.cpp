@@ -215,6 +215,7 @@ Json build_report(const Workload& workload, const Options& options, std::vector<
 
   Json report = {{"name", workload.name},
                  {"node_count", workload.node_count},
+                 {"cache_node_count", workload.get_cache_node_count()},
                  {"workers_per_node", workload.workers_per_node},
                  {"duration_seconds", to_seconds(workload.duration)},
                  {"seed", static_cast<int64_t>(workload.seed)},
@@ -226,6 +227,7 @@ Json build_report(const Workload& workload, const Options& options, std::vector<
   }
   report.update(describe_replication(samples, faults));
   report["record_changes"] = describe_record_changes(workload, epoch_samples);
+  report["reads_by_role"] = describe_reads_by_role(workload, machines);
   report["read_waits"] = describe_read_waits(workload, machines);
   report.update(describe_daemons(samples, workload.duration));
   report["machines"] = std::move(machine_descriptions);

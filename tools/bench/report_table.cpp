@@ -209,6 +209,19 @@ std::string format_verdict(const Json& report) {
   return text + format_line("Reads within 1 us", {format_fraction(report["reads"]["fraction_within_1us"])});
 }
 
+std::string format_roles(const Json& report) {
+  if (report["cache_node_count"] == 0) return "";
+  std::string text;
+  for (const auto& [role, reads] : report["reads_by_role"].items()) {
+    text += format_line(
+        role == "cache" ? "Cache-only nodes" : "Storage nodes",
+        {fmt::format("{:.2f}% of the reads answered, {:.2f}% hits, {:.2f}% within 1 us",
+                     100 * reads["fraction_answered"].get<double>(), 100 * reads["fraction_hit"].get<double>(),
+                     100 * reads["fraction_within_1us"].get<double>())});
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string format_bytes(double byte_count) {
@@ -223,8 +236,8 @@ std::string format_report(const Json& report) {
          format_operations(report, "deletes") + format_faults(report["faults"]) +
          format_overrides(report["overrides"]) + format_machines(report["machines"]) +
          format_daemons(report["daemons"]) + format_line("Record changes", list_counts(report["record_changes"])) +
-         format_replication(report["replication"]) + format_read_waits(report["read_waits"]) + format_errors(report) +
-         format_verdict(report);
+         format_replication(report["replication"]) + format_read_waits(report["read_waits"]) + format_roles(report) +
+         format_errors(report) + format_verdict(report);
 }
 
 }  // namespace coblob::bench

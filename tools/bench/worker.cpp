@@ -41,9 +41,18 @@ void publish_lease_duration(const WorkerContext& context) {
   context.machine.get_state().node_lease = sample->node_lease;
 }
 
+void check_node_role(const WorkerContext& context) {
+  const Workload& workload = context.machine.get_workload();
+  const std::optional<DaemonSample> sample = sample_daemon(context.client, kConnectTimeout);
+  if (!sample || sample->is_cache_only == (context.node >= workload.storage_node_count)) return;
+  throw std::runtime_error(
+      fmt::format("node {} is {}, but the workload has nodes = {}; the cache_nodes must follow them", context.node,
+                  sample->is_cache_only ? "cache-only" : "a storage node", workload.storage_node_count));
+}
+
 // The status with all shards is large, so only a few nodes provide it. Their samples are spread over the period.
 void sample_epochs(const WorkerContext& context, Nanoseconds time) {
-  const uint32_t node_count = std::min(context.machine.get_workload().node_count, kFrequentlySampledNodeCount);
+  const uint32_t node_count = std::min(context.machine.get_workload().storage_node_count, kFrequentlySampledNodeCount);
   const uint32_t stride = std::max(node_count / kMinEpochSourceCount, 1U);
   if (context.index_in_node != 0 || context.node >= node_count || context.node % stride != 0) return;
   const std::optional<uint64_t> epoch_sum = read_epoch_sum(context.client, kSecond);
@@ -123,6 +132,7 @@ void run_phases(WorkerContext& context) {
   };
   run_phase(Phase::kConnect, [&] {
     if (context.index == 0 && !context.machine.get_workload().faults.empty()) publish_lease_duration(context);
+    if (context.index_in_node == 0) check_node_role(context);
     sample_epochs(context, kInfinitePast);
   });
   run_phase(Phase::kLoad, [&] { writer.load_blobs(); });

@@ -65,13 +65,25 @@ void parse_optional_group_fields(const Field& table, Group& group) {
   }
 }
 
-Group parse_group(const Field& table, uint32_t node_count) {
+void parse_cache_node_blob_count(const Field& field, const Workload& workload, Group& group) {
+  if (group.is_on_cache_nodes || group.creates_keys || group.is_subscribed || !group.reader_node_count)
+    field.throw_error("requires overwritten blobs of storage nodes, with a number as reader_nodes and no subscribe");
+  group.cache_node_blob_count =
+      field.get_integer(0, static_cast<int64_t>(group.blob_count / workload.storage_node_count));
+}
+
+Group parse_group(const Field& table, const Workload& workload) {
   table.check_member_keys({"name", "blob_count", "blob_count_per_node", "size_bytes", "zipf_exponent",
                            "write_zipf_exponent", "reader_nodes", "reads_per_second_per_node", "writes_per_second",
                            "writes_per_second_per_node", "write_mode", "burst_period_ms", "read_mode", "view_hold_ms",
-                           "read_consistency", "preload_cache", "subscribe"});
+                           "read_consistency", "preload_cache", "subscribe", "node_role", "cache_node_blob_count"});
   Group group;
   group.name = table.get_member("name").get_name();
+  if (auto field = table.find_member("node_role")) {
+    group.is_on_cache_nodes = field->get_choice_index(std::array{"storage"sv, "cache"sv}) == 1;
+    if (workload.get_writer_count(group) < 2) field->throw_error("requires cache_nodes = 2 or more");
+  }
+  const uint32_t node_count = workload.get_writer_count(group);
 
   const auto [count, is_count_per_node] = table.get_either_member("blob_count", "blob_count_per_node");
   const int64_t count_factor = is_count_per_node ? node_count : 1;
@@ -92,17 +104,18 @@ Group parse_group(const Field& table, uint32_t node_count) {
     group.reader_node_count = parse_reader_node_count(readers, group, node_count);
   }
   parse_optional_group_fields(table, group);
+  if (auto field = table.find_member("cache_node_blob_count")) parse_cache_node_blob_count(*field, workload, group);
   return group;
 }
 
-std::vector<Group> parse_groups(const Field& array, uint32_t node_count) {
+std::vector<Group> parse_groups(const Field& array, const Workload& workload) {
   const std::vector<Field> tables = array.get_elements();
   if (tables.empty() || tables.size() > kMaxGroupCount) {
     array.throw_error(fmt::format("must have 1 to {} elements, but has {}", kMaxGroupCount, tables.size()));
   }
   std::vector<Group> groups;
   for (const Field& table : tables) {
-    Group group = parse_group(table, node_count);
+    Group group = parse_group(table, workload);
     if (std::ranges::count(groups, group.name, &Group::name) != 0) table.get_member("name").throw_mismatch("unique");
     groups.push_back(std::move(group));
   }
@@ -113,12 +126,15 @@ FaultKind parse_fault_kind(const Field& field) {
   return static_cast<FaultKind>(field.get_choice_index(kFaultKindNames));
 }
 
-std::vector<uint32_t> parse_fault_nodes(const Field& array, FaultKind kind, uint32_t node_count) {
+std::vector<uint32_t> parse_fault_nodes(const Field& array, FaultKind kind, const Workload& workload) {
+  const uint32_t node_count = workload.node_count;
   std::vector<uint32_t> nodes;
   if (array.get_node().value<std::string_view>() == "all") {
     while (nodes.size() < node_count) nodes.push_back(nodes.size());
+  } else if (array.get_node().value<std::string_view>() == "cache") {
+    for (uint32_t node = workload.storage_node_count; node < node_count; ++node) nodes.push_back(node);
   } else {
-    if (!array.get_node().is_array()) array.throw_mismatch("\"all\" or an array of node indices");
+    if (!array.get_node().is_array()) array.throw_mismatch("\"all\", \"cache\" or an array of node indices");
     for (const Field& element : array.get_elements()) {
       const uint32_t node = element.get_integer(0, node_count - 1);
       if (std::ranges::count(nodes, node) != 0) element.throw_mismatch("unique");
@@ -170,7 +186,7 @@ Fault parse_fault(const Field& table, const Workload& workload) {
   const Nanoseconds duration = table.get_member("duration_seconds").get_duration(kSecond, 0, kMaxSeconds);
   fault.end = std::min(fault.start + duration, workload.duration);
   if (!is_etcd_fault(fault.kind) || table.find_member("nodes")) {
-    fault.nodes = parse_fault_nodes(table.get_member("nodes"), fault.kind, workload.node_count);
+    fault.nodes = parse_fault_nodes(table.get_member("nodes"), fault.kind, workload);
   }
   return fault;
 }
@@ -249,11 +265,12 @@ Workload parse_workload(std::string_view text, const std::string& file_name,
   for (const std::string& assignment : overrides) apply_override(document, assignment);
 
   const Field root(document, file_name, "");
-  root.check_member_keys({"name", "nodes", "workers_per_node", "warmup_seconds", "duration_seconds", "seed", "tick_ms",
-                          "cache_bytes_per_node", "group", "fault", "random_faults"});
+  root.check_member_keys({"name", "nodes", "cache_nodes", "workers_per_node", "warmup_seconds", "duration_seconds",
+                          "seed", "tick_ms", "cache_bytes_per_node", "group", "fault", "random_faults"});
   Workload workload;
   workload.name = root.get_member("name").get_name();
-  workload.node_count = root.get_member("nodes").get_integer(3, kMaxNodeCount);
+  workload.node_count = workload.storage_node_count = root.get_member("nodes").get_integer(3, kMaxNodeCount);
+  if (auto field = root.find_member("cache_nodes")) workload.node_count += field->get_integer(0, kMaxNodeCount);
   workload.workers_per_node = root.get_member("workers_per_node").get_integer(1, kMaxWorkersPerNode);
   workload.warmup = root.get_member("warmup_seconds").get_duration(kSecond, 0, kMaxSeconds);
   workload.duration = root.get_member("duration_seconds").get_duration(kSecond, 0.1, kMaxSeconds);
@@ -262,7 +279,7 @@ Workload parse_workload(std::string_view text, const std::string& file_name,
   if (auto field = root.find_member("cache_bytes_per_node")) {
     workload.cache_bytes_per_node = field->get_integer(0, int64_t{1} << 44);
   }
-  workload.groups = parse_groups(root.get_member("group"), workload.node_count);
+  workload.groups = parse_groups(root.get_member("group"), workload);
   workload.faults = parse_faults(root, workload);
   workload.canonical_text = (std::ostringstream() << document).str();
   return workload;

@@ -21,6 +21,9 @@ struct Group {
   double zipf_exponent = 0;
   double write_zipf_exponent = 0;
   std::optional<uint32_t> reader_node_count;  // nullopt means all nodes.
+  bool is_on_cache_nodes =
+      false;  // The writers and the counted readers are the cache-only nodes, not the storage nodes.
+  uint64_t cache_node_blob_count = 0;  // Each cache-only node also reads this many blobs of one storage node.
   double reads_per_second_per_node = 0;
   double writes_per_second = 0;  // In the cluster.
   bool creates_keys = false;
@@ -90,7 +93,8 @@ struct Fault {
 
 struct Workload {
   std::string name;
-  uint32_t node_count = 0;
+  uint32_t node_count = 0;  // With the cache-only nodes, whose indices follow those of the storage nodes.
+  uint32_t storage_node_count = 0;
   uint32_t workers_per_node = 0;
   Nanoseconds warmup = 0;
   Nanoseconds duration = 0;
@@ -100,6 +104,11 @@ struct Workload {
   std::vector<Group> groups;
   std::vector<Fault> faults;   // In order of start.
   std::string canonical_text;  // The TOML with the overrides applied and without comments.
+
+  uint32_t get_cache_node_count() const { return node_count - storage_node_count; }
+  uint32_t get_writer_count(const Group& group) const {
+    return group.is_on_cache_nodes ? get_cache_node_count() : storage_node_count;
+  }
 };
 
 // Each override is "PATH=VALUE". Throws std::runtime_error with a message that names file_name, the line and the field.
