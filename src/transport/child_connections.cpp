@@ -7,8 +7,7 @@ ChildConnections::~ChildConnections() {
 }
 
 void ChildConnections::connect_to_parent(StreamId id, const std::string& address) {
-  const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
-  links_.try_emplace(id, *this, id).first->second.is_cancelled = is_cancelled;
+  const std::shared_ptr<AttemptState> attempt = links_.try_emplace(id, *this, id).first->second.attempt;
   const auto finish_handshake = [this, id](TaskResult<PeerStream> result) {
     const auto link = links_.find(id);
     if (link == links_.end()) return;
@@ -17,7 +16,7 @@ void ChildConnections::connect_to_parent(StreamId id, const std::string& address
     context_.handlers.report_stream_closed(id, result.error->what(),
                                            result.error->get_cause() == FailureCause::kRejected);
   };
-  connector_.connect_to_peer(kNoNode, address, Channel::kChild, finish_handshake, is_cancelled);
+  connector_.connect_to_peer(kNoNode, address, Channel::kChild, finish_handshake, attempt);
 }
 
 void ChildConnections::accept_child(PeerStream accepted) {
@@ -52,7 +51,7 @@ void ChildConnections::send_frame(StreamId id, ByteSpan frame) {
 void ChildConnections::close_stream(StreamId id) {
   const auto link = links_.find(id);
   if (link == links_.end()) return;
-  if (link->second.is_cancelled) *link->second.is_cancelled = true;
+  link->second.attempt->is_cancelled = true;
   if (link->second.connection) link->second.connection->close();
   links_.erase(link);
   absl::erase_if(context_.paths,

@@ -32,7 +32,7 @@ class ChildConnections {
     ChildConnections& connections;
     const StreamId id;
     std::shared_ptr<FrameConnection> connection;  // Null until the handshake has succeeded.
-    CancellationFlag is_cancelled;
+    std::shared_ptr<AttemptState> attempt = std::make_shared<AttemptState>();
     std::string batch;
   };
 
