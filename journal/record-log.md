@@ -55,7 +55,8 @@ would need about 4.5 s for the second row. That was not run.
   the rule, the scenario shows the minority storing an entry, but six other partitions did not reach the loss itself.
 - **A firewall that rejects connections.** The 500 ms assume that a member is replaced only after a longer silence, which the model of an
   isolated side made explicit. A refusal needs none. With refusals in both directions, a cut-off domain of 12 simulated nodes took 7 to 23 whole
-  shards in each of six runs. Once two voters refuse, a record now needs a majority that has answered since, which costs one lease cycle.
+  shards in each of six runs, and so did five of 15 real daemons behind nftables.
+  Once two voters refuse, a record now needs a majority that has answered since, which costs one lease cycle.
   Demanding that after one refusal would add the cycle to each crash of a process. So a side that already has two members of a shard can still
   replace the third, if it learns of no second refusal during two entries.
 - **No voter.** If the nodes with the replicas are expelled and all others then drain, no voter is left, and no entry could ever take

@@ -91,3 +91,19 @@ def test_isolated_domain_that_reaches_etcd_takes_no_shard(start_cluster):
     cluster.wait_until_ready()
     assert cluster.get_status()["lost_shard_count"] == 0
     check_blobs(client, blobs)
+
+
+def test_domain_behind_a_rejecting_firewall_takes_no_shard(start_cluster):
+    cluster = start_cluster_in_domains(start_cluster, namespaces=True)
+    client = cluster.connect()
+    blobs = store_blobs(client)
+    isolated_indices = get_domain_indices(1)
+    with cluster.reject_connections(isolated_indices):
+        time.sleep(3)
+        for index in (0, isolated_indices[0]):
+            assert {"rack1"} not in list_shard_domains(cluster.get_status(index))
+        cluster.kill_nodes(*isolated_indices)
+    cluster.restart_nodes(*isolated_indices)
+    cluster.wait_until_ready()
+    assert cluster.get_status()["lost_shard_count"] == 0
+    check_blobs(client, blobs)

@@ -1,5 +1,6 @@
 import contextlib
 import ctypes
+import ipaddress
 import itertools
 import json
 import os
@@ -223,6 +224,32 @@ class Cluster:
         """Cut every link between the two groups. Both still reach etcd."""
         for first_index, second_index in itertools.product(first_indices, second_indices):
             self.cut_link(first_index, second_index)
+
+    @contextlib.contextmanager
+    def reject_connections(self, indices):
+        """Reset all TCP connections between the nodes and the other nodes, as a firewall does. All still reach etcd."""
+        network = self.read_description()["network"]
+        assert network["has_namespaces"]
+        command = [
+            "ip",
+            "netns",
+            "exec",
+            f"coblob-{network['base_address']:x}-{network['base_port']}",
+            "nft",
+            "--file",
+            "-",
+        ]
+        hosts = ", ".join(str(ipaddress.IPv4Address(network["base_address"] + 1 + index)) for index in indices)
+        rules = f"""table ip firewall {{
+          chain between_nodes {{
+            type filter hook forward priority 0
+            ip saddr {{ {hosts} }} ip daddr != {{ {hosts} }} reject with tcp reset
+            ip saddr != {{ {hosts} }} ip daddr {{ {hosts} }} reject with tcp reset
+          }}
+        }}"""
+        run_command(*command, input=rules, text=True)
+        yield
+        run_command(*command, input="delete table ip firewall", text=True)
 
     def heal_network(self):
         self.run_dev("heal")
