@@ -38,8 +38,12 @@ Cache::Cache(const MirrorConfig& config, MirrorFile& file, Arena& arena, Reclaim
       entries_by_shard_(config.shard_count) {}
 
 std::optional<CacheEntry> Cache::find_entry(std::string_view key) const {
-  const Entry* entry = index_.find_entry(key, hash_key(key));
-  if (entry == nullptr) return std::nullopt;
+  const uint64_t key_hash = hash_key(key);
+  const Entry* entry = index_.find_entry(key, key_hash);
+  if (entry == nullptr) {
+    policy_.prefetch_ghost(key_hash);  // For the insertion that follows a miss.
+    return std::nullopt;
+  }
   return CacheEntry{entry->version, entry->value, entry->is_settled, entry->expiry,
                     EvictionPolicy::is_unread_push(*entry)};
 }
@@ -226,6 +230,14 @@ void Cache::drain_read_logs() {
 }
 
 void Cache::record_reads(std::span<const uint32_t> slots, float weight) {
+  // Each pass loads the addresses for the next.
+  for (const uint32_t slot_index : slots) index_.prefetch_slot(slot_index);
+  for (const uint32_t slot_index : slots) {
+    if (const Entry* entry = index_.get_entry_at(slot_index)) entry->prefetch_fields();
+  }
+  for (const uint32_t slot_index : slots) {
+    if (const Entry* entry = index_.get_entry_at(slot_index)) index_.prefetch_hint(entry->key_hash);
+  }
   for (const uint32_t slot_index : slots) {
     if (Entry* entry = index_.get_entry_at(slot_index)) {
       entry->unread_refill_count = 0;

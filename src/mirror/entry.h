@@ -35,6 +35,11 @@ struct Entry : EvictionItem {
 
   HotState hot;
 
+  void prefetch_fields() const {
+    for (size_t offset = 0; offset < sizeof(Entry) + kCacheLineSize - 1; offset += kCacheLineSize)
+      __builtin_prefetch(reinterpret_cast<const char*>(this) + std::min(offset, sizeof(Entry) - 1));
+  }
+
   uint64_t get_long_key_bytes() const { return key_block ? get_extent_size(key_size) : 0; }
   bool has_hot_value() const {
     return hot.offset != 0 && hot.value_size != HotState::kNoValue && hot.uncopied_size == 0;

@@ -28,11 +28,13 @@ IndexWriter::IndexWriter(MirrorFile& file)
       slots_(reinterpret_cast<IndexSlot*>(file.get_address(file.get_header().index_offset))),
       entry_mapping_(Mapping::map_anonymous((file.get_max_bucket_count() + kMaxProbeDistance) * sizeof(void*))),
       entries_(reinterpret_cast<Entry**>(entry_mapping_.data())),
-      hint_owner_slots_(kValueHintCount),
+      hint_owners_(kValueHintCount),
       bucket_count_(file.get_header().bucket_count) {}
 
 Entry* IndexWriter::find_entry(std::string_view key, uint64_t key_hash) const {
   const uint64_t home = get_home_slot(key_hash, bucket_count_);
+  prefetch_slot(home);
+  prefetch_hint(key_hash);  // Most searches precede a store.
   for (Entry* entry : std::span(entries_ + home, get_probe_distance(home) + 1)) {
     if (entry != nullptr && entry->key_hash == key_hash && get_key(*entry) == key) return entry;
   }
@@ -45,6 +47,7 @@ std::string_view IndexWriter::get_key(const Entry& entry) const {
 }
 
 bool IndexWriter::insert_entry(Entry& entry, std::string_view key) {
+  prefetch_hint(entry.key_hash);
   grow_index();
   if (!place_entry(entry, key, kMaxProbeDistance)) return false;
   ++entry_count_;
@@ -71,31 +74,30 @@ void IndexWriter::publish_entry(const Entry& entry) {
   }
   // Publishes the fields and the value bytes. Sequential consistency makes it visible before any later message.
   slot.state.store(state);
-  const Entry* hint_owner = find_hint_owner(entry.key_hash);
+  const Entry* hint_owner = get_hint_owner(entry.key_hash);
   if (hint_owner == nullptr || hint_owner == &entry) write_value_hint(entry);
 }
 
 void IndexWriter::claim_value_hint(const Entry& entry) {
-  const Entry* owner = find_hint_owner(entry.key_hash);
+  const Entry* owner = get_hint_owner(entry.key_hash);
   if (owner == nullptr || entry.frequency.count > 2 * owner->frequency.get_count_at(entry.frequency.epoch)) {
     write_value_hint(entry);
   }
 }
 
-const Entry* IndexWriter::find_hint_owner(uint64_t key_hash) const {
-  const size_t hint_index = get_value_hint_index(key_hash);
-  const Entry* entry = entries_[hint_owner_slots_[hint_index]];
-  return entry != nullptr && get_value_hint_index(entry->key_hash) == hint_index ? entry : nullptr;
+void IndexWriter::prefetch_hint(uint64_t key_hash) const {
+  __builtin_prefetch(&hint_owners_[get_value_hint_index(key_hash)]);
 }
 
 void IndexWriter::write_value_hint(const Entry& entry) {
   const size_t hint_index = get_value_hint_index(entry.key_hash);
-  hint_owner_slots_[hint_index] = entry.slot_index;
+  hint_owners_[hint_index] = &entry;
   const uint64_t offset = get_offset(slots_[entry.slot_index].location.load(std::memory_order_relaxed));
   file_.get_header().value_hints[hint_index].store(offset / kCacheLineSize, std::memory_order_relaxed);
 }
 
 void IndexWriter::erase_entry(const Entry& entry) {
+  if (const Entry*& hint_owner = get_hint_owner(entry.key_hash); hint_owner == &entry) hint_owner = nullptr;
   clear_slot(entry.slot_index);
   shrink_probe_distance(get_home(entry));
   --entry_count_;
@@ -155,7 +157,9 @@ void IndexWriter::grow_index() {
 
 // An entry that moves exists in both slots until the new bucket count is published.
 bool IndexWriter::split_bucket() {
+  constexpr uint64_t kPrefetchDistance = 32;
   const uint64_t old_home = bucket_count_ - std::bit_floor(bucket_count_);
+  if (const Entry* later_entry = get_entry_at(old_home + kPrefetchDistance)) later_entry->prefetch_fields();
   const uint64_t candidate_count = get_probe_distance(old_home) + 1;
   uint64_t free_count = 0;
   for (uint64_t distance = 0; free_count < candidate_count; ++distance) {

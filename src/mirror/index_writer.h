@@ -15,6 +15,11 @@ class IndexWriter {
   Entry* get_entry_at(uint64_t slot_index) const {
     return slot_index < get_slot_count() ? entries_[slot_index] : nullptr;
   }
+  // Both start loads, so that the cache misses of several entries overlap.
+  void prefetch_slot(uint64_t slot_index) const {
+    if (slot_index < get_slot_count()) __builtin_prefetch(&entries_[slot_index]);
+  }
+  void prefetch_hint(uint64_t key_hash) const;
 
   // The result is valid until the next change of the index or the arena.
   std::string_view get_key(const Entry& entry) const;
@@ -37,7 +42,7 @@ class IndexWriter {
   void set_probe_distance(uint64_t home, uint64_t distance);
   void shrink_probe_distance(uint64_t home);
   bool place_entry(Entry& entry, std::string_view key, uint64_t max_distance);
-  const Entry* find_hint_owner(uint64_t key_hash) const;
+  const Entry*& get_hint_owner(uint64_t key_hash) { return hint_owners_[get_value_hint_index(key_hash)]; }
   void write_value_hint(const Entry& entry);
   void clear_slot(uint64_t slot_index);
   void grow_index();
@@ -46,8 +51,8 @@ class IndexWriter {
   MirrorFile& file_;
   IndexSlot* slots_;
   Mapping entry_mapping_;
-  Entry** entries_;                         // Parallel to slots_. Null marks a free slot.
-  std::vector<uint32_t> hint_owner_slots_;  // May name a slot that is free or has another entry by now.
+  Entry** entries_;                        // Parallel to slots_. Null marks a free slot.
+  std::vector<const Entry*> hint_owners_;  // By value hint. Null if the hint is free.
   uint64_t bucket_count_;
   uint64_t entry_count_ = 0;
 };
