@@ -20,6 +20,12 @@ bool Channel::has_requests() const {
          std::ranges::any_of(sent_attempts_, [](const auto& entry) { return entry.second.request != nullptr; });
 }
 
+bool Channel::may_delay_requests() const {
+  constexpr size_t kMinUnansweredCount = 8;
+  constexpr size_t kMaxDelayedCount = 32;
+  return sent_attempts_.size() >= kMinUnansweredCount && new_request_count_ < kMaxDelayedCount;
+}
+
 bool Channel::has_hung_up() const { return client::has_hung_up(stream_.get_socket()); }
 
 pollfd Channel::get_poll_request() const {
@@ -31,6 +37,7 @@ void Channel::queue_request(RequestPointer request) {
   request->channel = shared_from_this();
   request->queue_time = read_clock();
   request->is_deferred = false;
+  ++new_request_count_;
   // A repeated request is older than all that have never been sent.
   if (std::exchange(request->request_id, 0) != 0) return queued_requests_.prepend_request(std::move(request));
   queued_requests_.push_request(std::move(request));
@@ -74,6 +81,7 @@ void Channel::encode_cancellations() try {
 }
 
 void Channel::send_requests() {
+  new_request_count_ = 0;
   while (!has_failed_) {
     encode_cancellations();
     if (!stream_.send_output()) {

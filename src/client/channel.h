@@ -32,6 +32,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool accepts_requests() const { return !has_failed_ && !is_daemon_stopping_; }
   bool has_output() const { return stream_.get_unsent_size() > 0; }
   bool has_requests() const;
+  // True if so many requests are unanswered, and so few unsent, that the unsent ones may wait for more.
+  bool may_delay_requests() const;
   bool has_hung_up() const;
   // True if replies are due and no thread waits for them.
   bool is_unattended() const { return !is_polled_ && !sent_attempts_.empty(); }
@@ -99,6 +101,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   RequestQueue deferred_requests_;  // They found the read window full, and must not block the writes behind them.
   std::unordered_map<uint64_t, SentAttempt> sent_attempts_;
   size_t sent_read_count_ = 0;
+  size_t new_request_count_ = 0;           // Since the last send_requests.
   std::optional<Time> cancellation_time_;  // Set if an attempt needs a CancelRequest.
   uint64_t last_request_id_ = kMaxHandshakeRequestId;
 

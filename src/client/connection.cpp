@@ -287,8 +287,18 @@ Outcome DaemonConnection::start_requests(std::span<const RequestPointer> request
   register_async_requests(requests);
   state_->async_bytes += value_bytes;
   for (const RequestPointer& request : requests) queue_async_request(request);
-  send_async_requests(deadline.get_time());
+  const bool may_delegate = lock.mutex() == &mutex_;  // During a fork, the background thread cannot run.
+  if (!may_delegate || !delegate_async_requests()) send_async_requests(deadline.get_time());
   return {};
+}
+
+// The requests that are queued until the background thread has woken then share one system call.
+bool DaemonConnection::delegate_async_requests() {
+  const Session* session = find_active_session();
+  if (!state_->is_waiting_for_events || session == nullptr || !session->channels.front()->may_delay_requests())
+    return false;
+  if (std::exchange(state_->wake_time, Time::min()) != Time::min()) wake_background_thread();
+  return true;
 }
 
 // Has no effect if it throws.

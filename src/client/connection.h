@@ -101,6 +101,8 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   Outcome require_background_thread();
   void register_async_requests(std::span<const RequestPointer> requests);
   void queue_async_request(RequestPointer request);
+  // Returns true if the background thread will soon send the queued requests.
+  bool delegate_async_requests();
   // Makes sure that the background thread wakes by wake_time.
   void send_async_requests(Time wake_time);
   // Returns false if deadline expires first. The caller does not hold the mutex.
@@ -151,6 +153,7 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
     bool has_reclaiming_thread = false;
     FileDescriptor wake_event;
     Time wake_time;  // Of the background thread, if no event comes first.
+    bool is_waiting_for_events = false;
     std::condition_variable state_changed;
 
     std::set<std::pair<Time, RequestPointer>> async_requests;  // All that are not completed, by deadline.

@@ -224,15 +224,16 @@ void DaemonConnection::wait_for_events(Lock& lock, Time wake_time) {
   }
   descriptors.push_back({.fd = state_->wake_event.get(), .events = POLLIN});
   state_->wake_time = wake_time;
+  state_->is_waiting_for_events = true;
   lock.unlock();
   poll_descriptors({descriptors.data(), descriptors.size()}, wake_time - read_clock());
   lock.lock();
+  state_->is_waiting_for_events = false;
 
   eventfd_t wake_count = 0;
   if (descriptors.back().revents != 0) eventfd_read(descriptors.back().fd, &wake_count);
   for (size_t index = 0; index < channels.size(); ++index) {
-    if (descriptors[index].revents == 0) continue;
-    channels[index]->receive_replies();
+    if (descriptors[index].revents != 0) channels[index]->receive_replies();
     channels[index]->send_requests();
   }
 }
