@@ -24,11 +24,11 @@ class BatchPacer {
 
  private:
   static constexpr Duration kPeriod = std::chrono::milliseconds(50);
-  static constexpr int kIntervalsPerRoundTrip = 8;
+  static constexpr int kIntervalsPerRoundTrip = 16;  // A miss waits for three half intervals on average.
   // A shorter interval, or one with fewer events, saves no more wake-ups than its timer adds.
   static constexpr Duration kMinInterval = std::chrono::microseconds(250);
   static constexpr int kMinEventsPerBatch = 2;
-  static constexpr Duration kMaxInterval = std::chrono::milliseconds(2);
+  static constexpr Duration kMaxInterval = std::chrono::milliseconds(1);
 
   Time period_start_{};
   uint64_t event_count_ = 0;

@@ -23,9 +23,9 @@ TEST(BatchPacerTest, PacesOnlyFrequentEventsOnALongRoundTrip) {
     Duration event_interval, round_trip, expected_interval;
   } cases[] = {
       {100us, 100us, 0us},  // Loopback or a fast network.
-      {10us, 1900us, 0us}, {100us, 4ms, 500us}, {100us, 16ms, 2ms},
-      {100us, 1s, 2ms},    {2ms, 4ms, 0us},  // A lone caller has a request and a reply in each round trip.
-      {400us, 4ms, 0us},   {60ms, 1s, 0us},
+      {10us, 3900us, 0us}, {100us, 8ms, 500us}, {100us, 16ms, 1ms},
+      {100us, 1s, 1ms},    {4ms, 8ms, 0us},  // A lone caller has a request and a reply in each round trip.
+      {400us, 8ms, 0us},   {60ms, 1s, 0us},
   };
   BatchPacer pacer;
   Time now;
