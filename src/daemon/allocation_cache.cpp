@@ -1,9 +1,9 @@
 #include "daemon/allocation_cache.h"
 
 #include <array>
+#include <cstdint>
 #include <cstdlib>
 #include <new>
-#include <utility>
 
 namespace coblob::daemon {
 namespace {
@@ -15,16 +15,9 @@ constexpr size_t kClassCount = 64;
 constexpr size_t kMaxBlocksPerClass = 1024;
 constexpr size_t kMaxBytesPerClass = 256 << 10;
 
-struct FreeBlock {
-  FreeBlock* next;
-};
-
-struct FreeList {
-  FreeBlock* first = nullptr;
-  size_t block_count = 0;
-};
-
-constinit std::array<FreeList, kClassCount> free_lists;
+// Links inside the blocks would make each allocation wait for a cache miss. Element 0 is unused.
+constinit std::array<std::array<void*, kMaxBlocksPerClass + 1>, kClassCount> free_blocks{};
+constinit std::array<uint16_t, kClassCount> free_block_counts{};
 [[gnu::tls_model("initial-exec")]] thread_local constinit bool is_cache_enabled = false;
 
 constexpr size_t get_class_size(size_t index) { return index * kClassSpacing + kChunkHeaderSize; }
@@ -34,9 +27,9 @@ constexpr size_t kMaxCachedSize = get_class_size(kClassCount - 1);
 [[maybe_unused]] void* allocate_block(size_t size) {
   if (size <= kMaxCachedSize) {
     const size_t index = get_class_index(size);
-    if (FreeList& list = free_lists[index]; is_cache_enabled && list.first != nullptr) {
-      --list.block_count;
-      return std::exchange(list.first, list.first->next);
+    if (uint16_t& count = free_block_counts[index]; is_cache_enabled && count != 0) {
+      __builtin_prefetch(free_blocks[index][--count], /*rw=*/1);
+      return free_blocks[index][count + 1];
     }
     size = get_class_size(index);  // Any thread's block can end in the cache.
   }
@@ -47,9 +40,10 @@ constexpr size_t kMaxCachedSize = get_class_size(kClassCount - 1);
 
 [[maybe_unused]] void free_block(void* block, size_t size) {
   if (size > kMaxCachedSize || !is_cache_enabled || block == nullptr) return std::free(block);
-  FreeList& list = free_lists[get_class_index(size)];
-  if (list.block_count == kMaxBlocksPerClass || list.block_count * size >= kMaxBytesPerClass) return std::free(block);
-  list = {new (block) FreeBlock{list.first}, list.block_count + 1};
+  const size_t index = get_class_index(size);
+  uint16_t& count = free_block_counts[index];
+  if (count == kMaxBlocksPerClass || count * size >= kMaxBytesPerClass) return std::free(block);
+  free_blocks[index][++count] = block;
 }
 
 }  // namespace
