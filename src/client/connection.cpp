@@ -6,7 +6,7 @@
 namespace coblob::client {
 namespace {
 
-constexpr size_t kMaxBatchSize = 256;
+constexpr size_t kMaxBatchSize = ipc::kMaxPendingRequestCount - 1;  // One more read would wait for a round trip.
 constexpr const char* kOtherClusterMessage =
     "the client is closed, because its daemon now belongs to another cluster, in which earlier versions are invalid; "
     "connect again";
