@@ -99,7 +99,11 @@ void FrameConnection::write_batch() {
 
 void FrameConnection::schedule_progress_check() {
   if (std::exchange(is_check_scheduled_, true)) return;
-  progress_timer_.expires_after(context_.options.stall_timeout / kChecksPerStallTimeout);
+  // The checks of all connections share wake-ups, at times that differ between the daemons of one machine.
+  const Duration interval = context_.options.stall_timeout / kChecksPerStallTimeout;
+  const Duration phase = std::chrono::microseconds(997) * static_cast<uint32_t>(context_.local_id);
+  const auto time = std::chrono::steady_clock::now() + interval;
+  progress_timer_.expires_at(time - (time.time_since_epoch() + phase) % (interval / 4));
   progress_timer_.async_wait([check = bind_step(&FrameConnection::check_progress)](asio::error_code) { check(); });
 }
 
