@@ -33,6 +33,7 @@ if(SKBUILD)
   return()
 endif()
 
+include(cmake/profile.cmake)
 add_subdirectory(src/congestion)
 add_subdirectory(src/protocol)
 
