@@ -11,14 +11,18 @@ namespace {
 
 TEST(AllocationCacheTest, BlocksOfOtherThreadsAndSizesAreLargeEnough) {
   enable_allocation_cache();
-  for (size_t size = 0; size < 1100; ++size) {
-    void* block = nullptr;
-    std::thread([&] { block = ::operator new(size); }).join();
-    ::operator delete(block, size);
-    block = ::operator new(size + 1);
-    EXPECT_GT(malloc_usable_size(block), size);
-    std::thread([&] { ::operator delete(block, size + 1); }).join();
+  std::vector<void*> blocks(1100);  // By size.
+  std::thread([&] {
+    for (size_t size = 0; size < blocks.size(); ++size) blocks[size] = ::operator new(size);
+  }).join();
+  for (size_t size = 0; size < blocks.size(); ++size) {
+    ::operator delete(blocks[size], size);
+    blocks[size] = ::operator new(size + 1);
+    EXPECT_GT(malloc_usable_size(blocks[size]), size);
   }
+  std::thread([&] {
+    for (size_t size = 0; size < blocks.size(); ++size) ::operator delete(blocks[size], size + 1);
+  }).join();
 }
 
 TEST(AllocationCacheTest, ReturnsMostOfManyFreedBlocksToTheHeap) {
