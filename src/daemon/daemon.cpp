@@ -155,11 +155,12 @@ std::optional<ControlLoop::NextBatch> Daemon::finish_batch(Time now) {
   keep_lost_blobs();
   if (!worker_server_) return std::nullopt;
   mirror_.publish_cluster_id(node_->get_cluster_id());
-  transport_.flush();
+  const bool is_last_batch = node_->get_phase() == NodePhase::kStopped || node_->get_phase() == NodePhase::kFailed;
+  deadline = std::min(deadline, transport_.flush(is_last_batch ? Duration::zero() : node_->get_round_trip()));
   worker_server_->flush();
   remove_obsolete_file();
   socket_monitor_.check_socket(*worker_server_, now);
-  if (node_->get_phase() == NodePhase::kStopped || node_->get_phase() == NodePhase::kFailed) return std::nullopt;
+  if (is_last_batch) return std::nullopt;
   deadline = std::min(deadline, advance_shutdown(now));
   sort_freed_chunks();
   if (mirror_.run_maintenance(now)) deadline = now;

@@ -50,6 +50,7 @@ struct FrameRouter::Peer {
   std::list<std::string> batches;  // Each holds whole frames, so it can go to any connection.
   size_t queued_bytes = 0;
   bool is_unflushed = false;
+  Time flush_time = kDistantPast;         // Of the last flush, unless a frame that is not deferrable has followed.
   bool has_only_optional_frames = false;  // In batches.
 
   bool is_connecting = false;             // An attempt or connect_timer is pending.
@@ -105,7 +106,7 @@ void FrameRouter::accept_stream(PeerStream accepted) {
   attach_stream(peer, std::move(accepted.stream), Role::kAcceptor);
 }
 
-void FrameRouter::send_frame(NodeId id, ByteSpan frame, bool is_optional) {
+void FrameRouter::send_frame(NodeId id, ByteSpan frame, FrameKind kind) {
   TransportStatistics& statistics = context_.statistics;
   Peer* peer = find_peer(id);
   const bool is_oversized = frame.size() > context_.options.max_frame_size;
@@ -116,7 +117,9 @@ void FrameRouter::send_frame(NodeId id, ByteSpan frame, bool is_optional) {
     ++statistics.dropped_frame_count;
     return;
   }
-  peer->has_only_optional_frames = is_optional && (peer->batches.empty() || peer->has_only_optional_frames);
+  peer->has_only_optional_frames =
+      kind == FrameKind::kOptional && (peer->batches.empty() || peer->has_only_optional_frames);
+  if (kind != FrameKind::kDeferrable) peer->flush_time = kDistantPast;
   const size_t size = kFrameHeaderSize + frame.size();
   if (peer->batches.empty() || peer->batches.back().size() + size > kMaxControlWriteSize) peer->batches.emplace_back();
   append_frame(peer->batches.back(), frame);
@@ -127,18 +130,26 @@ void FrameRouter::send_frame(NodeId id, ByteSpan frame, bool is_optional) {
   if (!std::exchange(peer->is_unflushed, true)) unflushed_peers_.push_back(id);
 }
 
-void FrameRouter::flush() {
-  for (const NodeId id : unflushed_peers_) {
+Time FrameRouter::flush(Duration write_interval) {
+  const Time now = write_interval > Duration::zero() && !unflushed_peers_.empty() ? read_clock() : kDistantPast;
+  Time next_flush_time = kDistantFuture;
+  std::erase_if(unflushed_peers_, [&](NodeId id) {
     Peer* peer = find_peer(id);
-    if (peer == nullptr) continue;
+    if (peer == nullptr) return true;
+    if (write_interval > Duration::zero() && now < peer->flush_time + write_interval && peer->batches.size() == 1) {
+      next_flush_time = std::min(next_flush_time, peer->flush_time + write_interval);
+      return false;
+    }
     peer->is_unflushed = false;
+    peer->flush_time = now;
     if (peer->sending_connection == nullptr) {
       schedule_connect(*peer);
     } else if (may_write(*peer)) {
       peer->sending_connection->flush();
     }
-  }
-  unflushed_peers_.clear();
+    return true;
+  });
+  return next_flush_time;
 }
 
 // A write on a stalled connection causes no packet.

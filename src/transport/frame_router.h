@@ -10,6 +10,8 @@
 
 namespace coblob::transport {
 
+enum class FrameKind : uint8_t { kPlain, kOptional, kDeferrable };
+
 // The table of peers for one channel: the address, frame queue and control connections of each.
 class FrameRouter final : FrameConnection::Owner {
  public:
@@ -30,8 +32,10 @@ class FrameRouter final : FrameConnection::Owner {
   // Makes the sender of hello reachable without add_peer.
   void learn_address(const Hello& hello);
   void accept_stream(PeerStream accepted);
-  void send_frame(NodeId id, ByteSpan frame, bool is_optional = false);
-  void flush();
+  void send_frame(NodeId id, ByteSpan frame, FrameKind kind = FrameKind::kPlain);
+  // Holds a partial batch of deferrable frames until write_interval after the last flush of their peer.
+  // Returns when to call it again.
+  Time flush(Duration write_interval);
   // Connects to that peer although no frame is queued.
   void open_connection(NodeId id);
 

@@ -1,5 +1,6 @@
 #include "transport/transport.h"
 
+#include "congestion/batch_pacer.h"
 #include "platform/clock.h"
 #include "transport/child_connections.h"
 #include "transport/listener.h"
@@ -74,10 +75,14 @@ void Transport::remove_peer(NodeId peer) {
 
 void Transport::send_frame(NodeId peer, ByteSpan frame) { components_->router.send_frame(peer, frame); }
 
+void Transport::send_deferrable_frame(NodeId peer, ByteSpan frame) {
+  components_->router.send_frame(peer, frame, FrameKind::kDeferrable);
+}
+
 void Transport::send_urgent_frame(NodeId peer, ByteSpan frame) { components_->urgent_router.send_frame(peer, frame); }
 
 void Transport::send_optional_frame(NodeId peer, ByteSpan frame, bool is_urgent) {
-  (is_urgent ? components_->urgent_router : components_->router).send_frame(peer, frame, /*is_optional=*/true);
+  (is_urgent ? components_->urgent_router : components_->router).send_frame(peer, frame, FrameKind::kOptional);
 }
 
 // The daemons of one machine share its CPU time, and their handshakes would grow with the square of their number.
@@ -100,11 +105,12 @@ bool Transport::has_lost_packets(NodeId peer, Duration interval) const {
   return components_->urgent_router.get_packet_loss_time(peer) > read_clock() - interval;
 }
 
-void Transport::flush() {
-  components_->urgent_router.flush();
+Time Transport::flush(Duration round_trip) {
+  components_->urgent_router.flush({});
   components_->children.flush();
-  components_->router.flush();
+  const Time next_flush_time = components_->router.flush(congestion::get_write_interval(round_trip));
   components_->gate.apply_decisions();
+  return next_flush_time;
 }
 
 void Transport::open_stream(StreamId stream, const std::string& address) {

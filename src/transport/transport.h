@@ -30,6 +30,8 @@ class Transport {
 
   // Queues a copy of frame until the next flush.
   void send_frame(NodeId peer, ByteSpan frame);
+  // Like send_frame, but see flush.
+  void send_deferrable_frame(NodeId peer, ByteSpan frame);
   // The same on a connection of its own, for small frames that must not wait behind a backlog.
   void send_urgent_frame(NodeId peer, ByteSpan frame);
   // Like those, but a new connection for such frames waits for a slot, and the frames are dropped if that takes 1 s.
@@ -40,7 +42,9 @@ class Transport {
   // True if the connection for urgent frames has detected a lost packet to peer within the last interval.
   bool has_lost_packets(NodeId peer, Duration interval) const;
   // Makes one write for each peer that has new frames. Never blocks.
-  void flush();
+  // On a network with a long round_trip, the deferrable frames to a busy peer wait for a fraction of it, and so share
+  // packets. Returns when the first of those is due.
+  Time flush(Duration round_trip = {});
 
   // A cache-only node opens streams to storage nodes, which learn of each through its first frame.
   void open_stream(StreamId stream, const std::string& address);

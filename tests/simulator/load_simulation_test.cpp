@@ -1,6 +1,7 @@
 // Tests that LoadSimulation measures what happens to a cluster.
 #include "simulator/load_simulation.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 namespace coblob::simulator {
@@ -61,11 +62,30 @@ TEST(LoadSimulationTest, HotWriteTakesSixHopsWithinTheDirectRoundBudget) { EXPEC
 
 // The budget covers 3.5 rounds per second.
 TEST(LoadSimulationTest, HotWriteTakesNineHopsAboveTheDirectRoundBudget) {
-  EXPECT_EQ(measure_hop_count(100, {.direct_round_bytes_per_second = 1 << 20}), 9);
+  EXPECT_EQ(measure_hop_count(40, {.direct_round_bytes_per_second = 1 << 20}), 9);
 }
 
 // The budget covers a round every 12 ms. A relayed write waits for the next one, which then takes two hops.
-TEST(LoadSimulationTest, DirectRoundSettlesEarlierRelayedRoundsOfItsKey) { EXPECT_EQ(measure_hop_count(400, {}), 7); }
+// The interval between the key's rounds adds another.
+TEST(LoadSimulationTest, DirectRoundSettlesEarlierRelayedRoundsOfItsKey) { EXPECT_EQ(measure_hop_count(400, {}), 8); }
+
+TEST(LoadSimulationTest, WritesOfAHotKeyShareRounds) {
+  LoadConfig config{.node_count = 64};
+  config.groups = {{"curves", 1, 512, 512, std::nullopt, 60'000, 1000}};
+  LoadSimulation simulation(config);
+  for (HostIndex host = 0; host < config.node_count; ++host) simulation.get_cluster().network.delay_host(host, 4ms, 1h);
+  const auto count_rounds = [&] {
+    uint64_t count = 0;
+    for (Daemon* daemon : simulation.get_cluster().get_running_daemons())
+      count += daemon->get_status().counters.invalidation_rounds;
+    return count;
+  };
+  simulation.run_for(500ms);
+  const uint64_t initial_count = count_rounds();
+  simulation.run_for(500ms);
+  EXPECT_THAT(count_rounds() - initial_count, testing::AllOf(testing::Ge(40), testing::Le(125)));
+  EXPECT_FALSE(simulation.get_cluster().context.get_violation());
+}
 
 TEST(LoadSimulationTest, IsolatedHostIsReportedUntilItIsExcluded) {
   LoadSimulation simulation({.node_count = 8});

@@ -73,6 +73,28 @@ TEST_P(FrameTest, SimultaneousConnectionsLoseNoFrame) {
     EXPECT_TRUE(run_until([&] { return node.frames.size() == kNodeCount * kRoundCount; }));
 }
 
+TEST_P(FrameTest, DeferrableFramesToABusyPeerShareAWriteOnALongRoundTrip) {
+  constexpr Duration kRoundTrip = 20ms;
+  constexpr size_t kFrameCount = 1000;
+  TestNode& sender = add_node();
+  TestNode& receiver = add_node();
+  expect_delivery(sender, receiver);
+  const uint64_t initial_write_count = sender.transport->get_statistics().socket_write_count;
+  const Time start_time = read_clock();
+  for (size_t index = 0; index < kFrameCount; ++index) {
+    sender.transport->send_deferrable_frame(receiver.id, as_byte_span("frame"));
+    const Time next_flush_time = sender.transport->flush(kRoundTrip);
+    EXPECT_TRUE(next_flush_time == kDistantFuture || next_flush_time <= read_clock() + kRoundTrip / 2);
+  }
+  const uint64_t write_count = sender.transport->get_statistics().socket_write_count - initial_write_count;
+  EXPECT_GE(write_count, 1);
+  EXPECT_LE(write_count, 1 + (read_clock() - start_time) / (kRoundTrip / 2));
+
+  sender.send_frame(receiver.id, "not deferrable");
+  EXPECT_EQ(sender.transport->flush(kRoundTrip), kDistantFuture);
+  EXPECT_TRUE(run_until([&] { return receiver.frames.size() == 2 + kFrameCount; }));
+}
+
 TEST_P(FrameTest, ResolvesHostNames) {
   TransportOptions options = make_options();
   options.listen_address = "localhost:0";

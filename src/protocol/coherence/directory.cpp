@@ -1,5 +1,7 @@
 #include "protocol/coherence/directory.h"
 
+#include "congestion/batch_pacer.h"
+
 namespace coblob::protocol {
 namespace {
 
@@ -283,6 +285,8 @@ Invalidation Directory::make_invalidation_without_value(Entries::const_iterator 
 }
 
 void Directory::send_new_rounds() {
+  sendable_rounds_.insert(sendable_rounds_.begin(), deferred_rounds_.begin(), deferred_rounds_.end());
+  deferred_rounds_.clear();
   for (const uint64_t id : sendable_rounds_) {
     if (const auto open = open_rounds_.find(id); open != open_rounds_.end()) send_round(open->second);
   }
@@ -292,6 +296,11 @@ void Directory::send_new_rounds() {
 void Directory::send_round(Entries::iterator position) {
   Round& round = position->second.rounds.back();
   if (round.is_sent()) return;
+  if (const std::vector<Round>& rounds = position->second.rounds; rounds.size() > 1) {
+    const Duration interval =
+        congestion::get_round_interval(context_.health.get_mean_round_trip(), round.awaited_nodes.size());
+    if (context_.now < rounds.end()[-2].start_time + interval) return deferred_rounds_.push_back(round.id);
+  }
   round.start_time = round.last_send_time = context_.now;
   Invalidation invalidation = make_invalidation(position);
   const size_t target_count = round.awaited_nodes.size();

@@ -186,6 +186,7 @@ class Directory {
   size_t evicting_push_count_ = 0;
   absl::btree_map<uint64_t, Entries::iterator> open_rounds_;
   std::vector<uint64_t> sendable_rounds_;
+  std::vector<uint64_t> deferred_rounds_;  // They wait for congestion::get_round_interval.
   std::vector<Reply> barrier_replies_;
   std::map<std::string, std::vector<Reply>> check_replies_;  // By the key of each unfinished check.
   std::set<std::string> checked_keys_;  // While the barrier is closed: no node reads an untracked copy of these.

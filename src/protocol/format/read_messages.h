@@ -105,7 +105,7 @@ struct NodeRoundTrip {
 
 struct InvalidationAnswer {
   static constexpr uint8_t kTypeId = 17;
-  static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kDeferrableData;
 
   NodeId owner = kNoNode;
   ShardId shard{};
@@ -118,7 +118,7 @@ struct InvalidationAnswer {
 
 struct Invalidation {
   static constexpr uint8_t kTypeId = 16;
-  static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kDeferrableData;
 
   NodeId owner = kNoNode;
   ShardId shard{};

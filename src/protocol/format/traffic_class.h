@@ -8,8 +8,9 @@ namespace coblob::protocol {
 // urgent connection in any class.
 enum class TrafficClass : uint8_t {
   kData,
-  kUrgent,  // Does not wait behind data, so that a backlog causes no failover.
-  kLease,   // Urgent, and also sent by an idle node.
+  kDeferrableData,  // Frequent, and no read waits for it. See Environment::send_deferrable_frame.
+  kUrgent,          // Does not wait behind data, so that a backlog causes no failover.
+  kLease,           // Urgent, and also sent by an idle node.
   // These go to nodes with which the sender has no other business, and their number grows with that of the late nodes.
   // See Environment::send_optional_frame.
   kOptionalData,
@@ -17,7 +18,8 @@ enum class TrafficClass : uint8_t {
 };
 
 constexpr bool is_urgent_class(TrafficClass traffic_class) {
-  return traffic_class != TrafficClass::kData && traffic_class != TrafficClass::kOptionalData;
+  return traffic_class != TrafficClass::kData && traffic_class != TrafficClass::kDeferrableData &&
+         traffic_class != TrafficClass::kOptionalData;
 }
 
 constexpr bool is_optional_class(TrafficClass traffic_class) {

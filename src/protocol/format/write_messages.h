@@ -9,7 +9,7 @@ namespace coblob::protocol {
 
 struct WriteRequest {
   static constexpr uint8_t kTypeId = 20;
-  static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kDeferrableData;
 
   ShardId shard{};
   Epoch term = kNoEpoch;
@@ -27,7 +27,7 @@ struct WriteRequest {
 
 struct WriteReply {
   static constexpr uint8_t kTypeId = 21;
-  static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kDeferrableData;
 
   uint64_t sequence = 0;
   WriteOutcome outcome;
@@ -97,7 +97,7 @@ struct StageCancellation {
 
 struct Append {
   static constexpr uint8_t kTypeId = 27;
-  static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kDeferrableData;
 
   ShardId shard{};
   Epoch epoch = kNoEpoch;
@@ -117,7 +117,7 @@ struct CommitBound {
 
 struct AppendReply {
   static constexpr uint8_t kTypeId = 28;
-  static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kDeferrableData;
 
   ShardId shard{};
   Epoch epoch = kNoEpoch;

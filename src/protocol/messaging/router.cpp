@@ -341,7 +341,8 @@ void Router::send_encoded(NodeId destination, NodeId forwarder, const Message& m
   if (traffic_class == TrafficClass::kLease) ++context_.counters.lease_messages_sent;
   if (holds_any_of<Invalidation, InvalidationAnswer>(message)) ++context_.counters.invalidation_messages_sent;
   is_urgent = is_urgent || is_urgent_message(message);
-  const FrameClass frame_class{is_urgent, is_optional_class(traffic_class)};
+  const FrameClass frame_class{is_urgent, is_optional_class(traffic_class),
+                               traffic_class == TrafficClass::kDeferrableData};
   if (forwarder == kNoNode) return send_frame(destination, encoded_message_, frame_class);
   send_frame(
       forwarder,
@@ -350,7 +351,7 @@ void Router::send_encoded(NodeId destination, NodeId forwarder, const Message& m
 }
 
 void Router::send_frame(NodeId peer, const std::string& frame, FrameClass frame_class) {
-  const auto [is_urgent, is_optional] = frame_class;
+  const auto [is_urgent, is_optional, is_deferrable] = frame_class;
   if (context_.map.get_ended_nodes().contains(peer)) return;
   register_peer(peer);
   ++context_.counters.messages_sent;
@@ -358,6 +359,7 @@ void Router::send_frame(NodeId peer, const std::string& frame, FrameClass frame_
   context_.counters.message_bytes_sent += frame.size();
   if (is_optional) return context_.environment.send_optional_frame(peer, as_byte_span(frame), is_urgent);
   if (is_urgent) return context_.environment.send_urgent_frame(peer, as_byte_span(frame));
+  if (is_deferrable) return context_.environment.send_deferrable_frame(peer, as_byte_span(frame));
   context_.environment.send_frame(peer, as_byte_span(frame));
 }
 

@@ -82,6 +82,7 @@ class Router {
   struct FrameClass {
     bool is_urgent = false;
     bool is_optional = false;  // See Environment::send_optional_frame.
+    bool is_deferrable = false;
   };
 
   struct WaitingRetry {
