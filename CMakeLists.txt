@@ -35,13 +35,12 @@ endif()
 
 include(cmake/profile.cmake)
 add_subdirectory(src/congestion)
-add_subdirectory(src/protocol)
 
 # The remaining targets spend most of their compile time in library headers. See journal/build-time.md.
 set(CMAKE_UNITY_BUILD ON)
 find_package(PkgConfig REQUIRED)
-foreach(directory src/transport src/etcd src/worker_server src/daemon tools/delay_trace tools/cluster tools/bench
-    tools/cli)
+foreach(directory src/protocol src/transport src/etcd src/worker_server src/daemon tools/delay_trace tools/cluster
+    tools/bench tools/cli)
   add_subdirectory(${directory})
 endforeach()
 include(cmake/install.cmake)

@@ -18,7 +18,8 @@ CLI11 or nlohmann/json again at `-O3`. CI compiles everything three times and pa
 
 **Decision.** Unity builds are always on for the header-heavy targets, so that a name collision fails on the author's
 machine and not only in CI. In release builds they stay off for the client and the mirror, whose generated code was
-tuned as separate files, and for the protocol, which the mutation runs rebuild one file at a time. `tools/cli` also
+tuned as separate files. The protocol was an exception too, so that a mutation rebuilt one file. At about 100 files that share
+`context.h`, most changes rebuilt all of them, so it is a unity build now. `tools/cli` also
 uses `-O1`; that was not measured by itself. clang-tidy runs on the unity files of the ASan preset: 134 s with 8 jobs.
 
 **What the new root found** that the development machine hid:
