@@ -79,6 +79,8 @@ void Node::Components::dispatch_message(NodeId sender, MessageType& message) {
                     failover);
     child_caches.directory.clear_push_targets();
   }
+  if constexpr (HandlerOf<LeaseSubsystem, MessageType>)
+    next_tick_time_ = std::min(next_tick_time_, leases.get_next_tick_time());
 }
 
 void Node::Components::handle_local_messages() {
@@ -190,6 +192,7 @@ bool Node::Components::send_batches() {
   const bool has_more_pages = shards.table.get_directory_sender().send_pages();
   subscriptions.send_batches();
   shards.heartbeats.send_due_heartbeats();
+  leases.holder.publish_renewal();
   return has_more_revalidations || has_more_pages;
 }
 

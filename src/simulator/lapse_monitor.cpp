@@ -39,6 +39,7 @@ class LapseMonitor {
       record_lease(cluster_.get_daemon(node), periods);
       check_proofs(node, observers);
       check_attestations(node, observers);
+      check_read_lease(cluster_.get_daemon(node), observers);
     }
   }
 
@@ -107,6 +108,31 @@ class LapseMonitor {
                                   "{} grantors could attest against n{} at {:.6f} s, when it had a lease",
                                   grantor_count, node, to_seconds(time));
       }
+    }
+  }
+
+  void check_read_lease(Daemon& holder, const std::vector<Daemon*>& observers) {
+    if (!holder.is_running() || holder.is_suspended()) return;
+    const protocol::NodeLease& lease = holder.get_node().get_context().node_lease;
+    if (lease.get_read_deadline() <= holder.read_clock()) return;
+    const TrueTime start = holder.get_true_time(lease.get_read_start_time()) + kRoundingError;
+    std::map<uint64_t, int> attestation_counts;
+    for (Daemon* observer : observers) {
+      const protocol::Context& state = observer->get_node().get_context();
+      const Time lapse_time = state.proofs.get_read_lapse_time(holder.get_id());
+      if (lapse_time != state.proofs.get_lapse_time(holder.get_id()) && observer->get_true_time(lapse_time) > start) {
+        context_.report_violation("false_lapse",
+                                  "n{} knows of a lapse of the read lease that n{} has held since {:.6f} s",
+                                  observer->get_id(), holder.get_id(), to_seconds(start));
+      }
+      const auto attestation = state.node_lease_grantor.get_read_attestation(holder.get_id());
+      if (!attestation || attestation->time_to_expiry > Duration::zero() ||
+          observer->get_true_time(state.now) < context_.get_time() - kInterval ||
+          observer->get_node().get_phase() != protocol::NodePhase::kServing)
+        continue;
+      if (++attestation_counts[attestation->generation] >= attestation->proof_size)
+        context_.report_violation("provable_lapse", "the grantors of n{} could attest against its read lease",
+                                  holder.get_id());
     }
   }
 

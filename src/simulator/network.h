@@ -52,6 +52,7 @@ class Network {
   // Gives each host the row with its index, modulo the row count. A row's median delay, at most max_setup_delay,
   // applies until start_replay, so that no node measures a round trip without delay.
   void set_trace(delay_trace::Trace trace, Duration max_setup_delay = Duration::max());
+  const delay_trace::Trace& get_trace() const { return trace_; }
   void start_replay() { replay_start_ = context_.get_time(); }
   // Returns what host adds to a round trip at time.
   Duration get_host_delay(HostIndex host, TrueTime time) const;

@@ -19,7 +19,9 @@ struct NodeLeaseHarness : TestNode {
         const bool answers = to_set(answering_nodes).contains(peer);
         if (answers) receive_times[peer] = context.now;
         const std::optional<NodeLeaseRequest> request = lease.make_request(peer, receive_times[peer], {});
-        if (answers) lease.record_echo(peer, context.now, request ? request->duration : Duration::zero());
+        if (answers)
+          lease.record_echo(peer, context.now,
+                            request ? NodeLeaseGrant{request->duration, request->read_duration} : NodeLeaseGrant());
       }
     }
     return is_unbroken;
@@ -83,7 +85,7 @@ TEST(NodeLeaseTest, DurationFollowsTheRoundTrip) {
   }
 }
 
-TEST(GrantorTest, GrantorsGuardEachOtherAndAvoidSilentNodes) {
+TEST(GrantorTest, ChoiceIsMutualAndAvoidsSilentNodes) {
   ClusterMap map;
   map.apply_nodes(make_node_records(20, 20));
   for (const NodeId node : map.get_lease_tree_members()) {
@@ -96,8 +98,8 @@ TEST(GrantorTest, GrantorsGuardEachOtherAndAvoidSilentNodes) {
   }
 }
 
-TEST(GrantorTest, TestifiesOnlyWhileTheWardCountsOnIt) {
-  constexpr NodeId kWard{2};
+TEST(GrantorTest, AttestsOnlyWhileTheHolderCountsOnIt) {
+  constexpr NodeId kHolder{2};
   constexpr NodeLeaseRequest kRequest{1s, kProofSize};
   const struct {
     const char* name;
@@ -110,16 +112,16 @@ TEST(GrantorTest, TestifiesOnlyWhileTheWardCountsOnIt) {
       {"clock disruption", [](Context& context) { context.node_lease_grantor.cancel_attestations(); }, std::nullopt},
       {"request delayed past the release",
        [&](Context& context) {
-         context.node_lease_grantor.grant_lease(kWard, 3s, context.now, std::nullopt);
-         context.node_lease_grantor.grant_lease(kWard, 2s, context.now, kRequest);
+         context.node_lease_grantor.grant_lease(kHolder, 3s, context.now, std::nullopt, {});
+         context.node_lease_grantor.grant_lease(kHolder, 2s, context.now, kRequest, {});
        },
        std::nullopt},
   };
   for (const auto& row : cases) {
     TestNode node(1);
-    node.context.node_lease_grantor.grant_lease(kWard, 1s, node.context.now, kRequest);
+    node.context.node_lease_grantor.grant_lease(kHolder, 1s, node.context.now, kRequest, {});
     row.event(node.context);
-    const std::optional<LapseAnswer> answer = node.context.node_lease_grantor.answer_query({kWard});
+    const std::optional<LapseAnswer> answer = node.context.node_lease_grantor.answer_query({kHolder});
     EXPECT_EQ(answer ? std::optional(answer->time_to_expiry) : std::nullopt, row.expected_time_to_expiry) << row.name;
   }
 }

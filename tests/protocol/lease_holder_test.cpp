@@ -38,8 +38,8 @@ struct HolderHarness : TestNode {
     for (const Time end_time = context.now + duration; context.now < end_time;) {
       context.now += 100ms;
       if (has_majority) renew_quorum_lease();
-      const Duration grant = context.node_lease.make_request(kGrantor, context.now, {})->duration;
-      context.node_lease.record_echo(kGrantor, context.now, grant);
+      const NodeLeaseRequest request = *context.node_lease.make_request(kGrantor, context.now, {});
+      context.node_lease.record_echo(kGrantor, context.now, {request.duration, request.read_duration});
       holder.publish_deadlines();
     }
   }
@@ -63,12 +63,12 @@ TEST(LeaseHolderTest, GrantAfterAGapCausesARevalidation) {
     const char* name;
     Duration time_with_node_lease;
     Duration time_without_renewal;
-    bool has_gap;
+    bool is_readable;
+    bool needs_revalidation;
   } cases[] = {
-      {"late grant", 3500ms, 0s, false},
-      {"short pause", 0s, 500ms, false},
-      {"expired cache lease", 4s, 0s, true},
-      {"lapsed node lease", 0s, 700ms, true},
+      {"late grant", 3500ms, 0s, true, false},      {"short pause", 0s, 500ms, true, false},
+      {"expired cache lease", 4s, 0s, false, true}, {"lapsed node lease", 0s, 700ms, false, false},
+      {"long pause", 0s, 4s, false, true},
   };
   for (const auto& row : cases) {
     SCOPED_TRACE(row.name);
@@ -77,21 +77,24 @@ TEST(LeaseHolderTest, GrantAfterAGapCausesARevalidation) {
     harness.holder.resume_shard(kShard);
     harness.context.now += row.time_without_renewal;
     harness.run_with_node_lease(row.time_with_node_lease + 100ms);
-    EXPECT_EQ(harness.can_workers_read(), !row.has_gap);
+    EXPECT_EQ(harness.can_workers_read(), row.is_readable);
     harness.receive_grant(harness.context.now);
-    EXPECT_EQ(harness.revalidation_count, row.has_gap ? 2 : 1);
-    EXPECT_EQ(harness.can_workers_read(), !row.has_gap);
+    EXPECT_EQ(harness.revalidation_count, row.needs_revalidation ? 2 : 1);
+    EXPECT_EQ(harness.can_workers_read(), !row.needs_revalidation);
   }
 }
 
 TEST(LeaseHolderTest, GrantForARequestFromBeforeALapseIsVoid) {
   HolderHarness harness;
   const Time request_time = harness.context.now;
+  harness.receive_grant(request_time);
+  harness.holder.resume_shard(kShard);
   harness.context.now += 1s;
   harness.run_with_node_lease(100ms);
   harness.receive_grant(request_time);
-  EXPECT_EQ(harness.revalidation_count, 0);
   EXPECT_FALSE(harness.can_workers_read());
+  harness.receive_grant(harness.context.now);
+  EXPECT_TRUE(harness.can_workers_read());
 }
 
 TEST(LeaseHolderTest, DeadlineEndsWithTheQuorumLease) {

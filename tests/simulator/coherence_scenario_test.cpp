@@ -83,8 +83,8 @@ TEST_F(CoherenceScenario, WritesOutwaitTheLeaseOfASharerThatNeverAnswers) {
   const TrueTime start_time = get_time();
   start_write(writer_);
   expect_reader_sees(start_write(writer_));
-  EXPECT_LT(get_time() - start_time, 2 * config_.node.cluster.cache_lease);
-  run_for(1s);
+  EXPECT_LT(get_time() - start_time, config_.node.cluster.ownership_lease + config_.node.node_lease);
+  run_for(config_.node.cluster.cache_lease);
   EXPECT_TRUE(has_reader_lease());
 }
 

@@ -124,14 +124,14 @@ TEST_F(SilentNodeTest, IsInvestigatedWhileHandshakesAreLateAfterManyWereSilent) 
   EXPECT_GT(querying_nodes_.size(), 0);
 }
 
-TEST_F(SilentNodeTest, IsInvestigatedByAllLongAfterLateHandshakes) {
+TEST_F(SilentNodeTest, IsProbedLongAfterLateHandshakes) {
   set_late_handshakes(true);
   run_for(8s);
   set_late_handshakes(false);
   run_for(8s);
   silence_node();
   EXPECT_GT(probing_nodes_.size(), 0);
-  EXPECT_EQ(querying_nodes_.size(), kHostCount - 1);
+  EXPECT_LE(querying_nodes_.size(), 2);
 }
 
 // Returns the CPU time in which one node of a new cluster makes and checks the greetings of many handshakes.

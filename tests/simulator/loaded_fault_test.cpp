@@ -280,8 +280,12 @@ class RecordedLatenessTest : public LoadedFaultTest {
   RecordedLatenessTest() : LoadedFaultTest(400, is_long_run() ? 680 : 930) {}
 };
 
-TEST_F(RecordedLatenessTest, NoCachedReadWaitsOn400Nodes) {
-  EXPECT_EQ(run_and_check_service(is_long_run() ? 30s : 5s).record_change_count, 0);
+TEST_F(RecordedLatenessTest, NoCachedReadWaitsOnTheOtherNodes) {
+  const Duration duration = is_long_run() ? 30s : 5s;
+  const std::set<HostIndex> late_hosts = find_late_hosts(cluster_.network.get_trace(), 1s, duration);
+  EXPECT_LE(late_hosts.size(), 4);
+  for (const HostIndex host : late_hosts) simulation_.exclude_host(host);
+  EXPECT_EQ(run_and_check_service(duration).record_change_count, 0);
 }
 
 }  // namespace

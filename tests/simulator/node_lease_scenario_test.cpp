@@ -128,7 +128,7 @@ TEST_F(NodeLeaseScenario, NewGrantorsCountBeforeTheirFirstGrant) {
   hold_matching_messages([this](const RoutedMessage& routed) {
     const auto* heartbeat = std::get_if<Heartbeat>(&routed.message);
     return heartbeat != nullptr && routed.destination == reader_ && !is_grantor(routed.origin) &&
-           heartbeat->node_lease_grant > 0s;
+           heartbeat->node_lease_grant.duration > 0s;
   });
   make_grantors_unresponsive();
   run_for(1s);
@@ -242,19 +242,19 @@ TEST_F(NodeLeaseScenario, SuspendedGrantorsDoNotAttestLater) {
 }
 
 TEST_F(NodeLeaseScenario, QueryFromBeforeASuspensionProvesNothing) {
-  const NodeSet others = get_state(reader_).map.get_roster() - NodeSet(grantors_) - NodeSet(std::vector{reader_});
-  const NodeId observer = others.to_vector().front();
+  const NodeId observer = first_backup_;
+  set_etcd_reachable(false);
   MessageHold& queries = hold_messages<LapseQuery>(observer, kAnyNode);
-  hold_lease_cycles(reader_, kAnyNode);
+  hold_messages<Heartbeat>(second_backup_, observer);
   queries.wait_for_message();
   run_for(kStepDuration);
   get_daemon(observer).suspend_host(2s);
-  get_daemon(reader_).get_loop().pause_now(1h);
+  get_daemon(second_backup_).get_loop().pause_now(1h);
   run_for(1500ms);
   queries.release_messages();
   hold_messages<LapseQuery>(observer, kAnyNode);
   run_for(1s);
-  EXPECT_EQ(get_state(observer).proofs.get_lapse_time(reader_), kDistantPast);
+  EXPECT_EQ(get_state(observer).proofs.get_lapse_time(second_backup_), kDistantPast);
 }
 
 TEST_F(NodeLeaseScenario, NodeHasNoLeaseOnceEtcdCanSayThatItStopped) {
@@ -280,11 +280,10 @@ TEST_F(NodeLeaseScenario, LeaseCyclesContinueWhenTwoRootsFail) {
   EXPECT_FALSE(cluster_->context.run_until([this] { return !get_state(reader_).detector.is_responsive(writer_); }, 2s));
 }
 
-TEST_F(NodeLeaseScenario, LateNodeKeepsItsLeases) {
+TEST_F(NodeLeaseScenario, LateNodeKeepsItsNodeLease) {
   for (const Duration lateness : {400ms, 800ms}) {
     cluster_->network.delay_host(get_daemon(reader_).get_host(), lateness, 1h);
-    EXPECT_FALSE(
-        cluster_->context.run_until([this] { return !get_daemon(reader_).get_cache().has_lease(kShard); }, 5s));
+    EXPECT_TRUE(keeps_node_lease(5s));
   }
 }
 
@@ -364,8 +363,9 @@ TEST_F(NodeLeaseScenario, BurstFromAResumedGrantorDelaysNoLaterProof) {
 
 TEST_F(NodeLeaseScenario, ReadDuringARevalidationReplacesTheOldCopy) {
   MessageHold& replies = hold_messages<RevalidationReply>(owner_, reader_);
-  get_daemon(reader_).get_loop().pause_now(1s);
-  run_for(2s);
+  set_etcd_reachable(false);  // So reader_ stays a voter.
+  get_daemon(reader_).get_loop().pause_now(config_.node.cluster.cache_lease);
+  run_for(config_.node.cluster.cache_lease + 1s);
   hold_messages<Invalidation>(kAnyNode, reader_);
   start_write(writer_);
   const Version version = read_version(reader_);
@@ -378,6 +378,7 @@ TEST_F(NodeLeaseScenario, ProofDoesNotEndALaterLease) {
   get_daemon(reader_).get_loop().pause_now(1s);
   run_for(2s);
   hold_lease_cycles(reader_, kAnyNode);
+  hold_lease_cycles(kAnyNode, reader_);  // Nor does it learn of a revocation.
   hold_messages<Invalidation>(kAnyNode, reader_);
   EXPECT_GT(measure_write(), config_.node.cluster.cache_lease);
 }

@@ -121,6 +121,21 @@ void Scenario::hold_lease_cycles(NodeId origin, NodeId destination) {
   hold_messages<protocol::LeaseReport>(origin, destination);
 }
 
+MessageHold& Scenario::hide_read_lapses(NodeId node) {
+  return hold_matching_messages([this, node](RoutedMessage routed) {
+    if (routed.destination != node) return false;
+    if (auto* announcement = std::get_if<protocol::LeaseAnnouncement>(&routed.message)) {
+      for (protocol::LeaseSummary& summary : announcement->summaries) summary.lapsed_readers = {};
+    } else if (auto* report = std::get_if<protocol::LeaseReport>(&routed.message)) {
+      report->summary.attestations.clear();
+    } else {
+      return false;
+    }
+    deliver_message(*cluster_, routed);
+    return true;
+  });
+}
+
 void Scenario::restart_node(NodeId node) {
   crash_node(node);
   cluster_->start_daemon(get_daemon(node).get_host());

@@ -74,6 +74,8 @@ class Scenario : public testing::Test {
   MessageHold& hold_records(NodeId node);
   // Holds the messages of the lease trees. If they come from origin, it soon counts as unresponsive.
   void hold_lease_cycles(NodeId origin, NodeId destination);
+  // Keeps node from learning that read leases have lapsed.
+  MessageHold& hide_read_lapses(NodeId node);
 
   void crash_node(NodeId node) { cluster_->crash_daemon(get_daemon(node), CrashKind::kProcess); }
   void restart_node(NodeId node);

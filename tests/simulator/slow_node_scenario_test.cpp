@@ -127,11 +127,14 @@ TEST_F(SlowNodeScenario, WritesStopWaitingForAFullLinkOfANodeWithoutShards) {
   EXPECT_LT(stall_milliseconds, 100);
 }
 
-TEST_F(SlowNodeScenario, SlowNodeThatIsOnlyLateKeepsItsCacheLeases) {
+TEST_F(SlowNodeScenario, SlowNodeThatIsOnlyLateReadsItsCacheAgainWhenItIsPrompt) {
   start_load(0.1);
   delay_slow_host_gradually(1h);
   simulation_->run_for(12s);
   EXPECT_EQ(get_slow_host_status().replica_count, 0);
+  EXPECT_FALSE(simulation_->get_daemon(kSlowHost).get_cache().has_common_lease());
+  get_network().delay_host(kSlowHost, 0s, 0s);
+  simulation_->run_for(2s);
   EXPECT_TRUE(simulation_->get_daemon(kSlowHost).get_cache().has_common_lease());
 }
 

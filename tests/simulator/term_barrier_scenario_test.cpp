@@ -61,9 +61,10 @@ class TermBarrierScenario : public Scenario {
     start_without_etcd();
     hold_records(reader_);
     MessageHold& records = hold_records(owner_);
-    hold_messages<LapseAnswer>(kAnyNode, owner_);  // So reader_ stays listed.
+    MessageHold& lapses = hide_read_lapses(owner_);  // So reader_ stays listed.
     promote_first_backup();
     lapse_and_recover(reader_);
+    lapses.stop_holding();
     EXPECT_TRUE(is_copy_readable());
     hold_lease_cycles(reader_, kAnyNode);
     return records;
@@ -305,11 +306,12 @@ TEST_F(TermBarrierScenario, ProvedLapseCountsDespiteADelayedRequest) {
   get_daemon(reader_).get_loop().pause_now(1h);
   promote_first_backup();
   const auto write = start_write(first_backup_);
-  MessageHold& attestations = hold_messages<LapseAnswer>(kAnyNode, first_backup_);
+  MessageHold& lapses = hide_read_lapses(first_backup_);
   run_for(kPauseDuration);
   announce_delayed_request(first_backup_);
   run_for(kStepDuration);
-  attestations.release_messages();
+  ASSERT_FALSE(write.is_ready());
+  lapses.stop_holding();
   const TrueTime proof_time = get_time();
   finish_write(write);
   EXPECT_LT(get_time() - proof_time, 200ms);

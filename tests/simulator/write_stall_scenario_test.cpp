@@ -89,8 +89,7 @@ TEST_F(WriteStallScenario, FormerRootDoesNotNameAFailedNodeAgain) {
 // reader_ returns before its lapse is proved. Its next periodic notice is due after 1.9 s.
 TEST_F(WriteStallScenario, SharerThatReturnsGetsItsTermNoticeAtOnce) {
   start_with_cached_value();
-  hold_messages<protocol::LapseAnswer>(kAnyNode, first_backup_);
-  hold_messages<protocol::LapseAnswer>(kAnyNode, second_backup_);
+  hide_read_lapses(first_backup_);
   partition_nodes({reader_}, 950ms);
   const TrueTime start_time = get_time();
   change_members({first_backup_, owner_, second_backup_});
@@ -143,14 +142,14 @@ TEST_F(WriteStallScenario, LongKeysOnASlowLinkStayHitsThroughAFailover) {
   expect_hits_and_short_stall();
 }
 
-// The joiners become the neighbors of reader_ in the cycle of grantors, but cannot attest.
-TEST_F(WriteStallScenario, JoinersDoNotHideTheGrantorsOfACrashedSharer) {
+// The joiners become the neighbors of owner_ in the cycle of grantors, but cannot attest.
+TEST_F(WriteStallScenario, JoinersDoNotHideTheGrantorsOfACrashedOwner) {
   config_.max_host_count = 60;
   start_with_cached_value();
-  cluster_->crash_daemon(get_daemon(reader_), CrashKind::kHost);
+  cluster_->crash_daemon(get_daemon(owner_), CrashKind::kHost);
   const auto write = start_write(writer_);
   run_for(650ms);
-  MessageHold& queries = hold_messages<protocol::LapseQuery>(owner_, kAnyNode);
+  MessageHold& queries = hold_messages<protocol::LapseQuery>(kAnyNode, kAnyNode);
   for (HostIndex host = config_.initial_host_count; host < config_.max_host_count; ++host) cluster_->start_daemon(host);
   run_for(1s);
   ASSERT_FALSE(write.is_ready());
@@ -160,12 +159,12 @@ TEST_F(WriteStallScenario, JoinersDoNotHideTheGrantorsOfACrashedSharer) {
   finish_write(write);
 }
 
-// The joiners become the neighbors of reader_ in the cycle of grantors before any grantor has answered a query.
-TEST_F(WriteStallScenario, EarlyJoinersDoNotHideTheGrantorsOfACrashedSharer) {
+// The joiners become the neighbors of owner_ in the cycle of grantors before any grantor has answered a query.
+TEST_F(WriteStallScenario, EarlyJoinersDoNotHideTheGrantorsOfACrashedOwner) {
   config_.max_host_count = 60;
   start_with_cached_value();
-  MessageHold& queries = hold_messages<protocol::LapseQuery>(owner_, kAnyNode);
-  cluster_->crash_daemon(get_daemon(reader_), CrashKind::kHost);
+  MessageHold& queries = hold_messages<protocol::LapseQuery>(kAnyNode, kAnyNode);
+  cluster_->crash_daemon(get_daemon(owner_), CrashKind::kHost);
   const auto write = start_write(writer_, {.timeout = 10s});
   for (HostIndex host = config_.initial_host_count; host < config_.max_host_count; ++host) cluster_->start_daemon(host);
   run_for(700ms);

@@ -31,7 +31,7 @@ void BackupLeaseGrantor::handle_answer(NodeId sender, const RemovalAnswer& answe
 void BackupLeaseGrantor::check_removed_holders() {
   if (!has_removed_holder()) return;
   std::erase_if(grants_, [this](const Grant& grant) {
-    return context_.now >= grant.expiry || !grantor_.get_lease_holders().contains(grant.holder.node);
+    return context_.now >= grant.expiry || !grantor_.get_readers().contains(grant.holder.node);
   });
   for (Grant& grant : grants_) {
     if (!is_removed(grant.holder) || context_.now < grant.notice_time) continue;

@@ -9,7 +9,6 @@ constexpr double kMaxUtilization = 1.25;
 constexpr size_t kMaxEvictionsPerTick = 128;
 // Pushed entries are evicted first while they exceed one in this many entries.
 constexpr size_t kEntriesPerPushedEntry = 8;
-constexpr Version kEvictionVersion = std::numeric_limits<Version>::max();
 
 // Returns the memory of which the directories of a node get equal shares. No budget counts it, so it must fit beside
 // the replicas, also while a takeover doubles it. It starts to fall when the blobs take 55% of the total.
@@ -275,7 +274,8 @@ Invalidation Directory::make_invalidation(Entries::const_iterator position) cons
       .successor = entry.successor_expiry > context_.now ? entry.successor : std::nullopt,
       .time_to_live = context_.get_time_to_live(entry.successor_expiry),
       .send_cycle = entry.successor_expiry != kDistantFuture ? std::optional(context_.last_lease_cycle) : std::nullopt,
-      .keeps_read_copies = entry.is_evicting_push && entry.rounds.back().version == kEvictionVersion};
+      .keeps_read_copies =
+          entry.is_evicting_push && entry.missed_round_id == 0 && entry.rounds.back().version == kEvictionVersion};
 }
 
 Invalidation Directory::make_invalidation_without_value(Entries::const_iterator position) const {
@@ -287,10 +287,14 @@ Invalidation Directory::make_invalidation_without_value(Entries::const_iterator 
 void Directory::send_new_rounds() {
   sendable_rounds_.insert(sendable_rounds_.begin(), deferred_rounds_.begin(), deferred_rounds_.end());
   deferred_rounds_.clear();
-  for (const uint64_t id : sendable_rounds_) {
-    if (const auto open = open_rounds_.find(id); open != open_rounds_.end()) send_round(open->second);
+  while (!sendable_rounds_.empty()) {
+    for (const uint64_t id : std::exchange(sendable_rounds_, {})) {
+      const auto open = open_rounds_.find(id);
+      if (open == open_rounds_.end()) continue;
+      send_round(open->second);
+      if (!awaits_readers(open->second->second.rounds.front())) settle_rounds(open->second);
+    }
   }
-  sendable_rounds_.clear();
 }
 
 void Directory::send_round(Entries::iterator position) {
@@ -303,29 +307,29 @@ void Directory::send_round(Entries::iterator position) {
   }
   round.start_time = round.last_send_time = context_.now;
   Invalidation invalidation = make_invalidation(position);
-  const size_t target_count = round.awaited_nodes.size();
+  NodeSet targets = round.awaited_nodes;
+  // A lapsed sharer that is only late then has little to catch up on when it returns.
+  if (const LeaseGrantor& grantor = services_.grantor; !grantor.get_readers().contains_all(targets))
+    targets &= grantor.get_readers() | (grantor.get_lease_holders() & context_.detector.get_responsive_nodes());
+  const size_t target_count = targets.size();
   services_.monitor.record_round(invalidation.key, target_count);
   // A node that cannot take its refills fetches what it needs at its own pace.
-  const NodeSet unrefilled_sharers = round.awaited_nodes & services_.monitor.get_unrefilled_sharers();
+  const NodeSet unrefilled_sharers = targets & services_.monitor.get_unrefilled_sharers();
   drop_copies(position, unrefilled_sharers);
   // Few targets of a check have an older copy.
   if (round.checks_key) {
-    return services_.router.multicast_message((round.awaited_nodes - unrefilled_sharers).to_vector(),
+    return services_.router.multicast_message((targets - unrefilled_sharers).to_vector(),
                                               make_invalidation_without_value(position));
   }
   invalidation.relay_depth = services_.relay.choose_relay_depth(invalidation, target_count);
   if (invalidation.relay_depth > 0) {
     invalidation.relay_timeout = services_.monitor.get_resend_timeout() * 2 / 3;
   }
-  services_.relay.send_invalidation(std::move(invalidation), round.awaited_nodes - unrefilled_sharers);
+  services_.relay.send_invalidation(std::move(invalidation), targets - unrefilled_sharers);
 }
 
 void Directory::drop_copies(Entries::iterator position, NodeSet sharers) {
   if (sharers.empty()) return;
-  // The end of its lease completes the round, and repetitions would fill the link ahead of the term notices.
-  NodeSet& urgent_targets = position->second.rounds.back().urgent_targets;
-  sharers -= urgent_targets & context_.health.get_excluded_nodes();
-  urgent_targets |= sharers;
   Invalidation invalidation = make_invalidation(position);
   invalidation.successor.reset();
   invalidation.is_urgent = true;
@@ -343,9 +347,12 @@ void Directory::handle_refill_request(NodeId sender, const RefillRequest& reques
 }
 
 void Directory::handle_answer(const InvalidationAnswer& answer) {
+  if (const auto missed = missed_rounds_.find(answer.round); missed != missed_rounds_.end())
+    return record_missed_answers(missed->second.position->second, answer.answered);
   const auto open = open_rounds_.find(answer.round);
   if (open == open_rounds_.end()) return;
   Entry& entry = open->second->second;
+  if (entry.missed_round_id != 0) record_missed_answers(entry, answer.answered);
   entry.sharers |= answer.kept;
   for (Round& round : entry.rounds) {
     if (round.id > answer.round) break;
@@ -354,11 +361,17 @@ void Directory::handle_answer(const InvalidationAnswer& answer) {
   settle_rounds(open->second);
 }
 
+bool Directory::awaits_readers(const Round& round) const {
+  return !round.awaited_nodes.empty() &&
+         (!round.is_sent() || !(round.awaited_nodes & services_.grantor.get_readers()).empty());
+}
+
 void Directory::settle_rounds(Entries::iterator position) {
   Entry& entry = position->second;
-  if (entry.is_evicting_push && entry.rounds.front().awaited_nodes.empty()) finish_push_eviction(position);
+  if (entry.is_evicting_push && !awaits_readers(entry.rounds.front())) finish_push_eviction(position);
   auto round = entry.rounds.begin();
-  for (; round != entry.rounds.end() && round->awaited_nodes.empty(); ++round) {
+  for (; round != entry.rounds.end() && !awaits_readers(*round); ++round) {
+    record_missed_round(position, *round);
     open_rounds_.erase(round->id);
     if (round->checks_key) finish_key_check(position->first);
     if (round->is_sent()) services_.monitor.record_latency(context_.now - round->start_time);
@@ -373,6 +386,7 @@ void Directory::settle_rounds(Entries::iterator position) {
   if (entry.rounds.empty() && entry.sharers.empty()) {
     key_bytes_ -= position->first.size();
     unmark_pushed_entry(entry);
+    missed_rounds_.erase(entry.missed_round_id);  // Its sharers have lost their leases.
     entries_.erase(position);
   }
   send_shard_replies();
@@ -396,7 +410,7 @@ void Directory::send_barrier_replies() {
   for (Reply& reply : std::exchange(barrier_replies_, {})) send_after_barrier(std::move(reply));
 }
 
-void Directory::run_timers() {
+void Directory::run_timers(const Replica& replica) {
   barrier_.run_timers();
   send_barrier_replies();
   // The share of this shard falls when the node takes over another.
@@ -404,26 +418,22 @@ void Directory::run_timers() {
        count < kMaxEvictionsPerTick && get_utilization_without(evicting_push_count_) > kMaxUtilization; ++count) {
     has_excess_pushes() ? evict_pushed_entry() : evict_next_entry();
   }
+  repeat_missed_rounds(replica);
   if (open_rounds_.empty()) return;
   send_new_rounds();
-  drop_expired_sharers();
+  settle_rounds_without_readers();
   for (const auto& [id, position] : open_rounds_) {
     if (id == position->second.rounds.front().id) resend_late_round(position);
   }
 }
 
-void Directory::drop_expired_sharers() {
-  const NodeSet& lease_holders = services_.grantor.get_lease_holders();
-  std::vector<Entries::iterator> changed_entries;
+void Directory::settle_rounds_without_readers() {
+  std::vector<Entries::iterator> positions;
   for (const auto& [id, position] : open_rounds_) {
-    Entry& entry = position->second;
-    if (id != entry.rounds.back().id) continue;
-    const NodeSet expired_sharers = entry.rounds.back().awaited_nodes - lease_holders;
-    if (expired_sharers.empty()) continue;
-    for (Round& round : entry.rounds) round.awaited_nodes -= expired_sharers;
-    changed_entries.push_back(position);
+    const Round& oldest_round = position->second.rounds.front();
+    if (id == oldest_round.id && !awaits_readers(oldest_round)) positions.push_back(position);
   }
-  for (const auto position : changed_entries) settle_rounds(position);
+  for (const auto position : positions) settle_rounds(position);
 }
 
 // Resends the key's newest round, because an answer to it also covers the earlier ones.
@@ -431,14 +441,15 @@ void Directory::resend_late_round(Entries::iterator position) {
   std::vector<Round>& rounds = position->second.rounds;
   const Duration timeout = services_.monitor.get_resend_timeout();
   const Round& oldest_round = rounds.front();
+  const NodeSet& readers = services_.grantor.get_readers();
   // Until the first resend, the cause of a late answer can be a relay.
   if (oldest_round.first_resend_time < context_.now) {
-    for (const NodeId sharer : oldest_round.awaited_nodes.to_vector())
+    for (const NodeId sharer : (oldest_round.awaited_nodes & readers).to_vector())
       context_.health.record_write_wait(sharer, context_.now - oldest_round.first_resend_time);
   }
   const Duration delay = context_.now - oldest_round.last_send_time;
   if (delay >= timeout)
-    services_.monitor.record_late_round(oldest_round.awaited_nodes, context_.now - oldest_round.start_time);
+    services_.monitor.record_late_round(oldest_round.awaited_nodes & readers, context_.now - oldest_round.start_time);
   const bool is_backoff_reset = oldest_round.last_send_time < services_.monitor.get_refill_stop_time();
   const Duration previous_age =
       is_backoff_reset ? Duration::zero() : oldest_round.last_send_time - oldest_round.start_time;
@@ -448,7 +459,7 @@ void Directory::resend_late_round(Entries::iterator position) {
   NodeSet late_sharers;
   for (Round& round : rounds) {
     if (context_.now < round.start_time + timeout) break;
-    late_sharers = round.awaited_nodes;
+    late_sharers = round.awaited_nodes & readers;
     round.first_resend_time = std::min(round.first_resend_time, context_.now);
     round.last_send_time = context_.now;
   }
@@ -462,7 +473,7 @@ void Directory::resend_late_round(Entries::iterator position) {
   // A sharer that is this late loses its copy. While more than a few are, or all heartbeats, the cause is elsewhere.
   const Time wait_start = std::max({oldest_round.start_time, context_.health.get_last_queue_time(),
                                     services_.monitor.get_last_widespread_wait_time()});
-  if (context_.now - wait_start >= kMaxRetryTimeout) unrefilled_sharers |= oldest_round.awaited_nodes;
+  if (context_.now - wait_start >= kMaxRetryTimeout) unrefilled_sharers |= oldest_round.awaited_nodes & readers;
   drop_copies(position, unrefilled_sharers);
   // The value is usually in a queue, to which a second copy would only add.
   services_.router.multicast_retry((late_sharers - unrefilled_sharers).to_vector(),
@@ -520,7 +531,7 @@ NodeSet Directory::get_sharers(const std::string& key) const {
   return entry.rounds.empty() ? entry.sharers : entry.sharers | entry.rounds.back().awaited_nodes;
 }
 
-NodeSet Directory::get_late_sharers() const {
+NodeSet Directory::get_late_readers() const {
   // An owner that is itself this late grants no leases anyway.
   const Time max_start_time = context_.now - context_.config.cluster.ownership_lease;
   NodeSet late_sharers;
@@ -529,7 +540,7 @@ NodeSet Directory::get_late_sharers() const {
       if (round.id == id && round.start_time <= max_start_time) late_sharers |= round.awaited_nodes;
     }
   }
-  return late_sharers;
+  return late_sharers & services_.grantor.get_readers();
 }
 
 }  // namespace coblob::protocol

@@ -31,6 +31,7 @@ struct OwnerServices {
 // they reveal is settled.
 //
 // Invariant: a node with a usable copy from this term is among the key's sharers or awaited by its newest round.
+// A round settles without the nodes that cannot read. They stay sharers, and are outdated until they have answered.
 class Directory {
  public:
   Directory(const OwnerServices& services, ShardId shard, GrantKnowledge earlier_grants);
@@ -57,7 +58,7 @@ class Directory {
   void send_new_rounds();
   void handle_answer(const InvalidationAnswer& answer);
   void handle_refill_request(NodeId sender, const RefillRequest& request);
-  void run_timers();
+  void run_timers(const Replica& replica);
 
   // Sends message once all writes that have been committed to key are settled.
   void send_when_settled(const std::string& key, NodeId destination, Message message);
@@ -74,8 +75,10 @@ class Directory {
   // Requires that replica has committed all entries of earlier terms.
   void check_awaited_keys(const Replica& replica);
   NodeSet get_sharers(const std::string& key) const;
-  // Returns the sharers that must get no further lease, so that the rounds which wait for them end.
-  NodeSet get_late_sharers() const;
+  // Returns the readers that must get no further lease, so that the rounds which wait for them end.
+  NodeSet get_late_readers() const;
+  // Returns the lease holders that may have a copy which a settled write has replaced.
+  const NodeSet& get_outdated_sharers() const { return outdated_sharers_; }
   size_t get_entry_count() const { return entries_.size(); }
   // Adds the writes whose replies wait for a round or for the barrier.
   void count_waiting_writes(WaitingWrites& counts) const;
@@ -93,6 +96,8 @@ class Directory {
   void record_informed_backup(NodeId backup);
 
  private:
+  static constexpr Version kEvictionVersion = std::numeric_limits<Version>::max();
+
   struct Reply {
     NodeId destination = kNoNode;
     Message message;
@@ -102,7 +107,6 @@ class Directory {
     uint64_t id = 0;
     Version version = 0;
     NodeSet awaited_nodes;             // A superset of those of the key's earlier rounds.
-    NodeSet urgent_targets;            // Those to which drop_copies has sent it.
     Time start_time = kDistantFuture;  // When it was first sent.
     Time first_resend_time = kDistantFuture;
     Time last_send_time = kDistantFuture;
@@ -118,12 +122,18 @@ class Directory {
     std::optional<Payload> successor;  // Of the newest round.
     Time successor_expiry = kDistantFuture;
     std::unique_ptr<PullTree> pull_tree;
+    uint64_t missed_round_id = 0;   // Its key in missed_rounds_, or 0.
     uint64_t push_id = 0;           // Its key in pushed_entries_, or 0.
     bool is_evicting_push = false;  // Its first round evicts the copies that no worker has read.
 
     bool is_pushed() const { return push_id != 0 || is_evicting_push; }
   };
   using Entries = std::map<std::string, Entry>;
+  // The newest settled round of a key, while it lacks answers.
+  struct MissedRound {
+    Entries::iterator position;
+    NodeSet sharers;
+  };
 
   // Returns entries_.end() if sharer may not cache key.
   Entries::iterator register_sharer(NodeId sharer, const std::string& key, const Replica& replica,
@@ -159,7 +169,13 @@ class Directory {
   void prepare_round(Entries::iterator position, Version version, std::optional<Payload> successor);
   Invalidation make_invalidation(Entries::const_iterator position) const;
   void settle_rounds(Entries::iterator position);
-  void drop_expired_sharers();
+  bool awaits_readers(const Round& round) const;
+  void settle_rounds_without_readers();
+  // In missed_rounds.cpp.
+  void record_missed_round(Entries::iterator position, const Round& round);
+  void record_missed_answers(Entry& entry, const NodeSet& sharers);
+  // Starts rounds to the outdated sharers that are readers again, and forgets those that are no lease holders.
+  void repeat_missed_rounds(const Replica& replica);
   void send_round(Entries::iterator position);
   // A sharer that needs the omitted value asks for it.
   Invalidation make_invalidation_without_value(Entries::const_iterator position) const;
@@ -185,6 +201,10 @@ class Directory {
   absl::btree_map<uint64_t, Entries::iterator> pushed_entries_;  // Those without a known read, oldest first.
   size_t evicting_push_count_ = 0;
   absl::btree_map<uint64_t, Entries::iterator> open_rounds_;
+  absl::btree_map<uint64_t, MissedRound> missed_rounds_;
+  NodeSet outdated_sharers_;         // Includes the sharers of missed_rounds_.
+  bool has_missed_answers_ = false;  // Since outdated_sharers_ was last computed.
+  Time next_repetition_time_ = kDistantPast;
   std::vector<uint64_t> sendable_rounds_;
   std::vector<uint64_t> deferred_rounds_;  // They wait for congestion::get_round_interval.
   std::vector<Reply> barrier_replies_;

@@ -5,6 +5,7 @@ namespace coblob::protocol {
 
 Directory::RowSource Directory::release_rows() {
   open_rounds_.clear();
+  missed_rounds_.clear();
   pushed_entries_.clear();
   return [entries = std::make_shared<Entries>(std::exchange(entries_, {}))]() -> std::optional<DirectoryRow> {
     if (entries->empty()) return std::nullopt;

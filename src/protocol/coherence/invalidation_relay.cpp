@@ -35,6 +35,7 @@ void InvalidationRelay::relay_invalidation(NodeId sender, Invalidation invalidat
   if (invalidation.relay_timeout != Duration::zero())
     own_answer.round_trips = {make_node_round_trip(context_.config.id, context_.health.get_mean_round_trip())};
   NodeSet awaited_nodes = invalidation.subtree;
+  if (!awaited_nodes.empty()) awaited_nodes -= context_.proofs.get_lapsed_readers();
   if (context_.child_barrier.has_pending_change(invalidation.key)) {
     withhold_answer(sender, invalidation, own_answer);
     awaited_nodes.insert(context_.config.id);
@@ -61,9 +62,13 @@ void InvalidationRelay::send_answer(NodeId destination, InvalidationAnswer answe
   if (!answer.answered.empty()) router_.send_message(destination, std::move(answer));
 }
 
+NodeSet InvalidationRelay::get_prompt_nodes() const {
+  return context_.detector.get_responsive_nodes() - context_.health.get_slow_nodes() -
+         context_.proofs.get_lapsed_readers();
+}
+
 void InvalidationRelay::start_chains(Invalidation invalidation, const NodeSet& targets) {
-  // A silent or slow node would hold up its chain.
-  const NodeSet healthy_nodes = context_.detector.get_responsive_nodes() - context_.health.get_slow_nodes();
+  const NodeSet healthy_nodes = get_prompt_nodes();
   router_.multicast_message((targets - healthy_nodes).to_vector(), invalidation);
 
   invalidation.chain_head = context_.config.id;
@@ -132,8 +137,7 @@ std::vector<std::vector<NodeId>> InvalidationRelay::split_targets(const NodeSet&
 
 NodeId InvalidationRelay::choose_relay(std::vector<NodeId> group, NodeId owner) const {
   const NodeId first_node = group.front();
-  std::erase_if(
-      group, [this](NodeId node) { return !context_.detector.is_responsive(node) || context_.health.is_slow(node); });
+  std::erase_if(group, [prompt_nodes = get_prompt_nodes()](NodeId node) { return !prompt_nodes.contains(node); });
   if (group.empty()) return first_node;
   const std::vector<NodeId>& roster = context_.map.get_relay_candidates();
   const size_t owner_index = std::ranges::lower_bound(roster, owner) - roster.begin();

@@ -40,6 +40,8 @@ class InvalidationRelay {
   // Sends answer separately once the children of this node have applied invalidation, and leaves an empty one.
   void withhold_answer(NodeId sender, const Invalidation& invalidation, InvalidationAnswer& answer);
   void send_answer(NodeId destination, InvalidationAnswer answer);
+  // Any other node would hold up its row or its chain.
+  NodeSet get_prompt_nodes() const;
   void start_chains(Invalidation invalidation, const NodeSet& targets);
   void continue_chain(Invalidation invalidation, InvalidationAnswer own_answer);
   std::vector<std::vector<NodeId>> split_targets(const NodeSet& targets, uint32_t relay_depth) const;

@@ -95,12 +95,15 @@ void TermBarrier::fence_owner(NodeId node) {
   awaited_->owners.erase(node);
 }
 
+Time TermBarrier::get_last_lease_time() const {
+  return awaited_ && awaited_->owners.empty() ? std::min(fence_time_, horizon_) : horizon_;
+}
+
 void TermBarrier::run_timers() {
   if (is_open()) return;
   if (!has_list_) await_possible_readers();
   if (awaited_) drop_lapsed_nodes();
-  const Time last_lease_time = awaited_ && awaited_->owners.empty() ? std::min(fence_time_, horizon_) : horizon_;
-  if (context_.now >= last_lease_time + add_drift(context_.config.cluster.cache_lease)) awaited_ = TermReaders();
+  if (context_.now >= get_last_lease_time() + add_drift(context_.config.cluster.cache_lease)) awaited_ = TermReaders();
   if (!awaited_ || awaits_transfer()) return;
   notify_returned_sharers();
   if (context_.now < next_notice_time_) return;
@@ -153,21 +156,15 @@ void TermBarrier::await_possible_readers() {
 
 void TermBarrier::drop_lapsed_nodes() {
   for (const NodeId owner : awaited_->owners.to_vector()) {
-    if (context_.proofs.prove_lapse(owner, last_grant_time_)) {
-      fence_time_ = std::max(fence_time_, context_.proofs.get_lapse_time(owner));
-      awaited_->owners.erase(owner);
-    } else if (context_.now >= horizon_) {
-      fence_time_ = horizon_;
-      awaited_->owners.erase(owner);
-    }
+    if (!context_.proofs.prove_lapse(owner, last_grant_time_)) continue;
+    fence_time_ = std::max(fence_time_, context_.proofs.get_lapse_time(owner));
+    awaited_->owners.erase(owner);
   }
-  if (!awaited_->owners.empty()) return;
-  // A sharer that lapsed earlier may have obtained a new lease since.
-  for (const NodeId sharer : awaited_->sharers.to_vector()) {
-    // A responsive node causes no query. But the old summary of a resumed root can list a node that has lapsed.
-    if (context_.detector.is_responsive(sharer) && context_.proofs.get_lapse_time(sharer) < fence_time_) continue;
-
-    if (context_.proofs.prove_lapse(sharer, fence_time_ - Duration(1))) awaited_->sharers.erase(sharer);
+  if (!awaited_->owners.empty() && context_.now < horizon_) return;
+  // A sharer that lapsed earlier may have obtained a new lease since. An owner also serves fetches without a read
+  // lease.
+  for (const NodeId sharer : (awaited_->sharers - awaited_->owners).to_vector()) {
+    if (context_.proofs.get_read_lapse_time(sharer) >= get_last_lease_time()) awaited_->sharers.erase(sharer);
   }
 }
 

@@ -13,7 +13,7 @@ struct GrantKnowledge {
 };
 
 // Tells a new owner when no node can read a state of an earlier term. It sends a TermNotice to each possible reader,
-// and waits for its answer, for a proof that its node lease has lapsed, or for the expiry of its leases. The directory
+// and waits for its answer, for a proof that its read lease has lapsed, or for the expiry of its leases. The directory
 // of the previous owner replaces all of that, so the notices wait while it is likely to arrive.
 class TermBarrier {
  public:
@@ -45,6 +45,8 @@ class TermBarrier {
   bool is_wide() const { return awaited_->sharers.size() >= context_.config.relay_min_sharers; }
   bool awaits_transfer() const;
   void fence_owner(NodeId node);
+  // No earlier owner grants a lease after this time.
+  Time get_last_lease_time() const;
   void await_possible_readers();
   void drop_lapsed_nodes();
   void notify_returned_sharers();

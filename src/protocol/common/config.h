@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -80,6 +81,14 @@ constexpr uint64_t get_incarnation_token(const NodeConfig& config) { return conf
 
 // A peer that leaves messages unanswered for this long loses its shards, even if it keeps its node lease.
 constexpr Duration get_fallback_timeout(const NodeConfig& config) { return 4 * config.node_lease; }
+
+// The read lease of a node whose round trips are negligible. A write waits about this long for a paused sharer.
+constexpr Duration get_read_lease(const NodeConfig& config) { return config.node_lease * 2 / 5; }
+
+// Workers get no deadline that is further away, so they stop reading this long after their daemon has ended.
+constexpr Duration get_max_published_lease(const ClusterSettings& settings) {
+  return std::min(settings.cache_lease, std::max<Duration>(settings.ownership_lease / 4, 500ms));
+}
 
 // Leases are safe while the rates of any two clocks differ by less than one part in kClockDriftDivisor.
 inline constexpr int kClockDriftDivisor = 100;

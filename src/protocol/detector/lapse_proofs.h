@@ -5,12 +5,14 @@
 
 #include "congestion/token_bucket.h"
 #include "protocol/cluster/cluster_map.h"
-#include "protocol/format/node_lease_messages.h"
+#include "protocol/common/node_times.h"
+#include "protocol/detector/attestation_set.h"
 #include "protocol/quorum/quorum_lease.h"
 
 namespace coblob::protocol {
 
-// Combines the answers of grantors into proofs that a node had no node lease at some instant. Safety depends on them.
+// Knows at which instants other nodes had no node lease or no read lease. Safety depends on it. It asks the grantors
+// about node leases, and learns of read leases from the lease trees (leases/read_lapse_prover.h).
 class LapseProofs {
  public:
   // What waits for a proof, in the order of priority.
@@ -32,22 +34,25 @@ class LapseProofs {
   bool record_answer(NodeId grantor, const LapseAnswer& answer);
   // Reports that the clock stood still, so that the round trips of the pending queries are unknown.
   void cancel_queries() { cancellation_time_ = now_; }
+  bool is_query_valid(Time query_time) const { return cancellation_time_ < query_time && query_time <= now_; }
+
+  // Reports that nodes had no read lease at an instant that is not before lapse_time.
+  void record_read_lapses(const NodeSet& nodes, Time lapse_time);
+  // Returns a time such that node can use no cache lease that it requested before it, or kDistantPast.
+  Time get_read_lapse_time(NodeId node) const {
+    return std::max(read_lapse_times_.get_time(node), get_lapse_time(node));
+  }
+  // Returns the nodes with a proof in the last lease cycle. No message should wait for them.
+  NodeSet get_lapsed_readers() const {
+    return read_proof_times_.get_nodes_since(now_ - get_read_lease(config_) * 2 / 5);
+  }
 
  private:
   // Sustained. One node without a proof takes four.
   static constexpr int kQueriesPerNodeLease = 16;
-  // A grantor gets a quarter of a node lease to answer the queries of this many nodes.
-  static constexpr int kAskersPerInterval = 250;
 
-  // The grantor could attest at each instant from start_time to end_time.
-  struct ExpiryAttestation {
-    Time start_time;
-    Time end_time = kDistantPast;
-    uint64_t generation = 0;
-  };
   struct Inquiry {
-    std::map<NodeId, ExpiryAttestation> attestations;
-    Time lapse_time = kDistantPast;
+    AttestationSet attestations;
     Time query_time = kDistantPast;
     Time next_query_time = kDistantPast;
     Time use_time;
@@ -63,6 +68,8 @@ class LapseProofs {
       static_cast<uint64_t>(kQueriesPerNodeLease * std::nano::den / config_.node_lease.count()),
       get_fallback_timeout(config_)};
   Time cancellation_time_ = kDistantPast;
+  NodeTimes read_lapse_times_;
+  NodeTimes read_proof_times_;  // When the last proof arrived.
 };
 
 }  // namespace coblob::protocol

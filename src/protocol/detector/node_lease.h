@@ -9,11 +9,12 @@
 
 namespace coblob::protocol {
 
-// The short lease on which all cache and ownership leases of this node depend. Its grantors grant it in heartbeats.
+// The two short leases that this node's grantors renew in heartbeats (docs/leases.md). The ownership leases depend on
+// the node lease, which grows while this node is late. The cache leases also depend on the read lease, which does not.
 //
-// Invariant: at no instant before get_deadline can enough grantors attest that their grants have expired.
-// So whoever collects such attestation (lapse_proofs.h) knows that this node has lost every lease requested before.
-// See journal/node-leases.md.
+// Invariant: at no instant before the deadline of a lease can enough grantors attest that their grants of it have
+// expired. Whoever collects such attestations (lapse_proofs.h) knows that every dependent lease requested before is
+// void.
 class NodeLease {
  public:
   NodeLease(const NodeConfig& config, const Time& now) : config_(config), now_(now) {}
@@ -24,19 +25,29 @@ class NodeLease {
   Time get_start_time() const { return start_time_; }
   Time get_deadline() const { return deadline_; }
 
+  bool has_read_lease() const { return now_ < get_read_deadline(); }
+  bool covers_read_request(Time request_time) const {
+    return has_read_lease() && request_time >= get_read_start_time();
+  }
+  // A gap that no grantors can have proved does not restart the read lease.
+  Time get_read_start_time() const { return std::max(read_start_time_, start_time_); }
+  Time get_read_deadline() const { return std::min(read_deadline_, deadline_); }
+
   // Former grantors stay until the new ones have granted. stopped_nodes can no longer attest.
   void set_grantors(NodeSet grantors, const NodeSet& stopped_nodes);
   // Returns the nodes that need heartbeats.
   NodeSet get_peers() const;
   // Returns the request for a heartbeat that is sent to peer now and echoes one that arrived at receive_time.
   std::optional<NodeLeaseRequest> make_request(NodeId peer, Time receive_time, Duration round_trip);
-  // Reports that peer has granted duration, which may be zero, for the heartbeat sent at request_time.
-  void record_echo(NodeId peer, Time request_time, Duration duration);
+  // Reports that peer has answered the heartbeat that was sent at request_time.
+  void record_echo(NodeId peer, Time request_time, const NodeLeaseGrant& grant);
 
-  // Ends the lease now. Only later requests can start another.
+  // Ends both leases now. Only later requests can start others.
   void cancel_lease();
-  // Lets the lease run out, so that the grantors can prove it.
+  // Lets both leases run out, so that the grantors can prove it.
   void stop_renewing() { is_renewing_ = false; }
+  // The same for the read lease, until end_time.
+  void pause_read_renewals(Time end_time) { read_renewal_start_ = end_time; }
 
  private:
   // A new one starts when a grant has expired, so that this grantor cannot attest together with those that fail
@@ -46,11 +57,19 @@ class NodeLease {
     Time start_time = kDistantPast;
     uint8_t proof_size = 0;
   };
+  // One lease at one grantor.
+  struct Grant {
+    Time attestation_start = kDistantPast;  // The grantor cannot attest earlier.
+    Time expiry = kDistantPast;
+
+    void extend_grant(Time request_time, Duration duration);
+  };
   // A grantor that may have received a request.
   struct GrantorState {
-    Time attestation_start;  // It cannot attest earlier.
+    Grant node_grant;
+    Grant read_grant;
+    Time read_attestation_time = kDistantPast;  // It has not attested between this time and its last grant.
     Time attestation_end = kDistantPast;
-    Time grant_expiry = kDistantPast;
     // The newest request that it has is from one of these generations.
     Generation oldest_generation;
     Generation newest_generation;
@@ -60,8 +79,13 @@ class NodeLease {
 
   bool needs_former_grantors() const;
   // Returns the earliest time at which the grantors of generation could prove a lapse.
-  Time find_proof_time(uint64_t generation, uint8_t proof_size) const;
-  void extend_deadline();
+  Time find_proof_time(Grant GrantorState::*lease, uint64_t generation, uint8_t proof_size) const;
+  Time find_deadline(Grant GrantorState::*lease) const;
+  // True if enough grantors may have attested since read_deadline_.
+  bool is_read_gap_provable() const;
+  void extend_deadlines();
+  // Returns the duration that a new grant needs in order to last until deadline, and at least min_duration.
+  Duration get_min_duration(Time deadline, Duration min_duration) const;
 
   const NodeConfig& config_;
   const Time& now_;
@@ -70,6 +94,10 @@ class NodeLease {
   Generation generation_;
   Time start_time_ = kDistantPast;
   Time deadline_ = kDistantPast;
+  Time read_start_time_ = kDistantPast;
+  Time read_deadline_ = kDistantPast;
+  Time read_renewal_start_ = kDistantPast;
+  Time removal_time_ = kDistantPast;  // When grantor_states_ last lost an entry or a small proof size.
   Time cancellation_time_ = kDistantPast;
   bool is_renewing_ = true;
 };

@@ -45,21 +45,62 @@ NodeSet exclude_failing_domains(const ClusterMap& map, const NodeSet& candidates
   return remaining_nodes.size() > kGrantorCount ? remaining_nodes : candidates;
 }
 
-Duration NodeLeaseGrantor::grant_lease(NodeId node, Duration send_time, Time echo_time,
-                                       const std::optional<NodeLeaseRequest>& request) {
+// The numbers are from journal/read-leases.md.
+Duration choose_read_duration(const NodeConfig& config, HolderDelay delay) {
+  const Duration read_lease = get_read_lease(config);
+  const Duration max_duration = read_lease + read_lease / 3 + 8 * delay.typical_round_trip;
+  // The grant would expire before the next one arrives.
+  if (delay.round_trip + read_lease / 5 > max_duration) return Duration::zero();
+  return std::min(read_lease + 2 * delay.round_trip, max_duration);
+}
+
+NodeLeaseGrant NodeLeaseGrantor::grant_lease(NodeId node, Duration send_time, Time echo_time,
+                                             const std::optional<NodeLeaseRequest>& request, HolderDelay delay) {
   GrantState& grant = grants_[node];
-  if (send_time < grant.send_time) return Duration::zero();
+  if (send_time < grant.send_time) return {};
   grant.send_time = send_time;
   if (!request) grant.attestation_end = kDistantPast;
-  if (!request || request->duration == Duration::zero()) return Duration::zero();
+  if (!request || request->duration == Duration::zero()) return {};
+
+  NodeLeaseGrant result{request->duration};
+  if (request->renews_read_lease)
+    result.read_duration = std::min(choose_read_duration(config_, delay), request->duration);
+  // The holder's deadline assumes that a grantor which enters a generation cannot attest before it.
+  const bool enters_generation = now_ >= grant.attestation_end || request->generation != grant.generation;
+  if (result.read_duration > Duration::zero() || enters_generation) {
+    result.read_duration = std::max(result.read_duration, request->read_duration);
+    grant.read_expiry = std::max(grant.read_expiry, now_ + add_drift(result.read_duration));
+  }
+  if (grant.read_attestation_time) result.attestation_age = now_ - *grant.read_attestation_time;
+
   grant.grant_expiry = std::max(grant.grant_expiry, now_ + add_drift(request->duration));
   grant.proof_size = request->proof_size;
   grant.generation = request->generation;
   if (echo_time > cancellation_time_) {
-    grant.attestation_end = std::max(
-        grant.attestation_end, echo_time + subtract_drift(get_attestation_duration(request->duration, settings_)));
+    grant.attestation_end =
+        std::max(grant.attestation_end,
+                 echo_time + subtract_drift(get_attestation_duration(request->duration, config_.cluster)));
   }
-  return request->duration;
+  return result;
+}
+
+std::optional<ExpiryAttestation> NodeLeaseGrantor::get_read_attestation(NodeId node) const {
+  const auto found = grants_.find(node);
+  if (found == grants_.end() || now_ >= found->second.attestation_end) return std::nullopt;
+  const GrantState& grant = found->second;
+  return ExpiryAttestation{node, config_.id, grant.read_expiry - now_, grant.proof_size, grant.generation};
+}
+
+std::vector<ExpiryAttestation> NodeLeaseGrantor::attest_read_expiries(Time max_expiry) {
+  std::vector<ExpiryAttestation> attestations;
+  for (auto& [node, grant] : grants_) {
+    const std::optional<ExpiryAttestation> attestation =
+        grant.read_expiry < max_expiry ? get_read_attestation(node) : std::nullopt;
+    if (!attestation) continue;
+    attestations.push_back(*attestation);
+    if (grant.read_expiry <= now_) grant.read_attestation_time = now_;
+  }
+  return attestations;
 }
 
 std::optional<LapseAnswer> NodeLeaseGrantor::answer_query(const LapseQuery& query) const {

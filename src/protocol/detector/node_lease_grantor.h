@@ -34,15 +34,29 @@ NodeSet find_grantors(const ClusterMap& map, NodeId node, const NodeSet& preferr
 // domain can count as responsive for a little longer than its first nodes.
 NodeSet exclude_failing_domains(const ClusterMap& map, const NodeSet& candidates, const NodeSet& peers);
 
-// Grants node leases, and attests when the grants expire.
+// How late a holder is, as its grantor measures it.
+struct HolderDelay {
+  Duration round_trip{};
+  Duration typical_round_trip{};  // To the grantor's median peer.
+};
+
+// Returns the read lease for a holder with delay, or zero if writes should not wait for a node that is so late.
+Duration choose_read_duration(const NodeConfig& config, HolderDelay delay);
+
+// Grants node leases and read leases, and attests when the grants expire.
 class NodeLeaseGrantor {
  public:
-  NodeLeaseGrantor(const ClusterSettings& settings, const Time& now) : settings_(settings), now_(now) {}
+  NodeLeaseGrantor(const NodeConfig& config, const Time& now) : config_(config), now_(now) {}
 
   // Handles a heartbeat that node sent at send_time by its own clock, after it received the one that this node sent at
-  // echo_time. Returns the granted duration.
-  Duration grant_lease(NodeId node, Duration send_time, Time echo_time, const std::optional<NodeLeaseRequest>& request);
+  // echo_time.
+  NodeLeaseGrant grant_lease(NodeId node, Duration send_time, Time echo_time,
+                             const std::optional<NodeLeaseRequest>& request, HolderDelay delay);
   std::optional<LapseAnswer> answer_query(const LapseQuery& query) const;
+  std::optional<ExpiryAttestation> get_read_attestation(NodeId node) const;
+  // Returns the attestations about the read leases that expire before max_expiry. Their holders learn of those that
+  // have expired with the next grant.
+  std::vector<ExpiryAttestation> attest_read_expiries(Time max_expiry);
   // Reports that the clock stood still, so that the time for each attestation may be over.
   void cancel_attestations();
   void forget_nodes(const NodeSet& nodes);
@@ -51,12 +65,14 @@ class NodeLeaseGrantor {
   struct GrantState {
     Duration send_time = Duration::min();  // Outlasts a release, so that a delayed request has no effect.
     Time grant_expiry = kDistantPast;
+    Time read_expiry = kDistantPast;
+    std::optional<Time> read_attestation_time;  // When this node last attested that read_expiry had passed.
     Time attestation_end = kDistantPast;
     uint8_t proof_size = kProofSize;
     uint64_t generation = 0;
   };
 
-  const ClusterSettings& settings_;
+  const NodeConfig& config_;
   const Time& now_;
   std::map<NodeId, GrantState> grants_;
   Time cancellation_time_ = kDistantPast;

@@ -43,7 +43,7 @@ struct Heartbeat {
   std::vector<ShardTerm> grants;
   NodeSet listed_sharers;  // With requests: see LeaseGrantor::get_listed_sharers.
   std::optional<NodeLeaseRequest> node_lease_request;
-  Duration node_lease_grant{};
+  NodeLeaseGrant node_lease_grant;
   Duration link_backlog{};  // See PeerHealth::record_link_backlog.
 };
 

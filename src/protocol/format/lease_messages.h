@@ -3,6 +3,7 @@
 
 #include "protocol/format/confirmation_messages.h"
 #include "protocol/format/health_report.h"
+#include "protocol/format/node_lease_messages.h"
 #include "protocol/format/record_entry.h"
 #include "protocol/format/records.h"
 #include "protocol/format/traffic_class.h"
@@ -23,7 +24,10 @@ struct LeaseSummary {
   std::optional<HealthReport> health;  // Only on the way to the root.
   // They also grant quorum leases. An announcement has only the result of summarize_grants.
   std::vector<Confirmation> confirmations;
-  std::vector<ShardTerm> inherited_terms;  // Their owners have the directory of the previous term.
+  std::vector<ShardTerm> inherited_terms;       // Their owners have the directory of the previous term.
+  std::vector<ExpiryAttestation> attestations;  // About read leases. Only on the way to the root.
+  NodeSet lapsed_readers;   // The root has proved that these had no read lease when the cycle began.
+  NodeSet revoked_readers;  // These leave a round unanswered, and must let their read leases lapse.
 };
 
 struct LeaseAnnouncement {
@@ -36,6 +40,7 @@ struct LeaseAnnouncement {
   NodeSet children;                     // The receiver forwards the announcement to these and merges their reports.
   std::vector<LeaseSummary> summaries;  // The reports that have reached the root since the previous cycle began.
   HealthVerdict verdict;
+  NodeSet excluded_readers;  // Their read leases have recently lapsed, so no report of this cycle grants them a lease.
 };
 
 struct LeaseReport {

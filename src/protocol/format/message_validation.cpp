@@ -12,7 +12,8 @@ bool is_logged_status(Status status) {
 bool is_consistent(const LogPosition& position) { return position.is_valid(); }
 bool is_consistent(const NodeLeaseRequest& request) { return request.is_valid(); }
 bool is_consistent(const LapseAnswer& answer) { return answer.is_valid(); }
-bool is_consistent(const Heartbeat& heartbeat) { return is_valid_grant_duration(heartbeat.node_lease_grant); }
+bool is_consistent(const NodeLeaseGrant& grant) { return grant.is_valid(); }
+bool is_consistent(const ExpiryAttestation& attestation) { return attestation.is_valid(); }
 bool is_consistent(const GrantAge& grant) { return grant.age >= Duration::zero(); }
 bool is_consistent(const ChangeEvent& event) { return event.changed_key.size() <= kMaxKeySize; }
 bool is_consistent(const PrefixRegistration& message) { return message.prefixes.size() <= kMaxPrefixesPerNode; }

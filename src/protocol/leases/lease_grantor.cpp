@@ -5,6 +5,9 @@ namespace {
 
 // A heartbeat connection sends few packets, so even a full link drops one of them only every few seconds.
 constexpr Duration kPacketLossInterval = 4s;
+constexpr size_t kMaxRevokedSharers = 4;
+// A wide round with a resend can take this long without a late sharer.
+constexpr int kRoundTripsPerRound = 8;
 
 Capacity get_own_capacity(const Context& context) {
   Capacity capacity{context.replica_bytes, context.config.replica_bytes, context.config.id,
@@ -26,14 +29,18 @@ bool is_memory_report_due(const Context& context, uint64_t cycle) {
 
 }  // namespace
 
-LeaseSummary LeaseGrantor::grant_leases(uint64_t cycle, const NodeSet& requesters, std::vector<ShardTerm> withheld,
-                                        Time ownership_time) {
+void LeaseGrantor::record_requesters(const NodeSet& requesters) {
   report_times_.raise_times(requesters, context_.now);
   if (!context_.detector.get_responsive_nodes().contains_all(requesters)) update_responsive_nodes();
+}
+
+LeaseSummary LeaseGrantor::grant_leases(uint64_t cycle, const NodeSet& requesters, std::vector<ShardTerm> withheld,
+                                        Time ownership_time) {
   NodeSet excluded = requesters - record_grants(requesters, ownership_time);
 
   LeaseSummary report{.cycle = cycle, .withheld = std::move(withheld)};
   report.reporters.insert(context_.config.id);
+  report.revoked_readers = revoked_sharers_ & readers_;
   report.confirmations = context_.make_own_confirmation();
   report.health = context_.health.make_report();
   for (NodeDelays& delays : report.health->delays)
@@ -59,14 +66,19 @@ NodeSet LeaseGrantor::record_grants(const NodeSet& requesters, Time ownership_ti
   sharers &= context_.log.get_voters_after(context_.log.get_newest_position().index).get_nodes();
   list_sharers(sharers);
   sharers -= listing_times_.get_nodes_since(ownership_time);
-  sharers -= late_sharers_;
-  sharers -= context_.health.get_excluded_nodes();
+  sharers -= late_readers_;
   // The requests that were queued during a pause can be from nodes that failed too long ago for a proof.
   const bool is_resuming = context_.now > last_tick_time_ + context_.config.node_lease ||
                            context_.now < context_.detector.get_resume_time() + context_.get_heartbeat_interval();
   if (is_resuming && !context_.node_lease.is_valid()) return {};
+  // Writes wait for an outdated sharer from now on. Otherwise it could miss a round before it has answered the last.
+  if (!outdated_sharers_.empty()) {
+    readers_ |= (sharers & outdated_sharers_ & holders_) - revoked_sharers_;
+    sharers -= outdated_sharers_;
+  }
   grant_times_.raise_times(sharers, context_.now);
   holders_ |= sharers;
+  readers_ |= sharers;
   return sharers;
 }
 
@@ -79,7 +91,8 @@ void LeaseGrantor::list_sharers(const NodeSet& sharers) {
 
 std::vector<GrantAge> LeaseGrantor::get_grant_ages() const {
   std::vector<GrantAge> grants;
-  for (const auto& [time, sharers] : grant_times_.get_groups()) grants.push_back({context_.now - time, sharers});
+  for (const auto& [time, sharers] : grant_times_.get_groups())
+    grants.push_back({context_.now - time, sharers & readers_});
   return grants;
 }
 
@@ -88,8 +101,31 @@ void LeaseGrantor::inherit_grants(const std::vector<GrantAge>& grants) {
     const Duration own_age = subtract_drift(std::min(age, context_.config.cluster.cache_lease));
     grant_times_.raise_times(sharers, context_.now - own_age);
     holders_ |= sharers;
+    readers_ |= sharers;
     list_sharers(sharers);
   }
+}
+
+void LeaseGrantor::remove_readers(const NodeSet& nodes, Time lapse_time) {
+  // A later grant may answer a request from after the lapse.
+  const NodeSet lapsed_readers = (nodes & readers_) - grant_times_.get_nodes_since(lapse_time + Duration(1));
+  readers_ -= lapsed_readers;
+  context_.counters.sharer_lease_expirations += lapsed_readers.size();
+  has_new_lapse_ = has_new_lapse_ || !lapsed_readers.empty();
+}
+
+// The late readers get no lease, so their rounds end with the cache lease at the latest. A revocation ends them sooner,
+// but stops all cached reads of its target, and is therefore only for a few nodes that are later than this one.
+void LeaseGrantor::set_awaited_sharers(NodeSet outdated_sharers, NodeSet late_readers) {
+  outdated_sharers_ = std::move(outdated_sharers);
+  late_readers_ = std::move(late_readers);
+  revoked_sharers_ &= outdated_sharers_ | late_readers_;
+  const NodeSet candidates = revoked_sharers_ | late_readers_;
+  const bool is_prompt =
+      context_.node_lease.has_read_lease() &&
+      kRoundTripsPerRound * context_.health.get_mean_round_trip() < context_.config.cluster.ownership_lease;
+  if (is_prompt && candidates.size() <= kMaxRevokedSharers && 2 * candidates.size() < holders_.size())
+    revoked_sharers_ = candidates;
 }
 
 // A sharer that misses the next record sees its lease expire meanwhile, and then revalidates the shard.
@@ -105,8 +141,12 @@ void LeaseGrantor::update_responsive_nodes() {
     context_.map.set_replaced_nodes(context_.map.get_roster() - context_.detector.get_expected_nodes());
 }
 
+Time LeaseGrantor::get_min_end_time() const {
+  return context_.now - add_drift(get_max_published_lease(context_.config.cluster));
+}
+
 std::optional<NodeSet> LeaseGrantor::get_possible_readers() const {
-  if (context_.now - add_drift(context_.config.cluster.cache_lease) < join_time_) return std::nullopt;
+  if (get_min_end_time() < join_time_) return std::nullopt;
   const ClusterMap& map = context_.map;
   // Displaced and declared nodes may still run.
   return map.get_readers() | (map.get_ended_nodes() - known_ended_nodes_) | end_times_.get_nodes_since(kDistantPast) |
@@ -117,26 +157,26 @@ void LeaseGrantor::run_timers() {
   join_time_ = std::min(join_time_, context_.now);
   if (const NodeSet& ended_nodes = context_.map.get_ended_nodes(); !known_ended_nodes_.contains_all(ended_nodes))
     end_times_.raise_times(ended_nodes - std::exchange(known_ended_nodes_, ended_nodes), context_.now);
-  end_times_.erase_times_before(context_.now - add_drift(context_.config.cluster.cache_lease));
+  end_times_.erase_times_before(get_min_end_time());
   last_tick_time_ = context_.now;
   update_responsive_nodes();
   while (!ended_terms_.empty() && ended_terms_.front().expiry <= context_.now) ended_terms_.pop_front();
 
-  NodeSet lapsed_sharers;
-  for (const NodeId sharer : (holders_ - context_.detector.get_responsive_nodes()).to_vector()) {
-    if (context_.proofs.prove_lapse(sharer, grant_times_.get_time(sharer))) lapsed_sharers.insert(sharer);
-  }
-  grant_times_.erase_nodes(lapsed_sharers);
+  // These lapses follow from a stop, from an expulsion or from the proof for a failover.
+  for (const NodeId sharer : (readers_ - context_.detector.get_responsive_nodes()).to_vector())
+    remove_readers(NodeSet({sharer}), context_.proofs.get_lapse_time(sharer) - Duration(1));
+  grant_times_.erase_nodes(holders_ & context_.map.get_stopped_nodes());
   grant_times_.erase_times_before(context_.now - add_drift(context_.config.cluster.cache_lease));
-  const size_t holder_count = holders_.size();
   holders_ = grant_times_.get_nodes_since(kDistantPast);
-  context_.counters.sharer_lease_expirations += holder_count - holders_.size();
+  context_.counters.sharer_lease_expirations += (readers_ - holders_).size();
+  readers_ &= holders_;
+  has_new_lapse_ = false;
   // An older heartbeat gives no right to grant.
   listing_times_.erase_times_before(context_.now - context_.config.cluster.ownership_lease);
   // A delayed request can name a node that failed too long ago for a proof, and a successor would wait for it.
   const NodeSet new_requesters =
       listing_times_.get_nodes_since(context_.now - context_.detector.get_responsiveness_timeout());
-  listed_sharers_ &= holders_ | new_requesters | context_.detector.get_responsive_nodes();
+  listed_sharers_ &= readers_ | new_requesters | context_.detector.get_responsive_nodes();
 }
 
 }  // namespace coblob::protocol

@@ -10,8 +10,9 @@ namespace coblob::protocol {
 
 // The owner's side of cache leases, for all shards that this node owns.
 //
-// Invariants: a sharer outside get_lease_holders cannot use any grant that this node has made so far, and so
-// revalidates its copies before it uses a later one. The backups know every holder, so that a successor can await it.
+// Invariants: a sharer outside get_readers cannot read under any grant that this node has made so far, and the backups
+// know every reader, so that a successor can await it. A sharer outside get_lease_holders also revalidates its copies
+// before it uses a later grant. A holder gets no grant while it may have an outdated copy.
 class LeaseGrantor {
  public:
   explicit LeaseGrantor(Context& context) : context_(context) {}
@@ -22,22 +23,36 @@ class LeaseGrantor {
                             Time ownership_time);
   // Returns true, and counts sharer as a lease holder from now, unless a report would exclude it.
   bool grant_direct_lease(NodeId sharer, Time ownership_time);
-  // These get no further lease, so that the rounds which wait for them end.
-  void set_late_sharers(NodeSet sharers) { late_sharers_ = std::move(sharers); }
+  // Reports that a lease cycle has named requesters, which are therefore responsive.
+  void record_requesters(const NodeSet& requesters);
+  // Reports that nodes had no read lease at an instant that is not before lapse_time.
+  void remove_readers(const NodeSet& nodes, Time lapse_time);
+  // True if remove_readers has removed a node since the last run_timers.
+  bool has_new_lapse() const { return has_new_lapse_; }
+  // Reports that a round has settled without the answers of these holders.
+  void add_outdated_sharers(const NodeSet& sharers) { outdated_sharers_ |= sharers; }
+  // Sets all such sharers, and the readers that have left a round unanswered for too long.
+  void set_awaited_sharers(NodeSet outdated_sharers, NodeSet late_readers);
   // Records that this node no longer owns shard in term.
   void record_ended_term(ShardId shard, Epoch term);
 
+  // The sharers whose copies this node tracks.
   const NodeSet& get_lease_holders() const { return holders_; }
+  // The holders for which writes wait.
+  const NodeSet& get_readers() const { return readers_; }
+  const NodeSet& get_revoked_sharers() const { return revoked_sharers_; }
+  // Of the readers.
   std::vector<GrantAge> get_grant_ages() const;
   // Counts the grants of a shard's previous owner as its own.
   void inherit_grants(const std::vector<GrantAge>& grants);
-  // The holders and the recent requesters. Each heartbeat to a backup carries them.
+  // The readers and the recent requesters. Each heartbeat to a backup carries them.
   const NodeSet& get_listed_sharers() const { return listed_sharers_; }
   // Increases when get_listed_sharers gains a node.
   uint64_t get_listing_count() const { return listing_count_; }
 
-  // Returns the nodes that may hold or grant a lease as of the map's revision. Returns nullopt for one cache lease
-  // after this node has joined, because the map omits the incarnations that were replaced before.
+  // Returns the nodes that may hold or grant a lease as of the map's revision. Returns nullopt for
+  // get_max_published_lease after this node has joined, because the map omits the incarnations that were replaced
+  // before.
   std::optional<NodeSet> get_possible_readers() const;
 
   void run_timers();
@@ -52,6 +67,8 @@ class LeaseGrantor {
   NodeSet record_grants(const NodeSet& requesters, Time ownership_time);
   void list_sharers(const NodeSet& sharers);
   void update_responsive_nodes();
+  // No worker of a daemon that ended before this time can still read.
+  Time get_min_end_time() const;
 
   Context& context_;
   Time last_tick_time_ = context_.now;
@@ -65,7 +82,11 @@ class LeaseGrantor {
   NodeSet listed_sharers_;
   uint64_t listing_count_ = 0;
   uint32_t memory_report_count_ = 0;
-  NodeSet late_sharers_;
+  NodeSet readers_;
+  bool has_new_lapse_ = false;
+  NodeSet outdated_sharers_;
+  NodeSet late_readers_;
+  NodeSet revoked_sharers_;  // Until they have answered or are no holders.
   std::deque<EndedTerm> ended_terms_;
 };
 

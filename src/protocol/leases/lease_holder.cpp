@@ -4,20 +4,14 @@
 
 namespace coblob::protocol {
 
-std::optional<Time> LeaseHolder::accept_grant(Time request_time) {
+std::optional<Time> LeaseHolder::get_grant_expiry(Time request_time) const {
   const Time expiry = request_time + subtract_drift(context_.config.cluster.cache_lease);
-  if (!context_.node_lease.covers_request(request_time) || expiry <= context_.now) return std::nullopt;
-  if (node_lease_start_ != context_.node_lease.get_start_time()) {
-    node_lease_start_ = context_.node_lease.get_start_time();
-    owner_expiries_ = NodeTimes();
-    std::ranges::fill(shard_expiries_, kDistantPast);
-    for (auto& [shard, earlier_expiry] : suspended_shards_) earlier_expiry = kDistantPast;
-  }
+  if (request_time <= cancellation_time_ || expiry <= context_.now) return std::nullopt;
   return expiry;
 }
 
 void LeaseHolder::record_grants(const LeaseSummary& summary, Time request_time) {
-  const std::optional<Time> expiry = accept_grant(request_time);
+  const std::optional<Time> expiry = get_grant_expiry(request_time);
   if (!expiry) return;
   NodeSet grantors = summary.reporters;
   for (const LeaseExclusion& exclusion : summary.exclusions) {
@@ -52,7 +46,7 @@ void LeaseHolder::record_grants(const LeaseSummary& summary, Time request_time) 
 }
 
 void LeaseHolder::record_direct_grants(const std::vector<ShardTerm>& terms, Time request_time) {
-  const std::optional<Time> expiry = accept_grant(request_time);
+  const std::optional<Time> expiry = get_grant_expiry(request_time);
   if (!expiry) return;
   for (const auto& [shard, term] : terms) {
     if (shard < shard_expiries_.size() && context_.map.get_record(shard).term == term)
@@ -91,17 +85,25 @@ void LeaseHolder::cancel_suspended_lease(ShardId shard) {
 
 void LeaseHolder::cancel_leases() {
   context_.node_lease.cancel_lease();
-  node_lease_start_ = kDistantPast;
+  cancellation_time_ = context_.now;
+  owner_expiries_ = NodeTimes();
+  std::ranges::fill(shard_expiries_, kDistantPast);
+  for (auto& [shard, earlier_expiry] : suspended_shards_) earlier_expiry = kDistantPast;
   cache_.cancel_leases();
 }
 
+void LeaseHolder::publish_renewal() {
+  if (get_node_deadline() > std::max(context_.now, published_node_deadline_ + context_.get_heartbeat_interval() / 2))
+    publish_deadlines();
+}
+
 void LeaseHolder::publish_deadlines() {
-  const Time node_deadline = get_node_deadline();
+  const Time node_deadline = published_node_deadline_ = get_node_deadline();
   if (node_deadline <= context_.now) return;
   const Time common_deadline = get_common_deadline();
   if (common_deadline > context_.now) cache_.extend_all_leases(prepare_deadline(common_deadline));
   if (common_deadline == node_deadline || context_.now < next_shard_scan_time_) return;
-  next_shard_scan_time_ = context_.now + context_.get_heartbeat_interval();
+  next_shard_scan_time_ = context_.now + context_.get_heartbeat_interval() * 3 / 4;
   for (ShardId shard{}; shard < shard_expiries_.size(); ++shard) publish_shard_deadline(shard);
 }
 
@@ -111,6 +113,7 @@ void LeaseHolder::publish_shard_deadline(ShardId shard) {
 }
 
 Time LeaseHolder::prepare_deadline(Time deadline) {
+  deadline = std::min(deadline, context_.now + subtract_drift(get_max_published_lease(context_.config.cluster)));
   deadline = limit_lease_deadline(deadline, cache_.get_earliest_expiry());
   max_published_deadline_ = std::max(max_published_deadline_, deadline);
   return deadline;
@@ -125,27 +128,33 @@ Time LeaseHolder::get_expiry(ShardId shard) const {
   return std::max(shard_expiries_[shard], owner_expiries_.get_time(context_.map.get_shard_owners()[shard]));
 }
 
+Time LeaseHolder::get_usable_expiry(Time expiry) const {
+  const Time min_expiry =
+      context_.node_lease.get_read_start_time() + subtract_drift(context_.config.cluster.cache_lease);
+  return expiry >= min_expiry ? expiry : kDistantPast;
+}
+
 Time LeaseHolder::get_node_deadline() const {
-  if (!context_.node_lease.covers_request(node_lease_start_)) return kDistantPast;
-  return std::min(context_.node_lease.get_deadline(), context_.quorum_lease.get_deadline());
+  return std::min(context_.node_lease.get_read_deadline(), context_.quorum_lease.get_deadline());
 }
 
 Time LeaseHolder::get_common_deadline() const {
-  Time deadline = std::min(get_node_deadline(), owner_expiries_.get_earliest_time(context_.map.get_owners()));
-  for (const auto& [shard, earlier_expiry] : suspended_shards_) deadline = std::min(deadline, earlier_expiry);
-  return deadline;
+  Time expiry = owner_expiries_.get_earliest_time(context_.map.get_owners());
+  for (const auto& [shard, earlier_expiry] : suspended_shards_) expiry = std::min(expiry, earlier_expiry);
+  return std::min(get_node_deadline(), get_usable_expiry(expiry));
 }
 
 Time LeaseHolder::get_deadline(ShardId shard) const {
   const Time node_deadline = get_node_deadline();
   if (node_deadline <= context_.now) return kDistantPast;
   const auto suspended = suspended_shards_.find(shard);
-  return std::min(node_deadline, suspended != suspended_shards_.end() ? suspended->second : get_expiry(shard));
+  return std::min(node_deadline,
+                  get_usable_expiry(suspended != suspended_shards_.end() ? suspended->second : get_expiry(shard)));
 }
 
 bool LeaseHolder::needs_lease(ShardId shard) const {
-  return context_.node_lease.is_valid() && (!context_.node_lease.covers_request(node_lease_start_) ||
-                                            get_expiry(shard) < context_.now + context_.config.cluster.cache_lease / 2);
+  return context_.node_lease.has_read_lease() &&
+         get_usable_expiry(get_expiry(shard)) < context_.now + context_.config.cluster.cache_lease / 2;
 }
 
 uint32_t LeaseHolder::count_leased_shards() const {

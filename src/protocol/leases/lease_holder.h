@@ -7,11 +7,12 @@
 
 namespace coblob::protocol {
 
-// The sharer's side of cache leases: turns grants, the node lease and the quorum lease into the deadlines that workers
+// The sharer's side of cache leases: turns grants, the read lease and the quorum lease into the deadlines that workers
 // check.
 //
 // A grant only extends a lease. If the lease of a shard has ended, the owner may have stopped tracking this node's
-// copies or may have been replaced, so the next grant first causes a revalidation.
+// copies or may have been replaced, so the next grant first causes a revalidation. A restart of the read
+// lease only makes the earlier grants unusable: an owner grants again once it has invalidated the outdated copies.
 //
 // One common deadline covers all shards. Deadlines per shard cost time proportional to the shard count, so they are
 // published only while the common one is about to expire. See journal/lease-renewal.md.
@@ -43,6 +44,8 @@ class LeaseHolder {
   // Ends the node lease, and with it all others.
   void cancel_leases();
   void publish_deadlines();
+  // Calls publish_deadlines if the read lease has been renewed, because it is too short to wait for a tick.
+  void publish_renewal();
   // Shortens the published deadlines that would outlast a copy with expiry. Call it before storing the copy.
   void limit_published_deadlines(Time expiry);
 
@@ -52,11 +55,13 @@ class LeaseHolder {
   uint32_t count_leased_shards() const;
 
  private:
-  // Returns the expiry of a grant, or nullopt if it is void. Forgets the grants that a lapse has voided.
-  std::optional<Time> accept_grant(Time request_time);
-  // Ignores the node lease and suspensions.
+  // Returns the expiry of a grant, or nullopt if it is void.
+  std::optional<Time> get_grant_expiry(Time request_time) const;
+  // Ignores the read lease and suspensions.
   Time get_expiry(ShardId shard) const;
-  // Of the node lease and the quorum lease, which all shards need.
+  // Returns expiry, or kDistantPast if its grant was requested before the read lease started.
+  Time get_usable_expiry(Time expiry) const;
+  // Of the read lease and the quorum lease, which all shards need.
   Time get_node_deadline() const;
   Time get_common_deadline() const;
   Time get_deadline(ShardId shard) const;
@@ -69,11 +74,12 @@ class LeaseHolder {
   CacheStore& cache_;
   std::function<void(ShardId)> revalidate_shard_;
   std::function<void(ShardId)> inheritance_listener_;
-  Time node_lease_start_ = kDistantPast;  // Of the node lease under which the expiries were granted.
-  NodeTimes owner_expiries_;              // For all shards of each owner.
+  Time cancellation_time_ = kDistantPast;
+  NodeTimes owner_expiries_;  // For all shards of each owner.
   std::vector<Time> shard_expiries_;
   std::map<ShardId, Time> suspended_shards_;  // With the expiry that each had before.
   Time max_published_deadline_ = kDistantPast;
+  Time published_node_deadline_ = kDistantPast;
   Time next_shard_scan_time_ = kDistantPast;
 };
 

@@ -15,6 +15,9 @@ struct LeaseSubsystem {
     if (const auto answer = context.node_lease_grantor.answer_query(message)) router.send_message(sender, *answer);
   }
 
+  // Returns when a message has made run_timers due.
+  Time get_next_tick_time() const { return grantor.has_new_lapse() ? context.now : tree.get_next_cycle_time(); }
+
   void run_timers() {
     if (!context.node_lease.is_valid()) context.detector.record_own_lapse();
     context.quorum_lease.renew_lease();
@@ -31,7 +34,7 @@ struct LeaseSubsystem {
 
   LeaseGrantor grantor{context};
   LeaseHolder holder{context, cache, revalidate_shard};
-  LeaseTree tree{context, router, holder, make_report};
+  LeaseTree tree{context, router, grantor, holder, make_report};
 };
 
 }  // namespace coblob::protocol

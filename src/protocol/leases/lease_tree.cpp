@@ -19,6 +19,9 @@ void merge_summary(LeaseSummary& target, const LeaseSummary& source) {
   target.exclusions.insert(target.exclusions.end(), source.exclusions.begin(), source.exclusions.end());
   std::ranges::copy(source.inherited_terms, std::back_inserter(target.inherited_terms));
   merge_confirmations(target.confirmations, source.confirmations);
+  target.attestations.insert(target.attestations.end(), source.attestations.begin(), source.attestations.end());
+  target.lapsed_readers |= source.lapsed_readers;
+  target.revoked_readers |= source.revoked_readers;
   if (!target.health) target.health.emplace();
   if (source.health) target.health->merge_report(*source.health);
 }
@@ -58,11 +61,13 @@ void LeaseTree::handle_announcement(NodeId sender, LeaseAnnouncement announcemen
   tree.last_announcement_time = context_.now;
   context_.health.record_verdict(root, announcement.verdict);
   apply_summaries(tree, announcement);
+  apply_read_lapses(announcement);
   if (context_.now < forwarding_start_ && root != context_.config.id) announcement.children = {};
   const NodeSet children = std::exchange(announcement.children, {});
   const NodeSet requesters = get_reporters(announcement.summaries);
-  tree.aggregation = Aggregation{make_report_(announcement.cycle, requesters), children & requesters,
-                                 context_.now + get_cycle_interval() / 3};
+  tree.aggregation =
+      Aggregation{make_own_report(announcement, requesters), (children & requesters) - announcement.excluded_readers,
+                  context_.now + get_cycle_interval() / 3};
   if (tree.aggregation->awaited_children.empty()) finish_aggregation(root, tree);
 
   if (announcement.cycle > kLeaseCycleWindow) {
@@ -85,12 +90,33 @@ void LeaseTree::apply_summaries(Tree& tree, const LeaseAnnouncement& announcemen
     const Cycle& cycle = found->second;
     if (summary.reporters.contains(context_.config.id)) request_time = std::max(request_time, {cycle.report_time});
     if (!cycle.request_time) continue;
-    holder_.record_grants(summary, *cycle.request_time);
+    if (!cycle.is_excluded) holder_.record_grants(summary, *cycle.request_time);
     context_.quorum_lease.record_grants(summary.confirmations, *cycle.request_time);
   }
-  tree.cycles[announcement.cycle] = {context_.now, request_time};
+  tree.cycles[announcement.cycle] = {context_.now, request_time,
+                                     announcement.excluded_readers.contains(context_.config.id)};
   // The first cycles of a tree do not reach all nodes.
   if (announcement.cycle > 2 * kLeaseCycleWindow) context_.last_lease_cycle = {announcement.root, announcement.cycle};
+}
+
+void LeaseTree::apply_read_lapses(const LeaseAnnouncement& announcement) {
+  for (const LeaseSummary& summary : announcement.summaries) {
+    if (summary.revoked_readers.contains(context_.config.id))
+      context_.node_lease.pause_read_renewals(context_.now + 2 * get_cycle_interval());
+    if (summary.lapsed_readers.empty()) continue;
+    const Time lapse_time = get_time_before({announcement.root, summary.cycle});
+    context_.proofs.record_read_lapses(summary.lapsed_readers, lapse_time);
+    grantor_.remove_readers(summary.lapsed_readers, lapse_time);
+  }
+}
+
+LeaseSummary LeaseTree::make_own_report(const LeaseAnnouncement& announcement, const NodeSet& requesters) {
+  grantor_.record_requesters(requesters);
+  LeaseSummary report = make_report_(announcement.cycle, requesters - announcement.excluded_readers);
+  // To a node that is late itself, all others seem late. The root times its next cycle by the imminent expiries.
+  if (context_.node_lease.has_read_lease())
+    report.attestations = context_.node_lease_grantor.attest_read_expiries(context_.now + get_cycle_interval());
+  return report;
 }
 
 Time LeaseTree::get_time_before(const LeaseCycle& cycle) const {
@@ -147,6 +173,9 @@ void LeaseTree::send_late_reports(NodeId root, Tree& tree) {
 void LeaseTree::send_report(NodeId root, const Tree& tree, LeaseSummary summary) {
   if (root == context_.config.id) {
     context_.tally.record_confirmations(summary.confirmations);
+    const Time cycle_time = prover_.prove_lapses(summary);
+    if (is_root() && cycle_time < next_cycle_time_ && early_cycle_budget_.try_take_tokens(1, context_.now))
+      next_cycle_time_ = cycle_time;
     const auto target = std::ranges::find(own_summaries_, summary.cycle, &LeaseSummary::cycle);
     if (target != own_summaries_.end()) merge_summary(*target, summary);
     if (is_root()) add_summary(new_summaries_, std::move(summary));
@@ -220,7 +249,9 @@ size_t LeaseTree::count_better_roots(uint64_t min_cycle) const {
 
 void LeaseTree::start_cycle() {
   next_cycle_time_ = context_.now + get_cycle_interval();
-  ++own_cycle_;
+  prover_.record_cycle_start(++own_cycle_);
+  excluded_readers_ = context_.proofs.get_lapsed_readers();
+  for (const LeaseSummary& summary : new_summaries_) excluded_readers_ |= summary.lapsed_readers;
   // On a slow network the newest cycle has no reports yet.
   const auto newest = std::find_if(own_summaries_.rbegin(), own_summaries_.rend(), [this](const LeaseSummary& summary) {
     return 2 * summary.reporters.size() > context_.detector.get_responsive_nodes().size() ||
@@ -265,6 +296,7 @@ void LeaseTree::announce_cycle(NodeId leader, const std::vector<NodeId>& group, 
   LeaseAnnouncement announcement{context_.config.id, own_cycle_, context_.log.get_positions(), NodeSet(group)};
   announcement.summaries = filter_summaries(new_summaries_, announcement.children);
   announcement.verdict = verdict;
+  announcement.excluded_readers = excluded_readers_;
   announcement.children.erase(leader);
   groups_.push_back({leader, announcement.children});
   const auto has_reported = [leader](const LeaseSummary& summary) { return summary.reporters.contains(leader); };

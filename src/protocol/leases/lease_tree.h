@@ -3,7 +3,9 @@
 #include <span>
 
 #include "protocol/leases/health_judge.h"
+#include "protocol/leases/lease_grantor.h"
 #include "protocol/leases/lease_holder.h"
+#include "protocol/leases/read_lapse_prover.h"
 #include "protocol/messaging/router.h"
 
 namespace coblob::protocol {
@@ -23,8 +25,8 @@ class LeaseTree {
     NodeSet children;
   };
 
-  LeaseTree(Context& context, Router& router, LeaseHolder& holder, ReportFactory make_report)
-      : context_(context), router_(router), holder_(holder), make_report_(std::move(make_report)) {}
+  LeaseTree(Context& context, Router& router, LeaseGrantor& grantor, LeaseHolder& holder, ReportFactory make_report)
+      : context_(context), router_(router), grantor_(grantor), holder_(holder), make_report_(std::move(make_report)) {}
 
   void handle_announcement(NodeId sender, LeaseAnnouncement announcement);
   void handle_report(const LeaseReport& report);
@@ -51,6 +53,7 @@ class LeaseTree {
   struct Cycle {
     Time report_time;
     std::optional<Time> request_time;  // When this node sent the newest report that the cycle's announcement named.
+    bool is_excluded = false;          // See LeaseAnnouncement::excluded_readers.
   };
   struct Aggregation {
     LeaseSummary summary;
@@ -70,6 +73,8 @@ class LeaseTree {
   };
 
   void apply_summaries(Tree& tree, const LeaseAnnouncement& announcement);
+  void apply_read_lapses(const LeaseAnnouncement& announcement);
+  LeaseSummary make_own_report(const LeaseAnnouncement& announcement, const NodeSet& requesters);
   void discard_reports_after_stall();
   void finish_aggregation(NodeId root, Tree& tree);
   void send_late_reports(NodeId root, Tree& tree);
@@ -88,6 +93,7 @@ class LeaseTree {
 
   Context& context_;
   Router& router_;
+  LeaseGrantor& grantor_;
   LeaseHolder& holder_;
   ReportFactory make_report_;
   HealthJudge judge_{context_};
@@ -99,6 +105,10 @@ class LeaseTree {
   std::optional<Time> root_vacancy_start_;
   Time next_cycle_time_ = kDistantFuture;
   uint64_t own_cycle_ = 0;
+  ReadLapseProver prover_{context_};
+  NodeSet excluded_readers_;  // Of the last cycle.
+  // Writes wait for a new lapse to be proved and announced, which takes up to two cycles.
+  congestion::TokenBucket early_cycle_budget_{1, 4 * kMaxRetryTimeout};
   std::vector<Group> groups_;
   uint64_t last_answered_cycle_ = 0;         // The last one that began with reports of most nodes in own_summaries_.
   std::vector<LeaseSummary> own_summaries_;  // Of the last few cycles, oldest first.

@@ -128,7 +128,7 @@ struct Context {
   QuorumLease quorum_lease{config, log, now};
   ClusterMap map;  // The records that have taken effect.
   NodeLease node_lease{config, now};
-  NodeLeaseGrantor node_lease_grantor{config.cluster, now};
+  NodeLeaseGrantor node_lease_grantor{config, now};
   LapseProofs proofs{config, map, quorum_lease, now};
   FailureDetector detector{config, map, proofs, now};
   PeerHealth health{config, now};

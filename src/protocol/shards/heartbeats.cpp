@@ -7,6 +7,12 @@ constexpr int kHeartbeatsPerRoundTrip = 4;
 // A peer that answers at this multiple of the heartbeat interval still counts as answering for PeerHealth.
 constexpr int kMaxIntervalFactor = 3;
 
+// Requires that heartbeat echoes a time that is not after now.
+Duration get_round_trip(const Heartbeat& heartbeat, Time now) {
+  const Duration elapsed = now - Time(*heartbeat.echo_time);
+  return elapsed - std::clamp(heartbeat.hold_time, Duration::zero(), elapsed);
+}
+
 }  // namespace
 
 bool Heartbeats::reveals_rollback(const Heartbeat& heartbeat) const {
@@ -33,8 +39,11 @@ void Heartbeats::handle_heartbeat(NodeId sender, const Heartbeat& heartbeat) {
   }
   const bool has_echo =
       heartbeat.echo_time && Time(*heartbeat.echo_time) > kDistantPast && Time(*heartbeat.echo_time) <= context_.now;
-  peer.node_lease_grant = context_.node_lease_grantor.grant_lease(
-      sender, heartbeat.send_time, has_echo ? Time(*heartbeat.echo_time) : kDistantPast, heartbeat.node_lease_request);
+  const HolderDelay delay{has_echo ? get_round_trip(heartbeat, context_.now) : Duration::zero(),
+                          std::max(context_.health.get_round_trip(), context_.health.get_mean_round_trip())};
+  peer.node_lease_grant = context_.node_lease_grantor.grant_lease(sender, heartbeat.send_time,
+                                                                  has_echo ? Time(*heartbeat.echo_time) : kDistantPast,
+                                                                  heartbeat.node_lease_request, delay);
   if (heartbeat.node_lease_request)
     peer.grantor_role_end =
         context_.now + get_attestation_duration(context_.config.node_lease, context_.config.cluster);
@@ -59,7 +68,7 @@ void Heartbeats::handle_echo(NodeId sender, Peer& peer, const Heartbeat& heartbe
       peer.sample_time = context_.now;
       peer.previous_round_trip = peer.round_trip;
     }
-    peer.round_trip = elapsed - std::clamp(heartbeat.hold_time, Duration::zero(), elapsed);
+    peer.round_trip = get_round_trip(heartbeat, context_.now);
     context_.health.record_round_trip(sender, peer.round_trip, elapsed - peer.round_trip);
     context_.congestion.record_heartbeat(sender, {request_time, peer.round_trip}, context_.now);
   }
@@ -90,11 +99,15 @@ void Heartbeats::send_due_heartbeats() {
     const bool is_late = interval > context_.get_heartbeat_interval();
     if (is_late && context_.now + context_.get_heartbeat_interval() / 2 < peer.send_time + interval) continue;
     peer.send_time = context_.now;
-    send_heartbeat(node, peer, !is_late && (has_changed || !context_.node_lease.is_valid()));
+    send_heartbeat(node, peer, !is_late && (has_changed || is_read_lease_ending()));
     if (context_.now - std::max({peer.receive_time, peer.start_time, context_.detector.get_resume_time()}) >
         interval * 3 / 2)
       router_.report_late_answer(node);
   }
+}
+
+bool Heartbeats::is_read_lease_ending() const {
+  return context_.node_lease.get_read_deadline() < context_.now + get_read_lease(context_.config) / 2;
 }
 
 // Heartbeats are the largest part of an overloaded node's messages, and both ends measure its round trip.
@@ -188,8 +201,8 @@ void Heartbeats::send_heartbeat(NodeId node, const Peer& peer, bool needs_reply)
       .node_lease_grant = peer.node_lease_grant,
       .link_backlog = context_.health.get_link_backlog()};
   // Each grant postpones the time from which a lapse of node counts, so a node that may be failing gets none.
-  const bool may_read =
-      context_.now < peer.receive_time + context_.get_retry_timeout(0) && context_.detector.is_responsive(node);
+  const bool may_read = context_.now < peer.receive_time + context_.get_retry_timeout(0) &&
+                        context_.detector.is_responsive(node) && !context_.proofs.get_lapsed_readers().contains(node);
   for (const auto& [id, shard] : table_.get_owned_shards()) {
     const ShardRecord& record = context_.map.get_record(id);
     const OwnerHandle owner = record.has_member(node) ? shard->borrow_owner() : OwnerHandle();
@@ -203,8 +216,8 @@ void Heartbeats::send_heartbeat(NodeId node, const Peer& peer, bool needs_reply)
       heartbeat.requests.back().shard_bytes = shard->get_replica()->get_blob_bytes();
   }
   if (!heartbeat.requests.empty()) heartbeat.listed_sharers = grantor_.get_listed_sharers();
-  heartbeat.needs_reply = needs_reply && (context_.node_lease.is_valid() ? !heartbeat.requests.empty()
-                                                                         : heartbeat.node_lease_request.has_value());
+  heartbeat.needs_reply = needs_reply && ((context_.node_lease.is_valid() && !heartbeat.requests.empty()) ||
+                                          (is_read_lease_ending() && heartbeat.node_lease_request));
   router_.send_message(node, std::move(heartbeat));
 }
 

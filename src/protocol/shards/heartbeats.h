@@ -30,7 +30,7 @@ class Heartbeats {
     // About the heartbeat with peer_send_time.
     Time receive_time = kDistantPast;
     std::vector<ShardTerm> grants;
-    Duration node_lease_grant{};
+    NodeLeaseGrant node_lease_grant;
 
     Time grantor_role_end = kDistantPast;  // Until then the peer needs heartbeats as a holder of a node lease.
     Duration round_trip{};
@@ -45,6 +45,8 @@ class Heartbeats {
   // True if the sender has received a heartbeat that this node, by its memory or its clock, has yet to send.
   bool reveals_rollback(const Heartbeat& heartbeat) const;
   void handle_echo(NodeId sender, Peer& peer, const Heartbeat& heartbeat);
+  // True if the grantors should answer at once instead of in their next heartbeats.
+  bool is_read_lease_ending() const;
   Duration get_peer_interval(const Peer& peer) const;
   void update_peers();
   void log_suspicion(NodeId node);

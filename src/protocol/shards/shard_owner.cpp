@@ -391,7 +391,7 @@ void ShardOwner::run_timers() {
     const UnconfirmedReply& oldest = unconfirmed_replies_.front();
     replicator_.record_confirmation_wait(oldest.index, context_.now - oldest.commit_time);
   }
-  directory_.run_timers();
+  directory_.run_timers(replica_);
 }
 
 bool ShardOwner::has_expired_blobs() const {

@@ -257,15 +257,17 @@ void ShardTable::send_batches() {
 }
 
 void ShardTable::run_timers() {
-  NodeSet late_sharers;
+  NodeSet outdated_sharers;
+  NodeSet late_readers;
   for (const auto& [id, shard] : owned_shards_) {
     const OwnerHandle owner = shard->borrow_owner();
     if (!owner) continue;
     owner->run_timers();
-    late_sharers |= owner->get_directory().get_late_sharers();
+    outdated_sharers |= owner->get_directory().get_outdated_sharers();
+    late_readers |= owner->get_directory().get_late_readers();
     activate_shard(id);
   }
-  services_.grantor.set_late_sharers(std::move(late_sharers));
+  services_.grantor.set_awaited_sharers(std::move(outdated_sharers), std::move(late_readers));
   confirm_replacements();
   for (auto& [id, shard] : shards_) shard.discard_covered_replicas();
   std::erase_if(superseded_replicas_, [this](const SupersededReplica& superseded) {

@@ -162,7 +162,7 @@ void WriteAdmission::add_new_sharers(const ShardOwner& owner, Stage& stage) {
   const NodeSet sharers = (owner.get_recipients(stage.attempt.request.key) - stage.sharers - NodeSet(stage.members)) &
                           context_.detector.get_responsive_nodes();
   if (sharers.empty()) return;
-  const NodeSet awaited_sharers = (sharers & grantor_.get_lease_holders()) - context_.health.get_slow_nodes();
+  const NodeSet awaited_sharers = (sharers & grantor_.get_readers()) - context_.health.get_slow_nodes();
   const size_t first_index = stage.tree.size();
   // A sharer that is slow or may have failed becomes a leaf, so that no other sharer's pull starts from it.
   for (const NodeSet& nodes : {awaited_sharers, sharers - awaited_sharers}) {
