@@ -68,11 +68,11 @@ struct PhaseTime {
 };
 
 struct MachineOutcome {
-  std::map<std::string, PhaseTime> phase_times;
   std::optional<MachineResult> result;  // nullopt if the machine was lost.
   std::string loss_reason;
   bool has_failed = false;  // The benchmark itself failed there.
   Nanoseconds longest_heartbeat_gap = 0;
+  std::map<std::string, PhaseTime> phase_times;
 };
 
 struct FaultOutcome {
