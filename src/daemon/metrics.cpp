@@ -69,6 +69,11 @@ void add_node_families(Families& families, const Snapshot& snapshot) {
   for (const protocol::PeerStatus& node : snapshot.node.nodes) {
     if (node.is_slow) add_sample(degradation, 1, {{"peer", node.name}, {"cause", "slow"}});
   }
+  // Each daemon exports only its own level, because a busy cluster has many weak nodes.
+  add_sample(add_family(families, "weak_node", "1 if this node owns no shards for lack of capacity."),
+             std::ranges::any_of(snapshot.node.nodes, [&](const protocol::PeerStatus& node) {
+               return node.is_weak && node.name == snapshot.config.node.name;
+             }));
   add_sample(add_family(families, "uptime_seconds", "Time since this daemon started."),
              convert_to_seconds(snapshot.uptime));
   MetricFamily& expiry = add_family(families, "certificate_expiry_timestamp_seconds",

@@ -4,6 +4,7 @@
 #include "daemon/latency_histogram.h"
 #include "etcd/metadata_client.h"
 #include "mirror/writer.h"
+#include "platform/cpu_loss_meter.h"
 #include "protocol/common/environment.h"
 #include "transport/transport.h"
 
@@ -45,6 +46,7 @@ class NetworkEnvironment final : public protocol::Environment {
   Status make_room(size_t size) override { return mirror_.make_room(size); }
   bool is_blocked_by_views(size_t size) override { return mirror_.is_blocked_by_views(size); }
   bool has_memory_shortage() override { return mirror_.has_memory_shortage(); }
+  double get_cpu_loss() override { return cpu_loss_meter_.measure_loss(read_node_clock_()); }
   WallTime read_wall_clock() override { return std::chrono::system_clock::now().time_since_epoch(); }
   void run_transaction(MetadataCall call,
                        std::function<void(std::optional<TransactionResult>, Time)> callback) override;
@@ -73,6 +75,7 @@ class NetworkEnvironment final : public protocol::Environment {
   std::function<Time()> read_node_clock_;
   mirror::MirrorWriter& mirror_;
   LatencyHistogram invalidation_latencies_;
+  CpuLossMeter cpu_loss_meter_;
   uint64_t etcd_failure_count_ = 0;
   std::string etcd_failure_;
   Time next_etcd_warning_time_{};

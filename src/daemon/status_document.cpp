@@ -73,13 +73,18 @@ Json describe_summary(const Snapshot& snapshot) {
   return summary;
 }
 
+const char* describe_degradation(const protocol::PeerStatus& node) {
+  if (node.is_slow) return "slow";
+  return node.is_weak ? "weak" : "";
+}
+
 std::string format_element(const protocol::PeerStatus& node) {
   return fmt::format(R"({{"id":{},"name":{},"address":{},"failure_domain":{},"is_responsive":{},)"
                      R"("is_draining":{},"owned_shard_count":{},"replica_count":{},"write_delay_ms":{},)"
                      R"("degradation":"{}"}})",
                      node.id, serialize_json(node.name), serialize_json(node.address),
                      serialize_json(node.failure_domain), node.is_responsive, node.is_draining, node.owned_shard_count,
-                     node.replica_count, convert_to_milliseconds(node.write_delay), node.is_slow ? "slow" : "");
+                     node.replica_count, convert_to_milliseconds(node.write_delay), describe_degradation(node));
 }
 
 std::string format_element(const protocol::ShardStatus& shard) {

@@ -14,7 +14,7 @@ std::vector<PeerStatus> describe_nodes(const Context& context, const NodeSet& no
     peers.push_back({node, record.name, record.address, record.failure_domain, context.detector.is_responsive(node),
                      record.state == NodeState::kDraining, static_cast<uint32_t>(load.owned_shard_count),
                      static_cast<uint32_t>(load.replica_count), monitor.get_write_delay(node),
-                     context.health.is_slow(node)});
+                     context.health.is_slow(node), context.health.is_weak(node)});
   }
   return peers;
 }

@@ -19,10 +19,13 @@ CpuModel::CpuModel(Context& context, delay_trace::StealTrace steal_trace)
       steal_trace_(std::move(steal_trace)),
       queues_(context.config.max_host_count, {.update_time = start_time_}) {}
 
+double CpuModel::get_stolen_fraction(HostIndex host, TrueTime time) const {
+  if (steal_trace_.empty() || time < start_time_) return 0;
+  return delay_trace::get_stolen_fraction(steal_trace_[host % steal_trace_.size()], time - start_time_);
+}
+
 double CpuModel::get_available_cores(HostIndex host) const {
-  if (steal_trace_.empty()) return 1;
-  const delay_trace::StealRow& row = steal_trace_[host % steal_trace_.size()];
-  return std::max(1 - delay_trace::get_stolen_fraction(row, context_.get_time() - start_time_), kMinAvailableCores);
+  return std::max(1 - get_stolen_fraction(host, context_.get_time()), kMinAvailableCores);
 }
 
 CpuModel::Queue& CpuModel::update_queue(HostIndex host) {

@@ -30,6 +30,7 @@ class CpuModel {
   double take_heavy_supply(HostIndex host, Duration elapsed);
   // Returns how long a message would wait now.
   Duration get_queue_delay(HostIndex host, bool is_heavy);
+  double get_stolen_fraction(HostIndex host, TrueTime time) const;
 
  private:
   struct Queue {

@@ -51,6 +51,7 @@ class Daemon final : public DaemonProcess, public protocol::Environment {
   bool has_lost_packets(NodeId peer, Duration interval) override;
   void send_child_frame(StreamId stream, ByteSpan frame) override;
   void close_child_stream(StreamId stream) override;
+  double get_cpu_loss() override { return cpu_loss; }
   void share_value(ValueId id, const Value& value) override;
   Value find_shared_value(ValueId id) override { return transfers.find_shared_value(id); }
   void pull_value(ValueId id, size_t size, NodeId source, std::function<void(Value, Time)> callback) override {
@@ -75,6 +76,7 @@ class Daemon final : public DaemonProcess, public protocol::Environment {
   std::function<void(std::string_view)> log_observer;
   bool is_disk_full = false;  // Only store_last_run fails.
   bool is_declared_destroyed = false;
+  double cpu_loss = 0;
   bool has_stop_signal = false;
   bool is_registered = false;  // Its registration has taken effect.
   absl::flat_hash_set<const Daemon*> greeted_peers;

@@ -101,6 +101,9 @@ void FaultInjector::inject_fault(FaultKind kind, Daemon& daemon, Duration durati
       return accept_loss(daemon);
     case FaultKind::kBandwidthLimit:
       return limit_bandwidth(daemon.get_host(), duration);
+    case FaultKind::kCpuLoss:
+      daemon.cpu_loss = random_.draw_fraction();
+      return context_.scheduler.schedule_action(duration, [&daemon] { daemon.cpu_loss = 0; });
     case FaultKind::kFalseDeclaration:
       return declare_falsely(daemon, duration);
     case FaultKind::kFalseRefusal:

@@ -6,6 +6,8 @@ namespace {
 constexpr double kMeanValueBytes = 13'400;
 constexpr double kMaxSupply = 3;
 constexpr double kSupplySlotCount = 10;
+// A daemon knows its stolen CPU time only afterwards.
+constexpr Duration kCpuLossAge = 1s;
 
 }  // namespace
 
@@ -26,6 +28,7 @@ void MachineModel::start_replay(delay_trace::StealTrace steal_trace) {
 void MachineModel::update_hosts() {
   for (Daemon* daemon : cluster_.get_running_daemons()) {
     const HostIndex host = daemon->get_host();
+    daemon->cpu_loss = cpu_->get_stolen_fraction(host, context_.get_time() - kCpuLossAge);
     // One connection carries the shards of one owner, which are a third of the replicas of host.
     const double bytes_per_second = std::max(replication_rates_[host] / protocol::kReplicaCount, 1.0) * kMeanValueBytes;
     const double supply = std::min(cpu_->take_heavy_supply(host, delay_trace::kSlotDuration),

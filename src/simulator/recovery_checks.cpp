@@ -117,7 +117,9 @@ void RecoveryChecks::start_competing_writes(KeyIndex key) {
 }
 
 void RecoveryChecks::check_stability() {
-  const auto has_no_degraded_node = [this] { return draw_daemon().get_status().degraded_node_count == 0; };
+  const auto has_no_degraded_node = [this] {
+    return draw_daemon().get_node().get_context().health.get_levels().strained_nodes.empty();
+  };
   const TrueTime start_time = context_.get_time();
   const Duration quiet_period = context_.config.node.rebalance_delay + 1s;
   const auto is_stable = [&] { return context_.get_time() - cluster_.get_last_record_change() > quiet_period; };

@@ -41,6 +41,7 @@ enum class FaultKind : uint8_t {
   kLinkCut,
   kLinkStall,
   kBandwidthLimit,     // Of one host or of all.
+  kCpuLoss,            // A daemon reports stolen CPU time, and so gives up its ownership.
   kMessageFilter,      // Some message types are lost, or delayed until the fault ends.
   kGrantorChanges,     // A node is late at times, and loses and regains some peers, with no forwarding.
   kUnnoticedTakeover,  // Backups take over in turn, and the owner and some other nodes learn of that late.

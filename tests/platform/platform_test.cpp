@@ -6,6 +6,7 @@
 
 #include "platform/available_memory.h"
 #include "platform/clock.h"
+#include "platform/cpu_loss_meter.h"
 #include "platform/heap_trimmer.h"
 #include "platform/shared_memory.h"
 
@@ -58,6 +59,24 @@ TEST(SharedMemory, LargeMappingsAreAlignedAndShareTheirBytes) {
 TEST(SharedMemory, RefusesAFileThatCanShrink) {
   const FileDescriptor file(memfd_create("test", MFD_ALLOW_SEALING));
   EXPECT_THROW(get_sealed_file_size(file.get()), std::system_error);
+}
+
+TEST(CpuLossMeter, CombinesStolenTimeAndRunQueueDelay) {
+  const auto root = std::filesystem::path(testing::TempDir()) / ("coblob-cpu-" + std::to_string(getpid()));
+  create_directories(root / "proc/thread-self");
+  CpuLossMeter meter(root);
+  const auto measure_loss = [&](int milliseconds, const char* ticks, const char* schedstat) {
+    std::ofstream(root / "proc/stat") << "cpu  " << ticks << " 0 0\ncpu0 1 2 3\n";
+    std::ofstream(root / "proc/thread-self/schedstat") << schedstat;
+    return meter.measure_loss(Time(std::chrono::milliseconds(milliseconds)));
+  };
+  EXPECT_EQ(measure_loss(0, "100 0 0 0 0 0 0 900", "5 7000000000 1"), 0);
+  EXPECT_EQ(measure_loss(100, "110 0 0 0 0 0 0 910", "5 7000000000 1"), 0) << "before the interval ends";
+  EXPECT_DOUBLE_EQ(measure_loss(500, "200 0 20 30 0 0 0 950", "6 7000000000 2"), 0.25);
+  EXPECT_DOUBLE_EQ(measure_loss(1000, "300 0 20 30 0 0 0 1050", "7 7250000000 3"), 0.75);
+  EXPECT_EQ(measure_loss(1500, "400 0 20 30 0 0 0 1050", ""), 0) << "an unreadable file";
+  EXPECT_EQ(measure_loss(2000, "500 0 20 30 0 0 0 1050", "8 7250000000 4"), 0);
+  remove_all(root);
 }
 
 TEST(AvailableMemory, IsTheLowestOfTheHostAndTheCgroupLimits) {

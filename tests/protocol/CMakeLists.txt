@@ -4,7 +4,7 @@ coblob_add_test(protocol_test
   placement_test.cpp record_planner_test.cpp replica_test.cpp router_test.cpp staged_values_test.cpp
   relay_planner_test.cpp source_selector_test.cpp subscription_table_test.cpp absence_versions_test.cpp
   detector_test.cpp domain_spread_test.cpp quorum_lease_test.cpp lease_holder_test.cpp
-  health_judge_test.cpp dataset_format_test.cpp wall_clock_test.cpp event_sender_test.cpp
+  capacity_estimator_test.cpp dataset_format_test.cpp wall_clock_test.cpp event_sender_test.cpp
   LIBRARIES coblob_protocol)
 
 coblob_add_test(record_log_test

@@ -38,14 +38,17 @@ TEST(PeerHealthTest, AttributesACommonDelayToItself) {
       {"one slightly late", {40ms, 1ms, 1ms, 1ms}, {}},
       {"one late", {101ms, 1ms, 1ms, 1ms}, {{2, 100ms}}},
       {"all late", {200ms, 200ms, 200ms, 200ms}, {{1, 200ms}}},
-      {"one later than the others", {500ms, 200ms, 200ms, 200ms}, {{1, 200ms}, {2, 300ms}}},
+      {"half are late", {201ms, 201ms, 1ms, 1ms}, {{2, 200ms}, {3, 200ms}}},
+      {"one somewhat later than the others", {500ms, 200ms, 200ms, 200ms}, {{1, 200ms}}},
+      {"one far later than the others", {900ms, 200ms, 200ms, 200ms}, {{1, 200ms}, {2, 700ms}}},
       {"one silent", {std::nullopt, 1ms, 1ms, 1ms}, {{2, 900ms}}},
   };
   for (const auto& row : cases) {
     PeerHealthHarness harness;
     harness.run_heartbeats(row.round_trips, 1s);
     std::map<uint32_t, Duration> delays;
-    for (const NodeDelays& entry : harness.health.make_report().delays) delays[entry.node] = entry.round_trips.first;
+    for (const NodeDelays& entry : harness.health.make_report(0, {}).delays)
+      delays[entry.node] = std::max(entry.round_trips.first, entry.own_round_trip);
     EXPECT_EQ(delays, row.expected_delays) << row.name;
   }
 }
@@ -81,29 +84,45 @@ TEST(PeerHealthTest, FullQueueNeedsALongRoundTripAndAnOvertakenAppend) {
     harness.health.record_unanswered_append(NodeId{2}, row.append_age);
     harness.health.record_write_wait(NodeId{2}, row.append_age);
     harness.health.run_timers();
-    EXPECT_EQ(harness.health.make_report().delays.at(0).full_queue_count, row.expected_count) << row.name;
+    EXPECT_EQ(harness.health.make_report(0, {}).delays.at(0).full_queue_count, row.expected_count) << row.name;
   }
 }
 
-TEST(PeerHealthTest, CombinesTheVerdictsOfAllRoots) {
-  const HealthVerdict two_is_backlogged{to_set({2}), to_set({2})};
-  const HealthVerdict three_is_slow{to_set({3})};
+TEST(PeerHealthTest, ReportsOnlyACpuLossAboveTheMean) {
+  const struct {
+    uint32_t mean_percent;
+    double cpu_loss;
+    int expected_percent;
+  } cases[] = {{0, 0.1, 0}, {0, 0.5, 50}, {50, 0.5, 0}, {50, 0.75, 50}, {90, 0.2, 0}, {100, 1, 0}};
+  for (const auto& row : cases) {
+    PeerHealthHarness harness;
+    harness.health.record_cluster_health(
+        NodeId{2}, {.capacity = {.limit_bytes = 1, .reporter_count = 5, .cpu_loss_percent_sum = 5 * row.mean_percent}});
+    const HealthReport report = harness.health.make_report(row.cpu_loss, {});
+    EXPECT_EQ(report.delays.empty() ? 0 : report.delays[0].excess_cpu_loss_percent, row.expected_percent)
+        << row.cpu_loss << " against " << row.mean_percent << "%";
+  }
+}
+
+TEST(PeerHealthTest, CombinesTheLevelsOfAllRoots) {
+  const ClusterHealth two_is_backlogged{make_levels({2}), to_set({2})};
+  const ClusterHealth three_is_slow{make_levels({3})};
   const struct {
     const char* name;
-    std::vector<std::pair<uint32_t, HealthVerdict>> verdicts;  // With their roots.
+    std::vector<std::pair<uint32_t, ClusterHealth>> announcements;  // With their roots.
     Duration age;
     Numbers expected_slow_nodes, expected_backlogged_nodes;
   } cases[] = {
       {"two roots", {{4, two_is_backlogged}, {5, three_is_slow}}, 1s, {2, 3}, {2}},
-      {"a root replaces its verdict", {{4, two_is_backlogged}, {4, three_is_slow}}, 1s, {3}, {}},
-      {"a root withdraws its verdict", {{4, two_is_backlogged}, {4, {}}}, 1s, {}, {}},
-      {"another root cannot withdraw it", {{4, two_is_backlogged}, {5, {}}}, 1s, {2}, {2}},
+      {"a root replaces its levels", {{4, two_is_backlogged}, {4, three_is_slow}}, 1s, {3}, {}},
+      {"a root withdraws its levels", {{4, two_is_backlogged}, {4, {}}}, 1s, {}, {}},
+      {"another root cannot withdraw them", {{4, two_is_backlogged}, {5, {}}}, 1s, {2}, {2}},
       {"expiry", {{4, two_is_backlogged}}, 2100ms, {}, {}},
   };
   for (const auto& row : cases) {
     SCOPED_TRACE(row.name);
     PeerHealthHarness harness;
-    for (const auto& [root, verdict] : row.verdicts) harness.health.record_verdict(NodeId{root}, verdict);
+    for (const auto& [root, health] : row.announcements) harness.health.record_cluster_health(NodeId{root}, health);
     harness.run_heartbeats({1ms, 1ms, 1ms, 1ms}, row.age);
     EXPECT_EQ(to_numbers(harness.health.get_slow_nodes()), row.expected_slow_nodes);
     EXPECT_EQ(to_numbers(harness.health.get_backlogged_nodes()), row.expected_backlogged_nodes);

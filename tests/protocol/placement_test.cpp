@@ -84,7 +84,7 @@ PlacementTable make_table(const MemberCase& row) {
     memory[node] = {node, 1, limit_bytes, get_value(row.used_bytes, node, limit_bytes / 2)};
   }
   PlacementTable table(map, row.node_count * kReplicasPerNode / kReplicaCount, memory, map.get_roster(),
-                       to_set(row.slow_nodes));
+                       make_levels(row.slow_nodes));
   for (NodeId node{1}; node <= row.node_count; ++node)
     table.get_node(node).load.replica_count = get_value(row.replica_counts, node, kReplicasPerNode);
   return table;

@@ -12,7 +12,7 @@ struct Situation : TestNode {
   explicit Situation(uint32_t self) : TestNode(self) {}
 
   void suspect(const Numbers& nodes) { shard.suspected_members = to_set(nodes); }
-  void set_slow(uint32_t node) { context.health.record_verdict(NodeId{node}, {to_set({node})}); }
+  void set_slow(uint32_t node) { context.health.record_cluster_health(NodeId{node}, {make_levels({node})}); }
   void set_complete(const Numbers& nodes) {
     shard.complete_members = to_set(nodes);
     shard.complete_replica_count = nodes.size();

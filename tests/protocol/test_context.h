@@ -21,6 +21,12 @@ inline NodeSet to_set(const Numbers& numbers) { return NodeSet(to_nodes(numbers)
 inline Numbers to_numbers(const std::vector<NodeId>& nodes) { return {nodes.begin(), nodes.end()}; }
 inline Numbers to_numbers(const NodeSet& nodes) { return to_numbers(nodes.to_vector()); }
 
+inline CapacityLevels make_levels(const Numbers& nodes, CapacityLevel level = CapacityLevel::kSlow) {
+  CapacityLevels levels;
+  for (const NodeId node : to_nodes(nodes)) levels.raise_level(node, level);
+  return levels;
+}
+
 // Returns nodes with the IDs and names 1 to node_count, which take turns in domain_count failure domains.
 inline std::vector<NodeRecord> make_node_records(uint32_t node_count, uint32_t domain_count) {
   std::vector<NodeRecord> records;

@@ -1,9 +1,6 @@
 // One bad machine, or a slow network, under the reference load on 16 nodes. Times are simulated.
 #include <gtest/gtest.h>
 
-#include "base/codec.h"
-#include "protocol/format/messages.h"
-#include "protocol/runtime/context.h"
 #include "simulator/load_simulation.h"
 
 namespace coblob::simulator {
@@ -89,30 +86,6 @@ TEST_F(SlowNodeScenario, WritesStopWaitingForAFullLinkThatIsLaterThanANodeLease)
 
   simulation_->run_for(7s);
   EXPECT_TRUE(simulation_->get_daemon(kSlowHost).get_cache().has_common_lease());
-}
-
-// Repeated invalidations would fill the connection that a handover needs for its term notices.
-TEST_F(SlowNodeScenario, ExcludedNodeGetsEachUrgentInvalidationOnce) {
-  start_load(0.1);
-  get_network().limit_bandwidth(kSlowHost, {5 * kBytesPerMegabit, 200ms, 1h});
-  const NodeId slow_node = simulation_->get_daemon(kSlowHost).get_id();
-  auto send_counts = std::make_shared<std::map<std::pair<NodeId, uint64_t>, int>>();
-  Cluster& cluster = simulation_->get_cluster();
-  cluster.set_frame_interceptor(
-      [&cluster, slow_node, send_counts](NodeId sender, NodeId receiver, const std::string& frame) {
-        if (receiver != slow_node ||
-            !cluster.get_daemon(sender).get_node().get_context().health.get_excluded_nodes().contains(slow_node))
-          return false;
-        const protocol::Message message = decode_object<protocol::Message>(as_byte_span(frame)).value();
-        const auto* invalidation = std::get_if<protocol::Invalidation>(&message);
-        if (invalidation != nullptr && invalidation->is_urgent) ++(*send_counts)[{sender, invalidation->round}];
-        return false;
-      });
-  simulation_->run_for(3s);
-  delay_slow_host_gradually(1h);
-  simulation_->run_for(3s);
-  ASSERT_FALSE(send_counts->empty());
-  EXPECT_EQ(std::ranges::count_if(*send_counts, [](const auto& entry) { return entry.second > 1; }), 0);
 }
 
 // This node gets no appends that its heartbeats could overtake.

@@ -13,6 +13,9 @@ constexpr uint64_t kSpareBatchCount = 4;
 // A smaller cluster has too few candidates to spread the batches, and few peers in any case.
 constexpr size_t kMinNodeCountForBatches = 32;
 
+// A successor with more than this multiple of its share would probably become weak in turn.
+constexpr double kMaxOwnershipFactor = 1.4;
+
 // Returns a pseudo-random order of the spares for a shard, in which the lowest rank is the best.
 std::pair<bool, uint64_t> get_spare_rank(const PlacementTable& table, const MemberRequest& request, NodeId spare) {
   if (table.get_nodes().size() < kMinNodeCountForBatches) return {false, hash_node(spare, request.shard)};
@@ -58,8 +61,10 @@ bool is_nearly_full(const PlacementTable& table, const PlacementNode& node) {
   return table.is_undersized(node) || node.used_bytes + headroom_bytes > node.limit_bytes;
 }
 
-bool evens_out_replicas(const PlacementNode& source, const PlacementNode& target) {
-  return get_count_per_byte(source, source.load.replica_count - source.outgoing_count, /*is_source=*/true) >
+// While many nodes are weak, their number keeps changing, and a balance would not last for as long as its copies take.
+bool evens_out_replicas(const PlacementTable& table, const PlacementNode& source, const PlacementNode& target) {
+  return (1 - 4 * table.get_weak_fraction()) *
+             get_count_per_byte(source, source.load.replica_count - source.outgoing_count, /*is_source=*/true) >
          get_count_per_byte(target, target.load.replica_count + target.incoming_count, /*is_source=*/false);
 }
 
@@ -75,7 +80,7 @@ std::optional<MemoryFit> assess_move(const PlacementTable& table, const std::vec
   const bool separates_neighbors =
       after < before && get_count_per_byte(target, target.load.replica_count + target.incoming_count - 2, false) <
                             get_count_per_byte(source, source.load.replica_count + 1, true);
-  if (!separates_neighbors && (after > before || !evens_out_replicas(source, target))) return std::nullopt;
+  if (!separates_neighbors && (after > before || !evens_out_replicas(table, source, target))) return std::nullopt;
   return std::min(table.estimate_fit(source, 0), MemoryFit::kTight);
 }
 
@@ -127,9 +132,10 @@ std::optional<MemberChoice> choose_member(const PlacementTable& table, const Mem
     const PlacementConflicts conflicts = get_conflicts(table, node, request.members);
     // Owners choose concurrently from the same table, and would all choose the emptiest node. So all nodes with ample
     // memory and at most their share of the replicas are equal, and the rank decides.
-    return std::tuple(RuleCost(std::max(fit, MemoryFit::kFull), conflicts.leaves_one_domain()), node.is_slow,
-                      !request.reserved_nodes.contains(node.id), fit >= MemoryFit::kFull, conflicts.same_domain_count,
-                      !request.data_sources.contains(node.id), fit, conflicts.neighbor_count,
+    return std::tuple(RuleCost(std::max(fit, MemoryFit::kFull), conflicts.leaves_one_domain()),
+                      std::max(node.level, CapacityLevel::kStrained), !request.reserved_nodes.contains(node.id),
+                      fit >= MemoryFit::kFull, conflicts.same_domain_count, !request.data_sources.contains(node.id),
+                      node.level, fit, conflicts.neighbor_count,
                       std::max(table.count_excess_replicas(node), request.min_excess_count),
                       get_spare_rank(table, request, node.id));
   };
@@ -168,13 +174,35 @@ std::optional<MemberChoice> choose_move(const PlacementTable& table, NodeId sour
   return choice;
 }
 
+NodeId choose_successor(const PlacementTable& table, ShardId shard, const std::vector<NodeId>& backups) {
+  const auto get_cost = [&](NodeId id) {
+    const PlacementNode* node = table.find_node(id);
+    if (node == nullptr) return std::tuple(true, CapacityLevel::kSlow, 0.0, uint64_t{0});
+    // A strained node counts as having half of its memory.
+    const double load = get_count_per_byte(*node, node->load.owned_shard_count, /*is_source=*/false) *
+                        (node->level == CapacityLevel::kFull ? 1 : 2);
+    return std::tuple(!node->is_available, std::max(node->level, CapacityLevel::kStrained), load, hash_node(id, shard));
+  };
+  return std::ranges::min(backups, {}, get_cost);
+}
+
+bool can_own_another_shard(const PlacementTable& table, const PlacementNode& node) {
+  const double factor = node.level == CapacityLevel::kFull ? kMaxOwnershipFactor : 1;
+  return node.level < CapacityLevel::kWeak && node.load.owned_shard_count < factor * table.get_ownership_share(node);
+}
+
+bool evens_out_ownership(const PlacementTable& table, const PlacementNode& owner, const PlacementNode& successor) {
+  return (1 - table.get_weak_fraction()) * get_count_per_byte(owner, owner.load.owned_shard_count, /*is_source=*/true) >
+         get_count_per_byte(successor, successor.load.owned_shard_count, /*is_source=*/false);
+}
+
 bool may_need_move(const PlacementTable& table, const PlacementNode& source, const std::vector<NodeId>& members,
                    const PlacementNode& emptiest) {
   const PlacementConflicts conflicts = get_conflicts(table, source, members);
   // Three members in fewer domains must have conflicts.
   const int unavoidable_count = kReplicaCount - 1 - static_cast<int>(table.get_nodes().back().domain_index);
   return conflicts.same_domain_count > std::max(unavoidable_count, 0) || conflicts.neighbor_count > 0 ||
-         is_nearly_full(table, source) || evens_out_replicas(source, emptiest);
+         is_nearly_full(table, source) || evens_out_replicas(table, source, emptiest);
 }
 
 }  // namespace coblob::protocol

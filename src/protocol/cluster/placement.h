@@ -37,6 +37,11 @@ std::optional<MemberChoice> choose_member(const PlacementTable& table, const Mem
 // moves cannot form a cycle.
 std::optional<MemberChoice> choose_move(const PlacementTable& table, NodeId source, MemberRequest request);
 
+// Returns the one of backups, which must not be empty, that has the most capacity left for owning shard.
+NodeId choose_successor(const PlacementTable& table, ShardId shard, const std::vector<NodeId>& backups);
+bool can_own_another_shard(const PlacementTable& table, const PlacementNode& node);
+bool evens_out_ownership(const PlacementTable& table, const PlacementNode& owner, const PlacementNode& successor);
+
 // A test in O(1) that is true if choose_move can return a node. emptiest has the lowest get_count_per_byte.
 bool may_need_move(const PlacementTable& table, const PlacementNode& source, const std::vector<NodeId>& members,
                    const PlacementNode& emptiest);

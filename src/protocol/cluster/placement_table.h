@@ -12,7 +12,7 @@ struct PlacementNode {
   NodeId id = kNoNode;
   uint32_t domain_index = 0;
   bool is_available = false;  // Responsive and not draining.
-  bool is_slow = false;
+  CapacityLevel level = CapacityLevel::kFull;
   uint64_t limit_bytes = 0;  // Of the replica memory.
   uint64_t used_bytes = 0;
   NodeLoad load;
@@ -32,7 +32,7 @@ class PlacementTable {
  public:
   // A node that is not in memory gets the mean values, and corrects them in its SpareReply.
   PlacementTable(const ClusterMap& map, size_t shard_count, const MemoryTable& memory, const NodeSet& available_nodes,
-                 const NodeSet& slow_nodes);
+                 const CapacityLevels& levels);
 
   const std::vector<PlacementNode>& get_nodes() const { return nodes_; }
   // Returns null for a node that has ended or been replaced.
@@ -48,6 +48,11 @@ class PlacementTable {
   bool is_undersized(const PlacementNode& node) const { return node.limit_bytes < limit_bytes_per_replica_ / 16; }
   // Returns by how many replicas one more would put node above its share, which is proportional to its memory.
   int count_excess_replicas(const PlacementNode& node) const;
+  // Returns the mean count of owned shards if the weak nodes own none, for a node with the memory of node.
+  double get_ownership_share(const PlacementNode& node) const {
+    return owned_shards_per_byte_ * static_cast<double>(node.limit_bytes);
+  }
+  double get_weak_fraction() const { return weak_fraction_; }
 
  private:
   std::vector<PlacementNode> nodes_;
@@ -56,7 +61,9 @@ class PlacementTable {
   // Of the available nodes.
   uint64_t free_bytes_per_replica_ = 0;
   uint64_t limit_bytes_per_replica_ = 0;
-  double replicas_per_byte_ = 0;
+  double replicas_per_byte_ = 0;  // Of those with full capacity, once the slow nodes have none.
+  double owned_shards_per_byte_ = 0;
+  double weak_fraction_ = 0;
 };
 
 }  // namespace coblob::protocol

@@ -11,7 +11,7 @@ uint32_t InvalidationRelay::choose_relay_depth(const Invalidation& invalidation,
   // A queue lengthens the round trip, which would admit the rounds that sustain it.
   const bool had_queue = context_.now < context_.health.get_last_queue_time() + get_fallback_timeout(context_.config);
   const bool is_direct =
-      !had_queue && !context_.congestion.is_limiting() && !context_.health.is_slow(context_.config.id) &&
+      !had_queue && !context_.congestion.is_limiting() &&
       direct_budget_.admit_round(target_count, value_bytes, context_.health.get_mean_round_trip(), context_.now);
   return is_direct ? 0 : context_.config.relay_depth;
 }
@@ -63,7 +63,7 @@ void InvalidationRelay::send_answer(NodeId destination, InvalidationAnswer answe
 }
 
 NodeSet InvalidationRelay::get_prompt_nodes() const {
-  return context_.detector.get_responsive_nodes() - context_.health.get_slow_nodes() -
+  return context_.detector.get_responsive_nodes() - context_.health.get_weak_nodes() -
          context_.proofs.get_lapsed_readers();
 }
 

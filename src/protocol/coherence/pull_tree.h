@@ -23,7 +23,7 @@ class PullTree {
     last_pull_time_ = context.now;
     const NodeId parent = nodes_[(nodes_.size() - 1) / kPullFanOut];
     nodes_.push_back(sharer);
-    return context.detector.is_responsive(parent) && !context.health.is_slow(parent) ? parent : owner;
+    return context.detector.is_responsive(parent) && !context.health.is_weak(parent) ? parent : owner;
   }
 
   NodeSet get_nodes() const { return NodeSet(nodes_); }

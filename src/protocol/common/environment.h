@@ -92,6 +92,8 @@ class Environment {
   virtual bool is_blocked_by_views(size_t /*size*/) { return false; }
   // True if a value has recently had to wait for memory.
   virtual bool has_memory_shortage() { return false; }
+  // Returns the fraction of about the last second that the hypervisor or other threads took from the control thread.
+  virtual double get_cpu_loss() { return 0; }
   virtual WallTime read_wall_clock() = 0;
   virtual void write_log(LogLevel level, std::string_view text) = 0;
   // Reports the time from the start of an invalidation round until it settled.

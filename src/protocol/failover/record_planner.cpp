@@ -15,14 +15,14 @@ class Planner {
   RecordPlan make_plan() && {
     if (record_.get_owner() != self_) {
       take_over();
-      if (!plan_.needs_change()) replace_slow_owner();
+      if (!plan_.needs_change()) replace_weak_owner();
       return std::move(plan_);
     }
     if (!shard_.suspected_members.empty() || record_.members.size() < kReplicaCount) replace_failed_members();
     // A search for a spare can last, and must not hold back a new state.
     if (!record_.is_intent()) update_replication_state();
     if (!plan_.record) hand_over_to_complete_backup();
-    if (!plan_.needs_change()) replace_slow_backup();
+    if (!plan_.needs_change()) replace_weak_backup();
     if (!plan_.needs_change()) restore_awaited_replica();
     if (!plan_.needs_change()) replace_member_without_memory();
     if (!plan_.needs_change() && shard_.complete_replica_count == kReplicaCount) move_voluntarily();
@@ -44,7 +44,10 @@ class Planner {
     if (!shard_.suspected_members.contains(record_.get_owner())) return std::nullopt;
     // Without all the data, a takeover only lengthens the outage of an owner that is merely slow.
     if (!shard_.is_complete && context_.detector.is_responsive(record_.get_owner())) return 32 * get_delay_step();
-    const NodeId first_backup = record_.members[1].node;
+    const NodeId first_backup =
+        std::ranges::min(std::span(record_.members).subspan(1), {}, [this](const ShardMember& member) {
+          return context_.health.is_weak(member.node);
+        }).node;
     const bool is_second = first_backup != self_ && !shard_.suspected_members.contains(first_backup);
     return get_delay_step() *
            (int{is_second} + 2 * int{!shard_.is_complete || shard_.is_draining} + 2 * int{!shard_.has_replica});
@@ -128,14 +131,15 @@ class Planner {
     if (is_replicated) plan_.record->clear_history();
   }
 
-  // The slow owner has no part in this, because its link may be too slow to reach etcd. It stays as a backup only if
+  // The owner has no part in this, because its link may be too slow to reach etcd. A slow one stays as a backup only if
   // its replica is needed or no spare consents, because the new term serves nothing until each backup has answered.
-  void replace_slow_owner() {
+  void replace_weak_owner() {
     if (!shard_.move || !shard_.is_complete || shard_.is_draining || context_.health.is_slow(self_)) return;
     // The other backup is suspected, so the shard needs the slow owner's replica.
     if (!shard_.suspected_members.empty()) return replace_failed_members();
     std::vector<NodeId> nodes = get_members_with_owner(self_);
-    if ((record_.is_fully_replicated() || record_.is_intent()) && shard_.change_age < context_.get_retry_timeout(1)) {
+    if (context_.health.is_slow(record_.get_owner()) && (record_.is_fully_replicated() || record_.is_intent()) &&
+        shard_.change_age < context_.get_retry_timeout(1)) {
       std::erase(nodes, record_.get_owner());
       plan_.search = {std::move(nodes), context_.get_healthy_nodes()};
     } else {
@@ -151,12 +155,13 @@ class Planner {
   }
 
   // Only a shard with two other complete replicas gives up a member that answers.
-  void replace_slow_backup() {
+  void replace_weak_backup() {
     if (!shard_.move || shard_.move->to != kNoNode) return;
     std::vector<NodeId> nodes = record_.get_nodes();
     std::erase(nodes, shard_.move->from);
-    if (shard_.complete_members.contains_all(NodeSet(nodes)))
-      plan_.search = {std::move(nodes), context_.get_healthy_nodes()};
+    if (!shard_.complete_members.contains_all(NodeSet(nodes))) return;
+    plan_.search = {std::move(nodes), context_.get_healthy_nodes()};
+    if (!context_.health.is_slow(shard_.move->from)) plan_.search->candidates -= context_.health.get_weak_nodes();
   }
 
   void replace_member_without_memory() {
@@ -219,7 +224,7 @@ class Planner {
 
   void hand_over(const NodeSet& successors) {
     const NodeId successor = std::ranges::min(successors.to_vector(), {}, [this](NodeId node) {
-      return std::tuple(context_.health.is_slow(node), context_.map.get_load(node).owned_shard_count,
+      return std::tuple(context_.health.get_capacity_level(node), context_.map.get_load(node).owned_shard_count,
                         hash_node(node, shard_.shard));
     });
     plan_.record = record_.make_successor(get_members_with_owner(successor));

@@ -49,8 +49,8 @@ struct MemoryShortage {
   Epoch epoch = kNoEpoch;
 };
 
-// Asks the owner to give the role of `from` to `to`. Without `to`, `from` is slow, and the receiver chooses a spare.
-// The receiver for a slow owner is the backup that is to succeed it.
+// Asks the owner to give the role of `from` to `to`. Without `to`, `from` is weak, and the receiver chooses a spare.
+// The receiver for a weak owner is the backup that is to succeed it.
 struct MoveProposal {
   static constexpr uint8_t kTypeId = 33;
   static constexpr TrafficClass kTrafficClass = TrafficClass::kUrgent;

@@ -20,10 +20,14 @@ void HealthReport::merge_report(const HealthReport& other) {
     target->min_round_trip = std::min(target->min_round_trip, source.min_round_trip);
     target->full_queue_count += source.full_queue_count;
     target->lossy_path_count += source.lossy_path_count;
+    target->own_round_trip = std::max(target->own_round_trip, source.own_round_trip);
+    target->excess_cpu_loss_percent = std::max(target->excess_cpu_loss_percent, source.excess_cpu_loss_percent);
   }
   capacity.used_bytes += other.capacity.used_bytes;
   capacity.limit_bytes += other.capacity.limit_bytes;
   capacity.congested_link_count += other.capacity.congested_link_count;
+  capacity.reporter_count += other.capacity.reporter_count;
+  capacity.cpu_loss_percent_sum += other.capacity.cpu_loss_percent_sum;
   capacity.draining_limit_bytes += other.capacity.draining_limit_bytes;
   capacity.min_free_bytes_per_replica =
       std::min(capacity.min_free_bytes_per_replica, other.capacity.min_free_bytes_per_replica);
@@ -36,6 +40,18 @@ void HealthReport::merge_report(const HealthReport& other) {
     capacity.fullest_node = other.capacity.fullest_node;
     capacity.min_free_bytes = other.capacity.min_free_bytes;
   }
+}
+
+CapacityLevel CapacityLevels::get_level(NodeId node) const {
+  if (!strained_nodes.contains(node)) return CapacityLevel::kFull;
+  if (!weak_nodes.contains(node)) return CapacityLevel::kStrained;
+  return slow_nodes.contains(node) ? CapacityLevel::kSlow : CapacityLevel::kWeak;
+}
+
+void CapacityLevels::raise_level(NodeId node, CapacityLevel level) {
+  if (level >= CapacityLevel::kStrained) strained_nodes.insert(node);
+  if (level >= CapacityLevel::kWeak) weak_nodes.insert(node);
+  if (level >= CapacityLevel::kSlow) slow_nodes.insert(node);
 }
 
 }  // namespace coblob::protocol

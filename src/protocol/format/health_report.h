@@ -1,4 +1,4 @@
-// What the lease trees carry about the state of nodes: observations up to a root, and its verdict back down.
+// What the lease trees carry about the state of nodes: observations up to a root, and its summary back down.
 #pragma once
 
 #include <algorithm>
@@ -51,6 +51,8 @@ struct Capacity {
   bool has_etcd_read_failed = false;
   // Of the node that new blobs fill first, which may not be fullest_node.
   uint64_t min_free_bytes_per_replica = UINT64_MAX;
+  uint32_t reporter_count = 0;
+  uint32_t cpu_loss_percent_sum = 0;  // See Environment::get_cpu_loss.
 };
 
 // The two longest durations that different nodes have measured. One slow link can cause the first, but not the second.
@@ -68,6 +70,9 @@ struct NodeDelays {
   Duration min_round_trip = Duration::max();
   uint32_t full_queue_count = 0;  // The heartbeat peers for which PeerHealth::has_full_queue holds.
   uint32_t lossy_path_count = 0;  // The reporters that have recently lost a packet to it.
+  // Only the node itself reports these.
+  Duration own_round_trip{};            // The part that nearly all its peers have in common.
+  uint8_t excess_cpu_loss_percent = 0;  // How much less CPU time it gets than the mean node.
 };
 
 struct HealthReport {
@@ -79,15 +84,32 @@ struct HealthReport {
   void merge_report(const HealthReport& other);
 };
 
-struct HealthVerdict {
-  NodeSet slow_nodes;        // They lose their shards and relay nothing.
-  NodeSet backlogged_nodes;  // The slow nodes that cannot keep up. They get refills only while they answer in time.
-  NodeSet excluded_nodes;    // The slow nodes that are very late and lose packets. They get no cache leases.
+// How much work a node can carry. Each level includes the restrictions of the previous ones.
+enum class CapacityLevel : uint8_t {
+  kFull,
+  kStrained,  // It gains no shards while a node with full capacity can take them.
+  kWeak,      // It gives up ownership, and relays nothing.
+  kSlow,      // It holds up writes, and gives up its replicas.
+};
+
+// Each set contains the previous one.
+struct CapacityLevels {
+  NodeSet slow_nodes;
+  NodeSet weak_nodes;
+  NodeSet strained_nodes;
+
+  CapacityLevel get_level(NodeId node) const;
+  void raise_level(NodeId node, CapacityLevel level);
+};
+
+struct ClusterHealth {
+  CapacityLevels levels;
+  NodeSet backlogged_nodes;  // The slow nodes with a saturated link. They get refills only while they answer in time.
   Capacity capacity;
   std::vector<NodeMemory> node_memory;  // Of one cycle.
 };
 
-// Returns how many nodes can be slow. The others could not take the work of more.
+// A delay of more nodes than this has a cause that the whole cluster shares.
 constexpr size_t get_slow_node_limit(size_t node_count) { return std::max<size_t>(node_count / 8, 1); }
 
 }  // namespace coblob::protocol

@@ -39,7 +39,7 @@ struct LeaseAnnouncement {
   RecordPositions sender_positions;
   NodeSet children;                     // The receiver forwards the announcement to these and merges their reports.
   std::vector<LeaseSummary> summaries;  // The reports that have reached the root since the previous cycle began.
-  HealthVerdict verdict;
+  ClusterHealth health;
   NodeSet excluded_readers;  // Their read leases have recently lapsed, so no report of this cycle grants them a lease.
 };
 

@@ -3,12 +3,18 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace coblob::protocol {
 namespace {
 
 // Healthy machines with a round trip of 4 ms have backlogs of 1 s that end by themselves.
 constexpr int kRoundTripsPerBacklog = 300;
+
+constexpr Duration kMaxTypicalDelay = 750ms;
+constexpr Duration kDelayDecayTime = 8s;
+// Reports omit smaller differences from the mean CPU time.
+constexpr int kMinReportedCpuLossPercent = 15;
 
 using Durations = absl::InlinedVector<Duration, 16>;
 
@@ -18,6 +24,11 @@ Duration get_nth_longest(std::span<Duration> values, size_t index) {
   if (index >= values.size()) return Duration::zero();
   std::ranges::nth_element(values, values.begin() + static_cast<ptrdiff_t>(index), std::greater());
   return values[index];
+}
+
+Duration update_typical_delay(Duration previous, Duration delay, Duration elapsed) {
+  previous = std::min(previous, kMaxTypicalDelay);
+  return std::max(delay, previous - previous * (std::min(elapsed, kDelayDecayTime) / 1ms) / (kDelayDecayTime / 1ms));
 }
 
 void PeerHealth::set_peers(const NodeSet& nodes) {
@@ -71,7 +82,9 @@ Duration PeerHealth::get_write_wait(NodeId node) const {
 
 Duration PeerHealth::get_common_write_wait() const {
   Durations write_waits;
-  for (const auto& [node, peer] : peers_) write_waits.push_back(get_write_wait(node));
+  for (const auto& [node, wait] : write_waits_) {
+    if (peers_.contains(node) && !is_weak(node)) write_waits.push_back(wait);
+  }
   return get_nth_longest(write_waits, 1);
 }
 
@@ -100,77 +113,92 @@ void PeerHealth::run_timers() {
   Durations round_trips;
   Durations mean_round_trips;
   Durations delays;
+  Durations recent_round_trips;
   for (auto& [node, peer] : peers_) {
     peer.append_age = std::exchange(peer.next_append_age, Duration::zero());
-    if (is_answering(peer)) record_write_wait(node, peer.link_backlog);
     if (peer.min_round_trip == Duration::max()) continue;
     round_trips.push_back(is_answering(peer) ? std::ranges::min(peer.round_trips) : peer.min_round_trip);
     mean_round_trips.push_back(peer.mean_round_trip);
+    recent_round_trips.push_back(get_peer_round_trip(peer));
     delays.push_back(round_trips.back() - peer.min_round_trip);
   }
   round_trip_ = get_nth_longest(round_trips, round_trips.size() / 2);
   mean_round_trip_ = get_nth_longest(mean_round_trips, mean_round_trips.size() / 2);
+  own_round_trip_ =
+      update_typical_delay(own_round_trip_, get_nth_longest(recent_round_trips, recent_round_trips.size() * 3 / 4),
+                           now_ - std::exchange(last_tick_time_, now_));
   link_delay_ = get_nth_longest(delays, delays.size() / 2);
   if (link_delay_ >= kMinReportedDelay) last_queue_time_ = now_;
   write_waits_ = std::exchange(next_write_waits_, {});
-  if (std::erase_if(verdicts_, [this](const auto& entry) { return entry.second.expiry <= now_; }) > 0)
-    combine_verdicts();
+  if (std::erase_if(root_healths_, [this](const auto& entry) { return entry.second.expiry <= now_; }) > 0)
+    combine_levels();
 }
 
-HealthReport PeerHealth::make_report() const {
-  const auto get_peer_round_trip = [this](const Peer& peer) {
-    // Each side sends its next heartbeat within a quarter of kResponseTimeout.
-    return std::max(peer.round_trips.front(), now_ - peer.echo_time - kResponseTimeout / 2);
-  };
+Duration PeerHealth::get_peer_round_trip(const Peer& peer) const {
+  // Each side sends its next heartbeat within a quarter of kResponseTimeout.
+  return std::max(peer.round_trips.front(), now_ - peer.echo_time - kResponseTimeout / 2);
+}
+
+HealthReport PeerHealth::make_report(double cpu_loss, const Capacity& capacity) const {
+  HealthReport report{.capacity = capacity};
+  report.capacity.reporter_count = 1;
+  report.capacity.cpu_loss_percent_sum = std::lround(100 * cpu_loss);
+  const double mean_cpu_loss =
+      capacity_.reporter_count == 0 ? cpu_loss : capacity_.cpu_loss_percent_sum / 100.0 / capacity_.reporter_count;
+  const int64_t excess_cpu_loss_percent =
+      std::lround(100 * (cpu_loss - mean_cpu_loss) / std::max(1 - mean_cpu_loss, 0.01));
+
   NodeSet nodes;
   nodes.insert(config_.id);
-  Durations round_trips;
   for (const auto& [node, wait] : write_waits_) nodes.insert(node);
-  for (const auto& [node, peer] : peers_) {
-    nodes.insert(node);
-    round_trips.push_back(get_peer_round_trip(peer));
-  }
-  // A delay that two peers have in common is this node's own.
-  const Duration own_round_trip = get_nth_longest(round_trips, 1);
+  for (const auto& [node, peer] : peers_) nodes.insert(node);
   const Duration own_write_wait = get_common_write_wait();
-
-  HealthReport report;
   for (const NodeId node : nodes.to_vector()) {
-    NodeDelays delays{.node = node, .write_waits = {get_write_wait(node) - own_write_wait}};
+    NodeDelays delays{.node = node, .write_waits = {std::max(get_write_wait(node) - own_write_wait, Duration::zero())}};
     if (node == config_.id) {
-      delays.round_trips.first = own_round_trip;
+      delays.own_round_trip = own_round_trip_;
       delays.write_waits.first = std::max(own_write_wait, get_write_wait(node));
+      if (excess_cpu_loss_percent >= kMinReportedCpuLossPercent)
+        delays.excess_cpu_loss_percent = std::min<int64_t>(excess_cpu_loss_percent, 100);
     } else if (const auto peer = peers_.find(node); peer != peers_.end()) {
       delays.is_answering = is_answering(peer->second);
+      // It must not count as a wait of this node, which would return to the peer as part of this node's link backlog.
+      if (delays.is_answering)
+        delays.write_waits.first = std::max(delays.write_waits.first, peer->second.link_backlog - own_write_wait);
       delays.full_queue_count = has_full_queue(peer->second) ? 1 : 0;
       delays.min_round_trip = get_peer_round_trip(peer->second);
-      delays.round_trips.first = delays.min_round_trip - own_round_trip;
+      if (delays.min_round_trip / kSlownessFactor > own_round_trip_)
+        delays.round_trips.first = delays.min_round_trip - own_round_trip_;
     }
-    if (std::max(delays.round_trips.first, delays.write_waits.first) >= kMinReportedDelay)
+    if (std::max({delays.round_trips.first, delays.write_waits.first, delays.own_round_trip}) >= kMinReportedDelay ||
+        delays.excess_cpu_loss_percent > 0) {
       report.delays.push_back(delays);
+    }
   }
   return report;
 }
 
-void PeerHealth::record_verdict(NodeId root, HealthVerdict verdict) {
-  if (verdict.capacity.limit_bytes != 0) capacity_ = verdict.capacity;
-  for (const NodeMemory& row : verdict.node_memory)
+void PeerHealth::record_cluster_health(NodeId root, ClusterHealth health) {
+  if (health.capacity.limit_bytes != 0) capacity_ = health.capacity;
+  for (const NodeMemory& row : health.node_memory)
     memory_table_[row.node] = std::ranges::max(memory_table_[row.node], row, {}, &NodeMemory::sequence);
-  if (!verdict.slow_nodes.empty()) {
-    // The verdict outlasts a stall of this node's link.
-    verdicts_[root] = {std::move(verdict), now_ + 8 * kResponseTimeout};
-  } else if (verdicts_.erase(root) == 0) {
+  if (!health.levels.strained_nodes.empty()) {
+    // The levels outlast a stall of this node's link.
+    root_healths_[root] = {std::move(health), now_ + 8 * kResponseTimeout};
+  } else if (root_healths_.erase(root) == 0) {
     return;
   }
-  combine_verdicts();
+  combine_levels();
 }
 
-void PeerHealth::combine_verdicts() {
-  excluded_nodes_ = backlogged_nodes_ = slow_nodes_ = NodeSet();
-  for (const auto& [root, timed] : verdicts_) {
-    slow_nodes_ |= timed.verdict.slow_nodes;
-    backlogged_nodes_ |= timed.verdict.backlogged_nodes;
-    excluded_nodes_ |= timed.verdict.excluded_nodes;
+void PeerHealth::combine_levels() {
+  levels_ = {};
+  backlogged_nodes_ = {};
+  for (const auto& [root, timed] : root_healths_) {
+    levels_.slow_nodes |= timed.health.levels.slow_nodes;
+    levels_.weak_nodes |= timed.health.levels.weak_nodes;
+    levels_.strained_nodes |= timed.health.levels.strained_nodes;
+    backlogged_nodes_ |= timed.health.backlogged_nodes;
   }
 }
 

@@ -18,7 +18,11 @@ inline constexpr Duration kMinBacklogLimit = 400ms;
 // Returns the element of values that index others exceed or equal, or zero if there are too few.
 Duration get_nth_longest(std::span<Duration> values, size_t index);
 
-// Measures how late other nodes answer and how long writes wait for them, and holds the roots' verdicts on who is slow.
+// Returns delay, or previous if that was longer and has not decayed. After an overload of the whole cluster, some nodes
+// catch up much later than others.
+Duration update_typical_delay(Duration previous, Duration delay, Duration elapsed);
+
+// Measures how late other nodes answer and how long writes wait for them, and holds the capacity levels of the roots.
 // Only liveness and latency depend on the result.
 class PeerHealth {
  public:
@@ -33,13 +37,14 @@ class PeerHealth {
   // The same for the answer of peer to an append.
   void record_unanswered_append(NodeId peer, Duration age);
   // Only node itself, which may be this one, can tell that writes wait for its link or its rate limit. Its peers
-  // report backlog for it, because its own reports may be late, and because a verdict needs two reporters.
+  // report backlog for it, because its own reports may be late, and because a root needs two reporters.
   void record_link_backlog(NodeId node, Duration backlog);
   Duration get_link_backlog() const;
   // Discards the delays that this node measured while it did not run.
   void forget_delays();
   void run_timers();
-  HealthReport make_report() const;
+  // cpu_loss is from Environment::get_cpu_loss. The report lacks the memory.
+  HealthReport make_report(double cpu_loss, const Capacity& capacity) const;
   // Returns the number of nodes for which a write has waited for at least min_wait.
   size_t count_awaited_nodes(Duration min_wait) const;
 
@@ -59,12 +64,15 @@ class PeerHealth {
   // Returns how long a write may wait for one node before that counts as a backlog.
   Duration get_backlog_limit() const;
 
-  void record_verdict(NodeId root, HealthVerdict verdict);
-  // See HealthVerdict.
-  const NodeSet& get_slow_nodes() const { return slow_nodes_; }
-  bool is_slow(NodeId node) const { return slow_nodes_.contains(node); }
+  void record_cluster_health(NodeId root, ClusterHealth health);
+  // The highest that any root has announced.
+  const CapacityLevels& get_levels() const { return levels_; }
+  CapacityLevel get_capacity_level(NodeId node) const { return levels_.get_level(node); }
+  const NodeSet& get_weak_nodes() const { return levels_.weak_nodes; }
+  bool is_weak(NodeId node) const { return levels_.weak_nodes.contains(node); }
+  const NodeSet& get_slow_nodes() const { return levels_.slow_nodes; }
+  bool is_slow(NodeId node) const { return levels_.slow_nodes.contains(node); }
   const NodeSet& get_backlogged_nodes() const { return backlogged_nodes_; }
-  const NodeSet& get_excluded_nodes() const { return excluded_nodes_; }
   const Capacity& get_capacity() const { return capacity_; }
   // Lacks the nodes whose turn to report has not come yet.
   const MemoryTable& get_memory_table() const { return memory_table_; }
@@ -83,8 +91,8 @@ class PeerHealth {
     Duration append_age{};
     Duration link_backlog{};
   };
-  struct TimedVerdict {
-    HealthVerdict verdict;
+  struct TimedHealth {
+    ClusterHealth health;
     Time expiry;
   };
 
@@ -93,9 +101,11 @@ class PeerHealth {
   // a later heartbeat has overtaken. A node that is only late answers both in order.
   bool has_full_queue(const Peer& peer) const;
   Duration get_write_wait(NodeId node) const;
-  // Returns the wait that two peers have in common, which is probably this node's own.
+  // Returns the wait that two peers that are not weak have in common, which is probably this node's own.
   Duration get_common_write_wait() const;
-  void combine_verdicts();
+  // An unanswered heartbeat counts with its age.
+  Duration get_peer_round_trip(const Peer& peer) const;
+  void combine_levels();
 
   const NodeConfig& config_;
 
@@ -103,16 +113,17 @@ class PeerHealth {
   std::map<NodeId, Peer> peers_;
   Duration round_trip_{};
   Duration mean_round_trip_{};
+  Duration own_round_trip_{};  // The lower quartile of the peers, through update_typical_delay.
+  Time last_tick_time_ = now_;
   Duration link_delay_{};
   Time last_queue_time_ = kDistantPast;
   Duration link_backlog_{};
   std::map<NodeId, Duration> next_write_waits_;
   std::map<NodeId, Duration> write_waits_;  // The longest for each node, at the last tick.
 
-  std::map<NodeId, TimedVerdict> verdicts_;  // By root.
-  NodeSet slow_nodes_;
+  std::map<NodeId, TimedHealth> root_healths_;
+  CapacityLevels levels_;
   NodeSet backlogged_nodes_;
-  NodeSet excluded_nodes_;
   Capacity capacity_;
   MemoryTable memory_table_;
 };

@@ -1,3 +1,3 @@
 coblob_add_protocol_library(leases DEPENDS messaging
-  SOURCES health_judge.cpp leader_reservation.cpp lease_grantor.cpp lease_holder.cpp lease_tree.cpp
+  SOURCES capacity_estimator.cpp leader_reservation.cpp lease_grantor.cpp lease_holder.cpp lease_tree.cpp
   read_lapse_prover.cpp)

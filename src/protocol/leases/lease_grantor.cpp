@@ -42,10 +42,9 @@ LeaseSummary LeaseGrantor::grant_leases(uint64_t cycle, const NodeSet& requester
   report.reporters.insert(context_.config.id);
   report.revoked_readers = revoked_sharers_ & readers_;
   report.confirmations = context_.make_own_confirmation();
-  report.health = context_.health.make_report();
+  report.health = context_.health.make_report(context_.environment.get_cpu_loss(), get_own_capacity(context_));
   for (NodeDelays& delays : report.health->delays)
     delays.lossy_path_count = context_.environment.has_lost_packets(delays.node, kPacketLossInterval) ? 1 : 0;
-  report.health->capacity = get_own_capacity(context_);
   if (is_memory_report_due(context_, cycle)) {
     report.health->node_memory = {
         {context_.config.id, ++memory_report_count_, context_.config.replica_bytes, context_.replica_bytes}};

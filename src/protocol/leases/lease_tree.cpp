@@ -7,7 +7,7 @@
 namespace coblob::protocol {
 namespace {
 
-// A root chooses leaders and judges nodes by the reports of this many cycles.
+// A root chooses leaders and scores nodes by the reports of this many cycles.
 constexpr size_t kLeaseCycleWindow = 3;
 // While most nodes are late, a leader gets this many cycles to connect to its group.
 constexpr uint64_t kCyclesPerLateLeader = 16;
@@ -59,7 +59,7 @@ void LeaseTree::handle_announcement(NodeId sender, LeaseAnnouncement announcemen
   tree.parent = sender;
   tree.last_cycle = announcement.cycle;
   tree.last_announcement_time = context_.now;
-  context_.health.record_verdict(root, announcement.verdict);
+  context_.health.record_cluster_health(root, announcement.health);
   apply_summaries(tree, announcement);
   apply_read_lapses(announcement);
   if (context_.now < forwarding_start_ && root != context_.config.id) announcement.children = {};
@@ -173,6 +173,7 @@ void LeaseTree::send_late_reports(NodeId root, Tree& tree) {
 void LeaseTree::send_report(NodeId root, const Tree& tree, LeaseSummary summary) {
   if (root == context_.config.id) {
     context_.tally.record_confirmations(summary.confirmations);
+    if (summary.health) estimator_.record_cpu_losses(*summary.health);
     const Time cycle_time = prover_.prove_lapses(summary);
     if (is_root() && cycle_time < next_cycle_time_ && early_cycle_budget_.try_take_tokens(1, context_.now))
       next_cycle_time_ = cycle_time;
@@ -222,7 +223,7 @@ void LeaseTree::update_root_role() {
   for (const NodeId node : context_.map.get_root_candidates()) {
     if (node == context_.config.id) break;
     if (!expected_nodes.contains(node)) continue;
-    if (!context_.detector.has_exited(node) && !context_.health.is_slow(node) && --eligible_count == 0) return;
+    if (!context_.detector.has_exited(node) && !context_.health.is_weak(node) && --eligible_count == 0) return;
   }
   root_vacancy_start_.reset();
   new_summaries_.clear();  // Those of an earlier period as a root can name a node that has failed since.
@@ -239,7 +240,7 @@ std::vector<NodeId> LeaseTree::get_active_roots() const {
 
 size_t LeaseTree::count_better_roots(uint64_t min_cycle) const {
   const auto get_rank = [this](NodeId node) {
-    return std::pair(context_.health.is_slow(node), context_.map.get_domain_ranking().get_rank(node));
+    return std::pair(context_.health.is_weak(node), context_.map.get_domain_ranking().get_rank(node));
   };
   return std::ranges::count_if(trees_, [&](const auto& entry) {
     const Tree& tree = entry.second;
@@ -257,8 +258,8 @@ void LeaseTree::start_cycle() {
     return 2 * summary.reporters.size() > context_.detector.get_responsive_nodes().size() ||
            &summary == &own_summaries_.front();
   });
-  if (newest != own_summaries_.rend() && newest->health) judge_.record_report(*newest->health, newest->reporters);
-  const HealthVerdict verdict = judge_.make_verdict();
+  if (newest != own_summaries_.rend() && newest->health) estimator_.record_report(*newest->health, newest->reporters);
+  const ClusterHealth health = estimator_.make_cluster_health();
 
   for (LeaseSummary& summary : new_summaries_)
     summary.confirmations = summarize_grants(context_.log, std::move(summary.confirmations));
@@ -278,13 +279,13 @@ void LeaseTree::start_cycle() {
     std::vector<NodeId> group(roster.begin() + start, roster.begin() + std::min(start + group_size, node_count));
     // A root that also led a large group would have twice the messages of any other node.
     if (group_size < node_count && group.size() > 3 * kRootCount && std::erase(group, context_.config.id) == 1)
-      announce_cycle(context_.config.id, {context_.config.id}, verdict);
+      announce_cycle(context_.config.id, {context_.config.id}, health);
     const NodeSet reserved_leaders = get_reserved_leaders(group);
     const NodeId leader = choose_group_leader(group, reserved_leaders);
     if (reserved_leaders.contains(leader) || group.size() > 2 * kRootCount) {
-      announce_cycle(leader, group, verdict);
+      announce_cycle(leader, group, health);
     } else {
-      for (const NodeId node : group) announce_cycle(node, {node}, verdict);
+      for (const NodeId node : group) announce_cycle(node, {node}, health);
     }
   }
   if (own_summaries_.size() == kLeaseCycleWindow) own_summaries_.erase(own_summaries_.begin());
@@ -292,10 +293,10 @@ void LeaseTree::start_cycle() {
   new_summaries_.clear();
 }
 
-void LeaseTree::announce_cycle(NodeId leader, const std::vector<NodeId>& group, const HealthVerdict& verdict) {
+void LeaseTree::announce_cycle(NodeId leader, const std::vector<NodeId>& group, const ClusterHealth& health) {
   LeaseAnnouncement announcement{context_.config.id, own_cycle_, context_.log.get_positions(), NodeSet(group)};
   announcement.summaries = filter_summaries(new_summaries_, announcement.children);
-  announcement.verdict = verdict;
+  announcement.health = health;
   announcement.excluded_readers = excluded_readers_;
   announcement.children.erase(leader);
   groups_.push_back({leader, announcement.children});
@@ -329,7 +330,7 @@ NodeId LeaseTree::choose_group_leader(const std::vector<NodeId>& group, const No
   return std::ranges::min(group, {}, [&](NodeId node) {
     const bool has_reported = first_reporters.contains(node);
     const bool is_first_choice = has_reported || attempt == 0;
-    return std::tuple(node != context_.config.id, context_.health.is_slow(node), !has_reported,
+    return std::tuple(node != context_.config.id, context_.health.is_weak(node), !has_reported,
                       !context_.detector.is_responsive(node), is_first_choice && !reserved_leaders.contains(node),
                       hash_node(node, context_.config.id + (is_first_choice ? 0 : attempt)));
   });

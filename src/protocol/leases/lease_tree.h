@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "protocol/leases/health_judge.h"
+#include "protocol/leases/capacity_estimator.h"
 #include "protocol/leases/lease_grantor.h"
 #include "protocol/leases/lease_holder.h"
 #include "protocol/leases/read_lapse_prover.h"
@@ -86,7 +86,7 @@ class LeaseTree {
   void update_root_role();
   size_t count_better_roots(uint64_t min_cycle) const;
   void start_cycle();
-  void announce_cycle(NodeId leader, const std::vector<NodeId>& group, const HealthVerdict& verdict);
+  void announce_cycle(NodeId leader, const std::vector<NodeId>& group, const ClusterHealth& health);
   NodeSet get_reserved_leaders(const std::vector<NodeId>& group) const;
   NodeId choose_group_leader(const std::vector<NodeId>& group, const NodeSet& reserved_leaders) const;
   Duration get_cycle_interval() const;
@@ -96,7 +96,7 @@ class LeaseTree {
   LeaseGrantor& grantor_;
   LeaseHolder& holder_;
   ReportFactory make_report_;
-  HealthJudge judge_{context_};
+  CapacityEstimator estimator_{context_};
   std::map<NodeId, Tree> trees_;
   bool has_left_ = false;
   Time last_event_time_ = context_.now;

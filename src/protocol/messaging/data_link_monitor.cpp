@@ -45,7 +45,7 @@ void DataLinkMonitor::run_timers() {
 }
 
 bool DataLinkMonitor::repeat_probes(NodeId peer, Check& check) {
-  if (std::exchange(check.is_answered, false) && !context_.health.is_slow(check.forwarder)) {
+  if (std::exchange(check.is_answered, false) && !context_.health.is_weak(check.forwarder)) {
     check.answered_count = std::min(check.answered_count + 1, kAnswersBeforeDetour);
     check.unanswered_count = 0;
   } else {

@@ -263,7 +263,7 @@ void Router::accept_message(NodeId sender, NodeId forwarder, Message message) {
   if (const auto* probe = std::get_if<LinkProbe>(&message)) return handle_probe(sender, forwarder, *probe);
   if (const auto* probe = std::get_if<DataProbe>(&message)) return data_links_.handle_probe(sender, forwarder, *probe);
   if (forwarder != kNoNode && get_forwarder(sender, is_urgent_message(message)) == kNoNode &&
-      !context_.health.is_slow(forwarder) && !late_links_.contains(sender)) {
+      !context_.health.is_weak(forwarder) && !late_links_.contains(sender)) {
     Link& link = suspect_links_[sender];
     link.forwarder = forwarder;
     send_probes(sender, link);
@@ -305,7 +305,7 @@ void Router::send_probes(NodeId peer, Link& link) {
   const Message probe = LinkProbe{false, context_.now.time_since_epoch()};
   encode_message(probe);
   send_encoded(peer, kNoNode, probe);
-  const bool keeps_forwarder = link.forwarder != kNoNode && !context_.health.is_slow(link.forwarder);
+  const bool keeps_forwarder = link.forwarder != kNoNode && !context_.health.is_weak(link.forwarder);
   const NodeId forwarder = keeps_forwarder ? link.forwarder : choose_forwarder(peer);
   if (forwarder != kNoNode) send_encoded(peer, forwarder, probe);
 }

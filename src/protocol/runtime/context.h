@@ -94,11 +94,11 @@ struct Context {
     return {{log.get_newest_position(), NodeSet({config.id})}};
   }
 
-  // Returns the responsive nodes that should take shards and relay messages.
+  // Returns the responsive nodes that may take replicas.
   NodeSet get_healthy_nodes() const { return detector.get_available_nodes() - health.get_slow_nodes(); }
   PlacementTable make_placement_table() const {
     return {map, config.cluster.shard_count, health.get_memory_table(), detector.get_available_nodes(),
-            health.get_slow_nodes()};
+            health.get_levels()};
   }
   // Keeps the first cause that is not empty.
   void report_failure(std::string_view cause) {

@@ -80,6 +80,7 @@ struct PeerStatus {
   uint32_t replica_count = 0;
   Duration write_delay{};  // How long writes owned by the reporting node recently waited for this late peer.
   bool is_slow = false;
+  bool is_weak = false;  // Also if is_slow.
 };
 
 struct ChildStatus {

@@ -279,7 +279,7 @@ void Backfill::choose_next_source(ShardId id, Transfer& transfer) {
   std::vector<NodeId> sources = context_.map.get_data_sources(id);
   std::erase_if(sources, [this](NodeId node) { return !context_.detector.is_responsive(node); });
   // Slow nodes are last, and the search starts after the owner, which has the most other work.
-  std::stable_partition(sources.begin(), sources.end(), [this](NodeId node) { return !context_.health.is_slow(node); });
+  std::stable_partition(sources.begin(), sources.end(), [this](NodeId node) { return !context_.health.is_weak(node); });
   transfer.source = sources.empty() ? context_.config.id : sources[++transfer.source_index % sources.size()];
   transfer.is_stalled = ++transfer.source_change_count > sources.size();
   transfer.is_awaiting_page = false;
