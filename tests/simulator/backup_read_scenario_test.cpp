@@ -45,6 +45,14 @@ TEST_F(BackupReadScenario, MissDoesNotWaitForAPausedOwner) {
   EXPECT_NE(get_daemon(reader_).get_cache().find_readable_entry(0), nullptr);
 }
 
+TEST_F(BackupReadScenario, SuccessorAnswersBeforeTheFormerOwner) {
+  get_daemon(owner_).get_loop().pause_now(600ms);
+  change_members({first_backup_, owner_, second_backup_});
+  EXPECT_EQ(start_read(reader_, {.is_linearizable = true, .timeout = 50ms}).wait_for_outcome().status,
+            Status::kUnavailable);
+  EXPECT_EQ(read_version(reader_, {.timeout = 150ms}), old_version_);
+}
+
 TEST_F(BackupReadScenario, TimelyOwnerCausesNoRequest) {
   read_version(reader_);
   wait_for_heartbeats();

@@ -3,6 +3,8 @@
 namespace coblob::protocol {
 
 void BackupReader::handle_request(NodeId sender, const BackupReadRequest& request) {
+  // The reader would otherwise learn of a handover only from the late owner.
+  if (request.term < context_.map.get_record(request.shard).term) table_.redirect_request(sender, request.shard);
   const Replica* replica = find_readable_replica(request);
   const Version latest_version = replica != nullptr ? replica->get_latest_state(request.key).version : 0;
   const WaitingRequest waiting{request, latest_version, context_.now + kMaxRetryTimeout};

@@ -133,7 +133,9 @@ void LocalShard::grant_ownership_lease(const OwnershipRequest& request, const No
 
 bool LocalShard::has_backup_lease() const {
   if (backup_lease_.epoch < min_read_epoch_ || !context_.quorum_lease.is_valid()) return false;
-  return backup_lease_.epoch == get_record().epoch &&
+  // A backup that has become the owner answers until its term serves. Any later owner awaits it as an old owner.
+  const bool has_succeeded = has_role<Owner>() && get_record().term == get_record().epoch;
+  return backup_lease_.epoch + (has_succeeded ? 1 : 0) == get_record().epoch &&
          context_.node_lease.covers_read_request(backup_lease_.request_time) &&
          context_.now < backup_lease_.request_time + subtract_drift(context_.config.cluster.cache_lease);
 }

@@ -20,6 +20,9 @@ void ShardSubsystem::handle_message(NodeId sender, FetchRequest& message) {
         sender, message,
         message.needs_lease ? table.grant_direct_leases(sender, message.shard) : std::vector<ShardTerm>());
   }
+  // A new term waits for both backups, and after a handover one of them is the weak former owner.
+  if (owner && table.find_shard(message.shard)->has_backup_lease())
+    backup_reader.handle_request(sender, {message.shard, message.term, message.id, message.key});
   const Status status = table.redirect_request(sender, message.shard);
   router.send_message(sender, FetchReply{message.id, std::move(message.key), status});
 }
