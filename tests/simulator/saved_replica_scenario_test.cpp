@@ -1,4 +1,5 @@
 // Starts from saved files that have several replicas of one shard, or outdated ones.
+#include "protocol/runtime/context.h"
 #include "scenario.h"
 #include "simulator/recovery_checks.h"
 
