@@ -43,6 +43,12 @@ groups:
         annotations:
           summary: etcd has its NOSPACE alarm, so no shard can replace a failed member and no daemon can start.
 
+      - alert: CoblobDiskLogFailing
+        expr: coblob_persistence_failing > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The disk of this node's log is full, failing or stalled, so its shards have fewer copies on disk.
+
       - alert: CoblobUnderReplicated
         # A node that is starting or cut off reaches fewer nodes than the others, and its count is ignored.
         expr: |

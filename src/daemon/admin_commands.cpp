@@ -15,10 +15,13 @@ namespace {
 std::string format_acceptance(uint32_t lost_shard_count, protocol::Node& node, Time now) {
   nlohmann::json reply{{"accepted_shard_count", lost_shard_count},
                        {"lost_shards", nlohmann::json::array()},
-                       {"salvage_sources", nlohmann::json::object()}};
+                       {"salvage_sources", nlohmann::json::object()},
+                       {"last_write_times_ms", nlohmann::json::object()}};
   const std::vector<protocol::ShardStatus> shards = node.get_status(now, protocol::StatusDetail::kFull).shards;
   for (size_t shard = 0; shard < shards.size(); ++shard) {
     if (shards[shard].is_lost) reply["lost_shards"].push_back(shard);
+    if (const WallTime time = shards[shard].salvaged_write_time; time != WallTime::zero())
+      reply["last_write_times_ms"][std::to_string(shard)] = time / std::chrono::milliseconds(1);
     for (const NodeId source : shards[shard].salvage_sources) {
       reply["salvage_sources"][std::to_string(shard)].push_back(node.get_node_name(source));
     }

@@ -151,6 +151,25 @@ void read_memory_section(ConfigFile& file, DaemonConfig& config) {
   config.node.total_bytes = total_bytes;
 }
 
+void read_persistence_section(ConfigFile& file, DaemonConfig& config) {
+  constexpr uint64_t kMinSegmentBytes = 1 << 20;
+  constexpr uint64_t kMinSegmentCount = 16;
+  protocol::PersistenceSettings& settings = config.node.persistence;
+  file.read_boolean("persistence.enabled", settings.is_enabled);
+  config.persistence_directory = config.state_directory + "/log";
+  file.read_path("persistence.directory", config.persistence_directory);
+  file.read_duration("persistence.flush_interval", settings.flush_interval, 1ms);
+  file.read_duration("persistence.max_lag", settings.max_lag, 100ms);
+  if (settings.max_lag < 2 * settings.flush_interval) {
+    file.reject_conflict("persistence.max_lag", "persistence.flush_interval",
+                         fmt::format("{} ms is less than twice persistence.flush_interval, which is {} ms",
+                                     settings.max_lag / 1ms, settings.flush_interval / 1ms));
+  }
+  settings.segment_bytes =
+      std::clamp(config.node.replica_bytes / kMinSegmentCount, kMinSegmentBytes, settings.segment_bytes);
+  settings.max_queue_bytes = std::max(config.node.staging_bytes, settings.segment_bytes);
+}
+
 void read_tuning_sections(ConfigFile& file, DaemonConfig& config) {
   file.read_boolean("mirror.use_huge_pages", config.mirror.use_huge_pages);
   file.read_boolean("mirror.poison_freed_values", config.mirror.poison_freed_values);
@@ -315,6 +334,7 @@ DaemonConfig read_config(ConfigFile file) {
   read_protocol_section(file, config.node);
   read_cache_section(file, config.node);
   read_memory_section(file, config);
+  read_persistence_section(file, config);
   read_tuning_sections(file, config);
   const SecuritySettings security = read_network_sections(file, config);
   // A misspelled key is reported before the inconsistencies that it causes.
@@ -324,6 +344,7 @@ DaemonConfig read_config(ConfigFile file) {
   check_access_rules(file, config.access_rules);
   config.transport.tls = check_tls_files(file, security.tls);
   if (config.role == NodeRole::kCache) {
+    config.node.persistence.is_enabled = false;  // It has no replicas.
     config.transport.accepts_connections = false;
     check_seed_addresses(file, config, security.allows_plain_peers);
     return config;

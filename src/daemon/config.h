@@ -32,6 +32,7 @@ struct DaemonConfig {
   std::string socket_group;
   std::vector<AccessRule> access_rules;
   std::string state_directory = "/var/lib/coblob";
+  std::string persistence_directory;
   std::string admin_address = "127.0.0.1:7401";  // Empty disables the HTTP endpoints.
   SchedulingConfig scheduling;
   spdlog::level::level_enum log_level = spdlog::level::info;

@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "daemon/disk_log_files.h"
 #include "daemon/metrics.h"
 #include "platform/clock.h"
 #include "platform/vm_clock.h"
@@ -60,6 +61,10 @@ Daemon::Daemon(DaemonConfig config, const AccessControl& access_control)
   }
   mirror_.set_replica_size_source([this] { return node_ ? node_->get_context().blob_bytes : 0; });
   loaded_file_ = state_directory_.load_file(mirror_);
+  if (config_.node.persistence.is_enabled) {
+    environment_.set_disk_log(disk_log_.emplace(loop_.get_io_context(), config_.persistence_directory));
+    load_disk_log_files(config_.persistence_directory, config_.node.name, mirror_, loaded_file_.state);
+  }
   state_directory_.warn_about_free_space(config_.node.replica_bytes);
 }
 
@@ -224,6 +229,7 @@ void Daemon::save_replicas(std::string_view label) {
     try {
       SavedFile file{config_.transport.cluster_name, config_.node.name,
                      node_->export_state_without_replicas(coblob::read_clock())};
+      if (disk_log_ && protocol::is_complete_drain(file.state)) disk_log_->delete_segments();
       // After a complete drain, only last-record.bin tells the next start that etcd is from before it.
       if (file.state.incarnations.empty())
         return node_->get_phase() == NodePhase::kStopped ? last_record_file_.finish_last_write() : void();

@@ -70,6 +70,7 @@ class Daemon {
   etcd::MetadataClient metadata_;
   AlarmMonitor alarm_monitor_;
   LastRecordFile last_record_file_;
+  std::optional<DiskLogWriter> disk_log_;  // With persistence.enabled.
   NetworkEnvironment environment_;
   AdminCommands admin_commands_;
   std::optional<HttpServer> http_server_;

@@ -59,6 +59,11 @@ void add_node_families(Families& families, const Snapshot& snapshot) {
       !snapshot.node.quorum.ignored_branch.empty());
   add_sample(add_family(families, "etcd_space_alarm", "1 if etcd has its NOSPACE alarm, and refuses all changes."),
              snapshot.problems.has_etcd_space_alarm);
+  add_sample(
+      add_family(families, "persistence_lag_seconds", "Age of the oldest commit that waits for this node's disk."),
+      convert_to_seconds(snapshot.node.persistence.lag));
+  add_sample(add_family(families, "persistence_failing", "1 if this node's disk is full, failing or beyond max_lag."),
+             !snapshot.node.persistence.failure.empty());
   add_sample(add_family(families, "link_delay_seconds", "Queueing delay to the median peer."),
              convert_to_seconds(snapshot.node.link_delay));
   MetricFamily& congestion =

@@ -71,6 +71,12 @@ void NetworkEnvironment::store_last_run(std::string last_run, std::function<void
   });
 }
 
+void NetworkEnvironment::write_disk_batch(const std::shared_ptr<protocol::DiskBatch>& batch,
+                                          const std::function<void(std::string, Time)>& callback) {
+  disk_log_->write_batch(batch,
+                         [this, callback](std::string error) { callback(std::move(error), read_node_clock_()); });
+}
+
 void write_protocol_log(protocol::LogLevel level, std::string_view text) {
   switch (level) {
     case protocol::LogLevel::kDebug:

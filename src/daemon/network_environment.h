@@ -1,5 +1,6 @@
 #pragma once
 
+#include "daemon/disk_log_writer.h"
 #include "daemon/last_record.h"
 #include "daemon/latency_histogram.h"
 #include "etcd/metadata_client.h"
@@ -51,6 +52,8 @@ class NetworkEnvironment final : public protocol::Environment {
   void run_transaction(MetadataCall call,
                        std::function<void(std::optional<TransactionResult>, Time)> callback) override;
   void store_last_run(std::string last_run, std::function<void(std::string, Time)> callback) override;
+  void write_disk_batch(const std::shared_ptr<protocol::DiskBatch>& batch,
+                        const std::function<void(std::string, Time)>& callback) override;
   void write_log(protocol::LogLevel level, std::string_view text) override { write_protocol_log(level, text); }
   void set_transfer_rate(uint64_t bytes_per_second) override { transport_.set_transfer_rate(bytes_per_second); }
   TransferTotals get_transfer_totals() override { return transport_.get_transfer_totals(); }
@@ -58,6 +61,8 @@ class NetworkEnvironment final : public protocol::Environment {
   TransferState get_transfer_state(ValueId id) override { return transport_.get_transfer_state(id); }
   void record_invalidation_latency(Duration latency) override { invalidation_latencies_.record_duration(latency); }
 
+  // A node with persistence needs it.
+  void set_disk_log(DiskLogWriter& writer) { disk_log_ = &writer; }
   // Takes an ID from the endpoint of etcd that has the longest log. The callback gets nullopt if the request fails.
   void allocate_node_id(const std::string& node_name, std::function<void(std::optional<NodeIdAllocation>)> callback);
 
@@ -72,6 +77,7 @@ class NetworkEnvironment final : public protocol::Environment {
   transport::Transport& transport_;
   etcd::MetadataClient& metadata_;
   LastRecordFile& last_record_file_;
+  DiskLogWriter* disk_log_ = nullptr;
   std::function<Time()> read_node_clock_;
   mirror::MirrorWriter& mirror_;
   LatencyHistogram invalidation_latencies_;

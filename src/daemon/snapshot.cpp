@@ -62,6 +62,18 @@ std::vector<Measurement> measure_quorum(const protocol::QuorumStatus& quorum) {
   };
 }
 
+std::vector<Measurement> measure_persistence(const protocol::PersistenceStatus& status) {
+  return {
+      {"/persistence/disk_bytes", "persistence_disk_bytes", status.disk_bytes, "Size of the disk log."},
+      {"/persistence/written_bytes", "persistence_written_bytes_total", status.written_bytes,
+       "Bytes written to the disk log and synced."},
+      {"/persistence/failure_count", "persistence_failures_total", status.failure_count,
+       "Failures of the disk, after each of which all checkpoints are repeated."},
+      {"/persistence/unlogged_replica_count", "persistence_unlogged_replicas", status.unlogged_replica_count,
+       "Complete replicas on this node that have no checkpoint yet."},
+  };
+}
+
 std::vector<Measurement> measure_protocol(const protocol::NodeCounters& counters) {
   return {
       {"/counters/messages_sent", "sent_messages_total", counters.messages_sent, "Protocol messages sent."},
@@ -199,6 +211,7 @@ std::vector<std::string> list_readiness_failures(const NodeStatus& status, const
     causes.push_back(
         fmt::format("{} shards refuse writes, because no third node has room for them", status.read_only_shard_count));
   }
+  if (!status.persistence.failure.empty()) causes.push_back("cannot write the disk log: " + status.persistence.failure);
   if (problems.has_etcd_space_alarm) causes.emplace_back(kSpaceAlarmText);
   if (status.phase == NodePhase::kServing && !problems.last_record_failure.empty())
     causes.push_back(problems.last_record_failure);
@@ -212,8 +225,9 @@ std::vector<Measurement> list_measurements(const Snapshot& snapshot) {
       {"/etcd_failure_count", "etcd_failures_total", snapshot.etcd_failure_count, "Requests to etcd that failed."}};
   for (const auto& group :
        {measure_node_state(snapshot.node, snapshot.config.node), measure_quorum(snapshot.node.quorum),
-        measure_protocol(snapshot.node.counters), measure_children(snapshot.node), measure_mirror(snapshot.mirror),
-        measure_transport(snapshot.transport), measure_worker_server(snapshot.worker_server)}) {
+        measure_persistence(snapshot.node.persistence), measure_protocol(snapshot.node.counters),
+        measure_children(snapshot.node), measure_mirror(snapshot.mirror), measure_transport(snapshot.transport),
+        measure_worker_server(snapshot.worker_server)}) {
     measurements.insert(measurements.end(), group.begin(), group.end());
   }
   return measurements;

@@ -11,6 +11,7 @@
 
 #include "daemon/access_control.h"
 #include "daemon/certificates.h"
+#include "daemon/disk_log_files.h"
 #include "platform/available_memory.h"
 #include "platform/file_descriptor.h"
 #include "transport/address.h"
@@ -81,6 +82,10 @@ class MachineCheck {
     if (config.role == NodeRole::kStorage) {
       check_directory("node.state_directory", config.state_directory);
       check_lock_file("node.state_directory", fs::path(config.state_directory) / "lock");
+    }
+    if (config.node.persistence.is_enabled) {
+      check_directory("persistence.directory", config.persistence_directory);
+      check_lock_file("persistence.directory", get_log_lock_path(config.persistence_directory));
     }
     check_socket();
     check_access_groups();

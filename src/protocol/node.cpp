@@ -69,7 +69,8 @@ void Node::start_write(WriteOperation operation, Time now, WriteCallback callbac
   components_->context.now = now;
   if (!is_valid_write(operation)) return callback({Status::kInvalidArgument});
   if (!components_->is_running()) return callback({Status::kUnavailable});
-  if (operation.is_durable.value) return callback({Status::kInvalidArgument, 0, components_->context.config.id});
+  if (operation.is_durable.value && !components_->context.config.persistence.is_enabled)
+    return callback({Status::kInvalidArgument, 0, components_->context.config.id});
   components_->gateway.writes.start_write(std::move(operation), std::move(callback));
 }
 
@@ -77,7 +78,8 @@ void Node::start_list(ListOperation operation, Time now, ListCallback callback, 
   components_->context.now = now;
   if (!is_valid_list(operation)) return callback({{Status::kInvalidArgument}});
   if (!components_->is_running()) return callback({{Status::kUnavailable}});
-  if (operation.is_sync.value) return callback({{Status::kInvalidArgument}, components_->context.config.id});
+  if (operation.is_sync.value && !components_->context.config.persistence.is_enabled)
+    return callback({{Status::kInvalidArgument}, components_->context.config.id});
   components_->gateway.lists.start_list(std::move(operation), std::move(callback), std::move(stop_token));
 }
 
@@ -242,6 +244,7 @@ NodeStatus Node::get_status(Time now, StatusDetail detail) {
   status.record_problem = components.metadata.sync.describe_problem();
   add_quorum_status(components.context, components.metadata, components.find_missing_voters(), status);
   assess_stop(components.context, components.shards.table, status);
+  status.persistence = components.persistence.log.get_status();
   status.has_etcd_regressed = components.context.has_etcd_regressed;
   status.waiting_writes.writer_queue = components.gateway.writes.count_queued_writes();
   status.waiting_writes.owner_queue = components.shards.admission.get_queued_count();

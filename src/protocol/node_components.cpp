@@ -29,6 +29,7 @@ Node::Components::Components(OperationService& node, NodeConfig config, Environm
       cache(cache_store),
       messaging(context, allocator),
       metadata(context, router, saved_state, load_replicas(saved_state)),
+      persistence(context, router, shards.table, saved_state.disk_log),
       children{context, child_caches, allocator, coherence.sharer, node},
       next_tick_time_(now) {
   context.map.set_shard_listener(std::bind_front(&Components::handle_shard_change, this));
@@ -76,7 +77,7 @@ void Node::Components::dispatch_message(NodeId sender, MessageType& message) {
   } else {
     children.observe_message(sender, message);
     pass_to_handler(sender, message, messaging, metadata, voting, leases, subscriptions, coherence, shards, gateway,
-                    failover);
+                    persistence, failover);
     child_caches.directory.clear_push_targets();
   }
   if constexpr (HandlerOf<LeaseSubsystem, MessageType>)
@@ -132,14 +133,15 @@ Time Node::Components::advance() {
     handle_local_messages();
     if (context.has_joined) has_more_work = send_batches() || has_more_work;
   }
+  if (context.has_joined) has_more_work = persistence.log.send_batches() || has_more_work;
   if (is_tick_due) schedule_tick(tick_interval);
   const Time resume_time = update_send_rates();
   has_more_work = subscriptions.table.deliver_pending_events() || has_more_work;
   const Time child_time = children.advance();
   return has_more_work || router.has_local_messages()
              ? context.now
-             : std::min({next_tick_time_, resume_time, child_time, voting.get_next_timer_time(),
-                         metadata.sync.get_next_timer_time()});
+             : std::min({next_tick_time_, resume_time, child_time, persistence.log.get_next_timer_time(),
+                         voting.get_next_timer_time(), metadata.sync.get_next_timer_time()});
 }
 
 Time Node::Components::advance_stop() {
@@ -174,6 +176,7 @@ void Node::Components::run_timers() {
   coherence.run_timers();
   subscriptions.run_timers();
   shards.run_timers();
+  persistence.run_timers();
   context.health.run_timers();
   failover.run_timers(leases.tree.is_first_root());
   shards.heartbeats.send_lapse_queries();

@@ -7,6 +7,7 @@
 #include "protocol/messaging/messaging_subsystem.h"
 #include "protocol/metadata/metadata_subsystem.h"
 #include "protocol/node.h"
+#include "protocol/persistence/persistence_subsystem.h"
 #include "protocol/subscriptions/subscription_subsystem.h"
 #include "protocol/voting/voting_subsystem.h"
 
@@ -50,6 +51,7 @@ class Node::Components {
   ShardSubsystem shards{context, router, messaging.resolver, leases.grantor, coherence, subscriptions.subscribers};
   GatewaySubsystem gateway{context, router};
   MetadataSubsystem metadata;
+  PersistenceSubsystem persistence;
   VotingSubsystem voting{context, router, metadata.sync, leases.tree};
   FailoverSubsystem failover{context, router, metadata.sync, shards};
   ChildSubsystem children;

@@ -32,8 +32,8 @@ void scan_shards(const Context& context, StatusDetail detail, NodeStatus& status
       const bool is_gone = lacks_replicas && !context.holders.may_have_data(holder);
       if (!is_gone) holders.insert(context.map.get_successor(holder));
     }
-    status.shards.push_back(
-        {record.epoch, record.get_nodes(), lacks_replicas, is_lost, holders.to_vector(), record.salvage_sources});
+    status.shards.push_back({record.epoch, record.get_nodes(), lacks_replicas, is_lost, holders.to_vector(),
+                             record.salvage_sources, record.salvaged_write_time});
   }
   status.awaited_nodes = find_awaited_nodes(context);
 }

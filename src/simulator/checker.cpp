@@ -191,6 +191,7 @@ const WriteRecord* Checker::find_write(ShardId shard, Version version) const {
 
 void Checker::check_write(WriteRecord& write, const WriteOutcome& outcome) {
   write.status = outcome.status;
+  write.end_time = context_.get_time();
   if (outcome.status == Status::kOutcomeUnknown) ++context_.coverage.unknown_writes;
   check_failed_write(write);
   if (outcome.status == Status::kOk) check_acknowledgement(write, outcome.version);

@@ -53,6 +53,9 @@ class Checker {
   // The record stays valid. Its value size may be larger than requested, because each value identifies its write.
   WriteRecord& add_write(DaemonIndex daemon, ClientWrite request);
   void check_write(WriteRecord& write, const WriteOutcome& outcome);
+  void record_sync(TrueTime start_time) { last_sync_start_ = std::max(last_sync_start_, start_time); }
+  // Of the syncs that have succeeded.
+  TrueTime get_last_sync_start() const { return last_sync_start_; }
   static Value make_value(const WriteRecord& write);
   // Returns the write to key that has exactly these bytes, or null.
   WriteRecord* find_write(KeyIndex key, const ValueBuffer& value);
@@ -100,6 +103,7 @@ class Checker {
   std::vector<KeyState> keys_;
   std::vector<NodeView> nodes_;  // Indexed by DaemonIndex.
   std::deque<WriteRecord> writes_;
+  TrueTime last_sync_start_{};
   std::set<std::pair<ShardId, Version>> salvaged_versions_;
   std::map<std::pair<ShardId, Version>, uint32_t> write_ids_;
 };

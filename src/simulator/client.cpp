@@ -65,7 +65,8 @@ void Client::write_key(const ClientWrite& request, Callback<WriteOutcome> callba
                            .condition = request.condition,
                            .expected_version = request.expected_version,
                            .time_to_live = request.time_to_live,
-                           .timeout = request.timeout};
+                           .timeout = request.timeout,
+                           .is_durable = {request.is_durable}};
   if (context_.is_tracing()) context_.write_trace("n{} client: w{} {}", node, write.id, format_object(operation));
   daemon_->submit_write(
       std::move(operation), [this, node, &key, &write, callback = std::move(callback)](const WriteOutcome& outcome) {
@@ -89,6 +90,19 @@ void Client::list_keys(const ListOperation& operation, Callback<ListOutcome> cal
     cluster_.checker.check_list(operation, starts, outcome);
     schedule_callback(callback, outcome);
   });
+}
+
+void Client::sync_writes(Duration timeout, Callback<ListOutcome> callback) {
+  if (!attach_or_fail(callback)) return;
+  const NodeId node = daemon_->get_id();
+  context_.write_trace("n{} client: sync starts", node);
+  daemon_->submit_list(
+      {.limit = 1, .timeout = timeout, .is_sync = {true}},
+      [this, node, start_time = context_.get_time(), callback = std::move(callback)](const ListOutcome& outcome) {
+        context_.write_trace("n{} client: sync ends as {}", node, get_status_name(outcome.status));
+        if (outcome.status == Status::kOk) cluster_.checker.record_sync(start_time);
+        schedule_callback(callback, outcome);
+      });
 }
 
 void Client::trace_read(NodeId node, const ClientRead& request, std::string_view result) const {

@@ -20,6 +20,7 @@ class Client {
   void read_from_daemon(const ClientRead& request, Callback<ReadOutcome> callback);
   void write_key(const ClientWrite& request, Callback<WriteOutcome> callback);
   void list_keys(const ListOperation& operation, Callback<ListOutcome> callback);
+  void sync_writes(Duration timeout, Callback<ListOutcome> callback);
 
  private:
   // Attaches to the host's running daemon. Without one, it fails the operation and returns false.

@@ -76,7 +76,12 @@ Daemon& Cluster::start_daemon(HostIndex host, std::optional<HostIndex> name_host
   state.is_silent = false;
   if (host == context.config.wrong_clock_host)
     daemon.wall_clock_error = context.random.draw_element<Duration>({-2h, 0h, 2h});
-  daemon.start_node(std::move(config), state.disk.saved_file);
+  protocol::SavedState saved_state = state.disk.saved_file;
+  if (config.persistence.is_enabled) {
+    for (const std::string& warning : protocol::load_disk_log(state.disk.log, config.name, saved_state))
+      daemon.write_log(protocol::LogLevel::kWarning, warning);
+  }
+  daemon.start_node(std::move(config), std::move(saved_state));
   return daemon;
 }
 
@@ -84,6 +89,7 @@ void Cluster::crash_daemon(Daemon& daemon, CrashKind kind) {
   context.write_trace("cluster: n{} crashes{}", daemon.get_id(), kind == CrashKind::kHost ? " with its host" : "");
   hosts_[daemon.get_host()].is_silent = kind == CrashKind::kHost;
   ++context.coverage.crashes;
+  if (kind == CrashKind::kHost) get_disk(daemon.get_host()).log.lose_power(context.random);
   daemon.end_process();
 }
 
@@ -120,6 +126,7 @@ void Cluster::update_saved_file(Daemon& daemon) {
   if (node.get_phase() >= protocol::NodePhase::kStopped) {
     protocol::SavedState state = node.export_state(daemon.read_clock());
     context.write_trace("cluster: n{} exits with {} saved replicas", daemon.get_id(), state.replicas.size());
+    if (protocol::is_complete_drain(state)) host.disk.log = {};
     if (state.incarnations.empty()) return;
     host.disk.saved_file = std::move(state);
     host.old_disks.push_back(host.disk);

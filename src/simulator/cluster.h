@@ -8,6 +8,7 @@
 #include "simulator/log_monitor.h"
 #include "simulator/metadata_store.h"
 #include "simulator/network.h"
+#include "simulator/simulated_disk_log.h"
 
 namespace coblob::simulator {
 
@@ -20,6 +21,7 @@ enum class CrashKind : uint8_t {
 struct Disk {
   protocol::SavedState saved_file;
   std::string last_run;
+  SimulatedDiskLog log;
 };
 
 // The name and the address of the daemons on host.

@@ -27,6 +27,7 @@ struct Coverage {
   uint64_t child_admissions = 0;
   uint64_t crashes = 0;
   uint64_t saved_files = 0;
+  uint64_t power_losses = 0;
   uint64_t owner_changes = 0;
   uint64_t expulsions = 0;
   uint64_t etcd_repairs = 0;

@@ -215,6 +215,25 @@ void Daemon::store_last_run(std::string last_run, std::function<void(std::string
                                      });
 }
 
+void Daemon::write_disk_batch(const std::shared_ptr<protocol::DiskBatch>& batch,
+                              const std::function<void(std::string, Time)>& callback) {
+  if (std::exchange(is_writing_batch_, true))
+    context_.report_violation("environment_misuse", "n{} writes two batches at once", id_);
+  context_.write_trace("n{} writes {} bytes at offset {} of segment {}", id_, batch->get_size(), batch->get_offset(),
+                       batch->get_segment());
+  cluster_.get_disk(host_).log.start_write(*batch);
+  const Duration delay = 100us + log_disk_delay + context_.random.draw_skewed_duration(context_.rates.max_disk_delay);
+  context_.scheduler.schedule_action(delay, [this, obsolete_segments = batch->obsolete_segments,
+                                             callback = bind_to_loop(callback)] {
+    if (!is_running()) return;
+    is_writing_batch_ = false;
+    SimulatedDiskLog& log = cluster_.get_disk(host_).log;
+    const bool has_failed = is_log_disk_failing || context_.random.draw_bool(context_.rates.disk_failure_probability);
+    has_failed ? log.fail_write(context_.random) : log.finish_write(obsolete_segments);
+    callback(has_failed ? "Input/output error" : "");
+  });
+}
+
 void Daemon::finish_last_run_write() {
   if (unwritten_last_run_) cluster_.get_disk(host_).last_run = *std::exchange(unwritten_last_run_, std::nullopt);
 }

@@ -67,6 +67,8 @@ class Daemon final : public DaemonProcess, public protocol::Environment {
   void run_transaction(MetadataCall call,
                        std::function<void(std::optional<TransactionResult>, Time)> callback) override;
   void store_last_run(std::string last_run, std::function<void(std::string, Time)> callback) override;
+  void write_disk_batch(const std::shared_ptr<protocol::DiskBatch>& batch,
+                        const std::function<void(std::string, Time)>& callback) override;
   void write_log(protocol::LogLevel level, std::string_view text) override;
   void record_invalidation_latency(Duration /*latency*/) override {}
 
@@ -75,6 +77,8 @@ class Daemon final : public DaemonProcess, public protocol::Environment {
   uint32_t wire_version = protocol::kWireVersion;  // In the answer to a probe.
   std::function<void(std::string_view)> log_observer;
   bool is_disk_full = false;  // Only store_last_run fails.
+  bool is_log_disk_failing = false;
+  Duration log_disk_delay{};  // Is added to each write of the disk log.
   bool is_declared_destroyed = false;
   double cpu_loss = 0;
   bool has_stop_signal = false;
@@ -101,6 +105,7 @@ class Daemon final : public DaemonProcess, public protocol::Environment {
 
   std::vector<Peer> peers_;  // By NodeId.
   std::optional<std::string> unwritten_last_run_;
+  bool is_writing_batch_ = false;
   std::vector<std::tuple<NodeId, std::string, bool, bool>> queued_frames_;
   uint64_t memory_request_count_ = 0;
   std::unique_ptr<protocol::Node> node_;

@@ -4,6 +4,7 @@
 
 #include "protocol/format/messages.h"
 #include "protocol/runtime/context.h"
+#include "simulator/cluster_operator.h"
 #include "simulator/object_format.h"
 #include "simulator/protocol_inspection.h"
 #include "simulator/record_forger.h"
@@ -481,7 +482,8 @@ void FaultInjector::supervise_hosts() {
 }
 
 void FaultInjector::restart_host(HostIndex host) {
-  if (!is_stopped_ && random_.draw_bool(0.2) && (!cluster_.has_saved_file(host) || consume_crash_budget())) {
+  if (!is_stopped_ && !context_.config.keeps_disks && random_.draw_bool(0.2) &&
+      (!cluster_.has_saved_file(host) || consume_crash_budget())) {
     context_.write_trace("cluster: h{} has an empty or old disk", host);
     const std::string last_run = std::exchange(cluster_.get_disk(host), {}).last_run;
     if (random_.draw_bool(0.8)) cluster_.restore_old_disk(host);
@@ -489,6 +491,16 @@ void FaultInjector::restart_host(HostIndex host) {
     if (random_.draw_bool(0.3)) cluster_.get_disk(host).last_run = last_run;
   }
   cluster_.start_daemon(host);
+}
+
+// A host that has drained stays a voter for a restarted cluster that cannot tell whether its stop took effect.
+bool FaultInjector::start_missing_voters() {
+  const auto has_quorum_lease = [](Daemon* daemon) { return daemon->get_status().quorum.has_quorum_lease; };
+  if (std::ranges::any_of(cluster_.get_running_daemons(), has_quorum_lease)) return false;
+  std::vector<HostIndex> hosts = ClusterOperator(cluster_).find_missing_voters();
+  for (const HostIndex host : get_destroyed_hosts()) std::erase(hosts, host);
+  for (const HostIndex host : hosts) add_host(host);
+  return !hosts.empty();
 }
 
 void FaultInjector::add_all_hosts() {

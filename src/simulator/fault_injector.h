@@ -25,6 +25,8 @@ class FaultInjector {
   // Adds capacity, as an operator does when no node has room for a replica.
   void add_all_hosts();
   void add_host(HostIndex host) { hosts_[host].is_in_cluster = true; }
+  // Unless a daemon has a quorum lease, adds the hosts of the voters that do not answer. Returns true if there are any.
+  bool start_missing_voters();
 
   // Counts a crash or a lost saved file. Returns false if the profile permits no further one now.
   bool consume_crash_budget();

@@ -15,6 +15,7 @@ struct ClientWrite {
   Duration time_to_live{};
   Duration timeout = kDefaultTimeout;
   uint64_t counter = 0;  // The number that the value of a counter key stands for.
+  bool is_durable = false;
 };
 
 // The lowest versions that a read may return.
@@ -47,6 +48,7 @@ struct WriteRecord {
   Version version = 0;                    // Nonzero once the write was acknowledged or its value was read.
   Version salvaged_version = 0;           // Nonzero once its value was read with the version of a salvage.
   Version lost_acknowledged_version = 0;  // The acknowledged version, once truncate_history has cleared `version`.
+  TrueTime end_time{};
 
   bool has_version() const { return version != 0 || salvaged_version != 0; }
 };

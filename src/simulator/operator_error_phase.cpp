@@ -295,7 +295,10 @@ void OperatorErrorPhase::duplicate_names() {
   // Each duplicate takes what it cannot hand over with it, which counts as a crash.
   cluster_.is_loss_impossible = false;
   stop_hosts(cluster_, duplicate_hosts);
-  for (const HostIndex host : duplicate_hosts) cluster_.delete_saved_file(host);
+  for (const HostIndex host : duplicate_hosts) {
+    cluster_.delete_saved_file(host);
+    cluster_.get_disk(host).log = {};
+  }
 }
 
 // A node that misses a handover can then learn every later record, but not that one.

@@ -64,8 +64,8 @@ void RecoveryChecks::declare_destroyed(const std::vector<HostIndex>& hosts) {
     context_.report_violation("no_progress", "a declaration does not end: {}", cluster_operator.get_last_output());
 }
 
-void RecoveryChecks::accept_data_loss(const std::map<KeyIndex, VersionFloor>& retained_floors,
-                                      Daemon* operator_daemon) {
+void RecoveryChecks::accept_data_loss(const std::map<KeyIndex, VersionFloor>& retained_floors, Daemon* operator_daemon,
+                                      const std::function<bool()>& is_finished) {
   if (context_.get_violation()) return;
   Daemon& daemon = operator_daemon != nullptr ? *operator_daemon : draw_daemon();
   const protocol::NodeStatus status = daemon.get_status();
@@ -79,7 +79,7 @@ void RecoveryChecks::accept_data_loss(const std::map<KeyIndex, VersionFloor>& re
   }
   context_.write_trace("cluster: n{} accepts the loss of {} shards", daemon.get_id(), status.lost_shard_count);
   context_.coverage.accepted_losses += status.lost_shard_count;
-  repeat_loss_acceptance(daemon);
+  repeat_loss_acceptance(daemon, is_finished);
 }
 
 void RecoveryChecks::confirm_declarations() {
@@ -99,10 +99,10 @@ void RecoveryChecks::confirm_declarations() {
   if (has_lost_shard) repeat_loss_acceptance(daemon);
 }
 
-void RecoveryChecks::repeat_loss_acceptance(Daemon& daemon) {
-  const auto accept_loss = [this, &daemon] {
+void RecoveryChecks::repeat_loss_acceptance(Daemon& daemon, const std::function<bool()>& is_finished) {
+  const auto accept_loss = [&] {
     daemon.get_loop().post_handler([&daemon](Time now) { std::ignore = daemon.get_node().accept_data_loss(now); });
-    return is_fully_replicated();
+    return is_finished ? is_finished() : is_fully_replicated();
   };
   context_.poll_until(accept_loss, kRecoveryTimeout);
 }
@@ -114,6 +114,16 @@ void RecoveryChecks::start_competing_writes(KeyIndex key) {
                             .expected_version = settled.is_present() ? settled.value : 0};
   for (int count = 0; count < 3; ++count)
     clients_[draw_daemon().get_host()].write_key(request, [](const WriteOutcome& /*outcome*/) {});
+}
+
+std::vector<ReadOutcome> RecoveryChecks::read_all_keys() {
+  std::vector<ReadOutcome> outcomes;
+  for (KeyIndex key = 0; key < context_.get_key_count() && !context_.get_violation(); ++key) {
+    outcomes.push_back(read_key(draw_daemon(), {.key = key}));
+    require_answer("a read", key, outcomes.back().status);
+  }
+  outcomes.resize(context_.get_key_count(), {Status::kTimeout});
+  return outcomes;
 }
 
 void RecoveryChecks::check_stability() {

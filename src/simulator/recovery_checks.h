@@ -21,13 +21,15 @@ class RecoveryChecks {
   void declare_destroyed(const std::vector<HostIndex>& hosts);
   // Checks that lost shards answer data_lost, and accepts their loss as an operator would.
   // The salvage must keep the states of retained_floors, or newer ones. The default for operator_daemon is a random
-  // one.
-  void accept_data_loss(const std::map<KeyIndex, VersionFloor>& retained_floors = {},
-                        Daemon* operator_daemon = nullptr);
+  // one. It returns once is_finished, whose default is full replication.
+  void accept_data_loss(const std::map<KeyIndex, VersionFloor>& retained_floors = {}, Daemon* operator_daemon = nullptr,
+                        const std::function<bool()>& is_finished = nullptr);
   // Accepts the loss if each lost shard had two members that are both declared destroyed. No write may be undone.
   void confirm_declarations();
   // Starts conditional writes of key on several hosts, of which at most one can succeed, and returns at once.
   void start_competing_writes(KeyIndex key);
+  // Returns a read of each key, which must be answered.
+  std::vector<ReadOutcome> read_all_keys();
   // Checks that degraded nodes are readmitted, and that the records then stop changing.
   void check_stability();
   // Checks that expiries were applied, reads are cached, writes succeed, and deletes free all memory.
@@ -35,7 +37,7 @@ class RecoveryChecks {
 
  private:
   bool is_fully_replicated();
-  void repeat_loss_acceptance(Daemon& daemon);
+  void repeat_loss_acceptance(Daemon& daemon, const std::function<bool()>& is_finished = nullptr);
   Daemon& draw_daemon();
   ReadOutcome read_key(const Daemon& daemon, const ClientRead& request);
   void write_key(const ClientWrite& request);

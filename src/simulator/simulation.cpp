@@ -2,14 +2,15 @@
 
 #include "protocol/common/check.h"
 #include "simulator/child_faults.h"
-#include "simulator/cluster_operator.h"
 #include "simulator/domain_monitor.h"
+#include "simulator/durability_checks.h"
 #include "simulator/fault_injector.h"
 #include "simulator/isolation_monitor.h"
 #include "simulator/lapse_monitor.h"
 #include "simulator/node_fault_phase.h"
 #include "simulator/object_format.h"
 #include "simulator/operator_error_phase.h"
+#include "simulator/power_loss_phase.h"
 #include "simulator/recovery_checks.h"
 #include "simulator/workload.h"
 
@@ -46,6 +47,7 @@ class Simulation {
       injector_.start_faults();
       injector_.start_slow_sharer();
       context_.run_for(config.fault_phase_duration);
+      if (config.has_power_loss) power_losses_.run_power_losses();
     }
     injector_.stop_faults();
     // Lets paused daemons handle their queued events.
@@ -69,15 +71,6 @@ class Simulation {
     }
   }
 
-  // A host that has drained stays a voter for a restarted cluster that cannot tell whether its stop took effect.
-  bool start_missing_voters() {
-    if (recovery_.has_quorum_lease()) return false;
-    std::vector<HostIndex> hosts = ClusterOperator(cluster_).find_missing_voters();
-    for (const HostIndex host : injector_.get_destroyed_hosts()) std::erase(hosts, host);
-    for (const HostIndex host : hosts) injector_.add_host(host);
-    return !hosts.empty();
-  }
-
   // Does what an operator must do in the cases from which the cluster cannot recover by itself.
   void act_as_operator() {
     const bool may_lose_data = injector_.has_exceeded_crash_budget();
@@ -87,7 +80,7 @@ class Simulation {
       return;
     // The cluster cannot tell a host that stays silent from a partition, so it may need a confirmation.
     const bool may_need_operator = may_lose_data || may_need_memory || !injector_.get_destroyed_hosts().empty();
-    const bool has_started_voters = start_missing_voters();
+    const bool has_started_voters = injector_.start_missing_voters();
     if (!may_need_operator && !has_started_voters) return recovery_.wait_for_full_replication(/*timeout=*/{});
     if (!may_need_operator || (has_started_voters && recovery_.poll_full_replication(kOperatorDelay))) return;
     stop_workload();
@@ -97,6 +90,8 @@ class Simulation {
       injector_.add_all_hosts();
       recovery_.poll_full_replication(kOperatorDelay);
     }
+    if (may_lose_data && context_.config.keeps_disks)
+      return recovery_.accept_data_loss(find_durable_floors(cluster_, /*has_all_disks=*/true));
     if (may_lose_data) return recovery_.accept_data_loss();
     recovery_.confirm_declarations();
   }
@@ -119,6 +114,7 @@ class Simulation {
   RecoveryChecks recovery_;
   NodeFaultPhase node_faults_;
   ChildFaults children_{cluster_};
+  PowerLossPhase power_losses_{cluster_, injector_, recovery_, [this] { stop_workload(); }};
 };
 
 }  // namespace

@@ -138,6 +138,25 @@ void draw_slow_sharer(Random& random, SimulationConfig& config) {
   config.max_operation_interval = 100ms * config.workers_per_host;
 }
 
+void draw_persistence(Random& random, SimulationConfig& config) {
+  config.node.persistence = {.is_enabled = true,
+                             .flush_interval = random.draw_element<Duration>({20ms, 200ms}),
+                             .max_lag = random.draw_element<Duration>({400ms, 1s, 5s}),
+                             .segment_bytes = random.draw_element<uint64_t>({1000, 4000, 64 << 20})};
+  config.durable_write_probability = random.draw_element({0.0, 0.05, 0.5});
+  if (random.draw_bool(0.4)) config.operation_kinds.push_back(OperationKind::kSync);
+  if (config.profile != Profile::kMixedFaults && config.profile != Profile::kExcessCrashes) return;
+  // A shard that loses all its replicas can need more memory for its salvage.
+  config.has_power_loss = !config.has_small_memory() && !config.has_startup_faults && random.draw_bool(0.8);
+  config.keeps_disks = config.profile == Profile::kExcessCrashes || random.draw_bool(0.7);
+  if (!config.keeps_disks) return;
+  std::erase(config.fault_kinds, FaultKind::kLeave);
+  std::erase(config.fault_kinds, FaultKind::kFalseDeclaration);
+  config.rates.max_disk_delay = random.draw_element<Duration>({2ms, 100ms, 3s});
+  config.rates.disk_failure_probability = random.draw_element({0.0, 0.0, 0.02, 0.2});
+  if (random.draw_bool(0.2)) config.node.persistence.max_queue_bytes = 4000;
+}
+
 }  // namespace
 
 SimulationConfig generate_config(uint64_t seed) {
@@ -171,6 +190,7 @@ SimulationConfig generate_config(uint64_t seed) {
     config.child_count = random.draw_element({0, 0, 0, 1, 2, 4});
     config.node.max_child_count = random.draw_element({2, 16});
   }
+  if (random.draw_bool(0.25)) draw_persistence(random, config);
   return config;
 }
 

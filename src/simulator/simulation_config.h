@@ -30,6 +30,8 @@ struct FaultRates {
   double cache_refusal_probability = 0;
   double refill_refusal_probability = 0;
   double eviction_probability = 0;  // Per operation of a worker.
+  Duration max_disk_delay = 2ms;    // Of a write and sync of the disk log.
+  double disk_failure_probability = 0;
 };
 
 enum class FaultKind : uint8_t {
@@ -78,6 +80,7 @@ enum class OperationKind : uint8_t {
   kDelete,
   kList,
   kIncrement,
+  kSync,  // Only with persistence.
 };
 
 // The first keys are the counters of OperationKind::kIncrement. No other operation writes them.
@@ -103,7 +106,10 @@ struct SimulationConfig {
   Duration max_operation_interval = 100ms;
   uint32_t max_value_size = 64;
   double subscription_change_probability = 0;  // Per operation of a worker.
+  double durable_write_probability = 0;
 
+  bool has_power_loss = false;  // It ends the fault phase.
+  bool keeps_disks = false;     // No disk is lost or restored, but disks can fail and stall.
   FaultRates rates;
   std::vector<FaultKind> fault_kinds;  // A kind is repeated in proportion to its frequency.
   bool has_startup_faults = false;

@@ -57,6 +57,9 @@ void Workload::start_operation(Worker& worker) {
                                  .timeout = draw_timeout()});
     case OperationKind::kIncrement:
       return counters_.start_increment(worker.client, [&worker] { --worker.pending_count; });
+    case OperationKind::kSync:
+      return worker.client.sync_writes(draw_timeout(),
+                                       [&worker](const ListOutcome& /*outcome*/) { --worker.pending_count; });
     default:
       return start_write(worker, kind);
   }
@@ -111,6 +114,8 @@ void Workload::start_write(Worker& worker, OperationKind kind) {
   if (kind == OperationKind::kDelete || (kind == OperationKind::kCompareAndSwap && random_.draw_bool(0.2))) {
     request.value_size.reset();
   }
+  if (const double probability = context_.config.durable_write_probability; probability > 0)
+    request.is_durable = random_.draw_bool(probability);
   worker.client.write_key(request, make_callback<WriteOutcome>(worker, request.key, request.timeout));
 }
 

@@ -48,6 +48,7 @@ tests:
       - {series: 'coblob_missing_voters{job="healthy", instance="isolated"}', values: 4+0x20}
       - {series: 'coblob_ignored_branch{job="restored", instance="c"}', values: 1+0x20}
       - {series: 'coblob_etcd_space_alarm{job="full", instance="d"}', values: 1+0x20}
+      - {series: 'coblob_persistence_failing{job="full", instance="d"}', values: 1+0x20}
     promql_expr_test:
       - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -56,6 +57,7 @@ tests:
           - {labels: '{alertname="CoblobVotersMissing", job="stopped"}', value: 1}
           - {labels: '{alertname="CoblobIgnoredBranch", job="restored"}', value: 1}
           - {labels: '{alertname="CoblobEtcdSpaceAlarm", job="full"}', value: 1}
+          - {labels: '{alertname="CoblobDiskLogFailing", job="full"}', value: 1}
 
   - name: lasting read failures and waits raise alerts, but one failover and ordinary misses do not
     interval: 1m

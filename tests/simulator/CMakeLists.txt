@@ -30,6 +30,7 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   load_scenario_test.cpp
   loss_scenario_test.cpp
   node_lease_scenario_test.cpp
+  persistence_scenario_test.cpp
   quorum_lease_scenario_test.cpp
   read_lease_scenario_test.cpp read_wait_scenario_test.cpp
   record_scenario_test.cpp

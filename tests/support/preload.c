@@ -43,6 +43,17 @@ int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*
   return ((CreateThreadFunction*)dlsym(RTLD_NEXT, "pthread_create"))(thread, attributes, routine, argument);
 }
 
+int fdatasync(int descriptor) {
+  const char* stall_path = getenv("COBLOB_TEST_SYNC_STALL_FILE");
+  while (stall_path != NULL && access(stall_path, F_OK) == 0) usleep(10000);
+  const char* failure_path = getenv("COBLOB_TEST_SYNC_FAILURE_FILE");
+  if (failure_path != NULL && access(failure_path, F_OK) == 0) {
+    errno = EIO;
+    return -1;
+  }
+  return ((__typeof__(&fdatasync))dlsym(RTLD_NEXT, "fdatasync"))(descriptor);
+}
+
 int setsockopt(int descriptor, int level, int name, const void* value, socklen_t size) {
   const int is_timeout =
       (level == IPPROTO_TCP && name == TCP_USER_TIMEOUT) || (level == SOL_SOCKET && name == SO_KEEPALIVE);

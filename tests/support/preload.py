@@ -19,6 +19,13 @@ class PreloadLibrary:
         """While failure_file exists, pthread_create appends the process ID to it and fails with EAGAIN."""
         return self._environment | {"COBLOB_TEST_THREAD_FAILURE_FILE": str(failure_file)}
 
+    def make_sync_fault_environment(self, stall_file, failure_file):
+        """fdatasync blocks while stall_file exists, and fails with EIO while failure_file exists."""
+        return self._environment | {
+            "COBLOB_TEST_SYNC_STALL_FILE": str(stall_file),
+            "COBLOB_TEST_SYNC_FAILURE_FILE": str(failure_file),
+        }
+
     def make_no_tcp_timeout_environment(self):
         """Connections outlast a partition: TCP_USER_TIMEOUT and SO_KEEPALIVE are ignored, and TCP_INFO hides stalls."""
         return self._environment | {"COBLOB_TEST_NO_TCP_TIMEOUT": "1"}

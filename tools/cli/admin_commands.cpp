@@ -1,3 +1,4 @@
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <functional>
@@ -59,6 +60,7 @@ void accept_data_loss(const ConnectionOptions& connection, bool is_confirmed) {
   }
   std::set<uint32_t> lost_shards;
   nlohmann::json salvage_sources;
+  nlohmann::json last_write_times;
   uint32_t pending_count = 0;
   std::string pending_text;
   const auto request_acceptance = [&] {
@@ -72,6 +74,7 @@ void accept_data_loss(const ConnectionOptions& connection, bool is_confirmed) {
     const auto reply = nlohmann::json::parse(*check_outcome(std::move(result)));
     lost_shards.merge(reply.at("lost_shards").get<std::set<uint32_t>>());
     salvage_sources = reply.at("salvage_sources");
+    last_write_times = reply.value("last_write_times_ms", nlohmann::json::object());
     return pending_count = reply.at("accepted_shard_count");
   };
   const auto accept_losses = [&] { repeat_admin_command(request_acceptance, connection.client.timeout, pending_text); };
@@ -95,6 +98,10 @@ void accept_data_loss(const ConnectionOptions& connection, bool is_confirmed) {
     const auto sources = salvage_sources.value(std::to_string(shard), std::vector<std::string>());
     if (sources.empty()) {
       fmt::print("Shard {}: no replica was left, so it is empty.\n", shard);
+    } else if (const int64_t time = last_write_times.value(std::to_string(shard), int64_t{0}); time != 0) {
+      fmt::print("Shard {}: salvaged from {:?}; the last recovered write is from {}.\n", shard,
+                 fmt::join(sources, ", "),
+                 absl::FormatTime("%Y-%m-%d %H:%M:%E3S UTC", absl::FromUnixMillis(time), absl::UTCTimeZone()));
     } else {
       fmt::print("Shard {}: salvaged from {:?}.\n", shard, fmt::join(sources, ", "));
     }

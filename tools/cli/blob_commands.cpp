@@ -84,7 +84,11 @@ void print_blob_info(const Client& client, const StatArguments& arguments) {
 
 void delete_blobs(const Client& client, const WriteArguments& arguments) {
   if (arguments.is_prefix) {
-    fmt::print("{}\n", *check_outcome(client.remove_prefix(arguments.key)));
+    // The first sync fails without persistence, before anything is deleted.
+    if (arguments.options.durable) check_outcome(client.sync_writes());
+    const uint64_t count = *check_outcome(client.remove_prefix(arguments.key));
+    if (arguments.options.durable) check_outcome(client.sync_writes());
+    fmt::print("{}\n", count);
   } else {
     check_key_outcome(client.remove(arguments.key, arguments.options), arguments.key);
   }
@@ -140,6 +144,10 @@ CLI::Option* add_if_version_option(CLI::App& command, WriteOptions& options) {
       ->transform(make_decimal_transformer());
 }
 
+void add_durable_flag(CLI::App& command, bool& is_durable) {
+  command.add_flag("--durable", is_durable, "Return once the change survives a power loss");
+}
+
 void add_put_command(CLI::App& app, ConnectionOptions& connection) {
   CLI::App& command = add_client_command(app, "put", "Store a blob and print its version", connection);
   WriteArguments& arguments = bind_action(command, connection, put_blob);
@@ -148,6 +156,7 @@ void add_put_command(CLI::App& app, ConnectionOptions& connection) {
   command.add_flag("--if-absent", arguments.options.if_absent, "Fail if the key is present")
       ->excludes(add_if_version_option(command, arguments.options));
   add_duration_option(command, "--ttl", arguments.options.ttl, "Delete this version after that time");
+  add_durable_flag(command, arguments.options.durable);
 }
 
 void add_get_command(CLI::App& app, ConnectionOptions& connection) {
@@ -175,6 +184,12 @@ void add_delete_command(CLI::App& app, ConnectionOptions& connection) {
   command.add_option("KEY", arguments.key)->required();
   command.add_flag("--prefix", arguments.is_prefix, "Delete all keys that start with KEY and print their count")
       ->excludes(add_if_version_option(command, arguments.options));
+  add_durable_flag(command, arguments.options.durable);
+}
+
+void add_sync_command(CLI::App& app, ConnectionOptions& connection) {
+  add_client_command(app, "sync", "Wait until all acknowledged writes survive a power loss", connection)
+      .callback([&connection] { check_outcome(connect_client(connection).sync_writes()); });
 }
 
 void add_list_command(CLI::App& app, ConnectionOptions& connection) {
@@ -208,6 +223,7 @@ void add_blob_commands(CLI::App& app, ConnectionOptions& connection) {
   add_get_command(app, connection);
   add_stat_command(app, connection);
   add_delete_command(app, connection);
+  add_sync_command(app, connection);
   add_list_command(app, connection);
   add_watch_command(app, connection);
   add_snapshot_command(app, connection);

@@ -140,6 +140,7 @@ void add_commit_options(CLI::App& command, DatasetArguments& arguments) {
       ->allow_extra_args(false);
   add_generation_option(command, "--if-generation", arguments.commit.if_generation,
                         "Fail unless the dataset has this generation");
+  command.add_flag("--durable", arguments.commit.durable, "Return once the commit survives a power loss");
   command
       .add_option("--retained-generation-count", arguments.options.retained_generation_count,
                   "Retain this many generations from now on")

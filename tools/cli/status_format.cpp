@@ -87,6 +87,16 @@ std::string format_quorum(const json& status) {
          (missing_names.empty() ? "" : fmt::format("Missing       {}\n", fmt::join(missing_names, " ")));
 }
 
+std::string format_persistence(const json& status) {
+  const auto persistence = status.find("persistence");
+  if (persistence == status.end() || !persistence->at("is_enabled")) return "";
+  const std::string failure = persistence->at("failure");
+  return fmt::format("Disk log      {}; {} on disk, lag {} ms, {} replicas without a checkpoint\n",
+                     failure.empty() ? "ok" : fmt::format("FAILING ({})", failure),
+                     format_bytes(persistence->at("disk_bytes")), format_number(persistence->at("lag_ms")),
+                     format_number(persistence->at("unlogged_replica_count")));
+}
+
 std::string format_node_line(const json& status) {
   const auto get_count = [&](const char* field) { return format_number(status.at(field)); };
   return fmt::format("Node          {} (pid {}): {}, {}, up {} s\n", format_name(status.at("name")), get_count("pid"),
@@ -117,7 +127,7 @@ std::string format_summary(const json& status) {
          format_capacity(status.at("capacity")) + format_network(status) +
          fmt::format("Stored here   {} blobs in {} shards\n", get_count("replica_blob_count"),
                      get_count("replica_count")) +
-         fmt::format("Safe to stop  {}\n", format_stop_safety(status));
+         format_persistence(status) + fmt::format("Safe to stop  {}\n", format_stop_safety(status));
 }
 
 std::string format_memory(const json& memory) {

@@ -36,6 +36,7 @@ void ClusterMap::apply_nodes(const std::vector<NodeRecord>& records, const std::
     nodes_[id] = record;
     names_[id] = record.name;
     for (const NodeId predecessor : record.predecessors) names_.try_emplace(predecessor, record.name);
+    for (const NodeId predecessor : record.crashed_predecessors) names_.try_emplace(predecessor, record.name);
   }
   if (!records.empty() || !removals.empty()) rebuild_roster();
 }
@@ -169,6 +170,17 @@ void ClusterMap::rebuild_roster() {
   stopped_nodes_ |= drained_nodes_ | saved_nodes_ | predecessors;
   displaced_nodes_ -= predecessors;
   ended_nodes_ |= predecessors | destroyed_nodes_ | displaced_nodes_;
+  // A displaced node may still run with later writes than the copy of its disk.
+  const auto add_crashed_predecessors = [this](const NodeRecord& record) {
+    for (const NodeId predecessor : record.crashed_predecessors) {
+      if (!displaced_nodes_.contains(predecessor)) successors_[predecessor] = record.id;
+      ended_nodes_.insert(predecessor);
+    }
+  };
+  for (const NodeId id : displaced_nodes_.to_vector()) add_crashed_predecessors(removals_.at(id).node);
+  for (const auto& [id, record] : nodes_) {
+    if (!destroyed_nodes_.contains(id)) add_crashed_predecessors(record);
+  }
   ranked_roster_ = sorted_roster_ = roster_.to_vector();
   std::ranges::sort(ranked_roster_, {}, [](NodeId node) { return hash_node(node, 0); });
   domain_ranking_ = {ranked_roster_,

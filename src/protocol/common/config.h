@@ -20,6 +20,17 @@ struct ClusterSettings {
   friend bool operator==(const ClusterSettings&, const ClusterSettings&) = default;
 };
 
+// See docs/persistence.md. Its promises need it on all nodes.
+struct PersistenceSettings {
+  bool is_enabled = false;
+  Duration flush_interval = 200ms;
+  Duration max_lag = 5s;
+  uint64_t segment_bytes = 64 << 20;
+  uint64_t max_queue_bytes = 512 << 20;  // Of memory that only the unwritten records keep.
+
+  friend bool operator==(const PersistenceSettings&, const PersistenceSettings&) = default;
+};
+
 // Holds NodeConfig::last_run in the state directory.
 inline constexpr const char* kLastRecordFileName = "last-record.bin";
 
@@ -44,6 +55,7 @@ struct NodeConfig {
   uint32_t max_child_count = 16;            // Of cache-only nodes; at most kMaxChildCount.
 
   ClusterSettings cluster;
+  PersistenceSettings persistence;
   uint32_t expected_node_count = 3;  // Node::create_cluster waits for this many registrations, at least 3.
 
   // All nodes must agree on it, so it is no option of the daemon. See journal/quorum-lease.md.

@@ -16,6 +16,8 @@ namespace coblob::protocol {
 inline constexpr uint32_t kWireVersion = 6;
 inline constexpr size_t kMaxFrameSize = size_t{16} << 20;
 
+class DiskBatch;
+
 enum class LogLevel : uint8_t { kDebug, kInfo, kWarning };
 
 // All I/O of a Node. The daemon implements it with sockets and etcd, the simulator with a seeded model.
@@ -82,6 +84,11 @@ class Environment {
   // Replaces NodeConfig::last_run of later daemons atomically. The callback gets an empty string once that is durable,
   // or else the cause of the failure. At most one call is in flight.
   virtual void store_last_run(std::string last_run, std::function<void(std::string, Time)> callback) = 0;
+
+  // Writes batch to its segment of the disk log, syncs it, and then deletes its obsolete segments. The callback gets an
+  // empty string, or else the cause of the failure. At most one call is in flight, and none without persistence.
+  virtual void write_disk_batch(const std::shared_ptr<DiskBatch>& /*batch*/,
+                                const std::function<void(std::string, Time)>& /*callback*/) {}
 
   // Limits the growth of the replicas if the process has less memory left than NodeConfig::replica_bytes permits.
   virtual uint64_t get_free_memory_bytes() { return UINT64_MAX; }

@@ -20,14 +20,13 @@ void WallClock::record_peer_time(NodeId peer, WallTime time) {
   if (peer_readings_.size() > kMaxPeerCount) peer_readings_.erase(peer_readings_.begin());
 }
 
-Duration WallClock::get_downtime() const {
-  if (!load_offset_ || peer_readings_.empty()) return Duration::zero();
-  return std::max(get_min_offset() - *load_offset_, Duration::zero());
+Duration WallClock::get_downtime(Duration load_offset) const {
+  if (peer_readings_.empty()) return Duration::zero();
+  return std::max(get_min_offset(), load_offset) - load_offset;
 }
 
-WallTime WallClock::get_save_time() const {
-  const Duration offset = peer_readings_.empty() ? load_offset_.value_or(get_own_offset())
-                                                 : std::max(get_own_offset(), get_median_peer_offset());
+WallTime WallClock::get_save_time(Duration load_offset) const {
+  const Duration offset = peer_readings_.empty() ? load_offset : std::max(get_own_offset(), get_median_peer_offset());
   return now_.time_since_epoch() + offset;
 }
 

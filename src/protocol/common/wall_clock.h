@@ -19,9 +19,12 @@ class WallClock {
   // False while loaded replicas wait for the reading of a peer.
   bool is_downtime_known() const { return !load_offset_ || !peer_readings_.empty(); }
   // Returns the time from the save to the load, or zero if that is not known.
-  Duration get_downtime() const;
+  Duration get_downtime() const { return get_downtime(load_offset_.value_or(Duration::max())); }
+  // The same for a replica with a save time of its own. load_offset is that time minus the local Time of the load.
+  Duration get_downtime(Duration load_offset) const;
   // Returns the time for a state that is saved now, with times to live from which get_downtime has been subtracted.
-  WallTime get_save_time() const;
+  WallTime get_save_time() const { return get_save_time(load_offset_.value_or(get_own_offset())); }
+  WallTime get_save_time(Duration load_offset) const;
   // Returns time_to_live, shortened to end by expiry_time but still positive. Zero in either means unlimited.
   Duration limit_time_to_live(Duration time_to_live, WallTime expiry_time) const;
 

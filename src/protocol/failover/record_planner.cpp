@@ -112,6 +112,7 @@ class Planner {
     const bool is_reset = record_.reset_epoch == record_.term && record_.get_oldest_needed_epoch() < record_.term;
     if (!is_reset) {
       plan_.record = record_.make_salvage_reset(shard_.salvage_sources);
+      plan_.record->salvaged_write_time = shard_.salvaged_write_time;
     } else if (shard_.complete_replica_count == record_.members.size() || shard_.member_without_memory != kNoNode) {
       plan_.record = record_.make_successor(record_.get_nodes());
       plan_.record->is_lost = plan_.record->is_loss_accepted = false;
@@ -122,7 +123,8 @@ class Planner {
     if (record_.is_loss_accepted) return advance_salvage();
     // A new member or owner makes the answers incomplete, which is no sign that the data has returned.
     const bool is_lost = shard_.has_exhausted_sources || shard_.is_querying_sources;
-    const bool is_replicated = !record_.history.empty() && shard_.complete_replica_count == kReplicaCount;
+    const bool is_replicated =
+        !record_.history.empty() && shard_.complete_replica_count == kReplicaCount && shard_.have_members_flushed;
     const bool needs_sequence_reset =
         shard_.commit_version >= make_version(record_.epoch, uint64_t{1} << (kVersionSequenceBits - 1));
     if (is_lost == record_.is_lost && !is_replicated && !needs_sequence_reset) return;

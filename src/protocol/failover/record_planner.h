@@ -31,6 +31,8 @@ struct ShardObservation {
   bool has_exhausted_sources = false;  // See LogRecovery.
   bool is_querying_sources = false;    // See LogRecovery. Only set if the record says that the shard is lost.
   std::vector<NodeId> salvage_sources;
+  WallTime salvaged_write_time{};
+  bool have_members_flushed = true;  // See FlushTracker.
   NodeId member_without_memory = kNoNode;
   std::optional<AwaitedReplica> awaited_replica;
   std::optional<MoveProposal> move;

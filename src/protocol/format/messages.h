@@ -10,6 +10,7 @@
 #include "protocol/format/heartbeat_messages.h"
 #include "protocol/format/lease_messages.h"
 #include "protocol/format/node_lease_messages.h"
+#include "protocol/format/persistence_messages.h"
 #include "protocol/format/read_messages.h"
 #include "protocol/format/record_messages.h"
 #include "protocol/format/recovery_messages.h"
@@ -33,6 +34,8 @@ using Message = std::variant<
     LeaseAnnouncement, LeaseReport,
     // node_lease_messages.h
     LapseQuery, LapseAnswer,
+    // persistence_messages.h
+    FlushRequest, FlushReport, SyncRequest,
     // read_messages.h
     FetchRequest, FetchReply, Invalidation, InvalidationAnswer, ListRequest, ListReply, TermNotice, TermNoticeAnswer,
     RevalidationRequest, RevalidationReply, RefillRequest, BackupReadRequest, BackupReadReply, RemovalNotice,

@@ -64,6 +64,12 @@ struct StoredNodeWithUnusedFile {
   StoredNodeWithToken node;
 };
 
+struct StoredNodeWithCrashes {
+  StoredNodeWithToken node;
+  bool has_unused_file = false;
+  std::vector<NodeId> crashed_predecessors;  // Not empty.
+};
+
 template <typename Node>
 struct StoredRemoval {
   Node node;
@@ -118,6 +124,12 @@ struct StoredShardWithTimes {
   std::vector<WallTime> proposal_times;  // Not empty.
 };
 
+// Only a shard that was salvaged from a disk log has this format.
+struct StoredRecoveredShard {
+  StoredSalvagedShard shard;
+  WallTime salvaged_write_time{};  // Not zero.
+};
+
 template <typename Stored>
 constexpr uint8_t kStoredVersion = std::is_same_v<Stored, StoredSalvagedShard> ? 3 : kRecordFormatVersion;
 
@@ -134,7 +146,13 @@ template <>
 constexpr uint8_t kStoredVersion<StoredNodeWithUnusedFile> = 4;
 
 template <>
+constexpr uint8_t kStoredVersion<StoredNodeWithCrashes> = 5;
+
+template <>
 constexpr uint8_t kStoredVersion<StoredShardWithTimes> = 4;
+
+template <>
+constexpr uint8_t kStoredVersion<StoredRecoveredShard> = 5;
 
 template <typename Node>
 constexpr uint8_t kStoredVersion<StoredRemoval<Node>> = kStoredVersion<Node>;
@@ -223,6 +241,23 @@ std::optional<Record> convert_record(const StoredNodeWithUnusedFile& stored, con
   return record;
 }
 
+StoredNodeWithCrashes to_stored_with_crashes(const NodeRecord& node) {
+  return {to_stored_with_token(node), node.has_unused_file, node.crashed_predecessors};
+}
+
+std::optional<NodeRecord> from_stored(const StoredNodeWithCrashes& stored) {
+  std::optional<NodeRecord> node = stored.crashed_predecessors.empty() ? std::nullopt : from_stored(stored.node);
+  if (!node) return std::nullopt;
+  node->has_unused_file = stored.has_unused_file;
+  node->crashed_predecessors = stored.crashed_predecessors;
+  return node;
+}
+
+std::optional<Record> convert_record(const StoredNodeWithCrashes& stored, const MetadataItem& item) {
+  if (item.key != get_node_key(stored.node.node.name)) return std::nullopt;
+  return from_stored(stored);
+}
+
 template <typename Node>
 std::optional<Record> convert_record(const StoredRemoval<Node>& stored, const MetadataItem& item) {
   const std::optional<NodeRecord> node = from_stored(stored.node);
@@ -253,6 +288,13 @@ std::optional<Record> convert_record(const StoredSalvagedShard& stored, const Me
   ShardRecord& record = std::get<ShardUpdate>(*update).record;
   record.is_loss_accepted = stored.is_loss_accepted;
   record.salvage_sources = stored.salvage_sources;
+  return update;
+}
+
+std::optional<Record> convert_record(const StoredRecoveredShard& stored, const MetadataItem& item) {
+  std::optional<Record> update = convert_record(stored.shard, item);
+  if (!update || stored.salvaged_write_time == WallTime::zero()) return std::nullopt;
+  std::get<ShardUpdate>(*update).record.salvaged_write_time = stored.salvaged_write_time;
   return update;
 }
 
@@ -340,6 +382,7 @@ MetadataItem encode_record(const ClusterRecord& cluster) {
 
 MetadataItem encode_record(const NodeRecord& node) {
   const std::string key = get_node_key(node.name);
+  if (!node.crashed_predecessors.empty()) return make_item(key, to_stored_with_crashes(node));
   if (node.has_unused_file) return make_item(key, StoredNodeWithUnusedFile{to_stored_with_token(node)});
   return node.token == 0 ? make_item(key, to_stored(node)) : make_item(key, to_stored_with_token(node));
 }
@@ -352,6 +395,8 @@ MetadataItem encode_record(const ExpulsionRecord& expulsion) {
 MetadataItem encode_record(const RemovalRecord& removal) {
   const auto& [node, is_destroyed] = removal;
   const std::string key = get_removal_key(node.id);
+  if (!node.crashed_predecessors.empty())
+    return make_item(key, StoredRemoval<StoredNodeWithCrashes>{to_stored_with_crashes(node), is_destroyed});
   if (node.token == 0) return make_item(key, StoredRemoval<StoredNode>{to_stored(node), is_destroyed});
   return make_item(key, StoredRemoval<StoredNodeWithToken>{to_stored_with_token(node), is_destroyed});
 }
@@ -367,18 +412,21 @@ MetadataItem encode_record(const ShardUpdate& update) {
   const std::string key = get_shard_key(update.shard);
   const StoredSalvagedShard salvaged{stored, record.is_loss_accepted, record.salvage_sources};
   if (!record.is_loss_accepted && record.salvage_sources.empty()) return make_item(key, stored, update.revision);
-  return make_item(key, salvaged, update.revision);
+  if (record.salvaged_write_time == WallTime::zero()) return make_item(key, salvaged, update.revision);
+  return make_item(key, StoredRecoveredShard{salvaged, record.salvaged_write_time}, update.revision);
 }
 
 Record decode_record(const MetadataItem& item) {
   if (item.key == kClusterKey) return decode_either_version<StoredCluster, StoredPackedCluster>(item);
   if (item.key.starts_with(kNodeKeyPrefix))
-    return decode_either_version<StoredNode, StoredNodeWithToken, StoredNodeWithUnusedFile>(item);
+    return decode_either_version<StoredNode, StoredNodeWithToken, StoredNodeWithUnusedFile, StoredNodeWithCrashes>(
+        item);
   if (item.key.starts_with(kRemovalKeyPrefix))
-    return decode_either_version<StoredRemoval<StoredNode>, StoredRemoval<StoredNodeWithToken>>(item);
+    return decode_either_version<StoredRemoval<StoredNode>, StoredRemoval<StoredNodeWithToken>,
+                                 StoredRemoval<StoredNodeWithCrashes>>(item);
   if (item.key.starts_with(kExpulsionKeyPrefix)) return decode_stored_record<StoredExpulsion>(item);
   if (item.key.starts_with(kShardKeyPrefix))
-    return decode_either_version<StoredShard, StoredSalvagedShard, StoredShardWithTimes>(item);
+    return decode_either_version<StoredShard, StoredSalvagedShard, StoredShardWithTimes, StoredRecoveredShard>(item);
   return UnknownRecord();
 }
 

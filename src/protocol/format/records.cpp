@@ -76,6 +76,7 @@ ShardRecord ShardRecord::make_reset(const std::vector<NodeId>& nodes) const {
   successor.membership_epoch = successor.reset_epoch = successor.epoch;
   successor.is_lost = successor.is_loss_accepted = false;
   successor.salvage_sources.clear();
+  successor.salvaged_write_time = {};
   successor.clear_history();
   // The backups have yet to copy the blobs that a continuing owner holds, so the shard is not fully replicated.
   if (has_member(nodes.front())) successor.history.push_back({successor.epoch, nodes});

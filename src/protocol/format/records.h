@@ -43,6 +43,8 @@ struct NodeRecord {
   uint64_t token = 0;
   std::vector<Incarnation> ancestors;  // Earlier incarnations with this name, oldest first; see cluster/lineage.h.
   bool has_unused_file = false;        // No daemon has confirmed an entry since its saved file was written.
+  // Like predecessors, but from a disk log or a memory snapshot, which does not prove that they have stopped.
+  std::vector<NodeId> crashed_predecessors;
 };
 
 // An incarnation that left the roster without stopping itself: a daemon took its name while it was silent or from
@@ -101,6 +103,7 @@ struct ShardRecord {
   bool is_loss_accepted = false;  // The owner salvages what the holders have, and its backups copy that.
   // The nodes whose replicas were salvaged for the reset in reset_epoch, newest replica first.
   std::vector<NodeId> salvage_sources;
+  WallTime salvaged_write_time{};  // Of the last write of the first of them, if that was a disk log.
 
   NodeId get_owner() const { return members.front().node; }
   std::vector<NodeId> get_nodes() const;

@@ -24,6 +24,17 @@ struct LogRequest {
   WallTime sender_wall_time{};
 };
 
+// A replica from the disk log. It proves nothing about later commits, so only a salvage uses its position.
+struct DiskPosition {
+  Epoch reset_epoch = kNoEpoch;
+  LogPosition commit;
+  WallTime last_write_time{};
+
+  bool is_newer_than(const std::optional<DiskPosition>& other) const {
+    return !other || std::pair(reset_epoch, commit.index) > std::pair(other->reset_epoch, other->commit.index);
+  }
+};
+
 struct LogReply {
   static constexpr uint8_t kTypeId = 37;
   static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
@@ -32,6 +43,7 @@ struct LogReply {
   uint64_t id = 0;
   NodeSet incarnations;  // The sender and its predecessors.
   LogTail tail;
+  std::optional<DiskPosition> disk_position;
 };
 
 // A position in a replica's write results, which are ordered by origin and sequence.
@@ -68,6 +80,7 @@ struct BackfillPage {
   bool is_last = false;
   std::vector<OriginResults> results;       // They follow the last blob.
   std::optional<ResultCursor> next_result;  // Set if results has filled the page.
+  uint64_t source_index = 0;                // The page has no effect of a later entry.
 };
 
 // Tells a draining node that the sender will copy one of its shards, and that the sender's backfills advance.

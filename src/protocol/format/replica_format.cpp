@@ -7,6 +7,7 @@ namespace coblob::protocol {
 namespace {
 
 // A header is a StoredHeader in the encoding of base/codec.h. Since 0.4.0, a StoredTail follows if it has entries.
+// Since 0.5.0, a StoredTail and a StoredDiskOrigin follow if the replica is from the disk log.
 
 struct StoredPosition {
   uint64_t index = 0;
@@ -59,22 +60,40 @@ struct StoredTail {
   std::vector<uint32_t> unconditional_put_indexes;  // Into StoredHeader::entries.
 };
 
-struct StoredHeaderWithTail {
-  StoredHeader header;
-  StoredTail tail;
+struct StoredDiskOrigin {
+  Epoch reset_epoch = kNoEpoch;
+  WallTime save_time{};
+  WallTime last_write_time{};
 };
 
-std::optional<StoredHeaderWithTail> decode_stored_header(ByteSpan bytes) {
-  if (std::optional<StoredHeader> header = decode_object<StoredHeader>(bytes)) return {{std::move(*header)}};
-  return decode_object<StoredHeaderWithTail>(bytes);
+struct StoredParts {
+  StoredHeader header;
+  StoredTail tail;
+  std::optional<StoredDiskOrigin> disk_origin;
+};
+
+std::optional<StoredParts> decode_stored_parts(ByteSpan bytes) {
+  HeapAllocator allocator;
+  Decoder decoder(bytes, allocator);
+  StoredParts parts{decoder.read<StoredHeader>()};
+  if (!decoder.is_complete()) decoder.read(parts.tail);
+  if (!decoder.is_complete()) parts.disk_origin = decoder.read<StoredDiskOrigin>();
+  return decoder.is_complete() ? std::optional(std::move(parts)) : std::nullopt;
 }
 
-StoredOutcome to_stored(const WriteOutcome& outcome) {
-  const auto* code = std::ranges::find(kStatusCodes, outcome.status, &std::pair<Status, uint8_t>::first);
-  return {(code != kStatusCodes.end() ? *code : kStatusCodes.back()).second, outcome.version};
-}
+StoredOutcome to_stored(const WriteOutcome& outcome) { return {get_status_code(outcome.status), outcome.version}; }
 
 }  // namespace
+
+uint8_t get_status_code(Status status) {
+  const auto* code = std::ranges::find(kStatusCodes, status, &std::pair<Status, uint8_t>::first);
+  return (code != kStatusCodes.end() ? *code : kStatusCodes.back()).second;
+}
+
+std::optional<Status> find_coded_status(uint8_t code) {
+  const auto* found = std::ranges::find(kStatusCodes, code, &std::pair<Status, uint8_t>::second);
+  return found != kStatusCodes.end() ? std::optional(found->first) : std::nullopt;
+}
 
 std::string encode_replica_header(const ReplicaHeader& header) {
   const LogTail& tail = header.tail;
@@ -92,18 +111,21 @@ std::string encode_replica_header(const ReplicaHeader& header) {
     for (const auto& [sequence, outcome] : origin.results)
       stored.results.back().results.push_back({sequence, to_stored(outcome)});
   }
-  return encode_object(stored) + (tail.entries.empty() ? "" : encode_object(stored_tail));
+  const std::optional<DiskOrigin>& origin = header.disk_origin;
+  return encode_object(stored) + (tail.entries.empty() && !origin ? "" : encode_object(stored_tail)) +
+         (origin ? encode_object(StoredDiskOrigin{origin->reset_epoch, origin->save_time, origin->last_write_time})
+                 : "");
 }
 
 std::optional<ReplicaHeader> decode_replica_header(const std::string& bytes) {
-  const std::optional<StoredHeaderWithTail> decoded = decode_stored_header(as_byte_span(bytes));
+  const std::optional<StoredParts> decoded = decode_stored_parts(as_byte_span(bytes));
   if (!decoded) return std::nullopt;
   const StoredHeader* stored = &decoded->header;
   bool is_valid = true;
   const auto convert_outcome = [&is_valid](const StoredOutcome& outcome) {
-    const auto* code = std::ranges::find(kStatusCodes, outcome.status, &std::pair<Status, uint8_t>::second);
-    is_valid = is_valid && code != kStatusCodes.end();
-    return WriteOutcome{is_valid ? code->first : Status::kOk, outcome.version};
+    const std::optional<Status> status = find_coded_status(outcome.status);
+    is_valid = is_valid && status;
+    return WriteOutcome{status.value_or(Status::kOk), outcome.version};
   };
   ReplicaHeader header{stored->shard,
                        {stored->base.index, stored->base.version},
@@ -123,6 +145,11 @@ std::optional<ReplicaHeader> decode_replica_header(const std::string& bytes) {
     header.results.push_back({origin.origin, origin.oldest_pending_sequence});
     for (const auto& [sequence, outcome] : origin.results)
       header.results.back().results.push_back({sequence, convert_outcome(outcome)});
+  }
+  if (const std::optional<StoredDiskOrigin>& origin = decoded->disk_origin) {
+    header.disk_origin = {origin->reset_epoch, std::clamp(origin->save_time, WallTime::zero(), WallTime::max() / 4),
+                          origin->last_write_time};
+    is_valid = is_valid && header.base.index == 0 && header.tail.entries.empty();
   }
   if (!is_valid || !header.tail.commit.is_valid()) return std::nullopt;
   return header;

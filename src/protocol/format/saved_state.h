@@ -39,6 +39,27 @@ struct ReplicaSource {
   }
 };
 
+// A checkpoint of the disk log, with the entries that follow it. Its replica is among SavedState::replicas.
+struct LoadedCheckpoint {
+  ShardId shard{};
+  uint64_t id = 0;
+  uint64_t first_segment = 0;
+  uint64_t last_segment = 0;
+  Epoch reset_epoch = kNoEpoch;
+  uint64_t commit_index = 0;
+};
+
+struct SegmentSize {
+  uint64_t segment = 0;
+  uint64_t size = 0;
+};
+
+// What the disk log holds when a node starts. The node deletes the segments that no checkpoint needs.
+struct DiskLogContents {
+  std::vector<SegmentSize> segments;
+  std::vector<LoadedCheckpoint> checkpoints;
+};
+
 // A replica is used only while its shard record still names one of `incarnations`, so old state is never served.
 // The state must be saved unless `incarnations` is empty: even without replicas, it proves that no log was lost.
 struct SavedState {
@@ -48,11 +69,18 @@ struct SavedState {
   WallTime save_time{};               // The times to live count from this.
   NodeId node_id = kNoNode;           // The incarnation that saved the state.
   std::vector<MetadataItem> records;  // What it knew of etcd, without revisions. A key can appear twice.
-  // Those of incarnations whose replicas may be from a memory snapshot, and so cannot complete a log recovery.
+  // Those of incarnations whose replicas may be from a memory snapshot or the disk log, and so cannot complete a log
+  // recovery.
   std::vector<NodeId> rolled_back_incarnations;
   // The record log and the incarnations whose confirmations it includes, encoded by the protocol. It is empty in the
   // files of releases before 0.5.0.
   std::string record_log;
+  DiskLogContents disk_log;  // Only load_disk_log sets it.
 };
+
+// True for the exported state of a node that has handed over all its data, so that its disk log is obsolete.
+inline bool is_complete_drain(const SavedState& state) {
+  return state.incarnations.empty() && state.node_id != kNoNode;
+}
 
 }  // namespace coblob::protocol

@@ -23,6 +23,7 @@ struct WriteRequest {
   Duration timeout{};       // After this long, the origin reports the outcome as unknown.
   bool is_inquiry = false;  // Has no payload, and asks whether an earlier attempt was ordered.
   WallTime expiry_time{};   // See WriteOperation.
+  bool is_durable = false;
 };
 
 struct WriteReply {
@@ -31,6 +32,7 @@ struct WriteReply {
 
   uint64_t sequence = 0;
   WriteOutcome outcome;
+  bool is_durable = false;  // An owner that has inherited the entry does not know that its origin needs this.
 };
 
 // Answers an inquiry for a write that could be ordered now. No earlier attempt in this term has an effect.
@@ -51,6 +53,7 @@ struct WriteRefusal {
   uint64_t attempt = 0;
   Status status = Status::kUnavailable;
   NodeId limiting_node = kNoNode;
+  bool is_limited_by_disks = false;
 };
 
 // Without a source, it only asks whether the receiver has reserved_bytes free.

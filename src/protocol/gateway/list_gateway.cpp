@@ -15,6 +15,7 @@ void ListGateway::start_list(ListOperation operation, OperationService::ListCall
     list.awaited_shards = {context_.get_shard(list.operation.prefix)};
     return send_requests(id, list);
   }
+  if (list.operation.is_sync.value) return ask_all_shards(id);
   const uint64_t max_reply_bytes =
       (sizeof(ListedKey) + kListBytesPerKey) * get_shard_limit(list.operation) + kMinListReplyLength * kMaxKeySize;
   const uint64_t max_bytes = max_reply_bytes * context_.config.cluster.shard_count;
@@ -42,10 +43,11 @@ void ListGateway::send_requests(uint64_t id, PendingList& list) {
   const uint32_t shard_limit = get_shard_limit(operation);
   for (const ShardId shard : list.awaited_shards) {
     const ShardRecord& record = context_.map.get_record(shard);
-    router_.send_request(
-        record.get_owner(),
-        ListRequest{shard, record.term, id, operation.prefix, operation.start_after, shard_limit, operation.is_exact},
-        list.retry_count - 1);
+    Message request = operation.is_sync.value
+                          ? Message(SyncRequest{shard, record.term, id})
+                          : ListRequest{shard,       record.term,       id, operation.prefix, operation.start_after,
+                                        shard_limit, operation.is_exact};
+    router_.send_request(record.get_owner(), std::move(request), list.retry_count - 1);
   }
 }
 
@@ -55,6 +57,8 @@ void ListGateway::handle_reply(ListReply reply) {
   PendingList& list = found->second;
   ListOutcome& outcome = reply.outcome;
   if (outcome.status == Status::kDataLost) return finish_list(reply.id, outcome.status);
+  if (outcome.status == Status::kInvalidArgument || outcome.status == Status::kResourceExhausted)
+    return finish_list(reply.id, outcome.status, context_.map.get_record(reply.shard).get_owner());
   if (outcome.status != Status::kOk) list.has_refusal = true;
   if (outcome.status != Status::kOk || list.awaited_shards.erase(reply.shard) == 0) return;
   if (outcome.has_more && !outcome.keys.empty()) {

@@ -41,7 +41,8 @@ void WriteGateway::start_write(WriteOperation operation, OperationService::Write
                    .condition = operation.condition,
                    .expected_version = operation.expected_version,
                    .time_to_live = operation.time_to_live,
-                   .expiry_time = operation.expiry_time.value};
+                   .expiry_time = operation.expiry_time.value,
+                   .is_durable = operation.is_durable.value};
   write.request.key = std::move(operation.key);
   shard_sequences_.emplace(write.request.shard, sequence);
   write.callback = std::move(callback);
@@ -93,9 +94,15 @@ void WriteGateway::send_attempt(PendingWrite& write, bool is_payload_requested) 
 void WriteGateway::handle_reply(const WriteReply& reply) {
   const auto position = writes_.find(reply.sequence);
   if (position == writes_.end()) return;
-  const PendingWrite& write = position->second;
+  PendingWrite& write = position->second;
+  if (write.request.is_durable && reply.outcome.status == Status::kOk && !reply.is_durable) {
+    write.retry_time = std::min(write.retry_time, context_.now + context_.get_backoff(write.refusal_count++));
+    return;
+  }
   scheduler_.record_answer(write.ticket);
-  if (!write.request.payload.is_large()) context_.congestion.record_answer(write.send_time, context_.now);
+  // The wait for a disk says nothing about the network.
+  if (!write.request.payload.is_large() && !reply.is_durable)
+    context_.congestion.record_answer(write.send_time, context_.now);
   finish_write(position, reply.outcome);
 }
 
@@ -119,10 +126,11 @@ void WriteGateway::handle_refusal(const WriteRefusal& refusal) {
     return;
   }
   scheduler_.release_shared_window(write.ticket);
-  write.last_refusal = {refusal.status, 0, refusal.limiting_node};
+  write.last_refusal = {refusal.status, 0, refusal.limiting_node, 0, refusal.is_limited_by_disks};
   const Duration backoff = context_.get_backoff(write.refusal_count++);
   write.retry_time = context_.now + (refusal.status == Status::kResourceExhausted ? 4 * backoff : backoff);
-  const bool is_permanent = refusal.status == Status::kOutOfMemory || refusal.status == Status::kDataLost;
+  const bool is_permanent = refusal.status == Status::kOutOfMemory || refusal.status == Status::kDataLost ||
+                            refusal.status == Status::kInvalidArgument;
   // Another attempt would wait in the same queue, and its refusal could miss the deadline.
   const bool is_hopeless = refusal.status == Status::kResourceExhausted && is_too_late_to_admit(write);
   // Two nodes that each keep their own value could otherwise never receive the other's.

@@ -49,6 +49,7 @@ Registration::Registration(Context& context, MetadataSync& metadata, const Saved
       saved_cluster_id_(saved_state.cluster_id),
       saved_records_(saved_state.records),
       saved_incarnations_(saved_state.incarnations),
+      rolled_back_incarnations_(saved_state.rolled_back_incarnations),
       own_record_{.id = context.config.id,
                   .name = context.config.name,
                   .address = context.config.address,
@@ -115,7 +116,8 @@ void Registration::follow_own_record() {
     // etcd may have stored an earlier attempt.
     own_record_.predecessors = newest->predecessors;
     own_record_.ancestors = newest->ancestors;
-    context_.incarnations = NodeSet(newest->predecessors);
+    own_record_.crashed_predecessors = newest->crashed_predecessors;
+    context_.incarnations = NodeSet(newest->predecessors) | NodeSet(newest->crashed_predecessors);
     context_.incarnations.insert(own_record_.id);
     return;
   }
@@ -242,16 +244,17 @@ bool Registration::may_have_unloaded_file(const NodeRecord& name_holder) const {
 }
 
 void Registration::adopt_predecessors(const Admission::Result& admitted) {
-  NodeSet predecessors = admitted.predecessors;
+  NodeSet predecessors = admitted.predecessors - rolled_back_incarnations_;
   // A shard record can name a node that stopped before it learned of that. Its successor answers recoveries for it.
   if (const std::optional<NodeRecord>& holder = admitted.name_holder; holder && holder->state == NodeState::kStopped) {
     predecessors |= select_newest_incarnations(NodeSet(holder->predecessors));
     predecessors.insert(holder->id);
   }
   own_record_.predecessors = predecessors.to_vector();
+  own_record_.crashed_predecessors = (admitted.predecessors - predecessors).to_vector();
   own_record_.ancestors = admitted.ancestors;
   is_saved_state_in_history_ = admitted.is_saved_state_in_history;
-  context_.incarnations = std::move(predecessors);
+  context_.incarnations = predecessors | admitted.predecessors;
   context_.incarnations.insert(own_record_.id);
 }
 

@@ -53,6 +53,7 @@ class Registration {
   const uint64_t saved_cluster_id_;
   std::vector<MetadataItem> saved_records_;  // Until the node joins.
   const NodeSet saved_incarnations_;         // The admission decides which of them count.
+  const NodeSet rolled_back_incarnations_;
   bool is_saved_state_in_history_ = true;
   NodeRecord own_record_;
   bool has_proposed_record_ = false;

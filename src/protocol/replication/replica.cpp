@@ -2,8 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "protocol/format/replica_format.h"
-
 namespace coblob::protocol {
 namespace {
 
@@ -13,6 +11,11 @@ constexpr uint64_t kMinPageResultCount = 4;
 
 uint64_t get_message_bytes(const LogEntry& entry) {
   return kBlobOverheadBytes + entry.key.size() + (entry.payload.is_large() ? 0 : entry.payload.size);
+}
+
+bool have_equal_inline_values(const Payload& left, const Payload& right) {
+  return left.value && right.value && !left.is_large() && !right.is_large() &&
+         std::ranges::equal(left.value->get_bytes(), right.value->get_bytes());
 }
 
 // Peers can pull only the buffer that was shared last under an ID, so all replicas must hold that one.
@@ -33,6 +36,7 @@ uint64_t Replica::get_footprint(const std::string& key, const Payload& payload) 
 }
 
 Replica::~Replica() {
+  if (observer_ != nullptr) observer_->end_observation();
   release_budget();
   context_.reclaimer.discard_container(std::move(blobs_));
   context_.reclaimer.discard_container(std::move(tombstones_));
@@ -69,7 +73,8 @@ void Replica::adjust_byte_count(uint64_t added, uint64_t removed) {
 }
 
 bool Replica::has_reached(LogPosition position) const {
-  if (position.index <= commit_.index) return true;
+  // A disk log can be from before an accepted loss, after which indexes may repeat.
+  if (position.index <= commit_.index) return !disk_origin_ || position.version <= commit_.version;
   return position.index <= get_last_index() && log_[position.index - commit_.index - 1].version == position.version;
 }
 
@@ -109,6 +114,7 @@ LogEntry Replica::commit_next_entry() {
   if (const RequestId& request = entry.request; request.origin != kNoNode) {
     advance_results(request.origin, request.oldest_pending_sequence).outcomes[request.sequence] = entry.outcome;
   }
+  if (observer_ != nullptr) observer_->record_commit(entry, expiry);
   return entry;
 }
 
@@ -186,7 +192,10 @@ ListOutcome Replica::list_keys(const ListRequest& request) const {
   return outcome;
 }
 
-Duration Replica::get_downtime() const { return is_loaded_ ? context_.wall_clock.get_downtime() : Duration::zero(); }
+Duration Replica::get_downtime() const {
+  if (disk_origin_) return context_.wall_clock.get_downtime(load_offset_);
+  return is_loaded_ ? context_.wall_clock.get_downtime() : Duration::zero();
+}
 
 std::vector<LogEntry> Replica::copy_entries_after(uint64_t index) const {
   const auto offset = static_cast<ptrdiff_t>(index - commit_.index);
@@ -245,6 +254,7 @@ void Replica::merge_results(const std::vector<OriginResults>& all_results) {
 
 BackfillPage Replica::read_page(const BackfillRequest& request) const {
   BackfillPage page{.shard = request.shard, .id = request.id, .is_available = true, .source_base = base_};
+  page.source_index = get_max_applied_index();
   const Duration downtime = get_downtime();
   auto next = blobs_.upper_bound(request.start_after);
   auto tombstone = tombstones_.upper_bound(request.start_after);
@@ -270,14 +280,20 @@ BackfillPage Replica::read_page(const BackfillRequest& request) const {
 }
 
 void Replica::merge_page(const BackfillPage& page, const Replica* known_replica, Version known_version) {
+  max_source_index_ = std::max(max_source_index_, page.source_index);
   for (const BlobState& state : page.blobs) {
     Blob blob{state.version, state.payload, context_.get_expiry(state.time_to_live)};
+    const Blob* known_blob = known_replica != nullptr ? known_replica->find_blob(state.key) : nullptr;
     if (known_replica != nullptr && state.version <= known_version) {
-      const Blob* known_blob = known_replica->find_blob(state.key);
+      if (known_blob == nullptr || known_blob->version != state.version)
+        max_source_index_ = std::max(max_source_index_, known_replica->get_max_applied_index());
       blob = known_blob != nullptr ? Blob{known_blob->version, known_blob->payload, blob.expiry} : Blob{state.version};
       // The source can be behind known_replica, and its time to live is then that of an older version.
       if (known_blob != nullptr && known_blob->version != state.version)
         blob.expiry = context_.get_expiry(context_.get_time_to_live(known_blob->expiry, known_replica->get_downtime()));
+    } else if (known_blob != nullptr && have_equal_inline_values(known_blob->payload, blob.payload)) {
+      // A salvage changes all versions, and the node has no room for a second copy of all its values.
+      blob.payload = known_blob->payload;
     }
     store_blob(state.key, std::move(blob));
   }
@@ -290,7 +306,9 @@ void Replica::set_base(LogPosition base) {
 }
 
 void Replica::accept_loss(Epoch reset_epoch) {
+  if (observer_ != nullptr) observer_->end_observation();
   commit_through(get_last_index());
+  max_source_index_ = 0;
   for (auto& [key, blob] : blobs_) blob.version = std::max(blob.version, make_version(reset_epoch, 0));
   set_base({});
   log_epoch_ = std::max(log_epoch_, reset_epoch);
@@ -299,7 +317,9 @@ void Replica::accept_loss(Epoch reset_epoch) {
 ReplicaSource Replica::make_source(ShardId shard, std::vector<const Replica*> earlier_replicas) const {
   std::vector<OriginResults> results;
   export_results(results, {}, UINT64_MAX);
-  return {encode_replica_header({shard, base_, get_tail(), std::move(results)}),
+  std::optional<DiskOrigin> disk_origin = disk_origin_;
+  if (disk_origin) disk_origin->save_time = context_.wall_clock.get_save_time(load_offset_);
+  return {encode_replica_header({shard, base_, get_tail(), std::move(results), disk_origin}),
           blobs_.size() + tombstones_.size() + log_.size(),
           std::bind_front(&Replica::visit_saved_blobs, this, std::move(earlier_replicas))};
 }
@@ -333,6 +353,8 @@ std::unique_ptr<Replica> Replica::load_state(Context& context, SavedReplica save
   replica->commit_ = header->tail.commit;
   replica->origin_ = header->tail.origin;
   replica->merge_results(header->results);
+  replica->disk_origin_ = header->disk_origin;
+  if (header->disk_origin) replica->load_offset_ = header->disk_origin->save_time - context.now.time_since_epoch();
 
   const size_t committed_count = saved.blobs.size() - header->tail.entries.size();
   for (size_t index = 0; index < saved.blobs.size(); ++index) {

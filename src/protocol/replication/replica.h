@@ -6,11 +6,21 @@
 #include <deque>
 
 #include "protocol/format/messages.h"
+#include "protocol/format/replica_format.h"
 #include "protocol/format/saved_state.h"
 #include "protocol/replication/shared_key.h"
 #include "protocol/runtime/context.h"
 
 namespace coblob::protocol {
+
+// Follows the commits of a complete replica.
+class ReplicaObserver {
+ public:
+  virtual ~ReplicaObserver() = default;
+  virtual void record_commit(const LogEntry& entry, Time expiry) = 0;
+  // The replica is being destroyed, or will change without an entry. The observer must remove itself.
+  virtual void end_observation() = 0;
+};
 
 // One copy of a shard: the effects of the committed entries after `base`, and the uncommitted entries.
 //
@@ -61,7 +71,11 @@ class Replica {
   LogPosition get_commit() const { return commit_; }
   uint64_t get_last_index() const { return commit_.index + log_.size(); }
   bool is_complete() const { return base_.index == 0; }
+  // True if the blobs are those at the commit index. Backfill can have installed the effects of later entries.
+  bool is_exact() const { return is_complete() && commit_.index >= max_source_index_; }
   bool is_loaded() const { return is_loaded_; }
+  const std::optional<DiskOrigin>& get_disk_origin() const { return disk_origin_; }
+  void set_observer(ReplicaObserver* observer) { observer_ = observer; }
   // position must be committed.
   bool has_reached(LogPosition position) const;
   // True if this replica has a log that is no older than that of other, and the effects of all its committed entries.
@@ -128,6 +142,7 @@ class Replica {
   LogEntry pop_entry();
   void adjust_byte_count(uint64_t added, uint64_t removed);
   Duration get_downtime() const;
+  uint64_t get_max_applied_index() const { return std::max(commit_.index, max_source_index_); }
 
   Context& context_;
   Epoch log_epoch_ = kNoEpoch;
@@ -145,6 +160,10 @@ class Replica {
   uint64_t log_message_bytes_ = 0;
   bool uses_budget_ = true;
   bool is_loaded_ = false;  // Its expiries do not count the time on disk.
+  uint64_t max_source_index_ = 0;
+  std::optional<DiskOrigin> disk_origin_;
+  Duration load_offset_{};  // With disk_origin_, see WallClock::get_downtime.
+  ReplicaObserver* observer_ = nullptr;
 };
 
 }  // namespace coblob::protocol

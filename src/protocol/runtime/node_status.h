@@ -101,6 +101,7 @@ struct ShardStatus {
   bool is_lost = false;
   std::vector<NodeId> holders;          // The nodes that may have data: members, removed members and their successors.
   std::vector<NodeId> salvage_sources;  // Of the last accepted loss.
+  WallTime salvaged_write_time{};       // See ShardRecord.
 };
 
 struct KeyLocation {
@@ -159,6 +160,16 @@ struct QuorumStatus {
   std::string ignored_branch;               // Says who has a log that contradicts this node's, if anyone does.
 };
 
+struct PersistenceStatus {
+  bool is_enabled = false;
+  std::string failure;  // Why the disk log does not follow the replicas, if it does not.
+  Duration lag{};       // The age of the oldest record that is not synced.
+  uint64_t disk_bytes = 0;
+  uint64_t written_bytes = 0;
+  uint64_t failure_count = 0;
+  uint64_t unlogged_replica_count = 0;  // The complete replicas without a checkpoint.
+};
+
 struct NodeStatus {
   NodePhase phase = NodePhase::kStarting;
   uint64_t cluster_id = 0;
@@ -195,6 +206,7 @@ struct NodeStatus {
   std::string record_problem;  // What is wrong with the records in etcd, if anything.
   bool has_etcd_regressed = false;
   QuorumStatus quorum;
+  PersistenceStatus persistence;
   // Why the node has not joined or has no quorum lease, and the command that helps. Empty if it serves.
   std::string wait_reason;
   std::vector<HotKey> hot_keys;  // Among the keys that this node owns, hottest first.

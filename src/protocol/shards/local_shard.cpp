@@ -147,9 +147,11 @@ Replica* LocalShard::get_replica() const {
 }
 
 CommitBound LocalShard::get_retired_bound() const {
-  const auto newest = std::ranges::max_element(retired_replicas_, {}, &Replica::get_log_epoch);
-  if (newest == retired_replicas_.end() || (*newest)->get_log_epoch() <= discarded_bound_.epoch)
-    return discarded_bound_;
+  const auto get_epoch = [](const auto& replica) {
+    return replica->get_disk_origin() ? kNoEpoch : replica->get_log_epoch();
+  };
+  const auto newest = std::ranges::max_element(retired_replicas_, {}, get_epoch);
+  if (newest == retired_replicas_.end() || get_epoch(*newest) <= discarded_bound_.epoch) return discarded_bound_;
   return {(*newest)->get_log_epoch(), (*newest)->get_tail_origin().max_commit_index};
 }
 

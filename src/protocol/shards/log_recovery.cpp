@@ -26,7 +26,13 @@ void LogRecovery::handle_request(NodeId sender, const LogRequest& request) {
   if (const LocalShard* shard = table_.find_shard(id)) {
     for (const Replica* replica : shard->get_replicas()) {
       if (replica->get_base().index >= request.base_index) continue;
-      if (LogTail tail = replica->get_tail(); is_newer_tail(tail, reply.tail)) reply.tail = std::move(tail);
+      if (const std::optional<DiskOrigin>& origin = replica->get_disk_origin()) {
+        const DiskPosition position{origin->reset_epoch, replica->get_commit(), origin->last_write_time};
+        if (position.commit.index < request.base_index && position.is_newer_than(reply.disk_position))
+          reply.disk_position = position;
+      } else if (LogTail tail = replica->get_tail(); is_newer_tail(tail, reply.tail)) {
+        reply.tail = std::move(tail);
+      }
     }
   }
   router_.send_message(sender, std::move(reply));
@@ -45,6 +51,10 @@ void LogRecovery::handle_reply(NodeId sender, LogReply reply) {
   if (is_newer_tail(reply.tail, recovery.newest_tail)) {
     recovery.newest_tail = std::move(reply.tail);
     recovery.newest_source = sender;
+  }
+  if (reply.disk_position && reply.disk_position->is_newer_than(recovery.newest_disk)) {
+    recovery.newest_disk = reply.disk_position;
+    recovery.newest_disk_source = sender;
   }
   finish_recovery(reply.shard);
 }
@@ -75,7 +85,9 @@ bool LogRecovery::finish_recovery(ShardId id) {
     return false;
   } else if (replica == nullptr) {
     // The new log starts after a gap, which stands for the lost commits.
-    table_.install_log(id, {.commit = {tail.commit.index + tail.entries.size() + 1, make_version(record.epoch, 0)}});
+    const uint64_t last_index =
+        std::max(tail.commit.index + tail.entries.size(), recovery.newest_disk.value_or(DiskPosition()).commit.index);
+    table_.install_log(id, {.commit = {last_index + 1, make_version(record.epoch, 0)}});
   } else {
     skip_gap(id, *replica, recovery);
   }
@@ -101,18 +113,32 @@ TailOrigin LogRecovery::verify_origin(const Recovery& recovery, const ShardRecor
 // The shard serves nothing until the backups have copied this replica, after its reset.
 void LogRecovery::skip_gap(ShardId id, Replica& replica, const Recovery& recovery) {
   std::vector<NodeId> sources = get_salvage_sources(id);
-  if (recovery.newest_source != kNoNode && std::ranges::count(sources, recovery.newest_source) == 0)
-    sources.push_back(recovery.newest_source);
+  // A log of a later epoch can know of fewer commits than a disk, and its other entries need not be those.
+  const LogTail& tail = recovery.newest_tail;
+  const std::optional<DiskPosition>& disk = recovery.newest_disk;
+  const Epoch reset_epoch = context_.map.get_record(id).reset_epoch;
+  const bool uses_disk = disk && (recovery.newest_source == kNoNode || disk->commit.index > tail.commit.index) &&
+                         (disk->reset_epoch == reset_epoch || tail.log_epoch < reset_epoch);
+  const LogPosition commit = uses_disk ? disk->commit : tail.commit;
+  const NodeId source = uses_disk ? recovery.newest_disk_source : recovery.newest_source;
+  if (uses_disk && sources.empty()) salvaged_write_times_[id] = disk->last_write_time;
+  if (source != kNoNode && std::ranges::count(sources, source) == 0) sources.push_back(source);
   salvage_sources_[id] = std::move(sources);
 
   // Only an unconditional put is acknowledged before all members know of its commit. A lost log may have lacked any
   // other entry, and answered its retry with a failure.
   BackfillPage page;
-  for (const LogEntry& entry : recovery.newest_tail.entries) {
-    if (entry.is_unconditional_put) page.blobs.push_back({entry.key, entry.version, entry.payload, entry.time_to_live});
+  for (const LogEntry& entry : tail.entries) {
+    if (entry.is_unconditional_put && entry.version > commit.version)
+      page.blobs.push_back({entry.key, entry.version, entry.payload, entry.time_to_live});
   }
   replica.merge_page(page, nullptr, 0);
-  if (recovery.newest_tail.commit.index < replica.get_base().index) replica.set_base(recovery.newest_tail.commit);
+  if (commit.index < replica.get_base().index) replica.set_base(commit);
+}
+
+WallTime LogRecovery::get_salvaged_write_time(ShardId id) const {
+  const auto found = salvaged_write_times_.find(id);
+  return found != salvaged_write_times_.end() ? found->second : WallTime::zero();
 }
 
 std::vector<NodeId> LogRecovery::get_salvage_sources(ShardId id) const {
@@ -169,6 +195,7 @@ void LogRecovery::run_timers() {
   std::erase_if(salvage_sources_, [this](const auto& entry) {
     return !context_.map.get_record(entry.first).is_loss_accepted || !table_.is_owner(entry.first);
   });
+  std::erase_if(salvaged_write_times_, [this](const auto& entry) { return !salvage_sources_.contains(entry.first); });
   for (const auto& [id, shard] : table_.get_owned_shards()) {
     const std::optional<Query> query = shard->is_complete() ? std::nullopt : make_query(id);
     if (!query) continue;

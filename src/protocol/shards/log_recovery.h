@@ -24,6 +24,8 @@ class LogRecovery {
   bool is_querying_sources(ShardId id) const;
   // Returns ShardRecord::salvage_sources for the reset of an owned shard.
   std::vector<NodeId> get_salvage_sources(ShardId id) const;
+  // The same for ShardRecord::salvaged_write_time.
+  WallTime get_salvaged_write_time(ShardId id) const;
   void run_timers();
 
  private:
@@ -41,6 +43,8 @@ class LogRecovery {
     NodeSet respondents;
     LogTail newest_tail;
     NodeId newest_source = kNoNode;
+    std::optional<DiskPosition> newest_disk;
+    NodeId newest_disk_source = kNoNode;
     Time resend_time = kDistantPast;
   };
 
@@ -60,6 +64,7 @@ class LogRecovery {
   const Backfill& backfill_;
   std::map<ShardId, Recovery> recoveries_;
   std::map<ShardId, std::vector<NodeId>> salvage_sources_;
+  std::map<ShardId, WallTime> salvaged_write_times_;
 };
 
 }  // namespace coblob::protocol

@@ -151,6 +151,18 @@ void ShardOwner::serve_list(NodeId sender, const ListRequest& request) {
     waiting_lists_[{sender, request.id}] = std::move(list);
 }
 
+// No other owner can have acknowledged a write that this one lacks, but an inherited entry may have been acknowledged.
+void ShardOwner::serve_sync(NodeId sender, const SyncRequest& request) {
+  COBLOB_CHECK(can_serve_reads(), "shard ", shard_);
+  const auto send_reply = [this, sender, id = request.id](Status status) {
+    router_.send_message(sender, ListReply{shard_, id, {status}});
+  };
+  if (!context_.config.persistence.is_enabled) return send_reply(Status::kInvalidArgument);
+  if (replicator_.count_inherited_entries() > 0) return send_reply(Status::kUnavailable);
+  if (flush_tracker_.have_all_disks_failed()) return send_reply(Status::kResourceExhausted);
+  flush_tracker_.await_flush(sender, request.id, std::bind_front(send_reply, Status::kOk));
+}
+
 // A blob that expires after the request has arrived may be listed, so continuous expiries cannot starve a page.
 bool ShardOwner::answer_list(NodeId sender, WaitingList& list) {
   const ListRequest& request = list.request;
@@ -192,9 +204,16 @@ bool ShardOwner::handle_retry(const WriteRequest& request) {
   if (outcome->status != Status::kOk) {
     directory_.send_when_settled(request.key, id.origin, WriteReply{id.sequence, *outcome});
   } else if (!may_lack_third_copy(context_.map.get_record(shard_), outcome->version)) {
-    reply_when_confirmed(request.key, id, *outcome);
+    const bool is_durable = request.is_durable && context_.config.persistence.is_enabled;
+    is_durable ? reply_when_durable(request.key, id, *outcome) : reply_when_confirmed(request.key, id, *outcome);
   }
   return true;
+}
+
+void ShardOwner::reply_when_durable(const std::string& key, const RequestId& request, const WriteOutcome& outcome) {
+  flush_tracker_.await_flush(request.origin, request.sequence, [this, key, request, outcome] {
+    directory_.send_when_settled(key, request.origin, WriteReply{request.sequence, outcome, /*is_durable=*/true});
+  });
 }
 
 void ShardOwner::reply_when_confirmed(const std::string& key, const RequestId& request, const WriteOutcome& outcome) {
@@ -261,6 +280,7 @@ Status ShardOwner::order_write(WriteRequest request) {
   COBLOB_CHECK(get_write_status() == Status::kOk, "shard ", shard_, ", status ", get_status_name(get_write_status()));
   // The outcome must not depend on an expired blob.
   if (!is_unconditional_put(request)) append_expiry(request.key);
+  if (request.is_durable) flush_tracker_.mark_durable(request.request);
   append_write(std::move(request));
   return replica_.get_log().back().outcome.status;
 }
@@ -334,9 +354,12 @@ void ShardOwner::commit_entries() {
       continue;
     }
     ++request_count;
+    const bool is_durable = flush_tracker_.take_durable_mark(entry.request);
     // Two members leave the reply to handle_retry.
     if (context_.map.get_record(shard_).members.size() < kReplicaCount) continue;
-    if (entry.outcome.status == Status::kOk && !entry.is_unconditional_put) {
+    if (entry.outcome.status == Status::kOk && is_durable) {
+      reply_when_durable(entry.key, entry.request, entry.outcome);
+    } else if (entry.outcome.status == Status::kOk && !entry.is_unconditional_put) {
       reply_when_confirmed(entry.key, entry.request, entry.outcome);
     } else {
       directory_.send_when_settled(entry.key, entry.request.origin, WriteReply{entry.request.sequence, entry.outcome});
@@ -373,6 +396,7 @@ NodeSet ShardOwner::get_recipients(const std::string& key) const {
 void ShardOwner::send_batches() {
   backup_leases_.check_removed_holders();
   commit_entries();
+  flush_tracker_.send_requests();
   send_confirmed_replies();
   answer_waiting_lists();
   order_expiries(0);

@@ -5,7 +5,9 @@
 
 #include "dataset_format/head_update.h"
 #include "protocol/coherence/backup_lease_grantor.h"
+#include "protocol/coherence/directory.h"
 #include "protocol/coherence/directory_transfer.h"
+#include "protocol/replication/flush_tracker.h"
 #include "protocol/replication/replicator.h"
 
 namespace coblob::protocol {
@@ -16,6 +18,7 @@ class ShardOwner {
   ShardOwner(const OwnerServices& services, ShardId shard, Replica& replica, GrantKnowledge earlier_grants);
 
   Replicator& get_replicator() { return replicator_; }
+  FlushTracker& get_flush_tracker() { return flush_tracker_; }
   Directory& get_directory() { return directory_; }
   DirectoryReceiver& get_directory_receiver() { return directory_receiver_; }
   NodeSet get_backup_readers() const { return backup_leases_.get_holders(); }
@@ -33,6 +36,7 @@ class ShardOwner {
   void serve_fetch(NodeId sender, const FetchRequest& request, std::vector<ShardTerm> leases);
   void serve_revalidation(NodeId sender, const RevalidationRequest& request, std::vector<ShardTerm> leases);
   void serve_list(NodeId sender, const ListRequest& request);
+  void serve_sync(NodeId sender, const SyncRequest& request);
 
   // Returns true if request was ordered before. Its reply is then sent when it is settled.
   bool handle_retry(const WriteRequest& request);
@@ -77,6 +81,8 @@ class ShardOwner {
   // Sends the reply once all backups have confirmed the current commit index, and key is settled.
   void reply_when_confirmed(const std::string& key, const RequestId& request, const WriteOutcome& outcome);
   void send_confirmed_replies();
+  // The same, once the disks have that index.
+  void reply_when_durable(const std::string& key, const RequestId& request, const WriteOutcome& outcome);
   // Returns false if list must wait for the commit of its awaited_index, or of an undecided write.
   bool answer_list(NodeId sender, WaitingList& list);
   void answer_waiting_lists();
@@ -115,6 +121,7 @@ class ShardOwner {
   const ShardId shard_;
   Replica& replica_;
   Replicator replicator_;
+  FlushTracker flush_tracker_{context_, router_, shard_, replica_};
   Directory directory_;
   DirectoryReceiver directory_receiver_;
   BackupLeaseGrantor backup_leases_{context_, router_, grantor_, shard_};

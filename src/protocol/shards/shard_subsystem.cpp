@@ -43,6 +43,13 @@ void ShardSubsystem::handle_message(NodeId sender, ListRequest& message) {
   router.send_message(sender, ListReply{message.shard, message.id, {status}});
 }
 
+void ShardSubsystem::handle_message(NodeId sender, SyncRequest& message) {
+  const OwnerHandle owner = table.activate_owner(message.shard, message.term);
+  if (owner && owner->can_serve_reads()) return owner->serve_sync(sender, message);
+  const Status status = table.redirect_request(sender, message.shard);
+  router.send_message(sender, ListReply{message.shard, message.id, {status}});
+}
+
 void ShardSubsystem::handle_message(NodeId /*sender*/, InvalidationAnswer& message) {
   coherence.relay.record_round_trips(message.round_trips);
   if (message.owner != context.config.id) return coherence.relay.handle_answer(message);

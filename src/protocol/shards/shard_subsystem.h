@@ -16,6 +16,7 @@ struct ShardSubsystem {
   void handle_message(NodeId sender, FetchRequest& message);
   void handle_message(NodeId sender, RevalidationRequest& message);
   void handle_message(NodeId sender, ListRequest& message);
+  void handle_message(NodeId sender, SyncRequest& message);
   void handle_message(NodeId sender, InvalidationAnswer& message);
   void handle_message(NodeId sender, RefillRequest& message);
   void handle_message(NodeId sender, TermNoticeAnswer& message);

@@ -69,18 +69,24 @@ void ShardTable::apply_record(ShardId id, const ShardRecord& previous) {
     shards_.erase(id);
 }
 
-// A replica from a snapshot stays a source for a salvage while the record names its incarnation.
+// A replica from a snapshot or the disk log stays a source for a salvage while the record names its incarnation.
 void ShardTable::renew_rolled_back_replicas(ShardId id, LocalShard& shard) {
   const ShardRecord& record = context_.map.get_record(id);
   if (rolled_back_incarnations_.empty() || (NodeSet(record.get_data_holders()) & rolled_back_incarnations_).empty())
     return;
   const auto& replicas = shard.get_retired_replicas();
-  const auto newest = std::ranges::max_element(replicas, {}, &Replica::get_log_epoch);
-  if (newest == replicas.end() || (*newest)->get_log_epoch() >= record.get_oldest_needed_epoch()) return;
+  const Epoch needed_epoch = record.get_oldest_needed_epoch();
+  const bool has_needed_snapshot = std::ranges::any_of(replicas, [&](const std::unique_ptr<Replica>& replica) {
+    return !replica->get_disk_origin() && replica->get_log_epoch() >= needed_epoch;
+  });
   for (const std::unique_ptr<Replica>& replica : replicas) {
-    if (replica->get_log_epoch() < record.reset_epoch) continue;
+    // Until the history is cleared, the disks may have only the checkpoints from before an accepted loss.
+    const bool is_renewed = replica->get_disk_origin()
+                                ? replica->get_log_epoch() >= record.reset_epoch || needed_epoch < record.reset_epoch
+                                : !has_needed_snapshot && replica->get_log_epoch() >= record.reset_epoch;
+    if (!is_renewed || replica->get_log_epoch() >= needed_epoch) continue;
     replica->discard_log();  // A later epoch may have replaced these entries.
-    replica->set_log_epoch(record.get_oldest_needed_epoch());
+    replica->set_log_epoch(needed_epoch);
   }
 }
 

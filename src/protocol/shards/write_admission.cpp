@@ -38,15 +38,18 @@ OwnerHandle WriteAdmission::admit_request(const WriteRequest& request) {
   if (owner && owner->handle_retry(request)) return {};
   const Status status =
       owner ? owner->get_write_status() : table_.redirect_request(request.request.origin, request.shard);
-  if (status == Status::kOk) return owner;
-  refuse_request(request, status);
+  const WriteOutcome refusal =
+      status == Status::kOk ? owner->get_flush_tracker().check_admission(request.is_durable) : WriteOutcome{status};
+  if (refusal.status == Status::kOk) return owner;
+  refuse_request(request, refusal.status, refusal.limiting_node, refusal.is_limited_by_disks);
   return {};
 }
 
-void WriteAdmission::refuse_request(const WriteRequest& request, Status status, NodeId limiting_node) {
+void WriteAdmission::refuse_request(const WriteRequest& request, Status status, NodeId limiting_node,
+                                    bool is_limited_by_disks) {
   ++context_.counters.writes_refused;
-  router_.send_message(request.request.origin,
-                       WriteRefusal{request.request.sequence, request.attempt, status, limiting_node});
+  router_.send_message(request.request.origin, WriteRefusal{request.request.sequence, request.attempt, status,
+                                                            limiting_node, is_limited_by_disks});
 }
 
 void WriteAdmission::queue_attempt(ReceivedAttempt attempt) {

@@ -59,7 +59,8 @@ class WriteAdmission {
 
   // Returns the owner that can order request. Otherwise answers the request and returns an empty handle.
   OwnerHandle admit_request(const WriteRequest& request);
-  void refuse_request(const WriteRequest& request, Status status, NodeId limiting_node = kNoNode);
+  void refuse_request(const WriteRequest& request, Status status, NodeId limiting_node = kNoNode,
+                      bool is_limited_by_disks = false);
   void queue_attempt(ReceivedAttempt attempt);
   // Returns false if the first write of queue must keep waiting.
   bool decide_first_attempt(std::deque<ReceivedAttempt>& queue);

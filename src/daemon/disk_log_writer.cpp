@@ -1,0 +1,122 @@
+#include "daemon/disk_log_writer.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <asio/post.hpp>
+#include <climits>
+
+#include "daemon/disk_log_files.h"
+#include "daemon/lock_file.h"
+#include "platform/system_error.h"
+
+namespace coblob::daemon {
+namespace {
+
+// The disk starts on each chunk while the next is copied.
+constexpr uint64_t kWriteChunkSize = 1 << 20;
+// The page cache counts in the daemon's cgroup.
+constexpr uint64_t kMaxUnsyncedSize = 16 << 20;
+constexpr uint64_t kMaxPageSize = 64 << 10;
+
+void sync_log_directory(const std::filesystem::path& directory) {
+  const FileDescriptor file(check_system_call(open(directory.c_str(), O_RDONLY | O_CLOEXEC), "open"));
+  check_system_call(fsync(file.get()), "fsync");
+}
+
+void create_log_directory(const std::filesystem::path& directory) {
+  if (std::filesystem::exists(directory)) return;
+  create_log_directory(directory.parent_path());
+  std::filesystem::create_directory(directory);
+  sync_log_directory(directory.parent_path());
+}
+
+}  // namespace
+
+DiskLogWriter::DiskLogWriter(asio::io_context& io_context, std::filesystem::path directory)
+    : io_context_(io_context), directory_(std::move(directory)) {
+  create_log_directory(directory_);
+  lock_ = acquire_lock_file(get_log_lock_path(directory_), "persistence.directory " + directory_.string());
+}
+
+void DiskLogWriter::write_batch(std::shared_ptr<protocol::DiskBatch> batch, std::function<void(std::string)> callback) {
+  asio::post(thread_, [this, batch = std::move(batch), report = lifetime_.guard(std::move(callback))]() mutable {
+    std::string failure = store_batch(*batch);
+    const std::vector<uint64_t> obsolete_segments =
+        failure.empty() ? batch->obsolete_segments : std::vector<uint64_t>();
+    batch.reset();
+    asio::post(io_context_, [report = std::move(report), failure = std::move(failure)]() mutable { report(failure); });
+    // A segment that remains is deleted after the next start.
+    for (const uint64_t segment : obsolete_segments) unlink(get_segment_path(directory_, segment).c_str());
+  });
+}
+
+std::string DiskLogWriter::store_batch(protocol::DiskBatch& batch) {
+  try {
+    if (batch.get_offset() == 0) {
+      segment_ = FileDescriptor();
+      create_log_directory(directory_);
+      const std::filesystem::path path = get_segment_path(directory_, batch.get_segment());
+      segment_ =
+          FileDescriptor(check_system_call(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "open"));
+    }
+    write_pieces(batch.seal_records(), batch.get_offset());
+    if (batch.get_offset() == 0) sync_log_directory(directory_);
+    return {};
+  } catch (const std::exception& error) {
+    // After a failed sync, the page cache can have bytes that the disk lacks, and a later start must not rely on them.
+    const std::filesystem::path path = get_segment_path(directory_, batch.get_segment());
+    if (segment_ && batch.get_offset() == 0) unlink(path.c_str());
+    if (segment_) std::ignore = ftruncate(segment_.get(), static_cast<off_t>(batch.get_offset()));
+    segment_ = FileDescriptor();
+    return fmt::format("{}: {}", directory_.string(), error.what());
+  }
+}
+
+void DiskLogWriter::write_pieces(const std::vector<ByteSpan>& pieces, uint64_t offset) {
+  uint64_t synced_size = offset;
+  std::vector<iovec> vectors;
+  size_t piece_offset = 0;  // Of the first byte of piece that is not written.
+  for (auto piece = pieces.begin(); piece != pieces.end();) {
+    vectors.clear();
+    size_t chunk_size = 0;
+    for (auto next = piece; next != pieces.end() && vectors.size() < IOV_MAX && chunk_size < kWriteChunkSize; ++next) {
+      const ByteSpan bytes = next->subspan(next == piece ? piece_offset : 0);
+      vectors.push_back({const_cast<std::byte*>(bytes.data()), std::min(bytes.size(), kWriteChunkSize - chunk_size)});
+      chunk_size += vectors.back().iov_len;
+    }
+    const ssize_t size = check_system_call(
+        pwritev(segment_.get(), vectors.data(), static_cast<int>(vectors.size()), static_cast<off_t>(offset)), "write");
+    for (piece_offset += size; piece != pieces.end() && piece_offset >= piece->size(); ++piece)
+      piece_offset -= piece->size();
+    offset += size;
+    if (piece == pieces.end() || offset - synced_size >= kMaxUnsyncedSize) {
+      sync_segment(synced_size = offset);
+    } else {
+      sync_file_range(segment_.get(), static_cast<off_t>(offset) - size, size, SYNC_FILE_RANGE_WRITE);
+    }
+  }
+}
+
+void DiskLogWriter::sync_segment(uint64_t size) {
+  check_system_call(fdatasync(segment_.get()), "fdatasync");
+  struct stat status {};
+  check_system_call(fstat(segment_.get(), &status), "fstat");
+  if (status.st_nlink == 0) throw std::runtime_error("the current segment has been deleted");
+  // The last page stays, because the next write would have to read it.
+  if (size >= kMaxPageSize)
+    posix_fadvise(segment_.get(), 0, static_cast<off_t>(size - size % kMaxPageSize), POSIX_FADV_DONTNEED);
+}
+
+void DiskLogWriter::delete_segments() try {
+  thread_.join();
+  for (const auto& [segment, size] : list_segment_files(directory_))
+    std::filesystem::remove(get_segment_path(directory_, segment));
+  sync_log_directory(directory_);
+} catch (const std::runtime_error& error) {
+  spdlog::warn("cannot delete the obsolete disk log in {}: {}", directory_.string(), error.what());
+}
+
+}  // namespace coblob::daemon

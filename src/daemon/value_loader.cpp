@@ -1,0 +1,59 @@
+#include "daemon/value_loader.h"
+
+#include <asio/post.hpp>
+#include <cstring>
+
+namespace coblob::daemon {
+namespace {
+
+constexpr size_t kLoaderThreadCount = 4;
+constexpr size_t kJobSize = 2 << 20;
+constexpr size_t kMaxJobCount = 4 * kLoaderThreadCount;
+
+}  // namespace
+
+ValueLoader::ValueLoader(ValueAllocator& allocator) : allocator_(allocator), threads_(kLoaderThreadCount) {}
+
+void ValueLoader::set_source(std::shared_ptr<const void> source) {
+  submit_job();
+  source_ = std::move(source);
+}
+
+Value ValueLoader::start_copy(ByteSpan bytes) {
+  const MutableValue value = allocator_.allocate_value(bytes.size());
+  for (size_t offset = 0; offset < bytes.size();) {
+    const size_t size = std::min(bytes.size() - offset, kJobSize);
+    ranges_.push_back({value, offset, bytes.subspan(offset, size)});
+    offset += size;
+    range_bytes_ += sizeof(Range) + size;
+    if (range_bytes_ >= kJobSize) submit_job();
+  }
+  return value;
+}
+
+void ValueLoader::submit_job() {
+  if (ranges_.empty()) return;
+  if (jobs_.size() == kMaxJobCount) finish_oldest_job();
+  range_bytes_ = 0;
+  Job& job = jobs_.emplace_back(Job{std::exchange(ranges_, {}), source_});
+  std::packaged_task<void()> copy_ranges([&ranges = job.ranges] {
+    const Range& last = ranges.back();
+    last.value->prepare_pages(last.offset + last.bytes.size());
+    for (const auto& [value, offset, bytes] : ranges) std::memcpy(value->data() + offset, bytes.data(), bytes.size());
+  });
+  job.completion = copy_ranges.get_future();
+  asio::post(threads_, [task = std::move(copy_ranges)]() mutable { task(); });
+}
+
+// The values are released on this thread, so that the allocator can reuse the memory of a replaced one at once.
+void ValueLoader::finish_oldest_job() {
+  jobs_.front().completion.get();
+  jobs_.pop_front();
+}
+
+void ValueLoader::finish_copies() {
+  submit_job();
+  while (!jobs_.empty()) finish_oldest_job();
+}
+
+}  // namespace coblob::daemon

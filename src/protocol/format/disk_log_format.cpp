@@ -1,0 +1,130 @@
+#include "protocol/format/disk_log_format.h"
+
+#include <cstring>
+
+#include "base/codec.h"
+#include "base/key_hash.h"
+
+namespace coblob::protocol {
+namespace {
+
+constexpr std::string_view kSegmentSignature = "COBLOBDL";
+constexpr size_t kPreambleSize = kSegmentSignature.size() + sizeof(kDiskLogVersion);
+// A copy of a smaller value costs the control thread less than a reference.
+constexpr size_t kMinReferencedSize = 1024;
+
+struct RecordPrefix {
+  uint64_t checksum = 0;
+  uint32_t head_size = 0;
+  uint32_t value_size = 0;
+};
+
+// The parts of a record.
+struct RecordFrame {
+  RecordPrefix prefix;
+  ByteSpan head;
+  ByteSpan value;
+
+  size_t get_size() const { return sizeof(prefix) + head.size() + value.size(); }
+};
+
+std::optional<RecordFrame> split_record(ByteSpan bytes) {
+  RecordPrefix prefix;
+  if (bytes.size() < sizeof(prefix)) return std::nullopt;
+  std::memcpy(&prefix, bytes.data(), sizeof(prefix));
+  bytes = bytes.subspan(sizeof(prefix));
+  if (prefix.value_size > kMaxValueSize || uint64_t{prefix.head_size} + prefix.value_size > bytes.size())
+    return std::nullopt;
+  return RecordFrame{prefix, bytes.first(prefix.head_size), bytes.subspan(prefix.head_size, prefix.value_size)};
+}
+
+uint64_t compute_checksum(uint64_t segment, uint64_t offset, const RecordFrame& frame) {
+  const std::array<uint64_t, 3> fields{segment, offset, XXH3_64bits(frame.value.data(), frame.value.size())};
+  return XXH3_64bits_withSeed(frame.head.data(), frame.head.size(), XXH3_64bits(fields.data(), sizeof(fields)));
+}
+
+}  // namespace
+
+DiskBatch::DiskBatch(uint64_t segment, uint64_t offset) : segment_(segment), offset_(offset) {
+  if (offset == 0) bytes_ = std::string(kSegmentSignature) + encode_object(kDiskLogVersion);
+}
+
+void DiskBatch::add_record(const DiskRecord& record, const Value& value) {
+  const size_t start = bytes_.size();
+  bytes_.append(sizeof(RecordPrefix), '\0');
+  Encoder(bytes_).write(record);
+  const RecordPrefix prefix{0, static_cast<uint32_t>(bytes_.size() - start - sizeof(prefix)),
+                            static_cast<uint32_t>(value ? value->size() : 0)};
+  std::memcpy(&bytes_[start], &prefix, sizeof(prefix));
+  if (prefix.value_size >= kMinReferencedSize) {
+    references_.push_back({bytes_.size(), AddressLock(value)});
+    referenced_bytes_ += prefix.value_size;
+  } else if (value) {
+    bytes_.append(reinterpret_cast<const char*>(value->data()), value->size());
+  }
+}
+
+std::vector<ByteSpan> DiskBatch::seal_records() {
+  const ByteSpan bytes = as_byte_span(bytes_);
+  std::vector<ByteSpan> pieces;
+  auto reference = references_.begin();
+  size_t piece_start = 0;
+  size_t position = offset_ == 0 ? kPreambleSize : 0;
+  for (uint64_t offset = offset_ + position; position < bytes.size();) {
+    RecordFrame frame;
+    std::memcpy(&frame.prefix, &bytes_[position], sizeof(RecordPrefix));
+    const size_t start = std::exchange(position, position + sizeof(RecordPrefix) + frame.prefix.head_size);
+    frame.head = bytes.subspan(start + sizeof(RecordPrefix), frame.prefix.head_size);
+    if (frame.prefix.value_size >= kMinReferencedSize) {
+      frame.value = (reference++)->lock.get_value()->get_bytes();
+      pieces.insert(pieces.end(), {bytes.subspan(piece_start, position - piece_start), frame.value});
+      piece_start = position;
+    } else {
+      frame.value = bytes.subspan(position, frame.prefix.value_size);
+      position += frame.value.size();
+    }
+    const uint64_t checksum = compute_checksum(segment_, offset, frame);
+    std::memcpy(&bytes_[start], &checksum, sizeof(checksum));
+    offset += frame.get_size();
+  }
+  if (piece_start < bytes.size()) pieces.push_back(bytes.subspan(piece_start));
+  return pieces;
+}
+
+uint64_t DiskBatch::count_retained_bytes() const {
+  uint64_t byte_count = bytes_.size();
+  for (const auto& [position, lock] : references_)
+    byte_count += lock.get_value().use_count() == 1 ? lock.get_value()->size() : 0;
+  return byte_count;
+}
+
+std::optional<uint32_t> read_segment_version(ByteSpan bytes) {
+  const ByteSpan signature = as_byte_span(kSegmentSignature);
+  if (bytes.size() < kPreambleSize || !std::ranges::equal(bytes.first(signature.size()), signature))
+    return std::nullopt;
+  return decode_object<uint32_t>(bytes.subspan(signature.size(), sizeof(kDiskLogVersion)));
+}
+
+ByteSpan verify_segment(uint64_t segment, ByteSpan bytes, size_t max_count) {
+  if (read_segment_version(bytes) != kDiskLogVersion) return {};
+  size_t offset = kPreambleSize;
+  for (; max_count > 0; --max_count) {
+    const std::optional<RecordFrame> frame = split_record(bytes.subspan(offset));
+    if (!frame || frame->prefix.checksum != compute_checksum(segment, offset, *frame)) break;
+    offset += frame->get_size();
+  }
+  return bytes.first(offset);
+}
+
+SegmentDecoder::SegmentDecoder(ByteSpan bytes)
+    : remaining_bytes_(bytes.subspan(std::min(bytes.size(), kPreambleSize))) {}
+
+std::optional<DiskRecord> SegmentDecoder::decode_record() {
+  const std::optional<RecordFrame> frame = split_record(remaining_bytes_);
+  if (!frame) return std::nullopt;
+  remaining_bytes_ = remaining_bytes_.subspan(frame->get_size());
+  value_ = frame->value;
+  return decode_object<DiskRecord>(frame->head);
+}
+
+}  // namespace coblob::protocol

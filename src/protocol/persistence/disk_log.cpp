@@ -1,0 +1,373 @@
+#include "protocol/persistence/disk_log.h"
+
+#include "protocol/format/record_format.h"
+#include "protocol/format/replica_format.h"
+
+namespace coblob::protocol {
+namespace {
+
+// One step of a scan delays the control thread about as much as a write does. Large values are not copied.
+constexpr uint32_t kScanPageBytes = 32 << 10;
+constexpr uint64_t kScanStepRecordCount = 64;
+// A checkpoint adds about an eighth of a segment to a batch, and far less while operations wait for the disk.
+constexpr uint64_t kScanBatchesPerSegment = 8;
+constexpr uint64_t kAwaitedScanBatchesPerSegment = 256;
+constexpr Duration kAwaitedPeriod = 50ms;
+constexpr Duration kFirstDiskRetryDelay = 500ms;
+constexpr uint32_t kMaxDiskRetryDoublings = 4;
+
+int64_t to_stored_time(Time time) { return time.time_since_epoch().count(); }
+
+StoredBlob to_stored_blob(std::string key, Version version, const Payload& payload, Time expiry) {
+  return {std::move(key), version, payload.id.origin, payload.id.sequence,
+          expiry == kDistantFuture ? std::nullopt : std::optional(to_stored_time(expiry))};
+}
+
+StoredWriteResult to_stored_result(const RequestId& request, const WriteOutcome& outcome) {
+  return {request.origin, request.oldest_pending_sequence, request.sequence, get_status_code(outcome.status),
+          outcome.version};
+}
+
+}  // namespace
+
+DiskLog::Stream::Stream(DiskLog& log, ShardId shard, Replica& replica, Epoch reset_epoch)
+    : id(log.context_.allocate_id()),
+      shard(shard),
+      reset_epoch(reset_epoch),
+      replica(replica),
+      last_write_time(log.context_.now),
+      log_(log) {
+  replica.set_observer(this);
+}
+
+void DiskLog::Stream::record_commit(const LogEntry& entry, Time expiry) {
+  last_write_time = log_.context_.now;
+  log_.mark_changed(*this);
+  log_.queue_.add_record(
+      StreamEntry{id, replica.get_commit().index, to_stored_time(last_write_time),
+                  to_stored_result(entry.request, entry.outcome),
+                  to_stored_blob(entry.key, entry.version, entry.payload, expiry), entry.payload.is_present()},
+      entry.payload.value);
+}
+
+DiskLog::DiskLog(Context& context, ShardTable& table, const DiskLogContents& contents)
+    : context_(context),
+      table_(table),
+      queue_(context, contents.segments,
+             {std::bind_front(&DiskLog::start_segment, this), std::bind_front(&DiskLog::close_batch, this),
+              std::bind_front(&DiskLog::handle_failure, this)}) {
+  for (const LoadedCheckpoint& loaded : contents.checkpoints) {
+    shards_[loaded.shard].stored = {
+        {loaded.first_segment, loaded.id}, 0, loaded.last_segment, loaded.reset_epoch, loaded.commit_index};
+  }
+}
+
+void DiskLog::mark_changed(Stream& stream) {
+  if (!std::exchange(stream.is_changed, true)) changed_shards_.push_back(stream.shard);
+}
+
+void DiskLog::end_stream(ShardId id) {
+  ShardState& state = shards_.at(id);
+  if (scan_ && scan_->cursor.shard == id) {
+    scan_.reset();
+    state.next.reset();
+    has_removed_checkpoint_ = true;
+  }
+  for (std::optional<Checkpoint>* checkpoint : {&state.stored, &state.next}) {
+    if (!*checkpoint || (*checkpoint)->stream_id != state.stream->id) continue;
+    (*checkpoint)->last_segment = queue_.get_segment();
+    (*checkpoint)->commit_index = state.stream->replica.get_commit().index;
+  }
+  state.stream.reset();
+}
+
+FlushReport DiskLog::make_report(ShardId id) const {
+  const Replica& replica = *table_.find_shard(id)->get_replica();
+  FlushReport report{.shard = id, .commit_index = replica.get_commit().index, .is_backlogged = queue_.is_backlogged()};
+  const auto found = shards_.find(id);
+  const Stream* stream = found != shards_.end() ? found->second.stream.get() : nullptr;
+  if (stream != nullptr && &stream->replica == &replica && stream->has_checkpoint) {
+    report.state = DiskState::kCounted;
+    report.flushed_index = stream->flushed_index;
+  }
+  if (!get_settings().is_enabled || queue_.get_lag() > get_settings().max_lag ||
+      (!failure_.empty() && !report.flushed_index)) {
+    report.state = DiskState::kFailed;
+  }
+  return report;
+}
+
+void DiskLog::request_flush(ShardId id, uint64_t index) {
+  const auto found = shards_.find(id);
+  const Stream* stream = found != shards_.end() ? found->second.stream.get() : nullptr;
+  if (stream == nullptr || !stream->has_checkpoint || stream->closed_index >= index) return;
+  last_flush_request_time_ = context_.now;
+  queue_.request_flush();
+}
+
+bool DiskLog::send_batches() {
+  if (!get_settings().is_enabled || !can_write()) return false;
+  if (!scan_ && std::exchange(needs_planning_, false)) start_next_checkpoint();
+  const uint64_t end_count = scan_ ? scan_->record_count + kScanStepRecordCount : 0;
+  while (scan_ && scan_->record_count < end_count && has_room_for_scan()) continue_scan();
+  queue_.submit_due_batch();
+  return scan_ ? has_room_for_scan() : needs_planning_;
+}
+
+void DiskLog::run_timers() {
+  if (!get_settings().is_enabled) return;
+  queue_.check_memory();
+  // The record keeps the replicas of a former member until the disks of the members have all that its disk has.
+  const auto is_unneeded = [this](const auto& entry) {
+    const LocalShard* shard = table_.find_shard(entry.first);
+    return !entry.second.stream &&
+           (shard == nullptr || (shard->get_replica() == nullptr && shard->get_retired_replicas().empty()));
+  };
+  if (std::erase_if(shards_, is_unneeded) != 0) has_removed_checkpoint_ = true;
+  if (!can_write()) return;
+  needs_planning_ = true;
+  append_record_entries();
+  if (!std::exchange(has_removed_checkpoint_, false)) return;
+  uint64_t obsolete_bytes = 0;
+  for (const uint64_t segment : find_obsolete_segments()) obsolete_bytes += queue_.get_segment_sizes().at(segment);
+  if (obsolete_bytes >= get_settings().segment_bytes) queue_.request_segment();
+}
+
+// A forced repair of etcd finds the checkpoints only if its records name their nodes.
+void DiskLog::append_record_entries() {
+  if (!record_log_segment_) return queue_.request_segment();
+  while (logged_record_index_ < context_.log.get_effective_position().index) {
+    queue_.prepare_record();
+    if (logged_record_index_ >= context_.log.get_effective_position().index) return;
+    const RecordEntry* entry = context_.log.find_entry(logged_record_index_ + 1);
+    if (entry == nullptr) {
+      record_log_segment_.reset();
+      return queue_.request_segment();
+    }
+    ++logged_record_index_;
+    queue_.add_record(StoredRecordEntry{encode_entry(*entry)});
+  }
+}
+
+bool DiskLog::can_start_stream(ShardId id, const LocalShard& shard) const {
+  const Replica* replica = shard.get_replica();
+  const ShardRecord& record = context_.map.get_record(id);
+  // The reset of a salvage will change all versions.
+  if (replica == nullptr || !replica->is_exact() || (record.is_loss_accepted && record.reset_epoch != record.term))
+    return false;
+  const auto found = shards_.find(id);
+  if (found == shards_.end()) return true;
+  const auto& [stream, stored, next] = found->second;
+  if (next || (stream && &stream->replica == replica)) return false;
+  // A former owner can know of commits that the new one has yet to repeat.
+  const uint64_t stored_index = stream ? stream->replica.get_commit().index : stored ? stored->commit_index : 0;
+  return !stored || stored->reset_epoch != record.reset_epoch || replica->get_commit().index >= stored_index;
+}
+
+// Writes wait for the first checkpoint of their shard, so the owned shards go first. On a disk that may be full, those
+// that free the oldest segments do.
+std::optional<ShardId> DiskLog::find_unlogged_shard() const {
+  std::optional<std::pair<uint64_t, ShardId>> best;
+  for (const auto& [id, shard] : table_.get_shards()) {
+    if (!can_start_stream(id, shard)) continue;
+    uint64_t rank = table_.is_owner(id) ? 0 : 1;
+    if (const auto found = shards_.find(id); !failure_.empty())
+      rank = found != shards_.end() && found->second.stored ? found->second.stored->name.first_segment : UINT64_MAX;
+    if (!best || rank < best->first) best = {rank, id};
+  }
+  return best ? std::optional(best->second) : std::nullopt;
+}
+
+std::optional<ShardId> DiskLog::find_outdated_shard() const {
+  std::optional<std::pair<uint64_t, ShardId>> oldest;
+  uint64_t live_bytes = 0;
+  for (const auto& [id, state] : shards_) {
+    if (!state.stream) continue;
+    live_bytes += state.stream->replica.get_blob_bytes();
+    if (state.next || !state.stored) continue;
+    live_bytes += state.stored->overhead_bytes;
+    if (!oldest || state.stored->name.first_segment < oldest->first) oldest = {state.stored->name.first_segment, id};
+  }
+  if (!oldest) return std::nullopt;
+  uint64_t log_bytes = 0;
+  const auto& sizes = queue_.get_segment_sizes();
+  for (auto segment = sizes.lower_bound(oldest->first); segment != sizes.end(); ++segment) log_bytes += segment->second;
+  const bool is_outdated = log_bytes > 2 * (live_bytes + get_settings().segment_bytes);
+  return is_outdated && oldest->first < queue_.get_segment() ? std::optional(oldest->second) : std::nullopt;
+}
+
+void DiskLog::start_next_checkpoint() {
+  if (const std::optional<ShardId> id = find_unlogged_shard()) {
+    ShardState& state = shards_[*id];
+    if (state.stream) end_stream(*id);
+    state.stream = std::make_unique<Stream>(*this, *id, *table_.find_shard(*id)->get_replica(),
+                                            context_.map.get_record(*id).reset_epoch);
+    return start_checkpoint(*id);
+  }
+  if (const std::optional<ShardId> id = find_outdated_shard()) start_checkpoint(*id);
+}
+
+void DiskLog::start_checkpoint(ShardId id) {
+  const uint64_t segment = queue_.prepare_record();
+  ShardState& state = shards_.at(id);
+  const Stream& stream = *state.stream;
+  state.next = {{segment, context_.allocate_id()}, stream.id, UINT64_MAX, stream.reset_epoch};
+  scan_ = {{.shard = id, .max_bytes = kScanPageBytes}};
+  const LogPosition commit = stream.replica.get_commit();
+  queue_.add_record(CheckpointStart{state.next->name.id, stream.id, id, stream.reset_epoch, commit.index,
+                                    commit.version, to_stored_time(stream.last_write_time)});
+}
+
+bool DiskLog::has_room_for_scan() const {
+  const bool is_awaited = context_.now < last_flush_request_time_ + kAwaitedPeriod;
+  return queue_.get_waiting_bytes() <=
+         get_settings().segment_bytes / (is_awaited ? kAwaitedScanBatchesPerSegment : kScanBatchesPerSegment);
+}
+
+void DiskLog::continue_scan() {
+  BackfillRequest& cursor = scan_->cursor;
+  const ShardId id = cursor.shard;
+  ShardState& state = shards_.at(id);
+  const uint64_t checkpoint_id = state.next->name.id;
+  BackfillPage page = state.stream->replica.read_page(cursor);
+  if (!page.blobs.empty()) cursor.start_after = page.blobs.back().key;
+  if (page.next_result) cursor.first_result = *page.next_result;
+  scan_->record_count += page.blobs.size();
+  for (BlobState& blob : page.blobs) {
+    const Time expiry = context_.get_expiry(blob.time_to_live);
+    queue_.add_record(
+        CheckpointBlob{checkpoint_id, to_stored_blob(std::move(blob.key), blob.version, blob.payload, expiry)},
+        blob.payload.value);
+  }
+  for (const auto& [origin, oldest_pending_sequence, results] : page.results) {
+    queue_.add_record(CheckpointResult{checkpoint_id, {origin, oldest_pending_sequence}});
+    for (const auto& [sequence, outcome] : results)
+      queue_.add_record(
+          CheckpointResult{checkpoint_id, to_stored_result({origin, sequence, oldest_pending_sequence}, outcome)});
+    scan_->record_count += 1 + results.size();
+    state.next->overhead_bytes += (1 + results.size()) * 2 * sizeof(CheckpointResult);
+  }
+  if (page.is_last) {
+    state.stream->has_checkpoint = true;
+    mark_changed(*state.stream);
+    ended_checkpoints_.emplace_back(id, checkpoint_id);
+    queue_.add_record(CheckpointEnd{checkpoint_id, state.stream->replica.get_commit().index, scan_->record_count});
+    scan_.reset();
+    needs_planning_ = true;
+  }
+  if (page.is_last || !has_room_for_scan()) queue_.request_flush();
+}
+
+std::vector<const DiskLog::Checkpoint*> DiskLog::get_checkpoints() const {
+  std::vector<const Checkpoint*> checkpoints;
+  for (const auto& [id, state] : shards_) {
+    if (state.stored) checkpoints.push_back(&*state.stored);
+    if (state.next) checkpoints.push_back(&*state.next);
+  }
+  return checkpoints;
+}
+
+std::vector<uint64_t> DiskLog::find_obsolete_segments() const {
+  std::vector<std::pair<uint64_t, uint64_t>> ranges{{queue_.get_segment(), UINT64_MAX}};
+  for (const Checkpoint* checkpoint : get_checkpoints())
+    ranges.emplace_back(checkpoint->name.first_segment, checkpoint->last_segment);
+  std::ranges::sort(ranges);
+  std::vector<uint64_t> segments;
+  auto range = ranges.begin();
+  for (const auto& [segment, size] : queue_.get_segment_sizes()) {
+    while (range->second < segment) ++range;
+    if (segment < range->first) segments.push_back(segment);
+  }
+  return segments;
+}
+
+void DiskLog::start_segment(DiskBatch& batch) {
+  const NodeConfig& config = context_.config;
+  if (const NodeRecord* record = context_.map.find_node(config.id)) node_record_ = encode_record(*record).value;
+  NodeSet incarnations = table_.get_needed_incarnations();
+  incarnations.insert(config.id);
+  SegmentHeader header{config.name, context_.map.get_cluster_id(), config.id, node_record_, incarnations.to_vector()};
+  for (const Checkpoint* checkpoint : get_checkpoints()) header.checkpoints.push_back(checkpoint->name);
+  batch.obsolete_segments = find_obsolete_segments();
+  if (!record_log_segment_ ||
+      (!batch.obsolete_segments.empty() && batch.obsolete_segments.back() >= *record_log_segment_)) {
+    logged_record_index_ = context_.log.get_effective_position().index;
+    RecordLogImage image = context_.log.make_image(logged_record_index_);
+    std::erase_if(image.entries,
+                  [this](const RecordEntry& entry) { return entry.position.index > logged_record_index_; });
+    header.record_log = encode_log_image(image);
+    record_log_segment_ = batch.get_segment();
+  }
+  header.record_log_segment = *record_log_segment_;
+  batch.add_record(std::move(header));
+}
+
+std::function<void()> DiskLog::close_batch() {
+  std::vector<Progress> progress;
+  for (const ShardId id : std::exchange(changed_shards_, {})) {
+    const auto found = shards_.find(id);
+    Stream* stream = found != shards_.end() ? found->second.stream.get() : nullptr;
+    if (stream == nullptr) continue;
+    stream->is_changed = false;
+    if (!stream->has_checkpoint) continue;
+    stream->closed_index = stream->replica.get_commit().index;
+    progress.push_back({id, stream->id, *stream->closed_index});
+  }
+  return std::bind_front(&DiskLog::finish_batch, this, std::move(progress), std::exchange(ended_checkpoints_, {}));
+}
+
+void DiskLog::finish_batch(const std::vector<Progress>& progress,
+                           const std::vector<std::pair<ShardId, uint64_t>>& ends) {
+  for (const auto& [id, checkpoint_id] : ends) {
+    const auto found = shards_.find(id);
+    if (found == shards_.end() || !found->second.next || found->second.next->name.id != checkpoint_id) continue;
+    has_removed_checkpoint_ = has_removed_checkpoint_ || found->second.stored;
+    found->second.stored = std::exchange(found->second.next, std::nullopt);
+  }
+  for (const auto& [id, stream_id, index] : progress) {
+    const auto found = shards_.find(id);
+    if (found != shards_.end() && found->second.stream && found->second.stream->id == stream_id)
+      found->second.stream->flushed_index = index;
+  }
+  if (!failure_.empty() && get_status().unlogged_replica_count == 0) {
+    context_.write_log(LogLevel::kInfo, "the disk log has all replicas again");
+    failure_.clear();
+    failure_count_ = 0;
+  }
+  listener_();
+}
+
+// The streams now have a gap, so each replica needs a new checkpoint. The stored ones stay until then.
+void DiskLog::handle_failure(const std::string& cause) {
+  if (std::exchange(failure_, cause) != cause) {
+    context_.write_log(LogLevel::kWarning, "cannot write the disk log: ", cause,
+                       "; the replicas stay in memory, and their checkpoints are repeated until they succeed");
+  }
+  ++total_failure_count_;
+  retry_time_ = context_.now + kFirstDiskRetryDelay * (1 << std::min(failure_count_++, kMaxDiskRetryDoublings));
+  for (auto& [id, state] : shards_) {
+    if (state.stream) end_stream(id);
+    state.next.reset();
+  }
+  changed_shards_.clear();
+  ended_checkpoints_.clear();
+  record_log_segment_.reset();
+  listener_();
+}
+
+PersistenceStatus DiskLog::get_status() const {
+  if (!get_settings().is_enabled) return {};
+  PersistenceStatus status{.is_enabled = true,
+                           .failure = failure_,
+                           .lag = queue_.get_lag(),
+                           .written_bytes = queue_.get_written_bytes(),
+                           .failure_count = total_failure_count_};
+  for (const auto& [segment, size] : queue_.get_segment_sizes()) status.disk_bytes += size;
+  for (const auto& [id, shard] : table_.get_shards())
+    status.unlogged_replica_count += shard.is_complete() && !make_report(id).flushed_index ? 1 : 0;
+  if (status.failure.empty() && status.lag > get_settings().max_lag)
+    status.failure = absl::StrCat("the disk has not finished a write for ", status.lag / 1s, " s");
+  return status;
+}
+
+}  // namespace coblob::protocol

@@ -1,0 +1,122 @@
+#pragma once
+
+#include "protocol/persistence/batch_queue.h"
+#include "protocol/shards/shard_table.h"
+
+namespace coblob::protocol {
+
+// Keeps one checkpoint of each local shard on the disk, followed by the entries that its replica has committed since.
+// It decides what is written and deleted; docs/persistence.md has the rules.
+class DiskLog {
+ public:
+  DiskLog(Context& context, ShardTable& table, const DiskLogContents& contents);
+
+  // Requires that the shard has an active replica. The result lacks the epoch.
+  FlushReport make_report(ShardId id) const;
+  // Writes the entries of the shard up to index without waiting for the flush interval.
+  void request_flush(ShardId id, uint64_t index);
+  // listener runs after each write of the disk, which may have changed the reports.
+  void set_listener(std::function<void()> listener) { listener_ = std::move(listener); }
+
+  // Returns true if it has left work for a later event.
+  bool send_batches();
+  Time get_next_timer_time() const { return queue_.get_next_flush_time(); }
+  void run_timers();
+  PersistenceStatus get_status() const;
+
+ private:
+  // The commits of one replica.
+  class Stream final : public ReplicaObserver {
+   public:
+    Stream(DiskLog& log, ShardId shard, Replica& replica, Epoch reset_epoch);
+    ~Stream() override { replica.set_observer(nullptr); }
+
+    void record_commit(const LogEntry& entry, Time expiry) override;
+    void end_observation() override { log_.end_stream(shard); }
+
+    const uint64_t id;
+    const ShardId shard;
+    const Epoch reset_epoch;
+    Replica& replica;
+    Time last_write_time;
+    bool has_checkpoint = false;           // The log has a CheckpointEnd for it, perhaps not yet synced.
+    bool is_changed = false;               // It is in changed_shards_.
+    std::optional<uint64_t> closed_index;  // The last one in a closed batch.
+    std::optional<uint64_t> flushed_index;
+
+   private:
+    DiskLog& log_;
+  };
+
+  struct Checkpoint {
+    CheckpointName name;
+    uint64_t stream_id = 0;              // 0 if an earlier incarnation has written it.
+    uint64_t last_segment = UINT64_MAX;  // Is set when its stream ends.
+    Epoch reset_epoch = kNoEpoch;
+    uint64_t commit_index = 0;    // Is set when its stream ends.
+    uint64_t overhead_bytes = 0;  // Of its write results.
+  };
+
+  struct ShardState {
+    std::unique_ptr<Stream> stream;
+    std::optional<Checkpoint> stored;  // Complete and synced.
+    std::optional<Checkpoint> next;    // It replaces stored once its CheckpointEnd is synced.
+  };
+
+  // The checkpoint that is being written.
+  struct Scan {
+    BackfillRequest cursor;
+    uint64_t record_count = 0;
+  };
+
+  // What a batch has added for one stream.
+  struct Progress {
+    ShardId shard{};
+    uint64_t stream_id = 0;
+    uint64_t index = 0;
+  };
+
+  const PersistenceSettings& get_settings() const { return context_.config.persistence; }
+  bool can_write() const { return context_.now >= retry_time_ && context_.wall_clock.is_downtime_known(); }
+  void end_stream(ShardId id);
+  void mark_changed(Stream& stream);
+  void append_record_entries();
+
+  bool can_start_stream(ShardId id, const LocalShard& shard) const;
+  std::optional<ShardId> find_unlogged_shard() const;
+  // Returns the shard whose checkpoint keeps the oldest segments, if the log has outgrown the replicas.
+  std::optional<ShardId> find_outdated_shard() const;
+  void start_next_checkpoint();
+  void start_checkpoint(ShardId id);
+  bool has_room_for_scan() const;
+  void continue_scan();
+
+  void start_segment(DiskBatch& batch);
+  std::vector<const Checkpoint*> get_checkpoints() const;
+  std::vector<uint64_t> find_obsolete_segments() const;
+  std::function<void()> close_batch();
+  void finish_batch(const std::vector<Progress>& progress, const std::vector<std::pair<ShardId, uint64_t>>& ends);
+  void handle_failure(const std::string& cause);
+
+  Context& context_;
+  ShardTable& table_;
+  BatchQueue queue_;
+  std::function<void()> listener_;
+  std::map<ShardId, ShardState> shards_;
+  std::optional<Scan> scan_;
+  bool needs_planning_ = false;
+  bool has_removed_checkpoint_ = false;
+  // Since the last batch was closed: the shards with new entries, and the checkpoints that have ended.
+  std::vector<ShardId> changed_shards_;
+  std::vector<std::pair<ShardId, uint64_t>> ended_checkpoints_;
+  Time last_flush_request_time_ = kDistantPast;
+  std::string node_record_;
+  std::optional<uint64_t> record_log_segment_;  // Unset if the next segment needs the whole record log.
+  uint64_t logged_record_index_ = 0;
+  std::string failure_;  // It stays until all replicas have checkpoints again.
+  uint32_t failure_count_ = 0;
+  uint64_t total_failure_count_ = 0;
+  Time retry_time_ = kDistantPast;
+};
+
+}  // namespace coblob::protocol

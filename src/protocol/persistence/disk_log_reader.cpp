@@ -1,0 +1,309 @@
+#include "protocol/persistence/disk_log_reader.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_cat.h>
+
+#include "protocol/format/disk_log_format.h"
+#include "protocol/format/record_format.h"
+#include "protocol/format/replica_format.h"
+#include "protocol/quorum/record_log.h"
+
+namespace coblob::protocol {
+namespace {
+
+// Input must leave room for sums and differences of times.
+Duration clamp_stored_time(int64_t time) {
+  return std::clamp(Duration(time), Duration::min() / 8, Duration::max() / 4);
+}
+
+// The latest known readings of one incarnation's clocks.
+struct ClockReading {
+  Duration time{};
+  WallTime wall_time{};
+
+  WallTime get_wall_time(Duration other_time) const { return wall_time + (other_time - time); }
+};
+
+// A checkpoint with the entries of its stream so far.
+struct ReplayedReplica {
+  struct Blob {
+    Version version = 0;
+    ValueId value_id;
+    Value value;
+    std::optional<Duration> expiry_time;
+  };
+  struct Results {
+    uint64_t oldest_pending_sequence = 0;
+    std::map<uint64_t, WriteOutcome> outcomes;
+  };
+
+  LoadedCheckpoint checkpoint;
+  Version commit_version = 0;
+  uint64_t stream_id = 0;
+  std::shared_ptr<const ClockReading> clock;
+  WallTime last_write_time{};
+  uint64_t record_count = 0;
+  absl::btree_map<std::string, Blob> blobs;
+  std::map<NodeId, Results> results;
+
+  void add_result(const StoredWriteResult& result) {
+    if (result.origin == kNoNode) return;
+    auto& [oldest_pending_sequence, outcomes] = results[result.origin];
+    oldest_pending_sequence = std::max(oldest_pending_sequence, result.oldest_pending_sequence);
+    outcomes.erase(outcomes.begin(), outcomes.lower_bound(oldest_pending_sequence));
+    if (const std::optional<Status> status = find_coded_status(result.status_code); status && result.sequence != 0)
+      outcomes[result.sequence] = {*status, result.version};
+  }
+
+  SavedReplica take_saved_replica() {
+    // Ranks by log epoch then agree with those by commit index.
+    const Epoch log_epoch =
+        std::max(static_cast<Epoch>(commit_version >> kVersionSequenceBits), checkpoint.reset_epoch);
+    ReplicaHeader header{.shard = checkpoint.shard,
+                         .tail = {log_epoch, {checkpoint.commit_index, commit_version}},
+                         .disk_origin = DiskOrigin{checkpoint.reset_epoch, clock->wall_time, last_write_time}};
+    for (const auto& [origin, origin_results] : results) {
+      header.results.push_back({origin, origin_results.oldest_pending_sequence});
+      for (const auto& [sequence, outcome] : origin_results.outcomes)
+        header.results.back().results.push_back({sequence, outcome});
+    }
+    SavedReplica replica{encode_replica_header(header)};
+    replica.blobs.reserve(blobs.size());
+    while (!blobs.empty()) {
+      auto node = blobs.extract(blobs.begin());
+      auto& [version, value_id, value, expiry_time] = node.mapped();
+      const Duration time_to_live = expiry_time ? std::max(*expiry_time - clock->time, Duration(1)) : Duration::zero();
+      replica.blobs.push_back({std::move(node.key()), version, value_id, std::move(value), time_to_live});
+    }
+    return replica;
+  }
+};
+
+class LogReplay {
+ public:
+  LogReplay(SegmentSource& source, const SavedState& saved_file, uint64_t newest_segment, const SegmentHeader& manifest)
+      : source_(source), newest_segment_(newest_segment), manifest_(manifest) {
+    for (const SavedReplica& replica : saved_file.replicas) {
+      const auto sorted_end = std::ranges::is_sorted_until(replica.blobs, {}, &SavedBlob::key);
+      if (const std::optional<ReplicaHeader> header = decode_replica_header(replica.header))
+        saved_blobs_[header->shard].emplace_back(replica.blobs.begin(), sorted_end);
+    }
+  }
+
+  void replay_segment(uint64_t segment, ByteSpan bytes) {
+    segment_ = segment;
+    SegmentDecoder decoder(bytes);
+    std::optional<DiskRecord> record = decoder.decode_record();
+    if (!record || !std::holds_alternative<SegmentHeader>(*record)) return;
+    for (; record; record = decoder.decode_record())
+      std::visit([&](auto& alternative) { apply_record(alternative, decoder.get_value()); }, *record);
+  }
+
+  // Returns the warnings.
+  std::vector<std::string> finish_replay(SavedState& state) {
+    saved_blobs_.clear();
+    for (auto& [id, shard] : shards_) {
+      if (!shard.complete) continue;
+      state.disk_log.checkpoints.push_back(shard.complete->checkpoint);
+      state.replicas.push_back(std::exchange(shard.complete, nullptr)->take_saved_replica());
+    }
+    if (record_log_.get_cluster_id() != 0) state.record_log = encode_log_image(record_log_.make_image());
+    if (state.save_time == WallTime::zero()) state.save_time = clock_->wall_time;
+    return std::move(warnings_);
+  }
+
+ private:
+  struct ShardReplay {
+    std::unique_ptr<ReplayedReplica> complete;
+    std::unique_ptr<ReplayedReplica> partial;
+    std::vector<std::span<const SavedBlob>>* saved_blobs = nullptr;
+  };
+
+  void apply_record(SegmentHeader& header, ByteSpan /*value*/) {
+    if (std::exchange(writer_, header.node_id) != header.node_id) {
+      streams_.clear();
+      partial_checkpoints_.clear();
+      clock_ = std::make_shared<ClockReading>();
+      for (auto& [id, shard] : shards_) shard.partial.reset();
+    }
+    if (segment_ != manifest_.record_log_segment) return;
+    if (std::optional<RecordLogImage> image = decode_log_image(header.record_log))
+      record_log_.adopt_image(std::move(*image));
+  }
+
+  void apply_record(const StoredRecordEntry& stored, ByteSpan /*value*/) {
+    const RecordPosition start = record_log_.get_newest_position();
+    std::optional<RecordEntry> entry = start.index != 0 ? decode_entry(stored.entry) : std::nullopt;
+    if (!entry || entry->position.index != start.index + 1) return;
+    const RecordPosition position = entry->position;
+    record_log_.adopt_segment({start, {std::move(*entry)}, position});
+  }
+
+  void apply_record(const StoredClock& clock, ByteSpan /*value*/) {
+    *clock_ = {clamp_stored_time(clock.time), clamp_stored_time(clock.wall_time)};
+  }
+
+  void apply_record(const CheckpointStart& start, ByteSpan /*value*/) {
+    const CheckpointName name{segment_, start.checkpoint_id};
+    if (segment_ != newest_segment_ && std::ranges::count(manifest_.checkpoints, name) == 0) return;
+    ShardReplay& shard = shards_[start.shard];
+    shard.saved_blobs = &saved_blobs_[start.shard];
+    shard.partial = std::make_unique<ReplayedReplica>(
+        ReplayedReplica{{start.shard, name.id, segment_, segment_, start.reset_epoch, start.commit_index},
+                        start.commit_version,
+                        start.stream_id,
+                        clock_,
+                        clock_->get_wall_time(clamp_stored_time(start.last_write_time))});
+    partial_checkpoints_[name.id] = streams_[start.stream_id] = &shard;
+  }
+
+  // Returns null unless the checkpoint is being loaded.
+  ShardReplay* find_partial_checkpoint(uint64_t id) {
+    const auto found = partial_checkpoints_.find(id);
+    ShardReplay* shard = found != partial_checkpoints_.end() ? found->second : nullptr;
+    return shard != nullptr && shard->partial && shard->partial->checkpoint.id == id ? shard : nullptr;
+  }
+
+  void apply_record(CheckpointBlob& stored, ByteSpan value) {
+    ShardReplay* shard = find_partial_checkpoint(stored.checkpoint_id);
+    if (shard == nullptr) return;
+    ++shard->partial->record_count;
+    ReplayedReplica::Blob blob = load_blob(*shard, stored.blob, value);
+    shard->partial->blobs.insert_or_assign(shard->partial->blobs.end(), std::move(stored.blob.key), std::move(blob));
+  }
+
+  void apply_record(const CheckpointResult& stored, ByteSpan /*value*/) {
+    ShardReplay* shard = find_partial_checkpoint(stored.checkpoint_id);
+    if (shard == nullptr) return;
+    ++shard->partial->record_count;
+    shard->partial->add_result(stored.result);
+  }
+
+  void apply_record(const CheckpointEnd& end, ByteSpan /*value*/) {
+    ShardReplay* shard = find_partial_checkpoint(end.checkpoint_id);
+    if (shard == nullptr) return;
+    std::unique_ptr<ReplayedReplica> replica = std::move(shard->partial);
+    if (replica->record_count != end.record_count || replica->checkpoint.commit_index != end.commit_index)
+      return warnings_.push_back(absl::StrCat("a checkpoint of shard ", replica->checkpoint.shard, " is damaged"));
+    replica->checkpoint.last_segment = segment_;
+    shard->complete = std::move(replica);
+  }
+
+  void apply_record(const StreamEntry& entry, ByteSpan value) {
+    const Duration time = clamp_stored_time(entry.time);
+    *clock_ = {time, std::clamp(clock_->get_wall_time(time), Duration::zero(), Duration::max() / 4)};
+    const auto found = streams_.find(entry.stream_id);
+    if (found == streams_.end()) return;
+    ShardReplay& shard = *found->second;
+    for (ReplayedReplica* replica : {shard.complete.get(), shard.partial.get()}) {
+      if (replica == nullptr || replica->stream_id != entry.stream_id || replica->clock != clock_) continue;
+      if (entry.index != replica->checkpoint.commit_index + 1) {
+        warnings_.push_back(absl::StrCat("shard ", replica->checkpoint.shard, " lacks the entries after index ",
+                                         replica->checkpoint.commit_index));
+        replica->stream_id = 0;
+        continue;
+      }
+      replica->checkpoint.commit_index = entry.index;
+      replica->checkpoint.last_segment = segment_;
+      replica->commit_version = entry.blob.version;
+      replica->last_write_time = clock_->wall_time;
+      replica->add_result(entry.result);
+      if (find_coded_status(entry.result.status_code) != Status::kOk) continue;
+      if (entry.has_value) {
+        replica->blobs.insert_or_assign(entry.blob.key, load_blob(shard, entry.blob, value));
+      } else {
+        replica->blobs.erase(entry.blob.key);
+      }
+    }
+  }
+
+  ReplayedReplica::Blob load_blob(const ShardReplay& shard, const StoredBlob& stored, ByteSpan bytes) {
+    Value value = find_loaded_value(shard, stored);
+    return {stored.version,
+            {stored.value_origin, stored.value_sequence},
+            value ? std::move(value) : source_.copy_value(bytes),
+            stored.expiry_time ? std::optional(clamp_stored_time(*stored.expiry_time)) : std::nullopt};
+  }
+
+  // The replicas of a shard shared their values in the memory of the writer too.
+  static Value find_loaded_value(const ShardReplay& shard, const StoredBlob& stored) {
+    if (shard.complete) {
+      const auto found = shard.complete->blobs.find(stored.key);
+      if (found != shard.complete->blobs.end() && found->second.version == stored.version) return found->second.value;
+    }
+    for (const std::span<const SavedBlob> blobs : *shard.saved_blobs) {
+      const auto found = std::ranges::lower_bound(blobs, stored.key, {}, &SavedBlob::key);
+      if (found != blobs.end() && found->key == stored.key && found->version == stored.version) return found->value;
+    }
+    return nullptr;
+  }
+
+  SegmentSource& source_;
+  const uint64_t newest_segment_;
+  const SegmentHeader& manifest_;
+  std::map<ShardId, std::vector<std::span<const SavedBlob>>> saved_blobs_;
+  uint64_t segment_ = 0;
+  std::map<ShardId, ShardReplay> shards_;
+  RecordLog record_log_;
+  std::vector<std::string> warnings_;
+  // These belong to one incarnation, whose IDs a later one repeats.
+  NodeId writer_ = kNoNode;
+  std::shared_ptr<ClockReading> clock_ = std::make_shared<ClockReading>();
+  absl::flat_hash_map<uint64_t, ShardReplay*> streams_;
+  absl::flat_hash_map<uint64_t, ShardReplay*> partial_checkpoints_;
+};
+
+std::optional<SegmentHeader> read_header(SegmentSource& source, uint64_t segment) {
+  std::optional<SegmentHeader> header;
+  source.visit_header(segment, [&header](uint64_t number, ByteSpan bytes) {
+    if (const std::optional<uint32_t> version = read_segment_version(bytes); version > kDiskLogVersion) {
+      throw std::runtime_error(absl::StrCat("segment ", number, " has format version ", *version,
+                                            ", but this coblobd reads version ", kDiskLogVersion));
+    }
+    std::optional<DiskRecord> record = SegmentDecoder(verify_segment(number, bytes, 1)).decode_record();
+    if (record && std::holds_alternative<SegmentHeader>(*record)) header = std::get<SegmentHeader>(std::move(*record));
+  });
+  return header;
+}
+
+void add_identity(const SegmentHeader& header, SavedState& state) {
+  const NodeSet saved_incarnations(state.incarnations);
+  const NodeSet incarnations(header.incarnations);
+  state.rolled_back_incarnations =
+      (NodeSet(state.rolled_back_incarnations) | (incarnations - saved_incarnations)).to_vector();
+  state.incarnations = (saved_incarnations | incarnations).to_vector();
+  state.cluster_id = header.cluster_id;
+  state.node_id = header.node_id;
+  state.records = {{get_node_key(header.node_name), header.node_record}};
+}
+
+}  // namespace
+
+std::vector<std::string> load_disk_log(SegmentSource& source, const std::string& node_name, SavedState& state) {
+  const std::map<uint64_t, uint64_t> sizes = source.list_segments();
+  for (const auto& [segment, size] : sizes) state.disk_log.segments.push_back({segment, size});
+  // Nothing is deleted before the header that permits it is synced, so a torn one leaves its predecessor intact.
+  std::optional<SegmentHeader> manifest;
+  uint64_t newest_segment = 0;
+  for (auto segment = sizes.rbegin(); segment != sizes.rend() && !manifest; ++segment)
+    manifest = read_header(source, newest_segment = segment->first);
+  if (!manifest) return {};
+  if (manifest->node_name != node_name)
+    throw std::runtime_error(absl::StrCat("it belongs to node '", manifest->node_name, "', not to '", node_name, "'"));
+  const bool has_saved_file = !state.incarnations.empty();
+  if (has_saved_file && state.node_id >= manifest->node_id) return {};
+
+  uint64_t first_segment = std::min(newest_segment, manifest->record_log_segment);
+  for (const CheckpointName& name : manifest->checkpoints) first_segment = std::min(first_segment, name.first_segment);
+  std::vector<uint64_t> segments;
+  for (const auto& [segment, size] : sizes) {
+    if (segment >= first_segment && segment <= newest_segment) segments.push_back(segment);
+  }
+  LogReplay replay(source, state, newest_segment, *manifest);
+  source.visit_segments(segments, std::bind_front(&LogReplay::replay_segment, &replay));
+  add_identity(*manifest, state);
+  return replay.finish_replay(state);
+}
+
+}  // namespace coblob::protocol

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "protocol/format/saved_state.h"
+
+namespace coblob::protocol {
+
+// The segments of a disk log. The methods throw std::runtime_error if the disk fails.
+class SegmentSource {
+ public:
+  using Visitor = std::function<void(uint64_t segment, ByteSpan bytes)>;
+
+  virtual ~SegmentSource() = default;
+
+  // Returns the size of each segment by its number.
+  virtual std::map<uint64_t, uint64_t> list_segments() = 0;
+  // Passes the unverified bytes of segment, of which visitor reads only the first record.
+  virtual void visit_header(uint64_t segment, const Visitor& visitor) = 0;
+  // Passes the result of verify_segment for each of segments, in their order.
+  virtual void visit_segments(const std::vector<uint64_t>& segments, const Visitor& visitor) = 0;
+  // Returns a value that has bytes, which are part of the visited segment, once visit_segments has returned.
+  virtual Value copy_value(ByteSpan bytes) = 0;
+};
+
+// Adds the checkpoints of the disk log to state, which is that of the saved file or empty, unless the same or a later
+// incarnation wrote that file. The incarnations of the log count as rolled back, because it may lack their last
+// commits.
+//
+// It accepts untrusted input, and returns the warnings about damage. Throws std::runtime_error if the log belongs to
+// another node or has a later format version.
+std::vector<std::string> load_disk_log(SegmentSource& source, const std::string& node_name, SavedState& state);
+
+}  // namespace coblob::protocol

@@ -1,0 +1,49 @@
+#include "protocol/persistence/flush_responder.h"
+
+namespace coblob::protocol {
+
+Replica* FlushResponder::find_replica(ShardId id, Epoch epoch) {
+  const LocalShard* shard = context_.map.get_record(id).epoch == epoch ? table_.find_shard(id) : nullptr;
+  Replica* replica = shard != nullptr ? shard->get_replica() : nullptr;
+  return replica != nullptr && replica->get_log_epoch() == epoch ? replica : nullptr;
+}
+
+void FlushResponder::handle_request(NodeId sender, const FlushRequest& request) {
+  Replica* replica = find_replica(request.shard, request.epoch);
+  if (replica == nullptr || sender != context_.map.get_record(request.shard).get_owner()) return;
+  if (sender != context_.config.id) replica->commit_through(request.index);
+  if (request.is_awaited) log_.request_flush(request.shard, request.index);
+  OpenRequest& open_request = requests_[request.shard];
+  if (open_request.epoch != request.epoch) open_request = {request.epoch};
+  open_request.index = std::max(open_request.index, request.index);
+  const FlushReport report = log_.make_report(request.shard);
+  // The report after the flush suffices, unless an earlier one was lost or is out of date.
+  const bool awaits_flush = report.state == DiskState::kCounted && report.flushed_index < request.index &&
+                            report.flushed_index == open_request.last_report.flushed_index && !report.is_backlogged;
+  if (!awaits_flush) send_report(open_request, report);
+  if (report.flushed_index >= open_request.index) requests_.erase(request.shard);
+}
+
+void FlushResponder::send_changed_reports() {
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    auto& [id, request] = *next;
+    bool is_finished = find_replica(id, request.epoch) == nullptr;
+    if (!is_finished) {
+      const FlushReport report = log_.make_report(id);
+      const auto get_fields = [](const FlushReport& any) {
+        return std::tuple(any.state, any.flushed_index, any.is_backlogged);
+      };
+      if (get_fields(report) != get_fields(request.last_report)) send_report(request, report);
+      is_finished = report.flushed_index >= request.index;
+    }
+    next = is_finished ? requests_.erase(next) : std::next(next);
+  }
+}
+
+void FlushResponder::send_report(OpenRequest& request, FlushReport report) {
+  report.epoch = request.epoch;
+  request.last_report = report;
+  router_.send_message(context_.map.get_record(report.shard).get_owner(), report);
+}
+
+}  // namespace coblob::protocol

@@ -1,0 +1,118 @@
+#include "protocol/replication/flush_tracker.h"
+
+namespace coblob::protocol {
+namespace {
+
+constexpr int kSamplesPerMaxLag = 256;
+
+}  // namespace
+
+FlushTracker::FlushTracker(Context& context, Router& router, ShardId shard, const Replica& replica)
+    : context_(context), router_(router), shard_(shard), replica_(replica), sampled_index_(replica.get_last_index()) {
+  if (!get_settings().is_enabled) return;
+  samples_.push_back({sampled_index_, kDistantPast});
+  follow_record();
+}
+
+void FlushTracker::follow_record() {
+  const ShardRecord& record = context_.map.get_record(shard_);
+  if (std::exchange(epoch_, record.epoch) == record.epoch) return;
+  epoch_start_index_ = std::max(sampled_index_, replica_.get_commit().index);
+  members_.clear();
+  for (const ShardMember& member : record.members) members_.push_back({member.node});
+}
+
+WriteOutcome FlushTracker::check_admission(bool is_durable) const {
+  const NodeId self = context_.config.id;
+  if (!get_settings().is_enabled) return is_durable ? WriteOutcome{Status::kInvalidArgument, 0, self} : WriteOutcome();
+  const WriteOutcome disk_refusal{Status::kResourceExhausted, 0, self, 0, /*is_limited_by_disks=*/true};
+  if (std::ranges::all_of(members_, &Member::is_overloaded)) return disk_refusal;
+  if (awaits_first_flush()) return {Status::kUnavailable};
+  return get_lag() > subtract_drift(get_settings().max_lag) ? disk_refusal : WriteOutcome();
+}
+
+bool FlushTracker::have_all_disks_failed() const {
+  return !is_durable(replica_.get_commit().index) &&
+         std::ranges::all_of(members_, [](const Member& member) { return member.has_state(DiskState::kFailed); });
+}
+
+bool FlushTracker::have_members_flushed() const {
+  if (!get_settings().is_enabled) return true;
+  const auto has_flushed = [this](const Member& member) { return member.has_flushed(epoch_start_index_); };
+  return epoch_ == context_.map.get_record(shard_).epoch && std::ranges::any_of(members_, has_flushed) &&
+         std::ranges::all_of(members_, [&](const Member& member) {
+           return has_flushed(member) || member.has_state(DiskState::kFailed);
+         });
+}
+
+// A member that does not count must know of the commit, so that the checkpoint with which it starts to count has it.
+bool FlushTracker::is_durable(uint64_t index) const {
+  const auto has_flushed = [index](const Member& member) { return member.has_flushed(index); };
+  const auto is_exempt = [index](const Member& member) {
+    return member.report && member.report->state != DiskState::kCounted && member.report->commit_index >= index;
+  };
+  return std::ranges::any_of(members_, has_flushed) &&
+         std::ranges::all_of(members_, [&](const Member& member) { return has_flushed(member) || is_exempt(member); });
+}
+
+void FlushTracker::await_flush(NodeId origin, uint64_t id, std::function<void()> callback) {
+  if (!waiter_ids_.emplace(origin, id).second) return;
+  const Time expiry = context_.now + get_settings().max_lag + 2 * kMaxRetryTimeout;
+  waiters_.push_back({replica_.get_commit().index, expiry, {origin, id}, std::move(callback)});
+}
+
+void FlushTracker::handle_report(NodeId sender, const FlushReport& report) {
+  if (!get_settings().is_enabled) return;
+  follow_record();
+  const auto member = std::ranges::find(members_, sender, &Member::node);
+  if (member == members_.end() || report.epoch != epoch_) return;
+  member->report = report;
+  while (!samples_.empty() && member->has_flushed(samples_.front().last_index)) samples_.pop_front();
+}
+
+void FlushTracker::sample_commits() {
+  const uint64_t index = replica_.get_commit().index;
+  if (index <= sampled_index_) return;
+  sampled_index_ = index;
+  if (samples_.empty() || samples_.back().time + get_settings().max_lag / kSamplesPerMaxLag < context_.now)
+    samples_.push_back({index, context_.now});
+  samples_.back().last_index = index;
+}
+
+void FlushTracker::finish_waiters() {
+  for (; !waiters_.empty(); waiters_.pop_front()) {
+    const Waiter& waiter = waiters_.front();
+    if (is_durable(waiter.index)) {
+      waiter.callback();
+    } else if (context_.now < waiter.expiry) {
+      return;
+    }
+    waiter_ids_.erase(waiter.id);
+  }
+}
+
+void FlushTracker::send_requests() {
+  if (!get_settings().is_enabled) return;
+  follow_record();
+  sample_commits();
+  finish_waiters();
+  const uint64_t index = replica_.get_commit().index;
+  const bool is_awaited = !waiters_.empty() || get_lag() > get_settings().max_lag / 2;
+  const uint64_t awaited_index = waiters_.empty() ? std::min(index, epoch_start_index_) : waiters_.back().index;
+  const bool asks_backups =
+      is_awaited || members_.front().is_overloaded() || !context_.map.get_record(shard_).history.empty();
+  for (Member& member : std::span(members_).first(asks_backups ? members_.size() : 1)) {
+    if (member.has_flushed(index) && !member.is_overloaded()) continue;
+    const bool is_local = member.node == context_.config.id;
+    const bool has_new_need =
+        (is_awaited && (!member.is_request_awaited || member.requested_index < awaited_index)) ||
+        (is_local && member.requested_index < index && member.has_flushed(member.requested_index));
+    if (context_.now < member.resend_time && !has_new_need) continue;
+    member.requested_index = index;
+    member.is_request_awaited = is_awaited;
+    member.resend_time = context_.now + context_.get_retry_timeout(0);
+    router_.send_message(member.node, FlushRequest{shard_, epoch_, index, is_awaited});
+  }
+}
+
+}  // namespace coblob::protocol

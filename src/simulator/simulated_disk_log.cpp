@@ -1,0 +1,71 @@
+#include "simulator/simulated_disk_log.h"
+
+#include "base/codec.h"
+
+namespace coblob::simulator {
+
+void SimulatedDiskLog::start_write(protocol::DiskBatch& batch) {
+  std::string& bytes = segments_[batch.get_segment()];
+  bytes.resize(batch.get_offset());
+  for (const ByteSpan piece : batch.seal_records())
+    bytes.append(reinterpret_cast<const char*>(piece.data()), piece.size());
+  unsynced_write_ = {batch.get_segment(), batch.get_offset()};
+}
+
+void SimulatedDiskLog::finish_write(const std::vector<uint64_t>& obsolete_segments) {
+  if (std::exchange(unsynced_write_, std::nullopt)->offset == 0) deleted_segments_.clear();
+  for (const uint64_t segment : obsolete_segments) deleted_segments_.insert(segments_.extract(segment));
+}
+
+void SimulatedDiskLog::fail_write(Random& random) {
+  if (!unsynced_write_) return;
+  const auto [segment, offset] = *std::exchange(unsynced_write_, std::nullopt);
+  if (offset == 0 && random.draw_bool(0.3)) return void(segments_.erase(segment));
+  std::string& bytes = segments_.at(segment);
+  const auto draw_position = [&bytes, &random, offset = offset] {
+    return offset + random.draw_index(bytes.size() - offset + 1);
+  };
+  if (random.draw_bool(0.7)) bytes.resize(draw_position());
+  if (random.draw_bool(0.7)) return;
+  const size_t hole_start = draw_position();
+  const size_t hole_size = std::min<size_t>(random.draw_integer(1, 64), bytes.size() - hole_start);
+  bytes.replace(hole_start, hole_size, hole_size, '\0');
+}
+
+void SimulatedDiskLog::lose_power(Random& random) {
+  fail_write(random);
+  for (auto& [segment, bytes] : std::exchange(deleted_segments_, {})) {
+    if (random.draw_bool(0.5)) segments_[segment] = std::move(bytes);
+  }
+}
+
+uint64_t SimulatedDiskLog::count_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [segment, bytes] : segments_) byte_count += bytes.size();
+  return byte_count;
+}
+
+std::map<uint64_t, uint64_t> SimulatedDiskLog::list_segments() {
+  unsynced_write_.reset();
+  deleted_segments_.clear();
+  std::map<uint64_t, uint64_t> sizes;
+  for (const auto& [segment, bytes] : segments_) sizes[segment] = bytes.size();
+  return sizes;
+}
+
+void SimulatedDiskLog::visit_header(uint64_t segment, const Visitor& visitor) {
+  visitor(segment, as_byte_span(segments_.at(segment)));
+}
+
+void SimulatedDiskLog::visit_segments(const std::vector<uint64_t>& segments, const Visitor& visitor) {
+  for (const uint64_t segment : segments)
+    visitor(segment, protocol::verify_segment(segment, as_byte_span(segments_.at(segment))));
+}
+
+Value SimulatedDiskLog::copy_value(ByteSpan bytes) {
+  const MutableValue value = HeapAllocator().allocate_value(bytes.size());
+  std::ranges::copy(bytes, value->data());
+  return value;
+}
+
+}  // namespace coblob::simulator

@@ -1,0 +1,107 @@
+"""A full, slow or failing disk under the disk log gives a clear error, loses nothing in memory, and can recover."""
+
+import pytest
+
+import coblob
+from support.commands import run_command
+from support.daemon import check_blobs, store_blobs
+from support.persistence import SETTINGS, get_log_directory, kill_and_recover, wait_for_checkpoints
+from support.polling import wait_until
+
+INDICES = range(3)
+
+
+class FullDisks:
+    cause = "No space left on device"
+
+    def __init__(self, cluster, stack):
+        self._paths = [get_log_directory(cluster, index) / "filler" for index in INDICES]
+        for path in self._paths:
+            if run_command("mount", "-t", "tmpfs", "-o", "size=48m", "tmpfs", path.parent, check=False).returncode != 0:
+                pytest.skip("mounting a tmpfs requires root")
+            stack(lambda path=path: run_command("umount", "--lazy", path.parent))
+
+    def make_environment(self, index):
+        return {}
+
+    def start_fault(self, index):
+        run_command("dd", "if=/dev/zero", f"of={self._paths[index]}", "bs=4k", check=False)
+
+    def end_fault(self, index):
+        self._paths[index].unlink()
+
+
+class FaultySyncs:
+    def __init__(self, directory, preload_library, is_stalled):
+        self.cause = "has not finished a write for" if is_stalled else "fdatasync: Input/output error"
+        self._directory = directory
+        self._preload_library = preload_library
+        self._kind = "stall" if is_stalled else "failure"
+
+    def make_environment(self, index):
+        paths = [self._directory / f"{kind}{index}" for kind in ["stall", "failure"]]
+        return self._preload_library.make_sync_fault_environment(*paths)
+
+    def start_fault(self, index):
+        (self._directory / f"{self._kind}{index}").touch()
+
+    def end_fault(self, index):
+        (self._directory / f"{self._kind}{index}").unlink()
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(node_count=len(INDICES), settings=SETTINGS | {"persistence.max_lag": "1s"})
+
+
+@pytest.fixture(params=["full", "failing", "stalled"])
+def disks(request, cluster, tmp_path, preload_library):
+    cluster.terminate_nodes(*INDICES)
+    if request.param == "full":
+        disks = FullDisks(cluster, request.addfinalizer)
+    else:
+        disks = FaultySyncs(tmp_path, preload_library, request.param == "stalled")
+    for index in INDICES:
+        cluster.restart_nodes(index, environment=disks.make_environment(index))
+    cluster.wait_until_ready()
+    cluster.connect().put("first", b"", timeout=30)
+    wait_for_checkpoints(cluster)
+    return disks
+
+
+def wait_for_failure(cluster, index, cause):
+    wait_until(lambda: cause in cluster.get_status(index)["readiness_failure"], f"node {index} to report {cause!r}")
+    assert "coblob_persistence_failing 1" in cluster.fetch_page(index, "/metrics")
+    assert cause in cluster.run_cli(index, "status", text=True).stdout.partition("Disk log")[2]
+
+
+def test_writes_need_one_working_disk_and_resume_with_it(cluster, disks):
+    client = cluster.connect()
+    blobs = store_blobs(client)
+    for index in INDICES[:2]:
+        disks.start_fault(index)
+    for key in list(blobs)[:30]:
+        blobs[key] = client.put(key, bytes(8000), durable=True), bytes(8000)
+    client.sync_writes()
+    for index in INDICES[:2]:
+        wait_for_failure(cluster, index, disks.cause)
+
+    disks.start_fault(2)
+    with pytest.raises(coblob.OutcomeUnknownError):
+        client.put("undecided", bytes(8000), durable=True, timeout=1.5)
+    wait_for_failure(cluster, 2, disks.cause)
+    with pytest.raises(coblob.ResourceExhaustedError, match="the disks of all members"):
+        client.put("undecided", b"refused", timeout=1)
+    with pytest.raises(coblob.ResourceExhaustedError, match="the disks of all members"):
+        client.sync_writes()
+    check_blobs(client, blobs)
+
+    for index in INDICES:
+        disks.end_fault(index)
+    wait_for_checkpoints(cluster)
+    cluster.wait_until_ready()
+    client.sync_writes()
+    kill_and_recover(cluster)
+    for key, (_, value) in blobs.items():
+        assert bytes(client.get(key)) == value
+    assert bytes(client.get("undecided")) == bytes(8000)

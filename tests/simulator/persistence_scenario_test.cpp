@@ -1,0 +1,384 @@
+// The rules of docs/persistence.md.
+#include "loss_scenario.h"
+#include "simulator/durability_checks.h"
+#include "simulator/host_control.h"
+#include "simulator/recovery_checks.h"
+
+namespace coblob::simulator {
+namespace {
+
+class PersistenceScenario : public LossScenario {
+ protected:
+  static constexpr KeyIndex kFillerKey = 7;
+  static constexpr ClientWrite kDurablePut{.is_durable = true};
+
+  PersistenceScenario() {
+    config_.node.persistence = {.is_enabled = true, .segment_bytes = 4000};
+    config_.keys = {"k0", "k1", "k2", "k3", "k4", "k5", "k6", "k7"};
+  }
+
+  // Returns the ID of the write.
+  uint32_t store_value(const ClientWrite& request = {}) {
+    write_key(writer_, request);
+    return cluster_->checker.get_writes().back().id;
+  }
+
+  void expect_value(uint32_t write_id) {
+    const KeyIndex key = cluster_->checker.get_writes()[write_id].request.key;
+    const ReadOutcome outcome = start_read(reader_, {.key = key}).wait_for_outcome();
+    ASSERT_STREQ(get_status_name(outcome.status), "ok");
+    EXPECT_EQ(cluster_->checker.find_write(key, *outcome.value)->id, write_id);
+  }
+
+  // The disks of nodes store no later write for duration.
+  void stall_disks(const std::vector<NodeId>& nodes, Duration duration = 1h) {
+    for (const NodeId node : nodes) get_daemon(node).log_disk_delay = duration;
+    store_value({.key = kFillerKey});
+    run_for(2 * config_.node.persistence.flush_interval);
+    for (const NodeId node : nodes) get_daemon(node).log_disk_delay = {};
+  }
+
+  SimulatedDiskLog& get_log(NodeId node) { return cluster_->get_disk(get_daemon(node).get_host()).log; }
+  std::vector<NodeId> get_members() const { return {owner_, first_backup_, second_backup_}; }
+
+  void cut_power(const std::vector<NodeId>& destroyed_disks = {}) {
+    crash_hosts(*cluster_, get_running_hosts(*cluster_), CrashKind::kHost);
+    for (const NodeId node : destroyed_disks) cluster_->get_disk(get_daemon(node).get_host()) = {};
+  }
+
+  void accept_loss(bool has_all_disks = true) {
+    run_for(15s);
+    EXPECT_EQ(read_status(), "data_lost");
+    RecoveryChecks(*cluster_).accept_data_loss(find_durable_floors(*cluster_, has_all_disks), &get_running_reader(),
+                                               [this] { return !get_record().is_lost; });
+  }
+
+  void recover_from_power_loss(const std::vector<NodeId>& destroyed_disks = {}) {
+    cut_power(destroyed_disks);
+    start_stopped_hosts(*cluster_);
+    accept_loss(destroyed_disks.empty());
+  }
+
+  Daemon& get_running_reader() { return *cluster_->find_running_daemon(get_daemon(reader_).get_host()); }
+
+  Future<ListOutcome> start_sync() {
+    Future<ListOutcome> future(cluster_->context);
+    sync_client_.emplace(*cluster_, get_daemon(writer_).get_host()).sync_writes(kDefaultTimeout, future.get_callback());
+    return future;
+  }
+
+  // Returns the IDs of the last writes of all keys.
+  std::vector<uint32_t> overwrite_keys(int round_count) {
+    std::vector<uint32_t> ids(kFillerKey);
+    for (int round = 0; round < round_count; ++round) {
+      for (KeyIndex key = 0; key < kFillerKey; ++key) ids[key] = store_value({.key = key, .value_size = 200});
+      run_for(50ms);
+    }
+    return ids;
+  }
+
+ private:
+  std::optional<Client> sync_client_;
+};
+
+TEST_F(PersistenceScenario, PowerLossServesNoOlderValueBeforeItIsAccepted) {
+  start_cluster();
+  const uint32_t durable_write = store_value(kDurablePut);
+  stall_disks(get_members());
+  store_value();
+  recover_from_power_loss();
+  expect_value(durable_write);
+  EXPECT_NE(get_record().salvaged_write_time, WallTime::zero());
+}
+
+TEST_F(PersistenceScenario, DiskLogIsNoProofThatItsWriterHasStoppedServing) {
+  start_with_cached_value();
+  restart_node(reader_);
+  write_key(writer_);
+  run_for(1s);
+}
+
+TEST_F(PersistenceScenario, CopyOfADiskLogDoesNotReplaceItsSilentNode) {
+  config_.max_host_count = config_.initial_host_count + 1;
+  start_cluster();
+  store_value(kDurablePut);
+  const HostIndex host = get_daemon(owner_).get_host();
+  cluster_->get_disk(config_.initial_host_count) = cluster_->get_disk(host);
+  store_value();
+  cluster_->crash_daemon(get_daemon(owner_), CrashKind::kHost);
+  restart_node(first_backup_);
+  restart_node(second_backup_);
+  cluster_->start_daemon(config_.initial_host_count, host);
+  run_for(20s);
+  EXPECT_EQ(read_status(), "unavailable");
+  EXPECT_EQ(accept_data_loss(), Status::kPermissionDenied);
+}
+
+TEST_F(PersistenceScenario, DurableWriteWaitsForEachCountedDisk) {
+  start_cluster();
+  stall_disks({second_backup_}, 3s);
+  const uint32_t put = store_value(kDurablePut);
+  recover_from_power_loss({owner_, first_backup_});
+  expect_value(put);
+}
+
+TEST_F(PersistenceScenario, DurableDeleteSurvives) {
+  start_cluster();
+  store_value(kDurablePut);
+  store_value({.value_size = std::nullopt, .is_durable = true});
+  recover_from_power_loss();
+  EXPECT_EQ(read_status(), "not_found");
+}
+
+TEST_F(PersistenceScenario, DurableWriteNeedsOneDisk) {
+  start_cluster();
+  for (const NodeId node : get_members()) get_daemon(node).is_log_disk_failing = true;
+  EXPECT_EQ(start_write(writer_, kDurablePut).wait_for_outcome().status, Status::kOutcomeUnknown);
+  const WriteOutcome refusal = start_write(writer_).wait_for_outcome();
+  EXPECT_EQ(refusal.status, Status::kResourceExhausted);
+  EXPECT_TRUE(refusal.is_limited_by_disks);
+  EXPECT_EQ(start_sync().wait_for_outcome().status, Status::kResourceExhausted);
+  get_daemon(first_backup_).is_log_disk_failing = false;
+  run_for(10s);
+  const uint32_t put = store_value(kDurablePut);
+  recover_from_power_loss();
+  expect_value(put);
+}
+
+TEST_F(PersistenceScenario, StalledDiskDelaysOnlyDurableWritesAndAtMostForMaxLag) {
+  start_cluster();
+  stall_disks({owner_});
+  const TrueTime start_time = get_time();
+  store_value(kDurablePut);
+  EXPECT_LT(get_time() - start_time, config_.node.persistence.max_lag);
+  for (int count = 0; count < 100; ++count, run_for(100ms)) EXPECT_TRUE(start_write(writer_).is_ready());
+}
+
+TEST_F(PersistenceScenario, MemberWithoutACheckpointMustKnowOfADurableCommit) {
+  start_cluster();
+  MessageHold& pages = replace_second_backup();
+  run_for(1s);
+  hold_messages<protocol::FlushRequest>(owner_, spares_[0]);
+  const Future<WriteOutcome> write = start_write(writer_, kDurablePut);
+  run_for(50ms);
+  EXPECT_FALSE(write.is_ready());
+  pages.stop_holding();
+}
+
+TEST_F(PersistenceScenario, InheritedDurableWriteWaitsForTheDisks) {
+  start_cluster();
+  stall_disks(get_members(), 2s);
+  MessageHold& replies = hold_messages<protocol::AppendReply>(kAnyNode, owner_);
+  const Future<WriteOutcome> write = start_write(writer_, kDurablePut);
+  const uint32_t put = cluster_->checker.get_writes().back().id;
+  change_members({first_backup_, owner_, second_backup_});
+  replies.stop_holding();
+  finish_write(write);
+  recover_from_power_loss();
+  expect_value(put);
+}
+
+TEST_F(PersistenceScenario, SyncCoversAcknowledgedWrites) {
+  start_cluster();
+  const uint32_t put = store_value();
+  EXPECT_EQ(start_sync().wait_for_outcome().status, Status::kOk);
+  recover_from_power_loss({owner_, first_backup_});
+  expect_value(put);
+}
+
+TEST_F(PersistenceScenario, OwnerRefusesWritesBeyondMaxLag) {
+  start_cluster();
+  // Only the owner's own disk can tell it of the lag.
+  hold_messages<protocol::FlushReport>(kAnyNode, owner_);
+  stall_disks(get_members());
+  run_for(config_.node.persistence.max_lag);
+  EXPECT_EQ(start_write(writer_).wait_for_outcome().status, Status::kResourceExhausted);
+}
+
+TEST_F(PersistenceScenario, NewOwnerAdmitsNoWriteBeforeADiskHasTheEarlierTerm) {
+  start_cluster();
+  hold_messages<protocol::FlushReport>(kAnyNode, kAnyNode);
+  stall_disks(get_members());
+  store_value();
+  run_for(config_.node.persistence.max_lag - 1s);
+  change_members({first_backup_, owner_, second_backup_});
+  run_for(2s);
+  EXPECT_NE(start_write(writer_).wait_for_outcome().status, Status::kOk);
+}
+
+TEST_F(PersistenceScenario, RemovedMembersKeepTheirCheckpointsUntilTheJoinersHaveSome) {
+  start_cluster();
+  const uint32_t put = store_value(kDurablePut);
+  for (size_t index = 0; index < protocol::kReplicaCount; ++index) {
+    get_daemon(spares_[index]).log_disk_delay = 1h;
+    std::vector<NodeId> members = get_record().get_nodes();
+    members = {members[1], members[2], spares_[index]};
+    change_members(members);
+    run_for(1s);
+  }
+  EXPECT_FALSE(get_record().history.empty());
+  recover_from_power_loss();
+  expect_value(put);
+}
+
+TEST_F(PersistenceScenario, SalvageTakesTheNewestDisk) {
+  start_cluster();
+  stall_disks({owner_, second_backup_});
+  const uint32_t put = store_value(kDurablePut);
+  recover_from_power_loss();
+  expect_value(put);
+}
+
+TEST_F(PersistenceScenario, SalvagePrefersADiskToAnOlderReplicaInMemory) {
+  start_cluster();
+  store_value(kDurablePut);
+  // The removed member keeps an uncommitted put of key 1.
+  MessageHold& replies = hold_messages<protocol::AppendReply>(second_backup_, owner_);
+  const Future<WriteOutcome> write = start_write(writer_, {.key = 1});
+  hold_messages<protocol::SpareRequest>(kAnyNode, second_backup_);
+  MessageHold& pages = replace_second_backup();
+  finish_write(write);
+  replies.stop_holding();
+  store_value({.key = 1, .value_size = std::nullopt, .is_durable = true});
+  const uint32_t put = store_value(kDurablePut);
+  for (const NodeId node : {owner_, first_backup_, spares_[0]}) restart_node(node);
+  pages.stop_holding();
+  accept_loss();
+  expect_value(put);
+  EXPECT_EQ(read_status(1), "not_found");
+}
+
+TEST_F(PersistenceScenario, CheckpointOfAnIdleShardOutlastsItsEpochs) {
+  start_cluster();
+  const uint32_t put = store_value(kDurablePut);
+  change_members({owner_, first_backup_, spares_[0]});
+  wait_until([this] { return get_record().is_fully_replicated(); });
+  recover_from_power_loss();
+  expect_value(put);
+}
+
+TEST_F(PersistenceScenario, FailedSyncIsFollowedByNewCheckpoints) {
+  start_cluster();
+  for (int count = 0; count < 5; ++count) {
+    for (const NodeId node : get_members()) get_daemon(node).is_log_disk_failing = true;
+    store_value({.key = 1});
+    run_for(300ms);
+    for (const NodeId node : get_members()) get_daemon(node).is_log_disk_failing = false;
+    run_for(1s);
+  }
+  const uint32_t put = store_value(kDurablePut);
+  recover_from_power_loss();
+  expect_value(put);
+}
+
+TEST_F(PersistenceScenario, CheckpointsBoundTheLogAndSurviveAPowerLossAtAnyTime) {
+  config_.node.max_backfill_page_bytes = 1;
+  start_cluster();
+  for (int count = 0; count < 8; ++count) {
+    const std::vector<uint32_t> puts = overwrite_keys(20 + count);
+    EXPECT_EQ(start_sync().wait_for_outcome().status, Status::kOk);
+    for (const NodeId node : get_record().get_nodes()) {
+      EXPECT_LT(get_log(node).count_bytes(), 12 * config_.node.persistence.segment_bytes);
+      get_daemon(node).log_disk_delay = 20ms;
+    }
+    for (int filler = 0; filler < 10 + 7 * count; ++filler) store_value({.key = kFillerKey, .value_size = 1500});
+    recover_from_power_loss();
+    for (const uint32_t put : puts) expect_value(put);
+    wait_until([this] { return get_record().is_fully_replicated(); });
+  }
+}
+
+TEST_F(PersistenceScenario, SecondPowerLossFindsTheCheckpointsFromBeforeTheSalvage) {
+  start_cluster();
+  const uint32_t put = store_value(kDurablePut);
+  cut_power();
+  start_stopped_hosts(*cluster_);
+  run_for(15s);
+  for (Daemon* daemon : cluster_->get_running_daemons()) daemon->is_log_disk_failing = true;
+  accept_loss();
+  expect_value(put);
+  recover_from_power_loss();
+  expect_value(put);
+}
+
+TEST_F(PersistenceScenario, LaterDiskLogIsLoadedBesideASavedFile) {
+  start_cluster();
+  const uint32_t saved_put = store_value({.key = 1});
+  stop_hosts(*cluster_, get_running_hosts(*cluster_));
+  std::vector<protocol::SavedState> files(config_.initial_host_count);
+  for (HostIndex host = 0; host < files.size(); ++host) files[host] = cluster_->get_saved_file(host);
+  start_stopped_hosts(*cluster_);
+  run_for(10s);
+  const uint32_t put = store_value(kDurablePut);
+  cut_power();
+  for (HostIndex host = 0; host < files.size(); ++host) cluster_->set_saved_file(host, files[host]);
+  start_stopped_hosts(*cluster_);
+  accept_loss();
+  expect_value(saved_put);
+  expect_value(put);
+}
+
+TEST_F(PersistenceScenario, PlannedStopKeepsUnsalvagedCheckpoints) {
+  start_cluster();
+  const uint32_t put = store_value(kDurablePut);
+  cut_power();
+  start_stopped_hosts(*cluster_);
+  run_for(15s);
+  stop_hosts(*cluster_, get_running_hosts(*cluster_));
+  start_stopped_hosts(*cluster_);
+  accept_loss();
+  expect_value(put);
+  EXPECT_NE(get_record().salvaged_write_time, WallTime::zero());
+}
+
+TEST_F(PersistenceScenario, RetryAfterASalvageGetsTheFirstResult) {
+  start_cluster();
+  MessageHold& replies = hold_messages<protocol::WriteReply>(kAnyNode, writer_);
+  MessageHold& refusals = hold_messages<protocol::WriteRefusal>(kAnyNode, writer_);
+  const Future<WriteOutcome> write = start_write(writer_, {.condition = WriteCondition::kIfAbsent, .timeout = 50s});
+  run_for(1s);
+  for (const NodeId node : get_members()) restart_node(node);
+  accept_loss();
+  replies.stop_holding();
+  refusals.stop_holding();
+  finish_write(write);
+}
+
+TEST_F(PersistenceScenario, TimeToLiveCountsTheDowntime) {
+  start_cluster();
+  store_value({.key = 1, .time_to_live = 100s, .is_durable = true});
+  const uint32_t put = store_value({.time_to_live = 150s, .is_durable = true});
+  cut_power();
+  run_for(100s);
+  start_stopped_hosts(*cluster_);
+  accept_loss();
+  EXPECT_EQ(read_status(1), "not_found");
+  expect_value(put);
+}
+
+TEST_F(PersistenceScenario, RestartedMemberCopiesOnlyWhatChanged) {
+  config_.initial_host_count = config_.node.expected_node_count = 5;
+  start_cluster();
+  refuse_spare_requests({writer_, reader_});
+  overwrite_keys(1);
+  EXPECT_EQ(start_sync().wait_for_outcome().status, Status::kOk);
+  size_t blob_count = 0;
+  size_t value_count = 0;
+  hold_matching_messages([&](const RoutedMessage& routed) {
+    if (const auto* page = std::get_if<protocol::BackfillPage>(&routed.message)) {
+      for (const protocol::BlobState& blob : page->blobs) value_count += blob.payload.is_present() ? 1 : 0;
+      blob_count += page->blobs.size();
+    }
+    return false;
+  });
+  stall_disks({second_backup_});
+  store_value();
+  cluster_->crash_daemon(get_daemon(second_backup_), CrashKind::kHost);
+  const NodeId successor = start_successor(second_backup_);
+  wait_until([&] { return get_record().is_fully_replicated() && get_record().has_member(successor); });
+  EXPECT_EQ(blob_count, config_.keys.size());
+  EXPECT_LE(value_count, 2);
+}
+
+}  // namespace
+}  // namespace coblob::simulator
