@@ -8,7 +8,7 @@ pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
 
-add_library(coblob_saved_file STATIC saved_file.cpp)
+add_library(coblob_saved_file STATIC file_scanner.cpp mapped_file.cpp saved_file.cpp value_loader.cpp)
 target_link_libraries(coblob_saved_file PUBLIC coblob_platform PRIVATE absl::flat_hash_set absl::hash fmt::fmt)
 
 add_library(coblob_config STATIC config.cpp config_file.cpp)
@@ -19,7 +19,7 @@ target_link_libraries(coblob_config
 add_library(coblob_daemon STATIC
   access_control.cpp certificates.cpp control_loop.cpp http_server.cpp lock_file.cpp metrics.cpp
   network_environment.cpp snapshot.cpp startup_check.cpp state_directory.cpp status_document.cpp stop_signals.cpp
-  disk_log_files.cpp disk_log_writer.cpp mapped_file.cpp value_loader.cpp
+  disk_log_files.cpp disk_log_writer.cpp
   alarm_monitor.cpp last_record.cpp logging.cpp thread_priority.cpp)
 target_compile_definitions(coblob_daemon PUBLIC COBLOB_VERSION="${PROJECT_VERSION}")
 target_link_libraries(coblob_daemon

@@ -36,8 +36,7 @@ LastRecordFile::LastRecordFile(asio::io_context& io_context, std::filesystem::pa
 void LastRecordFile::load_last_run(protocol::NodeConfig& config) const {
   try {
     if (!std::filesystem::exists(path_)) return;
-    const BufferedFile input(path_, O_RDONLY, "r");
-    SavedFile file = read_saved_records(input.get_stream(), std::filesystem::file_size(path_));
+    SavedFile file = read_saved_records(MappedFile(path_));
     if (file.cluster_name != cluster_name_) return;
     config.last_run = std::move(file.state.record_log);
     if (file.state.records.size() == kLegacyRecordCount) apply_legacy_records(file.state, config);

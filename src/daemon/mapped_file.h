@@ -16,6 +16,7 @@ class MappedFile {
   // Also frees the page cache of the file, which counts in the daemon's cgroup.
   ~MappedFile();
 
+  int get_descriptor() const { return file_.get(); }
   ByteSpan get_bytes() const { return bytes_; }
   // Reads the pages of range, which is part of get_bytes. A failure of the disk would otherwise raise SIGBUS.
   void read_pages(ByteSpan range) const;

@@ -1,10 +1,14 @@
 #include "daemon/saved_file.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <fcntl.h>
 #include <fmt/format.h>
+
+#include <cstring>
 
 #include "base/codec.h"
 #include "base/key_hash.h"
+#include "daemon/file_scanner.h"
 #include "platform/system_error.h"
 
 namespace coblob::daemon {
@@ -68,6 +72,12 @@ class FileWriter {
     if (size == 0) return;
     checksum_.add_bytes(data, size);
     if (std::fwrite(data, 1, size, stream_) != size) throw_errno("write");
+    // The disk works while later bytes are copied, instead of only during the final sync.
+    constexpr uint64_t kWritebackSize = 32 << 20;
+    dirty_bytes_ += size;
+    if (dirty_bytes_ < kWritebackSize) return;
+    dirty_bytes_ = 0;
+    sync_file_range(fileno(stream_), 0, 0, SYNC_FILE_RANGE_WRITE);
   }
   void write_scalar(const auto& scalar) { write_bytes(&scalar, sizeof(scalar)); }
   void write_record(const auto& record) {
@@ -80,54 +90,57 @@ class FileWriter {
  private:
   Checksum checksum_;
   std::FILE* stream_;
+  uint64_t dirty_bytes_ = 0;
 };
 
 class FileReader {
  public:
-  FileReader(std::FILE* stream, uint64_t file_size) : stream_(stream), file_size_(file_size) {}
+  FileReader(const MappedFile& file, ValueAllocator& allocator) : bytes_(file.get_bytes()), scanner_(file, allocator) {}
+
+  FileScanner& get_scanner() { return scanner_; }
 
   void require(bool condition, std::string_view damage) const {
-    if (!condition) throw DamagedFileError(fmt::format("{} at offset {} of {}", damage, offset_, file_size_));
+    if (!condition) throw DamagedFileError(fmt::format("{} at offset {} of {}", damage, offset_, bytes_.size()));
   }
-  void require_remaining_bytes(size_t size) const { require(size <= file_size_ - offset_, "truncated data"); }
 
-  void read_bytes(void* data, size_t size) {
-    if (size == 0) return;
-    require_remaining_bytes(size);
-    const bool is_complete = std::fread(data, 1, size, stream_) == size;
-    if (std::ferror(stream_)) throw_errno("read");
-    require(is_complete, "truncated data");
-    checksum_.add_bytes(data, size);
-    offset_ += size;
+  ByteSpan read_bytes(size_t size) {
+    constexpr size_t kMinHashedSize = 64 << 10;
+    require(size <= bytes_.size() - offset_, "truncated data");
+    scanner_.read_until(offset_ + size);
+    const ByteSpan bytes = bytes_.subspan(std::exchange(offset_, offset_ + size), size);
+    if (offset_ - hashed_size_ >= kMinHashedSize) update_checksum();
+    return bytes;
   }
   template <typename Scalar>
   Scalar read_scalar() {
     Scalar scalar{};
-    read_bytes(&scalar, sizeof(scalar));
+    std::memcpy(&scalar, read_bytes(sizeof(scalar)).data(), sizeof(scalar));
     return scalar;
   }
   template <typename Record>
   Record read_record() {
-    const auto size = read_scalar<uint32_t>();
-    require_remaining_bytes(size);
-    record_bytes_.resize(size);
-    read_bytes(record_bytes_.data(), size);
-    std::optional<Record> record = decode_object<Record>(record_bytes_);
+    std::optional<Record> record = decode_object<Record>(read_bytes(read_scalar<uint32_t>()));
     require(record.has_value(), "malformed record");
     return std::move(*record);
   }
   void verify_checksum() {
+    update_checksum();
     const uint64_t expected_digest = checksum_.get_digest();
     require(read_scalar<uint64_t>() == expected_digest, "checksum mismatch");
-    require(offset_ == file_size_, "trailing data");
+    require(offset_ == bytes_.size(), "trailing data");
   }
 
  private:
+  void update_checksum() {
+    checksum_.add_bytes(bytes_.data() + hashed_size_, offset_ - hashed_size_);
+    hashed_size_ = offset_;
+  }
+
   Checksum checksum_;
-  std::FILE* stream_;
-  uint64_t file_size_;
+  const ByteSpan bytes_;
+  FileScanner scanner_;
   uint64_t offset_ = 0;
-  std::vector<std::byte> record_bytes_;
+  uint64_t hashed_size_ = 0;
 };
 
 void write_blob(FileWriter& writer, const SavedBlob& blob, bool is_duplicate) {
@@ -141,7 +154,7 @@ void write_blob(FileWriter& writer, const SavedBlob& blob, bool is_duplicate) {
 // Reads the replicas of one file, and allocates one buffer for a value that several of them have.
 class ReplicaReader {
  public:
-  ReplicaReader(FileReader& reader, ValueAllocator& allocator) : reader_(reader), allocator_(allocator) {}
+  explicit ReplicaReader(FileReader& reader) : reader_(reader) {}
 
   // The blobs of the result must keep their addresses until the last call.
   SavedReplica read_replica() {
@@ -156,7 +169,7 @@ class ReplicaReader {
 
   void skip_replica() {
     for (uint64_t count = reader_.read_record<ReplicaHeader>().blob_count; count > 0; --count) {
-      if (const auto size = reader_.read_record<BlobHeader>().value_size) read_value(*size, heap_allocator_);
+      if (const auto size = reader_.read_record<BlobHeader>().value_size) read_value(*size);
     }
   }
 
@@ -182,29 +195,25 @@ class ReplicaReader {
       reader_.require(earlier_value && !header.value_size, "invalid reference to an earlier value");
       blob.value = earlier_value;
     } else if (header.value_size) {
-      blob.value = read_value(*header.value_size, earlier_value ? heap_allocator_ : allocator_);
-      if (earlier_value && std::ranges::equal(earlier_value->get_bytes(), blob.value->get_bytes()))
-        blob.value = earlier_value;
+      const ByteSpan bytes = read_value(*header.value_size);
+      if (earlier_value) reader_.get_scanner().finish_copies();
+      const bool is_equal = earlier_value && std::ranges::equal(earlier_value->get_bytes(), bytes);
+      blob.value = is_equal ? earlier_value : reader_.get_scanner().start_copy(bytes);
     }
     return blob;
   }
 
-  Value read_value(uint32_t size, ValueAllocator& allocator) {
+  ByteSpan read_value(uint32_t size) {
     reader_.require(size <= kMaxValueSize, "oversized value");
-    reader_.require_remaining_bytes(size);
-    MutableValue value = allocator.allocate_value(size);
-    reader_.read_bytes(value->data(), value->size());
-    return value;
+    return reader_.read_bytes(size);
   }
 
   FileReader& reader_;
-  ValueAllocator& allocator_;
-  HeapAllocator heap_allocator_;
   absl::flat_hash_set<const SavedBlob*, BlobIdentity, BlobIdentity> earlier_blobs_;
 };
 
-SavedFile read_file(std::FILE* stream, uint64_t file_size, ValueAllocator& allocator, bool keeps_replicas) {
-  FileReader reader(stream, file_size);
+SavedFile read_file(const MappedFile& input, ValueAllocator& allocator, bool keeps_replicas) {
+  FileReader reader(input, allocator);
   reader.require(reader.read_scalar<Magic>() == kMagic, "wrong file signature");
   const auto version = reader.read_scalar<uint32_t>();
   if (version == 0 || version > kSavedFileVersion) {
@@ -224,7 +233,7 @@ SavedFile read_file(std::FILE* stream, uint64_t file_size, ValueAllocator& alloc
   }
   if (version > 2) file.state.rolled_back_incarnations = reader.read_record<std::vector<NodeId>>();
   if (version > 3) file.state.record_log = reader.read_record<std::string>();
-  ReplicaReader replica_reader(reader, allocator);
+  ReplicaReader replica_reader(reader);
   for (uint64_t index = 0; index < header.replica_count; ++index) {
     if (keeps_replicas) {
       file.state.replicas.push_back(replica_reader.read_replica());
@@ -233,6 +242,7 @@ SavedFile read_file(std::FILE* stream, uint64_t file_size, ValueAllocator& alloc
     }
   }
   reader.verify_checksum();
+  reader.get_scanner().finish_copies();
   return file;
 }
 
@@ -260,13 +270,13 @@ void write_saved_file(std::FILE* stream, const SavedFile& file, std::span<const 
   writer.write_checksum();
 }
 
-SavedFile read_saved_file(std::FILE* stream, uint64_t file_size, ValueAllocator& allocator) {
-  return read_file(stream, file_size, allocator, /*keeps_replicas=*/true);
+SavedFile read_saved_file(const MappedFile& input, ValueAllocator& allocator) {
+  return read_file(input, allocator, /*keeps_replicas=*/true);
 }
 
-SavedFile read_saved_records(std::FILE* stream, uint64_t file_size) {
+SavedFile read_saved_records(const MappedFile& input) {
   HeapAllocator allocator;
-  return read_file(stream, file_size, allocator, /*keeps_replicas=*/false);
+  return read_file(input, allocator, /*keeps_replicas=*/false);
 }
 
 }  // namespace coblob::daemon

@@ -14,6 +14,7 @@
 #include <span>
 #include <stdexcept>
 
+#include "daemon/mapped_file.h"
 #include "protocol/format/saved_state.h"
 
 namespace coblob::daemon {
@@ -36,11 +37,11 @@ class DamagedFileError : public std::runtime_error {
 // The replicas of sources follow those of file, and are not copied in memory. Does not flush. Throws std::system_error.
 void write_saved_file(std::FILE* stream, const SavedFile& file, std::span<const protocol::ReplicaSource> sources = {});
 
-// Accepts untrusted input of file_size bytes, and uses memory in proportion to it. Throws DamagedFileError, or another
+// Accepts untrusted input, and uses memory in proportion to it. Throws DamagedFileError, or another
 // std::runtime_error for an I/O error or another format version. Replicas with the same blob share its buffer.
-SavedFile read_saved_file(std::FILE* stream, uint64_t file_size, ValueAllocator& allocator);
+SavedFile read_saved_file(const MappedFile& input, ValueAllocator& allocator);
 
 // The same, but keeps only the records and their log: the result has no replicas and no incarnations.
-SavedFile read_saved_records(std::FILE* stream, uint64_t file_size);
+SavedFile read_saved_records(const MappedFile& input);
 
 }  // namespace coblob::daemon

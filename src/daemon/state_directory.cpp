@@ -50,8 +50,7 @@ StateDirectory::StateDirectory(std::filesystem::path directory, std::string clus
 // A complete file is not loaded, because it may be that of a failed check.
 void StateDirectory::recover_temporary_file() const {
   try {
-    const BufferedFile input(temporary_path_, O_RDONLY, "r");
-    read_saved_records(input.get_stream(), std::filesystem::file_size(temporary_path_));
+    read_saved_records(MappedFile(temporary_path_));
   } catch (const DamagedFileError&) {
     std::filesystem::remove(temporary_path_);
     return;
@@ -83,13 +82,14 @@ void StateDirectory::warn_about_free_space(uint64_t replica_bytes) const {
 SavedFile StateDirectory::load_file(ValueAllocator& allocator) {
   if (!std::filesystem::exists(file_path_)) return {};
   try {
-    const BufferedFile input(file_path_, O_RDONLY, "r");
-    const std::optional<FileFingerprint> fingerprint = read_fingerprint(fileno(input.get_stream()));
-    const uint64_t file_size = std::filesystem::file_size(file_path_);
-    SavedFile file = read_saved_file(input.get_stream(), file_size, allocator);
+    const auto start_time = std::chrono::steady_clock::now();
+    const MappedFile input(file_path_);
+    const std::optional<FileFingerprint> fingerprint = read_fingerprint(input.get_descriptor());
+    SavedFile file = read_saved_file(input, allocator);
     check_file_owner(file);
     loaded_fingerprint_ = fingerprint;
-    spdlog::info("loaded {} replicas, {} bytes, from {}", file.state.replicas.size(), file_size, file_path_.string());
+    spdlog::info("loaded {} replicas, {} bytes, from {} in {} ms", file.state.replicas.size(), input.get_bytes().size(),
+                 file_path_.string(), (std::chrono::steady_clock::now() - start_time) / std::chrono::milliseconds(1));
     return file;
   } catch (const DamagedFileError& error) {
     quarantine_file(error.what());

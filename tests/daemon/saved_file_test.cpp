@@ -1,5 +1,6 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -40,9 +41,10 @@ class SavedFileTest : public DirectoryFixture {
     return read_file(get_file_path());
   }
 
-  void parse_bytes(std::string bytes) {
-    const std::shared_ptr<std::FILE> stream(fmemopen(bytes.data(), bytes.size(), "r"), std::fclose);
-    read_saved_file(stream.get(), bytes.size(), allocator_);
+  void parse_bytes(const std::string& bytes) {
+    const FileDescriptor file(memfd_create("saved-file", MFD_CLOEXEC));
+    ASSERT_EQ(write(file.get(), bytes.data(), bytes.size()), bytes.size());
+    read_saved_file(MappedFile("/proc/self/fd/" + std::to_string(file.get())), allocator_);
   }
 
   std::vector<std::string> list_file_names() const {

@@ -1,4 +1,6 @@
 // The saved file, and the replica headers in it that the protocol decodes.
+#include <sys/mman.h>
+
 #include "daemon/saved_file.h"
 #include "memory_cluster.h"
 
@@ -30,11 +32,12 @@ std::string write_file(const protocol::SavedState& state) {
   return bytes;
 }
 
-std::optional<daemon::SavedFile> read_file(std::string bytes) {
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> stream(fmemopen(bytes.data(), bytes.size(), "r"), std::fclose);
+std::optional<daemon::SavedFile> read_file(const std::string& bytes) {
+  const FileDescriptor file(memfd_create("saved-file", MFD_CLOEXEC));
+  require(write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes), "a memory file takes the bytes");
   HeapAllocator allocator;
   try {
-    return daemon::read_saved_file(stream.get(), bytes.size(), allocator);
+    return daemon::read_saved_file(daemon::MappedFile("/proc/self/fd/" + std::to_string(file.get())), allocator);
   } catch (const std::runtime_error&) {
     return std::nullopt;
   }

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+#include <future>
+#include <optional>
+
+#include "daemon/mapped_file.h"
+#include "daemon/value_loader.h"
+
+namespace coblob::daemon {
+
+// Consumes a file from start to end. Other threads read ahead and copy its values, and the pages behind them are freed.
+class FileScanner {
+ public:
+  FileScanner(const MappedFile& file, ValueAllocator& allocator) : file_(file), allocator_(allocator) {}
+
+  // Returns once the bytes below end are in memory. Throws std::system_error.
+  void read_until(uint64_t end);
+  // bytes are part of the file, have been read, and follow those of the previous call. See ValueLoader.
+  Value start_copy(ByteSpan bytes);
+  void finish_copies();
+
+ private:
+  // Frees its pages once no copy needs them.
+  struct Window {
+    const MappedFile& file;
+    ByteSpan bytes;
+
+    ~Window() { file.release_pages(bytes); }
+  };
+
+  const MappedFile& file_;
+  ValueAllocator& allocator_;
+  uint64_t read_end_ = 0;
+  std::deque<std::future<void>> reads_;  // Of the ranges from read_end_ on.
+  std::shared_ptr<Window> window_;
+  std::optional<ValueLoader> loader_;  // A file without values starts no threads for it.
+};
+
+}  // namespace coblob::daemon

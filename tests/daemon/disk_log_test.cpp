@@ -1,0 +1,183 @@
+#include <asio/executor_work_guard.hpp>
+
+#include "base/codec.h"
+#include "daemon/disk_log_files.h"
+#include "daemon/disk_log_writer.h"
+#include "directory_fixture.h"
+#include "protocol/format/replica_format.h"
+
+namespace coblob::daemon {
+namespace {
+
+using protocol::CheckpointBlob;
+using protocol::CheckpointEnd;
+using protocol::CheckpointName;
+using protocol::CheckpointResult;
+using protocol::CheckpointStart;
+using protocol::decode_replica_header;
+using protocol::DiskBatch;
+using protocol::kDiskLogVersion;
+using protocol::SegmentHeader;
+using protocol::StoredClock;
+using protocol::StoredRecordEntry;
+using protocol::StreamEntry;
+
+constexpr uint64_t kCheckpointId = 5;
+constexpr uint64_t kStreamId = 4;
+constexpr Version kBaseVersion = make_version(Epoch{2}, 0);
+
+Value make_text_value(const std::string& text) {
+  const MutableValue value = HeapAllocator().allocate_value(text.size());
+  std::ranges::copy(as_byte_span(text), value->data());
+  return value;
+}
+
+SegmentHeader make_header(std::vector<CheckpointName> checkpoints = {}) {
+  return {"node", 77, NodeId{9}, "record", {NodeId{9}}, std::move(checkpoints), 1, ""};
+}
+
+// An empty text deletes key.
+void add_entry(DiskBatch& batch, uint64_t index, const std::string& key, const std::string& text) {
+  const Version version = kBaseVersion + index;
+  batch.add_record(
+      StreamEntry{kStreamId, index, 2000, {NodeId{3}, 1, index, 0, version}, {key, version}, !text.empty()},
+      text.empty() ? nullptr : make_text_value(text));
+}
+
+// Has each type of record, and entries before and after the end of its checkpoint.
+std::shared_ptr<DiskBatch> make_sample_batch() {
+  auto batch = std::make_shared<DiskBatch>(1, 0);
+  batch->add_record(make_header());
+  batch->add_record(StoredClock{1000, 1'000'000});
+  batch->add_record(StoredRecordEntry{"entry"});
+  batch->add_record(CheckpointStart{kCheckpointId, kStreamId, ShardId{6}, kFirstEpoch, 10, kBaseVersion + 10, 900});
+  batch->add_record(CheckpointBlob{kCheckpointId, {"a", kBaseVersion + 1}}, make_text_value("1"));
+  add_entry(*batch, 11, "a", "2");
+  batch->add_record(CheckpointBlob{kCheckpointId, {"b", kBaseVersion + 2, NodeId{3}, 8, 5000}},
+                    make_text_value(std::string(1024, 'b')));
+  batch->add_record(CheckpointResult{kCheckpointId, {NodeId{2}, 1, 7, 2, kBaseVersion + 1}});
+  batch->add_record(CheckpointEnd{kCheckpointId, 11, 3});
+  add_entry(*batch, 12, "c", "3");
+  add_entry(*batch, 13, "a", "");
+  return batch;
+}
+
+class DiskLogTest : public DirectoryFixture {
+ protected:
+  // Returns the failure.
+  std::string write_batch(const std::shared_ptr<DiskBatch>& batch) {
+    if (!writer_) writer_.emplace(io_context_, directory_);
+    std::optional<std::string> failure;
+    const auto work = asio::make_work_guard(io_context_);
+    io_context_.restart();
+    writer_->write_batch(batch, [&failure](std::string cause) { failure = std::move(cause); });
+    while (!failure) io_context_.run_one();
+    return *failure;
+  }
+
+  protocol::SavedState load_log() {
+    protocol::SavedState state;
+    load_disk_log_files(directory_, "node", allocator_, state);
+    return state;
+  }
+
+  // Returns the commit index, and each key with the first byte of its value.
+  std::string describe_replica() {
+    const protocol::SavedState state = load_log();
+    if (state.replicas.empty()) return "none";
+    std::string text = std::to_string(decode_replica_header(state.replicas.at(0).header)->tail.commit.index);
+    for (const protocol::SavedBlob& blob : state.replicas[0].blobs)
+      text += " " + blob.key + static_cast<char>(blob.value->data()[0]);
+    return text;
+  }
+
+  void store_segment(uint64_t segment, const std::string& bytes) const {
+    std::ofstream(get_segment_path(directory_, segment), std::ios::binary) << bytes;
+  }
+
+  const std::string golden_bytes_ = read_file(GOLDEN_SEGMENT);
+  HeapAllocator allocator_;
+  asio::io_context io_context_;
+  std::optional<DiskLogWriter> writer_;
+};
+
+TEST_F(DiskLogTest, WritesTheBytesOfVersion1) {
+  ASSERT_EQ(write_batch(make_sample_batch()), "");
+  EXPECT_EQ(read_file(get_segment_path(directory_, 1)), golden_bytes_);
+}
+
+TEST_F(DiskLogTest, LoadsVersion1AsARolledBackIncarnation) {
+  store_segment(1, golden_bytes_);
+  EXPECT_EQ(describe_replica(), "13 bb c3");
+  const protocol::SavedState state = load_log();
+  EXPECT_EQ(state.cluster_id, 77);
+  EXPECT_EQ(state.rolled_back_incarnations, std::vector{NodeId{9}});
+  const protocol::SavedBlob& blob = state.replicas.at(0).blobs.at(0);
+  EXPECT_EQ(blob.value->size(), 1024);
+  EXPECT_EQ(blob.value_id, (ValueId{NodeId{3}, 8}));
+  EXPECT_EQ(blob.time_to_live, Duration(3000));
+  const protocol::ReplicaHeader header = *decode_replica_header(state.replicas[0].header);
+  EXPECT_EQ(header.shard, 6);
+  EXPECT_EQ(header.disk_origin->last_write_time, WallTime(1'001'000));
+  EXPECT_EQ(header.results.at(0).results.at(0).outcome.status, Status::kVersionMismatch);
+  EXPECT_EQ(header.results.at(1).results.size(), 3);
+}
+
+TEST_F(DiskLogTest, TruncatedOrDamagedSegmentGivesAPrefix) {
+  constexpr size_t kSegmentVersionOffset = 8;
+  std::vector<std::string> states;
+  for (size_t size = 0; size <= golden_bytes_.size(); size += size > 400 && size < 1300 ? 100 : 1) {
+    store_segment(1, golden_bytes_.substr(0, size));
+    if (const std::string state = describe_replica(); states.empty() || states.back() != state) states.push_back(state);
+    if (size == golden_bytes_.size() || size / 4 == kSegmentVersionOffset / 4) continue;
+    std::string bytes = golden_bytes_;
+    bytes[size] ^= 1;
+    store_segment(1, bytes);
+    EXPECT_EQ(describe_replica(), states.back()) << "offset " << size;
+  }
+  EXPECT_EQ(states, (std::vector<std::string>{"none", "11 a2 bb", "12 a2 bb c3", "13 bb c3"}));
+}
+
+TEST_F(DiskLogTest, EntriesAfterAGapAndUnlistedCheckpointsAreIgnored) {
+  store_segment(1, golden_bytes_);
+  const auto second_batch = std::make_shared<DiskBatch>(2, 0);
+  second_batch->add_record(make_header({{1, kCheckpointId}}));
+  add_entry(*second_batch, 14, "d", std::string(40 << 20, 'd'));
+  ASSERT_EQ(write_batch(second_batch), "");
+  EXPECT_EQ(describe_replica(), "14 bb c3 dd");
+  store_segment(1, golden_bytes_.substr(0, golden_bytes_.size() - 1));
+  EXPECT_EQ(describe_replica(), "12 a2 bb c3");
+
+  const auto third_batch = std::make_shared<DiskBatch>(3, 0);
+  third_batch->add_record(make_header());
+  ASSERT_EQ(write_batch(third_batch), "");
+  EXPECT_EQ(describe_replica(), "none");
+}
+
+TEST_F(DiskLogTest, CheckpointThatLacksARecordIsIgnored) {
+  const auto batch = std::make_shared<DiskBatch>(1, 0);
+  batch->add_record(make_header());
+  batch->add_record(CheckpointStart{kCheckpointId, kStreamId, ShardId{}, kFirstEpoch, 10, kBaseVersion});
+  batch->add_record(CheckpointEnd{kCheckpointId, 10, 1});
+  ASSERT_EQ(write_batch(batch), "");
+  EXPECT_EQ(describe_replica(), "none");
+}
+
+TEST_F(DiskLogTest, SegmentUnderAnotherNumberIsInvalidAndALaterVersionIsRefused) {
+  store_segment(2, golden_bytes_);
+  EXPECT_EQ(describe_replica(), "none");
+  store_segment(3, "COBLOBDL" + encode_object(kDiskLogVersion + 1));
+  EXPECT_THROW(load_log(), std::runtime_error);
+}
+
+TEST_F(DiskLogTest, DeletedSegmentFailsTheWrite) {
+  const std::shared_ptr<DiskBatch> first_batch = make_sample_batch();
+  ASSERT_EQ(write_batch(first_batch), "");
+  std::filesystem::remove(get_segment_path(directory_, 1));
+  const auto batch = std::make_shared<DiskBatch>(1, first_batch->get_size());
+  add_entry(*batch, 14, "d", "4");
+  EXPECT_NE(write_batch(batch).find("has been deleted"), std::string::npos);
+}
+
+}  // namespace
+}  // namespace coblob::daemon
