@@ -80,6 +80,8 @@ TEST(RouterTest, ForwardsOnlyThroughANodeThatIsFasterThanTheDirectLink) {
     Router router(node.context, allocator);
     Time& now = node.context.now;
     router.report_late_answer(peer);
+    now += kResponseTimeout / 2;
+    router.run_timers();  // Only the second probe also goes through a forwarder.
     const Message reply = forward_to_first_node(peer, LinkProbe{true, now.time_since_epoch() - row.answered_probe_age});
     now += row.detour_round_trip;
     ASSERT_TRUE(router.receive_frame(forwarder, as_byte_span(encode_object(reply))));
@@ -87,6 +89,44 @@ TEST(RouterTest, ForwardsOnlyThroughANodeThatIsFasterThanTheDirectLink) {
     router.run_timers();
     EXPECT_EQ(router.get_forwarder(peer), row.expected_forwarder) << row.name;
   }
+}
+
+TEST(RouterTest, DirectFramesPostponeForwardingButCannotPreventIt) {
+  const NodeId peer{2};
+  const NodeId forwarder{3};
+  TestNode node(1);
+  HeapAllocator allocator;
+  Router router(node.context, allocator);
+  router.report_late_answer(peer);
+  int probe_count = 0;
+  for (; router.get_forwarder(peer) == kNoNode && probe_count < 10; ++probe_count) {
+    const Message reply = forward_to_first_node(peer, LinkProbe{true, node.context.now.time_since_epoch()});
+    ASSERT_TRUE(router.receive_frame(forwarder, as_byte_span(encode_object(reply))));
+    ASSERT_TRUE(router.receive_frame(peer, as_byte_span(encode_object(Message(Append())))));
+    node.context.now += kResponseTimeout / 2;
+    router.run_timers();
+  }
+  EXPECT_EQ(probe_count, 4);
+}
+
+TEST(RouterTest, FramesInFlightDoNotRestartAnEndedForwarding) {
+  const NodeId peer{2};
+  const NodeId forwarder{3};
+  TestNode node(1);
+  HeapAllocator allocator;
+  Router router(node.context, allocator);
+  const auto receive_forwarded_frame = [&] {
+    EXPECT_TRUE(
+        router.receive_frame(forwarder, as_byte_span(encode_object(Message(forward_to_first_node(peer, Append()))))));
+    return router.get_forwarder(peer);
+  };
+  EXPECT_EQ(receive_forwarded_frame(), forwarder);
+  const Message reply = LinkProbe{true, node.context.now.time_since_epoch()};
+  ASSERT_TRUE(router.receive_frame(peer, as_byte_span(encode_object(reply))));
+  EXPECT_EQ(receive_forwarded_frame(), kNoNode);
+  node.context.now += kMaxRetryTimeout;
+  router.run_timers();
+  EXPECT_EQ(receive_forwarded_frame(), forwarder);
 }
 
 TEST(RouterTest, OnlyMessagesAboutLatePeersAreOptional) {
@@ -97,16 +137,16 @@ TEST(RouterTest, OnlyMessagesAboutLatePeersAreOptional) {
     const Message forwarded = Forwarded{NodeId{2}, NodeId{3}, encode_object(message)};
     ASSERT_TRUE(router.receive_frame(NodeId{2}, as_byte_span(encode_object(forwarded))));
   };
-  router.report_late_answer(NodeId{2});  // Directly and through a forwarder.
+  router.report_late_answer(NodeId{2});
   router.send_message(NodeId{2}, LapseQuery());
   router.send_urgent_message(NodeId{2}, SwapRequest());
   relay_message(LinkProbe());
-  EXPECT_EQ(node.environment.optional_frame_count, 5);
+  EXPECT_EQ(node.environment.optional_frame_count, 4);
   router.send_message(NodeId{2}, Heartbeat());
   router.send_message(NodeId{2}, Append());
   relay_message(Heartbeat());
-  EXPECT_EQ(node.environment.optional_frame_count, 5);
-  EXPECT_EQ(node.context.counters.messages_sent, 8);
+  EXPECT_EQ(node.environment.optional_frame_count, 4);
+  EXPECT_EQ(node.context.counters.messages_sent, 7);
 }
 
 TEST(RouterTest, AdoptsAForwarderAfterAPauseOfThePeer) {

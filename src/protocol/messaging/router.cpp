@@ -204,21 +204,22 @@ bool Router::is_forwarding_from(NodeId peer) const {
 void Router::run_timers() {
   data_links_.run_timers();
   std::erase_if(late_links_, [this](const auto& entry) { return entry.second.expiry <= context_.now; });
+  forwarding_end_times_.erase_times_before(context_.now - context_.get_retry_timeout(1));
   send_waiting_retries();
   for (auto next = suspect_links_.begin(); next != suspect_links_.end();) {
     const auto current = next++;
     auto& [peer, link] = *current;
-    if (link.answered_forwarder != kNoNode) {
+    if (link.answered_forwarder != kNoNode && link.needs_forwarder()) {
       if (context_.now < link.switch_time) continue;
       link.forwarder = link.answered_forwarder;
     }
     if (context_.now - link.probe_time < context_.get_retry_timeout(0)) continue;
-    if (link.forwarder == kNoNode) {
+    if (link.forwarder == kNoNode && link.is_compared && link.needs_forwarder()) {
       suspect_links_.erase(current);
-    } else {
-      link.forwarder = link.answered_forwarder;
-      send_probes(peer, link);
+      continue;
     }
+    if (link.forwarder != kNoNode) link.forwarder = link.answered_forwarder;
+    send_probes(peer, link);
   }
 
   for (const NodeId peer : (context_.map.get_ended_nodes() & known_peers_).to_vector()) {
@@ -256,14 +257,18 @@ void Router::accept_message(NodeId sender, NodeId forwarder, Message message) {
   context_.detector.record_frame(sender);
   if (const auto link = late_links_.find(sender); link != late_links_.end() && forwarder == kNoNode)
     link->second.silence_start = kDistantFuture;
-  if (const auto link = suspect_links_.find(sender); link != suspect_links_.end() && forwarder != kNoNode)
-    link->second.forwarded_frame_time = context_.now;
+  if (const auto link = suspect_links_.find(sender); link != suspect_links_.end()) {
+    if (forwarder != kNoNode) link->second.forwarded_frame_time = context_.now;
+    link->second.has_direct_frame |= forwarder == kNoNode;
+  }
   retry_window_.release_slot(sender);
   if (retry_window_.has_waiting_peers()) send_waiting_retries();
   if (const auto* probe = std::get_if<LinkProbe>(&message)) return handle_probe(sender, forwarder, *probe);
   if (const auto* probe = std::get_if<DataProbe>(&message)) return data_links_.handle_probe(sender, forwarder, *probe);
-  if (forwarder != kNoNode && get_forwarder(sender, is_urgent_message(message)) == kNoNode &&
-      !context_.health.is_weak(forwarder) && !late_links_.contains(sender)) {
+  // The frames that were in flight when a forwarded route ended would otherwise restart it at both ends in turn.
+  if (forwarder != kNoNode && forwarding_end_times_.get_time(sender) == kDistantPast &&
+      get_forwarder(sender, is_urgent_message(message)) == kNoNode && !context_.health.is_weak(forwarder) &&
+      !late_links_.contains(sender)) {
     Link& link = suspect_links_[sender];
     link.forwarder = forwarder;
     send_probes(sender, link);
@@ -279,6 +284,7 @@ void Router::handle_probe(NodeId sender, NodeId forwarder, const LinkProbe& prob
     send_encoded(sender, forwarder, reply);
   } else if (forwarder == kNoNode) {
     const auto link = suspect_links_.extract(sender);
+    if (link && link.mapped().forwarder != kNoNode) forwarding_end_times_.raise_times(NodeSet({sender}), context_.now);
     // The link works, and its queue explains the late answers. Further probes and detours would sustain that queue.
     const Duration round_trip = context_.now - std::max(send_time, context_.now - kMaxRetryTimeout / 2);
     const LateLink late_link{round_trip, context_.now + kLateLinkRoundTrips * round_trip};
@@ -302,9 +308,13 @@ void Router::handle_probe(NodeId sender, NodeId forwarder, const LinkProbe& prob
 void Router::send_probes(NodeId peer, Link& link) {
   link.probe_time = context_.now;
   link.answered_forwarder = kNoNode;
+  link.probe_count = std::min(link.probe_count, kMaxDirectOnlyProbeCount) + 1;
+  link.is_compared = link.needs_forwarder();
+  link.has_direct_frame = false;
   const Message probe = LinkProbe{false, context_.now.time_since_epoch()};
   encode_message(probe);
   send_encoded(peer, kNoNode, probe);
+  if (!link.is_compared) return;
   const bool keeps_forwarder = link.forwarder != kNoNode && !context_.health.is_weak(link.forwarder);
   const NodeId forwarder = keeps_forwarder ? link.forwarder : choose_forwarder(peer);
   if (forwarder != kNoNode) send_encoded(peer, forwarder, probe);

@@ -70,6 +70,14 @@ class Router {
     Time switch_time;  // When answered_forwarder comes into use, unless the direct link answers.
     Time forwarded_frame_time = kDistantPast;  // Of the last frame of the peer that came through any forwarder.
     bool has_late_request = false;
+    int probe_count = 0;
+    bool has_direct_frame = false;  // Since the previous probe.
+    bool is_compared = false;       // The current probe also went through a forwarder.
+
+    // A peer whose frames arrive is usually only late. But they also arrive if the link is cut in one direction.
+    bool needs_forwarder() const {
+      return forwarder != kNoNode || probe_count > kMaxDirectOnlyProbeCount || (probe_count > 1 && !has_direct_frame);
+    }
   };
 
   // A direct link that has returned a probe late. Only silence for another round_trip causes the next probe.
@@ -94,6 +102,7 @@ class Router {
   static constexpr size_t kRetryWindowSize = 48;
   // From all nodes together, if each has a late request at that peer.
   static constexpr int kProbesPerSecondAtPeer = 400;
+  static constexpr int kMaxDirectOnlyProbeCount = 3;
   // A LateLink expires after this many of its round trips.
   static constexpr int kLateLinkRoundTrips = 8;
 
@@ -124,6 +133,7 @@ class Router {
   std::string encoded_message_;
   std::map<NodeId, Link> suspect_links_;
   std::map<NodeId, LateLink> late_links_;
+  NodeTimes forwarding_end_times_;  // Of the recently ended forwarded routes.
   congestion::RetryWindow retry_window_{kRetryWindowSize};
   std::map<NodeId, std::deque<WaitingRetry>> waiting_retries_;
   NodeSet known_peers_;
