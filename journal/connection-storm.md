@@ -1,5 +1,7 @@
 # A starting cluster opened ever more connections
 
+[One budget of connections](connection-budget.md) has replaced the fix below.
+
 Found by a model tester: 400 nodes with TLS on 16 cores were not ready after 63 s, with 683 sockets per node and no idle CPU time.
 Plain TCP needs 76 sockets per node.
 
