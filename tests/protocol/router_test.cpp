@@ -141,11 +141,11 @@ TEST(RouterTest, OnlyMessagesAboutLatePeersAreOptional) {
   router.send_message(NodeId{2}, LapseQuery());
   router.send_urgent_message(NodeId{2}, SwapRequest());
   relay_message(LinkProbe());
-  EXPECT_EQ(node.environment.optional_frame_count, 4);
+  EXPECT_EQ(node.environment.optional_frame_count, 3);
   router.send_message(NodeId{2}, Heartbeat());
   router.send_message(NodeId{2}, Append());
   relay_message(Heartbeat());
-  EXPECT_EQ(node.environment.optional_frame_count, 4);
+  EXPECT_EQ(node.environment.optional_frame_count, 3);
   EXPECT_EQ(node.context.counters.messages_sent, 7);
 }
 

@@ -43,8 +43,7 @@ size_t count_tree_links(Duration handshake_duration) {
   EXPECT_TRUE(cluster.context.poll_until(have_all_leases, 30s));
   EXPECT_EQ(cluster.context.get_violation().value_or(Violation()).description, "");
   const size_t optional_count = cluster.network.get_connections().get_optional_handshake_count();
-  // The start lasts for two handshakes.
-  EXPECT_LE(optional_count, 2 * congestion::ConnectionBudget::kMaxOptionalCount * kStartingHostCount)
+  EXPECT_LE(optional_count, congestion::ConnectionBudget::kMaxOptionalCount * kStartingHostCount)
       << "connections for link probes and lapse queries";
   fmt::print("{} tree links and {} optional connections after {:.1f} s\n", tree_links.size(), optional_count,
              to_seconds(cluster.context.get_time()));

@@ -151,6 +151,8 @@ TEST_F(SubscriptionScenario, GapFollowsTheCommitsOfMembersThatMissedTheirReplace
     hold_records(member);
   }
   MessageHold& log_requests = hold_messages<LogRequest>(spares_[0], kAnyNode);
+  // A backup does not know of the last commit, so the new owner would repeat it, with a gap of its own.
+  for (const NodeId backup : {first_backup_, second_backup_}) hold_messages<LogReply>(backup, spares_[0]);
   change_members({spares_[0], spares_[1], spares_[2]});
   const Epoch term = get_record().term;
   reader_ = spares_[0];
