@@ -280,9 +280,8 @@ void Channel::wait_for_request(PendingRequest& request, std::unique_lock<std::mu
 void Channel::wait_for_input(pollfd descriptor, Deadline& deadline) {
   const Time start = read_clock();
   const Time poll_end = std::min(start + poll_predictor_.get_poll_time(), deadline.get_time());
-  bool is_ready = false;
-  while (!is_ready && read_clock() < poll_end) is_ready = poll(&descriptor, 1, 0) > 0;
-  if (!is_ready) wait_for_socket(descriptor, deadline);
+  if (!poll_predictor_.poll_until(poll_end, [&] { return poll(&descriptor, 1, 0) > 0; }))
+    wait_for_socket(descriptor, deadline);
   poll_predictor_.record_wait(read_clock() - start);
 }
 

@@ -30,12 +30,12 @@ void ControlLoop::run_batches(const SchedulingConfig& scheduling, const FinishBa
       priority.yield_to_other_daemons();
       yield_time = read_clock();
     }
-    const Time poll_end = std::max(now + poll_time, update_phase(next->is_reply_due, batch_start, now));
+    update_phase(next->is_reply_due, batch_start, now);
     const Time paced_start = pacer_.record_batch(batch_start, std::exchange(event_count_, 0), next->round_trip);
     if (!has_backlog && next->deadline > now) {
-      const bool is_paced = paced_start > poll_end;
-      if (is_paced) std::this_thread::sleep_for(std::min(paced_start, next->deadline) - now);
-      if (is_paced || !poll_for_event(now, std::min(poll_end, next->deadline))) wait_for_event(next->deadline);
+      if (paced_start > now) std::this_thread::sleep_for(std::min(paced_start, next->deadline) - now);
+      if (!poll_during_short_phase(next->deadline) && !poll_for_event(now, std::min(now + poll_time, next->deadline)))
+        wait_for_event(next->deadline);
       ++event_count_;
     }
     batch_start = read_clock();
@@ -43,13 +43,17 @@ void ControlLoop::run_batches(const SchedulingConfig& scheduling, const FinishBa
 }
 
 // Under concurrent load, events are as frequent as for a lone caller, but the phases are long.
-Time ControlLoop::update_phase(bool is_reply_due, Time batch_start, Time now) {
-  if (is_reply_due != is_reply_due_) {
-    phase_predictors_[is_reply_due_ ? 1 : 0].record_wait(batch_start - phase_start_);
-    is_reply_due_ = is_reply_due;
-    phase_start_ = now;
-  }
-  return phase_start_ + phase_predictors_[is_reply_due_ ? 1 : 0].get_poll_time();
+void ControlLoop::update_phase(bool is_reply_due, Time batch_start, Time now) {
+  if (is_reply_due == is_reply_due_) return;
+  get_phase_predictor().record_wait(batch_start - phase_start_);
+  is_reply_due_ = is_reply_due;
+  phase_start_ = now;
+}
+
+bool ControlLoop::poll_during_short_phase(Time deadline) {
+  PollPredictor& predictor = get_phase_predictor();
+  return predictor.poll_until(std::min(phase_start_ + predictor.get_poll_time(), deadline),
+                              [this] { return io_context_.poll_one() != 0; });
 }
 
 void ControlLoop::record_batch(Time start, Time end) {

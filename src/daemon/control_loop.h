@@ -34,9 +34,10 @@ class ControlLoop {
 
  private:
   void record_batch(Time start, Time end);
-  // Returns until when the loop should poll.
-  Time update_phase(bool is_reply_due, Time batch_start, Time now);
-  // Returns true if a handler ran before end.
+  void update_phase(bool is_reply_due, Time batch_start, Time now);
+  PollPredictor& get_phase_predictor() { return phase_predictors_[is_reply_due_ ? 1 : 0]; }
+  // Both return true if a handler has run.
+  bool poll_during_short_phase(Time deadline);
   bool poll_for_event(Time now, Time end);
   void wait_for_event(Time deadline);
   // Returns true if handlers may remain because the batch reached its time limit.

@@ -20,5 +20,16 @@ TEST(PollPredictorTest, PollsOnlyWhileNearlyAllWaitsAreShort) {
   }
 }
 
+TEST(PollPredictorTest, StopsPollingForHundredsOfWaitsAfterALongYield) {
+  PollPredictor predictor;
+  predictor.record_yield(3ms);
+  predictor.record_wait(3ms);
+  for (int index = 0; index < 250; ++index) predictor.record_wait(50us);
+  EXPECT_EQ(predictor.get_poll_time(), 0us);
+  for (int index = 0; index < 50; ++index) predictor.record_wait(50us);
+  predictor.record_yield(100us);
+  EXPECT_GT(predictor.get_poll_time(), 0us);
+}
+
 }  // namespace
 }  // namespace coblob
