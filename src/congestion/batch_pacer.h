@@ -18,30 +18,28 @@ inline Duration get_round_interval(Duration round_trip, size_t target_count) {
   return std::min<Duration>(2 * round_trip, kIntervalPerTarget * static_cast<int64_t>(target_count));
 }
 
-// Spaces the batches of a busy control thread by a fraction of the network's round trip. Its events then share a
-// wake-up, and its frames to one peer a packet. See journal/polling-and-pacing.md.
+// Spaces the batches of a busy control thread. Its events then share a wake-up, and its frames to one peer a packet.
 class BatchPacer {
  public:
+  explicit BatchPacer(Duration interval) : interval_(interval) {}
+
   // Returns the earliest start of the next batch.
-  Time record_batch(Time start, uint64_t event_count, Duration round_trip) {
+  Time record_batch(Time start, uint64_t event_count) {
     event_count_ += event_count;
     if (start - period_start_ >= kPeriod) {
       event_interval_ = (start - period_start_) / std::max<Duration::rep>(event_count_, 1);
       period_start_ = start;
       event_count_ = 0;
     }
-    const Duration interval = std::min(round_trip / kIntervalsPerRoundTrip, kMaxInterval);
-    return interval >= kMinInterval && interval / kMinEventsPerBatch >= event_interval_ ? start + interval : start;
+    return interval_ / kMinEventsPerBatch >= event_interval_ ? start + interval_ : start;
   }
 
  private:
   static constexpr Duration kPeriod = std::chrono::milliseconds(50);
-  static constexpr int kIntervalsPerRoundTrip = 16;  // A miss waits for three half intervals on average.
-  // A shorter interval, or one with fewer events, saves no more wake-ups than its timer adds.
-  static constexpr Duration kMinInterval = std::chrono::microseconds(250);
+  // An interval with fewer events saves no more wake-ups than its timer adds.
   static constexpr int kMinEventsPerBatch = 2;
-  static constexpr Duration kMaxInterval = std::chrono::milliseconds(1);
 
+  Duration interval_;
   Time period_start_{};
   uint64_t event_count_ = 0;
   Duration event_interval_ = Duration::max();  // The mean of the last period.

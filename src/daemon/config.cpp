@@ -180,6 +180,7 @@ void read_tuning_sections(ConfigFile& file, DaemonConfig& config) {
   if (config.scheduling.policy != SchedulingPolicy::kInherit)
     config.transport.handshake_nice_increment = config.scheduling.nice_increment;
   file.read_integer("scheduling.busy_poll_microseconds", config.scheduling.busy_poll_microseconds, 0, 1000);
+  file.read_integer("scheduling.batch_interval_microseconds", config.scheduling.batch_interval_microseconds, 0, 2000);
   file.read_choice("log.level", config.log_level,
                    {{"debug", spdlog::level::debug},
                     {"info", spdlog::level::info},

@@ -3,6 +3,7 @@
 #include <asio/executor_work_guard.hpp>
 #include <thread>
 
+#include "congestion/batch_pacer.h"
 #include "platform/clock.h"
 
 namespace coblob::daemon {
@@ -18,6 +19,7 @@ void ControlLoop::run_batches(const SchedulingConfig& scheduling, const FinishBa
   const auto work_guard = asio::make_work_guard(io_context_);
   const ThreadPriority priority(scheduling);
   const std::chrono::microseconds poll_time(scheduling.busy_poll_microseconds);
+  congestion::BatchPacer pacer(std::chrono::microseconds(scheduling.batch_interval_microseconds));
   Time batch_start = read_clock();
   Time yield_time = batch_start;
   while (true) {
@@ -31,7 +33,7 @@ void ControlLoop::run_batches(const SchedulingConfig& scheduling, const FinishBa
       yield_time = read_clock();
     }
     update_phase(next->is_reply_due, batch_start, now);
-    const Time paced_start = pacer_.record_batch(batch_start, std::exchange(event_count_, 0), next->round_trip);
+    const Time paced_start = pacer.record_batch(batch_start, std::exchange(event_count_, 0));
     if (!has_backlog && next->deadline > now) {
       if (paced_start > now) std::this_thread::sleep_for(std::min(paced_start, next->deadline) - now);
       if (!poll_during_short_phase(next->deadline) && !poll_for_event(now, std::min(now + poll_time, next->deadline)))

@@ -5,7 +5,6 @@
 #include <functional>
 #include <optional>
 
-#include "congestion/batch_pacer.h"
 #include "daemon/latency_histogram.h"
 #include "daemon/thread_priority.h"
 #include "platform/lifetime.h"
@@ -19,7 +18,6 @@ class ControlLoop {
   struct NextBatch {
     Time deadline = Time::max();  // Its time if no event comes first.
     bool is_reply_due = false;    // A worker or a write waits for another node.
-    Duration round_trip{};        // Of the network.
   };
   // Returns nullopt to end the loop.
   using FinishBatch = std::function<std::optional<NextBatch>(Time now)>;
@@ -46,7 +44,6 @@ class ControlLoop {
   asio::io_context io_context_{1};
   asio::steady_timer timer_{io_context_};
   std::optional<Time> timer_deadline_;
-  congestion::BatchPacer pacer_;
   uint64_t event_count_ = 0;  // Of the present batch.
   // The phases in which a reply is due, and those in which none is, each have a predictor of their duration.
   std::array<PollPredictor, 2> phase_predictors_;

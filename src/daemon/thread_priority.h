@@ -15,6 +15,10 @@ struct SchedulingConfig {
   // How long the control thread polls for an event before it sleeps. That saves a wake-up in each hop of a miss or a
   // write, but spends the time of every idle period. Use it if the node has a spare core. See journal/misses.md.
   int busy_poll_microseconds = 0;
+  // The least time between the starts of two batches while events are frequent. 1,000 saves a third of the CPU time,
+  // but delays each hop by half of that. Use it if round trips take over 10 ms and CPU time is scarce. See
+  // journal/polling-and-pacing.md.
+  int batch_interval_microseconds = 0;
 };
 
 // Raises the priority of the calling thread as far as permitted. The threads that it starts have normal priority.
