@@ -178,7 +178,7 @@ void Node::Components::run_timers() {
   shards.run_timers();
   persistence.run_timers();
   context.health.run_timers();
-  failover.run_timers(leases.tree.is_first_root());
+  failover.run_timers();
   shards.heartbeats.send_lapse_queries();
 }
 

@@ -53,7 +53,7 @@ class Node::Components {
   MetadataSubsystem metadata;
   PersistenceSubsystem persistence;
   VotingSubsystem voting{context, router, metadata.sync, leases.tree};
-  FailoverSubsystem failover{context, router, metadata.sync, shards};
+  FailoverSubsystem failover{context, router, metadata.sync, shards, leases.tree};
   ChildSubsystem children;
   std::optional<Time> stop_time;
 

@@ -1,4 +1,5 @@
 // The transfer of a directory to the next owner. mutations/handover.toml names the rule that each scenario tests.
+#include "protocol/runtime/context.h"
 #include "scenario.h"
 
 namespace coblob::simulator {
@@ -101,7 +102,8 @@ TEST_F(HandoverScenario, WriteDoesNotAwaitASilentSharerOfAnotherKey) {
   get_daemon(reader_).get_loop().pause_now(10s);
   run_for(100ms);
   deliver_message(*cluster_, {writer_, owner_, MoveProposal{kShard, get_record().epoch, owner_, first_backup_}});
-  ASSERT_TRUE(cluster_->context.run_until([this] { return get_record().get_owner() == first_backup_; }, 100ms));
+  const ClusterMap& map = get_daemon(first_backup_).get_node().get_context().map;
+  ASSERT_TRUE(cluster_->context.run_until([&] { return map.get_record(kShard).get_owner() == first_backup_; }, 100ms));
   const TrueTime start_time = get_time();
   write_key(first_backup_, {.key = kOtherKey});
   EXPECT_LT(get_time() - start_time, 20ms);

@@ -20,19 +20,20 @@ struct FailoverSubsystem {
   }
 
   // Omits the timers of drain, which also run before the node has joined.
-  void run_timers(bool is_first_root) {
+  void run_timers() {
     proposer.run_timers();
     reconfigurator.run_timers();
     loss_handler.run_timers();
-    balancer.run_timers(is_first_root);
+    balancer.run_timers(tree.is_first_root());
   }
 
   Context& context;
   Router& router;
   MetadataSync& metadata;
   ShardSubsystem& shards;
+  const LeaseTree& tree;
 
-  RecordProposer proposer{context, metadata};
+  RecordProposer proposer{context, metadata, tree};
   Reconfigurator reconfigurator{context,  router,          shards.table,       shards.heartbeats,
                                 proposer, shards.recovery, shards.spare_memory};
   Balancer balancer{context, router};

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "protocol/leases/lease_tree.h"
 #include "protocol/metadata/metadata_sync.h"
 
 namespace coblob::protocol {
@@ -16,7 +17,8 @@ class RecordProposer {
   // The map holds the outcome, if that is known. is_stored is true if the proposed record has taken effect.
   using Callback = std::function<void(bool is_stored)>;
 
-  RecordProposer(Context& context, MetadataSync& metadata) : context_(context), metadata_(metadata) {}
+  RecordProposer(Context& context, MetadataSync& metadata, const LeaseTree& tree)
+      : context_(context), metadata_(metadata), tree_(tree) {}
 
   // record must succeed the one in the map. Requires that the previous proposal for shard has completed.
   void propose_record(ShardId shard, const ShardRecord& record, Callback on_completion);
@@ -37,6 +39,7 @@ class RecordProposer {
 
   Context& context_;
   MetadataSync& metadata_;
+  const LeaseTree& tree_;
   std::map<ShardId, ShardProposal> proposals_;
   NodeSet refusing_voters_;             // Empty unless there are several.
   Time partition_time_ = kDistantPast;  // When that set last grew.

@@ -37,7 +37,8 @@ struct RecordReply {
   std::optional<RecordLogImage> image;  // Replaces segment if the sender has trimmed the requester's position.
 };
 
-// Asks the receiver to append an entry, because etcd has not answered the sender. Any number of copies are safe.
+// Asks the receiver to append an entry, as the batching peer or because etcd has not answered the sender. Any number of
+// copies are safe.
 struct SwapRequest {
   static constexpr uint8_t kTypeId = 63;
   static constexpr TrafficClass kTrafficClass = TrafficClass::kOptionalData;
@@ -47,7 +48,8 @@ struct SwapRequest {
   EntryKind kind = EntryKind::kEmpty;
   std::vector<RecordChange> changes;
   std::vector<NodeId> forced_voters;
-  bool is_exclusive = false;  // The entry must directly follow sender_positions.newest.
+  bool is_exclusive = false;      // The entry must directly follow sender_positions.newest.
+  bool is_first_attempt = false;  // The reply then waits for the effect of the entry, and also reports a failure.
 };
 
 // etcd has answered the receiver of a SwapRequest, whose log now includes the outcome.
@@ -56,6 +58,7 @@ struct SwapReply {
   static constexpr TrafficClass kTrafficClass = TrafficClass::kUrgent;
 
   RecordPositions sender_positions;
+  bool has_failed = false;  // Instead, the sender could not pass a first attempt to etcd.
 };
 
 }  // namespace coblob::protocol

@@ -238,10 +238,17 @@ std::vector<NodeId> LeaseTree::get_active_roots() const {
   return roots;
 }
 
+NodeId LeaseTree::find_first_root() const {
+  std::vector<NodeId> roots = get_active_roots();
+  std::erase_if(roots, [this](NodeId root) { return context_.detector.has_exited(root); });
+  return roots.empty() ? kNoNode : std::ranges::min(roots, {}, std::bind_front(&LeaseTree::get_rank, this));
+}
+
+std::pair<bool, size_t> LeaseTree::get_rank(NodeId node) const {
+  return {context_.health.is_weak(node), context_.map.get_domain_ranking().get_rank(node)};
+}
+
 size_t LeaseTree::count_better_roots(uint64_t min_cycle) const {
-  const auto get_rank = [this](NodeId node) {
-    return std::pair(context_.health.is_weak(node), context_.map.get_domain_ranking().get_rank(node));
-  };
   return std::ranges::count_if(trees_, [&](const auto& entry) {
     const Tree& tree = entry.second;
     return is_active(tree) && tree.last_cycle >= min_cycle && get_rank(entry.first) < get_rank(context_.config.id);

@@ -46,6 +46,8 @@ class LeaseTree {
   size_t get_root_rank() const { return count_better_roots(0); }
   bool is_first_root() const { return is_root() && get_root_rank() == 0; }
   std::vector<NodeId> get_active_roots() const;
+  // Returns kNoNode if no root is active.
+  NodeId find_first_root() const;
   // Returns the groups of this node's last cycle, or none if it is no root.
   std::span<const Group> get_groups() const { return is_root() ? groups_ : std::span<const Group>(); }
 
@@ -84,6 +86,7 @@ class LeaseTree {
     return context_.now - tree.last_announcement_time < 3 * get_cycle_interval();
   }
   void update_root_role();
+  std::pair<bool, size_t> get_rank(NodeId node) const;
   size_t count_better_roots(uint64_t min_cycle) const;
   void start_cycle();
   void announce_cycle(NodeId leader, const std::vector<NodeId>& group, const ClusterHealth& health);

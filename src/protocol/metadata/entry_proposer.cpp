@@ -31,21 +31,54 @@ void EntryProposer::propose_entry(Proposal proposal, ProposalCallback callback) 
   COBLOB_CHECK(proposal.changes.size() <= kMaxChangesPerEntry, proposal.changes.size(), " changes");
   const uint64_t id = context_.allocate_id();
   const auto& [effective, newest] = context_.log.get_positions();
-  writer_.queue_append(proposal, newest, [this, id](EtcdLogWriter::Result result) {
-    if (const auto found = proposals_.find(id); found != proposals_.end()) found->second.direct_result = result;
-  });
   // An earlier proposal can have stored the same changes.
   const uint64_t searched_index = proposal.changes.empty() ? newest.index : effective.index;
-  proposals_[id] = {.proposal = std::move(proposal),
-                    .callback = std::move(callback),
-                    .base = newest,
-                    .searched_index = searched_index,
-                    .request_time = context_.now + context_.get_retry_timeout(0)};
+  const NodeId peer = proposal.batching_peer;
+  PendingProposal& pending = proposals_[id] = {.proposal = std::move(proposal),
+                                               .callback = std::move(callback),
+                                               .base = newest,
+                                               .searched_index = searched_index};
+  if (peer == kNoNode || peer == context_.config.id ||
+      (peer == failed_batching_peer_ && context_.now < failure_expiry_))
+    return queue_direct_attempt(id, pending);
+  pending.batching_start = context_.now;
+  send_request(peer, id, pending);
+}
+
+void EntryProposer::queue_direct_attempt(uint64_t id, PendingProposal& pending) {
+  pending.batching_start.reset();
+  pending.request_time = context_.now + context_.get_retry_timeout(0);
+  writer_.queue_append(pending.proposal, pending.base, [this, id](EtcdLogWriter::Result result) {
+    if (const auto found = proposals_.find(id); found != proposals_.end()) found->second.direct_result = result;
+  });
+}
+
+void EntryProposer::send_request(NodeId peer, uint64_t id, const PendingProposal& pending) {
+  const Proposal& proposal = pending.proposal;
+  router_.send_urgent_message(
+      peer, SwapRequest{id, context_.log.get_positions(), proposal.kind, proposal.changes, proposal.forced_voters,
+                        proposal.is_exclusive, pending.batching_start.has_value()});
+}
+
+// While entries keep arriving, the proposal is probably in the queue of the peer.
+bool EntryProposer::is_batching_late(const PendingProposal& pending) const {
+  const Time start = pending.batching_start.value();
+  const NodeId peer = pending.proposal.batching_peer;
+  return context_.now >=
+             std::clamp(last_entry_time_, start, start + kMaxRetryTimeout) + context_.get_retry_timeout(0) ||
+         context_.detector.has_exited(peer) || (peer == failed_batching_peer_ && context_.now < failure_expiry_);
+}
+
+void EntryProposer::send_effect_replies() {
+  const RecordPositions& positions = context_.log.get_positions();
+  while (!effect_replies_.empty() && effect_replies_.begin()->first <= positions.effective.index)
+    router_.send_message(effect_replies_.extract(effect_replies_.begin()).value().second, SwapReply{positions});
 }
 
 void EntryProposer::run_timers() {
-  has_log_changed_ = false;
+  if (std::exchange(has_log_changed_, false)) last_entry_time_ = context_.now;
   writer_.run_timers();
+  send_effect_replies();
   std::vector<std::pair<ProposalCallback, ProposalOutcome>> completions;
   for (auto next = proposals_.begin(); next != proposals_.end();) {
     const auto entry = next++;
@@ -81,6 +114,11 @@ std::optional<ProposalOutcome> EntryProposer::find_outcome(PendingProposal& pend
 }
 
 bool EntryProposer::continue_through_peers(uint64_t id, PendingProposal& pending) {
+  if (pending.batching_start) {
+    if (!is_batching_late(pending)) return true;
+    record_batching_failure(pending.proposal.batching_peer);
+    queue_direct_attempt(id, pending);
+  }
   const bool has_failed = pending.direct_result.has_value();
   if (!context_.has_joined || !pending.proposal.comparisons.empty()) return !has_failed;
   // One proposal at a time tries further proxies, so that a stalled etcd gets few copies.
@@ -94,9 +132,7 @@ bool EntryProposer::continue_through_peers(uint64_t id, PendingProposal& pending
   if (!context_.detector.is_responsive(proxy_) || context_.now >= proxy_deadline_) choose_next_proxy();
   if (proxy_ == kNoNode) return true;
   proxy_deadline_ = std::min(proxy_deadline_, context_.now + context_.get_retry_timeout(0));
-  const Proposal& proposal = pending.proposal;
-  router_.send_urgent_message(proxy_, SwapRequest{id, context_.log.get_positions(), proposal.kind, proposal.changes,
-                                                  proposal.forced_voters, proposal.is_exclusive});
+  send_request(proxy_, id, pending);
   return true;
 }
 
@@ -114,20 +150,31 @@ void EntryProposer::handle_request(NodeId sender, SwapRequest request) {
   // The transaction requires the position of this node, which therefore must include that of the sender.
   const RecordPosition& base = request.sender_positions.newest;
   const std::pair request_id(sender, request.id);
-  if (!context_.has_joined || !context_.log.contains(base) || !has_valid_changes(request.changes) ||
-      !served_requests_.insert(request_id).second) {
-    return;
-  }
+  const auto send_reply = [this, sender, is_first_attempt = request.is_first_attempt](bool is_answered) {
+    if (is_answered && is_first_attempt) {
+      effect_replies_.emplace(context_.log.get_newest_position().index, sender);
+    } else if (is_answered || is_first_attempt) {
+      router_.send_message(sender, SwapReply{context_.log.get_positions(), !is_answered});
+    }
+  };
+  if (!context_.has_joined || !context_.log.contains(base) || !has_valid_changes(request.changes))
+    return send_reply(false);
+  if (!served_requests_.insert(request_id).second) return;
   writer_.queue_append(
       {request.kind, std::move(request.changes), std::move(request.forced_voters), request.is_exclusive}, base,
-      [this, request_id](EtcdLogWriter::Result result) {
+      [this, request_id, send_reply](EtcdLogWriter::Result result) {
         served_requests_.erase(request_id);
-        if (result == EtcdLogWriter::Result::kAnswered)
-          router_.send_message(request_id.first, SwapReply{context_.log.get_positions()});
+        send_reply(result == EtcdLogWriter::Result::kAnswered);
       });
 }
 
-void EntryProposer::handle_reply(NodeId sender) {
+void EntryProposer::record_batching_failure(NodeId peer) {
+  failed_batching_peer_ = peer;
+  failure_expiry_ = context_.now + kMaxRetryTimeout;
+}
+
+void EntryProposer::handle_reply(NodeId sender, const SwapReply& reply) {
+  if (reply.has_failed) return record_batching_failure(sender);
   if (!tried_proxies_.contains(sender)) return;
   proxy_ = sender;
   proxy_deadline_ = kDistantFuture;

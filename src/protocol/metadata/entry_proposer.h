@@ -16,7 +16,7 @@ class EntryProposer {
 
   void propose_entry(Proposal proposal, ProposalCallback callback);
   void handle_request(NodeId sender, SwapRequest request);
-  void handle_reply(NodeId sender);
+  void handle_reply(NodeId sender, const SwapReply& reply);
   void run_timers();
   bool has_due_work() const { return has_log_changed_ || writer_.has_due_work(); }
 
@@ -28,13 +28,19 @@ class EntryProposer {
     uint64_t searched_index = 0;             // No entry up to this one has the changes.
     std::optional<RecordPosition> position;  // Of the entry that has them.
     std::optional<EtcdLogWriter::Result> direct_result;
-    Time request_time;  // Of the next SwapRequest.
+    std::optional<Time> batching_start;  // Set while only Proposal::batching_peer has the proposal.
+    Time request_time;                   // Of the next SwapRequest.
     uint32_t request_count = 0;
   };
 
   // After a failed direct transaction. The caller then plans again.
   static constexpr uint32_t kMaxRequestCount = 3;
 
+  void send_request(NodeId peer, uint64_t id, const PendingProposal& pending);
+  void queue_direct_attempt(uint64_t id, PendingProposal& pending);
+  bool is_batching_late(const PendingProposal& pending) const;
+  void record_batching_failure(NodeId peer);
+  void send_effect_replies();
   // Returns nullopt while the outcome is open.
   std::optional<ProposalOutcome> find_outcome(PendingProposal& pending) const;
   // Returns false if no further attempt will be made.
@@ -48,9 +54,14 @@ class EntryProposer {
   std::map<uint64_t, PendingProposal> proposals_;
   bool has_log_changed_ = false;                           // Since the last call of run_timers.
   std::set<std::pair<NodeId, uint64_t>> served_requests_;  // Those with a transaction in flight for another node.
-  NodeId proxy_ = kNoNode;                                 // Gets the SwapRequests.
-  Time proxy_deadline_ = kDistantFuture;                   // It is replaced unless it answers by then.
-  NodeSet tried_proxies_;                                  // No peer is chosen twice until all have been.
+  std::set<std::pair<uint64_t, NodeId>>
+      effect_replies_;  // The senders of first attempts, by the index that they await.
+  Time last_entry_time_ = kDistantPast;
+  NodeId failed_batching_peer_ = kNoNode;  // It gets no first attempts until failure_expiry_.
+  Time failure_expiry_ = kDistantPast;
+  NodeId proxy_ = kNoNode;                // Gets the SwapRequests.
+  Time proxy_deadline_ = kDistantFuture;  // It is replaced unless it answers by then.
+  NodeSet tried_proxies_;                 // No peer is chosen twice until all have been.
 };
 
 }  // namespace coblob::protocol

@@ -31,7 +31,10 @@ void EtcdLogWriter::queue_append(Proposal proposal, const RecordPosition& base, 
 bool EtcdLogWriter::has_due_work() const { return !completions_.empty() || can_send_batch(); }
 
 bool EtcdLogWriter::can_send_batch() const {
-  return !queue_.empty() && pending_batch_count_ < kMaxPendingBatchCount && reader_.has_adopted_log();
+  if (queue_.empty() || pending_batch_count_ >= kMaxPendingBatchCount || !reader_.has_adopted_log()) return false;
+  // An entry that can still grow waits for the previous transaction.
+  return pending_batch_count_ == 0 || queue_.size() >= kMaxChangesPerEntry ||
+         !std::ranges::all_of(queue_, can_share_entry, &Append::proposal);
 }
 
 void EtcdLogWriter::run_timers() {

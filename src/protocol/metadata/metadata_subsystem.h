@@ -25,7 +25,7 @@ struct MetadataSubsystem {
   void handle_message(NodeId sender, SwapRequest& message) {
     sync.get_proposer().handle_request(sender, std::move(message));
   }
-  void handle_message(NodeId sender, SwapReply& /*message*/) { sync.get_proposer().handle_reply(sender); }
+  void handle_message(NodeId sender, SwapReply& message) { sync.get_proposer().handle_reply(sender, message); }
 
   void run_timers() {
     registration.run_timers();

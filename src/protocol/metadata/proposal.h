@@ -16,6 +16,8 @@ struct Proposal {
   // Further conditions on keys of etcd. A proposal that has any is not passed to a peer.
   std::vector<MetadataComparison> comparisons;
   bool awaits_effect = true;  // Otherwise it completes once the node's log holds the entry.
+  // If set, this peer gets the first attempt, so that the proposals of many nodes share an entry.
+  NodeId batching_peer = kNoNode;
 };
 
 enum class ProposalOutcome : uint8_t {
