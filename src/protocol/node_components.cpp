@@ -33,6 +33,10 @@ Node::Components::Components(OperationService& node, NodeConfig config, Environm
       children{context, child_caches, allocator, coherence.sharer, node},
       next_tick_time_(now) {
   context.map.set_shard_listener(std::bind_front(&Components::handle_shard_change, this));
+  leases.tree.set_summary_listener([this](const LeaseSummary& summary) {
+    for (const WideTermNotice& notice : summary.term_notices) coherence.revalidator.handle_wide_notice(notice);
+    shards.table.record_term_progress(summary.reporters, summary.term_progress);
+  });
   context.quorum_lease.set_admission_listener([this] {
     if (context.has_joined) leases.holder.cancel_leases();
   });
@@ -46,6 +50,12 @@ std::map<ShardId, Epoch> Node::Components::load_replicas(SavedState& saved_state
       context.report_failure("a saved replica is malformed or its shard does not exist");
   }
   return shards.table.get_log_epochs();
+}
+
+LeaseSummary Node::Components::make_lease_report(uint64_t cycle, const NodeSet& requesters) {
+  LeaseSummary report = shards.table.grant_cache_leases(cycle, requesters);
+  report.term_progress = coherence.revalidator.update_progress();
+  return report;
 }
 
 void Node::Components::handle_shard_change(ShardId shard, const ShardRecord& previous) {

@@ -38,7 +38,7 @@ class Node::Components {
   ChildCaches child_caches{context, cache, messaging.resolver};
   LeaseSubsystem leases{
       context, router, child_caches.directory, [this](ShardId shard) { coherence.sharer.restart_shard(shard); },
-      [this](uint64_t cycle, const NodeSet& requesters) { return shards.table.grant_cache_leases(cycle, requesters); }};
+      [this](uint64_t cycle, const NodeSet& requesters) { return make_lease_report(cycle, requesters); }};
   SubscriptionSubsystem subscriptions{context, router};
   CoherenceSubsystem coherence{
       context,
@@ -60,6 +60,7 @@ class Node::Components {
  private:
   // Takes the contents of the replicas, and returns their log epochs.
   std::map<ShardId, Epoch> load_replicas(SavedState& saved_state);
+  LeaseSummary make_lease_report(uint64_t cycle, const NodeSet& requesters);
   void handle_shard_change(ShardId shard, const ShardRecord& previous);
   template <typename MessageType>
   void dispatch_message(NodeId sender, MessageType& message);

@@ -1,6 +1,7 @@
 """Planned stops and starts under load lose nothing and fail no call."""
 
 import signal
+import time
 
 import pytest
 
@@ -58,6 +59,29 @@ def test_growth_from_8_to_16_nodes_and_back_fails_no_call(start_cluster):
         wait_until_balanced(cluster, 8)
         load.wait_for_writes()
     check_blobs(cluster.connect(), blobs)
+
+
+def test_drain_revalidates_no_cached_copy(start_cluster):
+    cluster = start_cluster(node_count=5)
+    blobs = store_blobs(cluster.connect())
+    remaining_indices = range(4)
+
+    def sum_counter(name):
+        return sum(cluster.get_status(index)["counters"][name] for index in remaining_indices)
+
+    for index in remaining_indices:
+        check_blobs(cluster.connect(index), blobs)
+    previous_counts = {name: sum_counter(name) for name in ("revalidated_copies", "fetches")}
+    cluster.terminate_nodes(4)
+    time.sleep(4)  # The leases from the drained node end.
+    for index in remaining_indices:
+        check_blobs(cluster.connect(index), blobs)
+    assert sum_counter("directory_transfers") > 0
+    assert {name: sum_counter(name) for name in previous_counts} == previous_counts
+
+    new_blobs = store_blobs(cluster.connect(), seed=1)
+    for index in remaining_indices:
+        check_blobs(cluster.connect(index), new_blobs)
 
 
 def test_sigterm_to_a_third_of_the_nodes_loses_nothing(start_cluster):

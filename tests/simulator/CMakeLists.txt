@@ -55,7 +55,7 @@ add_test(NAME simulator_seeds COMMAND coblob_simulator --count 300)
 add_test(NAME simulator_mutations_apply
   COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/run_mutations.py --check)
 if(CMAKE_BUILD_TYPE STREQUAL "Release")
-  add_executable(scale_test known_overload_issues_test.cpp loaded_fault_test.cpp scale_test.cpp slow_node_scenario_test.cpp)
+  add_executable(scale_test failure_cost_test.cpp known_overload_issues_test.cpp loaded_fault_test.cpp scale_test.cpp slow_node_scenario_test.cpp)
   target_link_libraries(scale_test PRIVATE coblob_simulation GTest::gtest_main)
   include(GoogleTest)
   gtest_add_tests(TARGET scale_test)

@@ -317,5 +317,71 @@ TEST_F(HandoverScenario, RemovedBackupStopsServingReadsBeforeAWriteSettles) {
   start_read(reader_, {.timeout = 500ms}).wait_for_outcome();
 }
 
+// Four awaited nodes count as many, and two of them are the sample.
+class WideTakeoverScenario : public HandoverScenario {
+ protected:
+  // All nodes cache the first key. outsider_ is not in the sample.
+  void start_with_wide_key() {
+    config_.node.relay_min_sharers = 4;
+    transfers_directories_ = false;
+    start_cluster();
+    for (const KeyIndex key : {KeyIndex{0}, kOtherKey}) write_key(writer_, {.key = key});
+    std::vector<NodeId> nodes = spares_;
+    nodes.insert(nodes.end(), {writer_, reader_});
+    for (const Daemon* daemon : cluster_->get_running_daemons()) read_version(daemon->get_id());
+    outsider_ = std::ranges::max(nodes, {}, [this](NodeId node) { return hash_node(node, first_backup_); });
+  }
+
+  NodeId outsider_ = kNoNode;
+};
+
+TEST_F(WideTakeoverScenario, OnlyTheSampleRevalidatesAKeyOfAllNodes) {
+  start_with_wide_key();
+  NodeSet contacted_nodes;
+  hold_matching_messages([&](const RoutedMessage& routed) {
+    if (std::holds_alternative<TermNotice>(routed.message)) contacted_nodes.insert(routed.destination);
+    if (std::holds_alternative<RevalidationRequest>(routed.message)) contacted_nodes.insert(routed.origin);
+    return false;
+  });
+  crash_node(owner_);
+  write_key(writer_, {.key = kOtherKey});
+  EXPECT_FALSE(contacted_nodes.contains(outsider_));
+  expect_hits_for(2 * config_.node.cluster.cache_lease);
+  const Version version = write_key(writer_);
+  EXPECT_EQ(read_version(outsider_), version);
+}
+
+TEST_F(WideTakeoverScenario, WriteOfATrackedKeyAwaitsItsRound) {
+  start_with_wide_key();
+  MessageHold& invalidations = hold_messages<Invalidation>(kAnyNode, outsider_);
+  hand_over_shard();
+  const auto write = start_write(first_backup_);
+  run_for(400ms);
+  EXPECT_FALSE(write.is_ready());
+  invalidations.release_messages();
+  finish_write(write);
+}
+
+TEST_F(WideTakeoverScenario, WriteAwaitsASharerThatReportsUncheckedCopies) {
+  start_with_wide_key();
+  read_version(outsider_, {.key = kOtherKey});
+  MessageHold& requests = hold_messages<RevalidationRequest>(outsider_, kAnyNode);
+  hand_over_shard();
+  const auto write = start_write(first_backup_, {.key = kOtherKey});
+  run_for(400ms);
+  EXPECT_FALSE(write.is_ready());
+  requests.release_messages();
+  EXPECT_EQ(read_version(outsider_, {.key = kOtherKey, .min_version = finish_write(write)}), finish_write(write));
+}
+
+TEST_F(WideTakeoverScenario, ReportOfASharerThatMissedTheTermIsNoAnswer) {
+  start_with_wide_key();
+  read_version(outsider_, {.key = kOtherKey});
+  set_etcd_reachable(false);
+  hold_records(outsider_);
+  hand_over_shard();
+  write_key(first_backup_, {.key = kOtherKey});
+}
+
 }  // namespace
 }  // namespace coblob::simulator

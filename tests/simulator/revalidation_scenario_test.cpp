@@ -1,6 +1,4 @@
 // The copies of reader_ stay readable while a new owner checks them, whatever was written meanwhile.
-#include <gtest/gtest-spi.h>
-
 #include "scenario.h"
 
 namespace coblob::simulator {
@@ -98,6 +96,35 @@ TEST_F(RevalidationScenario, ValuesThatExceedOneReplyReplaceAllCopies) {
   expect_replaced_copies({.value_size = config_.node.max_inline_value_size});
 }
 
+TEST_F(RevalidationScenario, LargeValueReplacesAnUncheckedCopy) {
+  start_with_cached_value();
+  MessageHold& requests = hold_messages<RevalidationRequest>(reader_, kAnyNode);
+  change_members({first_backup_, owner_, second_backup_});
+  requests.wait_for_message();
+  const auto count_commits = [this] { return get_daemon(first_backup_).get_status().counters.writes_committed; };
+  const uint64_t commit_count = count_commits();
+  // The write awaits the revalidation for less than half of its timeout, so the old lease of reader_ outlasts it.
+  const auto write = start_write(
+      writer_, {.value_size = static_cast<uint32_t>(config_.node.max_inline_value_size + 1), .timeout = 2s});
+  ASSERT_TRUE(cluster_->context.run_until([&] { return count_commits() > commit_count; }, 2s));
+  ASSERT_TRUE(has_copy());
+  requests.release_messages();
+  EXPECT_FALSE(cluster_->context.run_until([this] { return !has_copy(); }, 2s));
+  finish_write(write);
+}
+
+TEST_F(RevalidationScenario, AbsenceStaysCachedWithoutRefills) {
+  config_.node.refill = false;
+  config_.keys = {"absent", "other"};
+  start_cluster();
+  EXPECT_EQ(start_read(reader_).wait_for_outcome().status, Status::kNotFound);
+  write_key(writer_, {.key = 1});
+  run_for(1s);
+  ASSERT_TRUE(has_copy());
+  crash_node(owner_);
+  EXPECT_FALSE(cluster_->context.run_until([this] { return !has_copy(); }, 2s));
+}
+
 // reader_ revalidates one copy in each round trip of 40 ms. It reaches kLastKey after about 2.5 s.
 class ProlongedRevalidationScenario : public RevalidationScenario {
  protected:
@@ -110,7 +137,9 @@ class ProlongedRevalidationScenario : public RevalidationScenario {
     start_cluster();
     for (KeyIndex key = 0; key <= kUncachedKey; ++key) write_key(writer_, {.key = key});
     for (KeyIndex key = 0; key <= kLastKey; ++key) read_version(reader_, {.key = key});
-    cluster_->network.delay_host(get_daemon(reader_).get_host(), 40ms, 1h);
+    // Half in each direction. Heartbeats are not delayed, so the batches take this for a queue and do not grow.
+    cluster_->network.add_filter(
+        {~get_type_mask<Heartbeat>(), get_daemon(reader_).get_host(), false, 20ms, get_time() + 1h});
   }
 
   void hand_over_shard() {
@@ -195,21 +224,22 @@ TEST_F(ProlongedRevalidationScenario, ListingAwaitsTheLastBatch) {
   EXPECT_EQ(listing.wait_for_outcome().status, Status::kOk);
 }
 
-// A known issue of the README.
-TEST_F(ProlongedRevalidationScenario, ListingDoesNotAwaitThreeSharers) {
+TEST_F(ProlongedRevalidationScenario, ListingAwaitsDistantSharersForFewRoundTrips) {
   config_.initial_host_count = config_.node.expected_node_count = 8;
   start_with_copies();
+  cluster_->network.restore_links();
   for (const Daemon* daemon : cluster_->get_running_daemons()) {
     if (get_record().has_member(daemon->get_id())) continue;
     for (KeyIndex key = 0; key <= kLastKey; ++key) read_version(daemon->get_id(), {.key = key});
     cluster_->network.delay_host(daemon->get_host(), 40ms, 1h);
   }
+  run_for(2s);  // The nodes measure their round trips.
   hand_over_shard();
   Future<ListOutcome> listing(cluster_->context);
   Client client(*cluster_, get_daemon(first_backup_).get_host());
   client.list_keys({.limit = 100, .timeout = kDefaultTimeout}, listing.get_callback());
   run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(listing.is_ready()), "listing.is_ready()");
+  EXPECT_TRUE(listing.is_ready());
   EXPECT_EQ(listing.wait_for_outcome().status, Status::kOk);
 }
 

@@ -97,7 +97,6 @@ TEST_F(WriteStallScenario, SharerThatReturnsGetsItsTermNoticeAtOnce) {
   EXPECT_LT((get_time() - start_time) / 1ms, 1400);
 }
 
-// With a wide barrier, each new answer postpones the next notice.
 TEST_F(WriteStallScenario, LapseOfTheOwnerPostponesNoTermNotice) {
   config_.node.relay_min_sharers = 1;
   start_with_cached_value();
@@ -125,8 +124,15 @@ TEST_F(WriteStallScenario, LongKeysLimitRevalidationBatches) {
 }
 
 TEST_F(WriteStallScenario, LateRepliesLimitRevalidationBatches) {
-  start_with_copies(100, /*round_trip=*/60ms);
+  start_with_copies(100, /*round_trip=*/0ms);
+  cluster_->network.add_filter(
+      {get_type_mask<protocol::RevalidationReply>(), std::nullopt, false, 60ms, get_time() + 1h});
   EXPECT_EQ(measure_max_batch_size(), 1);
+}
+
+TEST_F(WriteStallScenario, RevalidationBatchesGrowOnALongPath) {
+  start_with_copies(100, /*round_trip=*/60ms);
+  EXPECT_EQ(measure_max_batch_size(), 16);
 }
 
 TEST_F(WriteStallScenario, WriteDoesNotAwaitALongRevalidation) {

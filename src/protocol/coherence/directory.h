@@ -69,6 +69,10 @@ class Directory {
   void send_first_term_notices();
   const TermBarrier& get_barrier() const { return barrier_; }
   void handle_term_answer(NodeId sender);
+  void record_term_progress(const NodeSet& reporters, const TermProgress& progress);
+  // Returns the notice for the lease report that is being made, if one is due. The first one makes all awaited nodes
+  // sharers of the keys that many of them cache. Requires that replica has committed all entries of earlier terms.
+  std::optional<WideTermNotice> take_wide_notice(const Replica& replica);
   // See TermBarrier. Requires that sharer is admitted.
   void record_prolonged_revalidation(NodeId sharer) { barrier_.record_prolonged_revalidation(sharer); }
   // If the barrier awaits only revalidations, prepares a round to those sharers for each key whose reply waits for it.
@@ -163,6 +167,9 @@ class Directory {
   Round& prepare_current_round(Entries::iterator position, const Replica& replica);
   // Notes that an imported copy of key may have another version than this term reports.
   void record_changed_key(const std::string& key);
+  std::vector<std::string> track_wide_keys(const Replica& replica);
+  // Makes the replies that wait for the barrier also wait for the rounds of the imported rows.
+  void attach_waiting_replies();
   void finish_key_check(const std::string& key);
   // Returns the newest round, after adding one if that has been sent.
   Round& open_round(Entries::iterator position);
@@ -192,6 +199,7 @@ class Directory {
   const ShardId shard_;
   const Epoch term_;
   TermBarrier barrier_;
+  std::optional<WideTermNotice> wide_notice_;
   absl::flat_hash_set<uint64_t> changed_key_hashes_;  // While the barrier is closed.
   Entries entries_;
   uint64_t key_bytes_ = 0;  // Of entries_.

@@ -1,7 +1,14 @@
-// The functions of Directory that pass its entries to the next term (directory_transfer.h).
+// The functions of Directory that pass its entries to the next term (directory_transfer.h), or take over copies of an
+// earlier term without a revalidation.
 #include "protocol/coherence/directory.h"
 
 namespace coblob::protocol {
+namespace {
+
+// Each costs a round to all nodes.
+constexpr size_t kMaxWideKeyCount = 32;
+
+}  // namespace
 
 Directory::RowSource Directory::release_rows() {
   open_rounds_.clear();
@@ -41,7 +48,39 @@ void Directory::import_row(const DirectoryRow& row, const Replica& replica) {
 }
 
 void Directory::finish_import(const NodeSet& backup_readers) {
-  // The replies that wait for the barrier have not waited for the imported sharers.
+  attach_waiting_replies();
+  barrier_.record_transfer(backup_readers);
+  send_barrier_replies();
+}
+
+std::optional<WideTermNotice> Directory::take_wide_notice(const Replica& replica) {
+  if (!barrier_.take_wide_notice()) return std::nullopt;
+  if (!wide_notice_) wide_notice_ = {shard_, term_, track_wide_keys(replica)};
+  return wide_notice_;
+}
+
+std::vector<std::string> Directory::track_wide_keys(const Replica& replica) {
+  const std::optional<GrantAge> grants = barrier_.find_earlier_grants();
+  if (!grants) return {};
+  std::vector<std::string> keys;
+  size_t visit_count = 0;
+  for (const auto& [key, entry] : entries_) {
+    if (++visit_count > kMaxEntriesPerEvent || keys.size() == kMaxWideKeyCount) break;
+    if (4 * get_sharers(key).size() >= barrier_.get_sample_size()) keys.push_back(key);
+  }
+  if (keys.empty()) return {};
+  services_.grantor.inherit_grants({*grants});
+  for (const std::string& key : keys) import_row({key, grants->sharers}, replica);
+  attach_waiting_replies();
+  return keys;
+}
+
+void Directory::record_term_progress(const NodeSet& reporters, const TermProgress& progress) {
+  barrier_.record_progress(reporters, progress);
+  send_barrier_replies();
+}
+
+void Directory::attach_waiting_replies() {
   std::vector<Reply> replies = std::exchange(barrier_replies_, {});
   for (auto& [key, key_replies] : std::exchange(check_replies_, {}))
     std::ranges::move(key_replies, std::back_inserter(replies));
@@ -63,8 +102,6 @@ void Directory::finish_import(const NodeSet& backup_readers) {
     later_replies = std::move(key_replies);
   }
   for (auto& [id, reply] : shard_replies_) id = context_.allocate_id();
-  barrier_.record_transfer(backup_readers);
-  send_barrier_replies();
   send_shard_replies();
 }
 

@@ -8,13 +8,14 @@ constexpr size_t kMaxBatchesPerEvent = 8;
 constexpr size_t kOwnerWindowSize = 32;
 // Batches double this many times, so that many copies take few round trips.
 constexpr uint32_t kMaxBatchDoublings = 4;
-// A later reply halves the batch, so that the batches of all sharers pass the owner's link within the retry timeout.
-constexpr Duration kMaxDoublingRoundTrip = kResponseTimeout / 8;
+// A reply that has queued for longer halves the batch, so that the batches of all sharers pass the owner's link within
+// the retry timeout.
+constexpr Duration kMaxDoublingDelay = kResponseTimeout / 8;
 // Multiplied by revalidation_batch_size, this is the total key size at which a batch stops growing.
 constexpr size_t kBatchBytesPerKey = 256;
 
-uint32_t get_next_chunk_count(uint32_t chunk_count, Duration round_trip) {
-  if (round_trip > kMaxDoublingRoundTrip) return std::max(chunk_count / 2, 1U);
+uint32_t get_next_chunk_count(uint32_t chunk_count, Duration queue_delay) {
+  if (queue_delay > kMaxDoublingDelay) return std::max(chunk_count / 2, 1U);
   return std::min(chunk_count * 2, 1U << kMaxBatchDoublings);
 }
 
@@ -33,11 +34,18 @@ void Revalidator::start_revalidation(ShardId shard) {
   Check& check = checks_[shard];
   check = {.needs_answer = check.needs_answer};
   // The new owner sends a TermNotice when it needs the requests and can answer. Earlier ones would only delay that.
-  if (leases_.has_lease(shard)) {
+  if (leases_.has_lease(shard) && has_copies(shard)) {
     check.send_time = std::max(context_.now + kMaxRetryTimeout,
                                leases_.get_suspended_expiry(shard) - context_.config.cluster.cache_lease / 2);
   }
   next_send_time_ = kDistantPast;
+}
+
+// Requires that all entries of shard are marked.
+bool Revalidator::has_copies(ShardId shard) {
+  if (cache_.take_marked_entries(shard, 1).empty()) return false;
+  cache_.mark_shard_entries(shard);
+  return true;
 }
 
 void Revalidator::record_fetch(ShardId shard) {
@@ -55,6 +63,30 @@ void Revalidator::handle_term_notice(NodeId sender, const TermNotice& notice) {
     next_send_time_ = check->second.send_time = kDistantPast;
   if (check == checks_.end() || !leases_.has_lease(shard)) return send_answer(sender, answer);
   if (record.term == context_.map.get_record(shard).term) check->second.needs_answer = true;
+}
+
+void Revalidator::handle_wide_notice(const WideTermNotice& notice) {
+  const auto position = checks_.find(notice.shard);
+  if (position == checks_.end() || context_.map.get_record(notice.shard).term != notice.term) return;
+  Check& check = position->second;
+  if (check.tracked_keys) return;
+  // After a gap, the owner may not have counted this node among the sharers of those keys.
+  check.tracked_keys = leases_.has_lease(notice.shard) ? notice.tracked_keys : std::vector<std::string>();
+  if (check.wait_start != kDistantFuture) return;
+  // The report that follows the notice can then already be the answer.
+  if (check.request.id == 0 && !check.tracked_keys->empty() && !take_batch(notice.shard, check))
+    return finish_check(position);
+  next_send_time_ = check.send_time = kDistantPast;
+}
+
+const TermProgress& Revalidator::update_progress() {
+  TermProgress progress{context_.map.get_revision()};
+  for (const auto& [shard, check] : checks_) {
+    if (leases_.get_suspended_expiry(shard) > context_.now) progress.unchecked_shards.push_back(shard);
+  }
+  if (!progress.unchecked_shards.empty()) progress.unchecked_sharers.insert(context_.config.id);
+  context_.child_barrier.run_after_all_changes([this, progress = std::move(progress)] { progress_ = progress; });
+  return progress_;
 }
 
 void Revalidator::handle_reply(RevalidationReply& reply, const std::function<void(Invalidation&)>& apply_refill) {
@@ -81,7 +113,7 @@ void Revalidator::handle_reply(RevalidationReply& reply, const std::function<voi
     }
     copies.erase(copies.begin(), copies.begin() + std::ssize(reply.is_tracked));
     check.request.id = copies.empty() ? 0 : context_.allocate_id();
-    check.chunk_count = get_next_chunk_count(check.chunk_count, round_trip);
+    check.chunk_count = get_next_chunk_count(check.chunk_count, round_trip - context_.health.get_mean_round_trip());
     check.first_reply_time = std::min(check.first_reply_time, context_.now);
     check.retry_count = 0;
     check.send_time = kDistantPast;
@@ -167,15 +199,15 @@ bool Revalidator::take_batch(ShardId shard, Check& check) {
   const size_t chunk_size = context_.config.revalidation_batch_size;
   std::vector<CachedCopy> copies;
   size_t key_bytes = 0;
-  for (size_t chunk_count = 1; chunk_count <= check.chunk_count; ++chunk_count) {
-    for (auto& [key, entry] : cache_.take_marked_entries(shard, chunk_size)) {
+  for (size_t chunk_count = 1; chunk_count <= check.chunk_count || copies.empty(); ++chunk_count) {
+    std::vector<KeyedEntry> entries = cache_.take_marked_entries(shard, chunk_size);
+    for (auto& [key, entry] : entries) {
+      if (check.tracked_keys && std::ranges::count(*check.tracked_keys, key) != 0) continue;
       key_bytes += key.size();
       copies.push_back({std::move(key), entry.version, context_.get_time_to_live(entry.expiry)});
     }
     // Stops after the last marked entry, or if another chunk of the mean size would exceed the byte limit.
-    if (copies.size() < chunk_count * chunk_size ||
-        key_bytes + key_bytes / chunk_count > chunk_size * kBatchBytesPerKey)
-      break;
+    if (entries.size() < chunk_size || key_bytes + key_bytes / chunk_count > chunk_size * kBatchBytesPerKey) break;
   }
   if (copies.empty()) return false;
   context_.counters.revalidated_copies += copies.size();

@@ -24,6 +24,9 @@ class Revalidator {
   void record_fetch(ShardId shard);
   // Answers once no worker can read a copy that the new owner does not track.
   void handle_term_notice(NodeId sender, const TermNotice& notice);
+  void handle_wide_notice(const WideTermNotice& notice);
+  // Returns what the next lease report answers to the owners of all terms.
+  const TermProgress& update_progress();
   void handle_reply(RevalidationReply& reply, const std::function<void(Invalidation&)>& apply_refill);
   // Sends the batches that are due, within a budget. Returns true if more are due.
   bool send_batches();
@@ -38,12 +41,14 @@ class Revalidator {
     uint32_t chunk_count = 1;                // The limit of the next batch, in units of revalidation_batch_size.
     Time first_reply_time = kDistantFuture;  // Without refusals.
     bool needs_answer = false;               // The owner has sent a TermNotice.
+    std::optional<std::vector<std::string>> tracked_keys;  // From the WideTermNotice.
     bool has_reader = false;
     bool is_refused = false;  // The owner cannot serve the shard, which must not delay its other shards.
   };
 
   using Checks = std::map<ShardId, Check>;
 
+  bool has_copies(ShardId shard);
   void finish_check(Checks::iterator position);
   void send_answer(NodeId owner, const TermNoticeAnswer& answer);
   void send_request(Check& check);
@@ -58,6 +63,7 @@ class Revalidator {
   CacheStore& cache_;
   LeaseHolder& leases_;
   Checks checks_;
+  TermProgress progress_;  // It holds for the children of this node too.
   Time next_send_time_ = kDistantFuture;
 };
 

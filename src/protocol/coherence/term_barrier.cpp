@@ -5,6 +5,8 @@ namespace {
 
 // A few sharers that have not revalidated after this many notices must stop reading instead.
 constexpr uint32_t kNoticesBeforeUrgency = 3;
+// One for each lease tree.
+constexpr size_t kWideNoticeCount = 3;
 
 }  // namespace
 
@@ -14,6 +16,7 @@ TermBarrier::TermBarrier(Context& context, Router& router, const LeaseGrantor& g
       router_(router),
       grantor_(grantor),
       shard_(shard),
+      revision_(std::max<Revision>(context.map.get_update(shard).revision, context.log.get_effective_position().index)),
       previous_owner_(knowledge.previous_owner),
       has_list_(knowledge.readers.has_value()),
       last_grant_time_(knowledge.last_grant_time),
@@ -22,8 +25,6 @@ TermBarrier::TermBarrier(Context& context, Router& router, const LeaseGrantor& g
       fence_time_(last_grant_time_) {
   // An owner serves fetches for as long as the cache leases that it could have granted last.
   if (awaited_) awaited_->sharers |= awaited_->owners;
-  // The requests of many sharers would delay the answers of the backups, without which they must be refused.
-  if (awaited_ && is_wide()) next_notice_time_ = context.now + kMaxRetryTimeout;
   // An owner that has been silent for a node lease has failed.
   if (awaited_ && previous_owner_ != context.config.id && context.now < last_grant_time_ + context.config.node_lease) {
     transfer_deadline_ = last_grant_time_ + context.config.cluster.cache_lease / 2;
@@ -60,15 +61,55 @@ void TermBarrier::record_informed_backup(NodeId backup) {
 }
 
 void TermBarrier::send_first_notices() {
-  if (notice_count_ > 0 || awaits_transfer()) return;
-  next_notice_time_ = kDistantPast;
-  run_timers();
+  if (notice_count_ > 0 || !awaited_ || awaits_transfer()) return;
+  if (!is_wide()) return run_timers();
+  if (sample_deadline_ == kDistantFuture) notify_sample();
+}
+
+// The revalidations of the sample show which keys most nodes cache.
+void TermBarrier::notify_sample() {
+  std::vector<NodeId> nodes = (awaited_->sharers & context_.detector.get_responsive_nodes()).to_vector();
+  const size_t sample_size = std::min<size_t>(nodes.size(), context_.config.relay_min_sharers / 2);
+  std::ranges::partial_sort(nodes, nodes.begin() + static_cast<ptrdiff_t>(sample_size), {},
+                            [this](NodeId node) { return hash_node(node, context_.config.id); });
+  nodes.resize(sample_size);
+  router_.multicast_message(nodes, TermNotice{context_.map.get_update(shard_)});
+  sample_ = NodeSet(nodes);
+  sample_deadline_ = context_.now + context_.get_retry_timeout(0) / 2;
+  wide_deadline_ = context_.now + 2 * kMaxRetryTimeout;
+}
+
+bool TermBarrier::take_wide_notice() {
+  if (sample_deadline_ == kDistantFuture || notice_count_ > 0 || is_open()) return false;
+  const bool awaits_sample =
+      context_.now < sample_deadline_ && 4 * (sample_ & awaited_->sharers).size() > sample_.size();
+  // Writes wait for the earlier owners anyway, and until then the notice could name no key.
+  const bool awaits_owner = !awaited_->owners.empty() && context_.now < sample_deadline_ + kMaxRetryTimeout;
+  if (awaits_sample || awaits_owner || wide_notice_count_ == kWideNoticeCount) return false;
+  if (wide_notice_count_++ == 0) wide_deadline_ = context_.now + kMaxRetryTimeout;
+  return true;
+}
+
+std::optional<GrantAge> TermBarrier::find_earlier_grants() const {
+  if (!awaited_ || !awaited_->owners.empty()) return std::nullopt;
+  return GrantAge{context_.now - std::min(get_last_lease_time(), context_.now), awaited_->sharers};
+}
+
+NodeSet TermBarrier::get_late_sharers() const {
+  if (!awaited_ || is_wide() || has_transfer_) return {};
+  return notice_count_ > 1 ? awaited_->sharers : awaited_->sharers & revalidation_times_.get_nodes_since(kDistantPast);
+}
+
+void TermBarrier::record_progress(const NodeSet& reporters, const TermProgress& progress) {
+  if (!awaited_ || progress.revision < revision_) return;
+  for (const NodeId owner : (awaited_->owners & reporters).to_vector()) fence_owner(owner);
+  const bool has_unchecked_copies = std::ranges::binary_search(progress.unchecked_shards, shard_);
+  awaited_->sharers -= has_unchecked_copies ? reporters - progress.unchecked_sharers : reporters;
 }
 
 void TermBarrier::handle_answer(NodeId sender) {
   if (!awaited_) return;
   fence_owner(sender);
-  has_new_answer_ = has_new_answer_ || awaited_->sharers.contains(sender);
   awaited_->sharers.erase(sender);
 }
 
@@ -108,11 +149,8 @@ void TermBarrier::run_timers() {
   notify_returned_sharers();
   if (context_.now < next_notice_time_) return;
 
-  // While the answers of many sharers keep arriving, the others are in the same queue.
-  if (std::exchange(has_new_answer_, false) && is_wide()) {
-    next_notice_time_ = context_.now + context_.get_retry_timeout(notice_count_);
-    return;
-  }
+  if (wide_deadline_ == kDistantFuture) wide_deadline_ = context_.now + kMaxRetryTimeout;
+  if (is_wide() && context_.now < wide_deadline_) return;
 
   NodeSet late_sharers = awaited_->sharers;
   if (!has_waiting_listing_ || late_sharers.size() >= kReplicaCount)

@@ -15,6 +15,9 @@ struct GrantKnowledge {
 // Tells a new owner when no node can read a state of an earlier term. It sends a TermNotice to each possible reader,
 // and waits for its answer, for a proof that its read lease has lapsed, or for the expiry of its leases. The directory
 // of the previous owner replaces all of that, so the notices wait while it is likely to arrive.
+//
+// The lease reports answer too. While many nodes are awaited, only a sample of them gets a TermNotice, and the lease
+// reports carry a WideTermNotice for the others.
 class TermBarrier {
  public:
   TermBarrier(Context& context, Router& router, const LeaseGrantor& grantor, ShardId shard, GrantKnowledge knowledge);
@@ -23,6 +26,7 @@ class TermBarrier {
   // Returns nullopt while any node may be reading.
   const std::optional<TermReaders>& get_awaited_nodes() const { return awaited_; }
   void handle_answer(NodeId sender);
+  void record_progress(const NodeSet& reporters, const TermProgress& progress);
   // Reports that sharer, which knows the term, still reads unchecked copies while it revalidates many of them.
   void record_prolonged_revalidation(NodeId sharer);
   // True if each awaited node is such a sharer. A state of an earlier term is then readable only in their caches.
@@ -32,8 +36,13 @@ class TermBarrier {
   // Reports that the owner can answer revalidations. The notices to many sharers wait for this, at most
   // kMaxRetryTimeout.
   void send_first_notices();
-  // Returns the nodes that will learn of the term from those notices.
-  NodeSet get_unnotified_nodes() const { return awaited_ && notice_count_ == 0 ? awaited_->sharers : NodeSet(); }
+  // Returns true if the lease report that is being made must carry a WideTermNotice.
+  bool take_wide_notice();
+  size_t get_sample_size() const { return sample_.size(); }
+  // Returns the awaited sharers with a bound for their leases, or nullopt while an earlier owner may grant more.
+  std::optional<GrantAge> find_earlier_grants() const;
+  // Returns the few sharers that are still awaited well after their notice.
+  NodeSet get_late_sharers() const;
   // Reports that the directory tracks all copies of earlier terms. Only those of backup_readers that do not know this
   // term remain to be awaited.
   void record_transfer(const NodeSet& backup_readers);
@@ -47,6 +56,7 @@ class TermBarrier {
   void fence_owner(NodeId node);
   // No earlier owner grants a lease after this time.
   Time get_last_lease_time() const;
+  void notify_sample();
   void await_possible_readers();
   void drop_lapsed_nodes();
   void notify_returned_sharers();
@@ -55,6 +65,7 @@ class TermBarrier {
   Router& router_;
   const LeaseGrantor& grantor_;
   const ShardId shard_;
+  const Revision revision_;  // The term has started in this entry or an earlier one.
   const NodeId previous_owner_;
   const bool has_list_;
   const Time last_grant_time_;
@@ -66,7 +77,10 @@ class TermBarrier {
   NodeSet informed_backups_;
   Time next_notice_time_ = kDistantPast;
   uint32_t notice_count_ = 0;
-  bool has_new_answer_ = false;  // Since a notice was last due.
+  Time wide_deadline_ = kDistantFuture;  // From then on, even many nodes get a TermNotice each.
+  NodeSet sample_;
+  Time sample_deadline_ = kDistantFuture;  // Until it is set, no sample has been notified.
+  size_t wide_notice_count_ = 0;
   bool has_waiting_listing_ = false;
   NodeSet silent_sharers_;
   NodeTimes revalidation_times_;  // Of the last request of each prolonged revalidation.

@@ -277,15 +277,6 @@ uint64_t* Reconfigurator::find_counter(ShardId id, const std::vector<NodeId>& no
   return (removed_nodes & faulty_nodes).empty() ? nullptr : &context_.counters.backup_replacements;
 }
 
-// The previous owner redirects no one, and readers of the shard are blocked until they learn of the change.
-void Reconfigurator::announce_takeover(ShardId id) {
-  NodeSet nodes = context_.detector.get_responsive_nodes();
-  if (const OwnerHandle owner = table_.activate_owner(id))
-    nodes -=
-        owner->get_directory().get_barrier().get_unnotified_nodes() - NodeSet(context_.map.get_record(id).get_nodes());
-  router_.multicast_message(nodes.to_vector(), context_.map.get_update(id));
-}
-
 void Reconfigurator::propose_record(ShardId id, ShardRecord record, uint64_t* success_counter) {
   record_successions(context_.map, record);
   next_proposal_times_[id] = kDistantFuture;
@@ -310,9 +301,8 @@ void Reconfigurator::propose_record(ShardId id, ShardRecord record, uint64_t* su
       LocalShard& shard = *table_.find_shard(id);
       shard.set_repair_state({shard.get_repair_state().complete_replica_count, true});
     }
-    if (is_takeover) announce_takeover(id);
-    // After a handover, nobody serves the shard until its members learn of it.
-    if (record.get_owner() != context_.config.id && record.term == record.epoch) {
+    // Nobody serves a new term until its members learn of it. The lease cycles tell the other nodes.
+    if (record.term == record.epoch) {
       for (const NodeId node : record.get_nodes()) router_.send_urgent_message(node, context_.map.get_update(id));
     }
     context_.write_log(record.is_lost ? LogLevel::kWarning : LogLevel::kInfo, "shard ", id, " epoch ", record.epoch,

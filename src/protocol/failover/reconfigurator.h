@@ -70,7 +70,6 @@ class Reconfigurator {
   void propose_members(ShardId id, const std::vector<NodeId>& nodes);
   // Returns the counter for a change of the members to nodes, or null.
   uint64_t* find_counter(ShardId id, const std::vector<NodeId>& nodes) const;
-  void announce_takeover(ShardId id);
 
   Context& context_;
   Router& router_;

@@ -15,6 +15,21 @@ struct LeaseExclusion {
   NodeSet sharers;
 };
 
+// Replaces a TermNotice to each of many sharers.
+struct WideTermNotice {
+  ShardId shard{};
+  Epoch term = kNoEpoch;
+  std::vector<std::string> tracked_keys;  // A sharer whose lease has had no gap need not revalidate these.
+};
+
+// Replaces the TermNoticeAnswers of the reporters, for all terms that started up to the entry revision.
+struct TermProgress {
+  Revision revision = 0;
+  // One of these nodes may still read an unchecked copy of one of these shards, which are sorted.
+  NodeSet unchecked_sharers;
+  std::vector<ShardId> unchecked_shards;
+};
+
 // The merged reports of one cycle. By its report a node requests leases, and grants leases on all shards that it owns.
 struct LeaseSummary {
   uint64_t cycle = 0;
@@ -28,6 +43,8 @@ struct LeaseSummary {
   std::vector<ExpiryAttestation> attestations;  // About read leases. Only on the way to the root.
   NodeSet lapsed_readers;   // The root has proved that these had no read lease when the cycle began.
   NodeSet revoked_readers;  // These leave a round unanswered, and must let their read leases lapse.
+  std::vector<WideTermNotice> term_notices;
+  TermProgress term_progress;
 };
 
 struct LeaseAnnouncement {

@@ -12,12 +12,22 @@ constexpr size_t kLeaseCycleWindow = 3;
 // While most nodes are late, a leader gets this many cycles to connect to its group.
 constexpr uint64_t kCyclesPerLateLeader = 16;
 
+void merge_progress(TermProgress& target, const TermProgress& source) {
+  target.revision = std::min(target.revision, source.revision);
+  target.unchecked_sharers |= source.unchecked_sharers;
+  if (source.unchecked_shards.empty()) return;
+  const std::vector<ShardId> shards = std::exchange(target.unchecked_shards, {});
+  std::ranges::set_union(shards, source.unchecked_shards, std::back_inserter(target.unchecked_shards));
+}
+
 void merge_summary(LeaseSummary& target, const LeaseSummary& source) {
   if (target.reporters.contains_all(source.reporters)) return;
   target.reporters |= source.reporters;
   target.withheld.insert(target.withheld.end(), source.withheld.begin(), source.withheld.end());
   target.exclusions.insert(target.exclusions.end(), source.exclusions.begin(), source.exclusions.end());
   std::ranges::copy(source.inherited_terms, std::back_inserter(target.inherited_terms));
+  std::ranges::copy(source.term_notices, std::back_inserter(target.term_notices));
+  merge_progress(target.term_progress, source.term_progress);
   merge_confirmations(target.confirmations, source.confirmations);
   target.attestations.insert(target.attestations.end(), source.attestations.begin(), source.attestations.end());
   target.lapsed_readers |= source.lapsed_readers;
@@ -85,6 +95,7 @@ void LeaseTree::apply_summaries(Tree& tree, const LeaseAnnouncement& announcemen
     tree.cycles.erase(tree.cycles.begin());
   std::optional<Time> request_time;
   for (const LeaseSummary& summary : announcement.summaries) {
+    summary_listener_(summary);
     const auto found = tree.cycles.find(summary.cycle);
     if (found == tree.cycles.end()) continue;
     const Cycle& cycle = found->second;

@@ -28,6 +28,11 @@ class LeaseTree {
   LeaseTree(Context& context, Router& router, LeaseGrantor& grantor, LeaseHolder& holder, ReportFactory make_report)
       : context_(context), router_(router), grantor_(grantor), holder_(holder), make_report_(std::move(make_report)) {}
 
+  // listener gets each announced summary, before this node makes its own report.
+  void set_summary_listener(std::function<void(const LeaseSummary&)> listener) {
+    summary_listener_ = std::move(listener);
+  }
+
   void handle_announcement(NodeId sender, LeaseAnnouncement announcement);
   void handle_report(const LeaseReport& report);
   void run_timers();
@@ -99,6 +104,7 @@ class LeaseTree {
   LeaseGrantor& grantor_;
   LeaseHolder& holder_;
   ReportFactory make_report_;
+  std::function<void(const LeaseSummary&)> summary_listener_;
   CapacityEstimator estimator_{context_};
   std::map<NodeId, Tree> trees_;
   bool has_left_ = false;

@@ -96,6 +96,10 @@ bool ShardOwner::grant_backup_lease(NodeId backup) {
   return true;
 }
 
+std::optional<WideTermNotice> ShardOwner::take_wide_notice() {
+  return replicator_.count_inherited_entries() == 0 ? directory_.take_wide_notice(replica_) : std::nullopt;
+}
+
 // A sharer can read this term's copies under a lease that it held when it learned of the term. This node cannot see
 // that lease, so the sharer's first copy counts as a grant. Requires that sharer knows the term.
 bool ShardOwner::admit_sharer(NodeId sharer) {
@@ -124,7 +128,7 @@ void ShardOwner::serve_revalidation(NodeId sender, const RevalidationRequest& re
     const Time expiry = blob != nullptr ? blob->expiry : kDistantFuture;
     const bool is_decided = !is_undecided(key) && prepare_absence_version(key);
     const Version current_version = blob != nullptr ? blob->version : directory_.get_absence_version(key, replica_);
-    const bool is_refilled = current_version > version && context_.config.refill;
+    const bool is_refilled = current_version > version && (context_.config.refill || blob == nullptr);
     // A refill of an earlier term may have arrived, and so started its time to live, after any delay.
     const bool is_current =
         current_version == version && context_.get_expiry(time_to_live) - kExpiryTolerance <= expiry;
@@ -389,8 +393,9 @@ void ShardOwner::publish_write(const LogEntry& entry) {
   directory_.send_when_settled(entry.key, context_.config.id, std::move(change));
 }
 
+// A sharer that has yet to revalidate may have an untracked copy.
 NodeSet ShardOwner::get_recipients(const std::string& key) const {
-  return directory_.get_sharers(key) | subscribers_.find_subscribers(key);
+  return directory_.get_sharers(key) | subscribers_.find_subscribers(key) | directory_.get_barrier().get_late_sharers();
 }
 
 void ShardOwner::send_batches() {

@@ -32,6 +32,8 @@ class ShardOwner {
   bool grant_direct_lease(NodeId sharer);
   // Returns true if backup may answer reads of the current epoch for one cache lease.
   bool grant_backup_lease(NodeId backup);
+  // See Directory. Requires can_grant_leases.
+  std::optional<WideTermNotice> take_wide_notice();
   // Their replies also carry leases.
   void serve_fetch(NodeId sender, const FetchRequest& request, std::vector<ShardTerm> leases);
   void serve_revalidation(NodeId sender, const RevalidationRequest& request, std::vector<ShardTerm> leases);

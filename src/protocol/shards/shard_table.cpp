@@ -233,19 +233,34 @@ std::vector<ShardTerm> ShardTable::grant_direct_leases(NodeId sharer, ShardId sh
 LeaseSummary ShardTable::grant_cache_leases(uint64_t cycle, const NodeSet& requesters) {
   std::vector<ShardTerm> withheld;
   std::vector<ShardTerm> inherited_terms;
+  std::vector<WideTermNotice> notices;
   Time ownership_time = kDistantFuture;
   for (const auto& [id, shard] : owned_shards_) {
     if (const OwnerHandle owner = shard->borrow_owner(); owner && owner->can_grant_leases()) {
       ownership_time = std::min(ownership_time, owner->get_replicator().get_ownership_time());
       if (owner->get_directory_receiver().has_recent_transfer())
         inherited_terms.push_back({id, context_.map.get_record(id).term});
+      if (std::optional<WideTermNotice> notice = owner->take_wide_notice()) {
+        notices.push_back(std::move(*notice));
+        activate_shard(id);
+      }
     } else {
       withheld.push_back({id, context_.map.get_record(id).term});
     }
   }
   LeaseSummary report = services_.grantor.grant_leases(cycle, requesters, std::move(withheld), ownership_time);
   report.inherited_terms = std::move(inherited_terms);
+  report.term_notices = std::move(notices);
   return report;
+}
+
+void ShardTable::record_term_progress(const NodeSet& reporters, const TermProgress& progress) {
+  for (const auto& [id, shard] : owned_shards_) {
+    const OwnerHandle owner = shard->borrow_owner();
+    if (!owner || owner->get_directory().get_barrier().is_open()) continue;
+    owner->get_directory().record_term_progress(reporters, progress);
+    activate_shard(id);
+  }
 }
 
 bool ShardTable::can_release_term(ShardId id) const {

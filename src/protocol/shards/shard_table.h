@@ -62,6 +62,7 @@ class ShardTable {
 
   // Returns this node's report for a lease cycle.
   LeaseSummary grant_cache_leases(uint64_t cycle, const NodeSet& requesters);
+  void record_term_progress(const NodeSet& reporters, const TermProgress& progress);
   // Returns the cache leases for the reply to a request of sharer about shard: on that one and on others of this node.
   std::vector<ShardTerm> grant_direct_leases(NodeId sharer, ShardId shard);
   // True if a handover can transfer the directory. Otherwise all sharers would have to revalidate.
