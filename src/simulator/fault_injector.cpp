@@ -17,6 +17,17 @@ constexpr int kMinHostCount = 3;
 constexpr Duration kDeclarationDelay = 10s;
 constexpr Duration kSupervisionInterval = 20ms;
 
+// Unlike a node, the forger stores no intent first, so the shard counts as fully replicated although its next members
+// may have crashed.
+bool has_pending_forged_entry(Cluster& cluster) {
+  const std::optional<protocol::RecordLog> log = read_etcd_log(cluster.metadata);
+  const uint64_t effective_index = cluster.log_monitor.get_log().get_effective_position().index;
+  for (uint64_t index = effective_index + 1; log && log->find_entry(index) != nullptr; ++index) {
+    if (log->find_entry(index)->proposer == kNoNode) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(Cluster& cluster)
@@ -461,7 +472,10 @@ std::vector<HostIndex> FaultInjector::get_destroyed_hosts() const {
 bool FaultInjector::consume_crash_budget() {
   if (context_.config.profile == Profile::kPlannedChanges) return false;
   const auto reports_full_replication = [this](Daemon* daemon) { return cluster_.reports_full_replication(*daemon); };
-  if (std::ranges::any_of(cluster_.get_running_daemons(), reports_full_replication)) recent_crash_count_ = 0;
+  if (std::ranges::any_of(cluster_.get_running_daemons(), reports_full_replication) &&
+      !has_pending_forged_entry(cluster_)) {
+    recent_crash_count_ = 0;
+  }
   if (recent_crash_count_ >= kCrashBudget) {
     if (context_.config.profile != Profile::kExcessCrashes) return false;
     has_exceeded_crash_budget_ = true;
