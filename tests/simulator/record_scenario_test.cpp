@@ -105,6 +105,20 @@ TEST_F(RecordScenario, MinorityThatReachesEtcdTakesNoShard) {
   EXPECT_EQ(read_version(writer_), version);
 }
 
+// The last answers of a majority are still recent when the refusals arrive.
+TEST_F(RecordScenario, RejectedMinorityStoresNoShardRecord) {
+  start_with_cached_value();
+  run_for(2s);
+  for (const NodeId node : {first_backup_, second_backup_, writer_, reader_, spares_[3]})
+    cluster_->metadata.set_outage(get_daemon(node).get_host(), 1h);
+  const RecordPosition position = read_etcd_log(cluster_->metadata)->get_newest_position();
+  partition_nodes({owner_, spares_[0], spares_[1], spares_[2]});
+  for (const NodeId node : {first_backup_, second_backup_, writer_, reader_, spares_[3]})
+    get_daemon(owner_).deliver_refusal(node);
+  run_for(2s);
+  EXPECT_EQ(read_etcd_log(cluster_->metadata)->get_newest_position().index, position.index);
+}
+
 TEST_F(RecordScenario, FalselyDeclaredNodesSaveTheirReplicas) {
   start_with_cached_value();
   cluster_->are_failures_expected = true;
