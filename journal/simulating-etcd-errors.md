@@ -53,6 +53,8 @@ Three more needed an opening of their own, because random steps did not line up:
 | `last-record.bin` is ignored | A replacement of all hosts by drains before the restore | 288 |
 | A minority proposes shard records | Refusals alone did not suffice in 3,000 seeds, because the majority changed each shard first. It now often lacks spares. | 132 |
 
+A node that leaves its branch without an effect forked no log in about 2,000 seeds with operator errors. The monitor now checks that rule itself.
+
 Five older mutations do not fail their scenario, and did not in 0.4.0 either: `invalidation_not_resent`,
 `rule_06_reply_does_not_raise_floor`, `stop_assessment_compares_only_sums`, `silent_joiner_ends_a_drain` and
 `saved_replica_of_a_member_counted_as_a_third_copy`. Four others stopped failing with the quorum, which had removed the situation from their

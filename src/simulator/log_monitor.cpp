@@ -33,6 +33,12 @@ void LogMonitor::observe_daemon(Daemon& daemon) {
   const auto& [effective, newest] = log.get_positions();
   context_.write_trace("n{} holds entry={}:{:x} effective={}:{:x}", daemon.get_id(), newest.index, newest.id,
                        effective.index, effective.id);
+  // A confirmation never expires, so only the effect of another entry releases a node from it.
+  const bool has_left_branch = newest.index < observed.newest.index || log.contradicts(observed.newest);
+  if (has_left_branch && effective == observed.effective) {
+    return context_.report_violation("abandoned_entry", "n{} has dropped entry {}, although no other has taken effect",
+                                     daemon.get_id(), observed.newest.index);
+  }
   record_holder(daemon, log);
   observed = log.get_positions();
   if (!check_branch(daemon, log)) return;
