@@ -6,9 +6,6 @@
 namespace coblob::protocol {
 namespace {
 
-// On an unchanged route. With short round trips, the third timeout of a fetch ends after it.
-constexpr Duration kMinFetchResendInterval = 3 * kResponseTimeout;
-
 ReadOutcome make_outcome(const CacheEntry& entry, ByteBudget::Handle reservation = nullptr) {
   return {entry.value ? Status::kOk : Status::kNotFound, entry.version, entry.value, kNoNode, std::move(reservation)};
 }

@@ -5,17 +5,15 @@
 #include <vector>
 
 #include "base/metadata.h"
-#include "base/timeouts.h"
+#include "protocol/common/timeouts.h"
 
 namespace coblob::protocol {
-
-using namespace std::chrono_literals;
 
 // Settings that all nodes must share. They are stored when the cluster is created; a node that differs fails to join.
 struct ClusterSettings {
   uint32_t shard_count = 64;
-  Duration cache_lease = 4s;
-  Duration ownership_lease = 2s;
+  Duration cache_lease = kDefaultCacheLease;
+  Duration ownership_lease = kDefaultOwnershipLease;
 
   friend bool operator==(const ClusterSettings&, const ClusterSettings&) = default;
 };
@@ -59,9 +57,9 @@ struct NodeConfig {
   uint32_t expected_node_count = 3;  // Node::create_cluster waits for this many registrations, at least 3.
 
   // All nodes must agree on it, so it is no option of the daemon. See journal/quorum-lease.md.
-  Duration quorum_lease = 5s;
+  Duration quorum_lease = kDefaultQuorumLease;
   size_t retained_entry_count = kRetainedEntryCount;  // Of the effective entries of the record log; at least 1.
-  Duration node_lease = 750ms;                        // Plus three round trips to the grantor.
+  Duration node_lease = kDefaultNodeLease;            // Plus three round trips to the grantor.
   Duration drain_timeout = 10s;   // A drain that makes no progress for this long ends, and the replicas are saved.
   Duration rebalance_delay = 3s;  // How long a node must be responsive before the balancer moves shards to it.
   Duration backfill_delay = 30s;  // How long the backfill of a large shard waits for a silent replica to return.
@@ -92,7 +90,9 @@ struct NodeConfig {
 constexpr uint64_t get_incarnation_token(const NodeConfig& config) { return config.random_seed | uint64_t{1} << 63; }
 
 // A peer that leaves messages unanswered for this long loses its shards, even if it keeps its node lease.
-constexpr Duration get_fallback_timeout(const NodeConfig& config) { return 4 * config.node_lease; }
+constexpr Duration get_fallback_timeout(const NodeConfig& config) {
+  return kNodeLeasesPerFallbackTimeout * config.node_lease;
+}
 
 // The read lease of a node whose round trips are negligible. A write waits about this long for a paused sharer.
 constexpr Duration get_read_lease(const NodeConfig& config) { return config.node_lease * 2 / 5; }

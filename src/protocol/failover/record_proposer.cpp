@@ -3,11 +3,6 @@
 namespace coblob::protocol {
 namespace {
 
-// It spans several lease cycles, and is shorter than the silence after which a member is replaced.
-constexpr Duration kMaxMajorityAge = 2 * kResponseTimeout;
-// A record that could not be submitted for this long is planned again.
-constexpr Duration kSubmissionTimeout = 2 * kMaxRetryTimeout;
-
 // Returns the epoch of the record of shard in log, or kNoEpoch while a change of it is pending.
 Epoch get_settled_epoch(const RecordLog& log, ShardId shard) {
   const std::string key = get_shard_key(shard);

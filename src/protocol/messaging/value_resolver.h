@@ -7,9 +7,6 @@
 
 namespace coblob::protocol {
 
-// How long a node keeps a large value, or continues its pull, for a message that is expected to name it.
-inline constexpr Duration kValueRetention = 4s;
-
 // Obtains the bytes of the large values that messages name.
 class ValueResolver {
  public:

@@ -7,8 +7,6 @@ namespace {
 
 // Further appends wait and share an entry. The transactions of all nodes queue in etcd, which must not take a timeout.
 constexpr size_t kMaxPendingBatchCount = 4;
-// From the answer of etcd until the log has the entries before it. It exceeds the longest delay of a read.
-constexpr Duration kAdoptionTimeout = 3 * kMaxRetryTimeout;
 
 bool can_share_entry(const Proposal& proposal) {
   return proposal.kind == EntryKind::kShardChange && !proposal.is_exclusive && proposal.comparisons.empty() &&

@@ -10,8 +10,6 @@ namespace {
 
 // The first read to end after a request can have started before it.
 constexpr uint64_t kFreshReadCount = 2;
-// The waiting daemons need new IDs after a repair, and load their saved files again.
-constexpr Duration kQuorumCheckDelay = 10s;
 // A forced repair also skips a random number of epochs below this, because an earlier one from the same files may have
 // left no trace. Neither must pass for later than the other in find_last_run_fault.
 constexpr uint32_t kRepairEpochRange = kRestoreMargin / 4;

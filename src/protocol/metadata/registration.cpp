@@ -11,8 +11,6 @@ namespace {
 // A swap that etcd applies late can name an incarnation that no record named when it stopped. Each successor answers
 // recoveries for this many of them.
 constexpr size_t kMaxUnnamedIncarnations = 8;
-// How long a node that has drained completely confirms entries while it waits for its removal from the voters.
-constexpr Duration kRemovalTimeout = 3s;
 
 NodeSet select_newest_incarnations(const NodeSet& incarnations) {
   std::vector<NodeId> nodes = incarnations.to_vector();

@@ -3,8 +3,6 @@
 namespace coblob::protocol {
 namespace {
 
-// The write results of an ended incarnation stay for at least this long, which is far above any message delay.
-constexpr Duration kResultRetention = 10min;
 constexpr size_t kMaxDirectLeases = 32;
 
 }  // namespace

@@ -10,9 +10,6 @@ constexpr size_t kMaxRoundSegmentBytes = size_t{32} << 10;
 constexpr size_t kMaxRequestSegmentBytes = size_t{2} << 10;
 // The entries of one failover arrive one by one, and must not use up the budget at once.
 constexpr Duration kRoundGapPerTarget = 50us;
-// A root leaves a round to the one before it for this long, and a round trip.
-constexpr Duration kMinRankDelay = 8ms;
-constexpr Duration kConfirmerRetention = 3 * kMaxRetryTimeout;
 
 }  // namespace
 

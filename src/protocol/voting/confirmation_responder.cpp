@@ -1,12 +1,6 @@
 #include "protocol/voting/confirmation_responder.h"
 
 namespace coblob::protocol {
-namespace {
-
-// A leader holds a confirmation for at most this long.
-constexpr Duration kMaxMergeDelay = kResponseTimeout / 16;
-
-}  // namespace
 
 void ConfirmationResponder::handle_request(NodeId sender, ConfirmationRequest request) {
   if (!request.segment.entries.empty()) sync_.get_peers().adopt_segment(sender, request.segment);

@@ -3,12 +3,6 @@
 #include "protocol/quorum/voter_departure.h"
 
 namespace coblob::protocol {
-namespace {
-
-// Each root waits this much longer than the one before it, which may lack etcd.
-constexpr Duration kDelayPerRootRank = kMaxRetryTimeout / 2;
-
-}  // namespace
 
 void VoterMaintenance::run_timers() {
   const VoterSet& voters = context_.log.get_voters_after(context_.log.get_newest_position().index);
