@@ -52,8 +52,10 @@ void add_node_families(Families& families, const Snapshot& snapshot) {
              !find_readiness_failure(snapshot.node, config.node, snapshot.problems));
   add_sample(add_family(families, "safe_to_stop", "1 if the other nodes have and can keep all data of this one."),
              snapshot.node.is_safe_to_stop);
-  add_sample(add_family(families, "quorum_lease", "1 if a majority of the voters lets this node serve."),
-             snapshot.node.quorum.has_quorum_lease);
+  if (config.role == NodeRole::kStorage) {
+    add_sample(add_family(families, "quorum_lease", "1 if a majority of the voters lets this node serve."),
+               snapshot.node.quorum.has_quorum_lease);
+  }
   add_sample(
       add_family(families, "ignored_branch", "1 if etcd or a peer has a record log that contradicts this node's."),
       !snapshot.node.quorum.ignored_branch.empty());
@@ -160,7 +162,7 @@ std::string format_metrics(const Snapshot& snapshot) {
   add_message_family(families, snapshot.node.sent_message_counts, static_cast<protocol::Message*>(nullptr));
   add_histogram(families, "control_batch_duration_seconds",
                 "Time that the control thread spends on one batch of events.", snapshot.batch_durations);
-  for (const Measurement& measurement : list_measurements(snapshot)) {
+  for (const Measurement& measurement : list_measurements(snapshot, snapshot.config.role)) {
     add_sample(add_family(families, measurement.metric_name, measurement.description), measurement.value);
   }
   return prometheus::TextSerializer().Serialize(families);

@@ -15,7 +15,6 @@ std::vector<Measurement> measure_node_state(const NodeStatus& status, const prot
   const auto position = std::ranges::find(status.nodes, config.id, &PeerStatus::id);
   const PeerStatus local = position == status.nodes.end() ? PeerStatus() : *position;
   return {
-      {"/shard_count", "shards", config.cluster.shard_count, "Shards in the cluster."},
       {"/node_count", "nodes", status.node_count, "Nodes in the cluster."},
       {"/responsive_node_count", "responsive_nodes", status.responsive_node_count, "Nodes that respond."},
       {"/under_replicated_shard_count", "under_replicated_shards", status.under_replicated_shard_count,
@@ -37,15 +36,21 @@ std::vector<Measurement> measure_node_state(const NodeStatus& status, const prot
        "Silent or stopped nodes that may have the only copy of some data."},
       {"/record_problem_count", "record_problems", status.record_problem.empty() ? 0U : 1U,
        "1 if etcd has lost records or has an unreadable one."},
-      {"/leased_shard_count", "leased_shards", status.leased_shard_count, "Shards with a valid cache lease here."},
       {"/owned_shard_count", "owned_shards", local.owned_shard_count, "Shards that this node owns."},
       {"/replica_count", "replicas", local.replica_count, "Shard replicas on this node."},
       {"/replica_blob_count", "replica_blobs", status.replica_blob_count, "Blobs in this node's replicas."},
       {"/directory_entry_count", "directory_entries", status.directory_entry_count, "Owned keys that nodes cache."},
-      {"/subscribed_prefix_count", "subscribed_prefixes", status.subscriptions.size(),
-       "Prefixes to which the workers of this node subscribe."},
       {"/registered_prefix_count", "registered_prefixes", status.registered_prefix_count,
        "Prefixes that all nodes have registered with this owner."},
+  };
+}
+
+std::vector<Measurement> measure_cache_state(const NodeStatus& status, const protocol::NodeConfig& config) {
+  return {
+      {"/shard_count", "shards", config.cluster.shard_count, "Shards in the cluster."},
+      {"/leased_shard_count", "leased_shards", status.leased_shard_count, "Shards with a valid cache lease here."},
+      {"/subscribed_prefix_count", "subscribed_prefixes", status.subscriptions.size(),
+       "Prefixes to which the workers of this node subscribe."},
       {"/pending_operation_count", "pending_operations", status.pending_operation_count, "Unfinished operations."},
   };
 }
@@ -220,16 +225,19 @@ std::vector<std::string> list_readiness_failures(const NodeStatus& status, const
 
 }  // namespace
 
-std::vector<Measurement> list_measurements(const Snapshot& snapshot) {
+std::vector<Measurement> list_measurements(const Snapshot& snapshot, NodeRole role) {
   std::vector<Measurement> measurements = {
       {"/etcd_failure_count", "etcd_failures_total", snapshot.etcd_failure_count, "Requests to etcd that failed."}};
   for (const auto& group :
-       {measure_node_state(snapshot.node, snapshot.config.node), measure_quorum(snapshot.node.quorum),
-        measure_persistence(snapshot.node.persistence), measure_protocol(snapshot.node.counters),
+       {measure_cache_state(snapshot.node, snapshot.config.node), measure_protocol(snapshot.node.counters),
         measure_children(snapshot.node), measure_mirror(snapshot.mirror), measure_transport(snapshot.transport),
         measure_worker_server(snapshot.worker_server)}) {
     measurements.insert(measurements.end(), group.begin(), group.end());
   }
+  if (role == NodeRole::kCache) return measurements;
+  for (const auto& group : {measure_node_state(snapshot.node, snapshot.config.node),
+                            measure_quorum(snapshot.node.quorum), measure_persistence(snapshot.node.persistence)})
+    measurements.insert(measurements.end(), group.begin(), group.end());
   return measurements;
 }
 

@@ -54,7 +54,8 @@ struct MemoryBudget {
   uint64_t limit_bytes;
 };
 
-std::vector<Measurement> list_measurements(const Snapshot& snapshot);
+// NodeRole::kCache omits what such a node cannot know, because its zeros would hide the alerts about the cluster.
+std::vector<Measurement> list_measurements(const Snapshot& snapshot, NodeRole role = NodeRole::kStorage);
 std::vector<MemoryBudget> list_memory_budgets(const Snapshot& snapshot);
 
 const char* get_role_name(NodeRole role);

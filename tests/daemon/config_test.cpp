@@ -102,7 +102,7 @@ TEST_F(ConfigTest, ErrorsNameTheFileKeyAndValue) {
       {"[[access]]\nwrite_prefixes = 'a/'", R"(:2: access[0].write_prefixes = "a/": expected an array of strings)"},
       {"[[access]]\ngroup = 'a'\nwrite_prefixes = ['a/*']",
        R"(:3: access[0].write_prefixes = [ "a/*" ]: a prefix is not)"},
-      {"[memroy]\ntotal = 1", ":1: memroy = {...}: expected one of the sections [admin], [cluster],"},
+      {"[memroy]\ntotal = 1", ":1: memroy = {...}: expected one of the sections [admin], [cache], [cluster],"},
       {"memory = '1GiB'", R"(:1: memory = "1GiB": expected one of the sections)"},
       {"[node]\nname = a", ":2: invalid TOML"},
       {"memory.total = '1 lot'", R"(:1: memory.total = "1 lot": expected a byte count)"},

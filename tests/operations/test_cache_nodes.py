@@ -71,7 +71,11 @@ def test_status_names_parents_and_children(cluster):
     assert f"node{CHILD}" in [child["name"] for child in status["children"]]
     assert f"node{CHILD} ".encode() in cluster.run_cli(parent, "status").stdout
     assert f"Parent        node{parent} at".encode() in cluster.run_cli(CHILD, "status").stdout
-    assert "\ncoblob_cache_only 1" in cluster.fetch_page(CHILD, "/metrics")
+    metrics = cluster.fetch_page(CHILD, "/metrics")
+    assert "\ncoblob_cache_only 1" in metrics
+    assert "coblob_missing_voters" not in metrics  # Its alert takes the minimum over all nodes.
+    cluster.run_cli(CHILD, "get", "absent", check=False)
+    assert cluster.get_status(CHILD)["read_waits"]["by_cause"]["new_key"]["read_count"] == 1
     assert [node["role"] for node in cluster.read_description()["nodes"]] == ["storage"] * 4 + ["cache"] * 2
     assert b"on a storage node" in cluster.run_cli(CHILD, "locate", "key", check=False).stderr
 

@@ -274,6 +274,7 @@ NodeStatus CacheNode::get_status(Time now) {
   NodeStatus status{.phase = get_phase(), .cluster_id = get_cluster_id()};
   status.leased_shard_count = components.copies.count_leased_shards();
   status.pending_operation_count = components.reads.get_pending_count() + components.writes.get_pending_count();
+  status.read_waits = components.reads.get_waits();
   status.counters = components.context.counters;
   status.subscriptions = components.subscriptions.get_status();
   status.wait_reason = components.find_wait_reason();

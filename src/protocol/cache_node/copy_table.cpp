@@ -20,6 +20,13 @@ CacheEntry CopyTable::find_known_entry(const std::string& key) {
   return withdrawn != withdrawn_copies_.end() ? withdrawn->second : CacheEntry();
 }
 
+ReadWaitCause CopyTable::find_wait_cause(const std::string& key) {
+  if (find_readable_entry(key)) return ReadWaitCause::kConsistency;
+  if (cache_.find_entry(key)) return ReadWaitCause::kNoLease;
+  if (withdrawn_copies_.contains(key)) return ReadWaitCause::kRevalidation;
+  return dropped_keys_.contains(key) ? ReadWaitCause::kDroppedCopy : ReadWaitCause::kNewKey;
+}
+
 void CopyTable::store_copy(const std::string& key, CacheEntry entry, Payload payload) {
   const std::optional<CacheEntry> cached = cache_.find_entry(key);
   if (cached && cached->version == entry.version) {
@@ -45,7 +52,9 @@ void CopyTable::store_copy(const std::string& key, CacheEntry entry, Payload pay
 
 void CopyTable::erase_copy(const std::string& key) {
   incomplete_copies_.erase(key);
-  if (cache_.find_entry(key)) ++context_.counters.copies_dropped;
+  if (!cache_.find_entry(key)) return;
+  ++context_.counters.copies_dropped;
+  dropped_keys_.insert(key);
   cache_.erase_entry(key);
 }
 

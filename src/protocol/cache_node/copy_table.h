@@ -6,6 +6,7 @@
 #include "protocol/cache_node/parent_link.h"
 #include "protocol/cache_node/value_pulls.h"
 #include "protocol/common/incremental_work.h"
+#include "protocol/common/recent_key_set.h"
 #include "protocol/common/shard_deadlines.h"
 
 namespace coblob::protocol {
@@ -21,6 +22,8 @@ class CopyTable {
   std::optional<CacheEntry> find_readable_entry(const std::string& key);
   // Returns a copy that a read may use if the parent names its version, or an entry of version 0.
   CacheEntry find_known_entry(const std::string& key);
+  // For a read that the cache cannot answer.
+  ReadWaitCause find_wait_cause(const std::string& key);
   // The parent tracks this copy from the current item on.
   void store_copy(const std::string& key, CacheEntry entry, Payload payload);
 
@@ -60,6 +63,7 @@ class CopyTable {
   absl::btree_map<std::string, CacheEntry> withdrawn_copies_;
   Time withdrawn_copy_expiry_ = kDistantFuture;
   Reclaimer reclaimer_;
+  RecentKeySet dropped_keys_;
 };
 
 }  // namespace coblob::protocol

@@ -1,5 +1,7 @@
 #include "protocol/cache_node/read_forwarder.h"
 
+#include "protocol/common/slow_read.h"
+
 namespace coblob::protocol {
 namespace {
 
@@ -18,8 +20,10 @@ ReadOutcome make_read_outcome(Version version, Value value, ByteBudget::Handle r
 void ReadForwarder::start_read(ReadOperation operation, OperationService::ReadCallback callback,
                                std::stop_token stop_token) {
   const Time deadline = context_.get_deadline(operation.timeout);
-  Read read{std::move(operation), std::move(callback)};
-  if (!answer_from_cache(read)) add_request({std::move(read), deadline, std::move(stop_token)});
+  Read read{std::move(operation), std::move(callback), context_.now};
+  if (answer_from_cache(read)) return;
+  read.cause = copies_.find_wait_cause(read.operation.key);
+  add_request({std::move(read), deadline, std::move(stop_token)});
 }
 
 void ReadForwarder::start_list(ListOperation operation, OperationService::ListCallback callback,
@@ -40,8 +44,23 @@ bool ReadForwarder::answer_from_cache(Read& read) {
   const std::optional<CacheEntry> entry = copies_.find_readable_entry(read.operation.key);
   if (!entry || entry->version < read.operation.min_version || (read.operation.is_linearizable && !entry->is_settled))
     return false;
-  read.callback(make_read_outcome(entry->version, entry->value));
+  finish_read(read, make_read_outcome(entry->version, entry->value));
   return true;
+}
+
+void ReadForwarder::finish_read(const Read& read, const ReadOutcome& outcome) {
+  read.callback(outcome);
+  const Duration wait = context_.now - read.start_time;
+  if (wait > Duration::zero()) {
+    CauseWait& total = waits_.by_cause[static_cast<size_t>(read.pull ? ReadWaitCause::kLargeValue : read.cause)];
+    ++total.read_count;
+    total.wait += wait;
+  }
+  if (outcome.status != Status::kOk && outcome.status != Status::kNotFound) {
+    ++context_.counters.failed_reads;
+  } else if (wait >= kSlowReadThreshold) {
+    ++context_.counters.slow_reads;
+  }
 }
 
 void ReadForwarder::send_requests() {
@@ -79,14 +98,15 @@ void ReadForwarder::handle_item(ChildReadReply& reply) {
   if (reply.is_cacheable)
     copies_.store_copy(read->operation.key, {.version = reply.version, .is_settled = reply.is_settled}, reply.payload);
   if (pulls_.resolve_payload(reply.payload))
-    return std::get<Read>(take_request(position).body).callback(make_read_outcome(reply.version, reply.payload.value));
+    return finish_read(std::get<Read>(take_request(position).body),
+                       make_read_outcome(reply.version, reply.payload.value));
   position->second.failure = Status::kTimeout;
   read->pull = pulls_.pull_payload(reply.payload, [this, position, version = reply.version](const auto& outcome) {
     if (!outcome.value)
       return handle_failure(position, outcome.status == Status::kOutOfMemory ? outcome.status : Status::kTimeout,
                             kNoNode);
-    std::get<Read>(take_request(position).body)
-        .callback(make_read_outcome(version, outcome.value, outcome.reservation));
+    finish_read(std::get<Read>(take_request(position).body),
+                make_read_outcome(version, outcome.value, outcome.reservation));
   });
 }
 
@@ -137,8 +157,7 @@ void ReadForwarder::check_request(Requests::iterator position) {
 void ReadForwarder::fail_request(Requests::iterator position) {
   const Request request = take_request(position);
   if (const Read* read = std::get_if<Read>(&request.body)) {
-    ++context_.counters.failed_reads;
-    return read->callback({.status = request.failure, .limiting_node = request.limiting_node});
+    return finish_read(*read, {.status = request.failure, .limiting_node = request.limiting_node});
   }
   std::get<List>(request.body).callback({{request.failure}, request.limiting_node});
 }

@@ -23,12 +23,15 @@ class ReadForwarder {
   void run_timers();
   void abort_requests();
   size_t get_pending_count() const { return requests_.size(); }
+  const ReadWaits& get_waits() const { return waits_; }
 
  private:
   enum class Stage : uint8_t { kQueued, kSent, kDelayed };
   struct Read {
     ReadOperation operation;
     OperationService::ReadCallback callback;
+    Time start_time;
+    ReadWaitCause cause = ReadWaitCause::kNewKey;
     CacheEntry known_entry;
     ValuePulls::Handle pull;
   };
@@ -51,6 +54,7 @@ class ReadForwarder {
   void add_request(Request request);
   // Returns false if the cache cannot answer read.
   bool answer_from_cache(Read& read);
+  void finish_read(const Read& read, const ReadOutcome& outcome);
   void send_request(Requests::iterator position);
   // Ends the request, or repeats it if its failure may pass.
   void handle_failure(Requests::iterator position, Status status, NodeId limiting_node);
@@ -66,6 +70,7 @@ class ReadForwarder {
   std::set<uint64_t> queued_ids_;
   std::set<uint64_t> window_ids_;
   uint64_t last_checked_id_ = 0;
+  ReadWaits waits_;
 };
 
 }  // namespace coblob::protocol

@@ -2,12 +2,9 @@
 
 #include <absl/strings/escaping.h>
 
+#include "protocol/common/slow_read.h"
+
 namespace coblob::protocol {
-namespace {
-
-constexpr Duration kSlowReadThreshold = 1s;
-
-}  // namespace
 
 OperationService::ReadCallback ReadMonitor::track_read(const ReadOperation& operation,
                                                        OperationService::ReadCallback callback) {
@@ -17,7 +14,7 @@ OperationService::ReadCallback ReadMonitor::track_read(const ReadOperation& oper
     const NodeRecord* owner = context_.map.find_node(context_.map.get_record(shard).get_owner());
     if (owner != nullptr) read.owner_name = owner->name;
   }
-  if (const std::optional<CacheEntry> cached = cache_.find_entry(operation.key)) {
+  if (const std::optional<CacheEntry> cached = cache_.find_entry(operation.key); cached && !cached->is_delegated) {
     read.cached_version = cached->version;
     read.cause = revalidator_.is_revalidating(shard) ? ReadWaitCause::kRevalidation : ReadWaitCause::kNoLease;
     if (leases_.has_lease(shard)) read.cause = ReadWaitCause::kConsistency;
