@@ -10,7 +10,7 @@ import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -20,6 +20,7 @@ import coblob
 
 KEY_COUNT = 20
 OBSERVATION_SECONDS = 5
+SOCKETS_PER_PROCESS = 10  # One interpreter would be slower than the nodes.
 
 
 def write_keys(socket: str, connection: Connection) -> None:
@@ -32,6 +33,36 @@ def write_keys(socket: str, connection: Connection) -> None:
         client.put("curves/0", bytes(4096))
         longest_seconds = max(longest_seconds, time.monotonic() - start)
     connection.send(longest_seconds)
+
+
+def read_first_value(socket: str) -> tuple[float, float]:
+    """Return the seconds from the start of the node until its first read, and the time of that start."""
+    while True:
+        with contextlib.suppress(coblob.UnavailableError):
+            client = coblob.connect(socket)
+            break
+        time.sleep(0.05)
+    client.get("curves/0")
+    uptime_seconds = client.run_admin_command("status_summary")["uptime_seconds"]
+    return uptime_seconds, time.monotonic() - uptime_seconds
+
+
+def read_first_values(sockets: list[str], connection: Connection) -> None:
+    connection.send(None)
+    with ThreadPoolExecutor(len(sockets)) as executor:
+        connection.send(list(executor.map(read_first_value, sockets)))
+
+
+@contextlib.contextmanager
+def run_process(function: Callable[[Any, Connection], None], argument: Any) -> Iterator[Connection]:
+    connection, process_connection = multiprocessing.Pipe()
+    process = multiprocessing.get_context("spawn").Process(
+        target=function, args=(argument, process_connection), daemon=True
+    )
+    process.start()
+    process_connection.close()
+    yield connection
+    process.join()
 
 
 def is_hit(client: coblob.Client) -> bool:
@@ -70,22 +101,18 @@ class Experiment:
     def sum_epochs(self) -> int:
         return sum(shard["epoch"] for shard in self.get_status(0)["shards"])
 
-    def read_first_value(self, index: int) -> tuple[float, float]:
-        """Return the seconds from the start of the node until its first read, and the time of that start."""
-        while True:
-            with contextlib.suppress(coblob.UnavailableError):
-                client = self.clients[index] = coblob.connect(self.get_socket(index))
-                break
-            time.sleep(0.02)
-        client.get("curves/0")
-        uptime_seconds = client.run_admin_command("status_summary")["uptime_seconds"]
-        return uptime_seconds, time.monotonic() - uptime_seconds
-
     def start_children(self, command: str, *arguments: str) -> None:
-        with ThreadPoolExecutor(len(self.children)) as executor:
-            futures = executor.map(self.read_first_value, self.children)
+        sockets = [self.get_socket(index) for index in self.children]
+        with contextlib.ExitStack() as stack:
+            connections = [
+                stack.enter_context(run_process(read_first_values, sockets[index : index + SOCKETS_PER_PROCESS]))
+                for index in range(0, len(sockets), SOCKETS_PER_PROCESS)
+            ]
+            for connection in connections:
+                connection.recv()
             self.run_dev(command, *arguments)
-            results = list(futures)
+            results = [result for connection in connections for result in connection.recv()]
+        self.clients = {index: coblob.connect(self.get_socket(index)) for index in self.children}
         total_seconds = max(map(sum, results)) - min(start for _, start in results)
         delays = sorted(delay for delay, _ in results)
         counts = sorted(self.get_status(index)["child_count"] for index in range(self.storage_node_count))
@@ -102,22 +129,15 @@ class Experiment:
 
     @contextlib.contextmanager
     def measure_writes(self, name: str) -> Iterator[None]:
-        connection, writer_connection = multiprocessing.Pipe()
-        writer = multiprocessing.get_context("spawn").Process(
-            target=write_keys, args=(self.get_socket(0), writer_connection)
-        )
-        writer.start()
-        connection.recv()
-        self.fill_caches()
-        epoch_sum = self.sum_epochs()
-        yield
-        time.sleep(OBSERVATION_SECONDS)
-        connection.send(None)
-        print(
-            f"{name}: longest write {connection.recv():.3f} s, {self.sum_epochs() - epoch_sum} record changes",
-            flush=True,
-        )
-        writer.join()
+        with run_process(write_keys, self.get_socket(0)) as connection:
+            connection.recv()
+            self.fill_caches()
+            epoch_sum = self.sum_epochs()
+            yield
+            time.sleep(OBSERVATION_SECONDS)
+            connection.send(None)
+            seconds = connection.recv()
+        print(f"{name}: longest write {seconds:.3f} s, {self.sum_epochs() - epoch_sum} record changes", flush=True)
 
     def measure_child_faults(self) -> None:
         with self.measure_writes("no fault"):
