@@ -12,6 +12,7 @@ function(coblob_add_fuzzer name)
   target_link_libraries(${name} PRIVATE ${ARGN})
 endfunction()
 
+coblob_add_fuzzer(child_frame_fuzzer coblob_etcd_model)
 coblob_add_fuzzer(disk_log_fuzzer coblob_simulation)
 coblob_add_fuzzer(etcd_record_fuzzer coblob_etcd_model)
 coblob_add_fuzzer(peer_stream_fuzzer coblob_transport)

@@ -268,7 +268,8 @@ class CacheNodeSchedule(FaultSchedule):
             fault = self.faults[-1]
             # The writes of a child end as outcome_unknown if its parent fails, but not if it drains.
             if not kind.startswith("terminate"):
-                fault.nodes.extend(child for child, parent in self.parents.items() if parent in fault.nodes)
+                children = [child for child, parent in self.parents.items() if parent in fault.nodes]
+                self.faults[-1] = fault._replace(nodes=fault.nodes + children)
 
     def order_nodes(self):
         self.random.shuffle(self.nodes)
