@@ -38,4 +38,4 @@ The children's seeds found a bug in the simulator: a wake-up was lost if it was 
 ## Not covered
 
 The seeds with faults of storage devices or operator errors have no children. The simulator's models of CPU time and packet loss
-do not apply to the streams. The frames have no fuzzer.
+do not apply to the streams. Only the frames of children have a fuzzer, and not those of parents.
