@@ -16,7 +16,7 @@ struct Delivery {
 
 void deliver_frame(MemoryCluster& cluster, uint8_t child_index, ByteSpan frame) {
   protocol::Node& node = cluster.get_node(NodeId{1});
-  const protocol::StreamId stream = 1 + child_index % kChildCount;
+  const StreamId stream = 1 + child_index % kChildCount;
   if (!node.receive_child_frame(stream, frame, cluster.get_time()))
     node.report_child_stream_closed(stream, cluster.get_time());
 }
