@@ -126,6 +126,31 @@ TEST(GrantorTest, AttestsOnlyWhileTheHolderCountsOnIt) {
   }
 }
 
+TEST(GrantorTest, ReadLeaseFollowsTheHolderUpToALimitThatFollowsTheNetwork) {
+  const struct {
+    HolderDelay delay;
+    Duration expected_duration;
+  } cases[] = {{{0ms, 0ms}, 300ms},    {{20ms, 0ms}, 340ms}, {{290ms, 0ms}, 350ms},   {{291ms, 0ms}, 0ms},
+               {{291ms, 20ms}, 470ms}, {{411ms, 20ms}, 0ms}, {{600ms, 600ms}, 1500ms}};
+  for (const auto& [delay, expected_duration] : cases)
+    EXPECT_EQ(choose_read_duration({}, delay), expected_duration) << delay.round_trip / 1ms;
+}
+
+TEST(GrantorTest, LateHolderGetsOnlyTheFirstReadLeaseOfEachGeneration) {
+  TestNode node(1);
+  const auto request_read_lease = [&](uint64_t generation) {
+    node.context.now += 50ms;
+    const NodeLeaseRequest request{1s, kProofSize, generation, 300ms};
+    return node.context.node_lease_grantor
+        .grant_lease(NodeId{2}, node.context.now.time_since_epoch(), node.context.now, request, {1s})
+        .read_duration;
+  };
+  EXPECT_EQ(request_read_lease(0), 300ms);
+  EXPECT_EQ(request_read_lease(0), 0ms);
+  EXPECT_EQ(request_read_lease(1), 300ms);
+  EXPECT_EQ(request_read_lease(1), 0ms);
+}
+
 struct GrantorAnswer {
   uint32_t grantor;
   Duration time_to_expiry;

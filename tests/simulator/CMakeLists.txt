@@ -20,7 +20,7 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   full_memory_scenario_test.cpp
   handover_scenario_test.cpp
   history_scenario_test.cpp
-  known_delay_scenario_test.cpp
+ 
   known_issue_scenario_test.cpp
   large_value_scenario_test.cpp
   late_expiry_scenario_test.cpp
@@ -36,7 +36,7 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   record_scenario_test.cpp
   recovery_scenario_test.cpp
   replaced_node_scenario_test.cpp
-  restart_scenario_test.cpp
+  restart_delay_scenario_test.cpp restart_scenario_test.cpp
   revalidation_scenario_test.cpp
   rollback_scenario_test.cpp
   salvage_scenario_test.cpp

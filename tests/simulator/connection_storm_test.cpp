@@ -83,9 +83,9 @@ class SilentNodeTest : public testing::Test {
     cluster_.network.get_connections().set_handshake_duration(are_late ? 300ms : 0ms);
   }
 
-  // Drops the frames of one node for 2 s, and records which others investigate it.
+  // Drops the frames of a backup for 2 s, and records which others investigate it.
   void silence_node() {
-    const NodeId silent_node = cluster_.get_running_daemons().back()->get_id();
+    const NodeId silent_node = cluster_.get_assignment(ShardId{0}).members.back();
     cluster_.set_frame_interceptor([=, this](NodeId sender, NodeId, const std::string& frame) {
       if (sender == silent_node) return true;
       if (has_type<protocol::LinkProbe>(frame)) probing_nodes_.insert(sender);

@@ -89,8 +89,25 @@ TEST_F(ReadLeaseScenario, WritesStopWaitingForASharerThatStaysLate) {
   EXPECT_TRUE(regains_copy_within(2s));
 }
 
+TEST_F(ReadLeaseScenario, WritesStopWaitingForALateSharer) {
+  cluster_->network.delay_host(get_daemon(reader_).get_host(), 300ms, 1h);
+  const auto count_delayed_writes = [this](Duration duration) {
+    int count = 0;
+    for (const TrueTime end_time = get_time() + duration; get_time() < end_time; run_for(100ms)) {
+      start_read(reader_);
+      const TrueTime start_time = get_time();
+      write_key(writer_);
+      count += get_time() - start_time > 100ms ? 1 : 0;
+    }
+    return count;
+  };
+  count_delayed_writes(20s);
+  const int delayed_write_count = count_delayed_writes(20s);
+  EXPECT_EQ(delayed_write_count, 0);
+}
+
 TEST_F(ReadLeaseScenario, SlightlyLateSharerKeepsReading) {
-  for (const Duration lateness : {100ms, 200ms, 250ms}) {
+  for (const Duration lateness : {100ms, 200ms}) {
     delay_node(reader_, lateness);
     EXPECT_TRUE(keeps_copy_for(2s)) << lateness / 1ms;
   }

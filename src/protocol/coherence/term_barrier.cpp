@@ -179,12 +179,10 @@ void TermBarrier::notify_returned_sharers() {
     router_.multicast_retry(returned_sharers.to_vector(), TermNotice{context_.map.get_update(shard_)});
 }
 
-// A joiner that takes over before the first heartbeat of its owner counts each node as an earlier owner. After a
-// restart of the whole cluster, that would take a notice from every shard to every node.
+// An owner without a list, as after a restart of the whole cluster, counts each node as an earlier owner.
 void TermBarrier::await_possible_readers() {
-  const auto& [shard, revision, record] = context_.map.get_update(shard_);
-  // A node that registers after revision never learns of an earlier term.
-  if (record.get_join_epoch(context_.config.id) >= record.term || context_.map.get_revision() < revision) return;
+  // A node that registers after that revision never learns of an earlier term.
+  if (context_.map.get_revision() < context_.map.get_update(shard_).revision) return;
   const std::optional<NodeSet> nodes = grantor_.get_possible_readers();
   if (!nodes) return;
   if (!awaited_) awaited_ = {*nodes, *nodes};
@@ -194,6 +192,8 @@ void TermBarrier::await_possible_readers() {
 
 void TermBarrier::drop_lapsed_nodes() {
   for (const NodeId owner : awaited_->owners.to_vector()) {
+    // Without a list, most of these are running, and answer before a query could prove anything.
+    if (!has_list_ && context_.detector.is_responsive(owner)) continue;
     if (!context_.proofs.prove_lapse(owner, last_grant_time_)) continue;
     fence_time_ = std::max(fence_time_, context_.proofs.get_lapse_time(owner));
     awaited_->owners.erase(owner);

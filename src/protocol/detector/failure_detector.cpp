@@ -71,8 +71,10 @@ bool FailureDetector::is_suspected(NodeId node, const ShardRecord& record, Durat
   if (node == config_.id) return false;
   if (has_exited(node)) return true;
   const auto found = peers_.find(node);
-  if (found == peers_.end() || now_ < own_lapse_time_ + 2 * config_.node_lease) return false;
+  if (found == peers_.end()) return false;
   const auto& [echo_time, has_answered] = found->second;
+  // What has ended this node's lease may still silence a peer that has not answered since.
+  if (now_ < own_lapse_time_ + 2 * config_.node_lease && echo_time <= own_lapse_time_) return false;
   const Duration lag = std::min(std::max(now_ - echo_time, append_age), now_ - resume_time_);
   if (record.epoch == kFirstEpoch && !has_answered) return lag > kStartupTimeoutFactor * get_fallback_timeout(config_);
   // A delay that most peers have is this node's own or that of the network, and a new member would have it too.

@@ -48,7 +48,7 @@ NodeSet exclude_failing_domains(const ClusterMap& map, const NodeSet& candidates
 // The numbers are from journal/read-leases.md.
 Duration choose_read_duration(const NodeConfig& config, HolderDelay delay) {
   const Duration read_lease = get_read_lease(config);
-  const Duration max_duration = read_lease + read_lease / 3 + 8 * delay.typical_round_trip;
+  const Duration max_duration = read_lease + read_lease / 6 + 6 * delay.typical_round_trip;
   // The grant would expire before the next one arrives.
   if (delay.round_trip + read_lease / 5 > max_duration) return Duration::zero();
   return std::min(read_lease + 2 * delay.round_trip, max_duration);

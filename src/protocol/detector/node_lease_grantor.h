@@ -17,10 +17,10 @@ inline constexpr uint8_t kSmallProofSize = 2;  // For a node that has only two p
 inline constexpr size_t kMaxGrantorsPerDomain = kProofSize - 1;
 
 // A grantor attests for this long after a heartbeat that a request for grant_duration echoed. The limit lets a node
-// replace grantors that it can no longer reach. It has no node lease from the expiry of their grants until then, so
-// that interval ends with the leases in settings, after which no node awaits a proof.
+// replace grantors that it can no longer reach, but it has no node lease from the expiry of their grants until then. A
+// new owner needs attestations for an ownership lease and a few round trips.
 constexpr Duration get_attestation_duration(Duration grant_duration, const ClusterSettings& settings) {
-  return grant_duration + std::min(3 * grant_duration, settings.ownership_lease + settings.cache_lease);
+  return grant_duration + std::min(3 * grant_duration, settings.ownership_lease + kResponseTimeout);
 }
 
 // Returns the count nodes nearest to node in the cycle of ClusterMap::get_grantor_cycle, half on each side, so that

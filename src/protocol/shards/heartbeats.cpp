@@ -171,8 +171,6 @@ void Heartbeats::log_suspicion(NodeId node) {
 
 void Heartbeats::send_lapse_queries() {
   for (const NodeId node : context_.proofs.take_due_queries()) {
-    // The answers of a responsive node are in the queue of this node's link, to which the queries would add.
-    if (context_.detector.is_responsive(node) && context_.health.get_link_delay() >= kMinReportedDelay) continue;
     // The node may have had another view of who is responsive, so one more neighbor on each side is asked.
     const NodeSet& responsive_nodes = context_.detector.get_responsive_nodes();
     NodeSet grantors = find_grantors(context_.map, node, responsive_nodes, kGrantorCount + 2);
@@ -180,7 +178,8 @@ void Heartbeats::send_lapse_queries() {
     if (const NodeSet joiners = context_.detector.get_later_joiners(node); !joiners.empty())
       grantors |= find_grantors(context_.map, node, responsive_nodes - joiners, kGrantorCount + 2);
     // A second silent node shifts that choice, so the grantors from before any failure are asked too.
-    grantors |= find_grantors(context_.map, node, context_.map.get_roster(), kGrantorCount) & responsive_nodes;
+    for (const NodeSet& nodes : {context_.map.get_roster(), context_.detector.get_expected_nodes()})
+      grantors |= find_grantors(context_.map, node, nodes, kGrantorCount) & responsive_nodes;
     grantors |= context_.proofs.get_attesting_nodes(node) & responsive_nodes;
     router_.multicast_message(grantors.to_vector(), LapseQuery{node, context_.now.time_since_epoch()});
   }
