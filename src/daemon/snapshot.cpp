@@ -111,7 +111,7 @@ std::vector<Measurement> measure_protocol(const protocol::NodeCounters& counters
       {"/counters/invalidation_resends", "invalidation_resends_total", counters.invalidation_resends,
        "Invalidations sent again to a late sharer."},
       {"/counters/sharer_lease_expirations", "sharer_lease_expirations_total", counters.sharer_lease_expirations,
-       "Sharers whose cache lease expired before they answered an invalidation."},
+       "Times that writes stopped waiting for a sharer, because its read lease or its cache lease ended."},
       {"/counters/slow_sharer_exclusions", "slow_sharer_exclusions_total", counters.slow_sharer_exclusions,
        "Slow nodes whose refills this node stopped as a root of the lease trees."},
       {"/counters/degradations", "degradations_total", counters.degradations,

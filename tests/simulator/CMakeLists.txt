@@ -20,7 +20,6 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   full_memory_scenario_test.cpp
   handover_scenario_test.cpp
   history_scenario_test.cpp
- 
   known_issue_scenario_test.cpp
   large_value_scenario_test.cpp
   late_expiry_scenario_test.cpp
@@ -32,11 +31,13 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   node_lease_scenario_test.cpp
   persistence_scenario_test.cpp
   quorum_lease_scenario_test.cpp
-  read_lease_scenario_test.cpp read_wait_scenario_test.cpp
+  read_lease_scenario_test.cpp
+  read_wait_scenario_test.cpp
   record_scenario_test.cpp
   recovery_scenario_test.cpp
   replaced_node_scenario_test.cpp
-  restart_delay_scenario_test.cpp restart_scenario_test.cpp
+  restart_delay_scenario_test.cpp
+  restart_scenario_test.cpp
   revalidation_scenario_test.cpp
   rollback_scenario_test.cpp
   salvage_scenario_test.cpp

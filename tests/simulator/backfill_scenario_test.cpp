@@ -22,6 +22,8 @@ class DeposedBackfillScenario : public Scenario {
     write_requests_->wait_for_message();
 
     hold_messages<ShardUpdate>(kAnyNode, deposed_owner_);
+    hold_messages<TermNotice>(first_backup_, writer_);  // The write must follow the read below.
+    hold_messages<TermNotice>(first_backup_, deposed_owner_);
     const ShardUpdate update = store_record(get_record().make_successor({first_backup_, second_backup_, spares_[1]}));
     deliver_message(*cluster_, {first_backup_, reader_, update});
     EXPECT_EQ(read_version(reader_), old_version_);

@@ -58,10 +58,10 @@ class NodeLeaseScenario : public Scenario {
     cluster_->network.delay_host(get_daemon(reader_).get_host(), 1200ms, 6s);
     run_for(5900ms);
   }
-  // Expects the node lease to lapse, and to be valid again after ownership_lease + cache_lease and the message delays.
+  // Expects the node lease to lapse, and to be valid again after ownership_lease and the message delays.
   void expect_bounded_lapse() {
     ASSERT_FALSE(keeps_node_lease(5 * config_.node.node_lease + 1s));
-    run_for(config_.node.cluster.ownership_lease + config_.node.cluster.cache_lease + 2s);
+    run_for(config_.node.cluster.ownership_lease + 2s);
     EXPECT_TRUE(keeps_node_lease(2s));
   }
 
@@ -105,7 +105,7 @@ TEST_F(NodeLeaseScenario, LateNodeServesNoReadsAfterThreeGrantorsCrash) {
 }
 
 // The lapse monitor fails this test if the grantors can still attest when the next lease starts.
-TEST_F(NodeLeaseScenario, LostGrantorsOfALateNodeStopAttestingWithTheLongLeases) {
+TEST_F(NodeLeaseScenario, LostGrantorsOfALateNodeStopAttestingAsSoonAsAnyOthers) {
   request_longest_node_lease();
   hold_requests();
   make_grantors_unresponsive();
