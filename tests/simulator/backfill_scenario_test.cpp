@@ -12,6 +12,7 @@ class DeposedBackfillScenario : public Scenario {
   void SetUp() override {
     start_cluster();
     old_version_ = write_key(writer_);
+    run_for(100ms);  // The backups learn of the commit, so the next owner needs a backfill.
     deposed_owner_ = spares_[0];
     backfill_requests_ = &hold_messages<BackfillRequest>(deposed_owner_, kAnyNode);
     write_requests_ = &hold_messages<WriteRequest>(writer_, deposed_owner_);
