@@ -185,6 +185,8 @@ void TermBarrier::await_possible_readers() {
   if (context_.map.get_revision() < context_.map.get_update(shard_).revision) return;
   const std::optional<NodeSet> nodes = grantor_.get_possible_readers();
   if (!nodes) return;
+  // An omitted owner has ended, but a sharer may have obtained a lease from it after its own last lapse.
+  if (!awaited_ || !nodes->contains_all(awaited_->owners)) fence_time_ = context_.now;
   if (!awaited_) awaited_ = {*nodes, *nodes};
   awaited_->owners &= *nodes;
   awaited_->sharers &= *nodes;
