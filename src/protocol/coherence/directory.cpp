@@ -470,9 +470,10 @@ void Directory::resend_late_round(Entries::iterator position) {
   }
 
   NodeSet unrefilled_sharers = late_sharers & services_.monitor.get_unrefilled_sharers();
-  // A sharer that is this late loses its copy.
-  if (services_.monitor.are_sharers_the_cause(context_.now - oldest_round.start_time))
-    unrefilled_sharers |= oldest_round.awaited_nodes & readers;
+  // A sharer that is this late loses its copy. While more than a few are, or all heartbeats, the cause is elsewhere.
+  const Time wait_start = std::max({oldest_round.start_time, context_.health.get_last_queue_time(),
+                                    services_.monitor.get_last_widespread_wait_time()});
+  if (context_.now - wait_start >= kMaxRetryTimeout) unrefilled_sharers |= oldest_round.awaited_nodes & readers;
   drop_copies(position, unrefilled_sharers);
   // The value is usually in a queue, to which a second copy would only add.
   services_.router.multicast_retry((late_sharers - unrefilled_sharers).to_vector(),

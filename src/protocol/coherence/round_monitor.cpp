@@ -1,7 +1,5 @@
 #include "protocol/coherence/round_monitor.h"
 
-#include "protocol/leases/lease_grantor.h"
-
 namespace coblob::protocol {
 namespace {
 
@@ -43,11 +41,6 @@ void RoundMonitor::record_late_round(const NodeSet& awaited_nodes, Duration age)
   }
 }
 
-bool RoundMonitor::are_sharers_the_cause(Duration round_age) const {
-  return round_age >= kMaxRetryTimeout && is_prompt_owner(context_, round_age) &&
-         context_.health.count_awaited_nodes(kMaxRetryTimeout / 2) <= kMaxLateSharers;
-}
-
 NodeSet RoundMonitor::get_unrefilled_sharers() const {
   NodeSet sharers;
   for (const auto& [sharer, time] : refill_resume_times_) sharers.insert(sharer);
@@ -75,6 +68,10 @@ std::vector<HotKey> RoundMonitor::get_hot_keys() const {
 }
 
 void RoundMonitor::run_timers() {
+  if (context_.health.count_awaited_nodes(kMaxRetryTimeout / 2) >
+      get_slow_node_limit(context_.map.get_node_count()) + 1) {
+    last_widespread_wait_time_ = context_.now;
+  }
   std::erase_if(refill_resume_times_, [this](const auto& entry) { return entry.second <= context_.now; });
   if (context_.now < next_decay_time_) return;
   next_decay_time_ = context_.now + kReportInterval;

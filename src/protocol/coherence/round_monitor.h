@@ -22,8 +22,8 @@ class RoundMonitor {
   NodeSet get_unrefilled_sharers() const;
   // Returns when get_unrefilled_sharers last gained a node.
   Time get_refill_stop_time() const { return refill_stop_time_; }
-  // True if a round of this age is too late, and neither this node nor the network explains that.
-  bool are_sharers_the_cause(Duration round_age) const;
+  // Returns when writes last had long waited for more nodes than can be slow.
+  Time get_last_widespread_wait_time() const { return last_widespread_wait_time_; }
   Duration get_write_delay(NodeId sharer) const;
   // Returns the sharers whose write delay is not zero.
   NodeSet get_late_sharers() const;
@@ -37,6 +37,7 @@ class RoundMonitor {
   std::map<NodeId, Duration> write_delays_;
   std::map<NodeId, Time> refill_resume_times_;
   Time refill_stop_time_ = kDistantPast;
+  Time last_widespread_wait_time_ = kDistantPast;
   std::unordered_map<std::string, uint64_t> invalidation_counts_;
   Time next_decay_time_ = kDistantPast;
 };

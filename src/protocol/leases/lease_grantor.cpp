@@ -5,6 +5,7 @@ namespace {
 
 // A heartbeat connection sends few packets, so even a full link drops one of them only every few seconds.
 constexpr Duration kPacketLossInterval = 4s;
+constexpr size_t kMaxRevokedSharers = 4;
 // A wide round with a resend can take this long without a late sharer.
 constexpr int kRoundTripsPerRound = 8;
 
@@ -27,11 +28,6 @@ bool is_memory_report_due(const Context& context, uint64_t cycle) {
 }
 
 }  // namespace
-
-bool is_prompt_owner(const Context& context, Duration round_age) {
-  const Duration round_trip = std::max(context.health.get_round_trip(), context.health.get_mean_round_trip());
-  return context.node_lease.has_read_lease() && kRoundTripsPerRound * round_trip < round_age;
-}
 
 void LeaseGrantor::record_requesters(const NodeSet& requesters) {
   report_times_.raise_times(requesters, context_.now);
@@ -124,8 +120,10 @@ void LeaseGrantor::set_awaited_sharers(NodeSet outdated_sharers, NodeSet late_re
   late_readers_ = std::move(late_readers);
   revoked_sharers_ &= outdated_sharers_ | late_readers_;
   const NodeSet candidates = revoked_sharers_ | late_readers_;
-  if (is_prompt_owner(context_, context_.config.cluster.ownership_lease) && candidates.size() <= kMaxLateSharers &&
-      2 * candidates.size() < holders_.size())
+  const Duration round_trip = std::max(context_.health.get_round_trip(), context_.health.get_mean_round_trip());
+  const bool is_prompt = context_.node_lease.has_read_lease() &&
+                         kRoundTripsPerRound * round_trip < context_.config.cluster.ownership_lease;
+  if (is_prompt && candidates.size() <= kMaxRevokedSharers && 2 * candidates.size() < holders_.size())
     revoked_sharers_ = candidates;
 }
 

@@ -8,12 +8,6 @@
 
 namespace coblob::protocol {
 
-// If more sharers are late at once, the cause is more likely their owner or the network.
-inline constexpr size_t kMaxLateSharers = 4;
-
-// True if this node's own lateness does not explain a round of round_age.
-bool is_prompt_owner(const Context& context, Duration round_age);
-
 // The owner's side of cache leases, for all shards that this node owns.
 //
 // Invariants: a sharer outside get_readers cannot read under any grant that this node has made so far, and the backups
