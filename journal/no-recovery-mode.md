@@ -77,9 +77,8 @@ only in the overload tests above, not on the traces.
 ## What remains
 
 - A backup's answer creates no copy, so every read of a new key takes a round trip until its late owner answers. A backup could name its readers
-  in its next `AppendReply`, which every commit needs. That changes a safety rule, and needs a model first.
+  in its next `AppendReply`, which every commit needs. [Measured, but not built](fastest-replica.md).
 - A successor is chosen without regard to its speed, and gets four or eight shards at once. It is often declared slow in turn, so records keep changing.
   In model 4, two weak members passed shards back and forth, and the fetches of all nodes then kept them saturated.
-- Late handshakes after five silent nodes still suppress probes and lapse queries, as `ConnectionStormTest` and `SilentNodeTest` require. One budget of
-  connections in the transport should replace that mode.
+- [One budget of connections](connection-budget.md) has since replaced the modes of late handshakes.
 - After a mass cut, a node finds its detours at 8 per second instead of 32, beyond the first 16. We did not measure that.

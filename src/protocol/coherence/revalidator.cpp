@@ -8,9 +8,6 @@ constexpr size_t kMaxBatchesPerEvent = 8;
 constexpr size_t kOwnerWindowSize = 32;
 // Batches double this many times, so that many copies take few round trips.
 constexpr uint32_t kMaxBatchDoublings = 4;
-// A reply that has queued for longer halves the batch, so that the batches of all sharers pass the owner's link within
-// the retry timeout.
-constexpr Duration kMaxDoublingDelay = kResponseTimeout / 8;
 // Multiplied by revalidation_batch_size, this is the total key size at which a batch stops growing.
 constexpr size_t kBatchBytesPerKey = 256;
 

@@ -72,7 +72,7 @@ void Sharer::send_fetch(Fetches::iterator position) {
     }
     fetch.first_send_time = context_.now;
     fetch.is_queued = false;
-    if (fetch.refusal_count == 0) fetch.hedge = hedger_.start_hedge(record.get_owner());
+    if (fetch.refusal_count == 0) fetch.hedge = hedger_.start_hedge(record);
     // A local reply would overtake all others, and so free their part of the window.
     if (record.get_owner() != context_.config.id) fetch.window_range = window_.add_bytes(mean_reply_bytes_);
   }
@@ -179,6 +179,7 @@ void Sharer::handle_backup_reply(const BackupReadReply& reply) {
   const auto position = fetches_.find(reply.key);
   if (position == fetches_.end()) return;
   Fetch& fetch = position->second;
+  hedger_.record_backup_reply(fetch.hedge, reply);
   if (reply.status == Status::kNotFound) fetch.hedge = {};
   if (reply.status != Status::kOk) return;
   const CacheEntry entry{reply.version, reply.value};

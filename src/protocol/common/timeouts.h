@@ -32,15 +32,16 @@ static_assert(kDefaultQuorumLease > kDefaultCacheLease, "a stall of the lease tr
 
 // For a fetch on an unchanged route. With short round trips, its third timeout ends after this.
 inline constexpr Duration kMinFetchResendInterval = 3 * kResponseTimeout;
-// A later reply halves a revalidation batch, so that those of all sharers pass the owner's link within a retry timeout.
-inline constexpr Duration kMaxDoublingRoundTrip = kResponseTimeout / 8;
+// A reply that has queued for longer halves a revalidation batch, so that those of all sharers pass the owner's link
+// within a retry timeout.
+inline constexpr Duration kMaxDoublingDelay = kResponseTimeout / 8;
 // How long a node keeps a large value, or continues its pull, for a message that is expected to name it.
 inline constexpr Duration kValueRetention = 4s;
 // The write results of an ended incarnation stay for at least this long, which is far above any message delay.
 inline constexpr Duration kResultRetention = 10min;
 
 static_assert(kMinFetchResendInterval < kMaxRetryTimeout, "a fetch must be repeated before it is given up");
-static_assert(kMaxDoublingRoundTrip < kResponseTimeout / 2, "a batch must shrink before its first retry is due");
+static_assert(kMaxDoublingDelay < kResponseTimeout / 2, "a batch must shrink before its first retry is due");
 static_assert(kValueRetention > kMaxRetryTimeout, "a repeated message must still find its value");
 static_assert(kResultRetention > 10 * (kDefaultOwnershipLease + kDefaultCacheLease),
               "a result must outlast many failovers");
