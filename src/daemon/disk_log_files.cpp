@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <charconv>
 #include <deque>
 #include <future>
@@ -16,6 +17,7 @@
 namespace coblob::daemon {
 namespace {
 
+constexpr size_t kHeaderReadSize = 2 << 20;
 constexpr size_t kPrefetchedSegmentCount = 2;
 
 class SegmentFiles final : public protocol::SegmentSource {
@@ -29,6 +31,7 @@ class SegmentFiles final : public protocol::SegmentSource {
     const MappedFile file(get_segment_path(directory_, segment));
     // This daemon will delete segments on the strength of what it loads, which a killed one may not have synced.
     file.sync_data();
+    file.read_pages(file.get_bytes().first(std::min(file.get_bytes().size(), kHeaderReadSize)));
     visitor(segment, file.get_bytes());
   }
 
@@ -62,7 +65,8 @@ class SegmentFiles final : public protocol::SegmentSource {
     auto file = std::make_shared<const MappedFile>(get_segment_path(directory_, segment));
     file->read_pages(file->get_bytes());
     const ByteSpan bytes = protocol::verify_segment(segment, file->get_bytes());
-    if (bytes.size() < file->get_bytes().size()) {
+    const auto is_padding = [](std::byte byte) { return byte == std::byte{}; };
+    if (!std::ranges::all_of(file->get_bytes().subspan(bytes.size()), is_padding)) {
       spdlog::warn("{} is torn or damaged at offset {} of {}", get_segment_path(directory_, segment).string(),
                    bytes.size(), file->get_bytes().size());
     }

@@ -19,7 +19,11 @@ namespace {
 constexpr uint64_t kWriteChunkSize = 1 << 20;
 // The page cache counts in the daemon's cgroup.
 constexpr uint64_t kMaxUnsyncedSize = 16 << 20;
-constexpr uint64_t kMaxPageSize = 64 << 10;
+constexpr uint64_t kReleaseAlignment = 2 << 20;
+// A small batch at the end of its file is followed by this many zeros. The next ones then overwrite allocated blocks,
+// and their syncs need no commit of the file system's journal (journal/persistence.md).
+constexpr uint64_t kPaddingSize = 256 << 10;
+constexpr uint64_t kMaxPaddedBatchSize = kPaddingSize / 16;
 
 void sync_log_directory(const std::filesystem::path& directory) {
   const FileDescriptor file(check_system_call(open(directory.c_str(), O_RDONLY | O_CLOEXEC), "open"));
@@ -56,13 +60,23 @@ void DiskLogWriter::write_batch(std::shared_ptr<protocol::DiskBatch> batch, std:
 std::string DiskLogWriter::store_batch(protocol::DiskBatch& batch) {
   try {
     if (batch.get_offset() == 0) {
+      if (segment_) posix_fadvise(segment_.get(), 0, 0, POSIX_FADV_DONTNEED);
       segment_ = FileDescriptor();
+      file_size_ = released_size_ = 0;
       create_log_directory(directory_);
       const std::filesystem::path path = get_segment_path(directory_, batch.get_segment());
       segment_ =
           FileDescriptor(check_system_call(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "open"));
     }
-    write_pieces(batch.seal_records(), batch.get_offset());
+    std::vector<ByteSpan> pieces = batch.seal_records();
+    const uint64_t end = batch.get_offset() + batch.get_size();
+    if (end > file_size_ && batch.get_size() <= kMaxPaddedBatchSize) {
+      static const std::array<std::byte, 4096> kZeros{};
+      pieces.insert(pieces.end(), kPaddingSize / kZeros.size(), kZeros);
+      file_size_ = end + kPaddingSize;
+    }
+    write_pieces(pieces, batch.get_offset());
+    release_pages(end);
     if (batch.get_offset() == 0) sync_log_directory(directory_);
     return {};
   } catch (const std::exception& error) {
@@ -92,22 +106,29 @@ void DiskLogWriter::write_pieces(const std::vector<ByteSpan>& pieces, uint64_t o
     for (piece_offset += size; piece != pieces.end() && piece_offset >= piece->size(); ++piece)
       piece_offset -= piece->size();
     offset += size;
-    if (piece == pieces.end() || offset - synced_size >= kMaxUnsyncedSize) {
-      sync_segment(synced_size = offset);
-    } else {
+    if (piece == pieces.end()) break;
+    if (offset - synced_size < kMaxUnsyncedSize) {
       sync_file_range(segment_.get(), static_cast<off_t>(offset) - size, size, SYNC_FILE_RANGE_WRITE);
+    } else {
+      sync_segment();
+      release_pages(synced_size = offset);
     }
   }
+  sync_segment();
 }
 
-void DiskLogWriter::sync_segment(uint64_t size) {
+void DiskLogWriter::sync_segment() {
   check_system_call(fdatasync(segment_.get()), "fdatasync");
   struct stat status {};
   check_system_call(fstat(segment_.get(), &status), "fstat");
   if (status.st_nlink == 0) throw std::runtime_error("the current segment has been deleted");
-  // The last page stays, because the next write would have to read it.
-  if (size >= kMaxPageSize)
-    posix_fadvise(segment_.get(), 0, static_cast<off_t>(size - size % kMaxPageSize), POSIX_FADV_DONTNEED);
+}
+
+// The last page stays, because the next write would have to read it.
+void DiskLogWriter::release_pages(uint64_t end) {
+  end -= end % kReleaseAlignment;
+  if (std::exchange(released_size_, end) < end)
+    posix_fadvise(segment_.get(), 0, static_cast<off_t>(end), POSIX_FADV_DONTNEED);
 }
 
 void DiskLogWriter::delete_segments() try {

@@ -28,12 +28,15 @@ class DiskLogWriter {
   // These run on thread_. The first returns the cause of a failure, or an empty string.
   std::string store_batch(protocol::DiskBatch& batch);
   void write_pieces(const std::vector<ByteSpan>& pieces, uint64_t offset);
-  void sync_segment(uint64_t size);
+  void sync_segment();
+  void release_pages(uint64_t end);
 
   asio::io_context& io_context_;
   const std::filesystem::path directory_;
   FileDescriptor lock_;
   FileDescriptor segment_;
+  uint64_t file_size_ = 0;      // The end of the last padding of segment_.
+  uint64_t released_size_ = 0;  // The page cache has none of its bytes below this offset.
   Lifetime lifetime_;
   asio::thread_pool thread_{1};
 };

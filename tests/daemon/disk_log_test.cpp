@@ -103,7 +103,10 @@ class DiskLogTest : public DirectoryFixture {
 
 TEST_F(DiskLogTest, WritesTheBytesOfVersion1) {
   ASSERT_EQ(write_batch(make_sample_batch()), "");
-  EXPECT_EQ(read_file(get_segment_path(directory_, 1)), golden_bytes_);
+  const std::string bytes = read_file(get_segment_path(directory_, 1));
+  EXPECT_EQ(bytes.substr(0, golden_bytes_.size()), golden_bytes_);
+  EXPECT_EQ(bytes.find_first_not_of('\0', golden_bytes_.size()), std::string::npos);
+  EXPECT_EQ(describe_replica(), "13 bb c3");
 }
 
 TEST_F(DiskLogTest, LoadsVersion1AsARolledBackIncarnation) {

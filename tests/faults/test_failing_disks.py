@@ -9,6 +9,8 @@ from support.persistence import SETTINGS, get_log_directory, kill_and_recover, w
 from support.polling import wait_until
 
 INDICES = range(3)
+# It exceeds the space that a segment has allocated in advance.
+LARGE_VALUE = bytes(300_000)
 
 
 class FullDisks:
@@ -80,15 +82,15 @@ def test_writes_need_one_working_disk_and_resume_with_it(cluster, disks):
     blobs = store_blobs(client)
     for index in INDICES[:2]:
         disks.start_fault(index)
-    for key in list(blobs)[:30]:
-        blobs[key] = client.put(key, bytes(8000), durable=True), bytes(8000)
+    for key in list(blobs)[:10]:
+        blobs[key] = client.put(key, LARGE_VALUE, durable=True), LARGE_VALUE
     client.sync_writes()
     for index in INDICES[:2]:
         wait_for_failure(cluster, index, disks.cause)
 
     disks.start_fault(2)
     with pytest.raises(coblob.OutcomeUnknownError):
-        client.put("undecided", bytes(8000), durable=True, timeout=1.5)
+        client.put("undecided", LARGE_VALUE, durable=True, timeout=1.5)
     wait_for_failure(cluster, 2, disks.cause)
     with pytest.raises(coblob.ResourceExhaustedError, match="the disks of all members"):
         client.put("undecided", b"refused", timeout=1)
@@ -104,4 +106,4 @@ def test_writes_need_one_working_disk_and_resume_with_it(cluster, disks):
     kill_and_recover(cluster)
     for key, (_, value) in blobs.items():
         assert bytes(client.get(key)) == value
-    assert bytes(client.get("undecided")) == bytes(8000)
+    assert bytes(client.get("undecided")) == LARGE_VALUE

@@ -152,7 +152,7 @@ def test_damaged_log_leaves_the_other_disks_and_a_foreign_one_is_refused(start_c
     cluster.kill_nodes(*INDICES)
     path = max(get_log_directory(cluster, 0).glob("*.log"), key=lambda entry: entry.stat().st_size)
     contents = bytearray(path.read_bytes())
-    contents[len(contents) // 2] ^= 1
+    contents[len(contents) // 4] ^= 1
     path.write_bytes(contents)
     shutil.rmtree(get_log_directory(cluster, 2))
     shutil.copytree(get_log_directory(cluster, 1), get_log_directory(cluster, 2))
