@@ -17,8 +17,8 @@ SHARD_RECORD = encode_shard_record(2, [1, 2, 3])
 
 
 def raise_version(record):
-    """Gives record the first unknown version."""
-    return bytes([RECORD_VERSION + 3]) + record[1:]
+    """Gives record a version that no type of record has."""
+    return bytes([RECORD_VERSION + 4]) + record[1:]
 
 
 def replace_field(record, offset, number):
@@ -31,7 +31,7 @@ UNREADABLE_RECORDS = {
     "truncated_node": ("nodes/node1", lambda cluster, node: node[:-3]),
     "text_under_new_name": ("nodes/other", lambda cluster, node: b"\x02 is not a record"),
     "node_copied_to_another_key": ("nodes/node1.bak", lambda cluster, node: replace_field(node, 9, 1000)),
-    "shard_with_higher_version": ("shards/5", lambda cluster, node: b"\x05" + SHARD_RECORD[1:]),
+    "shard_with_higher_version": ("shards/5", lambda cluster, node: b"\x06" + SHARD_RECORD[1:]),
     "shard_with_trailing_bytes": ("shards/5", lambda cluster, node: SHARD_RECORD + b"\n"),
     "empty_shard": ("shards/5", lambda cluster, node: b""),
     "shard_with_one_member": ("shards/5", lambda cluster, node: encode_shard_record(2, [1])),

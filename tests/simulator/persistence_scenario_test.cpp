@@ -156,6 +156,7 @@ TEST_F(PersistenceScenario, StalledDiskDelaysOnlyDurableWritesAndAtMostForMaxLag
 
 TEST_F(PersistenceScenario, MemberWithoutACheckpointMustKnowOfADurableCommit) {
   start_cluster();
+  store_value();
   MessageHold& pages = replace_second_backup();
   run_for(1s);
   hold_messages<protocol::FlushRequest>(owner_, spares_[0]);

@@ -28,9 +28,9 @@ class RecordScenario : public Scenario {
 
 TEST_F(RecordScenario, UnreadableRecordIsNamedAndStopsOnlyNewDaemons) {
   const Version version = start_with_cached_value();
-  overwrite_record("nodes/h0", [](std::string& value) { value.front() += 2; });
+  overwrite_record("nodes/h0", [](std::string& value) { value.front() += 3; });
   EXPECT_EQ(cluster_->get_running_daemons().size(), config_.initial_host_count);
-  expect_problem_on_all_nodes(testing::HasSubstr("'nodes/h0' has format version 5"));
+  expect_problem_on_all_nodes(testing::HasSubstr("'nodes/h0' has format version 6"));
 
   const RecordPosition position = read_etcd_log(cluster_->metadata)->get_newest_position();
   restart_node(spares_[0]);
@@ -50,7 +50,7 @@ TEST_F(RecordScenario, StartingNodeOverwritesItsMalformedRecordButNotANewerOne) 
   const std::string key = get_node_key(get_host_name(host));
   crash_node(spares_[0]);
   run_for(5s);
-  overwrite_record(key, [](std::string& value) { value.front() += 2; });
+  overwrite_record(key, [](std::string& value) { value.front() += 3; });
   const RecordPosition position = read_etcd_log(cluster_->metadata)->get_newest_position();
   cluster_->start_daemon(host);
   run_for(2s);
