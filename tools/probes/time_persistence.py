@@ -5,9 +5,11 @@ It starts three local nodes from build/. The floors are an appending fdatasync a
 """
 
 import argparse
+import functools
 import os
 import random
 import re
+import shutil
 import statistics
 import subprocess
 import sys
@@ -48,9 +50,22 @@ def time_writes(cluster: Cluster) -> None:
         lambda: client.put(f"k{random.randrange(100)}", value, durable=True),
     ]
     for _ in range(3):
-        samples = [[time_call(call) * 1e6 for call in calls] for _ in range(1000)]
+        samples = [[time_call(call) * 1e6 for call in calls] for _ in range(400)]
         plain, floor, durable = (statistics.median(column) for column in zip(*samples, strict=True))
         print(f"median us: plain {plain:.0f}, fdatasync {floor:.0f}, durable {durable:.0f}", flush=True)
+
+
+def time_writes_on_separate_disks(cluster: Cluster) -> None:
+    """The syncs of one disk wait for each other, so this leaves only node 0 on it."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        cluster.terminate_nodes(*INDICES)
+        for index in INDICES[1:]:
+            shutil.rmtree(get_log_directory(cluster, index))
+            get_log_directory(cluster, index).symlink_to(tempfile.mkdtemp(dir=directory))
+        cluster.restart_nodes(*INDICES)
+        cluster.connect().put("first", b"", timeout=30)
+        wait_for_checkpoints(cluster)
+        time_writes(cluster)
 
 
 def time_direct_reads(paths: list[Path]) -> float:
@@ -66,7 +81,7 @@ def time_loads(cluster: Cluster, list_files: Callable[[int], list[Path]]) -> Non
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         floor = time_direct_reads(paths)
         byte_count = sum(path.stat().st_size for path in paths)
-        start_seconds = time_call(lambda index=index: cluster.restart_nodes(index))  # type: ignore[misc]
+        start_seconds = time_call(functools.partial(cluster.restart_nodes, index))
         seconds = int(re.findall(r"loaded .* in (\d+) ms", cluster.read_log(index))[-1]) / 1000
         print(
             f"{byte_count // MIB} MiB: dd {floor:.2f} s, load {seconds:.2f} s ({seconds / floor:.2f} times), "
@@ -119,7 +134,10 @@ def main() -> None:
             cluster.start(node_count=len(INDICES), memory=arguments.memory, settings=SETTINGS)
             wait_for_checkpoints(cluster)
             if arguments.measurement == "writes":
+                print("three logs on one disk:")
                 time_writes(cluster)
+                print("one log on the disk, and two in memory:")
+                time_writes_on_separate_disks(cluster)
             else:
                 time_restarts(cluster, arguments.value_size, arguments.fraction)
         finally:

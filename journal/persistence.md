@@ -1,0 +1,59 @@
+# Surviving a power loss
+
+A power loss of all nodes lost every blob. The first design gave each shard a checkpoint file beside one log per node, loaded them as a
+rolled-back incarnation, and let a node with a failed disk drain. Reading it against the salvage code, and then simulating it, changed it in
+these ways. [docs/persistence.md](../docs/persistence.md) has the result.
+
+## What was wrong with the first design
+
+| First design | Failure | Now |
+|---|---|---|
+| A loaded incarnation is a predecessor | `ClusterMap` counts predecessors as stopped, because only a stopped daemon could save a file. The workers of a killed daemon still read, so 136 of the first 300 seeds failed with `false_lapse` or `stale_cache`. A copied disk also ended the wait for a displaced node. | `NodeRecord::crashed_predecessors` |
+| An existing `replicas.bin` takes precedence | The file stays for a while after a planned restart. A power loss then would drop the durable writes since the restart. Preferring the log instead would turn a lossless file into a loss. | Both are loaded, and share equal values. |
+| A checkpoint has the log epoch of its last entry | A removed member's replica in memory can have a later epoch and fewer commits. It won the salvage, and its uncommitted put restored a key after a durable delete. | A checkpoint is never a log tail. The salvage takes the highest commit index. |
+| Only blobs are logged | The retry of a conditional put failed after the salvage, although its value was visible. | Write results are logged too. |
+| A complete replica is checkpointed | A backfill installs the effects of entries that the joiner has not committed, so its blobs are no prefix yet. | `Replica::is_exact` |
+| A node with a failed disk drains | Disks fill up together. All nodes would drain, find no room for their saved files, and stop serving. | The node keeps serving and repeats its checkpoints. Writes are refused only if all disks of a shard fail. |
+| The owner delays acknowledgements beyond `max_lag` | Those writes are committed, so they end as `outcome_unknown` and fill the memory. | The owner refuses them before it orders them. |
+| The files have no records | After the loss of etcd, a forced repair had no holders to name. | The log has the record log, entry by entry. |
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where do checkpoints go? | Into the log, among the entries. One sync covers both, and a checkpoint cannot become durable before the entries that it overlaps. | A file per shard needs an order between syncs of different files. It would keep checkpoints out of the way of durable writes; instead, a scan adds only 256 KiB per batch while one waits. |
+| How does an owner learn of the disks? | It asks, and normally only itself. | Reports after each flush would add about 80 messages per second and node at the reference size, for nothing while the owner's disk works. |
+| Who enforces `durable` across a failover? | The writer ignores a reply without the flag. | A flag in each log entry would change the saved file and each append. A sync of the shard after an ordinary write costs two round trips instead of one. |
+| How does `sync_writes` travel? | As a listing without keys, so that the fan-out, its retries and the cache nodes are reused. | |
+| How is the age of inherited entries known? | It is not: a new owner waits for one sync. | An append time in each entry. |
+
+## Measurements
+
+`tools/probes/time_persistence.py`, three nodes on three cores of a virtual machine with one ext4 disk. Other jobs kept its load average at
+40 to 65 on 32 cores, so a single `fdatasync` took 0.4 to 3 ms from one run to the next, and only the ratios within a run mean much.
+
+| Median, in µs | Ordinary put | `fdatasync` | Durable put |
+|---|---|---|---|
+| Logs in memory | 245-248 | 8 | 541-582 |
+| One log on the disk, a quiet run | 287 | 527 | 1,366 |
+| One log on the disk, a busy run | 315 | 2,906 | 3,692 |
+| Three logs on the one disk, quiet runs | 266-308 | 449-510 | 1,428-1,731 |
+
+The first row is the protocol's cost: 300 µs for one more round trip and two thread wake-ups on each member. The target of 1.5 ordinary
+puts plus one sync leaves 125 µs for that, and is missed. The round trip follows from logging only committed entries. Avoiding it would
+mean that backups log entries before their commit, and that a recovery decides on uncommitted entries from the disks.
+
+A small batch is followed by 256 KiB of zeros, so that later syncs need no commit of ext4's journal. Alternated in one loop, a sync after
+an append of 1,100 bytes took 289, 520 and 1,347 µs, and one after an overwrite 161, 489 and 595 µs. Three concurrent syncs took three times
+as long as one either way, so a cluster on one disk shows no gain (1,473 µs against 1,428-1,731).
+
+| Load of a node at 85% of `memory.replicas` | Size | Time relative to `dd iflag=direct` | Peak resident memory of `memory.total` |
+|---|---|---|---|
+| Disk log, values of 1 MiB | 896 MiB | 0.66, 1.10, 1.71 | 965 of 1,536 MiB |
+| Disk log, values of 4,000 bytes | 425 MiB | 1.46, 1.67, 2.32 | 517 of 768 MiB |
+| Saved file, values of 1 MiB | 717 MiB | 0.60, 1.17, 1.73 | |
+| Saved file, values of 4,000 bytes | 336 MiB | 1.38, 1.61, 1.75 | |
+
+The peaks include the salvage and the new checkpoints, after which the logs had at most 1 MiB of page cache. A salvage gives all blobs new
+versions, so the backups receive all values again; they share the buffer of each value that their loaded replica has. The saved file took four times
+`dd` with one thread. Its checksum stays sequential, on the thread that parses the records.
