@@ -125,6 +125,7 @@ void DiskLog::run_timers() {
   };
   if (std::erase_if(shards_, is_unneeded) != 0) has_removed_checkpoint_ = true;
   if (!can_write()) return;
+  find_unlogged_shards();
   needs_planning_ = true;
   append_record_entries();
   if (!std::exchange(has_removed_checkpoint_, false)) return;
@@ -166,16 +167,16 @@ bool DiskLog::can_start_stream(ShardId id, const LocalShard& shard) const {
 
 // Writes wait for the first checkpoint of their shard, so the owned shards go first. On a disk that may be full, those
 // that free the oldest segments do.
-std::optional<ShardId> DiskLog::find_unlogged_shard() const {
-  std::optional<std::pair<uint64_t, ShardId>> best;
+void DiskLog::find_unlogged_shards() {
+  unlogged_shards_.clear();
   for (const auto& [id, shard] : table_.get_shards()) {
     if (!can_start_stream(id, shard)) continue;
     uint64_t rank = table_.is_owner(id) ? 0 : 1;
     if (const auto found = shards_.find(id); !failure_.empty())
       rank = found != shards_.end() && found->second.stored ? found->second.stored->name.first_segment : UINT64_MAX;
-    if (!best || rank < best->first) best = {rank, id};
+    unlogged_shards_.emplace_back(rank, id);
   }
-  return best ? std::optional(best->second) : std::nullopt;
+  std::ranges::sort(unlogged_shards_, std::greater());
 }
 
 std::optional<ShardId> DiskLog::find_outdated_shard() const {
@@ -197,12 +198,14 @@ std::optional<ShardId> DiskLog::find_outdated_shard() const {
 }
 
 void DiskLog::start_next_checkpoint() {
-  if (const std::optional<ShardId> id = find_unlogged_shard()) {
-    ShardState& state = shards_[*id];
-    if (state.stream) end_stream(*id);
-    state.stream = std::make_unique<Stream>(*this, *id, *table_.find_shard(*id)->get_replica(),
-                                            context_.map.get_record(*id).reset_epoch);
-    return start_checkpoint(*id);
+  for (; !unlogged_shards_.empty(); unlogged_shards_.pop_back()) {
+    const ShardId id = unlogged_shards_.back().second;
+    const LocalShard* shard = table_.find_shard(id);
+    if (shard == nullptr || !can_start_stream(id, *shard)) continue;
+    ShardState& state = shards_[id];
+    if (state.stream) end_stream(id);
+    state.stream = std::make_unique<Stream>(*this, id, *shard->get_replica(), context_.map.get_record(id).reset_epoch);
+    return start_checkpoint(id);
   }
   if (const std::optional<ShardId> id = find_outdated_shard()) start_checkpoint(*id);
 }

@@ -83,7 +83,7 @@ class DiskLog {
   void append_record_entries();
 
   bool can_start_stream(ShardId id, const LocalShard& shard) const;
-  std::optional<ShardId> find_unlogged_shard() const;
+  void find_unlogged_shards();
   // Returns the shard whose checkpoint keeps the oldest segments, if the log has outgrown the replicas.
   std::optional<ShardId> find_outdated_shard() const;
   void start_next_checkpoint();
@@ -104,6 +104,7 @@ class DiskLog {
   std::function<void()> listener_;
   std::map<ShardId, ShardState> shards_;
   std::optional<Scan> scan_;
+  std::vector<std::pair<uint64_t, ShardId>> unlogged_shards_;  // As of the last tick, by rank. The most urgent is last.
   bool needs_planning_ = false;
   bool has_removed_checkpoint_ = false;
   // Since the last batch was closed: the shards with new entries, and the checkpoints that have ended.
