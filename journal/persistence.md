@@ -57,3 +57,24 @@ as long as one either way, so a cluster on one disk shows no gain (1,473 µs aga
 The peaks include the salvage and the new checkpoints, after which the logs had at most 1 MiB of page cache. A salvage gives all blobs new
 versions, so the backups receive all values again; they share the buffer of each value that their loaded replica has. The saved file took four times
 `dd` with one thread. Its checksum stays sequential, on the thread that parses the records.
+
+| `reference_local.toml`, three alternated runs of 3 s on an idle machine | Without persistence | With it |
+|---|---|---|
+| Reads within 1 µs, % | 98.79, 98.49, 99.11 | 98.81, 98.87, 98.31 |
+| Write p99, ms | 3.21, 7.27, 2.95 | 4.33, 4.19, 4.72 |
+| CPU of the daemons, cores | 0.473, 0.495, 0.462 | 0.492, 0.491, 0.499 |
+
+The reads differ by less than the runs do, which cannot resolve the target of 0.1 points. The median write p99 rises by 35%, against a
+target of 10%. The cause has not been measured; all nodes share one disk there.
+
+## Power cuts
+
+`tests/promises/power_loss.py` on five virtual machines of two cores, whose disks dropped all unsynced writes. One run each, with a `max_lag`
+of 5 s.
+
+| Load | Acknowledged writes | Lost | Longest lost interval of a writer | Violations |
+|---|---|---|---|---|
+| Mixed | 13,781 (393 durable, 13,287 synced) | 20, all ordinary | 37 ms | 0 |
+| Ordinary writes for 45 s, all disks at 20 IOPS | 73,699 | 3,304 | 2.09 s | 0 |
+
+In the first run, all 786 reads before `accept-data-loss` failed with `data_lost`. Its data was intact after the second run.

@@ -29,7 +29,7 @@ Value FileScanner::start_copy(ByteSpan bytes) {
     // The page cache frees only whole folios, so each window overlaps the previous one.
     const std::byte* start = file_.get_bytes().data();
     if (window_) start += (window_->bytes.data() + window_->bytes.size() - start) / kHugeFolioSize * kHugeFolioSize;
-    window_ = std::shared_ptr<Window>(new Window{file_, {start, start}});
+    window_ = std::make_shared<Window>(file_, start);
     loader_->set_source(window_);
   }
   window_->bytes = {window_->bytes.data(), bytes.data() + bytes.size()};

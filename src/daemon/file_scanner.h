@@ -26,6 +26,7 @@ class FileScanner {
     const MappedFile& file;
     ByteSpan bytes;
 
+    Window(const MappedFile& mapped_file, const std::byte* start) : file(mapped_file), bytes(start, start) {}
     ~Window() { file.release_pages(bytes); }
   };
 

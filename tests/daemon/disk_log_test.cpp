@@ -92,6 +92,7 @@ class DiskLogTest : public DirectoryFixture {
   }
 
   void store_segment(uint64_t segment, const std::string& bytes) const {
+    std::filesystem::remove(get_segment_path(directory_, segment));  // ext4 flushes a file that was truncated.
     std::ofstream(get_segment_path(directory_, segment), std::ios::binary) << bytes;
   }
 
