@@ -18,7 +18,8 @@ of the cluster's authority, so that of a child has a private extended key usage.
 whose zeros would silence the alerts that take a minimum.
 
 `child_lease_model_test.cpp` finds a violation without each of its 14 rules. It checks 2.3 million states exhaustively, and
-100,000 random runs with three writes. A larger exhaustive run, with 9.8 million states, passed once.
+100,000 random runs with three writes. A larger exhaustive run, with 9.8 million states, passed once. Each of the 12 mutations of the
+implementation fails a scenario, and 300 random seeds find ten.
 
 ## Choices
 
@@ -34,6 +35,13 @@ Ordinary sharers without replicas were not built. Each would need a node ID, gra
 owner would wait for it.
 
 The children's seeds found a bug in the simulator: a wake-up was lost if it was requested during a late pause.
+
+## Simulated growth
+
+The run with 400 storage nodes in [performance.md](../docs/performance.md#cache-only-nodes) is short, because a simulated second takes
+36 s of CPU time. Its children therefore join at five times the planned rate, and their empty caches cause nearly all unserved reads.
+With 64 storage nodes, 800 children, 160 that join in 60 s and 80 that vanish, the storage nodes served 99.27% of their reads and the
+children 99.78%. The parents of both runs end up 94% full. In a third such run, a write on a child waited for 2.4 s, probably for a parent.
 
 ## Not covered
 

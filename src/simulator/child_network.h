@@ -25,9 +25,9 @@ class ChildNetwork {
   void queue_frame(const DaemonProcess& sender, StreamId stream, ByteSpan frame);
   void flush_frames(const DaemonProcess& sender);
   // The other side learns of it after the frames that sender has flushed.
-  void close_stream(const DaemonProcess& sender, StreamId stream);
+  void close_stream(const DaemonProcess& sender, StreamId id);
   // Loses the frames in flight. Each side learns of it after its own delay.
-  void reset_stream(StreamId stream);
+  void reset_stream(StreamId id);
   void handle_parent_exit(const Daemon& parent);
 
   bool is_reachable(const ChildDaemon& child, HostIndex parent_host) const;

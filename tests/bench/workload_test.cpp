@@ -78,7 +78,7 @@ TEST(Workload, RejectsInvalidFields) {
       {"fault=[{kind='kill', at_seconds=1, duration_seconds=1, nodes=[5]}]", "nodes[0] must be an integer from 0 to 4"},
       {"fault=[{kind='kill', at_seconds=10, duration_seconds=1, nodes=[1]}]", "at_seconds must be below"},
       {"fault=[{kind='cut_link', at_seconds=1, duration_seconds=1, nodes=[1]}]", "the two ends"},
-      {"fault=[{kind='kill', at_seconds=1, duration_seconds=1, nodes='any'}]", R"("all" or an array)"},
+      {"fault=[{kind='kill', at_seconds=1, duration_seconds=1, nodes='any'}]", R"("all", "cache" or an array)"},
       {"fault=[{kind='slow_cpu', at_seconds=1, duration_seconds=1, nodes=[1]}]", "lacks the required field cores"},
       {"fault=[{kind='packet_loss', percent=101}]", "percent must be a number from 0 to 100"},
       {"fault=[{kind='kill', queue_ms=20}]", R"(queue_ms requires kind = "limit_bandwidth")"},

@@ -19,8 +19,8 @@ class CacheNode final : public OperationService {
   ~CacheNode() override;
 
   Time advance(Time now);
-  // Returns false if frame is malformed. The caller then closes the stream and reports that.
-  bool receive_frame(StreamId stream, ByteSpan frame, Time now);
+  // Returns false if the frame is malformed. The caller then closes the stream and reports that.
+  bool receive_frame(StreamId stream, ByteSpan bytes, Time now);
   // is_rejection: one side has refused the certificate, the cluster name or the wire version of the other.
   void report_stream_closed(StreamId stream, const std::string& cause, bool is_rejection, Time now);
   void report_clock_disruption(Time now);

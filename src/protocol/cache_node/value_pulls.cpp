@@ -33,7 +33,7 @@ void ValuePulls::advance_pulls() {
       continue;
     }
     pull.is_started = true;
-    context_.environment.pull_value(id, pull.size, [this, id](Value value, Time now) {
+    context_.environment.pull_value(id, pull.size, [this, id](const Value& value, Time now) {
       context_.now = now;
       if (!value) context_.environment.cancel_pull(id);
       finish_pull(id, {value ? Status::kOk : Status::kUnavailable, value});

@@ -10,8 +10,8 @@ class ChildAdmission {
   ChildAdmission(Context& context, ChildStreams& streams, ChildOperations& operations, ValueAllocator& allocator)
       : context_(context), streams_(streams), operations_(operations), allocator_(allocator) {}
 
-  // Returns false if frame is malformed. The caller then closes the stream.
-  bool receive_frame(StreamId stream, ByteSpan frame);
+  // Returns false if the frame is malformed. The caller then closes the stream.
+  bool receive_frame(StreamId stream, ByteSpan bytes);
   void handle_closed_stream(StreamId stream);
   // Tells all children to move to other parents, and refuses new ones.
   void dismiss_children();

@@ -100,7 +100,8 @@ bool ChildOperations::handle_item(ChildIndex child, ChildWrite& write) {
 
 bool ChildOperations::handle_item(ChildIndex child, ChildList& list) {
   const auto send_outcome = [this, stream = streams_.get_stream(child), id = list.id](const LocalListOutcome& outcome) {
-    send_reply(stream, outcome.limiting_node, ChildListReply{id, outcome.limiting_node, outcome});
+    send_reply(stream, outcome.limiting_node,
+               ChildListReply{id, outcome.limiting_node, static_cast<const ListOutcome&>(outcome)});
   };
   node_.start_list(std::move(list.operation), context_.now, send_outcome, services_.at(child).stop_source.get_token());
   return true;

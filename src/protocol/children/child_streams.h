@@ -47,7 +47,7 @@ class ChildStreams {
   bool has_lease() const { return context_.now < deadlines_.get_latest_deadline(); }
 
   // Returns false if frame acknowledges a number that was not sent.
-  bool record_frame(ChildIndex child, const ChildFrame& frame, size_t frame_size);
+  bool record_frame(ChildIndex index, const ChildFrame& frame, size_t frame_size);
   // The item leaves with the next batch. It is omitted for a closed stream.
   void queue_item(ChildSet children, const ParentItem& item);
   // The same, but the batch leaves at the end of this event.
