@@ -50,3 +50,22 @@ a connection repeats only one packet at a time, so it understates what the probe
 probe often needs a handshake, so a forwarded one beat it. And the frames in flight when one end stopped forwarding made the other end start again. With
 both fixed, 128 simulated busy nodes forward 7 messages per second each. We have no simulated figure from before, and no new one from machines. A cut link
 gets its forwarder 125 ms later, and up to 375 ms later if it is cut in one direction.
+
+## Node-wide modes that remain
+
+The goal was three, none of which depends on the cluster's size. Nine remain:
+
+| Mode | Effect |
+|---|---|
+| Rate-limited (intended) | Paces writes, merges rounds, and stops direct rounds and data probes |
+| In a minority (intended) | Accepts no two-member record, and presumes no node dead |
+| Own node lease lapsed (intended) | Suspects no member that has been silent since before that |
+| Queue on its own link | No direct rounds or urgent invalidations; the ages of appends do not count |
+| Many sharers awaited | No urgent invalidations |
+| Most lease reports late | A root keeps its leaders for 1.5 s |
+| Idle | Half the timer ticks |
+| Under 32 nodes (size) | The lease trees have one level |
+| 32 nodes or more (size) | A failover chooses its spares in four batches |
+
+The recovery mode, three modes of late handshakes, widespread silence and the modes of the slow-node verdicts are gone. Liveness is one
+`PeerState`. A peer also has a capacity level and a route, which are independent of it and have no transition table.

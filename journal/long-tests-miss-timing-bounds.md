@@ -12,8 +12,13 @@ machine. No check of a value, a version or an outcome failed in either run. 0.3.
 | `test_long_slowdowns[False-False]` | 2 missed reads | On a node after its CPU limit |
 | `test_long_slowdowns[True-True]` | 74 missed reads | While another node had a CPU limit; on a node after its link's limit |
 
-**Suspected causes.** A node stays slow for at least 8 s after its fault, but the checker counts it as healthy sooner. The writes resemble the
-known wait of 6 s after two crashes.
+**Suspected causes,** from the code of the checker and of that release. No run has confirmed them.
+
+| Violation | Cause | Since then |
+|---|---|---|
+| Misses on a node after its own fault | The checker ends a fault once all nodes are ready and replicated. A slow verdict lasted 8 s longer. During it, owners dropped that node's copies instead of refilling them, could withhold its leases, and each handover cancelled one of its leases. | No verdict withholds leases, and a handover needs no revalidation. A node with a backlog still gets no refills. |
+| Misses while another node has a CPU limit | That owner grants no cache leases, and its shards moved only after 2 to 8 s, which can exceed L. | A weak owner's successor stores the record itself. |
+| Writes after two crashed nodes have returned | A restarted node that takes a shard over has no list of sharers, and awaited each incarnation that had ended in the last L. | It awaits those of the last 0.5 s. |
 
 **Test.** These tests keep their bounds. They are not marked as expected failures, because the timing checks need an idle machine and do not
 run in the test suite.
