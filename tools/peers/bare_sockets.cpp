@@ -95,6 +95,7 @@ Run time_bare_writes(double seconds) {
   asio::local::connect_pair(worker_socket, daemon_socket);
   const std::string value(kSmallValueSize, 'x');
   std::vector<std::jthread> threads;
+  threads.reserve(backup_links.size() + 2);
   for (TcpPair& link : backup_links)
     threads.emplace_back([&] { serve_requests(link.server, value.size(), [] { return kAcknowledgement; }); });
   threads.emplace_back([&] {
