@@ -77,7 +77,10 @@ void expect_no_failure(LoadSimulation& simulation, const LoadReport& report) {
 
 TEST(FailureCostTest, FailureOfTheOwnerOfAHotKey) {
   constexpr uint64_t kMaxPacketCount = 3000;  // In a second, at any node count.
-  LoadSimulation simulation({.node_count = get_failure_test_node_count()});
+  LoadConfig config{.node_count = get_failure_test_node_count()};
+  // A large value takes two packets for each sharer at its owner, also without a failure.
+  std::ranges::find(config.groups, "weights", &LoadGroup::name)->writes_per_second = 0;
+  LoadSimulation simulation(config);
   simulation.run_for(1s);
   simulation.get_cluster().network.limit_packet_rate({9000, 500ms});
   PacketCounter counter(simulation.get_cluster());

@@ -261,7 +261,7 @@ TEST_F(HandoverScenario, CrashOfTheNewOwnerAfterTheTransferCausesATakeover) {
 TEST_F(HandoverScenario, SharerRevalidatesAfterAGapInItsLease) {
   start_with_cached_value();
   hold_messages<Invalidation>(kAnyNode, reader_);
-  hold_messages<RevalidationRequest>(reader_, owner_);
+  hold_messages<RevalidationRequest>(reader_, kAnyNode);
   const Version version = write_key(writer_);
   hand_over_shard();
   run_for(1s);
@@ -310,11 +310,24 @@ TEST_F(HandoverScenario, RemovedBackupStopsServingReadsBeforeAWriteSettles) {
   start_cluster();
   write_key(writer_);
   set_etcd_reachable(false);
-  for (const NodeId node : {second_backup_, reader_}) hold_records(node);
-  hold_messages<FetchReply>(kAnyNode, reader_);
+  hold_records(second_backup_);
+  const Epoch term = get_record().term;
+  std::vector<Status> statuses;
+  MessageHold& replies = hold_matching_messages([&](const RoutedMessage& routed) {
+    const auto* reply = std::get_if<BackupReadReply>(&routed.message);
+    if (reply != nullptr) statuses.push_back(reply->status);
+    return reply != nullptr;
+  });
+  const auto read_from_backup = [&] {
+    deliver_message(*cluster_, {reader_, second_backup_, BackupReadRequest{kShard, term, 1, "k"}});
+    run_for(kStepDuration);
+  };
+  read_from_backup();
   change_members({first_backup_, owner_, spares_[0]});
   write_key(first_backup_);
-  start_read(reader_, {.timeout = 500ms}).wait_for_outcome();
+  read_from_backup();
+  replies.stop_holding();
+  EXPECT_EQ(statuses, (std::vector{Status::kOk, Status::kUnavailable}));
 }
 
 // Four awaited nodes count as many, and two of them are the sample.

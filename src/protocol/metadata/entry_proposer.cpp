@@ -5,6 +5,8 @@
 namespace coblob::protocol {
 namespace {
 
+constexpr Duration kFirstAttemptInterval = kResponseTimeout / 4;
+
 bool is_entry_of(const RecordEntry& entry, const Proposal& proposal) {
   return entry.kind == proposal.kind && entry.forced_voters == proposal.forced_voters &&
          std::ranges::all_of(proposal.changes, [&](const RecordChange& change) {
@@ -42,7 +44,25 @@ void EntryProposer::propose_entry(Proposal proposal, ProposalCallback callback) 
       (peer == failed_batching_peer_ && context_.now < failure_expiry_))
     return queue_direct_attempt(id, pending);
   pending.batching_start = context_.now;
-  send_request(peer, id, pending);
+  unsent_ids_.push_back(id);
+}
+
+// The batching peer gets the requests of all nodes, so those that follow an unfinished one share a packet.
+bool EntryProposer::are_first_attempts_due() const {
+  return !unsent_ids_.empty() &&
+         (!proposals_.contains(last_sent_id_) || context_.now >= last_send_time_ + kFirstAttemptInterval);
+}
+
+void EntryProposer::send_first_attempts() {
+  if (!are_first_attempts_due()) return;
+  last_sent_id_ = unsent_ids_.back();
+  last_send_time_ = context_.now;
+  for (const uint64_t id : std::exchange(unsent_ids_, {})) {
+    const auto found = proposals_.find(id);
+    if (found == proposals_.end() || !found->second.batching_start) continue;
+    found->second.batching_start = context_.now;
+    send_request(found->second.proposal.batching_peer, id, found->second);
+  }
 }
 
 void EntryProposer::queue_direct_attempt(uint64_t id, PendingProposal& pending) {
@@ -69,15 +89,19 @@ bool EntryProposer::is_batching_late(const PendingProposal& pending) const {
          context_.detector.has_exited(peer) || (peer == failed_batching_peer_ && context_.now < failure_expiry_);
 }
 
+// A reply that named the pending entries would make its receiver request them, ahead of their round.
 void EntryProposer::send_effect_replies() {
-  const RecordPositions& positions = context_.log.get_positions();
-  while (!effect_replies_.empty() && effect_replies_.begin()->first <= positions.effective.index)
-    router_.send_message(effect_replies_.extract(effect_replies_.begin()).value().second, SwapReply{positions});
+  const RecordPosition& position = context_.log.get_effective_position();
+  NodeSet senders;
+  while (!effect_replies_.empty() && effect_replies_.begin()->first <= position.index)
+    senders.insert(effect_replies_.extract(effect_replies_.begin()).value().second);
+  if (!senders.empty()) router_.multicast_message(senders.to_vector(), SwapReply{{position, position}});
 }
 
 void EntryProposer::run_timers() {
   if (std::exchange(has_log_changed_, false)) last_entry_time_ = context_.now;
   writer_.run_timers();
+  send_first_attempts();
   send_effect_replies();
   std::vector<std::pair<ProposalCallback, ProposalOutcome>> completions;
   for (auto next = proposals_.begin(); next != proposals_.end();) {

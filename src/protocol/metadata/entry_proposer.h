@@ -18,7 +18,7 @@ class EntryProposer {
   void handle_request(NodeId sender, SwapRequest request);
   void handle_reply(NodeId sender, const SwapReply& reply);
   void run_timers();
-  bool has_due_work() const { return has_log_changed_ || writer_.has_due_work(); }
+  bool has_due_work() const { return has_log_changed_ || are_first_attempts_due() || writer_.has_due_work(); }
 
  private:
   struct PendingProposal {
@@ -40,6 +40,8 @@ class EntryProposer {
   void queue_direct_attempt(uint64_t id, PendingProposal& pending);
   bool is_batching_late(const PendingProposal& pending) const;
   void record_batching_failure(NodeId peer);
+  bool are_first_attempts_due() const;
+  void send_first_attempts();
   void send_effect_replies();
   // Returns nullopt while the outcome is open.
   std::optional<ProposalOutcome> find_outcome(PendingProposal& pending) const;
@@ -55,7 +57,10 @@ class EntryProposer {
   bool has_log_changed_ = false;                           // Since the last call of run_timers.
   std::set<std::pair<NodeId, uint64_t>> served_requests_;  // Those with a transaction in flight for another node.
   std::set<std::pair<uint64_t, NodeId>>
-      effect_replies_;  // The senders of first attempts, by the index that they await.
+      effect_replies_;                // The senders of first attempts, by the index that they await.
+  std::vector<uint64_t> unsent_ids_;  // Of first attempts.
+  uint64_t last_sent_id_ = 0;
+  Time last_send_time_ = kDistantPast;
   Time last_entry_time_ = kDistantPast;
   NodeId failed_batching_peer_ = kNoNode;  // It gets no first attempts until failure_expiry_.
   Time failure_expiry_ = kDistantPast;
