@@ -76,7 +76,7 @@ void expect_no_failure(LoadSimulation& simulation, const LoadReport& report) {
 }
 
 TEST(FailureCostTest, FailureOfTheOwnerOfAHotKey) {
-  constexpr uint64_t kMaxPacketCount = 3000;  // In a second, at any node count.
+  constexpr uint64_t kMaxPacketCount = 3000;  // In one second.
   LoadConfig config{.node_count = get_failure_test_node_count()};
   // A large value takes two packets for each sharer at its owner, also without a failure.
   std::ranges::find(config.groups, "weights", &LoadGroup::name)->writes_per_second = 0;

@@ -309,6 +309,7 @@ TEST_F(HandoverScenario, OwnerThatMissedATermPassesNoDirectory) {
 TEST_F(HandoverScenario, RemovedBackupStopsServingReadsBeforeAWriteSettles) {
   start_cluster();
   write_key(writer_);
+  run_for(100ms);  // The backups learn of the commit.
   set_etcd_reachable(false);
   hold_records(second_backup_);
   const Epoch term = get_record().term;

@@ -70,8 +70,7 @@ void TermBarrier::send_first_notices() {
 void TermBarrier::notify_sample() {
   std::vector<NodeId> nodes = (awaited_->sharers & context_.detector.get_responsive_nodes()).to_vector();
   const size_t sample_size = std::min<size_t>(nodes.size(), context_.config.relay_min_sharers / 2);
-  std::ranges::partial_sort(nodes, nodes.begin() + static_cast<ptrdiff_t>(sample_size), {},
-                            [this](NodeId node) { return hash_node(node, context_.config.id); });
+  std::ranges::sort(nodes, {}, [this](NodeId node) { return hash_node(node, context_.config.id); });
   nodes.resize(sample_size);
   router_.multicast_message(nodes, TermNotice{context_.map.get_update(shard_)});
   sample_ = NodeSet(nodes);
