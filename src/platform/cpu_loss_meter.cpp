@@ -32,8 +32,10 @@ double CpuLossMeter::measure_loss(Time now) {
   const Sample& end = *last_sample_;
   const double stolen_fraction =
       (end.stolen_ticks - start->stolen_ticks) / std::max(end.total_ticks - start->total_ticks, 1.0);
-  const double queued_fraction =
+  std::shift_left(queued_fractions_.begin(), queued_fractions_.end(), 1);
+  queued_fractions_.back() =
       (end.queue_nanoseconds - start->queue_nanoseconds) / static_cast<double>((end.time - start->time).count());
+  const double queued_fraction = std::ranges::min(queued_fractions_);
   return loss_ = 1 - (1 - std::clamp(stolen_fraction, 0.0, 1.0)) * (1 - std::clamp(queued_fraction, 0.0, 1.0));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <optional>
 
@@ -8,7 +9,8 @@
 namespace coblob {
 
 // Measures the share of the time in which one thread could not run: the stolen CPU time of the machine, and the time
-// that the thread waited in a run queue, which includes the throttling of its cgroup.
+// that the thread waited in a run queue, which includes the throttling of its cgroup. On shared cores that wait differs
+// widely between equal threads from one second to the next, so only its minimum over several intervals counts.
 class CpuLossMeter {
  public:
   static constexpr Duration kInterval = std::chrono::milliseconds(500);
@@ -32,6 +34,7 @@ class CpuLossMeter {
   std::filesystem::path root_;
   Time next_sample_time_ = kDistantPast;
   std::optional<Sample> last_sample_;
+  std::array<double, 10> queued_fractions_{};  // Of the last intervals, the newest last.
   double loss_ = 0;
 };
 

@@ -65,7 +65,7 @@ TEST(CpuLossMeter, CombinesStolenTimeAndRunQueueDelay) {
   const auto root = std::filesystem::path(testing::TempDir()) / ("coblob-cpu-" + std::to_string(getpid()));
   create_directories(root / "proc/thread-self");
   CpuLossMeter meter(root);
-  const auto measure_loss = [&](int milliseconds, const char* ticks, const char* schedstat) {
+  const auto measure_loss = [&](int64_t milliseconds, const char* ticks, const char* schedstat) {
     std::ofstream(root / "proc/stat") << "cpu  " << ticks << " 0 0\ncpu0 1 2 3\n";
     std::ofstream(root / "proc/thread-self/schedstat") << schedstat;
     return meter.measure_loss(Time(std::chrono::milliseconds(milliseconds)));
@@ -73,9 +73,13 @@ TEST(CpuLossMeter, CombinesStolenTimeAndRunQueueDelay) {
   EXPECT_EQ(measure_loss(0, "100 0 0 0 0 0 0 900", "5 7000000000 1"), 0);
   EXPECT_EQ(measure_loss(100, "110 0 0 0 0 0 0 910", "5 7000000000 1"), 0) << "before the interval ends";
   EXPECT_DOUBLE_EQ(measure_loss(500, "200 0 20 30 0 0 0 950", "6 7000000000 2"), 0.25);
-  EXPECT_DOUBLE_EQ(measure_loss(1000, "300 0 20 30 0 0 0 1050", "7 7250000000 3"), 0.75);
-  EXPECT_EQ(measure_loss(1500, "400 0 20 30 0 0 0 1050", ""), 0) << "an unreadable file";
-  EXPECT_EQ(measure_loss(2000, "500 0 20 30 0 0 0 1050", "8 7250000000 4"), 0);
+  // Half of each further interval is stolen, and the thread waits in a run queue for half of it.
+  for (int64_t index = 1; index <= 10; ++index) {
+    const std::string ticks = std::to_string(200 + 100 * index) + " 0 20 30 0 0 0 " + std::to_string(950 + 100 * index);
+    const std::string schedstat = "7 " + std::to_string(7'000'000'000 + 250'000'000 * index) + " 3";
+    EXPECT_DOUBLE_EQ(measure_loss(500 + 500 * index, ticks.c_str(), schedstat.c_str()), index < 10 ? 0.5 : 0.75);
+  }
+  EXPECT_EQ(measure_loss(6000, "1300 0 20 30 0 0 0 2050", ""), 0) << "an unreadable file";
   remove_all(root);
 }
 

@@ -79,12 +79,13 @@ PlacementTable make_table(const MemberCase& row) {
   };
   const ClusterMap map = make_map(row.node_count, row.domain_count);
   MemoryTable memory;
+  size_t replica_count = 0;
   for (NodeId node{1}; node <= row.node_count; ++node) {
+    replica_count += get_value(row.replica_counts, node, kReplicasPerNode);
     const uint64_t limit_bytes = get_value(row.limit_bytes, node, kLimitBytes);
     memory[node] = {node, 1, limit_bytes, get_value(row.used_bytes, node, limit_bytes / 2)};
   }
-  PlacementTable table(map, row.node_count * kReplicasPerNode / kReplicaCount, memory, map.get_roster(),
-                       make_levels(row.slow_nodes));
+  PlacementTable table(map, replica_count / kReplicaCount, memory, map.get_roster(), make_levels(row.slow_nodes));
   for (NodeId node{1}; node <= row.node_count; ++node)
     table.get_node(node).load.replica_count = get_value(row.replica_counts, node, kReplicasPerNode);
   return table;

@@ -8,15 +8,6 @@ namespace {
 
 using KnownIssueScenario = LossScenario;
 
-TEST_F(KnownIssueScenario, StuckAppendsDelayAWriteByOneNodeLease) {
-  start_with_cached_value();
-  hold_messages<protocol::Append>(owner_, first_backup_);
-  const TrueTime start_time = get_time();
-  write_key(writer_);
-  const int64_t write_milliseconds = (get_time() - start_time) / 1ms;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(write_milliseconds, 1000), "write_milliseconds");
-}
-
 // Both backups restart during their takeover, so neither knows that a third node has held the last entry.
 TEST_F(KnownIssueScenario, TwoMembersServeAKeyAfterAnInterruptedTakeover) {
   config_.initial_host_count = config_.node.expected_node_count = 5;

@@ -195,7 +195,7 @@ TEST_F(LatencyScenario, BackupThatSendsHeartbeatsButLagsIsReplaced) {
   hold_messages<Append>(owner_, first_backup_);
   const TrueTime start_time = get_time();
   write_key(writer_);
-  EXPECT_LT(get_time() - start_time, 4 * config_.node.node_lease + 250ms);
+  EXPECT_LT((get_time() - start_time) / 1ms, 1000);
   EXPECT_FALSE(get_record().has_member(first_backup_));
 }
 

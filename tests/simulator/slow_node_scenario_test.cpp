@@ -149,6 +149,54 @@ TEST_F(SlowNodeScenario, SomewhatSlowerNodeKeepsItsShards) {
   EXPECT_EQ(simulation_->run_for(12s).record_change_count, 0);
 }
 
+TEST_F(SlowNodeScenario, NodeWithoutCpuTimeHandsOverItsShardsAndKeepsItsReplicas) {
+  start_load(kDefaultWriteScale);
+  simulation_->get_daemon(kSlowHost).cpu_loss = 0.6;
+  const LoadReport report = simulation_->run_for(2s);
+  expect_unaffected_hosts(report, 100ms);
+  EXPECT_EQ(get_slow_host_status().owned_shard_count, 0);
+  EXPECT_EQ(get_slow_host_status().replica_count, 24);
+  simulation_->run_for(10s);
+  EXPECT_EQ(simulation_->run_for(5s).record_change_count, 0);
+
+  simulation_->get_daemon(kSlowHost).cpu_loss = 0;
+  simulation_->run_for(12s);
+  EXPECT_GE(get_slow_host_status().owned_shard_count, 1);
+  EXPECT_LE(get_slow_host_status().owned_shard_count, 2);
+}
+
+TEST_F(SlowNodeScenario, ShardsOfThreeWeakMembersGetAnotherOwnerOnce) {
+  start_load(kDefaultWriteScale);
+  std::set<HostIndex> weak_hosts;
+  for (size_t index = 0; index < 3; ++index) weak_hosts.insert(simulation_->get_member_host("curves/0", index));
+  for (const HostIndex host : weak_hosts) simulation_->get_daemon(host).cpu_loss = 0.6;
+  simulation_->run_for(5s);
+  EXPECT_FALSE(weak_hosts.contains(simulation_->get_member_host("curves/0")));
+  simulation_->run_for(10s);
+  EXPECT_EQ(simulation_->run_for(5s).record_change_count, 0);
+}
+
+TEST_F(SlowNodeScenario, UniformCpuLossChangesNoRecord) {
+  start_load(kDefaultWriteScale);
+  for (HostIndex host = 0; host < kNodeCount; ++host) simulation_->get_daemon(host).cpu_loss = 0.6 + host % 3 * 0.05;
+  EXPECT_EQ(simulation_->run_for(5s).record_change_count, 0);
+}
+
+// The records take longer to change than the balancer takes to run again.
+TEST_F(SlowNodeScenario, RebalancingWithLateRecordsMovesNoSurplusShard) {
+  start_load(kDefaultWriteScale);
+  Cluster& cluster = simulation_->get_cluster();
+  cluster.drain_daemon(simulation_->get_daemon(kSlowHost));
+  simulation_->run_for(10s);
+  cluster.context.rates.max_metadata_delay = 1s;
+  cluster.start_daemon(kSlowHost);
+  const uint64_t change_count = simulation_->run_for(30s).record_change_count;
+  const protocol::PeerStatus status = get_slow_host_status();
+  EXPECT_GE(status.replica_count, 23);
+  // A replica takes three records, and a handover one.
+  EXPECT_LE(change_count, 3 * status.replica_count + 2 * status.owned_shard_count);
+}
+
 TEST_F(SlowNodeScenario, SaturatedLinksChangeNoRecord) {
   start_load(1);
   for (HostIndex host = 0; host < kNodeCount; ++host)

@@ -63,6 +63,8 @@ bool is_nearly_full(const PlacementTable& table, const PlacementNode& node) {
 
 // While many nodes are weak, their number keeps changing, and a balance would not last for as long as its copies take.
 bool evens_out_replicas(const PlacementTable& table, const PlacementNode& source, const PlacementNode& target) {
+  // A source that fell below its share would have to get another replica.
+  if (table.count_excess_replicas(source) <= source.outgoing_count) return false;
   return (1 - 4 * table.get_weak_fraction()) *
              get_count_per_byte(source, source.load.replica_count - source.outgoing_count, /*is_source=*/true) >
          get_count_per_byte(target, target.load.replica_count + target.incoming_count, /*is_source=*/false);

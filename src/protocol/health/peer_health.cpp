@@ -11,6 +11,7 @@ namespace {
 // Healthy machines with a round trip of 4 ms have backlogs of 1 s that end by themselves.
 constexpr int kRoundTripsPerBacklog = 300;
 
+constexpr int kRoundTripsPerStall = 64;
 constexpr Duration kMaxTypicalDelay = 750ms;
 constexpr Duration kDelayDecayTime = 8s;
 // Reports omit smaller differences from the mean CPU time.
@@ -54,6 +55,22 @@ void PeerHealth::record_write_wait(NodeId node, Duration wait) {
 void PeerHealth::record_unanswered_append(NodeId peer, Duration age) {
   Peer& state = peers_.try_emplace(peer, Peer{now_}).first->second;
   state.next_append_age = std::max(state.next_append_age, age);
+}
+
+void PeerHealth::record_ignored_append(NodeId peer, Duration age) {
+  const auto found = peers_.find(peer);
+  // Retransmissions stall a connection for longer on a busy network, and a new backup has to copy the shard.
+  if (found == peers_.end() ||
+      age < config_.node_lease + kResponseTimeout / 2 + kRoundTripsPerStall * found->second.mean_round_trip)
+    return;
+  // A wait for two peers has its cause in this node.
+  if (is_answering(found->second) && get_common_write_wait() == Duration::zero() && age < now_ - last_queue_time_)
+    found->second.ignored_append_time = now_;
+}
+
+bool PeerHealth::ignores_appends(NodeId peer) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && now_ < found->second.ignored_append_time + kResponseTimeout / 2;
 }
 
 void PeerHealth::record_link_backlog(NodeId node, Duration backlog) {

@@ -36,6 +36,8 @@ class PeerHealth {
   void record_write_wait(NodeId node, Duration wait);
   // The same for the answer of peer to an append.
   void record_unanswered_append(NodeId peer, Duration age);
+  // The same if peer has not refused a probe since, as it does while it pulls a large value.
+  void record_ignored_append(NodeId peer, Duration age);
   // Only node itself, which may be this one, can tell that writes wait for its link or its rate limit. Its peers
   // report backlog for it, because its own reports may be late, and because a root needs two reporters.
   void record_link_backlog(NodeId node, Duration backlog);
@@ -51,6 +53,8 @@ class PeerHealth {
   // Counts only the time since most peers were last late. On a saturated link, retransmissions delay appends for
   // seconds, and replacing the backups would add to the load.
   Duration get_append_age(NodeId peer) const;
+  // True if peer answers heartbeats promptly, but has ignored an append for so long that no detour will deliver it.
+  bool ignores_appends(NodeId peer) const;
   // Returns the present round trip to the median peer.
   Duration get_round_trip() const { return round_trip_; }
   // Returns the median over the peers of their mean round trips in the last few seconds, which include jitter.
@@ -90,6 +94,7 @@ class PeerHealth {
     Duration next_append_age{};
     Duration append_age{};
     Duration link_backlog{};
+    Time ignored_append_time = kDistantPast;
   };
   struct TimedHealth {
     ClusterHealth health;

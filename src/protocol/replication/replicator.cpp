@@ -174,6 +174,8 @@ void Replicator::record_unanswered_append(const Backup& backup, Duration wait) c
   // A backup that answers probes while it pulls a large value is slow at most.
   context_.health.record_unanswered_append(backup.node,
                                            context_.now - std::max(context_.now - wait, backup.refusal_time));
+  if (backup.refusal_time < context_.now - wait && !context_.congestion.is_limiting())
+    context_.health.record_ignored_append(backup.node, wait);
 }
 
 bool Replicator::can_commit_inherited_entries() const {

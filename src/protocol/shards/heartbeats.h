@@ -20,7 +20,8 @@ class Heartbeats {
 
   // See FailureDetector::is_suspected.
   bool is_suspected(NodeId node, const ShardRecord& record) const {
-    return context_.detector.is_suspected(node, record, context_.health.get_append_age(node));
+    return context_.detector.is_suspected(node, record, context_.health.get_append_age(node)) ||
+           (record.get_owner() == context_.config.id && context_.health.ignores_appends(node));
   }
 
  private:
