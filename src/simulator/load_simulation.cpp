@@ -219,7 +219,9 @@ void LoadSimulation::finish_write(const PendingWrite& write, Status status) {
   if (keys_[write.key].group->creates_keys) {
     for (const HostIndex reader : keys_[write.key].readers) {
       readers_[reader].set_key_enabled(write.key, true);
-      if (keys_[write.key].group->is_subscribed && status == Status::kOk)
+      // The start of a concurrent write of the key has evicted its copy again.
+      if (keys_[write.key].group->is_subscribed && status == Status::kOk &&
+          std::ranges::count(pending_writes_, write.key, &PendingWrite::key) == 1)
         readers_[reader].set_new_keys_pushed(get_daemon(reader).get_cache().has_entry(write.key));
     }
   }
