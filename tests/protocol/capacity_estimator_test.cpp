@@ -126,6 +126,7 @@ TEST(CapacityEstimatorTest, BacklogCostsTheReplicas) {
       {"a node without CPU time keeps its refills",
        {{.duration = 300ms, .write_wait = 500ms, .full_queue_count = 2, .cpu_loss_percent = 20}},
        "-S---"},
+      {"an inherited backlog that shrinks", {{80ms, 1ms, 5s}, {400ms, 1ms, 4500ms}, {400ms, 1ms, 4s}}, "-s---"},
       {"a long wait", {{300ms, 1ms, 4s}}, "-S---"},
       {"the waits that a pause leaves", {{1s, 1s, 1s, {2}, 2, false}, {300ms, 1ms, 1300ms}}, "-----"},
       {"one stalled connection", {{5s, 1ms, 5s, {2}, 1}}, "-----"},
@@ -187,6 +188,17 @@ TEST(CapacityEstimatorTest, NewOwnerGetsTimeForTheRevalidationsOfATakeover) {
     run_phase(backlog, root.context, estimator);
     EXPECT_EQ(to_numbers(estimator.make_cluster_health().levels.slow_nodes), Numbers{2});
   }
+}
+
+TEST(CapacityEstimatorTest, PromptOwnerWithABacklogFirstGivesUpOwnership) {
+  TestNode root(4);
+  CapacityEstimator estimator(root.context);
+  const MeasuredPhase backlog{.duration = 1s, .write_wait = 2s, .nodes = {1}, .cpu_loss_percent = 20};
+  run_phase(backlog, root.context, estimator);
+  EXPECT_EQ(format_levels(estimator.make_cluster_health(), root.context.map.get_roster()), "w----");
+  root.change_members({2, 1, 3});
+  run_phase(backlog, root.context, estimator);
+  EXPECT_EQ(format_levels(estimator.make_cluster_health(), root.context.map.get_roster()), "S----");
 }
 
 TEST(CapacityEstimatorTest, NewRootContinuesWithThePublishedLevels) {

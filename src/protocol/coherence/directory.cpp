@@ -445,7 +445,7 @@ void Directory::resend_late_round(Entries::iterator position) {
   // Until the first resend, the cause of a late answer can be a relay.
   if (oldest_round.first_resend_time < context_.now) {
     for (const NodeId sharer : (oldest_round.awaited_nodes & readers).to_vector())
-      context_.health.record_write_wait(sharer, context_.now - oldest_round.first_resend_time);
+      context_.health.record_sharer_wait(sharer, context_.now - oldest_round.first_resend_time);
   }
   const Duration delay = context_.now - oldest_round.last_send_time;
   if (delay >= timeout)

@@ -52,6 +52,10 @@ void PeerHealth::record_write_wait(NodeId node, Duration wait) {
   if (wait >= kMinReportedDelay) next_write_waits_[node] = std::max(next_write_waits_[node], wait);
 }
 
+void PeerHealth::record_sharer_wait(NodeId node, Duration wait) {
+  next_sharer_waits_[node] = std::max(next_sharer_waits_[node], wait);
+}
+
 void PeerHealth::record_unanswered_append(NodeId peer, Duration age) {
   Peer& state = peers_.try_emplace(peer, Peer{now_}).first->second;
   state.next_append_age = std::max(state.next_append_age, age);
@@ -99,8 +103,10 @@ Duration PeerHealth::get_write_wait(NodeId node) const {
 
 Duration PeerHealth::get_common_write_wait() const {
   Durations write_waits;
+  const bool is_prompt = get_capacity_level(config_.id) == CapacityLevel::kFull && own_round_trip_ < kMinReportedDelay;
   for (const auto& [node, wait] : write_waits_) {
-    if (peers_.contains(node) && !is_weak(node)) write_waits.push_back(wait);
+    // A weak peer explains its own wait, unless this node is as likely to be the cause.
+    if (peers_.contains(node) && !(is_prompt && is_weak(node))) write_waits.push_back(wait);
   }
   return get_nth_longest(write_waits, 1);
 }
@@ -112,7 +118,7 @@ Duration PeerHealth::get_link_backlog() const {
 }
 
 size_t PeerHealth::count_awaited_nodes(Duration min_wait) const {
-  return std::ranges::count_if(write_waits_, [min_wait](const auto& entry) { return entry.second >= min_wait; });
+  return std::ranges::count_if(sharer_waits_, [min_wait](const auto& entry) { return entry.second >= min_wait; });
 }
 
 Duration PeerHealth::get_backlog_limit() const {
@@ -147,6 +153,7 @@ void PeerHealth::run_timers() {
   link_delay_ = get_nth_longest(delays, delays.size() / 2);
   if (link_delay_ >= kMinReportedDelay) last_queue_time_ = now_;
   write_waits_ = std::exchange(next_write_waits_, {});
+  sharer_waits_ = std::exchange(next_sharer_waits_, {});
   if (std::erase_if(root_healths_, [this](const auto& entry) { return entry.second.expiry <= now_; }) > 0)
     combine_levels();
 }

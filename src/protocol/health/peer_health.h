@@ -34,6 +34,8 @@ class PeerHealth {
   void record_round_trip(NodeId peer, Duration round_trip, Duration hold_time = {});
   // Report, before each run_timers, how long an unfinished write has waited for node, which may be this one.
   void record_write_wait(NodeId node, Duration wait);
+  // The same for a sharer. Moving its shards would not end that wait, so reports omit it.
+  void record_sharer_wait(NodeId node, Duration wait);
   // The same for the answer of peer to an append.
   void record_unanswered_append(NodeId peer, Duration age);
   // The same if peer has not refused a probe since, as it does while it pulls a large value.
@@ -47,7 +49,7 @@ class PeerHealth {
   void run_timers();
   // cpu_loss is from Environment::get_cpu_loss. The report lacks the memory.
   HealthReport make_report(double cpu_loss, const Capacity& capacity) const;
-  // Returns the number of nodes for which a write has waited for at least min_wait.
+  // Returns the number of sharers for which a write has waited for at least min_wait.
   size_t count_awaited_nodes(Duration min_wait) const;
 
   // Counts only the time since most peers were last late. On a saturated link, retransmissions delay appends for
@@ -125,6 +127,8 @@ class PeerHealth {
   Duration link_backlog_{};
   std::map<NodeId, Duration> next_write_waits_;
   std::map<NodeId, Duration> write_waits_;  // The longest for each node, at the last tick.
+  std::map<NodeId, Duration> next_sharer_waits_;
+  std::map<NodeId, Duration> sharer_waits_;
 
   std::map<NodeId, TimedHealth> root_healths_;
   CapacityLevels levels_;

@@ -16,7 +16,7 @@ constexpr double kMaxScoreWithoutWaits = get_min_score(CapacityLevel::kSlow) - 0
 // A node with this much less CPU time than the mean is weak.
 constexpr double kWeakCpuLoss = 0.35;
 constexpr double kCpuLossRisePerSecond = 2;
-constexpr Duration kMaxCpuLossAge = 1s;
+constexpr Duration kMaxCpuLossAge = 4s;
 
 // Each further kRoundTripPerLevel is one level.
 constexpr Duration kStrainedRoundTrip = 60ms;
@@ -87,7 +87,7 @@ void CapacityEstimator::record_report(const HealthReport& report, const NodeSet&
     update_score(delays, reporters.contains(id), elapsed, node);
     if (node.level > std::max(previous_level, CapacityLevel::kStrained)) log_level_change(delays, node);
     const bool has_no_history = node.get_score() == 0 && node.failure_count == 0 && !node.has_saturated_link &&
-                                node.path_delay < kMinReportedDelay;
+                                std::max(node.path_delay, node.peak_wait) < kMinReportedDelay;
     next = context_.detector.has_exited(id) || has_no_history ? scores_.erase(next) : std::next(next);
   }
 }
@@ -142,8 +142,9 @@ void CapacityEstimator::update_score(const NodeDelays& delays, bool has_reported
   // Packet loss delays only some connections at a time.
   node.path_delay =
       update_typical_delay(node.path_delay, std::min(delays.min_round_trip, delays.round_trips.first), elapsed);
-  node.delay_score = std::max(approach_target(node.delay_score, is_late ? lateness_target : 0, lateness_rise),
-                              approach_target(node.delay_score, rate_backlog(delays, node), kBacklogRisePerSecond));
+  node.delay_score =
+      std::max(approach_target(node.delay_score, is_late ? lateness_target : 0, lateness_rise),
+               approach_target(node.delay_score, rate_backlog(delays, elapsed, node), kBacklogRisePerSecond));
 
   const auto level = static_cast<CapacityLevel>(static_cast<int>(node.get_score()));
   for (const CapacityLevel threshold : {CapacityLevel::kWeak, CapacityLevel::kSlow}) {
@@ -156,7 +157,7 @@ void CapacityEstimator::update_score(const NodeDelays& delays, bool has_reported
   if (node.level == CapacityLevel::kSlow && node.has_saturated_link) node.backlog_time = context_.now;
 }
 
-double CapacityEstimator::rate_backlog(const NodeDelays& delays, NodeScore& node) const {
+double CapacityEstimator::rate_backlog(const NodeDelays& delays, Duration elapsed, NodeScore& node) const {
   // One bad connection must blame neither end. For a weak node, its other measurements are the second witness.
   const bool is_weak = node.level >= CapacityLevel::kWeak || node.cpu_loss > 0;
   const Duration wait = is_weak ? delays.write_waits.first : delays.write_waits.second;
@@ -165,7 +166,9 @@ double CapacityEstimator::rate_backlog(const NodeDelays& delays, NodeScore& node
   // causes the same queues, but in bursts.
   node.has_saturated_link = wait > Duration::zero() && node.cpu_loss == 0 &&
                             (node.has_saturated_link || delays.full_queue_count >= 2 || is_late_and_lossy);
-  if (wait / kSlownessFactor <= typical_write_wait_) return 0;
+  // A node that works off a backlog has the capacity, and has often inherited that backlog with a shard.
+  node.peak_wait = std::max(wait, node.peak_wait - elapsed / kSlownessFactor);
+  if (wait < node.peak_wait || wait / kSlownessFactor <= typical_write_wait_) return 0;
   if (node.has_saturated_link) return wait > kMinBacklogLimit ? kMaxScore : 0;
 
   const Duration path_delay = node.path_delay;
@@ -174,7 +177,11 @@ double CapacityEstimator::rate_backlog(const NodeDelays& delays, NodeScore& node
   const bool is_late = delays.round_trips.second >= kStrainedRoundTrip && path_delay <= kTransientRoundTrip;
   if (is_weak || is_late) {
     const Duration limit = std::max(std::min(context_.health.get_backlog_limit(), kMaxWeakBacklog), path_wait);
-    return get_min_score(CapacityLevel::kSlow) * divide_durations(wait - path_delay, limit - path_delay);
+    const double score = get_min_score(CapacityLevel::kSlow) * divide_durations(wait - path_delay, limit - path_delay);
+    // A hot shard can overload its owner, whose replicas need not move then.
+    const bool may_be_overloaded = !is_late && context_.map.get_load(delays.node).owned_shard_count > 0 &&
+                                   wait <= get_fallback_timeout(context_.config);
+    return may_be_overloaded ? std::min(score, kMaxScoreWithoutWaits) : score;
   }
   // A bulk load collects its backlog at the slowest node, however small the difference.
   return wait > std::max(get_fallback_timeout(context_.config), path_wait) ? kMaxScore : 0;

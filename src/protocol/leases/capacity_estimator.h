@@ -27,7 +27,8 @@ class CapacityEstimator {
     double failure_count = 0;                    // Its rises to kWeak and to kSlow, which slow down its recovery.
     double cpu_loss = 0;
     Time cpu_loss_time = kDistantPast;
-    Duration path_delay{};            // The round trip that all its peers have recently measured.
+    Duration path_delay{};  // The round trip that all its peers have recently measured.
+    Duration peak_wait{};
     bool has_saturated_link = false;  // Since no write waited for it.
     Time backlog_time = kDistantPast;
 
@@ -38,7 +39,7 @@ class CapacityEstimator {
   void record_takeovers();
   void update_score(const NodeDelays& delays, bool has_reported, Duration elapsed, NodeScore& node) const;
   // Returns the score that the waits of writes for the node indicate.
-  double rate_backlog(const NodeDelays& delays, NodeScore& node) const;
+  double rate_backlog(const NodeDelays& delays, Duration elapsed, NodeScore& node) const;
   void log_level_change(const NodeDelays& delays, const NodeScore& node);
   CapacityLevels assign_levels() const;
 
