@@ -33,6 +33,8 @@ Only the last one was built.
   older version and an eviction would leave that copy untracked. The import now waits for the inherited entries.
 - **Only the last known owner can send a directory.** With handovers 20 ms apart, the heartbeats still named earlier owners, and the notices went out:
   70 revalidated copies in 40 handovers. The barrier now takes the previous owner from the record.
+- **One deadline of L/2 is enough.** A random seed lost all pages during a short isolation, and writes then waited 2 s for an old owner that was
+  responsive. The wait now ends a retry timeout after the last sign of progress.
 
 ## What remains
 

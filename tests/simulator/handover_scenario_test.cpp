@@ -237,6 +237,15 @@ TEST_F(HandoverScenario, LostPageCausesARevalidation) {
   expect_refills();
 }
 
+TEST_F(HandoverScenario, LossOfAllPagesDelaysAWriteByLessThanASecond) {
+  start_with_cached_value();
+  hold_messages<DirectoryPage>(kAnyNode, kAnyNode);
+  hand_over_shard();
+  const TrueTime start_time = get_time();
+  write_key(first_backup_);
+  EXPECT_LT((get_time() - start_time) / 1ms, 1000);
+}
+
 TEST_F(HandoverScenario, CrashOfTheOldOwnerDuringTheTransferCausesATakeover) {
   start_with_many_copies();
   hold_page(config_.keys.size());

@@ -72,6 +72,7 @@ void DirectoryReceiver::handle_page(NodeId sender, DirectoryPage page) {
   if (!page.header) return directory_.cancel_import();
   if (directory_.get_barrier().is_open() || !received_indexes_.insert(page.index).second) return;
   sender_ = sender;
+  directory_.record_page();
   if (page.is_last) last_index_ = page.index;
   pages_.push_back(std::move(page));
 }

@@ -39,7 +39,8 @@ void TermBarrier::stop_awaiting_transfer() {
 }
 
 bool TermBarrier::awaits_transfer() const {
-  return context_.now < transfer_deadline_ && !context_.detector.has_exited(previous_owner_) &&
+  return context_.now < std::min(transfer_deadline_, transfer_progress_time_ + context_.get_retry_timeout(2)) &&
+         !context_.detector.has_exited(previous_owner_) &&
          context_.proofs.get_lapse_time(previous_owner_) <= last_grant_time_;
 }
 
@@ -57,6 +58,7 @@ void TermBarrier::record_transfer(const NodeSet& backup_readers) {
 
 void TermBarrier::record_informed_backup(NodeId backup) {
   informed_backups_.insert(backup);
+  if (backup == previous_owner_) transfer_progress_time_ = std::min(transfer_progress_time_, context_.now);
   if (has_transfer_) awaited_->sharers.erase(backup);
 }
 
@@ -101,6 +103,7 @@ NodeSet TermBarrier::get_late_sharers() const {
 
 void TermBarrier::record_progress(const NodeSet& reporters, const TermProgress& progress) {
   if (!awaited_ || progress.revision < revision_) return;
+  if (reporters.contains(previous_owner_)) transfer_progress_time_ = std::min(transfer_progress_time_, context_.now);
   for (const NodeId owner : (awaited_->owners & reporters).to_vector()) fence_owner(owner);
   const bool has_unchecked_copies = std::ranges::binary_search(progress.unchecked_shards, shard_);
   awaited_->sharers -= has_unchecked_copies ? reporters - progress.unchecked_sharers : reporters;

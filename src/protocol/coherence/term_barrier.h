@@ -47,6 +47,7 @@ class TermBarrier {
   // term remain to be awaited.
   void record_transfer(const NodeSet& backup_readers);
   void record_informed_backup(NodeId backup);
+  void record_page() { transfer_progress_time_ = context_.now; }
   void stop_awaiting_transfer();
   void run_timers();
 
@@ -73,6 +74,8 @@ class TermBarrier {
   std::optional<TermReaders> awaited_;
   Time fence_time_;  // The owners that have left awaited_ granted nothing after this time.
   Time transfer_deadline_ = kDistantPast;
+  // Of the last page, or when the previous owner first showed that it knows the term. A lost page is not repeated.
+  Time transfer_progress_time_ = kDistantFuture;
   bool has_transfer_ = false;
   NodeSet informed_backups_;
   Time next_notice_time_ = kDistantPast;
