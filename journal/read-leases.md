@@ -59,6 +59,9 @@ Seven real daemons, on a machine with a load of 50 on 32 cores:
 | A paused backup; a paused owner, 3 times each | 0.95 s | 770-835 ms; 836-995 ms |
 | 100 writes after a restart of all nodes is ready, twice | 6 s | 141 and 361 ms |
 
+A paused failure domain of 70 of 210 simulated nodes stalled writes for 979 ms, and no cached read on the others waited. Over 64 silent
+nodes used to get no proofs.
+
 ## What remains in the tail
 
 We followed one machine through its episode in steps of 250 ms, with 64 nodes:
