@@ -33,7 +33,15 @@ Status ClusterOperator::declare_destroyed(HostIndex host, const std::vector<Host
                                           Duration timeout) {
   context_.write_trace("cluster: declare-destroyed {} on h{}, is_forced={}", fmt::join(destroyed_hosts, " "), host,
                        is_forced);
-  const auto declare = [names = get_host_names(destroyed_hosts), is_forced](protocol::Node& node, Time now) {
+  // The command names hosts, so an expected declaration also covers a daemon that starts while the command runs.
+  std::vector<HostIndex> expected_hosts = destroyed_hosts;
+  std::erase_if(expected_hosts, [this](HostIndex destroyed_host) {
+    const Daemon* daemon = cluster_.find_latest_daemon(destroyed_host);
+    return daemon == nullptr || !daemon->is_declared_destroyed;
+  });
+  const auto declare = [&cluster = cluster_, expected_hosts, names = get_host_names(destroyed_hosts), is_forced](
+                           protocol::Node& node, Time now) {
+    for (const HostIndex expected_host : expected_hosts) cluster.expect_declaration(expected_host);
     return node.declare_destroyed(names, is_forced, now);
   };
   return run_command(host, declare, timeout);

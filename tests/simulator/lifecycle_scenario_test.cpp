@@ -180,6 +180,21 @@ TEST_F(LifecycleScenario, LossIsAcceptedOnlyAfterTheLeasesOfDeclaredNodes) {
   for (const HostIndex host : members) EXPECT_FALSE(get_status(host).quorum.has_quorum_lease);
 }
 
+TEST_F(LifecycleScenario, DeclarationCoversAnIsolatedDaemonThatRegistersDuringTheCommand) {
+  start_hosts(7);
+  const Hosts spares = get_spare_hosts();
+  const HostIndex host = spares.front();
+  crash_daemons({host});
+  separate_hosts(*cluster_, {host}, 1h);
+  run_for(1s);
+  cluster_->expect_declaration(host);
+  cluster_->context.scheduler.schedule_action(100ms, [&] { start_daemons({host}); });
+  ASSERT_EQ(operator_->declare_destroyed(spares.back(), {host}, /*is_forced=*/true), Status::kOk);
+  cluster_->network.restore_links();
+  run_for(5s);
+  EXPECT_EQ(cluster_->find_running_daemon(host), nullptr);
+}
+
 TEST_F(LifecycleScenario, TwoOfThreeNodesReturnAfterACrash) {
   start_hosts(3);
   crash_daemons({0, 1});
