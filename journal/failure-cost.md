@@ -40,6 +40,10 @@ per 62 ms while a request is open, and replies that name only the effective posi
 them as if they came from a directory. A relay grid for revalidations would have needed a second merging protocol. We first sent the notice before the old owner's lapse was proved.
 It could then name no key, so after a killed process every node revalidated. Naming keys earlier is unsafe: a sharer can lapse, miss the round, and get another lease from the old owner.
 
+**The notice names versions.** At first a sharer skipped every named key, and relied on the new owner's round. But its report answers all earlier terms too. An owner that
+committed a write behind its barrier, paused and was replaced could then acknowledge that write while the round was still in flight: a stale read. A review of the two rules
+together found it, and no seed had. A sharer now skips only a copy that has the named version. The round usually arrives a lease cycle earlier, so `FailureCostTest` keeps its counts.
+
 The two passes through a tree cost 0.2 s of write stall from 32 sharers on. At 400 nodes that is less than the direct notices took.
 
 ## What remains

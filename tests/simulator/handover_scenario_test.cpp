@@ -406,5 +406,29 @@ TEST_F(WideTakeoverScenario, ReportOfASharerThatMissedTheTermIsNoAnswer) {
   write_key(first_backup_, {.key = kOtherKey});
 }
 
+// A report answers all earlier terms too, so its sender must have every write that the new owner has inherited.
+TEST_F(WideTakeoverScenario, DeposedOwnerAwaitsASharerThatLacksTheRoundOfATrackedKey) {
+  start_with_wide_key();
+  hold_messages<RevalidationRequest>(kAnyNode, first_backup_);
+  hand_over_shard();
+  const auto write = start_write(first_backup_);
+  run_for(20ms);
+  ASSERT_FALSE(write.is_ready());
+
+  std::vector<NodeId> nodes = spares_;
+  nodes.insert(nodes.end(), {writer_, reader_});
+  const NodeId sharer = std::ranges::max(nodes, {}, [this](NodeId node) { return hash_node(node, second_backup_); });
+  hold_messages<Invalidation>(kAnyNode, sharer);
+  hold_messages<TermNotice>(first_backup_, kAnyNode);
+  hold_matching_messages([this](const RoutedMessage& routed) {
+    return routed.destination == first_backup_ && !std::holds_alternative<LeaseAnnouncement>(routed.message);
+  });
+  get_daemon(first_backup_).get_loop().pause_now(1200ms);
+  cluster_->metadata.set_outage(get_daemon(first_backup_).get_host(), 1h);
+  change_members({second_backup_, owner_, sharer == writer_ ? reader_ : writer_});
+  const Version version = finish_write(write);
+  EXPECT_EQ(read_version(sharer), version);
+}
+
 }  // namespace
 }  // namespace coblob::simulator

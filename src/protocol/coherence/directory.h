@@ -168,7 +168,7 @@ class Directory {
   Round& prepare_current_round(Entries::iterator position, const Replica& replica);
   // Notes that an imported copy of key may have another version than this term reports.
   void record_changed_key(const std::string& key);
-  std::vector<std::string> track_wide_keys(const Replica& replica);
+  std::vector<TrackedKey> track_wide_keys(const Replica& replica);
   // Makes the replies that wait for the barrier also wait for the rounds of the imported rows.
   void attach_waiting_replies();
   void finish_key_check(const std::string& key);

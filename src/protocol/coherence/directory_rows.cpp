@@ -59,18 +59,21 @@ std::optional<WideTermNotice> Directory::take_wide_notice(const Replica& replica
   return wide_notice_;
 }
 
-std::vector<std::string> Directory::track_wide_keys(const Replica& replica) {
+std::vector<TrackedKey> Directory::track_wide_keys(const Replica& replica) {
   const std::optional<GrantAge> grants = barrier_.find_earlier_grants();
   if (!grants) return {};
-  std::vector<std::string> keys;
+  std::vector<TrackedKey> keys;
   size_t visit_count = 0;
   for (const auto& [key, entry] : entries_) {
     if (++visit_count > kMaxEntriesPerEvent || keys.size() == kMaxWideKeyCount) break;
-    if (4 * get_sharers(key).size() >= barrier_.get_sample_size()) keys.push_back(key);
+    if (4 * get_sharers(key).size() >= barrier_.get_sample_size()) keys.push_back({key});
   }
   if (keys.empty()) return {};
   services_.grantor.inherit_grants({*grants});
-  for (const std::string& key : keys) import_row({key, grants->sharers}, replica);
+  for (auto& [key, min_version] : keys) {
+    import_row({key, grants->sharers}, replica);
+    min_version = entries_.at(key).rounds.back().version;
+  }
   attach_waiting_replies();
   return keys;
 }

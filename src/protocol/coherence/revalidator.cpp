@@ -16,6 +16,13 @@ uint32_t get_next_chunk_count(uint32_t chunk_count, Duration queue_delay) {
   return std::min(chunk_count * 2, 1U << kMaxBatchDoublings);
 }
 
+// The end of a check also answers the owners of earlier terms, which may then acknowledge writes that the new owner has
+// inherited. An older copy is therefore checked, although a round to replace it is in flight.
+bool is_tracked_copy(const std::vector<TrackedKey>& tracked_keys, const std::string& key, Version version) {
+  const auto tracked = std::ranges::find(tracked_keys, key, &TrackedKey::key);
+  return tracked != tracked_keys.end() && version >= tracked->min_version;
+}
+
 }  // namespace
 
 Revalidator::Revalidator(Context& context, Router& router, CacheStore& cache, LeaseHolder& leases)
@@ -68,7 +75,7 @@ void Revalidator::handle_wide_notice(const WideTermNotice& notice) {
   Check& check = position->second;
   if (check.tracked_keys) return;
   // After a gap, the owner may not have counted this node among the sharers of those keys.
-  check.tracked_keys = leases_.has_lease(notice.shard) ? notice.tracked_keys : std::vector<std::string>();
+  check.tracked_keys = leases_.has_lease(notice.shard) ? notice.tracked_keys : std::vector<TrackedKey>();
   if (check.wait_start != kDistantFuture) return;
   // The report that follows the notice can then already be the answer.
   if (check.request.id == 0 && !check.tracked_keys->empty() && !take_batch(notice.shard, check))
@@ -199,7 +206,7 @@ bool Revalidator::take_batch(ShardId shard, Check& check) {
   for (size_t chunk_count = 1; chunk_count <= check.chunk_count || copies.empty(); ++chunk_count) {
     std::vector<KeyedEntry> entries = cache_.take_marked_entries(shard, chunk_size);
     for (auto& [key, entry] : entries) {
-      if (check.tracked_keys && std::ranges::count(*check.tracked_keys, key) != 0) continue;
+      if (check.tracked_keys && is_tracked_copy(*check.tracked_keys, key, entry.version)) continue;
       key_bytes += key.size();
       copies.push_back({std::move(key), entry.version, context_.get_time_to_live(entry.expiry)});
     }

@@ -41,7 +41,7 @@ class Revalidator {
     uint32_t chunk_count = 1;                // The limit of the next batch, in units of revalidation_batch_size.
     Time first_reply_time = kDistantFuture;  // Without refusals.
     bool needs_answer = false;               // The owner has sent a TermNotice.
-    std::optional<std::vector<std::string>> tracked_keys;  // From the WideTermNotice.
+    std::optional<std::vector<TrackedKey>> tracked_keys;  // From the WideTermNotice.
     bool has_reader = false;
     bool is_refused = false;  // The owner cannot serve the shard, which must not delay its other shards.
   };

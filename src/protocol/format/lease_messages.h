@@ -15,11 +15,17 @@ struct LeaseExclusion {
   NodeSet sharers;
 };
 
+// A sharer whose lease has had no gap need not revalidate a copy of key that has at least min_version.
+struct TrackedKey {
+  std::string key;
+  Version min_version = 0;
+};
+
 // Replaces a TermNotice to each of many sharers.
 struct WideTermNotice {
   ShardId shard{};
   Epoch term = kNoEpoch;
-  std::vector<std::string> tracked_keys;  // A sharer whose lease has had no gap need not revalidate these.
+  std::vector<TrackedKey> tracked_keys;
 };
 
 // Replaces the TermNoticeAnswers of the reporters, for all terms that started up to the entry revision.
