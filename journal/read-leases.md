@@ -51,6 +51,15 @@ because writes then stop waiting for a node that stays 300 ms late on a quiet ne
 | With read leases alone, first limit | 1,117 / 2,588 / 3,958 | 77.4% | 0.26%; 1.99% |
 | With the final limit, and other changes | 990 / 1,966 / 4,207 | 78.1% | 0.19%; 2.09% |
 
+With 400 nodes, capacity scores and directory transfers, one short run each. The floor is a round trip to all nodes:
+
+| | Hot write p50 / p99, ms | Its floor | Reads served; floor | Waiting for cached keys: not late; all |
+|---|---|---|---|---|
+| Calm day, 12 s around its episode from slot 2200 | 199 / 906 | 331 / 947 | 98.1%; 98.8% | 0%; 0.16% |
+| Busy hosts, 14 s | 970 / 4,081 | 528 / 1,246 | 77.6%; 86.0% | 0.31%; 2.30% |
+
+Both miss the goals for the p99, 0.5 and 2.5 s. On the busy hosts, even the writes with a few sharers have a p99 of 2.9 s.
+
 Seven real daemons, on a machine with a load of 50 on 32 cores:
 
 | | Before | After |
