@@ -26,7 +26,8 @@ def test_python_guide_has_samples():
 
 
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
-def test_samples_run(cluster, tmp_path, page):
+def test_samples_run(start_cluster, tmp_path, page):
+    cluster = start_cluster(settings={"persistence.enabled": True} if page.name == "persistence.md" else {})
     script = tmp_path / "samples.py"
     script.write_text(extract_script(page))
     assert run_command(sys.executable, script, env=cluster.make_environment(0), cwd=tmp_path).stderr == b""

@@ -30,7 +30,7 @@ class HandoverScenario : public Scenario {
 
   void hand_over_shard() {
     std::vector<NodeId> nodes = get_record().get_nodes();
-    std::ranges::rotate(nodes, nodes.begin() + 1);
+    std::rotate(nodes.begin(), nodes.begin() + 1, nodes.end());
     change_members(nodes);
   }
 

@@ -220,6 +220,7 @@ CapacityLevels CapacityEstimator::assign_levels() const {
 
   // The others must be able to take the work, so only the worst nodes get their levels.
   std::vector<std::pair<Rank, NodeId>> order;
+  order.reserve(ranks.size());
   for (const auto& [id, rank] : ranks) order.emplace_back(rank, id);
   std::ranges::sort(order, std::greater());
   const size_t node_count = context_.map.get_node_count();
