@@ -46,3 +46,18 @@ build is not the default, because it builds twice and needs a running cluster in
 A batch of misses is limited by the gateway, which is 77% busy at about 6 µs per key. That time is spread over the cache misses of ten
 structures, such as the fetch table, the push gate, the backup replica, the index and the eviction queues, none above 9%. Valkey's client caches nothing.
 Asynchronous writes keep the gateway 99% busy at 4.5 µs each, with an equally flat profile.
+
+## Hot writes on 400 local nodes
+
+`storm_local.toml` was slower after these and the concurrent changes to leases, placement and rounds. **The cause is not known.**
+
+| 4 s each; p50 / p99, ms | Write | Daemon cores per node |
+|---|---|---|
+| Before | 11 / 40, 7 / 25, 7 / 23 | 0.049-0.051 |
+| After | 73 / 411, 18 / 149, 155 / 478 | 0.054-0.061 |
+| After, without polling | 187 / 512, 27 / 252, 72 / 336 | 0.055-0.061 |
+| Fan-out probe | 2.8-3.0 / 6.1-6.6 | 0.023 |
+
+A node sends 628 instead of 568 messages per second, and 400 daemons of 0.06 cores take three quarters of the machine. In another series, one of
+three runs had not ended after 60 s. A series that disabled the write interval, the round interval, or the caches and the timer grid gave no result: the
+host withheld a quarter of the CPU time, and no run ended within its limit of 25 s.
