@@ -71,7 +71,7 @@ delays reproduce it on 16 daemons: 1.2% of the writes failed.
 
 A window that aims at a delay keeps a standing queue, which the other nodes take for jitter. A rate below the capacity
 keeps none. Only the node as a whole can test whether a delay is its own, so each node has one rate limit. The remaining
-windows follow the throughput and only bound a backlog. docs/architecture.md has the rules.
+windows follow the throughput and only bound a backlog. [docs/network.md](../docs/network.md#congestion-control) has the rules.
 
 ### Attempts
 

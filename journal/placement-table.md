@@ -9,7 +9,7 @@
 | The smallest of three racks refused puts in a half-empty cluster. | Nothing took replicas from a full node. |
 | Shards did not return to a restarted node of a nearly full rack. | The balancer kept proposing a full node. |
 
-**Design.** `choose_member` orders the nodes of a `PlacementTable`; [the architecture](../docs/architecture.md) lists the criteria.
+**Design.** `choose_member` orders the nodes of a `PlacementTable`; [docs/placement.md](../docs/placement.md#choosing-a-spare) lists the criteria.
 The balancer filters the candidates by whether a move is an improvement, and calls the same function.
 
 | Decision | Alternative | Reason |

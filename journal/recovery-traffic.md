@@ -55,7 +55,7 @@ otherwise. Roots had one burst of late reports. The nodes that stayed above the 
 asked the same owners at once. Each answer that was 125 ms late caused a retry and four packets of probes. The owner then lapsed or
 was declared slow, and each of its successors exchanged five messages per shard with every node.
 
-A node now has a recovery state; docs/architecture.md lists its rules. All runs below had 200 packets per second for 3 s first.
+A node now has a recovery state; it was [deleted later](no-recovery-mode.md). All runs below had 200 packets per second for 3 s first.
 The times are until 99% of the reads are served.
 
 | Simulated nodes | Packets per second | First step | Second step |
