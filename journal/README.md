@@ -1,0 +1,363 @@
+# Journal
+
+Each file records a problem, the options that were tried, their measurements and the choice. It describes the code of its time, so a
+later entry can replace its design or its names: *guardians* are now grantors, and slow-node *verdicts* capacity levels.
+[docs/](../docs/architecture.md) describes the present code.
+
+## Design decisions
+
+### Protocol
+
+- [Structure of the protocol](protocol-structure.md)
+- [Default read consistency](read-consistency.md)
+- [Messages have explicit type IDs, and fields have a first version](message-versions.md)
+- [Time to live: where it starts, cached copies, and listings](time-to-live.md)
+- [Bounded work per event](bounded-work.md)
+- [Subscriptions](subscriptions.md)
+- [Datasets](datasets.md)
+- [Cache-only nodes](cache-only-nodes.md)
+- [Surviving a power loss](persistence.md)
+
+### Leases and failure detection
+
+- [Read leases](read-leases.md)
+- [Node leases](node-leases.md)
+- [Lease renewal](lease-renewal.md)
+- [Leases across failure domains](leases-across-failure-domains.md)
+- [The lease clock](lease-clock.md)
+- [Failure detection and degraded nodes](failure-detection.md)
+
+### Failover
+
+- [Failover and recovery](recovery.md)
+- [Passing the directory on at a handover](directory-transfer.md)
+- [The cost of a failure in a large cluster](failure-cost.md)
+- [When a shard is lost, and what is left of it](data-loss.md)
+- [Planned stops and the saved file](planned-stops.md)
+
+### Records and quorum
+
+- [The record log in etcd](record-log.md)
+- [Confirmation rounds](confirmation-rounds.md)
+- [The quorum lease and its duration](quorum-lease.md)
+- [Starts, stops and repairs under a quorum](starts-and-repairs.md)
+- [etcd's NOSPACE alarm](space-alarm.md)
+- [Surviving one mistake of an operator, a clock or etcd](operator-mistakes.md)
+- [etcd client](etcd-client.md)
+
+### Placement and slow nodes
+
+- [One placement function over a table of all nodes](placement-table.md)
+- [Slow nodes without modes](slow-nodes.md)
+- [Relieving a slow node sooner](slow-node-relief.md)
+- [Nodes that are slow but alive](slow-sharers.md)
+
+### Writes
+
+- [Invalidation fan-out](invalidation-fan-out.md)
+- [Relays and chains on a noisy network](relay-planning.md)
+- [Hot writes and small writes](hot-writes.md)
+- [The hops of a hot write on machines](hot-write-hops.md)
+- [Storm tuning](storm-tuning.md)
+- [Sources, cancellation and the wait for sharers](large-value-sources.md)
+- [Handing a large value to the daemon](large-value-staging.md)
+
+### Reads
+
+- [The cold read path](read-path.md)
+- [The inline hit, and the hit without a fence](inline-hit.md)
+- [Misses](misses.md)
+- [Misses from a backup](backup-reads.md)
+- [A miss takes the fastest replica](fastest-replica.md)
+- [Prefetching new keys (rejected)](prefetch.md)
+
+### Shared memory
+
+- [The arena](arena.md)
+- [Placement by read rate](hot-placement.md)
+- [Huge pages during a bulk load](huge-pages.md)
+- [Eviction and the refill limit](eviction.md)
+- [The memory limit](memory-limit.md)
+- [Bounded steps in the mirror](bounded-mirror-steps.md)
+- [Core files without blobs](core-files.md)
+
+### Network and overload
+
+- [Peer transport](transport.md)
+- [One budget of connections](connection-budget.md)
+- [Congestion control](congestion-control.md)
+- [Pacing the transfers of large values](transfer-control.md)
+- [Overload](overload.md)
+- [Recovery traffic](recovery-traffic.md)
+- [Deleting the recovery mode](no-recovery-mode.md)
+- [TLS records](tls-records.md)
+
+### The daemon
+
+- [The control thread: priority and bounded work](control-thread.md)
+- [The cost of a message](message-cost.md)
+- [Polling and pacing](polling-and-pacing.md)
+- [Signaling between a worker and its daemon](worker-signaling.md)
+- [Access rules](access-rules.md)
+
+### Clients
+
+- [Views and calls across fork, close and daemon restarts](client-lifecycle.md)
+- [Waiting for asynchronous writes at the end of a client](closing-clients.md)
+- [Calls that wait without a thread](background-calls.md)
+- [The cost of a call from Python](python-bindings.md)
+- [Lifetimes and threads in the Python package](python-lifetimes.md)
+- [Formats for arrays and tables](array-formats.md)
+- [The archive of export and import](export.md)
+- [An import gives each put an absolute expiry](absolute-expiry.md)
+
+### Tests and tools
+
+- [Deterministic simulator](simulator.md)
+- [Simulating restores of etcd under a quorum](simulating-etcd-errors.md)
+- [Delay traces and a loaded simulator](delay-traces.md)
+- [Simulating busy machines](busy-hosts.md)
+- [Benchmark and checker](benchmark.md)
+- [The local cluster and the fault suite](local-cluster.md)
+- [Fuzzing](fuzzing.md)
+- [Build and CI time](build-time.md)
+
+## Measurements and reviews
+
+- [Where the main job's time goes](where-the-time-goes.md)
+- [Runs on many machines](many-machines.md)
+- [What the quorum costs](quorum-costs.md)
+- [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)
+- [Timing of release 0.3.0](release-runs.md)
+- [The runs on one machine behind the figures of release 0.2.0](local-runs.md)
+- [The runs behind the figures of release 0.1.0](first-release-runs.md)
+- [Baseline](baseline.md)
+- [Benchmark beside LMDB and Redis](peer-benchmark.md)
+- [Independent promise check](promise-check.md)
+- [Tests that the quorum changed](quorum-test-changes.md)
+- [Rechecked findings of earlier releases](rechecked-overload-findings.md)
+- [Three tests that had never been seen to fail](tests-seen-to-fail.md)
+
+## Defects
+
+In the order of their file names. The [known issues](../README.md#known-issues) are those that remain.
+
+- [The version of an absence fell](absence-version-fell.md)
+- [`accept-data-loss` printed a refusal although the salvage completed](acceptance-refused-during-salvage.md)
+- [A failover at the end of a partition hides a fork](adopted-record-hides-a-fork.md)
+- [Cached reads of background calls asked the daemon at the limit on views](asyncio-batch-misses-at-the-view-limit.md)
+- [The asyncio `close` blocked its event loop](asyncio-close-blocked-the-loop.md)
+- [Private copies of a batch blocked the client, and a snapshot repeated them](background-copies-held-the-mutex.md)
+- [A background task's `flush` hid a failure from `wait_for(client.flush())`](background-flush-hid-failure.md)
+- [Replies of backups dropped cached copies on saturated links](backup-reply-dropped-copies.md)
+- [Calls in exit handlers used freed memory](calls-in-exit-handlers.md)
+- [Cancelled listings blocked their client](cancelled-listings-kept-slots.md)
+- [Cancelled reads blocked the client](cancelled-reads-kept-slots.md)
+- [Waiting writes block the other calls of their client](cancelled-writes-keep-slots.md)
+- [`--check` passed although the start failed](check-missed-start-failures.md)
+- [The simulator's checker rejected a salvaged put](checker-rejected-a-salvaged-put.md)
+- [The exit thread of a `multiprocessing` child dropped writes or deadlocked](child-exit-thread.md)
+- [A child that was forked just after close kept its parent's pins](child-kept-socket-of-closed-client.md)
+- [A forked child kept its parent's staging file](child-kept-staging-file.md)
+- [The client was not exception-safe](client-exception-safety.md)
+- [Log lines inside acknowledged blobs](closed-standard-streams.md)
+- [Claims of closed views turned hits into private copies](closed-views-caused-copies.md)
+- [Two clusters of one name merged](clusters-of-one-name.md)
+- [Concurrent overwrites that fit gave `out_of_memory`](concurrent-overwrites-out-of-memory.md)
+- [Config errors blamed a key that the file lacked](config-errors-without-a-line.md)
+- [A starting cluster opened ever more connections](connection-storm.md)
+- [Copied views were writable](copied-views-were-writable.md)
+- [A private copy in progress admitted a view above the limit](copies-admit-views.md)
+- [A separate cluster from copied files and the original block each other's start](copy-of-a-cluster-blocks-the-start.md)
+- [`put_table` published corrupt streams](corrupt-arrow-streams.md)
+- [A crash between the two renames of a save left no file to load](crash-between-renames-of-a-save.md)
+- [Current nodes exited as forked if they never read the restored etcd](current-nodes-exit-as-forked.md)
+- [The exit ended a daemon thread that had taken a write's failure](daemon-thread-hid-a-failure.md)
+- [A declared node with an old file canceled the loss that a rebuild had reported](declared-node-cancels-reported-loss.md)
+- [A delayed import lengthened each time to live](delayed-import-lengthens-time-to-live.md)
+- [A deleted shard record emptied the shard, and an unreadable one gave a false `data_lost`](deleted-or-unreadable-shard-record.md)
+- [`dev up` failed after the directory of a running cluster was deleted](dev-up-in-deleted-directory.md)
+- [Directories did not fit beside large replicas](directories-beside-large-replicas.md)
+- [One distant sharer stalled listings after a change of owner](distant-sharer-stalled-listings.md)
+- [A drain gave up while its copies advanced](drain-ends-during-backfill.md)
+- [A drain filled single nodes, and writes failed](drain-fills-single-nodes.md)
+- [Nodes without a saved file formed an empty cluster on an emptied etcd](drained-nodes-form-an-empty-cluster.md)
+- [Drained nodes served old values on a restored etcd](drained-nodes-on-restored-etcd.md)
+- [Asynchronous writes were dropped at the end of a process or event loop](dropped-asynchronous-writes.md)
+- [Dropped copies during faults](dropped-copies.md)
+- [A node exited if its first etcd endpoint was from before a rebuild](endpoint-of-an-earlier-history.md)
+- [The exit dropped the writes of a client that another thread was finalizing](exit-during-finalizer.md)
+- [Caches served expired values](expired-values-in-caches.md)
+- [The expiry index copied each key](expiry-index-copied-keys.md)
+- [An export shortened each time to live](export-shortened-time-to-live.md)
+- [A failed condition kept its staged value](failed-condition-kept-its-value.md)
+- [A failed import kept late expiries](failed-import-keeps-late-expiries.md)
+- [A failed save renamed the loaded file](failed-save-renames-loaded-file.md)
+- [A refused `resize_` left a tensor larger than its storage](failed-tensor-resize.md)
+- [A failure during `fork` changed open views](failure-during-fork.md)
+- [A false declaration of all members caused stale reads](false-declaration.md)
+- [A structured array with numpy.str_ field names was unreadable](field-names-of-numpy-strings.md)
+- [The first node of a start copied all its keys at once](first-node-copies-all-keys.md)
+- [The first read of a large blob starved while it was rewritten](first-read-of-rewritten-value.md)
+- [`put_table` changed four kinds of pandas data and refused a fifth](five-pandas-conversions.md)
+- [Forked nodes kept serving if the current nodes had restarted](fork-after-a-restart.md)
+- [`put_async` waited for another thread's fork](fork-delayed-asynchronous-calls.md)
+- [A fork during a connect kept the mirror](fork-during-connect-kept-mirror.md)
+- [A starting node stopped the healthy current cluster](fork-key-stopped-the-current-cluster.md)
+- [Forked nodes kept running if etcd failed between a swap and the next read](fork-mark-after-a-swap.md)
+- [A fork of etcd was adopted if only shard records had changed](fork-of-a-shard-record.md)
+- [A fork continued on connections that outlasted the partition](fork-on-open-connections.md)
+- [A forked node overwrote a record in the current etcd data](fork-overwrote-the-current-record.md)
+- [A fork test inherited a lock of AddressSanitizer](fork-test-inherited-a-sanitizer-lock.md)
+- [A forked child kept the inherited mirror](forked-child-resources.md)
+- [A forwarded pull without a value crashed the daemon](forwarded-pull-without-a-value.md)
+- [A full cluster that loses a node refuses deletes](full-cluster-refuses-deletes.md)
+- [Writes failed at once while `memory.staging` was in use](full-staging-refused-writes.md)
+- [Three gaps in the first identity checks](gaps-in-the-etcd-identities.md)
+- [A handover to a member that had just failed left keys unavailable](handover-to-failed-member.md)
+- [Each handshake of a new cluster decoded the cluster record twice](handshakes-decoded-the-cluster-record.md)
+- [`flush` and `close` succeeded after a failed write of their caller](hidden-write-failures.md)
+- [An idle child that forked at its descriptor limit kept its pins](idle-child-keeps-lent-pins.md)
+- [An import was slow on a busy link](import-is-slow-on-a-busy-link.md)
+- [An incomplete joiner kept a shard that a backup could serve](incomplete-joiner-kept-a-shard.md)
+- [An intermediate authority in `ca_file` stopped the start](intermediate-authority.md)
+- [A start deleted the complete file of an interrupted save](interrupted-save-is-deleted.md)
+- [An interrupted wait lost an event](interrupted-wait-lost-event.md)
+- [A joiner kept replaced values for 4 s](joiner-retained-replaced-values.md)
+- [Two restarts hid a guardian of a crashed node](joiners-hid-a-guardian.md)
+- [Large values exceeded the memory limit](large-values-exceed-the-memory-limit.md)
+- [The last node of a rack refused puts in a half-empty cluster](last-node-of-a-rack-refused-puts.md)
+- [Late rounds dropped cached copies while many links were saturated](late-round-dropped-copies-on-saturated-links.md)
+- [A sharer that returns got its term notice late](late-term-notice.md)
+- [Listings were limited by count](listings-limited-by-count.md)
+- [A late node had no node lease for 11 s after three guardians crashed](long-testimony-of-lost-guardians.md)
+- [Five long recorded tests miss the bounds of P6 and P7](long-tests-miss-timing-bounds.md)
+- [Root can write to the mirror (open)](mirror-write-seal.md)
+- [A subscription missed an event without a gap](missed-events-at-a-new-term.md)
+- [Cached reads miss after a partition has healed](misses-after-a-partition.md)
+- [`to_pandas` changed nested values and coded integers](nested-pandas-values-changed.md)
+- [A `numpy.timedelta64` was taken as seconds](numpy-durations.md)
+- [Blobs from an archive of 0.2.0 expire early](old-archive-expired-early.md)
+- [Nodes started on the old etcd beside the rebuilt cluster](old-etcd-beside-a-rebuilt-cluster.md)
+- [CI did not run the oldest Python and PyTorch](oldest-python.md)
+- [Attempts at three open delays](open-write-stalls.md)
+- [A starting daemon deleted the last copy of a lost shard](outdated-file-of-lost-shard-is-deleted.md)
+- [Failed commands changed their output files](output-file-failures.md)
+- [A large cached blob never became a hit](overflowed-blob-stays-uncached.md)
+- [An overfull cluster of three does not take a removed member back](overfull-cluster-loses-a-member.md)
+- [The overlay tests raced the page committer](overlay-test-raced-the-committer.md)
+- [An owner without etcd blocked the repair of its shards](owner-without-etcd-blocked-repair.md)
+- [More pandas frames that to_pandas changed or could not read](pandas-frames-that-read-back-changed.md)
+- [`put_table` refused ordinary pandas frames because of their labels](pandas-labels-refused.md)
+- [A `Timedelta` of pandas 2 was taken as 0 seconds](pandas-timedelta-was-zero.md)
+- [Reads failed while another thread imported `numpy.ma`](partially-imported-modules.md)
+- [Nodes that were cut off across a restore of etcd kept serving after the partition](partition-across-a-restore.md)
+- [A paused 0.3.0 daemon keeps running after the upgrade](paused-daemon-of-the-previous-release.md)
+- [A paused subscriber delayed each stop by 5 s](paused-subscriber-delays-stop.md)
+- [A paused worker made other workers' reads time out](paused-worker-delays-reads.md)
+- [One pending write blocked a later backfill](pending-write-blocks-backfill.md)
+- [A pickled client connected to another cluster](pickled-client-socket.md)
+- [False positives of the pin filter admit views above the limit](pin-filter-admits-excess-views.md)
+- [`coblob list ++` listed all keys](plus-plus-argument.md)
+- [A current node stored the shard record of a fork in the current etcd](proxy-stored-a-forked-record.md)
+- [Pushes were refused because of another key's version](pushes-refused-by-version-slots.md)
+- [`out_of_memory` right after a delete of the same size](put-after-delete-above-the-budget.md)
+- [A put after an uncommitted delete gave `out_of_memory`](put-after-uncommitted-delete-out-of-memory.md)
+- [Puts starved expiries](puts-starved-expiries.md)
+- [Reads had no byte budget](reads-without-byte-budget.md)
+- [`/ready` succeeds while full nodes refuse puts](ready-with-full-nodes.md)
+- [`/ready` succeeded while all shards were lost](ready-with-lost-shards.md)
+- [No daemon started on a rebuilt etcd after an upgrade](rebuild-after-upgrade.md)
+- [A rebuild of etcd made an outdated saved file current](rebuild-from-outdated-file-serves-old-values.md)
+- [A node applied the records of a peer whose greeting it had rejected](records-of-a-rejected-peer.md)
+- [A recovery skipped what two restarted members had committed](recovery-skipped-two-restarted-members.md)
+- [A value that could not move kept its node in a shortage](refused-move-renewed-a-shortage.md)
+- [Refused moves made other replicas move back and forth without end](refused-moves-caused-endless-moves.md)
+- [A link that refuses connections makes shards change their members repeatedly](refusing-link-repeats-member-changes.md)
+- [Released private copies stayed in the worker's memory](released-copies-stayed-resident.md)
+- [Two more ways in which flush hid a failure](repeated-failure-hid-a-new-one.md)
+- [Repeated views of one blob became private copies, and hits at the limit were slow](repeated-views-are-copied.md)
+- [Replaced machines counted as silent forever](replaced-nodes-counted-as-silent.md)
+- [Replaced nodes counted in name distances](replaced-nodes-separated-neighbors.md)
+- [The daemon deleted a saved file that it never loaded](replaced-saved-file-is-deleted.md)
+- [Replicas stayed in one failure domain](replicas-stay-in-one-failure-domain.md)
+- [A healthy node could not restart beside a restored etcd member](restart-fails-beside-restored-etcd-member.md)
+- [A restored etcd member gave a starting node the ID of a running one](restored-etcd-member-repeats-node-id.md)
+- [A restored socket directory lost its group](restored-socket-directory-lost-its-group.md)
+- [A resumed root listed a failed node again](resumed-root-listed-failed-node.md)
+- [A resumed subscription stayed silent or ended](resumed-subscription-silent.md)
+- [Retained values had no byte limit](retained-values-without-limit.md)
+- [Another cluster at the address of a crashed node blocked the start](reused-address-of-a-crashed-node.md)
+- [A reused node ID emptied shards](reused-node-ids.md)
+- [Large revalidation batches saturated the new owner's link](revalidation-batches-saturated-link.md)
+- [The cut-off of a long revalidation caused misses](revalidation-cut-off-caused-misses.md)
+- [The revalidation of many copies stalled writes](revalidation-stalled-writes.md)
+- [A rolled-back file emptied its shards](rolled-back-file-empties-shard.md)
+- [Rolled-back files left different replicas](rolled-back-files-diverge.md)
+- [`Safe to stop` said yes when a stop would fail calls](safe-to-stop-was-wrong.md)
+- [A salvage discarded its sources too early](salvage-discarded-its-sources.md)
+- [A salvage restored old versions](salvage-restored-old-versions.md)
+- [A salvage took the replica of a node that ran on a restored etcd](salvage-takes-a-forked-replica.md)
+- [A salvage undid acknowledged writes that its source held](salvage-undid-acknowledged-writes.md)
+- [A file of root blocked the save](save-blocked-by-foreign-file.md)
+- [The save exceeded the memory limit](save-exceeds-memory-limit.md)
+- [A save failed forever in a removed state directory](save-into-removed-directory.md)
+- [Each retry of a save left another file](save-retry-fills-the-disk.md)
+- [A saved file loaded one value twice](saved-file-loads-value-twice.md)
+- [A second rebuild from the same files repeated the first](second-rebuild.md)
+- [Some shards stay in two racks after a node of a nearly full rack restarts](shards-stay-in-two-racks.md)
+- [`get_array` returned field names that were never stored](shared-structured-dtypes.md)
+- [A short pause delayed forwarding around a cut link](short-pause-delayed-forwarding.md)
+- [`delete_prefix` with a short timeout gave `unavailable`](short-prefix-deletion-was-unavailable.md)
+- [A short timeout gave `unavailable`](short-timeout-status.md)
+- [A short wait in a write callback never returned](short-wait-in-callback.md)
+- [No daemon started beside a silent name server](silent-name-server.md)
+- [Daemons of two releases that started together all kept running](simultaneous-start-of-two-releases.md)
+- [An idle child kept the mirror after a concurrent fork](skipped-mirror-release.md)
+- [A slow TLS handshake kept a node from etcd](slow-etcd-handshake.md)
+- [One link at 5 Mbit/s stalled the writes of healthy nodes](slow-link-stalled-writes.md)
+- [Nodes forked the cluster on a snapshot of a full stop, and the running nodes then followed them](snapshot-of-a-full-stop.md)
+- [A snapshot of many absent keys timed out](snapshot-of-absent-keys.md)
+- [Each spare request scanned all shards](spare-requests-scanned-all-shards.md)
+- [Replacing a member multiplied the heartbeats of its fellow members](spares-multiply-heartbeats.md)
+- [An archive with sparse members was called damaged](sparse-archive-members.md)
+- [The first nodes of a staggered start exceeded their memory](staggered-start-exceeds-memory.md)
+- [Bytes of earlier values](stale-bytes.md)
+- [A stalled data connection failed a node's calls](stalled-data-connection.md)
+- [A stalled large write blocks large writes to healthy shards](stalled-large-write.md)
+- [A stop dropped unsent replies](stop-drops-unsent-replies.md)
+- [Events for many subscriptions stalled the daemon](subscription-fan-out.md)
+- [The documented subscription loop hung or raised](subscription-recipe.md)
+- [`put_table` still changed three kinds of objects silently](table-objects-changed.md)
+- [A table slice stored the rows that it excluded](table-slices-stored-excluded-rows.md)
+- [One pause under a packet limit stopped reads on healthy nodes](takeover-overloaded-new-owner.md)
+- [A test could fail when a thread of the daemon exited](thread-listing-race.md)
+- [A thread that could not start stopped the daemon](thread-start-stopped-the-daemon.md)
+- [With three racks, a spare stayed overfull after a crash](three-racks-keep-an-overfull-spare.md)
+- [CI did not check P6 and P7 under slow nodes](timing-promises-were-unchecked.md)
+- [A reload of a truncated config removed all access rules](truncated-config-reload.md)
+- [Two crashes just after a move stalled writes for 6 s](two-crashes-after-a-move.md)
+- [Two members with all the data refused every read](two-member-shard-refused-reads.md)
+- [Unavailable shards blocked the repair of others](unavailable-shards-block-repair.md)
+- [Uncommitted overwrites counted as a shard's size](uncommitted-overwrites-in-replica-memory.md)
+- [`CoblobUnderReplicated` did not fire](under-replicated-alert.md)
+- [Unfinished handshakes blocked a node's peer port](unfinished-handshakes.md)
+- [A start that did not join hid a crash from the rebuild](unjoined-start-hid-a-crash.md)
+- [A declared node whose start no file knew kept running after a rebuild](unknown-declared-node-kept-running.md)
+- [A node that had not learned of its registration stopped without a saved file](unnoticed-registration-left-no-file.md)
+- [`export -o /dev/fd/3` succeeded without output](unopened-descriptor-was-a-client-file.md)
+- [Unread pushes evicted copies that workers read](unread-pushes-evicted-read-copies.md)
+- [A freeze or a restored snapshot without a signal](unsignaled-freeze-and-rollback.md)
+- [Nodes did not verify which etcd data they used](unverified-etcd-history.md)
+- [`get` printed the version after the value](version-after-value.md)
+- [`get -o f --print-version >f` overwrote the start of the value](version-overwrote-the-output-file.md)
+- [A client compared the versions of two clusters](versions-across-clusters.md)
+- [Views within their limit left no room for a large value](views-block-large-values.md)
+- [Many views exhausted a worker's mappings](views-exhausted-mappings.md)
+- [Views of overwritten blobs exceeded the memory limit](views-of-overwritten-blobs.md)
+- [Waiting reads blocked the writes of their client](waiting-reads-block-writes.md)
+- [An owner withdrew `data_lost` after a member change](withdrawn-data-loss.md)
+- [A lost shard withheld the gaps of healthy ones](withheld-subscription-gap.md)
+- [A write was acknowledged by two nodes](write-acknowledged-by-two-nodes.md)
+- [New blobs consumed a joiner's reservation](writes-consume-backfill-reservation.md)
+- [Polling with a timeout of 0 never saw a change](zero-timeout-wait.md)
