@@ -59,3 +59,8 @@ the 24 MB/s that nodes sent beyond their messages. At the end 526 shards were un
 3.4% of the writes were refused, and each worker waits for its whole batch.
 
 So the next steps are fewer packets and bytes, a lasting relief of weak machines that moves few replicas, and a shorter wait for late sharers.
+
+## With the read lease, capacity levels and fewer packets
+
+**Question.** Do those changes shorten the round trips and end the oscillation on real machines, and what do subscriptions serve? The simulator cannot say:
+its recorded delays do not fall when the store sends less, and its shards are tiny.

@@ -328,7 +328,7 @@ void Directory::send_round(Entries::iterator position) {
   services_.relay.send_invalidation(std::move(invalidation), targets - unrefilled_sharers);
 }
 
-void Directory::drop_copies(Entries::iterator position, NodeSet sharers) {
+void Directory::drop_copies(Entries::iterator position, const NodeSet& sharers) {
   if (sharers.empty()) return;
   Invalidation invalidation = make_invalidation(position);
   invalidation.successor.reset();

@@ -188,7 +188,7 @@ class Directory {
   // A sharer that needs the omitted value asks for it.
   Invalidation make_invalidation_without_value(Entries::const_iterator position) const;
   // Sends the newest round without its value, ahead of the data that waits for sharers.
-  void drop_copies(Entries::iterator position, NodeSet sharers);
+  void drop_copies(Entries::iterator position, const NodeSet& sharers);
   void resend_late_round(Entries::iterator position);
 
   void send_after_barrier(Reply reply);
