@@ -98,6 +98,8 @@ void Balancer::relieve_weak_nodes() {
   std::ranges::shuffle(updates, random_);
   PlacementTable table = make_table();
   size_t replacement_budget = kMaxReplacementsPerRelief;
+  // A weak owner that needs a successor delays reads, and must not wait for the replicas of all slow nodes.
+  size_t successor_budget = kMaxReplacementsPerRelief;
   size_t handover_budget = kMinHandoversPerRelief + table.get_nodes().size() / kNodesPerHandover;
   for (const ShardUpdate* update : updates) {
     const ShardRecord& record = update->record;
@@ -108,7 +110,8 @@ void Balancer::relieve_weak_nodes() {
                              !context_.health.is_weak(pending->second.to);
     const std::optional<PendingMove> move = is_repeated ? pending->second : choose_relief(*update, table);
     if (!move) continue;
-    size_t& budget = move->moves_owner ? handover_budget : replacement_budget;
+    size_t& spare_budget = context_.health.is_weak(record.get_owner()) ? successor_budget : replacement_budget;
+    size_t& budget = move->moves_owner ? handover_budget : spare_budget;
     if (budget == 0) continue;
     --budget;
     if (!is_repeated) record_move(*update, *move, table);
