@@ -93,6 +93,14 @@ A new owner without a list of sharers waited for P + L, because it could not kno
 | Save the list with the replicas, and record in etcd which incarnations stopped cleanly | Not built. It changes two stored formats, and does not cover a crash. |
 | Publish no deadline more than 0.5 s ahead | Built. A running daemon renews it every 62 ms anyway, and the workers of any ended daemon then stop within 0.5 s. The new owner asks the running nodes. |
 
+## A late first lease
+
+One seed failed with `healthy_lease_expired`: a node started, two backups of an owner were isolated 0.2 and 0.6 s later, and the node had no lease
+from that owner after 1 s. The first guess was that the listing rule requires this. The trace showed that both backups had answered a heartbeat
+with the new list 110 ms before the first fault. That heartbeat had left in the same batch as the listing, so its send time was equal to the
+listing time and did not count. The next one was answered an interval late. Now a heartbeat of the same instant counts, unless an earlier one of
+that instant lacked the sharer. A backup that is already silent at the listing still delays the first lease until it is replaced.
+
 ## Wrong guesses and rejected simplifications
 
 | Guess | Finding |

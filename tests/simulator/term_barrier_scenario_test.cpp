@@ -37,9 +37,9 @@ class TermBarrierScenario : public Scenario {
   }
 
   // A root that resumes from a pause announces the request that it had received from reader_ before.
-  void announce_delayed_request(NodeId destination) {
-    LeaseAnnouncement announcement{writer_, 1000};
-    announcement.summaries.push_back({.cycle = 999, .reporters = NodeSet(std::vector{reader_})});
+  void announce_delayed_request(NodeId destination, uint64_t cycle = 1000) {
+    LeaseAnnouncement announcement{writer_, cycle};
+    announcement.summaries.push_back({.cycle = cycle - 1, .reporters = NodeSet(std::vector{reader_})});
     deliver_message(*cluster_, {writer_, destination, announcement});
   }
 
@@ -88,6 +88,49 @@ class TermBarrierScenario : public Scenario {
     return heartbeats;
   }
 };
+
+TEST_F(TermBarrierScenario, FirstHeartbeatThatListsASharerPermitsItsLease) {
+  start_with_cached_value();
+  const HostIndex host = get_daemon(spares_[3]).get_host();
+  restart_node(spares_[3]);
+  Daemon& sharer = *cluster_->find_running_daemon(host);
+  const auto informed_backups = std::make_shared<NodeSet>();
+  hold_matching_messages([this, informed_backups, node = sharer.get_id()](const RoutedMessage& routed) {
+    const auto* heartbeat = std::get_if<Heartbeat>(&routed.message);
+    if (heartbeat == nullptr || routed.origin != owner_ || !heartbeat->listed_sharers.contains(node)) return false;
+    const bool is_informed = informed_backups->contains(routed.destination);
+    informed_backups->insert(routed.destination);
+    return is_informed;
+  });
+  EXPECT_TRUE(cluster_->context.poll_until([&] { return sharer.get_cache().has_lease(kShard); }, 600ms));
+}
+
+TEST_F(TermBarrierScenario, EarlierHeartbeatWithTheSameSendTimeConfirmsNoListing) {
+  start_without_etcd();
+  get_daemon(reader_).get_loop().pause_now(1h);
+  run_for(kPauseDuration);
+  const auto has_announced = std::make_shared<bool>(false);
+  MessageHold& heartbeats = hold_matching_messages([this, has_announced](const RoutedMessage& routed) {
+    const auto* heartbeat = std::get_if<Heartbeat>(&routed.message);
+    if (heartbeat == nullptr || routed.origin != owner_ || routed.destination != second_backup_) return false;
+    if (!std::exchange(*has_announced, true))
+      cluster_->context.scheduler.schedule_action({}, [this] { announce_delayed_request(owner_); });
+    return heartbeat->listed_sharers.contains(reader_);
+  });
+  heartbeats.wait_for_message();
+  run_for(150ms);
+  const auto is_excluded = std::make_shared<bool>(false);
+  hold_matching_messages([this, is_excluded](const RoutedMessage& routed) {
+    const auto* report = std::get_if<LeaseReport>(&routed.message);
+    if (report == nullptr || routed.origin != owner_) return false;
+    for (const LeaseExclusion& exclusion : report->summary.exclusions)
+      *is_excluded = *is_excluded || (exclusion.owner == owner_ && exclusion.sharers.contains(reader_));
+    return false;
+  });
+  announce_delayed_request(owner_, /*cycle=*/1001);
+  run_for(kStepDuration);
+  EXPECT_TRUE(*is_excluded);
+}
 
 TEST_F(TermBarrierScenario, UninformedOwnerIsOutwaited) {
   start_without_etcd();

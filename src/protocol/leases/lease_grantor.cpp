@@ -83,7 +83,8 @@ NodeSet LeaseGrantor::record_grants(const NodeSet& requesters, Time ownership_ti
 
 void LeaseGrantor::list_sharers(const NodeSet& sharers) {
   if (listed_sharers_.contains_all(sharers)) return;
-  listing_times_.raise_times(sharers - listed_sharers_, context_.now);
+  // Only an echo of a later send time confirms a listing. A heartbeat of this instant counts, unless one lacks sharers.
+  listing_times_.raise_times(sharers - listed_sharers_, std::max(context_.now - Duration(1), list_send_time_));
   listed_sharers_ |= sharers;
   ++listing_count_;
 }

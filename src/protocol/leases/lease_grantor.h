@@ -47,6 +47,8 @@ class LeaseGrantor {
   void inherit_grants(const std::vector<GrantAge>& grants);
   // The readers and the recent requesters. Each heartbeat to a backup carries them.
   const NodeSet& get_listed_sharers() const { return listed_sharers_; }
+  // Reports that a heartbeat with the present send time carries them.
+  void record_sent_list() { list_send_time_ = context_.now; }
   // Increases when get_listed_sharers gains a node.
   uint64_t get_listing_count() const { return listing_count_; }
 
@@ -80,6 +82,7 @@ class LeaseGrantor {
   NodeSet holders_;          // The nodes of grant_times_.
   NodeTimes listing_times_;  // When each node entered listed_sharers_, until all backups must know of that.
   NodeSet listed_sharers_;
+  Time list_send_time_ = kDistantPast;
   uint64_t listing_count_ = 0;
   uint32_t memory_report_count_ = 0;
   NodeSet readers_;

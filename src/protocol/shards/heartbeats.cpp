@@ -214,7 +214,10 @@ void Heartbeats::send_heartbeat(NodeId node, const Peer& peer, bool needs_reply)
     if (!record.is_fully_replicated() && shard->is_complete())
       heartbeat.requests.back().shard_bytes = shard->get_replica()->get_blob_bytes();
   }
-  if (!heartbeat.requests.empty()) heartbeat.listed_sharers = grantor_.get_listed_sharers();
+  if (!heartbeat.requests.empty()) {
+    heartbeat.listed_sharers = grantor_.get_listed_sharers();
+    grantor_.record_sent_list();
+  }
   heartbeat.needs_reply = needs_reply && ((context_.node_lease.is_valid() && !heartbeat.requests.empty()) ||
                                           (is_read_lease_ending() && heartbeat.node_lease_request));
   router_.send_message(node, std::move(heartbeat));

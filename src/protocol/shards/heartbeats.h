@@ -8,7 +8,7 @@ namespace coblob::protocol {
 // it. The message renews ownership leases and node leases.
 class Heartbeats {
  public:
-  Heartbeats(Context& context, Router& router, ShardTable& table, const LeaseGrantor& grantor)
+  Heartbeats(Context& context, Router& router, ShardTable& table, LeaseGrantor& grantor)
       : context_(context), router_(router), table_(table), grantor_(grantor) {}
 
   void handle_heartbeat(NodeId sender, const Heartbeat& heartbeat);
@@ -56,7 +56,7 @@ class Heartbeats {
   Context& context_;
   Router& router_;
   ShardTable& table_;
-  const LeaseGrantor& grantor_;
+  LeaseGrantor& grantor_;
   std::map<NodeId, Peer> peers_;
   uint64_t sent_count_ = 0;
   std::map<NodeId, uint64_t> received_numbers_;  // Also of former peers, until they end.
