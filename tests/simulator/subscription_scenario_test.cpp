@@ -259,6 +259,30 @@ TEST_F(SubscriptionScenario, RepeatedPushAfterADirectoryEvictionCreatesNoCopy) {
   expect_refusal(push);
 }
 
+// An eviction has no version, so its answer does not make the subscriber refuse the push that it has missed.
+TEST_F(SubscriptionScenario, PushThatALapsedSubscriberHasMissedCreatesNoUntrackedCopy) {
+  config_.node.max_directory_entries = 1;
+  start_with_subscription();
+  MessageHold& push = hold_messages<Invalidation>(owner_, reader_);
+  get_daemon(reader_).get_loop().pause_now(450ms);
+  write_key(writer_);
+  push.stop_holding();
+
+  // The other sharer keeps an eviction open until the subscriber has resumed.
+  read_version(spares_[0]);
+  MessageHold& answers = hold_messages<InvalidationAnswer>(spares_[0], owner_);
+  read_version(writer_, {.key = kUnsubscribedKey});
+  run_for(300ms);
+  answers.stop_holding();
+  run_for(1s);
+
+  push.deliver_first_message();
+  run_for(kStepDuration);
+  ASSERT_TRUE(get_daemon(reader_).get_cache().has_lease(kShard));
+  const Version version = write_key(writer_, kDelete);
+  EXPECT_GE(read_version(reader_), version);
+}
+
 TEST_F(SubscriptionScenario, PushOlderThanAnUncachedReadCreatesNoCopy) {
   start_with_subscription();
   MessageHold& pushes = hold_messages<Invalidation>(owner_, reader_);

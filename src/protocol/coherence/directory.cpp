@@ -152,13 +152,13 @@ void Directory::evict_next_entry() {
   if (position == entries_.end()) position = entries_.begin();
   if (position == entries_.end()) return;
   last_evicted_key_ = position->first;
-  if (position->second.rounds.empty()) prepare_eviction(position);
+  if (position->second.is_evictable()) prepare_eviction(position);
 }
 
 // Only the sharers know whether workers have read a push, so their answers decide whether the entry stays.
 void Directory::evict_pushed_entry() {
   const auto position = pushed_entries_.begin()->second;
-  if (!position->second.rounds.empty()) return mark_pushed_entry(position);
+  if (!position->second.is_evictable()) return mark_pushed_entry(position);
   unmark_pushed_entry(position->second);
   position->second.is_evicting_push = true;
   ++evicting_push_count_;
@@ -274,8 +274,7 @@ Invalidation Directory::make_invalidation(Entries::const_iterator position) cons
       .successor = entry.successor_expiry > context_.now ? entry.successor : std::nullopt,
       .time_to_live = context_.get_time_to_live(entry.successor_expiry),
       .send_cycle = entry.successor_expiry != kDistantFuture ? std::optional(context_.last_lease_cycle) : std::nullopt,
-      .keeps_read_copies =
-          entry.is_evicting_push && entry.missed_round_id == 0 && entry.rounds.back().version == kEvictionVersion};
+      .keeps_read_copies = entry.is_evicting_push && entry.rounds.back().version == kEvictionVersion};
 }
 
 Invalidation Directory::make_invalidation_without_value(Entries::const_iterator position) const {

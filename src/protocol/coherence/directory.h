@@ -132,6 +132,8 @@ class Directory {
     bool is_evicting_push = false;  // Its first round evicts the copies that no worker has read.
 
     bool is_pushed() const { return push_id != 0 || is_evicting_push; }
+    // An eviction has no version, so a push of an unanswered round could still create a copy after it.
+    bool is_evictable() const { return rounds.empty() && missed_round_id == 0; }
   };
   using Entries = std::map<std::string, Entry>;
   // The newest settled round of a key, while it lacks answers.

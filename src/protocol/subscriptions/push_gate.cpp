@@ -17,7 +17,7 @@ bool PushGate::is_push(const Invalidation& invalidation) const {
 }
 
 void PushGate::record_version(std::string_view key, Version version) {
-  // A directory evicts only entries without a round, so the answer to an eviction covers no push.
+  // A directory evicts only entries without an open or missed round, so the answer to an eviction covers no push.
   if (version == std::numeric_limits<Version>::max()) return;
   const uint64_t key_hash = hash_key(key);
   if (recent_versions_.insert_or_assign(key_hash, std::max(version, get_highest_version(key_hash))).second)
