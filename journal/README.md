@@ -1,7 +1,7 @@
 # Journal
 
 Each file records a problem, the options that were tried, their measurements and the choice. It describes the code of its time, so a
-later entry can replace its design or its names: *guardians* are now grantors, and slow-node *verdicts* capacity levels.
+later entry can replace its design or its names: *guardians* are now grantors, and slow-node *verdicts* are [capacity levels](work-follows-capacity.md).
 [docs/](../docs/architecture.md) describes the present code.
 
 ## Design decisions
@@ -47,6 +47,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 
 ### Placement and slow nodes
 
+- [Work follows measured capacity](work-follows-capacity.md)
 - [One placement function over a table of all nodes](placement-table.md)
 - [Slow nodes without modes](slow-nodes.md)
 - [Relieving a slow node sooner](slow-node-relief.md)
