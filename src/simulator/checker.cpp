@@ -57,8 +57,13 @@ OperationStart Checker::get_operation_start(DaemonIndex daemon, KeyIndex key) co
 }
 
 void Checker::check_cache_entry(DaemonIndex daemon, KeyIndex key, const CacheEntry& entry) {
-  check_read(daemon, {.key = key, .is_linearizable = entry.is_settled}, get_operation_start(daemon, key),
-             to_read_outcome(entry));
+  const OperationStart start = get_operation_start(daemon, key);
+  const bool is_present = entry.value != nullptr;
+  // A copy stays valid until a state after the accepted loss settles. If its lease resumes, its write remains undone.
+  if (entry.version < keys_[key].loss_version && start.settled.admits_state(entry.version, is_present) &&
+      start.seen.admits_state(entry.version, is_present) && (!is_present || find_write(key, *entry.value) != nullptr))
+    return;
+  check_read(daemon, {.key = key, .is_linearizable = entry.is_settled}, start, to_read_outcome(entry));
 }
 
 void Checker::check_read(DaemonIndex daemon, const ClientRead& request, const OperationStart& start,
@@ -302,10 +307,12 @@ void Checker::allow_loss(KeyIndex key, VersionFloor retained) {
   for (NodeView& node : nodes_) node.seen[key] = {};
 }
 
-void Checker::record_accepted_loss(ShardId shard) {
+void Checker::record_accepted_loss(ShardId shard, Epoch epoch) {
   for (const KeyIndex key : context_.get_shard_keys(shard)) {
-    if (keys_[key].awaits_accepted_loss) allow_loss(key, keys_[key].retained);
+    if (!keys_[key].awaits_accepted_loss) continue;
+    allow_loss(key, keys_[key].retained);
     keys_[key].awaits_accepted_loss = false;
+    keys_[key].loss_version = make_version(epoch, 0);
   }
 }
 

@@ -65,8 +65,9 @@ class Checker {
   // Records that an operator accepted the loss of the shard of key: each write above retained may be undone. A failed
   // write must still never appear, and new versions must still exceed all earlier ones.
   void allow_loss(KeyIndex key, VersionFloor retained = {});
-  // Repeats the last allow_loss of the keys of shard, whose copies were valid until this acceptance took effect.
-  void record_accepted_loss(ShardId shard);
+  // Repeats the last allow_loss of the keys of shard, whose copies were readable when the acceptance took effect in
+  // epoch.
+  void record_accepted_loss(ShardId shard, Epoch epoch);
   // Records that the blobs of shard may have version, without a write.
   void record_salvage(ShardId shard, Version version) { salvaged_versions_.emplace(shard, version); }
   // The checks that need the whole history.
@@ -78,6 +79,7 @@ class Checker {
     VersionFloor settled;
     VersionFloor retained;  // What the last accepted loss had to keep.
     Version highest_version = 0;
+    Version loss_version = 0;  // The first of the epoch in which the last loss was accepted.
     bool has_lost_writes = false;
     bool awaits_accepted_loss = false;
     WriteRecord* empty_write = nullptr;  // The only write of an empty value.

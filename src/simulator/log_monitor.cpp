@@ -174,7 +174,7 @@ void LogMonitor::apply_shard_record(const protocol::ShardUpdate& update) {
       previous.epoch != kNoEpoch && !previous.is_loss_accepted &&
       (record.is_loss_accepted || record.reset_epoch == record.epoch)) {
     check_accepted_loss(assignment.update);
-    cluster_.checker.record_accepted_loss(shard);
+    cluster_.checker.record_accepted_loss(shard, record.epoch);
   }
   if (record.is_loss_accepted && record.reset_epoch == record.epoch)
     cluster_.checker.record_salvage(shard, make_version(record.epoch, 0));

@@ -213,6 +213,37 @@ TEST_F(CheckerTest, SalvageMustKeepTheRetainedWrite) {
   EXPECT_EQ(get_violation_kind(), "stale_read");
 }
 
+class LostCopyCheckerTest : public CheckerTest {
+ protected:
+  // The copy has no lease when the loss of its write is accepted.
+  LostCopyCheckerTest() {
+    cache_.store_entry("k", {.version = 1, .value = Checker::make_value(acknowledge_write(1)), .is_settled = true});
+    checker_.allow_loss(0);
+    checker_.record_accepted_loss(context_.get_shard(0), Epoch{2});
+  }
+
+  void read_reset_key() { read_version(make_version(Epoch{2}, 0), nullptr, kSecondNode, {.is_linearizable = true}); }
+};
+
+TEST_F(LostCopyCheckerTest, AcceptsLeaseThatEndsBeforeTheResetSettles) {
+  cache_.extend_all_leases(kDistantFuture);
+  cache_.cancel_leases();
+  read_reset_key();
+  EXPECT_EQ(get_violation_kind(), "none");
+}
+
+TEST_F(LostCopyCheckerTest, RejectsLeaseThatLastsUntilTheResetSettles) {
+  cache_.extend_all_leases(kDistantFuture);
+  read_reset_key();
+  EXPECT_EQ(get_violation_kind(), "stale_cache");
+}
+
+TEST_F(LostCopyCheckerTest, RejectsLeaseThatResumesAfterTheResetHasSettled) {
+  read_reset_key();
+  cache_.extend_all_leases(kDistantFuture);
+  EXPECT_EQ(get_violation_kind(), "stale_read");
+}
+
 class SalvageCheckerTest : public CheckerTest {
  protected:
   // A failed condition reveals version, but not its write.
