@@ -43,8 +43,7 @@ size_t count_tree_links(Duration handshake_duration) {
   EXPECT_TRUE(cluster.context.poll_until(have_all_leases, 30s));
   EXPECT_EQ(cluster.context.get_violation().value_or(Violation()).description, "");
   const size_t optional_count = cluster.network.get_connections().get_optional_handshake_count();
-  EXPECT_LE(optional_count, congestion::ConnectionBudget::kMaxOptionalCount * kStartingHostCount)
-      << "connections for link probes and lapse queries";
+  EXPECT_LE(optional_count, 5 * kStartingHostCount) << "connections for link probes and lapse queries";
   fmt::print("{} tree links and {} optional connections after {:.1f} s\n", tree_links.size(), optional_count,
              to_seconds(cluster.context.get_time()));
   return tree_links.size();
@@ -95,6 +94,12 @@ class SilentNodeTest : public testing::Test {
     run_for(2s);
   }
 
+  void expect_probes_and_queries_by_members() {
+    EXPECT_GT(probing_nodes_.size(), 0);
+    EXPECT_GT(querying_nodes_.size(), 0);
+    EXPECT_LE(querying_nodes_.size(), 2);
+  }
+
   Cluster cluster_{make_config(), {}};
   std::set<NodeId> probing_nodes_;
   std::set<NodeId> querying_nodes_;
@@ -119,18 +124,27 @@ TEST_F(SilentNodeTest, IsInvestigatedWhileHandshakesAreLateAfterManyWereSilent) 
   cluster_.set_frame_interceptor({});
   run_for(8s);
   silence_node();
-  EXPECT_GT(probing_nodes_.size(), 0);
-  EXPECT_GT(querying_nodes_.size(), 0);
+  expect_probes_and_queries_by_members();
 }
 
-TEST_F(SilentNodeTest, IsProbedLongAfterLateHandshakes) {
+TEST_F(SilentNodeTest, IsInvestigatedWhileHandshakesAreLateAfterManyWereSilentInTurn) {
+  set_late_handshakes(true);
+  // Each pause makes its node silent, but ends before its node lease.
+  for (HostIndex host = 0; host <= protocol::kGrantorCount + 1; ++host) {
+    cluster_.find_latest_daemon(host)->get_loop().pause_now(650ms);
+    run_for(1s);
+  }
+  silence_node();
+  expect_probes_and_queries_by_members();
+}
+
+TEST_F(SilentNodeTest, IsInvestigatedLongAfterLateHandshakes) {
   set_late_handshakes(true);
   run_for(8s);
   set_late_handshakes(false);
   run_for(8s);
   silence_node();
-  EXPECT_GT(probing_nodes_.size(), 0);
-  EXPECT_LE(querying_nodes_.size(), 2);
+  expect_probes_and_queries_by_members();
 }
 
 // Returns the CPU time in which one node of a new cluster makes and checks the greetings of many handshakes.

@@ -37,15 +37,17 @@ class LoadedFaultTest : public testing::Test {
     return simulation_.get_daemon(host);
   }
 
-  // Expects that no cached read waits and that no operation fails.
-  LoadReport run_and_check_service(Duration duration = is_long_run() ? 20s : 8s) {
+  // Expects that no operation fails, and that cached reads wait only on late_hosts.
+  LoadReport run_and_check_service(Duration duration = is_long_run() ? 20s : 8s,
+                                   const std::set<HostIndex>& late_hosts = {}) {
     LoadReport report = simulation_.run_for(duration);
     fmt::print("{}", format_load_report(report));
+    EXPECT_EQ(report.get_total_reads().failed_count, 0);
+    EXPECT_EQ(report.get_failed_write_count(), 0);
+    for (const HostIndex host : late_hosts) report.reads.erase(host);
     const HostReads reads = report.get_total_reads();
     EXPECT_EQ(to_seconds(reads.unleased_time), 0);
     EXPECT_EQ(to_seconds(reads.get_cached_read_wait()), 0);
-    EXPECT_EQ(reads.failed_count, 0);
-    EXPECT_EQ(report.get_failed_write_count(), 0);
     return report;
   }
 
@@ -284,8 +286,7 @@ TEST_F(RecordedLatenessTest, NoCachedReadWaitsOnTheOtherNodes) {
   const Duration duration = is_long_run() ? 30s : 5s;
   const std::set<HostIndex> late_hosts = find_late_hosts(cluster_.network.get_trace(), 1s, duration);
   EXPECT_LE(late_hosts.size(), 4);
-  for (const HostIndex host : late_hosts) simulation_.exclude_host(host);
-  EXPECT_EQ(run_and_check_service(duration).record_change_count, 0);
+  EXPECT_EQ(run_and_check_service(duration, late_hosts).record_change_count, 0);
 }
 
 }  // namespace

@@ -233,7 +233,6 @@ TEST_F(ProlongedRevalidationScenario, ListingAwaitsDistantSharersForFewRoundTrip
     for (KeyIndex key = 0; key <= kLastKey; ++key) read_version(daemon->get_id(), {.key = key});
     cluster_->network.delay_host(daemon->get_host(), 40ms, 1h);
   }
-  run_for(2s);  // The nodes measure their round trips.
   hand_over_shard();
   Future<ListOutcome> listing(cluster_->context);
   Client client(*cluster_, get_daemon(first_backup_).get_host());

@@ -2,6 +2,7 @@
 """Plants each bug of mutations/*.toml in a copy of the source tree and checks that the simulator finds it."""
 
 import argparse
+import fnmatch
 import os
 import queue
 import re
@@ -137,11 +138,20 @@ def count_found_mutations(mutations: list[Mutation], seed_count: int, job_count:
             return sum(executor.map(check_in_idle_workspace, mutations))
 
 
+def check_scenario_names(mutations: list[Mutation]) -> None:
+    """Exits if the scenario of a mutation matches no test."""
+    sources = "".join(path.read_text() for path in MUTATION_DIRECTORY.parent.glob("*_scenario_test.cpp"))
+    test_names = re.findall(r"^TEST(?:_F|_P)?\(\w+,\s+(\w+)\)", sources, re.MULTILINE)
+    for mutation in mutations:
+        if mutation.scenario and not fnmatch.filter(test_names, mutation.scenario.partition("/")[0]):
+            sys.exit(f"Mutation {mutation.name}: no test in *_scenario_test.cpp matches {mutation.scenario!r}.")
+
+
 def main() -> int:
     table = tomllib.loads("\n".join(path.read_text() for path in sorted(MUTATION_DIRECTORY.glob("*.toml"))))
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="mutations to plant (default: all)")
-    parser.add_argument("--check", action="store_true", help="only check that each mutation applies")
+    parser.add_argument("--check", action="store_true", help="only check the edits and the scenario names")
     parser.add_argument("--seed-count", type=int, default=20_000, help="most seeds per mutation; 0 runs only scenarios")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument(
@@ -157,6 +167,7 @@ def main() -> int:
     mutations = [Mutation(name, **table[name]) for name in arguments.names or table]
     for mutation in mutations:
         mutation.get_mutated_sources(REPOSITORY)
+    check_scenario_names(mutations)
     if arguments.check:
         print(f"All {len(mutations)} mutations apply.")
         return 0

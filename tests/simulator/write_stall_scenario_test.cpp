@@ -148,6 +148,37 @@ TEST_F(WriteStallScenario, LongKeysOnASlowLinkStayHitsThroughAFailover) {
   expect_hits_and_short_stall();
 }
 
+// The joiners become the neighbors of reader_ in the cycle of grantors before any grantor has attested.
+TEST_F(WriteStallScenario, EarlyJoinersDoNotHideTheGrantorsOfACrashedSharer) {
+  config_.max_host_count = 60;
+  start_with_cached_value();
+  MessageHold& lapses = hide_read_lapses(owner_);
+  cluster_->crash_daemon(get_daemon(reader_), CrashKind::kHost);
+  const auto write = start_write(writer_, {.timeout = 10s});
+  for (HostIndex host = config_.initial_host_count; host < config_.max_host_count; ++host) cluster_->start_daemon(host);
+  run_for(700ms);
+  lapses.stop_holding();
+  run_for(1s);
+  EXPECT_TRUE(write.is_ready());
+  finish_write(write);
+}
+
+TEST_F(WriteStallScenario, JoinersDoNotHideTheGrantorsOfACrashedSharer) {
+  config_.max_host_count = 60;
+  start_with_cached_value();
+  MessageHold& lapses = hide_read_lapses(owner_);
+  cluster_->crash_daemon(get_daemon(reader_), CrashKind::kHost);
+  const auto write = start_write(writer_);
+  run_for(650ms);
+  for (HostIndex host = config_.initial_host_count; host < config_.max_host_count; ++host) cluster_->start_daemon(host);
+  run_for(1s);
+  ASSERT_FALSE(write.is_ready());
+  lapses.stop_holding();
+  run_for(300ms);
+  EXPECT_TRUE(write.is_ready());
+  finish_write(write);
+}
+
 // The joiners become the neighbors of owner_ in the cycle of grantors, but cannot attest.
 TEST_F(WriteStallScenario, JoinersDoNotHideTheGrantorsOfACrashedOwner) {
   config_.max_host_count = 60;
