@@ -107,7 +107,7 @@ that instant lacked the sharer. A backup that is already silent at the listing s
 |---|---|
 | An owner can simply grant again once a sharer has no missed round. | On paper: under continuous writes, a sharer that is slower than the others always has one. Writes must wait for it first. |
 | A settled round can stay in its key's list until the sharer answers. | On paper: a dead sharer would keep 4 s of rounds, and each answer visits all of them. Only the newest is kept, apart from the open ones. |
-| The answer to an eviction covers a missed round, because the sharer drops its copy. | A subscriber may have no copy yet. A delayed push then created an untracked one, which stayed readable after a delete. A review found that, and no seed had. Such an entry is no longer evicted; an eviction could not free it without that sharer anyway. |
+| The answer to an eviction covers a missed round, because the sharer drops its copy. | A subscriber may have no copy yet. A delayed push then created an untracked one, which stayed readable after a delete. A review found that, and so did seed 20384. Such an entry is no longer evicted; an eviction could not free it without that sharer anyway. |
 | The revocation makes urgent invalidations needless. | A stuck data connection would stall writes for 2.5 s instead of about 1 s, or an earlier revocation would stop all reads of the sharer instead of one key's. They stay. |
 | The revocation's condition can also replace the two that suppress urgent invalidations. | With half of 20 links saturated, workers then waited 48 s for dropped copies instead of 0. Reverted in "Suppress urgent invalidations during a queue again". |
 | The node lease need not grow any more. | A late member would lose its shards at every spike. It still grows, but no write waits for it as a sharer. |
