@@ -91,6 +91,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Overload](overload.md)
 - [Recovery traffic](recovery-traffic.md)
 - [Deleting the recovery mode](no-recovery-mode.md)
+- [Fewer packets](fewer-packets.md)
 - [TLS records](tls-records.md)
 
 ### The daemon

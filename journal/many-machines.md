@@ -238,3 +238,65 @@ What to try next:
 
 - A bulk load opens connections between all pairs at once, here 5,000 or more per machine, and nothing paces first connections. Limit them, or test with one daemon per machine.
 - Repeat the 400 machines with the current code.
+
+## The figures of release 0.3.0
+
+The machines were virtual, on a tunneled network with a 2-3 ms round trip that rises tenfold under load. Their hosts take up
+to half of some machines' CPU time. The configs were those of `coblob init`, with TLS, and only memory and paths changed. The
+workload was `reference.toml`, and the floor is the mean of `read_floor 1 32 1000 1 3` on the idle machines. Each figure is
+one run. No completed run had a violation.
+
+| Without a fault | Reads served | Within 1 µs | Floor | Failed writes | Record changes |
+|---|---|---|---|---|---|
+| 64 x 4 cores, 200 tables per node, 40 s | 99.98% | 94.1% | 91.9% | 0 | 0 |
+| 160 x 4 cores, the same for 120 s | 99.57% | 96.6% | 96.2% | 0.0007% | 799 |
+| 400 x 5 cores, 1.5 TB, three periods of 30 s | 98.7, 99.2, 99.3% | 94.8, 95.5, 95.7% | 95.4% | 0.15, 0.44, 0.32% | 611, 339, 299 |
+| The same without two machines that were over 500 ms late | 98.9, 99.7, 99.7% | | | 0.13, 0.35, 0.27% | |
+
+| Hot write, p50 / p99 in ms | coblob | Fan-out probe | Ratio |
+|---|---|---|---|
+| 64 machines, three runs of 15 s | 58 / 159, 66 / 185, 67 / 178 | 44 / 97, 48 / 137, 53 / 126 | **1.27-1.37 / 1.35-1.64** |
+| 160 machines | 72 / 805 | Not run | |
+| 400 machines; coblob's figures include the faults below | 206 / 7,900 | 89 / 844 | 2.3 / 9.4 |
+
+On 64 machines, whose floor for reads was only 88%, the probe sent 100 hot writes per second beside the load:
+`chrt -f 1 fanout HOST_PREFIX 64 INDEX 1 START grid1:100:4600:0:0:8`. On 400 it ran alone, with the same traffic as the load.
+
+**The 400 machines** had 20 GiB each: 13 GiB for replicas, 4,300 MiB of cache, 512 MiB of staging and 300 MiB of pins, with
+`--set group.tables.reader_nodes=1`. Loading took 145 s without a failover. The hosts took over a fifth of the CPU time of 17
+machines. Such machines were declared slow and handed over their shards, which caused the record changes. **In nearly
+every second, some write waited for 8-10 s**, so the stall that a fault adds could not be measured.
+
+| Fault on 400 machines | Reads served on the other nodes | Their failed writes |
+|---|---|---|
+| One paused for 10 s | 99.7% | 0.25% |
+| Five adjacent ones cut off for 10 s | 99.4% | 0.66% |
+| One at 100 Mbit/s for 15 s | 99.3% | 0.43% |
+| Two destroyed, 6 s apart | 98.9% | 0.45% |
+| All links at 200 Mbit/s for about 18 s | 95%; 97-98% from 4 s after the end | 44% were acknowledged |
+
+Because slow nodes kept moving shards, the cluster never reported full replication: 15 of 3,200 shards lacked a copy 160 s after
+the two machines were destroyed. All 16.7 million keys were read back.
+
+The probable cause of the failed writes is that some owners [limited their rates wrongly](congestion-control.md) and were not
+declared slow. The clusters of 160 and 400 machines ran before both were corrected, and before the limits on
+[recovery traffic](../docs/network.md#recovery-traffic).
+
+| One link of 64 machines, for 12 s | Reads served on the other nodes | Their small writes; the goal is 2 s |
+|---|---|---|
+| 100 Mbit/s, twice | At least 99.4% in each second | None failed; longest 2.9 and 3.0 s |
+| 200 Mbit/s | At least 99.2% in each second | None failed; longest 1.7 s |
+
+In that run, three machines without a fault were also declared slow, after writes had waited 0.6-0.7 s for them. Two of them had lost
+20-45% of their CPU time to their hosts.
+
+**1,000 nodes have not carried a load with default settings.**
+
+| Machines | Result |
+|---|---|
+| 398 of the 400, with two or three daemons each, 20 tables per node and a third of the writes | The data loaded. Within 5 s of the measurement, under 4% of the reads were within 1 µs, and 40 s after the load the cluster had not recovered. |
+| 200 x 4 cores with five daemons each, and with the limits on recovery traffic | Loading saturated the machines, and stopped at 84% of 620,000 blobs when one write had not succeeded for 60 s. The nodes lacked some leases until 35 s later. They lost them again when the next benchmark started, and the cause is not known. |
+
+Neither run reached its read-back. In the simulator, with 6,000 packets per second for each node, 400 and 1,000 nodes serve 99% of their
+reads 4 and 6 s after an overload. With that limit, the pause of one of 1,000 nodes disrupts reads for about 9 s
+([journal](recovery-traffic.md)).

@@ -64,3 +64,42 @@ So the next steps are fewer packets and bytes, a lasting relief of weak machines
 
 **Question.** Do those changes shorten the round trips and end the oscillation on real machines, and what do subscriptions serve? The simulator cannot say:
 its recorded delays do not fall when the store sends less, and its shards are tiny.
+
+**Method.** This run was **not at full size**, because the machine time allowed no second one: 400 machines with four cores had the full rates, but 500 tables
+per node instead of 8,000. They were also calmer than the first 400, with 5%, 18% and 60% of the CPU time stolen. So the earlier code ran on the same machines
+afterwards, with the same stolen time. The new code is the commit "Run the sample of the persistence page, and fix two lint errors". Each column is one run, and none had a violation.
+
+| | Earlier code, 25 s | New code, 60 s | New code with subscriptions, 25 s | Limit |
+|---|---|---|---|---|
+| Reads served | 95.9% | 98.3% | 98.3% | |
+| Within 1 µs | 92.3% | **95.2%** | 95.3% | 97.5% |
+| Reads not served on half, 90% and all of the machines | 1.0, 10.5, 99% | 0.1, 3.8, 74% | 0, 0.05, 100% | |
+| Read, p50 / p99 | 323 ns / 17 µs | 323 ns / 2.1 µs | 343 ns / 1.3 µs | |
+| Workers wait for new keys; for all else | 28.9%; 0.6% | 17.3%; 0.2% | 0.3%; 1.4% | |
+| Round trip, p50 / p99 | 13.5 / 197 ms | 9.9 / 140 ms | 14.7 / 490 ms | |
+| Hot write, p50 / p99 | 0.69 / 2.92 s | 0.43 / 1.31 s | 0.73 / 4.09 s | The probe: 0.77 / 9.6 s |
+| Any write, p50 / p99 | 51 ms / 1.74 s | 40 / 587 ms | 66 ms / 1.98 s | The probe: 12 ms / 1.84 s |
+| Failed writes | 0.007% | 0.0004% | 0.05% | The probe finished 98.4% in time |
+| Waiting writes per node: backups, sharers, append windows, term barriers, the writer | 20, 16, 13, 3.2, 2.5 | 14, 9.6, 1.3, 0.06, 1.1 | 23, 36, 4.8, 0.04, 3.5 | |
+| Of four cores: workers, daemon, tunnel, others | 0.57, 0.69, 0.49, 0.77 | 0.61, 0.56, 0.49, 0.80 | 0.63, 0.57, 0.50, 0.82 | |
+| On disk, stolen, idle | 0.001, 0.29, 1.19 | 0.001, 0.31, 1.23 | 0.001, 0.35, 1.13 | |
+| Messages; socket writes per node and second | 8,220; 6,400 | 8,090; 5,520 | 9,230; 6,350 | The probe: 6,350 sends |
+| Record changes in the first 25 s | 1,733 | 821 | 1,673 | |
+
+| New code: half, 90% and all machines done | Seconds | Earlier code | The last machines |
+|---|---|---|---|
+| Load | 11.5, 13.2, 14.2 | 13.5, 14.5, 16.7 | Two had lost a third of their CPU time, and two waited for others. |
+| Preload | 7.4, 8.2, 15.9 | 7.5, 8.3, 18.7 | Lost 45-59% |
+| Read back | 5.3, 6.0, 10.2 | Fewer keys | Three lost 46-54%; one had a control thread at 0.47 cores |
+
+The probe is no lower bound on these machines, because its hot writes wait for every machine, and its replicas never leave a weak one.
+
+## What stands in the way
+
+- **The weakest machines.** The median machine now serves 99.9% of its reads. Five of the six worst lost 31-60% of their CPU time, and their control threads still ran for
+  0.33-0.40 cores, although they owned few shards or none. Each receives all 1,500 hot refills per second and sends its own 500 writes. They retransmit 100-270 segments per second,
+  against a median of 8. With subscriptions two of them retransmitted 800-1,000 and served nothing, and the tail of all writes tripled. We did not trace why those two collapsed.
+- **A miss is one round trip,** and the round trip is three times the idle one. The tunnel's CPU time did not fall, at 0.49 cores. About 3,000 messages per node and
+  second go to random peers and cannot share a packet, and TCP acknowledges most of them separately ([fewer-packets.md](fewer-packets.md)).
+- **Shards still move:** 1,095 handovers and 309 backup replacements in this run. Handovers no longer cost reads, but at full size each replacement copies 470 MB.
+- **The load of 1.5 TB** was 2.9 times its limit, and has not been repeated.
