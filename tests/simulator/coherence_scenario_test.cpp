@@ -215,6 +215,7 @@ TEST_F(CoherenceScenario, ReplyToAnEarlierFetchAttemptIsDiscarded) {
 
 TEST_F(CoherenceScenario, OlderReplyToARepeatedFetchIsNotCached) {
   start_with_cached_value();
+  hold_messages<BackupReadRequest>(writer_, kAnyNode);  // Otherwise a backup answers before the fetch is repeated.
   MessageHold& first_fill = hold_messages<FetchReply>(owner_, writer_);
   start_read(writer_, {.is_linearizable = true});
   first_fill.stop_holding();

@@ -18,8 +18,10 @@ class LateExpiryScenario : public Scenario {
     return entry != nullptr && entry->value != nullptr;
   }
 
+  // The read lease is then 3.5 s, and the workers get deadlines that far ahead.
   void start_with_long_node_lease() {
-    config_.node.node_lease = 3500ms;
+    config_.node.node_lease = 8750ms;
+    config_.node.cluster.ownership_lease = 16s;
     config_.keys = {"cached", "uncached"};
     start_with_cached_value();
   }

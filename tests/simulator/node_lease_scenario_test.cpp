@@ -232,6 +232,18 @@ TEST_F(NodeLeaseScenario, SuspendedNodeUsesNoEarlierGrant) {
   EXPECT_FALSE(has_node_lease());
 }
 
+// By the clock of reader_, its cache lease outlasts the time for which the owner tracks its copies.
+TEST_F(NodeLeaseScenario, SuspendedSharerRevalidatesItsCopies) {
+  const Duration duration = config_.node.cluster.cache_lease + 2s;
+  set_etcd_reachable(false);  // So reader_ stays a voter.
+  get_daemon(reader_).suspend_host(duration);
+  partition_nodes({reader_}, duration);
+  const Version version = write_key(writer_);
+  run_for(duration + 1s);
+  EXPECT_TRUE(get_daemon(reader_).get_cache().has_lease(kShard));
+  EXPECT_EQ(read_version(reader_), version);
+}
+
 TEST_F(NodeLeaseScenario, SuspendedGrantorsDoNotAttestLater) {
   for (const NodeId grantor : grantors_) get_daemon(grantor).suspend_host(5s);
   run_for(100ms);
