@@ -65,6 +65,15 @@ class NodeLeaseScenario : public Scenario {
     EXPECT_TRUE(keeps_node_lease(2s));
   }
 
+  // Runs for duration, and expects that no grant of the node lease of reader_ is much longer than node_lease.
+  void expect_short_grants(Duration duration) {
+    const auto has_long_grant = [this](NodeId grantor) {
+      const std::optional<LapseAnswer> answer = get_state(grantor).node_lease_grantor.answer_query({reader_});
+      return answer && answer->time_to_expiry > config_.node.node_lease + 100ms;
+    };
+    EXPECT_FALSE(cluster_->context.run_until([&] { return std::ranges::any_of(grantors_, has_long_grant); }, duration));
+  }
+
   Duration measure_write() {
     const TrueTime start_time = get_time();
     write_key(writer_);
@@ -304,9 +313,9 @@ TEST_F(NodeLeaseScenario, OneLateAnswerDoesNotLengthenTheLease) {
   for (const size_t index : {0, 1}) answers.push_back(&hold_messages<Heartbeat>(grantors_[index], reader_));
   run_for(1s);
   for (MessageHold* answer : answers) answer->deliver_first_message();
-  run_for(70ms);
+  expect_short_grants(70ms);
   for (MessageHold* answer : answers) answer->stop_holding();
-  run_for(200ms);
+  expect_short_grants(200ms);
   partition_nodes({reader_});
   EXPECT_FALSE(keeps_node_lease(config_.node.node_lease + 100ms));
 }
@@ -366,7 +375,7 @@ TEST_F(NodeLeaseScenario, BurstFromAResumedGrantorDelaysNoLaterProof) {
   replies.wait_for_message();
   replies.stop_holding();
   heartbeats.release_messages();
-  run_for(700ms);
+  expect_short_grants(700ms);
   for (const NodeId node : {reader_, grantors_[1]}) cluster_->crash_daemon(get_daemon(node), CrashKind::kHost);
   const TrueTime crash_time = get_time();
   write_key(owner_);
