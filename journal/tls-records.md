@@ -23,5 +23,5 @@ for kernel TLS, and the `SSL` object is then freed. The bytes on the wire are un
 | A bare chain in those runs | 50, 49, 44 | 41, 48, 48 |
 
 The price is 150 lines of security-relevant code. They accept only data, alerts and a key update that requests no answer.
-`tls_test.cpp` runs them against OpenSSL in both roles, with padding and key updates, and alters every bit of a record. They
-have no fuzzer, and were not run with libgcrypt in FIPS mode.
+`tls_test.cpp` runs them against OpenSSL in both roles, with padding and key updates, and alters every bit of a record. `tls_record_fuzzer`
+compares a `Stream` with an independent encryptor. They were not run with libgcrypt in FIPS mode.

@@ -1,5 +1,7 @@
 option(COBLOB_FUZZ "Link the fuzz targets with libFuzzer; the fuzz preset sets this" OFF)
 
+find_package(OpenSSL 3 REQUIRED)
+
 # Other builds only compile each target, which keeps it current and linted.
 function(coblob_add_fuzzer name)
   if(COBLOB_FUZZ)
@@ -15,8 +17,10 @@ endfunction()
 coblob_add_fuzzer(child_frame_fuzzer coblob_etcd_model)
 coblob_add_fuzzer(disk_log_fuzzer coblob_simulation)
 coblob_add_fuzzer(etcd_record_fuzzer coblob_etcd_model)
+coblob_add_fuzzer(parent_frame_fuzzer coblob_protocol_cache_node)
 coblob_add_fuzzer(peer_stream_fuzzer coblob_transport)
 coblob_add_fuzzer(peer_message_fuzzer coblob_etcd_model)
 coblob_add_fuzzer(saved_file_fuzzer coblob_etcd_model coblob_saved_file)
+coblob_add_fuzzer(tls_record_fuzzer coblob_transport coblob_test_credentials OpenSSL::SSL)
 coblob_add_fuzzer(worker_message_fuzzer coblob_worker_server)
 coblob_add_fuzzer(worker_operation_fuzzer coblob_etcd_model)
