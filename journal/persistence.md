@@ -78,3 +78,14 @@ of 5 s.
 | Ordinary writes for 45 s, all disks at 20 IOPS | 73,699 | 3,304 | 2.09 s | 0 |
 
 In the first run, all 786 reads before `accept-data-loss` failed with `data_lost`. Its data was intact after the second run.
+
+## A start without the log
+
+The first design ignored the log beside a saved file of a later incarnation, and took each segment in the directory for the
+daemon's own. Both assume that each daemon has seen the log. Random restarts of real processes after a kill of all nodes showed
+the first case: daemons started before their volumes were mounted, or with persistence off, and were stopped with SIGTERM. Their
+empty saved files hid the logs, which the next daemons deleted, durable writes included.
+
+The log is now also loaded if the shard records in that file name one of its incarnations. Loading it always would be simpler,
+but a log from before persistence was turned off could double the memory. The writer also checks before each batch and deletion that
+`log.lock` is still the file that it has locked, because a complete drain deleted the segments of a volume that was mounted late.

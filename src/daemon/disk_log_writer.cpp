@@ -37,6 +37,16 @@ void create_log_directory(const std::filesystem::path& directory) {
   sync_log_directory(directory.parent_path());
 }
 
+// A volume that is mounted after the start can have the only copy of writes, in segments that this daemon did not load.
+void check_log_directory(const std::filesystem::path& directory, const FileDescriptor& lock) {
+  struct stat current {};
+  if (stat(get_log_lock_path(directory).c_str(), &current) != 0) return;
+  struct stat locked {};
+  check_system_call(fstat(lock.get(), &locked), "fstat");
+  if (current.st_dev != locked.st_dev || current.st_ino != locked.st_ino)
+    throw std::runtime_error("another log has replaced the directory since the start; restart the daemon to load it");
+}
+
 }  // namespace
 
 DiskLogWriter::DiskLogWriter(asio::io_context& io_context, std::filesystem::path directory)
@@ -63,6 +73,9 @@ std::string DiskLogWriter::store_batch(protocol::DiskBatch& batch) {
       if (segment_) posix_fadvise(segment_.get(), 0, 0, POSIX_FADV_DONTNEED);
       segment_ = FileDescriptor();
       file_size_ = released_size_ = 0;
+    }
+    check_log_directory(directory_, lock_);
+    if (batch.get_offset() == 0) {
       create_log_directory(directory_);
       const std::filesystem::path path = get_segment_path(directory_, batch.get_segment());
       segment_ =
@@ -133,6 +146,7 @@ void DiskLogWriter::release_pages(uint64_t end) {
 
 void DiskLogWriter::delete_segments() try {
   thread_.join();
+  check_log_directory(directory_, lock_);
   for (const auto& [segment, size] : list_segment_files(directory_))
     std::filesystem::remove(get_segment_path(directory_, segment));
   sync_log_directory(directory_);

@@ -174,6 +174,20 @@ TEST_F(DiskLogTest, SegmentUnderAnotherNumberIsInvalidAndALaterVersionIsRefused)
   EXPECT_THROW(load_log(), std::runtime_error);
 }
 
+// As when its volume is mounted after the start of the daemon.
+TEST_F(DiskLogTest, LogThatReplacesTheDirectoryIsNeitherExtendedNorDeleted) {
+  ASSERT_EQ(write_batch(make_sample_batch()), "");
+  std::filesystem::remove(get_log_lock_path(directory_));
+  std::ofstream(get_log_lock_path(directory_)).flush();
+  store_segment(1, golden_bytes_);
+  const auto batch = std::make_shared<DiskBatch>(2, 0);
+  batch->add_record(make_header());
+  batch->obsolete_segments = {1};
+  EXPECT_NE(write_batch(batch).find("restart the daemon"), std::string::npos);
+  writer_->delete_segments();
+  EXPECT_EQ(describe_replica(), "13 bb c3");
+}
+
 TEST_F(DiskLogTest, DeletedSegmentFailsTheWrite) {
   const std::shared_ptr<DiskBatch> first_batch = make_sample_batch();
   ASSERT_EQ(write_batch(first_batch), "");

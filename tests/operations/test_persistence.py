@@ -11,7 +11,14 @@ import coblob.asyncio
 from support.commands import BINARY_DIRECTORY
 from support.daemon import check_blobs, get_saved_file, run_failing_daemon, store_blobs
 from support.etcd import Etcd
-from support.persistence import SETTINGS, accept_loss, get_log_directory, kill_and_recover, wait_for_checkpoints
+from support.persistence import (
+    SETTINGS,
+    accept_loss,
+    get_log_directory,
+    kill_and_recover,
+    wait_for_checkpoints,
+    wait_for_loss,
+)
 from support.polling import wait_until
 
 INDICES = range(3)
@@ -107,6 +114,33 @@ def test_planned_restart_needs_no_acceptance_and_a_kill_after_it_loses_nothing(s
     cluster.kill_nodes(*INDICES)
     for index, contents in saved_files.items():  # As if the daemons had not deleted them yet.
         get_saved_file(cluster, index).write_bytes(contents)
+    cluster.restart_nodes(*INDICES)
+    accept_loss(cluster)
+    check_values(client, blobs)
+
+
+@pytest.mark.parametrize("indices", [INDICES, INDICES[:1]], ids=["after_joining", "before_joining"])
+def test_planned_stop_without_the_log_does_not_hide_it(start_cluster, tmp_path, indices):
+    """After a power loss, daemons start before the volumes of their logs are mounted, and are then restarted."""
+    cluster = start_cluster(node_count=len(INDICES), settings=SETTINGS)
+    client = cluster.connect()
+    blobs = store_blobs(client)
+    wait_for_checkpoints(cluster)
+    client.sync_writes()
+    cluster.kill_nodes(*INDICES)
+    for index in INDICES:
+        get_log_directory(cluster, index).rename(tmp_path / str(index))
+    cluster.restart_nodes(*indices)
+    if indices == INDICES:
+        wait_for_loss(cluster)
+    else:
+        wait_until(lambda: cluster.get_status()["quorum"]["newest_index"] > 0, "the record log")
+        wait_until(lambda: "voters" in cluster.get_status()["wait_reason"], "the registration")
+    cluster.terminate_nodes(*indices)
+    for index in indices:  # The other logs stay lost.
+        assert get_saved_file(cluster, index).exists()
+        shutil.rmtree(get_log_directory(cluster, index))
+        (tmp_path / str(index)).rename(get_log_directory(cluster, index))
     cluster.restart_nodes(*INDICES)
     accept_loss(cluster)
     check_values(client, blobs)

@@ -37,6 +37,10 @@ TEST(SavedFileUse, FileIsUnusedUntilADaemonMayHaveConfirmedMore) {
   EXPECT_FALSE(is_unused_file(state, position, LastRun{0, 7, {11, 1}})) << "a later run";
   EXPECT_FALSE(is_unused_file(state, position, std::nullopt)) << "an unreadable last run";
   EXPECT_FALSE(is_unused_file({}, {}, LastRun())) << "no file";
+  SavedState with_disk_log = state;
+  with_disk_log.incarnations = to_nodes({2, 3});
+  with_disk_log.rolled_back_incarnations = to_nodes({2});
+  EXPECT_FALSE(is_unused_file(with_disk_log, position, LastRun{file_id})) << "a disk log keeps the file's ID";
   SavedState snapshot = state;
   snapshot.rolled_back_incarnations = to_nodes({3});
   EXPECT_FALSE(is_unused_file(snapshot, position, LastRun()));

@@ -319,6 +319,21 @@ TEST_F(PersistenceScenario, LaterDiskLogIsLoadedBesideASavedFile) {
   expect_value(put);
 }
 
+TEST_F(PersistenceScenario, SavedFileOfARunWithoutTheDiskLogDoesNotHideIt) {
+  start_cluster();
+  const uint32_t put = store_value(kDurablePut);
+  cut_power();
+  std::vector<SimulatedDiskLog> logs(config_.initial_host_count);
+  for (HostIndex host = 0; host < logs.size(); ++host) std::swap(logs[host], cluster_->get_disk(host).log);
+  start_stopped_hosts(*cluster_);
+  run_for(15s);
+  stop_hosts(*cluster_, get_running_hosts(*cluster_));
+  for (HostIndex host = 0; host < logs.size(); ++host) std::swap(logs[host], cluster_->get_disk(host).log);
+  start_stopped_hosts(*cluster_);
+  accept_loss();
+  expect_value(put);
+}
+
 TEST_F(PersistenceScenario, PlannedStopKeepsUnsalvagedCheckpoints) {
   start_cluster();
   const uint32_t put = store_value(kDurablePut);

@@ -22,7 +22,7 @@ def wait_for_checkpoints(cluster):
 def wait_for_loss(cluster):
     def is_lost():
         status = cluster.get_status()
-        return status["lost_shard_count"] == status["shard_count"]
+        return status["lost_shard_count"] == status["shard_count"] and not status["awaited_nodes"]
 
     wait_until(is_lost, "the loss of all shards", 60)
 

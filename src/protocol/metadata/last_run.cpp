@@ -27,10 +27,13 @@ std::optional<LastRun> decode_last_run(const std::string& bytes) {
   return bytes.front() == kLastRunVersion ? decode_object<LastRun>(as_byte_span(bytes).subspan(1)) : std::nullopt;
 }
 
-// The last record is the node's own, with the token of the incarnation that saved the file.
+// The last record is the node's own, with the token of the incarnation that saved the file. A disk log can add
+// rolled-back incarnations, and the ID must be the same with and without it.
 uint64_t get_saved_file_id(const SavedState& state) {
   if (state.cluster_id == 0 && state.record_log.empty()) return 0;
-  return hash_key(encode_object(state.incarnations) + (state.records.empty() ? "" : state.records.back().value)) | 1;
+  const NodeSet incarnations = NodeSet(state.incarnations) - NodeSet(state.rolled_back_incarnations);
+  return hash_key(encode_object(incarnations.to_vector()) + (state.records.empty() ? "" : state.records.back().value)) |
+         1;
 }
 
 bool is_unused_file(const SavedState& state, const RecordPosition& saved_position, const std::optional<LastRun>& run) {

@@ -4,9 +4,11 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_cat.h>
 
+#include "protocol/cluster/lineage.h"
 #include "protocol/format/disk_log_format.h"
 #include "protocol/format/record_format.h"
 #include "protocol/format/replica_format.h"
+#include "protocol/quorum/newest_records.h"
 #include "protocol/quorum/record_log.h"
 
 namespace coblob::protocol {
@@ -108,7 +110,8 @@ class LogReplay {
       state.disk_log.checkpoints.push_back(shard.complete->checkpoint);
       state.replicas.push_back(std::exchange(shard.complete, nullptr)->take_saved_replica());
     }
-    if (record_log_.get_cluster_id() != 0) state.record_log = encode_log_image(record_log_.make_image());
+    if (record_log_.get_cluster_id() != 0 && state.node_id == manifest_.node_id)
+      state.record_log = encode_log_image(record_log_.make_image());
     if (state.save_time == WallTime::zero()) state.save_time = clock_->wall_time;
     return std::move(warnings_);
   }
@@ -267,6 +270,21 @@ std::optional<SegmentHeader> read_header(SegmentSource& source, uint64_t segment
   return header;
 }
 
+// True if a later incarnation ran without the log, although the shard records in its saved file still need that.
+bool has_missed_log(const SavedState& saved_file, const SegmentHeader& header) {
+  const NodeSet missed_incarnations = NodeSet(header.incarnations) - NodeSet(saved_file.incarnations);
+  if (!missed_incarnations.contains(header.node_id)) return false;
+  RecordLog log;
+  if (std::optional<RecordLogImage> image = decode_log_image(saved_file.record_log)) log.adopt_image(std::move(*image));
+  const std::string key = get_node_key(header.node_name);
+  const std::optional<NodeRecord> writer = decode_node_record({key, header.node_record});
+  const std::optional<NodeRecord> successor = decode_node_record({key, log.get_newest_value(key)});
+  if (log.get_cluster_id() != header.cluster_id || !writer || !successor ||
+      check_descent(*successor, {writer->id, writer->token}) == Descent::kRefuted)
+    return false;
+  return !(get_shard_nodes(build_newest_map(log)) & missed_incarnations).empty();
+}
+
 void add_identity(const SegmentHeader& header, SavedState& state) {
   const NodeSet saved_incarnations(state.incarnations);
   const NodeSet incarnations(header.incarnations);
@@ -274,8 +292,12 @@ void add_identity(const SegmentHeader& header, SavedState& state) {
       (NodeSet(state.rolled_back_incarnations) | (incarnations - saved_incarnations)).to_vector();
   state.incarnations = (saved_incarnations | incarnations).to_vector();
   state.cluster_id = header.cluster_id;
-  state.node_id = header.node_id;
-  state.records = {{get_node_key(header.node_name), header.node_record}};
+  // The later incarnation stays the node's identity, so its record comes last.
+  if (saved_incarnations.empty() || state.node_id < header.node_id) {
+    state.node_id = header.node_id;
+    state.records.clear();
+  }
+  state.records.insert(state.records.begin(), {get_node_key(header.node_name), header.node_record});
 }
 
 }  // namespace
@@ -292,7 +314,7 @@ std::vector<std::string> load_disk_log(SegmentSource& source, const std::string&
   if (manifest->node_name != node_name)
     throw std::runtime_error(absl::StrCat("it belongs to node '", manifest->node_name, "', not to '", node_name, "'"));
   const bool has_saved_file = !state.incarnations.empty();
-  if (has_saved_file && state.node_id >= manifest->node_id) return {};
+  if (has_saved_file && state.node_id >= manifest->node_id && !has_missed_log(state, *manifest)) return {};
 
   uint64_t first_segment = std::min(newest_segment, manifest->record_log_segment);
   for (const CheckpointName& name : manifest->checkpoints) first_segment = std::min(first_segment, name.first_segment);

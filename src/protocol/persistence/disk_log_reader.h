@@ -26,8 +26,8 @@ class SegmentSource {
 };
 
 // Adds the checkpoints of the disk log to state, which is that of the saved file or empty, unless the same or a later
-// incarnation wrote that file. The incarnations of the log count as rolled back, because it may lack their last
-// commits.
+// incarnation wrote that file and had all that its shard records needed. The incarnations of the log count as rolled
+// back, because it may lack their last commits.
 //
 // It accepts untrusted input, and returns the warnings about damage. Throws std::runtime_error if the log belongs to
 // another node or has a later format version.
