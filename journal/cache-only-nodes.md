@@ -36,6 +36,11 @@ owner would wait for it.
 
 The children's seeds found a bug in the simulator: a wake-up was lost if it was requested during a late pause.
 
+One of the first 45,000 seeds found a stale read in the decorator. A copy that only children held was marked for a revalidation, and a reply of a
+backup replaced it. The parent's mirror got a new entry without a mark, the children dropped their copies, and the new owner never tracked the key.
+A refill from the old owner does the same. The mirror's entry now starts marked. Refusing that entry instead would have kept the key out of the
+parent's cache after a handover, which leaves the marks in place.
+
 ## Simulated growth
 
 The run with 400 storage nodes in [performance.md](../docs/performance.md#cache-only-nodes) is short, because a simulated second takes

@@ -66,6 +66,7 @@ bool Cache::store_entry(std::string_view key, const CacheEntry& contents) {
   entry->is_settled = contents.is_settled;
   if (new_entry) {
     if (!insert_entry(std::move(new_entry), key, contents.is_pushed)) return false;
+    if (contents.starts_marked) move_entry(*entry, get_shard_entries(*entry).marked_count++);
   } else if (entry->value == previous_value) {
     index_.publish_entry(*entry);
   } else {
@@ -130,14 +131,17 @@ void Cache::remove_entry(Entry& entry) {
   policy_.erase_item(entry);
   if (entry.is_announced) workers_.notify_change(entry.key_hash);
   auto& [entries, marked_count] = get_shard_entries(entry);
-  const auto move_entry = [&entries = entries, &entry](size_t index) {
-    std::swap(entries[entry.index_in_shard], entries[index]);
-    entries[entry.index_in_shard]->index_in_shard = entry.index_in_shard;
-    entry.index_in_shard = index;
-  };
-  if (entry.index_in_shard < marked_count) move_entry(--marked_count);
-  move_entry(entries.size() - 1);
+  if (entry.index_in_shard < marked_count) move_entry(entry, --marked_count);
+  move_entry(entry, entries.size() - 1);
   entries.pop_back();
+}
+
+// Swaps entry with the one at index among the entries of its shard.
+void Cache::move_entry(Entry& entry, size_t index) {
+  auto& entries = get_shard_entries(entry).entries;
+  std::swap(entries[entry.index_in_shard], entries[index]);
+  entries[entry.index_in_shard]->index_in_shard = entry.index_in_shard;
+  entry.index_in_shard = index;
 }
 
 Cache::ShardEntries& Cache::get_shard_entries(const Entry& entry) {

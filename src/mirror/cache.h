@@ -54,6 +54,7 @@ class Cache {
   std::shared_ptr<Block> import_value(const Value& value, const Entry& entry);
   bool insert_entry(std::unique_ptr<Entry> entry, std::string_view key, bool is_pushed);
   void remove_entry(Entry& entry);
+  void move_entry(Entry& entry, size_t index);
   void set_expiry(Entry& entry, Time expiry);
   ShardEntries& get_shard_entries(const Entry& entry);
   void drain_read_logs();

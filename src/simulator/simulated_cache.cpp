@@ -29,7 +29,9 @@ bool SimulatedCache::store_entry(std::string_view key, const CacheEntry& entry) 
     evict_entry(index);
     return false;
   }
+  if (entry.starts_marked && !entries_[index]) marked_keys_.insert(index);
   set_entry(index, entry);
+  entries_[index]->starts_marked = false;
   context_.coverage.pushed_copies += entry.is_pushed ? 1 : 0;
   notify_observer(index);
   return true;

@@ -184,6 +184,19 @@ TEST(Lookup, MarksOnlyThePresentEntriesOfOneShard) {
   EXPECT_EQ(value_count, erased_count);
 }
 
+TEST(Lookup, OnlyANewEntryStartsMarked) {
+  TestMirror mirror({.shard_count = 1});
+  mirror.store_text("marked", "value");
+  mirror.writer.mark_shard_entries(ShardId{0});
+  for (const char* key : {"unmarked", "replaced"}) mirror.store_text(key, "value");
+  for (const char* key : {"new", "replaced"})
+    ASSERT_TRUE(mirror.writer.store_entry(key, {.version = 9, .starts_marked = true}));
+  const std::vector<KeyedEntry> entries = mirror.writer.take_marked_entries(ShardId{0}, SIZE_MAX);
+  ASSERT_EQ(entries.size(), 2U);
+  EXPECT_EQ(entries[0].key, "new");
+  EXPECT_EQ(entries[1].key, "marked");
+}
+
 TEST(ValueHint, FollowsTheMostReadOfTheKeysThatShareIt) {
   TestMirror mirror;
   const size_t hint_index = get_value_hint_index(hash_key("cold"));

@@ -182,6 +182,24 @@ TEST_F(ChildScenario, NewOwnerTracksACopyThatOnlyTheChildHas) {
   EXPECT_EQ(get_readable_version(), version);
 }
 
+TEST_F(ChildScenario, NewOwnerTracksARefillOfACopyThatOnlyTheChildHad) {
+  start_with_child_copy();
+  get_daemon(reader_).get_cache().evict_entry(0);
+  MessageHold& invalidations = hold_messages<protocol::Invalidation>(owner_, reader_);
+  MessageHold& notices = hold_messages<protocol::TermNotice>(kAnyNode, reader_);
+  start_write(writer_);
+  deliver_message(
+      *cluster_, {owner_, reader_, store_record(get_record().make_successor({first_backup_, second_backup_, owner_}))});
+  invalidations.release_messages();
+  run_for(kStepDuration);
+  ASSERT_TRUE(get_daemon(reader_).get_cache().has_entry(0));
+  child_->end_process(/*is_silent=*/false);
+  run_for(600ms);
+  notices.release_messages();
+  run_for(1s);
+  write_key(writer_, kDelete);
+}
+
 TEST_F(ChildScenario, CopyThatOnlyTheChildHasExpires) {
   start_with_child_copy({.time_to_live = 1s});
   get_daemon(reader_).get_cache().evict_entry(0);

@@ -124,10 +124,13 @@ std::optional<CacheEntry> ChildDirectory::find_entry(std::string_view key) {
 }
 
 bool ChildDirectory::store_entry(std::string_view key, const CacheEntry& copy) {
-  const bool is_stored = mirror_.store_entry(key, copy);
+  Entry* entry = find_held_entry(key);
+  CacheEntry mirror_copy = copy;
+  // The children may drop the copy that this one replaces before it is revalidated, which erases its mark.
+  mirror_copy.starts_marked = entry != nullptr && shards_[context_.get_shard(key)].has_marks;
+  const bool is_stored = mirror_.store_entry(key, mirror_copy);
   const ChildSet push_targets =
       push_.children != 0 && key == push_.key && copy.version == push_.version ? push_.children : 0;
-  Entry* entry = find_held_entry(key);
   if (entry == nullptr && push_targets != 0) entry = &insert_entry(key);
   return (entry != nullptr && update_copies(*entry, copy, push_targets)) || is_stored;
 }
