@@ -328,7 +328,10 @@ TEST_F(PersistenceScenario, SavedFileOfARunWithoutTheDiskLogDoesNotHideIt) {
   start_stopped_hosts(*cluster_);
   run_for(15s);
   stop_hosts(*cluster_, get_running_hosts(*cluster_));
-  for (HostIndex host = 0; host < logs.size(); ++host) std::swap(logs[host], cluster_->get_disk(host).log);
+  for (HostIndex host = 0; host < logs.size(); ++host) {
+    // The other logs stay lost, because they would be loaded in any case.
+    if (cluster_->has_saved_file(host)) std::swap(logs[host], cluster_->get_disk(host).log);
+  }
   start_stopped_hosts(*cluster_);
   accept_loss();
   expect_value(put);
