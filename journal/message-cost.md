@@ -49,15 +49,35 @@ Asynchronous writes keep the gateway 99% busy at 4.5 µs each, with an equally f
 
 ## Hot writes on 400 local nodes
 
-`storm_local.toml` was slower after these and the concurrent changes to leases, placement and rounds. **The cause is not known.**
+After these and the concurrent changes to leases, placement and rounds, writes of `storm_local.toml` took 73 / 411, 18 / 149 and 155 / 478 ms
+(p50 / p99), against 11 / 40, 7 / 25 and 7 / 23 before. **The cause was the CPU loss in the [capacity score](work-follows-capacity.md).** It counted the
+run-queue delay of a single 0.5 s interval. That differs widely between equal daemons on shared cores, so shards kept moving. "Replace a backup that ignores appends, and move no
+surplus replica" had meanwhile made it the minimum of ten intervals, and that line alone decides the result.
 
-| 4 s each; p50 / p99, ms | Write | Daemon cores per node |
-|---|---|---|
-| Before | 11 / 40, 7 / 25, 7 / 23 | 0.049-0.051 |
-| After | 73 / 411, 18 / 149, 155 / 478 | 0.054-0.061 |
-| After, without polling | 187 / 512, 27 / 252, 72 / 336 | 0.055-0.061 |
-| Fan-out probe | 2.8-3.0 / 6.1-6.6 | 0.023 |
+Temporary environment variables switched each part in one binary, in alternating runs of 4 s. The probe took 3.0 / 6.1-7.2 ms.
 
-A node sends 628 instead of 568 messages per second, and 400 daemons of 0.06 cores take three quarters of the machine. In another series, one of
-three runs had not ended after 60 s. A series that disabled the write interval, the round interval, or the caches and the timer grid gave no result: the
-host withheld a quarter of the CPU time, and no run ended within its limit of 25 s.
+| Build | Write p50 / p99, ms | Daemon cores | Messages per node and second | Record changes in 4 s |
+|---|---|---|---|---|
+| Regressed ("Ask the replica that has answered fastest") | Not ended after 30 s, 121 / 407, 112 / 390 | 0.058-0.061 | 754-835 | 589, 983 |
+| The same, CPU loss always 0 | 12.6 / 32, 7.1 / 20, 7.6 / 21 | 0.049-0.052 | 559-562 | 0 |
+| Current | 9.3 / 39, 7.5 / 19, 7.7 / 30 | 0.049-0.051 | 560-561 | 0 |
+| Current, run-queue delay of one interval | 122 / 445, 11.5 / 185, 17.8 / 212 | 0.051-0.060 | 578-806 | 825, 18, 197 |
+| Current, no write interval | 6.4 / 22, 6.4 / 20, 6.6 / 19 | 0.048 | 559 | 0 |
+
+The moves raised the heartbeats from 128 to 174-205 per node and second and the invalidation answers from 85 to 144-167, and added 46-69 confirmation messages.
+The run that did not end was waiting for unfinished writes and full replication.
+
+**Wrong guesses.** The read lease adds no heartbeats here: 126-128 per node and second before it, and 126-130 with it. With the current build at 8.7-13.8 / 24-46 ms,
+disabling one of these gave 8.8-11.8 / 24-34 ms, in one or two runs each: the round interval, direct rounds, the early heartbeat replies of an ending read lease, the
+capacity levels, or the allocation cache with the timer grid and polling. The connection budget was not switched.
+
+**What remains.** `congestion::get_write_interval` costs at least 1.1 ms at p50 and 3% of the daemons' CPU time here, and saves at most 1% of the socket writes. It
+takes the run-queue delay in the round trip for a slow network. It stays, because it is meant for networks that are limited by packets, which this workload does not measure.
+
+| Alternating runs of 10 s; p50 / p99, ms (stolen CPU time) | | | |
+|---|---|---|---|
+| Before all these changes | 11.4 / 37 (7%) | 8.5 / 40 (4%) | 6.8 / 22 (0%) |
+| Current | 7.7 / 22 (1%) | 12.2 / 43 (6%) | 8.0 / 32 (1%) |
+
+With 24-30% of the machine idle, the latency follows the stolen time more than the build. Both builds are slower than the 4.7-6.8 / 14-23 ms at 0.042-0.046 cores in
+[release-runs.md](release-runs.md). Those runs were on another guest, and that difference has not been attributed.
