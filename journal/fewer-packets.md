@@ -6,9 +6,9 @@ A node made 6,700 socket writes per second. About 3,000 go to random peers: writ
 
 | Option | Result |
 |---|---|
-| A connection writes its deferrable frames at most once per half round trip, and at most 10 ms apart (kept) | On 400 machines, socket writes per message fell from 0.78 to 0.68, or 6,400 to 5,520 per second. On 36 machines, whose round trip was about 3 ms, from 0.84 to 0.80. |
+| A connection writes its deferrable frames at most once per half round trip, and at most 10 ms apart (kept) | On 400 machines, socket writes per message fell from 0.78 to 0.68, or 6,400 to 5,520 per second. On 36 machines, whose round trip was about 3 ms, from 0.84 to 0.80. It costs `storm_local.toml` [about 1 ms at the median](message-cost.md). |
 | The same for all frames | Not built. In a small cluster every connection is busy, so each miss would wait a quarter of a round trip in each direction. |
-| A key's next round waits for up to two round trips after its open previous one, and 125 µs per target (kept) | One key with 1,000 writes per second and 64 sharers needs 87 rounds for 500 writes in the simulator, for one more hop at the median. **It saves nothing on the reference load:** 374 rounds per node and second, against 373. |
+| A key's next round waits for up to two round trips after its open previous one, and 125 µs per target (kept) | One key with 1,000 writes per second and 64 sharers needs 87 rounds instead of 535 in half a simulated second, for one more hop at the median. **It saves nothing on the reference load:** 374 rounds per node and second, against 373. |
 | One round per key in flight | Not built. A write would wait for the previous round's slowest sharer and then for its own. |
 | Spacing the control thread's batches; delayed acknowledgements | See [polling-and-pacing.md](polling-and-pacing.md). |
 

@@ -58,7 +58,10 @@ They failed 0.065% of the writes instead of 0.046%; all 13 came from writers tha
 **400 nodes miss the goals.** The three periods of 5 s served 45%, 64% and 83%, with 250 record changes per second. An earlier version served 57%, 80%, 83% and 85%.
 Of the workers' time, 13% went to prompt nodes that waited for 2 s and more for a late owner whose shard changed its epoch, but not its owner.
 We infer that both backups of those shards were weak, so that the late owner first had to get a spare, and that this request competed at random with
-the 1,300 replicas of the slow nodes. Such requests now have their own budget. **That was not measured,** nor was a run of 60 s, nor the calm day.
+the 1,300 replicas of the slow nodes. Such requests now have their own budget. With it, the same periods served 59%, 79% and 84%.
+Over 60 s, 400 nodes served 82.4% against 78.7% with verdicts, failed 0.026% of the writes against 0.061%, and changed 11,422 records against 14,510. Hot writes took
+1.3 / 6.3 s against 1.3 / 9.0 s. Nodes that were not late waited 1.7% of their time for cached keys against 0.44%, most of it in the first period. That run also has the
+read lease, the directory transfer and the connection budget. [docs/performance.md](../docs/performance.md#busy-machines-simulated) has the subscribed load and the calm day.
 
 ## What failed
 
