@@ -1,4 +1,4 @@
-// Expected failures for the known issues of README.md under overload. Each test fails once its issue is fixed.
+// Expected failures for the known issues of docs/known-issues.md under overload. Each fails once it is fixed.
 #include <gtest/gtest-spi.h>
 
 #include "simulator/load_simulation.h"
