@@ -258,6 +258,7 @@ In the order of their file names. The [known issues](../README.md#known-issues) 
 - [A paused subscriber delayed each stop by 5 s](paused-subscriber-delays-stop.md)
 - [A paused worker made other workers' reads time out](paused-worker-delays-reads.md)
 - [One pending write blocked a later backfill](pending-write-blocks-backfill.md)
+- [A slow backfill chased the results of new writes](backfill-chased-write-results.md)
 - [A pickled client connected to another cluster](pickled-client-socket.md)
 - [False positives of the pin filter admit views above the limit](pin-filter-admits-excess-views.md)
 - [`coblob list ++` listed all keys](plus-plus-argument.md)

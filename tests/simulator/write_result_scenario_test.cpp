@@ -8,11 +8,10 @@ class WriteResultScenario : public Scenario {
  protected:
   static constexpr size_t kWriteCount = 200;
 
-  void SetUp() override {
+  WriteResultScenario() {
     config_.node.cluster.shard_count = 2;
     config_.node.max_backfill_page_bytes = 1000;
     config_.keys = {"a", "b", "c", "d", "e", "f", "g", "h"};
-    start_cluster();
   }
 
   KeyIndex find_key(ShardId shard, KeyIndex key = 0) const {
@@ -42,14 +41,37 @@ class WriteResultScenario : public Scenario {
 };
 
 TEST_F(WriteResultScenario, PendingWriteRetainsNoResultsOfOtherShards) {
+  start_cluster();
   backfill_behind_pending_write(find_key(ShardId{1}));
   EXPECT_EQ(result_count_, 1U);
 }
 
 TEST_F(WriteResultScenario, BackfillCopiesAllResultsInBoundedPages) {
+  start_cluster();
   backfill_behind_pending_write(find_key(kShard, find_key(kShard) + 1));
   EXPECT_EQ(result_count_, kWriteCount);
   EXPECT_LE(max_page_bytes_, 2 * config_.node.max_backfill_page_bytes);
+}
+
+TEST_F(WriteResultScenario, SlowBackfillEndsWhileNewResultsArrive) {
+  config_.node.backfill_bytes_per_second = 2 * config_.node.max_backfill_page_bytes;
+  start_cluster();
+  const KeyIndex pending_key = find_key(kShard, find_key(kShard) + 1);
+  MessageHold& pending_requests = hold_matching_messages([&](const RoutedMessage& routed) {
+    const auto* request = std::get_if<protocol::WriteRequest>(&routed.message);
+    return request != nullptr && request->key == config_.keys[pending_key];
+  });
+  const auto pending_write = start_write(writer_, {.key = pending_key, .timeout = 60s});
+  for (size_t count = 0; count < kWriteCount; ++count) write_key(writer_, {.key = find_key(kShard)});
+  change_members({owner_, first_backup_, spares_[0]});
+  // A page has about 20 results, and two pages per second are slower than these writes.
+  for (const TrueTime deadline = get_time() + 15s; !get_record().is_fully_replicated();) {
+    ASSERT_LT(get_time(), deadline);
+    write_key(writer_, {.key = find_key(kShard)});
+  }
+  ASSERT_FALSE(pending_write.is_ready());
+  pending_requests.release_messages();
+  finish_write(pending_write);
 }
 
 }  // namespace

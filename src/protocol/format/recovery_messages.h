@@ -50,6 +50,10 @@ struct LogReply {
 struct ResultCursor {
   NodeId origin = kNoNode;
   uint64_t sequence = 0;
+  // The copied blobs have no effect of a later entry, so the reader takes later results from its log.
+  uint64_t max_index = UINT64_MAX;
+
+  bool has_started() const { return origin != kNoNode; }
 };
 
 struct BackfillRequest {

@@ -112,7 +112,8 @@ LogEntry Replica::commit_next_entry() {
     store_blob(entry.key, {entry.version, entry.payload, expiry});
   }
   if (const RequestId& request = entry.request; request.origin != kNoNode) {
-    advance_results(request.origin, request.oldest_pending_sequence).outcomes[request.sequence] = entry.outcome;
+    advance_results(request.origin, request.oldest_pending_sequence).outcomes[request.sequence] = {entry.outcome,
+                                                                                                   commit_.index};
   }
   if (observer_ != nullptr) observer_->record_commit(entry, expiry);
   return entry;
@@ -211,7 +212,7 @@ std::optional<WriteOutcome> Replica::find_result(const RequestId& request) const
   if (results == results_.end()) return std::nullopt;
   const auto outcome = results->second.outcomes.find(request.sequence);
   if (outcome == results->second.outcomes.end()) return std::nullopt;
-  return outcome->second;
+  return outcome->second.outcome;
 }
 
 bool Replica::is_abandoned(const RequestId& request) const {
@@ -237,9 +238,10 @@ std::optional<ResultCursor> Replica::export_results(std::vector<OriginResults>& 
     output.push_back({origin, results.oldest_pending_sequence});
     for (auto next = results.outcomes.lower_bound(origin == start.origin ? start.sequence : 0);
          next != results.outcomes.end(); ++next) {
-      if (max_count == 0) return ResultCursor{origin, next->first};
+      if (next->second.index > start.max_index) continue;
+      if (max_count == 0) return ResultCursor{origin, next->first, std::min(start.max_index, commit_.index)};
       --max_count;
-      output.back().results.push_back({next->first, next->second});
+      output.back().results.push_back({next->first, next->second.outcome});
     }
   }
   return std::nullopt;
@@ -248,7 +250,7 @@ std::optional<ResultCursor> Replica::export_results(std::vector<OriginResults>& 
 void Replica::merge_results(const std::vector<OriginResults>& all_results) {
   for (const OriginResults& source : all_results) {
     Results& results = advance_results(source.origin, source.oldest_pending_sequence);
-    for (const WriteResult& result : source.results) results.outcomes[result.sequence] = result.outcome;
+    for (const WriteResult& result : source.results) results.outcomes[result.sequence] = {result.outcome};
   }
 }
 
@@ -256,8 +258,10 @@ BackfillPage Replica::read_page(const BackfillRequest& request) const {
   BackfillPage page{.shard = request.shard, .id = request.id, .is_available = true, .source_base = base_};
   page.source_index = get_max_applied_index();
   const Duration downtime = get_downtime();
-  auto next = blobs_.upper_bound(request.start_after);
-  auto tombstone = tombstones_.upper_bound(request.start_after);
+  // A key that appears after the last page of blobs is in the log of the reader.
+  const bool has_all_blobs = request.first_result.has_started();
+  auto next = has_all_blobs ? blobs_.end() : blobs_.upper_bound(request.start_after);
+  auto tombstone = has_all_blobs ? tombstones_.end() : tombstones_.upper_bound(request.start_after);
   const uint64_t max_bytes = std::min<uint64_t>(request.max_bytes, context_.config.max_backfill_page_bytes);
   for (uint64_t page_bytes = 0; page_bytes <= max_bytes;
        page_bytes += kBlobOverheadBytes + page.blobs.back().key.size() + page.blobs.back().payload.size) {

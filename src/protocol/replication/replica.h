@@ -126,9 +126,14 @@ class Replica {
   static std::unique_ptr<Replica> load_state(Context& context, SavedReplica saved, ShardId& shard);
 
  private:
+  struct StoredOutcome {
+    WriteOutcome outcome;
+    uint64_t index = 0;  // Of its entry, or 0 if it was copied or loaded.
+  };
+
   struct Results {
     uint64_t oldest_pending_sequence = 0;
-    absl::btree_map<uint64_t, WriteOutcome> outcomes;
+    absl::btree_map<uint64_t, StoredOutcome> outcomes;
   };
 
   void visit_saved_blobs(const std::vector<const Replica*>& earlier_replicas,

@@ -98,7 +98,7 @@ void Backfill::handle_page(NodeId sender, BackfillPage page) {
     return choose_next_source(page.shard, transfer);
   }
   // A source with the same base has the same blobs and tombstones, so the copy continues where another one stopped.
-  const bool has_started = !transfer.request.start_after.empty() || transfer.request.first_result.origin != kNoNode;
+  const bool has_started = !transfer.request.start_after.empty() || transfer.request.first_result.has_started();
   if (has_started && page.source_base.index != transfer.source_base_index) {
     transfer.request.start_after.clear();
     transfer.request.first_result = {};
