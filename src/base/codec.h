@@ -8,6 +8,9 @@
 //
 // A variant starts with the index of its alternative. If the alternatives have a kTypeId, it starts with that ID and
 // the version instead, so alternatives can be added and removed, and the decoder needs no other source of the version.
+// Such an alternative can have a kFirstVersion, below which it is malformed.
+//
+// If an enum has a get_compatible_enumerator overload, an encoding has its result for the enumerator and the version.
 #pragma once
 
 #include <algorithm>
@@ -45,6 +48,19 @@ consteval std::array<uint8_t, sizeof...(Alternatives)> get_variant_tags() {
   }
 }
 
+template <typename T>
+constexpr EncodingVersion get_first_version() {
+  if constexpr (requires { T::kFirstVersion; }) return T::kFirstVersion;
+  return kDefaultEncodingVersion;
+}
+
+// Returns the lowest version that has the alternative which variant holds.
+template <typename... Alternatives>
+EncodingVersion get_first_version(const std::variant<Alternatives...>& variant) {
+  static constexpr std::array kVersions{get_first_version<Alternatives>()...};
+  return kVersions[variant.index()];
+}
+
 class Encoder;
 
 // Only Encoder supports classes with an encode method.
@@ -55,9 +71,13 @@ class BasicEncoder {
   explicit BasicEncoder(String& output, EncodingVersion version = kDefaultEncodingVersion)
       : output_(output), version_(version) {}
 
+  EncodingVersion get_version() const { return version_; }
+
   template <typename T>
   void write(const T& object) {
-    if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+    if constexpr (requires { get_compatible_enumerator(object, version_); }) {
+      write(static_cast<std::underlying_type_t<T>>(get_compatible_enumerator(object, version_)));
+    } else if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
       output_.append(reinterpret_cast<const char*>(&object), sizeof(T));
     } else if constexpr (requires { object.encode(static_cast<Encoder&>(*this)); }) {
       object.encode(static_cast<Encoder&>(*this));
@@ -111,8 +131,10 @@ class Encoder : public BasicEncoder<std::string> {
 // Accepts untrusted input: memory use is proportional to the input size, and a failure is sticky.
 class Decoder {
  public:
-  Decoder(ByteSpan input, ValueAllocator& allocator, EncodingVersion version = kDefaultEncodingVersion)
-      : input_(input), allocator_(allocator), version_(version) {}
+  // max_version limits the versions that variants name, because later fields could decode as those of a valid object.
+  Decoder(ByteSpan input, ValueAllocator& allocator, EncodingVersion version = kDefaultEncodingVersion,
+          EncodingVersion max_version = kMaxEncodingVersion)
+      : input_(input), allocator_(allocator), version_(version), max_version_(max_version) {}
 
   bool has_failed() const { return has_failed_; }
   bool is_complete() const { return !has_failed_ && input_.empty(); }
@@ -173,6 +195,7 @@ class Decoder {
     if constexpr ((HasTypeId<Alternatives> && ...)) read(version_);
     size_t index = 0;
     require(((kTags[index++] == tag && (read(variant.template emplace<Alternatives>()), true)) || ...));
+    require(version_ >= get_first_version(variant) && version_ <= max_version_);
     version_ = outer_version;
   }
 
@@ -187,6 +210,7 @@ class Decoder {
   ByteSpan input_;
   ValueAllocator& allocator_;
   EncodingVersion version_;
+  EncodingVersion max_version_;
   bool has_failed_ = false;
 };
 
@@ -200,8 +224,9 @@ std::string encode_object(const T& object, EncodingVersion version = kDefaultEnc
 // Returns nullopt if input is malformed, truncated or longer than one T.
 template <typename T>
 std::optional<T> decode_object(ByteSpan input, ValueAllocator& allocator,
-                               EncodingVersion version = kDefaultEncodingVersion) {
-  Decoder decoder(input, allocator, version);
+                               EncodingVersion version = kDefaultEncodingVersion,
+                               EncodingVersion max_version = kMaxEncodingVersion) {
+  Decoder decoder(input, allocator, version, max_version);
   auto object = decoder.read<T>();
   if (!decoder.is_complete()) return std::nullopt;
   return object;
@@ -211,6 +236,16 @@ template <typename T>
 std::optional<T> decode_object(ByteSpan input, EncodingVersion version = kDefaultEncodingVersion) {
   HeapAllocator allocator;
   return decode_object<T>(input, allocator, version);
+}
+
+// For a handshake, whose sender does not know the release of the receiver: ignores the fields that follow those of T.
+template <typename T>
+std::optional<T> decode_extensible_object(ByteSpan input) {
+  HeapAllocator allocator;
+  Decoder decoder(input, allocator);
+  auto object = decoder.read<T>();
+  if (decoder.has_failed()) return std::nullopt;
+  return object;
 }
 
 }  // namespace coblob

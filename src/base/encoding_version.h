@@ -7,6 +7,7 @@ namespace coblob {
 
 using EncodingVersion = uint8_t;
 inline constexpr EncodingVersion kDefaultEncodingVersion = 0;
+inline constexpr EncodingVersion kMaxEncodingVersion = UINT8_MAX;
 
 // A field that was added in kFirstVersion. Decoding an earlier version leaves it at its default member initializer.
 template <EncodingVersion kFirstVersion, typename T>

@@ -15,6 +15,9 @@ namespace coblob {
 // No message has a later status, which an older client could not decode.
 constexpr Status get_last_enumerator(Status /*tag*/) { return Status::kDataLost; }
 
+// Returns what a worker or a cache-only node of an earlier release gets instead of a status that it cannot decode.
+constexpr Status get_compatible_enumerator(Status status, EncodingVersion /*version*/) { return status; }
+
 inline bool is_valid_key(const std::string& key) { return !key.empty() && key.size() <= kMaxKeySize; }
 
 constexpr bool is_valid_time_to_live(Duration time_to_live, bool has_value) {
@@ -75,7 +78,9 @@ struct WriteOutcome {
   static constexpr uint8_t kGenerationFlag = 0x80;
   static constexpr uint8_t kDiskFlag = 0x40;
   void encode(auto& encoder) const {
-    encoder.write(static_cast<uint8_t>(static_cast<uint8_t>(status) | (generation != 0 ? kGenerationFlag : 0) |
+    const Status compatible_status = get_compatible_enumerator(status, encoder.get_version());
+    encoder.write(static_cast<uint8_t>(static_cast<uint8_t>(compatible_status) |
+                                       (generation != 0 ? kGenerationFlag : 0) |
                                        (is_limited_by_disks ? kDiskFlag : 0)));
     encoder.write(version);
     encoder.write(limiting_node);

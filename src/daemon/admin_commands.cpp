@@ -55,7 +55,7 @@ struct LogCommand {
   Result<protocol::CommandProgress> (*run_command)(protocol::Node&, const NameList&, Time);
 };
 
-constexpr std::array<LogCommand, 6> kLogCommands = {{
+constexpr std::array<LogCommand, 7> kLogCommands = {{
     {"create", false, [](auto& node, const auto& /*names*/, Time now) { return node.create_cluster(now); }},
     {"repair_etcd", false, [](auto& node, const auto& /*names*/, Time now) { return node.repair_etcd({}, now); }},
     {"repair_etcd_forced", true,
@@ -70,6 +70,7 @@ constexpr std::array<LogCommand, 6> kLogCommands = {{
      [](auto& node, const auto& names, Time now) { return node.declare_destroyed(names, /*is_forced=*/false, now); }},
     {"declare_destroyed_forced", true,
      [](auto& node, const auto& names, Time now) { return node.declare_destroyed(names, /*is_forced=*/true, now); }},
+    {"finalize_upgrade", false, [](auto& node, const auto& /*names*/, Time now) { return node.finalize_upgrade(now); }},
 }};
 
 Result<std::string> run_log_command(const LogCommand& command, const NameList& names, protocol::Node& node,
@@ -111,7 +112,7 @@ Result<std::string> AdminCommands::run_command(std::string_view command, bool is
   }
   if (!is_privileged) {
     return Outcome(Status::kPermissionDenied,
-                   "this command can destroy data, so only root and the daemon's user may run it");
+                   "this command can destroy data or cannot be undone, so only root and the daemon's user may run it");
   }
   log_command_once(command, now);
   if (log_command == kLogCommands.end()) return accept_data_loss(node, now);

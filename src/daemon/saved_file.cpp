@@ -66,7 +66,7 @@ class Checksum {
 
 class FileWriter {
  public:
-  explicit FileWriter(std::FILE* stream) : stream_(stream) {}
+  FileWriter(std::FILE* stream, EncodingVersion version) : stream_(stream), version_(version) {}
 
   void write_bytes(const void* data, size_t size) {
     if (size == 0) return;
@@ -81,7 +81,7 @@ class FileWriter {
   }
   void write_scalar(const auto& scalar) { write_bytes(&scalar, sizeof(scalar)); }
   void write_record(const auto& record) {
-    const std::string bytes = encode_object(record);
+    const std::string bytes = encode_object(record, version_);
     write_scalar(static_cast<uint32_t>(bytes.size()));
     write_bytes(bytes.data(), bytes.size());
   }
@@ -90,6 +90,7 @@ class FileWriter {
  private:
   Checksum checksum_;
   std::FILE* stream_;
+  EncodingVersion version_;
   uint64_t dirty_bytes_ = 0;
 };
 
@@ -98,6 +99,7 @@ class FileReader {
   FileReader(const MappedFile& file, ValueAllocator& allocator) : bytes_(file.get_bytes()), scanner_(file, allocator) {}
 
   FileScanner& get_scanner() { return scanner_; }
+  void set_version(EncodingVersion version) { version_ = version; }
 
   void require(bool condition, std::string_view damage) const {
     if (!condition) throw DamagedFileError(fmt::format("{} at offset {} of {}", damage, offset_, bytes_.size()));
@@ -119,7 +121,7 @@ class FileReader {
   }
   template <typename Record>
   Record read_record() {
-    std::optional<Record> record = decode_object<Record>(read_bytes(read_scalar<uint32_t>()));
+    std::optional<Record> record = decode_object<Record>(read_bytes(read_scalar<uint32_t>()), version_);
     require(record.has_value(), "malformed record");
     return std::move(*record);
   }
@@ -139,6 +141,7 @@ class FileReader {
   Checksum checksum_;
   const ByteSpan bytes_;
   FileScanner scanner_;
+  EncodingVersion version_ = kDefaultEncodingVersion;
   uint64_t offset_ = 0;
   uint64_t hashed_size_ = 0;
 };
@@ -216,14 +219,16 @@ SavedFile read_file(const MappedFile& input, ValueAllocator& allocator, bool kee
   FileReader reader(input, allocator);
   reader.require(reader.read_scalar<Magic>() == kMagic, "wrong file signature");
   const auto version = reader.read_scalar<uint32_t>();
-  if (version == 0 || version > kSavedFileVersion) {
-    throw std::runtime_error(
-        fmt::format("it has format version {}, but this coblobd reads versions 1 to {}", version, kSavedFileVersion));
+  if (version == 0 || version > protocol::kMaxClusterVersion) {
+    throw std::runtime_error(fmt::format("it has format version {}, but this coblobd reads versions 1 to {}", version,
+                                         protocol::kMaxClusterVersion));
   }
+  reader.set_version(static_cast<EncodingVersion>(version));
   auto header = reader.read_record<FileHeader>();
   SavedFile file{std::move(header.cluster_name),
                  std::move(header.node_name),
                  {.cluster_id = header.cluster_id, .save_time = WallTime(header.save_time)}};
+  file.state.cluster_version = std::max(static_cast<EncodingVersion>(version), protocol::kFirstClusterVersion);
   // A state with incarnations but without their replicas would tell a recovery that they had no data.
   if (keeps_replicas) file.state.incarnations = std::move(header.incarnations);
   if (version > 1) {
@@ -249,9 +254,9 @@ SavedFile read_file(const MappedFile& input, ValueAllocator& allocator, bool kee
 }  // namespace
 
 void write_saved_file(std::FILE* stream, const SavedFile& file, std::span<const protocol::ReplicaSource> sources) {
-  FileWriter writer(stream);
+  FileWriter writer(stream, file.state.cluster_version);
   writer.write_scalar(kMagic);
-  writer.write_scalar(kSavedFileVersion);
+  writer.write_scalar(uint32_t{file.state.cluster_version});
   writer.write_record(FileHeader{file.cluster_name, file.node_name, file.state.save_time.count(), file.state.cluster_id,
                                  file.state.incarnations, file.state.replicas.size() + sources.size()});
   EtcdHeader etcd_header{file.state.node_id};

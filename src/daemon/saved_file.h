@@ -6,8 +6,9 @@
 //   blob    = record(BlobHeader), the bytes of the value unless an earlier replica has them
 //   record  = u32 size, the structure in the encoding of base/codec.h
 //
-// The checksum is the u64 XXH3 of all preceding bytes. Version N has the first N headers. Versions 1 and 2 repeat a
-// value in each replica. Every later release must read all versions.
+// The checksum is the u64 XXH3 of all preceding bytes. From release 0.5.0 on, the format version is the cluster
+// version, and also that of the records' encoding. Versions 1 to 3 have that many headers, and 1 and 2 repeat a value
+// in each replica. Every later release must read all versions.
 #pragma once
 
 #include <cstdio>
@@ -18,8 +19,6 @@
 #include "protocol/format/saved_state.h"
 
 namespace coblob::daemon {
-
-inline constexpr uint32_t kSavedFileVersion = 4;
 
 struct SavedFile {
   std::string cluster_name;

@@ -32,6 +32,8 @@ std::vector<Measurement> measure_node_state(const NodeStatus& status, const prot
        "Free replica memory of the fullest node."},
       {"/capacity/writable_bytes", "cluster_writable_bytes", status.writable_bytes,
        "Size of the further blobs that fit until the first node is full."},
+      {"/cluster_version", "cluster_version", status.cluster_version,
+       "The version of the messages and files that the nodes use."},
       {"/awaited_node_count", "awaited_nodes", status.awaited_nodes.size(),
        "Silent or stopped nodes that may have the only copy of some data."},
       {"/record_problem_count", "record_problems", status.record_problem.empty() ? 0U : 1U,
@@ -47,6 +49,8 @@ std::vector<Measurement> measure_node_state(const NodeStatus& status, const prot
 
 std::vector<Measurement> measure_cache_state(const NodeStatus& status, const protocol::NodeConfig& config) {
   return {
+      {"/max_cluster_version", "max_cluster_version", config.max_cluster_version,
+       "The highest cluster version that this daemon supports."},
       {"/shard_count", "shards", config.cluster.shard_count, "Shards in the cluster."},
       {"/leased_shard_count", "leased_shards", status.leased_shard_count, "Shards with a valid cache lease here."},
       {"/subscribed_prefix_count", "subscribed_prefixes", status.subscriptions.size(),

@@ -85,10 +85,11 @@ const char* describe_degradation(const protocol::PeerStatus& node) {
 std::string format_element(const protocol::PeerStatus& node) {
   return fmt::format(R"({{"id":{},"name":{},"address":{},"failure_domain":{},"is_responsive":{},)"
                      R"("is_draining":{},"owned_shard_count":{},"replica_count":{},"write_delay_ms":{},)"
-                     R"("degradation":"{}"}})",
+                     R"("degradation":"{}","max_cluster_version":{}}})",
                      node.id, serialize_json(node.name), serialize_json(node.address),
                      serialize_json(node.failure_domain), node.is_responsive, node.is_draining, node.owned_shard_count,
-                     node.replica_count, convert_to_milliseconds(node.write_delay), describe_degradation(node));
+                     node.replica_count, convert_to_milliseconds(node.write_delay), describe_degradation(node),
+                     node.max_cluster_version);
 }
 
 std::string format_element(const protocol::ShardStatus& shard) {
@@ -107,6 +108,7 @@ std::string format_element(const protocol::AwaitedNode& node) {
 std::string format_element(const protocol::ChildStatus& child) {
   return serialize_json({{"name", child.name},
                          {"has_lease", child.has_lease},
+                         {"stream_version", child.stream_version},
                          {"acknowledgement_delay_ms", convert_to_milliseconds(child.acknowledgement_delay)}});
 }
 

@@ -184,6 +184,12 @@ Result<CommandProgress> Node::declare_destroyed(const std::vector<std::string>& 
   return components_->metadata.declaration.poll_command(names, is_forced, components_->find_missing_voters());
 }
 
+Result<CommandProgress> Node::finalize_upgrade(Time now) {
+  components_->context.now = now;
+  if (!components_->is_running()) return make_stopping_outcome();
+  return components_->metadata.upgrade.poll_command();
+}
+
 Result<uint32_t> Node::accept_data_loss(Time now) {
   components_->context.now = now;
   return components_->failover.loss_handler.accept_data_loss();
@@ -208,7 +214,7 @@ std::string Node::get_node_name(NodeId node) const { return components_->context
 std::string Node::get_greeting() const { return encode_object(make_greeting(components_->context)); }
 
 std::string Node::find_peer_fault(NodeId peer, ByteSpan greeting) {
-  return check_greeting(components_->context.log, peer, greeting);
+  return check_greeting(components_->context.log, make_greeting(components_->context), peer, greeting);
 }
 
 uint64_t Node::get_cluster_id() const { return components_->context.map.get_cluster_id(); }

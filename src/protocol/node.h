@@ -69,7 +69,7 @@ class Node final : public OperationService {
   // See ShardTable::has_loaded_unreplaced_blobs. export_state omits them.
   bool has_loaded_unreplaced_blobs() const;
 
-  // The next three also work in kStarting. Each starts or continues a command; repeat the call until it is done or
+  // The next four also work in kStarting. Each starts or continues a command; repeat the call until it is done or
   // fails. A command ends if it is not repeated for kMaxRetryTimeout, but what it has stored in etcd stays.
 
   // Creates the cluster once NodeConfig::expected_node_count nodes have registered. Is done at once if it exists.
@@ -80,6 +80,8 @@ class Node final : public OperationService {
   // Records that the silent or stopped nodes with these names will never return. Fails for an unknown or responsive
   // node, and if the other voters are no quorum, unless is_forced confirms the declaration for the named ones.
   Result<CommandProgress> declare_destroyed(const std::vector<std::string>& names, bool is_forced, Time now);
+  // Raises the cluster version to the highest that all nodes support. Fails if only some of them support a higher one.
+  Result<CommandProgress> finalize_upgrade(Time now);
   // Starts to return the lost shards to service with what their remaining replicas hold, and returns their count;
   // repeat the call until that is 0. Fails while NodeStatus::awaited_nodes is not empty.
   Result<uint32_t> accept_data_loss(Time now);

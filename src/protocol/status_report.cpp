@@ -14,7 +14,7 @@ std::vector<PeerStatus> describe_nodes(const Context& context, const NodeSet& no
     peers.push_back({node, record.name, record.address, record.failure_domain, context.detector.is_responsive(node),
                      record.state == NodeState::kDraining, static_cast<uint32_t>(load.owned_shard_count),
                      static_cast<uint32_t>(load.replica_count), monitor.get_write_delay(node),
-                     context.health.is_slow(node), context.health.is_weak(node)});
+                     context.health.is_slow(node), context.health.is_weak(node), record.max_cluster_version});
   }
   return peers;
 }
@@ -89,6 +89,7 @@ void add_quorum_status(const Context& context, MetadataSubsystem& metadata, cons
   const auto& [effective, newest] = log.get_positions();
   const VoterSet& voters =
       log.has_pending_entries() ? log.get_deciding_voters(effective.index + 1) : log.get_voters_after(effective.index);
+  status.cluster_version = context.cluster_version.get_value();
   status.quorum = {.voter_count = static_cast<uint32_t>(voters.size()),
                    .is_voter = context.quorum_lease.is_voter(),
                    .has_quorum_lease = context.quorum_lease.is_valid(),

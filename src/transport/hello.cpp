@@ -39,7 +39,7 @@ Hello decode_hello(const HelloPrefix& prefix, ByteSpan bytes, uint32_t local_wir
     reject_connection(fmt::format("the peer has wire version {}, but this node has wire version {}",
                                   prefix.wire_version, local_wire_version));
   }
-  auto hello = decode_object<Hello>(bytes);
+  auto hello = decode_extensible_object<Hello>(bytes);
   if (!hello || hello->sender == kNoNode) reject_connection("malformed handshake");
   return std::move(*hello);
 }

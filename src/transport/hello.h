@@ -20,6 +20,7 @@ struct HelloPrefix {
 };
 static_assert(sizeof(HelloPrefix) == 12);
 
+// A later release may append fields, which this one ignores.
 struct Hello {
   std::string cluster_name;
   NodeId sender = kNoNode;

@@ -16,7 +16,6 @@ using protocol::CheckpointResult;
 using protocol::CheckpointStart;
 using protocol::decode_replica_header;
 using protocol::DiskBatch;
-using protocol::kDiskLogVersion;
 using protocol::SegmentHeader;
 using protocol::StoredClock;
 using protocol::StoredRecordEntry;
@@ -170,7 +169,7 @@ TEST_F(DiskLogTest, CheckpointThatLacksARecordIsIgnored) {
 TEST_F(DiskLogTest, SegmentUnderAnotherNumberIsInvalidAndALaterVersionIsRefused) {
   store_segment(2, golden_bytes_);
   EXPECT_EQ(describe_replica(), "none");
-  store_segment(3, "COBLOBDL" + encode_object(kDiskLogVersion + 1));
+  store_segment(3, "COBLOBDL" + encode_object(uint32_t{protocol::kMaxClusterVersion + 1}));
   EXPECT_THROW(load_log(), std::runtime_error);
 }
 

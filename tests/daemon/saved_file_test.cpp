@@ -93,7 +93,7 @@ TEST_F(SavedFileTest, RejectsAReferenceToAMissingValue) {
 TEST_F(SavedFileTest, EncodingChangesOnlyWithTheFormatVersion) {
   const std::string bytes = save_sample_file();
   const std::optional<uint64_t> checksum = decode_object<uint64_t>(as_byte_span(bytes).last(sizeof(uint64_t)));
-  EXPECT_EQ(std::pair(kSavedFileVersion, checksum.value()), std::pair(4U, uint64_t{4936420143042046922U}));
+  EXPECT_EQ(std::pair(int{bytes[kVersionOffset]}, checksum.value()), std::pair(6, uint64_t{10968921396842636637U}));
 }
 
 TEST_F(SavedFileTest, DetectsEveryFlippedBitAndTruncation) {
@@ -131,7 +131,7 @@ TEST_F(SavedFileTest, RefusesAndKeepsForeignFiles) {
   write_file(get_file_path(), bytes);
   EXPECT_THAT([&] { open_directory().load_file(allocator_); },
               throws_error_with("format version 99, but this coblobd reads versions 1 to " +
-                                std::to_string(kSavedFileVersion)));
+                                std::to_string(protocol::kMaxClusterVersion)));
   EXPECT_EQ(read_file(get_file_path()), bytes);
 }
 

@@ -17,9 +17,9 @@ void parse_handshake(ByteSpan input) {
     const ByteSpan body = input.subspan(sizeof(HelloPrefix));
     if (body.size() < prefix.hello_size) return;
     const Hello hello = decode_hello(prefix, body.first(prefix.hello_size), kWireVersion);
-    require(std::ranges::equal(as_byte_span(encode_hello(kWireVersion, hello)),
-                               input.first(sizeof(HelloPrefix) + prefix.hello_size)),
-            "an accepted handshake encodes to the same bytes");
+    const std::string bytes = encode_hello(kWireVersion, hello).substr(sizeof(HelloPrefix));
+    require(bytes.size() <= prefix.hello_size && std::ranges::equal(as_byte_span(bytes), body.first(bytes.size())),
+            "an accepted handshake encodes to the same bytes, without the fields of a later release");
     parse_address(hello.sender_address);
     check_hello_pair(hello, {.cluster_name = "a", .sender = NodeId{1}});
   } catch (const ConnectionError& error) {

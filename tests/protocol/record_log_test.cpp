@@ -263,13 +263,27 @@ TEST(GreetingTest, RefusesOnlyAPeerWhoseIdentityOrEffectiveEntriesContradictTheL
   const RecordLog log = make_log("ab|c");
   const auto check_peer = [&](std::string_view history, uint64_t cluster_id = 7, uint64_t token = 1002) {
     const Greeting greeting{"b", NodeId{2}, token, cluster_id, make_log(history).get_positions()};
-    return check_greeting(log, NodeId{2}, as_byte_span(encode_object(greeting)));
+    return check_greeting(log, {}, NodeId{2}, as_byte_span(encode_object(greeting)));
   };
   for (const char* history : {"|", "abcde|", "a|xyz", "abx|"}) EXPECT_EQ(check_peer(history), "") << history;
   EXPECT_THAT(check_peer("ax|"), HasSubstr("forked"));
   EXPECT_THAT(check_peer("|", 8), HasSubstr("belongs to cluster 8"));
   EXPECT_THAT(check_peer("|", 7, 5), HasSubstr("has ID 2"));
-  EXPECT_EQ(check_greeting(log, NodeId{2}, {}), "malformed greeting");
+  EXPECT_EQ(check_greeting(log, {}, NodeId{2}, {}), "malformed greeting");
+}
+
+TEST(GreetingTest, AcceptsEachReleaseThatSupportsBothClusterVersions) {
+  const auto check_peer = [](ClusterVersion version, ClusterVersion max_version, const Greeting& peer) {
+    return check_greeting(RecordLog(), {.cluster_version = version, .max_cluster_version = max_version}, NodeId{2},
+                          as_byte_span(encode_object(peer) + "a field of a later release"));
+  };
+  EXPECT_EQ(check_peer(6, 6, {.cluster_version = 6, .max_cluster_version = 7}), "");
+  EXPECT_EQ(check_peer(6, 7, {.cluster_version = 7, .max_cluster_version = 8}), "");
+  EXPECT_EQ(check_peer(7, 7, {.cluster_version = 6, .max_cluster_version = 7}), "");
+  EXPECT_THAT(check_peer(6, 6, {.cluster_version = 7, .max_cluster_version = 7}),
+              HasSubstr("has cluster version 7, but this node supports at most version 6"));
+  EXPECT_THAT(check_peer(7, 7, {.cluster_version = 6, .max_cluster_version = 6}),
+              HasSubstr("supports at most cluster version 6, but the cluster has version 7"));
 }
 
 TEST(RecordFormatTest, TheMigrationOfTheLargestClusterFitsInOneRequest) {

@@ -7,6 +7,7 @@
 
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/upgrade_status.h"
 
 namespace coblob::cli {
 namespace {
@@ -20,6 +21,7 @@ struct QuorumArguments {
   bool is_confirmed = false;
   bool is_forced = false;
   bool is_new_cluster = false;
+  bool is_json = false;
 };
 
 std::string format_admin_command(std::string_view name, const std::vector<std::string>& node_names) {
@@ -104,6 +106,16 @@ void add_quorum_commands(CLI::App& app, ConnectionOptions& connection) {
   declare.add_option("names", arguments->names, "The node.name of each")->type_name("NAME")->required();
   add_flag(declare, "--yes", arguments->is_confirmed, "Confirm that they are off");
   add_flag(declare, "--force", arguments->is_forced, "Like --yes, and also if the other voters are no quorum");
+
+  CLI::App& upgrade = add_client_command(app, "upgrade", "Follow and complete a rolling upgrade", connection);
+  upgrade.require_subcommand(1);
+  CLI::App& status =
+      add_client_command(upgrade, "status", "Print the cluster version and those that the nodes support", connection);
+  status.callback([&connection, arguments] { print_upgrade_status(connect_client(connection), arguments->is_json); });
+  add_flag(status, "--json", arguments->is_json, "Print JSON");
+  add_client_command(upgrade, "finalize",
+                     "Raise the cluster version; no node can return to the earlier release afterwards", connection)
+      .callback([&connection] { run_until_done(connection, "finalize_upgrade"); });
 }
 
 }  // namespace coblob::cli

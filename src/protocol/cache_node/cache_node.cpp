@@ -86,7 +86,7 @@ void CacheNode::Components::dispatch_item(StreamId stream, Item& item) {
 void CacheNode::Components::handle_admission(StreamId stream, const AdmissionReply& reply) {
   if (!selector.handle_reply(stream, reply)) return;
   leave_parent();
-  link.set_parent(stream);
+  link.set_parent(stream, reply.stream_version);
   context.cluster_id = reply.cluster_id;
   context.environment.set_parent(reply.parent, link.get_address(stream));
   ++context.counters.parent_changes;
@@ -182,7 +182,8 @@ Time CacheNode::advance(Time now) {
 bool CacheNode::receive_frame(StreamId stream, ByteSpan bytes, Time now) {
   Components& components = *components_;
   components.context.now = now;
-  std::optional<ParentFrame> frame = decode_object<ParentFrame>(bytes, components.allocator);
+  std::optional<ParentFrame> frame = decode_object<ParentFrame>(bytes, components.allocator, kDefaultEncodingVersion,
+                                                                components.context.config.max_cluster_version);
   if (!frame) return false;
   for (ParentItem& item : frame->items) std::visit([&](auto& body) { components.dispatch_item(stream, body); }, item);
   components.link.record_frame(stream, *frame);

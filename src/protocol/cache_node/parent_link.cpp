@@ -34,8 +34,9 @@ void ParentLink::record_frame(StreamId stream, const ParentFrame& frame) {
   found->second.delivered_bytes = std::min(frame.received_bytes, found->second.sent_bytes);
 }
 
-void ParentLink::set_parent(StreamId stream) {
+void ParentLink::set_parent(StreamId stream, ClusterVersion version) {
   release_parent();
+  streams_.at(stream).version = version;
   parent_stream_ = stream;
   send_item(StreamStart());
 }
@@ -61,7 +62,7 @@ void ParentLink::send_item(const ChildItem& item) { queue_item(parent_stream_, i
 
 void ParentLink::queue_item(StreamId id, const ChildItem& item) {
   Stream& stream = streams_.at(id);
-  stream.builder.append_item(encode_object(item, kWireVersion));
+  stream.builder.append_item(encode_object(item, stream.version));
   if (stream.builder.get_size() >= kMaxChildFrameBytes) send_frame(id, stream);
 }
 

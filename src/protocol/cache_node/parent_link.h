@@ -21,7 +21,7 @@ class ParentLink {
   void record_frame(StreamId stream, const ParentFrame& frame);
 
   // Requires that the leases from the previous parent have ended.
-  void set_parent(StreamId stream);
+  void set_parent(StreamId stream, ClusterVersion version);
   // Tells the parent that its leases have ended.
   void release_parent();
   StreamId get_parent_stream() const { return parent_stream_; }
@@ -42,6 +42,7 @@ class ParentLink {
  private:
   struct Stream {
     std::string address;
+    ClusterVersion version = kFirstClusterVersion;  // See AdmissionReply::stream_version.
     FrameBuilder<ChildFrame> builder;
     Time receive_time;
     uint64_t applied_number = 0;

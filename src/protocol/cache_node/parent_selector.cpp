@@ -26,7 +26,9 @@ Time ParentSelector::continue_search() {
 void ParentSelector::start_attempt() {
   if (const StreamId parent = link_.get_parent_stream(); parent != ParentLink::kNoStream)
     std::erase(candidates_, link_.get_address(parent));
-  AdmissionRequest request{context_.config.name, context_.config.failure_domain};
+  AdmissionRequest request{.name = context_.config.name,
+                           .failure_domain = context_.config.failure_domain,
+                           .max_version = context_.config.max_cluster_version};
   std::string address;
   if (candidates_.empty()) {
     const std::vector<std::string>& seeds = context_.config.seed_addresses;
@@ -51,6 +53,10 @@ void ParentSelector::end_search() {
 std::string ParentSelector::find_mismatch(const AdmissionReply& reply) const {
   if (const uint32_t shard_count = context_.config.cluster.shard_count; reply.shard_count != shard_count)
     return absl::StrCat("its cluster.shard_count is ", reply.shard_count, ", but that of this node is ", shard_count);
+  if (reply.stream_version < context_.config.min_cluster_version) {
+    return absl::StrCat("it supports at most cluster version ", reply.stream_version, ", but this node needs version ",
+                        context_.config.min_cluster_version);
+  }
   if (context_.cluster_id == 0 || reply.cluster_id == 0 || reply.cluster_id == context_.cluster_id) return "";
   return absl::StrCat("its cluster has the ID ", absl::Hex(reply.cluster_id), ", but this node has served the cluster ",
                       absl::Hex(context_.cluster_id));

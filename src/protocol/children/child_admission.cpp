@@ -16,7 +16,8 @@ bool is_valid_reading(Duration reading) {
 }  // namespace
 
 bool ChildAdmission::receive_frame(StreamId stream, ByteSpan bytes) {
-  std::optional<ChildFrame> frame = decode_object<ChildFrame>(bytes, allocator_);
+  std::optional<ChildFrame> frame =
+      decode_object<ChildFrame>(bytes, allocator_, kDefaultEncodingVersion, context_.config.max_cluster_version);
   if (!frame || !is_valid_reading(frame->clock_reading)) return false;
   std::optional<ChildIndex> child = streams_.find_child(stream);
   if (!child) {
@@ -38,20 +39,27 @@ std::optional<ChildIndex> ChildAdmission::admit_child(StreamId stream, const Adm
                        config.cluster.shard_count,
                        static_cast<uint32_t>(std::popcount(streams_.get_current_children())),
                        find_refusal(request),
-                       choose_candidates(request.failure_domain)};
-  const std::optional<ChildIndex> child = reply.refusal.empty() ? streams_.add_child(stream, request) : std::nullopt;
+                       choose_candidates(request.failure_domain),
+                       std::min(request.max_version, config.max_cluster_version)};
+  const std::optional<ChildIndex> child =
+      reply.refusal.empty() ? streams_.add_child(stream, request, reply.stream_version) : std::nullopt;
   if (child) {
     streams_.send_item(*child, std::move(reply));
     return child;
   }
   if (reply.refusal.empty()) reply.refusal = "it still awaits former children";
-  context_.environment.send_child_frame(
-      stream, as_byte_span(encode_object(ParentFrame{.items = {std::move(reply)}}, kWireVersion)));
+  const ClusterVersion version = reply.stream_version;
+  context_.environment.send_child_frame(stream,
+                                        as_byte_span(encode_object(ParentFrame{.items = {std::move(reply)}}, version)));
   return std::nullopt;
 }
 
 std::string ChildAdmission::find_refusal(const AdmissionRequest& request) const {
   const auto child_count = static_cast<uint32_t>(std::popcount(streams_.get_current_children()));
+  if (request.max_version < context_.config.min_cluster_version) {
+    return absl::StrCat("it needs a child that supports cluster version ", context_.config.min_cluster_version,
+                        ", but this one supports at most version ", request.max_version);
+  }
   if (dismissal_number_ != 0) return "it is stopping";
   if (!context_.has_joined) return "it has not joined the cluster";
   if (child_count >= context_.config.max_child_count)

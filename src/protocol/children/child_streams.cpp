@@ -13,12 +13,13 @@ constexpr uint64_t kMaxUnacknowledgedBytes = 64 << 20;
 
 }  // namespace
 
-std::optional<ChildIndex> ChildStreams::add_child(StreamId stream, const AdmissionRequest& request) {
+std::optional<ChildIndex> ChildStreams::add_child(StreamId stream, const AdmissionRequest& request,
+                                                  ClusterVersion version) {
   const auto index =
       static_cast<ChildIndex>(std::ranges::find(children_, State::kUnused, &Child::state) - children_.begin());
   if (index == kMaxChildCount) return std::nullopt;
   if (index == children_.size()) children_.emplace_back();
-  children_[index] = {.stream = stream, .name = absl::CHexEscape(request.name)};
+  children_[index] = {.stream = stream, .name = absl::CHexEscape(request.name), .version = version};
   set_state(index, State::kAdmitted);
   return index;
 }
@@ -80,9 +81,13 @@ Duration ChildStreams::convert_time(const Child& child, Time time) {
 void ChildStreams::queue_item(ChildSet children, const ParentItem& item) {
   children &= ~get_children(State::kClosed);
   if (children == 0) return;
-  const std::string encoded_item = encode_object(item, kWireVersion);
+  std::string encoded_item;
+  ClusterVersion encoded_version = kDefaultEncodingVersion;
   visit_children(children, [&](ChildIndex index) {
     Child& child = children_[index];
+    COBLOB_CHECK(child.version >= get_first_version(item), "item with index ", item.index());
+    if (std::exchange(encoded_version, child.version) != child.version)
+      encoded_item = encode_object(item, child.version);
     child.builder.append_item(encoded_item);
     if (child.builder.get_size() >= kMaxBatchBytes) send_frame(child);
   });
@@ -155,7 +160,7 @@ void ChildStreams::delegate_leases(ChildIndex index) {
         (is_full || shard_extension_counts_[shard] > previous_count))
       delegation.shard_deadlines.push_back({shard, convert_time(child, deadline)});
   }
-  child.builder.append_item(encode_object(ParentItem(std::move(delegation)), kWireVersion));
+  child.builder.append_item(encode_object(ParentItem(std::move(delegation)), child.version));
 }
 
 void ChildStreams::extend_all_leases(Time deadline) {
@@ -181,7 +186,8 @@ std::vector<ChildStatus> ChildStreams::get_status() const {
   std::vector<ChildStatus> status;
   visit_children(get_current_children(), [&](ChildIndex index) {
     const Child& child = children_[index];
-    status.push_back({child.name, context_.now < context_.child_barrier.get_deadline(index), get_delay(child)});
+    status.push_back(
+        {child.name, context_.now < context_.child_barrier.get_deadline(index), get_delay(child), child.version});
   });
   return status;
 }

@@ -26,7 +26,7 @@ class ChildStreams {
   explicit ChildStreams(Context& context) : context_(context) {}
 
   // Returns nullopt if no index is unused.
-  std::optional<ChildIndex> add_child(StreamId stream, const AdmissionRequest& request);
+  std::optional<ChildIndex> add_child(StreamId stream, const AdmissionRequest& request, ClusterVersion version);
   // Returns nullopt for a closed stream.
   std::optional<ChildIndex> find_child(StreamId stream) const;
   StreamId get_stream(ChildIndex child) const { return children_[child].stream; }
@@ -73,6 +73,7 @@ class ChildStreams {
     State state = State::kUnused;
     StreamId stream = 0;
     std::string name;
+    ClusterVersion version = kFirstClusterVersion;  // See AdmissionReply::stream_version.
     FrameBuilder<ParentFrame> builder;
     bool is_urgent = false;
     Time last_send_time = kDistantPast;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/metadata.h"
+#include "protocol/common/cluster_version.h"
 #include "protocol/common/timeouts.h"
 
 namespace coblob::protocol {
@@ -51,6 +52,10 @@ struct NodeConfig {
 
   std::vector<std::string> seed_addresses;  // Only for a CacheNode: the storage nodes that it asks for a parent.
   uint32_t max_child_count = 16;            // Of cache-only nodes; at most kMaxChildCount.
+
+  // Only the simulator changes these, to mix releases.
+  ClusterVersion min_cluster_version = kMinClusterVersion;
+  ClusterVersion max_cluster_version = kMaxClusterVersion;
 
   ClusterSettings cluster;
   PersistenceSettings persistence;

@@ -12,7 +12,7 @@
 
 namespace coblob::protocol {
 
-// Version of the peer message encoding.
+// Of the handshake and the framing. Another value needs a full stop; messages change with the ClusterVersion instead.
 inline constexpr uint32_t kWireVersion = 6;
 inline constexpr size_t kMaxFrameSize = size_t{16} << 20;
 

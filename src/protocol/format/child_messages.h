@@ -6,19 +6,21 @@
 #include <cstring>
 #include <variant>
 
+#include "protocol/common/cluster_version.h"
 #include "protocol/format/log_entry.h"
 
 namespace coblob::protocol {
 
 inline constexpr size_t kMaxChildNameSize = 255;
 
-// The first item of a child.
+// The first item of a child. It is always encoded at kFirstClusterVersion.
 struct AdmissionRequest {
   static constexpr uint8_t kTypeId = 120;
 
   std::string name;
   std::string failure_domain;
   uint32_t child_count_limit = 0;  // A parent with at least this many children refuses.
+  ClusterVersion max_version = kFirstClusterVersion;
 };
 
 // The child has ended all leases from other parents, and takes no further value from them.
@@ -109,6 +111,8 @@ struct AdmissionReply {
   uint32_t child_count = 0;
   std::string refusal;                           // The cause, or empty if the child is admitted.
   std::vector<std::string> candidate_addresses;  // Of other parents, best first.
+  ClusterVersion stream_version =
+      kFirstClusterVersion;  // Of the items in both directions: the highest that both support.
 };
 
 // Answers StreamStart. The child may send operations from now on.

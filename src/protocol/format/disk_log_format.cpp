@@ -9,7 +9,7 @@ namespace coblob::protocol {
 namespace {
 
 constexpr std::string_view kSegmentSignature = "COBLOBDL";
-constexpr size_t kPreambleSize = kSegmentSignature.size() + sizeof(kDiskLogVersion);
+constexpr size_t kPreambleSize = kSegmentSignature.size() + sizeof(uint32_t);
 // A copy of a smaller value costs the control thread less than a reference.
 constexpr size_t kMinReferencedSize = 1024;
 
@@ -45,14 +45,15 @@ uint64_t compute_checksum(uint64_t segment, uint64_t offset, const RecordFrame& 
 
 }  // namespace
 
-DiskBatch::DiskBatch(uint64_t segment, uint64_t offset) : segment_(segment), offset_(offset) {
-  if (offset == 0) bytes_ = std::string(kSegmentSignature) + encode_object(kDiskLogVersion);
+DiskBatch::DiskBatch(uint64_t segment, uint64_t offset, ClusterVersion version)
+    : segment_(segment), offset_(offset), version_(version) {
+  if (offset == 0) bytes_ = std::string(kSegmentSignature) + encode_object(uint32_t{version});
 }
 
 void DiskBatch::add_record(const DiskRecord& record, const Value& value) {
   const size_t start = bytes_.size();
   bytes_.append(sizeof(RecordPrefix), '\0');
-  Encoder(bytes_).write(record);
+  Encoder(bytes_, version_).write(record);
   const RecordPrefix prefix{0, static_cast<uint32_t>(bytes_.size() - start - sizeof(prefix)),
                             static_cast<uint32_t>(value ? value->size() : 0)};
   std::memcpy(&bytes_[start], &prefix, sizeof(prefix));
@@ -102,11 +103,13 @@ std::optional<uint32_t> read_segment_version(ByteSpan bytes) {
   const ByteSpan signature = as_byte_span(kSegmentSignature);
   if (bytes.size() < kPreambleSize || !std::ranges::equal(bytes.first(signature.size()), signature))
     return std::nullopt;
-  return decode_object<uint32_t>(bytes.subspan(signature.size(), sizeof(kDiskLogVersion)));
+  return decode_object<uint32_t>(bytes.subspan(signature.size(), sizeof(uint32_t)));
 }
 
 ByteSpan verify_segment(uint64_t segment, ByteSpan bytes, size_t max_count) {
-  if (read_segment_version(bytes) != kDiskLogVersion) return {};
+  if (const uint32_t version = read_segment_version(bytes).value_or(0);
+      version < kFirstClusterVersion || version > kMaxEncodingVersion)
+    return {};
   size_t offset = kPreambleSize;
   for (; max_count > 0; --max_count) {
     const std::optional<RecordFrame> frame = split_record(bytes.subspan(offset));
@@ -117,14 +120,15 @@ ByteSpan verify_segment(uint64_t segment, ByteSpan bytes, size_t max_count) {
 }
 
 SegmentDecoder::SegmentDecoder(ByteSpan bytes)
-    : remaining_bytes_(bytes.subspan(std::min(bytes.size(), kPreambleSize))) {}
+    : remaining_bytes_(bytes.subspan(std::min(bytes.size(), kPreambleSize))),
+      version_(static_cast<ClusterVersion>(read_segment_version(bytes).value_or(0))) {}
 
 std::optional<DiskRecord> SegmentDecoder::decode_record() {
   const std::optional<RecordFrame> frame = split_record(remaining_bytes_);
   if (!frame) return std::nullopt;
   remaining_bytes_ = remaining_bytes_.subspan(frame->get_size());
   value_ = frame->value;
-  return decode_object<DiskRecord>(frame->head);
+  return decode_object<DiskRecord>(frame->head, version_);
 }
 
 }  // namespace coblob::protocol

@@ -4,6 +4,7 @@
 //   segment = "COBLOBDL", u32 format version, record(SegmentHeader), record...
 //   record  = u64 checksum, u32 head size, u32 value size, a DiskRecord in the encoding of base/codec.h, the value
 //
+// The format version is the cluster version at the start of the segment, and also that of the encoding of its records.
 // The checksum is an XXH3 of the rest of the record, seeded with its segment number and offset, so that old blocks of
 // the disk never pass for a record. A segment ends before its first invalid record.
 #pragma once
@@ -14,10 +15,9 @@
 #include <vector>
 
 #include "base/value.h"
+#include "protocol/common/cluster_version.h"
 
 namespace coblob::protocol {
-
-inline constexpr uint32_t kDiskLogVersion = 1;
 
 // Unlike an ID alone, this is unique among incarnations.
 struct CheckpointName {
@@ -114,7 +114,7 @@ using DiskRecord = std::variant<SegmentHeader, StoredRecordEntry, StoredClock, C
 class DiskBatch {
  public:
   // A batch at offset 0 creates its segment.
-  DiskBatch(uint64_t segment, uint64_t offset);
+  DiskBatch(uint64_t segment, uint64_t offset, ClusterVersion version = kFirstClusterVersion);
 
   // Keeps a reference to a large value instead of a copy.
   void add_record(const DiskRecord& record, const Value& value = nullptr);
@@ -137,6 +137,7 @@ class DiskBatch {
 
   uint64_t segment_;
   uint64_t offset_;
+  ClusterVersion version_;
   std::string bytes_;
   std::vector<Reference> references_;
   uint64_t referenced_bytes_ = 0;
@@ -161,6 +162,7 @@ class SegmentDecoder {
 
  private:
   ByteSpan remaining_bytes_;
+  ClusterVersion version_;
   ByteSpan value_;
 };
 

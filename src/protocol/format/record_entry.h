@@ -36,8 +36,9 @@ enum class EntryKind : uint8_t {
   kCreation,
   kMigration,
   kRepair,
+  kFinalization,
 };
-constexpr EntryKind get_last_enumerator(EntryKind /*tag*/) { return EntryKind::kRepair; }
+constexpr EntryKind get_last_enumerator(EntryKind /*tag*/) { return EntryKind::kFinalization; }
 
 // The values are those of record_format.h. No record is ever deleted.
 struct RecordChange {

@@ -35,6 +35,11 @@ struct StoredPackedCluster {
   std::string member_indexes;
 };
 
+// This format never changes, so that each release can name the version of a cluster that it cannot join.
+struct StoredClusterVersion {
+  uint8_t cluster_version = 0;
+};
+
 struct StoredNode {
   NodeId id = kNoNode;
   std::string name;
@@ -67,7 +72,8 @@ struct StoredNodeWithUnusedFile {
 struct StoredNodeWithCrashes {
   StoredNodeWithToken node;
   bool has_unused_file = false;
-  std::vector<NodeId> crashed_predecessors;  // Not empty.
+  std::vector<NodeId> crashed_predecessors;
+  uint8_t max_cluster_version = 0;
 };
 
 template <typename Node>
@@ -225,6 +231,11 @@ std::optional<Record> convert_record(const StoredPackedCluster& stored, const Me
   return shift == 0 ? convert_record(cluster, item) : std::nullopt;
 }
 
+std::optional<Record> convert_record(const StoredClusterVersion& stored, const MetadataItem& /*item*/) {
+  if (stored.cluster_version < kFirstClusterVersion) return std::nullopt;
+  return VersionRecord{stored.cluster_version};
+}
+
 std::optional<Record> convert_record(const StoredNode& stored, const MetadataItem& item) {
   if (item.key != get_node_key(stored.name)) return std::nullopt;
   return from_stored(stored);
@@ -242,12 +253,13 @@ std::optional<Record> convert_record(const StoredNodeWithUnusedFile& stored, con
 }
 
 StoredNodeWithCrashes to_stored_with_crashes(const NodeRecord& node) {
-  return {to_stored_with_token(node), node.has_unused_file, node.crashed_predecessors};
+  return {to_stored_with_token(node), node.has_unused_file, node.crashed_predecessors, node.max_cluster_version};
 }
 
 std::optional<NodeRecord> from_stored(const StoredNodeWithCrashes& stored) {
-  std::optional<NodeRecord> node = stored.crashed_predecessors.empty() ? std::nullopt : from_stored(stored.node);
-  if (!node) return std::nullopt;
+  std::optional<NodeRecord> node = from_stored(stored.node);
+  if (!node || stored.max_cluster_version < kFirstClusterVersion) return std::nullopt;
+  node->max_cluster_version = stored.max_cluster_version;
   node->has_unused_file = stored.has_unused_file;
   node->crashed_predecessors = stored.crashed_predecessors;
   return node;
@@ -363,8 +375,8 @@ std::optional<ShardId> parse_shard_key(const std::string& key) {
 }
 
 bool is_record_key(const std::string& key) {
-  return key == kClusterKey || key.starts_with(kNodeKeyPrefix) || key.starts_with(kRemovalKeyPrefix) ||
-         key.starts_with(kExpulsionKeyPrefix) || key.starts_with(kShardKeyPrefix);
+  return key == kClusterKey || key == kVersionKey || key.starts_with(kNodeKeyPrefix) ||
+         key.starts_with(kRemovalKeyPrefix) || key.starts_with(kExpulsionKeyPrefix) || key.starts_with(kShardKeyPrefix);
 }
 
 MetadataItem encode_record(const ClusterRecord& cluster) {
@@ -380,9 +392,14 @@ MetadataItem encode_record(const ClusterRecord& cluster) {
   return make_item(std::string(kClusterKey), stored);
 }
 
+MetadataItem encode_record(const VersionRecord& version) {
+  return make_item(kVersionKey, StoredClusterVersion{version.cluster_version});
+}
+
 MetadataItem encode_record(const NodeRecord& node) {
   const std::string key = get_node_key(node.name);
-  if (!node.crashed_predecessors.empty()) return make_item(key, to_stored_with_crashes(node));
+  if (!node.crashed_predecessors.empty() || node.max_cluster_version != kFirstClusterVersion)
+    return make_item(key, to_stored_with_crashes(node));
   if (node.has_unused_file) return make_item(key, StoredNodeWithUnusedFile{to_stored_with_token(node)});
   return node.token == 0 ? make_item(key, to_stored(node)) : make_item(key, to_stored_with_token(node));
 }
@@ -418,6 +435,7 @@ MetadataItem encode_record(const ShardUpdate& update) {
 
 Record decode_record(const MetadataItem& item) {
   if (item.key == kClusterKey) return decode_either_version<StoredCluster, StoredPackedCluster>(item);
+  if (item.key == kVersionKey) return decode_stored_record<StoredClusterVersion>(item);
   if (item.key.starts_with(kNodeKeyPrefix))
     return decode_either_version<StoredNode, StoredNodeWithToken, StoredNodeWithUnusedFile, StoredNodeWithCrashes>(
         item);
@@ -435,6 +453,13 @@ std::optional<NodeRecord> decode_node_record(const MetadataItem& item) {
   Record record = decode_record(item);
   auto* node = std::get_if<NodeRecord>(&record);
   return node != nullptr ? std::optional(std::move(*node)) : std::nullopt;
+}
+
+ClusterVersion decode_cluster_version(const std::string& value) {
+  if (value.empty()) return kFirstClusterVersion;
+  const Record record = decode_record({kVersionKey, value});
+  const auto* version = std::get_if<VersionRecord>(&record);
+  return version != nullptr ? version->cluster_version : kFirstClusterVersion;
 }
 
 RecordMark get_record_mark(const MetadataItem& item) {

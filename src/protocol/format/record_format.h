@@ -12,6 +12,7 @@ namespace coblob::protocol {
 
 inline constexpr uint8_t kRecordFormatVersion = 2;
 inline constexpr std::string_view kClusterKey = "cluster";
+inline constexpr const char* kVersionKey = "cluster_version";
 
 // A key that this release does not use.
 struct UnknownRecord {};
@@ -22,7 +23,7 @@ struct UnreadableRecord {
 };
 
 using Record = std::variant<UnknownRecord, UnreadableRecord, ClusterRecord, NodeRecord, RemovalRecord, ExpulsionRecord,
-                            ShardUpdate>;
+                            ShardUpdate, VersionRecord>;
 
 std::string get_node_key(const std::string& name);
 std::string get_removal_key(NodeId node);
@@ -34,6 +35,7 @@ bool is_record_key(const std::string& key);
 
 // The revision of the result is that of update, and otherwise 0.
 MetadataItem encode_record(const ClusterRecord& cluster);
+MetadataItem encode_record(const VersionRecord& version);
 MetadataItem encode_record(const NodeRecord& node);
 MetadataItem encode_record(const RemovalRecord& removal);
 MetadataItem encode_record(const ExpulsionRecord& expulsion);
@@ -43,6 +45,8 @@ MetadataItem encode_record(const ShardUpdate& update);
 Record decode_record(const MetadataItem& item);
 // Returns nullopt unless item is a readable node record.
 std::optional<NodeRecord> decode_node_record(const MetadataItem& item);
+// Returns kFirstClusterVersion if the value of kVersionKey is empty or unreadable.
+ClusterVersion decode_cluster_version(const std::string& value);
 
 // Identifies one value of a key in a file of a release before 0.5.0, which has no position in the record log.
 struct RecordMark {

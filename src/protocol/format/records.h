@@ -22,6 +22,11 @@ struct ClusterRecord {
   std::vector<NodeId> initial_members;  // kReplicaCount for each shard.
 };
 
+// It only rises. It is absent until it exceeds kFirstClusterVersion.
+struct VersionRecord {
+  ClusterVersion cluster_version = kFirstClusterVersion;
+};
+
 enum class NodeState : uint8_t { kActive, kDraining, kStopped, kStoppedWithSavedState };
 
 // Unlike the ID alone, this does not repeat after etcd has lost data.
@@ -45,6 +50,7 @@ struct NodeRecord {
   bool has_unused_file = false;        // No daemon has confirmed an entry since its saved file was written.
   // Like predecessors, but from a disk log or a memory snapshot, which does not prove that they have stopped.
   std::vector<NodeId> crashed_predecessors;
+  ClusterVersion max_cluster_version = kFirstClusterVersion;  // Of its release.
 };
 
 // An incarnation that left the roster without stopping itself: a daemon took its name while it was silent or from

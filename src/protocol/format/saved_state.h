@@ -7,6 +7,7 @@
 
 #include "base/metadata.h"
 #include "base/value.h"
+#include "protocol/common/cluster_version.h"
 
 namespace coblob::protocol {
 
@@ -75,7 +76,8 @@ struct SavedState {
   // The record log and the incarnations whose confirmations it includes, encoded by the protocol. It is empty in the
   // files of releases before 0.5.0.
   std::string record_log;
-  DiskLogContents disk_log;  // Only load_disk_log sets it.
+  DiskLogContents disk_log;                               // Only load_disk_log sets it.
+  ClusterVersion cluster_version = kFirstClusterVersion;  // The format version of its files.
 };
 
 // True for the exported state of a node that has handed over all its data, so that its disk log is obsolete.

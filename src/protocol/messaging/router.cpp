@@ -82,7 +82,7 @@ bool Router::receive_frame(NodeId sender, ByteSpan frame) {
     accept_message(sender, kNoNode, std::move(*message));
   } else if (forwarded->destination != context_.config.id) {
     if (forwarded->origin == sender) {
-      send_frame(forwarded->destination, encode_object(*message, kWireVersion),
+      send_frame(forwarded->destination, encode_object(*message, context_.cluster_version.get_value()),
                  {.is_urgent = forwarded->is_urgent, .is_optional = is_encoded_probe(forwarded->frame)});
     }
   } else {
@@ -243,11 +243,10 @@ void Router::check_tentative_peers() {
 }
 
 std::optional<Message> Router::decode_message(ByteSpan frame) {
-  // The fields that a later version adds could decode as those of a valid message.
-  const std::optional<FrameHeader> header = decode_frame_header(frame);
-  if (!header || header->version > kWireVersion) return std::nullopt;
-  std::optional<Message> message = decode_object<Message>(frame, allocator_);
+  std::optional<Message> message =
+      decode_object<Message>(frame, allocator_, kDefaultEncodingVersion, context_.config.max_cluster_version);
   if (message && !is_valid_message(*message, context_.config.cluster.shard_count)) message.reset();
+  if (message) context_.cluster_version.raise_to(static_cast<ClusterVersion>(frame[offsetof(FrameHeader, version)]));
   return message;
 }
 
@@ -339,7 +338,8 @@ NodeId Router::get_forwarder(NodeId peer, bool is_urgent) const {
 
 void Router::encode_message(const Message& message) {
   encoded_message_.clear();
-  Encoder(encoded_message_, kWireVersion).write(message);
+  COBLOB_CHECK(context_.is_feature_enabled(get_first_version(message)), "message with index ", message.index());
+  Encoder(encoded_message_, context_.cluster_version.get_value()).write(message);
 }
 
 void Router::route_encoded(NodeId destination, const Message& message, bool is_urgent) {
@@ -354,10 +354,10 @@ void Router::send_encoded(NodeId destination, NodeId forwarder, const Message& m
   const FrameClass frame_class{is_urgent, is_optional_class(traffic_class),
                                traffic_class == TrafficClass::kDeferrableData};
   if (forwarder == kNoNode) return send_frame(destination, encoded_message_, frame_class);
-  send_frame(
-      forwarder,
-      encode_object(Message(Forwarded{context_.config.id, destination, encoded_message_, is_urgent}), kWireVersion),
-      frame_class);
+  send_frame(forwarder,
+             encode_object(Message(Forwarded{context_.config.id, destination, encoded_message_, is_urgent}),
+                           context_.cluster_version.get_value()),
+             frame_class);
 }
 
 void Router::send_frame(NodeId peer, const std::string& frame, FrameClass frame_class) {

@@ -36,7 +36,8 @@ void AddressSurvey::continue_probes() {
       if (id != survey_id_) return;
       --pending_probe_count_;
       Answer& answer = answers_[address] = {probe.state, probe.wire_version};
-      if (probe.wire_version == kWireVersion) answer.greeting = decode_object<Greeting>(as_byte_span(probe.greeting));
+      if (probe.wire_version == kWireVersion)
+        answer.greeting = decode_extensible_object<Greeting>(as_byte_span(probe.greeting));
       continue_probes();
     });
   }

@@ -4,6 +4,7 @@
 
 #include "protocol/cluster/lineage.h"
 #include "protocol/format/node_allocation.h"
+#include "protocol/metadata/version_checks.h"
 #include "protocol/quorum/newest_records.h"
 
 namespace coblob::protocol {
@@ -48,6 +49,8 @@ void Admission::start_attempt() {
     const bool has_saved_log = context_.has_etcd_regressed && context_.log.get_cluster_id() != 0;
     return wait_for_repair(absl::StrCat(reader_.get_problem(), has_saved_log ? kSavedLogAdvice : ""));
   }
+  context_.report_failure(find_version_mismatch(context_.config, context_.log));
+  if (!context_.failure_reason.empty()) return;
   map_ = build_newest_map(context_.log);
   if (std::string reason = find_wait_reason(); !reason.empty()) return wait_for_repair(std::move(reason));
   check_records();
@@ -55,6 +58,10 @@ void Admission::start_attempt() {
   context_.log.mark_effective(last_run_.position);
   result_ = {.name_value = context_.log.get_newest_value(get_node_key(context_.config.name)),
              .comparisons = make_allocation_comparisons(context_.config.allocation_proof)};
+  // The cluster version can rise until this daemon has registered.
+  std::ranges::move(
+      make_record_comparisons(reader_.get_anchor().location, kVersionKey, context_.log.get_newest_value(kVersionKey)),
+      std::back_inserter(result_.comparisons));
   if (const NodeRecord* holder = map_.find_node_by_name(context_.config.name)) result_.name_holder = *holder;
   if (checked_positions_.newest.index == 0) {
     // A daemon of an earlier release can register after the probes. One that comes later cannot read the records.
@@ -87,6 +94,10 @@ std::string Admission::find_wait_reason() const {
   const RecordLog& log = context_.log;
   if (std::string fault = find_last_run_fault(last_run_, log); !fault.empty()) return fault;
   if (std::string fault = earlier_files_.find_fault(log); !fault.empty()) return fault;
+  if (const ClusterVersion version = context_.cluster_version.get_value(); version > get_newest_version(log)) {
+    return absl::StrCat("this node's files have cluster version ", version, ", but etcd has version ",
+                        get_newest_version(log), ". Run `coblob upgrade finalize` on another node", kSavedLogAdvice);
+  }
   // A repair can come from an outdated node, and only the voters that have kept their logs can tell.
   if (context_.is_blank && has_pending_repair(log) && !is_forced_repair(*find_last_repair(log))) {
     return "this node has lost its record log, and waits until the other voters have confirmed the repair of etcd. If "

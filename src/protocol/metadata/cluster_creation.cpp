@@ -1,6 +1,7 @@
 #include "protocol/metadata/cluster_creation.h"
 
 #include "protocol/cluster/placement.h"
+#include "protocol/metadata/version_checks.h"
 #include "protocol/quorum/newest_records.h"
 
 namespace coblob::protocol {
@@ -47,10 +48,16 @@ void ClusterCreation::propose_cluster() {
   const ClusterRecord cluster{random_() | 1, settings,
                               place_initial_members(build_newest_map(context_.log), settings.shard_count)};
   is_proposal_in_flight_ = has_proposed_cluster_ = true;
-  metadata_.propose_entry({.kind = EntryKind::kCreation,
-                           .changes = {context_.log.make_change(encode_record(cluster))},
-                           .awaits_effect = false},
-                          [this](ProposalOutcome /*outcome*/) { is_proposal_in_flight_ = false; });
+  Proposal proposal{.kind = EntryKind::kCreation,
+                    .changes = {context_.log.make_change(encode_record(cluster))},
+                    .awaits_effect = false};
+  // As in a finalization, no daemon of an earlier release may register first.
+  if (const ClusterVersion version = find_supported_versions(context_.log).common_version;
+      version > kFirstClusterVersion) {
+    proposal.changes.push_back(context_.log.make_change(encode_record(VersionRecord{version})));
+    proposal.is_exclusive = true;
+  }
+  metadata_.propose_entry(std::move(proposal), [this](ProposalOutcome /*outcome*/) { is_proposal_in_flight_ = false; });
 }
 
 }  // namespace coblob::protocol

@@ -65,6 +65,10 @@ MetadataComparison require_value(std::string key, std::string value) {
   return {.range = {std::move(key)}, .target = Target::kValue, .value = std::move(value)};
 }
 
+MetadataComparison require_location(const EtcdLogLocation& location) {
+  return require_value(kLogLocationKey, location.copy_id == 0 ? "" : encode_object(location));
+}
+
 // Returns a transaction with no comparison that reads the state of the log, and then runs operations.
 MetadataTransaction make_state_read(const EtcdLogAnchor& anchor, const std::vector<Operation>& operations = {}) {
   MetadataTransaction transaction{.on_success = {{Operation::Type::kRead, {kLogLocationKey}},
@@ -79,7 +83,7 @@ MetadataTransaction make_guarded_transaction(const EtcdLogAnchor& anchor, const 
   const auto& [location, position, base_index] = anchor;
   MetadataTransaction transaction = make_state_read(anchor, operations);
   transaction.on_failure = make_state_read(anchor).on_success;
-  transaction.comparisons = {require_value(kLogLocationKey, location.copy_id == 0 ? "" : encode_object(location))};
+  transaction.comparisons = {require_location(location)};
   if (position.index == 0) return transaction;
   transaction.comparisons.push_back({.range = {get_anchor_key(anchor)}, .relation = Relation::kGreater});
   // Keys that were copied one by one have lost their order, and the head its version.
@@ -227,6 +231,11 @@ MetadataTransaction make_append_transaction(const EtcdLogAnchor& anchor, RecordE
   return transaction;
 }
 
+std::vector<MetadataComparison> make_record_comparisons(const EtcdLogLocation& location, const std::string& key,
+                                                        std::string value) {
+  return {require_location(location), require_value(get_etcd_record_key(location, key), std::move(value))};
+}
+
 MetadataComparison make_unchanged_records_comparison(const EtcdLogLocation& location, Revision revision) {
   return {get_record_range(location), Target::kRevision, Relation::kLess, revision + 1};
 }
@@ -291,6 +300,12 @@ std::variant<RecordLogImage, std::string> decode_image(const EtcdLogAnchor& anch
     if (const auto* unreadable = std::get_if<UnreadableRecord>(&record)) return unreadable->cause;
   }
   return "a record was changed, added or deleted without an entry";
+}
+
+ClusterVersion decode_image_version(const EtcdLogAnchor& anchor, const TransactionResult& result) {
+  const std::vector<KeyState>& keys = result.ranges.at(kStateRangeCount + 1).keys;
+  const auto found = std::ranges::find(keys, get_etcd_record_key(anchor.location, kVersionKey), &KeyState::key);
+  return decode_cluster_version(found != keys.end() ? found->value : "");
 }
 
 std::vector<RecordChange> find_damaged_records(const EtcdLogAnchor& anchor, const TransactionResult& result,

@@ -55,6 +55,9 @@ EtcdLogState decode_log_state(const EtcdLogAnchor& anchor, const TransactionResu
 // Stores entry and its changes if the log contains anchor, and if each record has its previous value. If is_exclusive,
 // the anchor must be the last entry instead. The index of entry is ignored, and its ID must be new.
 MetadataTransaction make_append_transaction(const EtcdLogAnchor& anchor, RecordEntry entry, bool is_exclusive);
+// Hold while the log is at location, and the record with key has value. An empty value requires that it is absent.
+std::vector<MetadataComparison> make_record_comparisons(const EtcdLogLocation& location, const std::string& key,
+                                                        std::string value);
 // Holds unless a record has changed after revision. Releases before 0.5.0 change records without an entry.
 MetadataComparison make_unchanged_records_comparison(const EtcdLogLocation& location, Revision revision);
 
@@ -73,6 +76,8 @@ MetadataTransaction make_image_read(const EtcdLogAnchor& anchor);
 // Returns the log, whose effective position is the last that an entry names as effective, or else what is damaged.
 // Without a log, the image has only the records.
 std::variant<RecordLogImage, std::string> decode_image(const EtcdLogAnchor& anchor, const TransactionResult& result);
+// result is that of make_image_read. Unlike decode_image, it also works if a later release has written the entries.
+ClusterVersion decode_image_version(const EtcdLogAnchor& anchor, const TransactionResult& result);
 
 // result is that of make_image_read. Returns the changes that make its records equal to expected_records, as far as
 // they fit in one transaction. An empty value deletes a record.

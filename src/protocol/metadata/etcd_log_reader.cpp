@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/metadata/version_checks.h"
+
 namespace coblob::protocol {
 namespace {
 
@@ -164,10 +166,20 @@ void EtcdLogReader::read_image() {
   const EtcdLogAnchor anchor = get_anchor();
   run_read(anchor, make_image_read(anchor),
            [this, anchor](const TransactionResult& result, const EtcdLogState& /*state*/) {
+             if (const ClusterVersion version = decode_image_version(anchor, result);
+                 version > context_.config.max_cluster_version)
+               return refuse_later_version(version);
              auto image = decode_image(anchor, result);
              if (const auto* damage = std::get_if<std::string>(&image)) return finish_read(describe_damage(*damage));
              adopt_image(anchor, std::get<RecordLogImage>(std::move(image)), result.revision);
            });
+}
+
+// A node that has joined continues, because this etcd can be that of another cluster.
+void EtcdLogReader::refuse_later_version(ClusterVersion version) {
+  const std::string cause = describe_later_version(context_.config, version);
+  if (!context_.has_joined) return context_.report_failure(cause);
+  finish_read(cause);
 }
 
 void EtcdLogReader::audit_log(const EtcdLogAnchor& anchor) {

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include "protocol/format/node_allocation.h"
+#include "protocol/metadata/version_checks.h"
 #include "protocol/quorum/operator_entries.h"
 
 namespace coblob::protocol {
@@ -58,11 +59,13 @@ Outcome EtcdRepair::validate_options() const {
 void EtcdRepair::read_keys() {
   stage_ = Stage::kReadingKeys;
   const std::string cluster_key(kClusterKey);
-  const MetadataOperation cluster_read{
-      .range = {get_etcd_record_key(metadata_.get_reader().get_anchor().location, cluster_key)}};
+  const EtcdLogLocation location = metadata_.get_reader().get_anchor().location;
+  const MetadataOperation cluster_read{.range = {get_etcd_record_key(location, cluster_key)}};
+  const MetadataOperation version_read{.range = {get_etcd_record_key(location, kVersionKey)}};
   const NodeId highest_id = get_used_numbers(build_newest_map(context_.log)).node_id;
   context_.environment.run_transaction(
-      make_fixed_call({.on_success = {make_node_counter_read(), make_waiting_address_read(), cluster_read}}),
+      make_fixed_call(
+          {.on_success = {make_node_counter_read(), make_waiting_address_read(), cluster_read, version_read}}),
       [this, cluster_key, highest_id, id = command_id_](const std::optional<TransactionResult>& result, Time now) {
         context_.now = now;
         if (id != command_id_) return;
@@ -75,6 +78,8 @@ void EtcdRepair::read_keys() {
         const Record record = decode_record({cluster_key, keys.empty() ? "" : keys.front().value});
         const auto* cluster = std::get_if<ClusterRecord>(&record);
         etcd_cluster_id_ = cluster != nullptr ? cluster->cluster_id : 0;
+        const std::vector<KeyState>& version_keys = result->ranges[3].keys;
+        etcd_version_ = decode_cluster_version(version_keys.empty() ? "" : version_keys.front().value);
         context_.has_etcd_regressed ? compare_stored_log() : choose_next_stage();
       });
 }
@@ -180,6 +185,9 @@ Result<CommandProgress> EtcdRepair::finish_survey() {
       return CommandProgress{true, "etcd has the whole record log of this node, and needs no repair."};
   }
   if (Outcome outcome = check_cluster_id(); !outcome) return outcome;
+  // This release takes the entries of a later one for damage.
+  if (const ClusterVersion version = find_highest_version(daemons); version > context_.config.max_cluster_version)
+    return Outcome(Status::kPermissionDenied, describe_later_version(context_.config, version));
   if (is_contradicted_) {
     return Outcome(
         Status::kPermissionDenied,
@@ -215,6 +223,12 @@ Outcome EtcdRepair::check_cluster_id() const {
                    "cluster's keys in etcd first")};
 }
 
+ClusterVersion EtcdRepair::find_highest_version(const std::vector<SurveyedDaemon>& daemons) const {
+  ClusterVersion version = etcd_version_;
+  for (const auto& [address, greeting] : daemons) version = std::max(version, greeting.cluster_version);
+  return version;
+}
+
 Outcome EtcdRepair::write_copy(const std::vector<SurveyedDaemon>& daemons) {
   const RecordLog& log = context_.log;
   const ClusterMap map = build_newest_map(log);
@@ -228,6 +242,9 @@ Outcome EtcdRepair::write_copy(const std::vector<SurveyedDaemon>& daemons) {
     std::optional<std::vector<RecordChange>> losses = plan_shard_losses(log, map, used);
     if (!losses) return {Status::kResourceExhausted, absl::StrCat("the next epoch exceeds the limit of ", kMaxEpoch)};
     changes = std::move(*losses);
+    // Only a forced repair can drop a finalization that has taken effect, and the replicas can have its formats.
+    if (const ClusterVersion version = find_highest_version(daemons); version > get_newest_version(log))
+      changes.push_back(log.make_change(encode_record(VersionRecord{version})));
   }
   std::ranges::move(declaration.changes, std::back_inserter(changes));
   if (options_.is_new_cluster) {

@@ -39,6 +39,8 @@ class EtcdRepair {
   std::vector<SurveyedDaemon> get_surveyed_daemons() const;
   Result<CommandProgress> finish_survey();
   Outcome check_cluster_id() const;
+  // Returns the highest cluster version in etcd and in the greetings of daemons.
+  ClusterVersion find_highest_version(const std::vector<SurveyedDaemon>& daemons) const;
   Outcome write_copy(const std::vector<SurveyedDaemon>& daemons);
   Outcome check_quorum(bool is_forced);
   Result<CommandProgress> await_effect(const NodeSet& missing_voters);
@@ -55,6 +57,7 @@ class EtcdRepair {
   uint64_t repair_index_ = 0;  // Of the awaited entry.
   uint64_t read_count_ = 0;    // Of the reader, when the stage began.
   Time quorum_check_time_;
+  ClusterVersion etcd_version_ = kFirstClusterVersion;
   uint64_t etcd_cluster_id_ = 0;
   bool is_counter_usable_ = false;
   bool is_contradicted_ = false;  // Different entries with one index have taken effect in etcd and on this node.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/metadata/cluster_creation.h"
+#include "protocol/metadata/cluster_upgrade.h"
 #include "protocol/metadata/etcd_repair.h"
 #include "protocol/metadata/node_declaration.h"
 
@@ -12,6 +13,7 @@ struct MetadataSubsystem {
   MetadataSubsystem(Context& context, Router& router, const SavedState& saved_state,
                     const std::map<ShardId, Epoch>& log_epochs)
       : sync(context, router),
+        upgrade(context, sync, saved_state),
         registration(context, sync, saved_state, log_epochs),
         creation(context, sync, registration),
         declaration(context, sync),
@@ -33,6 +35,7 @@ struct MetadataSubsystem {
   }
 
   MetadataSync sync;
+  ClusterUpgrade upgrade;
   Registration registration;
   ClusterCreation creation;
   NodeDeclaration declaration;

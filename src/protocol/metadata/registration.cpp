@@ -52,7 +52,8 @@ Registration::Registration(Context& context, MetadataSync& metadata, const Saved
                   .name = context.config.name,
                   .address = context.config.address,
                   .failure_domain = context.config.failure_domain,
-                  .token = get_incarnation_token(context.config)} {
+                  .token = get_incarnation_token(context.config),
+                  .max_cluster_version = context.config.max_cluster_version} {
   context.incarnations.insert(own_record_.id);
   load_saved_log(saved_state);
   own_record_.has_unused_file = is_unused_file(saved_state, context.log.get_newest_position(), last_run_);
@@ -198,6 +199,7 @@ void Registration::complete_saved_state(SavedState& state) const {
   const bool has_applied_records = context_.map.get_cluster_id() != 0;
   state.cluster_id = has_applied_records ? context_.map.get_cluster_id() : saved_cluster_id_;
   state.node_id = own_record_.id;
+  state.cluster_version = context_.cluster_version.get_value();
   // A registration that has not taken effect can be on a branch that never will.
   state.records = saved_records_;
   state.records.push_back(has_applied_records ? encode_record(own_record_) : encode_proposed_record(own_record_));

@@ -14,6 +14,11 @@ BatchQueue::BatchQueue(Context& context, const std::vector<SegmentSize>& segment
     segment_sizes_[segment] = size;
     segment_ = std::max(segment_, segment);
   }
+  // A segment has one format version, and the next record can have fields of the new one.
+  context.cluster_version.add_listener([this] {
+    if (is_open_) close_batch();
+    offset_ = 0;
+  });
 }
 
 uint64_t BatchQueue::prepare_record() {
@@ -33,7 +38,7 @@ void BatchQueue::add_record(const DiskRecord& record, const Value& value) {
 void BatchQueue::open_batch() {
   if (std::exchange(is_segment_requested_, false) || offset_ >= context_.config.persistence.segment_bytes) offset_ = 0;
   if (offset_ == 0) segment_sizes_[++segment_] = 0;
-  const auto batch = std::make_shared<DiskBatch>(segment_, offset_);
+  const auto batch = std::make_shared<DiskBatch>(segment_, offset_, context_.cluster_version.get_value());
   if (offset_ == 0) callbacks_.start_segment(*batch);
   batch->add_record(StoredClock{context_.now.time_since_epoch().count(), context_.wall_clock.get_save_time().count()});
   batches_.push_back({batch, context_.now});

@@ -257,15 +257,20 @@ class LogReplay {
   absl::flat_hash_map<uint64_t, ShardReplay*> partial_checkpoints_;
 };
 
-std::optional<SegmentHeader> read_header(SegmentSource& source, uint64_t segment) {
+// Raises the cluster version of state to that of a valid header.
+std::optional<SegmentHeader> read_header(SegmentSource& source, uint64_t segment, ClusterVersion max_version,
+                                         SavedState& state) {
   std::optional<SegmentHeader> header;
-  source.visit_header(segment, [&header](uint64_t number, ByteSpan bytes) {
-    if (const std::optional<uint32_t> version = read_segment_version(bytes); version > kDiskLogVersion) {
-      throw std::runtime_error(absl::StrCat("segment ", number, " has format version ", *version,
-                                            ", but this coblobd reads version ", kDiskLogVersion));
+  source.visit_header(segment, [&](uint64_t number, ByteSpan bytes) {
+    const uint32_t version = read_segment_version(bytes).value_or(0);
+    if (version > max_version) {
+      throw std::runtime_error(absl::StrCat("segment ", number, " has format version ", version,
+                                            ", but this coblobd reads versions up to ", max_version));
     }
     std::optional<DiskRecord> record = SegmentDecoder(verify_segment(number, bytes, 1)).decode_record();
-    if (record && std::holds_alternative<SegmentHeader>(*record)) header = std::get<SegmentHeader>(std::move(*record));
+    if (!record || !std::holds_alternative<SegmentHeader>(*record)) return;
+    header = std::get<SegmentHeader>(std::move(*record));
+    state.cluster_version = std::max(state.cluster_version, static_cast<ClusterVersion>(version));
   });
   return header;
 }
@@ -302,14 +307,15 @@ void add_identity(const SegmentHeader& header, SavedState& state) {
 
 }  // namespace
 
-std::vector<std::string> load_disk_log(SegmentSource& source, const std::string& node_name, SavedState& state) {
+std::vector<std::string> load_disk_log(SegmentSource& source, const std::string& node_name, SavedState& state,
+                                       ClusterVersion max_version) {
   const std::map<uint64_t, uint64_t> sizes = source.list_segments();
   for (const auto& [segment, size] : sizes) state.disk_log.segments.push_back({segment, size});
   // Nothing is deleted before the header that permits it is synced, so a torn one leaves its predecessor intact.
   std::optional<SegmentHeader> manifest;
   uint64_t newest_segment = 0;
   for (auto segment = sizes.rbegin(); segment != sizes.rend() && !manifest; ++segment)
-    manifest = read_header(source, newest_segment = segment->first);
+    manifest = read_header(source, newest_segment = segment->first, max_version, state);
   if (!manifest) return {};
   if (manifest->node_name != node_name)
     throw std::runtime_error(absl::StrCat("it belongs to node '", manifest->node_name, "', not to '", node_name, "'"));

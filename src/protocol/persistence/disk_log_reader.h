@@ -30,7 +30,8 @@ class SegmentSource {
 // back, because it may lack their last commits.
 //
 // It accepts untrusted input, and returns the warnings about damage. Throws std::runtime_error if the log belongs to
-// another node or has a later format version.
-std::vector<std::string> load_disk_log(SegmentSource& source, const std::string& node_name, SavedState& state);
+// another node or has a format version above max_version.
+std::vector<std::string> load_disk_log(SegmentSource& source, const std::string& node_name, SavedState& state,
+                                       ClusterVersion max_version = kMaxClusterVersion);
 
 }  // namespace coblob::protocol

@@ -24,6 +24,7 @@
 #include "protocol/health/peer_health.h"
 #include "protocol/quorum/confirmations.h"
 #include "protocol/quorum/quorum_lease.h"
+#include "protocol/runtime/known_cluster_version.h"
 #include "protocol/runtime/node_status.h"
 
 namespace coblob::protocol {
@@ -40,6 +41,9 @@ struct Context {
   std::mt19937_64 make_random_generator(std::string_view component_name) const {
     return std::mt19937_64(config.random_seed ^ hash_key(component_name));
   }
+
+  // True if all nodes can decode the messages, fields and stored formats that first_version has added.
+  bool is_feature_enabled(ClusterVersion first_version) const { return cluster_version.get_value() >= first_version; }
 
   ShardId get_shard(std::string_view key) const { return get_shard_of_hash(hash_key(key), config.cluster.shard_count); }
 
@@ -123,6 +127,7 @@ struct Context {
   const NodeConfig config;
   Environment& environment;
   Time now;  // Read after the current event was received.
+  KnownClusterVersion cluster_version;
   RecordLog log{config.retained_entry_count};
   ConfirmationTally tally{log};
   QuorumLease quorum_lease{config, log, now};

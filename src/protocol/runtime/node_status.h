@@ -7,6 +7,7 @@
 
 #include "base/read_wait_cause.h"
 #include "base/types.h"
+#include "protocol/common/cluster_version.h"
 #include "protocol/format/health_report.h"
 #include "protocol/health/holder_states.h"
 
@@ -81,12 +82,14 @@ struct PeerStatus {
   Duration write_delay{};  // How long writes owned by the reporting node recently waited for this late peer.
   bool is_slow = false;
   bool is_weak = false;  // Also if is_slow.
+  ClusterVersion max_cluster_version = 0;
 };
 
 struct ChildStatus {
   std::string name;
   bool has_lease = false;
   Duration acknowledgement_delay{};  // The age of the oldest frame that it has not acknowledged.
+  ClusterVersion stream_version = 0;
 };
 
 struct ParentStatus {
@@ -205,6 +208,7 @@ struct NodeStatus {
   std::vector<AwaitedNode> awaited_nodes;
   std::string record_problem;  // What is wrong with the records in etcd, if anything.
   bool has_etcd_regressed = false;
+  ClusterVersion cluster_version = 0;  // 0 on a cache-only node.
   QuorumStatus quorum;
   PersistenceStatus persistence;
   // Why the node has not joined or has no quorum lease, and the command that helps. Empty if it serves.
