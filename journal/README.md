@@ -16,6 +16,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Subscriptions](subscriptions.md)
 - [Datasets](datasets.md)
 - [Cache-only nodes](cache-only-nodes.md)
+- [Cache-only nodes on many machines](thousand-machines.md)
 - [Surviving a power loss](persistence.md)
 
 ### Leases and failure detection
