@@ -148,6 +148,11 @@ Outcome Channel::attach_worker(const ipc::AttachRequest& request) {
     const int vm_clock = context_.mirror.get_vm_clock_descriptor();
     FileDescriptor vm_clock_file(vm_clock < 0 ? -1 : check_system_call(fcntl(vm_clock, F_DUPFD_CLOEXEC, 0), "dup"));
     if (is_reserved_descriptor(mirror_file.get())) return make_descriptor_limit_failure();
+    if (!region) {
+      return {Status::kInvalidArgument,
+              "the connection carried no file descriptors, as when ssh, socat or a proxy forwards the socket. A client "
+              "shares memory with its daemon, so both must run on one machine; from another, use coblob-gateway"};
+    }
     if (get_sealed_file_size(staging_file.get()) != ipc::kStagingFileSize) {
       throw std::runtime_error(fmt::format("the staging file must have {} bytes", ipc::kStagingFileSize));
     }
