@@ -39,7 +39,7 @@ add_subdirectory(src/congestion)
 # The remaining targets spend most of their compile time in library headers. See journal/build-time.md.
 set(CMAKE_UNITY_BUILD ON)
 find_package(PkgConfig REQUIRED)
-foreach(directory src/protocol src/transport src/etcd src/worker_server src/daemon tools/delay_trace tools/cluster
+foreach(directory src/protocol src/transport src/etcd src/worker_server src/daemon src/resp_server tools/delay_trace tools/cluster
     tools/bench tools/cli)
   add_subdirectory(${directory})
 endforeach()

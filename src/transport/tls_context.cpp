@@ -26,7 +26,8 @@ bool has_organizational_unit(const X509* certificate, std::string_view expected_
   return false;
 }
 
-// The CA also signs the certificates of the etcd members, which must have no access to blobs.
+}  // namespace
+
 int verify_peer_certificate(int is_valid, X509_STORE_CTX* store) {
   const X509* certificate = X509_STORE_CTX_get0_cert(store);
   if (X509_STORE_CTX_get_error(store) == X509_V_ERR_INVALID_PURPOSE && X509_STORE_CTX_get_error_depth(store) == 0 &&
@@ -38,8 +39,6 @@ int verify_peer_certificate(int is_valid, X509_STORE_CTX* store) {
   X509_STORE_CTX_set_error(store, X509_V_ERR_INVALID_PURPOSE);
   return 0;
 }
-
-}  // namespace
 
 bool is_cache_certificate(const X509* certificate) {
   return has_organizational_unit(certificate, kCacheOrganizationalUnit);

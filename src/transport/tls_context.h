@@ -15,6 +15,10 @@ using TlsContext = std::shared_ptr<SSL_CTX>;
 // Throws std::runtime_error, naming the file, if one is unusable.
 TlsContext create_tls_context(const TlsFiles& files);
 
+// The callback of SSL_CTX_set_verify. The CA also signs the certificates of the etcd members, which must have no access
+// to blobs.
+int verify_peer_certificate(int is_valid, X509_STORE_CTX* store);
+
 bool is_cache_certificate(const X509* certificate);
 
 // Describes the oldest error in the calling thread's OpenSSL error queue, and clears the queue.

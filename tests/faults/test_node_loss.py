@@ -4,6 +4,7 @@ import pytest
 
 import coblob
 from support.blob_set import RETRYABLE_READ_ERRORS, BlobSet
+from support.gateway import Gateway
 from support.load import CheckedLoad
 from support.placement import Placement
 from support.polling import wait_until
@@ -59,6 +60,21 @@ def test_three_nodes_with_one_down_serve_reads_and_refuse_writes(start_cluster, 
     blobs.read_all(clients[2])
     blobs.write_all(clients[0])
     blobs.read_all(clients[2])
+
+
+def test_gateway_reports_a_lost_shard_as_an_error(start_cluster, tmp_path):
+    scenario = ShardLossScenario(start_cluster)
+    cluster, key = scenario.cluster, scenario.lost_keys[0]
+    cluster.pause_nodes(*scenario.victim_indices)
+    cluster.kill_nodes(*scenario.victim_indices)
+    cluster.restart_nodes(*scenario.victim_indices)
+    scenario.wait_until_reported_lost()
+    with (
+        Gateway(cluster.get_socket(scenario.survivor_index), tmp_path / "log") as gateway,
+        gateway.connect() as connection,
+    ):
+        requests = [["GET", key], ["MGET", key, key], ["EXISTS", key], ["INCR", key], ["SET", key, 1], ["SCAN", 0]]
+        assert [reply.split()[0] for reply in connection.run_pipeline(*requests)] == ["DATA_LOST"] * len(requests)
 
 
 def test_loss_of_all_replicas_is_reported_until_it_is_accepted(start_cluster):

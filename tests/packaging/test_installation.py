@@ -1,5 +1,6 @@
 import json
 import os
+import re
 import shutil
 import tempfile
 from pathlib import Path
@@ -7,11 +8,12 @@ from pathlib import Path
 import pytest
 
 from support.commands import BUILD_DIRECTORY, run_command
+from support.gateway import Gateway
 
 NOBODY_ID = 65534
 
 
-@pytest.fixture
+@pytest.fixture(scope="module")
 def public_directory():
     """Unlike tmp_path, other users can reach it."""
     with tempfile.TemporaryDirectory(prefix="coblob-package-") as directory:
@@ -36,12 +38,30 @@ def test_separate_project_builds_with_cmake_and_pkg_config(shared_cluster, tmp_p
     assert run_command(tmp_path / "a.out", env=environment).stdout == b"written in C++"
 
 
-def test_debian_package_runs_a_workload_without_privileges(public_directory):
+@pytest.fixture(scope="module")
+def prefix(public_directory):
+    """The directory usr of the extracted Debian package."""
     run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", public_directory)
     (package,) = public_directory.glob("coblob_*.deb")
     assert "libssl3" in run_command("dpkg-deb", "--field", package, "Depends", text=True).stdout
     run_command("dpkg-deb", "--extract", package, public_directory)
-    prefix = public_directory / "usr"
+    return public_directory / "usr"
+
+
+def test_packaged_gateway_runs_with_the_options_of_its_unit(shared_cluster, prefix, tmp_path):
+    unit = (prefix / "lib/systemd/system/coblob-gateway.service").read_text()
+    program, *options = re.search(r"^ExecStart=/usr/(.*) \$COBLOB_GATEWAY_OPTIONS$", unit, re.MULTILINE)[1].split()
+    options = [option.replace("/etc/coblob-gateway", str(tmp_path)) for option in options]
+    (tmp_path / "password").write_text("secret\n")
+    process_options = {"program": prefix / program, "cwd": tmp_path, "env": {}}
+    with Gateway(shared_cluster.get_socket(0), tmp_path / "log", *options, **process_options) as gateway:
+        assert f"{prefix}/lib" in Path(f"/proc/{gateway.process.pid}/maps").read_text()
+        assert "NOAUTH" in gateway.run_redis_cli("PING").stdout
+        assert gateway.run_redis_cli("-a", "secret", "SET", "packaged", "value").stdout == "OK\n"
+    assert shared_cluster.run_cli(1, "get", "packaged").stdout == b"value"
+
+
+def test_debian_package_runs_a_workload_without_privileges(public_directory, prefix):
     unit = (prefix / "lib/systemd/system/coblobd.service").read_text()
     assert "LimitNICE=" in unit
     # Neither a stop timeout nor a private /var/tmp may discard the replicas of a stopping node.

@@ -1,7 +1,6 @@
 #include "cli/options.h"
 
 #include <absl/strings/numbers.h>
-#include <absl/time/time.h>
 
 #include "platform/size_text.h"
 
@@ -27,19 +26,6 @@ void parse_arguments(CLI::App& app, std::vector<std::string> arguments) {
   std::replace(arguments.begin(), arguments.end(), kSubcommandTerminator, kEscapedTerminator);
   std::ranges::reverse(arguments);  // CLI11 takes them from the back.
   app.parse(arguments);
-}
-
-void add_duration_option(CLI::App& command, const std::string& name, std::chrono::nanoseconds& duration,
-                         const std::string& description) {
-  const auto parse_duration = [name, &duration](const std::string& text) {
-    absl::Duration parsed;
-    const bool is_valid = absl::ParseDuration(text, &parsed) || absl::ParseDuration(text + "s", &parsed);
-    if (!is_valid || parsed < absl::Nanoseconds(1)) {
-      throw CLI::ValidationError(name, "'" + text + "' is not a positive duration such as 10, 250ms or 1h30m");
-    }
-    duration = absl::ToChronoNanoseconds(parsed);
-  };
-  command.add_option_function<std::string>(name, parse_duration, description)->type_name("DURATION");
 }
 
 CLI::Validator make_decimal_transformer() {

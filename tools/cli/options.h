@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cli/connection.h"
+#include "platform/duration_option.h"
 
 namespace coblob::cli {
 
@@ -14,9 +15,6 @@ namespace coblob::cli {
 // name.
 void parse_arguments(CLI::App& app, std::vector<std::string> arguments);
 
-// Accepts a positive number of seconds, or a duration such as "250ms" or "1h30m".
-void add_duration_option(CLI::App& command, const std::string& name, std::chrono::nanoseconds& duration,
-                         const std::string& description);
 // CLI11 alone would wrap a negative number around, saturate an overflow, and read a leading zero as octal.
 CLI::Validator make_decimal_transformer();
 

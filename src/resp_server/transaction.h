@@ -1,0 +1,97 @@
+// Runs commands atomically on a store whose only primitives are a snapshot and a conditional write of one key.
+// An attempt reads the keys as the commands need them, keeps their changes locally, and ends with one write. That
+// write is conditional on the version that the attempt has read, and a conflict starts the next attempt.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "resp_server/reply_buffer.h"
+#include "resp_server/server_state.h"
+
+namespace coblob::resp {
+
+struct TransactionScope {
+  std::span<const std::string_view> keys;  // May repeat. With is_writing, all are equal.
+  bool is_writing = false;
+  bool is_single_command = false;
+  bool may_block = false;  // Otherwise, anything but a cached read throws WouldBlock.
+};
+
+class Transaction;
+
+// One key, with the changes of the current attempt. The value, size and expiry of an absent key are empty.
+class KeyState {
+ public:
+  KeyState(Transaction& transaction, std::string_view key) : transaction_(transaction), key_(key) {}
+
+  bool is_present();
+  size_t get_size();
+  const SharedBytes& get_value();
+  Expiry get_expiry();
+  // Ignores the changes of the attempt. It is 0 for an absent key.
+  uint64_t get_stored_version();
+
+  // An expiry that has passed removes the key.
+  void set_value(SharedBytes value, Expiry expiry);
+  void set_expiry(Expiry expiry);
+  // These return whether they changed the key. A single command needs no read for that.
+  bool set_value_if_absent(SharedBytes value, Expiry expiry);
+  bool remove_value();
+
+ private:
+  friend class Transaction;
+  enum class Change : uint8_t { kNone, kExpiry, kValue, kRemoval };
+
+  bool can_write_directly() const;
+  void load_presence();
+  void load_info();
+  void accept_view(Result<View> view);
+  void accept_version(const Outcome& outcome);
+  Outcome write_change(WriteOptions options);
+  void commit_change();
+
+  Transaction& transaction_;
+  std::string_view key_;
+  std::optional<uint64_t> stored_version_;  // Unset until the first read.
+  size_t stored_size_ = 0;
+  Change change_ = Change::kNone;
+  // These are unset until they are read or changed.
+  std::optional<SharedBytes> value_;
+  std::optional<Expiry> expiry_;
+};
+
+class Transaction {
+ public:
+  // Calls run_commands once per attempt, and keeps the replies of the last. Throws StoreError or WouldBlock.
+  static void run_attempts(ServerState& server, const TransactionScope& scope, ReplyBuffer& replies,
+                           const std::function<void(Transaction&)>& run_commands);
+
+  // key is one of the scope.
+  KeyState& get_key(std::string_view key) { return keys_.try_emplace(key, *this, key).first->second; }
+  // For a command that calls the client itself.
+  const Client& get_blocking_client() const;
+
+ private:
+  friend class KeyState;
+
+  Transaction(ServerState& server, const TransactionScope& scope) : server_(server), scope_(scope) {}
+
+  void load_snapshot();
+  Result<View> read_cached_value(std::string_view key);
+  std::chrono::nanoseconds get_remaining_time() const;
+  void lock_written_key();
+
+  ServerState& server_;
+  const TransactionScope& scope_;
+  const Clock::time_point deadline_ = Clock::now() + server_.options.timeout;
+  std::optional<KeyLocks::Guard> key_lock_;
+  std::map<std::string_view, KeyState> keys_;
+};
+
+// Returns the ttl of WriteOptions.
+std::chrono::nanoseconds get_time_to_live(Expiry expiry);
+// Returns false if the condition of a write failed or its key was absent, and throws for other failures.
+bool is_write_applied(const Outcome& outcome);
+
+}  // namespace coblob::resp
