@@ -290,14 +290,13 @@ void LeaseTree::start_cycle() {
   if (2 * get_reporters(own_summaries_).size() > context_.detector.get_expected_nodes().size())
     last_answered_cycle_ = own_cycle_;
   const auto node_count = std::ssize(roster);
-  const auto group_size =
-      node_count < context_.config.relay_min_sharers ? node_count : std::lround(std::ceil(std::sqrt(node_count)));
+  const auto group_size = std::lround(std::ceil(std::sqrt(node_count)));
   groups_.clear();
   for (ptrdiff_t start = 0; start < node_count; start += group_size) {
     std::vector<NodeId> group(roster.begin() + start, roster.begin() + std::min(start + group_size, node_count));
-    // A root that also led a large group would have twice the messages of any other node.
-    if (group_size < node_count && group.size() > 3 * kRootCount && std::erase(group, context_.config.id) == 1)
-      announce_cycle(context_.config.id, {context_.config.id}, health);
+    // A root that also led a group would have twice the messages of any other node.
+    if (std::erase(group, context_.config.id) == 1) announce_cycle(context_.config.id, {context_.config.id}, health);
+    if (group.empty()) continue;
     const NodeSet reserved_leaders = get_reserved_leaders(group);
     const NodeId leader = choose_group_leader(group, reserved_leaders);
     if (reserved_leaders.contains(leader) || group.size() > 2 * kRootCount) {
@@ -326,15 +325,11 @@ void LeaseTree::announce_cycle(NodeId leader, const std::vector<NodeId>& group, 
 // Returns the nodes of group that no other tree depends on, so that one failure interrupts only one tree.
 NodeSet LeaseTree::get_reserved_leaders(const std::vector<NodeId>& group) const {
   std::vector<NodeId> candidates = group;
-  const bool has_own_node = std::erase(candidates, context_.config.id) > 0;
   std::erase_if(candidates, [this](NodeId node) {
     const auto tree = trees_.find(node);
     return tree != trees_.end() && is_active(tree->second);
   });
-  NodeSet leaders =
-      reserve_leaders(context_.map.get_domain_ranking(), std::move(candidates), count_better_roots(0) % kRootCount);
-  if (has_own_node) leaders.insert(context_.config.id);
-  return leaders;
+  return reserve_leaders(context_.map.get_domain_ranking(), std::move(candidates), count_better_roots(0) % kRootCount);
 }
 
 // The leader stays the same while it reports as early as any node of its group. Otherwise each cycle tries another,
@@ -348,8 +343,8 @@ NodeId LeaseTree::choose_group_leader(const std::vector<NodeId>& group, const No
   return std::ranges::min(group, {}, [&](NodeId node) {
     const bool has_reported = first_reporters.contains(node);
     const bool is_first_choice = has_reported || attempt == 0;
-    return std::tuple(node != context_.config.id, context_.health.is_weak(node), !has_reported,
-                      !context_.detector.is_responsive(node), is_first_choice && !reserved_leaders.contains(node),
+    return std::tuple(context_.health.is_weak(node), !has_reported, !context_.detector.is_responsive(node),
+                      is_first_choice && !reserved_leaders.contains(node),
                       hash_node(node, context_.config.id + (is_first_choice ? 0 : attempt)));
   });
 }
