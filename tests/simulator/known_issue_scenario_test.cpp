@@ -26,29 +26,5 @@ TEST_F(KnownIssueScenario, TwoMembersServeAKeyAfterAnInterruptedTakeover) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served_version, version), "served_version");
 }
 
-// A firewall rejects the connections to one member, and drops the other packets of a minority that reaches etcd.
-TEST_F(KnownIssueScenario, MinorityWithOneRefusingMemberTakesNoShard) {
-  start_with_cached_value();
-  // A shard that is being repaired needs no intent, so one entry replaces the member.
-  MessageHold& pages = replace_second_backup();
-  const std::vector<NodeId> minority{owner_, first_backup_, spares_[1], spares_[2]};
-  refuse_spare_requests({writer_, reader_, second_backup_, spares_[3]});
-  partition_nodes(minority, 10s);
-  get_daemon(owner_).deliver_refusal(spares_[0]);
-  const auto write = start_write(owner_, {.timeout = 30s});
-  run_for(2s);
-  const bool is_shard_in_minority =
-      protocol::NodeSet(minority).contains_all(protocol::NodeSet(get_record().get_nodes()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_shard_in_minority), "is_shard_in_minority");
-
-  // P1 still holds.
-  const Version version = finish_write(write);
-  crash_node(owner_);
-  crash_node(first_backup_);
-  pages.stop_holding();
-  run_for(15s);
-  expect_readable_version(reader_, version);
-}
-
 }  // namespace
 }  // namespace coblob::simulator

@@ -1,8 +1,8 @@
 // Wrong records in etcd, expiries that cannot commit, and the limits of versions.
 #include <gmock/gmock.h>
 
+#include "loss_scenario.h"
 #include "protocol/format/record_format.h"
-#include "scenario.h"
 #include "simulator/cluster_operator.h"
 #include "simulator/record_forger.h"
 
@@ -11,7 +11,7 @@ namespace {
 
 using namespace protocol;
 
-class RecordScenario : public Scenario {
+class RecordScenario : public LossScenario {
  protected:
   void overwrite_record(const std::string& key, const std::function<void(std::string&)>& edit_value) {
     cluster_->are_failures_expected = true;
@@ -117,6 +117,29 @@ TEST_F(RecordScenario, RejectedMinorityStoresNoShardRecord) {
     get_daemon(owner_).deliver_refusal(node);
   run_for(2s);
   EXPECT_EQ(read_etcd_log(cluster_->metadata)->get_newest_position().index, position.index);
+}
+
+// A firewall rejects the connections to one member, and drops the other packets of a minority that reaches etcd.
+TEST_F(RecordScenario, MinorityWithOneRefusingMemberTakesNoShard) {
+  start_with_cached_value();
+  // A shard that is being repaired needs no intent, so one entry replaces the member.
+  MessageHold& pages = replace_second_backup();
+  const std::vector<NodeId> minority{owner_, first_backup_, spares_[1], spares_[2]};
+  refuse_spare_requests({writer_, reader_, second_backup_, spares_[3]});
+  partition_nodes(minority, 10s);
+  get_daemon(owner_).deliver_refusal(spares_[0]);
+  const auto write = start_write(owner_, {.timeout = 30s});
+  run_for(2s);
+  const bool is_shard_in_minority =
+      protocol::NodeSet(minority).contains_all(protocol::NodeSet(get_record().get_nodes()));
+  EXPECT_FALSE(is_shard_in_minority);
+
+  const Version version = finish_write(write);
+  crash_node(owner_);
+  crash_node(first_backup_);
+  pages.stop_holding();
+  run_for(15s);
+  expect_readable_version(reader_, version);
 }
 
 TEST_F(RecordScenario, FalselyDeclaredNodesSaveTheirReplicas) {

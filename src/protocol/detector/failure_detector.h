@@ -17,6 +17,8 @@ class FailureDetector {
   }
   void forget_peer(NodeId peer) { states_.apply_event(PeerEvent::kForgotten, NodeSet({peer})); }
   void record_refusal(NodeId peer);
+  // Returns when a peer last began to refuse connections.
+  Time get_last_refusal_time() const { return last_refusal_time_; }
   // nodes are those that requested a cache lease within get_responsiveness_timeout.
   void set_lease_requesters(const NodeSet& nodes);
   // Shorter than a node lease, so that the first query about a silent node precedes its lapse.
@@ -81,7 +83,7 @@ class FailureDetector {
   Time resume_time_ = kDistantPast;
   Time own_lapse_time_ = kDistantPast;
   PeerStates states_;
-  Time last_refusal_time_;
+  Time last_refusal_time_ = kDistantPast;
   NodeSet timed_nodes_;       // Not responsive, while at least half of the nodes are.
   NodeTimes silence_starts_;  // Of those whose timeout has not passed.
   NodeSet replaced_nodes_;    // Neither responsive, nor kSilent, nor a member of any shard.

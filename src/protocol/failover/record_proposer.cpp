@@ -15,23 +15,9 @@ Epoch get_settled_epoch(const RecordLog& log, ShardId shard) {
 }  // namespace
 
 void RecordProposer::propose_record(ShardId shard, const ShardRecord& record, Callback on_completion) {
-  record_refusals();
   proposals_[shard] = {record, std::move(on_completion), context_.now,
-                       std::max(context_.now - kMaxMajorityAge, partition_time_)};
+                       std::max(context_.now - kMaxMajorityAge, context_.detector.get_last_refusal_time())};
   advance_proposal(shard);
-}
-
-// A firewall that rejects connections makes a minority suspect all others at once, without a silence.
-void RecordProposer::record_refusals() {
-  const RecordLog& log = context_.log;
-  const NodeSet& voters = log.get_voters_after(log.get_newest_position().index).get_nodes();
-  NodeSet refusing_voters;
-  for (const NodeId voter : (voters & context_.map.get_roster()).to_vector()) {
-    if (context_.detector.has_exited(voter)) refusing_voters.insert(voter);
-  }
-  if (refusing_voters.size() < 2) refusing_voters = {};
-  if (!refusing_voters_.contains_all(refusing_voters)) partition_time_ = context_.now;
-  refusing_voters_ = std::move(refusing_voters);
 }
 
 void RecordProposer::run_timers() {

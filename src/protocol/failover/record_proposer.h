@@ -10,8 +10,8 @@ namespace coblob::protocol {
 // Proposes the successors of shard records, and waits until they or their rivals have taken effect.
 //
 // A minority that reaches etcd could take shards from the majority, which confirms any entry that it reads there. So a
-// record is submitted only if a majority has answered this node shortly before it was planned, or since, and after
-// several voters have started to refuse connections.
+// record is submitted only if a majority has answered this node shortly before it was planned, or since. A firewall
+// that rejects connections causes a suspicion without a silence, so those answers must also follow the last refusal.
 class RecordProposer {
  public:
   // The map holds the outcome, if that is known. is_stored is true if the proposed record has taken effect.
@@ -33,7 +33,6 @@ class RecordProposer {
     bool is_submitted = false;
   };
 
-  void record_refusals();
   void advance_proposal(ShardId shard);
   void complete_proposal(ShardId shard, bool is_stored) { proposals_.extract(shard).mapped().on_completion(is_stored); }
 
@@ -41,8 +40,6 @@ class RecordProposer {
   MetadataSync& metadata_;
   const LeaseTree& tree_;
   std::map<ShardId, ShardProposal> proposals_;
-  NodeSet refusing_voters_;             // Empty unless there are several.
-  Time partition_time_ = kDistantPast;  // When that set last grew.
 };
 
 }  // namespace coblob::protocol
