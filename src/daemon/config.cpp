@@ -94,6 +94,7 @@ void read_protocol_section(ConfigFile& file, protocol::NodeConfig& node) {
   file.read_duration("protocol.suspicion_timeout", node.node_lease, kMinTimeout);
   file.read_duration("protocol.drain_timeout", node.drain_timeout, kMinTimeout);
   file.read_duration("protocol.rebalance_delay", node.rebalance_delay, 0s);
+  file.read_duration("protocol.departed_node_retention", node.departed_node_retention, 1s);
   file.read_duration("protocol.backfill_delay", node.backfill_delay, 0s);
   file.read_size("protocol.backfill_delay_min_bytes", node.backfill_delay_min_bytes, 0);
   file.read_size("protocol.backfill_bytes_per_second", node.backfill_bytes_per_second, 1);

@@ -99,8 +99,7 @@ void Node::Components::handle_local_messages() {
     const NodeId sender = envelope->sender;
     if (!is_running() && !is_stopping()) continue;
     // A stopping node can be the only one that knows of the effect of its own stop and of later entries.
-    if (context.map.get_ended_nodes().contains(sender) && !std::holds_alternative<RecordNotice>(envelope->message))
-      continue;
+    if (context.map.has_ended(sender) && !std::holds_alternative<RecordNotice>(envelope->message)) continue;
     std::visit([&](auto& message) { dispatch_message(sender, message); }, envelope->message);
   }
 }
@@ -183,6 +182,7 @@ void Node::Components::run_timers() {
   if (!router.has_opened_connections() && leases.holder.count_leased_shards() == context.config.cluster.shard_count)
     router.open_connections();
   voting.maintenance.run_timers();
+  voting.cleaner.run_timers();
   coherence.run_timers();
   subscriptions.run_timers();
   shards.run_timers();

@@ -2,11 +2,22 @@
 
 #include <set>
 
+#include "protocol/runtime/context.h"
+
 namespace coblob::simulator {
 namespace {
 
 constexpr Duration kCreationPollInterval = 20ms;
 constexpr Duration kCreationHostInterval = 3s;
+
+// An operator omits the nodes that the cluster has forgotten.
+std::vector<std::string> select_listed_names(const protocol::Node& node, std::vector<std::string> names) {
+  const protocol::RecordLog& log = node.get_context().log;
+  std::erase_if(names, [&log](const std::string& name) {
+    return log.get_deletion_index() != 0 && log.get_newest_value(protocol::get_node_key(name)).empty();
+  });
+  return names;
+}
 
 }  // namespace
 
@@ -42,7 +53,9 @@ Status ClusterOperator::declare_destroyed(HostIndex host, const std::vector<Host
   const auto declare = [&cluster = cluster_, expected_hosts, names = get_host_names(destroyed_hosts), is_forced](
                            protocol::Node& node, Time now) {
     for (const HostIndex expected_host : expected_hosts) cluster.expect_declaration(expected_host);
-    return node.declare_destroyed(names, is_forced, now);
+    const std::vector<std::string> listed_names = select_listed_names(node, names);
+    if (listed_names.empty()) return Result<protocol::CommandProgress>(protocol::CommandProgress{true});
+    return node.declare_destroyed(listed_names, is_forced, now);
   };
   return run_command(host, declare, timeout);
 }

@@ -136,7 +136,34 @@ void LogMonitor::apply_entry(const RecordLog& log, uint64_t index, TrueTime effe
   }
   context_.coverage.expulsions += entry.kind == protocol::EntryKind::kExpulsion ? 1 : 0;
   context_.coverage.etcd_repairs += entry.kind == protocol::EntryKind::kRepair ? 1 : 0;
-  for (const protocol::RecordChange& change : entry.changes) apply_record({change.key, change.value, index});
+  for (const protocol::RecordChange& change : entry.changes) {
+    if (change.value.empty() && entry.kind == protocol::EntryKind::kDeletion) {
+      apply_deletion({change.key, change.previous_value, index});
+    } else {
+      apply_record({change.key, change.value, index});
+    }
+  }
+}
+
+void LogMonitor::apply_deletion(const MetadataItem& previous) {
+  if (context_.is_tracing()) context_.write_trace("log: deletes {}", format_metadata(previous));
+  const protocol::Record record = protocol::decode_record(previous);
+  const auto* removal = std::get_if<protocol::RemovalRecord>(&record);
+  const auto* node = removal != nullptr ? &removal->node : std::get_if<protocol::NodeRecord>(&record);
+  if (node == nullptr) return;
+  ++context_.coverage.deleted_nodes;
+  deleted_nodes_.insert(node->id);
+  for (const ShardAssignment& assignment : assignments_) check_holders(assignment.update);
+  Daemon& daemon = cluster_.get_daemon(node->id);
+  if (daemon.is_running() && !daemon.is_suspended() &&
+      daemon.get_node().get_context().quorum_lease.get_deadline() > daemon.read_clock()) {
+    context_.report_violation("deleted_node", "n{} has a quorum lease when its records are deleted", node->id);
+  }
+}
+
+void LogMonitor::check_holders(const protocol::ShardUpdate& update) {
+  if (!(protocol::NodeSet(update.record.get_data_holders()) & deleted_nodes_).empty())
+    context_.report_violation("deleted_node", "{} names a node whose records are deleted", format_object(update));
 }
 
 void LogMonitor::apply_record(const MetadataItem& item) {
@@ -153,6 +180,8 @@ void LogMonitor::apply_record(const MetadataItem& item) {
 void LogMonitor::apply_node_record(const protocol::NodeRecord& node) {
   if (registrations_.try_emplace(node.id, node).first->second.token != node.token)
     return context_.report_violation("duplicate_node_id", "two incarnations have registered as n{}", node.id);
+  if (deleted_nodes_.contains(node.id))
+    return context_.report_violation("deleted_node", "n{} has a record again after its deletion", node.id);
   cluster_.record_registration(node);
   for (const NodeId predecessor : node.predecessors) {
     const auto registration = registrations_.find(predecessor);
@@ -169,6 +198,7 @@ void LogMonitor::apply_shard_record(const protocol::ShardUpdate& update) {
     return context_.report_violation("invalid_record", "{} follows epoch {}", format_object(update),
                                      assignment.get_epoch());
   }
+  check_holders(update);
   // A shard without any replica is reset at once.
   if (const protocol::ShardRecord& previous = assignment.update.record;
       previous.epoch != kNoEpoch && !previous.is_loss_accepted &&
@@ -246,6 +276,7 @@ void LogMonitor::discard_missing_entries(const RecordLog& log) {
   entry_ids_.resize(1);
   assignments_.assign(assignments_.size(), {});
   registrations_.clear();
+  deleted_nodes_ = {};
   for (uint64_t index = 1; index <= last_index; ++index) apply_entry(previous_log, index, context_.get_time());
 }
 

@@ -60,6 +60,8 @@ class LogMonitor {
   // Requires that the entry with index directly follows the effective ones.
   void apply_entry(const protocol::RecordLog& log, uint64_t index, TrueTime effect_time);
   void apply_record(const MetadataItem& item);
+  void apply_deletion(const MetadataItem& previous);
+  void check_holders(const protocol::ShardUpdate& update);
   void apply_node_record(const protocol::NodeRecord& node);
   void apply_shard_record(const protocol::ShardUpdate& update);
   void check_accepted_loss(const protocol::ShardUpdate& previous);
@@ -77,6 +79,7 @@ class LogMonitor {
   std::vector<ShardAssignment> assignments_;
   std::map<std::pair<ShardId, Epoch>, std::vector<protocol::ShardMember>> effective_members_;
   std::map<NodeId, protocol::NodeRecord> registrations_;
+  protocol::NodeSet deleted_nodes_;
   TrueTime last_record_change_{};
   std::set<HostIndex> ignored_hosts_;
 };

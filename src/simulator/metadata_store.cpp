@@ -19,6 +19,7 @@ void MetadataStore::run_transaction(HostIndex host, MetadataCall call, Callback 
     if (random.draw_bool(rates.hedged_metadata_probability)) schedule_late_attempt(host, call);
     return try_next_endpoint({std::move(call), std::move(callback), hosts_[host].endpoints});
   }
+  if (failure_listener_) failure_listener_(call);
   context_.scheduler.schedule_action(1ms + random.draw_skewed_duration(kRequestTimeout),
                                      [callback = std::move(callback)] { callback(std::nullopt); });
   if (rates.metadata_failure_probability > 0 && random.draw_bool(0.6)) schedule_late_attempt(host, call);

@@ -30,6 +30,10 @@ class MetadataStore {
   // Uses a random endpoint of host. A real daemon would wait for the end of an outage or an alarm.
   NodeIdAllocation allocate_node_id(HostIndex host, const std::string& node_name);
 
+  // listener gets each call that fails without reaching etcd, so that a script can apply it late.
+  void set_failure_listener(std::function<void(const MetadataCall&)> listener) {
+    failure_listener_ = std::move(listener);
+  }
   // Requests of host fail for duration from now. A zero duration ends the outage.
   void set_outage(HostIndex host, Duration duration) { hosts_[host].outage_end = context_.get_time() + duration; }
   // Sets the etcd clusters that the endpoints of host reach, in their order. The default is only the main one.
@@ -66,6 +70,7 @@ class MetadataStore {
   void schedule_transfer(Scheduler::Action action);
 
   Context& context_;
+  std::function<void(const MetadataCall&)> failure_listener_;
   std::vector<HostAccess> hosts_;
   std::array<EtcdData, 2> data_;
   Usage usage_;

@@ -191,6 +191,8 @@ SimulationConfig generate_config(uint64_t seed) {
     config.node.max_child_count = random.draw_element({2, 16});
   }
   if (random.draw_bool(0.25)) draw_persistence(random, config);
+  config.node.departed_node_retention =
+      random.draw_element<Duration>({100ms, 1s, 5s, config.node.departed_node_retention});
   return config;
 }
 

@@ -115,3 +115,21 @@ def test_second_signal_ends_a_blocked_drain_and_saves_the_replicas(start_cluster
     cluster.signal_etcd(signal.SIGCONT)
     cluster.restart_nodes(1)
     check_blobs(cluster.connect(1), blobs)
+
+
+def test_departed_nodes_are_forgotten_and_can_return(start_cluster):
+    cluster = start_cluster(node_count=6, settings=SETTINGS | {"protocol.departed_node_retention": "1s"})
+    blobs = store_blobs(cluster.connect())
+    cluster.terminate_nodes(3)
+    cluster.kill_nodes(4)
+    cluster.wait_until_replicated()
+    cluster.pause_nodes(5)
+    wait_until(lambda: len(cluster.get_status()["nodes"]) == 3, "the deletion of the departed nodes", timeout=60)
+    assert cluster.get_status()["node_count"] == 3
+
+    cluster.resume_nodes(5)
+    wait_until(lambda: "its records are deleted" in cluster.read_log(5), "the end of the paused incarnation")
+    cluster.restart_nodes(3, 4)
+    cluster.wait_for_voter_count(6)
+    for index in (3, 4, 5):
+        check_blobs(cluster.connect(index), blobs)

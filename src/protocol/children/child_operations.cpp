@@ -165,7 +165,9 @@ ChildSet ChildOperations::find_push_targets(const Invalidation& invalidation) co
 
 void ChildOperations::handle_registration_reply(NodeId owner, const PrefixRegistrationReply& reply) {
   for (auto& [child, service] : services_) {
-    if (reply.id > service.start_id) service.min_rounds.try_emplace(owner, reply.min_round);
+    if (reply.id > service.start_id && service.min_rounds.try_emplace(owner, reply.min_round).second &&
+        service.min_rounds.size() > context_.map.get_node_count())
+      absl::erase_if(service.min_rounds, [this](const auto& entry) { return context_.map.has_ended(entry.first); });
   }
 }
 

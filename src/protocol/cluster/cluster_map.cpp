@@ -24,7 +24,16 @@ void ClusterMap::apply_cluster(const ClusterRecord& cluster) {
   }
 }
 
-void ClusterMap::apply_nodes(const std::vector<NodeRecord>& records, const std::vector<RemovalRecord>& removals) {
+void ClusterMap::apply_nodes(const std::vector<NodeRecord>& records, const std::vector<RemovalRecord>& removals,
+                             const NodeDeletions& deletions) {
+  last_deleted_id_ = std::max(last_deleted_id_, deletions.last_node_id);
+  for (const NodeId node : deletions.removals) removals_.erase(node);
+  for (const std::string& name : deletions.names) {
+    if (const auto entry = ids_by_name_.extract(name)) {
+      nodes_.erase(entry.mapped());
+      ended_nodes_.insert(entry.mapped());
+    }
+  }
   for (const RemovalRecord& removal : removals) removals_[removal.node.id] = removal;
   for (const NodeRecord& record : records) {
     NodeId& id = ids_by_name_[record.name];
@@ -38,7 +47,23 @@ void ClusterMap::apply_nodes(const std::vector<NodeRecord>& records, const std::
     for (const NodeId predecessor : record.predecessors) names_.try_emplace(predecessor, record.name);
     for (const NodeId predecessor : record.crashed_predecessors) names_.try_emplace(predecessor, record.name);
   }
-  if (!records.empty() || !removals.empty()) rebuild_roster();
+  if (!records.empty() || !removals.empty() || !deletions.names.empty() || !deletions.removals.empty())
+    rebuild_roster();
+}
+
+NodeSet ClusterMap::select_unrecorded_nodes(const NodeSet& nodes) const {
+  NodeSet unrecorded_nodes;
+  for (const NodeId node : nodes.to_vector()) {
+    if (node <= last_deleted_id_ && !nodes_.contains(node) && !removals_.contains(node) && !successors_.contains(node))
+      unrecorded_nodes.insert(node);
+  }
+  return unrecorded_nodes;
+}
+
+void ClusterMap::erase_ended_nodes(const NodeSet& nodes) {
+  ended_nodes_ -= nodes;
+  stopped_nodes_ -= nodes;
+  for (const NodeId node : nodes.to_vector()) names_.erase(node);
 }
 
 void ClusterMap::apply_shard(const ShardUpdate& update) {

@@ -15,6 +15,12 @@ struct NodeLoad {
   int replica_count = 0;
 };
 
+struct NodeDeletions {
+  std::vector<std::string> names;  // Of the deleted node records.
+  std::vector<NodeId> removals;
+  NodeId last_node_id = kNoNode;  // See DeletionRecord.
+};
+
 // This node's view of the records that have taken effect. Each record only moves forward.
 class ClusterMap {
  public:
@@ -24,7 +30,8 @@ class ClusterMap {
   void set_shard_listener(ShardListener listener) { shard_listener_ = std::move(listener); }
 
   void apply_cluster(const ClusterRecord& cluster);
-  void apply_nodes(const std::vector<NodeRecord>& records, const std::vector<RemovalRecord>& removals = {});
+  void apply_nodes(const std::vector<NodeRecord>& records, const std::vector<RemovalRecord>& removals = {},
+                   const NodeDeletions& deletions = {});
   // Ignores an update that is invalid or not newer.
   void apply_shard(const ShardUpdate& update);
   // Declares that every entry of the record log up to the index revision has been applied.
@@ -62,7 +69,16 @@ class ClusterMap {
   const std::vector<NodeId>& get_grantor_cycle() const { return ranked_roster_; }
   const DomainRanking& get_domain_ranking() const { return domain_ranking_; }
 
-  // The incarnations that are known to have left the roster.
+  // True if node has left the roster or can never enter it, also long ago.
+  bool has_ended(NodeId node) const {
+    return ended_nodes_.contains(node) || (node <= last_deleted_id_ && node != kNoNode && !roster_.contains(node));
+  }
+  NodeId get_last_deleted_id() const { return last_deleted_id_; }
+  // Returns those of nodes for which has_ended needs no memory, and that no node or removal record names.
+  NodeSet select_unrecorded_nodes(const NodeSet& nodes) const;
+  // nodes are a result of select_unrecorded_nodes that no shard names either.
+  void erase_ended_nodes(const NodeSet& nodes);
+  // The ended incarnations that a record names, or that have ended within NodeConfig::departed_node_retention.
   const NodeSet& get_ended_nodes() const { return ended_nodes_; }
   const NodeSet& get_draining_nodes() const { return draining_nodes_; }
   // The ended incarnations that held no data when they stopped, and have not been replaced.
@@ -116,6 +132,7 @@ class ClusterMap {
   std::vector<NodeId> ranked_roster_;
   DomainRanking domain_ranking_;
   NodeSet ended_nodes_;
+  NodeId last_deleted_id_ = kNoNode;
   NodeSet draining_nodes_;
   NodeSet drained_nodes_;
   NodeSet saved_nodes_;

@@ -68,6 +68,7 @@ struct NodeConfig {
   Duration drain_timeout = 10s;   // A drain that makes no progress for this long ends, and the replicas are saved.
   Duration rebalance_delay = 3s;  // How long a node must be responsive before the balancer moves shards to it.
   Duration backfill_delay = 30s;  // How long the backfill of a large shard waits for a silent replica to return.
+  Duration departed_node_retention = 10min;  // Then the records of an ended or silent node are deleted, if unneeded.
   uint64_t backfill_delay_min_bytes = 64 << 20;  // Smaller shards are copied without that delay.
   uint64_t backfill_bytes_per_second = 256 << 20;
   uint64_t max_backfill_page_bytes = 256 << 10;

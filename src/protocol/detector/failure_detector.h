@@ -50,9 +50,7 @@ class FailureDetector {
     return (get_responsive_nodes() & map_.get_replica_candidates()) - map_.get_draining_nodes();
   }
   // True if the process of node has exited, as opposed to being silent.
-  bool has_exited(NodeId node) const {
-    return get_refusing_nodes().contains(node) || map_.get_ended_nodes().contains(node);
-  }
+  bool has_exited(NodeId node) const { return get_refusing_nodes().contains(node) || map_.has_ended(node); }
   bool is_presumed_dead(NodeId node) const {
     return has_exited(node) || states_.get_state(node) == PeerState::kPresumedDead;
   }

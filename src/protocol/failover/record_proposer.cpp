@@ -12,6 +12,12 @@ Epoch get_settled_epoch(const RecordLog& log, ShardId shard) {
   return std::holds_alternative<UnknownRecord>(record) ? kFirstEpoch : kNoEpoch;
 }
 
+// True if record adds a member whose records may have been deleted.
+bool adds_departed_member(const RecordLog& log, const ShardRecord& current, const ShardRecord& record) {
+  const NodeSet nodes = NodeSet(record.get_nodes()) - NodeSet(current.get_nodes()) - log.get_newest_roster();
+  return !nodes.empty() && nodes.to_vector().front() <= log.get_newest_deletion().last_node_id;
+}
+
 }  // namespace
 
 void RecordProposer::propose_record(ShardId shard, const ShardRecord& record, Callback on_completion) {
@@ -31,6 +37,8 @@ void RecordProposer::advance_proposal(ShardId shard) {
     return complete_proposal(shard, encode_object(current) == encode_object(proposal.record));
   if (proposal.is_submitted) return;
   if (context_.now >= proposal.plan_time + kSubmissionTimeout) return complete_proposal(shard, false);
+  if (adds_departed_member(context_.log, context_.map.get_record(shard), proposal.record))
+    return complete_proposal(shard, false);
   // The log can be behind the map, or hold a rival that has yet to take effect.
   if (get_next_epoch(get_settled_epoch(context_.log, shard)) != epoch) return;
   if (context_.quorum_lease.find_majority_time() < proposal.min_majority_time) return;

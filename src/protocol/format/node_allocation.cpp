@@ -56,6 +56,11 @@ std::vector<MetadataOperation> make_allocation_reset(NodeId last_node_id) {
           {MetadataOperation::Type::kDelete, get_prefix_range(kWaitingKeyPrefix)}};
 }
 
+std::vector<MetadataOperation> make_allocation_deletions(const std::string& node_name) {
+  return {{MetadataOperation::Type::kDelete, {get_proof_key(node_name)}},
+          {MetadataOperation::Type::kDelete, {kWaitingKeyPrefix + node_name}}};
+}
+
 MetadataTransaction make_waiting_notice(const std::string& node_name, const std::string& address) {
   const KeyRange key{kWaitingKeyPrefix + node_name};
   return {.comparisons = {{.range = key, .target = MetadataComparison::Target::kValue, .value = address}},

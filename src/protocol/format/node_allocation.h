@@ -18,6 +18,8 @@ MetadataOperation make_node_counter_read();
 std::optional<NodeId> decode_node_counter(const RangeResult& range);
 // Makes all later IDs higher than last_node_id, and voids all proofs and waiting notices.
 std::vector<MetadataOperation> make_allocation_reset(NodeId last_node_id);
+// Deletes the proof and the waiting notice of node_name.
+std::vector<MetadataOperation> make_allocation_deletions(const std::string& node_name);
 
 // Stores the address of a daemon that cannot register, where a repair of etcd can ask it for its position.
 MetadataTransaction make_waiting_notice(const std::string& node_name, const std::string& address);

@@ -37,14 +37,15 @@ enum class EntryKind : uint8_t {
   kMigration,
   kRepair,
   kFinalization,
+  kDeletion,  // Of the records of departed nodes.
 };
-constexpr EntryKind get_last_enumerator(EntryKind /*tag*/) { return EntryKind::kFinalization; }
+constexpr EntryKind get_last_enumerator(EntryKind /*tag*/) { return EntryKind::kDeletion; }
 
-// The values are those of record_format.h. No record is ever deleted.
+// The values are those of record_format.h.
 struct RecordChange {
   std::string key;
   std::string previous_value;  // Empty if the record was absent.
-  std::string value;
+  std::string value;           // Empty if the record is deleted.
 
   friend bool operator==(const RecordChange&, const RecordChange&) = default;
 };

@@ -89,6 +89,11 @@ struct StoredExpulsion {
   uint64_t change_count = 0;
 };
 
+struct StoredDeletion {
+  NodeId last_node_id = kNoNode;
+  uint64_t entry_count = 0;
+};
+
 struct StoredMember {
   NodeId node = kNoNode;
   Epoch join_epoch = kNoEpoch;
@@ -282,6 +287,10 @@ std::optional<Record> convert_record(const StoredExpulsion& stored, const Metada
   return ExpulsionRecord{stored.name, stored.node, stored.is_expelled, stored.change_count};
 }
 
+std::optional<Record> convert_record(const StoredDeletion& stored, const MetadataItem& /*item*/) {
+  return DeletionRecord{stored.last_node_id, stored.entry_count};
+}
+
 std::optional<Record> convert_record(const StoredShard& stored, const MetadataItem& item) {
   ShardRecord record{stored.epoch, stored.term, stored.membership_epoch, stored.reset_epoch};
   record.is_lost = stored.is_lost;
@@ -348,6 +357,18 @@ Record decode_either_version(const MetadataItem& item) {
   return decode_stored_record<Stored>(item);
 }
 
+std::optional<std::string> strip_key_prefix(const std::string& key, std::string_view prefix) {
+  return key.starts_with(prefix) ? std::optional(key.substr(prefix.size())) : std::nullopt;
+}
+
+template <typename Id>
+std::optional<Id> parse_numbered_key(const std::string& key, std::string_view prefix) {
+  uint32_t number = 0;
+  const std::optional<std::string> text = strip_key_prefix(key, prefix);
+  return text && absl::SimpleAtoi(*text, &number) && *text == absl::StrCat(number) ? std::optional(Id{number})
+                                                                                   : std::nullopt;
+}
+
 uint64_t get_rank(const Record& record) {
   if (const auto* update = std::get_if<ShardUpdate>(&record)) return update->record.epoch;
   if (const auto* node = std::get_if<NodeRecord>(&record))
@@ -366,16 +387,18 @@ std::string get_expulsion_key(const std::string& name) { return std::string(kExp
 
 std::string get_shard_key(ShardId shard) { return absl::StrCat(std::string(kShardKeyPrefix), shard); }
 
+std::optional<std::string> parse_node_key(const std::string& key) { return strip_key_prefix(key, kNodeKeyPrefix); }
+
+std::optional<NodeId> parse_removal_key(const std::string& key) {
+  return parse_numbered_key<NodeId>(key, kRemovalKeyPrefix);
+}
+
 std::optional<ShardId> parse_shard_key(const std::string& key) {
-  uint32_t index = 0;
-  const bool is_valid =
-      key.starts_with(kShardKeyPrefix) && absl::SimpleAtoi(key.substr(kShardKeyPrefix.size()), &index);
-  const ShardId shard{index};
-  return is_valid && key == get_shard_key(shard) ? std::optional(shard) : std::nullopt;
+  return parse_numbered_key<ShardId>(key, kShardKeyPrefix);
 }
 
 bool is_record_key(const std::string& key) {
-  return key == kClusterKey || key == kVersionKey || key.starts_with(kNodeKeyPrefix) ||
+  return key == kClusterKey || key == kVersionKey || key == kDeletionKey || key.starts_with(kNodeKeyPrefix) ||
          key.starts_with(kRemovalKeyPrefix) || key.starts_with(kExpulsionKeyPrefix) || key.starts_with(kShardKeyPrefix);
 }
 
@@ -407,6 +430,10 @@ MetadataItem encode_record(const NodeRecord& node) {
 MetadataItem encode_record(const ExpulsionRecord& expulsion) {
   return make_item(get_expulsion_key(expulsion.name),
                    StoredExpulsion{expulsion.name, expulsion.node, expulsion.is_expelled, expulsion.change_count});
+}
+
+MetadataItem encode_record(const DeletionRecord& deletion) {
+  return make_item(std::string(kDeletionKey), StoredDeletion{deletion.last_node_id, deletion.entry_count});
 }
 
 MetadataItem encode_record(const RemovalRecord& removal) {
@@ -443,6 +470,7 @@ Record decode_record(const MetadataItem& item) {
     return decode_either_version<StoredRemoval<StoredNode>, StoredRemoval<StoredNodeWithToken>,
                                  StoredRemoval<StoredNodeWithCrashes>>(item);
   if (item.key.starts_with(kExpulsionKeyPrefix)) return decode_stored_record<StoredExpulsion>(item);
+  if (item.key == kDeletionKey) return decode_stored_record<StoredDeletion>(item);
   if (item.key.starts_with(kShardKeyPrefix))
     return decode_either_version<StoredShard, StoredSalvagedShard, StoredShardWithTimes, StoredRecoveredShard>(item);
   return UnknownRecord();

@@ -13,6 +13,7 @@ namespace coblob::protocol {
 inline constexpr uint8_t kRecordFormatVersion = 2;
 inline constexpr std::string_view kClusterKey = "cluster";
 inline constexpr const char* kVersionKey = "cluster_version";
+inline constexpr std::string_view kDeletionKey = "deletions";
 
 // A key that this release does not use.
 struct UnknownRecord {};
@@ -23,12 +24,14 @@ struct UnreadableRecord {
 };
 
 using Record = std::variant<UnknownRecord, UnreadableRecord, ClusterRecord, NodeRecord, RemovalRecord, ExpulsionRecord,
-                            ShardUpdate, VersionRecord>;
+                            ShardUpdate, VersionRecord, DeletionRecord>;
 
 std::string get_node_key(const std::string& name);
 std::string get_removal_key(NodeId node);
 std::string get_expulsion_key(const std::string& name);
 std::string get_shard_key(ShardId shard);
+std::optional<std::string> parse_node_key(const std::string& key);
+std::optional<NodeId> parse_removal_key(const std::string& key);
 std::optional<ShardId> parse_shard_key(const std::string& key);
 // False if decode_record returns an UnknownRecord for key.
 bool is_record_key(const std::string& key);
@@ -39,6 +42,7 @@ MetadataItem encode_record(const VersionRecord& version);
 MetadataItem encode_record(const NodeRecord& node);
 MetadataItem encode_record(const RemovalRecord& removal);
 MetadataItem encode_record(const ExpulsionRecord& expulsion);
+MetadataItem encode_record(const DeletionRecord& deletion);
 MetadataItem encode_record(const ShardUpdate& update);
 
 // Accepts untrusted input.

@@ -68,6 +68,12 @@ struct ExpulsionRecord {
   uint64_t change_count = 0;  // Makes each value of the key unique, so that a late swap fails.
 };
 
+// Each entry of kind kDeletion changes this record, and no proposal from before such an entry is stored after it.
+struct DeletionRecord {
+  NodeId last_node_id = kNoNode;  // No daemon registers with this ID or a lower one any more.
+  uint64_t entry_count = 0;
+};
+
 struct ShardTerm {
   ShardId shard{};
   Epoch term = kNoEpoch;

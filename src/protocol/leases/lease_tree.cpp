@@ -61,7 +61,7 @@ std::vector<LeaseSummary> filter_summaries(std::vector<LeaseSummary> summaries, 
 
 void LeaseTree::handle_announcement(NodeId sender, LeaseAnnouncement announcement) {
   const NodeId root = announcement.root;
-  if (has_left_ || context_.map.get_ended_nodes().contains(root)) return;
+  if (has_left_ || context_.map.has_ended(root)) return;
   discard_reports_after_stall();
   Tree& tree = trees_[root];
   if (announcement.cycle <= tree.last_cycle) return;

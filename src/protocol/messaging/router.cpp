@@ -178,7 +178,7 @@ bool Router::postpone_probe(NodeId peer) {
 }
 
 void Router::report_late_answer(NodeId peer) {
-  if (peer == context_.config.id || suspect_links_.contains(peer) || context_.map.get_ended_nodes().contains(peer) ||
+  if (peer == context_.config.id || suspect_links_.contains(peer) || context_.map.has_ended(peer) ||
       postpone_probe(peer) || !probe_budget_.has_tokens(context_.now) || context_.environment.is_connecting(peer)) {
     return;
   }
@@ -362,7 +362,7 @@ void Router::send_encoded(NodeId destination, NodeId forwarder, const Message& m
 
 void Router::send_frame(NodeId peer, const std::string& frame, FrameClass frame_class) {
   const auto [is_urgent, is_optional, is_deferrable] = frame_class;
-  if (context_.map.get_ended_nodes().contains(peer)) return;
+  if (context_.map.has_ended(peer)) return;
   register_peer(peer);
   ++context_.counters.messages_sent;
   ++context_.sent_message_counts[static_cast<uint8_t>(frame.front())];

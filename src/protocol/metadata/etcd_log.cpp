@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/codec.h"
+#include "protocol/format/node_allocation.h"
 #include "protocol/quorum/record_log.h"
 
 namespace coblob::protocol {
@@ -53,6 +54,12 @@ std::string get_anchor_key(const EtcdLogAnchor& anchor) {
 
 Operation make_put(std::string key, std::string value) {
   return {Operation::Type::kPut, {std::move(key)}, std::move(value)};
+}
+
+// An empty value deletes the record.
+Operation make_record_write(const EtcdLogLocation& location, const std::string& key, std::string value) {
+  const Operation::Type type = value.empty() ? Operation::Type::kDelete : Operation::Type::kPut;
+  return {type, {get_etcd_record_key(location, key)}, std::move(value)};
 }
 
 Operation make_entry_put(const EtcdLogLocation& location, const RecordEntry& entry) {
@@ -145,8 +152,10 @@ std::map<std::string, MetadataItem> decode_records(const EtcdLogAnchor& anchor, 
 void rewind_records(std::map<std::string, MetadataItem>& records, const RecordLogImage& image) {
   for (const RecordEntry& entry : image.entries) {
     if (entry.position.index > image.effective.index) break;
-    for (const RecordChange& change : entry.changes)
+    for (const RecordChange& change : entry.changes) {
       records[change.key] = {change.key, change.value, entry.position.index};
+      if (change.value.empty()) records.erase(change.key);
+    }
   }
   for (auto entry = image.entries.rbegin(); entry != image.entries.rend(); ++entry) {
     if (entry->position.index <= image.effective.index) break;
@@ -224,9 +233,12 @@ MetadataTransaction make_append_transaction(const EtcdLogAnchor& anchor, RecordE
         require_value(get_head_key(location), anchor.position.index == 0 ? "" : encode_object(anchor.position.id)));
   }
   for (RecordChange& change : entry.changes) {
-    const std::string key = get_etcd_record_key(location, change.key);
-    if (!is_exclusive) transaction.comparisons.push_back(require_value(key, std::move(change.previous_value)));
-    transaction.on_success.push_back(make_put(key, std::move(change.value)));
+    if (!is_exclusive)
+      transaction.comparisons.push_back(
+          require_value(get_etcd_record_key(location, change.key), std::move(change.previous_value)));
+    if (const std::optional<std::string> name = change.value.empty() ? parse_node_key(change.key) : std::nullopt)
+      std::ranges::move(make_allocation_deletions(*name), std::back_inserter(transaction.on_success));
+    transaction.on_success.push_back(make_record_write(location, change.key, std::move(change.value)));
   }
   return transaction;
 }
@@ -325,11 +337,8 @@ std::vector<RecordChange> find_damaged_records(const EtcdLogAnchor& anchor, cons
 MetadataTransaction make_restoring_transaction(const EtcdLogAnchor& anchor, const std::vector<RecordChange>& changes) {
   std::vector<Operation> operations;
   operations.reserve(changes.size());
-  for (const RecordChange& change : changes) {
-    operations.push_back({change.value.empty() ? Operation::Type::kDelete : Operation::Type::kPut,
-                          {get_etcd_record_key(anchor.location, change.key)},
-                          change.value});
-  }
+  for (const RecordChange& change : changes)
+    operations.push_back(make_record_write(anchor.location, change.key, change.value));
   MetadataTransaction transaction = make_guarded_transaction(anchor, operations);
   transaction.comparisons.push_back(require_value(get_head_key(anchor.location), encode_object(anchor.position.id)));
   return transaction;
@@ -376,6 +385,7 @@ std::vector<MetadataTransaction> make_copy_transactions(const RecordLogImage& im
     if (entry.position.index <= image.effective.index) continue;
     for (const RecordChange& change : entry.changes) records[change.key] = change.value;
   }
+  std::erase_if(records, [](const auto& record) { return record.second.empty(); });
   for (auto& [key, value] : records) puts.push_back(make_put(get_etcd_record_key(location, key), std::move(value)));
 
   std::vector<MetadataTransaction> transactions;

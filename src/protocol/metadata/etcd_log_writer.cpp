@@ -17,6 +17,8 @@ bool can_share_entry(const Proposal& proposal) {
 
 bool is_applicable(const RecordLog& log, const Proposal& proposal, const RecordPosition& base) {
   if (proposal.is_exclusive ? log.get_newest_position() != base : !log.contains(base)) return false;
+  // The proposal could name a node whose records are gone, or take a deleted record for one that never existed.
+  if (log.get_deletion_index() > base.index) return false;
   return std::ranges::all_of(proposal.changes, [&](const RecordChange& change) {
     return log.get_newest_value(change.key) == change.previous_value;
   });
@@ -84,6 +86,10 @@ void EtcdLogWriter::send_batch(Batch batch) {
   std::vector<MetadataComparison> comparisons = batch.appends.front().proposal.comparisons;
   if (batch.anchor.position.index == 0)
     comparisons.push_back(make_unchanged_records_comparison(batch.anchor.location, reader_.get_base_revision()));
+  if (const std::string key(kDeletionKey); !batch.is_exclusive) {
+    std::ranges::move(make_record_comparisons(batch.anchor.location, key, context_.log.get_newest_value(key)),
+                      std::back_inserter(comparisons));
+  }
   const auto make_transaction = [anchor = batch.anchor, entry = batch.entry, is_exclusive = batch.is_exclusive,
                                  comparisons = std::move(comparisons)](uint64_t attempt_id) {
     RecordEntry attempt = entry;

@@ -1,5 +1,7 @@
 #include "protocol/metadata/metadata_sync.h"
 
+#include "protocol/metadata/admission.h"
+
 namespace coblob::protocol {
 namespace {
 
@@ -56,8 +58,16 @@ void MetadataSync::apply_changed_records() {
   std::vector<NodeRecord> nodes;
   std::vector<RemovalRecord> removals;
   std::vector<ShardUpdate> updates;
+  NodeDeletions deletions;
   for (const MetadataItem& item : context_.log.take_changed_records()) {
+    if (item.value.empty()) {
+      if (std::optional<std::string> name = parse_node_key(item.key)) deletions.names.push_back(std::move(*name));
+      if (const std::optional<NodeId> node = parse_removal_key(item.key)) deletions.removals.push_back(*node);
+      record_readability(item.key, nullptr);
+      continue;
+    }
     Record record = decode_record(item);
+    if (const auto* deletion = std::get_if<DeletionRecord>(&record)) deletions.last_node_id = deletion->last_node_id;
     record_readability(item.key, std::get_if<UnreadableRecord>(&record));
     if (auto* node = std::get_if<NodeRecord>(&record)) nodes.push_back(std::move(*node));
     if (auto* removal = std::get_if<RemovalRecord>(&record)) removals.push_back(std::move(*removal));
@@ -67,7 +77,7 @@ void MetadataSync::apply_changed_records() {
       if (context_.failure_reason.empty()) map.apply_cluster(*cluster);
     }
   }
-  map.apply_nodes(nodes, removals);
+  map.apply_nodes(nodes, removals, deletions);
   check_own_membership();
   // The records that follow this node's removal would make it discard its replicas.
   if (!context_.failure_reason.empty()) return;
@@ -93,6 +103,9 @@ void MetadataSync::check_own_membership() {
     context_.report_failure(describe_declaration(context_.config.name));
   } else if (newest != nullptr && newest->id > context_.config.id) {
     context_.report_failure(describe_newer_daemon(*newest));
+  } else if (newest == nullptr && map.has_ended(context_.config.id)) {
+    request_new_incarnation(context_,
+                            "this node was silent for protocol.departed_node_retention, and its records are deleted");
   }
 }
 

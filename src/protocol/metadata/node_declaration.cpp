@@ -86,7 +86,8 @@ Result<NodeSet> NodeDeclaration::find_running_nodes(const ClusterMap& newest_map
     const NodeRecord* newest = newest_map.find_node_by_name(name);
     if (newest == nullptr) {
       return Outcome(Status::kInvalidArgument,
-                     "the cluster has no node with the name '" + absl::CHexEscape(name) + "'");
+                     "the cluster has no node with the name '" + absl::CHexEscape(name) +
+                         "'. A departed node without data is forgotten after protocol.departed_node_retention");
     }
     if (!context_.detector.is_responsive(newest->id) && !survey_.has_answered(*newest) &&
         newest->id != context_.config.id) {

@@ -220,6 +220,9 @@ void Registration::advance_registration() {
     proposal.is_exclusive = true;
     return propose_entry(std::move(proposal));
   }
+  if (own_record_.id <= log.get_newest_deletion().last_node_id)
+    return request_new_incarnation(context_,
+                                   absl::StrCat("node ID ", own_record_.id, " is older than that of a departed node"));
   adopt_predecessors(*admitted);
   MetadataItem item = encode_record(own_record_);
   proposal.kind = EntryKind::kRegistration;

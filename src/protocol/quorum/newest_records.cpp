@@ -23,7 +23,7 @@ ClusterMap build_newest_map(const RecordLog& log) {
     if (auto* node = std::get_if<NodeRecord>(&record)) nodes.push_back(std::move(*node));
     if (auto* removal = std::get_if<RemovalRecord>(&record)) removals.push_back(std::move(*removal));
   }
-  map.apply_nodes(nodes, removals);
+  map.apply_nodes(nodes, removals, {.last_node_id = log.get_newest_deletion().last_node_id});
   return map;
 }
 
@@ -48,6 +48,7 @@ NodeSet get_recorded_nodes(const ClusterMap& map) {
 UsedNumbers get_used_numbers(const ClusterMap& map) {
   UsedNumbers used;
   if (const NodeSet nodes = get_recorded_nodes(map); !nodes.empty()) used.node_id = nodes.to_vector().back();
+  used.node_id = std::max(used.node_id, map.get_last_deleted_id());
   for (const ShardUpdate& update : map.get_shards()) used.epoch = std::max(used.epoch, update.record.epoch);
   return used;
 }

@@ -92,12 +92,28 @@ Record RecordLog::get_newest_record(const std::string& key) const {
   return value.empty() ? UnknownRecord() : decode_record({key, value});
 }
 
+DeletionRecord RecordLog::get_newest_deletion() const {
+  const Record record = get_newest_record(std::string(kDeletionKey));
+  const auto* deletion = std::get_if<DeletionRecord>(&record);
+  return deletion != nullptr ? *deletion : DeletionRecord();
+}
+
+uint64_t RecordLog::get_deletion_index() const {
+  for (const auto* records : {&pending_records_, &records_}) {
+    if (const auto found = records->find(std::string(kDeletionKey)); found != records->end())
+      return found->second.index;
+  }
+  return 0;
+}
+
 std::vector<MetadataItem> RecordLog::get_newest_records() const {
   std::map<std::string, StoredValue> records = pending_records_;
   records.insert(records_.begin(), records_.end());
   std::vector<MetadataItem> items;
   items.reserve(records.size());
-  for (auto& [key, stored] : records) items.push_back({key, std::move(stored.value), stored.index});
+  for (auto& [key, stored] : records) {
+    if (!stored.value.empty()) items.push_back({key, std::move(stored.value), stored.index});
+  }
   return items;
 }
 
@@ -184,6 +200,9 @@ void RecordLog::replace_contents(RecordLogImage image) {
     effective_digest_ ^= hash_record(item.key, item.value);
     records_[item.key] = {std::move(item.value), std::min(item.revision, image.effective.index)};
   }
+  for (const auto& [key, stored] : previous_records) {
+    if (!records_.contains(key)) changed_keys_.push_back(key);
+  }
   positions_ = {image.effective, image.get_newest_position()};
   entries_.assign(std::make_move_iterator(image.entries.begin()), std::make_move_iterator(image.entries.end()));
   effective_entry_bytes_ = 0;
@@ -228,8 +247,9 @@ std::vector<MetadataItem> RecordLog::take_changed_records() {
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   std::vector<MetadataItem> items;
   for (const std::string& key : keys) {
-    if (const auto found = records_.find(key); found != records_.end())
-      items.push_back({key, found->second.value, found->second.index});
+    const auto found = records_.find(key);
+    items.push_back(found != records_.end() ? MetadataItem{key, found->second.value, found->second.index}
+                                            : MetadataItem{key});
   }
   return items;
 }
@@ -278,11 +298,12 @@ void RecordLog::set_effective_value(const std::string& key, const std::string& v
   StoredValue& stored = records_[key];
   const std::optional<NodeRecord> previous_node = decode_node_record({key, stored.value});
   if (const std::optional<NodeRecord> node = decode_node_record({key, value});
-      node && previous_node && previous_node->id != node->id) {
+      previous_node && (value.empty() || (node && previous_node->id != node->id))) {
     tracker_.forget_node(previous_node->id);
   }
   effective_digest_ ^= hash_record(key, stored.value) ^ hash_record(key, value);
   stored = {value, index};
+  if (value.empty()) records_.erase(key);
   changed_keys_.push_back(key);
   if (const auto pending = pending_records_.find(key);
       pending != pending_records_.end() && pending->second.index == index) {

@@ -71,6 +71,9 @@ class RecordLog {
   const std::string& get_newest_value(const std::string& key) const;
   // Returns an UnknownRecord for an absent one.
   Record get_newest_record(const std::string& key) const;
+  DeletionRecord get_newest_deletion() const;
+  // Returns an upper bound on the index of the last entry of kind kDeletion, which is at most the newest index.
+  uint64_t get_deletion_index() const;
   size_t get_record_count() const { return records_.size(); }
   // In ascending order of key.
   std::vector<MetadataItem> get_newest_records() const;
@@ -104,7 +107,8 @@ class RecordLog {
   std::optional<RecordSegment> make_segment(uint64_t start_index, size_t max_bytes = SIZE_MAX) const;
   // Omits the entries before first_index, but never the effective or a pending one.
   RecordLogImage make_image(uint64_t first_index = 0) const;
-  // Returns the current effective value of each record that has changed since the previous call. Only for MetadataSync.
+  // Returns the current effective value of each record that has changed since the previous call, which is empty for a
+  // deleted one. Only for MetadataSync.
   std::vector<MetadataItem> take_changed_records();
 
  private:

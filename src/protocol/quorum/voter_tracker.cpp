@@ -12,7 +12,9 @@ bool VoterTracker::apply_record(const std::string& key, const std::string& value
   Record record = decode_record({key, value});
   if (const auto* cluster = std::get_if<ClusterRecord>(&record))
     return std::exchange(cluster_id_, cluster->cluster_id) == 0;
-  if (const auto* node = std::get_if<NodeRecord>(&record)) {
+  if (value.empty()) {
+    erase_record(key);
+  } else if (const auto* node = std::get_if<NodeRecord>(&record)) {
     const NodeId replaced_node = std::exchange(names_[node->name].node, node->id);
     roster_.erase(replaced_node);
     voters_.erase(replaced_node);
@@ -27,6 +29,16 @@ bool VoterTracker::apply_record(const std::string& key, const std::string& value
   }
   const bool has_changed = !(voters_.contains_all(previous_voters) && previous_voters.contains_all(voters_));
   return cluster_id_ != 0 && (has_changed || (voters_.empty() && find_fallback_voter() != previous_fallback));
+}
+
+// The expulsion record of a name is deleted with its node record.
+void VoterTracker::erase_record(const std::string& key) {
+  if (const std::optional<NodeId> node = parse_removal_key(key)) destroyed_nodes_.erase(*node);
+  const std::optional<std::string> name = parse_node_key(key);
+  if (const auto state = name ? names_.extract(*name) : decltype(names_)::node_type()) {
+    roster_.erase(state.mapped().node);
+    voters_.erase(state.mapped().node);
+  }
 }
 
 void VoterTracker::update_name(const std::string& name) {

@@ -11,9 +11,9 @@ namespace coblob::protocol {
 // Derives the voters from the records, one change at a time.
 class VoterTracker {
  public:
-  // Returns true if the voters have changed. Ignores shard records and unreadable ones.
+  // Returns true if the voters have changed. Ignores shard records and unreadable ones. An empty value deletes.
   bool apply_record(const std::string& key, const std::string& value);
-  // Forgets the record of an incarnation that has been replaced.
+  // Forgets the record of an incarnation that has been replaced or deleted.
   void forget_node(NodeId node) { nodes_.erase(node); }
 
   // Empty while there is no cluster record. If the rule of VoterSet leaves no voter, no entry could ever take effect
@@ -29,6 +29,7 @@ class VoterTracker {
     NodeId expelled_node = kNoNode;
   };
 
+  void erase_record(const std::string& key);
   void update_name(const std::string& name);
   NodeId find_fallback_voter() const;
 

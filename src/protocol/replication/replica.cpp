@@ -220,6 +220,12 @@ bool Replica::is_abandoned(const RequestId& request) const {
   return results != results_.end() && request.sequence < results->second.oldest_pending_sequence;
 }
 
+NodeSet Replica::get_result_origins() const {
+  NodeSet origins;
+  for (const auto& [origin, results] : results_) origins.insert(origin);
+  return origins;
+}
+
 void Replica::erase_results(const NodeSet& origins) {
   std::erase_if(results_, [&](const auto& entry) { return origins.contains(entry.first); });
 }

@@ -110,6 +110,7 @@ class Replica {
   // True if the origin has stopped waiting for request, whose result may therefore have been dropped.
   bool is_abandoned(const RequestId& request) const;
   void erase_results(const NodeSet& origins);
+  NodeSet get_result_origins() const;
 
   BackfillPage read_page(const BackfillRequest& request) const;
   // known_replica supplies the values up to known_version, which the page omits.

@@ -294,10 +294,17 @@ void ShardTable::run_timers() {
   });
   if (context_.now < next_result_cleanup_time_) return;
   next_result_cleanup_time_ = context_.now + kResultRetention;
+  NodeSet origins;
   for (auto& [id, shard] : shards_) {
-    if (Replica* replica = shard.get_replica()) replica->erase_results(long_ended_nodes_);
+    if (Replica* replica = shard.get_replica()) {
+      replica->erase_results(long_ended_nodes_);
+      origins |= replica->get_result_origins();
+    }
   }
-  long_ended_nodes_ = context_.map.get_ended_nodes();
+  long_ended_nodes_ = {};
+  for (const NodeId origin : origins.to_vector()) {
+    if (context_.map.has_ended(origin)) long_ended_nodes_.insert(origin);
+  }
 }
 
 }  // namespace coblob::protocol

@@ -1,2 +1,2 @@
 coblob_add_protocol_library(voting DEPENDS leases metadata
-  SOURCES confirmation_collector.cpp confirmation_responder.cpp voter_maintenance.cpp)
+  SOURCES confirmation_collector.cpp confirmation_responder.cpp departed_node_cleaner.cpp voter_maintenance.cpp)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/voting/confirmation_responder.h"
+#include "protocol/voting/departed_node_cleaner.h"
 #include "protocol/voting/voter_maintenance.h"
 
 namespace coblob::protocol {
@@ -22,7 +23,7 @@ struct VotingSubsystem {
     for (const Confirmation& confirmation : message.confirmations) maintenance.record_answer(confirmation.nodes);
   }
 
-  // Call it after each event, and VoterMaintenance::run_timers in each tick.
+  // Call it after each event, and the run_timers of maintenance and cleaner in each tick.
   void run_timers() {
     collector.run_timers();
     responder.run_timers();
@@ -40,6 +41,7 @@ struct VotingSubsystem {
   ConfirmationCollector collector{context, router, sync, tree};
   ConfirmationResponder responder{context, router, sync};
   VoterMaintenance maintenance{context, sync, tree, collector};
+  DepartedNodeCleaner cleaner{context, sync, tree};
 };
 
 }  // namespace coblob::protocol

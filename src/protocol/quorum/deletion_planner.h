@@ -1,0 +1,17 @@
+// Which records of departed nodes may be deleted. docs/records.md describes the rules.
+#pragma once
+
+#include "protocol/cluster/cluster_map.h"
+#include "protocol/quorum/record_log.h"
+
+namespace coblob::protocol {
+
+// An incarnation takes up to five of the kMaxTransactionOperationCount operations.
+inline constexpr size_t kMaxDeletedNodeCount = 24;
+
+// Returns the changes of an exclusive entry of kind kDeletion, or none. It deletes the records of those departed_nodes
+// that no shard needs, and raises DeletionRecord::last_node_id above all that have ended. Requires that map shows the
+// newest position of log, and that none of departed_nodes is a voter or has a quorum lease.
+std::vector<RecordChange> plan_deletion(const RecordLog& log, const ClusterMap& map, const NodeSet& departed_nodes);
+
+}  // namespace coblob::protocol
