@@ -17,6 +17,7 @@
 
 #include "coblob/detail/mirror_lookup.h"
 #include "coblob/export.h"
+#include "coblob/policy.h"
 #include "coblob/result.h"
 
 namespace coblob {
@@ -63,6 +64,9 @@ struct [[gnu::abi_tag("durable")]] WriteOptions {
   std::chrono::nanoseconds ttl{};      // Deletes this version after that time; zero means never. Not for a delete.
   Timeout timeout;
   bool durable = false;  // kOk also means that the write survives a power loss. It needs persistence.enabled.
+  // The cluster may delete an evictable blob when it needs the memory. If unset, the key's Policy decides.
+  std::optional<bool> evictable;
+  bool keep_ttl = false;  // The put takes the remaining time to live of the blob that it replaces. Excludes ttl.
 };
 
 struct ListOptions {
@@ -83,10 +87,12 @@ struct DatasetOptions {
   Timeout timeout;
 };
 
-struct BlobInfo {
+// The tag renames the symbol of Client::stat. Programs that were built without is_evictable call the untagged one.
+struct [[gnu::abi_tag("evictable")]] BlobInfo {
   uint64_t version = 0;
   uint64_t size = 0;
   std::chrono::nanoseconds ttl{};  // The remaining time to live; zero means unlimited.
+  bool is_evictable = false;
 };
 
 struct ListEntry {
@@ -94,10 +100,11 @@ struct ListEntry {
   uint64_t version = 0;
   uint64_t size = 0;
   std::chrono::nanoseconds ttl{};  // As in BlobInfo.
+  bool is_evictable = false;
 };
 
-// The tag renames the symbol of Client::list. Programs that were built without ListEntry::ttl call the untagged one.
-struct [[gnu::abi_tag("ttl")]] ListPage {
+// The tag renames the symbol of Client::list. Programs that were built with a shorter ListEntry call another one.
+struct [[gnu::abi_tag("evictable")]] ListPage {
   std::vector<ListEntry> entries;  // In byte order. May be shorter than the limit, but is not empty if has_more is set.
   bool has_more = false;
 };
@@ -314,6 +321,11 @@ class Client {
   // Deletes the key. Returns kNotFound if it was absent.
   COBLOB_API Outcome remove(std::string_view key, const WriteOptions& options = {}) const;
 
+  // Restarts the time to live, or removes it if ttl is zero. This is a write of the same value with a new version, but
+  // it moves no value. Returns kNotFound if the key is absent. options can have if_version, durable and timeout.
+  COBLOB_API Outcome set_ttl(std::string_view key, std::chrono::nanoseconds ttl,
+                             const WriteOptions& options = {}) const;
+
   // These copy their arguments and never wait for the daemon. If they return kOk, callback (which may be empty) runs
   // exactly once; otherwise it never runs. Writes that are unfinished at the same time take effect in any order.
   COBLOB_API Outcome put_async(std::string_view key, std::span<const std::byte> value, WriteCallback callback,
@@ -350,6 +362,14 @@ class Client {
   // Returns a handle of the dataset, whose name has 1 to 512 bytes. See coblob/dataset.h. Only options.subscribe makes
   // it ask the cluster: the first commit or pin creates a dataset.
   COBLOB_API Result<Dataset> open_dataset(std::string_view name, const DatasetOptions& options = {}) const;
+
+  // Creates or replaces the policy of prefix, which has 1 to 256 bytes. A cluster has at most 64. Only root and the
+  // daemon's user may change them, and a change needs etcd.
+  COBLOB_API Outcome set_policy(std::string_view prefix, const Policy& policy, Timeout timeout = {}) const;
+  // Returns kNotFound if prefix has no policy of its own.
+  COBLOB_API Outcome remove_policy(std::string_view prefix, Timeout timeout = {}) const;
+  // In the byte order of the prefixes.
+  COBLOB_API Result<std::vector<PolicyInfo>> list_policies(Timeout timeout = {}) const;
 
   // Sends an operator command such as "status" or "accept_data_loss" to the daemon and returns its JSON reply.
   COBLOB_API Result<std::string> run_admin_command(std::string_view command, Timeout timeout = {}) const;

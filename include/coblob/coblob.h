@@ -28,8 +28,11 @@ typedef enum {
   COBLOB_INVALID_ARGUMENT,
   COBLOB_PERMISSION_DENIED,
   COBLOB_DATA_LOST,
-  COBLOB_SNAPSHOT_EXPIRED
+  COBLOB_SNAPSHOT_EXPIRED,
+  COBLOB_QUOTA_EXCEEDED
 } coblob_status;
+
+typedef enum { COBLOB_EVICTABLE_BY_POLICY = 0, COBLOB_EVICTABLE, COBLOB_NOT_EVICTABLE } coblob_evictability;
 
 typedef struct coblob_client coblob_client;
 typedef struct coblob_key_handle coblob_key_handle;
@@ -81,7 +84,20 @@ typedef struct {
   uint64_t version;
   uint64_t size;
   uint64_t ttl_ns; /* The remaining time to live; 0 means unlimited. */
+  bool is_evictable;
 } coblob_blob_info;
+
+typedef struct {
+  uint64_t quota_bytes; /* 0 means unlimited. */
+  bool is_evictable;
+} coblob_policy;
+
+typedef struct {
+  coblob_key prefix;
+  coblob_policy policy;
+  uint64_t used_bytes;
+  uint64_t evictable_bytes;
+} coblob_policy_info;
 
 typedef struct {
   coblob_key key;
@@ -115,9 +131,13 @@ typedef struct {
   uint64_t ttl_ns;
   uint64_t timeout_ns;
   bool durable; /* COBLOB_OK also means that the write survives a power loss. It needs persistence.enabled. */
+  bool keep_ttl;
+  uint8_t evictable; /* A coblob_evictability. */
 } coblob_write_options;
 
-/* The symbols without the suffix are for programs that were built without durable, and do not read that field. */
+/* The symbols without the suffix are for programs that were built without is_evictable and the fields from durable on.
+ */
+#define coblob_stat coblob_stat_v2
 #define coblob_put coblob_put_v2
 #define coblob_delete coblob_delete_v2
 #define coblob_put_async coblob_put_async_v2
@@ -155,7 +175,8 @@ typedef struct {
   bool durable;
 } coblob_commit_options;
 
-/* key and name are valid during the call only. */
+/* key, name and info are valid during the call only. */
+typedef void (*coblob_policy_visitor)(void* context, const coblob_policy_info* info);
 typedef void (*coblob_entry_visitor)(void* context, coblob_key key, uint64_t size);
 typedef void (*coblob_pin_visitor)(void* context, coblob_key name, uint64_t generation, uint64_t ttl_ns);
 
@@ -215,6 +236,9 @@ COBLOB_API coblob_status coblob_put(coblob_client* client, const char* key, size
                                     size_t size, const coblob_write_options* options, uint64_t* version);
 COBLOB_API coblob_status coblob_delete(coblob_client* client, const char* key, size_t key_size,
                                        const coblob_write_options* options);
+/* A ttl_ns of 0 removes the time to live. */
+COBLOB_API coblob_status coblob_set_ttl(coblob_client* client, const char* key, size_t key_size, uint64_t ttl_ns,
+                                        const coblob_write_options* options, uint64_t* version);
 
 /* callback may be NULL. It runs exactly once if the call returns COBLOB_OK, and otherwise never. */
 COBLOB_API coblob_status coblob_put_async(coblob_client* client, const char* key, size_t key_size, const void* data,
@@ -239,6 +263,13 @@ COBLOB_API coblob_status coblob_list(coblob_client* client, const char* prefix, 
 COBLOB_API void coblob_release_list_page(coblob_list_page* page);
 COBLOB_API coblob_status coblob_delete_prefix(coblob_client* client, const char* prefix, size_t prefix_size,
                                               uint64_t timeout_ns, uint64_t* deleted_count);
+
+COBLOB_API coblob_status coblob_set_policy(coblob_client* client, const char* prefix, size_t prefix_size,
+                                           const coblob_policy* policy, uint64_t timeout_ns);
+COBLOB_API coblob_status coblob_delete_policy(coblob_client* client, const char* prefix, size_t prefix_size,
+                                              uint64_t timeout_ns);
+COBLOB_API coblob_status coblob_list_policies(coblob_client* client, uint64_t timeout_ns, coblob_policy_visitor visitor,
+                                              void* context);
 
 /* coblob/dataset.h states the contract of the calls of datasets. Each release function accepts NULL, also after
  * coblob_close, and the three kinds of objects can be released in any order. */

@@ -18,6 +18,7 @@ enum class Status : uint8_t {
   kPermissionDenied,
   kDataLost,
   kSnapshotExpired,  // Only from the calls of a dataset.
+  kQuotaExceeded,
 };
 
 // Returns a static string such as "not_found".
@@ -47,6 +48,8 @@ constexpr const char* get_status_name(Status status) {
       return "data_lost";
     case Status::kSnapshotExpired:
       return "snapshot_expired";
+    case Status::kQuotaExceeded:
+      return "quota_exceeded";
   }
   return "unknown_status";
 }

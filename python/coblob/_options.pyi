@@ -31,6 +31,8 @@ class DeleteOptions(TypedDict, total=False):
 class PutOptions(DeleteOptions, total=False):
     if_absent: bool
     ttl: Seconds
+    keep_ttl: bool
+    evictable: bool | None
 
 class DatasetOptions(TypedDict, total=False):
     retained_generation_count: int | None

@@ -24,7 +24,7 @@ if TYPE_CHECKING:
 
     from typing_extensions import Self, Unpack
 
-    from coblob import BlobInfo, Buffer, DatasetEntry, ListEntry, PinInfo, SubscriptionEvent, View
+    from coblob import BlobInfo, Buffer, DatasetEntry, ListEntry, PinInfo, PolicyInfo, SubscriptionEvent, View
     from coblob._native import PreparedCall
     from coblob._options import (
         CommitOptions,
@@ -412,6 +412,20 @@ class Client:
 
     async def delete_prefix(self, prefix: Key, *, timeout: Seconds = None) -> int:
         return await _run_call(self._calls.delete_prefix(prefix, timeout=timeout))
+
+    async def set_ttl(self, key: Key, ttl: Seconds, **options: Unpack[DeleteOptions]) -> int:
+        return await _run_call(self._calls.set_ttl(key, ttl, **options))
+
+    async def set_policy(
+        self, prefix: Key, *, quota: int | None = None, evictable: bool = False, timeout: Seconds = None
+    ) -> None:
+        await _run_call(self._calls.set_policy(prefix, quota=quota, evictable=evictable, timeout=timeout))
+
+    async def delete_policy(self, prefix: Key, *, timeout: Seconds = None) -> None:
+        await _run_call(self._calls.delete_policy(prefix, timeout=timeout))
+
+    async def list_policies(self, *, timeout: Seconds = None) -> builtins.list[PolicyInfo]:
+        return await _run_call(self._calls.list_policies(timeout=timeout))
 
     async def sync_writes(self, *, timeout: Seconds = None) -> None:
         await _run_call(self._calls.sync_writes(timeout=timeout))

@@ -85,4 +85,10 @@ class SnapshotExpiredError(Error):
     status = "snapshot_expired"
 
 
+class QuotaExceededError(Error):
+    """The put would enlarge the blobs of a prefix beyond the quota of its policy, and has no effect."""
+
+    status = "quota_exceeded"
+
+
 ERROR_TYPES = {error_type.status: error_type for error_type in Error.__subclasses__()}

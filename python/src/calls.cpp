@@ -126,6 +126,36 @@ PreparedCall prepare_sync(const CallFactory& factory, const Seconds& timeout) {
                       [](const client::RequestCall& /*call*/) { return nb::none(); });
 }
 
+PreparedCall prepare_policy_update(const CallFactory& factory, nb::handle prefix, const std::optional<Policy>& policy,
+                                   const Seconds& timeout) {
+  const Result<client::RequestPointer> request = client::create_policy_request(Key(prefix).get_bytes(), policy);
+  check_outcome(request, prefix);
+  return prepare_call(factory, std::make_shared<client::RequestCall>(*request, convert_duration(timeout)), prefix,
+                      [](const client::RequestCall& /*call*/) { return nb::none(); });
+}
+
+PreparedCall prepare_set_policy(const CallFactory& factory, nb::handle prefix, std::optional<int64_t> quota,
+                                bool evictable, const Seconds& timeout) {
+  if (quota && *quota <= 0) throw_invalid_argument(nb::str("quota must be above 0 bytes, or None for no limit"));
+  return prepare_policy_update(factory, prefix, Policy{static_cast<uint64_t>(quota.value_or(0)), evictable}, timeout);
+}
+
+PreparedCall prepare_delete_policy(const CallFactory& factory, nb::handle prefix, const Seconds& timeout) {
+  return prepare_policy_update(factory, prefix, std::nullopt, timeout);
+}
+
+PreparedCall prepare_list_policies(const CallFactory& factory, const Seconds& timeout) {
+  const client::RequestPointer request = client::create_policy_list_request();
+  return prepare_call(factory, std::make_shared<client::RequestCall>(request, convert_duration(timeout)), nb::none(),
+                      [request](const client::RequestCall& /*call*/) {
+                        const Result<std::vector<PolicyInfo>> policies = client::take_policies(*request);
+                        check_outcome(policies);
+                        nb::list records;
+                        for (const PolicyInfo& info : *policies) records.append(convert_policy_info(info));
+                        return records;
+                      });
+}
+
 PreparedCall prepare_admin_command(const CallFactory& factory, std::string_view command, const Seconds& timeout) {
   const client::RequestPointer request = client::create_admin_request(command);
   return prepare_call(factory, std::make_shared<client::RequestCall>(request, convert_duration(timeout)), nb::none(),
@@ -179,6 +209,14 @@ void bind_calls(nb::class_<CallFactory>& factory_class, nb::class_<BoundClient>&
                   "Return a ListEntry for each key that starts with prefix, in byte order.");
   bind_both_forms(factory_class, client_class, "delete_prefix", prepare_delete_prefix, "prefix"_a, nb::kw_only(),
                   timeout, "Delete the keys that start with prefix and return their count. Not atomic.");
+  bind_both_forms(
+      factory_class, client_class, "set_policy", prepare_set_policy, "prefix"_a, nb::kw_only(), "quota"_a = nb::none(),
+      "evictable"_a = false, timeout,
+      "Create or replace the policy of prefix. quota is in bytes, and evictable the default of later puts.");
+  bind_both_forms(factory_class, client_class, "delete_policy", prepare_delete_policy, "prefix"_a, nb::kw_only(),
+                  timeout, "Delete the policy of prefix, or raise NotFoundError.");
+  bind_both_forms(factory_class, client_class, "list_policies", prepare_list_policies, nb::kw_only(), timeout,
+                  "Return a PolicyInfo for each policy, in byte order.");
   bind_both_forms(factory_class, client_class, "sync_writes", prepare_sync, nb::kw_only(), timeout,
                   "Wait until all writes that were acknowledged before this call survive a power loss.");
 }

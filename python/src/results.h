@@ -17,6 +17,7 @@ nb::object convert_blob_info(const BlobInfo& info);
 nb::object convert_listed_key(const ListedKey& listed, bool is_text_key);
 nb::object convert_dataset_entry(const DatasetEntry& entry, bool is_text_key);
 nb::object convert_pin_info(const PinInfo& pin);
+nb::object convert_policy_info(const PolicyInfo& info);
 nb::object convert_admin_reply(const std::string& reply);
 
 }  // namespace coblob::python

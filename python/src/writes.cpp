@@ -46,11 +46,10 @@ struct PendingWrite {
 
 using OptionalVersion = std::optional<uint64_t>;
 
-WriteOptions make_put_options(OptionalVersion if_version, bool if_absent, const Seconds& ttl, bool durable,
-                              const Seconds& timeout) {
+Duration convert_ttl_argument(const Seconds& ttl) {
   const Timeout time_to_live = convert_duration(ttl, "ttl");
   if (time_to_live == 0ns) throw_invalid_argument(nb::str("ttl must be above 0 seconds, or None for no expiry"));
-  return {if_version, if_absent, time_to_live.value_or(0ns), convert_duration(timeout), durable};
+  return time_to_live.value_or(0ns);
 }
 
 // Binds function(self, key, value, options) with the keyword arguments that all forms of put share.
@@ -60,11 +59,15 @@ void bind_put(nb::class_<Self>& self_class, const char* name, const char* value_
   self_class.def(
       name,
       [function](const Self& self, nb::handle key, Value value, OptionalVersion if_version, bool if_absent,
-                 const Seconds& ttl, bool durable, const Seconds& timeout) {
-        return function(self, key, value, make_put_options(if_version, if_absent, ttl, durable, timeout));
+                 const Seconds& ttl, bool keep_ttl, std::optional<bool> evictable, bool durable,
+                 const Seconds& timeout) {
+        return function(self, key, value,
+                        {if_version, if_absent, convert_ttl_argument(ttl), convert_duration(timeout), durable,
+                         evictable, keep_ttl});
       },
       "key"_a, nb::arg(value_name), nb::kw_only(), "if_version"_a = nb::none(), "if_absent"_a = false,
-      "ttl"_a = nb::none(), "durable"_a = false, "timeout"_a = nb::none(), docstring);
+      "ttl"_a = nb::none(), "keep_ttl"_a = false, "evictable"_a = nb::none(), "durable"_a = false,
+      "timeout"_a = nb::none(), docstring);
 }
 
 template <typename Self, typename Return>
@@ -77,6 +80,21 @@ void bind_delete(nb::class_<Self>& self_class, const char* name,
                         {.if_version = if_version, .timeout = convert_duration(timeout), .durable = durable});
       },
       "key"_a, nb::kw_only(), "if_version"_a = nb::none(), "durable"_a = false, "timeout"_a = nb::none(), docstring);
+}
+
+template <typename Self, typename Return>
+void bind_set_ttl(nb::class_<Self>& self_class,
+                  Return (*function)(const Self&, nb::handle, Duration, const WriteOptions&),
+                  const char* docstring = "") {
+  self_class.def(
+      "set_ttl",
+      [function](const Self& self, nb::handle key, const Seconds& ttl, OptionalVersion if_version, bool durable,
+                 const Seconds& timeout) {
+        return function(self, key, convert_ttl_argument(ttl),
+                        {.if_version = if_version, .timeout = convert_duration(timeout), .durable = durable});
+      },
+      "key"_a, "ttl"_a.none(), nb::kw_only(), "if_version"_a = nb::none(), "durable"_a = false,
+      "timeout"_a = nb::none(), docstring);
 }
 
 // Calls write(key) and returns the version.
@@ -125,6 +143,10 @@ PendingWrite start_put(const BoundClient& self, nb::handle key_object, nb::handl
 
 uint64_t delete_key(const BoundClient& self, nb::handle key_object, const WriteOptions& options) {
   return run_write(key_object, [&](std::string_view key) { return self.client.remove(key, options); });
+}
+
+uint64_t set_ttl(const BoundClient& self, nb::handle key_object, Duration ttl, const WriteOptions& options) {
+  return run_write(key_object, [&](std::string_view key) { return self.client.set_ttl(key, ttl, options); });
 }
 
 PendingWrite start_delete(const BoundClient& self, nb::handle key_object, const WriteOptions& options) {
@@ -183,6 +205,10 @@ PreparedCall prepare_delete(const CallFactory& factory, nb::handle key, const Wr
                        kIsAsync);
 }
 
+PreparedCall prepare_set_ttl(const CallFactory& factory, nb::handle key, Duration ttl, const WriteOptions& options) {
+  return prepare_write(factory, key, client::create_ttl_request(Key(key).get_bytes(), ttl, options), options.timeout);
+}
+
 int export_buffer(PyObject* self, Py_buffer* description, int flags) {
   if (!nb::inst_ready(self)) {
     PyErr_SetString(PyExc_TypeError, "a Buffer must be created by Client.create_buffer");
@@ -207,6 +233,8 @@ void bind_writes(nb::module_& module, nb::class_<BoundClient>& client_class, nb:
   bind_put(client_class, "publish", "buffer", publish_buffer, "Like put, for a Buffer, with one copy less.");
   bind_delete(client_class, "delete", delete_key, "Delete the key and return the version, or raise NotFoundError.");
   bind_delete(client_class, "delete_async", start_delete, "Start a delete and return a PendingWrite.");
+  bind_set_ttl(client_class, set_ttl, "Restart the time to live, or remove it with None. Return the new version.");
+  bind_set_ttl(factory_class, prepare_set_ttl);
   bind_put(factory_class, "put", "value", prepare_put<false>);
   bind_put(factory_class, "put_async", "value", prepare_put<true>);
   bind_put(factory_class, "publish", "buffer", prepare_publish);

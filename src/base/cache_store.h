@@ -17,6 +17,7 @@ struct CacheEntry {
   bool is_pushed = false;        // No worker has read it, so it is evicted first. A replaced entry keeps its flag.
   bool is_delegated = false;     // Only cache-only nodes below this one have the copy, so value is null.
   bool starts_marked = false;    // For store_entry: if the key has no entry, the new one is marked.
+  bool keeps_value = false;      // For store_entry: the replaced entry has the same value.
 };
 
 struct KeyedEntry {

@@ -2,21 +2,25 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <vector>
 
 #include "base/encoding_version.h"
 #include "base/value.h"
+#include "coblob/policy.h"
 #include "coblob/status.h"
 
 namespace coblob {
 
-// No message has a later status, which an older client could not decode.
-constexpr Status get_last_enumerator(Status /*tag*/) { return Status::kDataLost; }
+constexpr Status get_last_enumerator(Status /*tag*/) { return Status::kQuotaExceeded; }
 
 // Returns what a worker or a cache-only node of an earlier release gets instead of a status that it cannot decode.
-constexpr Status get_compatible_enumerator(Status status, EncodingVersion /*version*/) { return status; }
+constexpr Status get_compatible_enumerator(Status status, EncodingVersion version) {
+  const bool is_known = status != Status::kQuotaExceeded || version == kDefaultEncodingVersion || version >= 6;
+  return is_known ? status : Status::kOutOfMemory;
+}
 
 inline bool is_valid_key(const std::string& key) { return !key.empty() && key.size() <= kMaxKeySize; }
 
@@ -47,8 +51,26 @@ enum class WriteCondition : uint8_t {
   kIfAbsent,
   // The value is a dataset::HeadUpdate. The owner stores the result of applying it to the current value, if it applies.
   kDatasetUpdate,
+  // Writes no blob. The key is a prefix, and the value its encoded Policy. A null value deletes that.
+  kPolicyUpdate,
 };
-constexpr WriteCondition get_last_enumerator(WriteCondition /*tag*/) { return WriteCondition::kDatasetUpdate; }
+constexpr WriteCondition get_last_enumerator(WriteCondition /*tag*/) { return WriteCondition::kPolicyUpdate; }
+
+inline constexpr size_t kMaxPolicyCount = 64;
+inline constexpr size_t kMaxPolicyPrefixSize = 256;
+inline constexpr uint64_t kMinQuotaBytes = 1024;
+inline constexpr uint64_t kMaxQuotaBytes = uint64_t{1} << 60;
+
+// What a write takes from the blob that it replaces.
+enum class KeptPart : uint8_t { kNone, kValue, kTimeToLive };
+constexpr KeptPart get_last_enumerator(KeptPart /*tag*/) { return KeptPart::kTimeToLive; }
+
+struct WriteAttributes {
+  KeptPart kept_part = KeptPart::kNone;  // With kValue, the write has no value, and is no delete.
+  std::optional<bool> is_evictable;      // If unset, the policy of the key decides.
+  // It is part of a dataset commit that only deletes, so it may exceed a quota and, slightly, the replica budget.
+  bool frees_memory = false;
+};
 
 struct WriteOperation {
   std::string key;
@@ -59,11 +81,14 @@ struct WriteOperation {
   Duration timeout{};
   Since<6, WallTime> expiry_time;  // Unless it is zero, the owner shortens time_to_live so that it ends by then.
   Since<6, bool> is_durable;       // kOk waits for the disks of the members.
+  Since<6, WriteAttributes> attributes;
 };
 
 inline bool is_valid_write(const WriteOperation& operation) {
+  const bool keeps_value = operation.attributes.value.kept_part == KeptPart::kValue;
   return is_valid_key(operation.key) && (!operation.value || operation.value->size() <= kMaxValueSize) &&
-         is_valid_time_to_live(operation.time_to_live, operation.value != nullptr);
+         is_valid_time_to_live(operation.time_to_live, operation.value || keeps_value) &&
+         !(keeps_value && operation.value);
 }
 
 // A delete of an absent key gives kNotFound; a failed condition gives kVersionMismatch.
@@ -108,6 +133,7 @@ struct ListOperation {
   // Lists no key. Each owner answers once the writes that it has acknowledged are on the disks of the members.
   // kResourceExhausted with a limiting node says that those disks have failed.
   Since<6, bool> is_sync;
+  Since<6, bool> lists_policies;  // Lists no key, and fills ListOutcome::policies.
 };
 
 inline bool is_valid_list(const ListOperation& operation) {
@@ -120,12 +146,14 @@ struct ListedKey {
   Version version = 0;
   uint64_t size = 0;
   Duration time_to_live{};  // Remaining; zero means unlimited.
+  Since<6, bool> is_evictable;
 };
 
 struct ListOutcome {
   Status status = Status::kOk;
   std::vector<ListedKey> keys;  // In byte order. May be shorter than the limit, but is not empty if has_more is set.
   bool has_more = false;
+  Since<6, std::vector<PolicyInfo>> policies;
 };
 
 // A ListOutcome is part of the peer and worker messages, and this addition is not.

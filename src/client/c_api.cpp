@@ -22,7 +22,7 @@ using coblob::View;
 using coblob::client::ReadPath;
 using coblob::client::ViewAccess;
 
-static_assert(COBLOB_SNAPSHOT_EXPIRED == static_cast<int>(Status::kSnapshotExpired));
+static_assert(COBLOB_QUOTA_EXCEEDED == static_cast<int>(Status::kQuotaExceeded));
 
 struct ListStorage {
   coblob::ListPage page;
@@ -44,10 +44,20 @@ coblob::ReadOptions convert_options(const coblob_read_options* options) {
   return {options->linearizable, options->min_version, convert_timeout(options->timeout_ns)};
 }
 
+std::optional<bool> convert_evictability(uint8_t evictability) {
+  if (evictability > COBLOB_NOT_EVICTABLE) throw std::invalid_argument("options->evictable is no coblob_evictability");
+  return evictability == COBLOB_EVICTABLE_BY_POLICY ? std::nullopt : std::optional(evictability == COBLOB_EVICTABLE);
+}
+
 coblob::WriteOptions convert_options(const coblob_write_options* options) {
   if (options == nullptr) return {};
-  return {options->if_version == nullptr ? std::nullopt : std::optional(*options->if_version), options->if_absent,
-          convert_duration(options->ttl_ns), convert_timeout(options->timeout_ns), options->durable};
+  return {options->if_version == nullptr ? std::nullopt : std::optional(*options->if_version),
+          options->if_absent,
+          convert_duration(options->ttl_ns),
+          convert_timeout(options->timeout_ns),
+          options->durable,
+          convert_evictability(options->evictable),
+          options->keep_ttl};
 }
 
 coblob::ListOptions convert_options(const coblob_list_options* options) {
@@ -226,6 +236,15 @@ coblob_status coblob_delete(coblob_client* client, const char* key, size_t key_s
   return report_exception();
 }
 
+coblob_status coblob_set_ttl(coblob_client* client, const char* key, size_t key_size, uint64_t ttl_ns,
+                             const coblob_write_options* options, uint64_t* version) try {
+  return report_outcome(
+      require_client(client).set_ttl(require_text(key, key_size), convert_duration(ttl_ns), convert_options(options)),
+      version);
+} catch (const std::exception&) {
+  return report_exception();
+}
+
 coblob_status coblob_put_async(coblob_client* client, const char* key, size_t key_size, const void* data, size_t size,
                                const coblob_write_options* options, coblob_write_callback callback, void* context) try {
   return report_outcome(require_client(client).put_async(require_text(key, key_size), require_value(data, size),
@@ -283,7 +302,7 @@ coblob_status coblob_stat(coblob_client* client, const char* key, size_t key_siz
   coblob_blob_info& output = require_output(info, "info");
   const Result<coblob::BlobInfo> result =
       require_client(client).stat(require_text(key, key_size), convert_timeout(timeout_ns));
-  output = {result->version, result->size, static_cast<uint64_t>(result->ttl.count())};
+  output = {result->version, result->size, static_cast<uint64_t>(result->ttl.count()), result->is_evictable};
   return report_outcome(result);
 } catch (const std::exception&) {
   return report_exception();
@@ -314,6 +333,38 @@ coblob_status coblob_delete_prefix(coblob_client* client, const char* prefix, si
   const Result<uint64_t> result =
       require_client(client).remove_prefix(require_text(prefix, prefix_size, "prefix"), convert_timeout(timeout_ns));
   if (deleted_count != nullptr) *deleted_count = *result;
+  return report_outcome(result);
+} catch (const std::exception&) {
+  return report_exception();
+}
+
+coblob_status coblob_set_policy(coblob_client* client, const char* prefix, size_t prefix_size,
+                                const coblob_policy* policy, uint64_t timeout_ns) try {
+  const auto [quota_bytes, is_evictable] = require_object(policy, "policy");
+  return report_outcome(require_client(client).set_policy(require_text(prefix, prefix_size, "prefix"),
+                                                          {quota_bytes, is_evictable}, convert_timeout(timeout_ns)));
+} catch (const std::exception&) {
+  return report_exception();
+}
+
+coblob_status coblob_delete_policy(coblob_client* client, const char* prefix, size_t prefix_size,
+                                   uint64_t timeout_ns) try {
+  return report_outcome(
+      require_client(client).remove_policy(require_text(prefix, prefix_size, "prefix"), convert_timeout(timeout_ns)));
+} catch (const std::exception&) {
+  return report_exception();
+}
+
+coblob_status coblob_list_policies(coblob_client* client, uint64_t timeout_ns, coblob_policy_visitor visitor,
+                                   void* context) try {
+  const auto& visit_policy = require_object(visitor, "visitor");
+  const Result<std::vector<coblob::PolicyInfo>> result =
+      require_client(client).list_policies(convert_timeout(timeout_ns));
+  for (const auto& [prefix, policy, used_bytes, evictable_bytes] : *result) {
+    const coblob_policy_info info{
+        {prefix.c_str(), prefix.size()}, {policy.quota_bytes, policy.is_evictable}, used_bytes, evictable_bytes};
+    visit_policy(context, &info);
+  }
   return report_outcome(result);
 } catch (const std::exception&) {
   return report_exception();

@@ -22,7 +22,7 @@ Result<BlobInfo> client::take_blob_info(PendingRequest& request) {
   if (!listing) return listing.get_outcome();
   if (listing->keys.empty()) return Outcome(Status::kNotFound);
   const ListedKey& listed = listing->keys.front();
-  return {BlobInfo{listed.version, listed.size, listed.time_to_live}, listed.version};
+  return {BlobInfo{listed.version, listed.size, listed.time_to_live, listed.is_evictable.value}, listed.version};
 }
 
 Result<Client> Client::connect(std::string_view socket_path, ClientOptions options) {
@@ -66,7 +66,8 @@ Result<ListPage> Client::list(std::string_view prefix, const ListOptions& option
   ListPage page{.has_more = listing->has_more};
   page.entries.reserve(listing->keys.size());
   for (ListedKey& listed : listing->keys)
-    page.entries.push_back({std::move(listed.key), listed.version, listed.size, listed.time_to_live});
+    page.entries.push_back(
+        {std::move(listed.key), listed.version, listed.size, listed.time_to_live, listed.is_evictable.value});
   return page;
 }
 

@@ -30,6 +30,48 @@ Result<ListPageWithoutTtl> list_without_ttl(const Client& client, std::string_vi
   return converted;
 }
 
+struct ListEntryWithoutEvictable {
+  std::string key;
+  uint64_t version;
+  uint64_t size;
+  std::chrono::nanoseconds ttl;
+};
+
+struct ListPageWithoutEvictable {
+  std::vector<ListEntryWithoutEvictable> entries;
+  bool has_more;
+};
+
+struct BlobInfoWithoutEvictable {
+  uint64_t version;
+  uint64_t size;
+  std::chrono::nanoseconds ttl;
+};
+
+COBLOB_API Result<ListPageWithoutEvictable>
+list_without_evictable(const Client& client, std::string_view prefix, const ListOptions& options) asm(
+    "_ZNK6coblob6Client4listB3ttlESt17basic_string_viewIcSt11char_traitsIcEERKNS_11ListOptionsE");
+COBLOB_API Result<BlobInfoWithoutEvictable>
+stat_without_evictable(const Client& client, std::string_view key, Timeout timeout) asm(
+    "_ZNK6coblob6Client4statESt17basic_string_viewIcSt11char_traitsIcEESt8optionalINSt6chrono8durationIlSt5ratioILl1ELl"
+    "1000000000EEEEE");
+
+Result<ListPageWithoutEvictable> list_without_evictable(const Client& client, std::string_view prefix,
+                                                        const ListOptions& options) {
+  Result<ListPage> page = client.list(prefix, options);
+  if (!page) return page.get_outcome();
+  ListPageWithoutEvictable converted{.has_more = page->has_more};
+  for (ListEntry& entry : page->entries)
+    converted.entries.push_back({std::move(entry.key), entry.version, entry.size, entry.ttl});
+  return converted;
+}
+
+Result<BlobInfoWithoutEvictable> stat_without_evictable(const Client& client, std::string_view key, Timeout timeout) {
+  const Result<BlobInfo> info = client.stat(key, timeout);
+  if (!info) return info.get_outcome();
+  return {BlobInfoWithoutEvictable{info->version, info->size, info->ttl}, info->version};
+}
+
 // The two overloads of Client::get that are now inline.
 COBLOB_API Result<View> get_by_text(const Client& client, std::string_view key) asm(
     "_ZNK6coblob6Client3getESt17basic_string_viewIcSt11char_traitsIcEE");
@@ -109,6 +151,7 @@ static coblob_write_options extend_write_options(const void* options) {
 #undef coblob_put_async
 #undef coblob_delete_async
 #undef coblob_publish
+#undef coblob_stat
 
 extern "C" {
 
@@ -140,6 +183,14 @@ COBLOB_API coblob_status coblob_publish(coblob_client* client, const char* key, 
                                         const void* options, uint64_t* version) {
   const coblob_write_options extended = coblob::client::extend_write_options(options);
   return coblob_publish_v2(client, key, key_size, buffer, &extended, version);
+}
+
+COBLOB_API coblob_status coblob_stat(coblob_client* client, const char* key, size_t key_size, uint64_t timeout_ns,
+                                     void* info) {
+  coblob_blob_info extended{};
+  const coblob_status status = coblob_stat_v2(client, key, key_size, timeout_ns, info != nullptr ? &extended : nullptr);
+  if (info != nullptr) std::memcpy(info, &extended, offsetof(coblob_blob_info, is_evictable));
+  return status;
 }
 
 }  // extern "C"

@@ -22,6 +22,8 @@ std::string describe_status(Status status, Version version) {
       return "a daemon has reached its limit on unfinished operations or staged bytes";
     case Status::kDataLost:
       return "no complete copy of the shard remains";
+    case Status::kQuotaExceeded:
+      return "the policy of the key's prefix has no room in its quota; `coblob policy list` shows its use";
     default:
       return get_status_name(status);
   }

@@ -23,6 +23,7 @@ Result<WriteValue> copy_write_value(DaemonConnection& connection, ByteSpan bytes
 Result<WriteValue> share_write_value(DaemonConnection& connection, const Buffer& buffer);
 Result<RequestPointer> create_put_request(std::string_view key, WriteValue value, const WriteOptions& options);
 Result<RequestPointer> create_delete_request(std::string_view key, const WriteOptions& options);
+Result<RequestPointer> create_ttl_request(std::string_view key, Duration ttl, const WriteOptions& options);
 // Copies value.
 Result<RequestPointer> create_put_request(const Client& client, std::string_view key, ByteSpan value,
                                           const WriteOptions& options);
@@ -35,6 +36,12 @@ RequestPointer create_sync_request(std::string_view key = {});
 RequestPointer create_admin_request(std::string_view command);
 RequestPointer create_stat_request(std::string_view key);
 Result<BlobInfo> take_blob_info(PendingRequest& request);
+
+// policies.cpp
+// nullopt deletes the policy.
+Result<RequestPointer> create_policy_request(std::string_view prefix, const std::optional<Policy>& policy);
+RequestPointer create_policy_list_request();
+Result<std::vector<PolicyInfo>> take_policies(PendingRequest& request);
 
 // Its outcome is that of the request.
 class RequestCall final : public BackgroundCall {

@@ -49,13 +49,26 @@ Result<RequestPointer> client::create_delete_request(std::string_view key, const
   if (options.if_version && options.if_absent) {
     return Outcome(Status::kInvalidArgument, "if_version and if_absent exclude each other");
   }
-  WriteOperation operation{.key = std::string(key),
-                           .expected_version = options.if_version.value_or(0),
-                           .time_to_live = std::min(options.ttl, ipc::kMaxTimeToLive),
-                           .is_durable = {options.durable}};
+  WriteOperation operation{
+      .key = std::string(key),
+      .expected_version = options.if_version.value_or(0),
+      .time_to_live = std::min(options.ttl, ipc::kMaxTimeToLive),
+      .is_durable = {options.durable},
+      .attributes = {{options.keep_ttl ? KeptPart::kTimeToLive : KeptPart::kNone, options.evictable}}};
   if (options.if_version) operation.condition = WriteCondition::kIfVersion;
   if (options.if_absent) operation.condition = WriteCondition::kIfAbsent;
   return std::make_shared<PendingRequest>(ipc::WriteRequest{std::move(operation)});
+}
+
+Result<RequestPointer> client::create_ttl_request(std::string_view key, Duration ttl, const WriteOptions& options) {
+  if (options.ttl != Duration::zero() || options.keep_ttl)
+    return Outcome(Status::kInvalidArgument, "the options ttl and keep_ttl are not valid for set_ttl");
+  Result<RequestPointer> request = create_delete_request(key, options);
+  if (!request) return request;
+  WriteOperation& operation = std::get<ipc::WriteRequest>((*request)->body).operation;
+  operation.time_to_live = std::min(ttl, ipc::kMaxTimeToLive);
+  operation.attributes.value.kept_part = KeptPart::kValue;
+  return request;
 }
 
 Result<client::WriteValue> client::copy_write_value(DaemonConnection& connection, ByteSpan bytes, bool has_mutex) {
@@ -96,6 +109,10 @@ Outcome Client::put(std::string_view key, std::span<const std::byte> value, cons
 
 Outcome Client::remove(std::string_view key, const WriteOptions& options) const {
   return run_write(*connection_, client::create_delete_request(key, options), options.timeout);
+}
+
+Outcome Client::set_ttl(std::string_view key, std::chrono::nanoseconds ttl, const WriteOptions& options) const {
+  return run_write(*connection_, client::create_ttl_request(key, ttl, options), options.timeout);
 }
 
 Outcome Client::put_async(std::string_view key, std::span<const std::byte> value, WriteCallback callback,

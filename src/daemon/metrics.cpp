@@ -1,5 +1,6 @@
 #include "daemon/metrics.h"
 
+#include <absl/strings/escaping.h>
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
@@ -95,6 +96,23 @@ void add_memory_families(Families& families, const std::vector<MemoryBudget>& bu
   for (const MemoryBudget& budget : budgets) add_sample(limits, budget.limit_bytes, {{"budget", budget.name}});
 }
 
+void add_policy_families(Families& families, const std::vector<PolicyInfo>& policies) {
+  const auto add_policy_family = [&](const char* name, const char* description, const auto& get_bytes) {
+    MetricFamily& family = add_family(families, name, description);
+    for (const PolicyInfo& info : policies) {
+      if (const std::optional<uint64_t> byte_count = get_bytes(info))
+        add_sample(family, *byte_count, {{"prefix", absl::CHexEscape(info.prefix)}});
+    }
+  };
+  add_policy_family("policy_used_bytes", "Size of the blobs of each policy in the whole cluster, each counted once.",
+                    std::mem_fn(&PolicyInfo::used_bytes));
+  add_policy_family("policy_evictable_bytes", "The part of that which is evictable.",
+                    std::mem_fn(&PolicyInfo::evictable_bytes));
+  add_policy_family("policy_quota_bytes", "Quota of each policy that has one.", [](const PolicyInfo& info) {
+    return info.policy.quota_bytes != 0 ? std::optional(info.policy.quota_bytes) : std::nullopt;
+  });
+}
+
 void add_read_families(Families& families, const protocol::ReadWaits& waits) {
   MetricFamily& counts = add_family(families, "read_waits_total", "Reads that waited in the daemon, by cause.");
   for (size_t index = 0; index < waits.by_cause.size(); ++index) {
@@ -126,6 +144,7 @@ void add_stage_family(Families& families, const protocol::WaitingWrites& writes)
   MetricFamily& family = add_family(families, "waiting_writes", "Writes that wait on this node, by stage.");
   add_sample(family, writes.writer_queue, {{"stage", "writer_queue"}});
   add_sample(family, writes.owner_queue, {{"stage", "owner_queue"}});
+  add_sample(family, writes.quota, {{"stage", "quota"}});
   add_sample(family, writes.staging, {{"stage", "staging"}});
   add_sample(family, writes.replication, {{"stage", "replication"}});
   add_sample(family, writes.invalidation, {{"stage", "invalidation"}});
@@ -157,6 +176,7 @@ std::string format_metrics(const Snapshot& snapshot) {
   Families families;
   add_node_families(families, snapshot);
   add_memory_families(families, list_memory_budgets(snapshot));
+  add_policy_families(families, snapshot.node.policies);
   add_read_families(families, snapshot.node.read_waits);
   add_write_families(families, snapshot);
   add_message_family(families, snapshot.node.sent_message_counts, static_cast<protocol::Message*>(nullptr));

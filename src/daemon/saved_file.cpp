@@ -49,9 +49,13 @@ struct BlobHeader {
   uint64_t version = 0;
   NodeId value_origin = kNoNode;
   uint64_t value_sequence = 0;
-  bool is_duplicate = false;  // The value is that of the blob with this key and version in an earlier replica.
-  int64_t time_to_live = 0;   // In nanoseconds.
+  uint8_t flags = 0;
+  int64_t time_to_live = 0;  // In nanoseconds.
   std::optional<uint32_t> value_size;
+
+  // The value is that of the blob with this key and version in an earlier replica.
+  static constexpr uint8_t kDuplicateFlag = 1;
+  static constexpr uint8_t kEvictableFlag = 2;  // Since version 4.
 };
 
 class Checksum {
@@ -147,8 +151,10 @@ class FileReader {
 };
 
 void write_blob(FileWriter& writer, const SavedBlob& blob, bool is_duplicate) {
+  const auto flags = static_cast<uint8_t>((is_duplicate ? BlobHeader::kDuplicateFlag : 0) |
+                                          (blob.is_evictable ? BlobHeader::kEvictableFlag : 0));
   BlobHeader header{
-      blob.key, blob.version, blob.value_id.origin, blob.value_id.sequence, is_duplicate, blob.time_to_live.count()};
+      blob.key, blob.version, blob.value_id.origin, blob.value_id.sequence, flags, blob.time_to_live.count()};
   if (blob.value && !is_duplicate) header.value_size = blob.value->size();
   writer.write_record(header);
   if (header.value_size) writer.write_bytes(blob.value->data(), blob.value->size());
@@ -191,10 +197,11 @@ class ReplicaReader {
                    header.version,
                    {header.value_origin, header.value_sequence},
                    nullptr,
-                   Duration(header.time_to_live)};
+                   Duration(header.time_to_live),
+                   (header.flags & BlobHeader::kEvictableFlag) != 0};
     const auto earlier_blob = earlier_blobs_.find(&blob);
     const Value earlier_value = earlier_blob != earlier_blobs_.end() ? (*earlier_blob)->value : nullptr;
-    if (header.is_duplicate) {
+    if ((header.flags & BlobHeader::kDuplicateFlag) != 0) {
       reader_.require(earlier_value && !header.value_size, "invalid reference to an earlier value");
       blob.value = earlier_value;
     } else if (header.value_size) {

@@ -41,6 +41,8 @@ std::vector<Measurement> measure_node_state(const NodeStatus& status, const prot
       {"/owned_shard_count", "owned_shards", local.owned_shard_count, "Shards that this node owns."},
       {"/replica_count", "replicas", local.replica_count, "Shard replicas on this node."},
       {"/replica_blob_count", "replica_blobs", status.replica_blob_count, "Blobs in this node's replicas."},
+      {"/evictable_bytes", "evictable_bytes", status.evictable_bytes,
+       "Replica memory of this node that evictable blobs use."},
       {"/directory_entry_count", "directory_entries", status.directory_entry_count, "Owned keys that nodes cache."},
       {"/registered_prefix_count", "registered_prefixes", status.registered_prefix_count,
        "Prefixes that all nodes have registered with this owner."},
@@ -129,6 +131,11 @@ std::vector<Measurement> measure_protocol(const protocol::NodeCounters& counters
       {"/counters/revalidated_copies", "revalidated_copies_total", counters.revalidated_copies,
        "Cached copies whose versions this node sent to an owner, after a takeover or a gap in its lease."},
       {"/counters/backfill_bytes", "backfill_bytes_total", counters.backfill_bytes, "Data copied for new replicas."},
+      {"/counters/evicted_blobs", "evicted_blobs_total", counters.evicted_blobs,
+       "Blobs that this node evicted as their owner."},
+      {"/counters/evicted_bytes", "evicted_bytes_total", counters.evicted_bytes, "Size of the evicted blobs."},
+      {"/counters/quota_refusals", "quota_refusals_total", counters.quota_refusals,
+       "Writes that this node refused with quota_exceeded."},
   };
 }
 

@@ -123,6 +123,14 @@ std::string format_element(const protocol::PrefixStatus& status) {
       {{"prefix", absl::CHexEscape(status.prefix)}, {"subscription_count", status.subscription_count}});
 }
 
+std::string format_element(const PolicyInfo& info) {
+  return serialize_json({{"prefix", absl::CHexEscape(info.prefix)},
+                         {"quota_bytes", info.policy.quota_bytes != 0 ? Json(info.policy.quota_bytes) : Json()},
+                         {"is_evictable", info.policy.is_evictable},
+                         {"used_bytes", info.used_bytes},
+                         {"evictable_bytes", info.evictable_bytes}});
+}
+
 std::string format_element(const mirror::KeyStatistics& key) {
   return serialize_json({{"key", absl::CHexEscape(key.key)}, {"reads_per_second", key.reads_per_second}});
 }
@@ -156,6 +164,7 @@ std::string format_status_document(const Snapshot& snapshot) {
   append_array(document, "most_read_keys", snapshot.mirror.most_read_keys);
   append_array(document, "most_invalidated_keys", snapshot.node.hot_keys);
   append_array(document, "subscriptions", snapshot.node.subscriptions);
+  append_array(document, "policies", snapshot.node.policies);
   append_array(document, "nodes", snapshot.node.nodes);
   append_array(document, "children", snapshot.node.children);
   append_array(document, "awaited_nodes", snapshot.node.awaited_nodes);

@@ -20,6 +20,23 @@ Outcome validate_body(const ReadRequest& request) {
   return validate_timeout(request.operation.timeout);
 }
 
+Outcome validate_write_options(const WriteOperation& operation, bool has_value) {
+  const auto [kept_part, is_evictable, frees_memory] = operation.attributes.value;
+  const bool is_if_absent = operation.condition == WriteCondition::kIfAbsent;
+  const bool has_ttl = operation.time_to_live != Duration::zero();
+  if (kept_part == KeptPart::kValue) {
+    if (!has_value && !is_if_absent && !is_evictable) return {};
+    return {Status::kInvalidArgument, "a value, if_absent and evictable are not valid for set_ttl"};
+  }
+  if (!has_value && (is_if_absent || has_ttl))
+    return {Status::kInvalidArgument, "if_absent and ttl are not valid for a delete"};
+  if (!has_value && (kept_part == KeptPart::kTimeToLive || is_evictable))
+    return {Status::kInvalidArgument, "keep_ttl and evictable are not valid for a delete"};
+  if (has_ttl && kept_part == KeptPart::kTimeToLive)
+    return {Status::kInvalidArgument, "ttl and keep_ttl exclude each other"};
+  return {};
+}
+
 Outcome validate_body(const WriteRequest& request) {
   const WriteOperation& operation = request.operation;
   if (Outcome outcome = validate_key(operation.key); !outcome) return outcome;
@@ -29,10 +46,9 @@ Outcome validate_body(const WriteRequest& request) {
     Outcome outcome =
         validate_range("the staging offset", staged->offset, sizeof(staged->token), kStagingFileSize - staged->size);
     if (!outcome) return outcome;
-  } else if (!operation.value &&
-             (operation.condition == WriteCondition::kIfAbsent || operation.time_to_live != Duration::zero())) {
-    return {Status::kInvalidArgument, "if_absent and ttl are not valid for a delete"};
   }
+  if (Outcome outcome = validate_write_options(operation, operation.value || request.staged_value); !outcome)
+    return outcome;
   return validate_range("the ttl in nanoseconds", operation.time_to_live.count(), 0, kMaxTimeToLive.count());
 }
 

@@ -42,10 +42,10 @@ function(coblob_add_protocol_library name)
 endfunction()
 
 foreach(directory common format cluster quorum detector health runtime messaging metadata leases voting replication
-                  gateway subscriptions coherence shards persistence failover children cache_node)
+                  gateway subscriptions coherence shards persistence policies failover children cache_node)
   add_subdirectory(${directory})
 endforeach()
 
 add_library(coblob_protocol STATIC node.cpp node_components.cpp status_report.cpp)
 target_link_libraries(coblob_protocol PUBLIC coblob_protocol_failover coblob_protocol_gateway coblob_protocol_voting
-  coblob_protocol_persistence coblob_protocol_children coblob_protocol_cache_node)
+  coblob_protocol_persistence coblob_protocol_policies coblob_protocol_children coblob_protocol_cache_node)

@@ -71,6 +71,8 @@ void Node::start_write(WriteOperation operation, Time now, WriteCallback callbac
   if (!components_->is_running()) return callback({Status::kUnavailable});
   if (operation.is_durable.value && !components_->context.config.persistence.is_enabled)
     return callback({Status::kInvalidArgument, 0, components_->context.config.id});
+  if (operation.condition == WriteCondition::kPolicyUpdate)
+    return components_->policies.editor.start_update(operation, std::move(callback));
   components_->gateway.writes.start_write(std::move(operation), std::move(callback));
 }
 
@@ -80,6 +82,10 @@ void Node::start_list(ListOperation operation, Time now, ListCallback callback, 
   if (!components_->is_running()) return callback({{Status::kUnavailable}});
   if (operation.is_sync.value && !components_->context.config.persistence.is_enabled)
     return callback({{Status::kInvalidArgument}, components_->context.config.id});
+  if (operation.lists_policies.value) {
+    if (!components_->policies.can_describe_policies()) return callback({{Status::kUnavailable}});
+    return callback({{.policies = {components_->policies.describe_policies()}}});
+  }
   components_->gateway.lists.start_list(std::move(operation), std::move(callback), std::move(stop_token));
 }
 
@@ -129,6 +135,7 @@ void Node::stop(Time now) {
   components.coherence.sharer.abort_reads();
   components.gateway.writes.abort_writes();
   components.gateway.lists.abort_lists();
+  components.policies.editor.abort_updates();
   components.subscriptions.table.abort_subscriptions();
 }
 
@@ -254,7 +261,10 @@ NodeStatus Node::get_status(Time now, StatusDetail detail) {
   status.has_etcd_regressed = components.context.has_etcd_regressed;
   status.waiting_writes.writer_queue = components.gateway.writes.count_queued_writes();
   status.waiting_writes.owner_queue = components.shards.admission.get_queued_count();
+  status.waiting_writes.quota = components.shards.admission.get_quota_wait_count();
   status.waiting_writes.staging = components.shards.admission.get_staged_count();
+  status.policies = components.policies.describe_policies();
+  status.evictable_bytes = components.context.evictable_bytes;
   status.sent_message_counts = components.context.sent_message_counts;
   status.staging_bytes = components.gateway.writes.get_pending_bytes();
   status.pending_operation_count =

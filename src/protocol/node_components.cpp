@@ -87,7 +87,7 @@ void Node::Components::dispatch_message(NodeId sender, MessageType& message) {
   } else {
     children.observe_message(sender, message);
     pass_to_handler(sender, message, messaging, metadata, voting, leases, subscriptions, coherence, shards, gateway,
-                    persistence, failover);
+                    persistence, policies, failover);
     child_caches.directory.clear_push_targets();
   }
   if constexpr (HandlerOf<LeaseSubsystem, MessageType>)
@@ -143,6 +143,7 @@ Time Node::Components::advance() {
     if (context.has_joined) has_more_work = send_batches() || has_more_work;
   }
   if (context.has_joined) has_more_work = persistence.log.send_batches() || has_more_work;
+  policies.editor.continue_updates();
   if (is_tick_due) schedule_tick(tick_interval);
   const Time resume_time = update_send_rates();
   has_more_work = subscriptions.table.deliver_pending_events() || has_more_work;
@@ -150,7 +151,8 @@ Time Node::Components::advance() {
   return has_more_work || router.has_local_messages()
              ? context.now
              : std::min({next_tick_time_, resume_time, child_time, persistence.log.get_next_timer_time(),
-                         voting.get_next_timer_time(), metadata.sync.get_next_timer_time()});
+                         policies.get_next_timer_time(), voting.get_next_timer_time(),
+                         metadata.sync.get_next_timer_time()});
 }
 
 Time Node::Components::advance_stop() {
@@ -187,6 +189,7 @@ void Node::Components::run_timers() {
   subscriptions.run_timers();
   shards.run_timers();
   persistence.run_timers();
+  policies.run_timers();
   context.health.run_timers();
   failover.run_timers();
   shards.heartbeats.send_lapse_queries();
@@ -196,17 +199,20 @@ bool Node::Components::send_batches() {
   coherence.sharer.start_waiting_pulls();
   gateway.lists.start_waiting_lists();
   // In the order of congestion::Traffic.
+  shards.staged_values.serve_waiting_requests();
+  policies.evictor.send_batches();
   shards.admission.order_queued_writes();
   gateway.writes.send_queued_writes();
   shards.backfill.send_paced_messages();
   shards.table.send_batches();
+  const bool has_uncounted_blobs = policies.reporter.send_batches();
   shards.backup_reader.answer_committed_requests();
   const bool has_more_revalidations = coherence.revalidator.send_batches();
   const bool has_more_pages = shards.table.get_directory_sender().send_pages();
   subscriptions.send_batches();
   shards.heartbeats.send_due_heartbeats();
   leases.holder.publish_renewal();
-  return has_more_revalidations || has_more_pages;
+  return has_more_revalidations || has_more_pages || has_uncounted_blobs;
 }
 
 Time Node::Components::update_send_rates() {

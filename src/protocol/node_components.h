@@ -8,6 +8,7 @@
 #include "protocol/metadata/metadata_subsystem.h"
 #include "protocol/node.h"
 #include "protocol/persistence/persistence_subsystem.h"
+#include "protocol/policies/policy_subsystem.h"
 #include "protocol/subscriptions/subscription_subsystem.h"
 #include "protocol/voting/voting_subsystem.h"
 
@@ -54,6 +55,7 @@ class Node::Components {
   PersistenceSubsystem persistence;
   VotingSubsystem voting{context, router, metadata.sync, leases.tree};
   FailoverSubsystem failover{context, router, metadata.sync, shards, leases.tree};
+  PolicySubsystem policies{context, router, metadata.sync, leases.tree, shards.table, shards.admission};
   ChildSubsystem children;
   std::optional<Time> stop_time;
 

@@ -104,6 +104,8 @@ std::string format_object(const T& object) {
     return object ? format_object(*object) : "none";
   } else if constexpr (requires { object.valueless_by_exception(); }) {
     return std::visit([](const auto& alternative) { return format_object(alternative); }, object);
+  } else if constexpr (requires { object.get_policies(); }) {
+    return format_object(object.get_policies());
   } else if constexpr (requires { object.to_vector(); }) {
     return format_object(object.to_vector());
   } else if constexpr (requires { object.begin(); }) {

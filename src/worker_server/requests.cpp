@@ -254,7 +254,37 @@ bool authorize_write(Channel& channel, uint64_t id, std::string_view key) {
   return false;
 }
 
+bool is_privileged(Channel& channel) {
+  const uid_t user_id = channel.get_worker().peer.user_id;
+  return user_id == 0 || user_id == geteuid();
+}
+
+std::string describe_policy_failure(Status status) {
+  if (status == Status::kInvalidArgument)
+    return fmt::format("the policy is malformed, or the cluster already has {} policies", kMaxPolicyCount);
+  if (status == Status::kOutcomeUnknown)
+    return "etcd or a quorum did not confirm the policy before the timeout; it may or may not take effect";
+  return "the node did not reach etcd and a quorum before the timeout";
+}
+
+void start_policy_update(Channel& channel, uint64_t id, WriteOperation operation, Time now) {
+  spdlog::info("{} {} the policy of \"{}\"", describe_peer(channel.get_worker().peer),
+               is_privileged(channel) ? "changes" : "may not change", absl::CHexEscape(operation.key));
+  if (!is_privileged(channel)) {
+    return channel.send_reply(
+        make_failure_reply(id, {Status::kPermissionDenied, "only root and the daemon's user may change a policy"}));
+  }
+  auto complete = [id](Channel& channel, const WriteOutcome& outcome) {
+    const bool has_failed = outcome.status != Status::kOk && outcome.status != Status::kNotFound;
+    channel.send_reply(has_failed ? make_failure_reply(id, {outcome.status, describe_policy_failure(outcome.status)})
+                                  : ipc::Reply{id, outcome.status});
+  };
+  channel.get_context().service.start_write(std::move(operation), now, bind_to_channel(channel, complete));
+}
+
 void start_body(Channel& channel, uint64_t id, ipc::WriteRequest& request, Time now) {
+  if (request.operation.condition == WriteCondition::kPolicyUpdate)
+    return start_policy_update(channel, id, std::move(request.operation), now);
   ++channel.get_context().counters.write_requests;
   if (!authorize_write(channel, id, request.operation.key)) return;
   const Duration max_wait = get_max_wait(request.operation);
@@ -291,8 +321,7 @@ void start_body(Channel& channel, uint64_t id, ipc::PrefixDeletionRequest& reque
 void start_body(Channel& channel, uint64_t id, const ipc::AdminRequest& request, Time /*now*/) {
   const auto& handle_command = channel.get_context().options.handle_admin_command;
   Result<std::string> result = Outcome(Status::kInvalidArgument, "the daemon has no admin commands");
-  const uid_t user_id = channel.get_worker().peer.user_id;
-  if (handle_command) result = handle_command(request.command, user_id == 0 || user_id == geteuid());
+  if (handle_command) result = handle_command(request.command, is_privileged(channel));
   channel.send_reply(result ? ipc::Reply{.id = id, .payload = std::move(*result)} : make_failure_reply(id, result));
 }
 

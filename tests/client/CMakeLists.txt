@@ -16,7 +16,7 @@ coblob_add_test(client_cluster_test SOURCES cluster_test_daemon.cpp subscription
   LIBRARIES coblob_client_common_tests coblob_cluster)
 add_dependencies(client_cluster_test coblobd coblob_cli)
 
-coblob_add_test(client_dataset_test SOURCES dataset_c_api_test.cpp dataset_test.cpp
+coblob_add_test(client_dataset_test SOURCES dataset_c_api_test.cpp dataset_test.cpp policy_test.cpp
   LIBRARIES coblob coblob_cluster coblob_dataset_format)
 add_dependencies(client_dataset_test coblobd coblob_cli)
 

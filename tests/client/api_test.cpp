@@ -150,8 +150,8 @@ TEST_F(ApiTest, StatAndListGiveTheRemainingTimeToLive) {
 
   const Result<BlobInfo> info = client_.stat("key/expiring");
   ASSERT_OK(info);
-  EXPECT_THAT(*info, ::testing::FieldsAre(write.get_version(), 5, is_remaining_ttl));
-  EXPECT_THAT(*client_.stat("key"), ::testing::FieldsAre(::testing::Ne(0), 0, 0ns));
+  EXPECT_THAT(*info, ::testing::FieldsAre(write.get_version(), 5, is_remaining_ttl, false));
+  EXPECT_THAT(*client_.stat("key"), ::testing::FieldsAre(::testing::Ne(0), 0, 0ns, false));
   EXPECT_THAT(client_.list("key")->entries,
               ::testing::ElementsAre(::testing::Field(&ListEntry::ttl, 0ns),
                                      ::testing::Field(&ListEntry::ttl, is_remaining_ttl)));

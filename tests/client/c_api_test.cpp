@@ -131,7 +131,7 @@ TEST_F(CApiTest, WritesAndLists) {
   coblob_blob_info info{};
   ASSERT_EQ(coblob_stat(c_client_, "q", 1, 0, &info), COBLOB_OK);
   EXPECT_THAT(info, ::testing::FieldsAre(expected_version, 3,
-                                         ::testing::AllOf(::testing::Gt(0), ::testing::Le(with_ttl.ttl_ns))));
+                                         ::testing::AllOf(::testing::Gt(0), ::testing::Le(with_ttl.ttl_ns)), false));
   EXPECT_EQ(coblob_stat(c_client_, "p/", 2, 0, &info), COBLOB_NOT_FOUND);
 
   coblob_list_page page{};

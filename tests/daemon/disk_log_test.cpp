@@ -157,6 +157,28 @@ TEST_F(DiskLogTest, EntriesAfterAGapAndUnlistedCheckpointsAreIgnored) {
   EXPECT_EQ(describe_replica(), "none");
 }
 
+TEST_F(DiskLogTest, EntryWithoutAValueChangesOnlyABlobThatTheCheckpointHas) {
+  const auto batch = std::make_shared<DiskBatch>(1, 0);
+  const auto add_ttl_change = [&](uint64_t index, const std::string& key) {
+    const protocol::StoredBlob blob{
+        .key = key, .version = kBaseVersion + index, .expiry_time = 9000, .is_evictable = true};
+    batch->add_record(StreamEntry{kStreamId, index, 2000, {}, blob, /*has_value=*/true, /*keeps_value=*/true});
+  };
+  batch->add_record(make_header());
+  batch->add_record(CheckpointStart{kCheckpointId, kStreamId, ShardId{}, kFirstEpoch, 10, kBaseVersion + 10});
+  batch->add_record(CheckpointBlob{kCheckpointId, {.key = "a", .version = kBaseVersion + 1, .is_evictable = true}},
+                    make_text_value("1"));
+  add_ttl_change(11, "a");
+  add_ttl_change(12, "b");
+  batch->add_record(CheckpointBlob{kCheckpointId, {"b", kBaseVersion + 12}}, make_text_value("2"));
+  batch->add_record(CheckpointEnd{kCheckpointId, 12, 2});
+  ASSERT_EQ(write_batch(batch), "");
+  EXPECT_EQ(describe_replica(), "12 a1 b2");
+  const protocol::SavedBlob blob = load_log().replicas.at(0).blobs.at(0);
+  EXPECT_EQ(std::tuple(blob.version, blob.time_to_live, blob.is_evictable),
+            std::tuple(kBaseVersion + 11, Duration(7000), true));
+}
+
 TEST_F(DiskLogTest, CheckpointThatLacksARecordIsIgnored) {
   const auto batch = std::make_shared<DiskBatch>(1, 0);
   batch->add_record(make_header());

@@ -11,7 +11,8 @@ TEST(TraceTest, FormatsFieldNamesEnumeratorsAndVersions) {
   const WriteOperation operation{"a\n", nullptr, WriteCondition::kIfVersion, make_version(Epoch{2}, 7), 1500us, 1s};
   EXPECT_EQ(format_object(operation),
             R"(WriteOperation{key="a\n" value=null condition=kIfVersion expected_version=2.7 )"
-            "time_to_live=1.500ms timeout=1000.000ms expiry_time=0.000ms is_durable=false}");
+            "time_to_live=1.500ms timeout=1000.000ms expiry_time=0.000ms is_durable=false "
+            "attributes=WriteAttributes{kept_part=kNone is_evictable=none frees_memory=false}}");
 }
 
 TEST(TraceTest, KeyFilterKeepsItsKeyItsShardAndFaults) {

@@ -12,7 +12,7 @@ target_link_libraries(coblob_archive PUBLIC coblob_platform LibArchive::LibArchi
 add_executable(coblob_cli
   admin_commands.cpp blob_commands.cpp blob_uploader.cpp dev_command.cpp export_command.cpp file_io.cpp host_list.cpp
   import_command.cpp init_command.cpp main.cpp options.cpp progress_meter.cpp status_format.cpp usage_command.cpp
-  dataset_archive.cpp dataset_commands.cpp quorum_commands.cpp upgrade_status.cpp)
+  dataset_archive.cpp dataset_commands.cpp policy_commands.cpp quorum_commands.cpp upgrade_status.cpp)
 set_target_properties(coblob_cli PROPERTIES OUTPUT_NAME coblob)
 target_compile_definitions(coblob_cli PRIVATE COBLOB_VERSION="${PROJECT_VERSION}")
 target_compile_options(coblob_cli PRIVATE -O1)  # The hot paths are in libraries, and CLI11 compiles slowly.

@@ -22,6 +22,8 @@ constexpr const char* kRepackCommand =
 constexpr std::string_view kFormatLine = "format\t1\n";
 constexpr uint64_t kMaxMetadataSize = 8 << 20;  // An escaped key has at most 4 KiB, and the name of a dataset 2 KiB.
 constexpr uint64_t kTarBlockSize = 512;
+constexpr const char* kEvictableField = "evictable";
+constexpr const char* kUnevictableField = "kept";
 
 class ChecksumError : public ArchiveError {
  public:
@@ -54,13 +56,29 @@ IndexEntry parse_index_line(absl::string_view line) {
   IndexEntry entry;
   int64_t ttl = 0;
   const bool has_dataset = fields.size() == 5 && absl::CUnescape(fields[4], &entry.dataset) && !entry.dataset.empty();
-  if ((fields.size() != 4 && !has_dataset) || !absl::SimpleHexAtoi(fields[0], &entry.checksum) ||
+  entry.is_evictable = fields.size() == 6 && fields[4].empty() && fields[5] == kEvictableField;
+  if ((fields.size() != 4 && !has_dataset && !entry.is_evictable) || !absl::SimpleHexAtoi(fields[0], &entry.checksum) ||
       !absl::SimpleAtoi(fields[1], &entry.size) || entry.size > kMaxValueSize || !absl::SimpleAtoi(fields[2], &ttl) ||
       ttl < 0 || !absl::CUnescape(fields[3], &entry.key)) {
     throw ArchiveError(fmt::format("the index line \"{:.200}\" is malformed", absl::CHexEscape(line)));
   }
   entry.ttl = std::chrono::nanoseconds(ttl);
   return entry;
+}
+
+std::vector<PolicyInfo> parse_policies(const std::string& header) {
+  std::vector<PolicyInfo> policies;
+  for (const absl::string_view line : absl::StrSplit(header, '\n')) {
+    const std::vector<absl::string_view> fields = absl::StrSplit(line, '\t');
+    if (fields.front() != "policy") continue;
+    PolicyInfo& info = policies.emplace_back();
+    if (fields.size() != 4 || !absl::SimpleAtoi(fields[1], &info.policy.quota_bytes) ||
+        (fields[2] != kEvictableField && fields[2] != kUnevictableField) || !absl::CUnescape(fields[3], &info.prefix)) {
+      throw ArchiveError(fmt::format("the header line \"{:.200}\" is malformed", absl::CHexEscape(line)));
+    }
+    info.policy.is_evictable = fields[2] == kEvictableField;
+  }
+  return policies;
 }
 
 // Only release 0.2.0 wrote whole seconds. Its times to live count from unrecorded later times, so it yields nullopt.
@@ -79,10 +97,17 @@ std::optional<std::chrono::system_clock::time_point> parse_export_time(const std
 
 uint64_t compute_checksum(std::string_view value) { return XXH3_64bits(value.data(), value.size()); }
 
-ArchiveWriter::ArchiveWriter(std::function<void(std::string_view)> write_bytes, const std::string& prefix)
+ArchiveWriter::ArchiveWriter(std::function<void(std::string_view)> write_bytes, const std::string& prefix,
+                             std::span<const PolicyInfo> policies)
     : tar_(std::move(write_bytes)) {
-  write_metadata(kHeaderName, fmt::format("{}prefix\t{}\ntime\t{}\n", kFormatLine, absl::CHexEscape(prefix),
-                                          absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::Now(), absl::UTCTimeZone())));
+  std::string header = fmt::format("{}prefix\t{}\ntime\t{}\n", kFormatLine, absl::CHexEscape(prefix),
+                                   absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::Now(), absl::UTCTimeZone()));
+  for (const PolicyInfo& info : policies) {
+    header +=
+        fmt::format("policy\t{}\t{}\t{}\n", info.policy.quota_bytes,
+                    info.policy.is_evictable ? kEvictableField : kUnevictableField, absl::CHexEscape(info.prefix));
+  }
+  write_metadata(kHeaderName, header);
 }
 
 void ArchiveWriter::write_batch(std::span<const IndexEntry> entries, std::span<const std::string_view> values) {
@@ -91,6 +116,7 @@ void ArchiveWriter::write_batch(std::span<const IndexEntry> entries, std::span<c
   for (const IndexEntry& entry : entries) {
     fmt::format_to(std::back_inserter(index), "{:016x}\t{}\t{}\t{}", entry.checksum, entry.size, entry.ttl.count(),
                    absl::CHexEscape(entry.key));
+    if (entry.is_evictable) index += fmt::format("\t\t{}", kEvictableField);
     index += entry.dataset.empty() ? "\n" : fmt::format("\t{}\n", absl::CHexEscape(entry.dataset));
   }
   const std::string directory = make_batch_directory(++batch_count_);
@@ -199,6 +225,7 @@ void ArchiveReader::read_archive_header() {
                                    absl::CHexEscape(text.substr(0, text.find('\n')))));
   }
   export_time_ = parse_export_time(text);
+  policies_ = parse_policies(text);
 }
 
 bool ArchiveReader::read_index() {

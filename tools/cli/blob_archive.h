@@ -17,6 +17,7 @@ struct IndexEntry {
   uint64_t size = 0;
   uint64_t checksum = 0;
   std::string dataset;  // Empty for a plain blob. See dataset_archive.h.
+  bool is_evictable = false;
 };
 
 uint64_t compute_checksum(std::string_view value);
@@ -25,8 +26,9 @@ class ArchiveWriter {
  public:
   static constexpr size_t kMaxBatchLength = 1000;
 
-  // See TarWriter for write_bytes.
-  ArchiveWriter(std::function<void(std::string_view)> write_bytes, const std::string& prefix);
+  // See TarWriter for write_bytes. The archive has the settings of policies, but not their use.
+  ArchiveWriter(std::function<void(std::string_view)> write_bytes, const std::string& prefix,
+                std::span<const PolicyInfo> policies = {});
 
   // values[i] belongs to entries[i].
   void write_batch(std::span<const IndexEntry> entries, std::span<const std::string_view> values);
@@ -57,6 +59,7 @@ class ArchiveReader {
   uint64_t get_offset() const { return tar_.get_offset(); }
   // Returns the time from which each IndexEntry::ttl counts, or nullopt if the archive does not record it.
   std::optional<std::chrono::system_clock::time_point> get_export_time() const { return export_time_; }
+  const std::vector<PolicyInfo>& get_policies() const { return policies_; }
 
  private:
   std::optional<TarReader::Member> find_next_member();
@@ -74,6 +77,7 @@ class ArchiveReader {
 
   TarReader tar_;
   std::optional<std::chrono::system_clock::time_point> export_time_;
+  std::vector<PolicyInfo> policies_;
   uint64_t batch_count_ = 0;
   size_t batch_value_count_ = 0;  // Of the values that have been read in the current batch.
   std::deque<IndexEntry> entries_;

@@ -62,6 +62,14 @@ void put_blob(const Client& client, const WriteArguments& arguments) {
   fmt::print("{}\n", outcome.get_version());
 }
 
+void set_blob_ttl(const Client& client, const WriteArguments& arguments) {
+  WriteOptions options = arguments.options;
+  const std::chrono::nanoseconds ttl = std::exchange(options.ttl, {});
+  const Outcome outcome = client.set_ttl(arguments.key, ttl, options);
+  check_key_outcome(outcome, arguments.key);
+  fmt::print("{}\n", outcome.get_version());
+}
+
 void get_blob(const Client& client, const GetArguments& arguments) {
   const Result<View> view = client.get(arguments.key, arguments.options);
   check_key_outcome(view, arguments.key);
@@ -74,20 +82,22 @@ void print_blob_info(const Client& client, const StatArguments& arguments) {
   check_key_outcome(info, arguments.key);
   const double seconds = std::chrono::ceil<std::chrono::milliseconds>(info->ttl).count() / 1000.0;
   if (!arguments.is_json) {
-    return fmt::print("version\t{}\nsize\t{}\nttl\t{}\n", info->version, info->size,
-                      seconds == 0 ? "none" : fmt::format("{}s", seconds));
+    return fmt::print("version\t{}\nsize\t{}\nttl\t{}\n{}", info->version, info->size,
+                      seconds == 0 ? "none" : fmt::format("{}s", seconds),
+                      info->is_evictable ? "evictable\tyes\n" : "");
   }
   nlohmann::ordered_json document = {{"version", info->version}, {"size", info->size}, {"ttl", nullptr}};
   if (seconds != 0) document["ttl"] = seconds;
+  if (info->is_evictable) document["is_evictable"] = true;
   fmt::print("{}\n", document.dump(2));
 }
 
 void delete_blobs(const Client& client, const WriteArguments& arguments) {
   if (arguments.is_prefix) {
     // The first sync fails without persistence, before anything is deleted.
-    if (arguments.options.durable) check_outcome(client.sync_writes());
+    if (arguments.options.durable) std::ignore = check_outcome(client.sync_writes());
     const uint64_t count = *check_outcome(client.remove_prefix(arguments.key));
-    if (arguments.options.durable) check_outcome(client.sync_writes());
+    if (arguments.options.durable) std::ignore = check_outcome(client.sync_writes());
     fmt::print("{}\n", count);
   } else {
     check_key_outcome(client.remove(arguments.key, arguments.options), arguments.key);
@@ -156,6 +166,24 @@ void add_put_command(CLI::App& app, ConnectionOptions& connection) {
   command.add_flag("--if-absent", arguments.options.if_absent, "Fail if the key is present")
       ->excludes(add_if_version_option(command, arguments.options));
   add_duration_option(command, "--ttl", arguments.options.ttl, "Delete this version after that time");
+  command.add_flag("--keep-ttl", arguments.options.keep_ttl, "Keep the time to live of the replaced blob")
+      ->excludes("--ttl");
+  command.add_flag_function(
+      "--evictable,!--no-evictable", [&arguments](int64_t count) { arguments.options.evictable = count > 0; },
+      "Let the cluster delete the blob when it needs room [default: the policy of the key]");
+  add_durable_flag(command, arguments.options.durable);
+}
+
+void add_set_ttl_command(CLI::App& app, ConnectionOptions& connection) {
+  CLI::App& command =
+      add_client_command(app, "set-ttl", "Change the time to live of a blob and print its new version", connection);
+  WriteArguments& arguments = bind_action(command, connection, set_blob_ttl);
+  command.add_option("KEY", arguments.key)->required();
+  const auto parse_ttl = [&arguments](const std::string& text) {
+    if (text != "none") arguments.options.ttl = parse_duration("TTL", text);
+  };
+  command.add_option_function<std::string>("TTL", parse_ttl, "A duration such as 90s, or none")->required();
+  add_if_version_option(command, arguments.options);
   add_durable_flag(command, arguments.options.durable);
 }
 
@@ -189,7 +217,7 @@ void add_delete_command(CLI::App& app, ConnectionOptions& connection) {
 
 void add_sync_command(CLI::App& app, ConnectionOptions& connection) {
   add_client_command(app, "sync", "Wait until all acknowledged writes survive a power loss", connection)
-      .callback([&connection] { check_outcome(connect_client(connection).sync_writes()); });
+      .callback([&connection] { std::ignore = check_outcome(connect_client(connection).sync_writes()); });
 }
 
 void add_list_command(CLI::App& app, ConnectionOptions& connection) {
@@ -222,6 +250,7 @@ void add_blob_commands(CLI::App& app, ConnectionOptions& connection) {
   add_put_command(app, connection);
   add_get_command(app, connection);
   add_stat_command(app, connection);
+  add_set_ttl_command(app, connection);
   add_delete_command(app, connection);
   add_sync_command(app, connection);
   add_list_command(app, connection);

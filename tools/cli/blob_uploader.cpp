@@ -61,7 +61,8 @@ bool BlobUploader::has_expired(const Write& write) {
 }
 
 void BlobUploader::start_put(const Write& write, const Client::WriteCallback& callback) const {
-  const WriteOptions options{.if_absent = policy_ != ExistingKeyPolicy::kOverwrite};
+  const WriteOptions options{.if_absent = policy_ != ExistingKeyPolicy::kOverwrite,
+                             .evictable = write.entry.is_evictable};
   const auto value = std::as_bytes(std::span(write.value));
   const auto expiry_time = get_expiry_time(write);
   const Outcome outcome = expiry_time

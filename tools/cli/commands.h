@@ -11,6 +11,7 @@ namespace coblob::cli {
 // connection must outlive app.
 void add_blob_commands(CLI::App& app, ConnectionOptions& connection);
 void add_dataset_commands(CLI::App& app, ConnectionOptions& connection);
+void add_policy_commands(CLI::App& app, ConnectionOptions& connection);
 void add_usage_command(CLI::App& app, ConnectionOptions& connection);
 void add_export_command(CLI::App& app, ConnectionOptions& connection);
 void add_import_command(CLI::App& app, ConnectionOptions& connection);

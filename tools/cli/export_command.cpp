@@ -45,7 +45,8 @@ std::chrono::nanoseconds select_longer_ttl(std::chrono::nanoseconds first, std::
 // A read does not return the time to live, so for a blob that has changed since its listing, this reads again until
 // the value and the time to live have one version. If the blob changes too often, it takes the longest time that it has
 // seen. Returns nullopt if the blob is absent. The result counts from start_time, as listed.ttl does.
-std::optional<std::chrono::nanoseconds> match_ttl(const Client& client, const ListEntry& listed, Result<View>& view,
+// listed.is_evictable stays set only if it holds for the value.
+std::optional<std::chrono::nanoseconds> match_ttl(const Client& client, ListEntry& listed, Result<View>& view,
                                                   Time start_time) {
   std::chrono::nanoseconds longest_ttl = listed.ttl;
   for (int reread_count = 0; is_blob_present(view, listed.key); ++reread_count) {
@@ -54,6 +55,7 @@ std::optional<std::chrono::nanoseconds> match_ttl(const Client& client, const Li
     const Duration elapsed = read_clock() - start_time;
     if (!is_blob_present(info, listed.key)) break;
     if (info->version != view->version()) view = read_uncached_blob(client, listed.key);
+    listed.is_evictable = view && info->version == view->version() && info->is_evictable;
     if (view && info->version == view->version()) return extend_ttl(info->ttl, elapsed);
     longest_ttl = select_longer_ttl(longest_ttl, extend_ttl(info->ttl, elapsed));
   }
@@ -73,7 +75,8 @@ ExportBatch fetch_batch(const Client& client, std::vector<ListEntry> listing, Ti
       continue;
     }
     const View& view = batch.views.emplace_back(std::move(*views[index]));
-    batch.entries.push_back({std::move(listing[index].key), *ttl, view.size(), compute_checksum(view.get_text())});
+    batch.entries.push_back({std::move(listing[index].key), *ttl, view.size(), compute_checksum(view.get_text()), "",
+                             listing[index].is_evictable});
   }
   return batch;
 }
@@ -143,8 +146,10 @@ class ExportPipeline {
 
 void export_blobs(const Client& client, const ExportArguments& arguments) {
   OutputFile output(arguments.output_path);
+  std::vector<PolicyInfo> policies = *check_outcome(client.list_policies());
+  std::erase_if(policies, [&](const PolicyInfo& info) { return !info.prefix.starts_with(arguments.prefix); });
   const Time start_time = read_clock();  // Not after the time in the archive's header, so no blob expires early.
-  ArchiveWriter archive(std::bind_front(&OutputFile::write_bytes, &output), arguments.prefix);
+  ArchiveWriter archive(std::bind_front(&OutputFile::write_bytes, &output), arguments.prefix, policies);
   ProgressMeter progress("Exported", arguments.is_quiet);
   ExportPipeline pipeline(client, archive, progress, start_time);
   std::string last_dataset_name;

@@ -88,9 +88,31 @@ BlobUploader::Report add_reports(BlobUploader::Report blobs, const BlobUploader:
   return blobs;
 }
 
+// It follows the blobs, which may have exceeded a quota when they were exported.
+void store_policies(const Client& client, const std::vector<PolicyInfo>& policies, bool overwrites,
+                    ProgressMeter& progress) {
+  const std::vector<PolicyInfo> existing_policies = *check_outcome(client.list_policies());
+  for (const PolicyInfo& info : policies) {
+    const auto existing = std::ranges::find(existing_policies, info.prefix, &PolicyInfo::prefix);
+    const bool exists = existing != existing_policies.end();
+    if (exists && existing->policy == info.policy) continue;
+    const Outcome outcome =
+        exists && !overwrites
+            ? Outcome(Status::kVersionMismatch, "the prefix has another one; pass --overwrite to replace it")
+            : client.set_policy(info.prefix, info.policy);
+    if (outcome) continue;
+    const std::string message =
+        fmt::format("cannot store the policy of \"{}\": {}", absl::CHexEscape(info.prefix), outcome.get_message());
+    if (outcome.get_status() != Status::kVersionMismatch && outcome.get_status() != Status::kPermissionDenied)
+      throw StatusError(outcome.get_status(), message);
+    progress.print_warning(message);
+  }
+}
+
 // Another thread reads ahead. Writes that start in bursts share system calls, here and in the daemons.
-void store_archive(const ArchiveInput& input, BlobUploader& uploader, DatasetImporter& datasets, bool is_quiet) {
-  ProgressMeter progress("Imported", is_quiet);
+void store_archive(const ConnectionOptions& connection, const ImportArguments& arguments, const ArchiveInput& input,
+                   BlobUploader& uploader, DatasetImporter& datasets) {
+  ProgressMeter progress("Imported", arguments.is_quiet);
   ArchiveReader archive(input.file.get());
   // A clock behind that of the export extends no time to live.
   const auto start_time = std::chrono::system_clock::now();
@@ -114,6 +136,8 @@ void store_archive(const ArchiveInput& input, BlobUploader& uploader, DatasetImp
   datasets.check_completeness();
   const BlobUploader::Report report = add_reports(uploader.finish_writes(), datasets.get_report());
   std::ignore = check_outcome(report.first_failure);
+  if (const std::vector<PolicyInfo>& policies = archive.get_policies(); !policies.empty())
+    store_policies(connect_client(connection), policies, arguments.policy == ExistingKeyPolicy::kOverwrite, progress);
   if (restarted_ttl_count > 0) {
     progress.print_warning(
         fmt::format("the times to live of {} blobs count from this import, because an archive of "
@@ -147,7 +171,7 @@ void import_blobs(const ConnectionOptions& connection, const ImportArguments& ar
       verify_archive(input, arguments.is_quiet);
       check_system_call(lseek(input.file.get(), 0, SEEK_SET), "cannot rewind " + input.name);
     }
-    store_archive(input, *uploader, datasets, arguments.is_quiet);
+    store_archive(connection, arguments, input, *uploader, datasets);
   } catch (const ArchiveError& error) {
     throw std::runtime_error(fmt::format("{}: {}{}", input.name, error.what(), describe_effect()));
   } catch (const StatusError& error) {

@@ -20,6 +20,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_connection_options(app, connection);
   add_blob_commands(app, connection);
   add_dataset_commands(app, connection);
+  add_policy_commands(app, connection);
   add_usage_command(app, connection);
   add_export_command(app, connection);
   add_import_command(app, connection);

@@ -51,17 +51,22 @@ CLI::App& add_client_command(CLI::App& app, const std::string& name, const std::
   return command;
 }
 
-CLI::Option* add_memory_option(CLI::App& command, uint64_t& memory_bytes) {
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& byte_count,
+                             const std::string& description) {
   const auto normalize_size = [](std::string& text) -> std::string {
     const std::optional<uint64_t> size = parse_size_text(text);
     if (!size) return "'" + text + "' is not an integer with a unit, such as 512MiB or 16GiB";
     text = std::to_string(*size);
     return {};
   };
-  return command.add_option("--memory", memory_bytes, "Memory for blobs on each node, such as 512MiB or 16GiB")
+  return command.add_option(name, byte_count, description)
       ->transform(CLI::Validator(normalize_size, ""))
       ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""))
       ->type_name("SIZE");
+}
+
+CLI::Option* add_memory_option(CLI::App& command, uint64_t& memory_bytes) {
+  return add_size_option(command, "--memory", memory_bytes, "Memory for blobs on each node, such as 512MiB or 16GiB");
 }
 
 void add_override_option(CLI::App& command, std::vector<std::string>& config_overrides) {

@@ -31,6 +31,9 @@ Arguments& bind_action(CLI::App& command, const ConnectionOptions& connection,
   return *arguments;
 }
 
+// Accepts a positive size such as "512MiB".
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& byte_count,
+                             const std::string& description);
 CLI::Option* add_memory_option(CLI::App& command, uint64_t& memory_bytes);
 void add_override_option(CLI::App& command, std::vector<std::string>& config_overrides);
 

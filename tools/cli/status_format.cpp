@@ -117,6 +117,7 @@ std::string format_cache_node_summary(const json& status) {
 
 std::string format_summary(const json& status) {
   if (status.value("role", "") == "cache") return format_cache_node_summary(status);
+  const json evictable_bytes = status.value("evictable_bytes", json(0));
   const auto get_count = [&](const char* field) { return format_number(status.at(field)); };
   return format_node_line(status) +
          fmt::format("Cluster       {}: {} of {} nodes responsive\n", format_name(status.at("cluster_name")),
@@ -125,8 +126,9 @@ std::string format_summary(const json& status) {
          fmt::format("Shards        {} in total, {} under-replicated, {} lost\n", get_count("shard_count"),
                      get_count("under_replicated_shard_count"), get_count("lost_shard_count")) +
          format_capacity(status.at("capacity")) + format_network(status) +
-         fmt::format("Stored here   {} blobs in {} shards\n", get_count("replica_blob_count"),
-                     get_count("replica_count")) +
+         fmt::format("Stored here   {} blobs in {} shards{}\n", get_count("replica_blob_count"),
+                     get_count("replica_count"),
+                     evictable_bytes == 0 ? "" : "; " + format_bytes(evictable_bytes) + " are evictable") +
          format_persistence(status) + fmt::format("Safe to stop  {}\n", format_stop_safety(status));
 }
 
@@ -184,6 +186,17 @@ std::string format_nodes(json nodes) {
 
 }  // namespace
 
+std::string format_policies(const json& policies) {
+  const auto format_quota = [](const json& value) { return value.is_null() ? "none" : format_bytes(value); };
+  return format_table(
+      policies, SIZE_MAX,
+      {{"POLICY", "prefix", format_key},
+       {"QUOTA", "quota_bytes", format_quota},
+       {"USED", "used_bytes", format_bytes},
+       {"EVICTABLE", "evictable_bytes", format_bytes},
+       {"NEW BLOBS", "is_evictable", [](const json& value) { return std::string(value ? "evictable" : "kept"); }}});
+}
+
 std::string format_status(const json& status) {
   std::vector<json> pinning_workers = status.at("workers");
   std::erase_if(pinning_workers, [](const json& worker) { return worker.at("pin_count") == 0; });
@@ -193,7 +206,8 @@ std::string format_status(const json& status) {
                       {{"MAY HAVE THE ONLY COPY", "name", format_name},
                        {"ADDRESS", "address", format_name},
                        {"STATE", "state", format_name}}) +
-         format_memory(status.at("memory")) + format_nodes(status.at("nodes")) +
+         format_memory(status.at("memory")) + format_policies(status.value("policies", json::array())) +
+         format_nodes(status.at("nodes")) +
          format_table(status.value("children", json::array()), kMaxNodeRowCount,
                       {{"CACHE-ONLY CHILD", "name", format_key},
                        {"LEASE", "has_lease", [](const json& value) { return std::string(value ? "yes" : "NO"); }},

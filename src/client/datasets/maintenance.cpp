@@ -152,7 +152,7 @@ Task<Outcome> run_maintenance(TaskContext& context, DatasetPointer state, Mainte
 
 }  // namespace
 
-Task<Outcome> compact_log(TaskContext& context, DatasetState& state) {
+Task<Outcome> compact_log(TaskContext& context, DatasetState& state, bool frees_memory) {
   const Result<GenerationPointer> current = co_await read_generation(context, state, std::nullopt);
   if (!current) co_return current.get_outcome();
   const GenerationPointer generation = state.last_generation;
@@ -163,7 +163,7 @@ Task<Outcome> compact_log(TaskContext& context, DatasetState& state) {
   const dataset::Manifest manifest{head->head.log, generation->table.to_stored_entries()};
   const std::string key = state.keys.get_part_key({attempt});
   const WriteOptions options;
-  Outcome outcome = co_await write_blob(context, key, dataset::encode_stored_object(manifest), options);
+  Outcome outcome = co_await write_blob(context, key, dataset::encode_stored_object(manifest), options, frees_memory);
   // A power loss must not leave a head without its manifest.
   if (outcome) outcome = co_await sync_blob(context, key);
   if (!outcome) co_return outcome;

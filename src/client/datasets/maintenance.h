@@ -6,7 +6,7 @@
 namespace coblob::client {
 
 // Replaces the commits in the head by a manifest. Also returns kOk if a concurrent change has prevented that.
-Task<Outcome> compact_log(TaskContext& context, DatasetState& state);
+Task<Outcome> compact_log(TaskContext& context, DatasetState& state, bool frees_memory = false);
 
 // Dataset::collect_garbage.
 Task<Result<uint64_t>> collect_garbage(TaskContext& context, DatasetPointer state);

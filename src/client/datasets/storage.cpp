@@ -48,15 +48,18 @@ Task<Result<std::vector<ListedKey>>> list_blobs(TaskContext& context, std::strin
 }
 
 Result<RequestPointer> create_blob_request(TaskContext& context, std::string_view key, const std::string& bytes,
-                                           const WriteOptions& options) {
+                                           const WriteOptions& options, bool frees_memory) {
   Result<WriteValue> value =
       copy_write_value(context.get_scheduler().get_connection(), as_byte_span(bytes), /*has_mutex=*/true);
   if (!value) return value.get_outcome();
-  return create_put_request(key, std::move(*value), options);
+  Result<RequestPointer> request = create_put_request(key, std::move(*value), options);
+  if (request) std::get<ipc::WriteRequest>((*request)->body).operation.attributes.value.frees_memory = frees_memory;
+  return request;
 }
 
-Task<Outcome> write_blob(TaskContext& context, std::string key, std::string bytes, const WriteOptions& options) {
-  const Result<RequestPointer> request = create_blob_request(context, key, bytes, options);
+Task<Outcome> write_blob(TaskContext& context, std::string key, std::string bytes, const WriteOptions& options,
+                         bool frees_memory) {
+  const Result<RequestPointer> request = create_blob_request(context, key, bytes, options, frees_memory);
   if (!request) co_return request.get_outcome();
   co_return co_await context.run_request(*request);
 }
@@ -122,9 +125,9 @@ Task<Result<HeadPointer>> read_or_create_head(TaskContext& context, DatasetState
 }
 
 Task<Outcome> update_head(TaskContext& context, const DatasetState& state, const dataset::HeadUpdate& update,
-                          bool is_durable) {
+                          bool is_durable, bool frees_memory) {
   const Result<RequestPointer> request = create_blob_request(
-      context, state.keys.get_head_key(), dataset::encode_stored_object(update), {.durable = is_durable});
+      context, state.keys.get_head_key(), dataset::encode_stored_object(update), {.durable = is_durable}, frees_memory);
   if (!request) co_return request.get_outcome();
   std::get<ipc::WriteRequest>((*request)->body).operation.condition = WriteCondition::kDatasetUpdate;
   co_return co_await context.run_request(*request);

@@ -14,12 +14,14 @@ Task<std::vector<Result<View>>> read_blobs(TaskContext& context, std::vector<std
 Task<Result<View>> read_blob(TaskContext& context, std::string key, bool is_linearizable = false);
 // Without a timeout of the call, the client's timeout applies to each page.
 Task<Result<std::vector<ListedKey>>> list_blobs(TaskContext& context, std::string prefix);
-Task<Outcome> write_blob(TaskContext& context, std::string key, std::string bytes, const WriteOptions& options);
+// See WriteAttributes for frees_memory.
+Task<Outcome> write_blob(TaskContext& context, std::string key, std::string bytes, const WriteOptions& options,
+                         bool frees_memory = false);
 Task<Outcome> delete_blob(TaskContext& context, std::string key, const WriteOptions& options);
 // Returns how many of the keys were present.
 Task<Result<uint64_t>> delete_blobs(TaskContext& context, std::vector<std::string> keys);
 Result<RequestPointer> create_blob_request(TaskContext& context, std::string_view key, const std::string& bytes,
-                                           const WriteOptions& options);
+                                           const WriteOptions& options, bool frees_memory = false);
 // Waits until the acknowledged writes to key survive a power loss. Returns kOk at once without persistence.
 Task<Outcome> sync_blob(TaskContext& context, std::string key);
 
@@ -41,6 +43,6 @@ Task<Result<HeadPointer>> read_head(TaskContext& context, DatasetState& state, b
 Task<Result<HeadPointer>> read_or_create_head(TaskContext& context, DatasetState& state);
 // The version of kOk is the last generation of the new head. Any dataset::Refusal gives kVersionMismatch.
 Task<Outcome> update_head(TaskContext& context, const DatasetState& state, const dataset::HeadUpdate& update,
-                          bool is_durable = false);
+                          bool is_durable = false, bool frees_memory = false);
 
 }  // namespace coblob::client

@@ -39,6 +39,12 @@ dataset::ChangeList create_change_list(const TransactionState& transaction) {
   return list;
 }
 
+// Such a commit must succeed on full nodes and at a quota, because only it lets a collection free the entries.
+bool only_deletes(const TransactionState& transaction) {
+  return (transaction.clears_entries || !transaction.changes.empty()) &&
+         std::ranges::all_of(transaction.changes, [](const auto& entry) { return entry.second.part_index == 0; });
+}
+
 // A new lease names the epoch before its write, which is at most that of an attempt that starts after it.
 Task<Outcome> write_lease(TaskContext& context, TransactionState& transaction) {
   DatasetState& state = *transaction.dataset;
@@ -48,7 +54,7 @@ Task<Outcome> write_lease(TaskContext& context, TransactionState& transaction) {
     transaction.lease_key = state.keys.get_lease_key({(*head)->head.epoch, generate_random_id()});
   }
   const WriteOptions options{.ttl = transaction.lease_ttl};
-  co_return co_await write_blob(context, transaction.lease_key, "", options);
+  co_return co_await write_blob(context, transaction.lease_key, "", options, only_deletes(transaction));
 }
 
 void release_lease(TransactionState& transaction, Maintenance& maintenance) noexcept try {
@@ -101,7 +107,8 @@ Task<Outcome> write_parts(TaskContext& context, TransactionState& transaction, c
   }
   if (!change_list.empty()) {
     const std::string key = state.keys.get_part_key({*transaction.attempt});
-    const Result<RequestPointer> request = create_blob_request(context, key, change_list, options);
+    const Result<RequestPointer> request =
+        create_blob_request(context, key, change_list, options, only_deletes(transaction));
     if (!request) co_return request.get_outcome();
     requests.push_back(*request);
   }
@@ -112,9 +119,9 @@ Task<Outcome> write_parts(TaskContext& context, TransactionState& transaction, c
 // Returns the outcome of the commit, or nullopt if it needs another attempt. The reply to a refused update has no
 // cause, so this applies the update to the current head to find it.
 Task<std::optional<Outcome>> append_commit(TaskContext& context, DatasetState& state, const dataset::HeadUpdate& update,
-                                           bool is_durable) {
+                                           bool is_durable, bool frees_memory) {
   while (true) {
-    Outcome outcome = co_await update_head(context, state, update, is_durable);
+    Outcome outcome = co_await update_head(context, state, update, is_durable, frees_memory);
     if (outcome && outcome.get_version() == 0) {
       co_return Outcome(Status::kOutcomeUnknown,
                         "the commit has taken effect, but the restart of its replicas has lost its generation");
@@ -135,7 +142,7 @@ Task<std::optional<Outcome>> append_commit(TaskContext& context, DatasetState& s
                         generation);
     }
     if (refusal == Refusal::kHeadFull) {
-      outcome = co_await compact_log(context, state);
+      outcome = co_await compact_log(context, state, frees_memory);
       if (!outcome) co_return to_definite_failure(outcome);
     }
   }
@@ -160,7 +167,8 @@ Task<Outcome> run_attempts(TaskContext& context, TransactionLock& lock, const Co
     change.commit.attempt = *transaction.attempt;
     const dataset::HeadUpdate update{transaction.dataset_id, change};
     lock.set_finished(true);  // Also if an allocation fails while the update is undecided.
-    const std::optional<Outcome> decision = co_await append_commit(context, state, update, options.durable);
+    const std::optional<Outcome> decision =
+        co_await append_commit(context, state, update, options.durable, only_deletes(transaction));
     if (decision) co_return *decision;
     if (transaction.has_released_values) {
       co_return Outcome(Status::kSnapshotExpired,

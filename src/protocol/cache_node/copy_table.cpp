@@ -60,8 +60,12 @@ void CopyTable::erase_copy(const std::string& key) {
 
 void CopyTable::handle_item(CopyUpdate& update) {
   // The copy that it would replace may be from an earlier parent.
-  const bool is_cached = !is_withdrawing() && cache_.find_entry(update.key);
-  if (update.is_push || (is_cached && cache_.should_refill(update.key)) || incomplete_copies_.contains(update.key)) {
+  const std::optional<CacheEntry> cached = is_withdrawing() ? std::nullopt : cache_.find_entry(update.key);
+  const bool is_cached = cached.has_value();
+  if (cached && cached->value && cached->version == update.value_version) {
+    store_copy(update.key, {.version = update.version}, make_payload(cached->value));
+  } else if (!update.value_version && (update.is_push || (is_cached && cache_.should_refill(update.key)) ||
+                                       incomplete_copies_.contains(update.key))) {
     ++(update.is_push && !is_cached ? context_.counters.pushed_copies : context_.counters.refills);
     context_.counters.refill_bytes += update.payload.size;
     store_copy(update.key,

@@ -56,7 +56,8 @@ bool ChildDirectory::drop_copies(Entry& entry, ChildSet children) {
 
 bool ChildDirectory::update_copies(Entry& entry, const CacheEntry& copy, ChildSet push_targets) {
   set_expiry(entry, copy.expiry);
-  if (std::exchange(entry.version, copy.version) == copy.version) return true;
+  const Version previous_version = std::exchange(entry.version, copy.version);
+  if (previous_version == copy.version) return true;
   entry.holders |= push_targets;
   ChildSet congested_children = 0;
   visit_children(entry.holders, [&](ChildIndex child) {
@@ -65,6 +66,12 @@ bool ChildDirectory::update_copies(Entry& entry, const CacheEntry& copy, ChildSe
   if (!drop_copies(entry, congested_children)) return false;
 
   context_.child_barrier.record_change(entry.key, entry.holders);
+  if (copy.keeps_value) {
+    streams_.queue_item(
+        entry.holders,
+        CopyUpdate{.key = std::string(entry.key), .version = copy.version, .value_version = previous_version});
+    return true;
+  }
   ParentItem update =
       CopyUpdate{std::string(entry.key), copy.version, values_.share_value(copy.value), copy.is_settled};
   streams_.queue_item(entry.holders & ~push_targets, update);
@@ -128,9 +135,10 @@ bool ChildDirectory::store_entry(std::string_view key, const CacheEntry& copy) {
   CacheEntry mirror_copy = copy;
   // The children may drop the copy that this one replaces before it is revalidated, which erases its mark.
   mirror_copy.starts_marked = entry != nullptr && shards_[context_.get_shard(key)].has_marks;
-  const bool is_stored = mirror_.store_entry(key, mirror_copy);
+  const bool is_stored = !copy.is_delegated && mirror_.store_entry(key, mirror_copy);
   const ChildSet push_targets =
-      push_.children != 0 && key == push_.key && copy.version == push_.version ? push_.children : 0;
+      push_.children != 0 && !copy.keeps_value && key == push_.key && copy.version == push_.version ? push_.children
+                                                                                                    : 0;
   if (entry == nullptr && push_targets != 0) entry = &insert_entry(key);
   return (entry != nullptr && update_copies(*entry, copy, push_targets)) || is_stored;
 }

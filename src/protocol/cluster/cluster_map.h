@@ -2,10 +2,12 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <unordered_map>
 
 #include "protocol/cluster/domain_ranking.h"
 #include "protocol/common/node_set.h"
+#include "protocol/format/policy_table.h"
 #include "protocol/format/records.h"
 
 namespace coblob::protocol {
@@ -34,6 +36,7 @@ class ClusterMap {
                    const NodeDeletions& deletions = {});
   // Ignores an update that is invalid or not newer.
   void apply_shard(const ShardUpdate& update);
+  void apply_policies(PolicyTable table) { policies_ = std::make_shared<const PolicyTable>(std::move(table)); }
   // Declares that every entry of the record log up to the index revision has been applied.
   void set_revision(Revision revision);
 
@@ -41,6 +44,9 @@ class ClusterMap {
   uint64_t get_cluster_id() const { return cluster_id_; }
   // The map includes every entry of the record log up to this index.
   Revision get_revision() const { return revision_; }
+
+  // Never null. A change replaces the object.
+  const std::shared_ptr<const PolicyTable>& get_policies() const { return policies_; }
 
   const std::vector<ShardUpdate>& get_shards() const { return shards_; }
   const ShardUpdate& get_update(ShardId shard) const { return shards_[shard]; }
@@ -116,6 +122,7 @@ class ClusterMap {
   ShardListener shard_listener_;
   uint64_t cluster_id_ = 0;
   Revision revision_ = 0;
+  std::shared_ptr<const PolicyTable> policies_ = std::make_shared<const PolicyTable>();
   std::vector<ShardUpdate> shards_;
   std::unordered_map<NodeId, NodeLoad> loads_;
   std::vector<NodeId> shard_owners_;

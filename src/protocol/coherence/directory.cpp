@@ -191,7 +191,8 @@ void Directory::promote_pushed_entry(Entry& entry) {
   if (get_utilization_without(pushed_entries_.size() + evicting_push_count_) > 1) evict_next_entry();
 }
 
-void Directory::invalidate_key(const std::string& key, Version version, const Payload& successor, Time expiry) {
+void Directory::invalidate_key(const std::string& key, Version version, const Payload& successor, Time expiry,
+                               std::optional<Version> value_version) {
   if (!successor.is_present()) absence_versions_.record_delete(key, version);
   record_changed_key(key);
   const auto position = entries_.find(key);
@@ -199,7 +200,7 @@ void Directory::invalidate_key(const std::string& key, Version version, const Pa
   Entry& entry = position->second;
   entry.absence_version = version;
   entry.successor_expiry = expiry;
-  prepare_round(position, version, context_.config.refill ? std::optional(successor) : std::nullopt);
+  prepare_round(position, version, context_.config.refill ? std::optional(successor) : std::nullopt, value_version);
 }
 
 Directory::Round& Directory::open_round(Entries::iterator position) {
@@ -215,9 +216,12 @@ Directory::Round& Directory::open_round(Entries::iterator position) {
   return entry.rounds.back();
 }
 
-void Directory::prepare_round(Entries::iterator position, Version version, std::optional<Payload> successor) {
+void Directory::prepare_round(Entries::iterator position, Version version, std::optional<Payload> successor,
+                              std::optional<Version> value_version) {
   Entry& entry = position->second;
   Round& round = open_round(position);
+  // A round that replaces an unsent one must also bring the value of that.
+  if (!value_version || round.version == 0) round.value_version = value_version;
   round.version = version;
   round.awaited_nodes |= std::exchange(entry.sharers, {});
   entry.successor = std::move(successor);
@@ -280,6 +284,7 @@ Invalidation Directory::make_invalidation(Entries::const_iterator position) cons
 Invalidation Directory::make_invalidation_without_value(Entries::const_iterator position) const {
   Invalidation invalidation = make_invalidation(position);
   invalidation.is_successor_omitted = std::exchange(invalidation.successor, std::nullopt).has_value();
+  if (invalidation.is_successor_omitted) invalidation.value_version = position->second.rounds.back().value_version;
   return invalidation;
 }
 
@@ -315,8 +320,8 @@ void Directory::send_round(Entries::iterator position) {
   // A node that cannot take its refills fetches what it needs at its own pace.
   const NodeSet unrefilled_sharers = targets & services_.monitor.get_unrefilled_sharers();
   drop_copies(position, unrefilled_sharers);
-  // Few targets of a check have an older copy.
-  if (round.checks_key) {
+  // Few targets of these rounds lack the value, and they must ask the owner for it.
+  if (round.checks_key || round.value_version) {
     return services_.router.multicast_message((targets - unrefilled_sharers).to_vector(),
                                               make_invalidation_without_value(position));
   }

@@ -54,7 +54,9 @@ class Directory {
   // Makes subscriber a target of the round for the write to key that has just committed, if it may have a copy.
   void add_subscriber(NodeId subscriber, const std::string& key, const Replica& replica);
   // Prepares a round for a committed write. Writes to one key share a round until it is sent.
-  void invalidate_key(const std::string& key, Version version, const Payload& successor, Time expiry);
+  // See LogEntry for value_version.
+  void invalidate_key(const std::string& key, Version version, const Payload& successor, Time expiry,
+                      std::optional<Version> value_version);
   void send_new_rounds();
   void handle_answer(const InvalidationAnswer& answer);
   void handle_refill_request(NodeId sender, const RefillRequest& request);
@@ -116,7 +118,8 @@ class Directory {
     Time first_resend_time = kDistantFuture;
     Time last_send_time = kDistantFuture;
     std::vector<Reply> replies;
-    bool checks_key = false;  // It also awaits all sharers that the barrier awaits.
+    bool checks_key = false;               // It also awaits all sharers that the barrier awaits.
+    std::optional<Version> value_version;  // See Invalidation.
 
     bool is_sent() const { return start_time != kDistantFuture; }
   };
@@ -176,7 +179,8 @@ class Directory {
   void finish_key_check(const std::string& key);
   // Returns the newest round, after adding one if that has been sent.
   Round& open_round(Entries::iterator position);
-  void prepare_round(Entries::iterator position, Version version, std::optional<Payload> successor);
+  void prepare_round(Entries::iterator position, Version version, std::optional<Payload> successor,
+                     std::optional<Version> value_version = {});
   Invalidation make_invalidation(Entries::const_iterator position) const;
   void settle_rounds(Entries::iterator position);
   bool awaits_readers(const Round& round) const;

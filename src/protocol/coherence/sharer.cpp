@@ -286,6 +286,7 @@ bool Sharer::store_copy(const std::string& key, const CacheEntry& entry) {
 bool Sharer::needs_successor(const Invalidation& invalidation) {
   if (!invalidation.is_successor_omitted) return false;
   const std::optional<CacheEntry> cached = cache_.find_entry(invalidation.key);
+  if (invalidation.value_version) return cached && cached->version < *invalidation.value_version;
   return cached ? cached->version < invalidation.version : push_gate_.is_push(invalidation);
 }
 
@@ -293,7 +294,7 @@ InvalidationAnswer Sharer::apply_invalidation(Invalidation& invalidation, Time m
   const std::optional<CacheEntry> cached = cache_.find_entry(invalidation.key);
   const bool is_in_use = invalidation.keeps_read_copies && cached && !cached->is_pushed;
   const bool is_kept = (cached && cached->version >= invalidation.version) || is_in_use ||
-                       store_successor(invalidation, cached.has_value(), min_send_time);
+                       store_successor(invalidation, cached, min_send_time);
   push_gate_.record_version(invalidation.key, invalidation.version);
   if (cached && !is_kept) {
     cache_.erase_entry(invalidation.key);
@@ -323,10 +324,13 @@ void Sharer::repeat_overwritten_fetch(Fetch& fetch, Invalidation& invalidation) 
   if (has_successor || !fetch.has_replaced_pull) fetch.retry_time = context_.now;
 }
 
-bool Sharer::store_successor(Invalidation& invalidation, bool is_cached, Time min_send_time) {
+bool Sharer::store_successor(Invalidation& invalidation, const std::optional<CacheEntry>& cached, Time min_send_time) {
   std::optional<Payload>& successor = invalidation.successor;
+  const bool is_cached = cached.has_value();
+  const bool keeps_value = invalidation.value_version && cached && cached->version >= *invalidation.value_version &&
+                           (cached->value || cached->is_delegated);
   // A round of any term may replace a copy, because that changes nothing about who tracks the key.
-  if (!successor || !resolver_.resolve_payload(*successor)) return false;
+  if (!keeps_value && (!successor || !resolver_.resolve_payload(*successor))) return false;
   // After a longer delay than both leases, the copy is revalidated before a worker reads it, unless its term has ended.
   const Duration long_leases = context_.config.cluster.ownership_lease + context_.config.cluster.cache_lease;
   const bool has_term_ended = invalidation.term < context_.map.get_record(invalidation.shard).term;
@@ -335,6 +339,13 @@ bool Sharer::store_successor(Invalidation& invalidation, bool is_cached, Time mi
   Time expiry = context_.get_expiry(invalidation.time_to_live);
   if (expiry != kDistantFuture && max_delay > kMaxRefillDelay) expiry -= max_delay - kMaxRefillDelay;
   if (is_copy_overdue(expiry, context_.now)) return false;
+  if (keeps_value) {
+    return store_copy(invalidation.key, {.version = invalidation.version,
+                                         .value = cached->value,
+                                         .expiry = expiry,
+                                         .is_delegated = cached->is_delegated,
+                                         .keeps_value = true});
+  }
   const bool is_push = successor->is_present() && push_gate_.is_push(invalidation);
   if (!is_push && !(is_cached && cache_.should_refill(invalidation.key))) return false;
 

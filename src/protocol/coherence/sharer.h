@@ -117,7 +117,7 @@ class Sharer {
   void fill_cache(const std::string& key, const CacheEntry& entry, bool is_cacheable);
   bool store_copy(const std::string& key, const CacheEntry& entry);
   void repeat_overwritten_fetch(Fetch& fetch, Invalidation& invalidation);
-  bool store_successor(Invalidation& invalidation, bool is_cached, Time min_send_time);
+  bool store_successor(Invalidation& invalidation, const std::optional<CacheEntry>& cached, Time min_send_time);
   void fail_reads(Fetch& fetch, Status status, Time max_deadline);
 
   Context& context_;

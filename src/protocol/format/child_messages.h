@@ -133,7 +133,8 @@ struct CopyUpdate {
   Version version = 0;
   Payload payload;
   bool is_settled = false;
-  bool is_push = false;  // It also creates a copy.
+  bool is_push = false;                  // It also creates a copy.
+  std::optional<Version> value_version;  // If set, payload is absent, and the value is that of this version.
 };
 
 struct CopyDrop {

@@ -67,6 +67,7 @@ struct StoredBlob {
   NodeId value_origin = kNoNode;
   uint64_t value_sequence = 0;
   std::optional<int64_t> expiry_time;
+  bool is_evictable = false;
 };
 
 // The value of its record is that of the blob.
@@ -104,6 +105,7 @@ struct StreamEntry {
   StoredWriteResult result;
   StoredBlob blob;
   bool has_value = false;
+  bool keeps_value = false;  // The record has no value, and the blob keeps its own.
 };
 
 // A later version may only append alternatives.

@@ -11,12 +11,15 @@ struct Payload {
   Value value;
   ValueId id;  // Set for a large value.
   uint32_t size = 0;
+  bool is_evictable = false;  // The owner decides it, and the replicas store it with the value.
 
   bool is_large() const { return id.origin != kNoNode; }
   bool is_present() const { return value || is_large(); }
 
+  static constexpr uint8_t kLargeFlag = 1;
+  static constexpr uint8_t kEvictableFlag = 2;
   void encode(Encoder& encoder) const {
-    encoder.write(is_large());
+    encoder.write(static_cast<uint8_t>((is_large() ? kLargeFlag : 0) | (is_evictable ? kEvictableFlag : 0)));
     if (is_large()) {
       encoder.write(id);
       encoder.write(size);
@@ -26,7 +29,9 @@ struct Payload {
   }
 
   void decode(Decoder& decoder) {
-    if (decoder.read<bool>()) {
+    const auto flags = decoder.read<uint8_t>();
+    is_evictable = (flags & kEvictableFlag) != 0;
+    if ((flags & kLargeFlag) != 0) {
       decoder.read(id);
       decoder.read(size);
       decoder.require(is_large() && size <= kMaxValueSize);
@@ -62,6 +67,9 @@ struct LogEntry {
   Duration time_to_live{};
   // No retry of the write can have failed in a log that lacks this entry.
   bool is_unconditional_put = false;
+  // If set, the entry changes only the time to live of this version of the blob. Each replica's log has the payload,
+  // but an Append to a complete backup omits it.
+  std::optional<Version> value_version;
 };
 
 // Entries are numbered from 1. Two logs with the same version at one index are equal up to that index.

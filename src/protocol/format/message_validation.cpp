@@ -13,6 +13,9 @@ bool is_consistent(const LogPosition& position) { return position.is_valid(); }
 bool is_consistent(const NodeLeaseRequest& request) { return request.is_valid(); }
 bool is_consistent(const LapseAnswer& answer) { return answer.is_valid(); }
 bool is_consistent(const NodeLeaseGrant& grant) { return grant.is_valid(); }
+bool is_consistent(const EvictableBlobs& blobs) { return blobs.is_valid(); }
+bool is_consistent(const ShardUsage& usage) { return usage.is_valid(); }
+bool is_consistent(const PolicyReport& report) { return report.is_valid(); }
 bool is_consistent(const ExpiryAttestation& attestation) { return attestation.is_valid(); }
 bool is_consistent(const GrantAge& grant) { return grant.age >= Duration::zero(); }
 bool is_consistent(const ChangeEvent& event) { return event.changed_key.size() <= kMaxKeySize; }
@@ -24,13 +27,15 @@ bool is_consistent(const BackupReadReply& reply) { return (reply.status == Statu
 bool is_consistent(const WriteRefusal& refusal) { return !is_logged_status(refusal.status); }
 
 bool is_consistent(const WriteRequest& request) {
-  return request.request.origin != kNoNode &&
-         is_valid_time_to_live(request.time_to_live, request.payload.is_present() || request.is_inquiry);
+  const bool keeps_value = request.attributes.kept_part == KeptPart::kValue;
+  return request.request.origin != kNoNode && request.condition != WriteCondition::kPolicyUpdate &&
+         !(keeps_value && request.payload.is_present()) &&
+         is_valid_time_to_live(request.time_to_live, request.payload.is_present() || request.is_inquiry || keeps_value);
 }
 
 bool is_consistent(const LogEntry& entry) {
   return is_logged_status(entry.outcome.status) &&
-         is_valid_time_to_live(entry.time_to_live, entry.payload.is_present());
+         is_valid_time_to_live(entry.time_to_live, entry.payload.is_present() || entry.value_version);
 }
 
 // Visits every nested object, so that the rules for a type hold in each message that contains it.

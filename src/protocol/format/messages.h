@@ -11,6 +11,7 @@
 #include "protocol/format/lease_messages.h"
 #include "protocol/format/node_lease_messages.h"
 #include "protocol/format/persistence_messages.h"
+#include "protocol/format/policy_messages.h"
 #include "protocol/format/read_messages.h"
 #include "protocol/format/record_messages.h"
 #include "protocol/format/recovery_messages.h"
@@ -36,6 +37,8 @@ using Message = std::variant<
     LapseQuery, LapseAnswer,
     // persistence_messages.h
     FlushRequest, FlushReport, SyncRequest,
+    // policy_messages.h
+    UsageReport, UsageReply, UsageQuery, EvictionRequest,
     // read_messages.h
     FetchRequest, FetchReply, Invalidation, InvalidationAnswer, ListRequest, ListReply, TermNotice, TermNoticeAnswer,
     RevalidationRequest, RevalidationReply, RefillRequest, BackupReadRequest, BackupReadReply, RemovalNotice,

@@ -136,9 +136,10 @@ struct Invalidation {
   NodeSet chain_answered;
   NodeSet chain_kept;
   std::vector<NodeRoundTrip> chain_round_trips;
-  bool is_successor_omitted = false;  // A receiver with an older copy keeps it, and answers with a RefillRequest.
-  bool is_urgent = false;             // It and its answer use the connection of the heartbeats.
-  bool keeps_read_copies = false;     // An eviction that applies only to a push that no worker has read.
+  bool is_successor_omitted = false;     // A receiver with an older copy keeps it, and answers with a RefillRequest.
+  bool is_urgent = false;                // It and its answer use the connection of the heartbeats.
+  bool keeps_read_copies = false;        // An eviction that applies only to a push that no worker has read.
+  std::optional<Version> value_version;  // A copy with at least this version has the value of the omitted successor.
 };
 
 // Asks for an Invalidation with its successor. The round still awaits the sender.

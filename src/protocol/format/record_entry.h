@@ -38,8 +38,9 @@ enum class EntryKind : uint8_t {
   kRepair,
   kFinalization,
   kDeletion,  // Of the records of departed nodes.
+  kPolicyChange,
 };
-constexpr EntryKind get_last_enumerator(EntryKind /*tag*/) { return EntryKind::kDeletion; }
+constexpr EntryKind get_last_enumerator(EntryKind /*tag*/) { return EntryKind::kPolicyChange; }
 
 // The values are those of record_format.h.
 struct RecordChange {

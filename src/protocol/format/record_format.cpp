@@ -94,6 +94,17 @@ struct StoredDeletion {
   uint64_t entry_count = 0;
 };
 
+struct StoredPolicy {
+  std::string prefix;
+  uint64_t quota_bytes = 0;
+  bool is_evictable = false;
+};
+
+struct StoredPolicies {
+  uint64_t revision = 0;
+  std::vector<StoredPolicy> policies;
+};
+
 struct StoredMember {
   NodeId node = kNoNode;
   Epoch join_epoch = kNoEpoch;
@@ -291,6 +302,14 @@ std::optional<Record> convert_record(const StoredDeletion& stored, const Metadat
   return DeletionRecord{stored.last_node_id, stored.entry_count};
 }
 
+std::optional<Record> convert_record(const StoredPolicies& stored, const MetadataItem& /*item*/) {
+  std::vector<PrefixPolicy> policies;
+  policies.reserve(stored.policies.size());
+  for (const auto& [prefix, quota_bytes, is_evictable] : stored.policies)
+    policies.push_back({prefix, {quota_bytes, is_evictable}});
+  return stored.revision != 0 ? PolicyTable::create_table(stored.revision, std::move(policies)) : std::nullopt;
+}
+
 std::optional<Record> convert_record(const StoredShard& stored, const MetadataItem& item) {
   ShardRecord record{stored.epoch, stored.term, stored.membership_epoch, stored.reset_epoch};
   record.is_lost = stored.is_lost;
@@ -398,8 +417,9 @@ std::optional<ShardId> parse_shard_key(const std::string& key) {
 }
 
 bool is_record_key(const std::string& key) {
-  return key == kClusterKey || key == kVersionKey || key == kDeletionKey || key.starts_with(kNodeKeyPrefix) ||
-         key.starts_with(kRemovalKeyPrefix) || key.starts_with(kExpulsionKeyPrefix) || key.starts_with(kShardKeyPrefix);
+  return key == kClusterKey || key == kVersionKey || key == kPoliciesKey || key == kDeletionKey ||
+         key.starts_with(kNodeKeyPrefix) || key.starts_with(kRemovalKeyPrefix) ||
+         key.starts_with(kExpulsionKeyPrefix) || key.starts_with(kShardKeyPrefix);
 }
 
 MetadataItem encode_record(const ClusterRecord& cluster) {
@@ -436,6 +456,13 @@ MetadataItem encode_record(const DeletionRecord& deletion) {
   return make_item(std::string(kDeletionKey), StoredDeletion{deletion.last_node_id, deletion.entry_count});
 }
 
+MetadataItem encode_record(const PolicyTable& table) {
+  StoredPolicies stored{table.get_revision()};
+  for (const auto& [prefix, policy] : table.get_policies())
+    stored.policies.push_back({prefix, policy.quota_bytes, policy.is_evictable});
+  return make_item(std::string(kPoliciesKey), stored);
+}
+
 MetadataItem encode_record(const RemovalRecord& removal) {
   const auto& [node, is_destroyed] = removal;
   const std::string key = get_removal_key(node.id);
@@ -469,6 +496,7 @@ Record decode_record(const MetadataItem& item) {
   if (item.key.starts_with(kRemovalKeyPrefix))
     return decode_either_version<StoredRemoval<StoredNode>, StoredRemoval<StoredNodeWithToken>,
                                  StoredRemoval<StoredNodeWithCrashes>>(item);
+  if (item.key == kPoliciesKey) return decode_stored_record<StoredPolicies>(item);
   if (item.key.starts_with(kExpulsionKeyPrefix)) return decode_stored_record<StoredExpulsion>(item);
   if (item.key == kDeletionKey) return decode_stored_record<StoredDeletion>(item);
   if (item.key.starts_with(kShardKeyPrefix))

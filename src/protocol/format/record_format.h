@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/metadata.h"
+#include "protocol/format/policy_table.h"
 #include "protocol/format/records.h"
 
 namespace coblob::protocol {
@@ -14,6 +15,7 @@ inline constexpr uint8_t kRecordFormatVersion = 2;
 inline constexpr std::string_view kClusterKey = "cluster";
 inline constexpr const char* kVersionKey = "cluster_version";
 inline constexpr std::string_view kDeletionKey = "deletions";
+inline constexpr std::string_view kPoliciesKey = "policies";
 
 // A key that this release does not use.
 struct UnknownRecord {};
@@ -24,7 +26,7 @@ struct UnreadableRecord {
 };
 
 using Record = std::variant<UnknownRecord, UnreadableRecord, ClusterRecord, NodeRecord, RemovalRecord, ExpulsionRecord,
-                            ShardUpdate, VersionRecord, DeletionRecord>;
+                            ShardUpdate, VersionRecord, DeletionRecord, PolicyTable>;
 
 std::string get_node_key(const std::string& name);
 std::string get_removal_key(NodeId node);
@@ -44,6 +46,7 @@ MetadataItem encode_record(const RemovalRecord& removal);
 MetadataItem encode_record(const ExpulsionRecord& expulsion);
 MetadataItem encode_record(const DeletionRecord& deletion);
 MetadataItem encode_record(const ShardUpdate& update);
+MetadataItem encode_record(const PolicyTable& table);
 
 // Accepts untrusted input.
 Record decode_record(const MetadataItem& item);

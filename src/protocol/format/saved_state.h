@@ -17,6 +17,7 @@ struct SavedBlob {
   ValueId value_id;
   Value value;              // May be null.
   Duration time_to_live{};  // Remaining when saved; zero means unlimited.
+  bool is_evictable = false;
 };
 
 struct SavedReplica {

@@ -24,6 +24,7 @@ struct WriteRequest {
   bool is_inquiry = false;  // Has no payload, and asks whether an earlier attempt was ordered.
   WallTime expiry_time{};   // See WriteOperation.
   bool is_durable = false;
+  WriteAttributes attributes;
 };
 
 struct WriteReply {
@@ -67,6 +68,7 @@ struct StageRequest {
   NodeSet members;
   uint64_t peer_bytes_per_second = 0;  // If not 0, the other members have received the value at least this fast.
   std::string blob_key;                // For the children of the receiver that cache it.
+  bool frees_memory = false;           // See WriteAttributes.
 };
 
 // Tells a sharer to pull a large value that is about to replace its copy. The answer is a StageReply.

@@ -42,7 +42,8 @@ void WriteGateway::start_write(WriteOperation operation, OperationService::Write
                    .expected_version = operation.expected_version,
                    .time_to_live = operation.time_to_live,
                    .expiry_time = operation.expiry_time.value,
-                   .is_durable = operation.is_durable.value};
+                   .is_durable = operation.is_durable.value,
+                   .attributes = operation.attributes.value};
   write.request.key = std::move(operation.key);
   shard_sequences_.emplace(write.request.shard, sequence);
   write.callback = std::move(callback);
@@ -130,7 +131,7 @@ void WriteGateway::handle_refusal(const WriteRefusal& refusal) {
   const Duration backoff = context_.get_backoff(write.refusal_count++);
   write.retry_time = context_.now + (refusal.status == Status::kResourceExhausted ? 4 * backoff : backoff);
   const bool is_permanent = refusal.status == Status::kOutOfMemory || refusal.status == Status::kDataLost ||
-                            refusal.status == Status::kInvalidArgument;
+                            refusal.status == Status::kInvalidArgument || refusal.status == Status::kQuotaExceeded;
   // Another attempt would wait in the same queue, and its refusal could miss the deadline.
   const bool is_hopeless = refusal.status == Status::kResourceExhausted && is_too_late_to_admit(write);
   // Two nodes that each keep their own value could otherwise never receive the other's.

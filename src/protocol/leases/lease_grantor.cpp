@@ -10,8 +10,9 @@ constexpr size_t kMaxRevokedSharers = 4;
 constexpr int kRoundTripsPerRound = 8;
 
 Capacity get_own_capacity(const Context& context) {
-  Capacity capacity{context.replica_bytes, context.config.replica_bytes, context.config.id,
-                    context.get_free_replica_bytes(), context.congestion.is_limiting() ? 1U : 0U};
+  Capacity capacity{context.get_unevictable_bytes(), context.config.replica_bytes, context.config.id,
+                    context.get_free_replica_bytes(context.get_unevictable_bytes()),
+                    context.congestion.is_limiting() ? 1U : 0U};
   if (context.map.get_draining_nodes().contains(context.config.id))
     capacity.draining_limit_bytes = capacity.limit_bytes;
   if (const int replica_count = context.map.get_load(context.config.id).replica_count; replica_count > 0)
@@ -47,7 +48,7 @@ LeaseSummary LeaseGrantor::grant_leases(uint64_t cycle, const NodeSet& requester
     delays.lossy_path_count = context_.environment.has_lost_packets(delays.node, kPacketLossInterval) ? 1 : 0;
   if (is_memory_report_due(context_, cycle)) {
     report.health->node_memory = {
-        {context_.config.id, ++memory_report_count_, context_.config.replica_bytes, context_.replica_bytes}};
+        {context_.config.id, ++memory_report_count_, context_.config.replica_bytes, context_.get_unevictable_bytes()}};
   }
   for (const EndedTerm& ended : ended_terms_) report.withheld.push_back(ended.term);
   if (!excluded.empty()) report.exclusions.push_back({context_.config.id, std::move(excluded)});

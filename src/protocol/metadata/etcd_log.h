@@ -8,6 +8,7 @@
 
 #include <variant>
 
+#include "protocol/common/cluster_version.h"
 #include "protocol/format/record_entry.h"
 
 namespace coblob::protocol {

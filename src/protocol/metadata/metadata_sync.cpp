@@ -72,6 +72,7 @@ void MetadataSync::apply_changed_records() {
     if (auto* node = std::get_if<NodeRecord>(&record)) nodes.push_back(std::move(*node));
     if (auto* removal = std::get_if<RemovalRecord>(&record)) removals.push_back(std::move(*removal));
     if (auto* update = std::get_if<ShardUpdate>(&record)) updates.push_back(std::move(*update));
+    if (auto* policies = std::get_if<PolicyTable>(&record)) map.apply_policies(std::move(*policies));
     if (const auto* cluster = std::get_if<ClusterRecord>(&record)) {
       context_.report_failure(find_settings_mismatch(*cluster, context_.config.cluster));
       if (context_.failure_reason.empty()) map.apply_cluster(*cluster);

@@ -19,8 +19,12 @@ constexpr uint32_t kMaxDiskRetryDoublings = 4;
 int64_t to_stored_time(Time time) { return time.time_since_epoch().count(); }
 
 StoredBlob to_stored_blob(std::string key, Version version, const Payload& payload, Time expiry) {
-  return {std::move(key), version, payload.id.origin, payload.id.sequence,
-          expiry == kDistantFuture ? std::nullopt : std::optional(to_stored_time(expiry))};
+  return {std::move(key),
+          version,
+          payload.id.origin,
+          payload.id.sequence,
+          expiry == kDistantFuture ? std::nullopt : std::optional(to_stored_time(expiry)),
+          payload.is_evictable};
 }
 
 StoredWriteResult to_stored_result(const RequestId& request, const WriteOutcome& outcome) {
@@ -43,11 +47,11 @@ DiskLog::Stream::Stream(DiskLog& log, ShardId shard, Replica& replica, Epoch res
 void DiskLog::Stream::record_commit(const LogEntry& entry, Time expiry) {
   last_write_time = log_.context_.now;
   log_.mark_changed(*this);
-  log_.queue_.add_record(
-      StreamEntry{id, replica.get_commit().index, to_stored_time(last_write_time),
-                  to_stored_result(entry.request, entry.outcome),
-                  to_stored_blob(entry.key, entry.version, entry.payload, expiry), entry.payload.is_present()},
-      entry.payload.value);
+  log_.queue_.add_record(StreamEntry{id, replica.get_commit().index, to_stored_time(last_write_time),
+                                     to_stored_result(entry.request, entry.outcome),
+                                     to_stored_blob(entry.key, entry.version, entry.payload, expiry),
+                                     entry.payload.is_present(), entry.value_version.has_value()},
+                         entry.value_version ? nullptr : entry.payload.value);
 }
 
 DiskLog::DiskLog(Context& context, ShardTable& table, const DiskLogContents& contents)

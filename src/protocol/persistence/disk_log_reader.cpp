@@ -19,6 +19,10 @@ Duration clamp_stored_time(int64_t time) {
   return std::clamp(Duration(time), Duration::min() / 8, Duration::max() / 4);
 }
 
+std::optional<Duration> load_expiry_time(const StoredBlob& stored) {
+  return stored.expiry_time ? std::optional(clamp_stored_time(*stored.expiry_time)) : std::nullopt;
+}
+
 // The latest known readings of one incarnation's clocks.
 struct ClockReading {
   Duration time{};
@@ -34,6 +38,7 @@ struct ReplayedReplica {
     ValueId value_id;
     Value value;
     std::optional<Duration> expiry_time;
+    bool is_evictable = false;
   };
   struct Results {
     uint64_t oldest_pending_sequence = 0;
@@ -58,6 +63,14 @@ struct ReplayedReplica {
       outcomes[result.sequence] = {*status, result.version};
   }
 
+  // The scan of an unfinished checkpoint may reach the blob only later.
+  void change_expiry(const StoredBlob& stored) {
+    const auto found = blobs.find(stored.key);
+    if (found == blobs.end()) return;
+    found->second.version = stored.version;
+    found->second.expiry_time = load_expiry_time(stored);
+  }
+
   SavedReplica take_saved_replica() {
     // Ranks by log epoch then agree with those by commit index.
     const Epoch log_epoch =
@@ -74,9 +87,9 @@ struct ReplayedReplica {
     replica.blobs.reserve(blobs.size());
     while (!blobs.empty()) {
       auto node = blobs.extract(blobs.begin());
-      auto& [version, value_id, value, expiry_time] = node.mapped();
+      auto& [version, value_id, value, expiry_time, is_evictable] = node.mapped();
       const Duration time_to_live = expiry_time ? std::max(*expiry_time - clock->time, Duration(1)) : Duration::zero();
-      replica.blobs.push_back({std::move(node.key()), version, value_id, std::move(value), time_to_live});
+      replica.blobs.push_back({std::move(node.key()), version, value_id, std::move(value), time_to_live, is_evictable});
     }
     return replica;
   }
@@ -213,7 +226,9 @@ class LogReplay {
       replica->last_write_time = clock_->wall_time;
       replica->add_result(entry.result);
       if (find_coded_status(entry.result.status_code) != Status::kOk) continue;
-      if (entry.has_value) {
+      if (entry.keeps_value) {
+        replica->change_expiry(entry.blob);
+      } else if (entry.has_value) {
         replica->blobs.insert_or_assign(entry.blob.key, load_blob(shard, entry.blob, value));
       } else {
         replica->blobs.erase(entry.blob.key);
@@ -226,7 +241,8 @@ class LogReplay {
     return {stored.version,
             {stored.value_origin, stored.value_sequence},
             value ? std::move(value) : source_.copy_value(bytes),
-            stored.expiry_time ? std::optional(clamp_stored_time(*stored.expiry_time)) : std::nullopt};
+            load_expiry_time(stored),
+            stored.is_evictable};
   }
 
   // The replicas of a shard shared their values in the memory of the writer too.

@@ -13,6 +13,21 @@ uint64_t get_message_bytes(const LogEntry& entry) {
   return kBlobOverheadBytes + entry.key.size() + (entry.payload.is_large() ? 0 : entry.payload.size);
 }
 
+// An entry that changes only a time to live shares the value of the blob.
+uint64_t get_entry_footprint(const LogEntry& entry) {
+  return entry.value_version ? 0 : Replica::get_footprint(entry.key, entry.payload);
+}
+
+uint64_t get_evictable_footprint(const std::string& key, const Payload& payload) {
+  return payload.is_evictable ? Replica::get_footprint(key, payload) : 0;
+}
+
+ReplicaUsage::Blob describe_usage(std::string_view key, const Replica::Blob& blob) {
+  const bool is_present = blob.payload.is_present();
+  return {blob.version, is_present ? kBlobOverheadBytes + key.size() + blob.payload.size : 0,
+          is_present && blob.payload.is_evictable};
+}
+
 bool have_equal_inline_values(const Payload& left, const Payload& right) {
   return left.value && right.value && !left.is_large() && !right.is_large() &&
          std::ranges::equal(left.value->get_bytes(), right.value->get_bytes());
@@ -21,11 +36,14 @@ bool have_equal_inline_values(const Payload& left, const Payload& right) {
 // Peers can pull only the buffer that was shared last under an ID, so all replicas must hold that one.
 Payload load_payload(Environment& environment, const SavedBlob& blob) {
   Payload payload = make_payload(blob.value, blob.value_id);
+  payload.is_evictable = blob.is_evictable;
   if (!payload.is_large() || !payload.value) return payload;
   const Value shared = environment.find_shared_value(payload.id);
-  if (shared && std::ranges::equal(shared->get_bytes(), payload.value->get_bytes()))
-    return make_payload(shared, payload.id);
-  environment.share_value(payload.id, payload.value);
+  if (shared && std::ranges::equal(shared->get_bytes(), payload.value->get_bytes())) {
+    payload.value = shared;
+  } else {
+    environment.share_value(payload.id, payload.value);
+  }
   return payload;
 }
 
@@ -47,7 +65,7 @@ uint64_t Replica::get_replaced_bytes() const {
   absl::flat_hash_set<std::string_view> keys;
   uint64_t byte_count = 0;
   for (auto entry = log_.rbegin(); entry != log_.rend(); ++entry) {
-    if (entry->outcome.status != Status::kOk) continue;
+    if (entry->outcome.status != Status::kOk || entry->value_version) continue;
     if (!keys.insert(entry->key).second) {
       byte_count += get_footprint(entry->key, entry->payload);
     } else if (const Blob* blob = find_blob(entry->key)) {
@@ -57,10 +75,34 @@ uint64_t Replica::get_replaced_bytes() const {
   return byte_count;
 }
 
+uint64_t Replica::compute_settled_evictable_bytes() const {
+  absl::flat_hash_set<std::string_view> keys;
+  uint64_t byte_count = evictable_bytes_;
+  for (auto entry = log_.rbegin(); entry != log_.rend(); ++entry) {
+    if (entry->outcome.status != Status::kOk || entry->value_version) continue;
+    if (!keys.insert(entry->key).second) continue;
+    byte_count += get_evictable_footprint(entry->key, entry->payload);
+    if (const Blob* blob = find_blob(entry->key)) byte_count -= get_evictable_footprint(entry->key, blob->payload);
+  }
+  return byte_count;
+}
+
+size_t Replica::count_next_blobs(size_t max_count) {
+  if (usage_.is_counted()) return 0;
+  auto next = blobs_.lower_bound(usage_.get_scan_start());
+  usage_.set_scan_start(std::nullopt);
+  size_t count = 0;
+  for (; next != blobs_.end() && count < max_count; ++next, ++count)
+    usage_.replace_blob(next->first, {}, describe_usage(next->first, next->second));
+  if (next != blobs_.end()) usage_.set_scan_start(std::string(next->first));
+  return count;
+}
+
 void Replica::release_budget() {
   if (!std::exchange(uses_budget_, false)) return;
   context_.replica_bytes -= byte_count_;
   context_.blob_bytes -= blob_bytes_;
+  context_.evictable_bytes -= evictable_bytes_;
   --context_.active_replica_count;
 }
 
@@ -83,10 +125,18 @@ bool Replica::covers_replica(const Replica& other) const {
 }
 
 void Replica::append_entry(LogEntry entry) {
-  adjust_byte_count(get_footprint(entry.key, entry.payload), 0);
+  adjust_byte_count(get_entry_footprint(entry), 0);
   log_message_bytes_ += get_message_bytes(entry);
   log_expiries_.push_back(entry.payload.is_present() ? context_.get_expiry(entry.time_to_live) : kDistantFuture);
   log_.push_back(std::move(entry));
+}
+
+bool Replica::restore_payload(LogEntry& entry) const {
+  if (!entry.value_version || entry.payload.is_present()) return true;
+  const KeyState state = get_latest_state(entry.key);
+  if (state.payload == nullptr || state.version != entry.value_version) return false;
+  entry.payload = *state.payload;
+  return true;
 }
 
 LogEntry Replica::pop_entry() {
@@ -94,7 +144,7 @@ LogEntry Replica::pop_entry() {
   log_.pop_front();
   entry.time_to_live = context_.get_time_to_live(log_expiries_.front());
   log_expiries_.pop_front();
-  adjust_byte_count(0, get_footprint(entry.key, entry.payload));
+  adjust_byte_count(0, get_entry_footprint(entry));
   log_message_bytes_ -= get_message_bytes(entry);
   return entry;
 }
@@ -137,6 +187,11 @@ void Replica::store_blob(const std::string& key, Blob blob) {
   adjust_byte_count(added_bytes, removed_bytes);
   blob_bytes_ += added_bytes - removed_bytes;
   if (uses_budget_) context_.blob_bytes += added_bytes - removed_bytes;
+  const uint64_t evictable_change =
+      get_evictable_footprint(key, blob.payload) - get_evictable_footprint(key, previous.payload);
+  evictable_bytes_ += evictable_change;
+  if (uses_budget_) context_.evictable_bytes += evictable_change;
+  usage_.replace_blob(stored->first, describe_usage(key, previous), describe_usage(key, blob));
   if (blob.payload.is_present()) {
     if (blob.expiry != kDistantFuture) expiries_.emplace(blob.expiry, stored->first);
     stored->second = std::move(blob);
@@ -158,11 +213,11 @@ Replica::KeyState Replica::get_latest_state(const std::string& key) const {
   if (entry != log_.rend()) {
     if (!entry->payload.is_present()) return {};
     return {entry->version, log_expiries_[log_.rend() - entry - 1], get_footprint(key, entry->payload),
-            entry->payload.value.get()};
+            &entry->payload};
   }
   const Blob* blob = find_blob(key);
   if (blob == nullptr) return {};
-  return {blob->version, blob->expiry, get_footprint(key, blob->payload), blob->payload.value.get()};
+  return {blob->version, blob->expiry, get_footprint(key, blob->payload), &blob->payload};
 }
 
 uint64_t Replica::find_max_footprint(const std::string& key) const {
@@ -187,8 +242,11 @@ ListOutcome Replica::list_keys(const ListRequest& request) const {
                        (outcome.keys.size() >= kMinListReplyLength && key_bytes >= limit * kListBytesPerKey);
     if (outcome.has_more) break;
     key_bytes += key.size();
-    outcome.keys.push_back({std::string(key), blob->second.version, blob->second.payload.size,
-                            context_.get_time_to_live(blob->second.expiry)});
+    outcome.keys.push_back({std::string(key),
+                            blob->second.version,
+                            blob->second.payload.size,
+                            context_.get_time_to_live(blob->second.expiry),
+                            {blob->second.payload.is_evictable}});
   }
   return outcome;
 }
@@ -303,7 +361,7 @@ void Replica::merge_page(const BackfillPage& page, const Replica* known_replica,
         blob.expiry = context_.get_expiry(context_.get_time_to_live(known_blob->expiry, known_replica->get_downtime()));
     } else if (known_blob != nullptr && have_equal_inline_values(known_blob->payload, blob.payload)) {
       // A salvage changes all versions, and the node has no room for a second copy of all its values.
-      blob.payload = known_blob->payload;
+      blob.payload.value = known_blob->payload.value;
     }
     store_blob(state.key, std::move(blob));
   }
@@ -320,6 +378,7 @@ void Replica::accept_loss(Epoch reset_epoch) {
   commit_through(get_last_index());
   max_source_index_ = 0;
   for (auto& [key, blob] : blobs_) blob.version = std::max(blob.version, make_version(reset_epoch, 0));
+  usage_.discard_counts();
   set_base({});
   log_epoch_ = std::max(log_epoch_, reset_epoch);
 }
@@ -345,11 +404,14 @@ void Replica::visit_saved_blobs(const std::vector<const Replica*>& earlier_repli
              earlier_blob->payload.value == blob.payload.value;
     });
     const Duration time_to_live = context_.get_time_to_live(blob.expiry, downtime);
-    visitor({std::string(entry.first), blob.version, blob.payload.id, blob.payload.value, time_to_live}, is_duplicate);
+    visitor({std::string(entry.first), blob.version, blob.payload.id, blob.payload.value, time_to_live,
+             blob.payload.is_evictable},
+            is_duplicate);
   }
   for (const auto& [key, version] : tombstones_) visitor({key, version}, /*is_duplicate=*/false);
   for (const LogEntry& entry : copy_entries_after(commit_.index))
-    visitor({entry.key, entry.version, entry.payload.id, entry.payload.value, entry.time_to_live},
+    visitor({entry.key, entry.version, entry.payload.id, entry.payload.value, entry.time_to_live,
+             entry.payload.is_evictable},
             /*is_duplicate=*/false);
 }
 

@@ -8,6 +8,7 @@
 #include "protocol/format/messages.h"
 #include "protocol/format/replica_format.h"
 #include "protocol/format/saved_state.h"
+#include "protocol/replication/replica_usage.h"
 #include "protocol/replication/shared_key.h"
 #include "protocol/runtime/context.h"
 
@@ -38,7 +39,7 @@ class Replica {
     Version version = 0;  // 0 if the key is absent.
     Time expiry = kDistantFuture;
     uint64_t footprint = 0;
-    const ValueBuffer* value = nullptr;  // Valid until the replica changes.
+    const Payload* payload = nullptr;  // Null if the key is absent. Valid until the replica changes.
   };
 
   using Expiries = absl::btree_set<std::pair<Time, SharedKey>>;
@@ -61,7 +62,12 @@ class Replica {
   uint64_t get_replaced_bytes() const;
   // Returns the size of the blobs once the log has committed.
   uint64_t compute_settled_bytes() const { return byte_count_ - get_replaced_bytes(); }
-  // Stops counting this replica in Context::replica_bytes, blob_bytes and active_replica_count.
+  // Returns the evictable part of that.
+  uint64_t compute_settled_evictable_bytes() const;
+  ReplicaUsage& get_usage() { return usage_; }
+  // Counts up to max_count further blobs in a usage that is not complete, and returns how many.
+  size_t count_next_blobs(size_t max_count);
+  // Stops counting this replica in Context::replica_bytes, blob_bytes, evictable_bytes and active_replica_count.
   void release_budget();
 
   // The newest epoch whose owner's log this replica has taken.
@@ -69,6 +75,8 @@ class Replica {
   void set_log_epoch(Epoch epoch) { log_epoch_ = epoch; }
   LogPosition get_base() const { return base_; }
   LogPosition get_commit() const { return commit_; }
+  // No committed blob of a complete replica has a higher version. An accepted loss raises them without a commit.
+  Version get_max_version() const { return std::max(commit_.version, make_version(log_epoch_, 0)); }
   uint64_t get_last_index() const { return commit_.index + log_.size(); }
   bool is_complete() const { return base_.index == 0; }
   // True if the blobs are those at the commit index. Backfill can have installed the effects of later entries.
@@ -91,6 +99,9 @@ class Replica {
   uint64_t get_log_message_bytes() const { return log_message_bytes_; }
   // The time to live of entry counts from this call, because the commit can come after any delay.
   void append_entry(LogEntry entry);
+  // Gives an entry whose Append has omitted the payload that of its value_version. Returns false if this replica lacks
+  // it.
+  bool restore_payload(LogEntry& entry) const;
   void discard_log();
   // Applies the first uncommitted entry and returns it, with its remaining time to live.
   LogEntry commit_next_entry();
@@ -163,6 +174,8 @@ class Replica {
   std::map<NodeId, Results> results_;
   uint64_t byte_count_ = 0;
   uint64_t blob_bytes_ = 0;
+  uint64_t evictable_bytes_ = 0;
+  ReplicaUsage usage_{context_};
   uint64_t log_message_bytes_ = 0;
   bool uses_budget_ = true;
   bool is_loaded_ = false;  // Its expiries do not count the time on disk.

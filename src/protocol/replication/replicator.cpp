@@ -50,7 +50,8 @@ bool Replicator::has_window() const {
 
 void Replicator::record_new_entry() {
   const LogEntry& entry = replica_.get_log().back();
-  const uint64_t cost = get_message_cost(entry.key, entry.payload);
+  const uint64_t cost =
+      entry.value_version ? get_message_cost(entry.key, {}) : get_message_cost(entry.key, entry.payload);
   for (Backup& backup : backups_)
     backup.unanswered_entries.push_back({replica_.get_last_index(), backup.path->window.add_bytes(cost), context_.now});
   context_.unanswered_entry_count += backups_.size();
@@ -96,6 +97,9 @@ void Replicator::send_entries(Backup& backup) {
   if (!backup.sent_index) append.synchronization = context_.map.get_update(shard_);
   if (!has_all_backups()) append.max_commit_index = get_last_inherited_index();
   append.entries = replica_.copy_entries_after(sent_index);
+  for (LogEntry& entry : append.entries) {
+    if (entry.value_version && backup.is_complete && !append.synchronization) entry.payload = {};
+  }
   backup.sent_index = replica_.get_last_index();
   backup.sent_commit_index = commit.index;
   backup.resend_time = std::min(backup.resend_time, context_.now + context_.get_retry_timeout(backup.resend_count));

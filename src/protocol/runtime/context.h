@@ -29,6 +29,17 @@
 
 namespace coblob::protocol {
 
+// By how much the use of each policy in the shards of this owner has changed since its last report.
+struct PolicyChanges {
+  std::array<uint64_t, kMaxPolicyCount> byte_counts{};
+  uint64_t unchecked_policies = 0;  // One bit for each policy whose count has risen.
+
+  void record_change(PolicyIndex policy, uint64_t byte_count) {
+    byte_counts[policy] += byte_count;
+    unchecked_policies |= uint64_t{1} << policy;
+  }
+};
+
 // The state that all components of one Node share.
 struct Context {
   Context(NodeConfig node_config, Environment& node_environment, Time start_time)
@@ -84,8 +95,12 @@ struct Context {
   // learn of it late, so together they can exceed the budget by the sum of their allowances.
   uint64_t get_write_allowance() const {
     const uint64_t max_excess_bytes = get_repair_limit_bytes(config.replica_bytes) - config.replica_bytes;
-    return std::min(get_free_replica_bytes(), max_excess_bytes) / std::max(active_replica_count, 1U);
+    return std::min(get_free_replica_bytes(replica_bytes + awaited_bytes), max_excess_bytes) /
+           std::max(active_replica_count, 1U);
   }
+
+  // Evictable blobs give way to any other data, so placement and capacity count them as free memory.
+  uint64_t get_unevictable_bytes() const { return replica_bytes - evictable_bytes; }
 
   void release_replica_bytes(uint64_t byte_count) {
     COBLOB_CHECK(byte_count <= replica_bytes, byte_count, " of ", replica_bytes, " bytes");
@@ -151,10 +166,13 @@ struct Context {
   bool needs_new_incarnation = false;  // See Node.
   bool is_rolled_back = false;         // This node runs from a restored snapshot of its memory.
   WallClock wall_clock{environment, now};
-  NodeSet incarnations;        // This node and the predecessors whose replicas it has loaded.
-  uint64_t replica_bytes = 0;  // Active replicas and reservations.
-  uint64_t blob_bytes = 0;     // The committed blobs of the active replicas.
-  Time etcd_read_time = now;   // When the last read of this node ended.
+  NodeSet incarnations;          // This node and the predecessors whose replicas it has loaded.
+  uint64_t replica_bytes = 0;    // Active replicas and reservations.
+  uint64_t blob_bytes = 0;       // The committed blobs of the active replicas.
+  uint64_t evictable_bytes = 0;  // Part of blob_bytes.
+  uint64_t awaited_bytes = 0;    // Of the reservations that wait for evictions. Not part of replica_bytes.
+  PolicyChanges policy_changes;
+  Time etcd_read_time = now;  // When the last read of this node ended.
   bool has_etcd_read_failed = false;
   uint32_t active_replica_count = 0;
   uint32_t directory_count = 0;

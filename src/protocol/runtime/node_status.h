@@ -7,6 +7,7 @@
 
 #include "base/read_wait_cause.h"
 #include "base/types.h"
+#include "coblob/policy.h"
 #include "protocol/common/cluster_version.h"
 #include "protocol/format/health_report.h"
 #include "protocol/health/holder_states.h"
@@ -50,6 +51,9 @@ struct NodeCounters {
   uint64_t directory_transfers = 0;  // Completed, as the new owner.
   uint64_t revalidated_copies = 0;
   uint64_t backfill_bytes = 0;
+  uint64_t evicted_blobs = 0;
+  uint64_t evicted_bytes = 0;
+  uint64_t quota_refusals = 0;
   uint64_t child_frames_sent = 0;
   uint64_t child_bytes_sent = 0;
   uint64_t child_refills = 0;
@@ -62,6 +66,7 @@ struct NodeCounters {
 struct WaitingWrites {
   uint64_t writer_queue = 0;  // For this node's send windows or rate limit.
   uint64_t owner_queue = 0;   // For the append windows of the backups.
+  uint64_t quota = 0;         // For credit from the coordinator of the policies.
   uint64_t staging = 0;       // For the transfer of a large value, or for a reservation of memory.
   uint64_t replication = 0;   // For the backups.
   uint64_t invalidation = 0;  // For the sharers.
@@ -193,6 +198,7 @@ struct NodeStatus {
   std::string fullest_node_name;
   uint64_t writable_bytes = 0;  // Of further blobs, each counted once, if they spread evenly over the shards.
   uint64_t replica_bytes = 0;
+  uint64_t evictable_bytes = 0;  // Part of replica_bytes.
   uint64_t replica_blob_count = 0;
   uint64_t staging_bytes = 0;
   uint64_t directory_entry_count = 0;
@@ -205,6 +211,7 @@ struct NodeStatus {
   std::vector<PeerStatus> nodes;  // Includes the reporting node.
   std::vector<ShardStatus> shards;
   std::vector<PrefixStatus> subscriptions;
+  std::vector<PolicyInfo> policies;
   std::vector<AwaitedNode> awaited_nodes;
   std::string record_problem;  // What is wrong with the records in etcd, if anything.
   bool has_etcd_regressed = false;

@@ -103,7 +103,9 @@ bool LocalShard::accept_append(Append append) {
   backup.replica->set_tail_origin({get_record().get_owner(), append.max_commit_index});
   uint64_t index = append.first_index;
   for (LogEntry& entry : append.entries) {
-    if (index++ == backup.replica->get_last_index() + 1) backup.replica->append_entry(std::move(entry));
+    if (index++ != backup.replica->get_last_index() + 1) continue;
+    if (!backup.replica->restore_payload(entry)) return false;
+    backup.replica->append_entry(std::move(entry));
   }
   backup.replica->commit_through(append.commit.index);
   return true;

@@ -43,6 +43,7 @@ ShardOwner::ShardOwner(const OwnerServices& services, ShardId shard, Replica& re
       directory_(services, shard, std::move(earlier_grants)),
       directory_receiver_(services, shard, directory_) {
   for (const LogEntry& entry : replica.get_log()) open_requests_.emplace(entry.request.origin, entry.request.sequence);
+  replica.get_usage().set_owned(true);
   replicator_.start_epoch();
   // The former members could commit without this node until it recovered their log, also after it had answered a
   // registration.
@@ -252,9 +253,9 @@ bool ShardOwner::has_log_space() const {
 }
 
 dataset::UpdatedHead ShardOwner::apply_dataset_update(const WriteRequest& request) const {
-  const ValueBuffer* head = replica_.get_latest_state(request.key).value;
-  if (head == nullptr || !request.payload.value) return {dataset::Refusal::kMalformed};
-  return dataset::apply_head_update(head->get_bytes(), request.payload.value->get_bytes());
+  const Payload* head = replica_.get_latest_state(request.key).payload;
+  if (head == nullptr || !head->value || !request.payload.value) return {dataset::Refusal::kMalformed};
+  return dataset::apply_head_update(head->value->get_bytes(), request.payload.value->get_bytes());
 }
 
 uint64_t ShardOwner::get_new_footprint(const WriteRequest& request) const {
@@ -289,6 +290,22 @@ Status ShardOwner::order_write(WriteRequest request) {
   return replica_.get_log().back().outcome.status;
 }
 
+bool ShardOwner::order_eviction(const std::string& key, Version version) {
+  if (replica_.get_latest_state(key).version != version) return false;
+  append_write({.key = key});
+  return true;
+}
+
+std::optional<Version> ShardOwner::add_kept_part(WriteRequest& request) const {
+  const Replica::KeyState state = replica_.get_latest_state(request.key);
+  if (request.attributes.kept_part == KeptPart::kValue) {
+    request.payload = *state.payload;
+    return state.version;
+  }
+  if (state.expiry > context_.now) request.time_to_live = context_.get_time_to_live(state.expiry);
+  return std::nullopt;
+}
+
 void ShardOwner::append_write(WriteRequest request) {
   const Version version = get_last_version() + 1;
   COBLOB_CHECK(version >> kVersionSequenceBits == context_.map.get_record(shard_).epoch, "shard ", shard_, ", version ",
@@ -298,10 +315,12 @@ void ShardOwner::append_write(WriteRequest request) {
                                    : decide_outcome(request, version);
   const bool is_unconditional_put = request.condition == WriteCondition::kNone && request.payload.is_present();
   if (outcome.status != Status::kOk) request.payload = {};
+  const bool keeps_part = outcome.status == Status::kOk && request.attributes.kept_part != KeptPart::kNone;
+  const std::optional<Version> value_version = keeps_part ? add_kept_part(request) : std::nullopt;
   open_requests_.emplace(request.request.origin, request.request.sequence);
   replica_.append_entry({version, request.request, outcome, std::move(request.key), std::move(request.payload),
                          context_.wall_clock.limit_time_to_live(request.time_to_live, request.expiry_time),
-                         is_unconditional_put});
+                         is_unconditional_put, value_version});
   replicator_.record_new_entry();
 }
 
@@ -353,6 +372,8 @@ void ShardOwner::commit_entries() {
     ++context_.counters.writes_committed;
     open_requests_.erase({entry.request.origin, entry.request.sequence});
     if (entry.outcome.status == Status::kOk) publish_write(entry);
+    // A backup can ask for its eviction only then, and may need the memory for the next write.
+    if (entry.payload.is_evictable && entry.payload.is_large()) replicator_.announce_commit();
     if (entry.request.origin == kNoNode) {
       expiring_keys_.erase(entry.key);
       continue;
@@ -377,7 +398,7 @@ void ShardOwner::commit_entries() {
 // state.
 void ShardOwner::publish_write(const LogEntry& entry) {
   NodeSet subscribers = subscribers_.find_subscribers(entry.key);
-  if (!subscribers.empty() && entry.payload.is_present() && context_.config.refill) {
+  if (!subscribers.empty() && entry.payload.is_present() && !entry.value_version && context_.config.refill) {
     for (const NodeId subscriber : (subscribers & grantor_.get_lease_holders()).to_vector()) {
       const bool knows_term = directory_.is_admitted(subscriber) ||
                               subscribers_.knows_term(subscriber, shard_, context_.map.get_record(shard_).term);
@@ -387,7 +408,7 @@ void ShardOwner::publish_write(const LogEntry& entry) {
   // A sharer drops its copy if the successor has expired. Nobody reads a deleted part, and its key is never reused.
   const bool is_deleted_part = !entry.payload.is_present() && dataset::is_part_key(entry.key);
   const Time expiry = is_deleted_part || is_expired(entry.key) ? context_.now : context_.get_expiry(entry.time_to_live);
-  directory_.invalidate_key(entry.key, entry.version, entry.payload, expiry);
+  directory_.invalidate_key(entry.key, entry.version, entry.payload, expiry, entry.value_version);
   if (subscribers.empty()) return;
   SettledChange change{{entry.key, entry.version, !entry.payload.is_present()}, std::move(subscribers)};
   directory_.send_when_settled(entry.key, context_.config.id, std::move(change));

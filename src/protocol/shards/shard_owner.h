@@ -16,6 +16,7 @@ namespace coblob::protocol {
 class ShardOwner {
  public:
   ShardOwner(const OwnerServices& services, ShardId shard, Replica& replica, GrantKnowledge earlier_grants);
+  ~ShardOwner() { replica_.get_usage().set_owned(false); }
 
   Replicator& get_replicator() { return replicator_; }
   FlushTracker& get_flush_tracker() { return flush_tracker_; }
@@ -53,6 +54,8 @@ class ShardOwner {
   bool has_memory(const WriteRequest& request, uint64_t reserved_bytes) const;
   // Returns the status that the write has if it commits.
   Status order_write(WriteRequest request);
+  // Deletes the blob, unless the log has changed it since version. Requires has_log_space and a write status of kOk.
+  bool order_eviction(const std::string& key, Version version);
   // Returns the nodes that would get the value of a write to key.
   NodeSet get_recipients(const std::string& key) const;
 
@@ -107,6 +110,8 @@ class ShardOwner {
   void order_expiries(size_t min_count);
   void commit_entries();
   void append_write(WriteRequest request);
+  // Gives request its KeptPart, and returns LogEntry::value_version.
+  std::optional<Version> add_kept_part(WriteRequest& request) const;
   // Returns the version that precedes that of the next entry.
   Version get_last_version() const;
   WriteOutcome decide_outcome(const WriteRequest& request, Version version) const;

@@ -207,6 +207,15 @@ uint64_t ShardTable::count_replaced_bytes() const {
   return byte_count;
 }
 
+uint64_t ShardTable::count_evictable_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [id, shard] : shards_) {
+    if (const Replica* replica = shard.get_replica(); replica != nullptr && !context_.map.get_record(id).is_lost)
+      byte_count += replica->compute_settled_evictable_bytes();
+  }
+  return byte_count;
+}
+
 uint64_t ShardTable::count_overwrite_bytes() const {
   uint64_t byte_count = 0;
   for (const auto& [id, shard] : shards_) {

@@ -57,6 +57,8 @@ class ShardTable {
   uint64_t count_replaced_bytes() const;
   // Returns the bytes of the uncommitted entries that will not enlarge their replicas.
   uint64_t count_overwrite_bytes() const;
+  // Returns the bytes that evictions can free once the logs have committed.
+  uint64_t count_evictable_bytes() const;
   // Increases whenever the record of a local shard changes.
   uint64_t get_change_count() const { return change_count_; }
 

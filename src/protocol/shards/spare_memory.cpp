@@ -65,7 +65,7 @@ bool SpareMemory::uses_at_most(ShardId id, uint64_t max_bytes) const {
   // Retired replicas stay until their shards have three copies, so they must not keep their holder from rejoining.
   const uint64_t retired_bytes = get_retired_bytes(id) > 0 ? 0 : retired_excess_bytes_;
   const auto fits_beside = [&](uint64_t used_bytes) {
-    return used_bytes - replaced_bytes + retired_bytes <= max_bytes;
+    return used_bytes - replaced_bytes + retired_bytes <= max_bytes + context_.evictable_bytes;
   };
   // The upper and the lower bound usually decide without a visit to all logs.
   return fits_beside(context_.replica_bytes) || (fits_beside(context_.blob_bytes + reserved_bytes_) &&

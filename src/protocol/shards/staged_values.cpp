@@ -1,6 +1,12 @@
 #include "protocol/shards/staged_values.h"
 
 namespace coblob::protocol {
+namespace {
+
+// The owner repeats its request until it orders or cancels the write.
+constexpr Duration kStageRetention = 2 * kMaxRetryTimeout;
+
+}  // namespace
 
 bool StagedValues::has_room(const Payload& payload) const {
   if (values_.empty() || values_.contains(payload.id)) return true;
@@ -17,19 +23,101 @@ bool StagedValues::has_room(const Payload& payload) const {
 // An acknowledged overwrite may still be uncommitted here.
 uint64_t StagedValues::count_used_bytes() const { return context_.replica_bytes - table_.count_replaced_bytes(); }
 
-Status StagedValues::reserve_memory(ValueId id, uint64_t byte_count, Time expiry) {
+uint64_t StagedValues::get_free_bytes(uint64_t used_bytes, uint64_t freed_bytes) const {
+  const uint64_t limit = context_.config.replica_bytes;
+  const uint64_t process_bytes = std::min(context_.environment.get_free_memory_bytes(), limit) + freed_bytes;
+  return std::min(limit - std::min(limit, used_bytes - std::min(used_bytes, freed_bytes)), process_bytes);
+}
+
+uint64_t StagedValues::get_reservable_bytes(uint64_t used_bytes) const {
+  return get_free_bytes(used_bytes - reserved_bytes_, table_.count_evictable_bytes());
+}
+
+uint64_t StagedValues::get_missing_bytes(const StageRequest& request) const {
+  const auto found = reservations_.find(request.payload.id);
+  const uint64_t byte_count = found != reservations_.end() ? found->second.byte_count : 0;
+  return request.reserved_bytes - std::min(request.reserved_bytes, byte_count);
+}
+
+StagedValues::Wait StagedValues::find_wait(const StageRequest& request) const {
+  const uint64_t missing_bytes = get_missing_bytes(request);
+  if (missing_bytes <= context_.get_free_replica_bytes()) return Wait::kNone;
+  const uint64_t used_bytes = count_used_bytes();
+  if (missing_bytes <= get_free_bytes(used_bytes, 0)) return Wait::kNone;
+  uint64_t evictable_bytes = table_.count_evictable_bytes();
+  if (missing_bytes <= get_free_bytes(used_bytes, evictable_bytes)) return Wait::kEvictions;
+  // Two evictable writes could each wait for the reservation of the other, on different members.
+  if (request.payload.is_evictable) return Wait::kNone;
+  for (const auto& [id, reservation] : reservations_)
+    evictable_bytes += reservation.is_evictable ? reservation.byte_count : 0;
+  return missing_bytes <= get_free_bytes(used_bytes, evictable_bytes) ? Wait::kEvictableWrites : Wait::kNone;
+}
+
+void StagedValues::handle_request(NodeId sender, StageRequest request) {
+  if (!request.payload.is_large()) return;
+  const uint64_t missing_bytes = get_missing_bytes(request);
+  // A write that can never fit must not cause evictions.
+  const uint64_t max_bytes = get_free_bytes(context_.blob_bytes, context_.evictable_bytes);
+  const bool waits = missing_bytes > 0 && !request.frees_memory &&
+                     (waiting_requests_.empty() ? find_wait(request) != Wait::kNone : missing_bytes <= max_bytes);
+  if (waits) return queue_request(sender, std::move(request));
+  remove_waiting_request(request.payload.id);
+  serve_request(sender, std::move(request));
+}
+
+void StagedValues::queue_request(NodeId sender, StageRequest request) {
+  const ValueId id = request.payload.id;
+  if (!waiting_requests_.contains(id)) waiting_ids_.push_back(id);
+  remove_waiting_request(id);
+  const uint64_t missing_bytes = get_missing_bytes(request);
+  context_.awaited_bytes += missing_bytes;
+  waiting_requests_[id] = {sender, std::move(request), missing_bytes, context_.now + kStageRetention};
+}
+
+void StagedValues::remove_waiting_request(ValueId id) {
+  if (const auto entry = waiting_requests_.extract(id)) context_.awaited_bytes -= entry.mapped().missing_bytes;
+}
+
+// They may hold reservations on other members, for which the first request there waits.
+void StagedValues::refuse_evictable_requests() {
+  for (auto next = waiting_requests_.begin(); next != waiting_requests_.end();) {
+    const auto& [id, waiting] = *next++;
+    if (!waiting.request.payload.is_evictable) continue;
+    router_.send_message(waiting.owner, StageReply{id, Status::kResourceExhausted});
+    remove_waiting_request(id);
+  }
+}
+
+void StagedValues::serve_waiting_requests() {
+  for (size_t count = 0; !waiting_ids_.empty() && count < kMaxEntriesPerEvent; ++count, waiting_ids_.pop_front()) {
+    const auto found = waiting_requests_.find(waiting_ids_.front());
+    if (found == waiting_requests_.end()) continue;
+    const Wait wait = find_wait(found->second.request);
+    if (wait == Wait::kEvictableWrites) refuse_evictable_requests();
+    if (wait != Wait::kNone) return;
+    WaitingRequest waiting = std::move(found->second);
+    remove_waiting_request(waiting_ids_.front());
+    serve_request(waiting.owner, std::move(waiting.request));
+  }
+}
+
+Status StagedValues::reserve_memory(const StageRequest& request, Time expiry) {
+  const uint64_t byte_count = request.reserved_bytes;
   if (byte_count == 0) return Status::kOk;
-  Reservation& reservation = reservations_[id];
+  const uint64_t missing_bytes = get_missing_bytes(request);
+  Reservation& reservation = reservations_[request.payload.id];
   reservation.expiry = expiry;
-  const uint64_t missing_bytes = byte_count - std::min(byte_count, reservation.byte_count);
-  if (missing_bytes > context_.get_free_replica_bytes()) {
+  reservation.is_evictable = request.payload.is_evictable;
+  const uint64_t repair_limit = get_repair_limit_bytes(context_.config.replica_bytes);
+  const bool may_exceed_budget =
+      request.frees_memory && context_.get_unevictable_bytes() + missing_bytes <= repair_limit;
+  if (missing_bytes > context_.get_free_replica_bytes() && !may_exceed_budget) {
     const uint64_t used_bytes = count_used_bytes();
     if (byte_count > get_reservable_bytes(used_bytes)) return Status::kOutOfMemory;
     // Another member may refuse the writes that have reserved the memory, so the origin must try again.
     if (missing_bytes > context_.get_free_replica_bytes(used_bytes)) return Status::kResourceExhausted;
     // This write can commit before the entries of other shards that free its memory.
-    if (context_.replica_bytes - table_.count_overwrite_bytes() + missing_bytes >
-        get_repair_limit_bytes(context_.config.replica_bytes))
+    if (context_.replica_bytes - table_.count_overwrite_bytes() + missing_bytes > repair_limit)
       return Status::kResourceExhausted;
   }
   reservation.byte_count += missing_bytes;
@@ -39,6 +127,7 @@ Status StagedValues::reserve_memory(ValueId id, uint64_t byte_count, Time expiry
 }
 
 void StagedValues::release_reservation(ValueId id) {
+  remove_waiting_request(id);
   const auto entry = reservations_.extract(id);
   if (entry.empty()) return;
   reserved_bytes_ -= entry.mapped().byte_count;
@@ -60,13 +149,11 @@ Status StagedValues::start_pull(StageRequest& request) {
   return Status::kOk;
 }
 
-void StagedValues::handle_request(NodeId sender, StageRequest request) {
+void StagedValues::serve_request(NodeId sender, StageRequest request) {
   const ValueId id = request.payload.id;
-  if (!request.payload.is_large()) return;
-  // The owner repeats its request until it orders or cancels the write.
-  const Time expiry = context_.now + 2 * kMaxRetryTimeout;
+  const Time expiry = context_.now + kStageRetention;
   const bool has_consented = has_reservation(id);
-  Status status = reserve_memory(id, request.reserved_bytes, expiry);
+  Status status = reserve_memory(request, expiry);
   if (status == Status::kOk && !values_.contains(id))
     status = request.source == kNoNode ? context_.environment.make_room(request.payload.size) : start_pull(request);
   if (status != Status::kOk && !has_consented) release_reservation(id);
@@ -110,6 +197,10 @@ Value StagedValues::release_value(ValueId id) {
 }
 
 void StagedValues::run_timers() {
+  for (auto next = waiting_requests_.begin(); next != waiting_requests_.end();) {
+    const auto current = next++;
+    if (context_.now >= current->second.expiry) remove_waiting_request(current->first);
+  }
   for (auto next = reservations_.begin(); next != reservations_.end();) {
     const auto current = next++;
     if (context_.now >= current->second.expiry) release_reservation(current->first);

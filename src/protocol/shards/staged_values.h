@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "protocol/health/pull_meter.h"
 #include "protocol/messaging/value_resolver.h"
 #include "protocol/shards/shard_table.h"
@@ -20,10 +22,12 @@ class StagedValues {
   // The size of payload does not matter, or smaller values would starve it. So the last one can exceed staging_bytes.
   // One writer gets half of that limit, because it may be slow.
   bool has_room(const Payload& payload) const;
+  // A request that fits only after evictions waits for them, and later requests wait behind it.
   void handle_request(NodeId sender, StageRequest request);
+  void serve_waiting_requests();
   // Ends the pull. Returns the value, or null if it has not arrived.
   Value release_value(ValueId id);
-  bool has_reservation(ValueId id) const { return reservations_.contains(id); }
+  bool has_reservation(ValueId id) const { return reservations_.contains(id) || waiting_requests_.contains(id); }
   void release_reservation(ValueId id);
   void run_timers();
 
@@ -39,15 +43,32 @@ class StagedValues {
   struct Reservation {
     uint64_t byte_count = 0;
     Time expiry;
+    bool is_evictable = false;
   };
 
+  struct WaitingRequest {
+    NodeId owner = kNoNode;
+    StageRequest request;
+    uint64_t missing_bytes = 0;  // Part of Context::awaited_bytes.
+    Time expiry;
+  };
+
+  enum class Wait : uint8_t { kNone, kEvictions, kEvictableWrites };
+
   uint64_t count_used_bytes() const;
-  // Returns the memory that would be free without any reservation.
-  uint64_t get_reservable_bytes(uint64_t used_bytes) const {
-    return context_.get_free_replica_bytes(used_bytes - reserved_bytes_);
-  }
-  // Raises the reservation of id to byte_count.
-  Status reserve_memory(ValueId id, uint64_t byte_count, Time expiry);
+  // Returns the memory that would be free if used_bytes were lower by freed_bytes.
+  uint64_t get_free_bytes(uint64_t used_bytes, uint64_t freed_bytes) const;
+  // Returns the memory that would be free without any reservation or evictable blob.
+  uint64_t get_reservable_bytes(uint64_t used_bytes) const;
+  uint64_t get_missing_bytes(const StageRequest& request) const;
+  // Returns what must end before request can have its memory. kNone if it has room now, or if no wait would help.
+  Wait find_wait(const StageRequest& request) const;
+  void queue_request(NodeId sender, StageRequest request);
+  void remove_waiting_request(ValueId id);
+  void refuse_evictable_requests();
+  void serve_request(NodeId sender, StageRequest request);
+  // Raises the reservation of the write to request.reserved_bytes.
+  Status reserve_memory(const StageRequest& request, Time expiry);
   Status start_pull(StageRequest& request);
   void confirm_value(ValueId id);
   void finish_pull(ValueId id, const Value& value);
@@ -58,8 +79,10 @@ class StagedValues {
   const ShardTable& table_;
   std::map<ValueId, StagedValue> values_;
   std::map<ValueId, Reservation> reservations_;
-  uint64_t reserved_bytes_ = 0;  // Their sum, which is part of Context::replica_bytes.
-  uint64_t byte_count_ = 0;      // Of values_.
+  std::map<ValueId, WaitingRequest> waiting_requests_;
+  std::deque<ValueId> waiting_ids_;  // In the order of arrival. Also has some that have left.
+  uint64_t reserved_bytes_ = 0;      // Their sum, which is part of Context::replica_bytes.
+  uint64_t byte_count_ = 0;          // Of values_.
 };
 
 }  // namespace coblob::protocol

@@ -1,5 +1,7 @@
 #include "protocol/shards/write_admission.h"
 
+#include "dataset_format/keys.h"
+
 namespace coblob::protocol {
 namespace {
 
@@ -8,6 +10,13 @@ constexpr size_t kSharersPerMissingSharer = 32;
 // The backups of a slow owner keep room for the values of other owners.
 constexpr ptrdiff_t kMaxCopyingStageCount = StagedValues::kMaxValueCount / 4;
 constexpr uint64_t kMaxQueuedBytes = 64 << 20;
+
+// The head, the pins and the timers of a dataset are small, and it needs them to be read and to shrink.
+bool is_exempt_from_quota(const WriteRequest& request) {
+  const std::optional<std::string_view> name = dataset::find_dataset_name(request.key);
+  return name && dataset::DatasetKeys(*name).contains_key(request.key) &&
+         (request.attributes.frees_memory || !dataset::is_part_key(request.key));
+}
 
 }  // namespace
 
@@ -26,11 +35,47 @@ void WriteAdmission::handle_request(WriteRequest request) {
   if (request.is_inquiry) return router_.send_message(id.origin, PayloadRequest{id.sequence, request.attempt});
 
   const Time deadline = context_.get_deadline(request.timeout - request.timeout / 4);
-  ReceivedAttempt attempt{std::move(request), context_.now, deadline};
+  start_attempt(*owner, {std::move(request), context_.now, deadline});
+}
+
+void WriteAdmission::start_attempt(ShardOwner& owner, ReceivedAttempt attempt) {
+  attempt.request.payload.is_evictable = is_evictable(attempt.request);
   const bool has_room =
-      owner->has_log_space() && owner->get_replicator().has_window() && !queues_.contains(attempt.request.shard);
-  if (has_room || attempt.request.payload.is_large()) return order_or_stage(*owner, std::move(attempt));
+      owner.has_log_space() && owner.get_replicator().has_window() && !queues_.contains(attempt.request.shard);
+  if (has_room || attempt.request.payload.is_large()) return order_or_stage(owner, std::move(attempt));
   queue_attempt(std::move(attempt));
+}
+
+bool WriteAdmission::is_evictable(const WriteRequest& request) const {
+  if (!request.payload.is_present()) return false;
+  const PolicyTable& table = *context_.map.get_policies();
+  const PolicyIndex policy = table.find_policy(request.key);
+  const bool is_default = policy != kNoPolicy && table.get_policies()[policy].policy.is_evictable;
+  return request.attributes.is_evictable.value_or(is_default) && !dataset::find_dataset_name(request.key);
+}
+
+QuotaDecision WriteAdmission::check_quota(const ShardOwner& owner, const ReceivedAttempt& attempt) {
+  const WriteRequest& request = attempt.request;
+  const PolicyTable& table = *context_.map.get_policies();
+  const PolicyIndex policy = table.find_policy(request.key);
+  if (policy == kNoPolicy || table.get_policies()[policy].policy.quota_bytes == 0) return QuotaDecision::kAdmit;
+  const uint64_t growth_bytes = owner.get_growth_bytes(request);
+  if (growth_bytes == 0 || is_exempt_from_quota(request)) return QuotaDecision::kAdmit;
+  quotas_.update_table();
+  return quotas_.decide_write(policy, growth_bytes, request.payload.is_evictable, attempt.arrival_time);
+}
+
+void WriteAdmission::decide_quota_waits() {
+  quotas_.update_table();
+  if (!quotas_.has_changed()) return;
+  quotas_.clear_demands();
+  for (ReceivedAttempt& attempt : std::exchange(quota_waits_, {})) {
+    if (const OwnerHandle owner = end_wait(attempt)) start_attempt(*owner, std::move(attempt));
+  }
+}
+
+void WriteAdmission::visit_staged_writes(absl::FunctionRef<void(const std::string&, uint64_t)> visit) const {
+  for (const auto& [id, stage] : stages_) visit(stage.attempt.request.key, stage.reserved_bytes);
 }
 
 OwnerHandle WriteAdmission::admit_request(const WriteRequest& request) {
@@ -52,11 +97,30 @@ void WriteAdmission::refuse_request(const WriteRequest& request, Status status, 
                                                             limiting_node, is_limited_by_disks});
 }
 
-void WriteAdmission::queue_attempt(ReceivedAttempt attempt) {
+bool WriteAdmission::record_wait(const ReceivedAttempt& attempt) {
   const WriteRequest& request = attempt.request;
-  if (queued_bytes_ >= kMaxQueuedBytes) return refuse_request(request, Status::kResourceExhausted, context_.config.id);
+  if (queued_bytes_ >= kMaxQueuedBytes) {
+    refuse_request(request, Status::kResourceExhausted, context_.config.id);
+    return false;
+  }
   queued_bytes_ += get_message_cost(request.key, request.payload);
   queued_requests_.emplace(request.request.origin, request.request.sequence);
+  return true;
+}
+
+OwnerHandle WriteAdmission::end_wait(const ReceivedAttempt& attempt) {
+  const WriteRequest& request = attempt.request;
+  queued_bytes_ -= get_message_cost(request.key, request.payload);
+  queued_requests_.erase({request.request.origin, request.request.sequence});
+  OwnerHandle owner = admit_request(request);
+  if (!owner || context_.now < attempt.deadline) return owner;
+  refuse_request(request, Status::kResourceExhausted, context_.config.id);
+  return {};
+}
+
+void WriteAdmission::queue_attempt(ReceivedAttempt attempt) {
+  if (!record_wait(attempt)) return;
+  const WriteRequest& request = attempt.request;
   std::deque<ReceivedAttempt>& queue = queues_[request.shard];
   if (queue.empty()) queued_shards_.push_back(request.shard);
   queue.push_back(std::move(attempt));
@@ -64,6 +128,7 @@ void WriteAdmission::queue_attempt(ReceivedAttempt attempt) {
 
 // Shards share the windows of their backups, so they take turns. One that must wait keeps its place.
 void WriteAdmission::order_queued_writes() {
+  decide_quota_waits();
   if (queued_shards_.empty()) return;
   std::deque<ShardId> blocked_shards;
   for (size_t count = 0; !queued_shards_.empty() && count < kMaxEntriesPerEvent; queued_shards_.pop_front()) {
@@ -95,13 +160,7 @@ bool WriteAdmission::decide_first_attempt(std::deque<ReceivedAttempt>& queue) {
 }
 
 void WriteAdmission::decide_attempt(ReceivedAttempt attempt) {
-  const WriteRequest& request = attempt.request;
-  queued_bytes_ -= get_message_cost(request.key, request.payload);
-  queued_requests_.erase({request.request.origin, request.request.sequence});
-  const OwnerHandle owner = admit_request(request);
-  if (!owner) return;
-  if (context_.now >= attempt.deadline) return refuse_request(request, Status::kResourceExhausted, context_.config.id);
-  order_or_stage(*owner, std::move(attempt));
+  if (const OwnerHandle owner = end_wait(attempt)) order_or_stage(*owner, std::move(attempt));
 }
 
 // A write that has waited at its origin has an earlier deadline than those ahead of it. The first one stays, because
@@ -134,6 +193,15 @@ void WriteAdmission::order_or_stage(ShardOwner& owner, ReceivedAttempt attempt) 
   if (attempt.request.payload.is_large() && !has_stage_room(attempt.request.payload)) {
     shorten_sharer_waits();
     return refuse_request(attempt.request, Status::kResourceExhausted, context_.config.id);
+  }
+  const QuotaDecision decision = check_quota(owner, attempt);
+  if (decision == QuotaDecision::kRefuse) {
+    ++context_.counters.quota_refusals;
+    return refuse_request(attempt.request, Status::kQuotaExceeded);
+  }
+  if (decision == QuotaDecision::kWait) {
+    if (record_wait(attempt)) quota_waits_.push_back(std::move(attempt));
+    return;
   }
   // The known allowance of a backup can be out of date, so only the backup itself refuses a write. An overwrite frees
   // nothing if a view keeps the old value, so a full member must consent to that too.
@@ -192,8 +260,10 @@ void WriteAdmission::send_preload_requests(const Stage& stage, size_t first_inde
 void WriteAdmission::send_stage_requests(ValueId id, Stage& stage) {
   stage.resend_time = context_.now + context_.get_retry_timeout(stage.send_count++);
   const Payload& payload = stage.attempt.request.payload;
-  StageRequest request{{nullptr, id, payload.size}, kNoNode, stage.reserved_bytes, NodeSet(stage.members)};
+  StageRequest request{
+      {nullptr, id, payload.size, payload.is_evictable}, kNoNode, stage.reserved_bytes, NodeSet(stage.members)};
   request.blob_key = stage.attempt.request.key;
+  request.frees_memory = stage.attempt.request.attributes.frees_memory;
   if (stage.awaited_members.size() == 1) request.peer_bytes_per_second = stage.member_bytes_per_second;
   NodeId source = id.origin;
   for (const NodeId member : stage.members) {
@@ -298,6 +368,7 @@ void WriteAdmission::finish_stage(ValueId id, Status status, NodeId limiting_nod
 }
 
 void WriteAdmission::run_timers() {
+  if (!quota_waits_.empty()) quotas_.run_timers();
   for (auto next = stages_.begin(); next != stages_.end();) {
     auto& [id, stage] = *next++;
     check_stage(id, stage);

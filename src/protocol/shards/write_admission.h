@@ -6,14 +6,15 @@
 #include <map>
 #include <unordered_map>
 
+#include "protocol/shards/quota_accounts.h"
 #include "protocol/shards/shard_table.h"
 #include "protocol/shards/staged_values.h"
 
 namespace coblob::protocol {
 
 // Decides each write attempt that reaches this node: refuses it, or passes it to the shard's owner, and never both.
-// A write waits here for the append windows of its backups. A large value is first copied to the replicas and the
-// sharers, so that its transfer does not block the log.
+// A write waits here for the append windows of its backups, and for credit in its quota. A large value is first copied
+// to the replicas and the sharers, so that its transfer does not block the log.
 class WriteAdmission {
  public:
   WriteAdmission(Context& context, Router& router, ShardTable& table, StagedValues& staged_values,
@@ -26,8 +27,12 @@ class WriteAdmission {
   void order_queued_writes();
   void run_timers();
 
-  size_t get_queued_count() const { return queued_requests_.size(); }
+  size_t get_queued_count() const { return queued_requests_.size() - quota_waits_.size(); }
   size_t get_staged_count() const { return stages_.size(); }
+  size_t get_quota_wait_count() const { return quota_waits_.size(); }
+  QuotaAccounts& get_quotas() { return quotas_; }
+  // Calls visit with the key and the growth of each write that is admitted but not in a log yet.
+  void visit_staged_writes(absl::FunctionRef<void(const std::string&, uint64_t)> visit) const;
 
  private:
   struct ReceivedAttempt {
@@ -61,6 +66,14 @@ class WriteAdmission {
   OwnerHandle admit_request(const WriteRequest& request);
   void refuse_request(const WriteRequest& request, Status status, NodeId limiting_node = kNoNode,
                       bool is_limited_by_disks = false);
+  bool is_evictable(const WriteRequest& request) const;
+  QuotaDecision check_quota(const ShardOwner& owner, const ReceivedAttempt& attempt);
+  void start_attempt(ShardOwner& owner, ReceivedAttempt attempt);
+  // Counts attempt as waiting. Refuses it and returns false if too many bytes wait.
+  bool record_wait(const ReceivedAttempt& attempt);
+  // Ends the wait, and returns the owner like admit_request. Also refuses an attempt after its deadline.
+  OwnerHandle end_wait(const ReceivedAttempt& attempt);
+  void decide_quota_waits();
   void queue_attempt(ReceivedAttempt attempt);
   // Returns false if the first write of queue must keep waiting.
   bool decide_first_attempt(std::deque<ReceivedAttempt>& queue);
@@ -93,6 +106,8 @@ class WriteAdmission {
   std::map<ValueId, Stage> stages_;
   std::map<ShardId, std::deque<ReceivedAttempt>> queues_;
   std::deque<ShardId> queued_shards_;  // In the order of their turns.
+  QuotaAccounts quotas_{context_};
+  std::deque<ReceivedAttempt> quota_waits_;
   absl::flat_hash_set<std::pair<NodeId, uint64_t>> queued_requests_;
   uint64_t queued_bytes_ = 0;
 };

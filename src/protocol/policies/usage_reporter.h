@@ -1,0 +1,43 @@
+#pragma once
+
+#include "protocol/leases/lease_tree.h"
+#include "protocol/shards/write_admission.h"
+
+namespace coblob::protocol {
+
+// Counts the replicas of this node again when the policies change, and exchanges the use of its shards for credit.
+class UsageReporter {
+ public:
+  UsageReporter(Context& context, Router& router, const LeaseTree& tree, ShardTable& table, WriteAdmission& admission)
+      : context_(context), router_(router), tree_(tree), table_(table), admission_(admission) {}
+
+  void handle_reply(const UsageReply& reply);
+  void handle_query(const UsageQuery& query);
+  // Returns true if it has left work for a later event.
+  bool send_batches();
+  void run_timers();
+  Time get_next_timer_time() const { return is_report_due_ ? next_report_time_ : kDistantFuture; }
+
+ private:
+  void count_replicas();
+  void send_report(QuotaAccounts::PolicySet policies);
+  void add_reservations(UsageReport& report) const;
+
+  Context& context_;
+  Router& router_;
+  const LeaseTree& tree_;
+  ShardTable& table_;
+  WriteAdmission& admission_;
+  QuotaAccounts& accounts_ = admission_.get_quotas();
+  uint64_t revision_ = 0;
+  bool has_uncounted_replicas_ = false;
+  NodeId coordinator_ = kNoNode;
+  uint64_t unanswered_id_ = 0;
+  bool needs_full_report_ = false;
+  bool is_report_due_ = false;
+  Time report_time_ = kDistantPast;
+  Time next_report_time_ = kDistantPast;  // At the earliest.
+  Time next_full_report_time_ = kDistantPast;
+};
+
+}  // namespace coblob::protocol
