@@ -61,6 +61,7 @@ void CacheDaemon::start_node() {
   options.handle_admin_command = [this](std::string_view command, bool /*is_privileged*/) {
     return handle_admin_command(command);
   };
+  options.describe_local_failure = [this](Status status) { return node_->describe_failure(status); };
   worker_server_.emplace(loop_.get_io_context(), std::move(options), clock_monitor_, mirror_);
   spdlog::info("cache-only node {} of cluster {} started: it asks {} for a parent ({}), and workers connect to {}",
                config_.node.name, config_.transport.cluster_name, fmt::join(config_.node.seed_addresses, ", "),

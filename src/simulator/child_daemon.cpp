@@ -17,7 +17,10 @@ ChildDaemon::ChildDaemon(Cluster& cluster, HostIndex host, HostClock clock, Node
     : DaemonProcess(cluster, host, clock, id, predecessor) {
   protocol::NodeConfig config = context_.config.node;
   config.name = get_host_name(host);
-  config.failure_domain = fmt::format("d{}", host % context_.config.failure_domain_count);
+  // As by default, a host that is its own failure domain shares it with no child.
+  const uint32_t domain_count = context_.config.failure_domain_count;
+  config.failure_domain =
+      domain_count < context_.config.max_host_count ? fmt::format("d{}", host % domain_count) : config.name;
   config.random_seed = context_.random.draw_bits();
   for (HostIndex seed = 0; seed < std::min(context_.config.max_host_count, kMaxSimulatedSeedCount); ++seed)
     config.seed_addresses.push_back(get_host_name(seed));

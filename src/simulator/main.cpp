@@ -112,7 +112,7 @@ CLI::App* add_load_command(CLI::App& app, LoadOptions& options) {
       ->check(CLI::Range(0, 16'000));
   command
       ->add_option("--joining-cache-nodes", options.joining_cache_node_count,
-                   "Further ones that start in the first three quarters of the measurement")
+                   "Further ones that start during the measurement")
       ->check(CLI::Range(0, 16'000));
   command->add_option("--vanishing-cache-nodes", options.vanishing_cache_node_count, "Those that then vanish at once");
   command->add_option("--warmup-seconds", options.warmup_seconds, "Simulated time before the measurement")
@@ -181,13 +181,16 @@ int run_load_command(const LoadOptions& options) {
   LoadSimulation simulation(config);
   const std::optional<Violation>& violation = simulation.get_cluster().context.get_violation();
   CacheNodeLoad cache_nodes(simulation.get_cluster(), config);
+  // The parents measure their round trips first.
+  if (options.cache_node_count != 0) simulation.run_for(3s);
   cache_nodes.start_warm_nodes(options.cache_node_count);
   simulation.run_for(warmup);
   cache_nodes.take_report();
   if (config.cache_node_count != 0) {
-    cache_nodes.schedule_joins(options.joining_cache_node_count, duration * 3 / 4);
+    const Duration join_duration = std::max<Duration>(duration * 3 / 4, duration - 5s);
+    cache_nodes.schedule_joins(options.joining_cache_node_count, join_duration);
     simulation.get_cluster().context.scheduler.schedule_action(
-        duration * 3 / 4, [&] { cache_nodes.destroy_nodes(options.vanishing_cache_node_count); });
+        join_duration, [&] { cache_nodes.destroy_nodes(options.vanishing_cache_node_count); });
   }
   LoadReport report;
   LoadReport cache_report;

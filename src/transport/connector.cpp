@@ -13,6 +13,7 @@ namespace coblob::transport {
 namespace {
 
 constexpr size_t kMaxTlsThreadCount = 2;
+constexpr char kTlsHandshakeRecordType = 0x16;
 // A peer whose kernel answers gets this many connect timeouts for a handshake. It is short of CPU time, and a repeated
 // handshake would discard the work of both sides and wait in the same queue.
 constexpr int kBusyPeerTimeoutFactor = 6;
@@ -56,6 +57,9 @@ asio::awaitable<PeerStream> exchange_hellos(StreamPointer stream, HandshakeParam
   const std::string local_bytes = encode_hello(local.wire_version, local.hello);
   if (is_initiator) co_await async_stream.write_all(as_byte_span(local_bytes));
   const std::string prefix_bytes = co_await async_stream.read_exactly(sizeof(HelloPrefix));
+  // The prefix tells a peer with TLS that this node has none.
+  if (!is_initiator && prefix_bytes.front() == kTlsHandshakeRecordType)
+    co_await async_stream.write_all(as_byte_span(local_bytes).first(sizeof(HelloPrefix)));
   const HelloPrefix prefix = decode_hello_prefix(as_byte_span(prefix_bytes));
   const std::string hello_bytes = co_await async_stream.read_exactly(prefix.hello_size);
   // The acceptor responds before it validates, so that the initiator also learns the cause of a mismatch.

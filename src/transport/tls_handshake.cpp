@@ -10,6 +10,9 @@
 namespace coblob::transport {
 namespace {
 
+// The records of a fatal protocol_version alert and a close_notify. They fill the HelloPrefix of a peer without TLS.
+constexpr std::string_view kPlaintextAlerts("\x15\x03\x03\x00\x02\x02\x46\x15\x03\x03\x00\x02\x01\x00", 14);
+
 std::string take_buffered_bytes(BIO* buffer) {
   std::string bytes(BIO_ctrl_pending(buffer), '\0');
   BIO_read(buffer, bytes.data(), static_cast<int>(bytes.size()));
@@ -59,6 +62,12 @@ bool TlsHandshake::process_input(ByteSpan input, std::string& output) {
   output += take_buffered_bytes(SSL_get_wbio(connection));
   if (error == SSL_ERROR_WANT_READ) return false;
   if (result == 1 && sending_secret_ && receiving_secret_) return true;
+  if (ERR_GET_REASON(ERR_peek_error()) == SSL_R_WRONG_VERSION_NUMBER) {
+    // OpenSSL answers no input that is not TLS, so the peer would see only the end of the connection.
+    if (output.empty()) output = kPlaintextAlerts;
+    throw ConnectionError(FailureCause::kRejected,
+                          "TLS: " + take_tls_error() + "; check that both sides or neither use TLS");
+  }
   std::string message = "TLS: " + (result == 1 ? "OpenSSL reported no traffic secrets" : take_tls_error());
   if (const long verify_result = SSL_get_verify_result(connection); verify_result != X509_V_OK)
     message += fmt::format(" ({})", X509_verify_cert_error_string(verify_result));

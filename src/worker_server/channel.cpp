@@ -226,6 +226,12 @@ void Channel::stop_waiting_reads() {
   for (auto& [id, stop_source] : waiting_reads_) stop_source.request_stop();
 }
 
+void Channel::describe_local_failure(ipc::Reply& reply) const {
+  const auto& describe_failure = get_context().options.describe_local_failure;
+  if (reply.status == Status::kOk || !describe_failure) return;
+  if (std::string message = describe_failure(reply.status); !message.empty()) reply.payload = std::move(message);
+}
+
 void Channel::send_reply(const ipc::Reply& reply, FileDescriptor file) {
   --pending_request_count_;
   if (has_failed_) return;

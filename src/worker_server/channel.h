@@ -60,6 +60,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   Time get_file_wait_start() const { return file_wait_start_; }
   // Answers a started request. file accompanies a FilePayload.
   void send_reply(const ipc::Reply& reply, FileDescriptor file = {});
+  // Gives reply the message of ServerOptions::describe_local_failure, if there is one.
+  void describe_local_failure(ipc::Reply& reply) const;
   // Sends the queued replies before the end of the batch if no other reply could share their write.
   void send_output_if_idle();
 

@@ -29,6 +29,7 @@ void ChannelSubscriptions::send_status(uint64_t request_id, Status status) {
                                  kMaxSubscriptionsPerNode, " subscriptions");
   } else if (status != Status::kOk) {
     reply.payload = std::string("not all owners confirmed the subscription before the timeout");
+    channel_.describe_local_failure(reply);
   }
   channel_.send_reply(reply);
 }

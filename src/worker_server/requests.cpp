@@ -20,6 +20,7 @@ ipc::Reply describe_limiting_node(const Channel& channel, ipc::Reply reply, Node
                                   bool is_limited_by_disks = false) {
   const auto& describe_failure = channel.get_context().options.describe_failure;
   if (limiting_node != kNoNode && describe_failure) reply.payload = describe_failure(reply.status, limiting_node);
+  if (limiting_node == kNoNode) channel.describe_local_failure(reply);
   if (is_limited_by_disks) {
     reply.payload = std::string(
         "the disks of all members of a shard are full, failing or slower than the writes; `coblob status` on those "

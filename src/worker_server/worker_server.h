@@ -29,6 +29,8 @@ struct ServerOptions {
   std::function<Result<std::string>(std::string_view command, bool is_privileged)> handle_admin_command;
   // Optional. Returns the message for an outcome that names a limiting node.
   std::function<std::string(Status, NodeId limiting_node)> describe_failure;
+  // Optional. The same for any other failure. An empty result selects the default message.
+  std::function<std::string(Status)> describe_local_failure;
   // Optional. Called with the time from the receipt of each write until its reply.
   std::function<void(Status, Duration)> record_write_latency;
   // Optional. Returns a failure unless peer may write every key that starts with key.

@@ -149,6 +149,28 @@ def test_misconfigured_child_names_the_cause(cluster, start_daemon, tmp_path):
         daemon.wait_for_wait_reason(f"{address}: Connection refused")
 
 
+def test_tls_mismatch_names_the_cause(cluster, start_cluster, start_daemon):
+    plain_cluster = start_cluster(node_count=STORAGE_NODE_COUNT, cache_node_count=1)
+    for own_cluster, seed_cluster in [(cluster, plain_cluster), (plain_cluster, cluster)]:
+        settings = {"cache.seed_addresses": [seed_cluster.get_node(0)["peer_address"]]}
+        daemon = start_daemon(write_child_config(own_cluster, settings))
+        assert "check that both sides or neither use TLS" in daemon.wait_for_refusal()
+
+
+def test_calls_without_a_parent_name_the_cause(cluster):
+    client = cluster.connect(CHILD, timeout=0.3)
+    cluster.kill_nodes(*range(STORAGE_NODE_COUNT))
+    wait_until(lambda: cluster.get_parent_index(CHILD) is None, "the loss of the parent")
+    for call in [
+        lambda: client.get("key"),
+        lambda: client.put("key", b"value"),
+        lambda: list(client.list("")),
+        lambda: client.subscribe("key"),
+    ]:
+        with pytest.raises(coblob.UnavailableError, match=r"this cache-only node has no parent: .*Connection refused"):
+            call()
+
+
 def test_full_parents_name_their_limit(start_cluster):
     cluster = start_cluster(node_count=3, cache_node_count=3, settings={"cache.max_child_count": 1})
     [index] = cluster.add_cache_nodes()

@@ -241,6 +241,50 @@ TEST_F(ChildScenario, HitsResumeAfterACrashOfTheParent) {
   EXPECT_EQ(child_->get_cache().find_entry("k")->value, value) << "the value was transferred again";
 }
 
+TEST_F(ChildScenario, ChildLeavesAWeakParent) {
+  const Version version = start_with_child_copy();
+  child_->forced_parent_host.reset();
+  get_daemon(reader_).cpu_loss = 0.6;
+  EXPECT_TRUE(cluster_->context.run_until([this] { return child_->find_parent() != &get_daemon(reader_); }, 3s));
+  EXPECT_EQ(read_child_version(), version);
+}
+
+TEST_F(ChildScenario, WeakParentServesAChildThatNoOtherAdmits) {
+  start_cluster();
+  const Version version = write_key(writer_);
+  get_daemon(reader_).cpu_loss = 0.6;
+  run_for(3s);
+  start_child(reader_);
+  EXPECT_EQ(read_child_version(), version);
+  EXPECT_FALSE(cluster_->context.run_until([&] { return get_readable_version() != version; }, 10s));
+  write_key(writer_);
+  finish_write(start_child_write());
+}
+
+TEST_F(ChildScenario, SlowAndWeakNodesGetChildrenLast) {
+  constexpr uint32_t kMaxChildCount = 4;
+  config_.node.max_child_count = kMaxChildCount;
+  config_.failure_domain_count = 1;
+  config_.child_count = config_.max_host_count * kMaxChildCount;
+  start_cluster();
+  get_daemon(writer_).cpu_loss = 0.6;
+  cluster_->network.delay_host(get_daemon(reader_).get_host(), 10ms, 1h);
+  run_for(5s);
+  HostIndex next_host = config_.max_host_count;
+  const auto add_children = [&](uint32_t count) {
+    for (uint32_t index = 0; index < count; ++index) {
+      ChildDaemon& child = cluster_->start_child(next_host++);
+      EXPECT_TRUE(cluster_->context.run_until([&] { return child.get_cache().has_lease(kShard); }, 2s));
+    }
+  };
+  const auto count_children = [this](NodeId node) { return get_daemon(node).get_status().children.size(); };
+  add_children(config_.child_count / 2);
+  EXPECT_EQ(count_children(reader_) + count_children(writer_), 0);
+  add_children(config_.child_count / 2 - kMaxChildCount);
+  EXPECT_EQ(count_children(writer_), 0);
+  add_children(kMaxChildCount);
+}
+
 TEST_F(ChildScenario, DrainOfTheParentFailsNoWrite) {
   start_with_child_copy();
   child_->forced_parent_host.reset();

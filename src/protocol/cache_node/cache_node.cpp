@@ -74,6 +74,8 @@ void CacheNode::Components::dispatch_item(StreamId stream, Item& item) {
     link.record_service_start();
   } else if constexpr (std::is_same_v<Item, Dismissal>) {
     link.record_dismissal();
+  } else if constexpr (std::is_same_v<Item, ParentCapacity>) {
+    link.record_capacity(item);
   } else if constexpr (requires { reads.handle_item(item); }) {
     reads.handle_item(item);
   } else if constexpr (requires { subscriptions.handle_item(item); }) {
@@ -149,8 +151,8 @@ Time CacheNode::Components::advance() {
   if (context.cluster_id == 0 && selector.is_rejected())
     failure_reason = "every address of cache.seed_addresses rejects this node: " + selector.describe_failures();
   Time next_time = has_more_work ? context.now : next_tick_time_;
-  if (is_running() && needs_parent()) {
-    next_time = std::min(next_time, selector.continue_search());
+  if (is_running() && (needs_parent() || link.is_weak())) {
+    next_time = std::min(next_time, selector.continue_search(/*has_service=*/!needs_parent()));
   } else {
     selector.end_search();
   }
@@ -261,6 +263,14 @@ NodePhase CacheNode::get_phase() const {
 }
 
 const std::string& CacheNode::get_failure_reason() const { return components_->failure_reason; }
+
+std::string CacheNode::describe_failure(Status status) const {
+  if (status == Status::kOutcomeUnknown) {
+    return "the parent of this cache-only node failed, or did not acknowledge the write before the timeout; it may or "
+           "may not take effect";
+  }
+  return status == Status::kUnavailable || status == Status::kTimeout ? components_->find_wait_reason() : "";
+}
 
 uint64_t CacheNode::get_cluster_id() const { return components_->context.cluster_id; }
 

@@ -41,6 +41,8 @@ class CacheNode final : public OperationService {
   // kFailed if every seed rejects this node before it has had a parent.
   NodePhase get_phase() const;
   const std::string& get_failure_reason() const;
+  // Returns the message for an operation that has just failed without a limiting node, or an empty string.
+  std::string describe_failure(Status status) const;
   uint64_t get_cluster_id() const;  // 0 until the node has had a parent.
   // For the limiting node of an outcome.
   std::string get_node_name(NodeId node) const;

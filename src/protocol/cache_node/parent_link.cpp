@@ -22,7 +22,7 @@ void ParentLink::close_stream(StreamId stream) {
   if (streams_.erase(stream) != 0) context_.environment.close_stream(stream);
   if (stream != parent_stream_) return;
   parent_stream_ = kNoStream;
-  is_serving_ = is_dismissed_ = false;
+  is_serving_ = is_dismissed_ = is_weak_ = false;
 }
 
 void ParentLink::record_frame(StreamId stream, const ParentFrame& frame) {
@@ -48,7 +48,7 @@ void ParentLink::release_parent() {
   send_frame(parent_stream_, stream);
   stream.release_offset = stream.sent_bytes;
   parent_stream_ = kNoStream;
-  is_serving_ = is_dismissed_ = false;
+  is_serving_ = is_dismissed_ = is_weak_ = false;
 }
 
 bool ParentLink::has_room_for_write() const {

@@ -27,6 +27,8 @@ class ParentLink {
   StreamId get_parent_stream() const { return parent_stream_; }
   void record_service_start() { is_serving_ = true; }
   void record_dismissal() { is_dismissed_ = true; }
+  void record_capacity(const ParentCapacity& capacity) { is_weak_ = capacity.is_weak; }
+  bool is_weak() const { return is_weak_; }
   bool is_serving() const { return is_serving_; }
   bool is_dismissed() const { return is_dismissed_; }
   // False also if the parent is late, because a write that it has not answered has an unknown outcome.
@@ -60,6 +62,7 @@ class ParentLink {
   StreamId parent_stream_ = kNoStream;
   bool is_serving_ = false;
   bool is_dismissed_ = false;
+  bool is_weak_ = false;
 };
 
 }  // namespace coblob::protocol

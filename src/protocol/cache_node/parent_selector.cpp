@@ -12,23 +12,26 @@ constexpr size_t kMaxAttemptCount = 4;
 constexpr Duration kAttemptHedgeDelay = 2 * kResponseTimeout;
 // A cluster whose parents are nearly full refuses this often by chance.
 constexpr uint32_t kImmediateRetryCount = 8;
+constexpr uint32_t kRefusalsPerTolerance = 4;
 constexpr Duration kBackoffPerFailure = 25ms;
 constexpr size_t kReportedFailureCount = 3;
 
 }  // namespace
 
-Time ParentSelector::continue_search() {
+Time ParentSelector::continue_search(bool has_service) {
   if (attempts_.size() >= kMaxAttemptCount) return kDistantFuture;
-  if (context_.now >= next_attempt_time_) start_attempt();
+  if (context_.now >= next_attempt_time_) start_attempt(has_service);
   return next_attempt_time_;
 }
 
-void ParentSelector::start_attempt() {
+void ParentSelector::start_attempt(bool has_service) {
   if (const StreamId parent = link_.get_parent_stream(); parent != ParentLink::kNoStream)
     std::erase(candidates_, link_.get_address(parent));
   AdmissionRequest request{.name = context_.config.name,
                            .failure_domain = context_.config.failure_domain,
                            .max_version = context_.config.max_cluster_version};
+  if (refusal_count_ >= kRefusalsPerTolerance) request.tolerance = ParentTolerance::kNotWeak;
+  if (refusal_count_ >= 2 * kRefusalsPerTolerance && !has_service) request.tolerance = ParentTolerance::kAny;
   std::string address;
   if (candidates_.empty()) {
     const std::vector<std::string>& seeds = context_.config.seed_addresses;
@@ -45,7 +48,7 @@ void ParentSelector::start_attempt() {
 
 void ParentSelector::end_search() {
   for (const StreamId stream : std::exchange(attempts_, {})) link_.close_stream(stream);
-  failure_count_ = 0;
+  failure_count_ = refusal_count_ = 0;
   failures_.clear();
   next_attempt_time_ = kDistantPast;
 }
@@ -74,6 +77,8 @@ bool ParentSelector::handle_reply(StreamId stream, const AdmissionReply& reply) 
   }
   child_count_limit_ = std::min(reply.child_count, UINT32_MAX - 1) + 1;
   if (!is_admitted) {
+    if (reply.raises_tolerance) ++refusal_count_;
+    if (!reply.suggested_address.empty()) candidates_.push_front(reply.suggested_address);
     handle_failure(stream, absl::CHexEscape(reply.refusal), /*is_rejection=*/false);
     return false;
   }

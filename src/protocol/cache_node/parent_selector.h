@@ -10,15 +10,15 @@ namespace coblob::protocol {
 
 // Finds a storage node that admits this child.
 //
-// A seed names candidates, those in the child's failure domain first. A candidate admits the child if it has no more
-// children than the node that answered before it, which spreads the children without a count of all of them.
+// A node that refuses names candidates, those in the child's failure domain first. The more have refused, the slower
+// a parent the child accepts.
 class ParentSelector {
  public:
   ParentSelector(CacheContext& context, ParentLink& link) : context_(context), link_(link) {}
 
   bool has_attempt(StreamId stream) const { return attempts_.contains(stream); }
-  // Starts the next attempt if one is due. Returns the time of the next call.
-  Time continue_search();
+  // Starts the next attempt if one is due. Returns the time of the next call. has_service: the parent is only weak.
+  Time continue_search(bool has_service);
   void end_search();
   // Returns true if the sender of reply is to be the parent, which ends the search. Otherwise closes stream.
   bool handle_reply(StreamId stream, const AdmissionReply& reply);
@@ -31,7 +31,7 @@ class ParentSelector {
 
  private:
   std::string find_mismatch(const AdmissionReply& reply) const;
-  void start_attempt();
+  void start_attempt(bool has_service);
 
   CacheContext& context_;
   ParentLink& link_;
@@ -42,6 +42,7 @@ class ParentSelector {
   size_t next_seed_index_ = random_() % context_.config.seed_addresses.size();
   uint32_t child_count_limit_ = 0;
   uint32_t failure_count_ = 0;
+  uint32_t refusal_count_ = 0;  // See AdmissionReply::raises_tolerance.
   Time next_attempt_time_ = kDistantPast;
   Time next_warning_time_ = kDistantPast;
   std::deque<std::pair<std::string, std::string>> failures_;  // The address and the cause, newest first.

@@ -8,6 +8,8 @@ using ChildState = ChildStreams::State;
 // The second number lets a child leave a failure domain whose parents are full or have failed.
 constexpr size_t kMaxNearCandidateCount = 24;
 constexpr size_t kMaxCandidateCount = 32;
+// Above the typical count. Each refusal costs the child and its next candidate a TLS handshake.
+constexpr uint32_t kMaxExcessChildCount = 3;
 
 bool is_valid_reading(Duration reading) {
   return reading >= Duration::zero() && reading < kDistantFuture.time_since_epoch() / 2;
@@ -40,11 +42,16 @@ std::optional<ChildIndex> ChildAdmission::admit_child(StreamId stream, const Adm
                        static_cast<uint32_t>(std::popcount(streams_.get_current_children())),
                        find_refusal(request),
                        choose_candidates(request.failure_domain),
-                       std::min(request.max_version, config.max_cluster_version)};
+                       suggest_parent(request)};
+  reply.stream_version = std::min(request.max_version, config.max_cluster_version);
+  reply.raises_tolerance = context_.has_joined && !reply.refusal.empty();
+  const uint32_t limit = std::max(request.child_count_limit, sample_.get_typical_child_count() + kMaxExcessChildCount);
+  if (reply.refusal.empty() && reply.child_count >= limit) reply.refusal = "other parents have fewer children";
   const std::optional<ChildIndex> child =
       reply.refusal.empty() ? streams_.add_child(stream, request, reply.stream_version) : std::nullopt;
   if (child) {
     streams_.send_item(*child, std::move(reply));
+    if (is_weak_) streams_.send_item(*child, ParentCapacity{true});
     return child;
   }
   if (reply.refusal.empty()) reply.refusal = "it still awaits former children";
@@ -65,12 +72,44 @@ std::string ChildAdmission::find_refusal(const AdmissionRequest& request) const 
   if (child_count >= context_.config.max_child_count)
     return absl::StrCat("it has reached its cache.max_child_count of ", context_.config.max_child_count);
   if (!streams_.has_lease()) return "it holds no lease";
-  return child_count >= request.child_count_limit ? "another parent has fewer children" : "";
+  return find_better_parent(request);
+}
+
+std::string ChildAdmission::find_better_parent(const AdmissionRequest& request) const {
+  if (is_weak_ && request.tolerance != ParentTolerance::kAny) return "it is weak";
+  if (request.tolerance == ParentTolerance::kPreferred) {
+    const NodeSet near_nodes =
+        context_.map.get_domain_ranking().find_domain_nodes(request.failure_domain) & context_.get_healthy_nodes();
+    if (request.failure_domain != context_.config.failure_domain && !near_nodes.empty())
+      return "it is in another failure domain";
+    if (sample_.is_slow(context_.parent_load)) return "other parents answer faster";
+  }
+  return "";
+}
+
+std::string ChildAdmission::suggest_parent(const AdmissionRequest& request) {
+  const std::vector<NodeId> nodes = sample_.find_nodes_with_room();
+  if (request.tolerance == ParentTolerance::kPreferred || nodes.empty()) return "";
+  const NodeRecord* record = context_.map.find_node(nodes[random_() % nodes.size()]);
+  return record != nullptr ? record->address : "";
+}
+
+void ChildAdmission::update_load() {
+  const auto child_count = static_cast<uint8_t>(std::popcount(streams_.get_current_children()));
+  context_.parent_load = {
+      static_cast<uint16_t>(
+          std::min<int64_t>(context_.health.get_mean_round_trip() / ParentLoad::kRoundTripUnit, UINT16_MAX)),
+      child_count, child_count < context_.config.max_child_count && dismissal_number_ == 0 && streams_.has_lease()};
+  if (is_weak_ == context_.health.is_weak(context_.config.id)) return;
+  is_weak_ = !is_weak_;
+  visit_children(streams_.get_current_children(),
+                 [this](ChildIndex child) { streams_.send_item(child, ParentCapacity{is_weak_}); });
 }
 
 std::vector<std::string> ChildAdmission::choose_candidates(const std::string& failure_domain) {
   if (!context_.has_joined) return {};
-  std::vector<NodeId> nodes = context_.get_healthy_nodes().to_vector();
+  std::vector<NodeId> nodes = context_.detector.get_available_nodes().to_vector();
+  std::erase(nodes, context_.config.id);
   std::ranges::shuffle(nodes, random_);
   std::vector<std::string> near_addresses;
   std::vector<std::string> far_addresses;
@@ -145,6 +184,7 @@ bool ChildAdmission::has_current_records(StartingChild& child) const {
 }
 
 void ChildAdmission::run_timers() {
+  update_load();
   visit_children(streams_.find_stalled_children(), [this](ChildIndex child) {
     context_.environment.close_child_stream(streams_.get_stream(child));
     end_service(child, ChildState::kClosed);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/children/child_operations.h"
+#include "protocol/children/parent_sample.h"
 
 namespace coblob::protocol {
 
@@ -13,6 +14,9 @@ class ChildAdmission {
   // Returns false if the frame is malformed. The caller then closes the stream.
   bool receive_frame(StreamId stream, ByteSpan bytes);
   void handle_closed_stream(StreamId stream);
+  void record_peer_load(NodeId peer, const ParentLoad& load) {
+    if (!context_.health.is_weak(peer)) sample_.record_load(peer, load);
+  }
   // Tells all children to move to other parents, and refuses new ones.
   void dismiss_children();
   // The same, for a node that has stopped its operations.
@@ -30,7 +34,11 @@ class ChildAdmission {
   // Returns the child, or nullopt if request was refused.
   std::optional<ChildIndex> admit_child(StreamId stream, const AdmissionRequest& request);
   std::string find_refusal(const AdmissionRequest& request) const;
+  // Returns why another node would be a better parent, or an empty string.
+  std::string find_better_parent(const AdmissionRequest& request) const;
   std::vector<std::string> choose_candidates(const std::string& failure_domain);
+  std::string suggest_parent(const AdmissionRequest& request);
+  void update_load();
   bool handle_item(ChildIndex child, AdmissionRequest& /*request*/) { return !streams_.has_applied_frame(child, 1); }
   bool handle_item(ChildIndex child, StreamStart& start);
   bool handle_item(ChildIndex child, StreamEnd& end);
@@ -47,6 +55,8 @@ class ChildAdmission {
   std::map<ChildIndex, StartingChild> starting_children_;
   uint64_t dismissal_number_ = 0;  // Each frame from this number on follows the Dismissal of its stream.
   bool is_stopped_ = false;
+  bool is_weak_ = false;  // As the children know it.
+  ParentSample sample_;
 };
 
 }  // namespace coblob::protocol

@@ -24,6 +24,8 @@ struct ChildSubsystem {
     if constexpr (std::is_same_v<MessageType, Invalidation>) {
       if (const ChildSet targets = operations.find_push_targets(message); targets != 0)
         caches.directory.set_push_targets(message.key, message.version, targets);
+    } else if constexpr (std::is_same_v<MessageType, Heartbeat>) {
+      admission.record_peer_load(sender, message.parent_load);
     } else if constexpr (std::is_same_v<MessageType, PrefixRegistrationReply>) {
       operations.handle_registration_reply(sender, message);
     } else if constexpr (std::is_same_v<MessageType, PreloadRequest>) {

@@ -13,13 +13,22 @@ namespace coblob::protocol {
 
 inline constexpr size_t kMaxChildNameSize = 255;
 
+// Which storage nodes a child accepts as its parent. It rises with the refusals.
+enum class ParentTolerance : uint8_t {
+  kPreferred,  // In its failure domain if that has any, and not slower than most.
+  kNotWeak,
+  kAny,
+};
+constexpr ParentTolerance get_last_enumerator(ParentTolerance /*tag*/) { return ParentTolerance::kAny; }
+
 // The first item of a child. It is always encoded at kFirstClusterVersion.
 struct AdmissionRequest {
   static constexpr uint8_t kTypeId = 120;
 
   std::string name;
   std::string failure_domain;
-  uint32_t child_count_limit = 0;  // A parent with at least this many children refuses.
+  uint32_t child_count_limit = 0;  // A parent with this many children refuses, unless most have nearly as many.
+  ParentTolerance tolerance = ParentTolerance::kPreferred;
   ClusterVersion max_version = kFirstClusterVersion;
 };
 
@@ -111,6 +120,8 @@ struct AdmissionReply {
   uint32_t child_count = 0;
   std::string refusal;                           // The cause, or empty if the child is admitted.
   std::vector<std::string> candidate_addresses;  // Of other parents, best first.
+  std::string suggested_address;  // Of a parent that has just had room, for a child that many have refused.
+  bool raises_tolerance = false;  // The refusal suggests that no better parent has room.
   ClusterVersion stream_version =
       kFirstClusterVersion;  // Of the items in both directions: the highest that both support.
 };
@@ -123,6 +134,13 @@ struct ServiceStart {
 // The parent is about to stop. The child sends it no further write, and moves to another one.
 struct Dismissal {
   static constexpr uint8_t kTypeId = 137;
+};
+
+// The parent has become weak, or is no longer. The child leaves a weak parent once another one admits it.
+struct ParentCapacity {
+  static constexpr uint8_t kTypeId = 90;
+
+  bool is_weak = false;
 };
 
 // Replaces the child's copy.
@@ -218,7 +236,7 @@ struct ChildPreload {
 
 using ParentItem = std::variant<AdmissionReply, ServiceStart, Dismissal, CopyUpdate, CopyDrop, LeaseDelegation,
                                 LeaseCancellation, LimitingNodeName, ChildReadReply, ChildWriteReply, ChildListReply,
-                                ChildSubscriptionReply, ChildEvent, ChildPreload>;
+                                ChildSubscriptionReply, ChildEvent, ChildPreload, ParentCapacity>;
 
 struct ParentFrame {
   uint64_t number = 0;          // Ascends, with gaps.

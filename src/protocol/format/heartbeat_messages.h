@@ -26,6 +26,15 @@ struct OwnershipRequest {
   std::optional<uint64_t> shard_bytes;         // For the reservation of a joiner.
 };
 
+// What a node offers to cache-only nodes.
+struct ParentLoad {
+  static constexpr Duration kRoundTripUnit = std::chrono::microseconds(100);
+
+  uint16_t round_trip = 0;  // PeerHealth::get_mean_round_trip
+  uint8_t child_count = 0;
+  bool has_room = false;
+};
+
 struct Heartbeat {
   static constexpr uint8_t kTypeId = 13;
   static constexpr TrafficClass kTrafficClass = TrafficClass::kLease;
@@ -44,6 +53,7 @@ struct Heartbeat {
   NodeSet listed_sharers;  // With requests: see LeaseGrantor::get_listed_sharers.
   std::optional<NodeLeaseRequest> node_lease_request;
   NodeLeaseGrant node_lease_grant;
+  ParentLoad parent_load;
   Duration link_backlog{};  // See PeerHealth::record_link_backlog.
 };
 

@@ -20,6 +20,7 @@
 #include "protocol/detector/failure_detector.h"
 #include "protocol/detector/node_lease.h"
 #include "protocol/detector/node_lease_grantor.h"
+#include "protocol/format/heartbeat_messages.h"
 #include "protocol/health/holder_states.h"
 #include "protocol/health/peer_health.h"
 #include "protocol/quorum/confirmations.h"
@@ -156,6 +157,7 @@ struct Context {
   congestion::Controller congestion;
   Reclaimer reclaimer;
   ChildBarrier child_barrier{now};
+  ParentLoad parent_load;
   // Set once the map includes the cluster record and is no older than this node's registration. Until then the node
   // exchanges only records, because an older map can name a deposed owner.
   bool has_joined = false;

@@ -198,6 +198,7 @@ void Heartbeats::send_heartbeat(NodeId node, const Peer& peer, bool needs_reply)
       .grants = peer.grants,
       .node_lease_request = context_.node_lease.make_request(node, peer.receive_time, peer.get_round_trip()),
       .node_lease_grant = peer.node_lease_grant,
+      .parent_load = context_.parent_load,
       .link_backlog = context_.health.get_link_backlog()};
   // Each grant postpones the time from which a lapse of node counts, so a node that may be failing gets none.
   const bool may_read = context_.now < peer.receive_time + context_.get_retry_timeout(0) &&
