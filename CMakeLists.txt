@@ -9,6 +9,8 @@ set(CMAKE_UNITY_BUILD_BATCH_SIZE 16)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+# Position-independent code otherwise calls each function of its own file instead of inlining it.
+add_compile_options(-fno-semantic-interposition -fno-plt)
 # NodeId, ShardId and Epoch are enumerations, so this rejects a comparison of two kinds of ID.
 add_compile_options(-Werror=enum-compare)
 # Asio 1.22 otherwise selects aligned_alloc or operator new by the include order of each file.

@@ -11,7 +11,6 @@ find_package(nlohmann_json REQUIRED)
 target_link_libraries(coblob_client_objects PRIVATE
   coblob_dataset_format coblob_ipc coblob_mirror_reader nlohmann_json::nlohmann_json)
 set_target_properties(coblob_client_objects PROPERTIES CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
-target_compile_options(coblob_client_objects PRIVATE -fno-plt -fno-semantic-interposition)
 
 # Both libraries contain the objects of the internal targets, so that neither needs another archive.
 set(client_objects
