@@ -17,8 +17,10 @@
 #include <array>
 #include <bit>
 #include <boost/pfr/core.hpp>
+#include <cstring>
 #include <optional>
 #include <string>
+#include <utility>
 #include <variant>
 #include <vector>
 
@@ -67,9 +69,12 @@ class Encoder;
 template <typename String>
 class BasicEncoder {
  public:
-  // Appends to output.
+  // Appends to output, which has unused bytes at its end until the encoder is destroyed.
   explicit BasicEncoder(String& output, EncodingVersion version = kDefaultEncodingVersion)
-      : output_(output), version_(version) {}
+      : output_(output), size_(output.size()), version_(version) {}
+  BasicEncoder(const BasicEncoder&) = delete;
+  BasicEncoder& operator=(const BasicEncoder&) = delete;
+  ~BasicEncoder() { output_.erase(size_); }
 
   EncodingVersion get_version() const { return version_; }
 
@@ -78,7 +83,7 @@ class BasicEncoder {
     if constexpr (requires { get_compatible_enumerator(object, version_); }) {
       write(static_cast<std::underlying_type_t<T>>(get_compatible_enumerator(object, version_)));
     } else if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
-      output_.append(reinterpret_cast<const char*>(&object), sizeof(T));
+      write_bytes(&object, sizeof(T));
     } else if constexpr (requires { object.encode(static_cast<Encoder&>(*this)); }) {
       object.encode(static_cast<Encoder&>(*this));
     } else {
@@ -116,10 +121,22 @@ class BasicEncoder {
  private:
   void write_sized_bytes(ByteSpan bytes) {
     write(static_cast<uint32_t>(bytes.size()));
-    output_.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    if (!bytes.empty()) write_bytes(bytes.data(), bytes.size());
+  }
+  // String::append is a library call, which would cost more than the store of an integer.
+  void write_bytes(const void* data, size_t size) {
+    if (size > output_.size() - size_) return append_bytes(data, size);
+    std::memcpy(output_.data() + std::exchange(size_, size_ + size), data, size);
+  }
+  [[gnu::noinline]] void append_bytes(const void* data, size_t size) {
+    constexpr size_t kUnusedSize = 128;
+    output_.erase(size_);
+    size_ = output_.append(static_cast<const char*>(data), size).size();
+    output_.append(std::min(output_.capacity() - size_, kUnusedSize), '\0');
   }
 
   String& output_;
+  size_t size_;  // Of the used part of output_.
   EncodingVersion version_;
 };
 
@@ -150,7 +167,7 @@ class Decoder {
   template <typename T>
   void read(T& object) {
     if constexpr (std::is_integral_v<T> || Identifier<T>) {
-      std::ranges::copy(take_bytes(sizeof(T)), reinterpret_cast<std::byte*>(&object));
+      if (const ByteSpan bytes = take_bytes(sizeof(T)); !has_failed_) std::memcpy(&object, bytes.data(), sizeof(T));
     } else if constexpr (std::is_enum_v<T>) {
       object = static_cast<T>(read<std::underlying_type_t<T>>());
       require(object <= get_last_enumerator(T{}));
@@ -177,7 +194,9 @@ class Decoder {
   }
   template <typename T>
   void read(std::vector<T>& elements) {
-    for (auto count = read<uint32_t>(); count > 0 && !has_failed_; --count) read(elements.emplace_back());
+    auto count = read<uint32_t>();
+    elements.reserve(std::min<size_t>(count, 4 * input_.size() / sizeof(T)));
+    for (; count > 0 && !has_failed_; --count) read(elements.emplace_back());
   }
   template <typename T>
   void read(std::optional<T>& optional) {
@@ -227,8 +246,9 @@ std::optional<T> decode_object(ByteSpan input, ValueAllocator& allocator,
                                EncodingVersion version = kDefaultEncodingVersion,
                                EncodingVersion max_version = kMaxEncodingVersion) {
   Decoder decoder(input, allocator, version, max_version);
-  auto object = decoder.read<T>();
-  if (!decoder.is_complete()) return std::nullopt;
+  std::optional<T> object(std::in_place);
+  decoder.read(*object);
+  if (!decoder.is_complete()) object.reset();
   return object;
 }
 

@@ -11,7 +11,7 @@ namespace coblob::congestion {
 class DecayingSum {
  public:
   double get_sum(Time now) const {
-    return sum_ * std::exp(std::chrono::duration<double>(std::min(time_, now) - now) / decay_time_);
+    return now <= time_ ? sum_ : sum_ * std::exp(std::chrono::duration<double>(time_ - now) / decay_time_);
   }
 
   void add_bytes(uint64_t byte_count, Duration decay_time, Time now) {

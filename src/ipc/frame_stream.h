@@ -36,8 +36,8 @@ class FrameStream {
   template <typename... Parts>
   void queue_frame(const Parts&... parts) {
     const size_t start = output_.size();
-    BasicEncoder encoder(output_, encoding_version_);
     try {
+      BasicEncoder encoder(output_, encoding_version_);
       encoder.write(uint32_t{0});
       (encoder.write(parts), ...);
     } catch (const std::bad_alloc&) {

@@ -95,13 +95,12 @@ void Node::Components::dispatch_message(NodeId sender, MessageType& message) {
 }
 
 void Node::Components::handle_local_messages() {
-  while (std::optional<Envelope> envelope = router.take_local_message()) {
-    const NodeId sender = envelope->sender;
-    if (!is_running() && !is_stopping()) continue;
+  router.handle_local_messages([this](NodeId sender, Message& message) {
+    if (!is_running() && !is_stopping()) return;
     // A stopping node can be the only one that knows of the effect of its own stop and of later entries.
-    if (context.map.has_ended(sender) && !std::holds_alternative<RecordNotice>(envelope->message)) continue;
-    std::visit([&](auto& message) { dispatch_message(sender, message); }, envelope->message);
-  }
+    if (context.map.has_ended(sender) && !std::holds_alternative<RecordNotice>(message)) return;
+    std::visit([&](auto& body) { dispatch_message(sender, body); }, message);
+  });
 }
 
 void Node::Components::record_refusal(NodeId peer) {

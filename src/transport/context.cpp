@@ -27,4 +27,20 @@ void TransportContext::report_failure(std::string_view remote_address, const Con
   log_warning(fmt::format("peer connection with {} rejected: {}", remote_address, error.what()));
 }
 
+std::string TransportContext::take_batch_buffer() {
+  if (batch_buffers.empty()) return {};
+  std::string buffer = std::move(batch_buffers.back());
+  batch_buffers.pop_back();
+  return buffer;
+}
+
+void TransportContext::recycle_batch_buffer(std::string buffer) {
+  // No budget counts the capacity of a batch that waits for its peer.
+  constexpr size_t kMaxCapacity = size_t{128} << 10;
+  constexpr size_t kMaxBufferCount = 8;
+  if (buffer.capacity() > kMaxCapacity || batch_buffers.size() == kMaxBufferCount) return;
+  buffer.clear();
+  batch_buffers.push_back(std::move(buffer));
+}
+
 }  // namespace coblob::transport

@@ -5,6 +5,7 @@
 #include <array>
 #include <asio/io_context.hpp>
 #include <memory>
+#include <vector>
 
 #include "transport/connection_error.h"
 #include "transport/options.h"
@@ -25,6 +26,9 @@ struct TransportContext {
   // Counts and logs error if it is a rejection. Other failures are routine.
   void report_failure(std::string_view remote_address, const ConnectionError& error);
   std::shared_ptr<PeerPath> get_path(NodeId peer);
+  // The buffer of a written batch serves the next one, which then needs no allocation and is in the CPU cache.
+  std::string take_batch_buffer();
+  void recycle_batch_buffer(std::string buffer);
 
   asio::io_context& io_context;
   TransportOptions options;
@@ -33,6 +37,7 @@ struct TransportContext {
   TransportStatistics statistics;
   absl::flat_hash_map<NodeId, std::shared_ptr<PeerPath>> paths;
   Time next_warning_time{};
+  std::vector<std::string> batch_buffers;
   std::unique_ptr<ReadBuffer> read_buffer = std::make_unique_for_overwrite<ReadBuffer>();  // For all connections.
 };
 

@@ -91,7 +91,7 @@ void FrameConnection::write_batch() {
     return watcher_->wait_for_output_space(bind_step(&FrameConnection::write_batch));
   }
   if (written_size_ == batch_.size()) {
-    owner_.take_batch(*this).swap(batch_);  // Unlike an assignment, frees the buffer.
+    context_.recycle_batch_buffer(std::exchange(batch_, owner_.take_batch(*this)));
     written_size_ = 0;
   }
   if (!batch_.empty()) asio::post(context_.io_context, bind_step(&FrameConnection::write_batch));

@@ -121,7 +121,8 @@ void FrameRouter::send_frame(NodeId id, ByteSpan frame, FrameKind kind) {
       kind == FrameKind::kOptional && (peer->batches.empty() || peer->has_only_optional_frames);
   if (kind != FrameKind::kDeferrable) peer->flush_time = kDistantPast;
   const size_t size = kFrameHeaderSize + frame.size();
-  if (peer->batches.empty() || peer->batches.back().size() + size > kMaxControlWriteSize) peer->batches.emplace_back();
+  if (peer->batches.empty() || peer->batches.back().size() + size > kMaxControlWriteSize)
+    peer->batches.push_back(context_.take_batch_buffer());
   append_frame(peer->batches.back(), frame);
   peer->queued_bytes += size;
   statistics.queued_bytes += size;

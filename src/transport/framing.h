@@ -17,7 +17,8 @@ inline void append_bytes(std::string& output, ByteSpan bytes) {
 }
 
 inline void append_frame(std::string& output, ByteSpan frame) {
-  Encoder(output).write(static_cast<uint32_t>(frame.size()));
+  const auto size = static_cast<uint32_t>(frame.size());
+  append_bytes(output, std::as_bytes(std::span(&size, 1)));
   append_bytes(output, frame);
 }
 

@@ -43,16 +43,19 @@ Router::Router(Context& context, ValueAllocator& allocator)
           },
           [this](NodeId peer) { return choose_forwarder(peer); }) {}
 
-void Router::send_message(NodeId destination, Message message) {
-  if (destination == context_.config.id) return post_message(destination, std::move(message));
-  encode_message(message);
-  route_encoded(destination, message);
-}
+void Router::send_message(NodeId destination, Message message) { deliver_message(destination, std::move(message)); }
 
 void Router::send_urgent_message(NodeId destination, Message message) {
-  if (destination == context_.config.id) return post_message(destination, std::move(message));
-  encode_message(message);
-  route_encoded(destination, message, true);
+  deliver_message(destination, std::move(message), /*is_urgent=*/true);
+}
+
+void Router::deliver_message(NodeId destination, Message&& message, bool is_urgent) {
+  if (destination == context_.config.id) {
+    local_queue_.emplace_back(destination, std::move(message));
+  } else {
+    encode_message(message);
+    route_encoded(destination, message, is_urgent);
+  }
 }
 
 void Router::multicast_message(const std::vector<NodeId>& destinations, const Message& message) {
@@ -65,13 +68,6 @@ void Router::multicast_message(const std::vector<NodeId>& destinations, const Me
       route_encoded(destination, message);
     }
   }
-}
-
-std::optional<Envelope> Router::take_local_message() {
-  if (local_queue_.empty()) return std::nullopt;
-  std::optional<Envelope> envelope = std::move(local_queue_.front());
-  local_queue_.pop_front();
-  return envelope;
 }
 
 bool Router::receive_frame(NodeId sender, ByteSpan frame) {
@@ -124,7 +120,7 @@ size_t Router::count_unconnected_peers() const {
 }
 
 void Router::send_request(NodeId destination, Message message, uint32_t retry_count) {
-  if (retry_count == 0) return send_message(destination, std::move(message));
+  if (retry_count == 0) return deliver_message(destination, std::move(message));
   report_request_timeout(destination, retry_count);
   send_retry({destination}, std::move(message));
 }
@@ -250,7 +246,7 @@ std::optional<Message> Router::decode_message(ByteSpan frame) {
   return message;
 }
 
-void Router::accept_message(NodeId sender, NodeId forwarder, Message message) {
+void Router::accept_message(NodeId sender, NodeId forwarder, Message&& message) {
   // This node's messages to itself are local. A forged one could make it its own parent in a lease tree.
   if (sender == context_.config.id) return;
   context_.detector.record_frame(sender);
@@ -272,7 +268,7 @@ void Router::accept_message(NodeId sender, NodeId forwarder, Message message) {
     link.forwarder = forwarder;
     send_probes(sender, link);
   }
-  post_message(sender, std::move(message));
+  local_queue_.emplace_back(sender, std::move(message));
 }
 
 void Router::handle_probe(NodeId sender, NodeId forwarder, const LinkProbe& probe) {

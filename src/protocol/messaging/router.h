@@ -10,11 +10,6 @@
 
 namespace coblob::protocol {
 
-struct Envelope {
-  NodeId sender = kNoNode;
-  Message message;
-};
-
 // Encodes and routes messages. While the direct link to a peer fails and a third node reaches it, all messages to
 // that peer go through that node, so that leases, fetches and invalidations agree on who is reachable. If only the
 // data connection fails, the urgent messages stay direct.
@@ -35,11 +30,15 @@ class Router {
   // Like send_request with a retry_count above 0, for each of destinations.
   void multicast_retry(const std::vector<NodeId>& destinations, Message message);
   // Queues a message for this node as if sender had just sent it.
-  void post_message(NodeId sender, Message message) { local_queue_.push_back({sender, std::move(message)}); }
-  std::optional<Envelope> take_local_message();
+  void post_message(NodeId sender, Message message) { local_queue_.emplace_back(sender, std::move(message)); }
+  // Calls handle_message(sender, Message&) until none is queued. It may queue further messages.
+  void handle_local_messages(const auto& handle_message) {
+    for (; !local_queue_.empty(); local_queue_.pop_front())
+      handle_message(local_queue_.front().first, local_queue_.front().second);
+  }
   bool has_local_messages() const { return !local_queue_.empty(); }
 
-  // Handles a routing message, or queues any other for take_local_message. Returns false if frame is malformed.
+  // Handles a routing message, or queues any other for handle_local_messages. Returns false if frame is malformed.
   bool receive_frame(NodeId sender, ByteSpan frame);
 
   // Gives the address of peer to the Environment, unless that has been done.
@@ -116,10 +115,11 @@ class Router {
   std::vector<NodeId> get_earlier_peers() const;
   Time get_retry_deadline() const { return context_.now + context_.get_retry_timeout(2); }
   std::optional<Message> decode_message(ByteSpan frame);
-  void accept_message(NodeId sender, NodeId forwarder, Message message);
+  void accept_message(NodeId sender, NodeId forwarder, Message&& message);
   void handle_probe(NodeId sender, NodeId forwarder, const LinkProbe& probe);
   void send_probes(NodeId peer, Link& link);
   NodeId choose_forwarder(NodeId peer);
+  void deliver_message(NodeId destination, Message&& message, bool is_urgent = false);
   void encode_message(const Message& message);
   // Sends the encoded message through the present forwarder of destination, if there is one.
   void route_encoded(NodeId destination, const Message& message, bool is_urgent = false);
@@ -129,7 +129,7 @@ class Router {
   Context& context_;
   std::mt19937_64 random_ = context_.make_random_generator("router");
   ValueAllocator& allocator_;
-  std::deque<Envelope> local_queue_;
+  std::deque<std::pair<NodeId, Message>> local_queue_;  // Each with its sender.
   std::string encoded_message_;
   std::map<NodeId, Link> suspect_links_;
   std::map<NodeId, LateLink> late_links_;
