@@ -98,13 +98,13 @@ Version Directory::get_untracked_version(const std::string& key, const Replica& 
 Directory::Entries::iterator Directory::register_sharer(NodeId sharer, const std::string& key, const Replica& replica,
                                                         bool is_push) {
   if (!is_admitted(sharer)) return entries_.end();
-  auto position = entries_.lower_bound(key);
-  if (position == entries_.end() || position->first != key) {
+  auto position = entries_.find(key);
+  if (position == entries_.end()) {
     // Evicted entries stay until their rounds end, so the hard limit is above the one at which eviction starts.
     const double utilization = get_utilization();
     if (utilization >= 1) evict_for_new_entry(is_push);
     if (utilization > kMaxUtilization) return entries_.end();
-    position = insert_entry(position, key, replica);
+    position = insert_entry(key, replica);
   }
   Entry& entry = position->second;
   // A node that has left the roster gets no further lease.
@@ -114,16 +114,15 @@ Directory::Entries::iterator Directory::register_sharer(NodeId sharer, const std
   return position;
 }
 
-Directory::Entries::iterator Directory::insert_entry(Entries::iterator hint, const std::string& key,
-                                                     const Replica& replica) {
-  const auto position = entries_.try_emplace(hint, key);
+Directory::Entries::iterator Directory::insert_entry(const std::string& key, const Replica& replica) {
+  const auto position = entries_.try_emplace(key).first;
   key_bytes_ += key.size();
   position->second.absence_version = get_untracked_version(key, replica);
   return position;
 }
 
 double Directory::get_utilization() const {
-  // The tree node, the allocator's headers, and the words of a set of all nodes.
+  // The links, the allocator's headers, and the words of a set of all nodes.
   const size_t entry_bytes = sizeof(Entries::value_type) + 64 + context_.map.get_node_count() / 4;
   const uint64_t byte_count = key_bytes_ + entries_.size() * entry_bytes;
   return std::max(
@@ -148,10 +147,9 @@ void Directory::evict_for_new_entry(bool is_push) {
 }
 
 void Directory::evict_next_entry() {
-  auto position = entries_.upper_bound(last_evicted_key_);
-  if (position == entries_.end()) position = entries_.begin();
-  if (position == entries_.end()) return;
-  last_evicted_key_ = position->first;
+  if (entries_.empty()) return;
+  const auto position = entries_.begin();
+  entries_.move_to_back(position);
   if (position->second.is_evictable()) prepare_eviction(position);
 }
 
@@ -240,7 +238,7 @@ void Directory::check_awaited_keys(const Replica& replica) {
 // keeps its sharers, and the answers to the round must not cover an eviction.
 bool Directory::prepare_key_check(const std::string& key, const Replica& replica) {
   auto position = entries_.find(key);
-  if (position == entries_.end()) position = insert_entry(position, key, replica);
+  if (position == entries_.end()) position = insert_entry(key, replica);
   Entry& entry = position->second;
   if (!entry.rounds.empty() && entry.rounds.back().version == kEvictionVersion) return false;
   Round& round = prepare_current_round(position, replica);
@@ -437,7 +435,7 @@ void Directory::settle_rounds_without_readers() {
     const Round& oldest_round = position->second.rounds.front();
     if (id == oldest_round.id && !awaits_readers(oldest_round)) positions.push_back(position);
   }
-  for (const auto position : positions) settle_rounds(position);
+  for (const auto& position : positions) settle_rounds(position);
 }
 
 // Resends the key's newest round, because an answer to it also covers the earlier ones.

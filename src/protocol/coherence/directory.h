@@ -9,6 +9,7 @@
 #include "protocol/coherence/pull_tree.h"
 #include "protocol/coherence/round_monitor.h"
 #include "protocol/coherence/term_barrier.h"
+#include "protocol/common/linked_hash_map.h"
 #include "protocol/leases/lease_grantor.h"
 #include "protocol/messaging/value_resolver.h"
 #include "protocol/replication/replica.h"
@@ -138,7 +139,7 @@ class Directory {
     // An eviction has no version, so a push of an unanswered round could still create a copy after it.
     bool is_evictable() const { return rounds.empty() && missed_round_id == 0; }
   };
-  using Entries = std::map<std::string, Entry>;
+  using Entries = LinkedHashMap<std::string, Entry>;
   // The newest settled round of a key, while it lacks answers.
   struct MissedRound {
     Entries::iterator position;
@@ -166,7 +167,7 @@ class Directory {
   // A push that was read counts as a fetched entry, and so evicts another one from a full directory.
   void promote_pushed_entry(Entry& entry);
 
-  Entries::iterator insert_entry(Entries::iterator hint, const std::string& key, const Replica& replica);
+  Entries::iterator insert_entry(const std::string& key, const Replica& replica);
   // Returns false if the key cannot be checked yet.
   bool prepare_key_check(const std::string& key, const Replica& replica);
   // Returns the newest round, which it prepares with the committed state of the key. The sharers stay in the entry.
@@ -212,7 +213,6 @@ class Directory {
   uint64_t key_bytes_ = 0;  // Of entries_.
   AbsenceVersions absence_versions_;
   NodeSet admitted_sharers_;
-  std::string last_evicted_key_;
   absl::btree_map<uint64_t, Entries::iterator> pushed_entries_;  // Those without a known read, oldest first.
   size_t evicting_push_count_ = 0;
   absl::btree_map<uint64_t, Entries::iterator> open_rounds_;

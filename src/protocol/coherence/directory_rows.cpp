@@ -16,11 +16,10 @@ Directory::RowSource Directory::release_rows() {
   pushed_entries_.clear();
   return [entries = std::make_shared<Entries>(std::exchange(entries_, {}))]() -> std::optional<DirectoryRow> {
     if (entries->empty()) return std::nullopt;
-    auto extracted = entries->extract(entries->begin());
-    Entry& entry = extracted.mapped();
+    const auto extracted = entries->extract(entries->begin());
+    auto& [key, entry] = extracted->entry;
     if (!entry.rounds.empty()) entry.sharers |= entry.rounds.back().awaited_nodes;
-    return DirectoryRow{std::move(extracted.key()), std::move(entry.sharers), entry.absence_version,
-                        entry.rounds.empty(), entry.is_pushed()};
+    return DirectoryRow{key, std::move(entry.sharers), entry.absence_version, entry.rounds.empty(), entry.is_pushed()};
   };
 }
 
@@ -30,9 +29,9 @@ void Directory::record_changed_key(const std::string& key) {
 
 void Directory::import_row(const DirectoryRow& row, const Replica& replica) {
   const bool is_current = row.is_settled && !changed_key_hashes_.contains(hash_key(row.key));
-  auto position = entries_.lower_bound(row.key);
-  if (position == entries_.end() || position->first != row.key) {
-    position = insert_entry(position, row.key, replica);
+  auto position = entries_.find(row.key);
+  if (position == entries_.end()) {
+    position = insert_entry(row.key, replica);
     if (is_current) position->second.absence_version = row.absence_version;
     if (row.is_pushed) mark_pushed_entry(position);
   }
@@ -72,7 +71,7 @@ std::vector<TrackedKey> Directory::track_wide_keys(const Replica& replica) {
   services_.grantor.inherit_grants({*grants});
   for (auto& [key, min_version] : keys) {
     import_row({key, grants->sharers}, replica);
-    min_version = entries_.at(key).rounds.back().version;
+    min_version = entries_.find(key)->second.rounds.back().version;
   }
   attach_waiting_replies();
   return keys;
@@ -100,7 +99,7 @@ void Directory::attach_waiting_replies() {
   }
   // They precede the replies of the rounds, because the events of a key must stay in order.
   for (auto& [key, key_replies] : round_replies) {
-    std::vector<Reply>& later_replies = entries_.at(key).rounds.front().replies;
+    std::vector<Reply>& later_replies = entries_.find(key)->second.rounds.front().replies;
     std::ranges::move(later_replies, std::back_inserter(key_replies));
     later_replies = std::move(key_replies);
   }

@@ -1,6 +1,5 @@
 #include "protocol/coherence/sharer.h"
 
-#include "protocol/common/incremental_work.h"
 #include "protocol/leases/copy_expiry.h"
 
 namespace coblob::protocol {
@@ -372,7 +371,7 @@ bool Sharer::drop_expired_copies() {
 }
 
 void Sharer::run_timers() {
-  visit_next_entries(fetches_, last_checked_key_, [this](Fetches::iterator position) { check_fetch(position); });
+  fetches_.visit_next_entries([this](Fetches::iterator position) { check_fetch(position); });
   send_queued_fetches();
 }
 

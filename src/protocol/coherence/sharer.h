@@ -8,6 +8,7 @@
 #include "base/byte_budget.h"
 #include "protocol/coherence/fetch_hedger.h"
 #include "protocol/coherence/revalidator.h"
+#include "protocol/common/linked_hash_map.h"
 #include "protocol/leases/lease_holder.h"
 #include "protocol/messaging/value_resolver.h"
 #include "protocol/subscriptions/push_gate.h"
@@ -94,7 +95,7 @@ class Sharer {
     Time reservation_expiry = kDistantFuture;  // Set while a granted reservation has no active pull.
     FetchHedger::Hedge hedge;
   };
-  using Fetches = std::map<std::string, Fetch>;
+  using Fetches = LinkedHashMap<std::string, Fetch>;
 
   std::optional<CacheEntry> find_readable_entry(const std::string& key, ShardId shard);
   void queue_fetch(Fetches::iterator position);
@@ -133,7 +134,6 @@ class Sharer {
   std::map<ValueId, std::weak_ptr<const ByteBudget::Reservation>> abandoned_reservations_;
   Fetches fetches_;
   FetchHedger hedger_{context_, router_};
-  std::string last_checked_key_;
   size_t pending_read_count_ = 0;
   // Limits the replies on their way to this node, whose sizes it can only estimate.
   congestion::SendWindow window_;

@@ -13,6 +13,7 @@ constexpr size_t kMinRestartableSize = 64 << 10;
 WriteGateway::WriteGateway(Context& context, Router& router)
     : context_(context),
       router_(router),
+      shard_writes_(context.config.cluster.shard_count),
       scheduler_(
           context,
           [this](uint64_t sequence) {
@@ -20,7 +21,7 @@ WriteGateway::WriteGateway(Context& context, Router& router)
             return position == writes_.end() || is_too_late_to_admit(position->second) ? nullptr
                                                                                        : &position->second.ticket;
           },
-          [this](uint64_t sequence) { admit_write(writes_.at(sequence)); }) {}
+          [this](uint64_t sequence) { admit_write(writes_.find(sequence)->second); }) {}
 
 void WriteGateway::start_write(WriteOperation operation, OperationService::WriteCallback callback) {
   const NodeConfig& config = context_.config;
@@ -34,7 +35,7 @@ void WriteGateway::start_write(WriteOperation operation, OperationService::Write
     context_.environment.share_value(payload.id, payload.value);
   }
   pending_bytes_ += payload.size;
-  PendingWrite& write = writes_.try_emplace(writes_.end(), sequence)->second;
+  PendingWrite& write = writes_.try_emplace(sequence).first->second;
   write.request = {.shard = context_.get_shard(operation.key),
                    .request = {config.id, sequence},
                    .payload = std::move(payload),
@@ -45,7 +46,7 @@ void WriteGateway::start_write(WriteOperation operation, OperationService::Write
                    .is_durable = operation.is_durable.value,
                    .attributes = operation.attributes.value};
   write.request.key = std::move(operation.key);
-  shard_sequences_.emplace(write.request.shard, sequence);
+  shard_writes_[write.request.shard].push_back(write);
   write.callback = std::move(callback);
   write.start_time = context_.now;
   write.deadline = context_.get_deadline(operation.timeout);
@@ -78,7 +79,7 @@ void WriteGateway::send_attempt(PendingWrite& write, bool is_payload_requested) 
   write.retry_time = context_.now + context_.get_retry_timeout(write.inquiry_count + 1);
   request.term = record.term;
   request.attempt = context_.allocate_id();
-  request.request.oldest_pending_sequence = shard_sequences_.lower_bound({request.shard, 0})->second;
+  request.request.oldest_pending_sequence = shard_writes_[request.shard].front().request.request.sequence;
   request.timeout = write.deadline - context_.now;
   WriteRequest message = request;
   message.is_inquiry = is_inquiry;
@@ -141,7 +142,7 @@ void WriteGateway::handle_refusal(const WriteRefusal& refusal) {
 }
 
 void WriteGateway::run_timers() {
-  visit_next_entries(writes_, last_checked_sequence_, [this](Writes::iterator position) { check_write(position); });
+  writes_.visit_next_entries([this](Writes::iterator position) { check_write(position); });
 }
 
 void WriteGateway::check_write(Writes::iterator position) {
@@ -179,9 +180,9 @@ void WriteGateway::fail_write(Writes::iterator position) {
 }
 
 void WriteGateway::finish_write(Writes::iterator position, WriteOutcome outcome) {
-  auto extracted = writes_.extract(position);
-  PendingWrite& write = extracted.mapped();
-  shard_sequences_.erase({write.request.shard, extracted.key()});
+  const auto extracted = writes_.extract(position);
+  PendingWrite& write = extracted->entry.second;
+  write.unlink();
   pending_bytes_ -= write.request.payload.size;
   scheduler_.release_ticket(write.ticket);
   write.callback(outcome);

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
-#include <map>
-
+#include "protocol/common/linked_hash_map.h"
 #include "protocol/gateway/write_scheduler.h"
 #include "protocol/messaging/router.h"
 #include "protocol/runtime/context.h"
@@ -36,7 +34,7 @@ class WriteGateway {
     uint64_t id = 0;
     Epoch term = kNoEpoch;
   };
-  struct PendingWrite {
+  struct PendingWrite : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     WriteRequest request;  // With the term and the ID of the last attempt or inquiry.
     OperationService::WriteCallback callback;
     Time start_time;
@@ -50,7 +48,8 @@ class WriteGateway {
     uint32_t refusal_count = 0;
     WriteOutcome last_refusal{Status::kUnavailable};
   };
-  using Writes = std::map<uint64_t, PendingWrite>;
+  using Writes = LinkedHashMap<uint64_t, PendingWrite>;
+  using WriteList = boost::intrusive::list<PendingWrite, boost::intrusive::constant_time_size<false>>;
 
   bool is_too_late_to_admit(const PendingWrite& write) const;
   void admit_write(PendingWrite& write);
@@ -63,9 +62,8 @@ class WriteGateway {
   Context& context_;
   Router& router_;
   Writes writes_;
-  absl::btree_set<std::pair<ShardId, uint64_t>> shard_sequences_;  // Of writes_.
+  std::vector<WriteList> shard_writes_;  // By shard, oldest first.
   WriteScheduler scheduler_;
-  uint64_t last_checked_sequence_ = 0;
   uint64_t pending_bytes_ = 0;
 };
 

@@ -56,7 +56,7 @@ uint64_t Replica::get_footprint(const std::string& key, const Payload& payload) 
 Replica::~Replica() {
   if (observer_ != nullptr) observer_->end_observation();
   release_budget();
-  context_.reclaimer.discard_container(std::move(blobs_));
+  context_.reclaimer.discard_container(blobs_.release_entries());
   context_.reclaimer.discard_container(std::move(tombstones_));
   context_.reclaimer.discard_container(std::move(expiries_));
 }
@@ -127,6 +127,7 @@ bool Replica::covers_replica(const Replica& other) const {
 void Replica::append_entry(LogEntry entry) {
   adjust_byte_count(get_entry_footprint(entry), 0);
   log_message_bytes_ += get_message_bytes(entry);
+  blobs_.prefetch_bucket(entry.key);  // For the commit.
   log_expiries_.push_back(entry.payload.is_present() ? context_.get_expiry(entry.time_to_live) : kDistantFuture);
   log_.push_back(std::move(entry));
 }
@@ -178,7 +179,7 @@ void Replica::store_blob(const std::string& key, Blob blob) {
     if (tombstone->second >= blob.version) return;
     tombstones_.erase(tombstone);
   }
-  const auto stored = blobs_.try_emplace(key).first;
+  auto* const stored = blobs_.find_or_insert_entry(key);
   const Blob& previous = stored->second;
   if (previous.version >= blob.version && previous.payload.is_present()) return;
   if (previous.expiry != kDistantFuture) expiries_.erase({previous.expiry, stored->first});
@@ -197,13 +198,13 @@ void Replica::store_blob(const std::string& key, Blob blob) {
     stored->second = std::move(blob);
     return;
   }
-  blobs_.erase(stored);
+  blobs_.erase_entry(stored);
   if (!is_complete()) tombstones_[key] = blob.version;
 }
 
 const Replica::Blob* Replica::find_blob(std::string_view key) const {
-  const auto found = blobs_.find(key);
-  return found != blobs_.end() ? &found->second : nullptr;
+  const auto* found = blobs_.find_entry(key);
+  return found != nullptr ? &found->second : nullptr;
 }
 
 Replica::KeyState Replica::get_latest_state(const std::string& key) const {

@@ -9,7 +9,7 @@
 #include "protocol/format/replica_format.h"
 #include "protocol/format/saved_state.h"
 #include "protocol/replication/replica_usage.h"
-#include "protocol/replication/shared_key.h"
+#include "protocol/replication/sorted_hash_map.h"
 #include "protocol/runtime/context.h"
 
 namespace coblob::protocol {
@@ -168,7 +168,7 @@ class Replica {
   TailOrigin origin_;
   std::deque<LogEntry> log_;
   std::deque<Time> log_expiries_;  // One for each entry of log_.
-  absl::btree_map<SharedKey, Blob, SharedKey::Compare> blobs_;
+  SortedHashMap<Blob> blobs_;
   absl::btree_map<std::string, Version> tombstones_;  // Only until the replica is complete.
   Expiries expiries_;
   std::map<NodeId, Results> results_;

@@ -20,6 +20,11 @@ void PushGate::record_version(std::string_view key, Version version) {
   // A directory evicts only entries without an open or missed round, so the answer to an eviction covers no push.
   if (version == std::numeric_limits<Version>::max()) return;
   const uint64_t key_hash = hash_key(key);
+  if (!subscriptions_.has_subscriptions()) {
+    Version& shard_version = shard_versions_[get_shard_of_hash(key_hash, shard_versions_.size())];
+    shard_version = std::max(shard_version, version);
+    return;
+  }
   if (recent_versions_.insert_or_assign(key_hash, std::max(version, get_highest_version(key_hash))).second)
     recent_key_hashes_.push_back(key_hash);
   if (recent_key_hashes_.size() <= kMaxRecentKeyCount) return;
@@ -30,9 +35,11 @@ void PushGate::record_version(std::string_view key, Version version) {
 }
 
 Version PushGate::get_highest_version(uint64_t key_hash) const {
-  if (const auto recent = recent_versions_.find(key_hash); recent != recent_versions_.end()) return recent->second;
+  const Version shard_version = shard_versions_[get_shard_of_hash(key_hash, shard_versions_.size())];
+  if (const auto recent = recent_versions_.find(key_hash); recent != recent_versions_.end())
+    return std::max(shard_version, recent->second);
   const auto slot = slot_versions_.find(get_slot(key_hash));
-  return slot != slot_versions_.end() ? slot->second : 0;
+  return std::max(shard_version, slot != slot_versions_.end() ? slot->second : 0);
 }
 
 uint64_t PushGate::get_slot(uint64_t key_hash) const {

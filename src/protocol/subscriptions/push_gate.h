@@ -44,6 +44,8 @@ class PushGate {
   absl::flat_hash_map<uint64_t, Version> recent_versions_;  // By key hash.
   std::deque<uint64_t> recent_key_hashes_;                  // Oldest first.
   absl::flat_hash_map<uint64_t, Version> slot_versions_;
+  // While the node has no subscription, all keys of a shard share one version, which costs no cache miss.
+  std::vector<Version> shard_versions_ = std::vector<Version>(context_.config.cluster.shard_count);
   absl::btree_map<NodeId, Owner> owners_;
 };
 

@@ -22,6 +22,7 @@ class SubscriptionTable {
   SubscriptionId start_subscription(SubscribeOperation operation, OperationService::SubscribeCallback callback,
                                     OperationService::EventCallback event_callback);
   void end_subscription(SubscriptionId id);
+  bool has_subscriptions() const { return !prefixes_.empty(); }
   bool is_subscribed(std::string_view key) const;
 
   // Call it when a shard starts a new term, because the events of the previous one may be lost. The gap follows once
