@@ -9,6 +9,8 @@ namespace {
 
 // Further requests stay unencoded, so that a timeout can still withdraw them.
 constexpr size_t kMaxEncodedSize = size_t{32} << 10;
+// The daemon starts on the first requests of a batch while the client encodes the others.
+constexpr size_t kMaxEncodedCount = 128;
 // A cancelled read keeps its slot for this long unless another request needs it, so that it can still fill the cache.
 constexpr Duration kCancellationDelay = std::chrono::seconds(1);
 constexpr const char* kConnectionLost = "the connection to the daemon was lost";
@@ -33,9 +35,9 @@ pollfd Channel::get_poll_request() const {
           .events = static_cast<int16_t>(POLLIN | (has_output() ? POLLOUT : 0))};
 }
 
-void Channel::queue_request(RequestPointer request) {
+void Channel::queue_request(RequestPointer request, Time now) {
   request->channel = shared_from_this();
-  request->queue_time = read_clock();
+  request->queue_time = now;
   request->is_deferred = false;
   ++new_request_count_;
   // A repeated request is older than all that have never been sent.
@@ -56,8 +58,8 @@ void Channel::cancel_request(PendingRequest& request, Status read_status, std::s
   request.channel = nullptr;
 }
 
-// Reads can wait for an hour. They never take the last slot, so the daemon keeps reading and sees a CancelRequest.
-bool Channel::is_read_window_full() const { return sent_read_count_ + 1 >= ipc::kMaxPendingRequestCount; }
+// Reads can wait for an hour. They have slots of their own, so the daemon keeps reading and sees a CancelRequest.
+bool Channel::is_read_window_full() const { return sent_read_count_ >= ipc::kMaxWaitingReadCount; }
 
 RequestPointer Channel::take_next_request() {
   if (!is_read_window_full()) return (deferred_requests_.empty() ? queued_requests_ : deferred_requests_).pop_request();
@@ -92,9 +94,9 @@ void Channel::send_requests() {
     RequestPointer request = has_output() ? nullptr : take_next_request();
     if (!request) return;
     const Time now = read_clock();
-    while (request) {
+    for (size_t count = 1; request; ++count) {
       encode_request(std::move(request), now);
-      request = stream_.get_unsent_size() < kMaxEncodedSize ? take_next_request() : nullptr;
+      request = stream_.get_unsent_size() < kMaxEncodedSize && count < kMaxEncodedCount ? take_next_request() : nullptr;
     }
   }
 }

@@ -39,7 +39,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool is_unattended() const { return !is_polled_ && !sent_attempts_.empty(); }
   pollfd get_poll_request() const;
 
-  void queue_request(RequestPointer request);
+  void queue_request(RequestPointer request, Time now = read_clock());
   void cancel_request(PendingRequest& request, Status read_status, std::string_view cause);
   void send_requests();
   void receive_replies();

@@ -6,10 +6,14 @@
 namespace coblob::client {
 namespace {
 
-constexpr size_t kMaxBatchSize = ipc::kMaxPendingRequestCount - 1;  // One more read would wait for a round trip.
 constexpr const char* kOtherClusterMessage =
     "the client is closed, because its daemon now belongs to another cluster, in which earlier versions are invalid; "
     "connect again";
+
+// Returns the first requests of a call, which are the only ones under way. That bounds the work after each reply.
+std::span<const RequestPointer> get_window(std::span<const RequestPointer> requests) {
+  return requests.first(std::min(requests.size(), ipc::kMaxWaitingReadCount));
+}
 
 Outcome validate_request(const PendingRequest& request, const Deadline& deadline) {
   Outcome outcome = deadline.validate_timeout();
@@ -188,16 +192,11 @@ void DaemonConnection::run_request(const RequestPointer& request, Timeout timeou
 }
 
 void DaemonConnection::run_requests(std::span<const RequestPointer> requests, Deadline& deadline) {
+  const Time now = read_clock();
   for (const RequestPointer& request : requests) {
-    request->set_deadline(deadline.get_time());
+    request->set_deadline(deadline.get_time(), now);
     if (Outcome outcome = validate_request(*request, deadline); !outcome) request->finish_request(std::move(outcome));
   }
-  for (size_t start = 0; start < requests.size(); start += kMaxBatchSize) {
-    run_batch(requests.subspan(start, std::min(kMaxBatchSize, requests.size() - start)), deadline);
-  }
-}
-
-void DaemonConnection::run_batch(std::span<const RequestPointer> requests, Deadline& deadline) {
   Lock lock(mutex_);
   std::shared_ptr<Channel> awaited_channel;
   const auto switch_channel = [&awaited_channel](const std::shared_ptr<Channel>& channel) {
@@ -212,7 +211,8 @@ void DaemonConnection::run_batch(std::span<const RequestPointer> requests, Deadl
     switch_channel(nullptr);
   });
   while (!is_closed_ && !deadline.has_expired()) {
-    PendingRequest* request = send_blocking_requests(requests);
+    while (!requests.empty() && requests.front()->is_finished) requests = requests.subspan(1);
+    PendingRequest* request = send_blocking_requests(get_window(requests));
     if (request == nullptr) break;
     if (deadline.is_check_due()) {
       switch_channel(nullptr);
@@ -224,7 +224,7 @@ void DaemonConnection::run_batch(std::span<const RequestPointer> requests, Deadl
     switch_channel(request->channel);
     awaited_channel ? awaited_channel->wait_for_request(*request, lock, deadline) : wait_for_retry(lock, deadline);
   }
-  for (const RequestPointer& request : requests) {
+  for (const RequestPointer& request : get_window(requests)) {
     // A caller that was paused past its deadline still gets a reply that has arrived.
     if (const std::shared_ptr<Channel> channel = request->channel; channel && channel->is_unattended()) {
       channel->receive_replies();
@@ -238,7 +238,7 @@ PendingRequest* DaemonConnection::send_blocking_requests(std::span<const Request
     Channel& channel = *session->channels.back();
     const Time now = read_clock();
     for (const RequestPointer& request : requests) {
-      if (!request->is_finished && !request->channel && request->retry_time <= now) channel.queue_request(request);
+      if (!request->is_finished && !request->channel && request->retry_time <= now) channel.queue_request(request, now);
     }
     channel.send_requests();
   }

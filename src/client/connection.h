@@ -93,7 +93,6 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   void disconnect();
   Session* find_active_session();
   const std::shared_ptr<StagingArea>& get_staging_area();
-  void run_batch(std::span<const RequestPointer> requests, Deadline& deadline);
   PendingRequest* send_blocking_requests(std::span<const RequestPointer> requests);
   void wait_for_retry(Lock& lock, Deadline& deadline);
   void cancel_request(PendingRequest& request, std::string_view cause);

@@ -1,7 +1,5 @@
 #include "client/pending_request.h"
 
-#include "platform/clock.h"
-
 namespace coblob::client {
 namespace {
 
@@ -52,9 +50,9 @@ void PendingRequest::set_staged_value(std::shared_ptr<StagingExtent> extent) {
   staged_value = std::move(extent);
 }
 
-void PendingRequest::set_deadline(Time time) {
+void PendingRequest::set_deadline(Time time, Time now) {
   deadline = time;
-  has_short_timeout = time - read_clock() <= kMaxReplyMargin;
+  has_short_timeout = time - now <= kMaxReplyMargin;
 }
 
 bool PendingRequest::has_waited_too_long(Time now) const {

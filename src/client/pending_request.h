@@ -8,6 +8,7 @@
 #include "client/staging_area.h"
 #include "coblob/client.h"
 #include "ipc/messages.h"
+#include "platform/clock.h"
 
 namespace coblob::client {
 
@@ -39,7 +40,7 @@ struct PendingRequest : boost::intrusive::list_base_hook<> {
   }
   size_t get_value_size() const;
   void set_staged_value(std::shared_ptr<StagingExtent> extent);
-  void set_deadline(Time time);
+  void set_deadline(Time time, Time now = read_clock());
 
   // True if this write has spent so much of its time in the queue of a channel that it would probably not finish.
   bool has_waited_too_long(Time now) const;

@@ -5,7 +5,7 @@
 namespace coblob::client {
 namespace {
 
-// Leaves most of a channel's ipc::kMaxPendingRequestCount to the other calls of the client.
+// Leaves most of a channel's slots to the other calls of the client.
 constexpr size_t kMaxUnfinishedRequestCount = 64;
 
 }  // namespace

@@ -24,8 +24,10 @@ inline constexpr uint32_t kMinProtocolVersionWithLedger = 5;
 inline constexpr size_t kMaxInlineValueSize = size_t{32} << 10;
 inline constexpr size_t kMaxRequestSize = size_t{64} << 10;
 inline constexpr size_t kMaxReplySize = size_t{64} << 20;
-// The daemon does not read a channel that has this many unanswered requests. Up to 255 waiting reads do not count.
+// The daemon does not read a channel that has this many unanswered requests.
 inline constexpr size_t kMaxPendingRequestCount = 256;
+// This many waiting reads do not count. They hold no value, and a batch of them takes one round trip.
+inline constexpr size_t kMaxWaitingReadCount = 1024;
 inline constexpr size_t kMaxCommandSize = size_t{60} << 10;  // A command can name most nodes of a cluster.
 inline constexpr uint64_t kStagingFileSize = uint64_t{4} << 30;
 inline constexpr Duration kMaxRequestTimeout = std::chrono::hours(1);

@@ -191,7 +191,7 @@ bool Channel::is_idle() const {
 
 bool Channel::is_within_limits() const {
   // A client's waiting reads have slots of their own, or one waiting write would block their CancelRequests.
-  const size_t read_count = std::min(waiting_reads_.size(), ipc::kMaxPendingRequestCount - 1);
+  const size_t read_count = std::min(waiting_reads_.size(), ipc::kMaxWaitingReadCount);
   const size_t weighted_count =
       pending_request_count_ - read_count - pending_delete_count_ + pending_delete_count_ / kDeletesPerRequest;
   return weighted_count < ipc::kMaxPendingRequestCount && stream_.get_unsent_size() < kMaxUnsentBytes &&

@@ -13,6 +13,8 @@
 namespace coblob::test {
 namespace {
 
+constexpr size_t kReadWindowSize = 1024;
+
 template <typename Call>
 Status get_call_status(Call call) try {
   return call().get_status();
@@ -191,7 +193,7 @@ TEST_F(RequestFailureTest, InterruptedReadsFreeTheirSlots) {
   bool should_interrupt = true;
   const Client client = connect_client({.timeout = 20s, .should_interrupt = [&] { return should_interrupt; }});
   run_command("set_holding 1");
-  const std::vector<std::string_view> keys(256, "key");
+  const std::vector<std::string_view> keys(kReadWindowSize + 1, "key");
   for (int count = 0; count < 3; ++count) EXPECT_STATUS(client.get_many(keys).back(), Status::kTimeout);
   should_interrupt = false;
   EXPECT_STATUS(client.stat("key"), Status::kNotFound);
@@ -204,7 +206,8 @@ TEST_F(RequestFailureTest, InterruptedReadsFreeTheirSlotsBesideAWaitingWrite) {
   const Client client = connect_client({.timeout = 20s, .should_interrupt = [&] { return should_interrupt; }});
   run_command("set_holding 1");
   EXPECT_STATUS(client.put("key", "value", {.timeout = 1h}), Status::kOutcomeUnknown);
-  EXPECT_STATUS(client.get_many(std::vector<std::string_view>(256, "key")).back(), Status::kTimeout);
+  EXPECT_STATUS(client.get_many(std::vector<std::string_view>(kReadWindowSize + 1, "key")).back(),
+                Status::kTimeout);
   should_interrupt = false;
   EXPECT_STATUS(client.stat("absent"), Status::kNotFound);
   run_command("set_holding 0");

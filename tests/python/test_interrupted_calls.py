@@ -44,7 +44,7 @@ def test_cancelled_reads_do_not_block_later_calls(shared_cluster, key):
         async with await coblob.asyncio.connect(shared_cluster.get_socket(0), timeout=20) as client:
             version = await client.put(key, b"value")
             for _ in range(3):
-                reads = [client.get(key, min_version=version + 1, timeout=600) for _ in range(300)]
+                reads = [client.get(key, min_version=version + 1, timeout=600) for _ in range(1100)]
                 with pytest.raises(asyncio.TimeoutError):
                     await asyncio.wait_for(asyncio.gather(*reads), 0.1)
             await client.put(key + "other", b"other")

@@ -59,7 +59,7 @@ def test_hit_does_not_suspend(client, async_client, key):
 @run_in_event_loop
 async def test_waiting_reads_do_not_block_the_write_that_they_await(async_client, key):
     version = await async_client.put(key, b"old")
-    reads = [asyncio.create_task(async_client.get(key, min_version=version + 1, timeout=60)) for _ in range(300)]
+    reads = [asyncio.create_task(async_client.get(key, min_version=version + 1, timeout=60)) for _ in range(1100)]
     await asyncio.sleep(0.1)
     await async_client.put(key, b"new", timeout=10)
     assert [bytes(view) for view in await asyncio.gather(*reads)] == [b"new"] * len(reads)

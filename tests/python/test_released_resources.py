@@ -22,7 +22,7 @@ def test_cancelled_calls_to_a_paused_owner_do_not_block_the_client(cluster, call
         async with await coblob.asyncio.connect(cluster.get_socket(0)) as client:
             cluster.signal_etcd(signal.SIGSTOP)  # Prevents a failover.
             cluster.pause_nodes(4)
-            calls = [getattr(client, call_name)(stalled_key, timeout=600) for _ in range(300)]
+            calls = [getattr(client, call_name)(stalled_key, timeout=600) for _ in range(1100)]
             with pytest.raises(asyncio.TimeoutError):
                 await asyncio.wait_for(asyncio.gather(*calls), 0.5)
             assert bytes(await client.get(healthy_key, timeout=15)) == b"value"
