@@ -11,7 +11,8 @@ namespace coblob {
 // are never closed, because the application may replace them with dup2 at any time.
 void reserve_standard_descriptors();
 
-// For the start of a program. Also redirects a closed standard error to /dev/null, so that diagnostics cannot fail.
+// For the start of a program that never closes a standard stream, after which reserve_standard_descriptors needs no
+// system call. Also redirects a closed standard error to /dev/null, so that diagnostics cannot fail.
 void initialize_standard_streams();
 
 // Takes a descriptor, or -1, that was created after reserve_standard_descriptors. Moves it above 2 if a stream was
