@@ -37,7 +37,8 @@ struct ViewAccess;
 // nullopt selects ClientOptions::timeout. A timeout is not negative; nanoseconds::max() means unlimited.
 using Timeout = std::optional<std::chrono::nanoseconds>;
 
-struct ClientOptions {
+// The tag renames the symbol of connect. Programs that were built without prefault call the untagged one.
+struct [[gnu::abi_tag("prefault")]] ClientOptions {
   // Limits connect and is the default of every other call.
   std::chrono::nanoseconds timeout = std::chrono::seconds(10);
   // Called on a blocked calling thread at least every 50 ms, with no lock held. If it returns true, the call ends
@@ -46,6 +47,9 @@ struct ClientOptions {
   // Limits on unfinished asynchronous calls, above which they fail with kResourceExhausted. One is always admitted.
   size_t max_async_count = 65'536;
   size_t max_async_bytes = size_t{1} << 30;
+  // Maps all of the node's used memory, so that no hit takes a page fault. That memory then counts in the resident size
+  // of this process. nullopt selects the environment variable COBLOB_PREFAULT, 0 or 1, and true without it.
+  std::optional<bool> prefault;
 };
 
 struct ReadOptions {

@@ -117,7 +117,11 @@ typedef struct {
   uint64_t timeout_ns; /* 0 selects 10 s. */
   bool (*should_interrupt)(void* context);
   void* context;
+  const bool* prefault; /* NULL selects the environment variable COBLOB_PREFAULT. Read during the call only. */
 } coblob_client_options;
+
+/* The symbol without the suffix is for programs that were built without prefault, and does not read that field. */
+#define coblob_connect_with_options coblob_connect_with_options_v2
 
 typedef struct {
   bool linearizable;

@@ -74,13 +74,19 @@ __all__ = [
 
 
 def connect(
-    socket_path: str | bytes | os.PathLike[str] | None = None, *, timeout: float | timedelta | None = None
+    socket_path: str | bytes | os.PathLike[str] | None = None,
+    *,
+    timeout: float | timedelta | None = None,
+    prefault: bool | None = None,
 ) -> Client:
     """Connect to the daemon at socket_path (default: the environment variable COBLOB_SOCKET).
 
     timeout, in seconds (default: 10), applies to every call that does not set its own.
+
+    With prefault=False, the resident size of this process omits the blobs that it does not use, and a first read takes
+    a page fault. The default is the environment variable COBLOB_PREFAULT, or else True.
     """
-    return Client(socket_path, timeout)
+    return Client(socket_path, timeout, prefault)
 
 
 if TYPE_CHECKING:

@@ -467,6 +467,8 @@ class Client:
 _FLUSH_CODE = Client.flush.__code__
 
 
-async def connect(socket_path: str | bytes | os.PathLike[str] | None = None, *, timeout: Seconds = None) -> Client:
+async def connect(
+    socket_path: str | bytes | os.PathLike[str] | None = None, *, timeout: Seconds = None, prefault: bool | None = None
+) -> Client:
     """Like coblob.connect. The handshake runs in the default executor of the event loop."""
-    return Client(await asyncio.to_thread(coblob.connect, socket_path, timeout=timeout))
+    return Client(await asyncio.to_thread(coblob.connect, socket_path, timeout=timeout, prefault=prefault))

@@ -43,8 +43,8 @@ ByteRanges find_padding(const Py_buffer& buffer) {
 // Its buffer is that of the unmasked elements.
 bool is_masked_array(nb::handle object) {
   if (!PyType_HasFeature(Py_TYPE(object.ptr()), Py_TPFLAGS_HEAPTYPE)) return false;
-  const nb::object module = nb::borrow(PyDict_GetItemString(PyImport_GetModuleDict(), "numpy.ma"));
-  if (!module) return false;
+  const nb::object module = nb::borrow<nb::dict>(PyImport_GetModuleDict()).get("numpy.ma", nb::none());
+  if (module.is_none()) return false;
   const nb::object type = nb::getattr(module, "MaskedArray", nb::none());  // Absent while a thread imports the module.
   return !type.is_none() && nb::isinstance(object, type);
 }

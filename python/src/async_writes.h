@@ -55,7 +55,7 @@ struct AsyncWrite {
   Outcome outcome;                         // Valid once the write has finished.
   uint64_t failure_index = 0;              // Orders the failures of a client.
   std::atomic<bool> is_retrieved = false;  // The application has received the outcome.
-  bool is_printed = false;                 // The GIL guards it.
+  std::atomic<bool> is_printed = false;
   // The nodes for the log are allocated before the write starts, so that recording its failure cannot fail.
   FailuresByWriter reserved_map_node{{writer, WriterFailures()}};
   std::list<std::shared_ptr<AsyncWrite>> reserved_list_node{nullptr};
@@ -75,7 +75,7 @@ class WriteFailureLog {
   // priority. Later calls return one of the remaining failures only to its own writer.
   std::shared_ptr<AsyncWrite> take_first_unretrieved_failure(const Caller& caller);
 
-  size_t printing_thread_count = 0;  // Those that have taken a failure and still print it. The GIL guards it.
+  size_t printing_thread_count = 0;  // Those that have taken a failure and still print it. A SharedStateLock guards it.
 
  private:
   void remove_expired_writers();

@@ -4,6 +4,7 @@
 
 #include "arguments.h"
 #include "async_writes.h"
+#include "shared_state_lock.h"
 
 namespace coblob::python {
 
@@ -20,7 +21,7 @@ struct BoundClient {
 
   Client client;
   Seconds timeout;
-  // The GIL guards these.
+  // A SharedStateLock guards these. failure_log changes only in the first get_failure_log of a process.
   mutable std::shared_ptr<WriteFailureLog> failure_log = std::make_shared<WriteFailureLog>();
   mutable bool is_registered_for_exit = false;
   mutable size_t waiting_close_count = 0;  // Of asyncio. Asynchronous writes are refused while it is above 0.

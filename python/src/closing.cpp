@@ -14,9 +14,9 @@ namespace {
 
 using namespace nb::literals;
 
-// The GIL guards these. A forked child does not inherit the exit of its parent.
-pid_t exiting_process_id = 0;
-const PyThreadState* exiting_thread = nullptr;
+// A forked child does not inherit the exit of its parent.
+std::atomic<pid_t> exiting_process_id = 0;
+std::atomic<const PyThreadState*> exiting_thread = nullptr;
 
 struct RegisteredClient {
   std::shared_ptr<client::DaemonConnection> connection;
@@ -24,7 +24,7 @@ struct RegisteredClient {
 };
 
 // The clients with asynchronous writes, each until its finalizer has waited for them. A weak reference would expire
-// before that, and the exit does not wait for the finalizer in a daemon thread. Guarded by the GIL.
+// before that, and the exit does not wait for the finalizer in a daemon thread. A SharedStateLock guards it.
 std::map<const BoundClient*, RegisteredClient>& get_registered_clients() {
   static auto* const clients = new std::map<const BoundClient*, RegisteredClient>();
   return *clients;
@@ -42,6 +42,7 @@ void raise_flush_failure(const BoundClient& self, uint64_t start_epoch, bool is_
 }
 
 void print_first_failure(WriteFailureLog& failure_log) {
+  const SharedStateLock lock;
   const std::shared_ptr<AsyncWrite> write = failure_log.take_first_unretrieved_failure({});
   if (!write) return;
   ++failure_log.printing_thread_count;
@@ -103,6 +104,7 @@ void finish_writes(client::DaemonConnection& connection, WriteFailureLog& failur
 }
 
 void finish_writes_at_exit() {
+  const SharedStateLock lock;
   // A copy, because other threads change the map during each wait.
   for (const auto& [address, registered] : std::map(get_registered_clients())) {
     if (registered.failure_log->get_process_id() != getpid()) continue;
@@ -126,10 +128,12 @@ BoundClient::~BoundClient() {
   } catch (nb::python_error& error) {
     error.discard_as_unraisable("the finalizer of coblob.Client");
   }
+  const SharedStateLock lock;
   get_registered_clients().erase(this);
 }
 
 void BoundClient::register_for_exit() const {
+  const SharedStateLock lock;
   get_failure_log();
   if (is_registered_for_exit || Py_IsInitialized() == 0) return;
   get_registered_clients()[this] = {client::ClientAccess::get_connection(client).shared_from_this(), failure_log};
@@ -138,6 +142,7 @@ void BoundClient::register_for_exit() const {
 }
 
 const std::shared_ptr<WriteFailureLog>& BoundClient::get_failure_log() const {
+  const SharedStateLock lock;
   if (failure_log->get_process_id() != getpid()) {
     // A thread of the parent may have been changing it during the fork.
     client::retain_until_exit(std::exchange(failure_log, std::make_shared<WriteFailureLog>()));
@@ -157,8 +162,8 @@ void bind_closing(nb::module_& module, nb::class_<BoundClient>& client_class, nb
   const auto timeout = "timeout"_a = nb::none();
   module.def("finish_writes_at_exit", finish_writes_at_exit);
   module.def("mark_process_exiting", [] {
-    exiting_process_id = getpid();
     exiting_thread = PyThreadState_Get();
+    exiting_process_id = getpid();
   });
   client_class.def("__exit__", exit_context)
       .def("close", close_client, nb::kw_only(), timeout,
@@ -170,11 +175,13 @@ void bind_closing(nb::module_& module, nb::class_<BoundClient>& client_class, nb
   factory_class.def("wait_for_writes", prepare_write_barrier, timeout)
       .def("begin_close",
            [](const CallFactory& self) {
+             const SharedStateLock lock;
              self.get_bound_client().get_failure_log();  // Resets the count in a forked child.
              ++self.get_bound_client().waiting_close_count;
            })
       .def("end_close",
            [](const CallFactory& self) {
+             const SharedStateLock lock;
              size_t& count = self.get_bound_client().waiting_close_count;
              if (count > 0) --count;  // It is 0 if the parent process has begun this close.
            })

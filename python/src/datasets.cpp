@@ -263,6 +263,7 @@ PreparedCall prepare_upload_values(const BoundTransaction& self, const Seconds& 
 PreparedCall prepare_commit(nb::pointer_and_handle<BoundTransaction> self, OptionalGeneration if_generation,
                             std::optional<bool> is_durable, const Seconds& seconds) {
   BoundTransaction& transaction = *self.p;
+  const nb::ft_object_guard lock(self.h);
   transaction.has_started_commit = true;
   const Timeout timeout = convert_duration(seconds ? seconds : transaction.timeout);
   const CommitOptions options{.if_generation = if_generation ? if_generation : transaction.if_generation,
@@ -270,12 +271,14 @@ PreparedCall prepare_commit(nb::pointer_and_handle<BoundTransaction> self, Optio
   auto call = create_task_call(timeout, client::commit_transaction, lock_transaction(transaction), options);
   return prepare_task(transaction.factory, std::move(call), nb::none(),
                       [&transaction, owner = nb::borrow(self.h)](const Result<uint64_t>& generation) {
+                        const nb::ft_object_guard lock(owner);
                         transaction.generation = *generation;
                         return nb::int_(*generation);
                       });
 }
 
 void exit_transaction(nb::pointer_and_handle<BoundTransaction> self, const nb::args& exception) {
+  const nb::ft_object_guard lock(self.h);
   if ((exception.empty() || exception[0].is_none()) && !self.p->has_started_commit)
     run_prepared_call(prepare_commit(self, {}, {}, {}));
 }
@@ -309,8 +312,9 @@ void bind_transaction(nb::module_& module) {
       nb::is_final());
   transaction_class.def("__enter__", [](nb::handle self) { return nb::borrow(self); })
       .def("__exit__", exit_transaction)
-      .def_ro("generation", &BoundTransaction::generation, "The result of the commit, or None before it.")
-      .def_ro("_has_started_commit", &BoundTransaction::has_started_commit)
+      .def_ro("generation", &BoundTransaction::generation, nb::lock_self(),
+              "The result of the commit, or None before it.")
+      .def_ro("_has_started_commit", &BoundTransaction::has_started_commit, nb::lock_self())
       .def("put", put_entry, "key"_a, "value"_a, "Copy the bytes of a buffer object as the new value of key.")
       .def("publish", publish_entry, "key"_a, "buffer"_a,
            "Like put, for a Buffer, which must not change until the commit has returned.")

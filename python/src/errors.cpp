@@ -1,25 +1,34 @@
 #include "errors.h"
 
 #include <array>
+#include <atomic>
 
 namespace coblob::python {
 
 namespace {
 
+// These objects are never released.
+std::array<std::atomic<PyObject*>, UINT8_MAX + 1> error_types;
+nb::handle key_name;
+nb::handle version_name;
+
 nb::handle get_error_type(Status status) {
-  static std::array<nb::handle, UINT8_MAX + 1> error_types;  // Guarded by the GIL and never released.
-  nb::handle& type = error_types[static_cast<uint8_t>(status)];
-  if (!type) {
-    type = nb::object(nb::module_::import_("coblob.errors").attr("ERROR_TYPES")[get_status_name(status)]).release();
+  std::atomic<PyObject*>& type = error_types[static_cast<uint8_t>(status)];
+  if (type == nullptr) {
+    type =
+        nb::object(nb::module_::import_("coblob.errors").attr("ERROR_TYPES")[get_status_name(status)]).release().ptr();
   }
-  return type;
+  return type.load();
 }
 
 }  // namespace
 
+void initialize_errors() {
+  key_name = steal_or_throw(PyUnicode_InternFromString("key")).release();
+  version_name = steal_or_throw(PyUnicode_InternFromString("version")).release();
+}
+
 void set_error(const Outcome& failure, nb::handle key) {
-  static const nb::handle key_name = PyUnicode_InternFromString("key");
-  static const nb::handle version_name = PyUnicode_InternFromString("version");
   const nb::handle type = get_error_type(failure.get_status());
   const char* message = failure.get_status() == Status::kNotFound ? "the key is absent" : failure.get_message();
   const nb::object error = type(steal_or_throw(PyUnicode_DecodeFSDefault(message)));

@@ -11,6 +11,9 @@ namespace coblob::python {
 
 namespace nb = nanobind;
 
+// Call it once, before any other function of this file.
+void initialize_errors();
+
 // Sets the Python error indicator without the cost of a C++ exception. key is the argument of the call, or None.
 void set_error(const Outcome& failure, nb::handle key);
 

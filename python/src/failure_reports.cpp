@@ -4,6 +4,7 @@
 
 #include "arguments.h"
 #include "client/pending_request.h"
+#include "shared_state_lock.h"
 
 namespace coblob::python {
 namespace {
@@ -13,13 +14,14 @@ struct RaisedFailure {
   nb::weakref error;
 };
 
-// Has an entry only for running threads of this process.
+// Has an entry only for running threads of this process. A SharedStateLock guards it.
 std::map<const void*, RaisedFailure>& get_raised_failures_by_thread() {
   static auto* const failures = new std::map<const void*, RaisedFailure>();
   return *failures;
 }
 
 std::vector<std::shared_ptr<AsyncWrite>> find_unhandled_failures() {
+  const SharedStateLock lock;
   std::vector<std::shared_ptr<AsyncWrite>> writes;
   for (const auto& [thread, failure] : get_raised_failures_by_thread()) {
     if (thread != PyThreadState_Get() && !failure.write->is_printed && !failure.error().is_none())
@@ -44,12 +46,17 @@ void record_raised_failure(const std::shared_ptr<AsyncWrite>& write, nb::handle 
   if (thread_variables == nullptr) throw std::bad_alloc();
   // CPython clears thread_variables when the thread ends, and in a child that another thread has forked.
   nb::borrow<nb::dict>(thread_variables)["coblob.raised_failure"] =
-      nb::capsule(PyThreadState_Get(), [](void* thread) noexcept { get_raised_failures_by_thread().erase(thread); });
-  get_raised_failures_by_thread().emplace(PyThreadState_Get(), RaisedFailure{write, nb::weakref(error)});
+      nb::capsule(PyThreadState_Get(), [](void* thread) noexcept {
+        const SharedStateLock lock;
+        get_raised_failures_by_thread().erase(thread);
+      });
+  RaisedFailure failure{write, nb::weakref(error)};
+  const SharedStateLock lock;
+  get_raised_failures_by_thread().emplace(PyThreadState_Get(), std::move(failure));
 }
 
 void print_write_failure(AsyncWrite& write) {
-  if (std::exchange(write.is_printed, true)) return;
+  if (write.is_printed.exchange(true)) return;
   PySys_FormatStderr("coblob: an asynchronous write failed: %s (key %R)\n", write.outcome.get_message(),
                      decode_key(write.key, write.is_text_key).ptr());
 }

@@ -15,14 +15,11 @@ struct WriterState {
 };
 
 // Its value is a capsule of a WriterState.
-PyObject* get_writer_variable() {
-  static PyObject* const variable = steal_or_throw(PyContextVar_New("coblob_writer", nullptr)).release().ptr();
-  return variable;
-}
+PyObject* writer_variable = nullptr;
 
 WriterState get_writer_state() {
   PyObject* value = nullptr;
-  if (PyContextVar_Get(get_writer_variable(), nullptr, &value) < 0) throw nb::python_error();
+  if (PyContextVar_Get(writer_variable, nullptr, &value) < 0) throw nb::python_error();
   if (value == nullptr) return {};
   return *static_cast<WriterState*>(nb::steal<nb::capsule>(value).data());
 }
@@ -30,6 +27,10 @@ WriterState get_writer_state() {
 bool is_inherited(const WriterState& state) { return state.address && *state.address != PyThreadState_Get()->context; }
 
 }  // namespace
+
+void initialize_writer_identity() {
+  writer_variable = steal_or_throw(PyContextVar_New("coblob_writer", nullptr)).release().ptr();
+}
 
 Caller get_caller() {
   const WriterState state = get_writer_state();
@@ -42,7 +43,7 @@ Caller register_writer() {
   ++state.write_count;
   const nb::capsule capsule(new WriterState(state),
                             [](void* data) noexcept { delete static_cast<WriterState*>(data); });
-  steal_or_throw(PyContextVar_Set(get_writer_variable(), capsule.ptr()));
+  steal_or_throw(PyContextVar_Set(writer_variable, capsule.ptr()));
   *state.address = PyThreadState_Get()->context;  // A thread has no context until it sets a variable.
   return {.writer = state.address, .write_count = state.write_count};
 }

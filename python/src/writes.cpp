@@ -109,6 +109,7 @@ std::shared_ptr<AsyncWrite> create_async_write(const BoundClient& self, nb::hand
   auto write = std::make_shared<AsyncWrite>(register_writer());
   write->key = Key(key).get_bytes();
   write->is_text_key = PyUnicode_Check(key.ptr());
+  const SharedStateLock lock;
   self.register_for_exit();
   if (self.waiting_close_count > 0) throw_error(Outcome(Status::kUnavailable, "the client is being closed"), key);
   return write;

@@ -36,6 +36,7 @@ coblob::ClientOptions convert_options(const coblob_client_options* options) {
   if (options->should_interrupt != nullptr) {
     converted.should_interrupt = std::bind_front(options->should_interrupt, options->context);
   }
+  if (options->prefault != nullptr) converted.prefault = *options->prefault;
   return converted;
 }
 

@@ -31,6 +31,13 @@ Result<Client> Client::connect(std::string_view socket_path, ClientOptions optio
   if (socket_path.empty())
     return Outcome(Status::kInvalidArgument, "no socket path is given and COBLOB_SOCKET is not set");
 
+  if (const char* text = std::getenv("COBLOB_PREFAULT"); !options.prefault && text != nullptr && *text != '\0') {
+    const std::string value(text);
+    if (value != "0" && value != "1")
+      return Outcome(Status::kInvalidArgument, "COBLOB_PREFAULT must be 0 or 1, not '" + value + "'");
+    options.prefault = value == "1";
+  }
+
   // A reconnection must not depend on the working directory at that time.
   std::error_code error;
   const std::filesystem::path path = std::filesystem::absolute(socket_path, error);

@@ -86,6 +86,22 @@ COBLOB_API void close_without_outcome(Client& client) noexcept asm("_ZN6coblob6C
 
 void close_without_outcome(Client& client) noexcept { ClientAccess::close_and_print_failure(client); }
 
+// Client::connect from before ClientOptions::prefault.
+struct OptionsWithoutPrefault {
+  std::chrono::nanoseconds timeout;
+  std::function<bool()> should_interrupt;
+  size_t max_async_count;
+  size_t max_async_bytes;
+};
+
+COBLOB_API Result<Client> connect_without_prefault(std::string_view, OptionsWithoutPrefault) asm(
+    "_ZN6coblob6Client7connectESt17basic_string_viewIcSt11char_traitsIcEENS_13ClientOptionsE");
+
+Result<Client> connect_without_prefault(std::string_view socket_path, OptionsWithoutPrefault options) {
+  return Client::connect(socket_path, {options.timeout, std::move(options.should_interrupt), options.max_async_count,
+                                       options.max_async_bytes});
+}
+
 // The writes from before WriteOptions::durable.
 struct OptionsWithoutDurable {
   std::optional<uint64_t> if_version;
@@ -146,6 +162,7 @@ static coblob_write_options extend_write_options(const void* options) {
 }  // namespace coblob::client
 
 // This file is outside the unity build, so that these affect no other.
+#undef coblob_connect_with_options
 #undef coblob_put
 #undef coblob_delete
 #undef coblob_put_async
@@ -154,6 +171,13 @@ static coblob_write_options extend_write_options(const void* options) {
 #undef coblob_stat
 
 extern "C" {
+
+COBLOB_API coblob_status coblob_connect_with_options(const char* socket_path, const void* options,
+                                                     coblob_client** client) {
+  coblob_client_options extended{};
+  if (options != nullptr) std::memcpy(&extended, options, offsetof(coblob_client_options, prefault));
+  return coblob_connect_with_options_v2(socket_path, &extended, client);
+}
 
 COBLOB_API coblob_status coblob_put(coblob_client* client, const char* key, size_t key_size, const void* data,
                                     size_t size, const void* options, uint64_t* version) {

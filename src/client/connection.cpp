@@ -67,8 +67,9 @@ Outcome DaemonConnection::open_session(Deadline& deadline) try {
   reader = std::make_shared<mirror::MirrorReader>(attachment.mirror_file.get(), attachment.region_file.get(),
                                                   attachment.ledger_file.get(), *clock_offset,
                                                   attachment.vm_clock_file.get());
+  if (!is_prefaulting()) reader->disable_prefaulting();
   lock.unlock();
-  reader->populate_page_tables();
+  reader->update_page_tables();
 
   lock.lock();
   if (is_closed_) return make_failure(Status::kUnavailable, close_cause_);

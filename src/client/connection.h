@@ -50,6 +50,7 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   ~DaemonConnection();
 
   Outcome close(Timeout timeout);
+  bool is_prefaulting() const { return options_.prefault.value_or(true); }
   const std::string& get_socket_path() const { return socket_path_; }
   Deadline create_deadline(Timeout timeout) const { return {options_, timeout}; }
   // Returns the reader of the newest session. It is valid for the lifetime of the DaemonConnection.

@@ -208,7 +208,7 @@ void DaemonConnection::run_maintenance(Lock& lock) {
   if (reader != nullptr) reader->remove_unused_overlays();
   const std::shared_ptr<StagingArea> staging_area = staging_area_;
   lock.unlock();
-  if (reader != nullptr) reader->populate_page_tables();
+  if (reader != nullptr) reader->update_page_tables();
   if (staging_area) staging_area->trim_free_pages(read_clock());
   lock.lock();
 }

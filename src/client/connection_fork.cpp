@@ -42,6 +42,7 @@ struct DaemonConnection::ForkRegistry {
   }
 
   static void resume_in_child() {
+    mirror::ResidentSet::resume_in_child();
     unlock_private_memory();
     StagingArea::disown_all_areas();
     for (DaemonConnection* connection : get_instance().connections) connection->resume_in_child();

@@ -14,13 +14,15 @@
 namespace coblob::client {
 namespace {
 
-constexpr size_t kHeaderSize = 64;
 constexpr uint64_t kUntrimmedSize = uint64_t{1} << 20;
 constexpr size_t kMinHugeValueSize = 2 * kHugePageSize;
 constexpr size_t kWindowAlignment = 4 * kHugePageSize;
 constexpr Duration kTrimDelay = std::chrono::seconds(5);
 
-size_t get_extent_size(size_t value_size) { return round_up(kHeaderSize + value_size, getpagesize()); }
+// The token has a page of its own, so that the value is aligned for O_DIRECT.
+size_t get_header_size() { return getpagesize(); }
+
+size_t get_extent_size(size_t value_size) { return get_header_size() + round_up(value_size, getpagesize()); }
 
 }  // namespace
 
@@ -136,14 +138,16 @@ StagingExtent::~StagingExtent() {
 }
 
 std::span<std::byte> StagingExtent::get_bytes() const {
-  return {window_->get_address(offset_ + kHeaderSize), value_size_};
+  return {window_->get_address(offset_ + get_header_size()), value_size_};
 }
 
-ipc::StagedValue StagingExtent::get_reference() const { return {offset_ + kHeaderSize, value_size_, get_token()}; }
+ipc::StagedValue StagingExtent::get_reference() const {
+  return {offset_ + get_header_size(), value_size_, get_token()};
+}
 
 std::error_code StagingExtent::write_value(ByteSpan value) {
   if (value_size_ < kMinHugeValueSize)
-    return ipc::write_file_range(area_->get_descriptor(), offset_ + kHeaderSize, value);
+    return ipc::write_file_range(area_->get_descriptor(), offset_ + get_header_size(), value);
   const std::error_code error = populate_pages();
   if (!error) std::memcpy(get_bytes().data(), value.data(), value.size());
   return error;
@@ -153,7 +157,7 @@ std::error_code StagingExtent::clear_bytes() {
   is_buffer_ = true;
   ++window_->buffer_count;
   const std::error_code error = populate_pages();
-  if (!error && reused_size_ != 0) std::memset(get_bytes().data(), 0, reused_size_ - kHeaderSize);
+  if (!error && reused_size_ != 0) std::memset(get_bytes().data(), 0, reused_size_ - get_header_size());
   return error;
 }
 

@@ -174,6 +174,19 @@ LookupResult MirrorReader::retry_lookup(HashedKey key, LookupOptions options, Pi
   return LookupResult::kMiss;
 }
 
+[[gnu::noinline]] LookupResult MirrorReader::find_tracked_value(HashedKey key, LookupOptions options,
+                                                                PinnedValue& value) noexcept {
+  const LookupResult result = find_untracked_value(key, options, value);
+  add_resident_bytes(get_home(key.hash), sizeof(IndexSlot));
+  if (result == LookupResult::kFound) add_resident_bytes(value.data, value.size);
+  return result;
+}
+
+void MirrorReader::add_resident_bytes(const void* address, size_t size) noexcept {
+  const uint64_t offset = static_cast<const std::byte*>(address) - mirror_mapping_.data();
+  if (resident_set_) resident_set_->add_range({offset, offset + size});
+}
+
 void MirrorReader::prefetch_values(std::span<const HashedKey> keys) const noexcept {
   for (const HashedKey& key : keys) {
     const IndexSlot* home = get_home(key.hash);
@@ -193,9 +206,10 @@ std::optional<uint32_t> MirrorReader::reserve_pin() noexcept {
   return reinterpret_cast<const PinLine*>(pin) - region_->pin_lines.data();
 }
 
-PinnedValue MirrorReader::get_pinned_value(uint32_t pin_index) const noexcept {
+PinnedValue MirrorReader::get_pinned_value(uint32_t pin_index) noexcept {
   Pin& pin = region_->pin_lines[pin_index].pin;
   const Location location = pin.load(std::memory_order_acquire);
+  add_resident_bytes(get_address(location), get_size(location));
   return {.data = mirror_mapping_.data() + get_offset(location), .size = get_size(location), .pin = &pin};
 }
 
@@ -240,7 +254,18 @@ void MirrorReader::populate_region() noexcept {
   populate_pages(&region_->read_logs[get_thread_index()], sizeof(ReadLog), MADV_POPULATE_WRITE);
 }
 
-void MirrorReader::populate_page_tables() noexcept {
+bool MirrorReader::run_overlay_step() noexcept {
+  const auto lock = resident_set_ ? ResidentSet::suspend_unmapping() : std::unique_lock<std::mutex>();
+  return overlays_.run_step(*region_, mirror_mapping_);
+}
+
+void MirrorReader::disable_prefaulting() {
+  resident_set_.emplace(mirror_mapping_, *retained_pages_, *region_);
+  layout_version_ = kNoInlineLookups;
+}
+
+void MirrorReader::update_page_tables() noexcept {
+  if (resident_set_) return ResidentSet::unmap_excess_pages();
   for (size_t part = 0; part < kFilePartCount; ++part) {
     const uint64_t begin = std::max(header_->committed_ranges[part].begin, populated_ends_[part].load());
     const uint64_t end = header_->committed_ranges[part].end;

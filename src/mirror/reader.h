@@ -8,6 +8,7 @@
 #include "coblob/detail/mirror_lookup.h"
 #include "mirror/layout.h"
 #include "mirror/pin_ledger.h"
+#include "mirror/resident_set.h"
 #include "mirror/retained_pages.h"
 #include "mirror/view_overlays.h"
 #include "platform/clock.h"
@@ -35,7 +36,7 @@ inline void release_view_pin(Pin* pin) noexcept {
 // child.
 class MirrorReader : public MirrorLookup {
  public:
-  // Maps the files, without populate_page_tables; the caller may then close the descriptors. The daemon must attach
+  // Maps the files, without update_page_tables; the caller may then close the descriptors. The daemon must attach
   // the region before the first lookup. clock_offset is an upper bound of the daemon's clock minus this process's.
   // vm_clock_descriptor is that of the MirrorWriter. Throws std::runtime_error, for example if the layouts differ.
   MirrorReader(int mirror_descriptor, int region_descriptor, int ledger_descriptor, Duration clock_offset = {},
@@ -52,7 +53,7 @@ class MirrorReader : public MirrorLookup {
   // A miss: reserve a pin and send its index with the request. If MirrorWriter::pin_value succeeds, get_pinned_value
   // returns the bytes (version is not set). Release the pin in any case, but not while the daemon may still write it.
   std::optional<uint32_t> reserve_pin() noexcept;
-  PinnedValue get_pinned_value(uint32_t pin_index) const noexcept;
+  PinnedValue get_pinned_value(uint32_t pin_index) noexcept;
   bool has_pins() const noexcept;
   // Returns MirrorHeader::cluster_id, also after release_mirror. The caller serializes it with that method.
   uint64_t get_cluster_id() const noexcept {
@@ -70,11 +71,14 @@ class MirrorReader : public MirrorLookup {
   // To wait without a thread: set the key's watch bit, then look the key up. The daemon reports each later change.
   void set_watch_bit(uint32_t bit, bool is_set) noexcept;
 
-  // Maps the pages that the daemon has committed since the last call, so that hits take no page fault.
-  void populate_page_tables() noexcept;
+  // Call it before the first lookup. Pages are then mapped only when they are read; see ResidentSet.
+  void disable_prefaulting();
+  // Call it periodically. Maps the pages that the daemon has committed since the last call, so that hits take no page
+  // fault. After disable_prefaulting, it unmaps those of closed views instead.
+  void update_page_tables() noexcept;
 
   // See ViewOverlays. Call the second periodically. Neither may follow release_mirror or resume_in_child.
-  bool run_overlay_step() noexcept { return overlays_.run_step(*region_, mirror_mapping_); }
+  bool run_overlay_step() noexcept;
   void remove_unused_overlays() noexcept { overlays_.remove_unused_overlays(*region_, mirror_mapping_); }
   // True if the daemon needs, or has needed, the pages of one of the views.
   bool has_overlay_requests() const noexcept { return owns_region_ && has_overlay_records(*region_); }
@@ -101,6 +105,9 @@ class MirrorReader : public MirrorLookup {
   uint64_t count_view_bytes() const noexcept;
 
  private:
+  // As layout_version_, it makes the lookups that applications have inlined call find_value.
+  static constexpr uint32_t kNoInlineLookups = 0;
+
   enum SuspensionFlag : uint32_t { kForking = 1, kReleased = 2 };
 
   uint32_t get_thread_index() noexcept;
@@ -117,6 +124,10 @@ class MirrorReader : public MirrorLookup {
   Attempt attempt_with_any_pin(HashedKey key, LookupOptions options, HasExpired has_expired,
                                PinnedValue& value) noexcept;
   [[gnu::cold]] LookupResult retry_lookup(HashedKey key, LookupOptions options, PinnedValue& value) noexcept;
+  LookupResult find_untracked_value(HashedKey key, LookupOptions options, PinnedValue& value) noexcept;
+  // Also adds the pages of the index slot and of the value to resident_set_.
+  LookupResult find_tracked_value(HashedKey key, LookupOptions options, PinnedValue& value) noexcept;
+  void add_resident_bytes(const void* address, size_t size) noexcept;
   void populate_region() noexcept;
   void adopt_child_region() noexcept;
   // Makes all lookups miss, and returns the pinned ranges.
@@ -138,6 +149,7 @@ class MirrorReader : public MirrorLookup {
   std::atomic<uint64_t> distinct_bytes_{0};
   std::atomic<uint64_t> distinct_bytes_checksum_{0};
   std::optional<RetainedPages> retained_pages_;
+  std::optional<ResidentSet> resident_set_;  // Only without prefaulting.
   ViewOverlays overlays_;
   bool is_file_unmapped_ = false;
   bool owns_region_ = true;    // Otherwise region_ is that of an ancestor process.
@@ -172,6 +184,13 @@ template <typename HasExpired>
 
 [[gnu::always_inline]] inline LookupResult MirrorReader::find_value(HashedKey key, LookupOptions options,
                                                                     PinnedValue& value) noexcept {
+  if (layout_version_ == kNoInlineLookups) [[unlikely]]
+    return find_tracked_value(key, options, value);
+  return find_untracked_value(key, options, value);
+}
+
+[[gnu::always_inline]] inline LookupResult MirrorReader::find_untracked_value(HashedKey key, LookupOptions options,
+                                                                              PinnedValue& value) noexcept {
   if (is_clock_disrupted()) [[unlikely]]
     return retry_lookup(key, options, value);
   const Attempt attempt = attempt_with_any_pin(key, options, load_common_deadline(), value);

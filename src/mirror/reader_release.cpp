@@ -109,6 +109,7 @@ bool MirrorReader::release_inherited_mirror(size_t max_copied_bytes) noexcept {
 }
 
 std::vector<PageRange> MirrorReader::discard_unpinned_pages() {
+  if (resident_set_) resident_set_->stop_unmapping();
   released_cluster_id_ = get_cluster_id();
   overlays_.release_file_mappings();
   if ((suspension_flags_.fetch_or(kReleased) & kReleased) == 0) {

@@ -77,7 +77,7 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
   int get_ledger_descriptor() const;
   // The VMClock device, for MirrorReader, or -1.
   int get_vm_clock_descriptor() const;
-  // When it has grown, workers should call MirrorReader::populate_page_tables.
+  // When it has grown, workers should call MirrorReader::update_page_tables.
   uint64_t get_committed_bytes() const;
 
   // Maps a file from create_worker_region; the caller may then close it. process_id is only for statistics.

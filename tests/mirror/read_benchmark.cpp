@@ -30,7 +30,7 @@ std::vector<std::string> store_values(TestMirror& mirror, size_t key_count, size
          key_count * value_size + mirror.writer.collect_statistics().index_bytes) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
-  mirror.worker.reader.populate_page_tables();
+  mirror.worker.reader.update_page_tables();
   std::shuffle(keys.begin(), keys.end(), std::mt19937(1));
   return keys;
 }
