@@ -38,7 +38,7 @@ TEST_F(StaleBytesTest, BufferIsZeroAfterFreePagesWereReturned) {
   fill_buffer(3 * kMebibyte);
   Buffer first_buffer = fill_buffer(2 * kMebibyte);
   Buffer second_buffer = fill_buffer(2 * kMebibyte);
-  std::byte* const last_page = fill_buffer(2 * kMebibyte).data() + 2 * kMebibyte - 64;
+  std::byte* const last_page = fill_buffer(2 * kMebibyte).data() + 2 * kMebibyte - getpagesize();
   first_buffer = {};
   ASSERT_TRUE(wait_until([&] {
     unsigned char residency = 0;

@@ -8,6 +8,7 @@ import pytest
 
 import coblob
 from support.commands import run_command
+from support.polling import wait_until
 from support.views import MIB, are_views_intact, open_excess_views
 
 TABLE_COUNT = 24
@@ -59,11 +60,9 @@ def run_worker(cluster, source, **variables):
 
 def test_resident_size_without_prefaulting_follows_the_open_views(filled_cluster):
     def measure_connection(expression, **variables):
-        return int(
-            run_worker(filled_cluster, f"client = {expression}; print(get_shared_mebibytes())", **variables),
-        )
+        return int(run_worker(filled_cluster, f"client = {expression}; print(get_shared_mebibytes())", **variables))
 
-    assert measure_connection("coblob.connect()") >= STORED_MEBIBYTES
+    wait_until(lambda: measure_connection("coblob.connect()") >= STORED_MEBIBYTES, "the daemon to commit its pages")
     assert measure_connection("coblob.connect(prefault=True)", COBLOB_PREFAULT="0") >= STORED_MEBIBYTES
     assert measure_connection("coblob.connect()", COBLOB_PREFAULT="0") < 16
     assert measure_connection("asyncio.run(coblob.asyncio.connect(prefault=False))") < 16
