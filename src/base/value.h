@@ -77,6 +77,8 @@ class ValueAllocator {
   // Returns size uninitialized bytes; size is at most kMaxValueSize. Control thread only. Never fails: when shared
   // memory has no room, the result is a HeapBuffer. Callers bound their use by the replica and staging budgets.
   virtual MutableValue allocate_value(size_t size) = 0;
+  // An allocator for another thread provides the bytes of its values only in this call, for all of them together.
+  virtual void finish_allocations() {}
 };
 
 class HeapAllocator final : public ValueAllocator {

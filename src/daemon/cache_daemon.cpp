@@ -27,7 +27,7 @@ CacheDaemon::CacheDaemon(DaemonConfig config, const AccessControl& access_contro
 }
 
 bool CacheDaemon::run_until_stopped() {
-  stop_signals_.watch_signals([this] { handle_stop_signal(); });
+  stop_signals_.watch_signals([this](int /*signal*/) { handle_stop_signal(); });
   start_node();
   try {
     loop_.run_batches(config_.scheduling, std::bind_front(&CacheDaemon::finish_batch, this));

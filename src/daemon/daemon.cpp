@@ -60,16 +60,64 @@ Daemon::Daemon(DaemonConfig config, const AccessControl& access_control)
                          std::bind_front(&Daemon::handle_http_request, this));
   }
   mirror_.set_replica_size_source([this] { return node_ ? node_->get_context().blob_bytes : 0; });
-  loaded_file_ = state_directory_.load_file(mirror_);
-  if (config_.node.persistence.is_enabled) {
-    environment_.set_disk_log(disk_log_.emplace(loop_.get_io_context(), config_.persistence_directory));
-    load_disk_log_files(config_.persistence_directory, config_.node.name, mirror_, loaded_file_.state);
-  }
+  start_load();
   state_directory_.warn_about_free_space(config_.node.replica_bytes);
 }
 
+void Daemon::start_load() {
+  using protocol::LoadScope;
+  loaded_file_ = state_directory_.load_file(mirror_, /*may_defer_replicas=*/true);
+  protocol::SavedState& state = loaded_file_.state;
+  const auto add_disk_log = [this](ValueAllocator& allocator, protocol::SavedState& target, LoadScope scope) {
+    if (disk_log_) load_disk_log_files(config_.persistence_directory, config_.node.name, allocator, target, scope);
+  };
+  if (config_.node.persistence.is_enabled)
+    environment_.set_disk_log(disk_log_.emplace(loop_.get_io_context(), config_.persistence_directory));
+  add_disk_log(mirror_, state, state.replicas.empty() ? LoadScope::kIdentity : LoadScope::kAll);
+  if (!state.has_unloaded_replicas) return;
+  // Without a record log, the admission needs the epochs of the replicas.
+  if (state.record_log.empty()) {
+    loaded_file_ = state_directory_.load_file(mirror_);
+    return add_disk_log(mirror_, state, LoadScope::kAll);
+  }
+  load_.emplace(loop_.get_io_context(), mirror_, [this, add_disk_log](ValueAllocator& allocator) {
+    protocol::SavedState whole_state = state_directory_.load_deferred_replicas(allocator);
+    add_disk_log(allocator, whole_state, LoadScope::kAll);
+    return whole_state;
+  });
+}
+
+void Daemon::finish_load() {
+  if (!load_) return;
+  try {
+    protocol::SavedState state = load_->wait_for_state();
+    load_.reset();
+    node_->load_replicas(std::move(state.replicas), state.disk_log.checkpoints, coblob::read_clock());
+  } catch (const std::exception&) {
+    load_.reset();
+    throw;
+  }
+}
+
+void Daemon::advance_save() {
+  if (!node_->is_save_due()) return;
+  if (!save_.valid()) {
+    spdlog::info("saving the replicas for a restart");
+    mirror_.set_compaction_paused(true);
+    const protocol::Context& context = node_->get_context();
+    save_ =
+        std::async(std::launch::async | std::launch::deferred,
+                   std::bind_front(&StateDirectory::write_replicas, &state_directory_, node_->make_replica_sources(),
+                                   context.cluster_version.get_value(), context.wall_clock.get_save_time()));
+  }
+  if (save_.wait_for(Duration::zero()) == std::future_status::timeout) return;
+  // After a failure, save_replicas repeats the write and reports the cause.
+  save_.wait();
+  node_->finish_save();
+}
+
 bool Daemon::run_until_stopped() {
-  stop_signals_.watch_signals([this] { handle_stop_signal(); });
+  stop_signals_.watch_signals(std::bind_front(&Daemon::handle_stop_signal, this));
   request_node_id();
   try {
     loop_.run_batches(config_.scheduling, std::bind_front(&Daemon::finish_batch, this));
@@ -77,6 +125,11 @@ bool Daemon::run_until_stopped() {
     spdlog::warn("{}: this incarnation ends", rollback.what());
     worker_server_.reset();
     save_replicas(kRollbackLabel);
+    return stage_ != ShutdownStage::kNone;
+  } catch (const DamagedFileError& error) {
+    // This incarnation has registered as the successor of replicas that it does not have.
+    worker_server_.reset();
+    state_directory_.quarantine_file(error.what());
     return stage_ != ShutdownStage::kNone;
   } catch (const std::system_error&) {
     // The protocol makes no system call, so its replicas are intact.
@@ -155,6 +208,7 @@ void Daemon::start_worker_server() {
 
 std::optional<ControlLoop::NextBatch> Daemon::finish_batch(Time now) {
   if (!node_) return stage_ != ShutdownStage::kNone ? std::nullopt : std::optional(ControlLoop::NextBatch());
+  if (load_ && load_->is_finished()) finish_load();
   Time deadline = node_->advance(clock_monitor_.check_reading(now));
   if (node_->get_phase() == NodePhase::kFailed) clock_monitor_.stop_node(now);
   keep_lost_blobs();
@@ -166,6 +220,7 @@ std::optional<ControlLoop::NextBatch> Daemon::finish_batch(Time now) {
   remove_obsolete_file();
   socket_monitor_.check_socket(*worker_server_, now);
   if (is_last_batch) return std::nullopt;
+  advance_save();
   deadline = std::min(deadline, advance_shutdown(now));
   sort_freed_chunks();
   if (mirror_.run_maintenance(now)) deadline = now;
@@ -190,12 +245,15 @@ void Daemon::remove_obsolete_file() {
   if (!node_->is_saved_state_needed()) state_directory_.start_removal();
 }
 
-void Daemon::handle_stop_signal() {
+void Daemon::handle_stop_signal(int signal) {
   if (stage_ == ShutdownStage::kNone) {
-    spdlog::info("received a stop signal: draining");
+    const bool is_restart = signal == kRestartSignal;
+    spdlog::info("received a stop signal: draining{}", is_restart ? " for a restart" : "");
     sd_notify(0, "STOPPING=1");
     stage_ = ShutdownStage::kDraining;
-    if (node_) node_->start_drain(read_clock());
+    if (node_)
+      node_->start_drain(read_clock(),
+                         is_restart ? protocol::DrainPurpose::kRestart : protocol::DrainPurpose::kRemoval);
   } else if (stage_ == ShutdownStage::kDraining && worker_server_) {
     spdlog::warn("received another stop signal: ending the drain early");
     stop_admitting_operations(read_clock());
@@ -223,6 +281,12 @@ Time Daemon::advance_shutdown(Time now) {
 // Only SIGKILL ends the retries, because the replicas may be the last copies.
 void Daemon::save_replicas(std::string_view label) {
   if (!node_) return;
+  if (save_.valid()) save_.wait();
+  try {
+    finish_load();
+  } catch (const std::exception& error) {
+    return spdlog::warn("the files stay as they are, because their load has failed: {}", error.what());
+  }
   for (std::string last_error;; std::this_thread::sleep_for(kSaveRetryDelay)) {
     const std::string path =
         state_directory_.get_file_path().string() + (label.empty() ? "" : fmt::format(".{}-*", label));

@@ -3,6 +3,7 @@
 #include "daemon/access_control.h"
 #include "daemon/admin_commands.h"
 #include "daemon/alarm_monitor.h"
+#include "daemon/background_load.h"
 #include "daemon/certificates.h"
 #include "daemon/clock_monitor.h"
 #include "daemon/config.h"
@@ -22,7 +23,7 @@ namespace coblob::daemon {
 // One node: connects the protocol to its peers, etcd, the mirror and the workers, and runs its life cycle.
 class Daemon {
  public:
-  // Acquires the locks, memory and ports, and loads the saved file. Throws std::runtime_error naming the cause.
+  // Acquires the locks, memory and ports, and starts to load the replicas. Throws std::runtime_error naming the cause.
   Daemon(DaemonConfig config, const AccessControl& access_control);
 
   // Serves on the calling thread until a stop signal, then drains and saves the replicas that remain.
@@ -36,6 +37,11 @@ class Daemon {
   // Hides the global function, so that no reading reaches the node without the check for a clock disruption.
   Time read_clock() { return clock_monitor_.read_clock(); }
 
+  void start_load();
+  // Blocks until the load has ended, and passes the replicas to the node. Throws the error of the load.
+  void finish_load();
+  void advance_save();
+
   void request_node_id();
   void start_node(const NodeIdAllocation& allocation);
   void start_worker_server();
@@ -43,7 +49,7 @@ class Daemon {
   void keep_lost_blobs();
   void remove_obsolete_file();
 
-  void handle_stop_signal();
+  void handle_stop_signal(int signal);
   void stop_admitting_operations(Time now);
   // Returns the time at which to call it again.
   Time advance_shutdown(Time now);
@@ -81,6 +87,9 @@ class Daemon {
   // These two exist once etcd has assigned the node's ID.
   std::optional<protocol::Node> node_;
   std::optional<worker_server::WorkerServer> worker_server_;
+
+  std::optional<BackgroundLoad> load_;
+  std::future<void> save_;  // Of the replicas before a restart. It reads those of node_.
 
   ShutdownStage stage_ = ShutdownStage::kNone;
   Time operation_deadline_{};  // Ends kFinishingOperations.

@@ -12,7 +12,6 @@
 #include "daemon/value_loader.h"
 #include "platform/clock.h"
 #include "protocol/format/disk_log_format.h"
-#include "protocol/persistence/disk_log_reader.h"
 
 namespace coblob::daemon {
 namespace {
@@ -97,12 +96,13 @@ std::map<uint64_t, uint64_t> list_segment_files(const std::filesystem::path& dir
 }
 
 void load_disk_log_files(const std::filesystem::path& directory, const std::string& node_name,
-                         ValueAllocator& allocator, protocol::SavedState& state) try {
+                         ValueAllocator& allocator, protocol::SavedState& state, protocol::LoadScope scope) try {
   const Time start_time = read_clock();
   SegmentFiles files(directory, allocator);
-  for (const std::string& warning : protocol::load_disk_log(files, node_name, state))
+  for (const std::string& warning :
+       protocol::load_disk_log(files, node_name, state, protocol::kMaxClusterVersion, scope))
     spdlog::warn("the disk log in {} is damaged: {}", directory.string(), warning);
-  if (files.get_loaded_bytes() == 0) return;
+  if (files.get_loaded_bytes() == 0 || scope == protocol::LoadScope::kIdentity) return;
   spdlog::info("loaded {} checkpoints, {} bytes, from {} in {} ms", state.disk_log.checkpoints.size(),
                files.get_loaded_bytes(), directory.string(),
                (read_clock() - start_time) / std::chrono::milliseconds(1));

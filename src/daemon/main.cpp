@@ -37,8 +37,7 @@ void run_daemon(const std::string& config_path, const DaemonConfig& config) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   // These have no meaning here, and their default action would discard the replicas.
-  for (const int signal : {SIGUSR1, SIGUSR2, SIGALRM, SIGVTALRM, SIGPROF, SIGIO, SIGSTKFLT})
-    std::signal(signal, SIG_IGN);
+  for (const int signal : {SIGUSR1, SIGALRM, SIGVTALRM, SIGPROF, SIGIO, SIGSTKFLT}) std::signal(signal, SIG_IGN);
   for (int signal = SIGRTMIN; signal <= SIGRTMAX; ++signal) std::signal(signal, SIG_IGN);
   block_stop_signals();
   block_reload_signal();
@@ -59,7 +58,10 @@ void run_daemon(const std::string& config_path, const DaemonConfig& config) {
 int main(int argument_count, char** arguments) {
   coblob::initialize_standard_streams();
   coblob::daemon::restrict_core_dumps();
-  CLI::App app("Runs one node of a coblob cluster. SIGTERM drains the node and stops it.", "coblobd");
+  CLI::App app(
+      "Runs one node of a coblob cluster. SIGTERM drains the node and stops it. SIGUSR2 stops it for a restart, with "
+      "its replicas.",
+      "coblobd");
   std::string config_path;
   bool is_check_only = false;
   app.add_option("--config", config_path, "TOML file with the keys of docs/configuration.md")

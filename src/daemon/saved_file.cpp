@@ -20,6 +20,9 @@ using protocol::SavedReplica;
 using Magic = std::array<char, 8>;
 constexpr Magic kMagic = {'C', 'O', 'B', 'L', 'O', 'B', 'R', 'F'};
 
+constexpr uint32_t kLastVersionWithoutFooter = 3;
+constexpr size_t kMaxHeadersSize = UINT32_MAX;
+
 struct FileHeader {
   std::string cluster_name;
   std::string node_name;
@@ -37,6 +40,13 @@ struct EtcdRecord {
 struct EtcdHeader {
   NodeId node_id = kNoNode;
   std::vector<EtcdRecord> records;
+};
+
+struct Headers {
+  FileHeader file;
+  EtcdHeader etcd;
+  std::vector<NodeId> rolled_back_incarnations;
+  std::string record_log;
 };
 
 struct ReplicaHeader {
@@ -68,40 +78,11 @@ class Checksum {
   XXH3_state_t state_{};
 };
 
-class FileWriter {
- public:
-  FileWriter(std::FILE* stream, EncodingVersion version) : stream_(stream), version_(version) {}
-
-  void write_bytes(const void* data, size_t size) {
-    if (size == 0) return;
-    checksum_.add_bytes(data, size);
-    if (std::fwrite(data, 1, size, stream_) != size) throw_errno("write");
-    // The disk works while later bytes are copied, instead of only during the final sync.
-    constexpr uint64_t kWritebackSize = 32 << 20;
-    dirty_bytes_ += size;
-    if (dirty_bytes_ < kWritebackSize) return;
-    dirty_bytes_ = 0;
-    sync_file_range(fileno(stream_), 0, 0, SYNC_FILE_RANGE_WRITE);
-  }
-  void write_scalar(const auto& scalar) { write_bytes(&scalar, sizeof(scalar)); }
-  void write_record(const auto& record) {
-    const std::string bytes = encode_object(record, version_);
-    write_scalar(static_cast<uint32_t>(bytes.size()));
-    write_bytes(bytes.data(), bytes.size());
-  }
-  void write_checksum() { write_scalar(checksum_.get_digest()); }
-
- private:
-  Checksum checksum_;
-  std::FILE* stream_;
-  EncodingVersion version_;
-  uint64_t dirty_bytes_ = 0;
-};
-
 class FileReader {
  public:
   FileReader(const MappedFile& file, ValueAllocator& allocator) : bytes_(file.get_bytes()), scanner_(file, allocator) {}
 
+  uint64_t get_offset() const { return offset_; }
   FileScanner& get_scanner() { return scanner_; }
   void set_version(EncodingVersion version) { version_ = version; }
 
@@ -149,16 +130,6 @@ class FileReader {
   uint64_t offset_ = 0;
   uint64_t hashed_size_ = 0;
 };
-
-void write_blob(FileWriter& writer, const SavedBlob& blob, bool is_duplicate) {
-  const auto flags = static_cast<uint8_t>((is_duplicate ? BlobHeader::kDuplicateFlag : 0) |
-                                          (blob.is_evictable ? BlobHeader::kEvictableFlag : 0));
-  BlobHeader header{
-      blob.key, blob.version, blob.value_id.origin, blob.value_id.sequence, flags, blob.time_to_live.count()};
-  if (blob.value && !is_duplicate) header.value_size = blob.value->size();
-  writer.write_record(header);
-  if (header.value_size) writer.write_bytes(blob.value->data(), blob.value->size());
-}
 
 // Reads the replicas of one file, and allocates one buffer for a value that several of them have.
 class ReplicaReader {
@@ -222,8 +193,7 @@ class ReplicaReader {
   absl::flat_hash_set<const SavedBlob*, BlobIdentity, BlobIdentity> earlier_blobs_;
 };
 
-SavedFile read_file(const MappedFile& input, ValueAllocator& allocator, bool keeps_replicas) {
-  FileReader reader(input, allocator);
+uint32_t read_version(FileReader& reader) {
   reader.require(reader.read_scalar<Magic>() == kMagic, "wrong file signature");
   const auto version = reader.read_scalar<uint32_t>();
   if (version == 0 || version > protocol::kMaxClusterVersion) {
@@ -231,27 +201,73 @@ SavedFile read_file(const MappedFile& input, ValueAllocator& allocator, bool kee
                                          protocol::kMaxClusterVersion));
   }
   reader.set_version(static_cast<EncodingVersion>(version));
-  auto header = reader.read_record<FileHeader>();
+  return version;
+}
+
+Headers read_leading_headers(FileReader& reader, uint32_t version) {
+  Headers headers{reader.read_record<FileHeader>()};
+  if (version > 1) headers.etcd = reader.read_record<EtcdHeader>();
+  if (version > 2) headers.rolled_back_incarnations = reader.read_record<std::vector<NodeId>>();
+  return headers;
+}
+
+// Sets offset to their start.
+Headers read_trailing_headers(const MappedFile& input, const FileReader& reader, uint32_t version, uint64_t& offset) {
+  constexpr size_t kChecksumsSize = 2 * sizeof(uint64_t);
+  ByteSpan bytes = input.get_bytes();
+  reader.require(bytes.size() >= sizeof(offset) + kChecksumsSize, "truncated footer");
+  const ByteSpan footer = bytes.last(sizeof(offset) + kChecksumsSize);
+  input.read_pages(footer);
+  uint64_t digest = 0;
+  std::memcpy(&offset, footer.data(), sizeof(offset));
+  std::memcpy(&digest, footer.data() + sizeof(offset), sizeof(digest));
+  reader.require(bytes.size() - footer.size() - offset <= std::min(bytes.size() - footer.size(), kMaxHeadersSize),
+                 "invalid footer");
+  bytes = bytes.subspan(offset, bytes.size() - offset - kChecksumsSize);
+  input.read_pages(bytes);
+  reader.require(XXH3_64bits_withSeed(bytes.data(), bytes.size(), version) == digest,
+                 "checksum mismatch of the headers");
+  std::optional<Headers> headers =
+      decode_object<Headers>(bytes.first(bytes.size() - sizeof(offset)), static_cast<EncodingVersion>(version));
+  reader.require(headers.has_value(), "malformed headers");
+  return std::move(*headers);
+}
+
+enum class ReadScope : uint8_t { kRecords, kIdentity, kAll };
+
+SavedFile read_file(const MappedFile& input, ValueAllocator& allocator, ReadScope scope) {
+  FileReader reader(input, allocator);
+  const uint32_t version = read_version(reader);
+  const bool has_footer = version > kLastVersionWithoutFooter;
+  uint64_t headers_offset = 0;
+  auto [header, etcd_header, rolled_back_incarnations, record_log] =
+      has_footer ? read_trailing_headers(input, reader, version, headers_offset)
+                 : read_leading_headers(reader, version);
   SavedFile file{std::move(header.cluster_name),
                  std::move(header.node_name),
-                 {.cluster_id = header.cluster_id, .save_time = WallTime(header.save_time)}};
+                 {.cluster_id = header.cluster_id,
+                  .save_time = WallTime(header.save_time),
+                  .node_id = etcd_header.node_id,
+                  .rolled_back_incarnations = std::move(rolled_back_incarnations),
+                  .record_log = std::move(record_log)}};
   file.state.cluster_version = std::max(static_cast<EncodingVersion>(version), protocol::kFirstClusterVersion);
   // A state with incarnations but without their replicas would tell a recovery that they had no data.
-  if (keeps_replicas) file.state.incarnations = std::move(header.incarnations);
-  if (version > 1) {
-    auto etcd_header = reader.read_record<EtcdHeader>();
-    file.state.node_id = etcd_header.node_id;
-    for (auto& [key, value] : etcd_header.records) file.state.records.push_back({std::move(key), std::move(value)});
-  }
-  if (version > 2) file.state.rolled_back_incarnations = reader.read_record<std::vector<NodeId>>();
-  if (version > 3) file.state.record_log = reader.read_record<std::string>();
+  if (scope != ReadScope::kRecords) file.state.incarnations = std::move(header.incarnations);
+  for (auto& [key, value] : etcd_header.records) file.state.records.push_back({std::move(key), std::move(value)});
+  file.state.has_unloaded_replicas = scope == ReadScope::kIdentity && has_footer && header.replica_count > 0;
+  if (file.state.has_unloaded_replicas) return file;
+
   ReplicaReader replica_reader(reader);
   for (uint64_t index = 0; index < header.replica_count; ++index) {
-    if (keeps_replicas) {
-      file.state.replicas.push_back(replica_reader.read_replica());
-    } else {
+    if (scope == ReadScope::kRecords) {
       replica_reader.skip_replica();
+    } else {
+      file.state.replicas.push_back(replica_reader.read_replica());
     }
+  }
+  if (has_footer) {
+    reader.require(reader.get_offset() == headers_offset, "wrong replica count");
+    reader.read_bytes(input.get_bytes().size() - headers_offset - sizeof(uint64_t));
   }
   reader.verify_checksum();
   reader.get_scanner().finish_copies();
@@ -260,35 +276,102 @@ SavedFile read_file(const MappedFile& input, ValueAllocator& allocator, bool kee
 
 }  // namespace
 
-void write_saved_file(std::FILE* stream, const SavedFile& file, std::span<const protocol::ReplicaSource> sources) {
-  FileWriter writer(stream, file.state.cluster_version);
-  writer.write_scalar(kMagic);
-  writer.write_scalar(uint32_t{file.state.cluster_version});
-  writer.write_record(FileHeader{file.cluster_name, file.node_name, file.state.save_time.count(), file.state.cluster_id,
-                                 file.state.incarnations, file.state.replicas.size() + sources.size()});
-  EtcdHeader etcd_header{file.state.node_id};
-  for (const MetadataItem& item : file.state.records) etcd_header.records.push_back({item.key, item.value});
-  writer.write_record(etcd_header);
-  writer.write_record(file.state.rolled_back_incarnations);
-  writer.write_record(file.state.record_log);
-  for (const SavedReplica& replica : file.state.replicas) {
-    writer.write_record(ReplicaHeader{replica.header, replica.blobs.size()});
-    for (const SavedBlob& blob : replica.blobs) write_blob(writer, blob, /*is_duplicate=*/false);
+class SavedFileWriter::Output {
+ public:
+  Output(std::FILE* stream, EncodingVersion version) : stream_(stream), version_(version) {}
+
+  void write_bytes(const void* data, size_t size) {
+    if (size == 0) return;
+    checksum_.add_bytes(data, size);
+    offset_ += size;
+    if (std::fwrite(data, 1, size, stream_) != size) throw_errno("write");
+    // The disk works while later bytes are copied, instead of only during the final sync.
+    constexpr uint64_t kWritebackSize = 32 << 20;
+    dirty_bytes_ += size;
+    if (dirty_bytes_ < kWritebackSize) return;
+    dirty_bytes_ = 0;
+    sync_file_range(fileno(stream_), 0, 0, SYNC_FILE_RANGE_WRITE);
   }
+  void write_scalar(const auto& scalar) { write_bytes(&scalar, sizeof(scalar)); }
+  void write_record(const auto& record) {
+    const std::string bytes = encode_object(record, version_);
+    write_scalar(static_cast<uint32_t>(bytes.size()));
+    write_bytes(bytes.data(), bytes.size());
+  }
+  void write_blob(const SavedBlob& blob, bool is_duplicate) {
+    const auto flags = static_cast<uint8_t>((is_duplicate ? BlobHeader::kDuplicateFlag : 0) |
+                                            (blob.is_evictable ? BlobHeader::kEvictableFlag : 0));
+    BlobHeader header{
+        blob.key, blob.version, blob.value_id.origin, blob.value_id.sequence, flags, blob.time_to_live.count()};
+    if (blob.value && !is_duplicate) header.value_size = blob.value->size();
+    write_record(header);
+    if (header.value_size) write_bytes(blob.value->data(), blob.value->size());
+  }
+  uint64_t get_offset() const { return offset_; }
+  EncodingVersion get_version() const { return version_; }
+  void write_checksum() { write_scalar(checksum_.get_digest()); }
+
+ private:
+  Checksum checksum_;
+  std::FILE* stream_;
+  EncodingVersion version_;
+  uint64_t offset_ = 0;
+  uint64_t dirty_bytes_ = 0;
+};
+
+SavedFileWriter::SavedFileWriter(std::FILE* stream, protocol::ClusterVersion version)
+    : output_(std::make_unique<Output>(stream, version)) {
+  output_->write_scalar(kMagic);
+  output_->write_scalar(uint32_t{version});
+}
+
+SavedFileWriter::~SavedFileWriter() = default;
+
+void SavedFileWriter::write_replicas(std::span<const protocol::ReplicaSource> sources) {
   for (const protocol::ReplicaSource& source : sources) {
-    writer.write_record(ReplicaHeader{source.header, source.blob_count});
-    source.visit_blobs(std::bind_front(write_blob, std::ref(writer)));
+    output_->write_record(ReplicaHeader{source.header, source.blob_count});
+    source.visit_blobs(std::bind_front(&Output::write_blob, output_.get()));
   }
-  writer.write_checksum();
+  replica_count_ += sources.size();
+}
+
+void SavedFileWriter::write_headers(const SavedFile& file) {
+  const protocol::SavedState& state = file.state;
+  Headers headers{{file.cluster_name, file.node_name, state.save_time.count(), state.cluster_id, state.incarnations,
+                   replica_count_},
+                  {state.node_id},
+                  state.rolled_back_incarnations,
+                  state.record_log};
+  for (const MetadataItem& item : state.records) headers.etcd.records.push_back({item.key, item.value});
+  const std::string bytes = encode_object(headers, output_->get_version()) + encode_object(output_->get_offset());
+  output_->write_bytes(bytes.data(), bytes.size());
+  output_->write_scalar(uint64_t{XXH3_64bits_withSeed(bytes.data(), bytes.size(), output_->get_version())});
+  output_->write_checksum();
+}
+
+void write_saved_file(std::FILE* stream, const SavedFile& file, std::span<const protocol::ReplicaSource> sources) {
+  SavedFileWriter writer(stream, file.state.cluster_version);
+  for (const SavedReplica& replica : file.state.replicas) {
+    const auto visit_blobs = [&replica](const protocol::ReplicaSource::BlobVisitor& visitor) {
+      for (const SavedBlob& blob : replica.blobs) visitor(blob, /*is_duplicate=*/false);
+    };
+    writer.write_replicas(std::array{protocol::ReplicaSource{replica.header, replica.blobs.size(), visit_blobs}});
+  }
+  writer.write_replicas(sources);
+  writer.write_headers(file);
 }
 
 SavedFile read_saved_file(const MappedFile& input, ValueAllocator& allocator) {
-  return read_file(input, allocator, /*keeps_replicas=*/true);
+  return read_file(input, allocator, ReadScope::kAll);
+}
+
+SavedFile read_saved_identity(const MappedFile& input, ValueAllocator& allocator) {
+  return read_file(input, allocator, ReadScope::kIdentity);
 }
 
 SavedFile read_saved_records(const MappedFile& input) {
   HeapAllocator allocator;
-  return read_file(input, allocator, /*keeps_replicas=*/false);
+  return read_file(input, allocator, ReadScope::kRecords);
 }
 
 }  // namespace coblob::daemon

@@ -220,6 +220,7 @@ std::vector<std::string> list_readiness_failures(const NodeStatus& status, const
   // The reason for which a starting node waits can include the problem.
   if (status.has_etcd_regressed && status.wait_reason.find(status.record_problem) == std::string::npos)
     causes.push_back(status.record_problem);
+  if (status.is_loading_replicas) causes.emplace_back("this node is loading its replicas");
   if (!status.quorum.ignored_branch.empty()) causes.push_back(status.quorum.ignored_branch);
   if (status.lost_shard_count > 0)
     causes.push_back(fmt::format("{} shards have no complete replica and answer data_lost", status.lost_shard_count));
@@ -294,8 +295,9 @@ std::optional<std::string> find_readiness_failure(const NodeStatus& status, cons
   return fmt::format("this node is still connecting to {} peers", status.unconnected_peer_count);
 }
 
-std::string describe_stop_consequence(const Snapshot& snapshot) {
-  if (!snapshot.node.is_safe_to_stop || !snapshot.problems.has_etcd_space_alarm) return snapshot.node.stop_consequence;
+std::string describe_stop_consequence(const DaemonProblems& problems, bool is_safe_to_stop,
+                                      const std::string& consequence) {
+  if (!is_safe_to_stop || !problems.has_etcd_space_alarm) return consequence;
   return "reads and writes of its shards fail, and it cannot start again, until the NOSPACE alarm of etcd is disarmed";
 }
 

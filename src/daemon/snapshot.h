@@ -64,6 +64,7 @@ const char* get_phase_name(protocol::NodePhase phase);
 std::optional<std::string> find_readiness_failure(const protocol::NodeStatus& status,
                                                   const protocol::NodeConfig& config, const DaemonProblems& problems);
 // Returns an empty string if stopping the node affects nobody.
-std::string describe_stop_consequence(const Snapshot& snapshot);
+std::string describe_stop_consequence(const DaemonProblems& problems, bool is_safe_to_stop,
+                                      const std::string& consequence);
 
 }  // namespace coblob::daemon

@@ -6,7 +6,6 @@
 
 #include <cstring>
 
-#include "daemon/buffered_file.h"
 #include "daemon/lock_file.h"
 #include "platform/system_error.h"
 
@@ -25,6 +24,16 @@ std::optional<FileFingerprint> read_fingerprint(int descriptor) {
 bool has_fingerprint(const std::filesystem::path& path, const std::optional<FileFingerprint>& fingerprint) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   return fingerprint && file && read_fingerprint(file.get()) == fingerprint;
+}
+
+void sync_stream(std::FILE* stream) {
+  check_system_call(std::fflush(stream), "write");
+  check_system_call(fsync(fileno(stream)), "fsync");
+}
+
+[[noreturn]] void throw_load_failure(const std::filesystem::path& path, const std::exception& cause) {
+  throw std::runtime_error(fmt::format("cannot load the saved file {}: {}; to start without its replicas, move it away",
+                                       path.string(), cause.what()));
 }
 
 }  // namespace
@@ -79,26 +88,59 @@ void StateDirectory::warn_about_free_space(uint64_t replica_bytes) const {
                space.available, replica_bytes);
 }
 
-SavedFile StateDirectory::load_file(ValueAllocator& allocator) {
+SavedFile StateDirectory::load_file(ValueAllocator& allocator, bool may_defer_replicas) {
   if (!std::filesystem::exists(file_path_)) return {};
   try {
-    const auto start_time = std::chrono::steady_clock::now();
-    const MappedFile input(file_path_);
-    const std::optional<FileFingerprint> fingerprint = read_fingerprint(input.get_descriptor());
-    SavedFile file = read_saved_file(input, allocator);
+    const std::optional<FileFingerprint> fingerprint =
+        read_fingerprint(opened_file_.emplace(file_path_).get_descriptor());
+    SavedFile file = read_opened_file(allocator, may_defer_replicas);
     check_file_owner(file);
     loaded_fingerprint_ = fingerprint;
-    spdlog::info("loaded {} replicas, {} bytes, from {} in {} ms", file.state.replicas.size(), input.get_bytes().size(),
-                 file_path_.string(), (std::chrono::steady_clock::now() - start_time) / std::chrono::milliseconds(1));
+    if (!file.state.has_unloaded_replicas) {
+      opened_file_.reset();
+      if (file.state.replicas.empty()) state_without_replicas_ = file.state;
+    }
     return file;
   } catch (const DamagedFileError& error) {
     quarantine_file(error.what());
     return {};
   } catch (const std::runtime_error& error) {
-    throw std::runtime_error(
-        fmt::format("cannot load the saved file {}: {}; to start without its replicas, move it away",
-                    file_path_.string(), error.what()));
+    throw_load_failure(file_path_, error);
   }
+}
+
+protocol::SavedState StateDirectory::load_deferred_replicas(ValueAllocator& allocator) try {
+  if (!opened_file_) return std::move(state_without_replicas_);
+  SavedFile file = read_opened_file(allocator, /*may_defer_replicas=*/false);
+  opened_file_.reset();
+  return std::move(file.state);
+} catch (const DamagedFileError&) {
+  throw;
+} catch (const std::runtime_error& error) {
+  throw_load_failure(file_path_, error);
+}
+
+SavedFile StateDirectory::read_opened_file(ValueAllocator& allocator, bool may_defer_replicas) const {
+  const auto start_time = std::chrono::steady_clock::now();
+  SavedFile file = (may_defer_replicas ? read_saved_identity : read_saved_file)(*opened_file_, allocator);
+  if (file.state.has_unloaded_replicas) return file;
+  spdlog::info("loaded {} replicas, {} bytes, from {} in {} ms", file.state.replicas.size(),
+               opened_file_->get_bytes().size(), file_path_.string(),
+               (std::chrono::steady_clock::now() - start_time) / std::chrono::milliseconds(1));
+  return file;
+}
+
+void StateDirectory::write_replicas(std::span<const protocol::ReplicaSource> sources, protocol::ClusterVersion version,
+                                    WallTime save_time) try {
+  auto file = std::make_unique<PartialFile>(temporary_path_, version);
+  file->writer.write_replicas(sources);
+  sync_stream(file->output.get_stream());
+  file->replica_count = sources.size();
+  file->save_time = save_time;
+  partial_file_ = std::move(file);
+} catch (const std::system_error&) {
+  unlink(temporary_path_.c_str());
+  throw;
 }
 
 void StateDirectory::save_file(const SavedFile& file, std::span<const protocol::ReplicaSource> sources,
@@ -106,7 +148,7 @@ void StateDirectory::save_file(const SavedFile& file, std::span<const protocol::
   if (removal_.valid()) removal_.get();
   try {
     std::filesystem::create_directories(directory_);
-    write_temporary_file(file, sources);
+    write_temporary_file(file, sources, /*may_use_partial_file=*/label.empty());
     const bool is_first_loadable_file = saved_path_.empty() && label.empty();
     if (is_first_loadable_file) {
       // A start after a crash between the next renames finds this file instead of none.
@@ -170,19 +212,30 @@ void StateDirectory::check_file_owner(const SavedFile& file) const {
                                        file.node_name, file.cluster_name, node_name_, cluster_name_));
 }
 
-void StateDirectory::quarantine_file(std::string_view damage) const {
+void StateDirectory::quarantine_file(std::string_view damage) {
+  opened_file_.reset();
+  release_file();
   const std::string new_path = make_labeled_path("damaged");
   std::filesystem::rename(file_path_, new_path);
   spdlog::error("the saved file {} is damaged ({}); it is kept as {}, and this node starts without its replicas",
                 file_path_.string(), damage, new_path);
 }
 
-void StateDirectory::write_temporary_file(const SavedFile& file,
-                                          std::span<const protocol::ReplicaSource> sources) const {
+void StateDirectory::write_temporary_file(const SavedFile& file, std::span<const protocol::ReplicaSource> sources,
+                                          bool may_use_partial_file) {
+  if (const std::unique_ptr<PartialFile> partial = std::move(partial_file_)) {
+    if (may_use_partial_file && partial->version == file.state.cluster_version &&
+        partial->replica_count == sources.size()) {
+      SavedFile headers = file;
+      headers.state.save_time = partial->save_time;
+      partial->writer.write_headers(headers);
+      return sync_stream(partial->output.get_stream());
+    }
+    unlink(temporary_path_.c_str());
+  }
   const BufferedFile output(temporary_path_, O_WRONLY | O_CREAT | O_EXCL, "w");
   write_saved_file(output.get_stream(), file, sources);
-  check_system_call(std::fflush(output.get_stream()), "write");
-  check_system_call(fsync(fileno(output.get_stream())), "fsync");
+  sync_stream(output.get_stream());
 }
 
 }  // namespace coblob::daemon

@@ -4,6 +4,7 @@
 #include <future>
 #include <optional>
 
+#include "daemon/buffered_file.h"
 #include "daemon/saved_file.h"
 #include "platform/file_descriptor.h"
 
@@ -39,7 +40,17 @@ class StateDirectory {
 
   // The result is empty if there is no file, or if the file is damaged; it is then renamed and kept.
   // Throws std::runtime_error if the file is unreadable, or belongs to another cluster, node or format version.
-  SavedFile load_file(ValueAllocator& allocator);
+  // With may_defer_replicas, the result can have has_unloaded_replicas.
+  SavedFile load_file(ValueAllocator& allocator, bool may_defer_replicas = false);
+  // Returns the whole state after such a call, or after one that found no file. Any thread may call it. It throws in
+  // the same way, or DamagedFileError; then call quarantine_file.
+  protocol::SavedState load_deferred_replicas(ValueAllocator& allocator);
+  void quarantine_file(std::string_view damage);
+
+  // Writes the replicas of the next save_file ahead, on any thread. That call writes them again if it has a label,
+  // another version or further sources. Throws std::system_error.
+  void write_replicas(std::span<const protocol::ReplicaSource> sources, protocol::ClusterVersion version,
+                      WallTime save_time);
 
   // Replaces the file atomically and durably, or throws std::system_error and leaves no partial file.
   // A file that this object did not load is kept under another name. With a label, the new file gets another name,
@@ -55,6 +66,18 @@ class StateDirectory {
   void start_removal();
 
  private:
+  // The temporary file, without its headers.
+  struct PartialFile {
+    PartialFile(const std::filesystem::path& path, protocol::ClusterVersion cluster_version)
+        : output(path, O_WRONLY | O_CREAT | O_EXCL, "w"), version(cluster_version) {}
+
+    BufferedFile output;
+    protocol::ClusterVersion version;
+    SavedFileWriter writer{output.get_stream(), version};
+    size_t replica_count = 0;
+    WallTime save_time{};
+  };
+
   // Renames the file if it exists, and logs reason. Throws std::system_error.
   void keep_file(std::string_view label, std::string_view reason);
   bool has_loaded_file() const;
@@ -63,8 +86,9 @@ class StateDirectory {
   void keep_interrupted_file(const std::filesystem::path& path) const;
   std::string make_labeled_path(std::string_view label) const;
   void check_file_owner(const SavedFile& file) const;
-  void quarantine_file(std::string_view damage) const;
-  void write_temporary_file(const SavedFile& file, std::span<const protocol::ReplicaSource> sources) const;
+  SavedFile read_opened_file(ValueAllocator& allocator, bool may_defer_replicas) const;
+  void write_temporary_file(const SavedFile& file, std::span<const protocol::ReplicaSource> sources,
+                            bool may_use_partial_file);
 
   std::filesystem::path directory_;
   std::filesystem::path file_path_;
@@ -74,6 +98,9 @@ class StateDirectory {
   std::string node_name_;
   FileDescriptor lock_;
   std::optional<FileFingerprint> loaded_fingerprint_;
+  std::optional<MappedFile> opened_file_;        // While its replicas are deferred.
+  protocol::SavedState state_without_replicas_;  // Of a loaded file that has none.
+  std::unique_ptr<PartialFile> partial_file_;
   std::string saved_path_;  // Of the file that save_file has written, which a retry replaces.
   std::future<void> removal_;
 };

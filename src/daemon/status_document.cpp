@@ -43,7 +43,8 @@ Json describe_summary(const Snapshot& snapshot) {
                   {"is_ready", !readiness_failure},
                   {"readiness_failure", readiness_failure.value_or("")},
                   {"is_safe_to_stop", snapshot.node.is_safe_to_stop},
-                  {"stop_consequence", describe_stop_consequence(snapshot)},
+                  {"stop_consequence", describe_stop_consequence(snapshot.problems, snapshot.node.is_safe_to_stop,
+                                                                 snapshot.node.stop_consequence)},
                   {"is_link_congested", snapshot.node.is_link_congested},
                   {"is_cluster_congested", snapshot.node.is_cluster_congested},
                   {"link_delay_ms", convert_to_milliseconds(snapshot.node.link_delay)},
@@ -143,6 +144,13 @@ std::string format_element(const mirror::WorkerStatistics& worker) {
                          {"retained_bytes", worker.retained_bytes}});
 }
 
+std::string format_element(const protocol::DomainStatus& domain) {
+  return serialize_json({{"name", domain.name},
+                         {"node_count", domain.node_count},
+                         {"is_safe_to_stop", domain.is_safe_to_stop},
+                         {"stop_consequence", domain.stop_consequence}});
+}
+
 // Adds an array to a serialized object. A JSON tree of thousands of shards would stall the control thread.
 void append_array(std::string& object, std::string_view name, const auto& elements) {
   object.pop_back();
@@ -159,7 +167,12 @@ void append_array(std::string& object, std::string_view name, const auto& elemen
 std::string format_status_document(const Snapshot& snapshot) {
   std::vector<mirror::WorkerStatistics> workers = snapshot.mirror.workers;
   std::ranges::sort(workers, std::greater(), &mirror::WorkerStatistics::pinned_bytes);
+  std::vector<protocol::DomainStatus> domains = snapshot.node.failure_domains;
+  for (protocol::DomainStatus& domain : domains)
+    domain.stop_consequence =
+        describe_stop_consequence(snapshot.problems, domain.is_safe_to_stop, domain.stop_consequence);
   std::string document = format_status_summary(snapshot);
+  append_array(document, "failure_domains", domains);
   append_array(document, "workers", workers);
   append_array(document, "most_read_keys", snapshot.mirror.most_read_keys);
   append_array(document, "most_invalidated_keys", snapshot.node.hot_keys);

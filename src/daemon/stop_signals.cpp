@@ -2,8 +2,6 @@
 
 #include <sys/signalfd.h>
 
-#include <csignal>
-
 #include "platform/system_error.h"
 
 namespace coblob::daemon {
@@ -12,7 +10,7 @@ namespace {
 sigset_t make_stop_signal_set() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal : {SIGTERM, SIGINT, SIGQUIT, SIGPWR, SIGXCPU}) sigaddset(&signals, signal);
+  for (const int signal : {SIGTERM, SIGINT, SIGQUIT, SIGPWR, SIGXCPU, kRestartSignal}) sigaddset(&signals, signal);
   return signals;
 }
 
@@ -28,11 +26,12 @@ StopSignals::StopSignals(asio::io_context& io_context) : descriptor_(io_context)
   descriptor_.assign(check_system_call(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
 }
 
-void StopSignals::watch_signals(std::function<void()> handler) {
+void StopSignals::watch_signals(std::function<void(int)> handler) {
   descriptor_.async_wait(asio::posix::stream_descriptor::wait_read,
                          lifetime_.guard([this, handler = std::move(handler)](asio::error_code /*error*/) {
                            signalfd_siginfo information;
-                           while (read(descriptor_.native_handle(), &information, sizeof(information)) > 0) handler();
+                           while (read(descriptor_.native_handle(), &information, sizeof(information)) > 0)
+                             handler(static_cast<int>(information.ssi_signo));
                            watch_signals(handler);
                          }));
 }

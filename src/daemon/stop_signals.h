@@ -2,13 +2,17 @@
 
 #include <asio/io_context.hpp>
 #include <asio/posix/stream_descriptor.hpp>
+#include <csignal>
 #include <functional>
 
 #include "platform/lifetime.h"
 
 namespace coblob::daemon {
 
-// Blocks SIGTERM, SIGINT, SIGQUIT, SIGPWR and SIGXCPU, so that only StopSignals receives them. Call it before the
+// After this stop signal, a storage node keeps its replicas.
+inline constexpr int kRestartSignal = SIGUSR2;
+
+// Blocks that, SIGTERM, SIGINT, SIGQUIT, SIGPWR and SIGXCPU, so that only StopSignals receives them. Call it before the
 // process starts a thread.
 void block_stop_signals();
 
@@ -18,7 +22,7 @@ class StopSignals {
   explicit StopSignals(asio::io_context& io_context);
 
   // Calls handler from the event loop once for each signal.
-  void watch_signals(std::function<void()> handler);
+  void watch_signals(std::function<void(int signal)> handler);
 
  private:
   asio::posix::stream_descriptor descriptor_;

@@ -33,6 +33,7 @@ Value ValueLoader::start_copy(ByteSpan bytes) {
 
 void ValueLoader::submit_job() {
   if (ranges_.empty()) return;
+  allocator_.finish_allocations();
   if (jobs_.size() == kMaxJobCount) finish_oldest_job();
   range_bytes_ = 0;
   Job& job = jobs_.emplace_back(Job{std::exchange(ranges_, {}), source_});

@@ -114,12 +114,17 @@ struct MirrorWriter::Components {
     return true;
   }
 
+  bool run_compaction_step(Time now) {
+    if (is_compaction_paused) return false;
+    return compactor.run_step(now) ||
+           ((limiter.needs_packing() || compactor.is_packing_requested()) && compactor.pack_next_block(now));
+  }
+
   // Returns false if nothing is left to do at this time.
   bool run_maintenance_step(Time now) {
     const bool is_collecting = arena.collect_released_blocks();
     const bool is_trimming = limiter.continue_trim();
-    return limiter.release_page() || cache.evict_entries() || compactor.run_step(now) ||
-           ((limiter.needs_packing() || compactor.is_packing_requested()) && compactor.pack_next_block(now)) ||
+    return limiter.release_page() || cache.evict_entries() || run_compaction_step(now) ||
            cache.get_hot_zone().continue_large_copy() || is_collecting || is_trimming;
   }
 
@@ -132,6 +137,7 @@ struct MirrorWriter::Components {
   MemoryLimiter limiter;
   Cache cache;
   Compactor compactor;
+  bool is_compaction_paused = false;
   std::function<uint64_t()> read_replica_bytes;
   Time next_periodic_work_time;
   uint64_t period_count = 0;
@@ -196,6 +202,8 @@ bool MirrorWriter::run_maintenance(Time now) {
   const bool has_more_work = components_->run_maintenance(now);
   return components_->workers.flush_changes() || has_more_work;
 }
+
+void MirrorWriter::set_compaction_paused(bool is_paused) { components_->is_compaction_paused = is_paused; }
 
 void MirrorWriter::set_private_memory_source(std::function<uint64_t()> read_bytes) {
   components_->limiter.set_private_memory_source(std::move(read_bytes));

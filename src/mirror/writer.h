@@ -59,6 +59,9 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
   // again without blocking. It needs no timer.
   bool run_maintenance(Time now);
 
+  // While it is paused, no value moves, so another thread may read values without an AddressLock.
+  void set_compaction_paused(bool is_paused);
+
   // run_maintenance then counts the result of read_bytes against MirrorConfig::memory_bytes.
   void set_private_memory_source(std::function<uint64_t()> read_bytes);
   // read_bytes returns the size of the committed blobs, for make_room.

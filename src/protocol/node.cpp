@@ -18,6 +18,13 @@ Node::Node(NodeConfig config, Environment& environment, CacheStore& cache, Value
 
 Node::~Node() = default;
 
+void Node::load_replicas(std::vector<SavedReplica> replicas, const std::vector<LoadedCheckpoint>& checkpoints,
+                         Time now) {
+  components_->context.now = now;
+  components_->persistence.log.adopt_checkpoints(checkpoints);
+  components_->shards.loader.start_load(std::move(replicas));
+}
+
 Time Node::advance(Time now) {
   components_->context.now = now;
   if (components_->is_running()) return components_->advance();
@@ -102,15 +109,20 @@ SubscriptionId Node::start_subscription(SubscribeOperation operation, Time now, 
 
 void Node::end_subscription(SubscriptionId id) { components_->subscriptions.table.end_subscription(id); }
 
-void Node::start_drain(Time now) {
+void Node::start_drain(Time now, DrainPurpose purpose) {
   Components& components = *components_;
   components.context.now = now;
   if (components.failover.drain || components.stop_time) return;
-  components.failover.drain.emplace(components.context, components.shards.table, components.leases.tree);
+  components.failover.drain.emplace(components.context, components.shards.table, components.leases.tree, purpose);
+  if (purpose == DrainPurpose::kRestart) components.metadata.registration.announce_restart();
   components.failover.reconfigurator.start_drain();
   components.children.admission.dismiss_children();
   components.metadata.registration.set_node_state(NodeState::kDraining);
 }
+
+bool Node::is_save_due() const { return components_->failover.drain && components_->failover.drain->is_save_due(); }
+
+void Node::finish_save() { components_->failover.drain->finish_save(); }
 
 bool Node::is_drain_finished() const {
   return components_->failover.drain && components_->failover.drain->is_finished() &&
@@ -153,6 +165,9 @@ std::vector<ReplicaSource> Node::make_replica_sources() const {
 SavedState Node::export_state_without_replicas(Time now) {
   components_->context.now = now;
   components_->leases.holder.cancel_leases();
+  components_->shards.loader.finish_load();
+  // Without its replicas, a state would tell a recovery that there were none.
+  if (components_->shards.table.get_file_activity() == FileActivity::kLoading) return {};
   // A node that wrote no record has changed nothing, and its ID may come from an etcd that has lost data.
   if (!components_->metadata.registration.has_proposed_record()) return {};
   SavedState state{.incarnations = components_->shards.table.get_needed_incarnations().to_vector(),
@@ -166,7 +181,8 @@ SavedState Node::export_state_without_replicas(Time now) {
 bool Node::is_saved_state_needed() const {
   NodeSet predecessors = components_->shards.table.get_needed_incarnations();
   predecessors.erase(components_->context.config.id);
-  return !components_->context.has_joined || !predecessors.empty() || has_loaded_unreplaced_blobs();
+  return !components_->context.has_joined || components_->shards.table.is_file_active() || !predecessors.empty() ||
+         has_loaded_unreplaced_blobs();
 }
 
 bool Node::has_loaded_unreplaced_blobs() const { return components_->shards.table.has_loaded_unreplaced_blobs(); }
@@ -256,7 +272,9 @@ NodeStatus Node::get_status(Time now, StatusDetail detail) {
   status.child_directory_entry_count = components.child_caches.directory.get_entry_count();
   status.record_problem = components.metadata.sync.describe_problem();
   add_quorum_status(components.context, components.metadata, components.find_missing_voters(), status);
+  status.is_loading_replicas = components.shards.table.get_file_activity() == FileActivity::kLoading;
   assess_stop(components.context, components.shards.table, status);
+  if (detail == StatusDetail::kFull) assess_domain_restarts(components.context, status);
   status.persistence = components.persistence.log.get_status();
   status.has_etcd_regressed = components.context.has_etcd_regressed;
   status.waiting_writes.writer_queue = components.gateway.writes.count_queued_writes();

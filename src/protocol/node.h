@@ -6,6 +6,7 @@
 #include "base/operations.h"
 #include "coblob/result.h"
 #include "protocol/common/config.h"
+#include "protocol/common/drain_purpose.h"
 #include "protocol/common/environment.h"
 #include "protocol/format/saved_state.h"
 #include "protocol/runtime/admin_command.h"
@@ -26,6 +27,10 @@ class Node final : public OperationService {
   Node(NodeConfig config, Environment& environment, CacheStore& cache, ValueAllocator& allocator,
        SavedState saved_state, Time now);
   ~Node() override;
+
+  // Supplies the rest of a saved_state with has_unloaded_replicas. Until advance has indexed them, the node serves
+  // operations, but joins no shard, answers no recovery and finishes no drain. Without this call it exports no state.
+  void load_replicas(std::vector<SavedReplica> replicas, const std::vector<LoadedCheckpoint>& checkpoints, Time now);
 
   // Runs due timers and sends batched messages. Returns the time of the next call if no event comes first.
   Time advance(Time now);
@@ -50,7 +55,12 @@ class Node final : public OperationService {
   void end_subscription(SubscriptionId id) override;
 
   // Moves this node's shards to other nodes, as far as they can take them. Operations continue meanwhile.
-  void start_drain(Time now);
+  // For a restart, it keeps each replica whose shard has two others, and its substitute copies nothing.
+  void start_drain(Time now, DrainPurpose purpose = DrainPurpose::kRemoval);
+  // True if the drain of a restart waits for the caller to write make_replica_sources, on any thread, and then to call
+  // finish_save. Those sources stay valid, and are all of the final ones unless their count has grown.
+  bool is_save_due() const;
+  void finish_save();
   bool is_drain_finished() const;
   // Fails all pending and later operations and then only confirms entries of the record log. The phase becomes
   // kStopped within a second, or within three after a complete drain.

@@ -43,12 +43,12 @@ Node::Components::Components(OperationService& node, NodeConfig config, Environm
 }
 
 std::map<ShardId, Epoch> Node::Components::load_replicas(SavedState& saved_state) {
-  if (!saved_state.replicas.empty()) context.wall_clock.record_load(saved_state.save_time);
+  if (!saved_state.replicas.empty() || saved_state.has_unloaded_replicas)
+    context.wall_clock.record_load(saved_state.save_time);
   shards.table.set_rolled_back_incarnations(NodeSet(saved_state.rolled_back_incarnations));
-  for (SavedReplica& replica : saved_state.replicas) {
-    if (!shards.table.load_replica(std::move(replica)))
-      context.report_failure("a saved replica is malformed or its shard does not exist");
-  }
+  if (saved_state.has_unloaded_replicas) return {};
+  shards.loader.start_load(std::move(saved_state.replicas));
+  shards.loader.finish_load();
   return shards.table.get_log_epochs();
 }
 
@@ -135,6 +135,7 @@ Time Node::Components::advance() {
   voting.run_timers();
   metadata.run_timers();
   bool has_more_work = context.reclaimer.free_next_entries();
+  has_more_work = shards.loader.load_next_blobs() || has_more_work;
   has_more_work = coherence.sharer.drop_expired_copies() || has_more_work;
   // Local messages can cause more, so their number is limited like that of a peer's.
   for (int pass = 0; pass == 0 || (router.has_local_messages() && pass < kMaxLocalPasses); ++pass) {

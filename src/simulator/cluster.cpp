@@ -81,7 +81,12 @@ Daemon& Cluster::start_daemon(HostIndex host, std::optional<HostIndex> name_host
     for (const std::string& warning : protocol::load_disk_log(state.disk.log, config.name, saved_state))
       daemon.write_log(protocol::LogLevel::kWarning, warning);
   }
-  daemon.start_node(std::move(config), std::move(saved_state));
+  protocol::SavedState identity = state.disk.saved_file;
+  identity.has_unloaded_replicas = !std::exchange(identity.replicas, {}).empty();
+  if (config.persistence.is_enabled)
+    protocol::load_disk_log(state.disk.log, config.name, identity, config.max_cluster_version,
+                            protocol::LoadScope::kIdentity);
+  daemon.start_node(std::move(config), std::move(saved_state), std::move(identity));
   return daemon;
 }
 
@@ -93,10 +98,11 @@ void Cluster::crash_daemon(Daemon& daemon, CrashKind kind) {
   daemon.end_process();
 }
 
-void Cluster::drain_daemon(Daemon& daemon) {
-  context.write_trace("cluster: n{} drains", daemon.get_id());
+void Cluster::drain_daemon(Daemon& daemon, protocol::DrainPurpose purpose) {
+  context.write_trace("cluster: n{} drains{}", daemon.get_id(),
+                      purpose == protocol::DrainPurpose::kRestart ? " for a restart" : "");
   daemon.has_stop_signal = true;
-  daemon.get_loop().post_handler([&daemon](Time now) { daemon.get_node().start_drain(now); });
+  daemon.get_loop().post_handler([&daemon, purpose](Time now) { daemon.get_node().start_drain(now, purpose); });
 }
 
 bool Cluster::restore_old_disk(HostIndex host) {
@@ -124,6 +130,7 @@ void Cluster::update_saved_file(Daemon& daemon) {
   Host& host = hosts_[daemon.get_host()];
   protocol::Node& node = daemon.get_node();
   if (node.get_phase() >= protocol::NodePhase::kStopped) {
+    daemon.finish_load();
     protocol::SavedState state = node.export_state(daemon.read_clock());
     context.write_trace("cluster: n{} exits with {} saved replicas", daemon.get_id(), state.replicas.size());
     if (protocol::is_complete_drain(state)) host.disk.log = {};

@@ -42,7 +42,7 @@ class Cluster {
   Daemon& start_daemon(HostIndex host, std::optional<HostIndex> name_host = std::nullopt);
   void crash_daemon(Daemon& daemon, CrashKind kind);
   // The daemon exits when its drain ends, and saves the replicas that the cluster still needs.
-  void drain_daemon(Daemon& daemon);
+  void drain_daemon(Daemon& daemon, protocol::DrainPurpose purpose = protocol::DrainPurpose::kRemoval);
 
   // The hosts of the cache-only nodes, whose indexes follow those of all storage hosts.
   std::vector<HostIndex> get_child_hosts() const;

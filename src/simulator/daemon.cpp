@@ -25,12 +25,46 @@ Daemon::Daemon(Cluster& cluster, HostIndex host, HostClock clock, const protocol
       name_(config.name),
       token_(protocol::get_incarnation_token(config)) {}
 
-void Daemon::start_node(protocol::NodeConfig config, protocol::SavedState saved_state) {
+void Daemon::start_node(protocol::NodeConfig config, protocol::SavedState saved_state, protocol::SavedState identity) {
   // A file does not keep the identity of buffers.
   for (protocol::SavedReplica& replica : saved_state.replicas)
     replica = decode_object<protocol::SavedReplica>(as_byte_span(encode_object(replica))).value();
+  if (context_.rates.max_file_delay > Duration::zero() && identity.has_unloaded_replicas &&
+      !identity.record_log.empty()) {
+    unloaded_state_ = std::exchange(saved_state, std::move(identity));
+    run_after_file_delay([this] { finish_load(); });
+  }
   node_ = std::make_unique<protocol::Node>(std::move(config), *this, cache_, allocator_, std::move(saved_state),
                                            read_clock());
+}
+
+void Daemon::run_after_file_delay(std::function<void()> action) {
+  const Duration max_delay = context_.rates.max_file_delay;
+  context_.scheduler.schedule_action(
+      context_.random.draw_duration(max_delay / 2, max_delay),
+      [this, action = std::move(action)] { loop_.post_handler([action](Time /*now*/) { action(); }); });
+}
+
+void Daemon::finish_load() {
+  if (std::optional<protocol::SavedState> state = std::exchange(unloaded_state_, std::nullopt)) {
+    context_.write_trace("n{} has read {} replicas", id_, state->replicas.size());
+    node_->load_replicas(std::move(state->replicas), state->disk_log.checkpoints, read_clock());
+  }
+}
+
+// Another thread of a daemon reads the replicas meanwhile.
+void Daemon::start_save() {
+  const auto encode_replicas = [](const std::vector<protocol::ReplicaSource>& sources) {
+    std::string bytes;
+    for (const protocol::ReplicaSource& source : sources) bytes += encode_object(source.copy_replica());
+    return bytes;
+  };
+  std::vector<protocol::ReplicaSource> sources = node_->make_replica_sources();
+  run_after_file_delay([this, encode_replicas, bytes = encode_replicas(sources), sources] {
+    if (node_->make_replica_sources().size() < sources.size() || encode_replicas(sources) != bytes)
+      context_.report_violation("environment_misuse", "n{} has changed its replicas during their save", id_);
+    node_->finish_save();
+  });
 }
 
 protocol::NodeStatus Daemon::get_status() {
@@ -83,6 +117,7 @@ void Daemon::deliver_refusal(NodeId peer) {
 Time Daemon::advance_node(Time now) {
   if (node_->is_drain_finished()) node_->stop(now);
   const Time next_time = node_->advance(now);
+  if (node_->is_save_due() && !std::exchange(has_started_save_, true)) start_save();
   if (node_->get_phase() == protocol::NodePhase::kFailed) {
     context_.write_trace("n{} fails: {}", id_, node_->get_failure_reason());
     if (!cluster_.are_failures_expected && !is_declared_destroyed && !node_->needs_new_incarnation()) {

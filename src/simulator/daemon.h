@@ -18,7 +18,10 @@ class Daemon final : public DaemonProcess, public protocol::Environment {
   Daemon(Cluster& cluster, HostIndex host, HostClock clock, const protocol::NodeConfig& config,
          DaemonIndex predecessor);
 
-  void start_node(protocol::NodeConfig config, protocol::SavedState saved_state);
+  // identity is saved_state without its replicas, which then arrive within FaultRates::max_file_delay.
+  void start_node(protocol::NodeConfig config, protocol::SavedState saved_state, protocol::SavedState identity);
+  // Passes them to the node, unless that has been done.
+  void finish_load();
   // Ends the process. Its cache stays readable, and its pending operations fail as they would in a worker.
   void end_process();
 
@@ -99,6 +102,8 @@ class Daemon final : public DaemonProcess, public protocol::Environment {
   void flush_output() override;
   Peer& get_peer(NodeId peer);
   void finish_last_run_write();
+  void start_save();
+  void run_after_file_delay(std::function<void()> action);
 
   std::string name_;
   uint64_t token_;
@@ -106,6 +111,8 @@ class Daemon final : public DaemonProcess, public protocol::Environment {
   std::vector<Peer> peers_;  // By NodeId.
   std::optional<std::string> unwritten_last_run_;
   bool is_writing_batch_ = false;
+  std::optional<protocol::SavedState> unloaded_state_;
+  bool has_started_save_ = false;
   std::vector<std::tuple<NodeId, std::string, bool, bool>> queued_frames_;
   uint64_t memory_request_count_ = 0;
   std::unique_ptr<protocol::Node> node_;

@@ -159,7 +159,8 @@ void FaultInjector::crash_daemon(Daemon& daemon, Duration downtime) {
 
 void FaultInjector::drain_daemon(Daemon& daemon, Duration downtime) {
   hosts_[daemon.get_host()].remaining_downtime = downtime;
-  cluster_.drain_daemon(daemon);
+  const bool is_restart = hosts_[daemon.get_host()].is_in_cluster && random_.draw_bool(0.6);
+  cluster_.drain_daemon(daemon, is_restart ? protocol::DrainPurpose::kRestart : protocol::DrainPurpose::kRemoval);
   if (!random_.draw_bool(0.2)) return;
   // An operator may end the drain early.
   context_.scheduler.schedule_action(random_.draw_skewed_duration(1s), [&daemon] {

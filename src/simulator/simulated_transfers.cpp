@@ -90,7 +90,7 @@ void SimulatedTransfers::run_step(ValueId id, Pull& pull) {
   if (pull.value && pull.received_size == pull.size) {
     const MutableValue copy = HeapAllocator().allocate_value(pull.size);
     std::ranges::copy(pull.value->get_bytes(), copy->data());
-    share_value(id, copy);
+    if (!find_shared_value(id)) share_value(id, copy);
     return finish_attempt(id, pull, copy);
   }
   if (context_.get_time() >= pull.contact_time + kPullStallTimeout) {

@@ -193,6 +193,7 @@ SimulationConfig generate_config(uint64_t seed) {
   if (random.draw_bool(0.25)) draw_persistence(random, config);
   config.node.departed_node_retention =
       random.draw_element<Duration>({100ms, 1s, 5s, config.node.departed_node_retention});
+  config.rates.max_file_delay = random.draw_element<Duration>({0ms, 50ms, 500ms, 2s});
   return config;
 }
 

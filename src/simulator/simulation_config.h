@@ -32,6 +32,7 @@ struct FaultRates {
   double eviction_probability = 0;  // Per operation of a worker.
   Duration max_disk_delay = 2ms;    // Of a write and sync of the disk log.
   double disk_failure_probability = 0;
+  Duration max_file_delay{};  // Of the load and the save of all replicas. With zero, a node starts with its replicas.
 };
 
 enum class FaultKind : uint8_t {

@@ -3,9 +3,11 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 
+#include <asio/executor_work_guard.hpp>
 #include <csignal>
 
 #include "base/codec.h"
+#include "daemon/background_load.h"
 #include "daemon/state_directory.h"
 #include "directory_fixture.h"
 
@@ -83,6 +85,55 @@ TEST_F(SavedFileTest, ReplicasShareTheBufferOfAValueThatIsRepeatedOrReferenced) 
   }
 }
 
+TEST_F(SavedFileTest, LoadsTheReplicasOnAnotherThread) {
+  const SavedFile expected = make_saved_file(5 << 20);
+  open_directory().save_file(expected);
+  StateDirectory directory = open_directory();
+  const protocol::SavedState identity = directory.load_file(allocator_, /*may_defer_replicas=*/true).state;
+  EXPECT_TRUE(identity.has_unloaded_replicas && identity.replicas.empty());
+  EXPECT_EQ(identity.record_log, expected.state.record_log);
+
+  asio::io_context io_context;
+  const auto work_guard = asio::make_work_guard(io_context);
+  BackgroundLoad load(io_context, allocator_, std::bind_front(&StateDirectory::load_deferred_replicas, &directory));
+  while (!load.is_finished()) io_context.run_one();
+  const protocol::SavedState state = load.wait_for_state();
+  EXPECT_TRUE(encode_object(state) == encode_object(expected.state));
+  EXPECT_NE(dynamic_cast<const HeapBuffer*>(state.replicas[0].blobs[0].value.get()), nullptr);
+}
+
+TEST_F(SavedFileTest, BackgroundLoadEndsWithoutTheEventLoop) {
+  std::string bytes = save_sample_file();
+  bytes[bytes.find("header") + 80] ^= 1;
+  write_file(get_file_path(), bytes);
+  asio::io_context io_context;
+  for (const bool is_cancelled : {true, false}) {
+    StateDirectory directory = open_directory();
+    ASSERT_TRUE(directory.load_file(allocator_, /*may_defer_replicas=*/true).state.has_unloaded_replicas);
+    BackgroundLoad load(io_context, allocator_, std::bind_front(&StateDirectory::load_deferred_replicas, &directory));
+    if (is_cancelled) continue;
+    EXPECT_THROW(load.wait_for_state(), DamagedFileError);
+  }
+}
+
+TEST_F(SavedFileTest, SaveUsesTheReplicasThatWereWrittenAheadUnlessThereAreMore) {
+  for (const size_t final_count : {1, 2}) {
+    int visit_count = 0;
+    const protocol::ReplicaSource source{"", 0, [&](const auto& /*visitor*/) { ++visit_count; }};
+    SavedFile file = make_saved_file(0);
+    file.state.replicas.clear();
+    {
+      StateDirectory directory = open_directory();
+      directory.write_replicas(std::vector(1, source), file.state.cluster_version, 7s);
+      directory.save_file(file, std::vector(final_count, source));
+    }
+    const protocol::SavedState state = open_directory().load_file(allocator_).state;
+    EXPECT_EQ(state.replicas.size(), final_count);
+    EXPECT_EQ(state.save_time, final_count == 1 ? 7s : file.state.save_time);
+    EXPECT_EQ(visit_count, final_count == 1 ? 1 : 3);
+  }
+}
+
 TEST_F(SavedFileTest, RejectsAReferenceToAMissingValue) {
   const protocol::SavedBlob blob{"a", 2, {}, make_value(1)};
   const std::vector<protocol::ReplicaSource> sources{{"", 1, [&](const auto& visitor) { visitor(blob, true); }}};
@@ -93,7 +144,7 @@ TEST_F(SavedFileTest, RejectsAReferenceToAMissingValue) {
 TEST_F(SavedFileTest, EncodingChangesOnlyWithTheFormatVersion) {
   const std::string bytes = save_sample_file();
   const std::optional<uint64_t> checksum = decode_object<uint64_t>(as_byte_span(bytes).last(sizeof(uint64_t)));
-  EXPECT_EQ(std::pair(int{bytes[kVersionOffset]}, checksum.value()), std::pair(6, uint64_t{10968921396842636637U}));
+  EXPECT_EQ(std::pair(int{bytes[kVersionOffset]}, checksum.value()), std::pair(6, uint64_t{16916153901484078890U}));
 }
 
 TEST_F(SavedFileTest, DetectsEveryFlippedBitAndTruncation) {

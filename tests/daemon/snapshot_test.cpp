@@ -84,10 +84,9 @@ TEST_F(SnapshotTest, ReadinessNamesEveryCause) {
 
 TEST_F(SnapshotTest, SpaceAlarmDoesNotHideARiskToTheData) {
   snapshot_.problems.has_etcd_space_alarm = true;
-  EXPECT_THAT(describe_stop_consequence(snapshot_), HasSubstr("NOSPACE"));
-  snapshot_.node.is_safe_to_stop = false;
-  snapshot_.node.stop_consequence = "it has the last replica";
-  EXPECT_EQ(describe_stop_consequence(snapshot_), snapshot_.node.stop_consequence);
+  EXPECT_THAT(describe_stop_consequence(snapshot_.problems, /*is_safe_to_stop=*/true, ""), HasSubstr("NOSPACE"));
+  EXPECT_EQ(describe_stop_consequence(snapshot_.problems, /*is_safe_to_stop=*/false, "it has the last replica"),
+            "it has the last replica");
 }
 
 }  // namespace

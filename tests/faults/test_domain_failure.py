@@ -1,48 +1,16 @@
 """One of three failure domains pauses, or is cut off from the others."""
 
-import json
 import time
-from pathlib import Path
 
 from support.daemon import check_blobs, store_blobs
-from support.daemon_process import read_settings
+from support.failure_domains import DOMAIN_COUNT, list_shard_domains, start_cluster_in_domains, wait_until_separated
 from support.load import CheckedLoad
-from support.polling import wait_until
 
 NODE_COUNT = 15
-DOMAIN_COUNT = 3
 
 
 def get_domain_indices(domain):
     return list(range(domain, NODE_COUNT, DOMAIN_COUNT))
-
-
-def list_shard_domains(status):
-    domains = {node["id"]: node["failure_domain"] for node in status["nodes"]}
-    return [{domains[member] for member in shard["members"] if member in domains} for shard in status["shards"]]
-
-
-def wait_until_separated(cluster):
-    def is_separated():
-        status = cluster.get_status()
-        has_all_domains = all(len(domains) == DOMAIN_COUNT for domains in list_shard_domains(status))
-        return has_all_domains and status["under_replicated_shard_count"] == 0
-
-    wait_until(is_separated, "each shard to have a member in each domain", timeout=120)
-
-
-def start_cluster_in_domains(start_cluster, **options):
-    """`coblob dev` gives each node its own domain, so the cluster restarts with other configs."""
-    cluster = start_cluster(node_count=NODE_COUNT, memory="64MiB", settings={"cluster.shard_count": 45}, **options)
-    cluster.terminate_nodes(*range(NODE_COUNT))
-    for index in range(NODE_COUNT):
-        path = Path(cluster.get_node(index)["config"])
-        settings = read_settings(path) | {"node.failure_domain": f"rack{index % DOMAIN_COUNT}"}
-        path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
-    cluster.restart_nodes(*range(NODE_COUNT))
-    cluster.wait_until_ready()
-    wait_until_separated(cluster)
-    return cluster
 
 
 def count_reads_without_lease(cluster, indices):
@@ -51,7 +19,7 @@ def count_reads_without_lease(cluster, indices):
 
 
 def test_paused_domain_stops_no_healthy_node(start_cluster):
-    cluster = start_cluster_in_domains(start_cluster)
+    cluster = start_cluster_in_domains(start_cluster, NODE_COUNT)
     store_blobs(cluster.connect())  # The first writes after a restart of all nodes wait for the earlier leases.
     for domain in range(DOMAIN_COUNT):
         paused_indices = get_domain_indices(domain)
@@ -71,7 +39,7 @@ def test_paused_domain_stops_no_healthy_node(start_cluster):
 
 
 def test_isolated_domain_that_reaches_etcd_takes_no_shard(start_cluster):
-    cluster = start_cluster_in_domains(start_cluster, namespaces=True)
+    cluster = start_cluster_in_domains(start_cluster, NODE_COUNT, namespaces=True)
     client = cluster.connect()
     blobs = store_blobs(client)
     isolated_indices = get_domain_indices(1)
@@ -94,7 +62,7 @@ def test_isolated_domain_that_reaches_etcd_takes_no_shard(start_cluster):
 
 
 def test_domain_behind_a_rejecting_firewall_takes_no_shard(start_cluster):
-    cluster = start_cluster_in_domains(start_cluster, namespaces=True)
+    cluster = start_cluster_in_domains(start_cluster, NODE_COUNT, namespaces=True)
     client = cluster.connect()
     blobs = store_blobs(client)
     isolated_indices = get_domain_indices(1)

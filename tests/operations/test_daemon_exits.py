@@ -10,9 +10,10 @@ from support.etcd import Etcd
 from support.polling import wait_until
 
 INDICES = range(3)
-IGNORED_SIGNALS = [signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2, signal.SIGALRM]
+IGNORED_SIGNALS = [signal.SIGHUP, signal.SIGUSR1, signal.SIGALRM]
 # The remaining signals that end a process by default and do not indicate a defect in it.
 OTHER_SIGNALS = [
+    signal.SIGUSR2,
     signal.SIGPWR,
     signal.SIGXCPU,
     signal.SIGVTALRM,

@@ -22,6 +22,12 @@ struct Situation : TestNode {
     set_node_state(node, NodeState::kDraining);
     shard.is_draining = node == context.config.id;
   }
+  void announce_restart(uint32_t node, NodeState state) {
+    NodeRecord record = *context.map.find_node(NodeId{node});
+    record.state = state;
+    record.is_restarting = true;
+    context.map.apply_nodes({record});
+  }
   void propose_move(uint32_t from, uint32_t to) { shard.move = {kShard, kFirstEpoch, NodeId{from}, NodeId{to}}; }
   // Node 4 has replaced node 3 and has not copied the shard.
   void await_third_member(Duration wait) {
@@ -69,6 +75,7 @@ std::string describe_plan(const RecordPlan& plan) {
   if (const auto& search = plan.search) {
     parts.push_back(absl::StrCat("keep ", join(search->kept_members), ", ask ",
                                  join(search->candidates - NodeSet(search->kept_members))));
+    if (search->is_for_substitute) parts.emplace_back("substitute");
     if (search->accepts_two_members) parts.emplace_back("else two members");
   }
   if (const auto& record = plan.record) {
@@ -201,6 +208,32 @@ TEST(RecordPlannerTest, OwnerRecordsTheStateOfReplication) {
       {"awaited member has exited", 1, [](Situation& s) { s.await_third_member(5s); s.set_exited({3}); },
        "end wait"},
       {"backfill delay is over", 1, [](Situation& s) { s.await_third_member(30s); },
+       "end wait"},
+  });
+}
+
+TEST(RecordPlannerTest, OwnerAwaitsARestartingMember) {
+  constexpr NodeState kSaved = NodeState::kStoppedWithSavedState;
+  check_plans({
+      {"restarting backup", 1, [](Situation& s) { s.announce_restart(3, NodeState::kDraining); },
+       "keep 1 2, ask 4 5; substitute; await 3"},
+      {"both backups restart", 1,
+       [](Situation& s) { s.announce_restart(2, NodeState::kDraining); s.announce_restart(3, NodeState::kDraining); },
+       "keep 1, ask 4 5"},
+      {"it has stopped", 1, [](Situation& s) { s.await_third_member(299s); s.announce_restart(3, kSaved); },
+       "delay backfill"},
+      {"it stays away", 1, [](Situation& s) { s.await_third_member(300s); s.announce_restart(3, kSaved); },
+       ""},
+      {"another owner has replaced it", 1,
+       [](Situation& s) { s.await_third_member(0s); s.shard.awaited_replica.reset(); s.announce_restart(3, kSaved); },
+       "await 3; delay backfill"},
+      {"another member drains", 1,
+       [](Situation& s) { s.await_third_member(1s); s.announce_restart(3, kSaved); s.set_draining(2); },
+       ""},
+      {"its successor has the replica", 1,
+       [](Situation& s) { s.await_third_member(60s); s.register_successor(3, 6, {3}); s.set_responsive({1, 2, 4, 6}); },
+       "keep 1 2, ask 6; delay backfill"},
+      {"its successor is empty", 1, [](Situation& s) { s.await_third_member(1s); s.register_successor(3, 6, {}); },
        "end wait"},
   });
 }

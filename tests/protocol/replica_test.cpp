@@ -50,8 +50,10 @@ TEST(ReplicaTest, LogDecidesBlobsAndSurvivesSaving) {
     append_entries(*original, row.entries, row.commit_index);
     EXPECT_EQ(node.context.replica_bytes, row.expected_value_count * Replica::get_footprint("a", make_test_payload()));
     ShardId shard{};
-    auto loaded = Replica::load_state(node.context, original->make_source(ShardId{7}).copy_replica(), shard);
+    SavedReplica saved = original->make_source(ShardId{7}).copy_replica();
+    auto loaded = Replica::load_log(node.context, saved, node.context.now, shard);
     ASSERT_NE(loaded, nullptr);
+    for (const SavedBlob& blob : saved.blobs) loaded->load_blob(blob, node.context.now);
     EXPECT_EQ(shard, 7U);
     for (const Replica* replica : {original.get(), loaded.get()}) {
       EXPECT_EQ(list_blobs(*replica), row.expected_blobs);
@@ -192,9 +194,8 @@ TEST(ReplicaTest, DiscardedEntriesLeaveNoTrace) {
 TEST(ReplicaTest, RejectsASavedIndexThatCouldWrap) {
   TestNode node(1);
   ShardId shard{};
-  EXPECT_EQ(Replica::load_state(node.context, Replica(node.context, {UINT64_MAX, 1}).make_source(shard).copy_replica(),
-                                shard),
-            nullptr);
+  SavedReplica saved = Replica(node.context, {UINT64_MAX, 1}).make_source(shard).copy_replica();
+  EXPECT_EQ(Replica::load_log(node.context, saved, node.context.now, shard), nullptr);
 }
 
 TEST(ReplicaTest, PageOfAnOlderSourceKeepsTheExpiryOfTheKnownVersion) {

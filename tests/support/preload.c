@@ -54,6 +54,21 @@ int fdatasync(int descriptor) {
   return ((__typeof__(&fdatasync))dlsym(RTLD_NEXT, "fdatasync"))(descriptor);
 }
 
+static void stall_other_thread(void) {
+  const char* stall_path = getenv("COBLOB_TEST_FILE_STALL_FILE");
+  while (stall_path != NULL && gettid() != getpid() && access(stall_path, F_OK) == 0) usleep(10000);
+}
+
+int posix_fadvise(int descriptor, off_t offset, off_t size, int advice) {
+  stall_other_thread();
+  return ((__typeof__(&posix_fadvise))dlsym(RTLD_NEXT, "posix_fadvise"))(descriptor, offset, size, advice);
+}
+
+size_t fwrite(const void* data, size_t size, size_t count, FILE* stream) {
+  if (size * count >= 100000) stall_other_thread();
+  return ((__typeof__(&fwrite))dlsym(RTLD_NEXT, "fwrite"))(data, size, count, stream);
+}
+
 int setsockopt(int descriptor, int level, int name, const void* value, socklen_t size) {
   const int is_timeout =
       (level == IPPROTO_TCP && name == TCP_USER_TIMEOUT) || (level == SOL_SOCKET && name == SO_KEEPALIVE);

@@ -26,6 +26,10 @@ class PreloadLibrary:
             "COBLOB_TEST_SYNC_FAILURE_FILE": str(failure_file),
         }
 
+    def make_file_stall_environment(self, stall_file):
+        """While stall_file exists, the threads that save large values or load a saved file block."""
+        return self._environment | {"COBLOB_TEST_FILE_STALL_FILE": str(stall_file)}
+
     def make_no_tcp_timeout_environment(self):
         """Connections outlast a partition: TCP_USER_TIMEOUT and SO_KEEPALIVE are ignored, and TCP_INFO hides stalls."""
         return self._environment | {"COBLOB_TEST_NO_TCP_TIMEOUT": "1"}

@@ -27,8 +27,30 @@ void repeat_admin_command(const std::function<uint32_t()>& run_command, std::chr
   }
 }
 
-void print_status(const ConnectionOptions& connection, bool is_json) {
-  const nlohmann::json status = run_admin_command(connect_client(connection), "status");
+// Replaces the verdict on a stop of this node by that on a restart of the whole domain.
+void select_failure_domain(nlohmann::json& status, const std::string& name) {
+  std::vector<std::string> names;
+  for (const nlohmann::json& domain : status.value("failure_domains", nlohmann::json::array())) {
+    names.push_back(domain.at("name"));
+    if (names.back() != name) continue;
+    status["stopped_failure_domain"] = name;
+    for (const char* field : {"is_safe_to_stop", "stop_consequence"}) status[field] = domain.at(field);
+    return;
+  }
+  if (names.empty())
+    throw StatusError(Status::kUnavailable, "--failure-domain needs a storage node that has joined the cluster");
+  constexpr size_t kMaxListedCount = 20;
+  if (names.size() > kMaxListedCount) {
+    names.resize(kMaxListedCount);
+    names.emplace_back("...");
+  }
+  throw StatusError(Status::kInvalidArgument, fmt::format("no node has the failure domain {:?}; expected one of {:?}",
+                                                          name, fmt::join(names, ", ")));
+}
+
+void print_status(const ConnectionOptions& connection, bool is_json, const CLI::Option& domain_option) {
+  nlohmann::json status = run_admin_command(connect_client(connection), "status");
+  if (domain_option.count() > 0) select_failure_domain(status, domain_option.as<std::string>());
   fmt::print("{}", is_json ? status.dump(2, ' ', /*ensure_ascii=*/true) + "\n" : format_status(status));
 }
 
@@ -114,7 +136,12 @@ void accept_data_loss(const ConnectionOptions& connection, bool is_confirmed) {
 void add_admin_commands(CLI::App& app, ConnectionOptions& connection) {
   CLI::App& status = add_client_command(app, "status", "Print the state of this node and the cluster", connection);
   const CLI::Option* json_flag = status.add_flag("--json")->description("Print the complete status as JSON");
-  status.callback([&connection, json_flag] { print_status(connection, json_flag->count() > 0); });
+  const CLI::Option* domain_option =
+      status.add_option("--failure-domain")
+          ->description("Let `Safe to stop` refer to a restart of all nodes of this failure domain")
+          ->type_name("NAME");
+  status.callback(
+      [&connection, json_flag, domain_option] { print_status(connection, json_flag->count() > 0, *domain_option); });
 
   CLI::App& locate = add_client_command(app, "locate", "Print the shard and the nodes that hold a key", connection);
   LocateArguments& locate_arguments = bind_action(locate, connection, print_key_location);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <deque>
 #include <iostream>
 #include <map>
 #include <mutex>
@@ -66,14 +67,19 @@ class CallStatistics {
   void record_call(Status status, Clock::time_point call_time) {
     const std::scoped_lock lock(mutex_);
     ++status_counts_[status];
-    max_seconds_ = std::max(max_seconds_, get_seconds_since(call_time));
+    durations_.push_back(static_cast<float>(get_seconds_since(call_time)));
     ok_counts_.resize(static_cast<size_t>(get_seconds_since(start_time_)) + 1);
     if (status == Status::kOk) ++ok_counts_.back();
   }
   Json to_json() {
     const std::scoped_lock lock(mutex_);
-    Json json = {
-        {"seconds", get_seconds_since(start_time_)}, {"max_seconds", max_seconds_}, {"ok_per_second", ok_counts_}};
+    Json json = {{"seconds", get_seconds_since(start_time_)}, {"ok_per_second", ok_counts_}};
+    std::ranges::sort(durations_);
+    const auto get_percentile = [this](size_t percent) {
+      return durations_.empty() ? 0 : durations_[(durations_.size() - 1) * percent / 100];
+    };
+    json["max_seconds"] = get_percentile(100);
+    json["p99_ms"] = 1000 * get_percentile(99);
     for (const auto& [status, count] : status_counts_) json["statuses"][coblob::get_status_name(status)] = count;
     return json;
   }
@@ -83,7 +89,7 @@ class CallStatistics {
   const Clock::time_point start_time_ = Clock::now();
   std::map<Status, uint64_t> status_counts_;
   std::vector<uint64_t> ok_counts_;
-  double max_seconds_ = 0;
+  std::deque<float> durations_;  // In seconds.
 };
 
 Client connect_client() {

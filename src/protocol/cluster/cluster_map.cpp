@@ -146,6 +146,13 @@ std::vector<NodeId> ClusterMap::get_data_sources(ShardId shard) const {
   return sources;
 }
 
+bool ClusterMap::has_substitutes() const {
+  return has_degraded_records() && std::ranges::any_of(shards_, [this](const ShardUpdate& update) {
+           const NodeId node = update.record.find_replaced_member();
+           return node != kNoNode && (is_restarting(node) || get_successor(node) != node);
+         });
+}
+
 NodeLoad ClusterMap::get_load(NodeId node) const {
   const auto found = loads_.find(node);
   return found == loads_.end() ? NodeLoad() : found->second;

@@ -58,6 +58,8 @@ class ClusterMap {
   const NodeSet& get_members() const { return members_; }
   // True if a record is lost or not fully replicated.
   bool has_degraded_records() const { return degraded_record_count_ != 0; }
+  // True if a shard has a substitute for a node that restarts, or whose successor has its replica. Visits all shards.
+  bool has_substitutes() const;
   NodeLoad get_load(NodeId node) const;
 
   // The incarnations that have neither stopped nor been replaced by a restart.
@@ -87,6 +89,8 @@ class ClusterMap {
   // The ended incarnations that a record names, or that have ended within NodeConfig::departed_node_retention.
   const NodeSet& get_ended_nodes() const { return ended_nodes_; }
   const NodeSet& get_draining_nodes() const { return draining_nodes_; }
+  // See NodeRecord::is_restarting. False once a successor has registered.
+  bool is_restarting(NodeId node) const { return find_node(node) != nullptr && find_node(node)->is_restarting; }
   // The ended incarnations that held no data when they stopped, and have not been replaced.
   const NodeSet& get_drained_nodes() const { return drained_nodes_; }
   // The ended incarnations that saved their replicas, and have not been replaced.

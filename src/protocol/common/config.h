@@ -100,6 +100,9 @@ constexpr Duration get_fallback_timeout(const NodeConfig& config) {
   return kNodeLeasesPerFallbackTimeout * config.node_lease;
 }
 
+// How long the shards of a node wait for it if it has announced a restart, or is loading its replicas.
+constexpr Duration get_restart_timeout(const NodeConfig& config) { return 10 * config.backfill_delay; }
+
 // The read lease of a node whose round trips are negligible. A write waits about this long for a paused sharer.
 constexpr Duration get_read_lease(const NodeConfig& config) { return config.node_lease * 2 / 5; }
 

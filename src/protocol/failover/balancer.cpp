@@ -27,7 +27,11 @@ void Balancer::run_timers(bool is_elected) {
   expire_moves();
   if (!is_elected) return availability_starts_.clear();
   relieve_weak_nodes();
-  if (run_count_++ % kReliefsPerRun == 0) balance_shards();
+  if (run_count_++ % kReliefsPerRun != 0) return;
+  // The substitutes of a restarting node have too many replicas, and its successor too few, until it has rejoined.
+  const Time restart_timeout_time = context_.now + get_restart_timeout(context_.config);
+  pause_end_time_ = context_.map.has_substitutes() ? std::min(pause_end_time_, restart_timeout_time) : kDistantFuture;
+  if (pause_end_time_ == kDistantFuture || context_.now >= pause_end_time_) balance_shards();
 }
 
 // Runs on every node, because any can become the balancer.

@@ -67,6 +67,7 @@ class Balancer {
   NodeTimes gain_times_;    // When those last got a shard.
   NodeSet relieved_nodes_;  // The slow nodes of the last run.
   uint64_t run_count_ = 0;
+  Time pause_end_time_ = kDistantFuture;  // Is set while a shard has a substitute.
   Time next_run_time_ = kDistantPast;
 };
 

@@ -4,7 +4,10 @@ namespace coblob::protocol {
 
 void Drain::run_timers() {
   if (finish_time_ != kDistantFuture) return;
-  const Duration lease = context_.config.node_lease;
+  if (table_.is_file_active()) {
+    progress_time_ = context_.now;
+    return;
+  }
   // Until etcd says that this node is draining, the balancer returns each shard that it hands over.
   if (context_.map.get_draining_nodes().contains(context_.config.id) &&
       std::exchange(seen_change_count_, table_.get_change_count()) != table_.get_change_count())
@@ -17,14 +20,26 @@ void Drain::run_timers() {
 
   // With fewer than three other nodes only ownership can move, and that is quick.
   if (!context_.has_joined || context_.has_etcd_regressed || is_stalled ||
-      (idle_time >= lease && !has_enough_targets())) {
+      (idle_time >= context_.config.node_lease && !has_enough_targets())) {
     finish_time_ = context_.now;
-  } else if (table_.get_shards().empty() && idle_time >= context_.get_retry_timeout(0)) {
-    // The node answers invalidations until the others have proved its lapse, so that no write waits for it later.
-    lease_tree_.leave_trees();
-    context_.node_lease.stop_renewing();
-    finish_time_ = context_.now + lease * 3 / 2;
+  } else if (idle_time >= context_.get_retry_timeout(0) &&
+             std::ranges::all_of(table_.get_shards(),
+                                 [this](const auto& entry) { return can_keep_replica(entry.first); })) {
+    table_.get_shards().empty() ? leave_cluster() : table_.start_saving();
   }
+}
+
+bool Drain::can_keep_replica(ShardId id) const {
+  const ShardRecord& record = context_.map.get_record(id);
+  return purpose_ == DrainPurpose::kRestart && record.find_replaced_member() == context_.config.id &&
+         context_.detector.get_available_nodes().contains_all(NodeSet(record.get_nodes()));
+}
+
+// The node answers invalidations until the others have proved its lapse, so that no write waits for it later.
+void Drain::leave_cluster() {
+  lease_tree_.leave_trees();
+  context_.node_lease.stop_renewing();
+  finish_time_ = context_.now + context_.config.node_lease * 3 / 2;
 }
 
 // Once copies have begun, they continue on any remaining node, and a silent or restarting one has drain_timeout to
@@ -40,7 +55,7 @@ bool Drain::has_enough_targets() const {
 }
 
 void Drain::log_remaining_shards() const {
-  if (!context_.has_joined) return;
+  if (!context_.has_joined || table_.get_file_activity() == FileActivity::kSaving) return;
   const NodeSet remaining_nodes = context_.detector.get_available_nodes() - context_.incarnations;
   size_t shard_count = 0;
   size_t last_copy_count = 0;

@@ -20,7 +20,8 @@ void record_successions(const ClusterMap& map, ShardRecord& record) {
 void Reconfigurator::handle_spare_request(NodeId sender, const SpareRequest& request) {
   const bool is_current = request.epoch >= context_.map.get_record(request.shard).epoch;
   if (!is_current) table_.redirect_request(sender, request.shard);
-  const MemoryFit fit = is_current && !is_draining_ ? spare_memory_.reserve_memory(request) : MemoryFit::kNone;
+  const MemoryFit fit = is_current && !is_draining_ && !table_.is_file_active() ? spare_memory_.reserve_memory(request)
+                                                                                : MemoryFit::kNone;
   router_.send_message(sender, SpareReply{request.shard, request.epoch, fit <= request.max_fit, request.purpose, fit});
 }
 
@@ -67,7 +68,7 @@ void Reconfigurator::run_timers() {
 }
 
 void Reconfigurator::reconfigure_shard(ShardId id, LocalShard& shard) {
-  if (!can_propose(id)) return;
+  if (!can_propose(id) || (table_.is_file_active() && shard.has_role<LocalShard::FormerMember>())) return;
   const ShardObservation observation = observe_shard(id, shard);
   const RecordPlan plan = plan_next_record(context_, observation);
   if (plan.needs_change()) {
@@ -75,8 +76,8 @@ void Reconfigurator::reconfigure_shard(ShardId id, LocalShard& shard) {
   } else {
     changes_.erase(id);
   }
-  if (plan.new_awaited_node != kNoNode) awaited_replicas_[id] = {plan.new_awaited_node, context_.now};
   if (plan.ends_replica_wait) awaited_replicas_.erase(id);
+  if (plan.new_awaited_node != kNoNode) awaited_replicas_[id] = {plan.new_awaited_node, context_.now};
   if (plan.search) run_search(id, *plan.search);
   const bool is_proposed = !can_propose(id);
   if (table_.is_owner(id)) {
@@ -158,7 +159,7 @@ MemberRequest Reconfigurator::make_member_request(ShardId id, PendingChange& cha
   const ShardRecord& record = context_.map.get_record(id);
   const NodeSet members(record.get_nodes());
   MemberRequest request{.shard = id,
-                        .shard_bytes = spare_memory_.estimate_shard_bytes(id),
+                        .shard_bytes = search.is_for_substitute ? 0 : spare_memory_.estimate_shard_bytes(id),
                         .members = search.kept_members,
                         .candidates = (search.candidates & change.accepted_spares) - members,
                         .alternatives = context_.detector.get_available_nodes() - get_suspected_members(record),

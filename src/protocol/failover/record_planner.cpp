@@ -176,30 +176,47 @@ class Planner {
   // Notes that the next record removes node, which may return with its replica.
   void await_replica(NodeId node) {
     if ((record_.is_fully_replicated() || record_.is_intent()) && shard_.is_complete &&
-        shard_.byte_count >= context_.config.backfill_delay_min_bytes) {
+        (shard_.byte_count >= context_.config.backfill_delay_min_bytes || context_.map.is_restarting(node))) {
       plan_.new_awaited_node = node;
     }
   }
 
   // While two complete replicas remain, the joiner delays its backfill: the removed node needs much less if it returns.
   void restore_awaited_replica() {
-    if (!shard_.awaited_replica) return;
-    const NodeId node = shard_.awaited_replica->node;
-    const Duration wait = context_.now - shard_.awaited_replica->removal_time;
-    // A second slow member can leave only once the joiner is complete.
-    const bool has_slow_member = !(NodeSet(record_.get_nodes()) & context_.health.get_slow_nodes()).empty();
-    const auto joiner_count = std::ranges::count(record_.members, record_.membership_epoch, &ShardMember::join_epoch);
-    plan_.ends_replica_wait = record_.history.size() != 1 || joiner_count > 1 || has_slow_member ||
-                              record_.has_member(node) || context_.detector.has_exited(node) || shard_.is_draining ||
-                              !(NodeSet(record_.get_data_holders()) & context_.map.get_draining_nodes()).empty() ||
-                              wait >= context_.config.backfill_delay;
-    if (plan_.ends_replica_wait) return;
-    plan_.delays_backfill = true;
+    // The owner that removed a restarting node may have been another one.
+    const NodeId replaced_node = record_.find_replaced_member();
+    const bool is_restarting = context_.map.is_restarting(replaced_node);
+    const bool is_known = shard_.awaited_replica && shard_.awaited_replica->node == replaced_node;
+    if (!is_known && is_restarting) plan_.new_awaited_node = replaced_node;
+    const Duration wait = is_known ? context_.now - shard_.awaited_replica->removal_time : Duration::zero();
+    plan_.delays_backfill = (is_known || is_restarting) && can_await_replica(replaced_node, wait);
+    plan_.ends_replica_wait = shard_.awaited_replica && !plan_.delays_backfill && !is_restarting;
+    const NodeId holder = context_.map.get_successor(replaced_node);
+    if (!plan_.delays_backfill || !context_.get_healthy_nodes().contains(holder)) return;
     // A node counts as responsive for one lease after its last message.
-    if (wait < 2 * context_.detector.get_responsiveness_timeout() || !context_.get_healthy_nodes().contains(node))
-      return;
-    plan_.search = {record_.get_nodes(), NodeSet(std::vector{node})};
-    plan_.search->kept_members.pop_back();
+    if (holder == replaced_node && wait < 2 * context_.detector.get_responsiveness_timeout()) return;
+    plan_.search = {record_.get_nodes(), NodeSet(std::vector{holder})};
+    std::erase_if(plan_.search->kept_members,
+                  [this](NodeId node) { return record_.get_join_epoch(node) == record_.membership_epoch; });
+  }
+
+  bool can_await_replica(NodeId node, Duration wait) const {
+    const ClusterMap& map = context_.map;
+    const NodeId holder = map.get_successor(node);
+    const bool is_restarting = map.is_restarting(node);
+    const bool has_file =
+        context_.holders.may_have_data(node) && (is_restarting || context_.config.persistence.is_enabled);
+    if (context_.detector.has_exited(holder) && !has_file) return false;
+    const NodeSet members(record_.get_nodes());
+    NodeSet draining_nodes = members & map.get_draining_nodes();
+    if (!is_restarting && map.get_draining_nodes().contains(holder)) draining_nodes.insert(holder);
+    // A second slow member can leave only once the joiner is complete.
+    if (!draining_nodes.empty() || shard_.is_draining || !(members & context_.health.get_slow_nodes()).empty())
+      return false;
+    const bool is_loading = holder != node && context_.detector.is_responsive(holder);
+    return shard_.is_complete && !members.contains(holder) &&
+           record_.get_join_epoch(self_) != record_.membership_epoch &&
+           wait < (is_restarting || is_loading ? get_restart_timeout(context_.config) : context_.config.backfill_delay);
   }
 
   void move_voluntarily() {
@@ -221,7 +238,11 @@ class Planner {
       return;
     }
     if (std::erase_if(nodes, [&](NodeId node) { return node != self_ && leaving_nodes.contains(node); }) == 0) return;
-    plan_.search = {std::move(nodes), std::move(candidates)};
+    const NodeSet removed_nodes = NodeSet(record_.get_nodes()) - NodeSet(nodes);
+    if (const NodeId node = removed_nodes.to_vector().front();
+        removed_nodes.size() == 1 && context_.map.is_restarting(node))
+      await_replica(node);
+    plan_.search = {std::move(nodes), std::move(candidates), false, plan_.new_awaited_node != kNoNode};
   }
 
   void hand_over(const NodeSet& successors) {

@@ -6,7 +6,8 @@
 
 namespace coblob::protocol {
 
-// A removed member of a large shard that may only be paused or slow.
+// A removed member that is expected to return with its replica: it restarts, or the shard is large and it may only be
+// paused or have crashed with a disk log.
 struct AwaitedReplica {
   NodeId node = kNoNode;
   Time removal_time;
@@ -45,6 +46,7 @@ struct SpareSearch {
   NodeSet candidates;
   // What to propose when all candidates have answered and too few have accepted.
   bool accepts_two_members = false;
+  bool is_for_substitute = false;  // The spare stands in for a restarting member, and reserves no memory.
 };
 
 struct RecordPlan {

@@ -1,7 +1,11 @@
 #include "protocol/failover/stop_assessment.h"
 
+#include <absl/container/flat_hash_map.h>
+
 namespace coblob::protocol {
 namespace {
+
+constexpr const char* kUnderReplicationText = "it holds data that has fewer than three replicas";
 
 uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
@@ -90,13 +94,66 @@ std::string find_memory_shortage(const Context& context, ShardTable& table) {
   return shortage.empty() ? find_blockable_shard(context, table, nodes) : shortage;
 }
 
-std::string find_quorum_shortage(const Context& context, const NodeSet& other_nodes) {
+std::string find_quorum_shortage(const Context& context, const NodeSet& stopped_nodes, const NodeSet& other_nodes) {
   for (const auto& [index, voters] : context.log.get_voter_sets()) {
-    if (!voters.contains(context.config.id) || voters.is_majority(other_nodes)) continue;
+    if ((voters.get_nodes() & stopped_nodes).empty() || voters.is_majority(other_nodes)) continue;
     return absl::StrCat("only ", (voters.get_nodes() & other_nodes).size(), " of the ", voters.size(),
                         " voters would remain, which is no majority, so all reads and writes would fail");
   }
   return "";
+}
+
+// Describes the operations that fail after a stop that is safe for the data.
+std::string find_outage(const Context& context, const NodeStatus& status, const NodeSet& other_nodes) {
+  if (!status.record_problem.empty()) return "it cannot start again until the records in etcd are repaired";
+  if (context.has_etcd_read_failed || context.health.get_capacity().has_etcd_read_failed)
+    return "reads and writes of its shards fail until etcd answers again";
+  if (other_nodes.size() >= kReplicaCount) return "";
+  // A cluster of three has no other way to restart a node.
+  return absl::StrCat("writes fail until it returns, because only ", other_nodes.size(), " other nodes remain");
+}
+
+struct DomainContents {
+  NodeSet nodes;
+  bool has_under_replicated_shard = false;
+  uint64_t copied_replica_count = 0;  // Of the shards with several members in the domain.
+};
+
+std::map<std::string_view, DomainContents> collect_domains(const Context& context) {
+  const ClusterMap& map = context.map;
+  std::map<std::string_view, DomainContents> domains;
+  absl::flat_hash_map<NodeId, DomainContents*> domains_by_node;
+  for (const NodeId node : (map.get_roster() | map.get_saved_nodes()).to_vector()) {
+    domains_by_node[node] = &domains[map.find_node(node)->failure_domain];
+    domains_by_node[node]->nodes.insert(node);
+  }
+  for (const auto& [id, revision, record] : map.get_shards()) {
+    const NodeSet members(record.get_nodes());
+    const bool is_under_replicated =
+        context.holders.is_under_replicated(record) || !(members & map.get_draining_nodes()).empty();
+    for (const NodeId holder : record.get_data_holders()) {
+      const auto found = domains_by_node.find(map.get_successor(holder));
+      if (found == domains_by_node.end()) continue;
+      DomainContents& domain = *found->second;
+      domain.has_under_replicated_shard = domain.has_under_replicated_shard || is_under_replicated;
+      if ((members & domain.nodes).size() > 1) ++domain.copied_replica_count;
+    }
+  }
+  return domains;
+}
+
+// A shard must keep two complete replicas, so one with several members in the domain is copied as in a drain.
+std::string find_copy_shortage(const Context& context, const DomainContents& domain, const NodeSet& other_nodes) {
+  if (domain.copied_replica_count == 0) return "";
+  const uint64_t needed_bytes = context.health.get_capacity().used_bytes /
+                                (kReplicaCount * context.config.cluster.shard_count) * domain.copied_replica_count;
+  uint64_t free_bytes = 0;
+  for (const auto& [node, memory] : context.health.get_memory_table())
+    free_bytes += other_nodes.contains(node) ? memory.get_free_bytes() : 0;
+  if (other_nodes.size() >= kReplicaCount && free_bytes >= needed_bytes) return "";
+  return absl::StrCat("some shards have several replicas in it, and the ", other_nodes.size(),
+                      " other nodes cannot take those ", domain.copied_replica_count, " replicas of about ",
+                      needed_bytes, " bytes");
 }
 
 }  // namespace
@@ -105,28 +162,31 @@ void assess_stop(const Context& context, ShardTable& table, NodeStatus& status) 
   if (context.map.get_cluster_id() == 0) return;
   NodeSet other_nodes = context.detector.get_available_nodes();
   other_nodes.erase(context.config.id);
-  const std::string quorum_shortage = find_quorum_shortage(context, other_nodes);
+  const std::string quorum_shortage = find_quorum_shortage(context, NodeSet({context.config.id}), other_nodes);
   if (table.get_shards().empty() && quorum_shortage.empty()) return;
   if (std::ranges::any_of(table.get_shards(), [&](const auto& entry) {
         return context.holders.is_under_replicated(context.map.get_record(entry.first));
       })) {
-    status.stop_consequence = "it holds data that has fewer than three replicas";
+    status.stop_consequence = kUnderReplicationText;
   } else if (!quorum_shortage.empty()) {
     status.stop_consequence = quorum_shortage;
   } else if (other_nodes.size() >= kReplicaCount) {
     status.stop_consequence = find_memory_shortage(context, table);
   }
   status.is_safe_to_stop = status.stop_consequence.empty();
-  if (!status.is_safe_to_stop) return;
+  if (status.is_safe_to_stop) status.stop_consequence = find_outage(context, status, other_nodes);
+}
 
-  if (!status.record_problem.empty()) {
-    status.stop_consequence = "it cannot start again until the records in etcd are repaired";
-  } else if (context.has_etcd_read_failed || context.health.get_capacity().has_etcd_read_failed) {
-    status.stop_consequence = "reads and writes of its shards fail until etcd answers again";
-  } else if (other_nodes.size() < kReplicaCount) {
-    // A cluster of three has no other way to restart a node.
-    status.stop_consequence =
-        absl::StrCat("writes fail until it returns, because only ", other_nodes.size(), " other nodes remain");
+void assess_domain_restarts(const Context& context, NodeStatus& status) {
+  if (context.map.get_cluster_id() == 0) return;
+  for (const auto& [name, domain] : collect_domains(context)) {
+    const NodeSet other_nodes = context.detector.get_available_nodes() - domain.nodes;
+    std::string cause = domain.has_under_replicated_shard ? kUnderReplicationText
+                                                          : find_quorum_shortage(context, domain.nodes, other_nodes);
+    if (cause.empty()) cause = find_copy_shortage(context, domain, other_nodes);
+    const bool is_safe = cause.empty();
+    status.failure_domains.push_back({std::string(name), static_cast<uint32_t>(domain.nodes.size()), is_safe,
+                                      is_safe ? find_outage(context, status, other_nodes) : cause});
   }
 }
 

@@ -49,8 +49,11 @@ struct StoredNode {
   std::vector<NodeId> predecessors;
 };
 
-constexpr std::array kStoredStates = {NodeState::kActive, NodeState::kDraining, NodeState::kStopped,
-                                      NodeState::kStoppedWithSavedState};
+// Each with NodeRecord::is_restarting.
+constexpr std::array kStoredStates = {
+    std::pair(NodeState::kActive, false),  std::pair(NodeState::kDraining, false),
+    std::pair(NodeState::kStopped, false), std::pair(NodeState::kStoppedWithSavedState, false),
+    std::pair(NodeState::kDraining, true), std::pair(NodeState::kStoppedWithSavedState, true)};
 
 struct StoredIncarnation {
   NodeId id = kNoNode;
@@ -193,14 +196,17 @@ MetadataItem make_item(std::string key, const Stored& stored, Revision revision 
 }
 
 StoredNode to_stored(const NodeRecord& node) {
-  const auto state = static_cast<uint8_t>(std::ranges::find(kStoredStates, node.state) - kStoredStates.begin());
+  const bool keeps_replicas = node.state == NodeState::kDraining || node.state == NodeState::kStoppedWithSavedState;
+  const std::pair stored_state(node.state, node.is_restarting && keeps_replicas);
+  const auto state = static_cast<uint8_t>(std::ranges::find(kStoredStates, stored_state) - kStoredStates.begin());
   return {node.id, node.name, node.address, node.failure_domain, state, node.predecessors};
 }
 
 std::optional<NodeRecord> from_stored(const StoredNode& node) {
   if (node.id == kNoNode || node.state >= kStoredStates.size()) return std::nullopt;
-  return NodeRecord{node.id,          node.name, node.address, node.failure_domain, kStoredStates[node.state],
-                    node.predecessors};
+  NodeRecord record{node.id, node.name, node.address, node.failure_domain, {}, node.predecessors};
+  std::tie(record.state, record.is_restarting) = kStoredStates[node.state];
+  return record;
 }
 
 StoredNodeWithToken to_stored_with_token(const NodeRecord& node) {

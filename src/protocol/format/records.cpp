@@ -43,6 +43,13 @@ bool ShardRecord::is_intent() const {
          std::ranges::is_permutation(history.front().nodes, get_nodes());
 }
 
+NodeId ShardRecord::find_replaced_member() const {
+  if (history.size() != 1 || members.size() != kReplicaCount) return kNoNode;
+  const NodeSet removed_nodes = NodeSet(history.front().nodes) - NodeSet(get_nodes());
+  return history.front().nodes.size() == kReplicaCount && removed_nodes.size() == 1 ? removed_nodes.to_vector().front()
+                                                                                    : kNoNode;
+}
+
 bool ShardRecord::is_valid() const {
   return epoch <= kMaxEpoch && members.size() >= kReplicaCount - 1 && members.size() <= kReplicaCount &&
          NodeSet(get_nodes()).size() == members.size() &&

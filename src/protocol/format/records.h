@@ -50,6 +50,7 @@ struct NodeRecord {
   bool has_unused_file = false;        // No daemon has confirmed an entry since its saved file was written.
   // Like predecessors, but from a disk log or a memory snapshot, which does not prove that they have stopped.
   std::vector<NodeId> crashed_predecessors;
+  bool is_restarting = false;  // It drains or has stopped for a restart, and its successor will load its replicas.
   ClusterVersion max_cluster_version = kFirstClusterVersion;  // Of its release.
 };
 
@@ -131,6 +132,8 @@ struct ShardRecord {
   bool is_fully_replicated() const { return members.size() == kReplicaCount && history.empty(); }
   // True if the record is fully replicated except for the history entry of make_intent.
   bool is_intent() const;
+  // Returns the member that the only change since full replication has replaced, or kNoNode. The others are complete.
+  NodeId find_replaced_member() const;
   bool is_valid() const;
   void clear_history();
 

@@ -25,7 +25,8 @@ struct SavedReplica {
   std::vector<SavedBlob> blobs;
 };
 
-// A SavedReplica that yields one blob at a time, so that a save needs no memory for a copy of the keys.
+// A SavedReplica that yields one blob at a time, so that a save needs no memory for a copy of the keys. Any thread may
+// call visit_blobs while the replica does not change.
 struct ReplicaSource {
   // is_duplicate: a blob of an earlier source has the same key, version and value.
   using BlobVisitor = std::function<void(const SavedBlob& blob, bool is_duplicate)>;
@@ -79,6 +80,8 @@ struct SavedState {
   std::string record_log;
   DiskLogContents disk_log;                               // Only load_disk_log sets it.
   ClusterVersion cluster_version = kFirstClusterVersion;  // The format version of its files.
+  // replicas and disk_log.checkpoints are empty, and follow in Node::load_replicas. It requires record_log.
+  bool has_unloaded_replicas = false;
 };
 
 // True for the exported state of a node that has handed over all its data, so that its disk log is obsolete.

@@ -30,7 +30,7 @@ Admission::Admission(Context& context, EtcdLogReader& reader, const SavedState& 
       identity_(state, context.config.name),
       earlier_files_(context.config, state, log_epochs),
       last_run_(last_run),
-      has_saved_replicas_(!log_epochs.empty()) {}
+      has_saved_replicas_(!log_epochs.empty() || state.has_unloaded_replicas) {}
 
 std::optional<Admission::Result> Admission::poll_result() {
   if (stage_ == Stage::kIdle && (context_.now >= retry_time_ || checked_positions_ != context_.log.get_positions()))

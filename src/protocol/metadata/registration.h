@@ -22,6 +22,8 @@ class Registration {
   std::string describe_obstacle() const;
 
   void set_node_state(NodeState state);
+  // Call it before set_node_state.
+  void announce_restart() { own_record_.is_restarting = true; }
   // True once a stopped node may save its state and exit.
   bool is_stop_complete() const;
   bool has_proposed_record() const { return has_proposed_record_; }

@@ -12,6 +12,8 @@ constexpr uint64_t kScanStepRecordCount = 64;
 // A checkpoint adds about an eighth of a segment to a batch, and far less while operations wait for the disk.
 constexpr uint64_t kScanBatchesPerSegment = 8;
 constexpr uint64_t kAwaitedScanBatchesPerSegment = 256;
+// A starting daemon reads at most this many segments before it serves its workers.
+constexpr uint64_t kSegmentsPerRecordLog = 4;
 constexpr Duration kAwaitedPeriod = 50ms;
 constexpr Duration kFirstDiskRetryDelay = 500ms;
 constexpr uint32_t kMaxDiskRetryDoublings = 4;
@@ -60,7 +62,11 @@ DiskLog::DiskLog(Context& context, ShardTable& table, const DiskLogContents& con
       queue_(context, contents.segments,
              {std::bind_front(&DiskLog::start_segment, this), std::bind_front(&DiskLog::close_batch, this),
               std::bind_front(&DiskLog::handle_failure, this)}) {
-  for (const LoadedCheckpoint& loaded : contents.checkpoints) {
+  adopt_checkpoints(contents.checkpoints);
+}
+
+void DiskLog::adopt_checkpoints(const std::vector<LoadedCheckpoint>& checkpoints) {
+  for (const LoadedCheckpoint& loaded : checkpoints) {
     shards_[loaded.shard].stored = {
         {loaded.first_segment, loaded.id}, 0, loaded.last_segment, loaded.reset_epoch, loaded.commit_index};
   }
@@ -119,7 +125,7 @@ bool DiskLog::send_batches() {
 }
 
 void DiskLog::run_timers() {
-  if (!get_settings().is_enabled) return;
+  if (!get_settings().is_enabled || is_loading()) return;
   queue_.check_memory();
   // The record keeps the replicas of a former member until the disks of the members have all that its disk has.
   const auto is_unneeded = [this](const auto& entry) {
@@ -296,7 +302,7 @@ void DiskLog::start_segment(DiskBatch& batch) {
   SegmentHeader header{config.name, context_.map.get_cluster_id(), config.id, node_record_, incarnations.to_vector()};
   for (const Checkpoint* checkpoint : get_checkpoints()) header.checkpoints.push_back(checkpoint->name);
   batch.obsolete_segments = find_obsolete_segments();
-  if (!record_log_segment_ ||
+  if (!record_log_segment_ || batch.get_segment() >= *record_log_segment_ + kSegmentsPerRecordLog ||
       (!batch.obsolete_segments.empty() && batch.obsolete_segments.back() >= *record_log_segment_)) {
     logged_record_index_ = context_.log.get_effective_position().index;
     RecordLogImage image = context_.log.make_image(logged_record_index_);

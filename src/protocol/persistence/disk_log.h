@@ -11,6 +11,9 @@ class DiskLog {
  public:
   DiskLog(Context& context, ShardTable& table, const DiskLogContents& contents);
 
+  // The log writes and deletes nothing until the table has loaded their replicas.
+  void adopt_checkpoints(const std::vector<LoadedCheckpoint>& checkpoints);
+
   // Requires that the shard has an active replica. The result lacks the epoch.
   FlushReport make_report(ShardId id) const;
   // Writes the entries of the shard up to index without waiting for the flush interval.
@@ -77,7 +80,10 @@ class DiskLog {
   };
 
   const PersistenceSettings& get_settings() const { return context_.config.persistence; }
-  bool can_write() const { return context_.now >= retry_time_ && context_.wall_clock.is_downtime_known(); }
+  bool is_loading() const { return table_.get_file_activity() == FileActivity::kLoading; }
+  bool can_write() const {
+    return context_.now >= retry_time_ && context_.wall_clock.is_downtime_known() && !is_loading();
+  }
   void end_stream(ShardId id);
   void mark_changed(Stream& stream);
   void append_record_entries();

@@ -97,8 +97,9 @@ struct ReplayedReplica {
 
 class LogReplay {
  public:
-  LogReplay(SegmentSource& source, const SavedState& saved_file, uint64_t newest_segment, const SegmentHeader& manifest)
-      : source_(source), newest_segment_(newest_segment), manifest_(manifest) {
+  LogReplay(SegmentSource& source, const SavedState& saved_file, uint64_t newest_segment, const SegmentHeader& manifest,
+            LoadScope scope)
+      : source_(source), newest_segment_(newest_segment), manifest_(manifest), scope_(scope) {
     for (const SavedReplica& replica : saved_file.replicas) {
       const auto sorted_end = std::ranges::is_sorted_until(replica.blobs, {}, &SavedBlob::key);
       if (const std::optional<ReplicaHeader> header = decode_replica_header(replica.header))
@@ -118,6 +119,8 @@ class LogReplay {
   // Returns the warnings.
   std::vector<std::string> finish_replay(SavedState& state) {
     saved_blobs_.clear();
+    if (scope_ == LoadScope::kIdentity && (has_skipped_checkpoint_ || !manifest_.checkpoints.empty()))
+      state.has_unloaded_replicas = true;
     for (auto& [id, shard] : shards_) {
       if (!shard.complete) continue;
       state.disk_log.checkpoints.push_back(shard.complete->checkpoint);
@@ -163,6 +166,8 @@ class LogReplay {
   void apply_record(const CheckpointStart& start, ByteSpan /*value*/) {
     const CheckpointName name{segment_, start.checkpoint_id};
     if (segment_ != newest_segment_ && std::ranges::count(manifest_.checkpoints, name) == 0) return;
+    has_skipped_checkpoint_ = scope_ == LoadScope::kIdentity;
+    if (has_skipped_checkpoint_) return;
     ShardReplay& shard = shards_[start.shard];
     shard.saved_blobs = &saved_blobs_[start.shard];
     shard.partial = std::make_unique<ReplayedReplica>(
@@ -261,6 +266,8 @@ class LogReplay {
   SegmentSource& source_;
   const uint64_t newest_segment_;
   const SegmentHeader& manifest_;
+  const LoadScope scope_;
+  bool has_skipped_checkpoint_ = false;
   std::map<ShardId, std::vector<std::span<const SavedBlob>>> saved_blobs_;
   uint64_t segment_ = 0;
   std::map<ShardId, ShardReplay> shards_;
@@ -324,7 +331,7 @@ void add_identity(const SegmentHeader& header, SavedState& state) {
 }  // namespace
 
 std::vector<std::string> load_disk_log(SegmentSource& source, const std::string& node_name, SavedState& state,
-                                       ClusterVersion max_version) {
+                                       ClusterVersion max_version, LoadScope scope) {
   const std::map<uint64_t, uint64_t> sizes = source.list_segments();
   for (const auto& [segment, size] : sizes) state.disk_log.segments.push_back({segment, size});
   // Nothing is deleted before the header that permits it is synced, so a torn one leaves its predecessor intact.
@@ -339,12 +346,14 @@ std::vector<std::string> load_disk_log(SegmentSource& source, const std::string&
   if (has_saved_file && state.node_id >= manifest->node_id && !has_missed_log(state, *manifest)) return {};
 
   uint64_t first_segment = std::min(newest_segment, manifest->record_log_segment);
-  for (const CheckpointName& name : manifest->checkpoints) first_segment = std::min(first_segment, name.first_segment);
+  for (const CheckpointName& name : manifest->checkpoints) {
+    if (scope == LoadScope::kAll) first_segment = std::min(first_segment, name.first_segment);
+  }
   std::vector<uint64_t> segments;
   for (const auto& [segment, size] : sizes) {
     if (segment >= first_segment && segment <= newest_segment) segments.push_back(segment);
   }
-  LogReplay replay(source, state, newest_segment, *manifest);
+  LogReplay replay(source, state, newest_segment, *manifest, scope);
   source.visit_segments(segments, std::bind_front(&LogReplay::replay_segment, &replay));
   add_identity(*manifest, state);
   return replay.finish_replay(state);

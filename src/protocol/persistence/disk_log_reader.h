@@ -25,6 +25,11 @@ class SegmentSource {
   virtual Value copy_value(ByteSpan bytes) = 0;
 };
 
+enum class LoadScope : uint8_t {
+  kIdentity,  // All but the replicas, from the last few segments. See SavedState::has_unloaded_replicas.
+  kAll,
+};
+
 // Adds the checkpoints of the disk log to state, which is that of the saved file or empty, unless the same or a later
 // incarnation wrote that file and had all that its shard records needed. The incarnations of the log count as rolled
 // back, because it may lack their last commits.
@@ -32,6 +37,7 @@ class SegmentSource {
 // It accepts untrusted input, and returns the warnings about damage. Throws std::runtime_error if the log belongs to
 // another node or has a format version above max_version.
 std::vector<std::string> load_disk_log(SegmentSource& source, const std::string& node_name, SavedState& state,
-                                       ClusterVersion max_version = kMaxClusterVersion);
+                                       ClusterVersion max_version = kMaxClusterVersion,
+                                       LoadScope scope = LoadScope::kAll);
 
 }  // namespace coblob::protocol

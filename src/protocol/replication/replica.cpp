@@ -39,12 +39,17 @@ Payload load_payload(Environment& environment, const SavedBlob& blob) {
   payload.is_evictable = blob.is_evictable;
   if (!payload.is_large() || !payload.value) return payload;
   const Value shared = environment.find_shared_value(payload.id);
-  if (shared && std::ranges::equal(shared->get_bytes(), payload.value->get_bytes())) {
+  if (shared == payload.value || (shared && std::ranges::equal(shared->get_bytes(), payload.value->get_bytes()))) {
     payload.value = shared;
   } else {
     environment.share_value(payload.id, payload.value);
   }
   return payload;
+}
+
+Time get_saved_expiry(const Context& context, const SavedBlob& blob, Time load_time) {
+  const Time expiry = context.get_expiry(blob.time_to_live);
+  return expiry == kDistantFuture ? expiry : expiry - (context.now - load_time);
 }
 
 }  // namespace
@@ -389,14 +394,14 @@ ReplicaSource Replica::make_source(ShardId shard, std::vector<const Replica*> ea
   export_results(results, {}, UINT64_MAX);
   std::optional<DiskOrigin> disk_origin = disk_origin_;
   if (disk_origin) disk_origin->save_time = context_.wall_clock.get_save_time(load_offset_);
-  return {encode_replica_header({shard, base_, get_tail(), std::move(results), disk_origin}),
-          blobs_.size() + tombstones_.size() + log_.size(),
-          std::bind_front(&Replica::visit_saved_blobs, this, std::move(earlier_replicas))};
+  return {
+      encode_replica_header({shard, base_, get_tail(), std::move(results), disk_origin}),
+      blobs_.size() + tombstones_.size() + log_.size(),
+      std::bind_front(&Replica::visit_saved_blobs, this, std::move(earlier_replicas), context_.now + get_downtime())};
 }
 
-void Replica::visit_saved_blobs(const std::vector<const Replica*>& earlier_replicas,
+void Replica::visit_saved_blobs(const std::vector<const Replica*>& earlier_replicas, Time time,
                                 const ReplicaSource::BlobVisitor& visitor) const {
-  const Duration downtime = get_downtime();
   for (const auto& entry : blobs_) {
     const Blob& blob = entry.second;
     const bool is_duplicate = std::ranges::any_of(earlier_replicas, [&](const Replica* replica) {
@@ -404,45 +409,48 @@ void Replica::visit_saved_blobs(const std::vector<const Replica*>& earlier_repli
       return earlier_blob != nullptr && earlier_blob->version == blob.version &&
              earlier_blob->payload.value == blob.payload.value;
     });
-    const Duration time_to_live = context_.get_time_to_live(blob.expiry, downtime);
+    const Duration time_to_live = Context::get_time_to_live_at(blob.expiry, time);
     visitor({std::string(entry.first), blob.version, blob.payload.id, blob.payload.value, time_to_live,
              blob.payload.is_evictable},
             is_duplicate);
   }
   for (const auto& [key, version] : tombstones_) visitor({key, version}, /*is_duplicate=*/false);
-  for (const LogEntry& entry : copy_entries_after(commit_.index))
-    visitor({entry.key, entry.version, entry.payload.id, entry.payload.value, entry.time_to_live,
-             entry.payload.is_evictable},
+  auto expiry = log_expiries_.begin();
+  for (const LogEntry& entry : log_) {
+    const Duration time_to_live = Context::get_time_to_live_at(*expiry++, time);
+    visitor({entry.key, entry.version, entry.payload.id, entry.payload.value, time_to_live, entry.payload.is_evictable},
             /*is_duplicate=*/false);
+  }
 }
 
-std::unique_ptr<Replica> Replica::load_state(Context& context, SavedReplica saved, ShardId& shard) {
+std::unique_ptr<Replica> Replica::load_log(Context& context, SavedReplica& saved, Time load_time, ShardId& shard) {
   std::optional<ReplicaHeader> header = decode_replica_header(saved.header);
   if (!header || header->tail.entries.size() > saved.blobs.size()) return nullptr;
   shard = header->shard;
   auto replica = std::make_unique<Replica>(context, header->base);
+  replica->release_budget();
   replica->is_loaded_ = true;
   replica->log_epoch_ = header->tail.log_epoch;
   replica->commit_ = header->tail.commit;
   replica->origin_ = header->tail.origin;
   replica->merge_results(header->results);
   replica->disk_origin_ = header->disk_origin;
-  if (header->disk_origin) replica->load_offset_ = header->disk_origin->save_time - context.now.time_since_epoch();
+  if (header->disk_origin) replica->load_offset_ = header->disk_origin->save_time - load_time.time_since_epoch();
 
   const size_t committed_count = saved.blobs.size() - header->tail.entries.size();
-  for (size_t index = 0; index < saved.blobs.size(); ++index) {
-    const SavedBlob blob = std::move(saved.blobs[index]);  // Frees each key once the replica has it.
-    const Payload payload = load_payload(context.environment, blob);
-    if (index < committed_count) {
-      replica->store_blob(blob.key, {blob.version, payload, context.get_expiry(blob.time_to_live)});
-    } else {
-      LogEntry& entry = header->tail.entries[index - committed_count];
-      entry.payload = payload;
-      entry.time_to_live = blob.time_to_live;
-      replica->append_entry(std::move(entry));
-    }
+  auto blob = saved.blobs.begin() + static_cast<ptrdiff_t>(committed_count);
+  for (LogEntry& entry : header->tail.entries) {
+    entry.payload = load_payload(context.environment, *blob);
+    replica->append_entry(std::move(entry));
+    replica->log_expiries_.back() = get_saved_expiry(context, *blob++, load_time);
   }
+  saved.blobs.resize(committed_count);
   return replica;
+}
+
+void Replica::load_blob(const SavedBlob& blob, Time load_time) {
+  store_blob(blob.key,
+             {blob.version, load_payload(context_.environment, blob), get_saved_expiry(context_, blob, load_time)});
 }
 
 }  // namespace coblob::protocol

@@ -134,8 +134,10 @@ class Replica {
   // earlier_replicas are those of the shard that precede this one in the file. None may change while the result is
   // used.
   ReplicaSource make_source(ShardId shard, std::vector<const Replica*> earlier_replicas = {}) const;
-  // Returns null if saved is malformed.
-  static std::unique_ptr<Replica> load_state(Context& context, SavedReplica saved, ShardId& shard);
+  // Takes the uncommitted entries out of saved, and leaves the blobs for load_blob. Returns null if saved is malformed.
+  // The times to live count from load_time. The result does not use the budget.
+  static std::unique_ptr<Replica> load_log(Context& context, SavedReplica& saved, Time load_time, ShardId& shard);
+  void load_blob(const SavedBlob& blob, Time load_time);
 
  private:
   struct StoredOutcome {
@@ -148,7 +150,8 @@ class Replica {
     absl::btree_map<uint64_t, StoredOutcome> outcomes;
   };
 
-  void visit_saved_blobs(const std::vector<const Replica*>& earlier_replicas,
+  // The times to live count from time.
+  void visit_saved_blobs(const std::vector<const Replica*>& earlier_replicas, Time time,
                          const ReplicaSource::BlobVisitor& visitor) const;
   void store_blob(const std::string& key, Blob blob);
   Results& advance_results(NodeId origin, uint64_t oldest_pending_sequence);

@@ -72,7 +72,10 @@ struct Context {
     return time_to_live == Duration::zero() ? kDistantFuture : get_deadline(time_to_live);
   }
   Duration get_time_to_live(Time expiry, Duration downtime = {}) const {
-    return expiry == kDistantFuture ? Duration::zero() : std::max(expiry - now - downtime, Duration(1));
+    return get_time_to_live_at(expiry, now + downtime);
+  }
+  static Duration get_time_to_live_at(Time expiry, Time time) {
+    return expiry == kDistantFuture ? Duration::zero() : std::max(expiry - time, Duration(1));
   }
 
   // Returns how long to wait for an answer to a message that was sent retry_count times before.

@@ -178,6 +178,14 @@ struct PersistenceStatus {
   uint64_t unlogged_replica_count = 0;  // The complete replicas without a checkpoint.
 };
 
+// Whether all nodes of a failure domain may restart at once.
+struct DomainStatus {
+  std::string name;
+  uint32_t node_count = 0;
+  bool is_safe_to_stop = true;
+  std::string stop_consequence;
+};
+
 struct NodeStatus {
   NodePhase phase = NodePhase::kStarting;
   uint64_t cluster_id = 0;
@@ -194,6 +202,8 @@ struct NodeStatus {
   Duration link_delay{};         // The queueing delay to the median peer.
   bool is_safe_to_stop = true;   // The other nodes have all data of this one, and the memory for more copies.
   std::string stop_consequence;  // Empty if stopping this node affects nobody.
+  std::vector<DomainStatus> failure_domains;
+  bool is_loading_replicas = false;
   Capacity capacity;
   std::string fullest_node_name;
   uint64_t writable_bytes = 0;  // Of further blobs, each counted once, if they spread evenly over the shards.

@@ -50,7 +50,7 @@ void Backfill::send_paced_messages() {
 }
 
 void Backfill::send_page(NodeId sender, const BackfillRequest& request) {
-  if (!context_.wall_clock.is_downtime_known()) return;
+  if (!context_.wall_clock.is_downtime_known() || table_.is_file_active()) return;
   const ShardRecord& record = context_.map.get_record(request.shard);
   // A deposed owner would report the writes of a later term as settled.
   if (request.epoch < record.term) {

@@ -21,7 +21,7 @@ void LogRecovery::handle_request(NodeId sender, const LogRequest& request) {
     table_.redirect_request(sender, id);
     return;
   }
-  if (!context_.wall_clock.is_downtime_known()) return;
+  if (!context_.wall_clock.is_downtime_known() || table_.is_file_active()) return;
   LogReply reply{id, request.id, context_.incarnations - table_.get_rolled_back_incarnations()};
   if (const LocalShard* shard = table_.find_shard(id)) {
     for (const Replica* replica : shard->get_replicas()) {

@@ -6,6 +6,7 @@
 #include "protocol/shards/backup_reader.h"
 #include "protocol/shards/heartbeats.h"
 #include "protocol/shards/log_recovery.h"
+#include "protocol/shards/replica_loader.h"
 #include "protocol/shards/write_admission.h"
 
 namespace coblob::protocol {
@@ -50,6 +51,7 @@ struct ShardSubsystem {
   SubscriberIndex& subscribers;
 
   ShardTable table{{context, router, grantor, coherence.relay, coherence.round_monitor, resolver, subscribers}};
+  ReplicaLoader loader{context, table};
   Heartbeats heartbeats{context, router, table, grantor};
   StagedValues staged_values{context, router, resolver, table};
   WriteAdmission admission{context, router, table, staged_values, grantor};

@@ -7,14 +7,16 @@ constexpr size_t kMaxDirectLeases = 32;
 
 }  // namespace
 
-bool ShardTable::load_replica(SavedReplica saved) {
-  ShardId id{};
-  std::unique_ptr<Replica> replica = Replica::load_state(context_, std::move(saved), id);
-  if (!replica || id >= context_.config.cluster.shard_count) return false;
+void ShardTable::add_loaded_replica(ShardId id, std::unique_ptr<Replica> replica) {
   // An owner may have committed more entries after the snapshot.
   if (!rolled_back_incarnations_.empty()) replica->set_tail_origin({});
   get_or_add_shard(id).retire_replica(std::move(replica));
-  return true;
+}
+
+void ShardTable::finish_loading() {
+  file_activity_ = FileActivity::kNone;
+  if (context_.map.get_cluster_id() == 0) return;
+  for (auto next = shards_.begin(); next != shards_.end();) update_retired_replicas((next++)->first);
 }
 
 std::vector<ReplicaSource> ShardTable::make_replica_sources() const {
@@ -32,7 +34,7 @@ std::vector<ReplicaSource> ShardTable::make_replica_sources() const {
 }
 
 NodeSet ShardTable::get_needed_incarnations() const {
-  if (!context_.has_joined) return context_.incarnations;
+  if (!context_.has_joined || file_activity_ == FileActivity::kLoading) return context_.incarnations;
   NodeSet holders;
   // A record that this node has not seen yet can name it.
   if (!shards_.empty() || !superseded_replicas_.empty()) holders.insert(context_.config.id);
@@ -40,12 +42,15 @@ NodeSet ShardTable::get_needed_incarnations() const {
   return holders & context_.incarnations;
 }
 
+// A holder without a replica still matters: a recovery needs its answer that it has no log.
+bool ShardTable::is_holder(ShardId id) const {
+  return !(NodeSet(context_.map.get_record(id).get_data_holders()) & context_.incarnations).empty();
+}
+
 void ShardTable::apply_record(ShardId id, const ShardRecord& previous) {
   const NodeId self = context_.config.id;
   const ShardRecord& record = context_.map.get_record(id);
-  // A holder without a replica still matters: a recovery needs its answer that it has no log.
-  const bool is_holder = !(NodeSet(record.get_data_holders()) & context_.incarnations).empty();
-  if (!is_holder && !shards_.contains(id)) return;
+  if (!is_holder(id) && !shards_.contains(id)) return;
   LocalShard& shard = get_or_add_shard(id);
   if (record.get_owner() == self) {
     owned_shards_[id] = &shard;
@@ -61,9 +66,14 @@ void ShardTable::apply_record(ShardId id, const ShardRecord& previous) {
     directory_sender_.start_transfer(id, previous, owner->get_directory(), owner->get_backup_readers());
   }
   shard.apply_record(previous);
+  if (!is_file_active()) update_retired_replicas(id);
+}
+
+void ShardTable::update_retired_replicas(ShardId id) {
+  LocalShard& shard = shards_.at(id);
   renew_rolled_back_replicas(id, shard);
   discard_obsolete_replicas(id, shard);
-  if (!is_holder && shard.has_role<LocalShard::FormerMember>() && shard.get_retired_replicas().empty())
+  if (!is_holder(id) && shard.has_role<LocalShard::FormerMember>() && shard.get_retired_replicas().empty())
     shards_.erase(id);
 }
 
@@ -296,6 +306,7 @@ void ShardTable::run_timers() {
     activate_shard(id);
   }
   services_.grantor.set_awaited_sharers(std::move(outdated_sharers), std::move(late_readers));
+  if (is_file_active()) return;
   confirm_replacements();
   for (auto& [id, shard] : shards_) shard.discard_covered_replicas();
   std::erase_if(superseded_replicas_, [this](const SupersededReplica& superseded) {

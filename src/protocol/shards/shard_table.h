@@ -5,6 +5,9 @@
 
 namespace coblob::protocol {
 
+// While the retired replicas come from the disk or go to it, they do not change, and no request for them is answered.
+enum class FileActivity : uint8_t { kNone, kLoading, kSaving };
+
 // The shards of which this node is a member or has data. Roles change only in apply_record, so a node acts in an epoch
 // until it learns of the next, whoever proposed that.
 class ShardTable {
@@ -17,8 +20,12 @@ class ShardTable {
 
         is_active_(context_.config.cluster.shard_count) {}
 
-  // Returns false if saved is malformed.
-  bool load_replica(SavedReplica saved);
+  // A table starts in kLoading. kSaving lasts until the node stops.
+  FileActivity get_file_activity() const { return file_activity_; }
+  bool is_file_active() const { return file_activity_ != FileActivity::kNone; }
+  void add_loaded_replica(ShardId id, std::unique_ptr<Replica> replica);
+  void finish_loading();
+  void start_saving() { file_activity_ = FileActivity::kSaving; }
   std::vector<ReplicaSource> make_replica_sources() const;
   std::map<ShardId, Epoch> get_log_epochs() const;
   // True if a loaded replica is from before an accepted loss, and so may have blobs that the cluster has given up.
@@ -82,6 +89,9 @@ class ShardTable {
     std::unique_ptr<Replica> replica;
   };
 
+  bool is_holder(ShardId id) const;
+  // Keeps only what the record needs. It may erase the shard.
+  void update_retired_replicas(ShardId id);
   void renew_rolled_back_replicas(ShardId id, LocalShard& shard);
   void discard_obsolete_replicas(ShardId id, LocalShard& shard);
   void confirm_replacements();
@@ -96,6 +106,7 @@ class ShardTable {
   std::map<ShardId, LocalShard> shards_;
   OwnedShards owned_shards_;
   std::vector<SupersededReplica> superseded_replicas_;
+  FileActivity file_activity_ = FileActivity::kLoading;
   bool has_loaded_lost_blobs_ = false;
   std::map<ShardId, Epoch> unreplaced_log_epochs_;  // Of the replicas of has_loaded_unreplaced_blobs.
   NodeSet rolled_back_incarnations_;

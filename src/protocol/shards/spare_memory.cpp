@@ -41,6 +41,9 @@ void SpareMemory::record_shard_sizes(const std::vector<OwnershipRequest>& reques
     const auto found = reservations_.find(request.shard);
     if (found == reservations_.end()) continue;
     Reservation& reservation = found->second;
+    // The substitute of a restarting node takes only new writes, unless that node stays away.
+    const bool is_substitute = reservation.shard_bytes == 0;
+    if (is_substitute && request.is_backfill_delayed) continue;
     const uint64_t shard_bytes = std::min(*request.shard_bytes, get_repair_limit());
     const bool has_grown = shard_bytes > std::max(reservation.shard_bytes, get_retired_bytes(request.shard));
     reservation.shard_bytes = shard_bytes;
@@ -49,7 +52,7 @@ void SpareMemory::record_shard_sizes(const std::vector<OwnershipRequest>& reques
     const LocalShard* shard = table_.find_shard(request.shard);
     const bool has_blobs =
         shard != nullptr && shard->get_replica() != nullptr && shard->get_replica()->get_blob_bytes() > 0;
-    if (has_grown && !has_blobs && !uses_at_most(request.shard, get_repair_limit() - shard_bytes))
+    if (has_grown && (!has_blobs || is_substitute) && !uses_at_most(request.shard, get_repair_limit() - shard_bytes))
       reservation.is_awaiting_memory = true;
   }
 }
