@@ -17,14 +17,15 @@ constexpr std::chrono::seconds kLingerTimeout(2);
 }  // namespace
 
 Connection::Connection(ServerState& server, FileDescriptor socket, std::string peer_address,
-                       const std::shared_ptr<const Credentials>& credentials, const std::string& refusal)
+                       const std::shared_ptr<const Credentials>& credentials, bool is_refused)
     : server_(server),
+      connection_count_(is_refused ? server.refused_connection_count : server.connection_count),
       peer_address_(std::move(peer_address)),
       stream_(std::move(socket), credentials->get_tls_context()),
       input_(server.request_memory),
       session_(server, credentials, replies_) {
-  if (!refusal.empty()) stop_serving(refusal);
-  ++server_.connection_count;
+  if (is_refused) stop_serving("ERR max number of clients reached");  // Client libraries recognize this exact text.
+  ++connection_count_;
 }
 
 ConnectionState Connection::process_events(uint32_t events, bool may_block) {
@@ -144,7 +145,8 @@ ConnectionState Connection::finish_connection() {
     phase_ = Phase::kLingering;
     linger_deadline_ = Clock::now() + kLingerTimeout;
   }
-  if (phase_ == Phase::kLingering && stream_.has_input_ended()) return ConnectionState::kClosed;
+  const bool can_send = phase_ == Phase::kFlushing && stream_.is_established();
+  if (!can_send && stream_.has_input_ended()) return ConnectionState::kClosed;
   return step == kMaxStepsPerTurn ? ConnectionState::kRunnable : ConnectionState::kWaiting;
 }
 

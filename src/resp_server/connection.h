@@ -17,12 +17,12 @@ enum class ConnectionState : uint8_t {
 // One thread at a time uses it, so the commands of a connection take effect in order.
 class Connection {
  public:
-  // With a refusal, that error is the only reply.
+  // With is_refused, the only reply is that the gateway has too many connections.
   Connection(ServerState& server, FileDescriptor socket, std::string peer_address,
-             const std::shared_ptr<const Credentials>& credentials, const std::string& refusal);
+             const std::shared_ptr<const Credentials>& credentials, bool is_refused);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
-  ~Connection() { --server_.connection_count; }
+  ~Connection() { --connection_count_; }
 
   int get_descriptor() const { return stream_.get_descriptor(); }
 
@@ -50,6 +50,7 @@ class Connection {
   void log_closure(std::string_view cause) const;
 
   ServerState& server_;
+  std::atomic<size_t>& connection_count_;
   const std::string peer_address_;
   SocketStream stream_;
   InputBuffer input_;

@@ -123,13 +123,10 @@ class Server {
   }
 
   void start_connection(FileDescriptor socket, const tcp::endpoint& peer) {
-    const size_t count = state_.connection_count;
-    const size_t max_count = state_.options.max_connection_count;
-    if (count >= max_count + kMaxRefusedConnectionCount) return;
-    // Client libraries recognize this exact text.
-    const std::string refusal = count < max_count ? "" : "ERR max number of clients reached";
+    const bool is_refused = state_.connection_count >= state_.options.max_connection_count;
+    if (is_refused && state_.refused_connection_count >= kMaxRefusedConnectionCount) return;
     loops_[next_loop_index_++ % loops_.size()].add_connection(std::make_unique<Connection>(
-        state_, std::move(socket), transport::format_endpoint(peer), credentials_, refusal));
+        state_, std::move(socket), transport::format_endpoint(peer), credentials_, is_refused));
   }
 
   void wait_for_signal() {

@@ -32,6 +32,7 @@ struct ServerState {
   std::atomic<bool> is_stopping = false;
   // Every command reads the fields above, so those that change start a new cache line.
   alignas(64) std::atomic<size_t> connection_count = 0;
+  std::atomic<size_t> refused_connection_count = 0;  // Those that are open only for their error reply.
   std::atomic<int64_t> last_connection_id = 0;
   RequestMemory request_memory{options.max_request_memory};
   KeyLocks key_locks;

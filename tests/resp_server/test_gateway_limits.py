@@ -81,7 +81,8 @@ def test_connection_limit(shared_cluster, start_gateway):
     with gateway.connect() as first, gateway.connect(), gateway.connect() as third:
         assert third.run_request("PING") == "ERR max number of clients reached"
         assert first.run_request("PING") == "PONG"
-    wait_until(lambda: gateway.run_redis_cli("PING", check=False).stdout == "PONG\n", "a free connection")
+        first.close()
+        wait_until(lambda: gateway.run_redis_cli("PING", check=False).stdout == "PONG\n", "a free connection")
 
 
 def test_stalled_clients_are_disconnected_but_idle_ones_are_not(shared_cluster, start_gateway, tmp_path, key):
