@@ -287,3 +287,16 @@ def test_forwarded_socket_names_the_gateway(shared_cluster, tmp_path):
         thread.join(10)
     assert "forwards the socket" in result.stderr
     assert "coblob-gateway" in result.stderr
+
+
+def test_interactive_redis_cli(gateway, key):
+    """On a terminal, it first asks the server for the documentation of its commands."""
+    environment = os.environ | {"TERM": "dumb", "REDISCLI_HISTFILE": "/dev/null"}
+    terminal, child_terminal = os.openpty()
+    os.write(terminal, f"INCR {key}\nquit\n".encode())
+    try:
+        result = gateway.run_redis_cli("--no-raw", stdin=child_terminal, env=environment, timeout=30)
+    finally:
+        os.close(terminal)
+        os.close(child_terminal)
+    assert "(integer) 1" in result.stdout

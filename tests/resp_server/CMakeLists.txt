@@ -1,0 +1,1 @@
+coblob_add_test(resp_server_test SOURCES resp_server_test.cpp LIBRARIES coblob_resp_server)
