@@ -130,7 +130,11 @@ bool apply_set(KeyState& key, std::string_view value, const SetOptions& options)
   if (options.condition == SetOptions::Condition::kAbsent) return key.set_value_if_absent({value}, options.expiry);
   if (options.condition == SetOptions::Condition::kPresent && !key.is_present()) return false;
   if (options.condition == SetOptions::Condition::kEqual && !has_value(key, options.operand)) return false;
-  key.set_value({value}, options.keeps_expiry ? key.get_expiry() : options.expiry);
+  if (options.keeps_expiry) {
+    key.set_value_keeping_expiry({value});
+  } else {
+    key.set_value({value}, options.expiry);
+  }
   return true;
 }
 
@@ -164,11 +168,7 @@ void run_getdel(const CommandCall& call) {
   call.get_key().remove_value();
 }
 
-bool remove_expiry(KeyState& key) {
-  if (!key.get_expiry()) return false;
-  key.set_expiry({});
-  return true;
-}
+bool remove_expiry(KeyState& key) { return key.get_expiry() && key.set_expiry_if_present({}); }
 
 void run_getex(const CommandCall& call) {
   const Arguments options = call.arguments.subspan(2);
@@ -179,8 +179,8 @@ void run_getex(const CommandCall& call) {
   run_get(call);
   if (!expiry) {
     remove_expiry(call.get_key());
-  } else if (call.get_key().is_present()) {
-    call.get_key().set_expiry(expiry);
+  } else {
+    call.get_key().set_expiry_if_present(expiry);
   }
 }
 
@@ -207,7 +207,7 @@ void run_increment(const CommandCall& call) {
                    : __builtin_add_overflow(number, amount, &number)) {
     throw CommandError("ERR increment or decrement would overflow");
   }
-  key.set_value(share_string(std::to_string(number)), key.get_expiry());
+  key.set_value_keeping_expiry(share_string(std::to_string(number)));
   call.replies.add_integer(number);
 }
 
@@ -218,7 +218,7 @@ void run_append(const CommandCall& call) {
   if (size > kMaxValueSize) {
     throw CommandError("ERR the value would have {} bytes, but the limit is {}", size, kMaxValueSize);
   }
-  key.set_value(share_string(fmt::format("{}{}", text, call.arguments[2])), key.get_expiry());
+  key.set_value_keeping_expiry(share_string(fmt::format("{}{}", text, call.arguments[2])));
   call.replies.add_integer(static_cast<int64_t>(size));
 }
 
@@ -239,9 +239,7 @@ void run_expire(const CommandCall& call) {
   for (const std::string_view option : call.arguments.subspan(3)) {
     is_applied = is_expiry_condition_met(option, key, expiry) && is_applied;
   }
-  is_applied = is_applied && key.is_present();
-  if (is_applied) key.set_expiry(expiry);
-  call.replies.add_integer(is_applied ? 1 : 0);
+  call.replies.add_integer(is_applied && key.set_expiry_if_present(expiry) ? 1 : 0);
 }
 
 void run_persist(const CommandCall& call) { call.replies.add_integer(remove_expiry(call.get_key()) ? 1 : 0); }

@@ -57,13 +57,18 @@ uint64_t KeyState::get_stored_version() {
 }
 
 void KeyState::set_value(SharedBytes value, Expiry expiry) {
+  set_value_keeping_expiry(std::move(value));
+  set_expiry(expiry);
+}
+
+void KeyState::set_value_keeping_expiry(SharedBytes value) {
   value_ = std::move(value);
   change_ = Change::kValue;
-  set_expiry(expiry);
 }
 
 void KeyState::set_expiry(Expiry expiry) {
   expiry_ = expiry;
+  has_new_expiry_ = true;
   if (has_passed(expiry)) {
     change_ = Change::kRemoval;
     value_.emplace();
@@ -74,8 +79,7 @@ void KeyState::set_expiry(Expiry expiry) {
 }
 
 bool KeyState::set_value_if_absent(SharedBytes value, Expiry expiry) {
-  const bool is_direct = can_write_directly() && !has_passed(expiry);
-  if (is_direct) {
+  if (can_write_directly() && !has_passed(expiry)) {
     return is_write_applied(
         transaction_.get_blocking_client().put(key_, value.text, {.if_absent = true, .ttl = get_time_to_live(expiry)}));
   }
@@ -84,12 +88,17 @@ bool KeyState::set_value_if_absent(SharedBytes value, Expiry expiry) {
   return true;
 }
 
-bool KeyState::remove_value() {
-  if (can_write_directly()) return is_write_applied(transaction_.get_blocking_client().remove(key_));
+bool KeyState::set_expiry_if_present(Expiry expiry) {
+  if (can_write_directly()) {
+    const Client& client = transaction_.get_blocking_client();
+    return is_write_applied(has_passed(expiry) ? client.remove(key_) : client.set_ttl(key_, get_time_to_live(expiry)));
+  }
   if (!is_present()) return false;
-  set_expiry(Clock::time_point::min());
+  set_expiry(expiry);
   return true;
 }
+
+bool KeyState::remove_value() { return set_expiry_if_present(Clock::time_point::min()); }
 
 bool KeyState::can_write_directly() const { return transaction_.scope_.is_single_command && !stored_version_; }
 
@@ -107,7 +116,6 @@ void KeyState::load_info() {
   const Result<BlobInfo> info = transaction_.get_blocking_client().stat(key_, transaction_.get_remaining_time());
   accept_version(info ? Outcome(Status::kOk, info->version) : info.get_outcome());
   stored_size_ = info->size;
-  // Counting from the reply can only delay the expiry.
   if (!expiry_) expiry_ = info->ttl.count() == 0 ? Expiry() : Clock::now() + info->ttl;
 }
 
@@ -129,9 +137,11 @@ void KeyState::accept_version(const Outcome& outcome) {
 Outcome KeyState::write_change(WriteOptions options) {
   const Client& client = transaction_.get_blocking_client();
   if (change_ == Change::kRemoval) return client.remove(key_, options);
-  const std::string_view value = get_value().text;
-  options.ttl = get_time_to_live(expiry_.value());
-  return client.put(key_, value, options);
+  const std::chrono::nanoseconds ttl = get_time_to_live(has_new_expiry_ ? expiry_.value() : Expiry());
+  if (change_ == Change::kExpiry) return client.set_ttl(key_, ttl, options);
+  options.ttl = ttl;
+  options.keep_ttl = !has_new_expiry_;
+  return client.put(key_, value_.value().text, options);
 }
 
 void KeyState::commit_change() {

@@ -34,9 +34,10 @@ class KeyState {
 
   // An expiry that has passed removes the key.
   void set_value(SharedBytes value, Expiry expiry);
-  void set_expiry(Expiry expiry);
+  void set_value_keeping_expiry(SharedBytes value);
   // These return whether they changed the key. A single command needs no read for that.
   bool set_value_if_absent(SharedBytes value, Expiry expiry);
+  bool set_expiry_if_present(Expiry expiry);
   bool remove_value();
 
  private:
@@ -44,6 +45,7 @@ class KeyState {
   enum class Change : uint8_t { kNone, kExpiry, kValue, kRemoval };
 
   bool can_write_directly() const;
+  void set_expiry(Expiry expiry);
   void load_presence();
   void load_info();
   void accept_view(Result<View> view);
@@ -56,6 +58,7 @@ class KeyState {
   std::optional<uint64_t> stored_version_;  // Unset until the first read.
   size_t stored_size_ = 0;
   Change change_ = Change::kNone;
+  bool has_new_expiry_ = false;
   // These are unset until they are read or changed.
   std::optional<SharedBytes> value_;
   std::optional<Expiry> expiry_;

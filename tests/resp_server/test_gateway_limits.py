@@ -1,5 +1,6 @@
 """Oversized requests, stalled clients, outages and stops."""
 
+import itertools
 import signal
 import socket
 
@@ -160,3 +161,15 @@ def test_gateway_exits_when_its_node_joins_a_new_cluster(start_cluster, start_ga
     wait_until(lambda: gateway.process.poll() is not None, "the gateway to exit")
     assert gateway.process.returncode == 1
     assert "another cluster" in gateway.read_log()
+
+
+def test_quota_refuses_growth_but_not_expiry_or_deletion(start_cluster, start_gateway):
+    cluster = start_cluster(node_count=3)
+    cluster.run_cli(0, "policy", "set", "limited/", "--quota=1MiB")
+    with start_gateway(cluster.get_socket(0)).connect() as connection:
+        assert connection.run_request("SET", "limited/first", "value") == "OK"
+        keys = (f"limited/{index}" for index in itertools.count())
+        wait_until(lambda: connection.run_request("SET", next(keys), bytes(300_000)) != "OK", "the quota")
+        assert connection.run_request("APPEND", "limited/first", bytes(MEBIBYTE)).startswith("QUOTA_EXCEEDED")
+        requests = [["EXPIRE", "limited/first", 100], ["PERSIST", "limited/first"], ["GETDEL", "limited/first"]]
+        assert connection.run_pipeline(*requests) == [1, 1, b"value"]
