@@ -150,8 +150,9 @@ Outcome Channel::attach_worker(const ipc::AttachRequest& request) {
     if (is_reserved_descriptor(mirror_file.get())) return make_descriptor_limit_failure();
     if (!region) {
       return {Status::kInvalidArgument,
-              "the connection carried no file descriptors, as when ssh, socat or a proxy forwards the socket. A client "
-              "shares memory with its daemon, so both must run on one machine; from another, use coblob-gateway"};
+              "the daemon cannot attach the worker: the connection carried no file descriptors, as when ssh, socat or "
+              "a proxy forwards the socket. A client shares memory with its daemon, so both must run on one machine; "
+              "from another, use coblob-gateway"};
     }
     if (get_sealed_file_size(staging_file.get()) != ipc::kStagingFileSize) {
       throw std::runtime_error(fmt::format("the staging file must have {} bytes", ipc::kStagingFileSize));
