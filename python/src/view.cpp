@@ -11,14 +11,14 @@ struct ViewObject {
   View view;
 };
 
-PyTypeObject* view_type = nullptr;
+// A static type, because the threads of a free-threaded build would contend for the reference count of a heap type.
+PyTypeObject view_type = {PyVarObject_HEAD_INIT(nullptr, 0)};
 
 View& unwrap_view(PyObject* self) { return reinterpret_cast<ViewObject*>(self)->view; }
 
 void deallocate_view(PyObject* self) {
   std::destroy_at(&unwrap_view(self));
   PyObject_Free(self);
-  Py_DECREF(view_type);
 }
 
 int export_buffer(PyObject* self, Py_buffer* buffer, int flags) {
@@ -58,40 +58,33 @@ PyObject* format_view(PyObject* self) {
 }  // namespace
 
 PyObject* wrap_view(View&& view) {
-  ViewObject* object = PyObject_New(ViewObject, view_type);
+  ViewObject* object = PyObject_New(ViewObject, &view_type);
   if (object != nullptr) std::construct_at(&object->view, std::move(view));
   return reinterpret_cast<PyObject*>(object);
 }
 
 const View& require_view(nb::handle object) {
-  if (Py_IS_TYPE(object.ptr(), view_type)) return unwrap_view(object.ptr());
+  if (Py_IS_TYPE(object.ptr(), &view_type)) return unwrap_view(object.ptr());
   nb::raise_type_error("view must be a coblob.View, not %s", Py_TYPE(object.ptr())->tp_name);
 }
 
 void bind_view(nb::module_& module) {
   static PyGetSetDef properties[] = {{"version", get_version, nullptr, "The version of these bytes."}, {}};
   static PyMethodDef methods[] = {{"tobytes", copy_to_bytes, METH_NOARGS, "Return a copy of the bytes."}, {}};
-  static char documentation[] = "The immutable bytes of one version of a blob, as a read-only buffer.";
-  static PyType_Slot slots[] = {
-      {Py_tp_doc, documentation},
-      {Py_tp_dealloc, reinterpret_cast<void*>(deallocate_view)},
-      {Py_tp_getset, properties},
-      {Py_tp_methods, methods},
-      {Py_tp_repr, reinterpret_cast<void*>(format_view)},
-      {Py_tp_richcompare, reinterpret_cast<void*>(compare_bytes)},
-      {Py_bf_getbuffer, reinterpret_cast<void*>(export_buffer)},
-      {Py_mp_length, reinterpret_cast<void*>(get_length)},
-      {Py_mp_subscript, reinterpret_cast<void*>(get_item)},
-      {},
-  };
-  static PyType_Spec specification = {
-      .name = "coblob.View",
-      .basicsize = sizeof(ViewObject),
-      .flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_DISALLOW_INSTANTIATION | Py_TPFLAGS_IMMUTABLETYPE,
-      .slots = slots};
-  PyObject* type = PyType_FromSpec(&specification);
-  if (PyModule_AddObjectRef(module.ptr(), "View", type) < 0) throw nb::python_error();
-  view_type = reinterpret_cast<PyTypeObject*>(type);
+  static PyBufferProcs buffer_methods = {.bf_getbuffer = export_buffer};
+  static PyMappingMethods mapping_methods = {.mp_length = get_length, .mp_subscript = get_item};
+  view_type.tp_name = "coblob.View";
+  view_type.tp_basicsize = sizeof(ViewObject);
+  view_type.tp_dealloc = deallocate_view;
+  view_type.tp_repr = format_view;
+  view_type.tp_as_mapping = &mapping_methods;
+  view_type.tp_as_buffer = &buffer_methods;
+  view_type.tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_DISALLOW_INSTANTIATION;
+  view_type.tp_doc = "The immutable bytes of one version of a blob, as a read-only buffer.";
+  view_type.tp_richcompare = compare_bytes;
+  view_type.tp_methods = methods;
+  view_type.tp_getset = properties;
+  if (PyModule_AddType(module.ptr(), &view_type) < 0) throw nb::python_error();
 }
 
 }  // namespace coblob::python
