@@ -73,6 +73,22 @@ TEST_F(OverlayTest, FreesThePagesOfAViewAndKeepsItsBytes) {
   EXPECT_TRUE(is_view_intact());
 }
 
+TEST_F(OverlayTest, SurvivesTheUnmappingOfPagesWithoutPrefaulting) {
+  release_pin(view_.pin);
+  mirror_.worker.reader.disable_prefaulting();
+  view_ = mirror_.worker.pin_value("key");
+  ASSERT_FALSE(make_room());
+  run_overlay_steps(mirror_.worker);
+  ASSERT_TRUE(make_room());
+
+  TestMirror other_mirror({.memory_bytes = 256 * kMiB, .cache_bytes = 200 * kMiB});
+  other_mirror.worker.reader.disable_prefaulting();
+  ASSERT_TRUE(other_mirror.store_uninitialized("key", 150 * kMiB));
+  ASSERT_EQ(other_mirror.worker.look_up("key"), LookupResult::kFound);
+  other_mirror.worker.reader.update_page_tables();
+  EXPECT_TRUE(is_view_intact());
+}
+
 TEST_F(OverlayTest, IsNotRequestedForAValueThatFits) {
   mirror_.writer.erase_entry("key");
   mirror_.finish_maintenance();

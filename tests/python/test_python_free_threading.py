@@ -54,8 +54,8 @@ def test_short_lived_threads_and_clients_each_get_their_own_failure(shared_clust
     client.put(key, b"value")
 
     def fail_write(writer):
-        write = writer.put_async(key, b"other", if_absent=True)
-        with pytest.raises(coblob.VersionMismatchError):
+        write = writer.put_async(key, b"other", durable=True)
+        with pytest.raises(coblob.InvalidArgumentError):
             write.result()
 
     def use_clients(_index):
@@ -90,3 +90,19 @@ def test_threads_that_commit_one_transaction_make_one_generation(client, key):
 
     assert set(run_in_threads(commit_transaction)) - {None} == {1}
     assert dataset.get_snapshot(linearizable=True).generation == transaction.generation == 1
+
+
+def test_threads_raise_one_failure_at_the_same_time(client, key):
+    client.put(key, b"value")
+    write = client.put_async(key, b"other", durable=True)  # The cluster has no persistence.
+
+    def count_failures(_index):
+        failure_count = 0
+        for _ in range(10_000):
+            try:
+                write.result()
+            except coblob.InvalidArgumentError:
+                failure_count += 1
+        return failure_count
+
+    assert run_in_threads(count_failures) == [10_000] * THREAD_COUNT

@@ -9,7 +9,7 @@ import pytest
 import coblob
 from support.commands import run_command
 from support.polling import wait_until
-from support.views import MIB, are_views_intact, open_excess_views
+from support.views import MIB
 
 TABLE_COUNT = 24
 TABLE_SIZE = 32 * MIB
@@ -92,18 +92,6 @@ for is_child in [False, True]:
 @pytest.mark.skipif(not importlib.util.find_spec("distributed"), reason="Dask is not installed")
 def test_dask_workers_read_more_than_their_memory_limit(filled_cluster):
     run_worker(filled_cluster, DASK_SOURCE)
-
-
-def test_views_with_overlays_stay_intact_without_prefaulting(start_cluster, monkeypatch):
-    monkeypatch.setenv("COBLOB_PREFAULT", "0")
-    cluster, keys, views = open_excess_views(start_cluster, 4 * MIB)
-    with cluster.connect(0, timeout=30) as client:
-        own_views = dict(zip(keys, client.get_many(keys), strict=True))
-        for key in keys * 2:
-            client.put(key, bytes(4 * MIB))
-            client.get(key)
-        assert are_views_intact(views, 4 * MIB)
-        assert are_views_intact(own_views, 4 * MIB)
 
 
 def test_invalid_prefault_variable_is_named(shared_cluster, monkeypatch):
