@@ -7,7 +7,7 @@ add_library(coblob_client_common_tests OBJECT api_test.cpp c_api_test.cpp proces
 target_link_libraries(coblob_client_common_tests PUBLIC coblob coblob_ipc GTest::gmock)
 
 coblob_add_test(client_test
-  SOURCES fake_test_daemon.cpp arrays_test.cpp call_test.cpp frame_test.cpp stale_bytes_test.cpp
+  SOURCES fake_test_daemon.cpp arrays_test.cpp call_test.cpp frame_test.cpp prefault_test.cpp stale_bytes_test.cpp
     standard_streams_test.cpp thread_exit_test.cpp system_call_test.cpp
   LIBRARIES coblob_client_common_tests coblob_mirror_reader)
 add_dependencies(client_test coblob_fake_daemon)
