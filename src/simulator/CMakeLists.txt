@@ -13,7 +13,8 @@ add_library(coblob_simulation STATIC
   metadata_store.cpp network.cpp node_fault_phase.cpp operator_error_phase.cpp packet_limiter.cpp
   durability_checks.cpp power_loss_phase.cpp simulated_disk_log.cpp
   protocol_inspection.cpp record_forger.cpp recovery_checks.cpp scheduler.cpp seed_runner.cpp simulated_cache.cpp
-  simulated_transfers.cpp simulation.cpp simulation_config.cpp subscriber.cpp trace_filter.cpp workload.cpp)
+  simulated_transfers.cpp simulation.cpp simulation_config.cpp subscriber.cpp trace_filter.cpp workload.cpp
+  upgrade_operator.cpp version_monitor.cpp)
 target_link_libraries(coblob_simulation PUBLIC coblob_delay_trace coblob_etcd_model coblob_protocol fmt::fmt)
 
 add_executable(coblob_simulator main.cpp)

@@ -21,6 +21,7 @@ ChildDaemon::ChildDaemon(Cluster& cluster, HostIndex host, HostClock clock, Node
   const uint32_t domain_count = context_.config.failure_domain_count;
   config.failure_domain =
       domain_count < context_.config.max_host_count ? fmt::format("d{}", host % domain_count) : config.name;
+  config.max_cluster_version = cluster.get_release(host);
   config.random_seed = context_.random.draw_bits();
   for (HostIndex seed = 0; seed < std::min(context_.config.max_host_count, kMaxSimulatedSeedCount); ++seed)
     config.seed_addresses.push_back(get_host_name(seed));

@@ -21,7 +21,8 @@ Cluster::Cluster(SimulationConfig config, TraceSink trace_sink)
       checker(context),
       log_monitor(*this),
       hosts_(context.config.max_host_count),
-      child_hosts_(context.config.child_count) {
+      child_hosts_(context.config.child_count),
+      releases_(hosts_.size() + child_hosts_.size(), context.config.node.max_cluster_version) {
   for (Host& host : hosts_) host.clock = draw_clock();
   for (ChildHost& host : child_hosts_) host.clock = draw_clock();
   start_cluster_creation(*this);
@@ -63,6 +64,7 @@ Daemon& Cluster::start_daemon(HostIndex host, std::optional<HostIndex> name_host
   config.last_run = state.disk.last_run;
   config.allocation_proof = allocation.proof;
   config.address = get_host_name(host);
+  config.max_cluster_version = get_release(host);
   config.failure_domain = fmt::format("d{}", host % context.config.failure_domain_count);
   if (host % 2 == 1) config.node_lease = context.config.short_node_lease.value_or(config.node_lease);
   config.random_seed = context.random.draw_bits();
@@ -78,14 +80,16 @@ Daemon& Cluster::start_daemon(HostIndex host, std::optional<HostIndex> name_host
     daemon.wall_clock_error = context.random.draw_element<Duration>({-2h, 0h, 2h});
   protocol::SavedState saved_state = state.disk.saved_file;
   if (config.persistence.is_enabled) {
-    for (const std::string& warning : protocol::load_disk_log(state.disk.log, config.name, saved_state))
+    for (const std::string& warning : protocol::load_disk_log(state.disk.log, config.name, saved_state, kNextRelease))
       daemon.write_log(protocol::LogLevel::kWarning, warning);
   }
   protocol::SavedState identity = state.disk.saved_file;
   identity.has_unloaded_replicas = !std::exchange(identity.replicas, {}).empty();
   if (config.persistence.is_enabled)
-    protocol::load_disk_log(state.disk.log, config.name, identity, config.max_cluster_version,
+    protocol::load_disk_log(state.disk.log, config.name, identity, kNextRelease,
                             protocol::LoadScope::kIdentity);
+  if (saved_state.cluster_version <= config.max_cluster_version)
+    version_monitor.record_input(daemon, saved_state.cluster_version);
   daemon.start_node(std::move(config), std::move(saved_state), std::move(identity));
   return daemon;
 }
@@ -135,6 +139,8 @@ void Cluster::update_saved_file(Daemon& daemon) {
     context.write_trace("cluster: n{} exits with {} saved replicas", daemon.get_id(), state.replicas.size());
     if (protocol::is_complete_drain(state)) host.disk.log = {};
     if (state.incarnations.empty()) return;
+    version_monitor.check_encoding(daemon, state.cluster_version);
+    version_monitor.check_effect(daemon, state.cluster_version);
     host.disk.saved_file = std::move(state);
     host.old_disks.push_back(host.disk);
     ++context.coverage.saved_files;
@@ -191,6 +197,7 @@ void Cluster::close_connections() {
 void Cluster::route_frame(Daemon& sender, NodeId receiver, std::string frame, bool is_urgent, bool is_optional) {
   context.update_digest(as_byte_span(frame));
   if (context.is_tracing()) context.write_trace("n{} -> n{} {}", sender.get_id(), receiver, format_frame(frame));
+  version_monitor.check_effect(sender, get_frame_version(frame));
   if (intercept_frame(sender.get_id(), receiver, frame)) return;
   Daemon* found = find_destination(sender, receiver);
   if (found == nullptr || (found->is_running() && !exchange_greetings(sender, *found))) return;
@@ -220,7 +227,9 @@ bool Cluster::exchange_greetings(Daemon& sender, Daemon& destination) {
   };
   if (const std::string fault = find_fault(destination, sender) + find_fault(sender, destination); !fault.empty()) {
     context.write_trace("n{} -> n{} rejected: {}", sender.get_id(), destination.get_id(), fault);
-    if (!are_failures_expected && !has_wrong_metadata) context.report_violation("peer_rejected", "{}", fault);
+    const bool is_outdated = std::min(sender.get_release(), destination.get_release()) < version_monitor.get_version();
+    if (!are_failures_expected && !has_wrong_metadata && !is_outdated)
+      context.report_violation("peer_rejected", "{}", fault);
     return false;
   }
   sender.greeted_peers.insert(&destination);

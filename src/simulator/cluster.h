@@ -9,6 +9,7 @@
 #include "simulator/metadata_store.h"
 #include "simulator/network.h"
 #include "simulator/simulated_disk_log.h"
+#include "simulator/version_monitor.h"
 
 namespace coblob::simulator {
 
@@ -43,6 +44,10 @@ class Cluster {
   void crash_daemon(Daemon& daemon, CrashKind kind);
   // The daemon exits when its drain ends, and saves the replicas that the cluster still needs.
   void drain_daemon(Daemon& daemon, protocol::DrainPurpose purpose = protocol::DrainPurpose::kRemoval);
+
+  // For the later daemons on host, which can be that of a cache-only node.
+  void install_release(HostIndex host, protocol::ClusterVersion release) { releases_[host] = release; }
+  protocol::ClusterVersion get_release(HostIndex host) const { return releases_[host]; }
 
   // The hosts of the cache-only nodes, whose indexes follow those of all storage hosts.
   std::vector<HostIndex> get_child_hosts() const;
@@ -111,6 +116,7 @@ class Cluster {
   MetadataStore metadata;
   Checker checker;
   LogMonitor log_monitor;
+  VersionMonitor version_monitor{context};
   // Set while an operator's error can make daemons exit with an error and etcd hold unreadable records.
   bool are_failures_expected = false;
   // Set while etcd may have been emptied, restored or copied, so that daemons may reject each other.
@@ -141,6 +147,7 @@ class Cluster {
 
   std::vector<Host> hosts_;
   std::vector<ChildHost> child_hosts_;
+  std::vector<protocol::ClusterVersion> releases_;  // By host.
   std::vector<std::unique_ptr<ChildDaemon>> children_;
   FrameInterceptor interceptor_;
   std::vector<std::unique_ptr<Daemon>> daemons_;

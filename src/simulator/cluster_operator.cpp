@@ -67,6 +67,11 @@ Status ClusterOperator::repair_etcd(HostIndex host, const protocol::RepairOption
       host, [options](protocol::Node& node, Time now) { return node.repair_etcd(options, now); }, timeout);
 }
 
+Status ClusterOperator::finalize_upgrade(HostIndex host, Duration timeout) {
+  context_.write_trace("cluster: upgrade finalize on h{}", host);
+  return run_command(host, &protocol::Node::finalize_upgrade, timeout);
+}
+
 Status ClusterOperator::repair_etcd_from_longest_log(HostIndex host, const protocol::RepairOptions& options,
                                                      Duration timeout) {
   for (std::set<HostIndex> tried_hosts;;) {

@@ -19,6 +19,7 @@ class ClusterOperator {
   Status declare_destroyed(HostIndex host, const std::vector<HostIndex>& destroyed_hosts, bool is_forced,
                            Duration timeout = kCommandTimeout);
   Status repair_etcd(HostIndex host, const protocol::RepairOptions& options = {}, Duration timeout = kCommandTimeout);
+  Status finalize_upgrade(HostIndex host, Duration timeout = kCommandTimeout);
   // Repeats repair_etcd on the node that it names for a longer log.
   Status repair_etcd_from_longest_log(HostIndex host, const protocol::RepairOptions& options = {},
                                       Duration timeout = kCommandTimeout);

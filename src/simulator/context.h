@@ -32,6 +32,8 @@ struct Coverage {
   uint64_t expulsions = 0;
   uint64_t deleted_nodes = 0;
   uint64_t etcd_repairs = 0;
+  uint64_t finalizations = 0;
+  uint64_t refused_releases = 0;
   uint64_t forced_declarations = 0;
   uint64_t forced_repairs = 0;
   uint64_t split_votes = 0;

@@ -23,7 +23,8 @@ Daemon::Daemon(Cluster& cluster, HostIndex host, HostClock clock, const protocol
     : DaemonProcess(cluster, host, clock, config.id, predecessor),
       transfers(cluster, *this),
       name_(config.name),
-      token_(protocol::get_incarnation_token(config)) {}
+      token_(protocol::get_incarnation_token(config)),
+      release_(config.max_cluster_version) {}
 
 void Daemon::start_node(protocol::NodeConfig config, protocol::SavedState saved_state, protocol::SavedState identity) {
   // A file does not keep the identity of buffers.
@@ -100,7 +101,11 @@ void Daemon::deliver_frame(const Daemon& sending_daemon, std::string frame) {
     const NodeId sender = sending_daemon.get_id();
     if (!is_peer_known(sender)) get_peer(sender) = {true, sending_daemon.get_host()};
     if (context_.is_tracing()) context_.write_trace("n{} <- n{} {}", id_, sender, format_frame(frame));
-    if (!node_->receive_frame(sender, as_byte_span(frame), now)) {
+    // VersionMonitor checks that only a daemon outside the roster can lack the version.
+    const bool is_supported = get_frame_version(frame) <= release_;
+    const bool is_decoded = is_supported && node_->get_phase() < protocol::NodePhase::kStopped;
+    if (is_decoded) cluster_.version_monitor.record_input(*this, get_frame_version(frame));
+    if (!node_->receive_frame(sender, as_byte_span(frame), now) && is_supported) {
       context_.report_violation("malformed_frame", "n{} rejected a frame from n{}", id_, sender);
     }
     cluster_.log_monitor.observe_daemon(*this);
@@ -120,7 +125,8 @@ Time Daemon::advance_node(Time now) {
   if (node_->is_save_due() && !std::exchange(has_started_save_, true)) start_save();
   if (node_->get_phase() == protocol::NodePhase::kFailed) {
     context_.write_trace("n{} fails: {}", id_, node_->get_failure_reason());
-    if (!cluster_.are_failures_expected && !is_declared_destroyed && !node_->needs_new_incarnation()) {
+    if (!cluster_.are_failures_expected && !is_declared_destroyed && !node_->needs_new_incarnation() &&
+        !is_release_refused()) {
       context_.report_violation("node_failed", "n{}: {}", id_, node_->get_failure_reason());
     }
     node_->stop(now);
@@ -139,9 +145,16 @@ void Daemon::flush_output() {
   if (has_stopped) finish_last_run_write();
   cluster_.update_saved_file(*this);
   if (!has_stopped) return;
-  const bool needs_new_incarnation = node_->needs_new_incarnation() && !has_stop_signal;
+  // An operator follows the advice in the error.
+  if (is_release_refused()) cluster_.install_release(host_, kNextRelease);
+  context_.coverage.refused_releases += is_release_refused() ? 1 : 0;
+  const bool needs_new_incarnation = (node_->needs_new_incarnation() || is_release_refused()) && !has_stop_signal;
   end_process();
   if (needs_new_incarnation) cluster_.start_daemon(host_, parse_host_name(name_));
+}
+
+bool Daemon::is_release_refused() const {
+  return release_ == kCurrentRelease && node_->get_failure_reason().starts_with("the cluster has been upgraded");
 }
 
 void Daemon::add_peer(NodeId peer, const std::string& address) {
@@ -195,6 +208,9 @@ void Daemon::queue_frame(NodeId peer, ByteSpan frame, bool is_urgent, bool is_op
   if (peer == id_ || peer == kNoNode || frame.size() > protocol::kMaxFrameSize) {
     context_.report_violation("environment_misuse", "n{} sent {} bytes to n{}", id_, frame.size(), peer);
   }
+  // Until then it passes on only records.
+  if (node_->get_context().has_joined)
+    cluster_.version_monitor.check_encoding(*this, protocol::decode_frame_header(frame).value().version);
   if (is_peer_known(peer)) {
     queued_frames_.emplace_back(peer, std::string(reinterpret_cast<const char*>(frame.data()), frame.size()), is_urgent,
                                 is_optional);

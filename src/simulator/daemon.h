@@ -27,6 +27,7 @@ class Daemon final : public DaemonProcess, public protocol::Environment {
 
   const std::string& get_name() const { return name_; }
   uint64_t get_token() const { return token_; }
+  protocol::ClusterVersion get_release() const { return release_; }
   bool is_peer_known(NodeId peer) const { return peer < peers_.size() && peers_[peer].is_known; }
   // Returns the last address that this daemon has had for peer.
   std::optional<HostIndex> find_peer_host(NodeId peer) const {
@@ -104,9 +105,12 @@ class Daemon final : public DaemonProcess, public protocol::Environment {
   void finish_last_run_write();
   void start_save();
   void run_after_file_delay(std::function<void()> action);
+  // True if the node has failed because it does not support the cluster version.
+  bool is_release_refused() const;
 
   std::string name_;
   uint64_t token_;
+  protocol::ClusterVersion release_;
 
   std::vector<Peer> peers_;  // By NodeId.
   std::optional<std::string> unwritten_last_run_;

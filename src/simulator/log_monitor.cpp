@@ -134,6 +134,7 @@ void LogMonitor::apply_entry(const RecordLog& log, uint64_t index, TrueTime effe
     if (!voter_history_.empty()) effect_time = std::max(effect_time, voter_history_.rbegin()->first);
     voter_history_.emplace(effect_time, get_voters().get_nodes());
   }
+  cluster_.version_monitor.check_effective_entry(log_);
   context_.coverage.expulsions += entry.kind == protocol::EntryKind::kExpulsion ? 1 : 0;
   context_.coverage.etcd_repairs += entry.kind == protocol::EntryKind::kRepair ? 1 : 0;
   for (const protocol::RecordChange& change : entry.changes) {

@@ -34,4 +34,8 @@ TypeMask get_type_mask() {
 // Selects the messages from which a node can learn a newer shard record, unless it is a member.
 TypeMask get_record_type_mask();
 
+inline protocol::ClusterVersion get_frame_version(const std::string& frame) {
+  return static_cast<protocol::ClusterVersion>(frame.at(offsetof(protocol::FrameHeader, version)));
+}
+
 }  // namespace coblob::simulator

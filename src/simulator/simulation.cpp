@@ -12,6 +12,7 @@
 #include "simulator/operator_error_phase.h"
 #include "simulator/power_loss_phase.h"
 #include "simulator/recovery_checks.h"
+#include "simulator/upgrade_operator.h"
 #include "simulator/workload.h"
 
 namespace coblob::simulator {
@@ -36,6 +37,7 @@ class Simulation {
     start_domain_monitor(cluster_);
     if (!config.has_startup_faults) recovery_.wait_for_full_replication();
     context_.rates = config.rates;
+    upgrade_.start_upgrade();
     if (config.profile == Profile::kNodeFaults) {
       node_faults_.run_episodes(workload_);
     } else if (config.profile == Profile::kOperatorErrors) {
@@ -114,6 +116,7 @@ class Simulation {
   RecoveryChecks recovery_;
   NodeFaultPhase node_faults_;
   ChildFaults children_{cluster_};
+  UpgradeOperator upgrade_{cluster_, injector_};
   PowerLossPhase power_losses_{cluster_, injector_, recovery_, [this] { stop_workload(); }};
 };
 

@@ -194,6 +194,8 @@ SimulationConfig generate_config(uint64_t seed) {
   config.node.departed_node_retention =
       random.draw_element<Duration>({100ms, 1s, 5s, config.node.departed_node_retention});
   config.rates.max_file_delay = random.draw_element<Duration>({0ms, 50ms, 500ms, 2s});
+  if (config.profile != Profile::kNodeFaults && random.draw_bool(0.2))
+    config.old_host_count = random.draw_integer(1, 3);
   return config;
 }
 

@@ -14,6 +14,10 @@ namespace coblob::simulator {
 using HostIndex = uint32_t;
 using KeyIndex = uint32_t;
 
+// A release is named by the highest cluster version that it supports. The next one has no other difference.
+inline constexpr protocol::ClusterVersion kCurrentRelease = protocol::kMaxClusterVersion;
+inline constexpr protocol::ClusterVersion kNextRelease = kCurrentRelease + 1;
+
 // Faults that apply to single messages, requests and cache calls. The defaults describe a healthy system.
 struct FaultRates {
   Duration max_network_delay = 500us;
@@ -95,7 +99,8 @@ struct SimulationConfig {
   uint32_t initial_host_count = 5;
   uint32_t max_host_count = 5;
   uint32_t failure_domain_count = 5;
-  uint32_t child_count = 0;  // The hosts of cache-only nodes.
+  uint32_t child_count = 0;     // The hosts of cache-only nodes.
+  uint32_t old_host_count = 0;  // If it is not 0, all other hosts have the next release; see UpgradeOperator.
   int64_t max_drift_ppm = 0;
   std::optional<HostIndex> wrong_clock_host;  // Its wall clock may be hours off, differently at each start.
   protocol::NodeConfig node;                  // The identity fields are set for each daemon.

@@ -50,6 +50,7 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   subscription_scenario_test.cpp
   term_barrier_scenario_test.cpp
   two_member_scenario_test.cpp
+  upgrade_scenario_test.cpp
   write_result_scenario_test.cpp
   write_stall_scenario_test.cpp
   scenario.cpp LIBRARIES coblob_simulation)

@@ -94,7 +94,7 @@ std::string Admission::find_wait_reason() const {
   const RecordLog& log = context_.log;
   if (std::string fault = find_last_run_fault(last_run_, log); !fault.empty()) return fault;
   if (std::string fault = earlier_files_.find_fault(log); !fault.empty()) return fault;
-  if (const ClusterVersion version = context_.cluster_version.get_value(); version > get_newest_version(log)) {
+  if (const ClusterVersion version = context_.saved_cluster_version; version > get_newest_version(log)) {
     return absl::StrCat("this node's files have cluster version ", version, ", but etcd has version ",
                         get_newest_version(log), ". Run `coblob upgrade finalize` on another node", kSavedLogAdvice);
   }

@@ -7,18 +7,22 @@ namespace coblob::protocol {
 
 ClusterUpgrade::ClusterUpgrade(Context& context, MetadataSync& metadata, const SavedState& saved_state)
     : context_(context), metadata_(metadata) {
-  adopt_version(saved_state.cluster_version);
+  context.saved_cluster_version = saved_state.cluster_version;
+  adopt_version();
   context.cluster_version.add_listener([&context] {
     context.write_log(LogLevel::kInfo, "the cluster version is now ", context.cluster_version.get_value());
   });
-  context.log.add_listener([this] { adopt_version(get_effective_version(context_.log)); });
+  context.log.add_listener([this] { adopt_version(); });
 }
 
-// Only a daemon that is starting, has stopped or was replaced can find a version that it does not support.
-void ClusterUpgrade::adopt_version(ClusterVersion version) {
+void ClusterUpgrade::adopt_version() {
+  const ClusterVersion version = std::max(context_.saved_cluster_version, get_effective_version(context_.log));
+  // Only a daemon that is starting, has stopped or was replaced can find that.
   if (version > context_.config.max_cluster_version)
     return context_.report_failure(describe_later_version(context_.config, version));
-  context_.cluster_version.raise_to(version);
+  // The files of a daemon that is not admitted can be from a branch that a forced repair has dropped. Its frames must
+  // not raise the version of the others.
+  if (context_.log.find_node(context_.config.id) != nullptr) context_.cluster_version.raise_to(version);
 }
 
 Result<CommandProgress> ClusterUpgrade::poll_command() {

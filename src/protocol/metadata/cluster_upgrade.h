@@ -19,7 +19,7 @@ class ClusterUpgrade {
   Result<CommandProgress> poll_command();
 
  private:
-  void adopt_version(ClusterVersion version);
+  void adopt_version();
   void propose_finalization(ClusterVersion version);
 
   Context& context_;

@@ -13,7 +13,7 @@ Greeting make_greeting(const Context& context) {
           .positions = context.log.get_positions(),
           .is_blank = context.is_blank,
           .last_run_numbers = context.last_run_numbers,
-          .cluster_version = context.cluster_version.get_value(),
+          .cluster_version = std::max(context.cluster_version.get_value(), context.saved_cluster_version),
           .max_cluster_version = context.config.max_cluster_version};
 }
 

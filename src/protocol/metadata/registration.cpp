@@ -199,7 +199,7 @@ void Registration::complete_saved_state(SavedState& state) const {
   const bool has_applied_records = context_.map.get_cluster_id() != 0;
   state.cluster_id = has_applied_records ? context_.map.get_cluster_id() : saved_cluster_id_;
   state.node_id = own_record_.id;
-  state.cluster_version = context_.cluster_version.get_value();
+  state.cluster_version = std::max(context_.cluster_version.get_value(), context_.saved_cluster_version);
   // A registration that has not taken effect can be on a branch that never will.
   state.records = saved_records_;
   state.records.push_back(has_applied_records ? encode_record(own_record_) : encode_proposed_record(own_record_));

@@ -147,6 +147,8 @@ struct Context {
   Environment& environment;
   Time now;  // Read after the current event was received.
   KnownClusterVersion cluster_version;
+  // Of the files that this node has loaded. It raises cluster_version once the node has registered.
+  ClusterVersion saved_cluster_version = kFirstClusterVersion;
   RecordLog log{config.retained_entry_count};
   ConfirmationTally tally{log};
   QuorumLease quorum_lease{config, log, now};
