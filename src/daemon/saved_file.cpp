@@ -197,8 +197,9 @@ uint32_t read_version(FileReader& reader) {
   reader.require(reader.read_scalar<Magic>() == kMagic, "wrong file signature");
   const auto version = reader.read_scalar<uint32_t>();
   if (version == 0 || version > protocol::kMaxClusterVersion) {
-    throw std::runtime_error(fmt::format("it has format version {}, but this coblobd reads versions 1 to {}", version,
-                                         protocol::kMaxClusterVersion));
+    throw std::runtime_error(fmt::format(
+        "it has format version {}, but this coblobd reads versions 1 to {}; install the later release that wrote it",
+        version, protocol::kMaxClusterVersion));
   }
   reader.set_version(static_cast<EncodingVersion>(version));
   return version;

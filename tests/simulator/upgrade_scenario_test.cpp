@@ -251,13 +251,12 @@ TEST_F(UpgradeScenario, ForcedRepairFromALogWithoutTheFinalizationKeepsTheVersio
 }
 
 TEST_F(UpgradeScenario, FileWithALaterVersionThanEtcdIsNotUsed) {
-  start_cluster();
-  const HostIndex host = get_host(first_backup_);
+  start_unfinalized_cluster();
+  const HostIndex host = get_host(get_record().members.back().node);
   cluster_->metadata.set_outage(host, 1h);
   stop_hosts(*cluster_, {host});
   cluster_->metadata.set_outage(host, {});
   cluster_->get_disk(host).saved_file.cluster_version = kNextRelease;
-  cluster_->install_release(host, kNextRelease);
   Daemon& daemon = cluster_->start_daemon(host);
   run_for(3s);
   EXPECT_THAT(daemon.get_status().wait_reason,

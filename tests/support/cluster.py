@@ -188,6 +188,12 @@ class Cluster:
         """Start nodes that have exited, with additional variables, and wait until their sockets accept connections."""
         self._launch_processes("restart", *format_node_options(indices), env=os.environ | (environment or {}))
 
+    def select_daemon(self, binary_directory):
+        """Make restart_nodes and add_nodes start the coblobd in binary_directory."""
+        description = self.read_description()
+        description["options"]["binary_directory"] = str(binary_directory)
+        (self.directory / "cluster.json").write_text(json.dumps(description))
+
     def add_nodes(self, node_count=1):
         return [int(index) for index in self._launch_processes("add", f"--nodes={node_count}").stdout.split()]
 

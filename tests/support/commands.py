@@ -9,6 +9,7 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("COBLOB_BUILD_DIR", SOURCE_DIRECTORY / "build")).resolve()
 BINARY_DIRECTORY = BUILD_DIRECTORY / "bin"
 PREVIOUS_BINARY_DIRECTORY = SOURCE_DIRECTORY / "build-previous-release" / "bin"
+NEXT_BINARY_DIRECTORY = BUILD_DIRECTORY / "next-release"
 
 # Selects the full pause durations and repetition counts, which take too long for CI.
 IS_LONG_RUN = os.environ.get("COBLOB_LONG_TESTS") == "1"
@@ -17,6 +18,9 @@ require_root = pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 require_previous_release = pytest.mark.skipif(
     not (PREVIOUS_BINARY_DIRECTORY.parent / "commit").exists(),
     reason="requires scripts/build-previous-release, which needs the git history",
+)
+require_next_release = pytest.mark.skipif(
+    not (NEXT_BINARY_DIRECTORY / "coblobd").exists(), reason="requires the build target coblobd_next"
 )
 
 

@@ -1,10 +1,10 @@
 """Daemons of the current build and of the previous release in one cluster. scripts/build-previous-release builds it."""
 
 import contextlib
-import json
 import re
 import signal
 import struct
+import subprocess
 
 import pytest
 
@@ -46,9 +46,7 @@ def check_version_refusal(cluster, start_daemon, config_path):
 
 def select_current_binaries(cluster):
     """Make `coblob dev restart` start the current build."""
-    description = cluster.read_description()
-    description["options"]["binary_directory"] = str(BINARY_DIRECTORY)
-    (cluster.directory / "cluster.json").write_text(json.dumps(description))
+    cluster.select_daemon(BINARY_DIRECTORY)
     cluster.binary_directory = BINARY_DIRECTORY
 
 
@@ -98,6 +96,24 @@ def test_upgrade_by_a_full_stop_keeps_the_blobs_also_through_a_repair(start_clus
     cluster.terminate_nodes(*indices)
     restart_and_repair(cluster, indices)
     check_blobs(cluster.connect(indices[-1], timeout=60), blobs)
+
+
+def test_worker_with_the_previous_library_keeps_running_through_the_upgrade(start_cluster):
+    cluster = start_cluster(PREVIOUS_BINARY_DIRECTORY, node_count=3)
+    put_blob(cluster, 0, "key", b"before")
+    command = [PREVIOUS_BINARY_DIRECTORY / "coblob", "watch", "key", "--count=2", "--timeout=60"]
+    with subprocess.Popen(command, env=cluster.make_environment(1), stdout=subprocess.PIPE) as worker:
+        try:
+            assert b"before" in worker.stdout.readline()
+            cluster.terminate_nodes(0, 1, 2)
+            select_current_binaries(cluster)
+            cluster.restart_nodes(0, 1, 2)
+            cluster.wait_until_ready()
+            put_blob(cluster, 0, "key", b"after")
+            assert b"after" in worker.stdout.readline()
+            assert worker.wait(60) == 0
+        finally:
+            worker.kill()
 
 
 def test_one_release_exits_if_both_start_together(start_cluster, start_daemon):

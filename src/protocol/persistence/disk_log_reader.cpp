@@ -288,7 +288,8 @@ std::optional<SegmentHeader> read_header(SegmentSource& source, uint64_t segment
     const uint32_t version = read_segment_version(bytes).value_or(0);
     if (version > max_version) {
       throw std::runtime_error(absl::StrCat("segment ", number, " has format version ", version,
-                                            ", but this coblobd reads versions up to ", max_version));
+                                            ", but this coblobd reads versions up to ", max_version,
+                                            "; install the later release that wrote it"));
     }
     std::optional<DiskRecord> record = SegmentDecoder(verify_segment(number, bytes, 1)).decode_record();
     if (!record || !std::holds_alternative<SegmentHeader>(*record)) return;
