@@ -19,6 +19,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Cache-only nodes](cache-only-nodes.md)
 - [Cache-only nodes on many machines](thousand-machines.md)
 - [Surviving a power loss](persistence.md)
+- [A restart that keeps its replicas](restart-keeps-replicas.md)
 
 ### Leases and failure detection
 

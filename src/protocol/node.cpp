@@ -25,6 +25,10 @@ void Node::load_replicas(std::vector<SavedReplica> replicas, const std::vector<L
   components_->shards.loader.start_load(std::move(replicas));
 }
 
+bool Node::is_loading_replicas() const {
+  return components_->shards.table.get_file_activity() == FileActivity::kLoading;
+}
+
 Time Node::advance(Time now) {
   components_->context.now = now;
   if (components_->is_running()) return components_->advance();
@@ -167,7 +171,7 @@ SavedState Node::export_state_without_replicas(Time now) {
   components_->leases.holder.cancel_leases();
   components_->shards.loader.finish_load();
   // Without its replicas, a state would tell a recovery that there were none.
-  if (components_->shards.table.get_file_activity() == FileActivity::kLoading) return {};
+  if (is_loading_replicas()) return {};
   // A node that wrote no record has changed nothing, and its ID may come from an etcd that has lost data.
   if (!components_->metadata.registration.has_proposed_record()) return {};
   SavedState state{.incarnations = components_->shards.table.get_needed_incarnations().to_vector(),
@@ -272,7 +276,7 @@ NodeStatus Node::get_status(Time now, StatusDetail detail) {
   status.child_directory_entry_count = components.child_caches.directory.get_entry_count();
   status.record_problem = components.metadata.sync.describe_problem();
   add_quorum_status(components.context, components.metadata, components.find_missing_voters(), status);
-  status.is_loading_replicas = components.shards.table.get_file_activity() == FileActivity::kLoading;
+  status.is_loading_replicas = is_loading_replicas();
   assess_stop(components.context, components.shards.table, status);
   if (detail == StatusDetail::kFull) assess_domain_restarts(components.context, status);
   status.persistence = components.persistence.log.get_status();

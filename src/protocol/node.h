@@ -31,6 +31,7 @@ class Node final : public OperationService {
   // Supplies the rest of a saved_state with has_unloaded_replicas. Until advance has indexed them, the node serves
   // operations, but joins no shard, answers no recovery and finishes no drain. Without this call it exports no state.
   void load_replicas(std::vector<SavedReplica> replicas, const std::vector<LoadedCheckpoint>& checkpoints, Time now);
+  bool is_loading_replicas() const;
 
   // Runs due timers and sends batched messages. Returns the time of the next call if no event comes first.
   Time advance(Time now);

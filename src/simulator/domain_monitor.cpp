@@ -19,12 +19,13 @@ class DomainMonitor : public std::enable_shared_from_this<DomainMonitor> {
 
   void check_periodically() {
     NodeSetsByNode sample;
-    protocol::NodeSet draining_nodes;
+    protocol::NodeSet refusing_nodes;
     for (Daemon* daemon : cluster_.get_running_daemons()) {
       sample[daemon->get_id()] = daemon->get_node().get_context().detector.get_available_nodes();
-      if (daemon->get_node().get_phase() != protocol::NodePhase::kServing) draining_nodes.insert(daemon->get_id());
+      if (daemon->get_node().get_phase() != protocol::NodePhase::kServing || daemon->get_node().is_loading_replicas())
+        refusing_nodes.insert(daemon->get_id());
     }
-    for (auto& [node, nodes] : sample) nodes -= draining_nodes;
+    for (auto& [node, nodes] : sample) nodes -= refusing_nodes;
     for (ShardId shard{}; shard < shards_.size(); ++shard) check_shard(shard, sample);
     last_sample_ = std::move(sample);
     cluster_.context.scheduler.schedule_action(kDomainSampleInterval,

@@ -5,6 +5,7 @@ coblob_add_test(daemon_test
   http_server_test.cpp last_record_test.cpp saved_file_test.cpp snapshot_test.cpp
   LIBRARIES coblob_daemon nlohmann_json::nlohmann_json)
 target_compile_definitions(daemon_test PRIVATE CONFIGURATION_MANUAL="${PROJECT_SOURCE_DIR}/docs/configuration.md"
+  GOLDEN_SAVED_FILE="${CMAKE_CURRENT_SOURCE_DIR}/golden/saved_file_version_6.bin"
   GOLDEN_SEGMENT="${CMAKE_CURRENT_SOURCE_DIR}/golden/disk_log_version_6.bin")
 
 # It replaces operator new, so it has a program of its own.

@@ -141,10 +141,13 @@ TEST_F(SavedFileTest, RejectsAReferenceToAMissingValue) {
   EXPECT_THROW(parse_bytes(read_file(get_file_path())), DamagedFileError);
 }
 
-TEST_F(SavedFileTest, EncodingChangesOnlyWithTheFormatVersion) {
-  const std::string bytes = save_sample_file();
-  const std::optional<uint64_t> checksum = decode_object<uint64_t>(as_byte_span(bytes).last(sizeof(uint64_t)));
-  EXPECT_EQ(std::pair(int{bytes[kVersionOffset]}, checksum.value()), std::pair(6, uint64_t{16916153901484078890U}));
+TEST_F(SavedFileTest, WritesAndLoadsTheBytesOfVersion6) {
+  SavedFile expected = make_saved_file(40);
+  expected.state.replicas[0].blobs[0].is_evictable = true;
+  open_directory().save_file(expected);
+  EXPECT_EQ(read_file(get_file_path()), read_file(GOLDEN_SAVED_FILE));
+  EXPECT_TRUE(encode_object(read_saved_file(MappedFile(GOLDEN_SAVED_FILE), allocator_).state) ==
+              encode_object(expected.state));
 }
 
 TEST_F(SavedFileTest, DetectsEveryFlippedBitAndTruncation) {

@@ -8,7 +8,7 @@ import pytest
 from support.daemon import check_blobs, get_saved_file, send_signal, store_blobs, wait_for_exit, wait_for_log
 from support.failure_domains import DOMAIN_COUNT, start_cluster_in_domains
 from support.load import CheckedLoad
-from support.persistence import SETTINGS, wait_for_checkpoints
+from support.persistence import SETTINGS, kill_and_recover, wait_for_checkpoints
 from support.polling import wait_until
 
 NODE_COUNT = 6
@@ -146,3 +146,32 @@ def test_node_with_a_disk_log_copies_only_the_changes(start_cluster, is_crash):
     assert count_copied_bytes(cluster) - previous_bytes < byte_count / 20
     assert sum(cluster.get_status(index)["replica_blob_count"] for index in range(4)) == 3 * len(blobs)
     check_blobs(cluster.connect(0), blobs)
+
+
+@pytest.mark.parametrize("size", [100, 300_000])
+def test_evictable_flags_and_changed_ttls_survive_the_disk_log_and_the_saved_file(start_cluster, size):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    wait_for_checkpoints(cluster)
+    client = cluster.connect()
+    value = b"v" * size
+    for key, ttl, new_ttl in [("longer", 500, 5000), ("limited", None, 1000), ("unlimited", 500, None)]:
+        client.put(key, value, ttl=ttl, evictable=key != "limited")
+        client.set_ttl(key, new_ttl)
+    client.sync_writes()
+
+    def check_metadata():
+        infos = {key: client.stat(key) for key in ("longer", "limited", "unlimited")}
+        assert [info.is_evictable for info in infos.values()] == [True, False, True]
+        assert 4800 < infos["longer"].ttl < 5000 and 800 < infos["limited"].ttl < 1000
+        assert infos["unlimited"].ttl is None
+        assert all(client.get(key) == value for key in infos)
+
+    # The first log has the changes as entries, and the second in its checkpoints.
+    for _ in range(2):
+        kill_and_recover(cluster)
+        wait_for_checkpoints(cluster)
+        check_metadata()
+    cluster.terminate_nodes(0, 1, 2)
+    cluster.restart_nodes(0, 1, 2)
+    cluster.wait_until_ready()
+    check_metadata()

@@ -233,6 +233,9 @@ TEST(RecordPlannerTest, OwnerAwaitsARestartingMember) {
       {"its successor has the replica", 1,
        [](Situation& s) { s.await_third_member(60s); s.register_successor(3, 6, {3}); s.set_responsive({1, 2, 4, 6}); },
        "keep 1 2, ask 6; delay backfill"},
+      {"its successor has just registered", 1,
+       [](Situation& s) { s.await_third_member(60s); s.register_successor(3, 6, {3}); },
+       "delay backfill"},
       {"its successor is empty", 1, [](Situation& s) { s.await_third_member(1s); s.register_successor(3, 6, {}); },
        "end wait"},
   });

@@ -169,6 +169,16 @@ TEST_F(DomainRestartScenario, OthersCopyTheShardsOfANodeThatDoesNotReturn) {
   check_values(1);
 }
 
+TEST_F(DomainRestartScenario, RebootMayTakeLongerThanTheBackfillDelay) {
+  config_.node.backfill_delay = 2s;
+  start_with_values();
+  stop_for_restart(1, get_domain_hosts(0));
+  run_for(5s);
+  for (const HostIndex host : get_domain_hosts(0)) cluster_->start_daemon(host);
+  wait_for_full_replication(1);
+  EXPECT_LE(copied_bytes_, kHotKeyCount * kValueSize);
+}
+
 TEST_F(DomainRestartScenario, OthersCopyAtOnceIfTheNodeReturnsWithoutItsFile) {
   start_with_values();
   stop_for_restart(1, {0});

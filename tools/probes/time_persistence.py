@@ -73,6 +73,17 @@ def time_direct_reads(paths: list[Path]) -> float:
     return time_call(lambda: [subprocess.run(command, check=True) for command in commands])
 
 
+def count_cached_bytes(paths: list[Path]) -> int:
+    output = subprocess.run(["fincore", "-bno", "RES", *paths], capture_output=True, text=True, check=False).stdout
+    return sum(map(int, output.split()))
+
+
+def count_charged_bytes(cluster: Cluster, index: int, paths: list[Path]) -> int:
+    """Return what a memory cgroup would count for the node: its private and shared pages, and those of its files."""
+    status = Path(f"/proc/{cluster.get_node(index)['pid']}/status").read_text()
+    return 1024 * sum(map(int, re.findall(r"Rss(?:Anon|Shmem):\s+(\d+)", status))) + count_cached_bytes(paths)
+
+
 def time_loads(cluster: Cluster, list_files: Callable[[int], list[Path]]) -> None:
     for index in INDICES:
         paths = list_files(index)
@@ -81,11 +92,15 @@ def time_loads(cluster: Cluster, list_files: Callable[[int], list[Path]]) -> Non
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         floor = time_direct_reads(paths)
         byte_count = sum(path.stat().st_size for path in paths)
+        log_size = len(cluster.read_log(index))
         start_seconds = time_call(functools.partial(cluster.restart_nodes, index))
-        seconds = int(re.findall(r"loaded .* in (\d+) ms", cluster.read_log(index))[-1]) / 1000
+        peak_bytes = 0
+        while not (match := re.search(r"loaded .* in (\d+) ms", cluster.read_log(index)[log_size:])):
+            peak_bytes = max(peak_bytes, count_charged_bytes(cluster, index, paths))
+        seconds = int(match[1]) / 1000
         print(
             f"{byte_count // MIB} MiB: dd {floor:.2f} s, load {seconds:.2f} s ({seconds / floor:.2f} times), "
-            f"until the socket listens {start_seconds:.2f} s",
+            f"until the socket listens {start_seconds:.2f} s, peak with the page cache {peak_bytes // MIB} MiB",
             flush=True,
         )
 
@@ -94,8 +109,7 @@ def print_peak_memory(cluster: Cluster) -> None:
     texts = [Path(f"/proc/{cluster.get_node(index)['pid']}/status").read_text() for index in INDICES]
     peaks = [int(re.findall(r"VmHWM:\s+(\d+)", text)[0]) >> 10 for text in texts]
     paths = [path for index in INDICES for path in get_log_directory(cluster, index).glob("*.log")]
-    cached = subprocess.run(["fincore", "-bno", "RES", *paths], capture_output=True, text=True, check=False).stdout
-    print(f"peak resident MiB: {peaks}; the logs have {sum(map(int, cached.split())) // MIB} MiB of page cache")
+    print(f"peak resident MiB: {peaks}; the logs have {count_cached_bytes(paths) // MIB} MiB of page cache")
 
 
 def time_restarts(cluster: Cluster, value_size: int, fraction: float) -> None:

@@ -213,7 +213,7 @@ class Planner {
     // A second slow member can leave only once the joiner is complete.
     if (!draining_nodes.empty() || shard_.is_draining || !(members & context_.health.get_slow_nodes()).empty())
       return false;
-    const bool is_loading = holder != node && context_.detector.is_responsive(holder);
+    const bool is_loading = holder != node && !context_.detector.is_presumed_dead(holder);
     return shard_.is_complete && !members.contains(holder) &&
            record_.get_join_epoch(self_) != record_.membership_epoch &&
            wait < (is_restarting || is_loading ? get_restart_timeout(context_.config) : context_.config.backfill_delay);
