@@ -79,7 +79,7 @@ void Checker::check_read(DaemonIndex daemon, const ClientRead& request, const Op
 
   if (!is_present) {
     record_state(key, outcome.version, false, nullptr);
-  } else if (WriteRecord* write = outcome.value ? find_write(key, *outcome.value) : nullptr) {
+  } else if (WriteRecord* write = outcome.value ? find_write(key, *outcome.value, outcome.version) : nullptr) {
     if (is_salvaged_version(outcome.version)) {
       record_salvaged_version(*write, outcome.version);
     } else {
@@ -137,6 +137,11 @@ void Checker::check_listed_key(const ListedKey& listed, const OperationStart& st
   check_freshness("a list", key, start.settled, listed.version);
   record_state(key, listed.version, true, nullptr);
   const WriteRecord* write = find_write(context_.get_shard(key), listed.version);
+  const bool is_evictable = listed.is_evictable.value;
+  if (write != nullptr && (is_evictable ? !write->may_be_evicted : write->request.is_evictable == true)) {
+    context_.report_violation("wrong_evictability", "version {} of key={:?} has is_evictable={}",
+                              format_version(listed.version), listed.key, is_evictable);
+  }
   if (write != nullptr && write->request.value_size != listed.size) {
     context_.report_violation("malformed_list", "size {} of key={:?} is not that of version {}", listed.size,
                               listed.key, format_version(listed.version));
@@ -153,19 +158,45 @@ void Checker::check_event(const ChangeEvent& event) {
 WriteRecord& Checker::add_write(DaemonIndex daemon, ClientWrite request) {
   KeyState& key = keys_[request.key];
   WriteRecord& write = writes_.emplace_back();
-  if (request.value_size == 0U && key.empty_write == nullptr) {
+  bool may_be_evicted = request.is_evictable.value_or(key.may_be_evictable_by_policy);
+  if (request.keeps_value) {
+    WriteRecord& previous = writes_[write_ids_.at({context_.get_shard(request.key), request.expected_version})];
+    previous.ttl_change = &write;
+    request.value_size = previous.request.value_size;
+    request.is_evictable = previous.request.is_evictable;
+    may_be_evicted = previous.may_be_evicted;
+  } else if (request.value_size == 0U && key.empty_write == nullptr) {
     key.empty_write = &write;
   } else if (request.value_size) {
     request.value_size = std::max(*request.value_size, kIdSize);
   }
   write = {static_cast<uint32_t>(writes_.size() - 1), request, context_.get_time(),
            get_operation_start(daemon, request.key)};
+  write.may_be_evicted = may_be_evicted;
   key.history.add_write(write);
   return write;
 }
 
+bool Checker::can_change_time_to_live(KeyIndex key, Version version) const {
+  const WriteRecord* write = find_write(context_.get_shard(key), version);
+  if (write == nullptr || write->request.key != key || !write->request.value_size) return false;
+  const WriteRecord* change = write->ttl_change;
+  return change == nullptr || (change->status != Status::kOk && change->status != Status::kOutcomeUnknown);
+}
+
+// The owner decides when it admits a write, so unfinished ones are affected too.
+void Checker::record_evictable_prefix(const std::string& prefix) {
+  for (KeyIndex key = 0; key < keys_.size(); ++key) {
+    if (get_key_name(key).starts_with(prefix)) keys_[key].may_be_evictable_by_policy = true;
+  }
+  for (WriteRecord& write : writes_) {
+    if (write.status == Status::kOutcomeUnknown && !write.has_version() && !write.request.keeps_value)
+      write.may_be_evicted = write.request.is_evictable.value_or(keys_[write.request.key].may_be_evictable_by_policy);
+  }
+}
+
 Value Checker::make_value(const WriteRecord& write) {
-  if (!write.request.value_size) return nullptr;
+  if (!write.request.value_size || write.request.keeps_value) return nullptr;
   MutableValue value = HeapAllocator().allocate_value(*write.request.value_size);
   const ValuePattern pattern = make_value_pattern(write.id, value->size());
   for (size_t offset = 0; offset < value->size(); offset += pattern.size()) {
@@ -187,6 +218,12 @@ WriteRecord* Checker::find_write(KeyIndex key, const ValueBuffer& value) {
     if (std::memcmp(value.data() + offset, pattern.data(), size) != 0) return nullptr;
   }
   return &writes_[id];
+}
+
+WriteRecord* Checker::find_write(KeyIndex key, const ValueBuffer& value, Version version) {
+  WriteRecord* write = find_write(key, value);
+  while (write != nullptr && write->ttl_change != nullptr && version > write->version) write = write->ttl_change;
+  return write;
 }
 
 const WriteRecord* Checker::find_write(ShardId shard, Version version) const {

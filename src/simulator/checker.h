@@ -52,6 +52,9 @@ class Checker {
   const std::deque<WriteRecord>& get_writes() const { return writes_; }
   // The record stays valid. Its value size may be larger than requested, because each value identifies its write.
   WriteRecord& add_write(DaemonIndex daemon, ClientWrite request);
+  bool can_change_time_to_live(KeyIndex key, Version version) const;
+  // Later writes to these keys may be evictable without saying so.
+  void record_evictable_prefix(const std::string& prefix);
   void check_write(WriteRecord& write, const WriteOutcome& outcome);
   void record_sync(TrueTime start_time) { last_sync_start_ = std::max(last_sync_start_, start_time); }
   // Of the syncs that have succeeded.
@@ -59,6 +62,8 @@ class Checker {
   static Value make_value(const WriteRecord& write);
   // Returns the write to key that has exactly these bytes, or null.
   WriteRecord* find_write(KeyIndex key, const ValueBuffer& value);
+  // The same, but a change of its time to live if version follows that of the write.
+  WriteRecord* find_write(KeyIndex key, const ValueBuffer& value, Version version);
   // Returns the write that was acknowledged or read with version, or null.
   const WriteRecord* find_write(ShardId shard, Version version) const;
 
@@ -82,6 +87,7 @@ class Checker {
     Version loss_version = 0;  // The first of the epoch in which the last loss was accepted.
     bool has_lost_writes = false;
     bool awaits_accepted_loss = false;
+    bool may_be_evictable_by_policy = false;
     WriteRecord* empty_write = nullptr;  // The only write of an empty value.
   };
   struct NodeView {

@@ -1,5 +1,6 @@
 #include "simulator/client.h"
 
+#include "base/codec.h"
 #include "simulator/object_format.h"
 
 namespace coblob::simulator {
@@ -60,13 +61,15 @@ void Client::write_key(const ClientWrite& request, Callback<WriteOutcome> callba
   const DaemonIndex index = daemon_->get_index();
   WriteRecord& write = cluster_.checker.add_write(index, request);
   const std::string& key = context_.config.keys[request.key];
-  WriteOperation operation{.key = key,
-                           .value = Checker::make_value(write),
-                           .condition = request.condition,
-                           .expected_version = request.expected_version,
-                           .time_to_live = request.time_to_live,
-                           .timeout = request.timeout,
-                           .is_durable = {request.is_durable}};
+  WriteOperation operation{
+      .key = key,
+      .value = Checker::make_value(write),
+      .condition = request.condition,
+      .expected_version = request.expected_version,
+      .time_to_live = request.time_to_live,
+      .timeout = request.timeout,
+      .is_durable = {request.is_durable},
+      .attributes = {{request.keeps_value ? KeptPart::kValue : KeptPart::kNone, request.is_evictable}}};
   if (context_.is_tracing()) context_.write_trace("n{} client: w{} {}", node, write.id, format_object(operation));
   daemon_->submit_write(
       std::move(operation), [this, node, &key, &write, callback = std::move(callback)](const WriteOutcome& outcome) {
@@ -103,6 +106,34 @@ void Client::sync_writes(Duration timeout, Callback<ListOutcome> callback) {
         if (outcome.status == Status::kOk) cluster_.checker.record_sync(start_time);
         schedule_callback(callback, outcome);
       });
+}
+
+void Client::update_policy(const std::string& prefix, const std::optional<Policy>& policy, Duration timeout,
+                           Callback<WriteOutcome> callback) {
+  if (!attach_or_fail(callback)) return;
+  if (policy && policy->is_evictable) cluster_.checker.record_evictable_prefix(prefix);
+  WriteOperation operation{.key = prefix, .condition = WriteCondition::kPolicyUpdate, .timeout = timeout};
+  if (policy) {
+    const std::string bytes = encode_object(*policy);
+    const MutableValue value = HeapAllocator().allocate_value(bytes.size());
+    std::ranges::copy(as_byte_span(bytes), value->data());
+    operation.value = value;
+  }
+  const NodeId node = daemon_->get_id();
+  if (context_.is_tracing())
+    context_.write_trace("n{} client: policy {:?} becomes {}", node, prefix, format_object(policy));
+  daemon_->submit_write(
+      std::move(operation), [this, node, prefix, callback = std::move(callback)](const WriteOutcome& outcome) {
+        context_.write_trace("n{} client: policy {:?} ends as {}", node, prefix, get_status_name(outcome.status));
+        schedule_callback(callback, outcome);
+      });
+}
+
+void Client::list_policies(Callback<ListOutcome> callback) {
+  if (!attach_or_fail(callback)) return;
+  daemon_->submit_list(
+      {.limit = 1, .timeout = kDefaultTimeout, .lists_policies = {true}},
+      [this, callback = std::move(callback)](const ListOutcome& outcome) { schedule_callback(callback, outcome); });
 }
 
 void Client::trace_read(NodeId node, const ClientRead& request, std::string_view result) const {

@@ -21,6 +21,10 @@ class Client {
   void write_key(const ClientWrite& request, Callback<WriteOutcome> callback);
   void list_keys(const ListOperation& operation, Callback<ListOutcome> callback);
   void sync_writes(Duration timeout, Callback<ListOutcome> callback);
+  // nullopt deletes the policy.
+  void update_policy(const std::string& prefix, const std::optional<Policy>& policy, Duration timeout,
+                     Callback<WriteOutcome> callback);
+  void list_policies(Callback<ListOutcome> callback);
 
  private:
   // Attaches to the host's running daemon. Without one, it fails the operation and returns false.

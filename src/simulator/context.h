@@ -22,6 +22,8 @@ struct Coverage {
   uint64_t answered_reads = 0;
   uint64_t acknowledged_writes = 0;
   uint64_t unknown_writes = 0;
+  uint64_t ttl_changes = 0;
+  uint64_t policy_changes = 0;
   uint64_t pushed_copies = 0;
   uint64_t subscription_events = 0;
   uint64_t child_admissions = 0;
@@ -39,6 +41,8 @@ struct Coverage {
   uint64_t split_votes = 0;
   uint64_t accepted_losses = 0;
   uint64_t directory_transfers = 0;     // To the daemons that run at the end.
+  uint64_t evicted_blobs = 0;           // By the daemons that run at the end.
+  uint64_t quota_refusals = 0;          // The same.
   uint64_t slow_sharer_exclusions = 0;  // By the daemons that run at the end.
 };
 

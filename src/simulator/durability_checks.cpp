@@ -38,7 +38,8 @@ PrefixCheck::PrefixCheck(Cluster& cluster)
 
 bool PrefixCheck::may_be_absent(KeyIndex key, Version first_version) const {
   return std::ranges::any_of(writes_, [&](const WriteRecord& write) {
-    const bool removes_key = !write.request.value_size || write.request.time_to_live != Duration::zero();
+    const bool removes_key =
+        !write.request.value_size || write.request.time_to_live != Duration::zero() || write.may_be_evicted;
     const bool is_undecided = write.status == Status::kOutcomeUnknown && !write.has_version();
     return write.request.key == key && removes_key && (is_undecided || get_newest_version(write) >= first_version);
   });

@@ -8,7 +8,7 @@ namespace {
 
 // Returns the earliest time at which write can have made its key absent.
 TrueTime get_earliest_removal(const WriteRecord& write) {
-  if (!write.request.value_size) return write.start_time;
+  if (!write.request.value_size || write.may_be_evicted) return write.start_time;
   const Duration time_to_live = write.request.time_to_live;
   if (time_to_live == Duration::zero()) return TrueTime::max();
   return write.start_time + time_to_live - time_to_live / protocol::kClockDriftDivisor;

@@ -16,6 +16,9 @@ struct ClientWrite {
   Duration timeout = kDefaultTimeout;
   uint64_t counter = 0;  // The number that the value of a counter key stands for.
   bool is_durable = false;
+  std::optional<bool> is_evictable;
+  // Changes only the time to live. It needs kIfVersion, for a version that Checker::can_change_time_to_live permits.
+  bool keeps_value = false;
 };
 
 // The lowest versions that a read may return.
@@ -49,6 +52,8 @@ struct WriteRecord {
   Version salvaged_version = 0;           // Nonzero once its value was read with the version of a salvage.
   Version lost_acknowledged_version = 0;  // The acknowledged version, once truncate_history has cleared `version`.
   TrueTime end_time{};
+  bool may_be_evicted = false;
+  WriteRecord* ttl_change = nullptr;  // The only write that can give the same value a later version.
 
   bool has_version() const { return version != 0 || salvaged_version != 0; }
 };
@@ -57,7 +62,8 @@ struct WriteRecord {
 constexpr bool is_salvaged_version(Version version) { return version != 0 && (version & kMaxVersionSequence) == 0; }
 
 // All that clients learned about one key. Versions give the order, so no search for a linearization is needed: each
-// change between two observed states must be explained by a write with an unknown outcome, an expiry or accepted loss.
+// change between two observed states must be explained by a write with an unknown outcome, an expiry, an eviction or
+// accepted loss.
 class KeyHistory {
  public:
   KeyHistory(Context& context, KeyIndex key) : context_(context), key_(key) {}

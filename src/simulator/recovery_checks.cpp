@@ -194,7 +194,8 @@ void RecoveryChecks::check_expiry(KeyIndex key) {
   const auto has_no_time_to_live = [&] {
     const ReadOutcome outcome = read_key(draw_daemon(), {.key = key, .is_linearizable = true});
     require_answer("a linearizable read", key, outcome.status);
-    return !outcome.value || cluster_.checker.find_write(key, *outcome.value)->request.time_to_live == Duration::zero();
+    return !outcome.value ||
+           cluster_.checker.find_write(key, *outcome.value, outcome.version)->request.time_to_live == Duration::zero();
   };
   if (!context_.poll_until(has_no_time_to_live, kMaxTimeToLive + kMaxExpiryDelay)) {
     context_.report_violation("missing_expiry", "key={:?} outlived its time to live", context_.config.keys[key]);

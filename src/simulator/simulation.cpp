@@ -1,6 +1,7 @@
 #include "simulator/simulation.h"
 
 #include "protocol/common/check.h"
+#include "protocol/runtime/context.h"
 #include "simulator/child_faults.h"
 #include "simulator/domain_monitor.h"
 #include "simulator/durability_checks.h"
@@ -59,6 +60,11 @@ class Simulation {
       context_.coverage.slow_sharer_exclusions += daemon->get_status().counters.slow_sharer_exclusions;
     for (Daemon* daemon : cluster_.get_running_daemons())
       context_.coverage.directory_transfers += daemon->get_status().counters.directory_transfers;
+    for (Daemon* daemon : cluster_.get_running_daemons()) {
+      const protocol::NodeCounters& counters = daemon->get_node().get_context().counters;
+      context_.coverage.evicted_blobs += counters.evicted_blobs;
+      context_.coverage.quota_refusals += counters.quota_refusals;
+    }
     context_.coverage.simulated_milliseconds = context_.get_time() / 1ms;
     context_.coverage.events = context_.scheduler.get_event_count();
     return {config.seed, context_.get_violation(), context_.get_digest(), context_.coverage};
@@ -102,6 +108,7 @@ class Simulation {
     act_as_operator();
     recovery_.wait_for_full_replication();
     stop_workload();
+    workload_.check_policies();
     recovery_.check_service();
     children_.check_service();
     recovery_.check_stability();

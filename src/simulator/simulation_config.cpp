@@ -157,6 +157,17 @@ void draw_persistence(Random& random, SimulationConfig& config) {
   if (random.draw_bool(0.2)) config.node.persistence.max_queue_bytes = 4000;
 }
 
+void draw_policies(Random& random, SimulationConfig& config) {
+  config.evictability_probability = random.draw_element({0.0, 0.3, 1.0});
+  if (random.draw_bool(0.8)) config.operation_kinds.push_back(OperationKind::kPolicyUpdate);
+  if (config.profile == Profile::kExcessCrashes || config.profile == Profile::kOperatorErrors || config.has_power_loss)
+    return;
+  std::erase(config.fault_kinds, FaultKind::kLeave);
+  std::erase(config.fault_kinds, FaultKind::kFalseDeclaration);
+  config.operation_kinds.insert(config.operation_kinds.end(), random.draw_element<size_t>({1, 5}),
+                                OperationKind::kSetTimeToLive);
+}
+
 }  // namespace
 
 SimulationConfig generate_config(uint64_t seed) {
@@ -196,6 +207,8 @@ SimulationConfig generate_config(uint64_t seed) {
   config.rates.max_file_delay = random.draw_element<Duration>({0ms, 50ms, 500ms, 2s});
   if (config.profile != Profile::kNodeFaults && random.draw_bool(0.2))
     config.old_host_count = random.draw_integer(1, 3);
+  if (config.profile != Profile::kNodeFaults && random.draw_bool(config.has_small_memory() ? 0.5 : 0.2))
+    draw_policies(random, config);
   return config;
 }
 

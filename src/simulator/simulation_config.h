@@ -85,7 +85,9 @@ enum class OperationKind : uint8_t {
   kDelete,
   kList,
   kIncrement,
-  kSync,  // Only with persistence.
+  kSync,           // Only with persistence.
+  kSetTimeToLive,  // Only where no shard is salvaged, because the Checker could not tell which version was.
+  kPolicyUpdate,
 };
 
 // The first keys are the counters of OperationKind::kIncrement. No other operation writes them.
@@ -113,6 +115,7 @@ struct SimulationConfig {
   uint32_t max_value_size = 64;
   double subscription_change_probability = 0;  // Per operation of a worker.
   double durable_write_probability = 0;
+  double evictability_probability = 0;  // That a put says whether it is evictable.
 
   bool has_power_loss = false;  // It ends the fault phase.
   bool keeps_disks = false;     // No disk is lost or restored, but disks can fail and stall.

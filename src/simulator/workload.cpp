@@ -60,6 +60,8 @@ void Workload::start_operation(Worker& worker) {
     case OperationKind::kSync:
       return worker.client.sync_writes(draw_timeout(),
                                        [&worker](const ListOutcome& /*outcome*/) { --worker.pending_count; });
+    case OperationKind::kPolicyUpdate:
+      return policies_.start_update(worker.client, [&worker] { --worker.pending_count; });
     default:
       return start_write(worker, kind);
   }
@@ -116,6 +118,17 @@ void Workload::start_write(Worker& worker, OperationKind kind) {
   }
   if (const double probability = context_.config.durable_write_probability; probability > 0)
     request.is_durable = random_.draw_bool(probability);
+  if (const Version version = cluster_.checker.get_highest_version(request.key);
+      kind == OperationKind::kSetTimeToLive && cluster_.checker.can_change_time_to_live(request.key, version)) {
+    request.keeps_value = true;
+    request.condition = WriteCondition::kIfVersion;
+    request.expected_version = version;
+    if (random_.draw_bool(0.7)) request.time_to_live = 1ms + random_.draw_skewed_duration(kMaxTimeToLive);
+    ++context_.coverage.ttl_changes;
+  } else if (const double probability = context_.config.evictability_probability;
+             probability > 0 && request.value_size && random_.draw_bool(probability)) {
+    request.is_evictable = random_.draw_bool(0.7);
+  }
   worker.client.write_key(request, make_callback<WriteOutcome>(worker, request.key, request.timeout));
 }
 

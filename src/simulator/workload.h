@@ -4,6 +4,7 @@
 
 #include "simulator/client.h"
 #include "simulator/counter_workload.h"
+#include "simulator/policy_workload.h"
 #include "simulator/subscriber.h"
 
 namespace coblob::simulator {
@@ -21,6 +22,8 @@ class Workload {
   bool is_idle() const;
   // Call it when the cluster is healthy and idle.
   void check_subscriptions();
+  // The same. It then deletes the policies.
+  void check_policies() { policies_.check_usage_and_delete(); }
   void set_observer(OperationObserver observer) { observer_ = std::move(observer); }
 
  private:
@@ -45,6 +48,7 @@ class Workload {
   Context& context_;
   Random& random_;
   CounterWorkload counters_;
+  PolicyWorkload policies_{cluster_};
   std::deque<Worker> workers_;
   OperationObserver observer_;
   bool is_stopped_ = false;

@@ -31,6 +31,7 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   loss_scenario_test.cpp
   node_lease_scenario_test.cpp
   persistence_scenario_test.cpp
+  policy_scenario_test.cpp
   quorum_lease_scenario_test.cpp
   read_lease_scenario_test.cpp
   read_wait_scenario_test.cpp
