@@ -136,11 +136,20 @@ groups:
           summary: "On average, {{ $value | humanize }} reads per node are waiting because of {{ $labels.cause }}."
 
       - alert: CoblobReplicaMemoryLow
-        expr: coblob_memory_used_bytes{budget="replicas"} / coblob_memory_limit_bytes > 0.85
+        expr: >
+          (coblob_memory_used_bytes{budget="replicas"} - ignoring (budget) group_left coblob_evictable_bytes)
+          / coblob_memory_limit_bytes > 0.85
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of memory.replicas."
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of memory.replicas, without evictable blobs."
+
+      - alert: CoblobQuotaNearlyFull
+        expr: max by (job, prefix) ((coblob_policy_used_bytes - coblob_policy_evictable_bytes) / coblob_policy_quota_bytes) > 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The prefix {{ $labels.prefix }} uses {{ $value | humanizePercentage }} of its quota."
 
       - alert: CoblobPinMemoryFull
         expr: coblob_memory_used_bytes{budget="pins"} / coblob_memory_limit_bytes > 0.9

@@ -16,6 +16,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Subscriptions](subscriptions.md)
 - [The resident size of a worker, and free-threaded Python](resident-size.md)
 - [Datasets](datasets.md)
+- [Quotas, eviction and `set_ttl`](policies.md)
 - [Cache-only nodes](cache-only-nodes.md)
 - [Cache-only nodes on many machines](thousand-machines.md)
 - [Surviving a power loss](persistence.md)

@@ -109,6 +109,11 @@ const Case kCases[] = {
        coblob_blob_info info{};
        require_ok(coblob_stat(inputs.c_client, inputs.key.data(), inputs.key.size(), 0, &info));
      }},
+    {"set_ttl", false, [](Inputs& inputs) { require_ok(inputs.client.set_ttl(inputs.key, std::chrono::hours(1))); },
+     [](Inputs& inputs) {
+       require_ok(
+           coblob_set_ttl(inputs.c_client, inputs.key.data(), inputs.key.size(), 3'600'000'000'000, nullptr, nullptr));
+     }},
     {"get_many", true, [](Inputs& inputs) { require_ok(inputs.client.get_many(inputs.keys).back()); },
      [](Inputs& inputs) {
        inputs.release_views(coblob_get_many(inputs.c_client, inputs.c_keys.data(), inputs.keys.size(), nullptr,

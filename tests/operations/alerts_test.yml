@@ -10,6 +10,13 @@ tests:
       - {series: 'coblob_lost_shards{job="coblob-healthy", instance="c"}', values: 0+0x20}
       - {series: 'coblob_memory_used_bytes{instance="a", budget="replicas"}', values: 90+0x20}
       - {series: 'coblob_memory_limit_bytes{instance="a", budget="replicas"}', values: 100+0x20}
+      - {series: 'coblob_evictable_bytes{instance="a"}', values: 0+0x20}
+      - {series: 'coblob_memory_used_bytes{instance="c", budget="replicas"}', values: 90+0x20}
+      - {series: 'coblob_memory_limit_bytes{instance="c", budget="replicas"}', values: 100+0x20}
+      - {series: 'coblob_evictable_bytes{instance="c"}', values: 50+0x20}
+      - {series: 'coblob_policy_used_bytes{job="coblob", prefix="p"}', values: 95+0x20}
+      - {series: 'coblob_policy_evictable_bytes{job="coblob", prefix="p"}', values: 0+0x20}
+      - {series: 'coblob_policy_quota_bytes{job="coblob", prefix="p"}', values: 100+0x20}
       - {series: 'coblob_memory_used_bytes{instance="b", budget="cache"}', values: 100+0x20}
       - {series: 'coblob_memory_limit_bytes{instance="b", budget="cache"}', values: 100+0x20}
       - {series: 'coblob_writes_total{job="coblob", status="out_of_memory"}', values: 0+1x20}
@@ -19,6 +26,7 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="CoblobDataLost", job="coblob"}', value: 1}
+          - {labels: '{alertname="CoblobQuotaNearlyFull", job="coblob"}', value: 1}
           - {labels: '{alertname="CoblobReplicaMemoryLow", instance="a"}', value: 1}
           - {labels: '{alertname="CoblobWritesFailing", job="coblob"}', value: 1}
 

@@ -51,6 +51,7 @@ def test_full_prefix_is_refused_while_other_writes_succeed(start_cluster):
         client.delete(key)
         child.put(key + "x", bytes(50 * KIB - 1))
     [team, _] = cluster.get_status(2)["policies"]
+    assert cluster.get_status(4)["policies"][0]["prefix"] == "team/"
     assert (team["prefix"], team["quota_bytes"], team["is_evictable"]) == ("team/", 4 * MIB, False)
     assert "team/         4.0 MiB" in cluster.run_cli(2, "status", text=True).stdout
     assert 'coblob_policy_used_bytes{prefix="team/"} ' in cluster.fetch_page(3, "/metrics")

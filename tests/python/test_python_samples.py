@@ -7,7 +7,7 @@ import textwrap
 
 import pytest
 
-from support.commands import SOURCE_DIRECTORY, run_command
+from support.commands import BINARY_DIRECTORY, SOURCE_DIRECTORY, run_command
 
 CODE_BLOCK = re.compile(r"^ *```python\n(.*?)^ *```", re.DOTALL | re.MULTILINE)
 
@@ -50,6 +50,12 @@ def test_subscription_recipe_handles_a_deleted_key_and_a_finished_producer(share
         ("time_asyncio.py", ["--large-size=4096", "--key-counts=20"], "idle waits", 1),
         ("time_array_sets.py", ["--sets=3x5"], "new header", 1),
         ("time_datasets.py", ["--seconds=0.1"], "asyncio p99", 1),
+        (
+            "time_policies.py",
+            ["--large-size=4096", "--put-count=20", f"--cli={BINARY_DIRECTORY}/coblob"],
+            "new blobs",
+            2,
+        ),
         ("time_subscriptions.py", ["--calls=5"], "buffered event", 1),
     ],
 )

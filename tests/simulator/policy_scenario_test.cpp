@@ -2,6 +2,7 @@
 #include "protocol/leases/copy_expiry.h"
 #include "scenario.h"
 #include "simulator/child_daemon.h"
+#include "simulator/recovery_checks.h"
 
 namespace coblob::simulator {
 namespace {
@@ -231,6 +232,81 @@ TEST_F(EvictionScenario, NoMessageIsSentAfterTheLastPolicyIsDeleted) {
   run_for(2s);
   EXPECT_EQ(report_count, 0);
 }
+
+struct QuotaCase {
+  uint32_t blob_count = 0;  // That the quota holds.
+  bool is_evictable = false;
+};
+
+// Each node writes new keys as fast as it can.
+class ManyOwnersScenario : public testing::TestWithParam<QuotaCase> {
+ protected:
+  static constexpr HostIndex kHostCount = 32;
+  static constexpr KeyIndex kKeyCount = 4000;
+  static constexpr uint32_t kValueSize = 675;
+  static constexpr uint64_t kBlobBytes = 1000;
+
+  static SimulationConfig make_config() {
+    SimulationConfig config;
+    config.initial_host_count = config.max_host_count = config.failure_domain_count = kHostCount;
+    config.node.expected_node_count = kHostCount;
+    for (KeyIndex key = 0; key < kKeyCount; ++key) config.keys.push_back(fmt::format("k{:04}", key));
+    return config;
+  }
+
+  void write_next_key(Client& client) {
+    if (next_key_ == kKeyCount) return;
+    client.write_key({.key = next_key_++, .value_size = kValueSize}, [this, &client](const WriteOutcome& outcome) {
+      ++status_counts_[outcome.status];
+      ++finished_count_;
+      write_next_key(client);
+    });
+  }
+
+  uint64_t count_stored_blobs() {
+    uint64_t byte_count = 0;
+    for (Daemon* daemon : cluster_.get_running_daemons()) byte_count += daemon->get_node().get_context().blob_bytes;
+    return byte_count / kBlobBytes / kReplicaCount;
+  }
+
+  Cluster cluster_{make_config(), {}};
+  std::deque<Client> clients_;
+  KeyIndex next_key_ = 0;
+  KeyIndex finished_count_ = 0;
+  std::map<Status, uint32_t> status_counts_;
+};
+
+TEST_P(ManyOwnersScenario, UseStaysAtTheQuota) {
+  const auto [blob_count, is_evictable] = GetParam();
+  for (HostIndex host = 0; host < kHostCount; ++host) {
+    cluster_.start_daemon(host);
+    clients_.emplace_back(cluster_, host);
+  }
+  RecoveryChecks(cluster_).wait_for_full_replication();
+  cluster_.context.run_for(2s);
+  const Future<WriteOutcome> update(cluster_.context);
+  clients_[0].update_policy("k", Policy{blob_count * kBlobBytes, is_evictable}, kDefaultTimeout, update.get_callback());
+  ASSERT_EQ(update.wait_for_outcome().status, Status::kOk);
+
+  const TrueTime start_time = cluster_.context.get_time();
+  for (Client& client : clients_) write_next_key(client);
+  uint64_t max_count = 0;
+  while (finished_count_ < kKeyCount && !cluster_.context.get_violation()) {
+    cluster_.context.run_for(1ms);
+    max_count = std::max(max_count, count_stored_blobs());
+  }
+  fmt::print("at most {} of {} blobs, {} writes in {} ms\n", max_count, blob_count, status_counts_[Status::kOk],
+             (cluster_.context.get_time() - start_time) / 1ms);
+  EXPECT_FALSE(cluster_.context.get_violation());
+  EXPECT_LE(max_count, blob_count + blob_count / 20);
+  EXPECT_EQ(status_counts_[Status::kOk] + status_counts_[Status::kQuotaExceeded], kKeyCount);
+  EXPECT_GE(status_counts_[Status::kOk], is_evictable ? kKeyCount : blob_count);
+  cluster_.context.run_for(1s);
+  EXPECT_GE(count_stored_blobs(), blob_count / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Quotas, ManyOwnersScenario,
+                         testing::Values(QuotaCase{20}, QuotaCase{1000}, QuotaCase{100, true}, QuotaCase{1000, true}));
 
 }  // namespace
 }  // namespace coblob::simulator

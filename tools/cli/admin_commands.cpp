@@ -49,7 +49,11 @@ void select_failure_domain(nlohmann::json& status, const std::string& name) {
 }
 
 void print_status(const ConnectionOptions& connection, bool is_json, const CLI::Option& domain_option) {
-  nlohmann::json status = run_admin_command(connect_client(connection), "status");
+  const Client client = connect_client(connection);
+  nlohmann::json status = run_admin_command(client, "status");
+  // Only its parent has them, and the status must not wait for one that has failed.
+  if (status.value("role", "") == "cache" && status.at("is_ready"))
+    status["policies"] = convert_policies(*client.list_policies(std::chrono::milliseconds(250)));
   if (domain_option.count() > 0) select_failure_domain(status, domain_option.as<std::string>());
   fmt::print("{}", is_json ? status.dump(2, ' ', /*ensure_ascii=*/true) + "\n" : format_status(status));
 }

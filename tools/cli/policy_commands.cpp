@@ -27,15 +27,7 @@ void delete_policy(const Client& client, const PolicyArguments& arguments) {
 }
 
 void list_policies(const Client& client, const PolicyArguments& arguments) {
-  const std::vector<PolicyInfo> policies = *check_outcome(client.list_policies());
-  nlohmann::json rows = nlohmann::json::array();
-  for (const auto& [prefix, policy, used_bytes, evictable_bytes] : policies) {
-    rows.push_back({{"prefix", absl::CHexEscape(prefix)},
-                    {"quota_bytes", policy.quota_bytes != 0 ? nlohmann::json(policy.quota_bytes) : nlohmann::json()},
-                    {"is_evictable", policy.is_evictable},
-                    {"used_bytes", used_bytes},
-                    {"evictable_bytes", evictable_bytes}});
-  }
+  const nlohmann::json rows = convert_policies(*check_outcome(client.list_policies()));
   if (arguments.is_json) return fmt::print("{}\n", rows.dump(2));
   if (!rows.empty()) fmt::print("{}", format_policies(rows).substr(1));
 }

@@ -186,6 +186,18 @@ std::string format_nodes(json nodes) {
 
 }  // namespace
 
+json convert_policies(const std::vector<PolicyInfo>& policies) {
+  json rows = json::array();
+  for (const auto& [prefix, policy, used_bytes, evictable_bytes] : policies) {
+    rows.push_back({{"prefix", absl::CHexEscape(prefix)},
+                    {"quota_bytes", policy.quota_bytes != 0 ? json(policy.quota_bytes) : json()},
+                    {"is_evictable", policy.is_evictable},
+                    {"used_bytes", used_bytes},
+                    {"evictable_bytes", evictable_bytes}});
+  }
+  return rows;
+}
+
 std::string format_policies(const json& policies) {
   const auto format_quota = [](const json& value) { return value.is_null() ? "none" : format_bytes(value); };
   return format_table(

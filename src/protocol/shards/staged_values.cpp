@@ -39,11 +39,20 @@ uint64_t StagedValues::get_missing_bytes(const StageRequest& request) const {
   return request.reserved_bytes - std::min(request.reserved_bytes, byte_count);
 }
 
+// A write can commit before the entries of other shards that free its memory.
+bool StagedValues::exceeds_repair_limit(uint64_t missing_bytes) const {
+  return context_.replica_bytes - table_.count_overwrite_bytes() + missing_bytes >
+         get_repair_limit_bytes(context_.config.replica_bytes);
+}
+
 StagedValues::Wait StagedValues::find_wait(const StageRequest& request) const {
   const uint64_t missing_bytes = get_missing_bytes(request);
   if (missing_bytes <= context_.get_free_replica_bytes()) return Wait::kNone;
   const uint64_t used_bytes = count_used_bytes();
-  if (missing_bytes <= get_free_bytes(used_bytes, 0)) return Wait::kNone;
+  if (missing_bytes <= get_free_bytes(used_bytes, 0)) {
+    // The deletes are in the logs.
+    return context_.evictable_bytes != 0 && exceeds_repair_limit(missing_bytes) ? Wait::kEvictions : Wait::kNone;
+  }
   uint64_t evictable_bytes = table_.count_evictable_bytes();
   if (missing_bytes <= get_free_bytes(used_bytes, evictable_bytes)) return Wait::kEvictions;
   // Two evictable writes could each wait for the reservation of the other, on different members.
@@ -116,9 +125,7 @@ Status StagedValues::reserve_memory(const StageRequest& request, Time expiry) {
     if (byte_count > get_reservable_bytes(used_bytes)) return Status::kOutOfMemory;
     // Another member may refuse the writes that have reserved the memory, so the origin must try again.
     if (missing_bytes > context_.get_free_replica_bytes(used_bytes)) return Status::kResourceExhausted;
-    // This write can commit before the entries of other shards that free its memory.
-    if (context_.replica_bytes - table_.count_overwrite_bytes() + missing_bytes > repair_limit)
-      return Status::kResourceExhausted;
+    if (exceeds_repair_limit(missing_bytes)) return Status::kResourceExhausted;
   }
   reservation.byte_count += missing_bytes;
   reserved_bytes_ += missing_bytes;

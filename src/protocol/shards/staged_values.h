@@ -61,6 +61,7 @@ class StagedValues {
   // Returns the memory that would be free without any reservation or evictable blob.
   uint64_t get_reservable_bytes(uint64_t used_bytes) const;
   uint64_t get_missing_bytes(const StageRequest& request) const;
+  bool exceeds_repair_limit(uint64_t missing_bytes) const;
   // Returns what must end before request can have its memory. kNone if it has room now, or if no wait would help.
   Wait find_wait(const StageRequest& request) const;
   void queue_request(NodeId sender, StageRequest request);
