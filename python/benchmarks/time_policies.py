@@ -14,6 +14,7 @@ import coblob
 
 PREFIX = "time_policies/"
 POLICY_COUNT = 64
+LARGE_QUOTA = 1 << 40
 BATCH_BYTES = 4 << 20
 MAX_BATCH_LENGTH = 500
 key_numbers = itertools.count()
@@ -47,9 +48,9 @@ def time_set_ttl(client: coblob.Client, cli_path: str, size: int, round_count: i
 
 
 def time_new_blobs(client: coblob.Client, policies: dict[str, int], size: int, byte_count: int) -> float:
-    """Return the mean time for each put in microseconds. Those under a quota below byte_count are evictable."""
+    """Return the mean time for each put in microseconds. Those under a small quota are evictable."""
     for prefix, quota in policies.items():
-        client.set_policy(prefix, quota=quota, evictable=quota < byte_count)
+        client.set_policy(prefix, quota=quota, evictable=quota < LARGE_QUOTA)
     value = bytes(size)
     batch_length = max(min(BATCH_BYTES // size, MAX_BATCH_LENGTH), 1)
     batch_count = max(byte_count // size // batch_length, 1)
@@ -70,14 +71,15 @@ def main() -> None:
     parser.add_argument("--cli", default="coblob", help="path of the command")
     parser.add_argument("--large-size", type=int, default=61 << 20)
     parser.add_argument("--put-count", type=int, default=50_000, help="of 512 B; larger values get 8 times the bytes")
+    parser.add_argument("--policy-count", type=int, default=POLICY_COUNT)
     parser.add_argument("--rounds", type=int, default=5)
     arguments = parser.parse_args()
     with coblob.connect(timeout=60) as client:
         print("Microseconds for put with a ttl, and for set_ttl")
         for size in [512, arguments.large_size]:
             time_set_ttl(client, arguments.cli, size, arguments.rounds)
-        print(f"Microseconds for each new blob: no policy, {POLICY_COUNT} large quotas, evictions at a quota")
-        large_quotas = {f"{PREFIX}{index}/": 1 << 40 for index in range(POLICY_COUNT)}
+        print(f"Microseconds for each new blob: no policy, {arguments.policy_count} large quotas, evictions at a quota")
+        large_quotas = {f"{PREFIX}{index}/": LARGE_QUOTA for index in range(arguments.policy_count)}
         for size, byte_count in [(512, arguments.put_count * 512), (1 << 20, arguments.put_count * 4096)]:
             small_quota = {PREFIX: max(byte_count // 4, 4 * size)}
             rounds = [

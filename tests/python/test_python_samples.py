@@ -52,7 +52,7 @@ def test_subscription_recipe_handles_a_deleted_key_and_a_finished_producer(share
         ("time_datasets.py", ["--seconds=0.1"], "asyncio p99", 1),
         (
             "time_policies.py",
-            ["--large-size=4096", "--put-count=20", f"--cli={BINARY_DIRECTORY}/coblob"],
+            ["--large-size=4096", "--put-count=20", "--policy-count=2", f"--cli={BINARY_DIRECTORY}/coblob"],
             "new blobs",
             2,
         ),
