@@ -43,6 +43,7 @@ worker_server::ServerOptions make_server_options(const DaemonConfig& config, con
           .socket_mode = config.socket_mode,
           .socket_group = config.socket_group,
           .staging_bytes = config.node.staging_bytes,
+          .send_nice_increment = config.transport.handshake_nice_increment,
           .describe_failure =
               [&config, get_node_name = std::move(get_node_name)](Status status, NodeId node) {
                 return describe_failure(status, get_node_name(node), node == config.node.id);

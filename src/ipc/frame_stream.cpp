@@ -45,7 +45,7 @@ void extract_descriptors(msghdr& message, std::vector<FileDescriptor>& descripto
 }  // namespace
 
 bool FrameStream::send_output() {
-  if (get_unsent_size() == 0) return true;
+  if (get_unsent_size() == 0 || has_detached_output()) return true;
   iovec bytes{&output_[output_offset_], get_unsent_size()};
   msghdr message{.msg_iov = &bytes, .msg_iovlen = 1};
   ControlBuffer control;
@@ -61,6 +61,25 @@ bool FrameStream::send_output() {
     if (output_.empty() && output_.capacity() > kRetainedCapacity) output_.shrink_to_fit();
   }
   return true;
+}
+
+void FrameStream::DetachedOutput::send_bytes() {
+  sent_size = std::max<ssize_t>(send(socket, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL), 0);
+}
+
+FrameStream::DetachedOutput FrameStream::detach_output() {
+  DetachedOutput output{socket_.get(), std::pmr::string(output_.get_allocator())};
+  output.bytes.swap(output_);
+  detached_size_ = output.bytes.size();
+  return output;
+}
+
+void FrameStream::reattach_output(DetachedOutput output) {
+  detached_size_ = 0;
+  total_sent_size_ += output.sent_size;
+  output.bytes.erase(0, output.sent_size);
+  if (output.bytes.empty() && output.bytes.capacity() > kRetainedCapacity) return;
+  output_.swap(output.bytes.append(output_));
 }
 
 bool FrameStream::receive_input() {

@@ -54,8 +54,25 @@ class FrameStream {
 
   // Sends as much as the socket accepts. Returns false if the connection has failed.
   bool send_output();
-  size_t get_unsent_size() const { return output_.size() - output_offset_; }
+  size_t get_unsent_size() const { return detached_size_ + output_.size() - output_offset_; }
   uint64_t get_total_sent_size() const { return total_sent_size_; }
+
+  // Queued bytes that another thread can send. They count as unsent, and send_output sends nothing, until
+  // reattach_output.
+  struct DetachedOutput {
+    // Sends as much as the socket accepts. The next send_output detects a failure.
+    void send_bytes();
+
+    int socket = -1;
+    std::pmr::string bytes;
+    size_t sent_size = 0;
+  };
+  bool has_detached_output() const { return detached_size_ != 0; }
+  bool can_detach_output() const {
+    return !output_.empty() && output_offset_ == 0 && output_descriptors_.empty() && !has_detached_output();
+  }
+  DetachedOutput detach_output();
+  void reattach_output(DetachedOutput output);
 
   // Reads once. Returns false at the end of the stream or if the connection has failed. It can throw only until it has
   // succeeded once.
@@ -81,6 +98,7 @@ class FrameStream {
 
   std::pmr::string output_;
   size_t output_offset_ = 0;
+  size_t detached_size_ = 0;
   uint64_t total_sent_size_ = 0;
   std::vector<FileDescriptor> output_descriptors_;
 

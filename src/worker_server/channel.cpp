@@ -272,7 +272,7 @@ void Channel::flush() {
   is_flush_scheduled_ = false;
   if (!has_failed_ && !send_output()) fail_channel();
   if (is_closed_) return;
-  if (!has_failed_ && stream_.get_unsent_size() > 0) {
+  if (!has_failed_ && stream_.get_unsent_size() > 0 && !stream_.has_detached_output()) {
     wait_for_socket(asio::posix::descriptor_base::wait_write, is_waiting_for_output_, &Channel::schedule_flush);
   }
   if (!is_throttled_) {
@@ -322,6 +322,11 @@ void Channel::wait_for_socket(asio::posix::descriptor_base::wait_type type, bool
       ((*channel).*handle)();
     }
   });
+}
+
+void Channel::reattach_output(ipc::FrameStream::DetachedOutput output) {
+  stream_.reattach_output(std::move(output));
+  schedule_flush();
 }
 
 void Channel::schedule_flush() {

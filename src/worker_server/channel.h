@@ -65,6 +65,11 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // Sends the queued replies before the end of the batch if no other reply could share their write.
   void send_output_if_idle();
 
+  // For the SendPool.
+  bool can_detach_output() const { return !has_failed_ && stream_.can_detach_output(); }
+  ipc::FrameStream::DetachedOutput detach_output() { return stream_.detach_output(); }
+  void reattach_output(ipc::FrameStream::DetachedOutput output);
+
   void schedule_flush();
   void flush();
   void announce_shutdown();

@@ -6,6 +6,7 @@
 #include "base/event_queue.h"
 #include "mirror/writer.h"
 #include "worker_server/copy_pool.h"
+#include "worker_server/send_pool.h"
 #include "worker_server/worker_server.h"
 
 namespace coblob::worker_server {
@@ -28,6 +29,7 @@ struct Context {
   // The only lasting owners of channels. Handlers and callbacks hold weak references.
   std::unordered_set<std::shared_ptr<Channel>> channels;
   std::vector<std::shared_ptr<Channel>> channels_to_flush;
+  SendPool send_pool{io_context, options.send_nice_increment};
 };
 
 }  // namespace coblob::worker_server

@@ -107,12 +107,14 @@ WorkerServer::WorkerServer(asio::io_context& io_context, ServerOptions options, 
 }
 
 WorkerServer::~WorkerServer() {
+  listener_->context.send_pool.stop();
   start_shutdown();
   flush();
 }
 
 void WorkerServer::flush() {
   auto& channels = listener_->context.channels_to_flush;
+  listener_->context.send_pool.start_sends(channels);
   for (const std::shared_ptr<Channel>& channel : channels) channel->flush();
   channels.clear();
   listener_->context.inline_write_budget.grant_waiting_reservations();

@@ -24,6 +24,7 @@ struct ServerOptions {
   mode_t socket_mode = 0600;
   std::string socket_group;                 // A group name or number. Empty keeps the daemon's group.
   uint64_t staging_bytes = UINT64_MAX / 4;  // Limits the values of unfinished writes.
+  int send_nice_increment = 0;              // For the threads that send replies.
   // Answers Client::run_admin_command on the control thread with a JSON document or a failure.
   // is_privileged is true if the caller is root or the daemon's user.
   std::function<Result<std::string>(std::string_view command, bool is_privileged)> handle_admin_command;
