@@ -32,6 +32,8 @@ class CacheStore {
   virtual ~CacheStore() = default;
 
   virtual std::optional<CacheEntry> find_entry(std::string_view key) = 0;
+  // Starts to load the memory that a search or an insertion of key needs.
+  virtual void prefetch_entry(std::string_view /*key*/) const {}
 
   // Inserts the entry or replaces it atomically. Returns false if it does not fit; key then has no entry.
   virtual bool store_entry(std::string_view key, const CacheEntry& entry) = 0;

@@ -196,6 +196,8 @@ class OperationService {
   // now is read after the worker's request was received.
   // Soon after a stop is requested through stop_token, a read or a listing ends without its callback.
   virtual void start_read(ReadOperation operation, Time now, ReadCallback callback, std::stop_token stop_token) = 0;
+  // Starts to load the memory for reads of keys, which may follow. It has no other effect.
+  virtual void prefetch_reads(std::span<const std::string_view> /*keys*/) {}
   virtual void start_write(WriteOperation operation, Time now, WriteCallback callback) = 0;
   virtual void start_list(ListOperation operation, Time now, ListCallback callback, std::stop_token stop_token) = 0;
   // callback gets kOk once all owners push the writes under the prefix to this node. event_callback then runs for each

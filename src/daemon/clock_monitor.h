@@ -33,6 +33,7 @@ class ClockMonitor final : public OperationService {
   void stop_node(Time now);
 
   void start_read(ReadOperation operation, Time now, ReadCallback callback, std::stop_token stop_token) override;
+  void prefetch_reads(std::span<const std::string_view> keys) override { node_->prefetch_reads(keys); }
   void start_write(WriteOperation operation, Time now, WriteCallback callback) override;
   void start_list(ListOperation operation, Time now, ListCallback callback, std::stop_token stop_token) override;
   SubscriptionId start_subscription(SubscribeOperation operation, Time now, SubscribeCallback callback,

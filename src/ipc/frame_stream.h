@@ -80,6 +80,8 @@ class FrameStream {
   bool has_input() const { return input_begin_ < input_end_; }
   // Returns the next complete frame, which is valid until the next receive_input.
   std::optional<ByteSpan> take_frame();
+  // Returns the received bytes that take_frame has not returned.
+  ByteSpan get_input() const { return ByteSpan(input_).first(input_end_).subspan(input_begin_); }
   // True if the last take_frame returned only the start of a frame, because there was no memory for all of it.
   bool is_frame_truncated() const { return skipped_size_ > 0; }
   // Returns the oldest received descriptor. It is invalid if there is none or this process had no free descriptor.

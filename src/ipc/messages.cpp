@@ -1,5 +1,7 @@
 #include "ipc/messages.h"
 
+#include <cstring>
+
 namespace coblob::ipc {
 namespace {
 
@@ -78,6 +80,25 @@ Outcome validate_body(const CancelRequest& /*request*/) { return {}; }
 Outcome validate_body(const ClockRequest& /*request*/) { return {}; }
 
 }  // namespace
+
+std::span<std::string_view> peek_read_keys(ByteSpan input, std::span<std::string_view> keys) {
+  struct [[gnu::packed]] Prefix {
+    uint32_t frame_size;
+    uint64_t id;
+    uint8_t body_index;
+    uint32_t key_size;
+  };
+  static_assert(std::is_same_v<std::variant_alternative_t<0, RequestBody>, ReadRequest>);
+  size_t count = 0;
+  for (Prefix prefix{}; count < keys.size() && input.size() >= sizeof(prefix); ++count) {
+    std::memcpy(&prefix, input.data(), sizeof(prefix));
+    const size_t size = sizeof(uint32_t) + prefix.frame_size;
+    if (prefix.body_index != 0 || size > input.size() || sizeof(prefix) + prefix.key_size > size) break;
+    keys[count] = {reinterpret_cast<const char*>(input.data()) + sizeof(prefix), prefix.key_size};
+    input = input.subspan(size);
+  }
+  return keys.first(count);
+}
 
 Outcome validate_key(std::string_view key) {
   return validate_range("the key size in bytes", key.size(), 1, kMaxKeySize);

@@ -139,6 +139,10 @@ struct Reply {
   Payload payload;
 };
 
+// Writes the keys of the ReadRequests with which the frames of input begin to keys, and returns that part of keys. It
+// validates only the sizes.
+std::span<std::string_view> peek_read_keys(ByteSpan input, std::span<std::string_view> keys);
+
 // Each returns kOk, or kInvalidArgument with the cause. Both sides check.
 Outcome validate_key(std::string_view key);
 Outcome validate_value_size(uint64_t size);

@@ -48,6 +48,12 @@ std::optional<CacheEntry> Cache::find_entry(std::string_view key) const {
                     EvictionPolicy::is_unread_push(*entry)};
 }
 
+void Cache::prefetch_entry(std::string_view key) const {
+  const uint64_t key_hash = hash_key(key);
+  index_.prefetch_home(key_hash);
+  policy_.prefetch_ghost(key_hash);
+}
+
 bool Cache::store_entry(std::string_view key, const CacheEntry& contents) {
   if (key.empty() || key.size() > kMaxKeySize) return false;
   const uint64_t key_hash = hash_key(key);

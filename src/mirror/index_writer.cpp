@@ -89,6 +89,13 @@ void IndexWriter::prefetch_hint(uint64_t key_hash) const {
   __builtin_prefetch(&hint_owners_[get_value_hint_index(key_hash)]);
 }
 
+void IndexWriter::prefetch_home(uint64_t key_hash) const {
+  const uint64_t home = get_home_slot(key_hash, bucket_count_);
+  __builtin_prefetch(&slots_[home]);
+  prefetch_slot(home);
+  prefetch_hint(key_hash);
+}
+
 void IndexWriter::write_value_hint(const Entry& entry) {
   const size_t hint_index = get_value_hint_index(entry.key_hash);
   hint_owners_[hint_index] = &entry;

@@ -15,11 +15,12 @@ class IndexWriter {
   Entry* get_entry_at(uint64_t slot_index) const {
     return slot_index < get_slot_count() ? entries_[slot_index] : nullptr;
   }
-  // Both start loads, so that the cache misses of several entries overlap.
+  // These start loads, so that the cache misses of several entries overlap.
   void prefetch_slot(uint64_t slot_index) const {
     if (slot_index < get_slot_count()) __builtin_prefetch(&entries_[slot_index]);
   }
   void prefetch_hint(uint64_t key_hash) const;
+  void prefetch_home(uint64_t key_hash) const;
 
   // The result is valid until the next change of the index or the arena.
   std::string_view get_key(const Entry& entry) const;

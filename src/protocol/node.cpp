@@ -31,6 +31,7 @@ bool Node::is_loading_replicas() const {
 
 Time Node::advance(Time now) {
   components_->context.now = now;
+  if (components_->has_partial_group) components_->handle_local_messages();
   if (components_->is_running()) return components_->advance();
   const Time next_time = now + kMaxRetryTimeout / 20;
   return components_->is_stopping() ? std::min(next_time, components_->advance_stop()) : next_time;
@@ -40,7 +41,7 @@ bool Node::receive_frame(NodeId sender, ByteSpan frame, Time now) {
   components_->context.now = now;
   if (!components_->is_running() && !components_->is_stopping()) return true;
   if (!components_->router.receive_frame(sender, frame)) return false;
-  components_->handle_local_messages();
+  components_->handle_received_message();
   return true;
 }
 
@@ -74,6 +75,13 @@ void Node::start_read(ReadOperation operation, Time now, ReadCallback callback, 
   if (!components_->is_running()) return callback({Status::kUnavailable});
   callback = components_->coherence.read_monitor.track_read(operation, std::move(callback));
   components_->coherence.sharer.start_read(std::move(operation), std::move(callback), std::move(stop_token));
+}
+
+void Node::prefetch_reads(std::span<const std::string_view> keys) {
+  for (const std::string_view key : keys) components_->cache.prefetch_entry(key);
+  for (const PrefetchStep step : kPrefetchSteps) {
+    for (const std::string_view key : keys) components_->prefetch_blob(components_->context.get_shard(key), key, step);
+  }
 }
 
 void Node::start_write(WriteOperation operation, Time now, WriteCallback callback) {

@@ -36,7 +36,7 @@ class Node final : public OperationService {
   // Runs due timers and sends batched messages. Returns the time of the next call if no event comes first.
   Time advance(Time now);
 
-  // Returns false, and changes nothing, if frame is malformed.
+  // Returns false, and changes nothing, if frame is malformed. The next advance may be the call that handles it.
   bool receive_frame(NodeId sender, ByteSpan frame, Time now);
   // The frames of a cache-only node, in order. Returns false if frame is malformed; then close the stream and report
   // that.
@@ -49,6 +49,7 @@ class Node final : public OperationService {
   void report_clock_disruption(Time now);
 
   void start_read(ReadOperation operation, Time now, ReadCallback callback, std::stop_token stop_token) override;
+  void prefetch_reads(std::span<const std::string_view> keys) override;
   void start_write(WriteOperation operation, Time now, WriteCallback callback) override;
   void start_list(ListOperation operation, Time now, ListCallback callback, std::stop_token stop_token) override;
   SubscriptionId start_subscription(SubscribeOperation operation, Time now, SubscribeCallback callback,

@@ -94,13 +94,53 @@ void Node::Components::dispatch_message(NodeId sender, MessageType& message) {
     next_tick_time_ = std::min(next_tick_time_, leases.get_next_tick_time());
 }
 
+void Node::Components::prefetch_blob(ShardId shard, std::string_view key, PrefetchStep step) {
+  const LocalShard* local_shard = shards.table.find_shard(shard);
+  if (const Replica* replica = local_shard != nullptr ? local_shard->get_replica() : nullptr)
+    replica->prefetch_blob(key, step);
+}
+
+void Node::Components::prefetch_message(const Message& message, PrefetchStep step) {
+  if (const auto* request = std::get_if<FetchRequest>(&message)) {
+    prefetch_blob(request->shard, request->key, step);
+    const LocalShard* shard = shards.table.find_shard(request->shard);
+    if (const OwnerHandle owner = shard != nullptr ? shard->borrow_owner() : OwnerHandle())
+      owner->get_directory().prefetch_entry(request->key, step);
+  } else if (const auto* reply = std::get_if<FetchReply>(&message)) {
+    coherence.sharer.prefetch_fetch(reply->key, step);
+    if (step == PrefetchStep::kBucket) cache.prefetch_entry(reply->key);
+  } else if (const auto* write_reply = std::get_if<WriteReply>(&message)) {
+    gateway.writes.prefetch_write(write_reply->sequence, step);
+  }
+}
+
+void Node::Components::handle_received_message() {
+  const auto& messages = router.get_local_messages();
+  const auto has_prefetch = [](const Message& message) {
+    return std::holds_alternative<FetchRequest>(message) || std::holds_alternative<FetchReply>(message) ||
+           std::holds_alternative<WriteReply>(message);
+  };
+  has_partial_group =
+      !messages.empty() && messages.size() < kMaxPrefetchGroupSize && has_prefetch(messages.back().second);
+  if (!has_partial_group) handle_local_messages();
+}
+
 void Node::Components::handle_local_messages() {
-  router.handle_local_messages([this](NodeId sender, Message& message) {
+  has_partial_group = false;
+  const auto handle_message = [this](NodeId sender, Message& message) {
     if (!is_running() && !is_stopping()) return;
     // A stopping node can be the only one that knows of the effect of its own stop and of later entries.
     if (context.map.has_ended(sender) && !std::holds_alternative<RecordNotice>(message)) return;
     std::visit([&](auto& body) { dispatch_message(sender, body); }, message);
-  });
+  };
+  for (const auto& messages = router.get_local_messages(); !messages.empty();) {
+    const size_t count = std::min(messages.size(), kMaxPrefetchGroupSize);
+    for (const PrefetchStep step : kPrefetchSteps) {
+      for (size_t index = 0; count >= kMinPrefetchGroupSize && index < count; ++index)
+        prefetch_message(messages[index].second, step);
+    }
+    router.handle_local_messages(count, handle_message);
+  }
 }
 
 void Node::Components::record_refusal(NodeId peer) {

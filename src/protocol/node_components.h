@@ -23,7 +23,9 @@ class Node::Components {
   bool is_running() const { return !stop_time && context.failure_reason.empty(); }
   // True from Node::stop until the node may save its state. It confirms nothing afterwards.
   bool is_stopping() const { return stop_time && !has_stopped_ && context.failure_reason.empty(); }
+  void handle_received_message();
   void handle_local_messages();
+  void prefetch_blob(ShardId shard, std::string_view key, PrefetchStep step);
   void record_refusal(NodeId peer);
   // Returns the time of the next call.
   Time advance();
@@ -58,12 +60,14 @@ class Node::Components {
   PolicySubsystem policies{context, router, metadata.sync, leases.tree, shards.table, shards.admission};
   ChildSubsystem children;
   std::optional<Time> stop_time;
+  bool has_partial_group = false;  // Received messages wait for more of their kind, or for Node::advance.
 
  private:
   // Takes the contents of the replicas, and returns their log epochs.
   std::map<ShardId, Epoch> load_replicas(SavedState& saved_state);
   LeaseSummary make_lease_report(uint64_t cycle, const NodeSet& requesters);
   void handle_shard_change(ShardId shard, const ShardRecord& previous);
+  void prefetch_message(const Message& message, PrefetchStep step);
   template <typename MessageType>
   void dispatch_message(NodeId sender, MessageType& message);
   void run_timers();

@@ -6,4 +6,4 @@ add_library(coblob_worker_server STATIC
   send_pool.cpp staged_write_queue.cpp worker_server.cpp)
 target_link_libraries(coblob_worker_server
   PUBLIC coblob_ipc coblob_mirror_writer Threads::Threads
-  PRIVATE absl::strings spdlog::spdlog)
+  PRIVATE absl::flat_hash_map absl::strings spdlog::spdlog)

@@ -8,6 +8,7 @@
 
 #include <asio/post.hpp>
 
+#include "base/prefetch.h"
 #include "ipc/unix_socket.h"
 #include "mirror/layout.h"
 #include "platform/clock.h"
@@ -91,9 +92,10 @@ void Channel::receive_input() {
 void Channel::process_frames() {
   schedule_flush();
   bool is_valid = true;
-  while (is_valid && !has_failed_ && !context_.is_shutting_down) {
+  for (size_t count = 0; is_valid && !has_failed_ && !context_.is_shutting_down; ++count) {
     is_throttled_ = !is_within_limits();
     if (is_throttled_) return;
+    if (count % kMaxPrefetchGroupSize == 0) prefetch_reads();
     const std::optional<ByteSpan> frame = stream_.take_frame();
     if (!frame && !stream_.is_input_malformed()) return;
     is_valid = frame && process_frame(*frame);
@@ -107,6 +109,12 @@ void Channel::process_frames() {
                  read_peer_credentials(stream_.get_socket()).process_id, context_.counters.malformed_frames);
   }
   fail_channel();
+}
+
+void Channel::prefetch_reads() {
+  std::array<std::string_view, kMaxPrefetchGroupSize> buffer;
+  const std::span<std::string_view> keys = ipc::peek_read_keys(stream_.get_input(), buffer);
+  if (keys.size() >= kMinPrefetchGroupSize) context_.service.prefetch_reads(keys);
 }
 
 bool Channel::process_frame(ByteSpan frame) {

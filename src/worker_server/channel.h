@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <asio/posix/stream_descriptor.hpp>
-#include <unordered_map>
 
 #include "ipc/frame_stream.h"
 #include "ipc/messages.h"
@@ -77,6 +78,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
  private:
   void receive_input();
   void process_frames();
+  void prefetch_reads();
   bool process_frame(ByteSpan frame);
   bool process_attach_request(ByteSpan frame);
   Outcome attach_worker(const ipc::AttachRequest& request);
@@ -94,7 +96,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   asio::posix::stream_descriptor readiness_;  // Does not own the socket.
   std::shared_ptr<Worker> worker_;
   ChannelSubscriptions subscriptions_{context_, *this};
-  std::unordered_map<uint64_t, std::stop_source> waiting_reads_;
+  absl::flat_hash_map<uint64_t, std::stop_source> waiting_reads_;
 
   uint64_t unread_file_bytes_ = 0;
   Time file_wait_start_ = kDistantFuture;

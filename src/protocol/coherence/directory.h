@@ -81,6 +81,7 @@ class Directory {
   // If the barrier awaits only revalidations, prepares a round to those sharers for each key whose reply waits for it.
   // Requires that replica has committed all entries of earlier terms.
   void check_awaited_keys(const Replica& replica);
+  void prefetch_entry(const std::string& key, PrefetchStep step) const { entries_.prefetch_entry(key, step); }
   NodeSet get_sharers(const std::string& key) const;
   // Returns the readers that must get no further lease, so that the rounds which wait for them end.
   NodeSet get_late_readers() const;

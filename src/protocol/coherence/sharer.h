@@ -39,6 +39,7 @@ class Sharer {
   void start_read(ReadOperation operation, OperationService::ReadCallback callback, std::stop_token stop_token,
                   bool needs_fetch = false);
   void handle_fetch_reply(NodeId sender, FetchReply reply);
+  void prefetch_fetch(const std::string& key, PrefetchStep step) const { fetches_.prefetch_entry(key, step); }
   void handle_backup_reply(const BackupReadReply& reply);
 
   // True if applying invalidation would leave no copy, although its omitted successor could be cached.

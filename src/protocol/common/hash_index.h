@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <iterator>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "base/key_hash.h"
+#include "base/prefetch.h"
 
 namespace coblob::protocol {
 
@@ -36,16 +38,13 @@ class HashIndex {
     return node;
   }
 
-  // A search misses the CPU cache for the bucket and then for the node. A batch overlaps those misses if it makes the
-  // first of these calls for all its keys, and then the second.
-  void prefetch_bucket(uint32_t hash) const {
-    if (bucket_count_ != 0) __builtin_prefetch(&get_chain(hash));
-  }
-  void prefetch_node(uint32_t hash) const {
-    if (bucket_count_ == 0) return;
+  void prefetch_node(uint32_t hash, PrefetchStep step) const {
+    constexpr size_t kLineSize = 64;
+    if (bucket_count_ == 0 || step == PrefetchStep::kValue) return;
+    if (step == PrefetchStep::kBucket) return __builtin_prefetch(&get_chain(hash));
     const auto* bytes = reinterpret_cast<const char*>(get_chain(hash));
-    __builtin_prefetch(bytes);
-    if (bytes != nullptr) __builtin_prefetch(bytes + sizeof(Node) - 1);
+    for (size_t offset = 0; bytes != nullptr && offset < sizeof(Node) + kLineSize - 1; offset += kLineSize)
+      __builtin_prefetch(bytes + std::min(offset, sizeof(Node) - 1));
   }
 
   void insert_node(Node& node) {

@@ -53,6 +53,8 @@ class LinkedHashMap {
     return {node != nullptr ? nodes_.iterator_to(*node) : nodes_.end()};
   }
 
+  void prefetch_entry(const Key& key, PrefetchStep step) const { index_.prefetch_node(get_index_hash(key), step); }
+
   std::pair<iterator, bool> try_emplace(Key key) {
     const uint32_t hash = get_index_hash(key);
     if (Node* node = find_node(key, hash)) return {{nodes_.iterator_to(*node)}, false};

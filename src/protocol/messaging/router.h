@@ -31,11 +31,12 @@ class Router {
   void multicast_retry(const std::vector<NodeId>& destinations, Message message);
   // Queues a message for this node as if sender had just sent it.
   void post_message(NodeId sender, Message message) { local_queue_.emplace_back(sender, std::move(message)); }
-  // Calls handle_message(sender, Message&) until none is queued. It may queue further messages.
-  void handle_local_messages(const auto& handle_message) {
-    for (; !local_queue_.empty(); local_queue_.pop_front())
+  // Calls handle_message(sender, Message&) for the first count messages. It may queue further ones.
+  void handle_local_messages(size_t count, const auto& handle_message) {
+    for (; count > 0; --count, local_queue_.pop_front())
       handle_message(local_queue_.front().first, local_queue_.front().second);
   }
+  const std::deque<std::pair<NodeId, Message>>& get_local_messages() const { return local_queue_; }
   bool has_local_messages() const { return !local_queue_.empty(); }
 
   // Handles a routing message, or queues any other for handle_local_messages. Returns false if frame is malformed.

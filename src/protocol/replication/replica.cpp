@@ -132,7 +132,7 @@ bool Replica::covers_replica(const Replica& other) const {
 void Replica::append_entry(LogEntry entry) {
   adjust_byte_count(get_entry_footprint(entry), 0);
   log_message_bytes_ += get_message_bytes(entry);
-  blobs_.prefetch_bucket(entry.key);  // For the commit.
+  blobs_.prefetch_entry(entry.key, PrefetchStep::kBucket);  // For the commit.
   log_expiries_.push_back(entry.payload.is_present() ? context_.get_expiry(entry.time_to_live) : kDistantFuture);
   log_.push_back(std::move(entry));
 }
@@ -161,6 +161,7 @@ void Replica::discard_log() {
 
 LogEntry Replica::commit_next_entry() {
   COBLOB_CHECK(!log_.empty(), "commit index ", commit_.index);
+  if (log_.size() > 1) blobs_.prefetch_entry(log_[1].key, PrefetchStep::kEntry);
   const Time expiry = log_expiries_.front();
   LogEntry entry = pop_entry();
   commit_ = {commit_.index + 1, entry.version};
@@ -210,6 +211,15 @@ void Replica::store_blob(const std::string& key, Blob blob) {
 const Replica::Blob* Replica::find_blob(std::string_view key) const {
   const auto* found = blobs_.find_entry(key);
   return found != nullptr ? &found->second : nullptr;
+}
+
+void Replica::prefetch_blob(std::string_view key, PrefetchStep step) const {
+  if (step != PrefetchStep::kValue) return blobs_.prefetch_entry(key, step);
+  // The reference counts of a value are usually allocated next to it.
+  if (const Blob* blob = find_blob(key); blob != nullptr && blob->payload.value) {
+    __builtin_prefetch(blob->payload.value.get());
+    __builtin_prefetch(blob->payload.value.get() + 2);
+  }
 }
 
 Replica::KeyState Replica::get_latest_state(const std::string& key) const {

@@ -109,6 +109,7 @@ class Replica {
 
   // Returns the committed blob, or null if key is absent.
   const Blob* find_blob(std::string_view key) const;
+  void prefetch_blob(std::string_view key, PrefetchStep step) const;
   // Returns the state that key has after the uncommitted entries.
   KeyState get_latest_state(const std::string& key) const;
   // Returns the largest footprint of key among its committed blob and its uncommitted entries.

@@ -37,9 +37,9 @@ class SortedHashMap {
     const Node* node = find_node(key, get_index_hash(key));
     return node != nullptr ? &node->entry : nullptr;
   }
-  // See HashIndex.
-  void prefetch_bucket(std::string_view key) const { index_.prefetch_bucket(get_index_hash(key)); }
-  void prefetch_entry(std::string_view key) const { index_.prefetch_node(get_index_hash(key)); }
+  void prefetch_entry(std::string_view key, PrefetchStep step) const {
+    index_.prefetch_node(get_index_hash(key), step);
+  }
 
   value_type* find_or_insert_entry(std::string_view key) {
     const uint32_t hash = get_index_hash(key);
