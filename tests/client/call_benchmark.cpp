@@ -193,6 +193,25 @@ void register_call(const Case& test_case, const std::string& language, Function 
   }
 }
 
+// The argument is the number of keys of 512 B, none of which is cached.
+void time_misses_from_c(benchmark::State& state) {
+  static size_t next_number = 0;
+  Inputs inputs(512, state.range(0));
+  for ([[maybe_unused]] auto iteration : state) {
+    state.PauseTiming();
+    for (size_t index = 0; index < inputs.names.size(); ++index) {
+      const std::string& name = inputs.names[index] = "calls/miss" + std::to_string(next_number++);
+      inputs.c_keys[index] = {name.data(), name.size()};
+    }
+    inputs.store_blobs();
+    state.ResumeTiming();
+    inputs.release_views(coblob_get_many(inputs.c_client, inputs.c_keys.data(), inputs.c_keys.size(), nullptr,
+                                         inputs.views.data(), inputs.statuses.data()));
+  }
+}
+BENCHMARK(time_misses_from_c)->Name("miss/c")->Arg(1)->Iterations(2000)->UseRealTime();
+BENCHMARK(time_misses_from_c)->Name("miss/c")->Arg(1000)->Iterations(30)->UseRealTime();
+
 // The argument is the number of arrays, each of 8 doubles.
 void time_get_arrays(benchmark::State& state) {
   std::string header;

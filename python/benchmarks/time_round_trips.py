@@ -1,0 +1,81 @@
+"""Time the calls that wait for other nodes, from coblob.asyncio and the blocking client, on the node at COBLOB_SOCKET."""
+
+import argparse
+import asyncio
+import os
+import statistics
+import time
+import uuid
+from collections.abc import Awaitable, Callable
+
+from timing import print_row
+
+import coblob
+
+VALUE = os.urandom(512)
+BATCH_SIZE = 1000
+
+Call = Callable[[list[str]], Awaitable[object]]
+
+
+async def time_call(client: coblob.Client, call: Call, key_count: int, call_count: int) -> float:
+    """Return the median duration in microseconds. Each call gets key_count stored keys that no node has cached."""
+    prefix = f"bench/{uuid.uuid4().hex[:8]}/"
+    keys = [f"{prefix}{index:07}" for index in range(key_count * call_count)]
+    for key in keys:
+        client.put_async(key, VALUE)
+    client.flush()
+    durations = []
+    for start_index in range(0, len(keys), key_count):
+        call_keys = keys[start_index : start_index + key_count]
+        start_time = time.perf_counter()
+        await call(call_keys)
+        durations.append(time.perf_counter() - start_time)
+    if any(view != VALUE for view in client.get_many(keys)):
+        raise RuntimeError(f"a value under the prefix {prefix!r} differs from the stored bytes")
+    client.delete_prefix(prefix)
+    return statistics.median(durations) * 1e6
+
+
+def wrap_blocking_call(function: Callable[[list[str]], object]) -> Call:
+    async def call(keys: list[str]) -> None:
+        function(keys)
+
+    return call
+
+
+async def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rounds", type=int, default=3, help="alternating measurements of each call")
+    round_count = parser.parse_args().rounds
+    print("Microseconds per call as median (range): the blocking client, and coblob.asyncio")
+    async with await coblob.asyncio.connect() as client:
+        blocking = client.blocking_client
+
+        def write_batch(keys: list[str]) -> None:
+            for key in keys:
+                blocking.put_async(key, VALUE)
+            blocking.flush()
+
+        async def write_batch_async(keys: list[str]) -> None:
+            for key in keys:
+                client.put_async(key, VALUE)
+            await client.flush()
+
+        cases: list[tuple[str, int, Callable[[list[str]], object], Call]] = [
+            ("miss", 1, lambda keys: blocking.get(keys[0]), lambda keys: client.get(keys[0])),
+            ("put", 1, lambda keys: blocking.put(keys[0], VALUE), lambda keys: client.put(keys[0], VALUE)),
+            ("get_many of 1,000 misses", BATCH_SIZE, blocking.get_many, client.get_many),
+            ("1,000 put_async, flush", BATCH_SIZE, write_batch, write_batch_async),
+        ]
+        for name, key_count, blocking_call, async_call in cases:
+            calls = (wrap_blocking_call(blocking_call), async_call)
+            call_count = 500 if key_count == 1 else 10
+            rounds = [
+                [await time_call(blocking, call, key_count, call_count) for call in calls] for _ in range(round_count)
+            ]
+            print_row(name, rounds)
+
+
+if __name__ == "__main__":
+    asyncio.run(main())
