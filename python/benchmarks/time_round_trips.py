@@ -1,7 +1,8 @@
-"""Time the calls that wait for other nodes, from coblob.asyncio and the blocking client, on the node at COBLOB_SOCKET."""
+"""Time the calls that wait for other nodes, with and without asyncio, on the node at COBLOB_SOCKET."""
 
 import argparse
 import asyncio
+import math
 import os
 import statistics
 import time
@@ -47,7 +48,8 @@ def wrap_blocking_call(function: Callable[[list[str]], object]) -> Call:
 async def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=3, help="alternating measurements of each call")
-    round_count = parser.parse_args().rounds
+    parser.add_argument("--scale", type=float, default=1, help="factor for the number of calls in a measurement")
+    arguments = parser.parse_args()
     print("Microseconds per call as median (range): the blocking client, and coblob.asyncio")
     async with await coblob.asyncio.connect() as client:
         blocking = client.blocking_client
@@ -70,9 +72,10 @@ async def main() -> None:
         ]
         for name, key_count, blocking_call, async_call in cases:
             calls = (wrap_blocking_call(blocking_call), async_call)
-            call_count = 500 if key_count == 1 else 10
+            call_count = math.ceil(arguments.scale * (500 if key_count == 1 else 10))
             rounds = [
-                [await time_call(blocking, call, key_count, call_count) for call in calls] for _ in range(round_count)
+                [await time_call(blocking, call, key_count, call_count) for call in calls]
+                for _ in range(arguments.rounds)
             ]
             print_row(name, rounds)
 

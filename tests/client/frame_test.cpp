@@ -1,5 +1,6 @@
 // Malformed input on the worker socket.
 #include <poll.h>
+#include <sys/socket.h>
 
 #include <random>
 
@@ -149,6 +150,59 @@ TEST_F(FrameTest, StopsReadingAWorkerThatReadsNoReplies) {
   ASSERT_OK(client_.put("other", "value"));
   for (uint64_t expected = 1; expected <= id; ++expected) {
     ASSERT_EQ(receive_reply<ipc::Reply>(stream).value().id, expected);
+  }
+}
+
+// The replies of one batch to several workers leave on other threads, and exceed the buffers of their sockets.
+TEST_F(FrameTest, RepliesToManyWorkersStayCompleteAndInOrder) {
+  constexpr uint64_t kReadCount = 20;
+  const std::string value = make_value(30'000, 1);
+  ASSERT_OK(client_.put("key", value));
+  std::vector<ipc::FrameStream> streams(12);
+  run_command("set_holding 1");
+  for (ipc::FrameStream& stream : streams) {
+    stream = attach_stream();
+    for (uint64_t id = 1; id <= kReadCount; ++id)
+      stream.queue_frame(ipc::Request{id, ipc::ReadRequest{{.key = "key"}}});
+    stream.queue_frame(ipc::Request{kReadCount + 1, ipc::WriteRequest{{.key = "absent"}}});
+    stream.send_output();
+  }
+  const std::string held_count = std::to_string(streams.size() * (kReadCount + 1));
+  ASSERT_TRUE(wait_until([&] { return run_command("held_count") == held_count; }));
+  shutdown(streams.back().get_socket(), SHUT_RD);
+  run_command("set_holding 0");
+  streams.pop_back();
+  for (ipc::FrameStream& stream : streams) {
+    stream.queue_frame(ipc::Request{kReadCount + 2, ipc::ClockRequest{}});
+    for (uint64_t id = 1; id <= kReadCount + 2; ++id) {
+      const ipc::Reply reply = receive_reply<ipc::Reply>(stream).value();
+      ASSERT_EQ(reply.id, id);
+      if (id > kReadCount) continue;
+      ASSERT_TRUE(std::ranges::equal(std::get<Value>(reply.payload)->get_bytes(), as_byte_span(value)));
+    }
+  }
+}
+
+TEST(FrameStreamTest, DetachedOutputPrecedesLaterFrames) {
+  auto [sending_socket, receiving_socket] = ipc::create_socket_pair();
+  ipc::FrameStream sender(std::move(sending_socket), 0);
+  ipc::FrameStream receiver(std::move(receiving_socket), ipc::kMaxReplySize);
+  const std::vector<std::string> texts{make_value(4 * kMebibyte, 1), "later"};
+  sender.queue_frame(texts[0]);
+  ipc::FrameStream::DetachedOutput output = sender.detach_output();
+  sender.queue_frame(texts[1]);
+  const size_t total_size = sender.get_unsent_size();
+  EXPECT_FALSE(sender.can_detach_output());
+  ASSERT_TRUE(sender.send_output());
+  output.send_bytes();
+  ASSERT_GT(output.sent_size, 0U);
+  ASSERT_LT(output.sent_size, output.bytes.size());
+  sender.reattach_output(std::move(output));
+  EXPECT_EQ(sender.get_total_sent_size() + sender.get_unsent_size(), total_size);
+  for (const std::string& text : texts) {
+    std::optional<ByteSpan> frame;
+    while (!(frame = receiver.take_frame())) ASSERT_TRUE(sender.send_output() && receiver.receive_input());
+    EXPECT_TRUE(decode_object<std::string>(*frame) == text);
   }
 }
 

@@ -48,6 +48,7 @@ def test_subscription_recipe_handles_a_deleted_key_and_a_finished_producer(share
     [
         ("time_calls.py", ["--large-size=4096", "--large-count=20"], "delete_prefix", 3),
         ("time_asyncio.py", ["--large-size=4096", "--key-counts=20"], "idle waits", 1),
+        ("time_round_trips.py", ["--scale=0.01"], "put_async, flush", 1),
         ("time_array_sets.py", ["--sets=3x5"], "new header", 1),
         ("time_datasets.py", ["--seconds=0.1"], "asyncio p99", 1),
         (
