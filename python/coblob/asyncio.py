@@ -109,9 +109,20 @@ class _Dispatcher:
         call_id = self._queue.start_call(call)
         if call_id == 0:
             return None
-        future = self._futures_by_id[call_id] = future_type()
+        future = self._futures_by_id[call_id] = future_type(loop=self._loop)
         future.call = call
         return future
+
+    def start_polling(self, call: PreparedCall[Any]) -> None:
+        """Keep the loop awake for call while recent waits were short, which saves two wake-ups of threads."""
+        if self._queue.start_polling():
+            self._loop.call_soon(self._continue_polling, call)
+
+    def _continue_polling(self, call: PreparedCall[Any]) -> None:
+        if self._queue.continue_polling(call):
+            self._loop.call_soon(self._continue_polling, call)
+        else:
+            self.complete_futures()
 
     def detach_from_parent(self) -> None:
         """Fail the futures that a forked child has inherited, if it ever runs their loop."""
@@ -151,9 +162,12 @@ def _detach_dispatchers() -> None:
 os.register_at_fork(after_in_child=_detach_dispatchers)
 
 
-async def _run_call(call: PreparedCall[_Result]) -> _Result:
-    future = _get_dispatcher().start_call(call, _CallFuture)
+async def _run_call(call: PreparedCall[_Result], *, is_one_request: bool = False) -> _Result:
+    dispatcher = _get_dispatcher()
+    future = dispatcher.start_call(call, _CallFuture)
     if future is not None:
+        if is_one_request:
+            dispatcher.start_polling(call)
         try:
             await future
         except GeneratorExit:  # The loop has ended without cancelling the task.
@@ -345,7 +359,7 @@ class Client:
     async def get(self, key: Key, *, linearizable: bool = False, min_version: int = 0, timeout: Seconds = None) -> View:
         view = self._calls.get_cached(key, linearizable, min_version, timeout)
         if view is None:
-            return await _run_call(self._calls.get(key, linearizable, min_version, timeout))
+            return await _run_call(self._calls.get(key, linearizable, min_version, timeout), is_one_request=True)
         return view
 
     async def get_into(
@@ -391,7 +405,7 @@ class Client:
         return Dataset(dataset)
 
     async def stat(self, key: Key, *, timeout: Seconds = None) -> BlobInfo:
-        return await _run_call(self._calls.stat(key, timeout))
+        return await _run_call(self._calls.stat(key, timeout), is_one_request=True)
 
     async def list(
         self, prefix: Key = "", *, start_after: Key = "", limit: int | None = None, timeout: Seconds = None
@@ -399,7 +413,7 @@ class Client:
         return await _run_call(self._calls.list(prefix, start_after=start_after, limit=limit, timeout=timeout))
 
     async def put(self, key: Key, value: Value, **options: Unpack[PutOptions]) -> int:
-        return await _run_call(self._calls.put(key, value, **options))
+        return await _run_call(self._calls.put(key, value, **options), is_one_request=True)
 
     async def create_buffer(self, size: int) -> Buffer:
         return self.blocking_client.create_buffer(size)
@@ -408,7 +422,7 @@ class Client:
         return await _run_call(self._calls.publish(key, buffer, **options))
 
     async def delete(self, key: Key, **options: Unpack[DeleteOptions]) -> int:
-        return await _run_call(self._calls.delete(key, **options))
+        return await _run_call(self._calls.delete(key, **options), is_one_request=True)
 
     async def delete_prefix(self, prefix: Key, *, timeout: Seconds = None) -> int:
         return await _run_call(self._calls.delete_prefix(prefix, timeout=timeout))

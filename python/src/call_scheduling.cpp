@@ -8,6 +8,7 @@
 #include "calls.h"
 #include "client/connection.h"
 #include "failure_reports.h"
+#include "platform/poll_predictor.h"
 #include "platform/standard_streams.h"
 
 namespace coblob::python {
@@ -44,6 +45,25 @@ class CompletionQueue {
     return id;
   }
 
+  // Times the call that has just started, if it is the only one. Returns true if the loop should poll for its end.
+  bool start_polling() {
+    if (unreported_call_count_ != 1) return false;
+    wait_start_ = read_clock();
+    return poll_predictor_.get_poll_time() > Duration::zero();
+  }
+
+  // Polls for no longer than one iteration of the loop takes. Returns true if the loop should call it again.
+  bool continue_polling(const PreparedCall& prepared) {
+    constexpr Duration kPollStepTime = std::chrono::microseconds(20);
+    const Time now = read_clock();
+    if (!wait_start_ || now >= *wait_start_ + poll_predictor_.get_poll_time()) return false;
+    return !poll_predictor_.poll_until(now + kPollStepTime, [&] {
+      client::poll_call(prepared.factory.get_client(), *prepared.call);
+      const std::lock_guard lock(state_->mutex);
+      return !state_->finished_ids.empty();
+    });
+  }
+
   std::vector<uint64_t> take_finished_ids() {
     eventfd_t count = 0;
     eventfd_read(get_descriptor(), &count);
@@ -51,6 +71,7 @@ class CompletionQueue {
     std::vector<uint64_t> ids = state_->finished_ids;
     state_->finished_ids.clear();
     unreported_call_count_ -= ids.size();
+    if (!ids.empty() && wait_start_) poll_predictor_.record_wait(read_clock() - *std::exchange(wait_start_, {}));
     return ids;
   }
 
@@ -80,6 +101,8 @@ class CompletionQueue {
   std::shared_ptr<SharedState> state_ = std::make_shared<SharedState>();
   uint64_t last_id_ = 0;
   size_t unreported_call_count_ = 0;
+  PollPredictor poll_predictor_;
+  std::optional<Time> wait_start_;
 };
 
 void cancel_prepared_call(const PreparedCall& prepared) {
@@ -102,6 +125,8 @@ void bind_call_scheduling(nb::module_& module) {
       .def("fileno", &CompletionQueue::get_descriptor)
       .def("detach_from_parent", &CompletionQueue::detach_from_parent)
       .def("start_call", &CompletionQueue::start_call)
+      .def("start_polling", &CompletionQueue::start_polling)
+      .def("continue_polling", &CompletionQueue::continue_polling)
       .def("take_finished_ids", &CompletionQueue::take_finished_ids);
 }
 

@@ -37,6 +37,10 @@ bool start_call(const Client& client, const CallPointer& call, std::function<voi
 
 void cancel_call(const Client& client, BackgroundCall& call) { ClientAccess::get_connection(client).cancel_call(call); }
 
+void poll_call(const Client& client, const BackgroundCall& call) {
+  ClientAccess::get_connection(client).poll_call(call);
+}
+
 const Outcome& run_call(const Client& client, const CallPointer& call) {
   ClientAccess::get_connection(client).run_call(call);
   return call->get_outcome();

@@ -81,6 +81,9 @@ using CallPointer = std::shared_ptr<BackgroundCall>;
 bool start_call(const Client& client, const CallPointer& call, std::function<void()> callback);
 // Has no effect on a finished call, or in a forked child on a call of the parent. A sent write may still take effect.
 void cancel_call(const Client& client, BackgroundCall& call);
+// If the daemon has answered the only request of the client, which is one of call, passes that reply to call on this
+// thread. That saves the wake-up of the background thread. It never blocks.
+void poll_call(const Client& client, const BackgroundCall& call);
 // Starts call and blocks until it has finished or ClientOptions::should_interrupt has ended it.
 const Outcome& run_call(const Client& client, const CallPointer& call);
 

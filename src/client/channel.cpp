@@ -28,6 +28,12 @@ bool Channel::may_delay_requests() const {
   return sent_attempts_.size() >= kMinUnansweredCount && new_request_count_ < kMaxDelayedCount;
 }
 
+bool Channel::awaits_only(const BackgroundCall& call) const {
+  if (sent_attempts_.size() != 1) return false;
+  const RequestPointer& request = sent_attempts_.begin()->second.request;
+  return request && request->call.get() == &call;
+}
+
 bool Channel::has_hung_up() const { return client::has_hung_up(stream_.get_socket()); }
 
 pollfd Channel::get_poll_request() const {

@@ -17,6 +17,8 @@ struct ChannelEvents {
   std::vector<uint64_t> changed_key_hashes;
   std::vector<ipc::EventNotice> event_notices;
   bool has_lost_notices = false;  // For lack of memory.
+
+  bool has_notices() const { return !changed_key_hashes.empty() || !event_notices.empty() || has_lost_notices; }
 };
 
 // One socket to a daemon, with the requests that wait on it. The DaemonConnection's mutex guards it.
@@ -34,6 +36,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool has_requests() const;
   // True if so many requests are unanswered, and so few unsent, that the unsent ones may wait for more.
   bool may_delay_requests() const;
+  bool awaits_only(const BackgroundCall& call) const;
   bool has_hung_up() const;
   // True if replies are due and no thread waits for them.
   bool is_unattended() const { return !is_polled_ && !sent_attempts_.empty(); }

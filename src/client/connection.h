@@ -69,6 +69,7 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   // See the functions of the same names in background_call.h. The limits and flush_requests ignore these calls.
   bool start_call(const CallPointer& call, std::function<void()> callback);
   void cancel_call(BackgroundCall& call, const char* cause = "the call was cancelled");
+  void poll_call(const BackgroundCall& call);
   void run_call(const CallPointer& call);
   // True in a WriteCallback, where run_call would wait for its own thread.
   bool is_in_callback();

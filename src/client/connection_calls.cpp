@@ -17,6 +17,20 @@ void DaemonConnection::cancel_call(BackgroundCall& call, const char* cause) {
   state_->calls.abort_call(call, make_failure(Status::kTimeout, cause));
 }
 
+void DaemonConnection::poll_call(const BackgroundCall& call) {
+  const Lock lock(mutex_, std::try_to_lock);
+  const Session* session = lock && state_->is_waiting_for_events ? find_active_session() : nullptr;
+  RequestQueue& returned_requests = state_->events.returned_requests;
+  if (session == nullptr || !session->channels.front()->awaits_only(call) || !returned_requests.empty()) return;
+  session->channels.front()->receive_replies();
+  if (!returned_requests.empty() && returned_requests.begin()->is_finished &&
+      returned_requests.begin()->call.get() == &call)
+    state_->calls.process_reply(returned_requests.pop_request());
+  // The socket no longer wakes the background thread for anything else that this call has read.
+  if (state_->events.has_notices()) wake_background_thread();
+  send_async_requests(state_->calls.get_wake_time());
+}
+
 std::optional<Result<SubscriptionEvent>> DaemonConnection::take_event(SubscriptionCall& call) {
   const Lock lock(mutex_);
   return call.take_event(state_->calls);

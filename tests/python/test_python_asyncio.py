@@ -66,6 +66,19 @@ async def test_waiting_reads_do_not_block_the_write_that_they_await(async_client
 
 
 @run_in_event_loop
+async def test_polling_for_lone_calls_loses_no_notice(async_client, key):
+    """A poll of the loop can read the events of a subscription from the socket of the background thread."""
+    keys = [f"{key}/{index}" for index in range(300)]
+    async with async_client.subscribe(f"{key}/") as subscription:
+        versions = [await async_client.put(name, name.encode()) for name in keys]
+        events = [await subscription.wait_for_event(10) for _ in keys]
+    assert sorted(event.version for event in events) == sorted(versions)
+    for name in keys:
+        await async_client.put(f"{key}-{name}", name.encode())
+        assert await async_client.get(f"{key}-{name}") == name.encode()
+
+
+@run_in_event_loop
 async def test_waits_need_no_thread(async_client, remote_client, key):
     keys = [f"{key}{index}" for index in range(1000)]
     await async_client.get_many(keys)
