@@ -5,6 +5,7 @@
 #include "protocol/cluster/cluster_map.h"
 #include "protocol/format/messages.h"
 #include "protocol/metadata/etcd_log.h"
+#include "protocol/quorum/deletion_planner.h"
 
 namespace coblob::simulator {
 namespace {
@@ -108,6 +109,9 @@ std::optional<protocol::RecordLog> append_record(Cluster& cluster, const Metadat
 
 void confirm_record(Cluster& cluster, ShardId shard, const protocol::ShardRecord& record,
                     std::function<void(const protocol::ShardUpdate&)> handle_effect) {
+  const std::optional<protocol::RecordLog> etcd_log = read_etcd_log(cluster.metadata);
+  if (etcd_log && protocol::adds_departed_member(*etcd_log, cluster.get_assignment(shard).update.record, record))
+    return;
   protocol::ShardUpdate update{shard, 0, record};
   std::optional<protocol::RecordLog> log = append_record(cluster, protocol::encode_record(update));
   cluster.context.write_trace("cluster: forges epoch={} of shard={}, is_stored={}", record.epoch, shard,

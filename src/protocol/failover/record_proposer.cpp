@@ -1,5 +1,7 @@
 #include "protocol/failover/record_proposer.h"
 
+#include "protocol/quorum/deletion_planner.h"
+
 namespace coblob::protocol {
 namespace {
 
@@ -10,12 +12,6 @@ Epoch get_settled_epoch(const RecordLog& log, ShardId shard) {
   const Record record = log.get_newest_record(key);
   if (const auto* update = std::get_if<ShardUpdate>(&record)) return update->record.epoch;
   return std::holds_alternative<UnknownRecord>(record) ? kFirstEpoch : kNoEpoch;
-}
-
-// True if record adds a member whose records may have been deleted.
-bool adds_departed_member(const RecordLog& log, const ShardRecord& current, const ShardRecord& record) {
-  const NodeSet nodes = NodeSet(record.get_nodes()) - NodeSet(current.get_nodes()) - log.get_newest_roster();
-  return !nodes.empty() && nodes.to_vector().front() <= log.get_newest_deletion().last_node_id;
 }
 
 }  // namespace

@@ -64,4 +64,9 @@ std::vector<RecordChange> plan_deletion(const RecordLog& log, const ClusterMap& 
   return changes;
 }
 
+bool adds_departed_member(const RecordLog& log, const ShardRecord& current, const ShardRecord& record) {
+  const NodeSet nodes = NodeSet(record.get_nodes()) - NodeSet(current.get_nodes()) - log.get_newest_roster();
+  return !nodes.empty() && nodes.to_vector().front() <= log.get_newest_deletion().last_node_id;
+}
+
 }  // namespace coblob::protocol

@@ -14,4 +14,7 @@ inline constexpr size_t kMaxDeletedNodeCount = 24;
 // newest position of log, and that none of departed_nodes is a voter or has a quorum lease.
 std::vector<RecordChange> plan_deletion(const RecordLog& log, const ClusterMap& map, const NodeSet& departed_nodes);
 
+// True if record, the successor of current, adds a member whose records may have been deleted.
+bool adds_departed_member(const RecordLog& log, const ShardRecord& current, const ShardRecord& record);
+
 }  // namespace coblob::protocol
