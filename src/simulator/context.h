@@ -31,6 +31,7 @@ struct Coverage {
   uint64_t saved_files = 0;
   uint64_t power_losses = 0;
   uint64_t owner_changes = 0;
+  uint64_t new_members = 0;
   uint64_t expulsions = 0;
   uint64_t deleted_nodes = 0;
   uint64_t etcd_repairs = 0;

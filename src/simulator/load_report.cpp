@@ -37,6 +37,8 @@ void LoadReport::add_report(const LoadReport& later) {
     group.longest_stall = std::max(group.longest_stall, part.longest_stall);
   }
   record_change_count += later.record_change_count;
+  owner_change_count += later.owner_change_count;
+  replica_copy_count += later.replica_copy_count;
 }
 
 HostReads LoadReport::get_total_reads() const {
@@ -74,10 +76,12 @@ std::string format_load_report(const LoadReport& report) {
   std::string text = fmt::format(
       "reads served {:.2f}%, failed reads {}, failed writes {} ({:.3f}%), longest write stall {} ms, record changes "
       "{}\n"
+      "new owners {}, copied replicas {}\n"
       "worker time blocked: no lease {:.3f}%, dropped copy {:.3f}%, new key {:.3f}%\n",
       100 * report.get_served_fraction(), total.failed_count, report.get_failed_write_count(),
       100 * report.get_failed_write_fraction(), report.get_longest_write_stall() / 1ms, report.record_change_count,
-      to_percent(total.no_lease_wait), to_percent(total.dropped_copy_wait), to_percent(total.new_key_wait));
+      report.owner_change_count, report.replica_copy_count, to_percent(total.no_lease_wait),
+      to_percent(total.dropped_copy_wait), to_percent(total.new_key_wait));
 
   std::vector<std::pair<Duration, HostIndex>> waits;
   for (const auto& [host, reads] : report.reads) {
@@ -102,10 +106,10 @@ std::string format_load_summary(const LoadReport& report) {
   const HostReads total = report.get_total_reads();
   return fmt::format(
       "reads served {:.1f}%, blocked by cached keys {:.1f}% and new keys {:.1f}%, failed writes {:.2f}%, record "
-      "changes {}\n",
+      "changes {}, copied replicas {}\n",
       100 * report.get_served_fraction(), get_worker_time_percentage(total, total.get_cached_read_wait()),
       get_worker_time_percentage(total, total.new_key_wait), 100 * report.get_failed_write_fraction(),
-      report.record_change_count);
+      report.record_change_count, report.replica_copy_count);
 }
 
 std::set<HostIndex> find_late_hosts(const delay_trace::Trace& trace, Duration start, Duration duration) {

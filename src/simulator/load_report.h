@@ -38,6 +38,8 @@ struct LoadReport {
   std::map<HostIndex, HostReads> reads;
   std::map<std::string, GroupWrites> writes;  // By group name.
   uint64_t record_change_count = 0;
+  uint64_t owner_change_count = 0;
+  uint64_t replica_copy_count = 0;  // At full size, each copies 470 MB.
 
   // Adds the report of a later interval.
   void add_report(const LoadReport& later);

@@ -244,8 +244,11 @@ GroupWrites* LoadSimulation::record_stall(const PendingWrite& write) {
 LoadReport LoadSimulation::run_for(Duration duration) {
   report_ = {};
   const uint64_t initial_epoch_sum = sum_epochs();
+  const Coverage initial_coverage = context_.coverage;
   context_.run_for(duration);
   report_.record_change_count = sum_epochs() - initial_epoch_sum;
+  report_.owner_change_count = context_.coverage.owner_changes - initial_coverage.owner_changes;
+  report_.replica_copy_count = context_.coverage.new_members - initial_coverage.new_members;
   for (const PendingWrite& write : pending_writes_) record_stall(write);
   for (HostIndex host = 0; host < config_.node_count; ++host) {
     const HostReads totals = readers_[host].take_totals();

@@ -214,6 +214,9 @@ void LogMonitor::apply_shard_record(const protocol::ShardUpdate& update) {
     if (assignment.get_epoch() != 0) ++context_.coverage.owner_changes;
   }
   if (record.membership_epoch == record.epoch) assignment.membership_start = context_.get_time();
+  if (assignment.get_epoch() != 0)
+    context_.coverage.new_members +=
+        std::ranges::count(record.members, record.epoch, &protocol::ShardMember::join_epoch);
   last_record_change_ = context_.get_time();
   assignment.update = update;
   assignment.members = record.get_nodes();

@@ -8,6 +8,10 @@ constexpr double kMaxSupply = 3;
 constexpr double kSupplySlotCount = 10;
 // A daemon knows its stolen CPU time only afterwards.
 constexpr Duration kCpuLossAge = 1s;
+// It measures the mean of all cores twice a second, which differs from the loss of its control thread by up to this
+// fraction. The recorded loss of a busy machine varies about as much from one second to the next.
+constexpr double kCpuLossError = 0.3;
+constexpr int64_t kSlotsPerCpuLossSample = 10;
 
 }  // namespace
 
@@ -28,7 +32,10 @@ void MachineModel::start_replay(delay_trace::StealTrace steal_trace) {
 void MachineModel::update_hosts() {
   for (Daemon* daemon : cluster_.get_running_daemons()) {
     const HostIndex host = daemon->get_host();
-    daemon->cpu_loss = cpu_->get_stolen_fraction(host, context_.get_time() - kCpuLossAge);
+    if ((context_.get_time() / delay_trace::kSlotDuration + host) % kSlotsPerCpuLossSample == 0) {
+      const double factor = 1 + kCpuLossError * (2 * context_.random.draw_fraction() - 1);
+      daemon->cpu_loss = std::min(factor * cpu_->get_stolen_fraction(host, context_.get_time() - kCpuLossAge), 1.0);
+    }
     // One connection carries the shards of one owner, which are a third of the replicas of host.
     const double bytes_per_second = std::max(replication_rates_[host] / protocol::kReplicaCount, 1.0) * kMeanValueBytes;
     const double supply = std::min(cpu_->take_heavy_supply(host, delay_trace::kSlotDuration),

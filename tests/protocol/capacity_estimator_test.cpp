@@ -88,12 +88,19 @@ TEST(CapacityEstimatorTest, LostCpuTimeCostsOwnershipButNoReplicas) {
   check_levels({
       {"a small loss", {make_cpu_phase(60s, 15)}, "-----"},
       {"a moderate loss", {make_cpu_phase(60s, 30)}, "-s---"},
-      {"one bad measurement", {make_cpu_phase(500ms, 90), {1s}}, "-----"},
-      {"a large loss", {make_cpu_phase(1200ms, 40)}, "-w---"},
+      {"one bad measurement", {make_cpu_phase(500ms, 70), {1s}}, "-s---"},
+      {"repeated peaks",
+       {make_cpu_phase(500ms, 50), {1s}, make_cpu_phase(500ms, 50), {1s}, make_cpu_phase(500ms, 50)},
+       "-s---"},
+      {"a large loss", {make_cpu_phase(1200ms, 50)}, "-w---"},
+      {"a lasting loss", {make_cpu_phase(2s, 40)}, "-w---"},
+      {"a moderate loss and late answers",
+       {{.duration = 1200ms, .round_trip = 200ms, .cpu_loss_percent = 20}},
+       "-w---"},
       {"nearly all CPU time", {make_cpu_phase(60s, 95)}, "-w---"},
       {"soon afterwards", {make_cpu_phase(5s, 95), {3s}}, "-w---"},
       {"later", {make_cpu_phase(5s, 95), {6s}}, "-s---"},
-      {"recovered", {make_cpu_phase(5s, 95), {8s}}, "-----"},
+      {"recovered", {make_cpu_phase(5s, 95), {9s}}, "-----"},
   });
 }
 

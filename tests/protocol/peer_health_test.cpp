@@ -104,7 +104,7 @@ TEST(PeerHealthTest, ReportsOnlyACpuLossAboveTheMean) {
   }
 }
 
-TEST(PeerHealthTest, CombinesTheLevelsOfAllRoots) {
+TEST(PeerHealthTest, LevelNeedsTwoRoots) {
   const ClusterHealth two_is_backlogged{make_levels({2}), to_set({2})};
   const ClusterHealth three_is_slow{make_levels({3})};
   const struct {
@@ -113,10 +113,16 @@ TEST(PeerHealthTest, CombinesTheLevelsOfAllRoots) {
     Duration age;
     Numbers expected_slow_nodes, expected_backlogged_nodes;
   } cases[] = {
-      {"two roots", {{4, two_is_backlogged}, {5, three_is_slow}}, 1s, {2, 3}, {2}},
+      {"two roots agree", {{3, {}}, {4, three_is_slow}, {5, three_is_slow}}, 1s, {3}, {}},
+      {"two roots disagree", {{4, {make_levels({2})}}, {5, three_is_slow}}, 1s, {}, {}},
+      {"the only root", {{5, three_is_slow}}, 1s, {3}, {}},
       {"a root replaces its levels", {{4, two_is_backlogged}, {4, three_is_slow}}, 1s, {3}, {}},
       {"a root withdraws its levels", {{4, two_is_backlogged}, {4, {}}}, 1s, {}, {}},
-      {"another root cannot withdraw them", {{4, two_is_backlogged}, {5, {}}}, 1s, {2}, {2}},
+      {"the other root hears too few nodes",
+       {{4, two_is_backlogged}, {5, {.are_levels_current = false}}},
+       1s,
+       {2},
+       {2}},
       {"expiry", {{4, two_is_backlogged}}, 2100ms, {}, {}},
   };
   for (const auto& row : cases) {

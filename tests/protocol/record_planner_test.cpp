@@ -12,7 +12,11 @@ struct Situation : TestNode {
   explicit Situation(uint32_t self) : TestNode(self) {}
 
   void suspect(const Numbers& nodes) { shard.suspected_members = to_set(nodes); }
-  void set_slow(uint32_t node) { context.health.record_cluster_health(NodeId{node}, {make_levels({node})}); }
+  void set_slow(uint32_t node) {
+    Numbers nodes = to_numbers(context.health.get_slow_nodes());
+    nodes.push_back(node);
+    context.health.record_cluster_health(NodeId{5}, {make_levels(nodes)});
+  }
   void set_complete(const Numbers& nodes) {
     shard.complete_members = to_set(nodes);
     shard.complete_replica_count = nodes.size();
@@ -120,6 +124,8 @@ TEST(RecordPlannerTest, OwnerReplacesBackups) {
        "keep 1 2, ask 4; else two members; await 3"},
       {"slow backup", 1, [](Situation& s) { s.set_slow(2); s.propose_move(2, 0); },
        "keep 1 3, ask 4 5"},
+      {"two slow backups", 1, [](Situation& s) { s.set_slow(2); s.set_slow(3); s.propose_move(2, 0); },
+       "keep 1, ask 4 5"},
       {"slow backup before its turn", 1, [](Situation& s) { s.set_slow(2); },
        ""},
       {"slow backup with a needed replica", 1, [](Situation& s) { s.set_slow(2); s.propose_move(2, 0); s.set_complete({1, 2}); },
@@ -272,7 +278,9 @@ TEST(RecordPlannerTest, OwnerMovesOnlyCompleteShards) {
       {"slow owner, on the slow backup", 2, [](Situation& s) { s.set_slow(1); s.set_slow(2); s.propose_move(1, 0); },
        ""},
       {"slow owner, on the other backup", 3, [](Situation& s) { s.set_slow(1); s.set_slow(2); s.propose_move(1, 0); },
-       "keep 3 2, ask 4 5"},
+       "keep 3, ask 4 5"},
+      {"three slow members", 3, [](Situation& s) { s.set_slow(1); s.set_slow(2); s.set_slow(3); s.propose_move(1, 0); },
+       "keep 3, ask 4 5"},
       {"slow owner with the only replica", 3, [](Situation& s) { s.set_complete({1}); s.propose_move(1, 0); },
        ""},
       {"slow owner with slow backups", 3, [](Situation& s) { s.set_slow(2); s.set_slow(3); s.propose_move(1, 0); },

@@ -53,6 +53,40 @@ TEST_F(BackupReadScenario, SuccessorAnswersBeforeTheFormerOwner) {
   EXPECT_EQ(read_version(reader_, {.timeout = 150ms}), old_version_);
 }
 
+TEST_F(BackupReadScenario, LeaseOutlastsTheReplacementOfTheOtherBackup) {
+  hold_fetches();
+  hold_messages<Heartbeat>(owner_, first_backup_);
+  change_members({owner_, first_backup_, spares_[0]});
+  wait_for_heartbeats();
+  EXPECT_EQ(read_version(reader_, {.timeout = 100ms}), old_version_);
+}
+
+TEST_F(BackupReadScenario, SuccessorAnswersThroughFurtherRecords) {
+  hold_messages<Heartbeat>(owner_, first_backup_);
+  change_members({owner_, first_backup_, spares_[0]});
+  wait_for_heartbeats();
+  get_daemon(owner_).get_loop().pause_now(600ms);
+  change_members({first_backup_, owner_, spares_[0]});
+  change_members({first_backup_, owner_, spares_[1]});
+  EXPECT_EQ(read_version(reader_, {.timeout = 150ms}), old_version_);
+}
+
+TEST_F(BackupReadScenario, AnswerToAnEarlierRemovalEndsNoLaterLease) {
+  change_members({owner_, second_backup_, spares_[0]});
+  run_for(500ms);
+  change_members({owner_, second_backup_, first_backup_});
+  run_for(500ms);
+  change_members({owner_, first_backup_, second_backup_});
+  hold_messages<Heartbeat>(owner_, first_backup_);
+  const Epoch known_epoch = get_record().epoch;
+  remove_first_backup_unnoticed(owner_, second_backup_);
+  run_for(kStepDuration);
+  deliver_message(*cluster_, {first_backup_, owner_, RemovalAnswer{kShard, known_epoch}});
+  EXPECT_EQ(read_version(reader_), old_version_);
+  write_key(writer_);
+  EXPECT_EQ(get_read_status(), Status::kUnavailable);
+}
+
 TEST_F(BackupReadScenario, TimelyOwnerCausesNoRequest) {
   read_version(reader_);
   wait_for_heartbeats();
@@ -196,9 +230,10 @@ TEST_F(BackupReadScenario, LeaseOfAnEarlierTermIsVoid) {
   hold_messages<Heartbeat>(second_backup_, first_backup_);
   change_members({second_backup_, first_backup_, owner_});
   wait_for_heartbeats();
+  remove_first_backup_unnoticed(second_backup_, owner_);
+  run_for(kStepDuration);
   // The new owner forgets its own grant, which never arrived.
   deliver_message(*cluster_, {first_backup_, second_backup_, RemovalAnswer{kShard, kMaxEpoch}});
-  remove_first_backup_unnoticed(second_backup_, owner_);
   write_key(writer_, {.timeout = 1s});
   EXPECT_EQ(get_read_status(), Status::kUnavailable);
 }

@@ -9,22 +9,32 @@ namespace {
 
 // Each spare is a new heartbeat peer of the other members. So the shards that keep the same members form this many
 // batches, with one spare for each. Fewer batches would give a spare over a twelfth of a failed node's replicas.
-constexpr uint64_t kSpareBatchCount = 4;
-// A smaller cluster has too few candidates to spread the batches, and few peers in any case.
-constexpr size_t kMinNodeCountForBatches = 32;
+constexpr size_t kSpareBatchCount = 4;
 
-// A successor with more than this multiple of its share would probably become weak in turn.
-constexpr double kMaxOwnershipFactor = 1.4;
+// In the reference load, the reads and writes of a node's own workers cost it this multiple of its share of the shards.
+constexpr double kUnmovableLoad = 1.5;
+// An owner gives up a shard for its utilization only if that is higher than the successor's by this factor, which
+// exceeds the noise of the scores and weights.
+constexpr double kMinUtilizationRatio = 1.15;
+constexpr double kMinSheddingScore = 0.25;
 
-// Returns a pseudo-random order of the spares for a shard, in which the lowest rank is the best.
-std::pair<bool, uint64_t> get_spare_rank(const PlacementTable& table, const MemberRequest& request, NodeId spare) {
-  if (table.get_nodes().size() < kMinNodeCountForBatches) return {false, hash_node(spare, request.shard)};
-  // place_initial_members spaces the shards of the same members evenly, so ranges of shards are equal batches.
-  const uint64_t batch = request.shard * kSpareBatchCount / table.get_shard_count();
+// Returns the one of spares, which are equally good, for the batch of request.shard.
+MemberChoice choose_batch_spare(const PlacementTable& table, const MemberRequest& request,
+                                std::vector<MemberChoice> spares) {
   uint64_t seed = 0;  // The same for any order of members.
-  for (const NodeId member : request.members) seed ^= hash_node(member, batch);
-  // Each batch prefers other nodes, so that fewer batches choose the same one.
-  return {spare % kSpareBatchCount != batch, hash_node(spare, seed)};
+  for (const NodeId member : request.members) seed ^= hash_node(member, 0);
+  // place_initial_members spaces the shards of the same members evenly, so ranges of shards are equal batches.
+  const size_t batch = request.shard * std::min(kSpareBatchCount, spares.size()) / table.get_shard_count();
+  const auto chosen = spares.begin() + static_cast<ptrdiff_t>(batch);
+  std::ranges::nth_element(spares, chosen, {},
+                           [seed](const MemberChoice& spare) { return hash_node(spare.node, seed); });
+  return *chosen;
+}
+
+// Returns the load of node with shards of added_weight more, relative to its capacity.
+double get_utilization(const PlacementTable& table, const PlacementNode& node, double added_weight) {
+  const double weight = node.load.owned_shard_count + node.excess_weight + added_weight;
+  return (kUnmovableLoad + weight / table.get_ownership_share(node)) / (1 - kCpuLossPerLevel * node.score);
 }
 
 // The members that one failure could take together with a node.
@@ -133,16 +143,15 @@ std::optional<MemberChoice> choose_member(const PlacementTable& table, const Mem
   const auto get_cost = [&](const PlacementNode& node, MemoryFit fit) {
     const PlacementConflicts conflicts = get_conflicts(table, node, request.members);
     // Owners choose concurrently from the same table, and would all choose the emptiest node. So all nodes with ample
-    // memory and at most their share of the replicas are equal, and the rank decides.
+    // memory and at most their share of the replicas are equal, and the batch decides.
     return std::tuple(RuleCost(std::max(fit, MemoryFit::kFull), conflicts.leaves_one_domain()),
                       std::max(node.level, CapacityLevel::kStrained), !request.reserved_nodes.contains(node.id),
                       fit >= MemoryFit::kFull, conflicts.same_domain_count, !request.data_sources.contains(node.id),
-                      node.level, fit, conflicts.neighbor_count,
-                      std::max(table.count_excess_replicas(node), request.min_excess_count),
-                      get_spare_rank(table, request, node.id));
+                      node.level, fit, conflicts.neighbor_count, !request.fellow_members.contains(node.id),
+                      std::max(table.count_excess_replicas(node), request.min_excess_count));
   };
   std::optional<decltype(get_cost({}, {}))> best_cost;
-  MemberChoice best;
+  std::vector<MemberChoice> best_spares;
   RuleCost best_rule_cost(MemoryFit::kNone, true);
   for (const PlacementNode& node : table.get_nodes()) {
     const bool is_candidate = request.candidates.contains(node.id);
@@ -152,10 +161,11 @@ std::optional<MemberChoice> choose_member(const PlacementTable& table, const Mem
     const auto cost = get_cost(node, fit);
     best_rule_cost = std::min(best_rule_cost, std::get<0>(cost));
     if (!is_candidate || (best_cost && *best_cost < cost)) continue;
-    best_cost = cost;
-    best = {node.id, fit};
+    if (std::exchange(best_cost, cost) != cost) best_spares.clear();
+    best_spares.push_back({node.id, fit});
   }
-  return best_cost && std::get<0>(*best_cost) == best_rule_cost ? std::optional(best) : std::nullopt;
+  if (!best_cost || std::get<0>(*best_cost) != best_rule_cost) return std::nullopt;
+  return choose_batch_spare(table, request, std::move(best_spares));
 }
 
 std::optional<MemberChoice> choose_move(const PlacementTable& table, NodeId source, MemberRequest request) {
@@ -163,12 +173,26 @@ std::optional<MemberChoice> choose_move(const PlacementTable& table, NodeId sour
   const auto assess_target = [&](const PlacementNode& node) {
     return assess_move(table, request.members, source_node, node);
   };
+  const PlacementConflicts conflicts = get_conflicts(table, source_node, request.members);
   request.candidates.erase(source);
   // An estimate that is too high must not keep a shard in one domain.
-  if (get_conflicts(table, source_node, request.members).leaves_one_domain()) request.shard_bytes = 0;
+  if (conflicts.leaves_one_domain()) request.shard_bytes = 0;
+  const auto is_improvement = [&](const PlacementNode& node) {
+    return assess_target(node) >= get_fit(table, request, node);
+  };
+  // While a node lacks an eighth of its share, one that has its share would have to give up the replica again.
+  const bool is_replica_needed =
+      !is_nearly_full(table, source_node) && std::ranges::any_of(table.get_nodes(), [&](const PlacementNode& node) {
+        return node.is_available && node.level == CapacityLevel::kFull &&
+               -7 * table.count_excess_replicas(node) > node.load.replica_count + node.incoming_count &&
+               std::ranges::count(request.members, node.id) == 0 && is_improvement(node);
+      });
   for (const PlacementNode& node : table.get_nodes()) {
-    if (request.candidates.contains(node.id) && assess_target(node) < get_fit(table, request, node))
+    if (!request.candidates.contains(node.id)) continue;
+    if (!is_improvement(node) || (is_replica_needed && table.count_excess_replicas(node) >= 0 &&
+                                  get_conflicts(table, node, request.members) >= conflicts)) {
       request.candidates.erase(node.id);
+    }
   }
   request.min_excess_count = INT_MIN;
   std::optional<MemberChoice> choice = choose_member(table, request);
@@ -176,26 +200,27 @@ std::optional<MemberChoice> choose_move(const PlacementTable& table, NodeId sour
   return choice;
 }
 
-NodeId choose_successor(const PlacementTable& table, ShardId shard, const std::vector<NodeId>& backups) {
+NodeId choose_successor(const PlacementTable& table, ShardId shard, double weight, const std::vector<NodeId>& backups) {
   const auto get_cost = [&](NodeId id) {
     const PlacementNode* node = table.find_node(id);
-    if (node == nullptr) return std::tuple(true, CapacityLevel::kSlow, 0.0, uint64_t{0});
-    // A strained node counts as having half of its memory.
-    const double load = get_count_per_byte(*node, node->load.owned_shard_count, /*is_source=*/false) *
-                        (node->level == CapacityLevel::kFull ? 1 : 2);
-    return std::tuple(!node->is_available, std::max(node->level, CapacityLevel::kStrained), load, hash_node(id, shard));
+    if (node == nullptr) return std::tuple(true, CapacityLevel::kSlow, Duration(), 0.0, uint64_t{0});
+    // A weak successor only has to store the records that give the shard a better one.
+    return std::tuple(!node->is_available, std::max(node->level, CapacityLevel::kStrained),
+                      node->level >= CapacityLevel::kWeak ? node->round_trip : Duration(),
+                      get_utilization(table, *node, weight - 0.25), hash_node(id, shard));
   };
   return std::ranges::min(backups, {}, get_cost);
 }
 
-bool can_own_another_shard(const PlacementTable& table, const PlacementNode& node) {
-  const double factor = node.level == CapacityLevel::kFull ? kMaxOwnershipFactor : 1;
-  return node.level < CapacityLevel::kWeak && node.load.owned_shard_count < factor * table.get_ownership_share(node);
-}
-
-bool evens_out_ownership(const PlacementTable& table, const PlacementNode& owner, const PlacementNode& successor) {
-  return (1 - table.get_weak_fraction()) * get_count_per_byte(owner, owner.load.owned_shard_count, /*is_source=*/true) >
-         get_count_per_byte(successor, successor.load.owned_shard_count, /*is_source=*/false);
+// The fractions of a shard are those of get_count_per_byte.
+bool evens_out_ownership(const PlacementTable& table, const PlacementNode& owner, const PlacementNode& successor,
+                         double weight) {
+  const double ratio = get_utilization(table, owner, -0.75) / get_utilization(table, successor, weight - 0.25);
+  if (table.get_weak_fraction() > 0 && owner.score >= kMinSheddingScore && ratio > kMinUtilizationRatio) return true;
+  // Weights change all the time. Otherwise each move also evens out the counts, so that the moves end.
+  return ratio > 1 &&
+         (1 - table.get_weak_fraction()) * get_count_per_byte(owner, owner.load.owned_shard_count, /*is_source=*/true) >
+             get_count_per_byte(successor, successor.load.owned_shard_count, /*is_source=*/false);
 }
 
 bool may_need_move(const PlacementTable& table, const PlacementNode& source, const std::vector<NodeId>& members,

@@ -19,6 +19,7 @@ struct MemberRequest {
   std::map<NodeId, MemoryFit> known_fits;  // They replace the estimates of the table.
   NodeSet reserved_nodes;                  // They have reserved memory for the shard.
   NodeSet data_sources;                    // They may have its data.
+  NodeSet fellow_members;                  // They exchange heartbeats with all members already.
   int min_excess_count = 0;                // Lower values of PlacementTable::count_excess_replicas are no better.
 };
 
@@ -37,10 +38,11 @@ std::optional<MemberChoice> choose_member(const PlacementTable& table, const Mem
 // moves cannot form a cycle.
 std::optional<MemberChoice> choose_move(const PlacementTable& table, NodeId source, MemberRequest request);
 
-// Returns the one of backups, which must not be empty, that has the most capacity left for owning shard.
-NodeId choose_successor(const PlacementTable& table, ShardId shard, const std::vector<NodeId>& backups);
-bool can_own_another_shard(const PlacementTable& table, const PlacementNode& node);
-bool evens_out_ownership(const PlacementTable& table, const PlacementNode& owner, const PlacementNode& successor);
+// Returns the one of backups, which must not be empty, that has the most capacity left for owning shard, whose load is
+// weight times the mean.
+NodeId choose_successor(const PlacementTable& table, ShardId shard, double weight, const std::vector<NodeId>& backups);
+bool evens_out_ownership(const PlacementTable& table, const PlacementNode& owner, const PlacementNode& successor,
+                         double weight);
 
 // A test in O(1) that is true if choose_move can return a node. emptiest has the lowest get_count_per_byte.
 bool may_need_move(const PlacementTable& table, const PlacementNode& source, const std::vector<NodeId>& members,

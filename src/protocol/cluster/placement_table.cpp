@@ -72,7 +72,7 @@ MemoryFit PlacementTable::estimate_fit(const PlacementNode& node, uint64_t shard
 
 int PlacementTable::count_excess_replicas(const PlacementNode& node) const {
   const auto share = static_cast<int>(replicas_per_byte_ * static_cast<double>(node.limit_bytes + 1));
-  return node.load.replica_count + node.incoming_count - share;
+  return node.load.replica_count + node.incoming_count - (share - share_reduction_);
 }
 
 }  // namespace coblob::protocol

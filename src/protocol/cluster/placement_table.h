@@ -19,6 +19,10 @@ struct PlacementNode {
   // Moves that the balancer has proposed, which load excludes. Any of them can be refused.
   int incoming_count = 0;
   int outgoing_count = 0;
+  // Only the balancer knows these.
+  double excess_weight = 0;  // By how much the weights of the owned shards exceed their count.
+  double score = 0;          // See CapacityEstimator.
+  Duration round_trip{};     // Zero unless it is late.
 };
 
 // Returns the memory for writes that a node keeps with fit, given its share of the free memory of the cluster.
@@ -48,6 +52,7 @@ class PlacementTable {
   bool is_undersized(const PlacementNode& node) const { return node.limit_bytes < limit_bytes_per_replica_ / 16; }
   // Returns by how many replicas one more would put node above its share, which is proportional to its memory.
   int count_excess_replicas(const PlacementNode& node) const;
+  void lower_replica_shares() { ++share_reduction_; }
   // Returns the mean count of owned shards if the weak nodes own none, for a node with the memory of node.
   double get_ownership_share(const PlacementNode& node) const {
     return owned_shards_per_byte_ * static_cast<double>(node.limit_bytes);
@@ -62,6 +67,7 @@ class PlacementTable {
   uint64_t free_bytes_per_replica_ = 0;
   uint64_t limit_bytes_per_replica_ = 0;
   double replicas_per_byte_ = 0;  // Of those with full capacity, once the slow nodes have none.
+  int share_reduction_ = 0;
   double owned_shards_per_byte_ = 0;
   double weak_fraction_ = 0;
 };

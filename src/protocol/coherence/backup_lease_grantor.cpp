@@ -5,9 +5,8 @@ namespace coblob::protocol {
 void BackupLeaseGrantor::record_grant(NodeId backup) {
   const ShardRecord& record = context_.map.get_record(shard_);
   std::erase_if(grants_, [&](const Grant& grant) { return grant.holder.node == backup && !is_removed(grant.holder); });
-  grants_.push_back({{backup, record.get_join_epoch(backup)},
-                     record.epoch,
-                     context_.now + add_drift(context_.config.cluster.cache_lease)});
+  grants_.push_back(
+      {{backup, record.get_join_epoch(backup)}, context_.now + add_drift(context_.config.cluster.cache_lease)});
 }
 
 NodeSet BackupLeaseGrantor::get_holders() const {
@@ -25,7 +24,9 @@ bool BackupLeaseGrantor::has_removed_holder() const {
 }
 
 void BackupLeaseGrantor::handle_answer(NodeId sender, const RemovalAnswer& answer) {
-  std::erase_if(grants_, [&](const Grant& grant) { return grant.holder.node == sender && grant.epoch < answer.epoch; });
+  std::erase_if(grants_, [&](const Grant& grant) {
+    return grant.holder.node == sender && grant.removal_epoch && answer.epoch >= grant.removal_epoch;
+  });
 }
 
 void BackupLeaseGrantor::check_removed_holders() {
@@ -35,6 +36,7 @@ void BackupLeaseGrantor::check_removed_holders() {
   });
   for (Grant& grant : grants_) {
     if (!is_removed(grant.holder) || context_.now < grant.notice_time) continue;
+    if (!grant.removal_epoch) grant.removal_epoch = context_.map.get_record(shard_).epoch;
     router_.send_request(grant.holder.node, RemovalNotice{context_.map.get_update(shard_)}, grant.notice_count);
     grant.notice_time = context_.now + context_.get_retry_timeout(grant.notice_count++);
   }

@@ -6,7 +6,8 @@
 namespace coblob::protocol {
 
 // Tracks the backup leases under which the backups of one shard answer misses (backup_reader.h). A backup lease is a
-// direct cache lease that also ends when its holder learns a later epoch, so a TermBarrier awaits it like any other.
+// direct cache lease that also ends when its holder learns of its removal or of a later term, so a TermBarrier awaits
+// it like any other.
 //
 // Invariant: a node with a backup lease of this term has every committed entry in its log.
 class BackupLeaseGrantor {
@@ -26,8 +27,8 @@ class BackupLeaseGrantor {
  private:
   struct Grant {
     ShardMember holder;
-    Epoch epoch = kNoEpoch;
     Time expiry;
+    std::optional<Epoch> removal_epoch;  // Of the first notice. An earlier answer can be about an earlier removal.
     Time notice_time = kDistantPast;
     uint32_t notice_count = 0;
   };

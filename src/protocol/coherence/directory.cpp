@@ -194,11 +194,12 @@ void Directory::invalidate_key(const std::string& key, Version version, const Pa
   if (!successor.is_present()) absence_versions_.record_delete(key, version);
   record_changed_key(key);
   const auto position = entries_.find(key);
-  if (position == entries_.end()) return;
+  if (position == entries_.end()) return context_.shard_loads.record_write(shard_, 0);
   Entry& entry = position->second;
   entry.absence_version = version;
   entry.successor_expiry = expiry;
   prepare_round(position, version, context_.config.refill ? std::optional(successor) : std::nullopt, value_version);
+  context_.shard_loads.record_write(shard_, entry.rounds.back().awaited_nodes.size());
 }
 
 Directory::Round& Directory::open_round(Entries::iterator position) {

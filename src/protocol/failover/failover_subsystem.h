@@ -36,7 +36,7 @@ struct FailoverSubsystem {
   RecordProposer proposer{context, metadata, tree};
   Reconfigurator reconfigurator{context,  router,          shards.table,       shards.heartbeats,
                                 proposer, shards.recovery, shards.spare_memory};
-  Balancer balancer{context, router};
+  Balancer balancer{context, router, tree.get_estimator()};
   LossHandler loss_handler{context, router, metadata, reconfigurator};
   std::optional<Drain> drain;
 };

@@ -57,7 +57,9 @@ void Reconfigurator::handle_move(const MoveProposal& move) {
   const bool moves_owner = move.from == record.get_owner();
   if (move.to != kNoNode && record.has_member(move.to) != moves_owner) return;
   const bool is_for_backup = moves_owner && move.to == kNoNode;
-  if (table_.is_owner(move.shard) != is_for_backup) get_change(move.shard).move = move;
+  if (table_.is_owner(move.shard) == is_for_backup) return;
+  get_change(move.shard).move = move;
+  get_change(move.shard).move_time = context_.now;
 }
 
 void Reconfigurator::run_timers() {
@@ -105,7 +107,7 @@ ShardObservation Reconfigurator::observe_shard(ShardId id, const LocalShard& sha
     if (found->second.epoch == record.epoch) {
       observation.change_age = age;
       observation.member_without_memory = found->second.member_without_memory;
-      if (age < context_.get_retry_timeout(2)) observation.move = found->second.move;
+      if (context_.now - found->second.move_time < context_.get_retry_timeout(2)) observation.move = found->second.move;
     }
   }
   if (!table_.is_owner(id)) return observation;
@@ -249,6 +251,7 @@ bool Reconfigurator::needs_intent(const ShardRecord& record, const std::vector<N
 void Reconfigurator::resume_change(ShardId id, const PendingChange& change) {
   // A takeover has already waited for its turn, and a move gets a new timeout.
   get_change(id).move = change.move;
+  get_change(id).move_time = context_.now;
   get_change(id).known_fits = change.known_fits;
   get_change(id).answer_deadline = change.answer_deadline;
   if (context_.now >= change.answer_deadline) get_change(id).unanswered_spares = change.unanswered_spares;

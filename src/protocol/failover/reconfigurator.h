@@ -49,6 +49,7 @@ class Reconfigurator {
     bool lacks_second_copy = false;
     SparePurpose second_member_purpose = SparePurpose::kSecondCopy;
     std::optional<MoveProposal> move;
+    Time move_time;  // Of its last repetition.
   };
 
   void reconfigure_shard(ShardId id, LocalShard& shard);

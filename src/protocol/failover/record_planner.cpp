@@ -136,13 +136,15 @@ class Planner {
   // The owner has no part in this, because its link may be too slow to reach etcd. A slow one stays as a backup only if
   // its replica is needed or no spare consents, because the new term serves nothing until each backup has answered.
   void replace_weak_owner() {
-    if (!shard_.move || !shard_.is_complete || shard_.is_draining || context_.health.is_slow(self_)) return;
+    if (!shard_.move || !shard_.is_complete || shard_.is_draining) return;
+    const NodeSet& slow_nodes = context_.health.get_slow_nodes();
+    if (slow_nodes.contains(self_) && !slow_nodes.contains_all(NodeSet(record_.get_nodes()))) return;
     // The other backup is suspected, so the shard needs the slow owner's replica.
     if (!shard_.suspected_members.empty()) return replace_failed_members();
     std::vector<NodeId> nodes = get_members_with_owner(self_);
     if (context_.health.is_slow(record_.get_owner()) && (record_.is_fully_replicated() || record_.is_intent()) &&
         shard_.change_age < context_.get_retry_timeout(1)) {
-      std::erase(nodes, record_.get_owner());
+      erase_slow_backups(nodes);
       plan_.search = {std::move(nodes), context_.get_healthy_nodes()};
     } else {
       plan_.record = record_.make_successor(nodes);
@@ -156,12 +158,18 @@ class Planner {
     if (!successors.empty()) hand_over(successors);
   }
 
-  // Only a shard with two other complete replicas gives up a member that answers.
+  // One at a time, the second would keep writes and ownership leases waiting for the whole backfill of the first.
+  void erase_slow_backups(std::vector<NodeId>& nodes) const {
+    std::erase_if(nodes, [this](NodeId node) { return node != self_ && context_.health.is_slow(node); });
+  }
+
+  // Only a shard whose other members are complete gives up one that answers.
   void replace_weak_backup() {
     if (!shard_.move || shard_.move->to != kNoNode) return;
     std::vector<NodeId> nodes = record_.get_nodes();
     std::erase(nodes, shard_.move->from);
     if (!shard_.complete_members.contains_all(NodeSet(nodes))) return;
+    if (shard_.complete_replica_count == kReplicaCount) erase_slow_backups(nodes);
     plan_.search = {std::move(nodes), context_.get_healthy_nodes()};
     if (!context_.health.is_slow(shard_.move->from)) plan_.search->candidates -= context_.health.get_weak_nodes();
   }

@@ -28,10 +28,12 @@ void HealthReport::merge_report(const HealthReport& other) {
   capacity.congested_link_count += other.capacity.congested_link_count;
   capacity.reporter_count += other.capacity.reporter_count;
   capacity.cpu_loss_percent_sum += other.capacity.cpu_loss_percent_sum;
+  capacity.shard_load_sum += other.capacity.shard_load_sum;
   capacity.draining_limit_bytes += other.capacity.draining_limit_bytes;
   capacity.min_free_bytes_per_replica =
       std::min(capacity.min_free_bytes_per_replica, other.capacity.min_free_bytes_per_replica);
   node_memory.insert(node_memory.end(), other.node_memory.begin(), other.node_memory.end());
+  heavy_shards.insert(heavy_shards.end(), other.heavy_shards.begin(), other.heavy_shards.end());
   if (other.capacity.etcd_read_age < capacity.etcd_read_age) {
     capacity.etcd_read_age = other.capacity.etcd_read_age;
     capacity.has_etcd_read_failed = other.capacity.has_etcd_read_failed;

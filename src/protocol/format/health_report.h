@@ -53,6 +53,7 @@ struct Capacity {
   uint64_t min_free_bytes_per_replica = UINT64_MAX;
   uint32_t reporter_count = 0;
   uint32_t cpu_loss_percent_sum = 0;  // See Environment::get_cpu_loss.
+  uint64_t shard_load_sum = 0;        // See ShardLoadMeter.
 };
 
 // The two longest durations that different nodes have measured. One slow link can cause the first, but not the second.
@@ -75,10 +76,18 @@ struct NodeDelays {
   uint8_t excess_cpu_loss_percent = 0;  // How much less CPU time it gets than the mean node.
 };
 
+inline constexpr uint16_t kMinHeavyWeight = 4;
+
+struct ShardWeight {
+  ShardId shard{};
+  uint16_t weight = 0;  // The load on its owner, as a multiple of that of the mean shard.
+};
+
 struct HealthReport {
   std::vector<NodeDelays> delays;  // Sorted by node. Short delays are omitted.
   Capacity capacity;
   std::vector<NodeMemory> node_memory;
+  std::vector<ShardWeight> heavy_shards;
 
   // other is from other nodes.
   void merge_report(const HealthReport& other);
@@ -91,6 +100,9 @@ enum class CapacityLevel : uint8_t {
   kWeak,      // It gives up ownership, and relays nothing.
   kSlow,      // It holds up writes, and gives up its replicas.
 };
+
+// A node that gets this much less CPU time than the mean is strained, and with twice the loss it is weak.
+inline constexpr double kCpuLossPerLevel = 0.175;
 
 // Each set contains the previous one.
 struct CapacityLevels {
@@ -107,6 +119,7 @@ struct ClusterHealth {
   NodeSet backlogged_nodes;  // The slow nodes with a saturated link. They get refills only while they answer in time.
   Capacity capacity;
   std::vector<NodeMemory> node_memory;  // Of one cycle.
+  bool are_levels_current = true;       // False while the root hears too few nodes to score them.
 };
 
 // A delay of more nodes than this has a cause that the whole cluster shares.

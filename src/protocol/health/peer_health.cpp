@@ -206,24 +206,26 @@ void PeerHealth::record_cluster_health(NodeId root, ClusterHealth health) {
   if (health.capacity.limit_bytes != 0) capacity_ = health.capacity;
   for (const NodeMemory& row : health.node_memory)
     memory_table_[row.node] = std::ranges::max(memory_table_[row.node], row, {}, &NodeMemory::sequence);
-  if (!health.levels.strained_nodes.empty()) {
-    // The levels outlast a stall of this node's link.
-    root_healths_[root] = {std::move(health), now_ + 8 * kResponseTimeout};
-  } else if (root_healths_.erase(root) == 0) {
-    return;
-  }
+  // The levels outlast a stall of this node's link.
+  root_healths_[root] = {std::move(health), now_ + 8 * kResponseTimeout};
   combine_levels();
 }
 
+// A late node misses the announcements and becomes a root, to which many others seem late. So a level needs two roots.
 void PeerHealth::combine_levels() {
-  levels_ = {};
-  backlogged_nodes_ = {};
-  for (const auto& [root, timed] : root_healths_) {
-    levels_.slow_nodes |= timed.health.levels.slow_nodes;
-    levels_.weak_nodes |= timed.health.levels.weak_nodes;
-    levels_.strained_nodes |= timed.health.levels.strained_nodes;
-    backlogged_nodes_ |= timed.health.backlogged_nodes;
+  const auto current_count =
+      std::ranges::count_if(root_healths_, [](const auto& entry) { return entry.second.health.are_levels_current; });
+  for (const auto nodes : {&CapacityLevels::slow_nodes, &CapacityLevels::weak_nodes, &CapacityLevels::strained_nodes}) {
+    NodeSet named_nodes;
+    levels_.*nodes = {};
+    for (const auto& [root, timed] : root_healths_) {
+      levels_.*nodes |= named_nodes & timed.health.levels.*nodes;
+      named_nodes |= timed.health.levels.*nodes;
+    }
+    if (current_count < 2) levels_.*nodes = std::move(named_nodes);
   }
+  backlogged_nodes_ = {};
+  for (const auto& [root, timed] : root_healths_) backlogged_nodes_ |= timed.health.backlogged_nodes;
 }
 
 }  // namespace coblob::protocol

@@ -71,7 +71,7 @@ class PeerHealth {
   Duration get_backlog_limit() const;
 
   void record_cluster_health(NodeId root, ClusterHealth health);
-  // The highest that any root has announced.
+  // The highest that two roots have announced, or one if fewer than two have current levels.
   const CapacityLevels& get_levels() const { return levels_; }
   CapacityLevel get_capacity_level(NodeId node) const { return levels_.get_level(node); }
   const NodeSet& get_weak_nodes() const { return levels_.weak_nodes; }

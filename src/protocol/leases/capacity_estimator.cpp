@@ -8,15 +8,22 @@ namespace {
 
 constexpr double get_min_score(CapacityLevel level) { return static_cast<double>(level); }
 
+constexpr Duration kMaxLevelAge = 2 * kResponseTimeout;
+
+constexpr double kMinScore = 0.01;
 constexpr double kLevelHysteresis = 0.5;
 constexpr double kMaxScore = get_min_score(CapacityLevel::kSlow) + kLevelHysteresis;
 // The limit for a node that holds up no write.
 constexpr double kMaxScoreWithoutWaits = get_min_score(CapacityLevel::kSlow) - 0.6;
 
-// A node with this much less CPU time than the mean is weak.
-constexpr double kWeakCpuLoss = 0.35;
+// The limit for an owner that shows no weakness, but has a backlog. It may then give up some of its shards.
+constexpr double kMaxLoadScore = 0.5;
+
 constexpr double kCpuLossRisePerSecond = 2;
+constexpr Duration kCpuLossAveragingTime = 750ms;
 constexpr Duration kMaxCpuLossAge = 4s;
+// From this mean CPU loss on, nodes without a reported excess have queues too, which look like those of a link.
+constexpr uint32_t kBusyCpuLossPercent = 10;
 
 // Each further kRoundTripPerLevel is one level.
 constexpr Duration kStrainedRoundTrip = 60ms;
@@ -25,18 +32,25 @@ constexpr Duration kRoundTripPerLevel = 40ms;
 // that its shards move before the leases that it has granted end.
 constexpr Duration kTransientRoundTrip = 400ms;
 constexpr double kRoundTripRisePerSecond = 0.4;
+constexpr Duration kRoundTripDecayTime = 1s;
 
 // A node that is only late keeps a write waiting for up to this many of its round trips. A longer wait is a backlog.
 constexpr int kRoundTripsPerWait = 2;
-constexpr double kBacklogRisePerSecond = 15;
+// The score rises by this much within the backlog limit, so that an inherited backlog has the time to shrink.
+constexpr double kBacklogRise = 6;
 // Jitter excuses no longer wait for a node that is late or lacks CPU time.
-constexpr Duration kMaxWeakBacklog = 1500ms;
+constexpr Duration kMaxWeakBacklog = 1s;
 
 // The score falls by one level in kMinRecoveryTime. From the third failure on, each doubles that time, because a node
 // without work looks healthy.
 constexpr Duration kMinRecoveryTime = 4s;
 constexpr double kMaxFailureCount = 7;
 constexpr Duration kFailureLifetime = 128s;
+
+constexpr Duration kWeightAveragingTime = 4s;
+constexpr double kMinShardWeight = 1.01;
+// One shard counts as at most the shards of this many nodes.
+constexpr double kMaxNodesPerShardWeight = 2;
 
 double divide_durations(Duration dividend, Duration divisor) { return 1.0 * dividend / divisor; }
 
@@ -68,8 +82,11 @@ void CapacityEstimator::record_report(const HealthReport& report, const NodeSet&
   if (2 * reporters.size() <= responsive_nodes.size()) return;
   capacity_.reporter_count = report.capacity.reporter_count;
   capacity_.cpu_loss_percent_sum = report.capacity.cpu_loss_percent_sum;
+  capacity_.shard_load_sum = report.capacity.shard_load_sum;
 
-  const Duration elapsed = std::min(interval, kMinBacklogLimit / 4);
+  const Duration elapsed =
+      std::min(context_.now - std::exchange(last_update_time_, context_.now), kMinBacklogLimit / 2);
+  update_shard_weights(report.heavy_shards, elapsed);
   // With rate limits on many links, writes wait whichever nodes have their shards.
   const Duration max_wait = get_fallback_timeout(context_.config);
   const Duration congestion_wait =
@@ -86,8 +103,8 @@ void CapacityEstimator::record_report(const HealthReport& report, const NodeSet&
     const CapacityLevel previous_level = node.level;
     update_score(delays, reporters.contains(id), elapsed, node);
     if (node.level > std::max(previous_level, CapacityLevel::kStrained)) log_level_change(delays, node);
-    const bool has_no_history = node.get_score() == 0 && node.failure_count == 0 && !node.has_saturated_link &&
-                                std::max(node.path_delay, node.peak_wait) < kMinReportedDelay;
+    const bool has_no_history = node.get_score() < kMinScore && node.failure_count == 0 && !node.has_saturated_link &&
+                                std::max({node.path_delay, node.round_trip, node.peak_wait}) < kMinReportedDelay;
     next = context_.detector.has_exited(id) || has_no_history ? scores_.erase(next) : std::next(next);
   }
 }
@@ -115,6 +132,33 @@ void CapacityEstimator::record_takeovers() {
   takeover_times_.erase_times_before(context_.now - get_fallback_timeout(context_.config));
 }
 
+void CapacityEstimator::update_shard_weights(const std::vector<ShardWeight>& heavy_shards, Duration elapsed) {
+  const double fraction = divide_durations(elapsed, kWeightAveragingTime);
+  const size_t shard_count = context_.map.get_shards().size();
+  const double max_weight = std::max(
+      kMaxNodesPerShardWeight * static_cast<double>(shard_count) / static_cast<double>(context_.map.get_node_count()),
+      1.0);
+  for (auto& [shard, weight] : shard_weights_) weight -= (weight - 1) * fraction;
+  for (const auto& [shard, weight] : heavy_shards) {
+    if (shard >= shard_count) continue;
+    double& mean = shard_weights_.try_emplace(shard, 1).first->second;
+    mean = std::min(mean + (weight - 1) * fraction, max_weight);
+  }
+  std::erase_if(shard_weights_, [](const auto& entry) { return entry.second < kMinShardWeight; });
+}
+
+void CapacityEstimator::add_measurements(PlacementTable& table) const {
+  for (const auto& [id, node] : scores_) {
+    if (table.find_node(id) == nullptr) continue;
+    table.get_node(id).score = node.get_score();
+    table.get_node(id).round_trip = node.round_trip;
+  }
+}
+
+Duration CapacityEstimator::get_backlog_limit() const {
+  return std::min(context_.health.get_backlog_limit(), kMaxWeakBacklog);
+}
+
 void CapacityEstimator::update_score(const NodeDelays& delays, bool has_reported, Duration elapsed,
                                      NodeScore& node) const {
   const double seconds = divide_durations(elapsed, 1s);
@@ -125,7 +169,8 @@ void CapacityEstimator::update_score(const NodeDelays& delays, bool has_reported
 
   if (has_reported ? delays.excess_cpu_loss_percent == 0 : context_.now > node.cpu_loss_time + kMaxCpuLossAge)
     node.cpu_loss = 0;
-  const double cpu_target = get_min_score(CapacityLevel::kWeak) * node.cpu_loss / kWeakCpuLoss;
+  node.mean_cpu_loss += (node.cpu_loss - node.mean_cpu_loss) * divide_durations(elapsed, kCpuLossAveragingTime);
+  const double cpu_target = node.mean_cpu_loss / kCpuLossPerLevel;
   node.cpu_score = approach_target(node.cpu_score, std::min(cpu_target, kMaxScoreWithoutWaits), kCpuLossRisePerSecond);
 
   // A node's own measurement clears it of the delays of its late peers.
@@ -134,17 +179,27 @@ void CapacityEstimator::update_score(const NodeDelays& delays, bool has_reported
   // The failure detector deals with a silent node.
   const bool is_late =
       round_trip >= kStrainedRoundTrip && (delays.is_answering || context_.detector.is_responsive(delays.node));
-  const bool holds_up_writes = delays.write_waits.first > Duration::zero() || node.level == CapacityLevel::kSlow;
+  // A copy of its replicas is worth its cost only if the node is far later than the jitter of the cluster.
+  const bool holds_up_writes = (delays.write_waits.first > Duration::zero() || node.level == CapacityLevel::kSlow) &&
+                               (kSlownessFactor * round_trip > get_backlog_limit());
   const double lateness_target = std::min(1 + divide_durations(round_trip - kStrainedRoundTrip, kRoundTripPerLevel),
                                           holds_up_writes ? kMaxScore : kMaxScoreWithoutWaits);
+  // A node that also lacks CPU time is not healthy.
   const double lateness_rise =
-      kRoundTripRisePerSecond * std::clamp(divide_durations(round_trip, kTransientRoundTrip), 1.0, 4.0);
+      node.cpu_loss > 0 && node.delay_score < get_min_score(CapacityLevel::kWeak)
+          ? kCpuLossRisePerSecond
+          : kRoundTripRisePerSecond * std::clamp(divide_durations(round_trip, kTransientRoundTrip), 1.0, 4.0);
+  node.round_trip = std::max(delays.round_trips.second,
+                             node.round_trip - node.round_trip * (elapsed / 1ms) / (kRoundTripDecayTime / 1ms));
   // Packet loss delays only some connections at a time.
   node.path_delay =
       update_typical_delay(node.path_delay, std::min(delays.min_round_trip, delays.round_trips.first), elapsed);
+  const double backlog_target = rate_backlog(delays, elapsed, node);
+  // One report is never enough.
+  const Duration backlog_time = std::max(node.has_saturated_link ? kMinBacklogLimit : get_backlog_limit(), 4 * elapsed);
   node.delay_score =
       std::max(approach_target(node.delay_score, is_late ? lateness_target : 0, lateness_rise),
-               approach_target(node.delay_score, rate_backlog(delays, elapsed, node), kBacklogRisePerSecond));
+               approach_target(node.delay_score, backlog_target, kBacklogRise / divide_durations(backlog_time, 1s)));
 
   const auto level = static_cast<CapacityLevel>(static_cast<int>(node.get_score()));
   for (const CapacityLevel threshold : {CapacityLevel::kWeak, CapacityLevel::kSlow}) {
@@ -160,11 +215,17 @@ void CapacityEstimator::update_score(const NodeDelays& delays, bool has_reported
 double CapacityEstimator::rate_backlog(const NodeDelays& delays, Duration elapsed, NodeScore& node) const {
   // One bad connection must blame neither end. For a weak node, its other measurements are the second witness.
   const bool is_weak = node.level >= CapacityLevel::kWeak || node.cpu_loss > 0;
-  const Duration wait = is_weak ? delays.write_waits.first : delays.write_waits.second;
+  const bool is_owner = context_.map.get_load(delays.node).owned_shard_count > 0;
+  if (is_owner) node.ownership_time = context_.now;
+  const Duration max_wait = get_fallback_timeout(context_.config);
+  const bool needs_one_witness =
+      is_weak && (delays.write_waits.first > max_wait || delays.round_trips.second >= kStrainedRoundTrip);
+  const Duration wait = needs_one_witness ? delays.write_waits.first : delays.write_waits.second;
   const bool is_late_and_lossy = delays.lossy_path_count >= 2 && delays.round_trips.second > context_.config.node_lease;
   // The node's rate limit empties the queue of its link, but only moves the backlog into the node. A lack of CPU time
   // causes the same queues, but in bursts.
   node.has_saturated_link = wait > Duration::zero() && node.cpu_loss == 0 &&
+                            capacity_.cpu_loss_percent_sum <= kBusyCpuLossPercent * capacity_.reporter_count &&
                             (node.has_saturated_link || delays.full_queue_count >= 2 || is_late_and_lossy);
   // A node that works off a backlog has the capacity, and has often inherited that backlog with a shard.
   node.peak_wait = std::max(wait, node.peak_wait - elapsed / kSlownessFactor);
@@ -175,16 +236,21 @@ double CapacityEstimator::rate_backlog(const NodeDelays& delays, Duration elapse
   const Duration path_wait = kRoundTripsPerWait * path_delay;
   // After a large rise of the round trip, TCP needs many round trips to regain its rate.
   const bool is_late = delays.round_trips.second >= kStrainedRoundTrip && path_delay <= kTransientRoundTrip;
+  double score = 0;
   if (is_weak || is_late) {
-    const Duration limit = std::max(std::min(context_.health.get_backlog_limit(), kMaxWeakBacklog), path_wait);
-    const double score = get_min_score(CapacityLevel::kSlow) * divide_durations(wait - path_delay, limit - path_delay);
-    // A hot shard can overload its owner, whose replicas need not move then.
-    const bool may_be_overloaded = !is_late && context_.map.get_load(delays.node).owned_shard_count > 0 &&
-                                   wait <= get_fallback_timeout(context_.config);
-    return may_be_overloaded ? std::min(score, kMaxScoreWithoutWaits) : score;
+    const Duration limit = std::max(get_backlog_limit(), path_wait);
+    score = get_min_score(CapacityLevel::kSlow) * divide_durations(wait - path_delay, limit - path_delay);
+  } else if (wait > std::max(max_wait, path_wait)) {
+    // A bulk load collects its backlog at the slowest node, however small the difference.
+    score = kMaxScore;
+  } else if (is_owner) {
+    score = std::min(divide_durations(wait, get_backlog_limit()), kMaxLoadScore);
   }
-  // A bulk load collects its backlog at the slowest node, however small the difference.
-  return wait > std::max(get_fallback_timeout(context_.config), path_wait) ? kMaxScore : 0;
+  // Its shards can overload an owner, which then only has to hand them over and to work off their backlog.
+  const bool may_be_overloaded = kSlownessFactor * delays.round_trips.second <= get_backlog_limit() &&
+                                 context_.now < node.ownership_time + get_backlog_limit() &&
+                                 (wait <= max_wait || node.level < CapacityLevel::kWeak || !is_owner);
+  return may_be_overloaded ? std::min(score, kMaxScoreWithoutWaits) : score;
 }
 
 void CapacityEstimator::log_level_change(const NodeDelays& delays, const NodeScore& node) {
@@ -234,6 +300,7 @@ CapacityLevels CapacityEstimator::assign_levels() const {
 
 ClusterHealth CapacityEstimator::make_cluster_health() const {
   ClusterHealth health{.levels = assign_levels(), .capacity = capacity_, .node_memory = node_memory_};
+  health.are_levels_current = context_.now < last_update_time_ + kMaxLevelAge;
   for (const auto& [id, node] : scores_) {
     if (context_.now < node.backlog_time + 2 * kMinRecoveryTime && health.levels.slow_nodes.contains(id))
       health.backlogged_nodes.insert(id);

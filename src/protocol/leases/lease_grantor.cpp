@@ -46,6 +46,8 @@ LeaseSummary LeaseGrantor::grant_leases(uint64_t cycle, const NodeSet& requester
   report.health = context_.health.make_report(context_.environment.get_cpu_loss(), get_own_capacity(context_));
   for (NodeDelays& delays : report.health->delays)
     delays.lossy_path_count = context_.environment.has_lost_packets(delays.node, kPacketLossInterval) ? 1 : 0;
+  context_.shard_loads.add_to_report(*report.health, context_.health.get_capacity(),
+                                     context_.config.cluster.shard_count, context_.now);
   if (is_memory_report_due(context_, cycle)) {
     report.health->node_memory = {
         {context_.config.id, ++memory_report_count_, context_.config.replica_bytes, context_.get_unevictable_bytes()}};

@@ -46,6 +46,7 @@ class LeaseTree {
   // Stops requesting, granting and forwarding, so that this node's leases expire.
   void leave_trees();
 
+  const CapacityEstimator& get_estimator() const { return estimator_; }
   bool is_member() const { return context_.has_joined && !has_left_; }
   bool is_root() const { return next_cycle_time_ != kDistantFuture; }
   size_t get_root_rank() const { return count_better_roots(0); }

@@ -23,6 +23,7 @@
 #include "protocol/format/heartbeat_messages.h"
 #include "protocol/health/holder_states.h"
 #include "protocol/health/peer_health.h"
+#include "protocol/health/shard_load_meter.h"
 #include "protocol/quorum/confirmations.h"
 #include "protocol/quorum/quorum_lease.h"
 #include "protocol/runtime/known_cluster_version.h"
@@ -158,6 +159,7 @@ struct Context {
   LapseProofs proofs{config, map, quorum_lease, now};
   FailureDetector detector{config, map, proofs, now};
   PeerHealth health{config, now};
+  ShardLoadMeter shard_loads;
   HolderStates holders{map, detector};
   congestion::Controller congestion;
   Reclaimer reclaimer;

@@ -9,6 +9,7 @@ void LocalShard::apply_record(const ShardRecord& previous) {
     return role->owner->get_replicator().start_epoch();
   }
 
+  preceding_term_ = record.term == previous.epoch + 1 ? std::optional(previous.term) : std::nullopt;
   std::unique_ptr<Replica> replica = end_role();
   grants_.previous_owner = previous.epoch != kNoEpoch ? previous.get_owner() : kNoNode;
   if (has_membership_changed(previous)) {
@@ -134,10 +135,15 @@ void LocalShard::grant_ownership_lease(const OwnershipRequest& request, const No
 }
 
 bool LocalShard::has_backup_lease() const {
-  if (backup_lease_.epoch < min_read_epoch_ || !context_.quorum_lease.is_valid()) return false;
+  const ShardRecord& record = get_record();
+  const Epoch epoch = backup_lease_.epoch;
+  // A backfill in the term of the lease commits only what its owner has published.
+  const Epoch last_epoch = epoch < record.term ? static_cast<Epoch>(record.term - 1) : record.epoch;
+  if (std::max(epoch, min_read_epoch_) > last_epoch || !context_.quorum_lease.is_valid()) return false;
   // A backup that has become the owner answers until its term serves. Any later owner awaits it as an old owner.
-  const bool has_succeeded = has_role<Owner>() && get_record().term == get_record().epoch;
-  return backup_lease_.epoch + (has_succeeded ? 1 : 0) == get_record().epoch &&
+  const Epoch first_epoch = has_role<Owner>() ? preceding_term_.value_or(record.term) : record.term;
+  return epoch >= first_epoch && record.has_member(context_.config.id) &&
+         epoch >= record.get_join_epoch(context_.config.id) &&
          context_.node_lease.covers_read_request(backup_lease_.request_time) &&
          context_.now < backup_lease_.request_time + subtract_drift(context_.config.cluster.cache_lease);
 }

@@ -73,7 +73,7 @@ class LocalShard {
 
   // The owner of epoch granted the lease after it received a heartbeat that was sent at request_time.
   void record_backup_lease(Epoch epoch, Time request_time) { backup_lease_ = {epoch, request_time}; }
-  // Also voids the grants of earlier epochs that have yet to arrive.
+  // Also voids the grants of earlier epochs that have yet to arrive, unless epoch turns out to be in the same term.
   void end_backup_leases_before(Epoch epoch) { min_read_epoch_ = std::max(min_read_epoch_, epoch); }
   bool has_backup_lease() const;
 
@@ -122,6 +122,7 @@ class LocalShard {
   GrantKnowledge grants_;
   RepairState repair_state_;
   BackupLease backup_lease_;
+  std::optional<Epoch> preceding_term_;  // Of an owner: the term before its own, unless it has skipped a record.
   Epoch min_read_epoch_ = kNoEpoch;
 };
 
