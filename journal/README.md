@@ -108,6 +108,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 
 ### Clients
 
+- [A gateway for Redis clients](redis-gateway.md)
 - [Views and calls across fork, close and daemon restarts](client-lifecycle.md)
 - [Waiting for asynchronous writes at the end of a client](closing-clients.md)
 - [Calls that wait without a thread](background-calls.md)
