@@ -6,16 +6,11 @@
 
 namespace coblob::congestion {
 
-// Returns the least time between two partial packets to one peer. See journal/fewer-packets.md.
+// Returns the least time between two partial packets to one peer. Busy cores alone cause round trips of a few
+// milliseconds, and the wait saves no packets there. See journal/fewer-packets.md.
 inline Duration get_write_interval(Duration round_trip) {
   using std::chrono::milliseconds;
-  return round_trip < milliseconds(2) ? Duration::zero() : std::min<Duration>(round_trip, milliseconds(20)) / 2;
-}
-
-// Returns for how long the writes of a key join one round, while its previous round to target_count nodes is open.
-inline Duration get_round_interval(Duration round_trip, size_t target_count) {
-  constexpr std::chrono::microseconds kIntervalPerTarget{125};
-  return std::min<Duration>(2 * round_trip, kIntervalPerTarget * static_cast<int64_t>(target_count));
+  return round_trip < milliseconds(6) ? Duration::zero() : std::min<Duration>(round_trip, milliseconds(20)) / 2;
 }
 
 // Spaces the batches of a busy control thread. Its events then share a wake-up, and its frames to one peer a packet.

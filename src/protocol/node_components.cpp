@@ -79,8 +79,6 @@ void Node::Components::dispatch_message(NodeId sender, MessageType& message) {
   if ((!context.has_joined || stop_time) && !HandlerOf<MetadataSubsystem, MessageType> &&
       !HandlerOf<VotingSubsystem, MessageType>)
     return;
-  // Aggregation deadlines need the short tick interval.
-  if constexpr (std::is_same_v<MessageType, LeaseReport>) last_activity_time_ = context.now;
   if constexpr (std::is_same_v<MessageType, LapseAnswer>) {
     // Any timer may be waiting for this proof.
     if (context.proofs.record_answer(sender, message)) next_tick_time_ = std::min(next_tick_time_, context.now);
@@ -266,22 +264,11 @@ Time Node::Components::update_send_rates() {
 }
 
 void Node::Components::schedule_tick(Duration tick_interval) {
-  update_activity_time();
-  next_tick_time_ = context.now + (is_idle() ? 2 : 1) * tick_interval;
+  next_tick_time_ = context.now + tick_interval;
   if (context.has_joined) {
     next_tick_time_ =
         std::min({next_tick_time_, shards.heartbeats.get_next_send_time(), leases.tree.get_next_cycle_time()});
   }
-}
-
-void Node::Components::update_activity_time() {
-  const uint64_t message_count = context.counters.messages_sent - context.counters.lease_messages_sent;
-  if (std::exchange(non_lease_message_count_, message_count) != message_count) last_activity_time_ = context.now;
-}
-
-// Pending work repeats a message within the longest retry timeout, and a late heartbeat causes a link probe.
-bool Node::Components::is_idle() const {
-  return context.has_joined && !failover.drain && context.now - last_activity_time_ > 2 * kMaxRetryTimeout;
 }
 
 }  // namespace coblob::protocol

@@ -76,15 +76,11 @@ class Node::Components {
   // Returns when paced messages can continue.
   Time update_send_rates();
   void schedule_tick(Duration tick_interval);
-  void update_activity_time();
-  bool is_idle() const;
 
   Time next_tick_time_;
   bool had_quorum_lease_ = false;
   Time next_retry_time_ = kDistantPast;
-  Time last_activity_time_ = context.now;
   bool has_stopped_ = false;
-  uint64_t non_lease_message_count_ = 0;
 };
 
 }  // namespace coblob::protocol

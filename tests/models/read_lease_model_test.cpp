@@ -12,16 +12,17 @@ namespace coblob::models {
 namespace {
 
 struct LapseProofOptions {
-  bool has_goal = false;                // A lease resumes after a gap without a restart.
-  bool counts_new_grantors = true;      // From the first request, not from the first grant.
-  bool grants_first_request = true;     // Also to a late holder.
-  bool needs_earlier_expiry = true;     // A root counts only grants that had expired when its cycle began.
-  bool reports_attestations = true;     // A grant says whether its grantor has attested during the gap.
-  bool counts_removed_grantors = true;  // A grantor that left during the gap may have attested.
+  bool has_goal = false;                   // A lease resumes after a gap without a restart.
+  bool counts_new_grantors = true;         // From the first request, not from the first grant.
+  bool grants_first_request = true;        // Also to a late holder, for as long as that holder assumes.
+  bool needs_earlier_expiry = true;        // A root counts only grants that had expired when its cycle began.
+  bool reports_attestations = true;        // A grant says whether its grantor has attested during the gap.
+  bool counts_removed_grantors = true;     // A grantor that left during the gap may have attested.
+  bool restarts_after_declaration = true;  // The holder has reported the gap itself.
 };
 
 // One holder, one root and three grantors, of which two prove a lapse. Invariant: if a cycle yields a proof, the holder
-// had no read lease when that cycle began, and its next one is a restart.
+// had no read lease when that cycle began, and its next one is a restart. So is the next one after a declaration.
 class LapseProofModel {
  public:
   explicit LapseProofModel(const LapseProofOptions& /*options*/) {}
@@ -38,19 +39,21 @@ class LapseProofModel {
     }
     if (grantors_.front().is_known) actions.push_back({kRemoveGrantor});
     actions.push_back({kStartCycle});
+    if (!has_lease_) actions.push_back({kDeclareLapse});
   }
 
   Outcome apply_action(const LapseProofOptions& options, const Action& action) {
     apply_step(options, static_cast<Kind>(action.kind), grantors_.at(action.node));
     const bool has_resumed = update_lease();
+    if (has_lease_ && std::exchange(is_gap_declared_, false) && has_resumed) return Outcome::kStaleRead;
     if (is_unbroken_since_cycle_start_ && std::ranges::count_if(grantors_, &Grantor::is_counted) >= kProofSize)
       return Outcome::kStaleRead;
     return options.has_goal && has_resumed ? Outcome::kGoal : Outcome::kSafe;
   }
 
   static std::string describe_action(const Action& action) {
-    static constexpr std::array kNames{"request", "grant",  "refuse",         "receive grant",
-                                       "expire",  "attest", "remove grantor", "start cycle"};
+    static constexpr std::array kNames{"request", "grant",          "refuse",        "receive grant", "expire",
+                                       "attest",  "remove grantor", "declare lapse", "start cycle"};
     return fmt::format("{} {}", kNames.at(action.kind), action.node);
   }
 
@@ -58,7 +61,17 @@ class LapseProofModel {
   static constexpr uint8_t kGrantorCount = 3;
   static constexpr int kProofSize = 2;
 
-  enum Kind : uint8_t { kRequest, kGrant, kRefuse, kReceiveGrant, kExpire, kAttest, kRemoveGrantor, kStartCycle };
+  enum Kind : uint8_t {
+    kRequest,
+    kGrant,
+    kRefuse,
+    kReceiveGrant,
+    kExpire,
+    kAttest,
+    kRemoveGrantor,
+    kDeclareLapse,
+    kStartCycle
+  };
 
   struct Grantor {
     bool has_request = false;  // In flight, like has_grant.
@@ -105,8 +118,12 @@ class LapseProofModel {
         grantor.is_counted |= grantor.was_expired_at_cycle_start || !options.needs_earlier_expiry;
         break;
       case kRemoveGrantor:  // It has been released, or its attestation period has ended.
-        has_removal_in_gap_ = !has_lease_ && options.counts_removed_grantors;
+        is_gap_provable_ |= !has_lease_ && options.counts_removed_grantors;
         grantor = {.was_expired_at_cycle_start = !grantor.is_unexpired, .is_counted = grantor.is_counted};
+        break;
+      case kDeclareLapse:
+        is_gap_declared_ = true;
+        is_gap_provable_ |= options.restarts_after_declaration;
         break;
       case kStartCycle:
         for (Grantor& other : grantors_) {
@@ -129,10 +146,10 @@ class LapseProofModel {
     const bool is_valid =
         std::ranges::any_of(grantors_, &Grantor::is_held) && std::ranges::count_if(grantors_, can_attest) < kProofSize;
     if (std::exchange(has_lease_, is_valid) || !is_valid) return false;
-    const bool is_restart = !std::exchange(has_had_lease_, true) || has_removal_in_gap_ ||
+    const bool is_restart = !std::exchange(has_had_lease_, true) || is_gap_provable_ ||
                             std::ranges::count_if(grantors_, may_have_attested) >= kProofSize;
     if (std::exchange(is_cycle_start_in_gap_, false)) is_unbroken_since_cycle_start_ = !is_restart;
-    has_removal_in_gap_ = false;
+    is_gap_provable_ = false;
     for (Grantor& grantor : grantors_) grantor.has_attested_in_gap = grantor.is_attestation_reported = false;
     return !is_restart;
   }
@@ -140,7 +157,8 @@ class LapseProofModel {
   std::array<Grantor, kGrantorCount> grantors_{};
   bool has_lease_ = false;
   bool has_had_lease_ = false;
-  bool has_removal_in_gap_ = false;
+  bool is_gap_provable_ = false;
+  bool is_gap_declared_ = false;
   bool is_cycle_start_in_gap_ = false;
   bool is_unbroken_since_cycle_start_ = false;
 };
@@ -332,7 +350,8 @@ TEST(ReadLeaseModelTest, ProofImpliesARestartOnlyWithAllRules) {
                                                    {.grants_first_request = false},
                                                    {.needs_earlier_expiry = false},
                                                    {.reports_attestations = false},
-                                                   {.counts_removed_grantors = false}});
+                                                   {.counts_removed_grantors = false},
+                                                   {.restarts_after_declaration = false}});
 }
 
 TEST(ReadLeaseModelTest, SharerReadsNoReplacedValueOnlyWithAllRules) {

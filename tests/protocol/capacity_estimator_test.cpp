@@ -25,7 +25,7 @@ struct MeasuredPhase {
 struct LevelCase {
   const char* name;
   std::vector<MeasuredPhase> phases;
-  // One letter for each node from 1 on: strained (s), weak (w), slow (S), slow and backlogged (B), or '-'.
+  // One letter for each node from 1 on: strained (s), weak (w), slow (S), or '-'.
   std::string expected_levels;
   uint32_t domain_count = expected_levels.size();
 };
@@ -63,8 +63,7 @@ void run_phase(const MeasuredPhase& phase, Context& context, CapacityEstimator& 
 
 std::string format_levels(const ClusterHealth& health, const NodeSet& roster) {
   std::string levels;
-  for (const NodeId node : roster.to_vector())
-    levels += health.backlogged_nodes.contains(node) ? 'B' : "-swS"[static_cast<int>(health.levels.get_level(node))];
+  for (const NodeId node : roster.to_vector()) levels += "-swS"[static_cast<int>(health.levels.get_level(node))];
   return levels;
 }
 
@@ -123,10 +122,10 @@ TEST(CapacityEstimatorTest, LateNodeLosesWorkOnlyIfItStaysLate) {
 TEST(CapacityEstimatorTest, BacklogCostsTheReplicas) {
   const MeasuredPhase full_queue{.duration = 160ms, .round_trip = 70ms, .write_wait = 100ms, .full_queue_count = 2};
   check_levels({
-      {"full queue", {{.duration = 300ms, .round_trip = 70ms, .write_wait = 500ms, .full_queue_count = 2}}, "-B---"},
+      {"full queue", {{.duration = 300ms, .round_trip = 70ms, .write_wait = 500ms, .full_queue_count = 2}}, "-S---"},
       {"one full queue", {{.duration = 5s, .write_wait = 900ms, .full_queue_count = 1}}, "-----"},
-      {"late and lossy", {{.duration = 300ms, .round_trip = 1s, .write_wait = 1s, .lossy_path_count = 2}}, "-B---"},
-      {"its rate limit has emptied the queue", {full_queue, {300ms, 8ms, 500ms}}, "-B---"},
+      {"late and lossy", {{.duration = 300ms, .round_trip = 1s, .write_wait = 1s, .lossy_path_count = 2}}, "-S---"},
+      {"its rate limit has emptied the queue", {full_queue, {300ms, 8ms, 500ms}}, "-S---"},
       {"a later backlog without a full queue", {full_queue, {5s}, {5s, 8ms, 900ms}}, "-----"},
       {"a bulk load", {{60s, 1ms, 2500ms}}, "-----"},
       {"a late node", {{300ms, 200ms, 500ms}}, "-S---"},
@@ -150,7 +149,7 @@ TEST(CapacityEstimatorTest, UniformOverloadChangesNoLevel) {
        "-----"},
       {"only its link is congested",
        {{.duration = 300ms, .write_wait = 1s, .congested_link_count = 1, .full_queue_count = 2}},
-       "-B---"},
+       "-S---"},
   });
 }
 

@@ -39,7 +39,7 @@ struct HolderHarness : TestNode {
       context.now += 100ms;
       if (has_majority) renew_quorum_lease();
       const NodeLeaseRequest request = *context.node_lease.make_request(kGrantor, context.now, {});
-      context.node_lease.record_echo(kGrantor, context.now, {request.duration, request.read_duration});
+      context.node_lease.record_echo(kGrantor, context.now, {request.duration, get_read_lease(context.config)});
       holder.publish_deadlines();
     }
   }

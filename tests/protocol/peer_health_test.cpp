@@ -53,11 +53,11 @@ TEST(PeerHealthTest, AttributesACommonDelayToItself) {
   }
 }
 
-TEST(PeerHealthTest, AppendAgeCountsFromTheEndOfACommonDelay) {
+TEST(PeerHealthTest, AppendAgeOmitsARecentCommonDelay) {
   const struct {
     PeerHealthHarness::RoundTrips round_trips;
     Duration expected_age;
-  } cases[] = {{{200ms, 1ms, 1ms, 1ms}, 5s}, {{200ms, 200ms, 200ms, 200ms}, 1025ms}};
+  } cases[] = {{{200ms, 1ms, 1ms, 1ms}, 5s}, {{200ms, 200ms, 200ms, 200ms}, 0s}};
   for (const auto& row : cases) {
     PeerHealthHarness harness;
     harness.run_heartbeats(row.round_trips, 4s);
@@ -105,25 +105,24 @@ TEST(PeerHealthTest, ReportsOnlyACpuLossAboveTheMean) {
 }
 
 TEST(PeerHealthTest, LevelNeedsTwoRoots) {
-  const ClusterHealth two_is_backlogged{make_levels({2}), to_set({2})};
+  const ClusterHealth two_is_slow{make_levels({2})};
   const ClusterHealth three_is_slow{make_levels({3})};
   const struct {
     const char* name;
     std::vector<std::pair<uint32_t, ClusterHealth>> announcements;  // With their roots.
     Duration age;
-    Numbers expected_slow_nodes, expected_backlogged_nodes;
+    Numbers expected_slow_nodes;
   } cases[] = {
-      {"two roots agree", {{3, {}}, {4, three_is_slow}, {5, three_is_slow}}, 1s, {3}, {}},
-      {"two roots disagree", {{4, {make_levels({2})}}, {5, three_is_slow}}, 1s, {}, {}},
-      {"the only root", {{5, three_is_slow}}, 1s, {3}, {}},
-      {"a root replaces its levels", {{4, two_is_backlogged}, {4, three_is_slow}}, 1s, {3}, {}},
-      {"a root withdraws its levels", {{4, two_is_backlogged}, {4, {}}}, 1s, {}, {}},
+      {"two roots agree", {{3, {}}, {4, three_is_slow}, {5, three_is_slow}}, 1s, {3}},
+      {"two roots disagree", {{4, {make_levels({2})}}, {5, three_is_slow}}, 1s, {}},
+      {"the only root", {{5, three_is_slow}}, 1s, {3}},
+      {"a root replaces its levels", {{4, two_is_slow}, {4, three_is_slow}}, 1s, {3}},
+      {"a root withdraws its levels", {{4, two_is_slow}, {4, {}}}, 1s, {}},
       {"the other root hears too few nodes",
-       {{4, two_is_backlogged}, {5, {.are_levels_current = false}}},
+       {{4, two_is_slow}, {5, {.are_levels_current = false}}},
        1s,
-       {2},
        {2}},
-      {"expiry", {{4, two_is_backlogged}}, 2100ms, {}, {}},
+      {"expiry", {{4, two_is_slow}}, 2100ms, {}},
   };
   for (const auto& row : cases) {
     SCOPED_TRACE(row.name);
@@ -131,7 +130,6 @@ TEST(PeerHealthTest, LevelNeedsTwoRoots) {
     for (const auto& [root, health] : row.announcements) harness.health.record_cluster_health(NodeId{root}, health);
     harness.run_heartbeats({1ms, 1ms, 1ms, 1ms}, row.age);
     EXPECT_EQ(to_numbers(harness.health.get_slow_nodes()), row.expected_slow_nodes);
-    EXPECT_EQ(to_numbers(harness.health.get_backlogged_nodes()), row.expected_backlogged_nodes);
   }
 }
 

@@ -50,16 +50,18 @@ TEST(RelayPlannerTest, OnlyShortRowsGetShorterChains) {
 
 TEST(DirectRoundBudgetTest, LimitsRateAndSizeOfDirectRounds) {
   // Offers 1,000 rounds within one second.
-  const auto count_admitted = [](uint64_t rate, size_t target_count, uint64_t value_bytes, Duration round_trip) {
+  const auto count_admitted = [](uint64_t rate, size_t target_count, uint64_t value_bytes, Duration round_trip,
+                                 Duration queue_delay = {}) {
     DirectRoundBudget budget(rate);
     int count = 0;
     for (int index = 0; index < 1000; ++index)
-      count += budget.admit_round(target_count, value_bytes, round_trip, Time(1h) + index * 1ms) ? 1 : 0;
+      count += budget.admit_round(target_count, value_bytes, round_trip, queue_delay, Time(1h) + index * 1ms) ? 1 : 0;
     return count;
   };
   const uint64_t default_rate = NodeConfig().direct_round_bytes_per_second;
   EXPECT_NEAR(count_admitted(default_rate, 64, 4096, 4ms), 50, 2);
   EXPECT_EQ(count_admitted(default_rate, 64, 4096, 200us), 0);
+  EXPECT_EQ(count_admitted(default_rate, 64, 4096, 60ms, 50ms), 0);
   EXPECT_EQ(count_admitted(default_rate, 64, 65'536, 1s), 0);
   EXPECT_EQ(count_admitted(default_rate, 400, 0, 1s), 0);
   EXPECT_EQ(count_admitted(0, 2, 0, 1s), 0);

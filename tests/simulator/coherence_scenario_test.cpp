@@ -84,7 +84,7 @@ TEST_F(CoherenceScenario, WritesOutwaitTheLeaseOfASharerThatNeverAnswers) {
   start_write(writer_);
   expect_reader_sees(start_write(writer_));
   EXPECT_LT(get_time() - start_time, config_.node.cluster.ownership_lease + config_.node.node_lease);
-  run_for(config_.node.cluster.cache_lease);
+  run_for(start_time + config_.node.cluster.ownership_lease + config_.node.cluster.cache_lease - get_time());
   EXPECT_TRUE(has_reader_lease());
 }
 
@@ -116,10 +116,7 @@ TEST_F(CoherenceScenario, LateOwnerDropsNoCopy) {
   config_.node.refill = true;
   start_with_cached_value();
   cluster_->network.delay_host(get_daemon(owner_).get_host(), 600ms, 1h);
-  MessageHold& refills = hold_matching_messages([](const RoutedMessage& routed) {
-    const auto* invalidation = std::get_if<protocol::Invalidation>(&routed.message);
-    return invalidation != nullptr && !invalidation->is_urgent;
-  });
+  MessageHold& refills = hold_messages<Invalidation>(kAnyNode, kAnyNode);
   const auto write = start_write(owner_);
   refills.wait_for_message();
   run_for(1900ms);

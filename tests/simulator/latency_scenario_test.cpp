@@ -87,26 +87,32 @@ TEST_F(LatencyScenario, ResentInvalidationReplacesTheCopy) {
 TEST_F(LatencyScenario, LateSharerReceivesEachValueOnce) {
   config_.node.refill = true;
   start_with_cached_value();
+  int message_count = 0;
   int value_count = 0;
+  Duration delay = kSharerDelay;
   hold_matching_messages([&](const RoutedMessage& routed) {
     const auto* invalidation = std::get_if<Invalidation>(&routed.message);
-    value_count += invalidation != nullptr && routed.destination == reader_ && invalidation->successor ? 1 : 0;
-    return false;
+    if (invalidation == nullptr || routed.destination != reader_) return false;
+    ++message_count;
+    value_count += invalidation->successor ? 1 : 0;
+    cluster_->context.scheduler.schedule_action(delay, [this, routed] { deliver_message(*cluster_, routed); });
+    return true;
   });
-  delay_sharers({reader_});
+  write_key(writer_);
+  run_for(1s);
+  EXPECT_EQ(message_count, 1);
+
+  delay = 500ms;
   write_key(writer_);
   run_for(1s);
   EXPECT_GT(get_daemon(owner_).get_status().counters.invalidation_resends, 0);
-  EXPECT_EQ(value_count, 1);
+  EXPECT_EQ(value_count, 2);
 }
 
-TEST_F(LatencyScenario, InvalidationOvertakesTheBacklogOfASharer) {
+TEST_F(LatencyScenario, RevocationEndsTheWaitForTheBacklogOfASharer) {
   config_.node.refill = true;
   start_with_cached_value();
-  hold_matching_messages([](const RoutedMessage& routed) {
-    const auto* invalidation = std::get_if<Invalidation>(&routed.message);
-    return invalidation != nullptr && !invalidation->is_urgent;
-  });
+  hold_messages<Invalidation>(kAnyNode, kAnyNode);
   const TrueTime start_time = get_time();
   write_key(writer_);
   EXPECT_LT(get_time() - start_time, 1300ms);

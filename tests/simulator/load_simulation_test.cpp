@@ -66,14 +66,14 @@ TEST(LoadSimulationTest, HotWriteTakesNineHopsAboveTheDirectRoundBudget) {
 }
 
 // The budget covers a round every 12 ms. A relayed write waits for the next one, which then takes two hops.
-// The interval between the key's rounds adds another.
-TEST(LoadSimulationTest, DirectRoundSettlesEarlierRelayedRoundsOfItsKey) { EXPECT_EQ(measure_hop_count(400, {}), 8); }
+TEST(LoadSimulationTest, DirectRoundSettlesEarlierRelayedRoundsOfItsKey) { EXPECT_EQ(measure_hop_count(400, {}), 7); }
 
 TEST(LoadSimulationTest, WritesOfAHotKeyShareRounds) {
   LoadConfig config{.node_count = 64};
   config.groups = {{"curves", 1, 512, 512, std::nullopt, 60'000, 1000}};
   LoadSimulation simulation(config);
-  for (HostIndex host = 0; host < config.node_count; ++host) simulation.get_cluster().network.delay_host(host, 4ms, 1h);
+  for (HostIndex host = 0; host < config.node_count; ++host)
+    simulation.get_cluster().network.delay_host(host, 20ms, 1h);
   const auto count_rounds = [&] {
     uint64_t count = 0;
     for (Daemon* daemon : simulation.get_cluster().get_running_daemons())

@@ -399,7 +399,8 @@ TEST_F(NodeLeaseScenario, ProofDoesNotEndALaterLease) {
   get_daemon(reader_).get_loop().pause_now(1s);
   run_for(2s);
   hold_lease_cycles(reader_, kAnyNode);
-  hold_lease_cycles(kAnyNode, reader_);  // Nor does it learn of a revocation.
+  hold_lease_cycles(kAnyNode, reader_);
+  hide_revocations();
   hold_messages<Invalidation>(kAnyNode, reader_);
   EXPECT_GT(measure_write(), config_.node.cluster.cache_lease);
 }

@@ -236,7 +236,9 @@ TEST_F(LongCacheLeaseScenario, ReadmissionRevivesNoCacheLease) {
 
 TEST_F(LongCacheLeaseScenario, ExpelledSharerGetsNoLeaseUntilItsReadmission) {
   MessageHold& messages = hold_all_but_heartbeats(reader_);
+  MessageHold& revocations = hide_revocations();
   const Version version = write_key(writer_);
+  revocations.stop_holding();
   set_etcd_reachable(false);
   messages.stop_holding();
   run_for(1s);

@@ -89,6 +89,61 @@ TEST_F(ReadLeaseScenario, WritesStopWaitingForASharerThatStaysLate) {
   EXPECT_TRUE(regains_copy_within(2s));
 }
 
+// The node lease of that grantor expires, although the sharer keeps asking for it.
+TEST_F(ReadLeaseScenario, OneStalledGrantorDoesNotKeepALateSharerAwaited) {
+  hold_messages<Heartbeat>(reader_, get_state(reader_).node_lease.get_peers().to_vector().front());
+  delay_node(reader_, 450ms);
+  run_for(1500ms);
+  for (int count = 0; count < 30; ++count) {
+    EXPECT_LT(time_write(), 10ms);
+    run_for(100ms);
+  }
+}
+
+TEST_F(ReadLeaseScenario, SharerDeclaresALapseThatItsGrantorsDoNotAttest) {
+  hide_revocations();
+  hold_messages<Invalidation>(kAnyNode, reader_);
+  MessageHold& read_grants = hold_matching_messages([this](RoutedMessage routed) {
+    auto* heartbeat = std::get_if<Heartbeat>(&routed.message);
+    if (heartbeat == nullptr || routed.destination != reader_) return false;
+    heartbeat->node_lease_grant.read_duration = {};
+    deliver_message(*cluster_, routed);
+    return true;
+  });
+  EXPECT_LT(time_write(), 3 * get_read_lease(config_.node));
+  read_grants.stop_holding();
+  EXPECT_FALSE(regains_copy_within(1s));
+  EXPECT_TRUE(get_state(reader_).node_lease.has_read_lease());
+}
+
+TEST_F(ReadLeaseScenario, RepeatedRevocationsLastLonger) {
+  const auto measure_lapse = [this] {
+    MessageHold& invalidations = hold_messages<Invalidation>(kAnyNode, reader_);
+    write_key(writer_);
+    invalidations.release_messages();
+    const TrueTime start_time = get_time();
+    EXPECT_TRUE(regains_copy_within(5s));
+    return get_time() - start_time;
+  };
+  EXPECT_LT(measure_lapse(), 1s);
+  for (int count = 0; count < 4; ++count) measure_lapse();
+  EXPECT_GT(measure_lapse(), 2s);
+  run_for(config_.node.cluster.cache_lease);
+  EXPECT_LT(measure_lapse(), 1s);
+}
+
+TEST_F(ReadLeaseScenario, RevokedSharerReturnsUnderContinuousWrites) {
+  MessageHold& invalidations = hold_messages<Invalidation>(kAnyNode, reader_);
+  write_key(writer_);
+  invalidations.stop_holding();
+  delay_node(reader_, 60ms);
+  for (int count = 0; count < 200; ++count) {
+    start_write(writer_);
+    run_for(5ms);
+  }
+  EXPECT_TRUE(can_read());
+}
+
 TEST_F(ReadLeaseScenario, WritesStopWaitingForALateSharer) {
   cluster_->network.delay_host(get_daemon(reader_).get_host(), 300ms, 1h);
   const auto count_delayed_writes = [this](Duration duration) {

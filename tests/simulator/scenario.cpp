@@ -121,6 +121,16 @@ void Scenario::hold_lease_cycles(NodeId origin, NodeId destination) {
   hold_messages<protocol::LeaseReport>(origin, destination);
 }
 
+MessageHold& Scenario::hide_revocations() {
+  return hold_matching_messages([](const RoutedMessage& routed) {
+    const auto has_revocation = [](const protocol::LeaseSummary& summary) { return !summary.revoked_readers.empty(); };
+    const auto* announcement = std::get_if<protocol::LeaseAnnouncement>(&routed.message);
+    const auto* report = std::get_if<protocol::LeaseReport>(&routed.message);
+    return report != nullptr ? has_revocation(report->summary)
+                             : announcement != nullptr && std::ranges::any_of(announcement->summaries, has_revocation);
+  });
+}
+
 MessageHold& Scenario::hide_read_lapses(NodeId node) {
   return hold_matching_messages([this, node](RoutedMessage routed) {
     if (routed.destination != node) return false;
@@ -128,6 +138,7 @@ MessageHold& Scenario::hide_read_lapses(NodeId node) {
       for (protocol::LeaseSummary& summary : announcement->summaries) summary.lapsed_readers = {};
     } else if (auto* report = std::get_if<protocol::LeaseReport>(&routed.message)) {
       report->summary.attestations.clear();
+      report->summary.lapsed_readers = {};
     } else {
       return false;
     }

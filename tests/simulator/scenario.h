@@ -76,6 +76,8 @@ class Scenario : public testing::Test {
   void hold_lease_cycles(NodeId origin, NodeId destination);
   // Keeps node from learning that read leases have lapsed.
   MessageHold& hide_read_lapses(NodeId node);
+  // Keeps the grantors from learning that an owner revokes a read lease.
+  MessageHold& hide_revocations();
 
   void crash_node(NodeId node) { cluster_->crash_daemon(get_daemon(node), CrashKind::kProcess); }
   void restart_node(NodeId node);

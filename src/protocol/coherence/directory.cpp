@@ -1,12 +1,14 @@
 #include "protocol/coherence/directory.h"
 
-#include "congestion/batch_pacer.h"
-
 namespace coblob::protocol {
 namespace {
 
 constexpr double kMaxUtilization = 1.25;
 constexpr size_t kMaxEvictionsPerTick = 128;
+// Further writes of a key share one round.
+constexpr size_t kMaxSentRoundsPerKey = 16;
+// A round is first repeated on the same connection after this time, and then after its age.
+constexpr Duration kMinQueueTimeout = 3 * kResponseTimeout / 2;
 // Pushed entries are evicted first while they exceed one in this many entries.
 constexpr size_t kEntriesPerPushedEntry = 8;
 
@@ -202,15 +204,19 @@ void Directory::invalidate_key(const std::string& key, Version version, const Pa
   context_.shard_loads.record_write(shard_, entry.rounds.back().awaited_nodes.size());
 }
 
+// On a saturated link, the writes that commit during one round share the next one.
+bool Directory::can_send_round(const Entry& entry) const {
+  return entry.rounds.size() <= (context_.congestion.is_limiting() ? 1 : kMaxSentRoundsPerKey);
+}
+
 Directory::Round& Directory::open_round(Entries::iterator position) {
   Entry& entry = position->second;
   if (entry.rounds.empty() || entry.rounds.back().is_sent()) {
     Round round{.id = context_.allocate_id()};
     if (!entry.rounds.empty()) round.awaited_nodes = entry.rounds.back().awaited_nodes;
-    // On a saturated link, the writes that commit during one round share the next one.
-    if (entry.rounds.empty() || !context_.congestion.is_limiting()) sendable_rounds_.push_back(round.id);
     open_rounds_.emplace(round.id, position);
     entry.rounds.push_back(std::move(round));
+    if (can_send_round(entry)) sendable_rounds_.push_back(entry.rounds.back().id);
   }
   return entry.rounds.back();
 }
@@ -288,8 +294,6 @@ Invalidation Directory::make_invalidation_without_value(Entries::const_iterator 
 }
 
 void Directory::send_new_rounds() {
-  sendable_rounds_.insert(sendable_rounds_.begin(), deferred_rounds_.begin(), deferred_rounds_.end());
-  deferred_rounds_.clear();
   while (!sendable_rounds_.empty()) {
     for (const uint64_t id : std::exchange(sendable_rounds_, {})) {
       const auto open = open_rounds_.find(id);
@@ -303,40 +307,29 @@ void Directory::send_new_rounds() {
 void Directory::send_round(Entries::iterator position) {
   Round& round = position->second.rounds.back();
   if (round.is_sent()) return;
-  if (const std::vector<Round>& rounds = position->second.rounds; rounds.size() > 1) {
-    const Duration interval =
-        congestion::get_round_interval(context_.health.get_mean_round_trip(), round.awaited_nodes.size());
-    if (context_.now < rounds.end()[-2].start_time + interval) return deferred_rounds_.push_back(round.id);
-  }
   round.start_time = round.last_send_time = context_.now;
+  round.queue_expiry = context_.now + kMinQueueTimeout;
   Invalidation invalidation = make_invalidation(position);
   NodeSet targets = round.awaited_nodes;
-  // A lapsed sharer that is only late then has little to catch up on when it returns.
-  if (const LeaseGrantor& grantor = services_.grantor; !grantor.get_readers().contains_all(targets))
-    targets &= grantor.get_readers() | (grantor.get_lease_holders() & context_.detector.get_responsive_nodes());
-  const size_t target_count = targets.size();
-  services_.monitor.record_round(invalidation.key, target_count);
-  // A node that cannot take its refills fetches what it needs at its own pace.
-  const NodeSet unrefilled_sharers = targets & services_.monitor.get_unrefilled_sharers();
-  drop_copies(position, unrefilled_sharers);
+  if (const LeaseGrantor& grantor = services_.grantor; !grantor.get_readers().contains_all(targets)) {
+    const NodeSet lapsed_targets = (targets & grantor.get_lease_holders()) - grantor.get_readers();
+    const NodeSet late_targets = lapsed_targets & grantor.get_late_sharers() & context_.health.get_slow_nodes();
+    // A slow node with a backlog loses its copy, and fetches what it needs at its own pace. Any other lapsed sharer has
+    // little to catch up on when it returns.
+    if (!late_targets.empty()) {
+      Invalidation eviction = invalidation;
+      eviction.successor.reset();
+      services_.router.multicast_message(late_targets.to_vector(), std::move(eviction));
+    }
+    targets &= grantor.get_readers() | ((lapsed_targets - late_targets) & context_.detector.get_responsive_nodes());
+  }
+  services_.monitor.record_round(invalidation.key, targets.size());
   // Few targets of these rounds lack the value, and they must ask the owner for it.
-  if (round.checks_key || round.value_version) {
-    return services_.router.multicast_message((targets - unrefilled_sharers).to_vector(),
-                                              make_invalidation_without_value(position));
-  }
-  invalidation.relay_depth = services_.relay.choose_relay_depth(invalidation, target_count);
-  if (invalidation.relay_depth > 0) {
-    invalidation.relay_timeout = services_.monitor.get_resend_timeout() * 2 / 3;
-  }
-  services_.relay.send_invalidation(std::move(invalidation), targets - unrefilled_sharers);
-}
-
-void Directory::drop_copies(Entries::iterator position, const NodeSet& sharers) {
-  if (sharers.empty()) return;
-  Invalidation invalidation = make_invalidation(position);
-  invalidation.successor.reset();
-  invalidation.is_urgent = true;
-  services_.router.multicast_message(sharers.to_vector(), std::move(invalidation));
+  if (round.checks_key || round.value_version)
+    return services_.router.multicast_message(targets.to_vector(), make_invalidation_without_value(position));
+  const Duration relay_timeout = services_.monitor.get_resend_timeout() * 2 / 3;
+  round.queued_nodes = services_.relay.start_round(std::move(invalidation), targets, relay_timeout) -
+                       services_.router.get_forwarded_peers();
 }
 
 void Directory::handle_refill_request(NodeId sender, const RefillRequest& request) {
@@ -350,6 +343,7 @@ void Directory::handle_refill_request(NodeId sender, const RefillRequest& reques
 }
 
 void Directory::handle_answer(const InvalidationAnswer& answer) {
+  services_.grantor.record_answer(answer);
   if (const auto missed = missed_rounds_.find(answer.round); missed != missed_rounds_.end())
     return record_missed_answers(missed->second.position->second, answer.answered);
   const auto open = open_rounds_.find(answer.round);
@@ -360,6 +354,7 @@ void Directory::handle_answer(const InvalidationAnswer& answer) {
   for (Round& round : entry.rounds) {
     if (round.id > answer.round) break;
     round.awaited_nodes -= answer.answered;
+    round.queued_nodes |= answer.queued;
   }
   settle_rounds(open->second);
 }
@@ -385,7 +380,8 @@ void Directory::settle_rounds(Entries::iterator position) {
       entry.rounds.empty() || entry.rounds.back().awaited_nodes.contains_all(entry.rounds.front().awaited_nodes),
       "shard ", shard_, ", round ", entry.rounds.back().id);
   if (entry.rounds.empty()) entry.successor.reset();
-  if (!entry.rounds.empty() && !entry.rounds.front().is_sent()) sendable_rounds_.push_back(entry.rounds.front().id);
+  if (!entry.rounds.empty() && !entry.rounds.back().is_sent() && can_send_round(entry))
+    sendable_rounds_.push_back(entry.rounds.back().id);
   if (entry.rounds.empty() && entry.sharers.empty()) {
     key_bytes_ -= position->first.size();
     unmark_pushed_entry(entry);
@@ -444,43 +440,36 @@ void Directory::resend_late_round(Entries::iterator position) {
   std::vector<Round>& rounds = position->second.rounds;
   const Duration timeout = services_.monitor.get_resend_timeout();
   const Round& oldest_round = rounds.front();
-  const NodeSet& readers = services_.grantor.get_readers();
-  // Until the first resend, the cause of a late answer can be a relay.
-  if (oldest_round.first_resend_time < context_.now) {
-    for (const NodeId sharer : (oldest_round.awaited_nodes & readers).to_vector())
-      context_.health.record_sharer_wait(sharer, context_.now - oldest_round.first_resend_time);
-  }
+  if (!oldest_round.is_sent()) return;
+  services_.grantor.record_open_round(oldest_round.awaited_nodes, context_.now - oldest_round.start_time,
+                                      services_.monitor.get_sole_late_sharer());
   const Duration delay = context_.now - oldest_round.last_send_time;
-  if (delay >= timeout)
-    services_.monitor.record_late_round(oldest_round.awaited_nodes & readers, context_.now - oldest_round.start_time);
-  const bool is_backoff_reset = oldest_round.last_send_time < services_.monitor.get_refill_stop_time();
-  const Duration previous_age =
-      is_backoff_reset ? Duration::zero() : oldest_round.last_send_time - oldest_round.start_time;
-  if (delay < std::max(timeout, std::min(previous_age / 2, kMaxRetryTimeout / 4))) return;
+  const Duration previous_age = oldest_round.last_send_time - oldest_round.start_time;
+  const bool is_backoff_over = delay >= std::min(previous_age / 2, kMaxRetryTimeout / 4);
+  if (delay < timeout || !(is_backoff_over || context_.now >= oldest_round.queue_expiry)) return;
   send_round(position);
 
   NodeSet late_sharers;
+  NodeSet targets;
+  const NodeSet forwarded_peers = services_.router.get_forwarded_peers();
   for (Round& round : rounds) {
     if (context_.now < round.start_time + timeout) break;
-    late_sharers = round.awaited_nodes & readers;
-    round.first_resend_time = std::min(round.first_resend_time, context_.now);
+    late_sharers = round.awaited_nodes & services_.grantor.get_readers();
     round.last_send_time = context_.now;
+    // A second message would only add to the queue in which the first one waits.
+    if (context_.now >= round.queue_expiry) {
+      round.queue_expiry = context_.now + std::min(context_.now - round.start_time, kMaxRetryTimeout);
+      round.queued_nodes = {};
+    }
+    targets |= late_sharers - (round.queued_nodes - forwarded_peers);
+    round.queued_nodes |= late_sharers;
   }
-  context_.counters.invalidation_resends += late_sharers.size();
+  context_.counters.invalidation_resends += targets.size();
   for (const NodeId sharer : late_sharers.to_vector()) {
-    services_.router.report_late_answer(sharer);
+    services_.router.report_late_request(sharer);
     services_.monitor.record_late_sharer(sharer, delay);
   }
-
-  NodeSet unrefilled_sharers = late_sharers & services_.monitor.get_unrefilled_sharers();
-  // A sharer that is this late loses its copy. While more than a few are, or all heartbeats, the cause is elsewhere.
-  const Time wait_start = std::max({oldest_round.start_time, context_.health.get_last_queue_time(),
-                                    services_.monitor.get_last_widespread_wait_time()});
-  if (context_.now - wait_start >= kMaxRetryTimeout) unrefilled_sharers |= oldest_round.awaited_nodes & readers;
-  drop_copies(position, unrefilled_sharers);
-  // The value is usually in a queue, to which a second copy would only add.
-  services_.router.multicast_retry((late_sharers - unrefilled_sharers).to_vector(),
-                                   make_invalidation_without_value(position));
+  services_.router.send_retry(targets.to_vector(), make_invalidation_without_value(position));
 }
 
 void Directory::send_when_settled(const std::string& key, NodeId destination, Message message) {
@@ -532,18 +521,6 @@ NodeSet Directory::get_sharers(const std::string& key) const {
   if (position == entries_.end()) return {};
   const Entry& entry = position->second;
   return entry.rounds.empty() ? entry.sharers : entry.sharers | entry.rounds.back().awaited_nodes;
-}
-
-NodeSet Directory::get_late_readers() const {
-  // An owner that is itself this late grants no leases anyway.
-  const Time max_start_time = context_.now - context_.config.cluster.ownership_lease;
-  NodeSet late_sharers;
-  for (const auto& [id, position] : open_rounds_) {
-    for (const Round& round : position->second.rounds) {
-      if (round.id == id && round.start_time <= max_start_time) late_sharers |= round.awaited_nodes;
-    }
-  }
-  return late_sharers & services_.grantor.get_readers();
 }
 
 }  // namespace coblob::protocol

@@ -83,8 +83,6 @@ class Directory {
   void check_awaited_keys(const Replica& replica);
   void prefetch_entry(const std::string& key, PrefetchStep step) const { entries_.prefetch_entry(key, step); }
   NodeSet get_sharers(const std::string& key) const;
-  // Returns the readers that must get no further lease, so that the rounds which wait for them end.
-  NodeSet get_late_readers() const;
   // Returns the lease holders that may have a copy which a settled write has replaced.
   const NodeSet& get_outdated_sharers() const { return outdated_sharers_; }
   size_t get_entry_count() const { return entries_.size(); }
@@ -117,8 +115,9 @@ class Directory {
     Version version = 0;
     NodeSet awaited_nodes;             // A superset of those of the key's earlier rounds.
     Time start_time = kDistantFuture;  // When it was first sent.
-    Time first_resend_time = kDistantFuture;
     Time last_send_time = kDistantFuture;
+    NodeSet queued_nodes;              // Its message is on the last connection to them.
+    Time queue_expiry = kDistantPast;  // From then on, a reset of those connections may have lost it.
     std::vector<Reply> replies;
     bool checks_key = false;               // It also awaits all sharers that the barrier awaits.
     std::optional<Version> value_version;  // See Invalidation.
@@ -179,6 +178,8 @@ class Directory {
   // Makes the replies that wait for the barrier also wait for the rounds of the imported rows.
   void attach_waiting_replies();
   void finish_key_check(const std::string& key);
+  // True if the newest round of entry need not wait for the end of an earlier one.
+  bool can_send_round(const Entry& entry) const;
   // Returns the newest round, after adding one if that has been sent.
   Round& open_round(Entries::iterator position);
   void prepare_round(Entries::iterator position, Version version, std::optional<Payload> successor,
@@ -195,8 +196,6 @@ class Directory {
   void send_round(Entries::iterator position);
   // A sharer that needs the omitted value asks for it.
   Invalidation make_invalidation_without_value(Entries::const_iterator position) const;
-  // Sends the newest round without its value, ahead of the data that waits for sharers.
-  void drop_copies(Entries::iterator position, const NodeSet& sharers);
   void resend_late_round(Entries::iterator position);
 
   void send_after_barrier(Reply reply);
@@ -222,7 +221,6 @@ class Directory {
   bool has_missed_answers_ = false;  // Since outdated_sharers_ was last computed.
   Time next_repetition_time_ = kDistantPast;
   std::vector<uint64_t> sendable_rounds_;
-  std::vector<uint64_t> deferred_rounds_;  // They wait for congestion::get_round_interval.
   std::vector<Reply> barrier_replies_;
   std::map<std::string, std::vector<Reply>> check_replies_;  // By the key of each unfinished check.
   std::set<std::string> checked_keys_;  // While the barrier is closed: no node reads an untracked copy of these.

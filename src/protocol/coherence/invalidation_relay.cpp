@@ -4,21 +4,50 @@
 
 namespace coblob::protocol {
 
-uint32_t InvalidationRelay::choose_relay_depth(const Invalidation& invalidation, size_t target_count) {
-  if (target_count < context_.config.relay_min_sharers) return 0;
-  const std::optional<Payload>& successor = invalidation.successor;
-  const uint64_t value_bytes = successor && !successor->is_large() ? successor->size : 0;
-  // A queue lengthens the round trip, which would admit the rounds that sustain it.
-  const bool had_queue = context_.now < context_.health.get_last_queue_time() + get_fallback_timeout(context_.config);
-  const bool is_direct =
-      !had_queue && !context_.congestion.is_limiting() &&
-      direct_budget_.admit_round(target_count, value_bytes, context_.health.get_mean_round_trip(), context_.now);
-  return is_direct ? 0 : context_.config.relay_depth;
+NodeSet InvalidationRelay::start_round(Invalidation invalidation, const NodeSet& targets, Duration relay_timeout) {
+  NodeSet direct_targets = targets;
+  if (targets.size() >= context_.config.relay_min_sharers && context_.config.relay_depth > 0) {
+    invalidation.relay_timeout = relay_timeout;
+    if (!admit_direct_round(invalidation, targets.size())) {
+      invalidation.relay_depth = context_.config.relay_depth;
+      send_to_relays(std::move(invalidation), targets);
+      return {};
+    }
+    direct_targets = relay_to_weak_nodes(invalidation, targets);
+    invalidation.relay_timeout = {};
+  }
+  router_.multicast_message(direct_targets.to_vector(), std::move(invalidation));
+  return direct_targets;
 }
 
-void InvalidationRelay::send_invalidation(Invalidation invalidation, const NodeSet& targets) {
-  if (invalidation.relay_depth == 0) return router_.multicast_message(targets.to_vector(), std::move(invalidation));
+bool InvalidationRelay::admit_direct_round(const Invalidation& invalidation, size_t target_count) {
+  const std::optional<Payload>& successor = invalidation.successor;
+  const uint64_t value_bytes = successor && !successor->is_large() ? successor->size : 0;
+  return !context_.congestion.is_limiting() &&
+         direct_budget_.admit_round(target_count, value_bytes, context_.health.get_mean_round_trip(),
+                                    context_.health.get_typical_link_delay(), context_.now);
+}
 
+// A weak node then gets the rounds of all owners on a few connections, on which they and its answers share packets.
+NodeSet InvalidationRelay::relay_to_weak_nodes(Invalidation invalidation, NodeSet targets) {
+  NodeSet weak_targets = targets & context_.health.get_weak_nodes();
+  weak_targets.erase(context_.config.id);
+  if (weak_targets.empty()) return targets;
+  NodeSet remote_targets = targets;
+  remote_targets.erase(context_.config.id);
+  for (const std::vector<NodeId>& group : split_targets(remote_targets, context_.config.relay_depth)) {
+    invalidation.subtree = NodeSet(group) & weak_targets;
+    if (invalidation.subtree.empty()) continue;
+    const NodeId relay = choose_relay(group, invalidation.owner);
+    if (weak_targets.contains(relay)) continue;
+    router_.send_message(relay, invalidation);
+    targets -= invalidation.subtree;
+    targets.erase(relay);
+  }
+  return targets;
+}
+
+void InvalidationRelay::send_to_relays(Invalidation invalidation, const NodeSet& targets) {
   NodeSet remote_targets = targets;
   remote_targets.erase(context_.config.id);
   if (targets.contains(context_.config.id)) router_.send_message(context_.config.id, invalidation);
@@ -43,11 +72,12 @@ void InvalidationRelay::relay_invalidation(NodeId sender, Invalidation invalidat
   if (invalidation.chain_head != kNoNode) return continue_chain(std::move(invalidation), std::move(own_answer));
   const NodeSet subtree = std::exchange(invalidation.subtree, {});
   if (subtree.empty()) return send_answer(sender, std::move(own_answer));
-  rounds_[{invalidation.owner, invalidation.round}] = {sender, awaited_nodes, std::move(own_answer),
-                                                       context_.get_deadline(invalidation.relay_timeout)};
+  rounds_[{invalidation.owner, invalidation.round}] = {
+      sender, awaited_nodes, std::move(own_answer), context_.get_deadline(invalidation.relay_timeout),
+      invalidation.relay_depth == 0 ? subtree - get_prompt_nodes() : NodeSet()};
   if (invalidation.relay_depth == 0) return start_chains(std::move(invalidation), subtree);
   invalidation.relay_timeout -= invalidation.relay_timeout / 4;
-  send_invalidation(std::move(invalidation), subtree);
+  send_to_relays(std::move(invalidation), subtree);
 }
 
 void InvalidationRelay::withhold_answer(NodeId sender, const Invalidation& invalidation, InvalidationAnswer& answer) {
@@ -55,7 +85,7 @@ void InvalidationRelay::withhold_answer(NodeId sender, const Invalidation& inval
   if (invalidation.chain_head != kNoNode) collector = invalidation.chain_head;
   context_.child_barrier.run_after_key_changes(invalidation.key,
                                                [this, collector, answer] { router_.send_message(collector, answer); });
-  answer = {.owner = answer.owner, .shard = answer.shard, .round = answer.round, .is_urgent = answer.is_urgent};
+  answer = {.owner = answer.owner, .shard = answer.shard, .round = answer.round};
 }
 
 void InvalidationRelay::send_answer(NodeId destination, InvalidationAnswer answer) {
@@ -115,7 +145,9 @@ void InvalidationRelay::run_timers() {
   std::erase_if(rounds_, [this](const auto& entry) {
     const RelayedRound& round = entry.second;
     if (context_.now < round.deadline) return false;
-    router_.send_message(round.parent, round.answer);
+    InvalidationAnswer answer = round.answer;
+    answer.queued = round.awaited_nodes & round.unchained_nodes;
+    router_.send_message(round.parent, std::move(answer));
     return true;
   });
 }

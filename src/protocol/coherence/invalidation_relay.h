@@ -16,10 +16,9 @@ class InvalidationRelay {
  public:
   InvalidationRelay(Context& context, Router& router) : context_(context), router_(router) {}
 
-  // Returns the number of relay levels for a new round of this node. Call it once per round.
-  uint32_t choose_relay_depth(const Invalidation& invalidation, size_t target_count);
-  // Sends invalidation to targets through up to invalidation.relay_depth levels of relays.
-  void send_invalidation(Invalidation invalidation, const NodeSet& targets);
+  // Sends a new round of this node, and returns the targets to which it has sent the round directly. A relay passes on
+  // a partial answer after relay_timeout.
+  NodeSet start_round(Invalidation invalidation, const NodeSet& targets, Duration relay_timeout);
   // Sends invalidation on to its subtree, and own_answer to sender together with the subtree's answers.
   void relay_invalidation(NodeId sender, Invalidation invalidation, InvalidationAnswer own_answer);
   // Handles an answer to another owner.
@@ -35,8 +34,15 @@ class InvalidationRelay {
     NodeSet awaited_nodes;
     InvalidationAnswer answer;
     Time deadline;
+    NodeSet unchained_nodes;  // Those to which this node has sent the round because they are not prompt.
   };
 
+  // Returns true, and charges the round, if this node can send a wide round to its targets itself.
+  bool admit_direct_round(const Invalidation& invalidation, size_t target_count);
+  // Sends invalidation to the weak ones of targets through their rows' relays, and returns the remaining targets.
+  NodeSet relay_to_weak_nodes(Invalidation invalidation, NodeSet targets);
+  // Sends invalidation to targets through invalidation.relay_depth levels of relays, which is not zero.
+  void send_to_relays(Invalidation invalidation, const NodeSet& targets);
   // Sends answer separately once the children of this node have applied invalidation, and leaves an empty one.
   void withhold_answer(NodeId sender, const Invalidation& invalidation, InvalidationAnswer& answer);
   void send_answer(NodeId destination, InvalidationAnswer answer);

@@ -33,10 +33,10 @@ void Directory::record_missed_answers(Entry& entry, const NodeSet& sharers) {
 void Directory::repeat_missed_rounds(const Replica& replica) {
   if (outdated_sharers_.empty()) return;
   NodeSet recipients = outdated_sharers_ & services_.grantor.get_readers();
-  // A revoked sharer becomes a reader only after it has answered, and no write waits for these rounds.
+  // A late sharer becomes a reader only after it has answered, and no write waits for these rounds.
   if (context_.now >= next_repetition_time_) {
     next_repetition_time_ = context_.now + kMaxRetryTimeout / 2;
-    recipients |= outdated_sharers_ & services_.grantor.get_revoked_sharers();
+    recipients |= outdated_sharers_ & services_.grantor.get_late_sharers();
   }
   const NodeSet expired_sharers = outdated_sharers_ - services_.grantor.get_lease_holders();
   if (!has_missed_answers_ && expired_sharers.empty() && recipients.empty()) return;

@@ -33,20 +33,6 @@ Duration RoundMonitor::get_resend_timeout() const {
 
 void RoundMonitor::record_late_sharer(NodeId sharer, Duration delay) { write_delays_[sharer] += delay; }
 
-void RoundMonitor::record_late_round(const NodeSet& awaited_nodes, Duration age) {
-  if (age < context_.health.get_backlog_limit() / 4) return;
-  for (const NodeId sharer : (awaited_nodes & context_.health.get_backlogged_nodes()).to_vector()) {
-    if (refill_resume_times_.insert_or_assign(sharer, context_.now + kMaxRetryTimeout).second)
-      refill_stop_time_ = context_.now;
-  }
-}
-
-NodeSet RoundMonitor::get_unrefilled_sharers() const {
-  NodeSet sharers;
-  for (const auto& [sharer, time] : refill_resume_times_) sharers.insert(sharer);
-  return sharers;
-}
-
 Duration RoundMonitor::get_write_delay(NodeId sharer) const {
   const auto found = write_delays_.find(sharer);
   return found == write_delays_.end() ? Duration::zero() : found->second;
@@ -68,11 +54,12 @@ std::vector<HotKey> RoundMonitor::get_hot_keys() const {
 }
 
 void RoundMonitor::run_timers() {
-  if (context_.health.count_awaited_nodes(kMaxRetryTimeout / 2) >
-      get_slow_node_limit(context_.map.get_node_count()) + 1) {
-    last_widespread_wait_time_ = context_.now;
+  Duration total_delay{};
+  for (const auto& [sharer, delay] : write_delays_) total_delay += delay;
+  sole_late_sharer_ = kNoNode;
+  for (const auto& [sharer, delay] : write_delays_) {
+    if (8 * delay > 7 * total_delay) sole_late_sharer_ = sharer;
   }
-  std::erase_if(refill_resume_times_, [this](const auto& entry) { return entry.second <= context_.now; });
   if (context_.now < next_decay_time_) return;
   next_decay_time_ = context_.now + kReportInterval;
   decay_values(invalidation_counts_, 1);

@@ -308,7 +308,6 @@ InvalidationAnswer Sharer::apply_invalidation(Invalidation& invalidation, Time m
   }
 
   InvalidationAnswer answer{invalidation.owner, invalidation.shard, invalidation.round};
-  answer.is_urgent = invalidation.is_urgent;
   answer.answered.insert(context_.config.id);
   if (is_kept) answer.kept = answer.answered;
   return answer;

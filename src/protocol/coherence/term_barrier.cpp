@@ -158,8 +158,7 @@ void TermBarrier::run_timers() {
   if (!has_waiting_listing_ || late_sharers.size() >= kReplicaCount)
     late_sharers = late_sharers - revalidation_times_.get_nodes_since(context_.now - kMaxRetryTimeout);
   const bool is_urgent = notice_count_ >= kNoticesBeforeUrgency && late_sharers.size() < kReplicaCount;
-  const NodeSet urgent_targets =
-      (is_urgent ? late_sharers : NodeSet()) | (awaited_->sharers & context_.health.get_backlogged_nodes());
+  const NodeSet urgent_targets = is_urgent ? late_sharers : NodeSet();
   router_.multicast_message(urgent_targets.to_vector(), TermNotice{context_.map.get_update(shard_), true});
   const std::vector<NodeId> other_targets = (awaited_->sharers - urgent_targets).to_vector();
   if (notice_count_ == 0) {

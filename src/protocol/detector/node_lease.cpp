@@ -12,12 +12,13 @@ void NodeLease::set_grantors(NodeSet grantors, const NodeSet& stopped_nodes) {
     return entry.second.attestation_end <= now_ || stopped_nodes.contains(entry.first);
   };
   if (std::erase_if(grantor_states_, has_ended) > 0) {
-    removal_time_ = now_;
+    provable_gap_time_ = now_;
     extend_deadlines();
   }
   const uint8_t proof_size = grantors_.size() >= kProofSize ? kProofSize : kSmallProofSize;
+  // A new generation leaves only those behind that get no request. Otherwise it would just divide the grantors.
   const auto can_attest = [this](const auto& entry) {
-    return entry.second.newest_generation.number == generation_.number &&
+    return !entry.second.is_requested && entry.second.newest_generation.number == generation_.number &&
            entry.second.node_grant.attestation_start <= now_;
   };
   // If all grants are about to expire, a new generation would only divide the grantors and prevent the proof.
@@ -39,14 +40,17 @@ NodeSet NodeLease::get_peers() const {
 std::optional<NodeLeaseRequest> NodeLease::make_request(NodeId peer, Time receive_time, Duration round_trip) {
   const auto found = grantor_states_.find(peer);
   const bool is_grantor = grantors_.contains(peer) || (found != grantor_states_.end() && needs_former_grantors());
-  if (found != grantor_states_.end())
+  if (found != grantor_states_.end()) {
     found->second.release_time = is_grantor ? kDistantFuture : std::min(found->second.release_time, now_);
+    found->second.is_requested = false;
+  }
   if (!is_grantor) return std::nullopt;
   // A node that sends but does not receive has no lease, and its grantors must be able to prove that.
   if (!is_renewing_ || now_ > receive_time + config_.node_lease) return NodeLeaseRequest();
 
   const Duration min_duration = get_min_duration(deadline_, config_.node_lease);
-  const Duration read_duration = get_min_duration(read_deadline_, get_read_lease(config_));
+  // A grantor cannot refuse this much, so a node without a read lease asks for none.
+  const Duration read_duration = get_min_duration(read_deadline_, Duration::zero());
   // A late node asks for longer grants, so that it keeps its shards.
   const Duration duration =
       std::max(min_duration, config_.node_lease + std::min(3 * round_trip, 4 * config_.node_lease));
@@ -59,8 +63,9 @@ std::optional<NodeLeaseRequest> NodeLease::make_request(NodeId peer, Time receiv
   const Time attestation_end = receive_time + add_drift(get_attestation_duration(duration, config_.cluster));
   state.attestation_end = std::max(state.attestation_end, attestation_end);
   state.newest_generation = generation_;
+  state.is_requested = true;
   state.min_proof_size = std::min(state.min_proof_size, generation_.proof_size);
-  const bool renews_read_lease = read_renewal_start_ <= now_ && now_ <= receive_time + read_duration;
+  const bool renews_read_lease = now_ <= receive_time + std::max(read_duration, get_read_lease(config_));
   return NodeLeaseRequest{duration, generation_.proof_size, generation_.number, read_duration, renews_read_lease};
 }
 
@@ -88,7 +93,7 @@ void NodeLease::record_echo(NodeId peer, Time request_time, const NodeLeaseGrant
   GrantorState& state = found->second;
   if (request_time > state.release_time) {
     grantor_states_.erase(found);
-    removal_time_ = now_;
+    provable_gap_time_ = now_;
   } else if (grant.duration > Duration::zero()) {
     state.node_grant.extend_grant(request_time, grant.duration);
     state.read_grant.extend_grant(request_time, grant.read_duration);
@@ -97,7 +102,7 @@ void NodeLease::record_echo(NodeId peer, Time request_time, const NodeLeaseGrant
           std::max(state.read_attestation_time, now_ - subtract_drift(subtract_drift(*grant.attestation_age)));
     if (request_time > state.newest_generation.start_time) {
       state.oldest_generation = state.newest_generation;
-      if (state.min_proof_size < state.newest_generation.proof_size) removal_time_ = now_;
+      if (state.min_proof_size < state.newest_generation.proof_size) provable_gap_time_ = now_;
       state.min_proof_size = state.newest_generation.proof_size;
     }
   }
@@ -128,8 +133,14 @@ Time NodeLease::find_deadline(Grant GrantorState::*lease) const {
   return deadline;
 }
 
+bool NodeLease::declare_read_lapse() {
+  if (read_deadline_ == kDistantPast || now_ < read_deadline_ + get_read_lease(config_)) return false;
+  provable_gap_time_ = now_;
+  return true;
+}
+
 bool NodeLease::is_read_gap_provable() const {
-  if (removal_time_ >= read_deadline_) return true;
+  if (provable_gap_time_ >= read_deadline_) return true;
   uint8_t proof_size = kProofSize;
   size_t attesting_count = 0;
   for (const auto& [peer, state] : grantor_states_) {

@@ -46,8 +46,9 @@ class NodeLease {
   void cancel_lease();
   // Lets both leases run out, so that the grantors can prove it.
   void stop_renewing() { is_renewing_ = false; }
-  // The same for the read lease, until end_time.
-  void pause_read_renewals(Time end_time) { read_renewal_start_ = end_time; }
+  // Returns true if the read lease ended so long ago that this node should report the lapse itself. The next read lease
+  // is then a restart.
+  bool declare_read_lapse();
 
  private:
   // A new one starts when a grant has expired, so that this grantor cannot attest together with those that fail
@@ -75,6 +76,7 @@ class NodeLease {
     Generation newest_generation;
     uint8_t min_proof_size = 0;
     Time release_time = kDistantFuture;  // Every heartbeat after this time has released it.
+    bool is_requested = false;           // By the last heartbeat. It then enters each new generation.
   };
 
   bool needs_former_grantors() const;
@@ -96,8 +98,8 @@ class NodeLease {
   Time deadline_ = kDistantPast;
   Time read_start_time_ = kDistantPast;
   Time read_deadline_ = kDistantPast;
-  Time read_renewal_start_ = kDistantPast;
-  Time removal_time_ = kDistantPast;  // When grantor_states_ last lost an entry or a small proof size.
+  // When grantor_states_ last lost an entry or a small proof size, or this node declared a lapse.
+  Time provable_gap_time_ = kDistantPast;
   Time cancellation_time_ = kDistantPast;
   bool is_renewing_ = true;
 };

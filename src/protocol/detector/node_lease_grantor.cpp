@@ -63,7 +63,7 @@ NodeLeaseGrant NodeLeaseGrantor::grant_lease(NodeId node, Duration send_time, Ti
   if (!request || request->duration == Duration::zero()) return {};
 
   NodeLeaseGrant result{request->duration};
-  if (request->renews_read_lease)
+  if (request->renews_read_lease && now_ >= grant.revocation_end)
     result.read_duration = std::min(choose_read_duration(config_, delay), request->duration);
   // The holder's deadline assumes that a grantor which enters a generation cannot attest before it.
   const bool enters_generation = now_ >= grant.attestation_end || request->generation != grant.generation;
@@ -82,6 +82,20 @@ NodeLeaseGrant NodeLeaseGrantor::grant_lease(NodeId node, Duration send_time, Ti
                  echo_time + subtract_drift(get_attestation_duration(request->duration, config_.cluster)));
   }
   return result;
+}
+
+void NodeLeaseGrantor::revoke_read_leases(const NodeSet& nodes, Duration min_duration) {
+  // After a lapse of a whole cache lease, the holder would have to revalidate its copies.
+  const Duration max_duration = config_.cluster.cache_lease * 3 / 4;
+  for (const NodeId node : nodes.to_vector()) {
+    const auto found = grants_.find(node);
+    if (found == grants_.end()) continue;
+    GrantState& grant = found->second;
+    if (now_ >= grant.revocation_end + config_.cluster.cache_lease) grant.revocation_duration = {};
+    if (now_ >= grant.revocation_end)
+      grant.revocation_duration = std::max(min_duration, std::min(2 * grant.revocation_duration, max_duration));
+    grant.revocation_end = now_ + grant.revocation_duration;
+  }
 }
 
 std::optional<ExpiryAttestation> NodeLeaseGrantor::get_read_attestation(NodeId node) const {

@@ -52,6 +52,8 @@ class NodeLeaseGrantor {
   // echo_time.
   NodeLeaseGrant grant_lease(NodeId node, Duration send_time, Time echo_time,
                              const std::optional<NodeLeaseRequest>& request, HolderDelay delay);
+  // Refuses the read leases of nodes for min_duration, or for twice the last duration after a recent revocation.
+  void revoke_read_leases(const NodeSet& nodes, Duration min_duration);
   std::optional<LapseAnswer> answer_query(const LapseQuery& query) const;
   std::optional<ExpiryAttestation> get_read_attestation(NodeId node) const;
   // Returns the attestations about the read leases that expire before max_expiry. Their holders learn of those that
@@ -68,6 +70,8 @@ class NodeLeaseGrantor {
     Time read_expiry = kDistantPast;
     std::optional<Time> read_attestation_time;  // When this node last attested that read_expiry had passed.
     Time attestation_end = kDistantPast;
+    Time revocation_end = kDistantPast;
+    Duration revocation_duration{};
     uint8_t proof_size = kProofSize;
     uint64_t generation = 0;
   };

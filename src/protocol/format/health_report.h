@@ -116,7 +116,6 @@ struct CapacityLevels {
 
 struct ClusterHealth {
   CapacityLevels levels;
-  NodeSet backlogged_nodes;  // The slow nodes with a saturated link. They get refills only while they answer in time.
   Capacity capacity;
   std::vector<NodeMemory> node_memory;  // Of one cycle.
   bool are_levels_current = true;       // False while the root hears too few nodes to score them.

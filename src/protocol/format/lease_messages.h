@@ -47,8 +47,10 @@ struct LeaseSummary {
   std::vector<Confirmation> confirmations;
   std::vector<ShardTerm> inherited_terms;       // Their owners have the directory of the previous term.
   std::vector<ExpiryAttestation> attestations;  // About read leases. Only on the way to the root.
-  NodeSet lapsed_readers;   // The root has proved that these had no read lease when the cycle began.
-  NodeSet revoked_readers;  // These leave a round unanswered, and must let their read leases lapse.
+  // These had no read lease at an instant since the cycle began, by their own reports or by the root's proof.
+  NodeSet lapsed_readers;
+  NodeSet late_readers;     // Each leaves a round of one reporter unanswered. Two reporters revoke it.
+  NodeSet revoked_readers;  // Their grantors refuse their read leases.
   std::vector<WideTermNotice> term_notices;
   TermProgress term_progress;
 };

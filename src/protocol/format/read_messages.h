@@ -111,8 +111,8 @@ struct InvalidationAnswer {
   ShardId shard{};
   uint64_t round = 0;
   NodeSet answered;
-  NodeSet kept;  // Those that have a valid copy.
-  bool is_urgent = false;
+  NodeSet kept;    // Those that have a valid copy.
+  NodeSet queued;  // Weak nodes to which the relay has sent the round itself, and whose answers it will pass on.
   std::vector<NodeRoundTrip> round_trips;  // Of those that answered a relayed round.
 };
 
@@ -137,7 +137,6 @@ struct Invalidation {
   NodeSet chain_kept;
   std::vector<NodeRoundTrip> chain_round_trips;
   bool is_successor_omitted = false;     // A receiver with an older copy keeps it, and answers with a RefillRequest.
-  bool is_urgent = false;                // It and its answer use the connection of the heartbeats.
   bool keeps_read_copies = false;        // An eviction that applies only to a push that no worker has read.
   std::optional<Version> value_version;  // A copy with at least this version has the value of the omitted successor.
 };

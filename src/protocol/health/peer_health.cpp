@@ -52,10 +52,6 @@ void PeerHealth::record_write_wait(NodeId node, Duration wait) {
   if (wait >= kMinReportedDelay) next_write_waits_[node] = std::max(next_write_waits_[node], wait);
 }
 
-void PeerHealth::record_sharer_wait(NodeId node, Duration wait) {
-  next_sharer_waits_[node] = std::max(next_sharer_waits_[node], wait);
-}
-
 void PeerHealth::record_unanswered_append(NodeId peer, Duration age) {
   Peer& state = peers_.try_emplace(peer, Peer{now_}).first->second;
   state.next_append_age = std::max(state.next_append_age, age);
@@ -64,11 +60,11 @@ void PeerHealth::record_unanswered_append(NodeId peer, Duration age) {
 void PeerHealth::record_ignored_append(NodeId peer, Duration age) {
   const auto found = peers_.find(peer);
   // Retransmissions stall a connection for longer on a busy network, and a new backup has to copy the shard.
-  if (found == peers_.end() ||
-      age < config_.node_lease + kResponseTimeout / 2 + kRoundTripsPerStall * found->second.mean_round_trip)
+  if (found == peers_.end() || discount_queue(age) < config_.node_lease + kResponseTimeout / 2 +
+                                                         kRoundTripsPerStall * found->second.mean_round_trip)
     return;
   // A wait for two peers has its cause in this node.
-  if (is_answering(found->second) && get_common_write_wait() == Duration::zero() && age < now_ - last_queue_time_)
+  if (is_answering(found->second) && get_common_write_wait() == Duration::zero())
     found->second.ignored_append_time = now_;
 }
 
@@ -82,9 +78,13 @@ void PeerHealth::record_link_backlog(NodeId node, Duration backlog) {
   if (const auto found = peers_.find(node); found != peers_.end()) found->second.link_backlog = backlog;
 }
 
+Duration PeerHealth::discount_queue(Duration append_age) const {
+  return std::max(append_age - kRoundTripsPerStall * typical_link_delay_, Duration::zero());
+}
+
 Duration PeerHealth::get_append_age(NodeId peer) const {
   const auto found = peers_.find(peer);
-  return found != peers_.end() ? std::min(found->second.append_age, now_ - last_queue_time_) : Duration::zero();
+  return found != peers_.end() ? discount_queue(found->second.append_age) : Duration::zero();
 }
 
 bool PeerHealth::is_late_peer(NodeId peer) const {
@@ -117,10 +117,6 @@ Duration PeerHealth::get_link_backlog() const {
   return std::max({link_backlog_, get_write_wait(config_.id), common_wait});
 }
 
-size_t PeerHealth::count_awaited_nodes(Duration min_wait) const {
-  return std::ranges::count_if(sharer_waits_, [min_wait](const auto& entry) { return entry.second >= min_wait; });
-}
-
 Duration PeerHealth::get_backlog_limit() const {
   return std::min(std::max(kRoundTripsPerBacklog * round_trip_, kMinBacklogLimit), get_fallback_timeout(config_));
 }
@@ -147,13 +143,12 @@ void PeerHealth::run_timers() {
   }
   round_trip_ = get_nth_longest(round_trips, round_trips.size() / 2);
   mean_round_trip_ = get_nth_longest(mean_round_trips, mean_round_trips.size() / 2);
-  own_round_trip_ =
-      update_typical_delay(own_round_trip_, get_nth_longest(recent_round_trips, recent_round_trips.size() * 3 / 4),
-                           now_ - std::exchange(last_tick_time_, now_));
+  const Duration elapsed = now_ - std::exchange(last_tick_time_, now_);
+  own_round_trip_ = update_typical_delay(
+      own_round_trip_, get_nth_longest(recent_round_trips, recent_round_trips.size() * 3 / 4), elapsed);
   link_delay_ = get_nth_longest(delays, delays.size() / 2);
-  if (link_delay_ >= kMinReportedDelay) last_queue_time_ = now_;
+  typical_link_delay_ = update_typical_delay(typical_link_delay_, link_delay_, elapsed);
   write_waits_ = std::exchange(next_write_waits_, {});
-  sharer_waits_ = std::exchange(next_sharer_waits_, {});
   if (std::erase_if(root_healths_, [this](const auto& entry) { return entry.second.expiry <= now_; }) > 0)
     combine_levels();
 }
@@ -224,8 +219,6 @@ void PeerHealth::combine_levels() {
     }
     if (current_count < 2) levels_.*nodes = std::move(named_nodes);
   }
-  backlogged_nodes_ = {};
-  for (const auto& [root, timed] : root_healths_) backlogged_nodes_ |= timed.health.backlogged_nodes;
 }
 
 }  // namespace coblob::protocol

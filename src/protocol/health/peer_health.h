@@ -34,8 +34,6 @@ class PeerHealth {
   void record_round_trip(NodeId peer, Duration round_trip, Duration hold_time = {});
   // Report, before each run_timers, how long an unfinished write has waited for node, which may be this one.
   void record_write_wait(NodeId node, Duration wait);
-  // The same for a sharer. Moving its shards would not end that wait, so reports omit it.
-  void record_sharer_wait(NodeId node, Duration wait);
   // The same for the answer of peer to an append.
   void record_unanswered_append(NodeId peer, Duration age);
   // The same if peer has not refused a probe since, as it does while it pulls a large value.
@@ -49,11 +47,9 @@ class PeerHealth {
   void run_timers();
   // cpu_loss is from Environment::get_cpu_loss. The report lacks the memory.
   HealthReport make_report(double cpu_loss, const Capacity& capacity) const;
-  // Returns the number of sharers for which a write has waited for at least min_wait.
-  size_t count_awaited_nodes(Duration min_wait) const;
 
-  // Counts only the time since most peers were last late. On a saturated link, retransmissions delay appends for
-  // seconds, and replacing the backups would add to the load.
+  // Omits a multiple of the queueing delay that most peers have in common. On a saturated link, retransmissions delay
+  // appends for seconds, and replacing the backups would add to the load.
   Duration get_append_age(NodeId peer) const;
   // True if peer answers heartbeats promptly, but has ignored an append for so long that no detour will deliver it.
   bool ignores_appends(NodeId peer) const;
@@ -61,12 +57,13 @@ class PeerHealth {
   Duration get_round_trip() const { return round_trip_; }
   // Returns the median over the peers of their mean round trips in the last few seconds, which include jitter.
   Duration get_mean_round_trip() const { return mean_round_trip_; }
+  Duration get_typical_round_trip() const { return std::max(round_trip_, mean_round_trip_); }
   // True if the last round trip to peer exceeds the median by kMinReportedDelay.
   bool is_late_peer(NodeId peer) const;
   // Returns the queueing delay to the median peer.
   Duration get_link_delay() const { return link_delay_; }
-  // Returns when most peers were last late.
-  Time get_last_queue_time() const { return last_queue_time_; }
+  // Returns its recent peak, which decays within seconds.
+  Duration get_typical_link_delay() const { return typical_link_delay_; }
   // Returns how long a write may wait for one node before that counts as a backlog.
   Duration get_backlog_limit() const;
 
@@ -78,7 +75,6 @@ class PeerHealth {
   bool is_weak(NodeId node) const { return levels_.weak_nodes.contains(node); }
   const NodeSet& get_slow_nodes() const { return levels_.slow_nodes; }
   bool is_slow(NodeId node) const { return levels_.slow_nodes.contains(node); }
-  const NodeSet& get_backlogged_nodes() const { return backlogged_nodes_; }
   const Capacity& get_capacity() const { return capacity_; }
   // Lacks the nodes whose turn to report has not come yet.
   const MemoryTable& get_memory_table() const { return memory_table_; }
@@ -107,6 +103,7 @@ class PeerHealth {
   // True if the path to peer shows both signs of a saturated link: a round trip of twice the median, and an append that
   // a later heartbeat has overtaken. A node that is only late answers both in order.
   bool has_full_queue(const Peer& peer) const;
+  Duration discount_queue(Duration append_age) const;
   Duration get_write_wait(NodeId node) const;
   // Returns the wait that two peers that are not weak have in common, which is probably this node's own.
   Duration get_common_write_wait() const;
@@ -123,16 +120,13 @@ class PeerHealth {
   Duration own_round_trip_{};  // The lower quartile of the peers, through update_typical_delay.
   Time last_tick_time_ = now_;
   Duration link_delay_{};
-  Time last_queue_time_ = kDistantPast;
+  Duration typical_link_delay_{};
   Duration link_backlog_{};
   std::map<NodeId, Duration> next_write_waits_;
   std::map<NodeId, Duration> write_waits_;  // The longest for each node, at the last tick.
-  std::map<NodeId, Duration> next_sharer_waits_;
-  std::map<NodeId, Duration> sharer_waits_;
 
   std::map<NodeId, TimedHealth> root_healths_;
   CapacityLevels levels_;
-  NodeSet backlogged_nodes_;
   Capacity capacity_;
   MemoryTable memory_table_;
 };

@@ -209,7 +209,6 @@ void CapacityEstimator::update_score(const NodeDelays& delays, bool has_reported
   if (level > node.level || node.get_score() < get_min_score(node.level) - kLevelHysteresis) node.level = level;
   if (node.level == CapacityLevel::kFull)
     node.failure_count = std::max(node.failure_count - divide_durations(elapsed, kFailureLifetime), 0.0);
-  if (node.level == CapacityLevel::kSlow && node.has_saturated_link) node.backlog_time = context_.now;
 }
 
 double CapacityEstimator::rate_backlog(const NodeDelays& delays, Duration elapsed, NodeScore& node) const {
@@ -301,10 +300,6 @@ CapacityLevels CapacityEstimator::assign_levels() const {
 ClusterHealth CapacityEstimator::make_cluster_health() const {
   ClusterHealth health{.levels = assign_levels(), .capacity = capacity_, .node_memory = node_memory_};
   health.are_levels_current = context_.now < last_update_time_ + kMaxLevelAge;
-  for (const auto& [id, node] : scores_) {
-    if (context_.now < node.backlog_time + 2 * kMinRecoveryTime && health.levels.slow_nodes.contains(id))
-      health.backlogged_nodes.insert(id);
-  }
   return health;
 }
 

@@ -37,7 +37,6 @@ class CapacityEstimator {
     Duration peak_wait{};
     Time ownership_time = kDistantPast;  // When it last owned a shard.
     bool has_saturated_link = false;     // Since no write waited for it.
-    Time backlog_time = kDistantPast;
 
     double get_score() const { return std::max(cpu_score, delay_score); }
   };

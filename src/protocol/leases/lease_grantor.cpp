@@ -5,9 +5,13 @@ namespace {
 
 // A heartbeat connection sends few packets, so even a full link drops one of them only every few seconds.
 constexpr Duration kPacketLossInterval = 4s;
-constexpr size_t kMaxRevokedSharers = 4;
+constexpr size_t kMinLateSharerLimit = 4;
 // A wide round with a resend can take this long without a late sharer.
 constexpr int kRoundTripsPerRound = 8;
+// Where several sharers are late at times, most soon recover. See journal/hot-write-tail.md.
+constexpr int kRoundTripsPerNoisyRound = 64;
+// An owner with a longer round trip than this fraction of the ownership lease is the likely cause of late answers.
+constexpr int kMaxRoundTripDivisor = 8;
 
 Capacity get_own_capacity(const Context& context) {
   Capacity capacity{context.get_unevictable_bytes(), context.config.replica_bytes, context.config.id,
@@ -41,7 +45,8 @@ LeaseSummary LeaseGrantor::grant_leases(uint64_t cycle, const NodeSet& requester
 
   LeaseSummary report{.cycle = cycle, .withheld = std::move(withheld)};
   report.reporters.insert(context_.config.id);
-  report.revoked_readers = revoked_sharers_ & readers_;
+  report.late_readers = late_sharers_ & awaited_readers_.late & readers_;
+  report.revoked_readers = report.late_readers & awaited_readers_.revoked;
   report.confirmations = context_.make_own_confirmation();
   report.health = context_.health.make_report(context_.environment.get_cpu_loss(), get_own_capacity(context_));
   for (NodeDelays& delays : report.health->delays)
@@ -68,14 +73,15 @@ NodeSet LeaseGrantor::record_grants(const NodeSet& requesters, Time ownership_ti
   sharers &= context_.log.get_voters_after(context_.log.get_newest_position().index).get_nodes();
   list_sharers(sharers);
   sharers -= listing_times_.get_nodes_since(ownership_time);
-  sharers -= late_readers_;
+  sharers -= awaited_readers_.overdue;
   // The requests that were queued during a pause can be from nodes that failed too long ago for a proof.
   const bool is_resuming = context_.now > last_tick_time_ + context_.config.node_lease ||
                            context_.now < context_.detector.get_resume_time() + context_.get_heartbeat_interval();
   if (is_resuming && !context_.node_lease.is_valid()) return {};
+  if (!late_sharers_.empty()) late_sharers_ -= sharers - awaited_readers_.late - (outdated_sharers_ - prompt_sharers_);
   // Writes wait for an outdated sharer from now on. Otherwise it could miss a round before it has answered the last.
   if (!outdated_sharers_.empty()) {
-    readers_ |= (sharers & outdated_sharers_ & holders_) - revoked_sharers_;
+    readers_ |= (sharers & outdated_sharers_ & holders_) - late_sharers_;
     sharers -= outdated_sharers_;
   }
   grant_times_.raise_times(sharers, context_.now);
@@ -117,18 +123,50 @@ void LeaseGrantor::remove_readers(const NodeSet& nodes, Time lapse_time) {
   has_new_lapse_ = has_new_lapse_ || !lapsed_readers.empty();
 }
 
-// The late readers get no lease, so their rounds end with the cache lease at the latest. A revocation ends them sooner,
-// but stops all cached reads of its target, and is therefore only for a few nodes that are later than this one.
-void LeaseGrantor::set_awaited_sharers(NodeSet outdated_sharers, NodeSet late_readers) {
+Duration LeaseGrantor::get_round_timeout(int round_trip_count) const {
+  return std::min(get_read_lease(context_.config) + round_trip_count * context_.health.get_typical_round_trip(),
+                  context_.config.cluster.ownership_lease);
+}
+
+void LeaseGrantor::record_open_round(const NodeSet& nodes, Duration age, NodeId sole_late_sharer) {
+  const Duration timeout = get_round_timeout(kRoundTripsPerRound);
+  if (age < timeout) return;
+  const NodeSet readers = nodes & readers_;
+  auto& [late, revoked, overdue] = next_awaited_readers_;
+  if (age >= get_round_timeout(kRoundTripsPerNoisyRound)) late |= readers;
+  // One bad connection blames neither end, but an owner that loses packets has many.
+  if (readers.contains(sole_late_sharer)) {
+    late.insert(sole_late_sharer);
+    if (age >= 2 * timeout) revoked.insert(sole_late_sharer);
+  }
+  // An owner that is itself this late grants no leases anyway.
+  if (age < context_.config.cluster.ownership_lease) return;
+  revoked |= readers;
+  overdue |= readers;
+}
+
+// The overdue readers get no lease, so their rounds end with the cache lease at the latest. A revocation ends them
+// sooner, but stops all cached reads of its target, and is therefore only for a few nodes that are later than this one.
+void LeaseGrantor::update_awaited_sharers(NodeSet outdated_sharers) {
   outdated_sharers_ = std::move(outdated_sharers);
-  late_readers_ = std::move(late_readers);
-  revoked_sharers_ &= outdated_sharers_ | late_readers_;
-  const NodeSet candidates = revoked_sharers_ | late_readers_;
-  const Duration round_trip = std::max(context_.health.get_round_trip(), context_.health.get_mean_round_trip());
-  const bool is_prompt = context_.node_lease.has_read_lease() &&
-                         kRoundTripsPerRound * round_trip < context_.config.cluster.ownership_lease;
-  if (is_prompt && candidates.size() <= kMaxRevokedSharers && 2 * candidates.size() < holders_.size())
-    revoked_sharers_ = candidates;
+  awaited_readers_ = std::exchange(next_awaited_readers_, {});
+  late_sharers_ &= holders_;
+  const size_t late_count = awaited_readers_.late.size();
+  const bool is_prompt =
+      context_.node_lease.has_read_lease() &&
+      context_.health.get_typical_round_trip() < context_.config.cluster.ownership_lease / kMaxRoundTripDivisor;
+  if (is_prompt && late_count <= std::max(kMinLateSharerLimit, get_slow_node_limit(holders_.size())) &&
+      2 * late_count < holders_.size())
+    late_sharers_ |= awaited_readers_.late;
+  if (context_.now < prompt_round_expiry_) return;
+  prompt_round_expiry_ = context_.now + get_round_timeout(kRoundTripsPerRound);
+  prompt_sharers_ = {};
+  min_prompt_round_id_ = context_.last_id;
+}
+
+// Under continuous writes, a sharer for which they do not wait always has a missed round.
+void LeaseGrantor::record_answer(const InvalidationAnswer& answer) {
+  if (!late_sharers_.empty() && answer.round > min_prompt_round_id_) prompt_sharers_ |= answer.answered & late_sharers_;
 }
 
 // A sharer that misses the next record sees its lease expire meanwhile, and then revalidates the shard.

@@ -31,8 +31,12 @@ class LeaseGrantor {
   bool has_new_lapse() const { return has_new_lapse_; }
   // Reports that a round has settled without the answers of these holders.
   void add_outdated_sharers(const NodeSet& sharers) { outdated_sharers_ |= sharers; }
-  // Sets all such sharers, and the readers that have left a round unanswered for too long.
-  void set_awaited_sharers(NodeSet outdated_sharers, NodeSet late_readers);
+  // Reports, in each tick, that a round has awaited nodes for age. sole_late_sharer, which may be kNoNode, has caused
+  // nearly all recent delays of this owner.
+  void record_open_round(const NodeSet& nodes, Duration age, NodeId sole_late_sharer);
+  // Ends a tick, and sets all outdated sharers.
+  void update_awaited_sharers(NodeSet outdated_sharers);
+  void record_answer(const InvalidationAnswer& answer);
   // Records that this node no longer owns shard in term.
   void record_ended_term(ShardId shard, Epoch term);
 
@@ -40,7 +44,8 @@ class LeaseGrantor {
   const NodeSet& get_lease_holders() const { return holders_; }
   // The holders for which writes wait.
   const NodeSet& get_readers() const { return readers_; }
-  const NodeSet& get_revoked_sharers() const { return revoked_sharers_; }
+  // These have held up a round. After a lapse, they get no refills, and become readers only once they answer promptly.
+  const NodeSet& get_late_sharers() const { return late_sharers_; }
   // Of the readers.
   std::vector<GrantAge> get_grant_ages() const;
   // Counts the grants of a shard's previous owner as its own.
@@ -65,6 +70,15 @@ class LeaseGrantor {
     Time expiry;
   };
 
+  // The readers that an open round awaits. Each set contains the next.
+  struct AwaitedReaders {
+    NodeSet late;     // A second owner's report revokes their read leases.
+    NodeSet revoked;  // This owner's report suffices.
+    NodeSet overdue;  // They get no cache lease.
+  };
+
+  // Returns the read lease plus round_trip_count typical round trips, but at most the ownership lease.
+  Duration get_round_timeout(int round_trip_count) const;
   // Returns those of requesters that get a lease.
   NodeSet record_grants(const NodeSet& requesters, Time ownership_time);
   void list_sharers(const NodeSet& sharers);
@@ -88,8 +102,12 @@ class LeaseGrantor {
   NodeSet readers_;
   bool has_new_lapse_ = false;
   NodeSet outdated_sharers_;
-  NodeSet late_readers_;
-  NodeSet revoked_sharers_;  // Until they have answered or are no holders.
+  AwaitedReaders awaited_readers_;
+  AwaitedReaders next_awaited_readers_;
+  NodeSet late_sharers_;
+  NodeSet prompt_sharers_;            // Those of late_sharers_ that have answered a round since min_prompt_round_id_.
+  uint64_t min_prompt_round_id_ = 0;  // No later round is late yet.
+  Time prompt_round_expiry_ = kDistantPast;
   std::deque<EndedTerm> ended_terms_;
 };
 

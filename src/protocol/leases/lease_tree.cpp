@@ -9,7 +9,7 @@ namespace {
 
 // A root chooses leaders and scores nodes by the reports of this many cycles.
 constexpr size_t kLeaseCycleWindow = 3;
-// While most nodes are late, a leader gets this many cycles to connect to its group.
+// A leader gets this many cycles to connect to a group that no tree reaches.
 constexpr uint64_t kCyclesPerLateLeader = 16;
 
 void merge_progress(TermProgress& target, const TermProgress& source) {
@@ -31,7 +31,8 @@ void merge_summary(LeaseSummary& target, const LeaseSummary& source) {
   merge_confirmations(target.confirmations, source.confirmations);
   target.attestations.insert(target.attestations.end(), source.attestations.begin(), source.attestations.end());
   target.lapsed_readers |= source.lapsed_readers;
-  target.revoked_readers |= source.revoked_readers;
+  target.revoked_readers |= source.revoked_readers | (target.late_readers & source.late_readers);
+  target.late_readers |= source.late_readers;
   if (!target.health) target.health.emplace();
   if (source.health) target.health->merge_report(*source.health);
 }
@@ -51,6 +52,7 @@ NodeSet get_reporters(const std::vector<LeaseSummary>& summaries) {
 std::vector<LeaseSummary> filter_summaries(std::vector<LeaseSummary> summaries, const NodeSet& recipients) {
   for (LeaseSummary& summary : summaries) {
     summary.health.reset();
+    summary.late_readers = {};
     for (LeaseExclusion& exclusion : summary.exclusions) exclusion.sharers &= recipients;
     std::erase_if(summary.exclusions, [](const LeaseExclusion& exclusion) { return exclusion.sharers.empty(); });
   }
@@ -112,8 +114,7 @@ void LeaseTree::apply_summaries(Tree& tree, const LeaseAnnouncement& announcemen
 
 void LeaseTree::apply_read_lapses(const LeaseAnnouncement& announcement) {
   for (const LeaseSummary& summary : announcement.summaries) {
-    if (summary.revoked_readers.contains(context_.config.id))
-      context_.node_lease.pause_read_renewals(context_.now + 2 * get_cycle_interval());
+    context_.node_lease_grantor.revoke_read_leases(summary.revoked_readers, 2 * get_cycle_interval());
     if (summary.lapsed_readers.empty()) continue;
     const Time lapse_time = get_time_before({announcement.root, summary.cycle});
     context_.proofs.record_read_lapses(summary.lapsed_readers, lapse_time);
@@ -127,6 +128,8 @@ LeaseSummary LeaseTree::make_own_report(const LeaseAnnouncement& announcement, c
   // To a node that is late itself, all others seem late. The root times its next cycle by the imminent expiries.
   if (context_.node_lease.has_read_lease())
     report.attestations = context_.node_lease_grantor.attest_read_expiries(context_.now + get_cycle_interval());
+  // Its grantors prove nothing while they change, and each request would make it a reader again.
+  if (context_.node_lease.declare_read_lapse()) report.lapsed_readers.insert(context_.config.id);
   return report;
 }
 
@@ -287,8 +290,6 @@ void LeaseTree::start_cycle() {
   }
 
   const std::vector<NodeId>& roster = context_.map.get_lease_tree_members();
-  if (2 * get_reporters(own_summaries_).size() > context_.detector.get_expected_nodes().size())
-    last_answered_cycle_ = own_cycle_;
   const auto node_count = std::ssize(roster);
   const auto group_size = std::lround(std::ceil(std::sqrt(node_count)));
   groups_.clear();
@@ -333,13 +334,13 @@ NodeSet LeaseTree::get_reserved_leaders(const std::vector<NodeId>& group) const 
 }
 
 // The leader stays the same while it reports as early as any node of its group. Otherwise each cycle tries another,
-// unless most groups are late: then the leaders are not the cause, and new ones would only open more connections.
+// unless no tree reaches the group: then the leader is not the cause, and new ones would only open more connections.
 NodeId LeaseTree::choose_group_leader(const std::vector<NodeId>& group, const NodeSet& reserved_leaders) const {
   NodeSet first_reporters;
   for (auto summary = own_summaries_.rbegin(); summary != own_summaries_.rend() && first_reporters.empty(); ++summary)
     first_reporters = summary->reporters & NodeSet(group);
-  const uint64_t late_cycle_count = own_cycle_ - last_answered_cycle_;
-  const uint64_t attempt = late_cycle_count == 0 ? own_cycle_ : late_cycle_count / kCyclesPerLateLeader;
+  const bool is_reached = !(NodeSet(group) & context_.detector.get_responsive_nodes()).empty();
+  const uint64_t attempt = is_reached ? own_cycle_ : own_cycle_ / kCyclesPerLateLeader;
   return std::ranges::min(group, {}, [&](NodeId node) {
     const bool has_reported = first_reporters.contains(node);
     const bool is_first_choice = has_reported || attempt == 0;

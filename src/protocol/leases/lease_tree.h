@@ -120,7 +120,6 @@ class LeaseTree {
   // Writes wait for a new lapse to be proved and announced, which takes up to two cycles.
   congestion::TokenBucket early_cycle_budget_{1, 4 * kMaxRetryTimeout};
   std::vector<Group> groups_;
-  uint64_t last_answered_cycle_ = 0;         // The last one that began with reports of most nodes in own_summaries_.
   std::vector<LeaseSummary> own_summaries_;  // Of the last few cycles, oldest first.
   std::vector<LeaseSummary> new_summaries_;  // For the next announcement.
 };

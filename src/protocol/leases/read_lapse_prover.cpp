@@ -11,7 +11,6 @@ void ReadLapseProver::record_cycle_start(uint64_t cycle) {
 
 Time ReadLapseProver::prove_lapses(LeaseSummary& summary) {
   const std::vector<ExpiryAttestation> attestations = std::exchange(summary.attestations, {});
-  summary.lapsed_readers = {};
   const auto start = cycle_start_times_.find(summary.cycle);
   if (attestations.empty() || start == cycle_start_times_.end() || !context_.proofs.is_query_valid(start->second))
     return kDistantFuture;

@@ -29,6 +29,8 @@ class Router {
   void multicast_message(const std::vector<NodeId>& destinations, const Message& message);
   // Like send_request with a retry_count above 0, for each of destinations.
   void multicast_retry(const std::vector<NodeId>& destinations, Message message);
+  // The same without a report of late requests.
+  void send_retry(const std::vector<NodeId>& destinations, Message message);
   // Queues a message for this node as if sender had just sent it.
   void post_message(NodeId sender, Message message) { local_queue_.emplace_back(sender, std::move(message)); }
   // Calls handle_message(sender, Message&) for the first count messages. It may queue further ones.
@@ -58,6 +60,8 @@ class Router {
   void report_request_timeout(NodeId peer, uint32_t timeout_count);
   // Returns the node through which peer is reached at present, or kNoNode.
   NodeId get_forwarder(NodeId peer, bool is_urgent = false) const;
+  // Returns the peers whose data has a forwarder.
+  NodeSet get_forwarded_peers() const;
   // True if frames of peer are arriving through a forwarder.
   bool is_forwarding_from(NodeId peer) const;
   void run_timers();
@@ -110,7 +114,6 @@ class Router {
   bool draw_probe(Duration wait);
   // Records a late answer, and returns true if the round trip of a LateLink to peer explains it.
   bool postpone_probe(NodeId peer);
-  void send_retry(const std::vector<NodeId>& destinations, Message message);
   void send_waiting_retries();
   void check_tentative_peers();
   std::vector<NodeId> get_earlier_peers() const;

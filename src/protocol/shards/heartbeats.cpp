@@ -40,7 +40,7 @@ void Heartbeats::handle_heartbeat(NodeId sender, const Heartbeat& heartbeat) {
   const bool has_echo =
       heartbeat.echo_time && Time(*heartbeat.echo_time) > kDistantPast && Time(*heartbeat.echo_time) <= context_.now;
   const HolderDelay delay{has_echo ? get_round_trip(heartbeat, context_.now) : Duration::zero(),
-                          std::max(context_.health.get_round_trip(), context_.health.get_mean_round_trip())};
+                          context_.health.get_typical_round_trip()};
   peer.node_lease_grant = context_.node_lease_grantor.grant_lease(sender, heartbeat.send_time,
                                                                   has_echo ? Time(*heartbeat.echo_time) : kDistantPast,
                                                                   heartbeat.node_lease_request, delay);

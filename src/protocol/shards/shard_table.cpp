@@ -296,16 +296,14 @@ void ShardTable::send_batches() {
 
 void ShardTable::run_timers() {
   NodeSet outdated_sharers;
-  NodeSet late_readers;
   for (const auto& [id, shard] : owned_shards_) {
     const OwnerHandle owner = shard->borrow_owner();
     if (!owner) continue;
     owner->run_timers();
     outdated_sharers |= owner->get_directory().get_outdated_sharers();
-    late_readers |= owner->get_directory().get_late_readers();
     activate_shard(id);
   }
-  services_.grantor.set_awaited_sharers(std::move(outdated_sharers), std::move(late_readers));
+  services_.grantor.update_awaited_sharers(std::move(outdated_sharers));
   if (is_file_active()) return;
   confirm_replacements();
   for (auto& [id, shard] : shards_) shard.discard_covered_replicas();
