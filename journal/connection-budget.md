@@ -53,7 +53,7 @@ gets its forwarder 125 ms later, and up to 375 ms later if it is cut in one dire
 
 ## Node-wide modes that remain
 
-The goal was three, none of which depends on the cluster's size. Nine remain:
+The goal was three, none of which depends on the cluster's size. Nine remained, until [later work](hot-write-tail.md#modes):
 
 | Mode | Effect |
 |---|---|

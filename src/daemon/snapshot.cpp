@@ -119,7 +119,7 @@ std::vector<Measurement> measure_protocol(const protocol::NodeCounters& counters
       {"/counters/sharer_lease_expirations", "sharer_lease_expirations_total", counters.sharer_lease_expirations,
        "Times that writes stopped waiting for a sharer, because its read lease or its cache lease ended."},
       {"/counters/slow_sharer_exclusions", "slow_sharer_exclusions_total", counters.slow_sharer_exclusions,
-       "Slow nodes whose refills this node stopped as a root of the lease trees."},
+       "Nodes that this node declared slow for a saturated link, as a root of the lease trees."},
       {"/counters/degradations", "degradations_total", counters.degradations,
        "Nodes that this node declared slow as a root of the lease trees."},
       {"/counters/takeovers", "takeovers_total", counters.takeovers, "Shards taken over from a suspected owner."},
