@@ -118,10 +118,7 @@ TEST(PeerHealthTest, LevelNeedsTwoRoots) {
       {"the only root", {{5, three_is_slow}}, 1s, {3}},
       {"a root replaces its levels", {{4, two_is_slow}, {4, three_is_slow}}, 1s, {3}},
       {"a root withdraws its levels", {{4, two_is_slow}, {4, {}}}, 1s, {}},
-      {"the other root hears too few nodes",
-       {{4, two_is_slow}, {5, {.are_levels_current = false}}},
-       1s,
-       {2}},
+      {"the other root hears too few nodes", {{4, two_is_slow}, {5, {.are_levels_current = false}}}, 1s, {2}},
       {"expiry", {{4, two_is_slow}}, 2100ms, {}},
   };
   for (const auto& row : cases) {

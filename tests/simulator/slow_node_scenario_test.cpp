@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/load_simulation.h"
+#include "simulator/protocol_inspection.h"
 
 namespace coblob::simulator {
 namespace {
@@ -221,6 +222,40 @@ TEST_F(SlowNodeScenario, LateNodeKeepsItsRefillsAndRegainsShardsOneAtATime) {
     EXPECT_LE(replica_count, previous_count + 1);
   }
   EXPECT_GE(replica_count, 3);
+}
+
+// The rounds of 40 nodes are direct, unless their budget is zero.
+TEST(WeakSharerTest, GetsEachRoundOnceAndFromFewNodes) {
+  constexpr HostIndex kWeakHost = 5;
+  for (const uint64_t direct_rate : {protocol::NodeConfig().direct_round_bytes_per_second, uint64_t{0}}) {
+    LoadSimulation simulation({.node_count = 40,
+                               .groups = {{"curves", 100, 512, 512, std::nullopt, 60'000, 50}},
+                               .workers_per_node = 1,
+                               .node = {.direct_round_bytes_per_second = direct_rate}});
+    simulation.exclude_host(kWeakHost);
+    for (HostIndex host = 0; host < 40; ++host)
+      simulation.get_cluster().network.delay_host(host, host == kWeakHost ? 200ms : 2ms, 1h);
+    simulation.run_for(9s);
+    size_t message_count = 0;
+    std::set<NodeId> senders;
+    std::set<std::pair<NodeId, uint64_t>> rounds;
+    simulation.get_cluster().set_frame_interceptor([&](NodeId sender, NodeId receiver, const std::string& frame) {
+      if (receiver != simulation.get_daemon(kWeakHost).get_id()) return false;
+      const RoutedMessage routed = decode_frame(sender, receiver, frame);
+      if (const auto* invalidation = std::get_if<protocol::Invalidation>(&routed.message)) {
+        ++message_count;
+        senders.insert(sender);
+        rounds.emplace(invalidation->owner, invalidation->round);
+      }
+      return false;
+    });
+    simulation.run_for(2s);
+    fmt::print("{} rounds took {} messages from {} nodes\n", rounds.size(), message_count, senders.size());
+    EXPECT_GT(rounds.size(), 50);
+    EXPECT_LT(message_count, rounds.size() * 11 / 10);
+    EXPECT_LE(senders.size(), 3 * protocol::NodeConfig().relays_per_group);
+    EXPECT_EQ(simulation.get_cluster().context.get_violation().value_or(Violation()).description, "");
+  }
 }
 
 }  // namespace
