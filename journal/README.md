@@ -10,7 +10,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 
 - [Structure of the protocol](protocol-structure.md)
 - [Default read consistency](read-consistency.md)
-- [Messages have explicit type IDs, and fields have a first version](message-versions.md)
+- [Rolling upgrades: a version in each frame, and a cluster version in the records](message-versions.md)
 - [Time to live: where it starts, cached copies, and listings](time-to-live.md)
 - [Bounded work per event](bounded-work.md)
 - [Subscriptions](subscriptions.md)

@@ -81,8 +81,9 @@ class Node final : public OperationService {
   // See ShardTable::has_loaded_unreplaced_blobs. export_state omits them.
   bool has_loaded_unreplaced_blobs() const;
 
-  // The next four also work in kStarting. Each starts or continues a command; repeat the call until it is done or
-  // fails. A command ends if it is not repeated for kMaxRetryTimeout, but what it has stored in etcd stays.
+  // The next three also work in kStarting. Each of them and finalize_upgrade starts or continues a command; repeat the
+  // call until it is done or fails. A command ends if it is not repeated for kMaxRetryTimeout, but what it has stored
+  // in etcd stays.
 
   // Creates the cluster once NodeConfig::expected_node_count nodes have registered. Is done at once if it exists.
   Result<CommandProgress> create_cluster(Time now);

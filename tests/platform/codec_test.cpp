@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/operations.h"
+
 namespace coblob {
 namespace {
 
@@ -26,6 +28,7 @@ struct ItemList {
 
 struct AddedMessage {
   static constexpr uint8_t kTypeId = 41;
+  static constexpr EncodingVersion kFirstVersion = 7;
 
   uint8_t number = 0;
 };
@@ -69,6 +72,24 @@ TEST(CodecTest, ObjectWithoutATypeIdNeedsItsVersionFromTheCaller) {
   const std::string bytes = encode_object(item, 7);
   EXPECT_EQ(decode_object<NewItem>(as_byte_span(bytes), 7).value().weight.value, 2);
   EXPECT_FALSE(decode_object<NewItem>(as_byte_span(bytes), 6));
+}
+
+TEST(CodecTest, RejectsAVersionBelowThatOfTheTypeOrAboveTheLimit) {
+  HeapAllocator allocator;
+  const auto is_accepted = [&](EncodingVersion version, EncodingVersion max_version) {
+    const std::string bytes = encode_object(NewMessage(AddedMessage()), version);
+    return decode_object<NewMessage>(as_byte_span(bytes), allocator, kDefaultEncodingVersion, max_version).has_value();
+  };
+  EXPECT_TRUE(is_accepted(7, 7));
+  EXPECT_FALSE(is_accepted(6, 7));
+  EXPECT_FALSE(is_accepted(8, 7));
+}
+
+TEST(CodecTest, OlderVersionGetsAStatusThatItKnows) {
+  const WriteOutcome outcome{Status::kQuotaExceeded};
+  EXPECT_EQ(decode_object<Status>(as_byte_span(encode_object(outcome.status, 5))), Status::kOutOfMemory);
+  EXPECT_EQ(decode_object<WriteOutcome>(as_byte_span(encode_object(outcome, 5))).value().status, Status::kOutOfMemory);
+  EXPECT_EQ(decode_object<Status>(as_byte_span(encode_object(outcome.status, 6))), Status::kQuotaExceeded);
 }
 
 TEST(CodecTest, RejectsAnUnknownTypeId) {

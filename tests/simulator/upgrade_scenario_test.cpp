@@ -51,24 +51,27 @@ class UpgradeScenario : public Scenario {
     return cluster_operator.get_last_output();
   }
 
-  // Returns the transaction of a finalization, which has not reached etcd.
-  MetadataCall capture_finalization() {
-    MetadataCall finalization;
-    cluster_->metadata.set_failure_listener([&](const MetadataCall& call) {
+  // Keeps each transaction that would raise the version in version_call_, if it fails to reach etcd.
+  void capture_version_calls() {
+    cluster_->metadata.set_failure_listener([this](const MetadataCall& call) {
       if (std::ranges::any_of(call.make_transaction(1).on_success, [](const MetadataOperation& operation) {
             return operation.type == MetadataOperation::Type::kPut &&
                    operation.range.key.ends_with(protocol::kVersionKey);
           }))
-        finalization = call;
+        version_call_ = call;
     });
+  }
+
+  // Returns the transaction of a finalization, which has not reached etcd.
+  MetadataCall capture_finalization() {
+    capture_version_calls();
     set_etcd_reachable(false);
     finalize_upgrade(0, Status::kTimeout, 100ms);
     run_for(10s);
     set_etcd_reachable(true);
-    cluster_->metadata.set_failure_listener(nullptr);
     run_for(3s);
     EXPECT_EQ(get_etcd_version(), kCurrentRelease);
-    return finalization;
+    return version_call_;
   }
 
   // The new daemon must exit, and is not replaced.
@@ -93,6 +96,8 @@ class UpgradeScenario : public Scenario {
     EXPECT_EQ(get_newest_version(get_node_context(get_host(backup)).log), kCurrentRelease);
     return get_host(backup);
   }
+
+  MetadataCall version_call_;
 };
 
 TEST_F(UpgradeScenario, NodesChangeTheirReleaseUntilTheFinalization) {
@@ -115,6 +120,34 @@ TEST_F(UpgradeScenario, NewClusterHasTheHighestVersionThatAllNodesSupport) {
   config_.node.max_cluster_version = kNextRelease;
   start_cluster();
   EXPECT_EQ(get_etcd_version(), kNextRelease);
+}
+
+TEST_F(UpgradeScenario, CreationAtTheNextVersionFailsIfADaemonOfTheEarlierReleaseRegistersFirst) {
+  config_.node.max_cluster_version = kNextRelease;
+  cluster_ = std::make_unique<Cluster>(config_, TraceSink());
+  start_stopped_hosts(*cluster_);
+  const auto are_all_registered = [this] { return get_node_context(0).log.get_newest_roster().size() == 6; };
+  ASSERT_TRUE(cluster_->context.run_until(are_all_registered, 2s));
+  capture_version_calls();
+  cluster_->metadata.set_outage(0, 1h);
+  ASSERT_TRUE(cluster_->context.run_until([this] { return version_call_.make_transaction != nullptr; }, 1s));
+  cluster_->install_release(6, kCurrentRelease);
+  cluster_->start_daemon(6);
+  run_for(200ms);
+  EXPECT_FALSE(cluster_->metadata.apply_call(version_call_).has_succeeded);
+}
+
+TEST_F(UpgradeScenario, BothSidesRefuseAHandshakeWithTheEarlierReleaseAfterTheFinalization) {
+  start_unfinalized_cluster();
+  cluster_->metadata.set_outage(6, 1h);
+  Daemon& old_daemon = cluster_->start_daemon(6);
+  const auto find_fault = [](Daemon& receiver, Daemon& peer) {
+    return receiver.get_node().find_peer_fault(peer.get_id(), as_byte_span(peer.get_node().get_greeting()));
+  };
+  EXPECT_EQ(find_fault(old_daemon, get_latest_daemon(0)) + find_fault(get_latest_daemon(0), old_daemon), "");
+  finalize_upgrade(0);
+  EXPECT_THAT(find_fault(old_daemon, get_latest_daemon(0)), testing::HasSubstr("has cluster version 7"));
+  EXPECT_THAT(find_fault(get_latest_daemon(0), old_daemon), testing::HasSubstr("at most cluster version 6"));
 }
 
 TEST_F(UpgradeScenario, SilentDaemonOfTheEarlierReleasePreventsTheFinalizationUntilItIsDeclared) {
