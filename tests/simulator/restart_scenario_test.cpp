@@ -68,7 +68,11 @@ class DomainRestartScenario : public Scenario {
 
   Daemon& get_host_daemon(HostIndex host) { return *cluster_->find_latest_daemon(host); }
   NodeId get_node(HostIndex host) { return get_host_daemon(host).get_id(); }
-  static std::vector<HostIndex> get_domain_hosts(HostIndex domain) { return {domain, domain + 3, domain + 6}; }
+  static std::vector<HostIndex> get_domain_hosts(HostIndex domain) {
+    std::vector<HostIndex> hosts;
+    for (HostIndex host = domain; host < kHostCount; host += 3) hosts.push_back(host);
+    return hosts;
+  }
 
   void start_with_values() {
     start_cluster();

@@ -10,7 +10,6 @@ import subprocess
 import sys
 import tempfile
 import time
-import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -24,17 +23,24 @@ class LocalCluster:
         self._directory = directory
         self._binary_directory = binary_directory
 
-    def run_dev(self, command: str, *options: str) -> None:
-        program = self._binary_directory / "coblob"
-        subprocess.run([program, "dev", command, "--dir", self._directory, *options], check=True, capture_output=True)
+    def run_dev(self, command: str, *options: str) -> str:
+        arguments = [str(self._binary_directory / "coblob"), "dev", command, "--dir", self._directory, *options]
+        return subprocess.run(arguments, check=True, capture_output=True, text=True).stdout
 
-    def get_node(self, index: int) -> dict[str, str]:
-        node: dict[str, str] = json.loads(Path(self._directory, "cluster.json").read_text())["nodes"][index]
-        return node
+    def read_description(self) -> Any:
+        return json.loads(Path(self._directory, "cluster.json").read_text())
+
+    def get_node(self, index: int) -> Any:
+        return self.read_description()["nodes"][index]
+
+    def limit_downlink(self, index: int, mbit_per_second: int) -> None:
+        network = self.read_description()["network"]
+        router = f"coblob-{network['base_address']:x}-{network['base_port']}"
+        queue = f"tbf rate {mbit_per_second}mbit burst 256k latency 50ms"
+        subprocess.run(f"tc -n {router} qdisc replace dev node{index} root {queue}".split(), check=True)
 
     def read_metric(self, index: int, name: str) -> float:
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        text = opener.open(self.get_node(index)["metrics_url"]).read().decode()
+        text = self.run_dev("fetch", f"--node={index}", "/metrics")
         return float(text.split(f"\n{name} ")[1].split()[0])
 
     def start_load(self, *arguments: object) -> subprocess.Popen[bytes]:
@@ -56,10 +62,13 @@ def wait_until(condition: Callable[[], bool]) -> float:
     return time.perf_counter()
 
 
-def time_refill(cluster: LocalCluster, value_size: int, byte_count: int) -> None:
+def time_refill(cluster: LocalCluster, value_size: int, byte_count: int, link_mbit: int | None) -> None:
     miss_key_count = 200_000
-    finish_load(cluster.start_load("put", "blobs/", 0, byte_count // value_size, value_size))
-    finish_load(cluster.start_load("put", "small/", 0, miss_key_count, 8))
+    for prefix, count, size in [("blobs/", byte_count // value_size, value_size), ("small/", miss_key_count, 8)]:
+        if (statuses := finish_load(cluster.start_load("put", prefix, 0, count, size))["statuses"]) != {"ok": count}:
+            sys.exit(f"the puts have failed: {statuses}")
+    if link_mbit:
+        cluster.limit_downlink(REFILLED_INDEX, link_mbit)
     worker = cluster.start_load("watch", "small/", 0, miss_key_count, 8)
     time.sleep(3)
     before = finish_load(worker)
@@ -73,7 +82,7 @@ def time_refill(cluster: LocalCluster, value_size: int, byte_count: int) -> None
     start_time = wait_until(lambda: cluster.read_metric(0, "coblob_read_only_shards") == 0 and read_copied_bytes() > 0)
     start_bytes = read_copied_bytes()
     worker = cluster.start_load("watch", "small/", 0, miss_key_count, 8)
-    seconds = wait_until(lambda: cluster.read_metric(0, "coblob_under_replicated_shards") == 0) - start_time
+    seconds = wait_until(lambda: cluster.read_metric(1, "coblob_under_replicated_shards") == 0) - start_time
     during = finish_load(worker)
     latencies = [
         f"{kind} p99 {before[kind]['p99_ms']:.2f} -> {during[kind]['p99_ms']:.2f} ms" for kind in ("reads", "writes")
@@ -86,16 +95,19 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--value-sizes", type=int, nargs="+", default=[4096, 1 << 20, 64 << 20])
     parser.add_argument("--mebibytes", type=int, default=4096, help="of blobs on each node")
+    parser.add_argument("--link-mbit", type=int, help="limits the link to the refilled node; requires root")
     parser.add_argument("--binary-directory", type=Path, default=BINARY_DIRECTORY)
     parser.add_argument("dev_options", nargs="*", help="for `coblob dev up`, after --")
     arguments = parser.parse_args()
+    if arguments.link_mbit:
+        arguments.dev_options.append("--network-namespaces")
     for value_size in arguments.value_sizes:
         with tempfile.TemporaryDirectory(prefix="coblob-probe-") as directory:
             cluster = LocalCluster(directory, arguments.binary_directory)
             memory = f"--memory={arguments.mebibytes * 5 // 2 + 512}MiB"
             cluster.run_dev("up", "--nodes=3", memory, "--detach", *arguments.dev_options)
             try:
-                time_refill(cluster, value_size, arguments.mebibytes << 20)
+                time_refill(cluster, value_size, arguments.mebibytes << 20, arguments.link_mbit)
             finally:
                 cluster.run_dev("stop", "--kill", *(f"--node={index}" for index in range(3)))
                 cluster.run_dev("down")

@@ -70,7 +70,7 @@ struct NodeConfig {
   Duration backfill_delay = 30s;  // How long the backfill of a large shard waits for a silent replica to return.
   Duration departed_node_retention = 10min;  // Then the records of an ended or silent node are deleted, if unneeded.
   uint64_t backfill_delay_min_bytes = 64 << 20;  // Smaller shards are copied without that delay.
-  uint64_t backfill_bytes_per_second = 256 << 20;
+  uint64_t backfill_bytes_per_second = uint64_t{4} << 30;
   uint64_t max_backfill_page_bytes = 256 << 10;
 
   uint64_t replica_bytes = 1 << 30;    // Writes that would exceed this on any replica get out_of_memory.

@@ -25,6 +25,19 @@ Epoch get_min_source_epoch(const ShardRecord& record, NodeId requester) {
   return std::max(record.get_oldest_needed_epoch(), is_salvaging ? kNoEpoch : record.reset_epoch);
 }
 
+// Writes and fetches wait behind the pages in flight, on the connection and on both control threads. So those hold only
+// what the control thread can merge in one round trip. See journal/refill.md.
+uint32_t get_page_bytes(const Context& context) {
+  constexpr uint64_t kMergedBytesPerMicrosecond = 2000;
+  constexpr uint64_t kMinPageBytes = 32 << 10;
+  // The queueing delay does not count, because the pages would raise it.
+  const Duration round_trip =
+      std::max(context.health.get_round_trip() - context.health.get_link_delay(), Duration::zero());
+  const uint64_t window_bytes = kMergedBytesPerMicrosecond * (round_trip / 1us);
+  return std::min(std::max(window_bytes / kMaxConcurrentTransfers, kMinPageBytes),
+                  context.config.max_backfill_page_bytes);
+}
+
 uint64_t get_page_cost(const BackfillPage& page) {
   uint64_t cost = 0;
   for (const BlobState& blob : page.blobs) cost += blob.key.size() + (blob.payload.is_large() ? 0 : blob.payload.size);
@@ -265,7 +278,7 @@ void Backfill::request_page(ShardId id, Transfer& transfer) {
     if (is_paced || !budget_.has_tokens(context_.now)) return;
     transfer.is_awaiting_page = true;
     transfer.request.id = context_.allocate_id();
-    transfer.request.max_bytes = context_.config.max_backfill_page_bytes;
+    transfer.request.max_bytes = get_page_bytes(context_);
     transfer.request.min_log_epoch = get_min_source_epoch(context_.map.get_record(id), context_.config.id);
     transfer.request.known_version = get_commit_version(find_complete_retired_replica(shard));
   }
