@@ -45,6 +45,10 @@ foreach(directory src/protocol src/transport src/etcd src/worker_server src/daem
     tools/bench tools/cli)
   add_subdirectory(${directory})
 endforeach()
+option(COBLOB_BUILD_JAVA "Build the Java client, which needs a JDK" ON)
+if(COBLOB_BUILD_JAVA)
+  add_subdirectory(java)
+endif()
 include(cmake/install.cmake)
 
 if(BUILD_TESTING)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from support.commands import BUILD_DIRECTORY, run_command
+from support.commands import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_command
 from support.gateway import Gateway
 
 NOBODY_ID = 65534
@@ -81,3 +81,11 @@ def test_debian_package_runs_a_workload_without_privileges(public_directory, pre
     assert report["violation_count"] == report["writes"]["error_count"] == 0
     assert report["reads"]["count"] > 0
     assert report["writes"]["count"] > 0
+
+
+def test_packaged_jar_runs_alone_in_a_directory(shared_cluster, prefix, tmp_path):
+    shutil.copy(prefix / "share/java/coblob.jar", tmp_path)
+    shutil.copy(SOURCE_DIRECTORY / "examples" / "PriceBook.java", tmp_path)
+    environment = {"PATH": os.defpath, "COBLOB_SOCKET": shared_cluster.get_socket(0)}
+    result = run_command("java", "-cp", "coblob.jar", "PriceBook.java", cwd=tmp_path, env=environment)
+    assert result.stdout == b"spread: 200 basis points\n"
