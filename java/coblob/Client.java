@@ -49,8 +49,8 @@ public final class Client implements AutoCloseable {
 
   /** Returns the value without copying it, or null if the key is absent. A cached read makes no system call. */
   public View get(String key) {
-    long[] fields = new long[View.FIELD_COUNT];
-    return Native.getView(handle, encodeKey(key), fields) ? new View(fields, 0) : null;
+    ReadFrame frame = ReadFrame.getFrame();
+    return Native.getView(handle, frame.address, frame.storeKey(key)) ? frame.takeView() : null;
   }
 
   public View get(String key, ReadOptions options) {

@@ -24,9 +24,9 @@ public final class DatasetSnapshot implements AutoCloseable {
 
   /** Returns the value that key has in this generation, or null. A cached read makes no system call. */
   public View get(String key) {
-    long[] fields = new long[View.FIELD_COUNT];
-    return handle.callIfOpen(snapshot -> Native.getEntry(snapshot, encodeKey(key), fields)) ? new View(fields, 0)
-                                                                                            : null;
+    ReadFrame frame = ReadFrame.getFrame();
+    int keySize = frame.storeKey(key);
+    return handle.callIfOpen(snapshot -> Native.getEntry(snapshot, frame.address, keySize)) ? frame.takeView() : null;
   }
 
   public byte[] getBytes(String key) {

@@ -7,7 +7,6 @@ final class ExportedViews {
   // The garbage collector does not see the memory of views. So this requests a collection when that memory has doubled
   // and grown by this much, as the JDK does for its own direct buffers.
   private static final long MIN_GROWTH_BYTES = 256L << 20;
-  private static final long MIN_VIEW_BYTES = 4096;
 
   private static long exportedBytes;
   private static long minBytesSinceCollection;
@@ -16,13 +15,12 @@ final class ExportedViews {
 
   /** Returns a buffer whose collection releases owner. Each slice, duplicate and typed buffer refers to it. */
   static ByteBuffer exportView(long address, int size, long owner) {
-    long chargedBytes = Math.max(size, MIN_VIEW_BYTES);
     ByteBuffer buffer = (ByteBuffer) Native.wrapMemory(address, size);
     NativeHandle.CLEANER.register(buffer, () -> {
       Native.releaseView(owner);
-      addBytes(-chargedBytes);
+      addBytes(-size);
     });
-    if (addBytes(chargedBytes)) System.gc();
+    if (addBytes(size)) System.gc();
     return buffer;
   }
 

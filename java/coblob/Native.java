@@ -66,12 +66,13 @@ final class Native {
   static native void copyToBytes(long address, byte[] destination, int offset, int count);
   static native void copyToDoubles(long address, Object destination, int offset, int count);
   static native void copyToDirectBuffer(long address, Object destination, int count);
+  static native long getBufferAddress(Object buffer);
   static native Object wrapMemory(long address, int size);
 
   static native long connectClient(byte[] socketPath, long timeout, long prefault);
   static native void closeClient(Object client);
   static native long getMissCount(Object client);
-  static native boolean getView(Object client, byte[] key, long[] output);
+  static native boolean getView(Object client, long frame, int keySize);
   static native boolean getWithOptions(Object client, byte[] key, long[] options, long[] output);
   static native void getMany(Object client, Object[] keys, long[] options, long[] output);
   static native void getSnapshot(Object client, Object[] keys, long[] output);
@@ -100,7 +101,7 @@ final class Native {
   static native Object[] listPins(Object dataset);
   static native long collectGarbage(Object dataset);
   static native long getGeneration(Object snapshot);
-  static native boolean getEntry(Object snapshot, byte[] key, long[] output);
+  static native boolean getEntry(Object snapshot, long frame, int keySize);
   static native void getEntries(Object snapshot, Object[] keys, long[] output);
   static native Object[] listEntries(Object snapshot, byte[] prefix);
   static native long beginTransaction(Object dataset);

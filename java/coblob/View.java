@@ -13,6 +13,7 @@ import java.util.Objects;
  */
 public final class View implements AutoCloseable {
   static final int FIELD_COUNT = 4;
+  private static final int MAX_COPIED_SIZE = 16 << 10; // Such a copy costs less than a Cleaner.
 
   private final Thread thread = Thread.currentThread();
   private final long address;
@@ -22,11 +23,15 @@ public final class View implements AutoCloseable {
   private boolean isClosed;
   private ByteBuffer exportedBuffer; // If set, it owns the bytes.
 
+  View(long address, long size, long version, long owner) {
+    this.address = address;
+    this.size = (int) size;
+    this.version = version;
+    this.owner = owner;
+  }
+
   View(long[] fields, int offset) {
-    address = fields[offset];
-    size = (int) fields[offset + 1];
-    version = fields[offset + 2];
-    owner = fields[offset + 3];
+    this(fields[offset], fields[offset + 1], fields[offset + 2], fields[offset + 3]);
   }
 
   public int size() {
@@ -96,13 +101,15 @@ public final class View implements AutoCloseable {
   }
 
   /**
-   * Returns a read-only buffer of the bytes, which any thread may use, also after close. The bytes are then released
-   * only when the garbage collector frees it and all buffers that are derived from it.
+   * Returns a read-only buffer of the bytes, which any thread may use, also after close. Up to 16 KiB are copied. More
+   * are released only when the garbage collector frees the buffer and all that are derived from it.
    */
   public ByteBuffer asByteBuffer() {
     checkAccess();
-    if (size > 0 && exportedBuffer == null) exportedBuffer = ExportedViews.exportView(address, size, owner);
-    return (size > 0 ? exportedBuffer : ByteBuffer.allocate(0)).asReadOnlyBuffer().order(ByteOrder.LITTLE_ENDIAN);
+    if (size > MAX_COPIED_SIZE && exportedBuffer == null)
+      exportedBuffer = ExportedViews.exportView(address, size, owner);
+    ByteBuffer buffer = exportedBuffer != null ? exportedBuffer : ByteBuffer.wrap(toByteArray());
+    return buffer.asReadOnlyBuffer().order(ByteOrder.LITTLE_ENDIAN);
   }
 
   @Override

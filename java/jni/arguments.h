@@ -136,13 +136,38 @@ struct OptionalNumber : std::optional<uint64_t> {
   Timeout get_duration() const { return has_value() ? Timeout(std::chrono::nanoseconds(**this)) : std::nullopt; }
 };
 
-// Moves view to the four elements that coblob.View has, from index 4 * view_index on.
-inline void export_view(JNIEnv* environment, View& view, jlongArray output, size_t view_index = 0) {
+using ViewFields = std::array<jlong, 4>;
+
+// Afterwards, only a coblob.View with these fields can release view.
+inline ViewFields take_view_fields(View& view) {
   const auto [data, size, version, owner] = client::ViewAccess::take_fields(view);
-  const std::array<jlong, 4> fields{reinterpret_cast<jlong>(data), static_cast<jlong>(size),
-                                    static_cast<jlong>(version), static_cast<jlong>(owner)};
-  environment->SetLongArrayRegion(output, static_cast<jsize>(4 * view_index), 4, fields.data());
+  return {reinterpret_cast<jlong>(data), static_cast<jlong>(size), static_cast<jlong>(version),
+          static_cast<jlong>(owner)};
 }
+
+inline void export_view(JNIEnv* environment, View& view, jlongArray output, size_t view_index = 0) {
+  const ViewFields fields = take_view_fields(view);
+  environment->SetLongArrayRegion(output, static_cast<jsize>(fields.size() * view_index), fields.size(), fields.data());
+}
+
+// The memory of a coblob.ReadFrame.
+class ReadFrame {
+ public:
+  using JavaType = jlong;
+
+  ReadFrame(JNIEnv* /*environment*/, jlong address) : fields_(reinterpret_cast<ViewFields*>(address)) {}
+
+  std::string_view get_key(size_t size) const { return {reinterpret_cast<const char*>(fields_ + 1), size}; }
+  // Returns false if the key is absent.
+  jboolean export_result(Result<View> result) const {
+    if (!is_found(result)) return JNI_FALSE;
+    *fields_ = take_view_fields(*result);
+    return JNI_TRUE;
+  }
+
+ private:
+  ViewFields* fields_;
+};
 
 // Returns false if the key is absent.
 inline jboolean export_result(JNIEnv* environment, Result<View> result, jlongArray output) {

@@ -87,8 +87,8 @@ jlong get_miss_count(JNIEnv* /*environment*/, ClientHandle client) {
   return static_cast<jlong>(client->get_miss_count());
 }
 
-jboolean get_view(JNIEnv* environment, ClientHandle client, const Text& key, jlongArray output) {
-  return export_result(environment, client->get(*key), output);
+jboolean get_view(JNIEnv* /*environment*/, ClientHandle client, ReadFrame frame, jint key_size) {
+  return frame.export_result(client->get(frame.get_key(key_size)));
 }
 
 jboolean get_with_options(JNIEnv* environment, ClientHandle client, const Text& key, const ReadArgument& options,

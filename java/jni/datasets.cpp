@@ -54,8 +54,8 @@ jlong get_generation(JNIEnv* /*environment*/, SnapshotHandle snapshot) {
   return static_cast<jlong>(snapshot->generation());
 }
 
-jboolean get_entry(JNIEnv* environment, SnapshotHandle snapshot, const Text& key, jlongArray output) {
-  return export_result(environment, snapshot->get(*key), output);
+jboolean get_entry(JNIEnv* /*environment*/, SnapshotHandle snapshot, ReadFrame frame, jint key_size) {
+  return frame.export_result(snapshot->get(frame.get_key(key_size)));
 }
 
 void get_entries(JNIEnv* environment, SnapshotHandle snapshot, const TextList& keys, jlongArray output) {

@@ -34,6 +34,10 @@ void copy_to_direct_buffer(JNIEnv* environment, jlong address, jobject destinati
               static_cast<std::byte*>(environment->GetDirectBufferAddress(destination)));
 }
 
+jlong get_buffer_address(JNIEnv* environment, jobject buffer) {
+  return reinterpret_cast<jlong>(environment->GetDirectBufferAddress(buffer));
+}
+
 jobject wrap_memory(JNIEnv* environment, jlong address, jint size) {
   return environment->NewDirectByteBuffer(reinterpret_cast<void*>(address), size);
 }
@@ -46,6 +50,7 @@ void register_view_methods(JNIEnv* environment) {
   register_method<copy_to_bytes>(environment, "copyToBytes");
   register_method<copy_to_doubles>(environment, "copyToDoubles");
   register_method<copy_to_direct_buffer>(environment, "copyToDirectBuffer");
+  register_method<get_buffer_address>(environment, "getBufferAddress");
   register_method<wrap_memory>(environment, "wrapMemory");
 }
 

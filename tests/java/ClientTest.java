@@ -78,6 +78,7 @@ class ClientTest extends ClientFixture {
     for (String name : keys) client.put(name, new byte[name.length()]);
     assertEquals(keys, remoteClient.list(key).stream().map(BlobInfo::key).toList());
     assertEquals(keys.subList(1, 3), client.list(key, keys.get(0), 2).stream().map(BlobInfo::key).toList());
+    for (String name : keys) assertEquals(name.length(), remoteClient.getBytes(name).length);
     assertEquals(keys.size(), client.deletePrefix(key));
   }
 
