@@ -194,6 +194,30 @@ TEST_F(EvictionScenario, PutWaitsForTheEvictionsThatMakeItsRoom) {
   EXPECT_EQ(get_read_status(0), Status::kOk);
 }
 
+TEST_F(EvictionScenario, OnlyEvictablePutsWaitBehindOneThatNeedsEvictions) {
+  config_.node.replica_bytes = 10'000;
+  start_cluster();
+  write_key(writer_, {.key = 0, .value_size = 6000, .is_evictable = true});
+  run_for(100ms);
+  // No eviction commits.
+  MessageHold& appends = hold_messages<Append>(owner_, first_backup_);
+  const Future<WriteOutcome> large_put = start_write(writer_, {.key = 1, .value_size = 5000});
+  std::set<std::string> reserved_keys;
+  std::map<ValueId, std::string> keys;
+  hold_matching_messages([&](const RoutedMessage& routed) {
+    if (const auto* request = std::get_if<StageRequest>(&routed.message)) keys[request->payload.id] = request->blob_key;
+    if (const auto* reply = std::get_if<StageReply>(&routed.message);
+        reply != nullptr && routed.origin == first_backup_)
+      reserved_keys.insert(keys[reply->id]);
+    return false;
+  });
+  const Future<WriteOutcome> evictable_put = start_write(writer_, {.key = 2, .is_evictable = true});
+  const Future<WriteOutcome> small_put = start_write(writer_, {.key = 3});
+  EXPECT_EQ(reserved_keys, std::set<std::string>{"k3"});
+  appends.release_messages();
+  for (const auto* put : {&large_put, &evictable_put, &small_put}) finish_write(*put);
+}
+
 TEST_F(EvictionScenario, RetryOfTheWriteThatFilledTheQuotaIsNotRefused) {
   start_cluster();
   set_policy({.quota_bytes = 2000});

@@ -62,14 +62,19 @@ StagedValues::Wait StagedValues::find_wait(const StageRequest& request) const {
   return missing_bytes <= get_free_bytes(used_bytes, evictable_bytes) ? Wait::kEvictableWrites : Wait::kNone;
 }
 
+bool StagedValues::must_wait(const StageRequest& request) const {
+  const uint64_t missing_bytes = get_missing_bytes(request);
+  if (missing_bytes == 0 || request.frees_memory) return false;
+  if (waiting_requests_.empty()) return find_wait(request) != Wait::kNone;
+  // The evictions for a large value can take seconds.
+  if (!request.payload.is_evictable && missing_bytes <= context_.get_free_replica_bytes()) return false;
+  // A write that can never fit must not cause evictions.
+  return missing_bytes <= get_free_bytes(context_.blob_bytes, context_.evictable_bytes);
+}
+
 void StagedValues::handle_request(NodeId sender, StageRequest request) {
   if (!request.payload.is_large()) return;
-  const uint64_t missing_bytes = get_missing_bytes(request);
-  // A write that can never fit must not cause evictions.
-  const uint64_t max_bytes = get_free_bytes(context_.blob_bytes, context_.evictable_bytes);
-  const bool waits = missing_bytes > 0 && !request.frees_memory &&
-                     (waiting_requests_.empty() ? find_wait(request) != Wait::kNone : missing_bytes <= max_bytes);
-  if (waits) return queue_request(sender, std::move(request));
+  if (must_wait(request)) return queue_request(sender, std::move(request));
   remove_waiting_request(request.payload.id);
   serve_request(sender, std::move(request));
 }

@@ -22,7 +22,7 @@ class StagedValues {
   // The size of payload does not matter, or smaller values would starve it. So the last one can exceed staging_bytes.
   // One writer gets half of that limit, because it may be slow.
   bool has_room(const Payload& payload) const;
-  // A request that fits only after evictions waits for them, and later requests wait behind it.
+  // A request that fits only after evictions waits for them, and later evictable ones wait behind it.
   void handle_request(NodeId sender, StageRequest request);
   void serve_waiting_requests();
   // Ends the pull. Returns the value, or null if it has not arrived.
@@ -64,6 +64,7 @@ class StagedValues {
   bool exceeds_repair_limit(uint64_t missing_bytes) const;
   // Returns what must end before request can have its memory. kNone if it has room now, or if no wait would help.
   Wait find_wait(const StageRequest& request) const;
+  bool must_wait(const StageRequest& request) const;
   void queue_request(NodeId sender, StageRequest request);
   void remove_waiting_request(ValueId id);
   void refuse_evictable_requests();
