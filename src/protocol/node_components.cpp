@@ -181,7 +181,7 @@ Time Node::Components::advance() {
     if (context.has_joined) has_more_work = send_batches() || has_more_work;
   }
   if (context.has_joined) has_more_work = persistence.log.send_batches() || has_more_work;
-  policies.editor.continue_updates();
+  if (policies.editor.has_updates()) policies.editor.continue_updates();
   if (is_tick_due) schedule_tick(tick_interval);
   const Time resume_time = update_send_rates();
   has_more_work = subscriptions.table.deliver_pending_events() || has_more_work;

@@ -42,7 +42,7 @@ void Evictor::handle_request(const EvictionRequest& request) {
   }
 }
 
-void Evictor::send_batches() {
+void Evictor::continue_evictions() {
   is_plan_due_ = false;
   if (context_.evictable_bytes != 0) request_memory();
   for (auto next = work_.begin(); next != work_.end();)

@@ -17,7 +17,9 @@ class Evictor {
   Evictor(Context& context, Router& router, ShardTable& table) : context_(context), router_(router), table_(table) {}
 
   void handle_request(const EvictionRequest& request);
-  void send_batches();
+  void send_batches() {
+    if (context_.evictable_bytes != 0 || is_plan_due_ || !work_.empty()) continue_evictions();
+  }
   Time get_next_timer_time() const { return is_plan_due_ ? next_plan_time_ : kDistantFuture; }
 
  private:
@@ -31,6 +33,7 @@ class Evictor {
   // The evictable bytes of this node, and their room.
   using MemoryState = std::pair<uint64_t, uint64_t>;
 
+  void continue_evictions();
   void request_memory();
   // Returns false once work is finished.
   bool continue_work(ShardId shard, ShardWork& work);

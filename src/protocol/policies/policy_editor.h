@@ -14,6 +14,7 @@ class PolicyEditor {
       : context_(context), metadata_(metadata), accounts_(accounts) {}
 
   void start_update(const WriteOperation& operation, OperationService::WriteCallback callback);
+  bool has_updates() const { return !updates_.empty(); }
   void continue_updates();
   void abort_updates();
 

@@ -32,7 +32,7 @@ void UsageReporter::count_replicas() {
   has_uncounted_replicas_ = false;
 }
 
-bool UsageReporter::send_batches() {
+bool UsageReporter::continue_reports() {
   const PolicyTable& policies = *context_.map.get_policies();
   if (policies.get_revision() != revision_) {
     revision_ = policies.get_revision();

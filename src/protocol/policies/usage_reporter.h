@@ -14,11 +14,14 @@ class UsageReporter {
   void handle_reply(const UsageReply& reply);
   void handle_query(const UsageQuery& query);
   // Returns true if it has left work for a later event.
-  bool send_batches();
+  bool send_batches() {
+    return (has_uncounted_replicas_ || context_.map.get_policies()->get_revision() != 0) && continue_reports();
+  }
   void run_timers();
   Time get_next_timer_time() const { return is_report_due_ ? next_report_time_ : kDistantFuture; }
 
  private:
+  bool continue_reports();
   void count_replicas();
   void send_report(QuotaAccounts::PolicySet policies);
   void add_reservations(UsageReport& report) const;

@@ -128,7 +128,7 @@ void WriteAdmission::queue_attempt(ReceivedAttempt attempt) {
 
 // Shards share the windows of their backups, so they take turns. One that must wait keeps its place.
 void WriteAdmission::order_queued_writes() {
-  decide_quota_waits();
+  if (!quota_waits_.empty()) decide_quota_waits();
   if (queued_shards_.empty()) return;
   std::deque<ShardId> blocked_shards;
   for (size_t count = 0; !queued_shards_.empty() && count < kMaxEntriesPerEvent; queued_shards_.pop_front()) {
