@@ -319,7 +319,6 @@ TEST_F(ReplicaBudgetScenario, ShardThatGrowsDuringAMoveFitsOnItsNewMember) {
   EXPECT_FALSE(get_record().has_member(writer_));
 }
 
-// A known issue of the README.
 TEST_F(ReplicaBudgetScenario, ConsentEndsWithItsReservation) {
   constexpr ShardId kOtherShard{1};
   start_with_two_shards(kOtherShard);
@@ -332,8 +331,7 @@ TEST_F(ReplicaBudgetScenario, ConsentEndsWithItsReservation) {
   put_blobs(kOtherShard, 6);
   replies.release_messages();
   write.wait_for_outcome();
-  const uint64_t used_bytes = get_used_bytes(second_backup_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(used_bytes, config_.node.replica_bytes * 9 / 8), "used_bytes");
+  EXPECT_LE(get_used_bytes(second_backup_), config_.node.replica_bytes * 9 / 8);
 }
 
 TEST_F(ReplicaBudgetScenario, SpareCountsTheWritesThatItHasConsentedTo) {

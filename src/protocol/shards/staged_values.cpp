@@ -1,12 +1,6 @@
 #include "protocol/shards/staged_values.h"
 
 namespace coblob::protocol {
-namespace {
-
-// The owner repeats its request until it orders or cancels the write.
-constexpr Duration kStageRetention = 2 * kMaxRetryTimeout;
-
-}  // namespace
 
 bool StagedValues::has_room(const Payload& payload) const {
   if (values_.empty() || values_.contains(payload.id)) return true;

@@ -8,6 +8,9 @@
 
 namespace coblob::protocol {
 
+// The owner repeats its request until it orders or cancels the write.
+inline constexpr Duration kStageRetention = 2 * kMaxRetryTimeout;
+
 inline ValueId get_stage_id(const RequestId& request) { return {request.origin, request.sequence}; }
 
 // What this node keeps as a replica for writes that have not reached its log: reserved memory, and large values.

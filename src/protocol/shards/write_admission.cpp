@@ -288,6 +288,7 @@ void WriteAdmission::handle_stage_reply(NodeId sender, const StageReply& reply) 
   if (stage.awaited_members.contains(sender) && reply.bytes_per_second != 0)
     stage.member_bytes_per_second = reply.bytes_per_second;
   stage.awaited_members.erase(sender);
+  if (std::ranges::count(stage.members, sender) > 0) stage.consent_times.raise_times(NodeSet({sender}), context_.now);
   stage.awaited_sharers.erase(sender);
   check_stage(reply.id, stage);
 }
@@ -329,6 +330,9 @@ bool WriteAdmission::raise_reservation(ValueId id, Stage& stage) {
 }
 
 void WriteAdmission::check_stage(ValueId id, Stage& stage) {
+  // A member that gets no repeated request ends its reservation.
+  stage.awaited_members |= NodeSet(stage.members) -
+                           stage.consent_times.get_nodes_since(context_.now - kStageRetention + 2 * kResponseTimeout);
   stage.awaited_sharers &= context_.detector.get_responsive_nodes() - context_.health.get_slow_nodes();
   const std::vector<NodeId> members = context_.map.get_record(stage.attempt.request.shard).get_nodes();
   if (members != stage.members) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "protocol/common/node_times.h"
 #include "protocol/shards/quota_accounts.h"
 #include "protocol/shards/shard_table.h"
 #include "protocol/shards/staged_values.h"
@@ -52,7 +53,8 @@ class WriteAdmission {
     std::vector<NodeId> members;
     uint64_t reserved_bytes = 0;
     NodeSet awaited_members;
-    NodeSet sharers;  // Those that preload the value.
+    NodeTimes consent_times;  // Of the last answer of each member.
+    NodeSet sharers;          // Those that preload the value.
     NodeSet awaited_sharers;
     std::vector<TreeEdge> tree;
     std::vector<NodeId> parents;           // The nodes from which a sharer's pull may start.
