@@ -1,5 +1,6 @@
 #include "protocol/leases/capacity_estimator.h"
 
+#include "protocol/cluster/placement.h"
 #include "test_context.h"
 
 namespace coblob::protocol {
@@ -205,6 +206,63 @@ TEST(CapacityEstimatorTest, PromptOwnerWithABacklogFirstGivesUpOwnership) {
   root.change_members({2, 1, 3});
   run_phase(backlog, root.context, estimator);
   EXPECT_EQ(format_levels(estimator.make_cluster_health(), root.context.map.get_roster()), "S----");
+}
+
+TEST(CapacityEstimatorTest, FormerOwnerGetsTimeToWorkOffItsBacklog) {
+  TestNode root(4);
+  CapacityEstimator estimator(root.context);
+  run_phase({.duration = 1s, .write_wait = 2s, .nodes = {1}, .cpu_loss_percent = 20}, root.context, estimator);
+  root.change_members({2, 1, 3});
+  run_phase({.duration = 300ms, .write_wait = 2300ms, .nodes = {1}, .cpu_loss_percent = 20}, root.context, estimator);
+  run_phase({.duration = 1s, .nodes = {1}, .cpu_loss_percent = 20}, root.context, estimator);
+  EXPECT_EQ(format_levels(estimator.make_cluster_health(), root.context.map.get_roster()), "w----");
+}
+
+TEST(CapacityEstimatorTest, LevelsAreCurrentOnlyWhileMostNodesReport) {
+  TestNode root(4);
+  CapacityEstimator estimator(root.context);
+  run_phase({1s}, root.context, estimator);
+  EXPECT_TRUE(estimator.make_cluster_health().are_levels_current);
+  for (int count = 0; count < 8; ++count, root.context.now += 80ms) estimator.record_report({}, to_set({3, 4}));
+  EXPECT_FALSE(estimator.make_cluster_health().are_levels_current);
+}
+
+TEST(CapacityEstimatorTest, WeightFollowsTheWritesAndSharersOfAShard) {
+  constexpr size_t kShardCount = 100;
+  const struct {
+    const char* name;
+    int writes_per_second;
+    size_t sharer_count;
+    uint64_t mean_load;
+    double expected_weight;
+  } cases[] = {
+      {"the mean load", 100, 4, 500, 1},
+      {"many writes", 600, 4, 500, 6},
+      {"many sharers", 110, 400, 500, 5},
+      {"three times the mean is not reported", 300, 4, 500, 1},
+      {"at most the shards of two nodes", 6000, 4, 500, 40},
+  };
+  for (const auto& row : cases) {
+    NullEnvironment environment;
+    Context context({.id = NodeId{1}}, environment, Time(1h));
+    context.map.set_shard_listener([](ShardId, const ShardRecord&) {});
+    context.map.apply_nodes(make_node_records(5, 5));
+    context.map.apply_cluster({1, {.shard_count = kShardCount}, place_initial_members(context.map, kShardCount)});
+    CapacityEstimator estimator(context);
+    const auto run_for = [&](Duration duration, int writes_per_second) {
+      for (const Time end_time = context.now + duration; context.now < end_time; context.now += 100ms) {
+        for (int count = 0; count < writes_per_second / 10; ++count)
+          context.shard_loads.record_write(kShard, row.sharer_count);
+        HealthReport report;
+        context.shard_loads.add_to_report(report, {.shard_load_sum = kShardCount * row.mean_load}, kShardCount,
+                                          context.now);
+        estimator.record_report(report, context.map.get_roster());
+      }
+      return estimator.get_shard_weights().contains(kShard) ? estimator.get_shard_weights().at(kShard) : 1;
+    };
+    EXPECT_NEAR(run_for(20s, row.writes_per_second), row.expected_weight, 0.2) << row.name;
+    EXPECT_EQ(run_for(40s, 0), 1) << row.name;
+  }
 }
 
 TEST(CapacityEstimatorTest, NewRootContinuesWithThePublishedLevels) {

@@ -177,6 +177,16 @@ TEST_F(SpareScenario, ReplicasReturnToARestartedFailureDomain) {
   RecoveryChecks(*cluster_).check_stability();
 }
 
+TEST_F(SpareScenario, NewNodeSoonGetsItsShareOfManyShards) {
+  extra_host_count_ = 1;
+  start_cluster(5, 6, 40, /*shards_per_node=*/120);
+  Daemon& daemon = cluster_->start_daemon(5);
+  cluster_->context.run_for(20s);
+  const protocol::NodeLoad load = daemon.get_node().get_context().map.get_load(daemon.get_id());
+  EXPECT_EQ(load.replica_count, 300);
+  EXPECT_EQ(load.owned_shard_count, 100);
+}
+
 TEST_F(SpareScenario, LastNodeOfAFailureDomainTakesAllShardsIfTheyFit) {
   start_cluster(6, 3, 45);
   drain_hosts({0});

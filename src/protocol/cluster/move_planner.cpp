@@ -204,7 +204,7 @@ class MovePlanner {
         std::ranges::max(backups, {}, [this](NodeId node) { return std::pair(get_level(node), get_round_trip(node)); });
     // A weak backup is only likely to hold up writes. That is worth a copy for a shard that lacks a successor, and for
     // the few that have most of the writes.
-    const bool is_copy_useful = needs_successor || get_weight(shard) >= kMinHeavyWeight;
+    const bool is_copy_useful = is_owner_weak || get_weight(shard) >= kMinHeavyWeight;
     const CapacityLevel min_level = is_copy_useful && are_all_complete ? CapacityLevel::kWeak : CapacityLevel::kSlow;
     if (get_level(worst_backup) < min_level) return std::nullopt;
     return Move{MoveKind::kReplacement, worst_backup};
