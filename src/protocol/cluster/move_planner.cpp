@@ -104,8 +104,8 @@ class MovePlanner {
       if (predicate(update)) shards.push_back(update.shard);
     }
     const auto light_shards =
-        std::ranges::stable_partition(shards, [this](ShardId shard) { return get_weight(shard) > 1; });
-    std::ranges::stable_sort(shards.begin(), light_shards.begin(), std::greater(),
+        std::stable_partition(shards.begin(), shards.end(), [this](ShardId shard) { return get_weight(shard) > 1; });
+    std::ranges::stable_sort(shards.begin(), light_shards, std::greater(),
                              [this](ShardId shard) { return get_weight(shard); });
     return shards;
   }
