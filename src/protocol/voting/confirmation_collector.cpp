@@ -68,6 +68,7 @@ void ConfirmationCollector::run_timers() {
     handle_new_entries();
   } else {
     has_new_entries_ = is_round_due_ = false;
+    notified_nodes_ = {};
     retry_time_ = root_round_time_ = kDistantFuture;
   }
   if (context_.now >= get_next_round_time()) start_round();
@@ -81,7 +82,6 @@ void ConfirmationCollector::count_confirmations() {
   // The router sends nothing to a node whose stop has taken effect, but that node waits for the notice.
   router_.multicast_message(notified_nodes_.to_vector(), RecordNotice{{*position, context_.log.get_newest_position()}});
   context_.log.mark_effective(*position);
-  if (!context_.log.has_pending_entries()) notified_nodes_ = {};
   retry_count_ = 0;
 }
 
@@ -145,12 +145,11 @@ void ConfirmationCollector::start_round() {
   if (std::exchange(is_round_due_, false)) retry_count_ = 0;
   retry_time_ = context_.now + context_.get_retry_timeout(retry_count_++);
 
-  // Each node that gets the request from this one also gets a notice of the effect. The lease cycles tell the others.
+  // The lease cycles tell the members of a tree about the effect. The other targets get a notice.
   for (const auto& [leader, children] : tree_.get_groups()) {
     if (leader == context_.config.id) continue;
     request.children = children;
     router_.send_message(leader, request);
-    notified_nodes_.insert(leader);
     targets -= children;
     targets.erase(leader);
   }
