@@ -60,3 +60,6 @@ Five older mutations do not fail their scenario, and did not in 0.4.0 either: `i
 `saved_replica_of_a_member_counted_as_a_third_copy`. Four others stopped failing with the quorum, which had removed the situation from their
 scenarios: the first nodes of a staggered start no longer serve, a forced declaration ends a crashed member, and no owner lists an expelled node.
 Each has a scenario again.
+
+Three of the surviving mutations later got scenarios of their own. A root that only sends, or that announces old reports, no longer delays a write since the read lease, but
+it keeps a failed node responsive, and so a voter and a spare. The scenario of the saved replica had been repaired by a spare before its crashes.

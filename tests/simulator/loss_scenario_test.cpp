@@ -438,5 +438,27 @@ TEST_F(LateSwapScenario, OneCrashAndTwoDrainsWithoutEtcd) {
   expect_readable_version(reader_, version_);
 }
 
+// The last two members are owner_ and the successor of first_backup_, whose saved replica is therefore no third copy.
+TEST_F(LossScenario, RecoveryDoesNotAwaitThePredecessorOfALostMember) {
+  const Version version = start_with_cached_value();
+  MessageHold& spare_requests = hold_messages<protocol::SpareRequest>(kAnyNode, kAnyNode);
+  stop_node(first_backup_);
+  const NodeId successor = restart_from_saved_file(first_backup_);
+  run_for(1s);
+  protocol::ShardRecord record = get_record().make_successor({owner_, successor});
+  record.successions = {{first_backup_, successor}};
+  store_record(record);
+  run_for(1s);
+  ASSERT_EQ(get_record().get_nodes(), record.get_nodes());
+
+  crash_node(successor);
+  cluster_->delete_saved_file(get_daemon(successor).get_host());
+  start_successor(successor);
+  restart_node(owner_);
+  spare_requests.stop_holding();
+  run_for(20s);
+  expect_readable_version(writer_, version);
+}
+
 }  // namespace
 }  // namespace coblob::simulator

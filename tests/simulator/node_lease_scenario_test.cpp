@@ -337,6 +337,15 @@ TEST_F(NodeLeaseScenario, LapseOfARootThatOnlySendsIsProved) {
   EXPECT_LT(measure_write(), 2 * config_.node.node_lease + 200ms);
 }
 
+// Its own announcements would otherwise keep it a voter, a grantor and a spare.
+TEST_F(NodeLeaseScenario, RootThatOnlySendsIsExpelled) {
+  const NodeId root = get_state(reader_).map.get_root_candidates().front();
+  hold_matching_messages([root](const RoutedMessage& routed) { return routed.destination == root; });
+  run_for(5s);
+  EXPECT_FALSE(get_state(reader_).detector.is_responsive(root));
+  EXPECT_FALSE(cluster_->log_monitor.get_voters().contains(root));
+}
+
 TEST_F(NodeLeaseScenario, LapseEndsACacheLeaseThatHasNotExpired) {
   hold_messages<Invalidation>(kAnyNode, reader_);
   get_daemon(reader_).get_loop().pause_now(1200ms);

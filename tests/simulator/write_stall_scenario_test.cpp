@@ -73,6 +73,16 @@ TEST_F(WriteStallScenario, ResumedRootDoesNotListAFailedNodeAgain) {
   EXPECT_LT(measure_stall_milliseconds(), 1000);
 }
 
+TEST_F(WriteStallScenario, ResumedRootDoesNotNameAFailedNodeAgain) {
+  start_with_cached_value();
+  const protocol::Context& state = get_daemon(writer_).get_node().get_context();
+  get_daemon(state.map.get_root_candidates().front()).get_loop().pause_now(2s);
+  run_for(100ms);
+  get_daemon(reader_).get_loop().pause_now(1h);
+  run_for(1s);
+  EXPECT_FALSE(cluster_->context.run_until([&] { return state.detector.is_responsive(reader_); }, 3s));
+}
+
 // The same node replaces the root during both of its pauses.
 TEST_F(WriteStallScenario, FormerRootDoesNotNameAFailedNodeAgain) {
   start_with_cached_value();
