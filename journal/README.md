@@ -18,6 +18,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Datasets](datasets.md)
 - [Quotas, eviction and `set_ttl`](policies.md)
 - [Cache-only nodes](cache-only-nodes.md)
+- [Which parent a child gets](parent-choice.md)
 - [Cache-only nodes on many machines](thousand-machines.md)
 - [Surviving a power loss](persistence.md)
 - [A restart that keeps its replicas](restart-keeps-replicas.md)
@@ -45,6 +46,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Confirmation rounds](confirmation-rounds.md)
 - [The quorum lease and its duration](quorum-lease.md)
 - [Starts, stops and repairs under a quorum](starts-and-repairs.md)
+- [Forgetting departed nodes](departed-nodes.md)
 - [etcd's NOSPACE alarm](space-alarm.md)
 - [Surviving one mistake of an operator, a clock or etcd](operator-mistakes.md)
 - [etcd client](etcd-client.md)

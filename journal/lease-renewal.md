@@ -72,3 +72,9 @@ which costs 4% more lease messages.
 The effect of the stricter pull count on a bulk load over real links was not measured. By estimate, a lapse remains possible
 if both backups are roots and fail about 150 ms apart, because the two gaps in the ownership lease then add up. A message
 that grants the shard to all nodes right after the repair would gain one more cycle; it was not built.
+
+## Two levels at every size
+
+Below 32 nodes the trees were flat, so small clusters, the scenarios and the process tests ran other code than large ones. The groups now always have the square root of
+the node count, and a root never leads one. A confirmation round of a small cluster takes a third round trip; all scenario and timing tests kept their bounds. A root still
+addresses a group of up to six nodes directly if the other trees use all its nodes.

@@ -61,6 +61,7 @@ would need about 4.5 s for the second row. That was not run.
   replace the third, if it learns of no second refusal during two entries.
   In a script with one refusal, that happened in 3 of 40 runs for a fully replicated shard, and only with another entry that told the minority of its intent's
   effect. During a repair, which needs no intent, it happened in 24 of 24. A crash of two of the three new members then lost no write, so only availability is at stake.
+  Every refusal now voids the earlier answers, as in the model. The lease cycle overlaps the wait for the crashed node's leases, and no timing test changed its result.
 - **No voter.** If the nodes with the replicas are expelled and all others then drain, no voter is left, and no entry could ever take
   effect again. A random seed found that. The voters must be a function of the records, so the fallback is the expelled or drained
   node with the highest ID. With all expelled nodes as the fallback, a root would expel a silent one of them again and again.
