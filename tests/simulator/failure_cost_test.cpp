@@ -104,6 +104,7 @@ TEST(FailureCostTest, CrashOfAThird) {
   PacketCounter counter(cluster);
   simulation.run_for(1s);
   counter.take_max_count();
+  cluster.network.limit_packet_rate({9000, 500ms});
   std::vector<HostIndex> hosts;
   for (HostIndex host = 1; host < node_count; host += kDomainCount) hosts.push_back(host);
   for (const HostIndex host : hosts) simulation.exclude_host(host);

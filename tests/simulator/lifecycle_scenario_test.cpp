@@ -428,21 +428,26 @@ TEST_F(LifecycleScenario, DaemonConfirmsNothingUntilItsFileIsMarked) {
 TEST_F(LifecycleScenario, BlankDaemonDoesNotConfirmARepair) {
   start_hosts(3);
   stop_hosts(*cluster_, all_hosts_);
+  std::vector<HostIndex> hosts = all_hosts_;
+  std::ranges::sort(hosts, {}, [this](HostIndex host) {
+    return protocol::decode_log_image(cluster_->get_saved_file(host).record_log)->get_newest_position().index;
+  });
+  const HostIndex blank_host = hosts.front();
+  const HostIndex repairing_host = hosts.back();
   replace_etcd_data();
   start_daemons(all_hosts_);
-  // Host 2 answers the survey, but loses its disk before it has confirmed the repair.
-  cluster_->metadata.set_outage(2, 1h);
-  const Status status = std::min({operator_->repair_etcd(0, {}, 3s), operator_->repair_etcd(1, {}, 3s)});
-  ASSERT_EQ(status, Status::kTimeout);
-  crash_daemons({2});
-  cluster_->get_disk(2) = {};
-  cluster_->metadata.set_outage(2, 0h);
-  start_daemons({2});
-  EXPECT_EQ(repair_etcd(0), Status::kPermissionDenied);
-  EXPECT_THAT(operator_->get_last_output(), HasSubstr("Without a log: h2."));
-  EXPECT_THAT(get_status(2).wait_reason, HasSubstr("has lost its record log"));
-  EXPECT_EQ(repair_etcd(0, {.is_forced = true}), Status::kOk);
-  expect_salvaged_value(2);
+  // That host answers the survey, but loses its disk before it has confirmed the repair.
+  cluster_->metadata.set_outage(blank_host, 1h);
+  ASSERT_EQ(operator_->repair_etcd(repairing_host, {}, 3s), Status::kTimeout);
+  crash_daemons({blank_host});
+  cluster_->get_disk(blank_host) = {};
+  cluster_->metadata.set_outage(blank_host, 0h);
+  start_daemons({blank_host});
+  EXPECT_EQ(repair_etcd(repairing_host), Status::kPermissionDenied);
+  EXPECT_THAT(operator_->get_last_output(), HasSubstr("Without a log: " + get_host_name(blank_host) + "."));
+  EXPECT_THAT(get_status(blank_host).wait_reason, HasSubstr("has lost its record log"));
+  EXPECT_EQ(repair_etcd(repairing_host, {.is_forced = true}), Status::kOk);
+  expect_salvaged_value(blank_host);
 }
 
 TEST_F(LifecycleScenario, CrashedNodesRefuseAnOlderSnapshot) {

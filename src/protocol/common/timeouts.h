@@ -60,7 +60,8 @@ inline constexpr Duration kRemovalTimeout = 3s;
 inline constexpr Duration kQuorumCheckDelay = 10s;
 // To change the voters, each root waits this much longer than the one before it, which may lack etcd.
 inline constexpr Duration kDelayPerRootRank = kMaxRetryTimeout / 2;
-// A leader holds a confirmation for at most this long.
+// A leader holds a confirmation for at most this long, and the first root the shard records that follow a pending
+// entry.
 inline constexpr Duration kMaxMergeDelay = kResponseTimeout / 16;
 // A root leaves a round to the one before it for this long, and a round trip.
 inline constexpr Duration kMinRankDelay = 8ms;

@@ -40,16 +40,19 @@ void RecordProposer::advance_proposal(ShardId shard) {
   if (context_.quorum_lease.find_majority_time() < proposal.min_majority_time) return;
   proposal.is_submitted = true;
   RecordChange change = context_.log.make_change(encode_record(ShardUpdate{shard, 0, proposal.record}));
-  metadata_.propose_entry(
-      {.kind = EntryKind::kShardChange, .changes = {std::move(change)}, .batching_peer = tree_.find_first_root()},
-      [this, shard, epoch](ProposalOutcome outcome) {
-        const auto found = proposals_.find(shard);
-        if (found == proposals_.end() || found->second.record.epoch != epoch) return;
-        if (outcome == ProposalOutcome::kUnknown && context_.map.get_record(shard).epoch < epoch)
-          return complete_proposal(shard, false);
-        found->second.is_submitted = false;
-        advance_proposal(shard);
-      });
+  const NodeId root = tree_.find_first_root();
+  metadata_.propose_entry({.kind = EntryKind::kShardChange,
+                           .changes = {std::move(change)},
+                           .batching_peer = root,
+                           .relay = tree_.find_parent(root)},
+                          [this, shard, epoch](ProposalOutcome outcome) {
+                            const auto found = proposals_.find(shard);
+                            if (found == proposals_.end() || found->second.record.epoch != epoch) return;
+                            if (outcome == ProposalOutcome::kUnknown && context_.map.get_record(shard).epoch < epoch)
+                              return complete_proposal(shard, false);
+                            found->second.is_submitted = false;
+                            advance_proposal(shard);
+                          });
 }
 
 }  // namespace coblob::protocol

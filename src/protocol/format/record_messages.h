@@ -48,8 +48,11 @@ struct SwapRequest {
   EntryKind kind = EntryKind::kEmpty;
   std::vector<RecordChange> changes;
   std::vector<NodeId> forced_voters;
-  bool is_exclusive = false;      // The entry must directly follow sender_positions.newest.
-  bool is_first_attempt = false;  // The reply then waits for the effect of the entry, and also reports a failure.
+  bool is_exclusive = false;  // The entry must directly follow sender_positions.newest.
+  // Set in a first attempt, which any other receiver passes on to this node. The reply then waits for the effect of the
+  // entry, and also reports a failure.
+  NodeId batching_peer = kNoNode;
+  NodeId proposer = kNoNode;  // Set by the node that passes it on.
 };
 
 // etcd has answered the receiver of a SwapRequest, whose log now includes the outcome.

@@ -252,6 +252,11 @@ std::vector<NodeId> LeaseTree::get_active_roots() const {
   return roots;
 }
 
+NodeId LeaseTree::find_parent(NodeId root) const {
+  const auto tree = trees_.find(root);
+  return tree != trees_.end() && context_.detector.is_responsive(tree->second.parent) ? tree->second.parent : root;
+}
+
 NodeId LeaseTree::find_first_root() const {
   std::vector<NodeId> roots = get_active_roots();
   std::erase_if(roots, [this](NodeId root) { return context_.detector.has_exited(root); });

@@ -54,6 +54,8 @@ class LeaseTree {
   std::vector<NodeId> get_active_roots() const;
   // Returns kNoNode if no root is active.
   NodeId find_first_root() const;
+  // Returns the node from which the last announcement of root came, or root if that node is not responsive.
+  NodeId find_parent(NodeId root) const;
   // Returns the groups of this node's last cycle, or none if it is no root.
   std::span<const Group> get_groups() const { return is_root() ? groups_ : std::span<const Group>(); }
 

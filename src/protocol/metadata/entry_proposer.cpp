@@ -6,6 +6,7 @@ namespace coblob::protocol {
 namespace {
 
 constexpr Duration kFirstAttemptInterval = kResponseTimeout / 4;
+constexpr Duration kRelayInterval = kResponseTimeout / 8;
 
 bool is_entry_of(const RecordEntry& entry, const Proposal& proposal) {
   return entry.kind == proposal.kind && entry.forced_voters == proposal.forced_voters &&
@@ -36,13 +37,12 @@ void EntryProposer::propose_entry(Proposal proposal, ProposalCallback callback) 
   // An earlier proposal can have stored the same changes.
   const uint64_t searched_index = proposal.changes.empty() ? newest.index : effective.index;
   const NodeId peer = proposal.batching_peer;
+  if (proposal.relay == kNoNode || has_peer_failed(proposal.relay)) proposal.relay = peer;
   PendingProposal& pending = proposals_[id] = {.proposal = std::move(proposal),
                                                .callback = std::move(callback),
                                                .base = newest,
                                                .searched_index = searched_index};
-  if (peer == kNoNode || peer == context_.config.id ||
-      (peer == failed_batching_peer_ && context_.now < failure_expiry_))
-    return queue_direct_attempt(id, pending);
+  if (peer == kNoNode || peer == context_.config.id || has_peer_failed(peer)) return queue_direct_attempt(id, pending);
   pending.batching_start = context_.now;
   unsent_ids_.push_back(id);
 }
@@ -61,7 +61,16 @@ void EntryProposer::send_first_attempts() {
     const auto found = proposals_.find(id);
     if (found == proposals_.end() || !found->second.batching_start) continue;
     found->second.batching_start = context_.now;
-    send_request(found->second.proposal.batching_peer, id, found->second);
+    send_request(found->second.proposal.relay, id, found->second);
+  }
+}
+
+void EntryProposer::send_relayed_requests() {
+  if (!are_relayed_requests_due()) return;
+  next_relay_time_ = context_.now + kRelayInterval;
+  for (SwapRequest& request : std::exchange(relayed_requests_, {})) {
+    const NodeId peer = request.batching_peer;
+    router_.send_urgent_message(peer, std::move(request));
   }
 }
 
@@ -77,7 +86,7 @@ void EntryProposer::send_request(NodeId peer, uint64_t id, const PendingProposal
   const Proposal& proposal = pending.proposal;
   router_.send_urgent_message(
       peer, SwapRequest{id, context_.log.get_positions(), proposal.kind, proposal.changes, proposal.forced_voters,
-                        proposal.is_exclusive, pending.batching_start.has_value()});
+                        proposal.is_exclusive, pending.batching_start ? proposal.batching_peer : kNoNode});
 }
 
 // While entries keep arriving, the proposal is probably in the queue of the peer.
@@ -86,7 +95,7 @@ bool EntryProposer::is_batching_late(const PendingProposal& pending) const {
   const NodeId peer = pending.proposal.batching_peer;
   return context_.now >=
              std::clamp(last_entry_time_, start, start + kMaxRetryTimeout) + context_.get_retry_timeout(0) ||
-         context_.detector.has_exited(peer) || (peer == failed_batching_peer_ && context_.now < failure_expiry_);
+         context_.detector.has_exited(peer) || has_peer_failed(peer);
 }
 
 // A reply that named the pending entries would make its receiver request them, ahead of their round.
@@ -95,13 +104,16 @@ void EntryProposer::send_effect_replies() {
   NodeSet senders;
   while (!effect_replies_.empty() && effect_replies_.begin()->first <= position.index)
     senders.insert(effect_replies_.extract(effect_replies_.begin()).value().second);
-  if (!senders.empty()) router_.multicast_message(senders.to_vector(), SwapReply{{position, position}});
+  std::vector<NodeId> targets = senders.to_vector();
+  std::erase_if(targets, [this](NodeId /*node*/) { return !effect_reply_budget_.try_take_tokens(1, context_.now); });
+  if (!targets.empty()) router_.multicast_message(targets, SwapReply{{position, position}});
 }
 
 void EntryProposer::run_timers() {
   if (std::exchange(has_log_changed_, false)) last_entry_time_ = context_.now;
   writer_.run_timers();
   send_first_attempts();
+  send_relayed_requests();
   send_effect_replies();
   std::vector<std::pair<ProposalCallback, ProposalOutcome>> completions;
   for (auto next = proposals_.begin(); next != proposals_.end();) {
@@ -171,10 +183,16 @@ void EntryProposer::choose_next_proxy() {
 }
 
 void EntryProposer::handle_request(NodeId sender, SwapRequest request) {
+  if (request.proposer != kNoNode) {
+    sender = request.proposer;
+  } else if (request.batching_peer != kNoNode && request.batching_peer != context_.config.id) {
+    request.proposer = sender;
+    return relayed_requests_.push_back(std::move(request));
+  }
   // The transaction requires the position of this node, which therefore must include that of the sender.
   const RecordPosition& base = request.sender_positions.newest;
   const std::pair request_id(sender, request.id);
-  const auto send_reply = [this, sender, is_first_attempt = request.is_first_attempt](bool is_answered) {
+  const auto send_reply = [this, sender, is_first_attempt = request.batching_peer != kNoNode](bool is_answered) {
     if (is_answered && is_first_attempt) {
       effect_replies_.emplace(context_.log.get_newest_position().index, sender);
     } else if (is_answered || is_first_attempt) {
@@ -184,12 +202,15 @@ void EntryProposer::handle_request(NodeId sender, SwapRequest request) {
   if (!context_.has_joined || !context_.log.contains(base) || !has_valid_changes(request.changes))
     return send_reply(false);
   if (!served_requests_.insert(request_id).second) return;
-  writer_.queue_append(
-      {request.kind, std::move(request.changes), std::move(request.forced_voters), request.is_exclusive}, base,
-      [this, request_id, send_reply](EtcdLogWriter::Result result) {
-        served_requests_.erase(request_id);
-        send_reply(result == EtcdLogWriter::Result::kAnswered);
-      });
+  writer_.queue_append({.kind = request.kind,
+                        .changes = std::move(request.changes),
+                        .forced_voters = std::move(request.forced_voters),
+                        .is_exclusive = request.is_exclusive,
+                        .batching_peer = request.batching_peer},
+                       base, [this, request_id, send_reply](EtcdLogWriter::Result result) {
+                         served_requests_.erase(request_id);
+                         send_reply(result == EtcdLogWriter::Result::kAnswered);
+                       });
 }
 
 void EntryProposer::record_batching_failure(NodeId peer) {

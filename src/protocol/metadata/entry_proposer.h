@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "congestion/token_bucket.h"
 #include "protocol/messaging/router.h"
 #include "protocol/metadata/etcd_log_writer.h"
 
@@ -18,7 +19,9 @@ class EntryProposer {
   void handle_request(NodeId sender, SwapRequest request);
   void handle_reply(NodeId sender, const SwapReply& reply);
   void run_timers();
-  bool has_due_work() const { return has_log_changed_ || are_first_attempts_due() || writer_.has_due_work(); }
+  bool has_due_work() const {
+    return has_log_changed_ || are_first_attempts_due() || are_relayed_requests_due() || writer_.has_due_work();
+  }
 
  private:
   struct PendingProposal {
@@ -36,11 +39,14 @@ class EntryProposer {
   // After a failed direct transaction. The caller then plans again.
   static constexpr uint32_t kMaxRequestCount = 3;
 
+  bool has_peer_failed(NodeId peer) const { return peer == failed_batching_peer_ && context_.now < failure_expiry_; }
   void send_request(NodeId peer, uint64_t id, const PendingProposal& pending);
   void queue_direct_attempt(uint64_t id, PendingProposal& pending);
   bool is_batching_late(const PendingProposal& pending) const;
   void record_batching_failure(NodeId peer);
   bool are_first_attempts_due() const;
+  bool are_relayed_requests_due() const { return !relayed_requests_.empty() && context_.now >= next_relay_time_; }
+  void send_relayed_requests();
   void send_first_attempts();
   void send_effect_replies();
   // Returns nullopt while the outcome is open.
@@ -59,6 +65,10 @@ class EntryProposer {
   std::set<std::pair<uint64_t, NodeId>>
       effect_replies_;                // The senders of first attempts, by the index that they await.
   std::vector<uint64_t> unsent_ids_;  // Of first attempts.
+  std::vector<SwapRequest> relayed_requests_;
+  Time next_relay_time_ = kDistantPast;
+  // The other proposers learn of the effect from the next confirmation round or lease cycle.
+  congestion::TokenBucket effect_reply_budget_{500, kResponseTimeout};
   uint64_t last_sent_id_ = 0;
   Time last_send_time_ = kDistantPast;
   Time last_entry_time_ = kDistantPast;

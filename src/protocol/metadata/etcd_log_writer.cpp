@@ -32,8 +32,10 @@ bool EtcdLogWriter::has_due_work() const { return !completions_.empty() || can_s
 
 bool EtcdLogWriter::can_send_batch() const {
   if (queue_.empty() || pending_batch_count_ >= kMaxPendingBatchCount || !reader_.has_adopted_log()) return false;
-  // An entry that can still grow waits for the previous transaction.
-  return pending_batch_count_ == 0 || queue_.size() >= kMaxChangesPerEntry ||
+  // An entry that can still grow waits for the previous transaction, and at the batching peer briefly for its effect.
+  const bool awaits_effect = queue_.front().proposal.batching_peer != kNoNode && context_.log.has_pending_entries() &&
+                             context_.now < last_answer_time_ + kMaxMergeDelay;
+  return (pending_batch_count_ == 0 && !awaits_effect) || queue_.size() >= kMaxChangesPerEntry ||
          !std::ranges::all_of(queue_, can_share_entry, &Append::proposal);
 }
 

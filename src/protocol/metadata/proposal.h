@@ -18,6 +18,8 @@ struct Proposal {
   bool awaits_effect = true;  // Otherwise it completes once the node's log holds the entry.
   // If set, this peer gets the first attempt, so that the proposals of many nodes share an entry.
   NodeId batching_peer = kNoNode;
+  // The attempt passes through this node, so that those of many nodes share a packet. Optional.
+  NodeId relay = kNoNode;
 };
 
 enum class ProposalOutcome : uint8_t {
