@@ -103,3 +103,8 @@ The probe is no lower bound on these machines, because its hot writes wait for e
   second go to random peers and cannot share a packet, and TCP acknowledges most of them separately ([fewer-packets.md](fewer-packets.md)).
 - **Shards still move:** 1,095 handovers and 309 backup replacements in this run. Handovers no longer cost reads, but at full size each replacement copies 470 MB.
 - **The load of 1.5 TB** was 2.9 times its limit, and has not been repeated.
+
+## At full size, with planned moves and revoked read leases
+
+**Question.** With all 1.5 TB, where a replica move copies 470 MB, do the move planner and the shorter wait for late sharers hold what the simulator shows, and
+what do a pause, a partition and two destroyed machines cost? The simulator's shards are tiny, and no fault has been tried at this size.
