@@ -22,6 +22,7 @@ The default version has no `Since` field, so a field that is added to a shared s
 | A node takes the version of its files at its start. | This was built. A scenario gave a waiting daemon a file with a later version, and the simulator's monitor saw its frames leave at that version, which would cut off all old nodes after a forced repair. | It uses that version once it has registered. |
 | The finalization also waits for displaced daemons. | Nobody sends to them, and their messages are dropped. Only a declaration would end the wait, and that gives up what may be the only copy of a shard. | Only the roster counts. |
 | An old daemon fails on a record that it cannot read. | It reads the entries first, takes one of a later kind for damage, and advises `repair-etcd`, which would replace the log. | It reads the version record first, and its repair is refused. |
+| A joined daemon never exits for a version in etcd, which can be that of another cluster. | This was built. In 5,000 seeds that all had an upgrade, a removed old daemon ran on without end in at least three, because it could not read its removal. | It exits if the cluster record is its own and it has no quorum lease. |
 | Files have format versions of their own. | Each release would need a table from one number to the other. | The format version is the cluster version. |
 | The disk log changes its format at the next record. | That record is added after its commit, and closing the batch there would report the commit as flushed. | The rise itself closes the batch. |
 | The finalization asks the parents for old children. | A child can connect at any time, and has no record to compare. | Each stream has its own version, and the parent refuses features. |

@@ -52,6 +52,7 @@ class Simulation {
       context_.run_for(config.fault_phase_duration);
       if (config.has_power_loss) power_losses_.run_power_losses();
     }
+    upgrade_.stop_upgrade();
     injector_.stop_faults();
     // Lets paused daemons handle their queued events.
     context_.run_for(1ms);

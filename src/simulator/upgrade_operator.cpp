@@ -19,6 +19,11 @@ void UpgradeOperator::start_upgrade() {
   schedule_finalization();
 }
 
+void UpgradeOperator::stop_upgrade() {
+  if (context_.config.old_host_count == 0) return;
+  for (HostIndex host = 0; host < context_.config.max_host_count; ++host) cluster_.install_release(host, kNextRelease);
+}
+
 void UpgradeOperator::schedule_installation() {
   context_.scheduler.schedule_action(context_.random.draw_duration({}, 1s), [this] {
     if (context_.has_stopped_faults) return;

@@ -11,8 +11,9 @@ class UpgradeOperator {
   // Installs the next release on all but old_host_count hosts.
   UpgradeOperator(Cluster& cluster, FaultInjector& injector);
 
-  // Continues until the faults stop.
   void start_upgrade();
+  // Must directly precede FaultInjector::stop_faults. No daemon of the earlier release starts afterwards.
+  void stop_upgrade();
 
  private:
   void schedule_installation();

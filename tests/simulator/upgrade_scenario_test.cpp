@@ -160,6 +160,8 @@ TEST_F(UpgradeScenario, SilentDaemonOfTheEarlierReleasePreventsTheFinalizationUn
   cluster_->expect_declaration(5);
   ASSERT_EQ(ClusterOperator(*cluster_).declare_destroyed(0, {5}, /*is_forced=*/false), Status::kOk);
   finalize_upgrade(0);
+  cluster_->metadata.get_data().apply_transaction(
+      {.on_success = {{MetadataOperation::Type::kPut, {"log/later"}, "an entry of the next release"}}});
   get_latest_daemon(5).has_stop_signal = true;
   run_for(20s);
   EXPECT_FALSE(get_latest_daemon(5).is_running());

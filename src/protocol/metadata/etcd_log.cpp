@@ -314,10 +314,10 @@ std::variant<RecordLogImage, std::string> decode_image(const EtcdLogAnchor& anch
   return "a record was changed, added or deleted without an entry";
 }
 
-ClusterVersion decode_image_version(const EtcdLogAnchor& anchor, const TransactionResult& result) {
+std::string find_image_value(const EtcdLogAnchor& anchor, const TransactionResult& result, const std::string& key) {
   const std::vector<KeyState>& keys = result.ranges.at(kStateRangeCount + 1).keys;
-  const auto found = std::ranges::find(keys, get_etcd_record_key(anchor.location, kVersionKey), &KeyState::key);
-  return decode_cluster_version(found != keys.end() ? found->value : "");
+  const auto found = std::ranges::find(keys, get_etcd_record_key(anchor.location, key), &KeyState::key);
+  return found != keys.end() ? found->value : "";
 }
 
 std::vector<RecordChange> find_damaged_records(const EtcdLogAnchor& anchor, const TransactionResult& result,

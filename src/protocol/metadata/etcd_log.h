@@ -77,8 +77,9 @@ MetadataTransaction make_image_read(const EtcdLogAnchor& anchor);
 // Returns the log, whose effective position is the last that an entry names as effective, or else what is damaged.
 // Without a log, the image has only the records.
 std::variant<RecordLogImage, std::string> decode_image(const EtcdLogAnchor& anchor, const TransactionResult& result);
-// result is that of make_image_read. Unlike decode_image, it also works if a later release has written the entries.
-ClusterVersion decode_image_version(const EtcdLogAnchor& anchor, const TransactionResult& result);
+// result is that of make_image_read. Returns the last value of a record, or an empty string. Unlike decode_image, it
+// also works if a later release has written the entries.
+std::string find_image_value(const EtcdLogAnchor& anchor, const TransactionResult& result, const std::string& key);
 
 // result is that of make_image_read. Returns the changes that make its records equal to expected_records, as far as
 // they fit in one transaction. An empty value deletes a record.

@@ -166,19 +166,22 @@ void EtcdLogReader::read_image() {
   const EtcdLogAnchor anchor = get_anchor();
   run_read(anchor, make_image_read(anchor),
            [this, anchor](const TransactionResult& result, const EtcdLogState& /*state*/) {
-             if (const ClusterVersion version = decode_image_version(anchor, result);
+             if (const ClusterVersion version = decode_cluster_version(find_image_value(anchor, result, kVersionKey));
                  version > context_.config.max_cluster_version)
-               return refuse_later_version(version);
+               return refuse_later_version(version, find_image_value(anchor, result, std::string(kClusterKey)));
              auto image = decode_image(anchor, result);
              if (const auto* damage = std::get_if<std::string>(&image)) return finish_read(describe_damage(*damage));
              adopt_image(anchor, std::get<RecordLogImage>(std::move(image)), result.revision);
            });
 }
 
-// A node that has joined continues, because this etcd can be that of another cluster.
-void EtcdLogReader::refuse_later_version(ClusterVersion version) {
+// A joined node has been removed, unless this etcd has another cluster or branch. It cannot read which, so it continues
+// while it has a quorum.
+void EtcdLogReader::refuse_later_version(ClusterVersion version, const std::string& cluster_value) {
+  const bool is_own_cluster = cluster_value == context_.log.get_newest_value(std::string(kClusterKey));
   const std::string cause = describe_later_version(context_.config, version);
-  if (!context_.has_joined) return context_.report_failure(cause);
+  if (!context_.has_joined || (is_own_cluster && !context_.quorum_lease.is_valid()))
+    return context_.report_failure(cause);
   finish_read(cause);
 }
 

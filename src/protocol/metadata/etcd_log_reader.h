@@ -66,7 +66,7 @@ class EtcdLogReader {
   void handle_missing_anchor(const EtcdLogAnchor& anchor, const RecordPosition& head, uint64_t entry_count);
   void read_segment(const EtcdLogAnchor& anchor, Revision anchor_revision, bool is_exhaustive);
   void read_image();
-  void refuse_later_version(ClusterVersion version);
+  void refuse_later_version(ClusterVersion version, const std::string& cluster_value);
   void audit_log(const EtcdLogAnchor& anchor);
   void adopt_image(const EtcdLogAnchor& anchor, RecordLogImage image, Revision revision);
   // problem is empty if this node follows etcd.
