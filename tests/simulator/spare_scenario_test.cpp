@@ -392,6 +392,21 @@ class TwoDomainScenario : public Scenario {
   std::array<std::vector<NodeId>, 2> domains_;
 };
 
+// A node refuses while it loads its replicas, which can end before the intent is stored.
+TEST_F(TwoDomainScenario, SpareThatRefusedBeforeTheIntentIsAskedAgain) {
+  MessageHold& requests = hold_requests_to_second_domain();
+  crash_node(domains_[1][0]);
+  run_for(200ms);
+  for (const NodeId node : std::span(domains_[1]).subspan(1)) {
+    deliver_message(*cluster_,
+                    {node, domains_[0][0],
+                     protocol::SpareReply{kShard, get_record().epoch, false, protocol::SparePurpose::kThirdCopy}});
+  }
+  requests.stop_holding();
+  write_key(domains_[0][0]);
+  EXPECT_EQ(count_members_in_first_domain(), 2U);
+}
+
 TEST_F(TwoDomainScenario, FailoverAwaitsALateSpareOfTheSecondDomain) {
   MessageHold& requests = hold_requests_to_second_domain();
   crash_node(domains_[1][0]);

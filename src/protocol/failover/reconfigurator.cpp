@@ -253,6 +253,8 @@ void Reconfigurator::resume_change(ShardId id, const PendingChange& change) {
   get_change(id).move = change.move;
   get_change(id).move_time = context_.now;
   get_change(id).known_fits = change.known_fits;
+  // A node that was loading its replicas may accept by now.
+  std::erase_if(get_change(id).known_fits, [](const auto& entry) { return entry.second == MemoryFit::kNone; });
   get_change(id).answer_deadline = change.answer_deadline;
   if (context_.now >= change.answer_deadline) get_change(id).unanswered_spares = change.unanswered_spares;
   get_change(id).uses_repair_memory = change.uses_repair_memory;
