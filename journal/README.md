@@ -54,6 +54,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 ### Placement and slow nodes
 
 - [Work follows measured capacity](work-follows-capacity.md)
+- [Why shards kept moving on busy machines](moves-on-busy-hosts.md)
 - [One placement function over a table of all nodes](placement-table.md)
 - [Slow nodes without modes](slow-nodes.md)
 - [Relieving a slow node sooner](slow-node-relief.md)

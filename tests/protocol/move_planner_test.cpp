@@ -188,7 +188,6 @@ TEST(MovePlannerTest, PendingMovesLeaveTheBudgetToOthers) {
   EXPECT_EQ(count_successions(cluster.make_plan(first_moves)), 20);
 }
 
-// With a random choice of shards, each failure and return adds about 60 pairs.
 TEST(MovePlannerTest, ReturningNodeEndsMostHeartbeatPairsOfItsRepair) {
   for (const uint32_t node_count : {40, 64, 100}) {
     SCOPED_TRACE(absl::StrCat(node_count, " nodes"));
