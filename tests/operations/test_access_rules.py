@@ -157,3 +157,16 @@ def test_reload_of_a_truncated_file_keeps_the_rules(node):
             client.put("risk/var", b"")
             with pytest.raises(coblob.PermissionDeniedError):
                 client.put("curves/usd", b"")
+
+
+def test_other_user_can_list_but_not_change_policies(node):
+    node.cluster.connect().set_policy("risk/", quota=1 << 20)
+    executable = shutil.copy(BINARY_DIRECTORY / "coblob", node.cluster.directory)
+    shutil.copytree(
+        BINARY_DIRECTORY.parent / "lib", node.cluster.directory / "lib", ignore=shutil.ignore_patterns("*.a")
+    )
+    environment = {"COBLOB_SOCKET": str(node.daemon.socket), "LD_LIBRARY_PATH": str(node.cluster.directory / "lib")}
+    options = {"env": environment, "user": 65534, "extra_groups": [RISK_GROUP_ID], "check": False, "text": True}
+    for arguments in [("set", "risk/"), ("delete", "risk/")]:
+        assert "only root and the daemon's user" in run_command(executable, "policy", *arguments, **options).stderr
+    assert "1.0 MiB" in run_command(executable, "policy", "list", **options).stdout

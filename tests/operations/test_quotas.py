@@ -10,6 +10,7 @@ import pytest
 import coblob
 import coblob.asyncio
 from support import persistence
+from support.commands import PREVIOUS_BINARY_DIRECTORY, require_previous_release, run_command
 from support.policies import (
     KIB,
     MIB,
@@ -211,3 +212,17 @@ def test_commit_that_only_deletes_frees_a_full_store(start_cluster, error_type, 
     assert dataset.collect_garbage() >= len(keys)
     with dataset.begin_transaction() as transaction:
         transaction.put("more", bytes(MIB))
+
+
+@require_previous_release
+def test_worker_of_the_previous_release_gets_a_status_that_it_knows(start_cluster):
+    cluster = start_cluster(node_count=3)
+    cluster.connect().set_policy("tmp/", quota=4 * KIB, evictable=True)
+
+    def run_previous_cli(*arguments, **options):
+        return run_command(PREVIOUS_BINARY_DIRECTORY / "coblob", *arguments, env=cluster.make_environment(0), **options)
+
+    assert b"out_of_memory" in run_previous_cli("put", "tmp/key", "-", input=bytes(8 * KIB), check=False).stderr
+    run_previous_cli("put", "tmp/key", "-", input=b"value")
+    assert run_previous_cli("list", "--long").stdout.endswith(b"\t5\ttmp/key\n")
+    assert cluster.connect().stat("tmp/key").is_evictable
