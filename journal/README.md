@@ -26,6 +26,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 ### Leases and failure detection
 
 - [Read leases](read-leases.md)
+- [The tail of hot writes](hot-write-tail.md)
 - [Node leases](node-leases.md)
 - [Lease renewal](lease-renewal.md)
 - [Leases across failure domains](leases-across-failure-domains.md)

@@ -13,7 +13,7 @@ A node made 6,700 socket writes per second. About 3,000 go to random peers: writ
 | Spacing the control thread's batches; delayed acknowledgements | See [polling-and-pacing.md](polling-and-pacing.md). |
 
 **Wrong guess.** We expected merged rounds to halve the hot messages, because we took the writes of `curves` to follow the popularity of their reads. They are uniform,
-five per key and second. The rule stays for skewed writes, where the rounds of one key would otherwise grow with its write rate.
+five per key and second. A [limit on open rounds](hot-write-tail.md#the-packets-of-a-weak-node) has since replaced the rule.
 
 Both machine runs compare commits that also differ in the read lease, the capacity levels and the TLS records. Of those, only the first option changes how messages share
 writes, but the fall of the round trip from 13.5 to 9.9 ms cannot be attributed to one of them. The simulator's connections are never busy, because it runs 2% of the
