@@ -89,15 +89,17 @@ TEST_F(ReadLeaseScenario, WritesStopWaitingForASharerThatStaysLate) {
   EXPECT_TRUE(regains_copy_within(2s));
 }
 
-// The node lease of that grantor expires, although the sharer keeps asking for it.
-TEST_F(ReadLeaseScenario, OneStalledGrantorDoesNotKeepALateSharerAwaited) {
-  hold_messages<Heartbeat>(reader_, get_state(reader_).node_lease.get_peers().to_vector().front());
-  delay_node(reader_, 450ms);
+// The grant of that grantor expires, although the sharer keeps asking for it. The grantors prove a lapse only within
+// one generation.
+TEST_F(ReadLeaseScenario, StalledGrantorStartsNoGenerationWhileItIsAsked) {
+  const std::vector<NodeId> grantors = get_state(reader_).node_lease.get_peers().to_vector();
+  const auto get_generation = [&] {
+    return get_state(grantors.back()).node_lease_grantor.get_read_attestation(reader_).value().generation;
+  };
+  const uint64_t generation = get_generation();
+  hold_messages<Heartbeat>(reader_, grantors.front());
   run_for(1500ms);
-  for (int count = 0; count < 30; ++count) {
-    EXPECT_LT(time_write(), 10ms);
-    run_for(100ms);
-  }
+  EXPECT_EQ(get_generation(), generation);
 }
 
 TEST_F(ReadLeaseScenario, SharerDeclaresALapseThatItsGrantorsDoNotAttest) {

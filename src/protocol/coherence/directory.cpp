@@ -328,8 +328,7 @@ void Directory::send_round(Entries::iterator position) {
   if (round.checks_key || round.value_version)
     return services_.router.multicast_message(targets.to_vector(), make_invalidation_without_value(position));
   const Duration relay_timeout = services_.monitor.get_resend_timeout() * 2 / 3;
-  round.queued_nodes = services_.relay.start_round(std::move(invalidation), targets, relay_timeout) -
-                       services_.router.get_forwarded_peers();
+  round.queued_nodes = services_.relay.start_round(std::move(invalidation), targets, relay_timeout);
 }
 
 void Directory::handle_refill_request(NodeId sender, const RefillRequest& request) {
@@ -451,7 +450,6 @@ void Directory::resend_late_round(Entries::iterator position) {
 
   NodeSet late_sharers;
   NodeSet targets;
-  const NodeSet forwarded_peers = services_.router.get_forwarded_peers();
   for (Round& round : rounds) {
     if (context_.now < round.start_time + timeout) break;
     late_sharers = round.awaited_nodes & services_.grantor.get_readers();
@@ -461,14 +459,15 @@ void Directory::resend_late_round(Entries::iterator position) {
       round.queue_expiry = context_.now + std::min(context_.now - round.start_time, kMaxRetryTimeout);
       round.queued_nodes = {};
     }
-    targets |= late_sharers - (round.queued_nodes - forwarded_peers);
+    targets |= late_sharers - round.queued_nodes;
     round.queued_nodes |= late_sharers;
   }
-  context_.counters.invalidation_resends += targets.size();
   for (const NodeId sharer : late_sharers.to_vector()) {
     services_.router.report_late_request(sharer);
+    if (services_.router.get_forwarder(sharer) != kNoNode) targets.insert(sharer);
     services_.monitor.record_late_sharer(sharer, delay);
   }
+  context_.counters.invalidation_resends += targets.size();
   services_.router.send_retry(targets.to_vector(), make_invalidation_without_value(position));
 }
 

@@ -28,7 +28,6 @@ class DataLinkMonitor {
   void handle_probe(NodeId sender, NodeId forwarder, const DataProbe& probe);
   // Returns the node that forwards the messages for peer that are not urgent, or kNoNode.
   NodeId get_forwarder(NodeId peer) const;
-  NodeSet get_forwarded_peers() const;
   void run_timers();
 
  private:

@@ -60,8 +60,6 @@ class Router {
   void report_request_timeout(NodeId peer, uint32_t timeout_count);
   // Returns the node through which peer is reached at present, or kNoNode.
   NodeId get_forwarder(NodeId peer, bool is_urgent = false) const;
-  // Returns the peers whose data has a forwarder.
-  NodeSet get_forwarded_peers() const;
   // True if frames of peer are arriving through a forwarder.
   bool is_forwarding_from(NodeId peer) const;
   void run_timers();
