@@ -84,7 +84,18 @@ interval now starts at a round trip of 6 ms instead of 2 ms, above what busy cor
 
 ## Results
 
-RESULTS
+One run each, with default settings. Only the last row also has the concurrent changes to the placement.
+
+| `coblob_simulator load` | Hot write p50 / p90 / p99, ms | Reads served | Waiting for cached keys: all; not late | Failed writes |
+|---|---|---|---|---|
+| Busy, 128 nodes, 40 s: before | 1,268 / 3,331 / 5,814 | 84.2% | 2.7%; 0.11% | 0.13% |
+| After | 771 / 1,241 / 2,458 | 84.6% | 2.8%; 0.11% | 0.08% |
+| Calm as above, 128 nodes: before | 118 / 654 / 1,488 | 98.2% | 0.29%; 0 | 0 |
+| After | 107 / 237 / 784 | 98.2% | 0.30%; 0 | 0 |
+| Calm, 400 nodes: before | 167 / 732 / 1,664 | 98.5% | 0.11%; 0.004% | 0 |
+| After | 135 / 398 / 753 | 98.5% | 0.13%; 0.011% | 0 |
+
+A round trip to all 400 nodes takes 196 / 794 / 946 ms in those 20 s. The goal for the p99 was 500 ms.
 
 ## What remains
 

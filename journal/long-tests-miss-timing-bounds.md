@@ -1,6 +1,6 @@
 # Five long recorded tests miss the bounds of P6 and P7
 
-**Open.** Found by a developer, with `COBLOB_LONG_TESTS=1` and `COBLOB_PROMISE_ROUND_TRIP_MS=60` at 6f9db65. Five tests ran at once on 32 cores,
+**No longer seen.** Found by a developer, with `COBLOB_LONG_TESTS=1` and `COBLOB_PROMISE_ROUND_TRIP_MS=60` at 6f9db65. Five tests ran at once on 32 cores,
 at a load average of about 43, so the bound on the round trip may not have held. Four of the five also failed at c9df090, on an overloaded
 machine. No check of a value, a version or an outcome failed in either run. 0.3.0 was not run, and no fix was tried.
 
@@ -20,5 +20,6 @@ machine. No check of a value, a version or an outcome failed in either run. 0.3.
 | Misses while another node has a CPU limit | That owner grants no cache leases, and its shards moved only after 2 to 8 s, which can exceed L. | A weak owner's successor stores the record itself. |
 | Writes after two crashed nodes have returned | A restarted node that takes a shard over has no list of sharers, and awaited each incarnation that had ended in the last L. | It awaits those of the last 0.5 s. |
 
-**Test.** These tests keep their bounds. They are not marked as expected failures, because the timing checks need an idle machine and do not
-run in the test suite.
+**Result.** All five passed unchanged at "Test that a weak node gets each round once, from few nodes", in one run each. They ran one at a time on five
+shared cores, at a load average of 50 to 150. We did not find out which change had ended each violation. The
+timing checks need an idle machine, and still do not run in the test suite.
