@@ -103,6 +103,11 @@ TEST(LinkedHashMapTest, VisitsEachEntryInTurnWithBoundedWork) {
     EXPECT_EQ(expected_id, call_count * kMaxEntriesPerEvent);
   }
   EXPECT_EQ(map.size(), kMaxEntriesPerEvent);
+  Reclaimer reclaimer;
+  map.try_emplace(1);
+  reclaimer.discard_container(std::move(map));
+  EXPECT_TRUE(reclaimer.free_next_entries());
+  EXPECT_FALSE(reclaimer.free_next_entries());
 }
 
 }  // namespace

@@ -431,7 +431,7 @@ void Directory::settle_rounds_without_readers() {
     const Round& oldest_round = position->second.rounds.front();
     if (id == oldest_round.id && !awaits_readers(oldest_round)) positions.push_back(position);
   }
-  for (const auto& position : positions) settle_rounds(position);
+  for (const auto position : positions) settle_rounds(position);
 }
 
 // Resends the key's newest round, because an answer to it also covers the earlier ones.

@@ -63,6 +63,7 @@ class HashIndex {
     for (--node_count_; bucket_count_ > kRetainedBucketCount && 4 * node_count_ < bucket_count_;) merge_bucket();
   }
 
+  size_t get_node_count() const { return node_count_; }
   size_t get_bucket_count() const { return bucket_count_; }
 
  private:
@@ -116,9 +117,19 @@ struct EntryIterator {
 
   reference operator*() const { return get_entry(*base); }
   pointer operator->() const { return &**this; }
-  EntryIterator& operator++() { return ++base, *this; }
-  EntryIterator& operator--() { return --base, *this; }
-  EntryIterator operator++(int) { return {base++}; }
+  EntryIterator& operator++() {
+    ++base;
+    return *this;
+  }
+  EntryIterator& operator--() {
+    --base;
+    return *this;
+  }
+  EntryIterator operator++(int) {
+    const EntryIterator previous = *this;
+    ++base;
+    return previous;
+  }
   friend bool operator==(const EntryIterator&, const EntryIterator&) = default;
 
   Base base{};

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <boost/intrusive/list.hpp>
+
 #include "protocol/common/linked_hash_map.h"
 #include "protocol/gateway/write_scheduler.h"
 #include "protocol/messaging/router.h"
