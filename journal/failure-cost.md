@@ -46,7 +46,7 @@ together found it, and no seed had. A sharer now skips only a copy that has the 
 
 The two passes through a tree cost 0.2 s of write stall from 32 sharers on. At 400 nodes that is less than the direct notices took.
 
-## What remains
+## What remained
 
 - The busiest node is now a root. Its confirmation rounds and their notices grow with the square root of the node count, as the lease trees do: 1,191 `RecordNotice`s
   at 1,000 nodes. One crash still takes 115 record changes.
@@ -57,3 +57,24 @@ The two passes through a tree cost 0.2 s of write stall from 32 sharers on. At 4
   would have to remember the keys of unsettled writes.
 - With subscriptions, every node registers with each new owner.
 - A crashed node stays in the roster until it returns or is declared destroyed, and a repair does not restore the first placement.
+
+## The root's packets
+
+One failure among 1,000 nodes later took 3,103 packets at a root, of which 1,223 were `RecordNotice`s. About 200 went to group leaders, which do not pass them on. The
+others went to all nodes: a collector kept the targets of its round at the cluster's start until it next counted a quorum itself. Without both, the second after the
+failure has 1,955 packets at the busiest of 100 nodes and 2,552 at that of 1,000, of which the lease trees take 240 and 680 also without a failure. The budget of 4,000
+targets a second gives a larger cluster fewer rounds, so their packets do not grow.
+
+The loss of a third had never run under a packet limit. These are single runs of 400 nodes:
+
+| At 9,000 packets/s | Longest write | Time without a lease | etcd transactions |
+|---|---|---|---|
+| Each proposer sends to the first root | 3.05 s | 1.95 s | 832 |
+| Four nodes store the records, each those of 100 proposers | 1.87 s | 1.45 s | 3,057 |
+| The root holds an entry for up to 16 ms, and sends at most 500 replies a second | 2.28 s | 0.84 s | 554 |
+| Group leaders pass the requests on every 31 ms, with that limit on replies | 1.98 s | 0.66 s | 1,257 |
+| **The last two together** | **1.63 s** | **0** | 625 |
+
+With several writers, each falls behind the others and announces that to the roots. A first relay proposed each record again as its own, and took 1,005 transactions
+at 100 nodes instead of 93; the present one keeps no state. Without a limit, the relay lowers the root's busiest second from 9,030 packets to 4,804. It adds 55 ms to the
+stall after one failure among 100 nodes.
