@@ -205,12 +205,13 @@ void RecoveryChecks::check_expiry(KeyIndex key) {
 // P6: once every node has read an unchanging key, all of them keep serving it from their caches.
 void RecoveryChecks::check_caching() {
   const KeyIndex key = context_.random.draw_index(context_.get_key_count());
-  const std::vector<Daemon*> daemons = cluster_.get_running_daemons();
+  std::vector<Daemon*> daemons;
   const auto has_miss = [&] {
     return std::ranges::any_of(daemons, [&](Daemon* daemon) { return !daemon->get_cache().find_readable_entry(key); });
   };
   // A handover by the balancer may still empty the caches, so the check is repeated.
   const auto stays_cached = [&] {
+    daemons = cluster_.get_running_daemons();
     for (const Daemon* daemon : daemons) require_answer("a read", key, read_key(*daemon, {.key = key}).status);
     return !context_.run_until(has_miss, context_.config.node.cluster.cache_lease * 5 / 4);
   };

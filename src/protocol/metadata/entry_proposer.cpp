@@ -6,7 +6,6 @@ namespace coblob::protocol {
 namespace {
 
 constexpr Duration kFirstAttemptInterval = kResponseTimeout / 4;
-constexpr Duration kRelayInterval = kResponseTimeout / 8;
 
 bool is_entry_of(const RecordEntry& entry, const Proposal& proposal) {
   return entry.kind == proposal.kind && entry.forced_voters == proposal.forced_voters &&
@@ -67,7 +66,7 @@ void EntryProposer::send_first_attempts() {
 
 void EntryProposer::send_relayed_requests() {
   if (!are_relayed_requests_due()) return;
-  next_relay_time_ = context_.now + kRelayInterval;
+  relay_budget_.take_tokens(1, context_.now);
   for (SwapRequest& request : std::exchange(relayed_requests_, {})) {
     const NodeId peer = request.batching_peer;
     router_.send_urgent_message(peer, std::move(request));

@@ -45,7 +45,9 @@ class EntryProposer {
   bool is_batching_late(const PendingProposal& pending) const;
   void record_batching_failure(NodeId peer);
   bool are_first_attempts_due() const;
-  bool are_relayed_requests_due() const { return !relayed_requests_.empty() && context_.now >= next_relay_time_; }
+  bool are_relayed_requests_due() const {
+    return !relayed_requests_.empty() && context_.now >= relay_budget_.get_ready_time();
+  }
   void send_relayed_requests();
   void send_first_attempts();
   void send_effect_replies();
@@ -66,7 +68,8 @@ class EntryProposer {
       effect_replies_;                // The senders of first attempts, by the index that they await.
   std::vector<uint64_t> unsent_ids_;  // Of first attempts.
   std::vector<SwapRequest> relayed_requests_;
-  Time next_relay_time_ = kDistantPast;
+  // In packets. The records of one failure pass at once, and those of many share them.
+  congestion::TokenBucket relay_budget_{32, kMaxRetryTimeout};
   // The other proposers learn of the effect from the next confirmation round or lease cycle.
   congestion::TokenBucket effect_reply_budget_{500, kResponseTimeout};
   uint64_t last_sent_id_ = 0;

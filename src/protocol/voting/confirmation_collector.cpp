@@ -145,11 +145,12 @@ void ConfirmationCollector::start_round() {
   if (std::exchange(is_round_due_, false)) retry_count_ = 0;
   retry_time_ = context_.now + context_.get_retry_timeout(retry_count_++);
 
-  // The lease cycles tell the members of a tree about the effect. The other targets get a notice.
+  // Each node that gets the request from this one also gets a notice of the effect. The lease cycles tell the others.
   for (const auto& [leader, children] : tree_.get_groups()) {
     if (leader == context_.config.id) continue;
     request.children = children;
     router_.send_message(leader, request);
+    notified_nodes_.insert(leader);
     targets -= children;
     targets.erase(leader);
   }
