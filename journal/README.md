@@ -22,6 +22,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Cache-only nodes on many machines](thousand-machines.md)
 - [Surviving a power loss](persistence.md)
 - [A restart that keeps its replicas](restart-keeps-replicas.md)
+- [The rate of a refill](refill.md)
 
 ### Leases and failure detection
 

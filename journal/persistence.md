@@ -67,6 +67,26 @@ versions, so the backups receive all values again; they share the buffer of each
 The reads differ by less than the runs do, which cannot resolve the target of 0.1 points. The median write p99 rises by 35%, against a
 target of 10%. The cause has not been measured; all nodes share one disk there.
 
+### A second series
+
+Three rounds on an idle 32-core AMD EPYC guest, 6 s of `reference_local.toml` each. The write path was not changed for it.
+
+| Time that the guest's CPUs waited for the host | Write p99 without persistence, ms | With it | With the disk thread at `SCHED_IDLE` |
+|---|---|---|---|
+| 4 s | 3.15 | 3.34 (+6%) | 2.85 |
+| 30 s | 3.41 | 3.80 (+11%) | 5.70 |
+| 141 s | 3.44 | 4.98 (+45%) | 3.31 |
+
+The differences follow the host's contention, which also moved the reads within 1 µs by up to 0.8 points. So the cost is probably near the target, but these runs
+cannot show it. `SCHED_IDLE` has no clear gain, and busy workers would starve the log, so it was not kept.
+
+With one log on the disk, an ordinary put took 294-379 µs, a sync 235-324 µs and a durable put 800-1,014 µs: 10-18% above the target in each of nine
+samples. With three logs on the disk it was about 30% above. The sync itself has no headroom: in one loop an overwrite took 161-176 µs with `fdatasync`,
+154-174 µs with `RWF_DSYNC` and 148-180 µs with `O_DIRECT` too. What remains is the round trip after the commit.
+
+At 85% of `memory.replicas`, with values of 1 MiB, the background load of a log took 0.64-0.98 times `dd`, and that of a saved file 0.68-1.12 times. The socket
+listened after 0.04-0.13 s. Sampled resident memory plus the page cache of the files peaked at 1,233 of 2,048 MiB. No run had a cgroup limit.
+
 ## Power cuts
 
 `tests/promises/power_loss.py` on five virtual machines of two cores, whose disks dropped all unsynced writes. One run each, with a `max_lag`
