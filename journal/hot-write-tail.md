@@ -84,7 +84,7 @@ interval now starts at a round trip of 6 ms instead of 2 ms, above what busy cor
 
 ## Results
 
-One run each, with default settings. Only the last row also has the concurrent changes to the placement.
+One run each, with default settings. Only the last two rows also have the concurrent changes to the placement.
 
 | `coblob_simulator load` | Hot write p50 / p90 / p99, ms | Reads served | Waiting for cached keys: all; not late | Failed writes |
 |---|---|---|---|---|
@@ -94,8 +94,9 @@ One run each, with default settings. Only the last row also has the concurrent c
 | After | 107 / 237 / 784 | 98.2% | 0.30%; 0 | 0 |
 | Calm, 400 nodes: before | 167 / 732 / 1,664 | 98.5% | 0.11%; 0.004% | 0 |
 | After | 135 / 398 / 753 | 98.5% | 0.13%; 0.011% | 0 |
+| Busy, 400 nodes, 30 s: after | 841 / 1,264 / 2,107 | 83.6% | 2.3%; 0.21% | 0 |
 
-A round trip to all 400 nodes takes 196 / 794 / 946 ms in those 20 s. The goal for the p99 was 500 ms.
+A round trip to all 400 nodes takes 196 / 794 / 946 ms in those calm 20 s. The goal for the p99 was 500 ms.
 
 ## What remains
 
