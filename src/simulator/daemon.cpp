@@ -145,10 +145,12 @@ void Daemon::flush_output() {
   if (has_stopped) finish_last_run_write();
   cluster_.update_saved_file(*this);
   if (!has_stopped) return;
-  // An operator follows the advice in the error.
+  // An operator follows the advice in the error, but does not restart a replaced daemon, which would take its name
+  // back.
   if (is_release_refused()) cluster_.install_release(host_, kNextRelease);
   context_.coverage.refused_releases += is_release_refused() ? 1 : 0;
-  const bool needs_new_incarnation = (node_->needs_new_incarnation() || is_release_refused()) && !has_stop_signal;
+  const bool needs_new_incarnation =
+      (node_->needs_new_incarnation() || (is_release_refused() && !is_registered)) && !has_stop_signal;
   end_process();
   if (needs_new_incarnation) cluster_.start_daemon(host_, parse_host_name(name_));
 }
