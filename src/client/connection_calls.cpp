@@ -8,7 +8,7 @@ namespace coblob::client {
 bool DaemonConnection::start_call(const CallPointer& call, std::function<void()> callback) {
   const Lock lock(mutex_);
   const bool is_pending = state_->calls.start_call(call, require_background_thread(), std::move(callback));
-  if (is_pending && !delegate_async_requests()) send_async_requests(state_->calls.get_wake_time());
+  if (is_pending) send_async_requests(state_->calls.get_wake_time());
   return is_pending;
 }
 
