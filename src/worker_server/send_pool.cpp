@@ -10,8 +10,8 @@ namespace coblob::worker_server {
 namespace {
 
 constexpr size_t kSendThreadCount = 2;
-// Fewer sends end before another thread has woken.
-constexpr size_t kMinSendsPerJob = 4;
+// For fewer sends, the wake-up of another thread costs as much time as it saves.
+constexpr size_t kMinSendsPerJob = 8;
 
 }  // namespace
 
