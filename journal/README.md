@@ -107,6 +107,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 
 - [The control thread: priority and bounded work](control-thread.md)
 - [The cost of a message](message-cost.md)
+- [Batches of misses and writes](batched-operations.md)
 - [Polling and pacing](polling-and-pacing.md)
 - [Signaling between a worker and its daemon](worker-signaling.md)
 - [Access rules](access-rules.md)
