@@ -56,14 +56,14 @@ The two passes through a tree cost 0.2 s of write stall from 32 sharers on. At 4
 - A listing after a takeover awaits the last batch of each sharer. Batches now grow on a long path, to 4,096 keys per round trip. To remove that wait, the backups
   would have to remember the keys of unsettled writes.
 - With subscriptions, every node registers with each new owner.
-- A crashed node stays in the roster until it returns or is declared destroyed, and a repair does not restore the first placement.
+- A crashed node stayed in the roster until it was [forgotten](departed-nodes.md), and a repair does not restore the first placement.
 
 ## The root's packets
 
-One failure among 1,000 nodes later took 3,103 packets at a root, of which 1,223 were `RecordNotice`s. About 200 went to group leaders, which do not pass them on. The
-others went to all nodes: a collector kept the targets of its round at the cluster's start until it next counted a quorum itself. Without both, the second after the
-failure has 1,955 packets at the busiest of 100 nodes and 2,552 at that of 1,000, of which the lease trees take 240 and 680 also without a failure. The budget of 4,000
-targets a second gives a larger cluster fewer rounds, so their packets do not grow.
+One failure among 1,000 nodes later took 3,103 packets at a root, of which 1,223 were `RecordNotice`s. About 1,000 went to all nodes: a collector kept the targets of its round at the
+cluster's start until it next counted a quorum itself. Without those, and without the notices to group leaders, the second after the failure had 1,955 packets at the busiest
+of 100 nodes and 2,552 at that of 1,000, of which the lease trees take 240 and 680 also without a failure. The budget of 4,000 targets a second gives a larger cluster fewer
+rounds, so their packets do not grow. The leaders' notices, about 200 at 1,000 nodes, returned: without them a failover in a small cluster took up to 50 ms longer.
 
 The loss of a third had never run under a packet limit. These are single runs of 400 nodes:
 
@@ -76,5 +76,5 @@ The loss of a third had never run under a packet limit. These are single runs of
 | **The last two together** | **1.63 s** | **0** | 625 |
 
 With several writers, each falls behind the others and announces that to the roots. A first relay proposed each record again as its own, and took 1,005 transactions
-at 100 nodes instead of 93; the present one keeps no state. Without a limit, the relay lowers the root's busiest second from 9,030 packets to 4,804. It adds 55 ms to the
-stall after one failure among 100 nodes.
+at 100 nodes instead of 93; the present one keeps no state. Without a limit, the relay lowers the root's busiest second from 9,030 packets to 4,804. A hold for every request added up to 90 ms to a single failover, so a leader's first 32 packets
+now pass at once. The final code takes 1.73 s and 939 transactions at 400 nodes. With the hold, 1,000 nodes took 2.37 s and 629 transactions, and kept their leases.
