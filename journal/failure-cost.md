@@ -64,6 +64,7 @@ One failure among 1,000 nodes later took 3,103 packets at a root, of which 1,223
 cluster's start until it next counted a quorum itself. Without those, and without the notices to group leaders, the second after the failure had 1,955 packets at the busiest
 of 100 nodes and 2,552 at that of 1,000, of which the lease trees take 240 and 680 also without a failure. The budget of 4,000 targets a second gives a larger cluster fewer
 rounds, so their packets do not grow. The leaders' notices, about 200 at 1,000 nodes, returned: without them a failover in a small cluster took up to 50 ms longer.
+With them, 1,000 nodes have 2,815 packets, and the longest write takes 1.22 s.
 
 The loss of a third had never run under a packet limit. These are single runs of 400 nodes:
 
