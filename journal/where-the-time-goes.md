@@ -108,3 +108,37 @@ The probe is no lower bound on these machines, because its hot writes wait for e
 
 **Question.** With all 1.5 TB, where a replica move copies 470 MB, do the move planner and the shorter wait for late sharers hold what the simulator shows, and
 what do a pause, a partition and two destroyed machines cost? The simulator's shards are tiny, and no fault has been tried at this size.
+
+**Method.** As in the first run: all 1.5 TB on 400 machines with five cores, the same budgets and one reader for each table, at the commit "Avoid a range that clang-tidy 14 cannot compile".
+The hosts withheld 12%, 38% and 65% of the CPU time, about as then. One machine was paused for 10 s at second 92 of the 120, and another cut off for 10 s at second 107. Two were destroyed
+only during the read-back, because the faults started later than planned. There was no violation, and 10,530,816 copies were read back. The fan-out probe did not run.
+
+| | Load 1.5 TB | Preload the caches | The job, 120 s | Read back |
+|---|---|---|---|---|
+| Result; the first run | 185 s; 299 s | 57 s; 102 s | 94.6% served and **90.1% within 1 µs**; 82.8% and 77.7% | 98 s; 91 s |
+| Limit | 75 s | At most 23 s | 94.8% within 1 µs | At most 26 s |
+| Half, 90% and all machines done | 173, 180, 185 s | 23, 29, 57 s | In the first minute they missed at most 1.5%, 16% and 73% of their reads | 26, 33, 98 s |
+| Long tail | 5 s | 28 s | | 65 s |
+| Of five cores: daemon | 0.60 | 1.21 | 0.63, and 0.62 for the workers | 0.75 |
+| Sending: the tunnel; MB/s | 0.36; 69 | 0.55; 150 | 0.51; 68 | 0.52; 120 |
+| On disk | 0.001 | 0.001 | 0.001 | 0.001 |
+| Stolen; idle | 0.71; 2.73 | 0.63; 1.81 | 0.81; 1.72 | 0.80; 2.12 |
+| Waiting for | Staging 75%, backups 20%, append windows 4% | Large values 72%, small ones 28% | New keys 24% of the workers' time, large values 2.1%, all else 0.2% | Large values 67%, small ones 33% |
+| The last machines | Waited for others; they lost 11-33% | Lost 52-63% | Lost 39-65%, except two with 5% | Lost 42-69% |
+
+The limit of the load is 11.25 GB per machine at the 150 MB/s of the preload.
+
+| | This run | The first run |
+|---|---|---|
+| Hot write, p50 / p99 | 0.47 / 1.41 s | 1.05 / 5.3 s |
+| Any write, p50 / p99 | 55 / 789 ms | 104 ms / 4.0 s |
+| Failed writes | 0.005%, and 7 of 17.8 million on the machines without a fault | 0.09% |
+| Waiting writes per node: backups, sharers, append windows, the writer | 20, 12, 2.3, 1.4 | |
+| Record changes per minute | 4,243, then 3,080 | 3,975 |
+
+**What stands in the way**
+
+- **The first read of a new key** still costs a round trip, and a quarter of the workers' time. No store can predict its reader in this workload ([prefetch.md](prefetch.md)).
+- **Moves.** The planner halved the record changes in the simulator, but not here. Nodes sent twice the bytes of their messages, and 260 shards were incomplete at the end.
+  [full-size-moves.md](full-size-moves.md) has the causes.
+- **The longest write** of each second took 1.5 to 8.6 s on the machines without a fault, before and during the faults. So this run cannot show the stall that a fault causes.

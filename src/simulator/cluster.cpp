@@ -86,8 +86,7 @@ Daemon& Cluster::start_daemon(HostIndex host, std::optional<HostIndex> name_host
   protocol::SavedState identity = state.disk.saved_file;
   identity.has_unloaded_replicas = !std::exchange(identity.replicas, {}).empty();
   if (config.persistence.is_enabled)
-    protocol::load_disk_log(state.disk.log, config.name, identity, kNextRelease,
-                            protocol::LoadScope::kIdentity);
+    protocol::load_disk_log(state.disk.log, config.name, identity, kNextRelease, protocol::LoadScope::kIdentity);
   if (saved_state.cluster_version <= config.max_cluster_version)
     version_monitor.record_input(daemon, saved_state.cluster_version);
   daemon.start_node(std::move(config), std::move(saved_state), std::move(identity));

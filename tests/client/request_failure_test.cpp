@@ -206,8 +206,7 @@ TEST_F(RequestFailureTest, InterruptedReadsFreeTheirSlotsBesideAWaitingWrite) {
   const Client client = connect_client({.timeout = 20s, .should_interrupt = [&] { return should_interrupt; }});
   run_command("set_holding 1");
   EXPECT_STATUS(client.put("key", "value", {.timeout = 1h}), Status::kOutcomeUnknown);
-  EXPECT_STATUS(client.get_many(std::vector<std::string_view>(kReadWindowSize + 1, "key")).back(),
-                Status::kTimeout);
+  EXPECT_STATUS(client.get_many(std::vector<std::string_view>(kReadWindowSize + 1, "key")).back(), Status::kTimeout);
   should_interrupt = false;
   EXPECT_STATUS(client.stat("absent"), Status::kNotFound);
   run_command("set_holding 0");
