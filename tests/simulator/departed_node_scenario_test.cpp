@@ -135,6 +135,17 @@ TEST_F(DepartedNodeScenario, RecordsOutlastTheQuorumLease) {
   EXPECT_FALSE(get_daemon(reader_).get_status().quorum.has_quorum_lease);
 }
 
+TEST_F(DepartedNodeScenario, NewNodeKeepsItsRecordsForOneNodeLease) {
+  config_.node.departed_node_retention = 100ms;
+  config_.max_host_count = config_.failure_domain_count = 10;
+  start_cluster();
+  const NodeId node = cluster_->start_daemon(9).get_id();
+  wait_until([&] { return has_record(node); });
+  partition_nodes({node}, 400ms);
+  run_for(2s);
+  EXPECT_EQ(cluster_->find_running_daemon(9)->get_id(), node);
+}
+
 TEST_F(DepartedNodeScenario, SavedFileOfADeletedNodeIsHarmless) {
   start_with_cached_value();
   stop_node(second_backup_);

@@ -30,7 +30,9 @@ void DepartedNodeCleaner::run_timers() {
   const Duration retention = context_.config.departed_node_retention;
   next_check_time_ = context_.now + retention / kChecksPerRetention;
   const NodeSet ended_nodes = end_timer_.find_nodes_since(context_.now - retention);
-  propose_deletion(ended_nodes | silence_timer_.find_nodes_since(context_.now - retention));
+  // A node that has just registered is not responsive until a lease cycle has named it.
+  const Duration min_silence = std::max(retention, context_.config.node_lease);
+  propose_deletion(ended_nodes | silence_timer_.find_nodes_since(context_.now - min_silence));
   erase_ended_nodes(ended_nodes);
 }
 
