@@ -67,6 +67,9 @@ void Node::report_clock_disruption(Time now) {
   components_->context.proofs.cancel_queries();
   components_->context.quorum_lease.cancel_lease();
   components_->leases.holder.cancel_leases();
+  for (const auto& [id, shard] : components_->shards.table.get_owned_shards()) {
+    if (const OwnerHandle owner = shard->borrow_owner()) owner->get_flush_tracker().forget_commit_times();
+  }
 }
 
 void Node::start_read(ReadOperation operation, Time now, ReadCallback callback, std::stop_token stop_token) {

@@ -196,6 +196,16 @@ TEST_F(PersistenceScenario, OwnerRefusesWritesBeyondMaxLag) {
   EXPECT_EQ(start_write(writer_).wait_for_outcome().status, Status::kResourceExhausted);
 }
 
+TEST_F(PersistenceScenario, MaxLagIncludesASuspensionOfTheOwner) {
+  start_cluster();
+  stall_disks(get_members());
+  const TrueTime end_time = cluster_->checker.get_writes().back().end_time + config_.node.persistence.max_lag;
+  run_for(end_time - 400ms - get_time());
+  get_daemon(owner_).suspend_host(450ms);
+  run_for(450ms);
+  EXPECT_NE(start_write(writer_).wait_for_outcome().status, Status::kOk);
+}
+
 TEST_F(PersistenceScenario, NewOwnerAdmitsNoWriteBeforeADiskHasTheEarlierTerm) {
   start_cluster();
   hold_messages<protocol::FlushReport>(kAnyNode, kAnyNode);

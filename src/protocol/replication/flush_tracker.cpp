@@ -61,6 +61,10 @@ void FlushTracker::await_flush(NodeId origin, uint64_t id, std::function<void()>
   waiters_.push_back({replica_.get_commit().index, expiry, {origin, id}, std::move(callback)});
 }
 
+void FlushTracker::forget_commit_times() {
+  for (CommitSample& sample : samples_) sample.time = kDistantPast;
+}
+
 void FlushTracker::handle_report(NodeId sender, const FlushReport& report) {
   if (!get_settings().is_enabled) return;
   follow_record();

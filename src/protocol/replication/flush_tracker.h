@@ -31,6 +31,8 @@ class FlushTracker {
   // It does nothing while an earlier call with origin and id waits. A long wait is dropped, so origin must repeat it.
   void await_flush(NodeId origin, uint64_t id, std::function<void()> callback);
 
+  // Reports that the clock stood still. No write is admitted until a disk has the entries that are committed now.
+  void forget_commit_times();
   void handle_report(NodeId sender, const FlushReport& report);
   // Must follow each commit before its acknowledgement leaves the node.
   void send_requests();
@@ -66,7 +68,7 @@ class FlushTracker {
   void sample_commits();
   void finish_waiters();
   bool is_durable(uint64_t index) const;
-  // True until a disk has the entries of earlier terms, whose age is unknown.
+  // True until a disk has the entries from before this term or a clock disruption, whose age is unknown.
   bool awaits_first_flush() const { return !samples_.empty() && samples_.front().time == kDistantPast; }
   Duration get_lag() const { return samples_.empty() ? Duration::zero() : context_.now - samples_.front().time; }
 
