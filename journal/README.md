@@ -14,6 +14,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Time to live: where it starts, cached copies, and listings](time-to-live.md)
 - [Bounded work per event](bounded-work.md)
 - [Subscriptions](subscriptions.md)
+- [The Java client](java-client.md)
 - [The resident size of a worker, and free-threaded Python](resident-size.md)
 - [Datasets](datasets.md)
 - [Quotas, eviction and `set_ttl`](policies.md)
