@@ -17,7 +17,11 @@ void parse_handshake(ByteSpan input) {
     const ByteSpan body = input.subspan(sizeof(HelloPrefix));
     if (body.size() < prefix.hello_size) return;
     const Hello hello = decode_hello(prefix, body.first(prefix.hello_size), kWireVersion);
-    const std::string bytes = encode_hello(kWireVersion, hello).substr(sizeof(HelloPrefix));
+    std::string bytes = encode_hello(kWireVersion, hello);
+    constexpr size_t kSizeOffset = offsetof(HelloPrefix, hello_size);
+    require(std::ranges::equal(as_byte_span(bytes).first(kSizeOffset), input.first(kSizeOffset)),
+            "an accepted handshake has the local magic and wire_version");
+    bytes.erase(0, sizeof(HelloPrefix));
     require(bytes.size() <= prefix.hello_size && std::ranges::equal(as_byte_span(bytes), body.first(bytes.size())),
             "an accepted handshake encodes to the same bytes, without the fields of a later release");
     parse_address(hello.sender_address);

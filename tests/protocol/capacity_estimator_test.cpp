@@ -88,10 +88,11 @@ TEST(CapacityEstimatorTest, LostCpuTimeCostsOwnershipButNoReplicas) {
   check_levels({
       {"a small loss", {make_cpu_phase(60s, 15)}, "-----"},
       {"a moderate loss", {make_cpu_phase(60s, 30)}, "-s---"},
-      {"one bad measurement", {make_cpu_phase(500ms, 70), {1s}}, "-s---"},
+      {"one bad measurement", {make_cpu_phase(500ms, 90), {1s}}, "-s---"},
       {"repeated peaks",
        {make_cpu_phase(500ms, 50), {1s}, make_cpu_phase(500ms, 50), {1s}, make_cpu_phase(500ms, 50)},
        "-s---"},
+      {"a short loss", {make_cpu_phase(1200ms, 40)}, "-s---"},
       {"a large loss", {make_cpu_phase(1200ms, 50)}, "-w---"},
       {"a lasting loss", {make_cpu_phase(2s, 40)}, "-w---"},
       {"a moderate loss and late answers",

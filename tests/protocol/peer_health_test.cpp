@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "test_context.h"
 
 namespace coblob::protocol {
@@ -66,6 +68,20 @@ TEST(PeerHealthTest, AppendAgeOmitsARecentCommonDelay) {
     harness.health.run_timers();
     EXPECT_EQ(harness.health.get_append_age(NodeId{2}), row.expected_age);
   }
+}
+
+// A known issue: the discount for the delay decays over seconds. An age of 1 s makes the backup suspected.
+TEST(PeerHealthTest, AppendAgeCountsFromTheEndOfACommonDelay) {
+  const auto measure_append_age = [](Duration time_since_delay) {
+    PeerHealthHarness harness;
+    harness.run_heartbeats({200ms, 200ms, 200ms, 200ms}, 4s);
+    harness.run_heartbeats({1ms, 1ms, 1ms, 1ms}, time_since_delay);
+    harness.health.record_unanswered_append(NodeId{2}, time_since_delay);
+    harness.health.run_timers();
+    return harness.health.get_append_age(NodeId{2});
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(measure_append_age(1s), 1s), "measure_append_age");
+  EXPECT_GE(measure_append_age(7s), 1s);
 }
 
 TEST(PeerHealthTest, FullQueueNeedsALongRoundTripAndAnOvertakenAppend) {
