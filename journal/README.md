@@ -154,7 +154,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 
 ## Defects
 
-In the order of their file names. The [known issues](../README.md#known-issues) are those that remain.
+In the order of their file names. The [known issues](../docs/known-issues.md) are those that remain.
 
 - [The version of an absence fell](absence-version-fell.md)
 - [`accept-data-loss` printed a refusal although the salvage completed](acceptance-refused-during-salvage.md)

@@ -10,7 +10,7 @@ with equal revisions send no request. Otherwise the greeting went one way, but o
 and the forked node must then receive its greeting.
 
 **Fix.** At most one branch can use etcd. A node that cannot now exchanges greetings with each peer that sends it a revision, once in a poll
-interval (250 ms times the node count). The rules of the handshake then apply, with [their limits](../README.md#known-issues).
+interval (250 ms times the node count). The rules of the handshake then apply, with [their limits](../docs/known-issues.md).
 
 **A second cause** remained with that alone. A forked node with the lower revision appended the later records of the current branch, which
 contradicted none of its own, and its greeting then matched that branch. While either node cannot use etcd, a reply now also covers the

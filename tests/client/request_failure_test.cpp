@@ -213,7 +213,7 @@ TEST_F(RequestFailureTest, InterruptedReadsFreeTheirSlotsBesideAWaitingWrite) {
   check_client(client);
 }
 
-// A known issue of the README.
+// A known issue.
 TEST_F(RequestFailureTest, InterruptedWritesFreeTheirSlots) {
   std::atomic<bool> should_interrupt = false;
   const Client client = connect_client({.timeout = 1h, .should_interrupt = [&] { return should_interrupt.load(); }});
@@ -262,7 +262,7 @@ class ReadBreakpoint {
   struct sigaction previous_action_ {};
 };
 
-// A known issue of the README.
+// A known issue.
 TEST_F(RequestFailureTest, PrivateCopyOfAWaitDoesNotDelayAsynchronousWrites) {
   const std::string value(16 * kMebibyte, 'v');
   ASSERT_OK(client_.put("large", value));

@@ -145,7 +145,7 @@ TEST(ControllerTest, NoPeriodicJitterKeepsALimit) {
   }
 }
 
-// A known issue of the README. The bound is that of JitterDoesNotLimitALoadThatTheLinkCarries.
+// A known issue. The bound is that of JitterDoesNotLimitALoadThatTheLinkCarries.
 TEST(KnownCongestionIssue, NewJitterPassesForAFullLink) {
   Duration longest_backlog{};
   for (const Duration period : {400ms, 700ms, 1000ms, 1500ms}) {

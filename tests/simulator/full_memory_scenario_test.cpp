@@ -399,7 +399,7 @@ INSTANTIATE_TEST_SUITE_P(TwoCrashes, FullMemoryScenario,
                                          FullClusterCase{5, 96, {3, 4}, CrashKind::kProcess, false},
                                          FullClusterCase{4, 96, {1, 2}, CrashKind::kProcess, false}));
 
-// A known issue of the README.
+// A known issue.
 using FullMemoryIssue = FullMemoryScenario;
 
 TEST_P(FullMemoryIssue, DeletesFreeTheMemoryForARepair) {

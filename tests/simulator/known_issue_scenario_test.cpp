@@ -1,4 +1,4 @@
-// Open bugs of the README. Each test fails once its bug is fixed.
+// The open bugs of docs/known-issues.md. Each test fails once its bug is fixed.
 #include <gtest/gtest-spi.h>
 
 #include "loss_scenario.h"

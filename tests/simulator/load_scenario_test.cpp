@@ -48,7 +48,7 @@ TEST_F(LoadScenario, ExcessWritesAreRefusedAndTheOthersFinish) {
   const size_t initial_count = outcome_counts_[Status::kOk];
   offer_writes(request, 5000, 1ms);
   EXPECT_GT(outcome_counts_[Status::kOk] - initial_count, 0.7 * 5 * kBytesPerSecond / kValueSize);
-  // The stricter bound is a known issue of the README.
+  // The stricter bound is a known issue.
   const size_t write_count = outcome_counts_[Status::kOk] - initial_count;
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(write_count, 0.8 * 5 * kBytesPerSecond / kValueSize), "write_count");
   // The link's utilization: a write to one of the writer's own shards passes it twice, once for each backup.

@@ -98,7 +98,7 @@ TEST_F(NodeLeaseScenario, LateNodeRegainsItsLeaseAfterThreeGrantorsCrash) {
   expect_bounded_lapse();
 }
 
-// A known issue of the README. Without its node lease, a node serves neither its shards nor its cached copies.
+// A known issue. Without its node lease, a node serves neither its shards nor its cached copies.
 TEST_F(NodeLeaseScenario, LateNodeServesNoReadsAfterThreeGrantorsCrash) {
   request_longest_node_lease();
   for (const size_t index : {0, 1, 2}) cluster_->crash_daemon(get_daemon(grantors_[index]), CrashKind::kHost);

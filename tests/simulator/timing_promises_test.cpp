@@ -222,7 +222,7 @@ INSTANTIATE_TEST_SUITE_P(
                     TimingFault{"CpuLimit", kMaxStallBySlowNode, limit_cpu}),
     testing::PrintToStringParamName());
 
-// A known issue of the README: each node tries one peer after another until it finds one that reaches etcd.
+// A known issue: each node tries one peer after another until it finds one that reaches etcd.
 TEST(KnownTimingIssue, PartialEtcdOutageDelaysAFailover) {
   const LoadReport report = measure_fault(crash_host_with_partial_etcd_outage, 0);
   EXPECT_NONFATAL_FAILURE(expect_bounded_writes(report, kMaxStallWithProof), "P7");
@@ -240,7 +240,7 @@ TEST(LateHandshakeTimingTest, ManySilentNodesDelayNoLaterFailover) {
   expect_bounded_writes(measure_fault(crash_after_pauses, 0), kMaxStallWithProof);
 }
 
-// A known issue of the README. On a real link, lost packets make this stall several times longer.
+// A known issue. On a real link, lost packets make this stall several times longer.
 TEST(KnownTimingIssue, SuddenlyFullLinkStallsWritesLongerThanADeadOne) {
   const LoadReport report = measure_fault(limit_link, 0);
   EXPECT_NONFATAL_FAILURE(expect_bounded_writes(report, kMaxStallWithProof), "P7");
@@ -317,7 +317,7 @@ TEST(BrokenLinkTest, RefusalsChangeTheMembersAtMostOnce) {
   EXPECT_LE(change_count, kMaxChangeCount);
 }
 
-// A known issue of the README. The last two hosts replay the latest of the 400 recorded machines.
+// A known issue. The last two hosts replay the latest of the 400 recorded machines.
 TEST(KnownTimingIssue, RecordedSlowMachinesStallTheWritesOfOthers) {
   LoadSimulation simulation({.node_count = kTimingNodeCount, .trace = {COBLOB_RECORDED_TRACE, 3900}});
   for (const HostIndex host : {kTimingNodeCount - 2, kTimingNodeCount - 1}) simulation.exclude_host(host);
