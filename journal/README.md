@@ -149,6 +149,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Benchmark beside LMDB and Redis](peer-benchmark.md)
 - [Independent promise check](promise-check.md)
 - [Tests that the quorum changed](quorum-test-changes.md)
+- [Tests that revocations, restarts, upgrades and policies changed](redesign-test-changes.md)
 - [Rechecked findings of earlier releases](rechecked-overload-findings.md)
 - [Three tests that had never been seen to fail](tests-seen-to-fail.md)
 
