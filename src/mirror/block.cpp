@@ -8,6 +8,8 @@ void Block::prepare_pages(size_t end) const {
   if (is_resident()) store_.file_->help_to_commit_arena(get_offset(get_location()) + end);
 }
 
+const Value& Block::get_private_storage() const { return store_.private_bytes_.at(this).get_value(); }
+
 std::shared_ptr<Block> BlockStore::create_block(size_t size) {
   ++block_count_;
   // A deleter without captures adds no bytes to the reference counts.

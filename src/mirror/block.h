@@ -20,6 +20,8 @@ class Block final : public ValueBuffer {
   bool is_resident() const { return is_resident_; }
   // Returns Location::kNone unless the block is resident.
   Location get_location() const;
+  // Returns the buffer that holds the bytes of an overflowed block. Control thread only.
+  const Value& get_private_storage() const;
   void prepare_pages(size_t end) const override;
   using ValueBuffer::clear_dirty_flag;
 

@@ -253,6 +253,11 @@ bool MirrorWriter::pin_value(WorkerId worker, uint32_t pin_index, const Value& v
   return components_->workers.write_reserved_pin(worker, pin_index, block->get_location());
 }
 
+AddressLock MirrorWriter::lock_for_copy(const Value& value) const {
+  const std::shared_ptr<Block> block = components_->arena.find_block(value);
+  return AddressLock(block && !block->is_resident() ? block->get_private_storage() : value);
+}
+
 bool MirrorWriter::has_unused_memory() const {
   return std::min(components_->arena.get_spare_bytes(), components_->limiter.get_free_bytes()) >
          components_->file->get_size() / 4;

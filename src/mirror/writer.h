@@ -94,6 +94,9 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
   // Hands a non-null value, cached or not, to a worker by writing the pin that it reserved. Returns false if the value
   // is not in the arena, the worker exceeds the pin budget or pin_index is not reserved; send a copy instead.
   bool pin_value(WorkerId worker, uint32_t pin_index, const Value& value);
+  // Locks the bytes of a complete, non-null value for such a copy. An overflowed value can move into the arena
+  // meanwhile. Otherwise the copies that its misses cause would prevent the move that ends those misses.
+  AddressLock lock_for_copy(const Value& value) const;
   // True if a quarter of the memory is free, so that further values can arrive without an eviction.
   bool has_unused_memory() const;
 

@@ -54,7 +54,8 @@ std::optional<CopyPool::Copy> create_copy_to_worker(Channel& channel, const ipc:
     return std::nullopt;
   }
   auto file = std::make_shared<FileDescriptor>(std::move(*created_file));
-  auto copy_range = [file, lock = std::make_shared<AddressLock>(value)](size_t offset, size_t range_size) {
+  auto lock = std::make_shared<AddressLock>(channel.get_context().mirror.lock_for_copy(value));
+  auto copy_range = [file, lock](size_t offset, size_t range_size) {
     return ipc::write_file_range(file->get(), offset, lock->get_value()->get_bytes().subspan(offset, range_size));
   };
   auto complete = [reply, file, reservation = outcome.reservation](Channel& channel, std::error_code error) {

@@ -237,6 +237,32 @@ TEST_F(CallTest, CloseInACallbackCompletesTheOtherWrites) {
   ASSERT_OK(client.close());
 }
 
+TEST_F(CallTest, OverflowedValueMovesIntoTheArenaWhileWorkersCopyIt) {
+  const std::string value = make_value(32 * kMebibyte, 1);
+  ASSERT_OK(client_.put("key", value));
+  run_command("set_compaction_paused 1");
+  run_command("overflow_values");
+  ASSERT_NE(run_command("overflow_bytes"), "0");
+
+  std::atomic<int> read_count = 0;
+  std::vector<std::jthread> readers;
+  // The daemon's queue of copies must never be empty, so the readers are many and compare only the last byte.
+  for (int index = 0; index < 32; ++index) {
+    readers.emplace_back([&, client = connect_client()](const std::stop_token& stop_token) {
+      for (; !stop_token.stop_requested(); ++read_count) {
+        const Result<View> view = client.get("key");
+        ASSERT_OK(view);
+        ASSERT_EQ(view->size(), value.size());
+        ASSERT_EQ(static_cast<char>(view->data()[value.size() - 1]), value.back());
+      }
+    });
+  }
+  ASSERT_TRUE(wait_until([&] { return read_count >= 2; }));
+  run_command("set_compaction_paused 0");
+  wait_for_reply("overflow_bytes", "0");
+  EXPECT_STATUS(client_.get_cached("key"), Status::kOk);
+}
+
 class PermissionTest : public ForkingFixture {
  protected:
   TestDaemon::Options get_daemon_options() const override {

@@ -64,11 +64,16 @@ class FakeService final : public OperationService {
     std::istringstream(std::string(command)) >> name >> first >> second;
     if (name == "held_count") return std::to_string(held_operations_.size());
     if (name == "pin_count") return std::to_string(count_pins());
+    if (name == "overflow_bytes") return std::to_string(mirror_.collect_statistics().overflow_bytes);
     if (name == "set_holding") {
       is_holding_ = first != 0;
       for (auto& operation : std::exchange(held_operations_, {})) run_or_hold(std::move(operation));
     } else if (name == "set_caching") {
       is_caching_ = first != 0;
+    } else if (name == "set_compaction_paused") {
+      mirror_.set_compaction_paused(first != 0);
+    } else if (name == "overflow_values") {
+      overflow_values();
     } else if (name == "set_lease_ms") {
       lease_ = std::chrono::milliseconds(first);
       run_timers(read_clock());
@@ -86,6 +91,21 @@ class FakeService final : public OperationService {
  private:
   void run_or_hold(std::function<void()> operation) {
     is_holding_ ? held_operations_.push_back(std::move(operation)) : operation();
+  }
+
+  static Value copy_to_heap(const Value& value) {
+    const MutableValue copy = HeapAllocator().allocate_value(value->size());
+    std::copy_n(value->data(), copy->size(), copy->data());
+    return copy;
+  }
+
+  // Caches each blob. One above 1 MiB is then an overflowed block, as if the arena had no free extent for it.
+  void overflow_values() {
+    for (auto& [key, blob] : blobs_) {
+      blob.value = copy_to_heap(blob.value);
+      mirror_.store_entry(key, blob);
+      blob.value = mirror_.find_entry(key).value().value;
+    }
   }
 
   bool take_failure() { return failure_count_ > 0 && failure_count_-- > 0; }
@@ -113,9 +133,7 @@ class FakeService final : public OperationService {
     if (is_caching_) {
       mirror_.store_entry(operation.key, blob);
     } else if (blob.value) {
-      const MutableValue copy = HeapAllocator().allocate_value(blob.value->size());
-      std::copy_n(blob.value->data(), copy->size(), copy->data());
-      blob.value = copy;
+      blob.value = copy_to_heap(blob.value);
     }
     return {blob.value ? Status::kOk : Status::kNotFound, blob.version, blob.value};
   }
