@@ -58,6 +58,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 
 - [Work follows measured capacity](work-follows-capacity.md)
 - [Why shards kept moving on busy machines](moves-on-busy-hosts.md)
+- [Moves, evictions and the load at full size](full-size-moves.md)
 - [One placement function over a table of all nodes](placement-table.md)
 - [Slow nodes without modes](slow-nodes.md)
 - [Relieving a slow node sooner](slow-node-relief.md)
