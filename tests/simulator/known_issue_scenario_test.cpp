@@ -26,5 +26,19 @@ TEST_F(KnownIssueScenario, TwoMembersServeAKeyAfterAnInterruptedTakeover) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served_version, version), "served_version");
 }
 
+// An owner grants a first lease only after both backups have confirmed that they know of the sharer.
+TEST_F(KnownIssueScenario, SilentBackupDelaysTheFirstLeaseOfANewNode) {
+  config_.max_host_count = config_.failure_domain_count = 10;
+  start_cluster();
+  Daemon& daemon = cluster_->start_daemon(9);
+  const TrueTime deadline = get_time() + 1s;
+  wait_until([&] { return daemon.get_status().quorum.is_voter; });
+  partition_nodes({first_backup_});
+  ASSERT_LT(get_time(), deadline);
+  run_for(deadline - get_time());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(daemon.get_cache().has_lease(kShard)), "has_lease");
+  wait_until([&] { return daemon.get_cache().has_lease(kShard); });
+}
+
 }  // namespace
 }  // namespace coblob::simulator
