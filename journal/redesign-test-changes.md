@@ -22,7 +22,6 @@ replaced mechanisms at the same time, so a changed expectation could hide a regr
 | `WritesOfAHotKeyShareRounds` | A delay of 20 ms instead of 4 ms. At 4 ms, 500 writes now take 403 rounds, where the bound was 125. | Writes share a round only [above 16 open ones](hot-write-tail.md), which saves a hop. |
 | `LostCpuTimeCostsOwnershipButNoReplicas` | One bad measurement makes a node strained. A loss of 40% makes it weak after 2 s instead of 1.2 s, and it recovers after 9 s instead of 8 s. | The loss is [averaged](moves-on-busy-hosts.md). A strained node keeps its replicas. |
 | `CombinesTheLevelsOfAllRoots` | One of two roots no longer sets a level. | A late root found healthy nodes late. |
-| `RecordPlannerTest`, with two slow members | Both leave at once, so one member is complete until the backfill ends. | The removed members keep their data, and new writes still need three nodes. |
 | `ProofDoesNotEndALaterLease`, `ExpelledSharerGetsNoLeaseUntilItsReadmission` | They also hide revocations. | A revocation would end the wait. Both still fail with their mutations. |
 | `peer_stream_fuzzer` | It accepts trailing bytes. | A later release appends fields. |
 | `test_daemon_exits.py` | SIGUSR2 may end the daemon, and must lose no blob. | It is the signal for a restart. |

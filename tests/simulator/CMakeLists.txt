@@ -29,6 +29,7 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   lifecycle_scenario_test.cpp
   load_scenario_test.cpp
   loss_scenario_test.cpp
+  move_scenario_test.cpp
   node_lease_scenario_test.cpp
   persistence_scenario_test.cpp
   policy_scenario_test.cpp

@@ -1,6 +1,7 @@
 // The rolling restarts of docs/operations.md.
 #include <gmock/gmock.h>
 
+#include "protocol/runtime/context.h"
 #include "scenario.h"
 
 namespace coblob::simulator {

@@ -144,7 +144,7 @@ class Planner {
     std::vector<NodeId> nodes = get_members_with_owner(self_);
     if (context_.health.is_slow(record_.get_owner()) && (record_.is_fully_replicated() || record_.is_intent()) &&
         shard_.change_age < context_.get_retry_timeout(1)) {
-      erase_slow_backups(nodes);
+      std::erase(nodes, record_.get_owner());
       plan_.search = {std::move(nodes), context_.get_healthy_nodes()};
     } else {
       plan_.record = record_.make_successor(nodes);
@@ -158,18 +158,13 @@ class Planner {
     if (!successors.empty()) hand_over(successors);
   }
 
-  // One at a time, the second would keep writes and ownership leases waiting for the whole backfill of the first.
-  void erase_slow_backups(std::vector<NodeId>& nodes) const {
-    std::erase_if(nodes, [this](NodeId node) { return node != self_ && context_.health.is_slow(node); });
-  }
-
-  // Only a shard whose other members are complete gives up one that answers.
+  // Only a shard with two other complete members gives up one that answers. After a crash of the only complete member,
+  // it would serve nothing until a joiner had copied all blobs from the slow nodes.
   void replace_weak_backup() {
     if (!shard_.move || shard_.move->to != kNoNode) return;
     std::vector<NodeId> nodes = record_.get_nodes();
     std::erase(nodes, shard_.move->from);
     if (!shard_.complete_members.contains_all(NodeSet(nodes))) return;
-    if (shard_.complete_replica_count == kReplicaCount) erase_slow_backups(nodes);
     plan_.search = {std::move(nodes), context_.get_healthy_nodes()};
     if (!context_.health.is_slow(shard_.move->from)) plan_.search->candidates -= context_.health.get_weak_nodes();
   }
