@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 import coblob
-from support.daemon import get_peak_mebibytes, get_saved_file, send_signal
+from support.daemon import get_peak_mebibytes, get_saved_file, send_signal, wait_for_log
 from support.polling import wait_until
 
 MIB = 1 << 20
@@ -72,6 +72,7 @@ def test_first_node_of_a_start_does_not_copy_all_keys_at_once(start_cluster):
     store_long_keys(cluster, key_count, key_size)
     cluster.terminate_nodes(0, 1, 2)
     cluster.restart_nodes(0)
+    wait_for_log(cluster, 0, "info: loaded ")  # The socket listens before the file is loaded.
     loaded_mebibytes = get_peak_mebibytes(cluster, 0)
     cluster.run_cli(0, "declare-destroyed", "node1", "node2", "--force", "--timeout=60")
     # After protocol.rebalance_delay, node 0 takes over all shards once it has a second member. If the third returned
