@@ -180,12 +180,12 @@ void Replica::commit_through(uint64_t index) {
   while (commit_.index < index && !log_.empty()) commit_next_entry();
 }
 
-void Replica::store_blob(const std::string& key, Blob blob) {
+void Replica::store_blob(const std::string& key, Blob blob, const SharedKey* equal_key) {
   if (const auto tombstone = tombstones_.find(key); tombstone != tombstones_.end()) {
     if (tombstone->second >= blob.version) return;
     tombstones_.erase(tombstone);
   }
-  auto* const stored = blobs_.find_or_insert_entry(key);
+  auto* const stored = blobs_.find_or_insert_entry(key, equal_key);
   const Blob& previous = stored->second;
   if (previous.version >= blob.version && previous.payload.is_present()) return;
   if (previous.expiry != kDistantFuture) expiries_.erase({previous.expiry, stored->first});
@@ -367,7 +367,8 @@ void Replica::merge_page(const BackfillPage& page, const Replica* known_replica,
   max_source_index_ = std::max(max_source_index_, page.source_index);
   for (const BlobState& state : page.blobs) {
     Blob blob{state.version, state.payload, context_.get_expiry(state.time_to_live)};
-    const Blob* known_blob = known_replica != nullptr ? known_replica->find_blob(state.key) : nullptr;
+    const auto* known_entry = known_replica != nullptr ? known_replica->blobs_.find_entry(state.key) : nullptr;
+    const Blob* known_blob = known_entry != nullptr ? &known_entry->second : nullptr;
     if (known_replica != nullptr && state.version <= known_version) {
       if (known_blob == nullptr || known_blob->version != state.version)
         max_source_index_ = std::max(max_source_index_, known_replica->get_max_applied_index());
@@ -379,7 +380,8 @@ void Replica::merge_page(const BackfillPage& page, const Replica* known_replica,
       // A salvage changes all versions, and the node has no room for a second copy of all its values.
       blob.payload.value = known_blob->payload.value;
     }
-    store_blob(state.key, std::move(blob));
+    // A copy of the key could not reuse the memory of a loaded one, which is in the malloc arena of the loading thread.
+    store_blob(state.key, std::move(blob), known_entry != nullptr ? &known_entry->first : nullptr);
   }
   merge_results(page.results);
 }

@@ -154,7 +154,7 @@ class Replica {
   // The times to live count from time.
   void visit_saved_blobs(const std::vector<const Replica*>& earlier_replicas, Time time,
                          const ReplicaSource::BlobVisitor& visitor) const;
-  void store_blob(const std::string& key, Blob blob);
+  void store_blob(const std::string& key, Blob blob, const SharedKey* equal_key = nullptr);
   Results& advance_results(NodeId origin, uint64_t oldest_pending_sequence);
   // Appends at most max_count results from start, and returns the position of the next one if there is one.
   std::optional<ResultCursor> export_results(std::vector<OriginResults>& output, ResultCursor start,

@@ -41,10 +41,11 @@ class SortedHashMap {
     index_.prefetch_node(get_index_hash(key), step);
   }
 
-  value_type* find_or_insert_entry(std::string_view key) {
+  // A new entry shares equal_key, unless that is null.
+  value_type* find_or_insert_entry(std::string_view key, const SharedKey* equal_key = nullptr) {
     const uint32_t hash = get_index_hash(key);
     if (Node* node = find_node(key, hash)) return &node->entry;
-    auto* node = new Node{nullptr, hash, {SharedKey(key), T()}};
+    auto* node = new Node{nullptr, hash, {equal_key != nullptr ? *equal_key : SharedKey(key), T()}};
     // A backfill and a load insert in key order, which the hint makes cheap.
     tree_.emplace_hint(tree_.end(), node->entry.first, node);
     index_.insert_node(*node);
