@@ -18,15 +18,17 @@ class BatchPacer {
  public:
   explicit BatchPacer(Duration interval) : interval_(interval) {}
 
-  // Returns the earliest start of the next batch.
-  Time record_batch(Time start, uint64_t event_count) {
+  // Returns the delay from end to the next batch. It is at most the interval, even if the clock has stepped backward
+  // since start: a sleeping thread would not receive the heartbeats that reveal a rollback.
+  Duration record_batch(Time start, Time end, uint64_t event_count) {
     event_count_ += event_count;
     if (start - period_start_ >= kPeriod) {
       event_interval_ = (start - period_start_) / std::max<Duration::rep>(event_count_, 1);
       period_start_ = start;
       event_count_ = 0;
     }
-    return interval_ / kMinEventsPerBatch >= event_interval_ ? start + interval_ : start;
+    if (interval_ / kMinEventsPerBatch < event_interval_) return Duration::zero();
+    return std::clamp(interval_ - (end - start), Duration::zero(), interval_);
   }
 
  private:

@@ -33,9 +33,9 @@ void ControlLoop::run_batches(const SchedulingConfig& scheduling, const FinishBa
       yield_time = read_clock();
     }
     update_phase(next->is_reply_due, batch_start, now);
-    const Time paced_start = pacer.record_batch(batch_start, std::exchange(event_count_, 0));
+    const Duration delay = pacer.record_batch(batch_start, now, std::exchange(event_count_, 0));
     if (!has_backlog && next->deadline > now) {
-      if (paced_start > now) std::this_thread::sleep_for(std::min(paced_start, next->deadline) - now);
+      if (delay > Duration::zero()) std::this_thread::sleep_for(std::min(delay, next->deadline - now));
       if (!poll_during_short_phase(next->deadline) && !poll_for_event(now, std::min(now + poll_time, next->deadline)))
         wait_for_event(next->deadline);
       ++event_count_;

@@ -13,7 +13,7 @@ Duration find_batch_interval(BatchPacer& pacer, Time& now, Duration event_interv
   for (const Time end = now + 200ms; now < end;) {
     const Duration elapsed = std::max(interval, event_interval);
     now += elapsed;
-    interval = pacer.record_batch(now, elapsed / event_interval) - now;
+    interval = pacer.record_batch(now, now, elapsed / event_interval);
   }
   return interval;
 }
@@ -26,6 +26,18 @@ TEST(BatchPacerTest, PacesOnlyFrequentEvents) {
   for (const auto& [event_interval, expected_interval] : cases) {
     EXPECT_EQ(find_batch_interval(pacer, now, event_interval), expected_interval) << event_interval.count() << " ns";
     EXPECT_EQ(find_batch_interval(disabled_pacer, now, event_interval), 0us);
+  }
+}
+
+TEST(BatchPacerTest, DelayIsTheRestOfTheIntervalAndIgnoresABackwardClockStep) {
+  const std::pair<Duration, Duration> cases[] = {{300us, 700us}, {2ms, 0us}, {-60s, 1ms}};
+  BatchPacer pacer(1ms);
+  BatchPacer disabled_pacer(0us);
+  Time now;
+  ASSERT_EQ(find_batch_interval(pacer, now, 100us), 1ms);
+  for (const auto& [batch_duration, expected_delay] : cases) {
+    EXPECT_EQ(pacer.record_batch(now, now + batch_duration, 10), expected_delay) << batch_duration.count() << " ns";
+    EXPECT_EQ(disabled_pacer.record_batch(now, now + batch_duration, 10), 0us);
   }
 }
 
