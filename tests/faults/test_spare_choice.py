@@ -1,5 +1,6 @@
 """The failure domains and the memory of the nodes decide which of them takes a shard."""
 
+import itertools
 import re
 import signal
 import time
@@ -9,6 +10,7 @@ import pytest
 from support.cluster import pause_process
 from support.daemon import check_blobs, store_blobs
 from support.daemon_process import write_extra_config
+from support.placement import compute_shard
 from support.polling import wait_until
 
 VALUE = bytes(16 << 10)
@@ -31,6 +33,15 @@ def wait_until_stable(cluster, quiet_seconds=2):
         return status["shards"] == shards and status["under_replicated_shard_count"] == 0
 
     wait_until(is_stable, "the shard records to stop changing", timeout=120)
+
+
+def find_node_keys(status, node_name, key_count):
+    """Return the first key_count keys whose shards have a replica on node_name."""
+    [node_id] = (node["id"] for node in status["nodes"] if node["name"] == node_name)
+    is_member = [node_id in shard["members"] for shard in status["shards"]]
+    assert any(is_member), f"node {node_name} has no replica"
+    keys = (f"key/{index}" for index in itertools.count())
+    return list(itertools.islice((key for key in keys if is_member[compute_shard(key, len(is_member))]), key_count))
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM], ids=["failover", "drain"])
@@ -106,9 +117,10 @@ def test_replicas_return_to_a_restarted_node_of_a_full_domain(start_cluster, sta
     wait_until(lambda: count_single_domain_shards() == 0, "all shards to have a replica in rack1", timeout=60)
     wait_until_stable(cluster)  # Until then, one node of rack1 can have more than half of the shards.
     client = cluster.connect()
-    # One copy fills 95% of rack1.
-    for index in range(1900):
-        client.put(f"key/{index}", VALUE)
+    # One copy fills 95% of each node of rack1. With consecutive keys, 1% of the placements would overfill one of them.
+    status = cluster.get_status()
+    for key in find_node_keys(status, "first", 950) + find_node_keys(status, "second", 950):
+        client.put(key, VALUE)
     daemons[0].process.terminate()
     daemons[0].process.wait(timeout=60)
     assert count_single_domain_shards() > 0

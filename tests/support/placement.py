@@ -5,6 +5,11 @@ import xxhash
 from support.polling import wait_until
 
 
+def compute_shard(key, shard_count):
+    """The computation is that of src/base/key_hash.h."""
+    return (xxhash.xxh3_64_intdigest(key.encode()) >> 32) * shard_count >> 32
+
+
 class Placement:
     """The members of each shard, as node indices, according to one status document."""
 
@@ -13,8 +18,7 @@ class Placement:
         self.shard_members = [[index_by_id.get(member) for member in shard["members"]] for shard in status["shards"]]
 
     def get_shard(self, key):
-        """The computation is that of src/base/key_hash.h."""
-        return (xxhash.xxh3_64_intdigest(key.encode()) >> 32) * len(self.shard_members) >> 32
+        return compute_shard(key, len(self.shard_members))
 
     def get_members(self, key):
         """Return the owner and then the backups."""
