@@ -47,6 +47,7 @@ void run_scenario(Scenario scenario) {
   for (MetadataItem& item : scenario.state.records) item.revision = 0;
   scenario.state.disk_log = {};
   scenario.state.has_unloaded_replicas = false;
+  scenario.state.cluster_version = protocol::kMaxClusterVersion;  // A daemon writes only the versions that it reads.
   std::string bytes = write_file(scenario.state);
   const std::optional<daemon::SavedFile> file = read_file(bytes);
   require(file && encode_object(file->state) == encode_object(scenario.state), "a file returns the saved state");

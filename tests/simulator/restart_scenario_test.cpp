@@ -100,8 +100,9 @@ class DomainRestartScenario : public Scenario {
       if (!reader.is_running() || reader.get_status().leased_shard_count == 0) continue;
       loading_read_count_ += reader.get_status().is_loading_replicas ? 1 : 0;
       saving_read_count_ += reader.get_node().is_save_due() ? 1 : 0;
-      if (!reader.has_stop_signal || reader.get_node().is_save_due())
+      if (!reader.has_stop_signal || reader.get_node().is_save_due()) {
         ASSERT_EQ(read_version(reader.get_id(), {.key = key}), versions_[key]);
+      }
     }
   }
   protocol::DomainStatus get_domain_status(HostIndex host, HostIndex domain) {
