@@ -325,7 +325,8 @@ TEST_F(UpgradeScenario, EachChildTalksAtTheHighestVersionThatItSharesWithItsPare
     run_for(2s);
     for (const HostIndex host : cluster_->get_child_hosts()) {
       const Future<ReadOutcome> read(cluster_->context);
-      Client(*cluster_, host).read_key({}, read.get_callback());
+      Client client(*cluster_, host);
+      client.read_key({}, read.get_callback());
       read.wait_for_outcome();
     }
     const Version version = write_key(writer_);
