@@ -79,3 +79,8 @@ The loss of a third had never run under a packet limit. These are single runs of
 With several writers, each falls behind the others and announces that to the roots. A first relay proposed each record again as its own, and took 1,005 transactions
 at 100 nodes instead of 93; the present one keeps no state. Without a limit, the relay lowers the root's busiest second from 9,030 packets to 4,804. A hold for every request added up to 90 ms to a single failover, so a leader's first 32 packets
 now pass at once. The final code takes 1.73 s and 939 transactions at 400 nodes. With the hold, 1,000 nodes took 2.37 s and 629 transactions, and kept their leases.
+
+**Direct rounds after a takeover.** With 100 nodes, the new owner of the hottest key had 3,302 packets in its first second, against a limit of 3,000. Six
+[direct rounds](hot-write-hops.md), about 1,150 packets with their answers, coincided with 803 heartbeats, which it sends early for each record change. Other builds had 2,118 to
+3,469. It now uses relays for one second after a takeover: 2,144 packets in that second, 2,533 in the busiest, and the same longest write of 1.02 s. We did not try fewer early
+heartbeats, which we estimated to save only 300 packets. Direct rounds still vary with the writes, and their budget permits about 8,000 packets a second.

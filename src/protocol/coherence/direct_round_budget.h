@@ -16,9 +16,13 @@ class DirectRoundBudget {
   // the part of round_trip that a queue causes, which would otherwise admit the rounds that sustain it.
   bool admit_round(size_t target_count, uint64_t value_bytes, Duration round_trip, Duration queue_delay, Time now) {
     const uint64_t cost = target_count * (kMessageCost + value_bytes);
-    return cost + queue_delay / 1ms * kQueueCostPerMillisecond <= max_round_cost_ &&
+    return now >= resume_time_ && cost + queue_delay / 1ms * kQueueCostPerMillisecond <= max_round_cost_ &&
            Duration(cost * std::nano::den / kSendBytesPerSecond) <= round_trip && tokens_.try_take_tokens(cost, now);
   }
+
+  // Reports that this node has taken over from a failed owner. Its heartbeats, notices and revalidations then peak, so
+  // no round is admitted for kMaxRetryTimeout.
+  void record_takeover(Time now) { resume_time_ = now + kMaxRetryTimeout; }
 
  private:
   // A message and its answer count as this many bytes.
@@ -31,6 +35,7 @@ class DirectRoundBudget {
 
   const uint64_t max_round_cost_;
   congestion::TokenBucket tokens_;
+  Time resume_time_ = kDistantPast;
 };
 
 }  // namespace coblob::protocol

@@ -29,6 +29,8 @@ Directory::Directory(const OwnerServices& services, ShardId shard, GrantKnowledg
       term_(context_.map.get_record(shard).term),
       barrier_(services.context, services.router, services.grantor, shard, std::move(earlier_grants)) {
   ++context_.directory_count;
+  if (const NodeId owner = barrier_.get_previous_owner(); owner != kNoNode && !context_.detector.is_responsive(owner))
+    services_.relay.record_takeover();
 }
 
 Directory::~Directory() {

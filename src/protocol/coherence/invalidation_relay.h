@@ -25,6 +25,7 @@ class InvalidationRelay {
   void handle_answer(const InvalidationAnswer& answer);
   // Call for every answer that this node receives, as an owner or as a relay.
   void record_round_trips(const std::vector<NodeRoundTrip>& round_trips);
+  void record_takeover() { direct_budget_.record_takeover(context_.now); }
   void run_timers();
 
  private:

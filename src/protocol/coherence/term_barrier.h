@@ -23,6 +23,7 @@ class TermBarrier {
   TermBarrier(Context& context, Router& router, const LeaseGrantor& grantor, ShardId shard, GrantKnowledge knowledge);
 
   bool is_open() const { return awaited_ && awaited_->sharers.empty(); }
+  NodeId get_previous_owner() const { return previous_owner_; }
   // Returns nullopt while any node may be reading.
   const std::optional<TermReaders>& get_awaited_nodes() const { return awaited_; }
   void handle_answer(NodeId sender);
