@@ -52,6 +52,7 @@ TEST(EvictionPlanTest, RemovesTheOldestBlobsDownToTheLowerMark) {
   };
   for (const auto& [name, blobs, room_bytes, expected] : cases) {
     std::vector<EvictableShard> shards;
+    shards.reserve(blobs.size());
     for (const EvictableBlobs& shard : blobs)
       shards.push_back({ShardId{static_cast<uint32_t>(shards.size())}, 0, shard});
     std::vector<std::pair<uint32_t, uint64_t>> remaining_bytes;
