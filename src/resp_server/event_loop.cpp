@@ -9,6 +9,9 @@ namespace coblob::resp {
 namespace {
 
 constexpr std::chrono::milliseconds kTimeoutCheckInterval(250);
+// A client on this machine pays for waking the thread in its send call. So the thread polls while requests follow each
+// other within this time. See journal/redis-gateway.md.
+constexpr std::chrono::microseconds kMaxPollingTime(50);
 
 }  // namespace
 
@@ -45,8 +48,14 @@ void EventLoop::run_loop() {
 
 void EventLoop::wait_for_events() {
   std::array<epoll_event, 256> events;
-  const int timeout_ms = runnable_entries_.empty() ? kTimeoutCheckInterval.count() : 0;
-  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+  const Clock::time_point polling_end_time = Clock::now() + kMaxPollingTime;
+  int count = 0;
+  for (bool is_polling = was_last_wait_short_; count == 0; is_polling = Clock::now() < polling_end_time) {
+    const int timeout_ms = runnable_entries_.empty() && !is_polling ? kTimeoutCheckInterval.count() : 0;
+    count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+    if (!is_polling || !runnable_entries_.empty()) break;
+  }
+  was_last_wait_short_ = Clock::now() < polling_end_time;
   for (const epoll_event& event : std::span(events.data(), std::max(count, 0))) {
     auto* const entry = static_cast<Entry*>(event.data.ptr);
     if (entry == nullptr) {

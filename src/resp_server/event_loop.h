@@ -46,6 +46,7 @@ class EventLoop {
   std::vector<Entry*> running_entries_;
   std::vector<const Connection*> closed_connections_;
   Clock::time_point next_check_time_;
+  bool was_last_wait_short_ = false;
   std::mutex mutex_;
   Inbox inbox_;
   std::jthread thread_;
