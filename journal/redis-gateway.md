@@ -56,3 +56,17 @@ continues the pipeline, so the order needs no queue of replies. Before a `GET` t
 - A value above 4 KiB goes from shared memory to the socket without a copy in user space. The copies of the kernel remain, and `vmsplice` cannot remove the first: nothing tells the gateway when the
   receiver has read the pages, so it could not release the view.
 - Not tried: io_uring and kernel TLS. The gains of Reno on loopback and of the avoided copy were not measured separately.
+
+## Polling
+
+The guess above was right for single requests. A thread now polls for up to 50 µs if its last wait was that short, so an idle gateway does not poll. Three alternating runs,
+with one core each for the server and the client, gave these ratios to Valkey:
+
+| Value; pipeline | Sleeping | Polling |
+|---|---|---|
+| 512 B; 1 | 0.98, 0.96, 1.12 | 1.20, 1.06, 1.06 |
+| 16 KiB; 1 | 0.88, 0.93, 0.97 | 0.96, 1.04, 1.01 |
+| 16 KiB; 16 | 0.89, 0.79, 0.80 | 0.87, 0.65, 0.78 |
+
+We kept it, because most clients do not pipeline. The last row stays below Valkey although the gateway uses less CPU time per `GET` there, so the client is the limit. We did not trace why it
+spends more on the gateway's replies. The other cases were not repeated.

@@ -73,10 +73,9 @@ async def main() -> None:
         for name, key_count, blocking_call, async_call in cases:
             calls = (wrap_blocking_call(blocking_call), async_call)
             call_count = math.ceil(arguments.scale * (500 if key_count == 1 else 10))
-            rounds = [
-                [await time_call(blocking, call, key_count, call_count) for call in calls]
-                for _ in range(arguments.rounds)
-            ]
+            rounds = []
+            for _ in range(arguments.rounds):
+                rounds.append([await time_call(blocking, call, key_count, call_count) for call in calls])
             print_row(name, rounds)
 
 
