@@ -246,6 +246,7 @@ TEST_F(CallTest, OverflowedValueMovesIntoTheArenaWhileWorkersCopyIt) {
 
   std::atomic<int> read_count = 0;
   std::vector<std::jthread> readers;
+  readers.reserve(32);
   // The daemon's queue of copies must never be empty, so the readers are many and compare only the last byte.
   for (int index = 0; index < 32; ++index) {
     readers.emplace_back([&, client = connect_client()](const std::stop_token& stop_token) {
