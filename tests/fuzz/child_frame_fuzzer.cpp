@@ -22,7 +22,7 @@ void deliver_frame(MemoryCluster& cluster, uint8_t child_index, ByteSpan frame) 
 }
 
 void deliver_items(MemoryCluster& cluster, uint8_t child_index, std::vector<protocol::ChildItem> items) {
-  deliver_frame(cluster, child_index, as_byte_span(encode_object(protocol::ChildFrame{.items = std::move(items)})));
+  deliver_frame(cluster, child_index, as_byte_span(encode_all_fields(protocol::ChildFrame{.items = std::move(items)})));
 }
 
 void start_children(MemoryCluster& cluster) {

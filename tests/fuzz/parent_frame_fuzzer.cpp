@@ -32,7 +32,7 @@ class Child final : CacheEnvironment, CacheStore {
   }
 
   void deliver_item(uint8_t stream_age, const ParentItem& item) {
-    deliver_frame(stream_age, as_byte_span(encode_object(ParentFrame{1, UINT64_MAX, {item}})));
+    deliver_frame(stream_age, as_byte_span(encode_all_fields(ParentFrame{1, UINT64_MAX, {item}})));
   }
 
   void deliver_frame(uint8_t stream_age, ByteSpan frame) {

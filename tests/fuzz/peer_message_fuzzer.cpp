@@ -26,7 +26,7 @@ void inject_messages(MemoryCluster& cluster, ByteSpan input) {
   for (const Delivery& delivery : decode_padded_objects<Delivery>(input, kMaxDeliveryCount)) {
     // The first is the receiver itself, and the last is not in the cluster.
     const NodeId sender{1 + delivery.sender % (MemoryCluster::kNodeCount + 1)};
-    node.receive_frame(sender, as_byte_span(encode_object(delivery.message)), cluster.get_time());
+    node.receive_frame(sender, as_byte_span(encode_all_fields(delivery.message)), cluster.get_time());
   }
 }
 

@@ -106,7 +106,7 @@ class ServerHarness {
       require(stream.send_output() && stream.receive_input(), "a well-formed request does not close the connection");
       run_server();
     }
-    return decode_object<Reply>(*frame).value();
+    return decode_object<Reply>(*frame, stream.get_encoding_version()).value();
   }
 
   cluster::TemporaryDirectory directory_;
