@@ -150,6 +150,7 @@ void read_memory_section(ConfigFile& file, DaemonConfig& config) {
       budget.bytes = (total_bytes - given_bytes) * budget.percentage / unset_percentage;
   }
   config.node.total_bytes = total_bytes;
+  config.mirror.replica_bytes = config.node.replica_bytes;
 }
 
 void read_persistence_section(ConfigFile& file, DaemonConfig& config) {

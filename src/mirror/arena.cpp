@@ -152,7 +152,7 @@ bool Arena::release_unused_page() const {
 }
 
 uint64_t Arena::get_spare_bytes() const {
-  const uint64_t usable_bytes = capacity_ - capacity_ / 32;
+  const uint64_t usable_bytes = get_usable_arena_bytes(capacity_);
   return usable_bytes - std::min(usable_bytes, get_referenced_bytes() + reclaimer_.get_retained_bytes());
 }
 

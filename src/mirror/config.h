@@ -8,11 +8,12 @@ namespace coblob::mirror {
 
 struct MirrorConfig {
   uint32_t shard_count = 64;
-  // Limit of the index and all values together, so at least the sum of the replica, staging, cache and pin budgets.
-  // Memory is committed as the contents grow.
+  // Limit of the index, the hot zone and all values together. At least 8% of it hold no values, so cached copies are
+  // evicted before all budgets are full. Memory is committed as the contents grow.
   uint64_t memory_bytes = 256 << 20;
   uint64_t cache_bytes = 64 << 20;  // Cached copies, with their keys and index slots.
   uint64_t pin_bytes = 32 << 20;    // Retained values. They may also borrow up to cache_bytes of free memory.
+  uint64_t replica_bytes = 0;       // Only affects the sizes of the index and the arena.
   Duration min_refill_duration{};   // For this long, only their bytes limit the unread refills of an entry.
   bool use_huge_pages = true;
   // For tests: overwrites freed values with kPoisonByte and reuses them at once. It costs a pin scan per allocation.

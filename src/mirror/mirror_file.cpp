@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t kMinFileSize = 16 << 20;
 constexpr uint32_t kMaxShardCount = 1 << 20;
 constexpr uint64_t kMinBucketCount = 1024;
+constexpr uint64_t kMinShrunkIndexBytes = 128 << 20;
 constexpr uint64_t kMaxHeadroom = 64 << 20;
 constexpr uint64_t kMinSmallTiersEnd = 512 << 10;
 // The hot zone and the start of the index share the header's gibibyte, and so a page table.
@@ -42,11 +43,6 @@ FileDescriptor create_mirror_file(const MirrorConfig& config, bool is_preallocat
   return file;
 }
 
-uint64_t compute_max_bucket_count(const MirrorConfig& config) {
-  const uint64_t index_bytes = std::min(config.memory_bytes / 8, config.cache_bytes / 3);
-  return std::max(kMinBucketCount, std::bit_floor(index_bytes / sizeof(IndexSlot)));
-}
-
 uint64_t get_hot_zone_offset(uint32_t shard_count) {
   return round_up(kLeaseTableOffset + shard_count * sizeof(SharedDeadline), kMaxPageSize);
 }
@@ -61,6 +57,20 @@ uint64_t compute_small_tiers_end(const MirrorConfig& config) {
 uint64_t compute_large_tier_size(const MirrorConfig& config) {
   if (compute_small_tiers_end(config) % kHugePageSize != 0) return 0;
   return round_down(std::min(config.memory_bytes / kArenaBytesPerLargeTierByte, kMaxLargeTierSize), kHugePageSize);
+}
+
+// Only a cache of millions of tiny entries fills the index, while any full cache needs the arena. So the index shrinks
+// if the arena could not hold the replicas and the cache. Its unused pages also leave room for the heap.
+uint64_t compute_max_bucket_count(const MirrorConfig& config) {
+  uint64_t index_bytes = std::bit_floor(std::min(config.memory_bytes / 8, config.cache_bytes / 3));
+  const uint64_t min_index_bytes = std::max(config.memory_bytes / 128, kMinShrunkIndexBytes);
+  const uint64_t hot_zone_end = compute_small_tiers_end(config) + compute_large_tier_size(config);
+  while (config.replica_bytes != 0 && index_bytes / 2 >= min_index_bytes &&
+         get_usable_arena_bytes(config.memory_bytes - hot_zone_end - index_bytes) <
+             config.replica_bytes + config.cache_bytes) {
+    index_bytes /= 2;
+  }
+  return std::max(kMinBucketCount, index_bytes / sizeof(IndexSlot));
 }
 
 }  // namespace

@@ -12,6 +12,9 @@ namespace coblob::mirror {
 inline constexpr uint64_t kArenaBytesPerHotByte = 32;
 inline constexpr uint64_t kArenaBytesPerLargeTierByte = 56;
 
+// Returns how many bytes of values fit into an arena of capacity bytes. Compaction needs the rest.
+constexpr uint64_t get_usable_arena_bytes(uint64_t capacity) { return capacity - capacity / 32; }
+
 // The mirror file and the daemon's writable mapping: divides the file into its parts and commits them as they grow.
 class MirrorFile {
  public:

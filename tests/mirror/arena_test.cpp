@@ -4,6 +4,7 @@
 #include <random>
 #include <thread>
 
+#include "mirror/mirror_file.h"
 #include "test_mirror.h"
 
 namespace coblob::mirror {
@@ -282,6 +283,21 @@ TEST(Arena, CommitsPagesForSeveralThreadsThatFillValues) {
   }
   while (writer.get_committed_bytes() < 64 * kMiB) std::this_thread::yield();
   expect_resident_and_intact(writer, {values.begin(), values.end()});
+}
+
+TEST(Arena, IndexShrinksOnlyIfTheReplicasAndTheCacheNeedItsMemory) {
+  MirrorConfig config{.memory_bytes = 2560 * kMiB, .cache_bytes = 768 * kMiB, .use_huge_pages = false};
+  for (const auto& [replica_bytes, expected_index_bytes] :
+       {std::pair{1280 * kMiB, 256 * kMiB}, {1440 * kMiB, 128 * kMiB}}) {
+    config.replica_bytes = replica_bytes;
+    const MirrorFile file(config);
+    EXPECT_EQ(file.get_size(), config.memory_bytes);
+    EXPECT_EQ(file.get_max_bucket_count() * sizeof(IndexSlot), expected_index_bytes);
+    EXPECT_GE(get_usable_arena_bytes(file.get_size() - file.get_header().arena_offset),
+              replica_bytes + config.cache_bytes);
+  }
+  config.replica_bytes = config.memory_bytes - config.cache_bytes;
+  EXPECT_EQ(MirrorFile(config).get_max_bucket_count() * sizeof(IndexSlot), 128 * kMiB);
 }
 
 TEST(Arena, ValuesAreReleasedOnAnyThreadAndOutliveTheWriter) {
