@@ -194,6 +194,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A deleted shard record emptied the shard, and an unreadable one gave a false `data_lost`](deleted-or-unreadable-shard-record.md)
 - [`dev up` failed after the directory of a running cluster was deleted](dev-up-in-deleted-directory.md)
 - [Directories did not fit beside large replicas](directories-beside-large-replicas.md)
+- [An ended queue delayed the replacement of a backup](discount-outlasted-its-queue.md)
 - [One distant sharer stalled listings after a change of owner](distant-sharer-stalled-listings.md)
 - [A drain gave up while its copies advanced](drain-ends-during-backfill.md)
 - [A drain filled single nodes, and writes failed](drain-fills-single-nodes.md)

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "test_context.h"
 
 namespace coblob::protocol {
@@ -70,7 +68,7 @@ TEST(PeerHealthTest, AppendAgeOmitsARecentCommonDelay) {
   }
 }
 
-// A known issue: the discount for the delay decays over seconds. An age of 1 s makes the backup suspected.
+// An age of 1 s makes the backup suspected.
 TEST(PeerHealthTest, AppendAgeCountsFromTheEndOfACommonDelay) {
   const auto measure_append_age = [](Duration time_since_delay) {
     PeerHealthHarness harness;
@@ -80,7 +78,7 @@ TEST(PeerHealthTest, AppendAgeCountsFromTheEndOfACommonDelay) {
     harness.health.run_timers();
     return harness.health.get_append_age(NodeId{2});
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(measure_append_age(1s), 1s), "measure_append_age");
+  EXPECT_GE(measure_append_age(1s), 1s);
   EXPECT_GE(measure_append_age(7s), 1s);
 }
 

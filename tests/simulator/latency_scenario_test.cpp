@@ -205,6 +205,18 @@ TEST_F(LatencyScenario, BackupThatSendsHeartbeatsButLagsIsReplaced) {
   EXPECT_FALSE(get_record().has_member(first_backup_));
 }
 
+TEST_F(LatencyScenario, EarlierQueueDoesNotDelayTheReplacementOfALaggingBackup) {
+  start_with_cached_value();
+  cluster_->network.delay_host(get_daemon(owner_).get_host(), 200ms, 1500ms);
+  run_for(2s);
+  ASSERT_EQ(get_record().get_owner(), owner_);
+  hold_messages<Append>(owner_, first_backup_);
+  const TrueTime start_time = get_time();
+  write_key(writer_, {.timeout = 20s});
+  EXPECT_LT((get_time() - start_time) / 1ms, 1000);
+  EXPECT_FALSE(get_record().has_member(first_backup_));
+}
+
 TEST_F(LatencyScenario, FailoversDoNotAllChooseTheEmptiestNode) {
   config_.node.cluster.shard_count = 72;
   config_.node.rebalance_delay = 1h;

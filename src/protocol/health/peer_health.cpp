@@ -12,6 +12,8 @@ namespace {
 constexpr int kRoundTripsPerBacklog = 300;
 
 constexpr int kRoundTripsPerStall = 64;
+// A queue has ended once its delay is below this fraction of its recent peak.
+constexpr int kQueueEndDivisor = 16;
 constexpr Duration kMaxTypicalDelay = 750ms;
 constexpr Duration kDelayDecayTime = 8s;
 // Reports omit smaller differences from the mean CPU time.
@@ -59,10 +61,13 @@ void PeerHealth::record_unanswered_append(NodeId peer, Duration age) {
 
 void PeerHealth::record_ignored_append(NodeId peer, Duration age) {
   const auto found = peers_.find(peer);
+  if (found == peers_.end()) return;
   // Retransmissions stall a connection for longer on a busy network, and a new backup has to copy the shard.
-  if (found == peers_.end() || discount_queue(age) < config_.node_lease + kResponseTimeout / 2 +
-                                                         kRoundTripsPerStall * found->second.mean_round_trip)
-    return;
+  Duration round_trip = found->second.mean_round_trip;
+  // The mean round trips of all peers still include a queue that ended before the append was sent.
+  if (age <= now_ - last_queue_time_)
+    round_trip -= std::clamp(mean_round_trip_ - round_trip_, Duration::zero(), round_trip);
+  if (discount_queue(age) < config_.node_lease + kResponseTimeout / 2 + kRoundTripsPerStall * round_trip) return;
   // A wait for two peers has its cause in this node.
   if (is_answering(found->second) && get_common_write_wait() == Duration::zero())
     found->second.ignored_append_time = now_;
@@ -79,6 +84,7 @@ void PeerHealth::record_link_backlog(NodeId node, Duration backlog) {
 }
 
 Duration PeerHealth::discount_queue(Duration append_age) const {
+  if (append_age <= now_ - last_queue_time_) return append_age;
   return std::max(append_age - kRoundTripsPerStall * typical_link_delay_, Duration::zero());
 }
 
@@ -133,6 +139,7 @@ void PeerHealth::run_timers() {
   Durations mean_round_trips;
   Durations delays;
   Durations recent_round_trips;
+  Durations recent_delays;
   for (auto& [node, peer] : peers_) {
     peer.append_age = std::exchange(peer.next_append_age, Duration::zero());
     if (peer.min_round_trip == Duration::max()) continue;
@@ -140,6 +147,7 @@ void PeerHealth::run_timers() {
     mean_round_trips.push_back(peer.mean_round_trip);
     recent_round_trips.push_back(get_peer_round_trip(peer));
     delays.push_back(round_trips.back() - peer.min_round_trip);
+    recent_delays.push_back(recent_round_trips.back() - peer.min_round_trip);
   }
   round_trip_ = get_nth_longest(round_trips, round_trips.size() / 2);
   mean_round_trip_ = get_nth_longest(mean_round_trips, mean_round_trips.size() / 2);
@@ -148,6 +156,9 @@ void PeerHealth::run_timers() {
       own_round_trip_, get_nth_longest(recent_round_trips, recent_round_trips.size() * 3 / 4), elapsed);
   link_delay_ = get_nth_longest(delays, delays.size() / 2);
   typical_link_delay_ = update_typical_delay(typical_link_delay_, link_delay_, elapsed);
+  // Unlike link_delay_, this includes the peers that a queue has silenced.
+  if (get_nth_longest(recent_delays, recent_delays.size() / 2) > typical_link_delay_ / kQueueEndDivisor)
+    last_queue_time_ = now_;
   write_waits_ = std::exchange(next_write_waits_, {});
   if (std::erase_if(root_healths_, [this](const auto& entry) { return entry.second.expiry <= now_; }) > 0)
     combine_levels();

@@ -48,8 +48,9 @@ class PeerHealth {
   // cpu_loss is from Environment::get_cpu_loss. The report lacks the memory.
   HealthReport make_report(double cpu_loss, const Capacity& capacity) const;
 
-  // Omits a multiple of the queueing delay that most peers have in common. On a saturated link, retransmissions delay
-  // appends for seconds, and replacing the backups would add to the load.
+  // Omits a multiple of the queueing delay that most peers have in common, unless that ended before the append was
+  // sent. On a saturated link, retransmissions delay appends for seconds, and replacing the backups would add to the
+  // load.
   Duration get_append_age(NodeId peer) const;
   // True if peer answers heartbeats promptly, but has ignored an append for so long that no detour will deliver it.
   bool ignores_appends(NodeId peer) const;
@@ -121,6 +122,7 @@ class PeerHealth {
   Time last_tick_time_ = now_;
   Duration link_delay_{};
   Duration typical_link_delay_{};
+  Time last_queue_time_ = now_;  // When the median peer last had more than a small fraction of typical_link_delay_.
   Duration link_backlog_{};
   std::map<NodeId, Duration> next_write_waits_;
   std::map<NodeId, Duration> write_waits_;  // The longest for each node, at the last tick.
