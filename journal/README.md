@@ -23,6 +23,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Cache-only nodes on many machines](thousand-machines.md)
 - [Surviving a power loss](persistence.md)
 - [A restart that keeps its replicas](restart-keeps-replicas.md)
+- [A returning node waited for the memory of its own old values](kept-replicas-hold-old-values.md)
 - [The rate of a refill](refill.md)
 
 ### Leases and failure detection

@@ -210,5 +210,56 @@ TEST(ReplicaTest, PageOfAnOlderSourceKeepsTheExpiryOfTheKnownVersion) {
   EXPECT_EQ(replica.get_latest_state("lasting").expiry, kDistantFuture);
 }
 
+TEST(ReplicaTest, PageErasesOnlyTheBlobsThatItProvesDeleted) {
+  const std::vector<BlobState> page_blobs = {{"c", 3}, {"e", 9}};
+  const struct {
+    const char* name;
+    BackfillPage page;
+    size_t max_count;
+    Blobs expected_blobs;
+  } cases[] = {
+      {"middle page", {.blobs = page_blobs}, 9, {{"a", 1}, {"c", 3}, {"d", 6}, {"f", 4}}},
+      {"last page", {.blobs = page_blobs, .is_last = true}, 9, {{"a", 1}, {"c", 3}, {"d", 6}}},
+      {"limit", {.blobs = page_blobs, .is_last = true}, 1, {{"a", 1}, {"c", 3}, {"d", 6}, {"f", 4}}},
+      {"incomplete source",
+       {.source_base = {4, 4}, .is_last = true},
+       9,
+       {{"a", 1}, {"b", 2}, {"c", 3}, {"d", 6}, {"f", 4}}},
+  };
+  for (const auto& row : cases) {
+    SCOPED_TRACE(row.name);
+    TestNode node(1);
+    Replica replica(node.context, {});
+    append_entries(replica, {make_put("a", 1), make_put("b", 2), make_put("c", 3), make_put("f", 4), make_put("d", 6)},
+                   5);
+    replica.release_budget();
+    replica.erase_deleted_blobs({.base = {4, 5}, .start_after = "a"}, row.page, row.max_count);
+    EXPECT_EQ(list_blobs(replica), row.expected_blobs);
+    EXPECT_EQ(node.context.retired_bytes, row.expected_blobs.size() * Replica::get_footprint("a", make_test_payload()));
+  }
+}
+
+TEST(ReplicaTest, DowntimeDoesNotShortenTheTimeToLiveOfAnAdoptedBlob) {
+  TestNode node(1);
+  Replica active(node.context, {});
+  LogEntry kept_put = make_put("kept", 2);
+  kept_put.time_to_live = 5h;
+  append_entries(active, {make_put("adopted", 1), kept_put}, 2);
+  ShardId shard{};
+  SavedReplica saved = active.make_source(shard).copy_replica();
+  const auto loaded = Replica::load_log(node.context, saved, node.context.now, shard);
+  for (const SavedBlob& blob : saved.blobs) loaded->load_blob(blob, node.context.now);
+  loaded->adopt_blob(active, "adopted", 0, {3, make_test_payload(), node.context.now + 5h});
+
+  const WallTime wall_time = node.context.environment.read_wall_clock();
+  node.context.wall_clock.record_load(wall_time - 1h);
+  node.context.wall_clock.record_peer_time(NodeId{2}, wall_time + 1h);
+  const BackfillPage page = loaded->read_page({.max_bytes = 1000});
+  ASSERT_EQ(page.blobs.size(), 2U);
+  EXPECT_EQ(page.blobs[0].time_to_live, 5h);
+  EXPECT_LT(page.blobs[1].time_to_live, 4h + 1min);
+  EXPECT_EQ(loaded->make_source(shard).copy_replica().blobs[0].time_to_live, 5h);
+}
+
 }  // namespace
 }  // namespace coblob::protocol

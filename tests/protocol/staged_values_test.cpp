@@ -30,7 +30,8 @@ struct StagingHarness : TestNode {
   ValueResolver resolver{context, router};
   SubscriberIndex subscribers{context, router};
   ShardTable table{{context, router, grantor, relay, monitor, resolver, subscribers}};
-  StagedValues staged_values{context, router, resolver, table};
+  SpareMemory spare_memory{context, router, table};
+  StagedValues staged_values{context, router, resolver, table, spare_memory};
   PreloadedValues preloaded_values{context, router, resolver};
 };
 

@@ -21,6 +21,7 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   full_memory_scenario_test.cpp
   handover_scenario_test.cpp
   history_scenario_test.cpp
+  kept_replica_scenario_test.cpp
   known_issue_scenario_test.cpp
   large_value_scenario_test.cpp
   late_expiry_scenario_test.cpp

@@ -35,6 +35,7 @@ class ValueResolver {
   Status make_room(const Payload& payload);
   // Starts or joins the pull of payload. The callback runs later, and gets null if no source can continue the pull.
   [[nodiscard]] PullHandle pull_payload(const Payload& payload, Sources sources, Callback callback);
+  bool has_pull(ValueId id) const { return pulls_.contains(id); }
   // Frees the memory of a pull without a handle before the next tick.
   void cancel_unused_pull(ValueId id);
 

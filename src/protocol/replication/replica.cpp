@@ -1,7 +1,5 @@
 #include "protocol/replication/replica.h"
 
-#include <absl/container/flat_hash_set.h>
-
 namespace coblob::protocol {
 namespace {
 
@@ -61,6 +59,7 @@ uint64_t Replica::get_footprint(const std::string& key, const Payload& payload) 
 Replica::~Replica() {
   if (observer_ != nullptr) observer_->end_observation();
   release_budget();
+  context_.retired_bytes -= retired_bytes_;
   context_.reclaimer.discard_container(blobs_.release_entries());
   context_.reclaimer.discard_container(std::move(tombstones_));
   context_.reclaimer.discard_container(std::move(expiries_));
@@ -109,12 +108,24 @@ void Replica::release_budget() {
   context_.blob_bytes -= blob_bytes_;
   context_.evictable_bytes -= evictable_bytes_;
   --context_.active_replica_count;
+  blob_listener_ = nullptr;
+  update_retired_bytes();
+}
+
+void Replica::reset_shared_bytes() {
+  shared_bytes_ = 0;
+  update_retired_bytes();
+}
+
+void Replica::update_retired_bytes() {
+  const uint64_t byte_count = byte_count_ - std::min(byte_count_, shared_bytes_);
+  context_.retired_bytes += byte_count - std::exchange(retired_bytes_, byte_count);
 }
 
 void Replica::adjust_byte_count(uint64_t added, uint64_t removed) {
   COBLOB_CHECK(removed <= byte_count_, removed, " of ", byte_count_, " bytes");
   byte_count_ += added - removed;
-  if (!uses_budget_) return;
+  if (!uses_budget_) return update_retired_bytes();
   context_.release_replica_bytes(removed);
   context_.replica_bytes += added;
 }
@@ -185,10 +196,15 @@ void Replica::store_blob(const std::string& key, Blob blob, const SharedKey* equ
     if (tombstone->second >= blob.version) return;
     tombstones_.erase(tombstone);
   }
-  auto* const stored = blobs_.find_or_insert_entry(key, equal_key);
-  const Blob& previous = stored->second;
-  if (previous.version >= blob.version && previous.payload.is_present()) return;
-  if (previous.expiry != kDistantFuture) expiries_.erase({previous.expiry, stored->first});
+  auto& entry = *blobs_.find_or_insert_entry(key, equal_key);
+  if (entry.second.version >= blob.version && entry.second.payload.is_present()) return;
+  if (blob_listener_) blob_listener_(key, entry.second.version, blob);
+  replace_blob(entry, key, std::move(blob));
+}
+
+void Replica::replace_blob(SortedHashMap<Blob>::value_type& entry, const std::string& key, Blob blob) {
+  const Blob& previous = entry.second;
+  if (previous.expiry != kDistantFuture) expiries_.erase({previous.expiry, entry.first});
   const uint64_t added_bytes = get_footprint(key, blob.payload);
   const uint64_t removed_bytes = get_footprint(key, previous.payload);
   adjust_byte_count(added_bytes, removed_bytes);
@@ -198,14 +214,53 @@ void Replica::store_blob(const std::string& key, Blob blob, const SharedKey* equ
       get_evictable_footprint(key, blob.payload) - get_evictable_footprint(key, previous.payload);
   evictable_bytes_ += evictable_change;
   if (uses_budget_) context_.evictable_bytes += evictable_change;
-  usage_.replace_blob(stored->first, describe_usage(key, previous), describe_usage(key, blob));
+  usage_.replace_blob(entry.first, describe_usage(key, previous), describe_usage(key, blob));
   if (blob.payload.is_present()) {
-    if (blob.expiry != kDistantFuture) expiries_.emplace(blob.expiry, stored->first);
-    stored->second = std::move(blob);
+    if (blob.expiry != kDistantFuture) expiries_.emplace(blob.expiry, entry.first);
+    entry.second = std::move(blob);
     return;
   }
-  blobs_.erase_entry(stored);
+  blobs_.erase_entry(&entry);
   if (!is_complete()) tombstones_[key] = blob.version;
+}
+
+// Whoever copies this replica has the later entries too, so it would replace the older blob anyway.
+void Replica::replace_retired_blob(const std::string& key, Blob blob, uint64_t source_index) {
+  if (observer_ != nullptr) observer_->end_observation();
+  max_source_index_ = std::max(max_source_index_, source_index);
+  auto& entry = *blobs_.find_or_insert_entry(key);
+  adopted_versions_.erase(entry.second.version);
+  if (is_loaded_ && blob.payload.is_present() && blob.expiry != kDistantFuture) adopted_versions_.insert(blob.version);
+  replace_blob(entry, key, std::move(blob));
+}
+
+void Replica::adopt_blob(const Replica& active, const std::string& key, Version previous_version, const Blob& blob) {
+  const Blob* own_blob = find_blob(key);
+  if (own_blob == nullptr || own_blob->version > blob.version) return;
+  if (own_blob->version == previous_version)
+    shared_bytes_ -= std::min(shared_bytes_, get_footprint(key, own_blob->payload));
+  shared_bytes_ += get_footprint(key, blob.payload);
+  if (own_blob->version < blob.version) replace_retired_blob(key, blob, active.get_max_applied_index());
+  update_retired_bytes();
+}
+
+size_t Replica::erase_deleted_blobs(const BackfillRequest& request, const BackfillPage& page, size_t max_count) {
+  // An incomplete source omits the blobs that have not changed since its base.
+  if (page.source_base.index != 0 || request.first_result.has_started()) return 0;
+  const bool has_last_blob = page.is_last || page.next_result;
+  std::vector<std::pair<std::string, Version>> deleted_blobs;
+  auto listed = page.blobs.begin();
+  for (auto next = blobs_.upper_bound(request.start_after); next != blobs_.end() && deleted_blobs.size() < max_count;
+       ++next) {
+    const std::string_view key = next->first;
+    while (listed != page.blobs.end() && listed->key < key) ++listed;
+    if (listed == page.blobs.end() && !has_last_blob) break;
+    // The source may not have committed an entry after request.base yet.
+    if ((listed == page.blobs.end() || listed->key != key) && next->second.version <= request.base.version)
+      deleted_blobs.emplace_back(key, next->second.version);
+  }
+  for (const auto& [key, version] : deleted_blobs) replace_retired_blob(key, {version}, page.source_index);
+  return deleted_blobs.size();
 }
 
 const Replica::Blob* Replica::find_blob(std::string_view key) const {
@@ -270,6 +325,10 @@ ListOutcome Replica::list_keys(const ListRequest& request) const {
 Duration Replica::get_downtime() const {
   if (disk_origin_) return context_.wall_clock.get_downtime(load_offset_);
   return is_loaded_ ? context_.wall_clock.get_downtime() : Duration::zero();
+}
+
+Duration Replica::get_time_to_live(const Blob& blob, Time time, Duration downtime) const {
+  return Context::get_time_to_live_at(blob.expiry, adopted_versions_.contains(blob.version) ? time : time + downtime);
 }
 
 std::vector<LogEntry> Replica::copy_entries_after(uint64_t index) const {
@@ -351,7 +410,7 @@ BackfillPage Replica::read_page(const BackfillRequest& request) const {
     } else if (next != blobs_.end()) {
       const auto& [key, blob] = *next++;
       const Payload payload = blob.version > request.known_version ? blob.payload : Payload();
-      page.blobs.push_back({std::string(key), blob.version, payload, context_.get_time_to_live(blob.expiry, downtime)});
+      page.blobs.push_back({std::string(key), blob.version, payload, get_time_to_live(blob, context_.now, downtime)});
     } else {
       break;
     }
@@ -366,6 +425,7 @@ BackfillPage Replica::read_page(const BackfillRequest& request) const {
 void Replica::merge_page(const BackfillPage& page, const Replica* known_replica, Version known_version) {
   max_source_index_ = std::max(max_source_index_, page.source_index);
   for (const BlobState& state : page.blobs) {
+    if (state.version == 0) continue;
     Blob blob{state.version, state.payload, context_.get_expiry(state.time_to_live)};
     const auto* known_entry = known_replica != nullptr ? known_replica->blobs_.find_entry(state.key) : nullptr;
     const Blob* known_blob = known_entry != nullptr ? &known_entry->second : nullptr;
@@ -374,8 +434,10 @@ void Replica::merge_page(const BackfillPage& page, const Replica* known_replica,
         max_source_index_ = std::max(max_source_index_, known_replica->get_max_applied_index());
       blob = known_blob != nullptr ? Blob{known_blob->version, known_blob->payload, blob.expiry} : Blob{state.version};
       // The source can be behind known_replica, and its time to live is then that of an older version.
-      if (known_blob != nullptr && known_blob->version != state.version)
-        blob.expiry = context_.get_expiry(context_.get_time_to_live(known_blob->expiry, known_replica->get_downtime()));
+      if (known_blob != nullptr && known_blob->version != state.version) {
+        blob.expiry = context_.get_expiry(
+            known_replica->get_time_to_live(*known_blob, context_.now, known_replica->get_downtime()));
+      }
     } else if (known_blob != nullptr && have_equal_inline_values(known_blob->payload, blob.payload)) {
       // A salvage changes all versions, and the node has no room for a second copy of all its values.
       blob.payload.value = known_blob->payload.value;
@@ -409,10 +471,10 @@ ReplicaSource Replica::make_source(ShardId shard, std::vector<const Replica*> ea
   return {
       encode_replica_header({shard, base_, get_tail(), std::move(results), disk_origin}),
       blobs_.size() + tombstones_.size() + log_.size(),
-      std::bind_front(&Replica::visit_saved_blobs, this, std::move(earlier_replicas), context_.now + get_downtime())};
+      std::bind_front(&Replica::visit_saved_blobs, this, std::move(earlier_replicas), context_.now, get_downtime())};
 }
 
-void Replica::visit_saved_blobs(const std::vector<const Replica*>& earlier_replicas, Time time,
+void Replica::visit_saved_blobs(const std::vector<const Replica*>& earlier_replicas, Time time, Duration downtime,
                                 const ReplicaSource::BlobVisitor& visitor) const {
   for (const auto& entry : blobs_) {
     const Blob& blob = entry.second;
@@ -421,7 +483,7 @@ void Replica::visit_saved_blobs(const std::vector<const Replica*>& earlier_repli
       return earlier_blob != nullptr && earlier_blob->version == blob.version &&
              earlier_blob->payload.value == blob.payload.value;
     });
-    const Duration time_to_live = Context::get_time_to_live_at(blob.expiry, time);
+    const Duration time_to_live = get_time_to_live(blob, time, downtime);
     visitor({std::string(entry.first), blob.version, blob.payload.id, blob.payload.value, time_to_live,
              blob.payload.is_evictable},
             is_duplicate);
@@ -429,7 +491,7 @@ void Replica::visit_saved_blobs(const std::vector<const Replica*>& earlier_repli
   for (const auto& [key, version] : tombstones_) visitor({key, version}, /*is_duplicate=*/false);
   auto expiry = log_expiries_.begin();
   for (const LogEntry& entry : log_) {
-    const Duration time_to_live = Context::get_time_to_live_at(*expiry++, time);
+    const Duration time_to_live = Context::get_time_to_live_at(*expiry++, time + downtime);
     visitor({entry.key, entry.version, entry.payload.id, entry.payload.value, time_to_live, entry.payload.is_evictable},
             /*is_duplicate=*/false);
   }

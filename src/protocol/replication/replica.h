@@ -2,8 +2,10 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
+#include <functional>
 
 #include "protocol/format/messages.h"
 #include "protocol/format/replica_format.h"
@@ -27,6 +29,9 @@ class ReplicaObserver {
 //
 // A joiner starts with its base at the owner's commit position and keeps tombstones until backfill has lowered the
 // base to 0. Backfill can install versions that are committed but still in this replica's uncommitted log.
+//
+// A retired replica can likewise have the effects of later committed entries: it takes them from the active replica of
+// its node, so that the node does not hold two values of a key.
 class Replica {
  public:
   struct Blob {
@@ -43,6 +48,9 @@ class Replica {
   };
 
   using Expiries = absl::btree_set<std::pair<Time, SharedKey>>;
+
+  // Receives each committed state that a key is about to get, and the version of the blob that it replaces, or 0.
+  using BlobListener = std::function<void(const std::string& key, Version previous_version, const Blob& blob)>;
 
   Replica(Context& context, LogPosition base) : context_(context), base_(base), commit_(base) {
     ++context_.active_replica_count;
@@ -67,8 +75,11 @@ class Replica {
   ReplicaUsage& get_usage() { return usage_; }
   // Counts up to max_count further blobs in a usage that is not complete, and returns how many.
   size_t count_next_blobs(size_t max_count);
-  // Stops counting this replica in Context::replica_bytes, blob_bytes, evictable_bytes and active_replica_count.
+  // Counts this replica in Context::retired_bytes instead of replica_bytes, blob_bytes, evictable_bytes and
+  // active_replica_count, and removes its BlobListener.
   void release_budget();
+  // Counts all blobs of this retired replica in Context::retired_bytes again.
+  void reset_shared_bytes();
 
   // The newest epoch whose owner's log this replica has taken.
   Epoch get_log_epoch() const { return log_epoch_; }
@@ -84,6 +95,7 @@ class Replica {
   bool is_loaded() const { return is_loaded_; }
   const std::optional<DiskOrigin>& get_disk_origin() const { return disk_origin_; }
   void set_observer(ReplicaObserver* observer) { observer_ = observer; }
+  void set_blob_listener(BlobListener listener) { blob_listener_ = std::move(listener); }
   // position must be committed.
   bool has_reached(LogPosition position) const;
   // True if this replica has a log that is no older than that of other, and the effects of all its committed entries.
@@ -125,8 +137,12 @@ class Replica {
   NodeSet get_result_origins() const;
 
   BackfillPage read_page(const BackfillRequest& request) const;
-  // known_replica supplies the values up to known_version, which the page omits.
+  // known_replica supplies the values up to known_version, which the page omits. Blobs with version 0 are skipped.
   void merge_page(const BackfillPage& page, const Replica* known_replica, Version known_version);
+  // For a retired replica. Replaces an older blob of key. The other arguments are those of the BlobListener of active.
+  void adopt_blob(const Replica& active, const std::string& key, Version previous_version, const Blob& blob);
+  // For a retired replica. Erases up to max_count blobs whose deletion page proves, and returns how many.
+  size_t erase_deleted_blobs(const BackfillRequest& request, const BackfillPage& page, size_t max_count);
   void set_base(LogPosition base);
   // Declares the replica complete, so that the blobs which it lacks are absent. A lost write may have replaced any of
   // its blobs, so all get the first version of reset_epoch.
@@ -152,9 +168,15 @@ class Replica {
   };
 
   // The times to live count from time.
-  void visit_saved_blobs(const std::vector<const Replica*>& earlier_replicas, Time time,
+  void visit_saved_blobs(const std::vector<const Replica*>& earlier_replicas, Time time, Duration downtime,
                          const ReplicaSource::BlobVisitor& visitor) const;
   void store_blob(const std::string& key, Blob blob, const SharedKey* equal_key = nullptr);
+  // entry has key.
+  void replace_blob(SortedHashMap<Blob>::value_type& entry, const std::string& key, Blob blob);
+  // The same for a retired replica, and an effect of the log entries up to source_index.
+  void replace_retired_blob(const std::string& key, Blob blob, uint64_t source_index);
+  void update_retired_bytes();
+  Duration get_time_to_live(const Blob& blob, Time time, Duration downtime) const;
   Results& advance_results(NodeId origin, uint64_t oldest_pending_sequence);
   // Appends at most max_count results from start, and returns the position of the next one if there is one.
   std::optional<ResultCursor> export_results(std::vector<OriginResults>& output, ResultCursor start,
@@ -187,6 +209,11 @@ class Replica {
   std::optional<DiskOrigin> disk_origin_;
   Duration load_offset_{};  // With disk_origin_, see WallClock::get_downtime.
   ReplicaObserver* observer_ = nullptr;
+  BlobListener blob_listener_;
+  uint64_t shared_bytes_ = 0;   // Of the blobs that this retired replica shares with the active one; an estimate.
+  uint64_t retired_bytes_ = 0;  // Part of Context::retired_bytes.
+  // Of the expiring blobs that a loaded replica has adopted. The downtime does not apply to them.
+  absl::flat_hash_set<Version> adopted_versions_;
 };
 
 }  // namespace coblob::protocol

@@ -42,6 +42,8 @@ struct PolicyChanges {
   }
 };
 
+enum class FileActivity : uint8_t { kNone, kLoading, kSaving };
+
 // The state that all components of one Node share.
 struct Context {
   Context(NodeConfig node_config, Environment& node_environment, Time start_time)
@@ -180,6 +182,9 @@ struct Context {
   uint64_t blob_bytes = 0;       // The committed blobs of the active replicas.
   uint64_t evictable_bytes = 0;  // Part of blob_bytes.
   uint64_t awaited_bytes = 0;    // Of the reservations that wait for evictions. Not part of replica_bytes.
+  uint64_t retired_bytes = 0;    // Of the retired replicas, without the blobs that they share with an active one.
+  // While the retired replicas come from the disk or go to it, they do not change, and no request for them is answered.
+  FileActivity file_activity = FileActivity::kLoading;
   PolicyChanges policy_changes;
   Time etcd_read_time = now;  // When the last read of this node ended.
   bool has_etcd_read_failed = false;

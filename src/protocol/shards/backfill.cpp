@@ -9,6 +9,9 @@ constexpr size_t kMaxConcurrentTransfers = 4;
 // owners that have one share kMaxConcurrentTransfers slots of their own.
 constexpr uint64_t kMaxDuplicatedBytes = uint64_t{16} << 20;
 constexpr uint32_t kMaxRetriesPerSource = 5;
+constexpr size_t kMaxErasedBlobsPerPage = 1024;
+constexpr Duration kMemoryWarningDelay = 5s;
+constexpr Duration kMemoryWarningInterval = 60s;
 
 const Replica* find_complete_retired_replica(const LocalShard& shard) {
   const auto& replicas = shard.get_retired_replicas();
@@ -44,6 +47,20 @@ uint64_t get_page_cost(const BackfillPage& page) {
   return cost;
 }
 
+// Returns by how much blob exceeds the largest value of its key in replicas.
+uint64_t get_growth_bytes(const BlobState& blob, const std::vector<Replica*>& replicas) {
+  const uint64_t footprint = Replica::get_footprint(blob.key, blob.payload);
+  if (footprint == 0) return 0;
+  uint64_t replaced_bytes = 0;
+  for (const Replica* replica : replicas) {
+    const Replica::Blob* stored = replica->find_blob(blob.key);
+    if (stored == nullptr) continue;
+    if (stored->version >= blob.version) return 0;
+    replaced_bytes = std::max(replaced_bytes, Replica::get_footprint(blob.key, stored->payload));
+  }
+  return footprint - std::min(footprint, replaced_bytes);
+}
+
 }  // namespace
 
 void Backfill::handle_request(NodeId sender, const BackfillRequest& request) {
@@ -73,8 +90,12 @@ void Backfill::send_page(NodeId sender, const BackfillRequest& request) {
   LocalShard* shard = table_.find_shard(request.shard);
   Replica* source = nullptr;
   for (Replica* replica : shard != nullptr ? shard->get_replicas() : std::vector<Replica*>()) {
-    // A saved replica can be from a term that neither node knows, if the shard's record is unreadable.
-    if (replica->get_log_epoch() > std::max(request.epoch, record.epoch)) continue;
+    // A saved replica can be from a term that neither node knows, if the shard's record is unreadable. The older
+    // replicas may have adopted its blobs.
+    if (replica->get_log_epoch() > std::max(request.epoch, record.epoch)) {
+      source = nullptr;
+      break;
+    }
     // An owner commits only through its ShardOwner.
     const bool is_owned = shard->has_role<LocalShard::Owner>() && replica == shard->get_replica();
     const bool reaches_base =
@@ -123,15 +144,16 @@ void Backfill::handle_page(NodeId sender, BackfillPage page) {
   transfer.source_change_count = 0;
   transfer.is_stalled = false;
   transfer.page_source = sender;
-  if (!resolver_.resolve_or_redeliver(sender, page, page.blobs, /*waits_for_memory=*/true)) {
-    transfer.resolved_bytes = 0;
-    for (const BlobState& blob : page.blobs) {
-      transfer.awaited_value = blob.payload.id;
-      if (blob.payload.is_large() && !blob.payload.value) break;
-      transfer.resolved_bytes += blob.payload.size;
-    }
-    return;
+  if (!erase_deleted_blobs(shard, transfer, page)) {
+    has_merged_page_ = true;
+    transfer.is_awaiting_page = false;
+    transfer.retry_time = context_.now;
+    return request_page(page.shard, transfer);
   }
+  if (transfer.is_releasing) defer_grown_blobs(shard, transfer, page);
+  if (!resolver_.resolve_or_redeliver(sender, page, page.blobs, /*waits_for_memory=*/true))
+    return record_awaited_value(transfer, page);
+  transfer.memory_wait_start.reset();
   transfer.awaited_value = {};
   transfer.resolved_bytes = transfer.max_pulled_bytes = 0;
   has_merged_page_ = true;
@@ -147,7 +169,11 @@ void Backfill::handle_page(NodeId sender, BackfillPage page) {
                       context_.now);
 
   if (page.is_last || (page.blobs.empty() && !page.next_result)) {
-    if (page.is_last) shard.get_replica()->set_base(page.source_base);
+    if (transfer.has_deferred_blobs) {
+      deferred_shards_.insert(page.shard);
+    } else if (page.is_last) {
+      shard.get_replica()->set_base(page.source_base);
+    }
     transfers_.erase(found);
     if (shard.has_role<LocalShard::Backup>()) table_.send_append_reply(page.shard);
     return start_transfers();
@@ -158,6 +184,49 @@ void Backfill::handle_page(NodeId sender, BackfillPage page) {
   if (!page.blobs.empty()) transfer.request.start_after = page.blobs.back().key;
   if (page.next_result) transfer.request.first_result = *page.next_result;
   request_page(page.shard, transfer);
+}
+
+bool Backfill::can_release_memory(ShardId id) const {
+  return !deferred_shards_.contains(id) && !table_.find_shard(id)->get_updatable_replicas().empty();
+}
+
+bool Backfill::erase_deleted_blobs(const LocalShard& shard, const Transfer& transfer, const BackfillPage& page) {
+  size_t max_count = kMaxErasedBlobsPerPage;
+  for (Replica* replica : shard.get_updatable_replicas())
+    max_count -= replica->erase_deleted_blobs(transfer.request, page, max_count);
+  return max_count > 0;
+}
+
+void Backfill::defer_grown_blobs(const LocalShard& shard, Transfer& transfer, BackfillPage& page) const {
+  if (context_.retired_bytes == 0) return;
+  uint64_t free_bytes = context_.get_free_replica_bytes(context_.blob_bytes + context_.retired_bytes);
+  const std::vector<Replica*> replicas = shard.get_replicas();
+  for (BlobState& blob : page.blobs) {
+    if (const uint64_t growth_bytes = get_growth_bytes(blob, replicas); growth_bytes <= free_bytes) {
+      free_bytes -= growth_bytes;
+    } else {
+      blob = {std::move(blob.key)};
+      transfer.has_deferred_blobs = true;
+    }
+  }
+}
+
+void Backfill::record_awaited_value(Transfer& transfer, const BackfillPage& page) {
+  transfer.resolved_bytes = 0;
+  uint32_t awaited_size = 0;
+  for (const BlobState& blob : page.blobs) {
+    transfer.awaited_value = blob.payload.id;
+    awaited_size = blob.payload.size;
+    if (blob.payload.is_large() && !blob.payload.value) break;
+    transfer.resolved_bytes += blob.payload.size;
+  }
+  if (resolver_.has_pull(transfer.awaited_value)) return transfer.memory_wait_start.reset();
+  if (!transfer.memory_wait_start) transfer.memory_wait_start = context_.now;
+  if (context_.now < std::max(*transfer.memory_wait_start + kMemoryWarningDelay, next_warning_time_)) return;
+  next_warning_time_ = context_.now + kMemoryWarningInterval;
+  context_.write_log(LogLevel::kWarning, "shard ", page.shard, " stays under-replicated: its backfill has waited ",
+                     (context_.now - *transfer.memory_wait_start) / 1s, " s for ", awaited_size,
+                     " bytes of memory.total");
 }
 
 void Backfill::record_refusal(ShardId id, Transfer& transfer, NodeId source) const {
@@ -216,6 +285,28 @@ void Backfill::find_waiting_shards() {
     }
   }
   std::ranges::sort(waiting_shards_, std::greater());
+  prioritize_releasing_transfers();
+}
+
+void Backfill::prioritize_releasing_transfers() {
+  std::erase_if(deferred_shards_, [this](ShardId id) {
+    const LocalShard* shard = table_.find_shard(id);
+    return shard == nullptr || shard->get_replica() == nullptr || shard->is_complete();
+  });
+  bool is_releasing = false;
+  bool awaits_memory = false;
+  for (const auto& [id, transfer] : transfers_) {
+    is_releasing = is_releasing || (transfer.is_releasing && !transfer.is_stalled && !transfer.memory_wait_start);
+    awaits_memory = awaits_memory || transfer.memory_wait_start;
+  }
+  if (deferred_shards_.empty() && !awaits_memory) return;
+  const bool has_waiting_release =
+      std::ranges::any_of(waiting_shards_, [this](const auto& entry) { return can_release_memory(entry.second); });
+  std::erase_if(waiting_shards_, [&](const auto& entry) {
+    const auto [complete_replica_count, id] = entry;
+    if (complete_replica_count == 0 || can_release_memory(id)) return false;
+    return deferred_shards_.contains(id) ? is_releasing || has_waiting_release : awaits_memory && has_waiting_release;
+  });
 }
 
 // The progress of any transfer counts for all shards, because they share the slots, the rate limit and the link.
@@ -241,11 +332,13 @@ void Backfill::report_progress() {
 
 void Backfill::start_transfers() {
   size_t active_count = 0;
+  size_t memory_wait_count = 0;
   size_t duplicate_count = 0;
   uint64_t total_duplicated_bytes = 0;
   for (const auto& [id, transfer] : transfers_) {
     if (transfer.is_stalled) continue;
     ++active_count;
+    memory_wait_count += transfer.memory_wait_start ? 1 : 0;
     duplicate_count += transfer.duplicated_bytes > 0 ? 1 : 0;
     total_duplicated_bytes += transfer.duplicated_bytes;
   }
@@ -253,15 +346,20 @@ void Backfill::start_transfers() {
     const auto [complete_replica_count, id] = waiting_shards_.back();
     const LocalShard* shard = table_.find_shard(id);
     if (shard == nullptr || shard->get_replica() == nullptr || shard->is_complete()) continue;
-    if (complete_replica_count > 0 && active_count++ >= kMaxConcurrentTransfers) break;
+    // The transfers that wait for memory must not exclude those that free it.
+    const bool is_releasing = can_release_memory(id);
+    const size_t extra_slot_count = is_releasing ? memory_wait_count : 0;
+    if (complete_replica_count > 0 && active_count++ >= kMaxConcurrentTransfers + extra_slot_count) break;
     const uint64_t duplicated_bytes = complete_replica_count == 0 ? spare_memory_.get_retired_bytes(id) : 0;
-    if (duplicated_bytes > 0 && duplicate_count++ >= kMaxConcurrentTransfers &&
+    if (duplicated_bytes > 0 && duplicate_count++ >= kMaxConcurrentTransfers + extra_slot_count &&
         total_duplicated_bytes >= kMaxDuplicatedBytes) {
       break;
     }
     total_duplicated_bytes += duplicated_bytes;
     Transfer& transfer = transfers_[id];
     transfer.duplicated_bytes = duplicated_bytes;
+    transfer.is_releasing = is_releasing;
+    deferred_shards_.erase(id);
     transfer.join_epoch = context_.map.get_record(id).get_join_epoch(context_.config.id);
     transfer.request = {.shard = id, .base = shard->get_replica()->get_base()};
     transfer.source = context_.config.id;

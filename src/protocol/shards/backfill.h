@@ -1,11 +1,17 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/shards/spare_memory.h"
 
 namespace coblob::protocol {
 
 // Completes this node's replicas by copying, page by page, from any replica that reaches their base: a member's, a
 // removed member's, or a saved one. An incomplete source lowers the base to its own, so a chain of them also works.
+//
+// Each page frees the values that it supersedes in the retired replicas of the shard. Such a *releasing* transfer
+// defers the blobs that have grown if the node has no memory for them. They follow in a second pass, after the
+// releasing transfers of all shards.
 class Backfill {
  public:
   Backfill(Context& context, Router& router, ShardTable& table, ValueResolver& resolver, SpareMemory& spare_memory)
@@ -40,12 +46,23 @@ class Backfill {
     ValueId awaited_value;
     uint64_t resolved_bytes = 0;
     uint64_t max_pulled_bytes = 0;
+    std::optional<Time> memory_wait_start;  // Set while awaited_value does not fit.
+    bool is_releasing = false;
+    bool has_deferred_blobs = false;
   };
 
   void record_refusal(ShardId id, Transfer& transfer, NodeId source) const;
   bool is_current(ShardId id, const Transfer& transfer) const;
   void send_page(NodeId sender, const BackfillRequest& request);
+  // True if the next transfer of the shard is a releasing one.
+  bool can_release_memory(ShardId id) const;
+  // Returns false if the limit of one event has left some of the blobs that page proves deleted.
+  static bool erase_deleted_blobs(const LocalShard& shard, const Transfer& transfer, const BackfillPage& page);
+  // Gives the deferred blobs version 0.
+  void defer_grown_blobs(const LocalShard& shard, Transfer& transfer, BackfillPage& page) const;
+  void record_awaited_value(Transfer& transfer, const BackfillPage& page);
   void find_waiting_shards();
+  void prioritize_releasing_transfers();
   void report_progress();
   void start_transfers();
   void request_page(ShardId id, Transfer& transfer);
@@ -57,6 +74,7 @@ class Backfill {
   ValueResolver& resolver_;
   SpareMemory& spare_memory_;
   std::map<ShardId, Transfer> transfers_;
+  std::set<ShardId> deferred_shards_;  // They wait for their second pass.
   // As of the last tick, each with its count of complete replicas. The most urgent is last.
   std::vector<std::pair<uint8_t, ShardId>> waiting_shards_;
   // What waits for the congestion controller: the requests of other nodes, and those of transfers_.
@@ -64,6 +82,7 @@ class Backfill {
   bool has_paced_transfers_ = false;
   bool has_merged_page_ = false;  // Since the last report of progress.
   Time next_report_time_ = kDistantPast;
+  Time next_warning_time_ = kDistantPast;
   congestion::TokenBucket budget_{context_.config.backfill_bytes_per_second, 40ms};
 };
 

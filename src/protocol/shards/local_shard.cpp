@@ -77,7 +77,12 @@ void LocalShard::install_log(LogTail tail) {
 std::unique_ptr<Replica> LocalShard::create_replica(LogPosition base) {
   // An owner that did not know of this member may have obtained an ownership lease from the others until now.
   grants_.last_grant_time = context_.now;
-  return std::make_unique<Replica>(context_, base);
+  auto replica = std::make_unique<Replica>(context_, base);
+  replica->set_blob_listener(
+      [this, &active = *replica](const std::string& key, Version previous_version, const Replica::Blob& blob) {
+        for (Replica* retired : get_updatable_replicas()) retired->adopt_blob(active, key, previous_version, blob);
+      });
+  return replica;
 }
 
 // No owner serves without a grant of this member, so the readers of the last grant include those of all terms since.
@@ -163,6 +168,18 @@ CommitBound LocalShard::get_retired_bound() const {
   return {(*newest)->get_log_epoch(), (*newest)->get_tail_origin().max_commit_index};
 }
 
+// A salvage can be repeated, so its sources must stay as they are.
+absl::InlinedVector<Replica*, 2> LocalShard::get_updatable_replicas() const {
+  absl::InlinedVector<Replica*, 2> replicas;
+  if (retired_replicas_.empty() || context_.file_activity != FileActivity::kNone) return replicas;
+  const ShardRecord& record = get_record();
+  for (const std::unique_ptr<Replica>& replica : retired_replicas_) {
+    if (!record.is_lost && !record.is_loss_accepted && replica->get_log_epoch() >= record.reset_epoch)
+      replicas.push_back(replica.get());
+  }
+  return replicas;
+}
+
 std::vector<Replica*> LocalShard::get_replicas() const {
   std::vector<Replica*> replicas(retired_replicas_.size());
   std::ranges::transform(retired_replicas_, replicas.begin(), &std::unique_ptr<Replica>::get);
@@ -173,6 +190,7 @@ std::vector<Replica*> LocalShard::get_replicas() const {
 void LocalShard::retire_replica(std::unique_ptr<Replica> replica) {
   if (!replica) return;
   replica->release_budget();
+  for (const std::unique_ptr<Replica>& retired : retired_replicas_) retired->reset_shared_bytes();
   retired_replicas_.push_back(std::move(replica));
 }
 

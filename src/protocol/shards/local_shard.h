@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <variant>
 
 #include "protocol/shards/shard_owner.h"
@@ -82,6 +84,8 @@ class LocalShard {
   bool is_complete() const { return get_replica() != nullptr && get_replica()->is_complete(); }
   // Those of earlier memberships and incarnations, oldest first. They take no entries.
   const std::vector<std::unique_ptr<Replica>>& get_retired_replicas() const { return retired_replicas_; }
+  // Returns those that may take the newer states of their keys, and so free their older values.
+  absl::InlinedVector<Replica*, 2> get_updatable_replicas() const;
   // Returns what the newest log that this node has retired or discarded knows about the commits up to its epoch.
   CommitBound get_retired_bound() const;
   // Returns the retired replicas and then the active one.

@@ -281,6 +281,16 @@ bool ShardOwner::has_memory(const WriteRequest& request, uint64_t reserved_bytes
   return get_new_footprint(request) <= available_bytes || get_growth_bytes(request) <= available_bytes;
 }
 
+// The known allowance of a backup can be out of date, so only the backup itself refuses a write.
+bool ShardOwner::needs_consent(const WriteRequest& request) const {
+  if (!has_memory(request, 0)) return true;
+  if (!request.payload.is_present()) return false;
+  // An overwrite frees nothing if a view keeps the old value, or on a member that has not copied that value.
+  const uint64_t allowance = replicator_.get_write_allowance();
+  return allowance == 0 || (!context_.map.get_record(shard_).is_fully_replicated() &&
+                            get_new_footprint(request) + replica_.get_log_bytes() > allowance);
+}
+
 Status ShardOwner::order_write(WriteRequest request) {
   COBLOB_CHECK(get_write_status() == Status::kOk, "shard ", shard_, ", status ", get_status_name(get_write_status()));
   // The outcome must not depend on an expired blob.

@@ -52,6 +52,8 @@ class ShardOwner {
   uint64_t get_min_growth_bytes(const WriteRequest& request) const;
   // True if request needs no memory beyond reserved_bytes and the write allowances of the members.
   bool has_memory(const WriteRequest& request, uint64_t reserved_bytes) const;
+  // True if request must reserve memory on the members before it is ordered.
+  bool needs_consent(const WriteRequest& request) const;
   // Returns the status that the write has if it commits.
   Status order_write(WriteRequest request);
   // Deletes the blob, unless the log has changed it since version. Requires has_log_space and a write status of kOk.

@@ -53,9 +53,9 @@ struct ShardSubsystem {
   ShardTable table{{context, router, grantor, coherence.relay, coherence.round_monitor, resolver, subscribers}};
   ReplicaLoader loader{context, table};
   Heartbeats heartbeats{context, router, table, grantor};
-  StagedValues staged_values{context, router, resolver, table};
-  WriteAdmission admission{context, router, table, staged_values, grantor};
   SpareMemory spare_memory{context, router, table};
+  StagedValues staged_values{context, router, resolver, table, spare_memory};
+  WriteAdmission admission{context, router, table, staged_values, grantor};
   BackupReader backup_reader{context, router, table};
   Backfill backfill{context, router, table, resolver, spare_memory};
   LogRecovery recovery{context, router, table, backfill};

@@ -14,7 +14,7 @@ void ShardTable::add_loaded_replica(ShardId id, std::unique_ptr<Replica> replica
 }
 
 void ShardTable::finish_loading() {
-  file_activity_ = FileActivity::kNone;
+  context_.file_activity = FileActivity::kNone;
   if (context_.map.get_cluster_id() == 0) return;
   for (auto next = shards_.begin(); next != shards_.end();) update_retired_replicas((next++)->first);
 }
@@ -34,7 +34,7 @@ std::vector<ReplicaSource> ShardTable::make_replica_sources() const {
 }
 
 NodeSet ShardTable::get_needed_incarnations() const {
-  if (!context_.has_joined || file_activity_ == FileActivity::kLoading) return context_.incarnations;
+  if (!context_.has_joined || context_.file_activity == FileActivity::kLoading) return context_.incarnations;
   NodeSet holders;
   // A record that this node has not seen yet can name it.
   if (!shards_.empty() || !superseded_replicas_.empty()) holders.insert(context_.config.id);

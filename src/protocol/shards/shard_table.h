@@ -5,9 +5,6 @@
 
 namespace coblob::protocol {
 
-// While the retired replicas come from the disk or go to it, they do not change, and no request for them is answered.
-enum class FileActivity : uint8_t { kNone, kLoading, kSaving };
-
 // The shards of which this node is a member or has data. Roles change only in apply_record, so a node acts in an epoch
 // until it learns of the next, whoever proposed that.
 class ShardTable {
@@ -21,11 +18,11 @@ class ShardTable {
         is_active_(context_.config.cluster.shard_count) {}
 
   // A table starts in kLoading. kSaving lasts until the node stops.
-  FileActivity get_file_activity() const { return file_activity_; }
-  bool is_file_active() const { return file_activity_ != FileActivity::kNone; }
+  FileActivity get_file_activity() const { return context_.file_activity; }
+  bool is_file_active() const { return context_.file_activity != FileActivity::kNone; }
   void add_loaded_replica(ShardId id, std::unique_ptr<Replica> replica);
   void finish_loading();
-  void start_saving() { file_activity_ = FileActivity::kSaving; }
+  void start_saving() { context_.file_activity = FileActivity::kSaving; }
   std::vector<ReplicaSource> make_replica_sources() const;
   std::map<ShardId, Epoch> get_log_epochs() const;
   // True if a loaded replica is from before an accepted loss, and so may have blobs that the cluster has given up.
@@ -106,7 +103,6 @@ class ShardTable {
   std::map<ShardId, LocalShard> shards_;
   OwnedShards owned_shards_;
   std::vector<SupersededReplica> superseded_replicas_;
-  FileActivity file_activity_ = FileActivity::kLoading;
   bool has_loaded_lost_blobs_ = false;
   std::map<ShardId, Epoch> unreplaced_log_epochs_;  // Of the replicas of has_loaded_unreplaced_blobs.
   NodeSet rolled_back_incarnations_;

@@ -62,9 +62,13 @@ bool SpareMemory::is_awaiting_memory(ShardId id) const {
   return found != reservations_.end() && found->second.is_awaiting_memory;
 }
 
+uint64_t SpareMemory::get_reserved_bytes(ShardId id) const {
+  const auto found = reservations_.find(id);
+  return found != reservations_.end() ? found->second.reserved_bytes : 0;
+}
+
 bool SpareMemory::uses_at_most(ShardId id, uint64_t max_bytes) const {
-  const auto replaced = reservations_.find(id);
-  const uint64_t replaced_bytes = replaced != reservations_.end() ? replaced->second.reserved_bytes : 0;
+  const uint64_t replaced_bytes = get_reserved_bytes(id);
   // Retired replicas stay until their shards have three copies, so they must not keep their holder from rejoining.
   const uint64_t retired_bytes = get_retired_bytes(id) > 0 ? 0 : retired_excess_bytes_;
   const auto fits_beside = [&](uint64_t used_bytes) {

@@ -22,6 +22,8 @@ class SpareMemory {
   // Returns the size of a shard of which this node has data, even if its active replica is incomplete or missing.
   uint64_t estimate_shard_bytes(ShardId id) const;
   uint64_t get_retired_bytes(ShardId id) const;
+  // Returns the memory that is reserved for the blobs which the backfill has yet to copy.
+  uint64_t get_reserved_bytes(ShardId id) const;
   void run_timers();
 
  private:

@@ -1,5 +1,7 @@
 #include "protocol/shards/staged_values.h"
 
+#include <numeric>
+
 namespace coblob::protocol {
 
 bool StagedValues::has_room(const Payload& payload) const {
@@ -66,8 +68,26 @@ bool StagedValues::must_wait(const StageRequest& request) const {
   return missing_bytes <= get_free_bytes(context_.blob_bytes, context_.evictable_bytes);
 }
 
+void StagedValues::add_uncopied_bytes(StageRequest& request) const {
+  const ShardId id = context_.get_shard(request.blob_key);
+  const LocalShard* shard = table_.find_shard(id);
+  if (request.frees_memory || request.payload.size == 0 || shard == nullptr || shard->is_complete()) return;
+  const Replica* replica = shard->get_replica();
+  const uint64_t covered_bytes = spare_memory_.get_reserved_bytes(id) +
+                                 (replica != nullptr ? replica->get_latest_state(request.blob_key).footprint : 0);
+  const uint64_t footprint = Replica::get_footprint(request.blob_key, request.payload);
+  if (footprint <= covered_bytes + request.reserved_bytes) return;
+  const bool is_overwrite = request.reserved_bytes == 0;
+  request.reserved_bytes = footprint - covered_bytes;
+  // Further copies of existing blobs may use half of the memory for repairs, so that a full cluster takes overwrites.
+  const uint64_t max_bytes =
+      std::midpoint(context_.config.replica_bytes, get_repair_limit_bytes(context_.config.replica_bytes));
+  request.frees_memory = is_overwrite && count_used_bytes() + get_missing_bytes(request) <= max_bytes;
+}
+
 void StagedValues::handle_request(NodeId sender, StageRequest request) {
   if (!request.payload.is_large()) return;
+  add_uncopied_bytes(request);
   if (must_wait(request)) return queue_request(sender, std::move(request));
   remove_waiting_request(request.payload.id);
   serve_request(sender, std::move(request));

@@ -4,7 +4,7 @@
 
 #include "protocol/health/pull_meter.h"
 #include "protocol/messaging/value_resolver.h"
-#include "protocol/shards/shard_table.h"
+#include "protocol/shards/spare_memory.h"
 
 namespace coblob::protocol {
 
@@ -19,8 +19,9 @@ class StagedValues {
   // Each pull has a connection, whose buffers are outside of staging_bytes.
   static constexpr size_t kMaxValueCount = 256;
 
-  StagedValues(Context& context, Router& router, ValueResolver& resolver, const ShardTable& table)
-      : context_(context), router_(router), resolver_(resolver), table_(table) {}
+  StagedValues(Context& context, Router& router, ValueResolver& resolver, ShardTable& table,
+               const SpareMemory& spare_memory)
+      : context_(context), router_(router), resolver_(resolver), table_(table), spare_memory_(spare_memory) {}
 
   // The size of payload does not matter, or smaller values would starve it. So the last one can exceed staging_bytes.
   // One writer gets half of that limit, because it may be slow.
@@ -58,6 +59,8 @@ class StagedValues {
 
   enum class Wait : uint8_t { kNone, kEvictions, kEvictableWrites };
 
+  // Raises request.reserved_bytes if this node has neither the value that the write replaces nor a reservation for it.
+  void add_uncopied_bytes(StageRequest& request) const;
   uint64_t count_used_bytes() const;
   // Returns the memory that would be free if used_bytes were lower by freed_bytes.
   uint64_t get_free_bytes(uint64_t used_bytes, uint64_t freed_bytes) const;
@@ -81,7 +84,8 @@ class StagedValues {
   Context& context_;
   Router& router_;
   ValueResolver& resolver_;
-  const ShardTable& table_;
+  ShardTable& table_;
+  const SpareMemory& spare_memory_;
   std::map<ValueId, StagedValue> values_;
   std::map<ValueId, Reservation> reservations_;
   std::map<ValueId, WaitingRequest> waiting_requests_;

@@ -203,12 +203,8 @@ void WriteAdmission::order_or_stage(ShardOwner& owner, ReceivedAttempt attempt) 
     if (record_wait(attempt)) quota_waits_.push_back(std::move(attempt));
     return;
   }
-  // The known allowance of a backup can be out of date, so only the backup itself refuses a write. An overwrite frees
-  // nothing if a view keeps the old value, so a full member must consent to that too.
-  const bool needs_consent =
-      !owner.has_memory(attempt.request, 0) ||
-      (owner.get_replicator().get_write_allowance() == 0 && attempt.request.payload.is_present());
-  if (attempt.request.payload.is_large() || needs_consent) return start_stage(owner, std::move(attempt));
+  if (attempt.request.payload.is_large() || owner.needs_consent(attempt.request))
+    return start_stage(owner, std::move(attempt));
   owner.order_write(std::move(attempt.request));
 }
 
@@ -367,8 +363,7 @@ void WriteAdmission::finish_stage(ValueId id, Status status, NodeId limiting_nod
       return;  // The append and the invalidation release the value. After a failed condition, neither names it.
     }
   }
-  if (is_large || stage.reserved_bytes > 0)
-    router_.multicast_message((stage.sharers | NodeSet(stage.members)).to_vector(), StageCancellation{id});
+  router_.multicast_message((stage.sharers | NodeSet(stage.members)).to_vector(), StageCancellation{id});
 }
 
 void WriteAdmission::run_timers() {
