@@ -6,12 +6,13 @@
 One waiting write took the last slot, so the cancelled reads stayed until that write ended, and a `stat` timed out after 20 s. Up to 255
 waiting reads now have slots of their own. The cost is up to 511 requests per channel instead of 256.
 
-**Open: 256 cancelled writes.** They keep their slots until they end or time out, and the client's reads of healthy shards wait behind them.
-No answer is wrong. Neither of these designs was built:
+**Fixed: 256 writes blocked the reads.** The daemon had stopped reading the socket. It now stops only at a further write, and the client
+keeps such a write in its own queue, where reads pass it and a cancellation withdraws it. A cancelled write still runs, so it keeps its slot.
 
-| Design | Problem |
+| Design | Verdict |
 |---|---|
-| Cancel writes in the daemon | It has stopped reading the socket, so it would have to parse ahead of requests that it has not started. The shutdown notice assumes that they start in order. |
-| Hold writes back in the client, as reads are | Bulk writes would wait for the client's thread after each reply, instead of in the socket. |
+| Free the slot of a cancelled write | Not built: a worker that cancels and repeats its writes could take the node's whole `memory.staging`. |
+| Parse ahead in the daemon | Not built: the shutdown notice assumes that requests start in order. |
+| Hold back the writes of `put_async` too | Not built: they would wait for the client's thread after each reply, instead of in the socket. |
 
-**Tests.** `InterruptedReadsFreeTheirSlotsBesideAWaitingWrite` fails without the fix. `InterruptedWritesFreeTheirSlots` is expected to fail.
+**Tests.** `InterruptedReadsFreeTheirSlotsBesideAWaitingWrite`, `InterruptedWritesFreeTheirSlots` and `WritesBeyondTheSlotsWaitInTheClient`.

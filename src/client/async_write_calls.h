@@ -16,6 +16,7 @@ class AsyncWriteCall final : public BackgroundCall {
   void start_steps() override {
     if (get_scheduler().is_closing()) return finish_call({Status::kUnavailable, kClosedMessage});
     write_position_ = get_scheduler().add_async_write();
+    request_->is_bulk_write = true;
     send_request(std::move(request_));
   }
 

@@ -18,7 +18,7 @@ constexpr const char* kConnectionLost = "the connection to the daemon was lost";
 }  // namespace
 
 bool Channel::has_requests() const {
-  return !queued_requests_.empty() || !deferred_requests_.empty() ||
+  return !queued_requests_.empty() || !deferred_requests_.empty() || !deferred_writes_.empty() ||
          std::ranges::any_of(sent_attempts_, [](const auto& entry) { return entry.second.request != nullptr; });
 }
 
@@ -47,13 +47,15 @@ void Channel::queue_request(RequestPointer request, Time now) {
   request->is_deferred = false;
   ++new_request_count_;
   // A repeated request is older than all that have never been sent.
-  if (std::exchange(request->request_id, 0) != 0) return queued_requests_.prepend_request(std::move(request));
-  queued_requests_.push_request(std::move(request));
+  if (std::exchange(request->request_id, 0) == 0) return queued_requests_.push_request(std::move(request));
+  request->is_deferred = !deferred_writes_.empty() && request->get_write_weight() != 0;
+  RequestQueue& queue = request->is_deferred ? deferred_writes_ : queued_requests_;
+  queue.prepend_request(std::move(request));
 }
 
 void Channel::cancel_request(PendingRequest& request, Status read_status, std::string_view cause) {
   if (request.request_id == 0) {
-    (request.is_deferred ? deferred_requests_ : queued_requests_).remove_request(request);
+    (request.is_deferred ? get_deferred_queue(request) : queued_requests_).remove_request(request);
   } else {
     SentAttempt& attempt = sent_attempts_.at(request.request_id);
     attempt.request = nullptr;
@@ -67,12 +69,20 @@ void Channel::cancel_request(PendingRequest& request, Status read_status, std::s
 // Reads can wait for an hour. They have slots of their own, so the daemon keeps reading and sees a CancelRequest.
 bool Channel::is_read_window_full() const { return sent_read_count_ >= ipc::kMaxWaitingReadCount; }
 
+// A further write would stop the daemon from reading the socket, and could not be withdrawn when it is cancelled.
+bool Channel::is_write_window_full() const {
+  return sent_write_weight_ >= ipc::kMaxPendingRequestCount * ipc::kDeletesPerRequest;
+}
+
 RequestPointer Channel::take_next_request() {
-  if (!is_read_window_full()) return (deferred_requests_.empty() ? queued_requests_ : deferred_requests_).pop_request();
+  if (!deferred_requests_.empty() && !is_read_window_full()) return deferred_requests_.pop_request();
+  if (!deferred_writes_.empty() && !is_write_window_full()) return deferred_writes_.pop_request();
   while (RequestPointer request = queued_requests_.pop_request()) {
-    if (request->is_write()) return request;
-    request->is_deferred = true;
-    deferred_requests_.push_request(std::move(request));
+    request->is_deferred =
+        request->is_write() ? !request->is_bulk_write && is_write_window_full() : is_read_window_full();
+    if (!request->is_deferred) return request;
+    RequestQueue& queue = get_deferred_queue(*request);
+    queue.push_request(std::move(request));
   }
   return nullptr;
 }
@@ -125,7 +135,9 @@ void Channel::encode_request(RequestPointer request, Time now) {
   try {
     SentAttempt& attempt = sent_attempts_[last_request_id_];
     stream_.queue_frame(last_request_id_, request->body);
-    attempt = {request, pin_index, stream_.get_total_sent_size() + stream_.get_unsent_size(), request->is_read()};
+    attempt = {request, pin_index, stream_.get_total_sent_size() + stream_.get_unsent_size(), request->is_read(),
+               request->get_write_weight()};
+    sent_write_weight_ += attempt.write_weight;
     sent_read_count_ += attempt.is_read ? 1 : 0;
   } catch (const std::bad_alloc&) {
     sent_attempts_.erase(last_request_id_);
@@ -248,13 +260,15 @@ void Channel::release_reserved_pin(const SentAttempt& attempt) {
 
 void Channel::retire_attempt(SentAttempt& attempt) {
   sent_read_count_ -= attempt.is_read ? 1 : 0;
+  sent_write_weight_ -= attempt.write_weight;
   release_reserved_pin(attempt);
   if (attempt.request) return_request(std::move(attempt.request));
 }
 
 void Channel::return_queued_requests() {
-  while (!deferred_requests_.empty()) return_request(deferred_requests_.pop_request());
-  while (!queued_requests_.empty()) return_request(queued_requests_.pop_request());
+  for (RequestQueue* queue : {&deferred_requests_, &deferred_writes_, &queued_requests_}) {
+    while (!queue->empty()) return_request(queue->pop_request());
+  }
 }
 
 void Channel::return_request(RequestPointer request) {

@@ -72,6 +72,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
     std::optional<uint32_t> pin_index;
     uint64_t end_offset;  // In the output stream.
     bool is_read = false;
+    size_t write_weight = 0;
     bool needs_cancellation = false;
   };
 
@@ -81,6 +82,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   void wait_for_input(pollfd descriptor, Deadline& deadline);
   bool is_read_window_full() const;
+  bool is_write_window_full() const;
+  RequestQueue& get_deferred_queue(const PendingRequest& request) {
+    return request.is_write() ? deferred_writes_ : deferred_requests_;
+  }
   // Returns null if no request may be sent.
   RequestPointer take_next_request();
   void encode_cancellations();
@@ -102,8 +107,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   RequestQueue queued_requests_;
   RequestQueue deferred_requests_;  // They found the read window full, and must not block the writes behind them.
+  RequestQueue deferred_writes_;    // They found the write window full, and must not block the reads behind them.
   std::unordered_map<uint64_t, SentAttempt> sent_attempts_;
   size_t sent_read_count_ = 0;
+  size_t sent_write_weight_ = 0;
   size_t new_request_count_ = 0;           // Since the last send_requests.
   std::optional<Time> cancellation_time_;  // Set if an attempt needs a CancelRequest.
   uint64_t last_request_id_ = kMaxHandshakeRequestId;

@@ -45,6 +45,12 @@ size_t PendingRequest::get_value_size() const {
   return write != nullptr && write->operation.value ? write->operation.value->size() : 0;
 }
 
+size_t PendingRequest::get_write_weight() const {
+  const auto* write = std::get_if<ipc::WriteRequest>(&body);
+  if (write == nullptr || is_bulk_write) return 0;
+  return write->staged_value || write->operation.value ? ipc::kDeletesPerRequest : 1;
+}
+
 void PendingRequest::set_staged_value(std::shared_ptr<StagingExtent> extent) {
   std::get<ipc::WriteRequest>(body).staged_value = extent->get_reference();
   staged_value = std::move(extent);

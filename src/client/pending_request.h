@@ -39,6 +39,8 @@ struct PendingRequest : boost::intrusive::list_base_hook<> {
            std::holds_alternative<ipc::SubscribeRequest>(body);
   }
   size_t get_value_size() const;
+  // Returns the part of its channel's write window that the request takes, in deletes.
+  size_t get_write_weight() const;
   void set_staged_value(std::shared_ptr<StagingExtent> extent);
   void set_deadline(Time time, Time now = read_clock());
 
@@ -64,6 +66,8 @@ struct PendingRequest : boost::intrusive::list_base_hook<> {
   std::shared_ptr<StagingExtent> staged_value;
   Time deadline;
   bool has_short_timeout = false;  // Too short to detect an outage.
+  // Of put_async and remove_async. It waits in the socket, so that it starts without a wake-up of the client.
+  bool is_bulk_write = false;
   Client::WriteCallback callback;
   WritePosition write_position;          // Only of a write that start_requests has admitted.
   std::shared_ptr<BackgroundCall> call;  // If set, it takes the reply and enforces the deadline.
@@ -71,7 +75,7 @@ struct PendingRequest : boost::intrusive::list_base_hook<> {
   std::shared_ptr<Channel> channel;
   uint64_t request_id = 0;                          // 0 until the channel encodes the request.
   std::shared_ptr<PendingRequest> queue_reference;  // This object, while it is in a RequestQueue.
-  bool is_deferred = false;                         // It is in its channel's queue of requests that wait for a slot.
+  bool is_deferred = false;                         // It waits in its channel for room in its window.
   Time queue_time;
   Time attempt_deadline;
   Time retry_time;

@@ -24,6 +24,7 @@ Outcome run_write(DaemonConnection& connection, const Result<RequestPointer>& re
 Outcome start_write(DaemonConnection& connection, const Result<RequestPointer>& request, Client::WriteCallback callback,
                     Timeout timeout) {
   if (!request) return request.get_outcome();
+  (*request)->is_bulk_write = true;
   (*request)->callback = std::move(callback);
   return connection.start_requests({&*request, 1}, timeout);
 }

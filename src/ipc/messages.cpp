@@ -100,6 +100,12 @@ std::span<std::string_view> peek_read_keys(ByteSpan input, std::span<std::string
   return keys.first(count);
 }
 
+bool starts_with_write(ByteSpan input) {
+  constexpr size_t kBodyIndexOffset = sizeof(uint32_t) + sizeof(Request::id);
+  static_assert(std::is_same_v<std::variant_alternative_t<1, RequestBody>, WriteRequest>);
+  return input.size() > kBodyIndexOffset && input[kBodyIndexOffset] == std::byte{1};
+}
+
 Outcome validate_key(std::string_view key) {
   return validate_range("the key size in bytes", key.size(), 1, kMaxKeySize);
 }

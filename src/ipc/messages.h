@@ -24,8 +24,10 @@ inline constexpr uint32_t kMinProtocolVersionWithLedger = 5;
 inline constexpr size_t kMaxInlineValueSize = size_t{32} << 10;
 inline constexpr size_t kMaxRequestSize = size_t{64} << 10;
 inline constexpr size_t kMaxReplySize = size_t{64} << 20;
-// The daemon does not read a channel that has this many unanswered requests.
+// With this many unanswered requests, the daemon stops reading a channel at its next write.
 inline constexpr size_t kMaxPendingRequestCount = 256;
+// A delete holds no value, so this many count as one request.
+inline constexpr size_t kDeletesPerRequest = 4;
 // This many waiting reads do not count. They hold no value, and a batch of them takes one round trip.
 inline constexpr size_t kMaxWaitingReadCount = 1024;
 inline constexpr size_t kMaxCommandSize = size_t{60} << 10;  // A command can name most nodes of a cluster.
@@ -142,6 +144,8 @@ struct Reply {
 // Writes the keys of the ReadRequests with which the frames of input begin to keys, and returns that part of keys. It
 // validates only the sizes.
 std::span<std::string_view> peek_read_keys(ByteSpan input, std::span<std::string_view> keys);
+// True if the first frame of input, which may be incomplete, is a WriteRequest.
+bool starts_with_write(ByteSpan input);
 
 // Each returns kOk, or kInvalidArgument with the cause. Both sides check.
 Outcome validate_key(std::string_view key);

@@ -21,8 +21,6 @@ namespace {
 
 // Above this limit, too, the channel is not read, so the worker's own queue fills.
 constexpr size_t kMaxUnsentBytes = size_t{1} << 20;
-// A delete holds no value, so this many count as one request.
-constexpr size_t kDeletesPerRequest = 4;
 
 bool has_many_pages(int descriptor) {
   constexpr blkcnt_t kBlocksPerMebibyte = 2048;
@@ -202,9 +200,12 @@ bool Channel::is_within_limits() const {
   // A client's waiting reads have slots of their own, or one waiting write would block their CancelRequests.
   const size_t read_count = std::min(waiting_reads_.size(), ipc::kMaxWaitingReadCount);
   const size_t weighted_count =
-      pending_request_count_ - read_count - pending_delete_count_ + pending_delete_count_ / kDeletesPerRequest;
-  return weighted_count < ipc::kMaxPendingRequestCount && stream_.get_unsent_size() < kMaxUnsentBytes &&
-         file_replies_.empty();
+      pending_request_count_ - read_count - pending_delete_count_ + pending_delete_count_ / ipc::kDeletesPerRequest;
+  // Writes cannot take the last slot, so that reads still start while all of them wait for a shard.
+  const bool has_slot =
+      weighted_count < ipc::kMaxPendingRequestCount ||
+      (weighted_count == ipc::kMaxPendingRequestCount && !ipc::starts_with_write(stream_.get_input()));
+  return has_slot && stream_.get_unsent_size() < kMaxUnsentBytes && file_replies_.empty();
 }
 
 bool Channel::reserve_file_bytes(uint64_t size) {

@@ -213,7 +213,6 @@ TEST_F(RequestFailureTest, InterruptedReadsFreeTheirSlotsBesideAWaitingWrite) {
   check_client(client);
 }
 
-// A known issue.
 TEST_F(RequestFailureTest, InterruptedWritesFreeTheirSlots) {
   std::atomic<bool> should_interrupt = false;
   const Client client = connect_client({.timeout = 1h, .should_interrupt = [&] { return should_interrupt.load(); }});
@@ -227,8 +226,23 @@ TEST_F(RequestFailureTest, InterruptedWritesFreeTheirSlots) {
   writers.clear();
   should_interrupt = false;
   const Status status = client.stat("absent", 2s).get_status();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, Status::kNotFound), "status");
+  EXPECT_EQ(status, Status::kNotFound);
   run_command("set_holding 0");
+}
+
+TEST_F(RequestFailureTest, WritesBeyondTheSlotsWaitInTheClient) {
+  const Client client = connect_client({.timeout = 1h});
+  run_command("set_holding 1");
+  std::vector<std::jthread> writers;
+  writers.reserve(300);
+  for (int count = 0; count < 300; ++count)
+    writers.emplace_back([&] { EXPECT_STATUS(client.put("key", "value"), Status::kOk); });
+  EXPECT_TRUE(wait_until([this] { return run_command("held_count") == "256"; }));
+  EXPECT_STATUS(client.put("withdrawn", "value", {.timeout = 1s}), Status::kUnavailable, "was not started");
+  EXPECT_STATUS(client.stat("absent", 20s), Status::kNotFound);
+  run_command("set_holding 0");
+  writers.clear();
+  EXPECT_STATUS(client.get("withdrawn"), Status::kNotFound);
 }
 
 // Pauses the thread that next reads the read-only page at address, until resume_reader is called.
