@@ -42,8 +42,8 @@ A claim outlasts its view until the next scan, which [causes copies](closed-view
 **Remaining.** A worker may reuse the bytes of the views that it has closed since the last scan, although other workers pinned the same values. Without that
 credit, each read at the limit would be a copy. Unless the values get [overlays](views-block-large-values.md), writes then stop at the memory limit
 (`tests/known_issues/test_views_of_several_workers.py`). For that, a full member must consent to a small overwrite too; without
-this, `test_excess_views_stop_writes_at_the_memory_limit` reached 372 MiB of 320. Each paused worker also keeps
-one file reply, which no budget counts (`test_paused_workers_keep_file_replies.py`). Counting it would let a paused worker delay others.
+this, `test_excess_views_stop_writes_at_the_memory_limit` reached 372 MiB of 320. The daemon now
+[revokes the file replies](background-copies-held-the-mutex.md) of paused workers.
 
 A model tester also passed the limit with one thread, at 448 of 358 MiB: a hit that takes the thread's own pin checks only the refusal that follows an excess
 (`tests/known_issues/test_first_view_of_a_thread.py`). With overlays, the overwrites succeed, but a small put meanwhile got `out_of_memory`. No fix was tried,

@@ -3,8 +3,8 @@ add_library(coblob_client_objects OBJECT
   background_call.cpp c_api.cpp call_scheduler.cpp channel.cpp client.cpp compatibility.cpp connection.cpp
   connection_background.cpp connection_calls.cpp connection_fork.cpp failures.cpp handshake.cpp
   pending_request.cpp policies.cpp prefix_calls.cpp
-  private_memory.cpp read_calls.cpp read_steps.cpp reads.cpp staging_area.cpp subscription_calls.cpp view.cpp
-  watch_table.cpp writes.cpp
+  private_memory.cpp read_calls.cpp read_steps.cpp reads.cpp staging_area.cpp stepped_copy.cpp subscription_calls.cpp
+  view.cpp watch_table.cpp writes.cpp
   c_api_datasets.cpp task_call.cpp datasets/dataset.cpp datasets/entry_table.cpp datasets/generations.cpp
   datasets/maintenance.cpp datasets/pins.cpp datasets/snapshots.cpp datasets/storage.cpp datasets/transactions.cpp)
 find_package(nlohmann_json REQUIRED)

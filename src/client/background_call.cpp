@@ -4,15 +4,26 @@
 
 namespace coblob::client {
 
-void BackgroundCall::send_request(RequestPointer request, size_t tag, Duration min_timeout) {
-  if (is_aborted_ || is_finished_) return;
-  if (Outcome outcome = ipc::validate_request(request->body); !outcome) return finish_call(std::move(outcome));
+bool BackgroundCall::register_request(const RequestPointer& request, size_t tag, Duration min_timeout) {
+  if (is_aborted_ || is_finished_) return false;
+  if (Outcome outcome = ipc::validate_request(request->body); !outcome) {
+    finish_call(std::move(outcome));
+    return false;
+  }
   request->call = shared_from_this();
   request->set_deadline(deadline_);  // The call's own deadline decides whether a failure shows an outage.
   request->deadline = std::max(deadline_, read_clock() + min_timeout);
   requests_.emplace(request, tag);
   has_sent_write_ = has_sent_write_ || request->is_write();
-  scheduler_->queue_request(std::move(request));
+  return true;
+}
+
+void BackgroundCall::send_request(RequestPointer request, size_t tag, Duration min_timeout) {
+  if (register_request(request, tag, min_timeout)) scheduler_->queue_request(std::move(request));
+}
+
+void BackgroundCall::request_copy(RequestPointer request, size_t tag, Duration min_timeout) {
+  if (register_request(request, tag, min_timeout)) scheduler_->queue_copy(std::move(request));
 }
 
 void BackgroundCall::watch_keys(std::span<Watch> watches) {

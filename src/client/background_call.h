@@ -10,6 +10,7 @@
 namespace coblob::client {
 
 class CallScheduler;
+struct CopyQueue;
 
 // A call of the API as a state machine, which needs no thread while it waits. It runs once.
 //
@@ -22,6 +23,10 @@ class BackgroundCall : public std::enable_shared_from_this<BackgroundCall> {
 
   // Valid once the call has finished, as are the results of the derived classes.
   const Outcome& get_outcome() const { return outcome_; }
+  // Before the start, moves the copies of this call from the background thread to the thread of queue.
+  void set_copy_queue(CopyQueue& queue) { copy_queue_ = &queue; }
+  // Cached keys are read whatever the timeout, so the call does not expire while this is true.
+  virtual bool has_pending_copies() const { return pending_copy_count_ != 0; }
 
  protected:
   virtual void start_steps() = 0;
@@ -40,6 +45,9 @@ class BackgroundCall : public std::enable_shared_from_this<BackgroundCall> {
 
   // An invalid request finishes the call. The request gets at least min_timeout, even beyond the call's deadline.
   void send_request(RequestPointer request, size_t tag = 0, Duration min_timeout = {});
+  // Like send_request, for the read of a cached value that may not be pinned. The thread of a CopyQueue copies it
+  // without the mutex, and sends the request only if the value has left the cache by then.
+  void request_copy(RequestPointer request, size_t tag, Duration min_timeout = {});
   // Call it at most once. watches must live as long as the call.
   void watch_keys(std::span<Watch> watches);
   // Keeps an earlier timer that is pending.
@@ -58,11 +66,16 @@ class BackgroundCall : public std::enable_shared_from_this<BackgroundCall> {
  private:
   friend class CallScheduler;
 
+  // Returns false if the request must not start.
+  bool register_request(const RequestPointer& request, size_t tag, Duration min_timeout);
+
   const Timeout timeout_;
   Time deadline_;
   Time timer_ = Time::max();
   std::unordered_map<RequestPointer, size_t> requests_;  // The tags of those that process_reply has not received.
   std::span<Watch> watches_;
+  CopyQueue* copy_queue_ = nullptr;
+  size_t pending_copy_count_ = 0;
 
   CallScheduler* scheduler_ = nullptr;
   std::optional<std::multimap<Time, std::shared_ptr<BackgroundCall>>::iterator> position_;  // In the scheduler.

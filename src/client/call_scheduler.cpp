@@ -1,6 +1,7 @@
 #include "client/call_scheduler.h"
 
 #include "client/connection.h"
+#include "client/read_path.h"
 #include "client/read_steps.h"
 #include "client/subscription_calls.h"
 
@@ -8,6 +9,8 @@ namespace coblob::client {
 namespace {
 
 constexpr Duration kMinPollSpacing = std::chrono::microseconds(100);
+constexpr Duration kExpiryCheckInterval = std::chrono::milliseconds(1);
+constexpr size_t kMinCopyCost = 4096;  // In copied bytes.
 
 }  // namespace
 
@@ -95,7 +98,7 @@ void CallScheduler::abort_subscriptions(const Outcome& cause) {
 }
 
 void CallScheduler::run_timers(Time now) {
-  while (get_wake_time() <= now) {
+  while (get_timer_time() <= now) {
     const CallPointer call = calls_.begin()->second;
     reschedule_call(*call, call->deadline_);
     if (call->deadline_ > now) {
@@ -104,8 +107,53 @@ void CallScheduler::run_timers(Time now) {
     }
     // This process may have been paused past the deadline, and must still see a change that came in time.
     run_step(*call, [&] { call->process_timer(); });
-    abort_call(*call, make_failure(Status::kTimeout, "the timeout expired"));
+    if (!call->is_finished_ && call->has_pending_copies()) {
+      reschedule_call(*call, now + kExpiryCheckInterval);
+    } else {
+      abort_call(*call, make_failure(Status::kTimeout, "the timeout expired"));
+    }
   }
+}
+
+void CallScheduler::queue_copy(RequestPointer request) {
+  ++request->call->pending_copy_count_;
+  CopyQueue& queue = request->call->copy_queue_ != nullptr ? *request->call->copy_queue_ : background_copies_;
+  queue.requests.push_request(std::move(request));
+  if (queue.wakeup != nullptr) queue.wakeup->notify_one();
+}
+
+void CallScheduler::run_copy_steps(CopyQueue& queue, std::unique_lock<std::mutex>& lock) {
+  for (size_t cost = 0; cost < kCopiedBytesPerStep && !queue.requests.empty();) {
+    if (!advance_copy(queue, lock)) return;
+    cost += kMinCopyCost + (queue.copy ? queue.copy->get_size() : 0);
+    queue.copy.reset();
+    const RequestPointer request = queue.requests.pop_request();
+    --request->call->pending_copy_count_;
+    request->is_finished ? process_reply(request) : queue_request(request);
+  }
+}
+
+bool CallScheduler::advance_copy(CopyQueue& queue, std::unique_lock<std::mutex>& lock) try {
+  PendingRequest& request = *queue.requests.begin();
+  if (request.is_finished) return true;  // It was cancelled.
+  if (!queue.copy) {
+    const ReadOperation& read = std::get<ipc::ReadRequest>(request.body).operation;
+    const mirror::LookupOptions options{read.min_version, read.is_linearizable, /*is_transient=*/true};
+    mirror::PinnedValue value;
+    if (get_reader().find_value(ReadPath::make_hashed_key(read.key), options, value) != mirror::LookupResult::kFound)
+      return true;
+    get_reader().count_private_copy();
+    queue.copy.emplace(make_pinned_view(value));
+  }
+  if (queue.copy->run_step(lock) == SteppedCopy::Progress::kIncomplete) return false;
+  if (request.is_finished) return true;
+  request.view = queue.copy->take_view();
+  request.finish_request(Outcome(Status::kOk, request.view.version()));
+  return true;
+} catch (const std::exception&) {
+  if (PendingRequest& request = *queue.requests.begin(); !request.is_finished)
+    request.finish_request(translate_exception());
+  return true;
 }
 
 void CallScheduler::run_timer(BackgroundCall& call) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/background_call.h"
+#include "client/copy_queue.h"
 
 namespace coblob::client {
 
@@ -28,7 +29,14 @@ class CallScheduler {
   bool has_subscriptions() const { return !subscriptions_.empty(); }
   void abort_subscriptions(const Outcome& cause);
   void run_timers(Time now);
-  Time get_wake_time() const { return calls_.empty() ? Time::max() : calls_.begin()->first; }
+  CopyQueue& get_background_copies() { return background_copies_; }
+  // Only for the thread of queue. Copies about kCopiedBytesPerStep bytes, and releases lock meanwhile.
+  void run_copy_steps(CopyQueue& queue, std::unique_lock<std::mutex>& lock);
+  // For a forked child, which must not use the scheduler afterwards.
+  void release_copied_view() {
+    if (background_copies_.copy) background_copies_.copy->release_source();
+  }
+  Time get_wake_time() const { return background_copies_.requests.empty() ? get_timer_time() : Time(); }
 
   // For both.
 
@@ -39,6 +47,7 @@ class CallScheduler {
   // For the calls.
 
   void queue_request(RequestPointer request);
+  void queue_copy(RequestPointer request);
   // Finishes call once the asynchronous writes that have been added so far are removed.
   void add_write_barrier(CallPointer call);
   // Returns the handle of the subscription.
@@ -62,6 +71,10 @@ class CallScheduler {
  private:
   template <typename Step>
   static void run_step(BackgroundCall& call, Step step);
+  Time get_timer_time() const { return calls_.empty() ? Time::max() : calls_.begin()->first; }
+  // Returns false if the first request of queue needs another step. Otherwise it has finished, unless the daemon must
+  // answer it.
+  bool advance_copy(CopyQueue& queue, std::unique_lock<std::mutex>& lock);
   void reschedule_call(BackgroundCall& call, Time time);
   void expire_all_timers();
   // Call it after each step of a call. Reschedules the call, or removes it if it has finished.
@@ -71,6 +84,7 @@ class CallScheduler {
   DaemonConnection& connection_;
   std::multimap<Time, CallPointer> calls_;  // All unfinished ones, by a time no later than their timer and deadline.
   std::list<CallPointer> writes_and_barriers_;  // By start. A write is null, and the first element is a write.
+  CopyQueue background_copies_;
   WatchTable watches_;
   std::map<uint64_t, SubscriptionCall*> subscriptions_;
   uint64_t last_handle_ = 0;

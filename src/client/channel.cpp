@@ -56,6 +56,10 @@ void Channel::queue_request(RequestPointer request, Time now) {
 void Channel::cancel_request(PendingRequest& request, Status read_status, std::string_view cause) {
   if (request.request_id == 0) {
     (request.is_deferred ? get_deferred_queue(request) : queued_requests_).remove_request(request);
+  } else if (remove_copy(request.request_id)) {
+    auto entry = sent_attempts_.extract(request.request_id);
+    entry.mapped().request = nullptr;
+    retire_attempt(entry.mapped());
   } else {
     SentAttempt& attempt = sent_attempts_.at(request.request_id);
     attempt.request = nullptr;
@@ -193,8 +197,10 @@ void Channel::process_reply(ipc::Reply reply, Time now) {
     if (events_ != nullptr && accepts_pinned_values_) events_->event_notices.push_back(std::move(*notice));
     return;
   }
-  const bool has_file = std::holds_alternative<ipc::FilePayload>(reply.payload);
-  const FileDescriptor file = has_file ? stream_.take_descriptor() : FileDescriptor();
+  const auto* file_payload = std::get_if<ipc::FilePayload>(&reply.payload);
+  FileDescriptor file = file_payload != nullptr ? stream_.take_descriptor() : FileDescriptor();
+  if (file && file_payload->size > ipc::kMaxSealedFileSize)
+    return process_file_reply(reply, file_payload->size, std::move(file));
   auto entry = sent_attempts_.extract(reply.id);
   if (!entry) return;
 
@@ -208,6 +214,41 @@ void Channel::process_reply(ipc::Reply reply, Time now) {
     }
   }
   retire_attempt(attempt);
+}
+
+void Channel::process_file_reply(const ipc::Reply& reply, uint64_t size, FileDescriptor file) {
+  auto copy = std::make_shared<SteppedCopy>(std::move(file), size, reply.version);
+  const auto entry = sent_attempts_.find(reply.id);
+  if (entry == sent_attempts_.end()) return;
+  if (entry->second.request) return file_copies_.push_back({reply.id, reply.version, std::move(copy)});
+  retire_attempt(entry->second);
+  sent_attempts_.erase(entry);
+}
+
+bool Channel::remove_copy(uint64_t request_id) {
+  return file_copies_.remove_if([request_id](const FileCopy& copy) { return copy.request_id == request_id; }) != 0;
+}
+
+void Channel::run_copy_step(std::unique_lock<std::mutex>& lock) {
+  const auto [id, version, copy] = file_copies_.front();
+  Result<View> result = Outcome(Status::kTimeout);  // As a reply, it makes the request start again.
+  try {
+    const SteppedCopy::Progress progress = copy->run_step(lock);
+    if (progress == SteppedCopy::Progress::kIncomplete) return;
+    if (progress == SteppedCopy::Progress::kComplete) result = copy->take_view();
+  } catch (const std::exception&) {
+    result = translate_exception();
+  }
+  auto entry = remove_copy(id) ? sent_attempts_.extract(id) : decltype(sent_attempts_)::node_type();
+  if (!entry) return;  // The request was cancelled, or the channel failed, during the step.
+  PendingRequest& request = *entry.mapped().request;
+  if (result || result.get_status() == Status::kTimeout) {
+    request.view = std::move(*result);
+    request.accept_reply({id, result.get_status(), version}, read_clock());
+  } else {
+    request.finish_request(result.get_outcome());
+  }
+  retire_attempt(entry.mapped());
 }
 
 void Channel::process_shutdown_notice(uint64_t last_started_id) {
@@ -247,10 +288,12 @@ void Channel::fail_channel(std::string_view cause) {
     retire_attempt(attempt);
   }
   sent_attempts_.clear();
+  file_copies_.clear();
   return_queued_requests();
 }
 
-void Channel::release_reserved_pins() {
+void Channel::release_pins_and_files() {
+  for (const FileCopy& file_copy : file_copies_) file_copy.copy->release_source();
   for (const auto& [id, attempt] : sent_attempts_) release_reserved_pin(attempt);
 }
 
@@ -288,12 +331,16 @@ void Channel::wait_for_request(PendingRequest& request, std::unique_lock<std::mu
   const pollfd descriptor = get_poll_request();
   {
     is_polled_ = true;
-    lock.unlock();
     const ScopeExit stop_polling([&] {
-      lock.lock();
+      if (!lock) lock.lock();
       is_polled_ = false;
     });
-    wait_for_input(descriptor, deadline);
+    if (has_copies()) {
+      run_copy_step(lock);
+    } else {
+      lock.unlock();
+      wait_for_input(descriptor, deadline);
+    }
   }
   receive_replies();
   send_requests();

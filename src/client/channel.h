@@ -5,6 +5,7 @@
 #include "client/deadline.h"
 #include "client/handshake.h"
 #include "client/request_queue.h"
+#include "client/stepped_copy.h"
 #include "ipc/frame_stream.h"
 #include "mirror/reader.h"
 #include "platform/poll_predictor.h"
@@ -46,6 +47,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void cancel_request(PendingRequest& request, Status read_status, std::string_view cause);
   void send_requests();
   void receive_replies();
+  // True if a large file reply has to be copied. Its request stays in the channel until then.
+  bool has_copies() const { return !file_copies_.empty(); }
+  // Requires has_copies. Releases lock meanwhile. One thread at a time may call it.
+  void run_copy_step(std::unique_lock<std::mutex>& lock);
 
   // Waits, for at most the wait limit of deadline, until request may have left. One waiting thread reads the socket for
   // all, so a single caller has no thread hand-off. A thread that stops waiting must call wake_next_waiter.
@@ -63,7 +68,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
     stream_.take_socket();
   }
   // For a forked child, which must not use the channel afterwards.
-  void release_reserved_pins();
+  void release_pins_and_files();
   FileDescriptor take_socket() { return stream_.take_socket(); }
 
  private:
@@ -74,6 +79,12 @@ class Channel : public std::enable_shared_from_this<Channel> {
     bool is_read = false;
     size_t write_weight = 0;
     bool needs_cancellation = false;
+  };
+
+  struct FileCopy {
+    uint64_t request_id;
+    Version version;
+    std::shared_ptr<SteppedCopy> copy;  // A running step shares it.
   };
 
   struct Waiter : boost::intrusive::list_base_hook<> {
@@ -95,6 +106,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void process_frame_without_payload(ByteSpan frame, Time now);
   void process_reply(ipc::Reply reply, Time now);
   void process_shutdown_notice(uint64_t last_started_id);
+  void process_file_reply(const ipc::Reply& reply, uint64_t size, FileDescriptor file);
+  // Returns false if the request has no copy.
+  bool remove_copy(uint64_t request_id);
   void load_value(SentAttempt& attempt, const ipc::Reply& reply, const FileDescriptor& file);
   void release_reserved_pin(const SentAttempt& attempt);
   void retire_attempt(SentAttempt& attempt);
@@ -109,6 +123,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   RequestQueue deferred_requests_;  // They found the read window full, and must not block the writes behind them.
   RequestQueue deferred_writes_;    // They found the write window full, and must not block the reads behind them.
   std::unordered_map<uint64_t, SentAttempt> sent_attempts_;
+  std::list<FileCopy> file_copies_;
   size_t sent_read_count_ = 0;
   size_t sent_write_weight_ = 0;
   size_t new_request_count_ = 0;           // Since the last send_requests.

@@ -324,7 +324,8 @@ void DaemonConnection::send_async_requests(Time wake_time) {
   // While output is pending, the background thread already waits for room in the socket.
   if (channel != nullptr && !channel->has_output()) {
     channel->send_requests();
-    should_wake = should_wake || channel->has_output() || !state_->events.returned_requests.empty();
+    should_wake =
+        should_wake || channel->has_output() || channel->has_copies() || !state_->events.returned_requests.empty();
   }
   if (should_wake) wake_background_thread();
 }

@@ -117,6 +117,8 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
   void run_background_thread();
   void update_sessions(bool is_maintenance_due);
   void advance_async_requests(Lock& lock);
+  // Returns null if no asynchronous channel has a file reply to copy.
+  std::shared_ptr<Channel> find_copying_channel() const;
   void complete_async_requests(Lock& lock, RequestQueue& requests);
   void record_write_failure(const PendingRequest& request);
   void reconnect(Lock& lock);

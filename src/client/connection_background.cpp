@@ -86,6 +86,7 @@ void DaemonConnection::run_background_thread() {
     Time wake_time = std::min(maintenance_time, state_->calls.get_wake_time());
     if (!state_->events.returned_requests.empty()) wake_time = std::min(wake_time, read_clock() + kRetryInterval);
     if (!state_->async_requests.empty()) wake_time = std::min(wake_time, state_->async_requests.begin()->first);
+    if (find_copying_channel()) wake_time = read_clock();
     const Session* session = find_active_session();
     if (session != nullptr && session->reader->run_overlay_step())
       wake_time = std::min(wake_time, read_clock() + kOverlayStepInterval);
@@ -110,7 +111,16 @@ void DaemonConnection::update_sessions(bool is_maintenance_due) {
   if (is_maintenance_due) std::erase_if(sessions_, std::mem_fn(&Session::has_ended));
 }
 
+std::shared_ptr<Channel> DaemonConnection::find_copying_channel() const {
+  for (const Session& session : sessions_) {
+    if (!session.channels.empty() && session.channels.front()->has_copies()) return session.channels.front();
+  }
+  return nullptr;
+}
+
 void DaemonConnection::advance_async_requests(Lock& lock) {
+  if (const std::shared_ptr<Channel> channel = find_copying_channel()) channel->run_copy_step(lock);
+  state_->calls.run_copy_steps(state_->calls.get_background_copies(), lock);
   const Time now = read_clock();
   RequestQueue finished_requests;
   for (const auto& [deadline, request] : state_->async_requests) {

@@ -27,7 +27,7 @@ void DaemonConnection::poll_call(const BackgroundCall& call) {
       returned_requests.begin()->call.get() == &call)
     state_->calls.process_reply(returned_requests.pop_request());
   // The socket no longer wakes the background thread for anything else that this call has read.
-  if (state_->events.has_notices()) wake_background_thread();
+  if (state_->events.has_notices() || session->channels.front()->has_copies()) wake_background_thread();
   send_async_requests(state_->calls.get_wake_time());
 }
 
@@ -57,7 +57,10 @@ void DaemonConnection::run_call(const CallPointer& call) {
     completion->is_finished = true;
     completion->wakeup.notify_one();
   };
+  CopyQueue copies{.wakeup = &completion->wakeup};
+  call->set_copy_queue(copies);
   if (!start_call(call, complete)) return;
+  CallScheduler& scheduler = state_->calls;  // If should_interrupt forks, the child has another.
 
   Deadline interruption = create_deadline(Duration::max());
   const ScopeExit cancel_if_unfinished([&] {
@@ -65,9 +68,13 @@ void DaemonConnection::run_call(const CallPointer& call) {
   });
   while (!interruption.has_expired()) {
     Lock lock(mutex_);
-    if (completion->wakeup.wait_for(lock, interruption.get_sleep_limit(),
-                                    [&] { return completion->is_finished.load(); }))
-      return;
+    completion->wakeup.wait_for(lock, interruption.get_sleep_limit(),
+                                [&] { return completion->is_finished || !copies.requests.empty(); });
+    if (!completion->is_finished && !copies.requests.empty()) {
+      scheduler.run_copy_steps(copies, lock);
+      if (!is_closed_) send_async_requests(scheduler.get_wake_time());
+    }
+    if (completion->is_finished) return;
     lock.unlock();
     interruption.check_interruption();
   }

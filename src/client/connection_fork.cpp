@@ -208,6 +208,7 @@ void DaemonConnection::resume_in_child() {
   // The requests of the parent are never destroyed: their callbacks and condition variables belong to its threads.
   state_->wake_event.reset();
   if (state_->attachment != nullptr) state_->attachment->close_descriptors();
+  CallScheduler* const parent_calls = child_state_ ? &state_->calls : nullptr;
   if (child_state_) {
     retain_until_exit(std::exchange(state_, std::exchange(child_state_, nullptr)));
   } else {
@@ -224,12 +225,13 @@ void DaemonConnection::resume_in_child() {
     // A child that makes no call has no thread, which could notice the exit of the daemon and copy the views then.
     session.is_mirror_released = session.reader->release_inherited_mirror(kMaxCopiedBytesWithoutDaemon);
     for (std::shared_ptr<Channel>& channel : std::exchange(session.channels, {})) {
-      channel->release_reserved_pins();
+      channel->release_pins_and_files();
       if (FileDescriptor socket = channel->take_socket(); !session.pin_socket) session.pin_socket = std::move(socket);
       retain_until_exit(std::move(channel));
     }
     if (session.is_mirror_released) session.pin_socket.reset();
   }
+  if (parent_calls != nullptr) parent_calls->release_copied_view();
   std::construct_at(&fork_start_mutex_);  // Another thread of the parent may hold it.
   is_forking_ = false;
   fork_mutex_.unlock();

@@ -11,15 +11,31 @@ using namespace std::chrono_literals;
 // A wait that finds a change first gives its uncached keys this long, so that a busy key cannot hide their changes.
 constexpr Duration kMaxReportDelay = 20ms;
 constexpr Duration kMinLeaseCheckInterval = 1ms;
-constexpr size_t kCopiedBytesPerStep = size_t{1} << 20;
-constexpr Duration kCopyStepInterval = 100us;  // Lets the calling threads take the mutex.
+constexpr Duration kCopyCheckInterval = 1ms;
 
-// Returns kUnavailable if the daemon must answer. key is valid.
-Result<View> look_up_key(mirror::MirrorReader& reader, mirror::HashedKey key, mirror::LookupOptions options) {
+// Returns kUnavailable if the daemon must answer, and nullopt if the value needs a private copy above copy_budget, from
+// which it subtracts a smaller one. key is valid. earlier_view is reused if it is a copy of the cached version.
+std::optional<Result<View>> look_up_key(mirror::MirrorReader& reader, mirror::HashedKey key,
+                                        mirror::LookupOptions options, size_t& copy_budget, View earlier_view = {}) {
   mirror::PinnedValue value;
   const mirror::LookupResult result = reader.find_value(key, options, value);
-  return result == mirror::LookupResult::kPinRefused ? copy_cached_value(reader, key, options)
-                                                     : make_lookup_result(result, value);
+  if (result != mirror::LookupResult::kPinRefused) return make_lookup_result(result, value);
+  options.is_transient = true;
+  const mirror::LookupResult transient_result = reader.find_value(key, options, value);
+  Result<View> source = make_lookup_result(transient_result, value);
+  if (!source) return source;
+  if (earlier_view.version() == value.version) return Result<View>(std::move(earlier_view), value.version);
+  if (value.size > copy_budget) return std::nullopt;
+  copy_budget -= value.size;
+  reader.count_private_copy();
+  return Result<View>(copy_to_view(source->get_bytes(), value.version), value.version);
+}
+
+// Returns kUnavailable if the daemon must answer. key is valid.
+Outcome look_up_version(mirror::MirrorReader& reader, mirror::HashedKey key) {
+  mirror::PinnedValue value;
+  const mirror::LookupResult result = reader.find_value(key, {.is_transient = true}, value);
+  return make_lookup_result(result, value).get_outcome();
 }
 
 }  // namespace
@@ -27,41 +43,25 @@ Result<View> look_up_key(mirror::MirrorReader& reader, mirror::HashedKey key, mi
 void BatchReadCall::start_steps() {
   results_.reserve(keys_.size());
   while (results_.size() < keys_.size()) results_.emplace_back(Outcome(Status::kUnavailable));
-  lookup_count_ = 0;
-  continue_lookups();
-}
-
-void BatchReadCall::continue_lookups() {
-  for (size_t copied_bytes = 0; lookup_count_ < keys_.size(); ++lookup_count_) {
-    // Cached keys are read whatever the timeout.
-    if (copied_bytes >= kCopiedBytesPerStep && !has_expired()) return set_timer(read_clock() + kCopyStepInterval);
-    copied_bytes += look_up_result(lookup_count_);
-  }
+  size_t copy_budget = kCopiedBytesPerStep;
+  for (size_t index = 0; index < keys_.size(); ++index) look_up_result(index, copy_budget);
   if (is_pass_finished()) finish_pass(results_);
 }
 
-size_t BatchReadCall::look_up_result(size_t index) {
+void BatchReadCall::look_up_result(size_t index, size_t& copy_budget) {
   Result<View>& result = results_[index];
   if (Outcome outcome = ipc::validate_key(keys_[index]); !outcome) {
     result = std::move(outcome);
-    return 0;
+    return;
   }
-  mirror::MirrorReader& reader = get_scheduler().get_reader();
-  const mirror::HashedKey key = ReadPath::make_hashed_key(keys_[index]);
-  const mirror::LookupOptions options{options_.min_version, options_.linearizable};
-  View earlier_view = keep_private_copy(std::move(*result));
-  const Version earlier_version = earlier_view.version();
-  mirror::PinnedValue value;
-  const mirror::LookupResult lookup_result = reader.find_value(key, options, value);
-  const bool is_refused = lookup_result == mirror::LookupResult::kPinRefused;
-  result =
-      is_refused ? copy_cached_value(reader, key, options, &earlier_view) : make_lookup_result(lookup_result, value);
-  if (is_failure(result)) {
-    RequestPointer request = create_read_request(keys_[index], options_);
-    std::get<ipc::ReadRequest>(request->body).operation.bypasses_cache = bypasses_cache_;
-    send_request(std::move(request), index);
-  }
-  return is_refused && result.get_version() != earlier_version ? result->size() : 0;
+  std::optional<Result<View>> cached_result =
+      look_up_key(get_scheduler().get_reader(), ReadPath::make_hashed_key(keys_[index]),
+                  {options_.min_version, options_.linearizable}, copy_budget, keep_private_copy(std::move(*result)));
+  result = cached_result ? std::move(*cached_result) : Result<View>(Outcome(Status::kUnavailable));
+  if (!is_failure(result)) return;
+  RequestPointer request = create_read_request(keys_[index], options_);
+  std::get<ipc::ReadRequest>(request->body).operation.bypasses_cache = bypasses_cache_;
+  cached_result ? send_request(std::move(request), index) : request_copy(std::move(request), index);
 }
 
 void BatchReadCall::process_reply(PendingRequest& request, size_t index) {
@@ -69,18 +69,19 @@ void BatchReadCall::process_reply(PendingRequest& request, size_t index) {
   if (is_pass_finished()) finish_pass(results_);
 }
 
-void BatchReadCall::process_timer() {
-  if (lookup_count_ < keys_.size()) continue_lookups();
-}
-
 void SnapshotCall::finish_pass(const std::vector<Result<View>>& results) {
   if (const std::optional<Outcome> outcome = check_.check_pass(results)) return finish_call(*outcome);
   if (is_aborted()) return;
+  // The pending copies of a further pass would defer the expiry again.
+  if (check_.has_seen_change() && has_expired())
+    return finish_call(SnapshotCheck::describe_expiry("the timeout expired"));
   // A timer for each further pass releases the mutex while the keys keep changing.
   check_.has_seen_change() ? set_timer(read_clock()) : start_steps();
 }
 
-void SnapshotCall::process_timer() { is_pass_finished() ? start_steps() : BatchReadCall::process_timer(); }
+void SnapshotCall::process_timer() {
+  if (is_pass_finished()) start_steps();
+}
 
 Outcome SnapshotCall::describe_abort(const Outcome& cause) const {
   const bool is_expired = cause.get_status() == Status::kTimeout && check_.has_seen_change();
@@ -154,20 +155,25 @@ Outcome WaitCall::describe_abort(const Outcome& cause) const {
 }
 
 bool WaitCall::check_cached_key(size_t index, Time now) {
-  const AwaitedKey& key = keys_[index];
+  AwaitedKey& key = keys_[index];
   mirror::MirrorReader& reader = get_scheduler().get_reader();
   // The daemon learns of writes only under a lease, so the key is looked up again when the lease would end.
   const Time lease_deadline = reader.get_lease_deadline(key.hash);
-  const Outcome current = look_up_key(reader, {key.text, key.hash}, {.is_transient = true}).get_outcome();
+  const Outcome current = look_up_version(reader, {key.text, key.hash});
   if (is_failure(current)) return false;
   if (!has_changed(current, key.known_version)) {
     set_timer(std::max(lease_deadline, now + kMinLeaseCheckInterval));
     return true;
   }
   // Unlike the transient pin above, the pin of the result is subject to the pin budget.
-  Result<View> result = look_up_key(reader, {key.text, key.hash}, {});
-  if (is_failure(result) || !has_changed(result, key.known_version)) return false;
-  record_change(index, std::move(result));
+  std::optional<Result<View>> result = look_up_key(reader, {key.text, key.hash}, {}, copy_budget_);
+  if (!result) {
+    key.is_fetching = true;
+    request_copy(create_read_request(key.text, {}), index, kMaxReplyMargin);
+    return true;
+  }
+  if (is_failure(*result) || !has_changed(*result, key.known_version)) return false;
+  record_change(index, std::move(*result));
   return true;
 }
 
@@ -187,6 +193,7 @@ void WaitCall::record_change(size_t index, Result<View> result) {
 
 void WaitCall::report_changes(Time now) {
   if (changes_.empty()) return;
+  if (has_pending_copies()) return set_timer(std::max(report_time_, now + kCopyCheckInterval));
   get_request_count() == 0 || now >= report_time_ ? finish_call({}) : set_timer(report_time_);
 }
 

@@ -3,10 +3,11 @@
 
 #include "client/background_call.h"
 #include "client/read_steps.h"
+#include "client/stepped_copy.h"
 
 namespace coblob::client {
 
-// Client::get_many. The outcome is a failure only if the call could not start, or was aborted between its lookups.
+// Client::get_many. The outcome is a failure only if the call could not start.
 class BatchReadCall : public BackgroundCall {
  public:
   BatchReadCall(std::span<const std::string_view> keys, const ReadOptions& options, bool bypasses_cache = false)
@@ -20,22 +21,18 @@ class BatchReadCall : public BackgroundCall {
  protected:
   void start_steps() override;
   void process_reply(PendingRequest& request, size_t index) override;
-  void process_timer() override;
   // Each key has its result.
   virtual void finish_pass(const std::vector<Result<View>>& /*results*/) { finish_call({}); }
-  bool is_pass_finished() const { return lookup_count_ == keys_.size() && get_request_count() == 0; }
+  bool is_pass_finished() const { return get_request_count() == 0; }
 
  private:
-  // Looks up the remaining keys. After large private copies, it sets a timer to continue, which releases the mutex.
-  void continue_lookups();
-  // Sets results_[index], and returns the number of copied bytes.
-  size_t look_up_result(size_t index);
+  // Sets results_[index], or starts a request for it. Subtracts the bytes that it copies from copy_budget.
+  void look_up_result(size_t index, size_t& copy_budget);
 
   const std::vector<std::string> keys_;
   const ReadOptions options_;
   const bool bypasses_cache_;
-  std::vector<Result<View>> results_;  // From lookup_count_ on, those of the previous pass.
-  size_t lookup_count_ = 0;
+  std::vector<Result<View>> results_;
 };
 
 // Client::get_snapshot.
@@ -88,6 +85,7 @@ class WaitCall final : public BackgroundCall {
   std::vector<Watch> watches_;
   std::vector<KeyChange> changes_;
   std::optional<size_t> failed_index_;
+  size_t copy_budget_ = kCopiedBytesPerStep;  // For the copies with the mutex held.
   Time report_time_;
 };
 

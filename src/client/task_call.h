@@ -23,6 +23,7 @@ class TaskContext : public BackgroundCall {
 
   // Makes Client::close wait for this call. Call it before the start.
   void delay_close() { delays_close_ = true; }
+  bool has_pending_copies() const override { return child_ && child_->has_pending_copies(); }
 
  protected:
   using BackgroundCall::BackgroundCall;

@@ -1,6 +1,9 @@
 #include "ipc/memory_file.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
+
+#include <tuple>
 
 namespace coblob::ipc {
 namespace {
@@ -26,5 +29,12 @@ std::error_code read_file_range(int descriptor, uint64_t offset, std::span<std::
 std::error_code write_file_range(int descriptor, uint64_t offset, ByteSpan source) {
   return transfer_range(pwrite, descriptor, offset, source);
 }
+
+uint64_t get_file_size(int descriptor) {
+  struct stat attributes {};
+  return fstat(descriptor, &attributes) == 0 ? attributes.st_size : 0;
+}
+
+void shrink_file(int descriptor, uint64_t size) { std::ignore = ftruncate(descriptor, static_cast<off_t>(size)); }
 
 }  // namespace coblob::ipc

@@ -10,4 +10,9 @@ namespace coblob::ipc {
 std::error_code read_file_range(int descriptor, uint64_t offset, std::span<std::byte> destination);
 std::error_code write_file_range(int descriptor, uint64_t offset, ByteSpan source);
 
+// Returns 0 on failure.
+uint64_t get_file_size(int descriptor);
+// Has no effect if the file is smaller and has F_SEAL_GROW.
+void shrink_file(int descriptor, uint64_t size);
+
 }  // namespace coblob::ipc

@@ -19,9 +19,11 @@ inline constexpr uint32_t kProtocolVersion = 6;
 // A daemon also accepts the versions from this one on, which only lack some requests and Since fields.
 inline constexpr uint32_t kMinProtocolVersion = 2;
 inline constexpr uint32_t kMinProtocolVersionWithLedger = 5;
+inline constexpr uint32_t kMinProtocolVersionWithRevocableFiles = 6;
 
 // Larger values travel through a memory file.
 inline constexpr size_t kMaxInlineValueSize = size_t{32} << 10;
+inline constexpr size_t kMaxSealedFileSize = size_t{1} << 20;  // See FilePayload.
 inline constexpr size_t kMaxRequestSize = size_t{64} << 10;
 inline constexpr size_t kMaxReplySize = size_t{64} << 20;
 // With this many unanswered requests, the daemon stops reading a channel at its next write.
@@ -115,7 +117,10 @@ struct Request {
 
 struct NoPayload {};
 struct PinnedPayload {};  // The value is in the pin of the request.
-struct FilePayload {      // The value is in the memory file that accompanies the frame.
+// The value is in the memory file that accompanies the frame. Above kMaxSealedFileSize, from
+// kMinProtocolVersionWithRevocableFiles on, the worker copies it from the end and truncates what it has copied. The
+// daemon truncates a file that stops shrinking, and the worker then repeats the read.
+struct FilePayload {
   uint64_t size = 0;
 };
 // Not an answer: the daemon is stopping and never starts a request whose ID is above Reply::id.

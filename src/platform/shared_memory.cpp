@@ -46,9 +46,7 @@ std::byte* reserve_aligned_range(size_t size) {
   return start + padding;
 }
 
-}  // namespace
-
-FileDescriptor create_memory_file(const char* name, size_t size) {
+FileDescriptor create_sealed_file(const char* name, size_t size, int seals) {
   // Above the limit, setting the size of a memory file raises SIGXFSZ.
   if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < size) {
     throw std::system_error(EFBIG, std::generic_category(),
@@ -57,8 +55,18 @@ FileDescriptor create_memory_file(const char* name, size_t size) {
   FileDescriptor file =
       create_descriptor([name] { return memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING); }, "memfd_create");
   check_system_call(ftruncate(file.get(), static_cast<off_t>(size)), "ftruncate of a memory file");
-  check_system_call(fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW), "sealing the size of a memory file");
+  check_system_call(fcntl(file.get(), F_ADD_SEALS, seals), "sealing the size of a memory file");
   return file;
+}
+
+}  // namespace
+
+FileDescriptor create_memory_file(const char* name, size_t size) {
+  return create_sealed_file(name, size, F_SEAL_SHRINK | F_SEAL_GROW);
+}
+
+FileDescriptor create_shrinkable_memory_file(const char* name, size_t size) {
+  return create_sealed_file(name, size, F_SEAL_GROW | F_SEAL_SEAL);
 }
 
 void forbid_further_seals(int descriptor) {

@@ -16,6 +16,8 @@ constexpr size_t round_up(size_t size, size_t alignment) { return round_down(siz
 
 // Creates a sparse, close-on-exec memory file whose size is sealed.
 FileDescriptor create_memory_file(const char* name, size_t size);
+// Creates one that cannot grow, but can always be truncated.
+FileDescriptor create_shrinkable_memory_file(const char* name, size_t size);
 
 // Keeps the processes that receive a writable descriptor of a memory file from sealing it against writes.
 void forbid_further_seals(int descriptor);

@@ -210,9 +210,10 @@ bool Channel::is_within_limits() const {
 
 bool Channel::reserve_file_bytes(uint64_t size) {
   constexpr uint64_t kMaxUnreadFileBytes = 1 << 20;
-  if (unread_file_bytes_ >= kMaxUnreadFileBytes) {
+  const bool has_unstarted_file = revocable_files_.has_unstarted_file();
+  if (has_unstarted_file || unread_file_bytes_ >= kMaxUnreadFileBytes) {
     int unread_size = 0;
-    if (!file_replies_.empty() || stream_.get_unsent_size() != 0 ||
+    if (has_unstarted_file || !file_replies_.empty() || stream_.get_unsent_size() != 0 ||
         (ioctl(stream_.get_socket(), TIOCOUTQ, &unread_size) == 0 && unread_size != 0)) {
       file_wait_start_ = std::min(file_wait_start_, read_clock());
       return false;

@@ -9,6 +9,7 @@
 #include "worker_server/channel_subscriptions.h"
 #include "worker_server/context.h"
 #include "worker_server/inline_write_gate.h"
+#include "worker_server/revocable_files.h"
 #include "worker_server/staged_write_queue.h"
 
 namespace coblob::worker_server {
@@ -57,6 +58,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void add_pending_deletes(int count) { pending_delete_count_ += count; }
   // A file reply is the daemon's memory until the worker has read it. Returns false while earlier ones are unread.
   bool reserve_file_bytes(uint64_t size);
+  RevocableFiles& get_revocable_files() { return revocable_files_; }
   // Since then, all calls of reserve_file_bytes have failed.
   Time get_file_wait_start() const { return file_wait_start_; }
   // Answers a started request. file accompanies a FilePayload.
@@ -98,6 +100,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   ChannelSubscriptions subscriptions_{context_, *this};
   absl::flat_hash_map<uint64_t, std::stop_source> waiting_reads_;
 
+  RevocableFiles revocable_files_{context_.io_context, context_.copy_pool};
   uint64_t unread_file_bytes_ = 0;
   Time file_wait_start_ = kDistantFuture;
   uint64_t last_request_id_ = 0;

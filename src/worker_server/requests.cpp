@@ -1,6 +1,7 @@
 #include "worker_server/requests.h"
 
 #include <absl/strings/escaping.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <random>
@@ -34,9 +35,9 @@ ipc::Reply make_reply(const Channel& channel, uint64_t id, const OperationOutcom
   return describe_limiting_node(channel, {id, outcome.status, outcome.version}, outcome.limiting_node);
 }
 
-Result<FileDescriptor> create_value_file(size_t size) {
+Result<FileDescriptor> create_value_file(size_t size, bool is_revocable) {
   try {
-    FileDescriptor file = create_memory_file("coblob-value", size);
+    FileDescriptor file = (is_revocable ? create_shrinkable_memory_file : create_memory_file)("coblob-value", size);
     if (is_reserved_descriptor(file.get())) return make_descriptor_limit_failure();
     return file;
   } catch (const std::system_error& error) {
@@ -48,7 +49,9 @@ std::optional<CopyPool::Copy> create_copy_to_worker(Channel& channel, const ipc:
                                                     const ReadOutcome& outcome) {
   const Value& value = outcome.value;
   const size_t size = value->size();
-  Result<FileDescriptor> created_file = create_value_file(size);
+  const bool is_revocable = size > ipc::kMaxSealedFileSize &&
+                            channel.get_worker().protocol_version >= ipc::kMinProtocolVersionWithRevocableFiles;
+  Result<FileDescriptor> created_file = create_value_file(size, is_revocable);
   if (!created_file) {
     channel.send_reply(make_failure_reply(reply.id, created_file));
     return std::nullopt;
@@ -58,10 +61,18 @@ std::optional<CopyPool::Copy> create_copy_to_worker(Channel& channel, const ipc:
   auto copy_range = [file, lock](size_t offset, size_t range_size) {
     return ipc::write_file_range(file->get(), offset, lock->get_value()->get_bytes().subspan(offset, range_size));
   };
-  auto complete = [reply, file, reservation = outcome.reservation](Channel& channel, std::error_code error) {
-    if (!error) return channel.send_reply(reply, std::move(*file));
-    const Outcome failure(Status::kOutOfMemory, "the daemon cannot copy the value: " + error.message());
-    channel.send_reply(make_failure_reply(reply.id, failure));
+  auto complete = [reply, file, size, is_revocable, reservation = outcome.reservation](Channel& channel,
+                                                                                       std::error_code error) {
+    if (error) {
+      const Outcome failure(Status::kOutOfMemory, "the daemon cannot copy the value: " + error.message());
+      return channel.send_reply(make_failure_reply(reply.id, failure));
+    }
+    if (is_revocable) {
+      FileDescriptor duplicate(fcntl(file->get(), F_DUPFD_CLOEXEC, 0));
+      if (!duplicate) return channel.send_reply(make_failure_reply(reply.id, make_descriptor_limit_failure()));
+      channel.get_revocable_files().add_file(std::move(duplicate), size);
+    }
+    channel.send_reply(reply, std::move(*file));
   };
   return CopyPool::Copy{size, copy_range, bind_to_channel(channel, complete)};
 }

@@ -12,6 +12,8 @@ coblob_add_test(client_test
   LIBRARIES coblob_client_common_tests coblob_mirror_reader)
 add_dependencies(client_test coblob_fake_daemon)
 
+coblob_add_test(client_copy_test SOURCES stepped_copy_test.cpp LIBRARIES coblob_static coblob_ipc)
+
 coblob_add_test(client_cluster_test SOURCES cluster_test_daemon.cpp subscription_test.cpp
   LIBRARIES coblob_client_common_tests coblob_cluster)
 add_dependencies(client_cluster_test coblobd coblob_cli)

@@ -155,6 +155,31 @@ TEST_F(CallTest, ReceivesValuesThatTheNodeCannotCache) {
   }
 }
 
+TEST_F(CallTest, WaitWithoutTimeReturnsAllPrivateCopies) {
+  const std::string value = make_value(16 * kMebibyte + 1, 1);
+  for (const char* key : {"first", "second"}) {
+    ASSERT_OK(client_.put(key, value));
+    ASSERT_OK(client_.get(key));
+  }
+  const std::byte* const shared_bytes = client_.get("second")->data();
+  // The limit on views is 256 MiB.
+  std::vector<View> views;
+  while (views.size() < 20) {
+    ASSERT_OK(client_.put("replaced", value));
+    views.push_back(*client_.get("replaced"));
+  }
+  const std::array<KnownVersion, 2> keys{{{"first", 0}, {"second", 0}}};
+  const auto is_result_copied = [&] {
+    const Result<std::vector<KeyChange>> changes = client_.wait_for_any(keys, 0s);
+    EXPECT_EQ(changes->size(), 2U) << changes.get_message();
+    if (changes->size() == 2 && changes->back().view.data() == shared_bytes) return false;
+    for (const KeyChange& change : *changes) EXPECT_TRUE(change.view.get_text() == value);
+    return true;
+  };
+  const std::jthread other_waiter([&] { EXPECT_TRUE(wait_until(is_result_copied)); });
+  EXPECT_TRUE(wait_until(is_result_copied));
+}
+
 TEST_F(CallTest, BoundsTheQueuesOfOneWorker) {
   const Client client = connect_client({.timeout = 60s, .max_async_count = 1000});
   std::atomic<int> success_count = 0;

@@ -1,5 +1,4 @@
 // Requests that lose an allocation, or whose thread unwinds.
-#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 
 #include <csignal>
@@ -276,7 +275,6 @@ class ReadBreakpoint {
   struct sigaction previous_action_ {};
 };
 
-// A known issue.
 TEST_F(RequestFailureTest, PrivateCopyOfAWaitDoesNotDelayAsynchronousWrites) {
   const std::string value(16 * kMebibyte, 'v');
   ASSERT_OK(client_.put("large", value));
@@ -302,7 +300,7 @@ TEST_F(RequestFailureTest, PrivateCopyOfAWaitDoesNotDelayAsynchronousWrites) {
   EXPECT_TRUE(wait_until([&] { return client_.wait_for_any({&key, 1}) && ReadBreakpoint::is_reached(); }));
   writer.join();
   ASSERT_OK(client_.flush());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_started_during_copy), "has_started_during_copy");
+  EXPECT_TRUE(has_started_during_copy);
 }
 
 TEST_F(RequestFailureTest, ShortTimeoutNeverGivesUnavailable) {

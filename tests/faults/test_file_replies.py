@@ -1,8 +1,15 @@
-"""A paused worker keeps one of the daemon's file replies, and delays no other worker."""
+"""A paused worker keeps at most one small file reply of the daemon, and delays no other worker."""
 
 import time
 
-from support.paused_workers import SMALL_VIEW_LIMIT_SETTINGS, count_unread_files, pause_reading_workers
+from support.daemon import get_peak_mebibytes
+from support.paused_workers import (
+    SMALL_VIEW_LIMIT_SETTINGS,
+    count_unread_files,
+    get_unread_file_size,
+    pause_reading_workers,
+)
+from support.polling import wait_until
 
 MIB = 1 << 20
 
@@ -21,6 +28,18 @@ def test_paused_worker_keeps_one_file_reply(start_cluster):
     with pause_reading_workers(cluster, keys, worker_count=1) as [worker]:
         time.sleep(1)
         assert count_unread_files(worker) == 1
+
+
+def test_file_replies_to_paused_workers_stay_within_the_memory_limit(start_cluster):
+    cluster = start_cluster(node_count=3, memory="128MiB", settings=SMALL_VIEW_LIMIT_SETTINGS)
+    client = cluster.connect(0, timeout=60)
+    client.put("pinned", bytes(8 * MIB))
+    client.put("key", bytes(40 * MIB))
+    _view = client.get("pinned")
+    with pause_reading_workers(cluster, ["key"], worker_count=5) as workers:
+        # The kernel charges a memory file to the cgroup of the process that wrote it.
+        wait_until(lambda: not any(map(get_unread_file_size, workers)), "the daemon to truncate the unread files")
+    assert get_peak_mebibytes(cluster, 0) <= 128 + 64
 
 
 def test_paused_worker_does_not_keep_the_budget_for_reads(start_cluster):

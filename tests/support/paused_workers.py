@@ -1,8 +1,11 @@
 """Workers that stop reading their sockets while the daemon sends them private copies."""
 
 import contextlib
+import ctypes
+import os
 import re
 import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -12,6 +15,7 @@ from support.polling import wait_until
 
 # One open view of 8 MiB exceeds the limit on views, so the daemon answers further misses with files.
 SMALL_VIEW_LIMIT_SETTINGS = {"memory.pins": "1MiB", "memory.cache": "4MiB", "protocol.suspicion_timeout": "1900ms"}
+SYS_PIDFD_GETFD = 438
 WORKER_SCRIPT = """
 import sys
 import coblob
@@ -26,6 +30,25 @@ assert all(view is not None for view in client.get_many(sys.argv[2:]))
 def count_unread_files(worker):
     descriptions = "".join(path.read_text() for path in Path(f"/proc/{worker.pid}/fdinfo").iterdir())
     return sum(map(int, re.findall(r"scm_fds:\s*(\d+)", descriptions)))
+
+
+def get_unread_file_size(worker):
+    """Return the size of the first file reply in the sockets of a paused worker, and leave it there."""
+    [path] = [
+        path
+        for path in Path(f"/proc/{worker.pid}/fdinfo").iterdir()
+        if re.search(r"scm_fds:\s*[1-9]", path.read_text())
+    ]
+    with contextlib.ExitStack() as stack:
+        process_descriptor = os.pidfd_open(worker.pid)
+        stack.callback(os.close, process_descriptor)
+        descriptor = ctypes.CDLL(None, use_errno=True).syscall(SYS_PIDFD_GETFD, process_descriptor, int(path.name), 0)
+        assert descriptor >= 0, f"pidfd_getfd failed: {os.strerror(ctypes.get_errno())}"
+        worker_socket = stack.enter_context(socket.socket(fileno=descriptor))
+        _, [(_, _, data)], _, _ = worker_socket.recvmsg(1 << 20, socket.CMSG_LEN(4), socket.MSG_PEEK)
+        file_descriptor = int.from_bytes(data, sys.byteorder)
+        stack.callback(os.close, file_descriptor)
+        return os.fstat(file_descriptor).st_size
 
 
 def is_sleeping(worker):
