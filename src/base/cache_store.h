@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/value.h"
 
 namespace coblob {
@@ -33,7 +34,7 @@ class CacheStore {
 
   virtual std::optional<CacheEntry> find_entry(std::string_view key) = 0;
   // Starts to load the memory that a search or an insertion of key needs.
-  virtual void prefetch_entry(std::string_view /*key*/) const {}
+  virtual void prefetch_entry(std::string_view /*key*/, PrefetchStep /*step*/) const {}
 
   // Inserts the entry or replaces it atomically. Returns false if it does not fit; key then has no entry.
   virtual bool store_entry(std::string_view key, const CacheEntry& entry) = 0;

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 
 namespace coblob {
 
@@ -13,5 +14,16 @@ inline constexpr std::array kPrefetchSteps{PrefetchStep::kBucket, PrefetchStep::
 
 inline constexpr size_t kMinPrefetchGroupSize = 4;
 inline constexpr size_t kMaxPrefetchGroupSize = 32;
+
+// Prefetches the addresses in the first kWordCount words of handle, which no interface exposes: the object and the
+// reference counts of a shared_ptr, the state of a stop_token, or the target of a function. With another layout of the
+// standard library, it only has no gain.
+template <size_t kWordCount = 1, typename Handle>
+void prefetch_target(const Handle& handle) {
+  std::array<const void*, kWordCount> addresses{};
+  static_assert(sizeof(addresses) <= sizeof(Handle));
+  std::memcpy(addresses.data(), static_cast<const void*>(&handle), sizeof(addresses));
+  for (const void* address : addresses) __builtin_prefetch(address);
+}
 
 }  // namespace coblob

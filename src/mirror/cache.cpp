@@ -48,8 +48,10 @@ std::optional<CacheEntry> Cache::find_entry(std::string_view key) const {
                     EvictionPolicy::is_unread_push(*entry)};
 }
 
-void Cache::prefetch_entry(std::string_view key) const {
+void Cache::prefetch_entry(std::string_view key, PrefetchStep step) const {
+  if (step == PrefetchStep::kValue) return;
   const uint64_t key_hash = hash_key(key);
+  if (step == PrefetchStep::kEntry) return index_.prefetch_candidates(key_hash);
   index_.prefetch_home(key_hash);
   policy_.prefetch_ghost(key_hash);
 }

@@ -18,7 +18,7 @@ class Cache {
         const MemoryLimiter& limiter);
 
   std::optional<CacheEntry> find_entry(std::string_view key) const;
-  void prefetch_entry(std::string_view key) const;
+  void prefetch_entry(std::string_view key, PrefetchStep step) const;
   bool store_entry(std::string_view key, const CacheEntry& contents);
   void erase_entry(std::string_view key);
   Time get_earliest_expiry() const { return expiries_.empty() ? kDistantFuture : expiries_.begin()->first; }

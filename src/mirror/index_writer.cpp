@@ -96,6 +96,13 @@ void IndexWriter::prefetch_home(uint64_t key_hash) const {
   prefetch_hint(key_hash);
 }
 
+void IndexWriter::prefetch_candidates(uint64_t key_hash) const {
+  const uint64_t home = get_home_slot(key_hash, bucket_count_);
+  for (const Entry* entry : std::span(entries_ + home, get_probe_distance(home) + 1)) {
+    if (entry != nullptr) __builtin_prefetch(&entry->key_hash);
+  }
+}
+
 void IndexWriter::write_value_hint(const Entry& entry) {
   const size_t hint_index = get_value_hint_index(entry.key_hash);
   hint_owners_[hint_index] = &entry;

@@ -21,6 +21,8 @@ class IndexWriter {
   }
   void prefetch_hint(uint64_t key_hash) const;
   void prefetch_home(uint64_t key_hash) const;
+  // Of the entries that find_entry compares. It reads what prefetch_home loads.
+  void prefetch_candidates(uint64_t key_hash) const;
 
   // The result is valid until the next change of the index or the arena.
   std::string_view get_key(const Entry& entry) const;

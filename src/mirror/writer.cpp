@@ -166,7 +166,9 @@ bool MirrorWriter::has_memory_shortage() const { return components_->limiter.has
 
 std::optional<CacheEntry> MirrorWriter::find_entry(std::string_view key) { return components_->cache.find_entry(key); }
 
-void MirrorWriter::prefetch_entry(std::string_view key) const { components_->cache.prefetch_entry(key); }
+void MirrorWriter::prefetch_entry(std::string_view key, PrefetchStep step) const {
+  components_->cache.prefetch_entry(key, step);
+}
 
 bool MirrorWriter::store_entry(std::string_view key, const CacheEntry& entry) {
   return components_->cache.store_entry(key, entry);

@@ -35,7 +35,7 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
   bool has_memory_shortage() const;
 
   std::optional<CacheEntry> find_entry(std::string_view key) override;
-  void prefetch_entry(std::string_view key) const override;
+  void prefetch_entry(std::string_view key, PrefetchStep step) const override;
   // A value that is not in the arena is copied there. Workers miss on a large one until run_maintenance has done so.
   bool store_entry(std::string_view key, const CacheEntry& entry) override;
   void erase_entry(std::string_view key) override;

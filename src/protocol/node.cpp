@@ -81,9 +81,11 @@ void Node::start_read(ReadOperation operation, Time now, ReadCallback callback, 
 }
 
 void Node::prefetch_reads(std::span<const std::string_view> keys) {
-  for (const std::string_view key : keys) components_->cache.prefetch_entry(key);
   for (const PrefetchStep step : kPrefetchSteps) {
-    for (const std::string_view key : keys) components_->prefetch_blob(components_->context.get_shard(key), key, step);
+    for (const std::string_view key : keys) {
+      components_->cache.prefetch_entry(key, step);
+      components_->prefetch_blob(components_->context.get_shard(key), key, step);
+    }
   }
 }
 

@@ -106,7 +106,7 @@ void Node::Components::prefetch_message(const Message& message, PrefetchStep ste
       owner->get_directory().prefetch_entry(request->key, step);
   } else if (const auto* reply = std::get_if<FetchReply>(&message)) {
     coherence.sharer.prefetch_fetch(reply->key, step);
-    if (step == PrefetchStep::kBucket) cache.prefetch_entry(reply->key);
+    cache.prefetch_entry(reply->key, step);
   } else if (const auto* write_reply = std::get_if<WriteReply>(&message)) {
     gateway.writes.prefetch_write(write_reply->sequence, step);
   }

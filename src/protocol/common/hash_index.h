@@ -38,13 +38,24 @@ class HashIndex {
     return node;
   }
 
-  void prefetch_node(uint32_t hash, PrefetchStep step) const {
+  // It reads only what the previous step has prefetched. kValue returns the first node of the bucket if that has hash,
+  // so that the caller can prefetch what it points to. The result is otherwise null.
+  const Node* prefetch_node(uint32_t hash, PrefetchStep step) const {
     constexpr size_t kLineSize = 64;
-    if (bucket_count_ == 0 || step == PrefetchStep::kValue) return;
-    if (step == PrefetchStep::kBucket) return __builtin_prefetch(&get_chain(hash));
-    const auto* bytes = reinterpret_cast<const char*>(get_chain(hash));
+    if (bucket_count_ == 0) return nullptr;
+    if (step == PrefetchStep::kBucket) {
+      __builtin_prefetch(&get_chain(hash));
+      return nullptr;
+    }
+    const Node* node = get_chain(hash);
+    if (step == PrefetchStep::kValue && node != nullptr) {
+      if (node->hash == hash) return node;
+      node = node->next_in_bucket;
+    }
+    const auto* bytes = reinterpret_cast<const char*>(node);
     for (size_t offset = 0; bytes != nullptr && offset < sizeof(Node) + kLineSize - 1; offset += kLineSize)
       __builtin_prefetch(bytes + std::min(offset, sizeof(Node) - 1));
+    return nullptr;
   }
 
   void insert_node(Node& node) {

@@ -81,7 +81,13 @@ class LinkedHashMap {
     Node* node = empty() ? nullptr : find_node(key, get_index_hash(key));
     return node != nullptr ? iterator{{node}} : end();
   }
-  void prefetch_entry(const Key& key, PrefetchStep step) const { index_.prefetch_node(get_index_hash(key), step); }
+  // The result is that of HashIndex::prefetch_node, so it can belong to another key.
+  const T* prefetch_entry(const Key& key, PrefetchStep step) const {
+    const Node* node = index_.prefetch_node(get_index_hash(key), step);
+    if (node == nullptr) return nullptr;
+    if constexpr (requires { key.data(); }) __builtin_prefetch(node->entry.first.data());
+    return &node->entry.second;
+  }
 
   std::pair<iterator, bool> try_emplace(Key key) {
     const uint32_t hash = get_index_hash(key);

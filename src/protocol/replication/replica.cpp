@@ -269,12 +269,7 @@ const Replica::Blob* Replica::find_blob(std::string_view key) const {
 }
 
 void Replica::prefetch_blob(std::string_view key, PrefetchStep step) const {
-  if (step != PrefetchStep::kValue) return blobs_.prefetch_entry(key, step);
-  // The reference counts of a value are usually allocated next to it.
-  if (const Blob* blob = find_blob(key); blob != nullptr && blob->payload.value) {
-    __builtin_prefetch(blob->payload.value.get());
-    __builtin_prefetch(blob->payload.value.get() + 2);
-  }
+  if (const Blob* blob = blobs_.prefetch_entry(key, step)) prefetch_target<2>(blob->payload.value);
 }
 
 Replica::KeyState Replica::get_latest_state(const std::string& key) const {

@@ -52,6 +52,9 @@ class SharedKey {
     if (is_inline()) return {bytes_.data(), inline_size_};
     return {get_header()->get_data(), get_header()->size};
   }
+  void prefetch_text() const {
+    if (!is_inline()) __builtin_prefetch(get_header());
+  }
   operator std::string_view() const { return get_text(); }  // NOLINT(google-explicit-constructor)
 
   friend auto operator<=>(const SharedKey& left, const SharedKey& right) {

@@ -37,8 +37,12 @@ class SortedHashMap {
     const Node* node = find_node(key, get_index_hash(key));
     return node != nullptr ? &node->entry : nullptr;
   }
-  void prefetch_entry(std::string_view key, PrefetchStep step) const {
-    index_.prefetch_node(get_index_hash(key), step);
+  // The result is that of HashIndex::prefetch_node, so it can belong to another key.
+  const T* prefetch_entry(std::string_view key, PrefetchStep step) const {
+    const Node* node = index_.prefetch_node(get_index_hash(key), step);
+    if (node == nullptr) return nullptr;
+    node->entry.first.prefetch_text();
+    return &node->entry.second;
   }
 
   // A new entry shares equal_key, unless that is null.
