@@ -21,7 +21,7 @@ OperationService::ReadCallback ReadMonitor::track_read(const ReadOperation& oper
   } else if (context_.dropped_keys.contains(operation.key)) {
     read.cause = ReadWaitCause::kDroppedCopy;
   }
-  return [this, read = std::move(read), callback = std::move(callback)](const ReadOutcome& outcome) {
+  return [this, callback = std::move(callback), read = std::move(read)](const ReadOutcome& outcome) {
     callback(outcome);
     record_outcome(read, outcome);
   };

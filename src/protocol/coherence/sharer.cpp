@@ -9,6 +9,14 @@ ReadOutcome make_outcome(const CacheEntry& entry, ByteBudget::Handle reservation
   return {entry.value ? Status::kOk : Status::kNotFound, entry.version, entry.value, kNoNode, std::move(reservation)};
 }
 
+// Like std::erase_if.
+size_t erase_reads(auto& reads, const auto& predicate) {
+  const auto end = std::remove_if(reads.begin(), reads.end(), predicate);
+  const size_t count = reads.end() - end;
+  reads.erase(end, reads.end());
+  return count;
+}
+
 }  // namespace
 
 void Sharer::start_read(ReadOperation operation, OperationService::ReadCallback callback, std::stop_token stop_token,
@@ -29,6 +37,14 @@ void Sharer::start_read(ReadOperation operation, OperationService::ReadCallback 
   ++pending_read_count_;
   if (is_new) queue_fetch(position);
   hedge_fetch(position);
+}
+
+void Sharer::prefetch_fetch(const std::string& key, PrefetchStep step) const {
+  const Fetch* fetch = fetches_.prefetch_entry(key, step);
+  if (fetch == nullptr || fetch->reads.empty()) return;
+  prefetch_target(fetch->reads.front().callback);
+  prefetch_target(fetch->reads.front().stop_token);
+  if (fetch->known_entry.value) prefetch_target<2>(fetch->known_entry.value);
 }
 
 void Sharer::queue_fetch(Fetches::iterator position) {
@@ -109,7 +125,7 @@ void Sharer::start_fetched_pull(Fetches::iterator position, NodeId sender, Fetch
   if (status == Status::kOk) return pull_fetched_value(sender, fetch, std::move(reply));
   // A later read may follow a write of a smaller value.
   if (status == Status::kOutOfMemory) {
-    pending_read_count_ -= std::erase_if(fetch.reads, [&](const PendingRead& read) {
+    pending_read_count_ -= erase_reads(fetch.reads, [&](const PendingRead& read) {
       if (read.id < fetch.id) read.callback({.status = status, .limiting_node = context_.config.id});
       return read.id < fetch.id;
     });
@@ -147,7 +163,7 @@ void Sharer::handle_fetch_reply(NodeId sender, FetchReply reply) {
   // A read that started after the fetch was sent may follow an acknowledged write that the reply does not include.
   const bool has_later_reads = !fetch.reads.empty() && fetch.reads.back().id > fetch.id;
   const std::optional<CacheEntry> cached = has_later_reads ? find_readable_entry(reply.key, fetch.shard) : std::nullopt;
-  pending_read_count_ -= std::erase_if(fetch.reads, [&](const PendingRead& read) {
+  pending_read_count_ -= erase_reads(fetch.reads, [&](const PendingRead& read) {
     if (read.id > fetch.id && (!cached || read.needs_fetch)) return false;
     const CacheEntry& entry = read.id < fetch.id ? fetched : *cached;
     if (!read.accepts(entry)) return false;
@@ -190,7 +206,7 @@ void Sharer::handle_backup_reply(const BackupReadReply& reply) {
   fill_cache(reply.key, entry, false);
   push_gate_.record_version(reply.key, entry.version);
   fetch.min_cacheable_version = std::max(fetch.min_cacheable_version, entry.version);
-  const size_t answered_count = std::erase_if(fetch.reads, [&](const PendingRead& read) {
+  const size_t answered_count = erase_reads(fetch.reads, [&](const PendingRead& read) {
     if (read.id > reply.id || !read.accepts(entry)) return false;
     read.callback(make_outcome(entry));
     return true;
@@ -377,7 +393,7 @@ void Sharer::run_timers() {
 void Sharer::check_fetch(Fetches::iterator position) {
   Fetch& fetch = position->second;
   pending_read_count_ -=
-      std::erase_if(fetch.reads, [](const PendingRead& read) { return read.stop_token.stop_requested(); });
+      erase_reads(fetch.reads, [](const PendingRead& read) { return read.stop_token.stop_requested(); });
   if (context_.has_joined && context_.holders.is_orphaned(context_.map.get_record(fetch.shard))) {
     fail_reads(fetch, Status::kDataLost, kDistantFuture);
   }
@@ -420,7 +436,7 @@ void Sharer::abort_reads() {
 void Sharer::fail_reads(Fetch& fetch, Status status, Time max_deadline) {
   const bool is_owner_awaited = context_.has_joined && status == Status::kUnavailable && max_deadline != kDistantFuture;
   const NodeId owner = is_owner_awaited ? context_.map.get_record(fetch.shard).get_owner() : kNoNode;
-  pending_read_count_ -= std::erase_if(fetch.reads, [&](const PendingRead& read) {
+  pending_read_count_ -= erase_reads(fetch.reads, [&](const PendingRead& read) {
     if (read.deadline > max_deadline) return false;
     read.callback({.status = status, .limiting_node = owner});
     return true;

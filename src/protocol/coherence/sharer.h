@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <deque>
 #include <map>
@@ -39,7 +40,7 @@ class Sharer {
   void start_read(ReadOperation operation, OperationService::ReadCallback callback, std::stop_token stop_token,
                   bool needs_fetch = false);
   void handle_fetch_reply(NodeId sender, FetchReply reply);
-  void prefetch_fetch(const std::string& key, PrefetchStep step) const { fetches_.prefetch_entry(key, step); }
+  void prefetch_fetch(const std::string& key, PrefetchStep step) const;
   void handle_backup_reply(const BackupReadReply& reply);
 
   // True if applying invalidation would leave no copy, although its omitted successor could be cached.
@@ -88,7 +89,7 @@ class Sharer {
     uint32_t retry_count = 0;
     uint32_t refusal_count = 0;
     bool has_reached_owner = false;
-    std::vector<PendingRead> reads;
+    absl::InlinedVector<PendingRead, 1> reads;
     ValueResolver::PullHandle pull;  // Of the large value that a reply named.
     bool has_replaced_pull = false;
     Value successor;                 // From the last invalidation during the pull. The next reply is likely to name it.
