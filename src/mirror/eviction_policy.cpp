@@ -146,12 +146,18 @@ uint64_t EvictionPolicy::get_charge(const EvictionItem& item) {
 void EvictionPolicy::enqueue_item(EvictionItem& item, QueueIndex queue_index) {
   item.queue_index = queue_index;
   item.rank = queue_index == kMain ? compute_rank(item) : static_cast<double>(++enqueue_count_);
-  queues_[queue_index].items.emplace(item.rank, &item);
+  // The hint is right for the FIFO queues.
+  queues_[queue_index].items.emplace_hint(queues_[queue_index].items.end(), item.rank, &item);
   queues_[queue_index].charged_bytes += get_charge(item);
 }
 
 void EvictionPolicy::dequeue_item(EvictionItem& item) {
-  queues_[item.queue_index].items.erase({item.rank, &item});
+  auto& items = queues_[item.queue_index].items;
+  if (items.begin()->second != &item) {
+    items.erase({item.rank, &item});
+  } else if (const auto next = items.erase(items.begin()); next != items.end()) {
+    __builtin_prefetch(next->second, /*rw=*/1);  // The next promotion or eviction takes it.
+  }
   queues_[item.queue_index].charged_bytes -= get_charge(item);
 }
 
