@@ -15,6 +15,13 @@ inline constexpr std::array kPrefetchSteps{PrefetchStep::kBucket, PrefetchStep::
 inline constexpr size_t kMinPrefetchGroupSize = 4;
 inline constexpr size_t kMaxPrefetchGroupSize = 32;
 
+// GCC takes a function that only reads and prefetches for a pure one, and deletes the calls to it. The empty statement
+// is a side effect that prevents this.
+inline void prefetch_address(const void* address) {
+  __builtin_prefetch(address);
+  asm volatile("");
+}
+
 // Prefetches the addresses in the first kWordCount words of handle, which no interface exposes: the object and the
 // reference counts of a shared_ptr, the state of a stop_token, or the target of a function. With another layout of the
 // standard library, it only has no gain.
@@ -23,7 +30,7 @@ void prefetch_target(const Handle& handle) {
   std::array<const void*, kWordCount> addresses{};
   static_assert(sizeof(addresses) <= sizeof(Handle));
   std::memcpy(addresses.data(), static_cast<const void*>(&handle), sizeof(addresses));
-  for (const void* address : addresses) __builtin_prefetch(address);
+  for (const void* address : addresses) prefetch_address(address);
 }
 
 }  // namespace coblob

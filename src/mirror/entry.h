@@ -37,7 +37,7 @@ struct Entry : EvictionItem {
 
   void prefetch_fields() const {
     for (size_t offset = 0; offset < sizeof(Entry) + kCacheLineSize - 1; offset += kCacheLineSize)
-      __builtin_prefetch(reinterpret_cast<const char*>(this) + std::min(offset, sizeof(Entry) - 1));
+      prefetch_address(reinterpret_cast<const char*>(this) + std::min(offset, sizeof(Entry) - 1));
   }
 
   uint64_t get_long_key_bytes() const { return key_block ? get_extent_size(key_size) : 0; }

@@ -156,7 +156,7 @@ void EvictionPolicy::dequeue_item(EvictionItem& item) {
   if (items.begin()->second != &item) {
     items.erase({item.rank, &item});
   } else if (const auto next = items.erase(items.begin()); next != items.end()) {
-    __builtin_prefetch(next->second, /*rw=*/1);  // The next promotion or eviction takes it.
+    prefetch_address(next->second);  // The next promotion or eviction takes it.
   }
   queues_[item.queue_index].charged_bytes -= get_charge(item);
 }

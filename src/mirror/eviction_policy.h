@@ -7,6 +7,7 @@
 #include <cmath>
 #include <cstdint>
 
+#include "base/prefetch.h"
 #include "platform/shared_memory.h"
 
 namespace coblob::mirror {
@@ -50,7 +51,7 @@ class EvictionPolicy {
   void insert_item(EvictionItem& item, bool is_pushed = false);
   static bool is_unread_push(const EvictionItem& item) { return item.queue_index == kPushed; }
   void erase_item(EvictionItem& item);
-  void prefetch_ghost(uint64_t key_hash) const { __builtin_prefetch(&get_ghost(key_hash)); }
+  void prefetch_ghost(uint64_t key_hash) const { prefetch_address(&get_ghost(key_hash)); }
   void set_value_bytes(EvictionItem& item, uint32_t value_bytes);
   void record_reads(EvictionItem& item, float read_count);
 

@@ -86,12 +86,12 @@ void IndexWriter::claim_value_hint(const Entry& entry) {
 }
 
 void IndexWriter::prefetch_hint(uint64_t key_hash) const {
-  __builtin_prefetch(&hint_owners_[get_value_hint_index(key_hash)]);
+  prefetch_address(&hint_owners_[get_value_hint_index(key_hash)]);
 }
 
 void IndexWriter::prefetch_home(uint64_t key_hash) const {
   const uint64_t home = get_home_slot(key_hash, bucket_count_);
-  __builtin_prefetch(&slots_[home]);
+  prefetch_address(&slots_[home]);
   prefetch_slot(home);
   prefetch_hint(key_hash);
 }
@@ -99,7 +99,7 @@ void IndexWriter::prefetch_home(uint64_t key_hash) const {
 void IndexWriter::prefetch_candidates(uint64_t key_hash) const {
   const uint64_t home = get_home_slot(key_hash, bucket_count_);
   for (const Entry* entry : std::span(entries_ + home, get_probe_distance(home) + 1)) {
-    if (entry != nullptr) __builtin_prefetch(&entry->key_hash);
+    if (entry != nullptr) prefetch_address(&entry->key_hash);
   }
 }
 

@@ -17,7 +17,7 @@ class IndexWriter {
   }
   // These start loads, so that the cache misses of several entries overlap.
   void prefetch_slot(uint64_t slot_index) const {
-    if (slot_index < get_slot_count()) __builtin_prefetch(&entries_[slot_index]);
+    if (slot_index < get_slot_count()) prefetch_address(&entries_[slot_index]);
   }
   void prefetch_hint(uint64_t key_hash) const;
   void prefetch_home(uint64_t key_hash) const;

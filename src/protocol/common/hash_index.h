@@ -44,7 +44,7 @@ class HashIndex {
     constexpr size_t kLineSize = 64;
     if (bucket_count_ == 0) return nullptr;
     if (step == PrefetchStep::kBucket) {
-      __builtin_prefetch(&get_chain(hash));
+      prefetch_address(&get_chain(hash));
       return nullptr;
     }
     const Node* node = get_chain(hash);
@@ -54,7 +54,7 @@ class HashIndex {
     }
     const auto* bytes = reinterpret_cast<const char*>(node);
     for (size_t offset = 0; bytes != nullptr && offset < sizeof(Node) + kLineSize - 1; offset += kLineSize)
-      __builtin_prefetch(bytes + std::min(offset, sizeof(Node) - 1));
+      prefetch_address(bytes + std::min(offset, sizeof(Node) - 1));
     return nullptr;
   }
 
@@ -102,7 +102,7 @@ class HashIndex {
     constexpr size_t kPrefetchDistance = 8;
     if (std::has_single_bit(bucket_count_)) segments_.push_back(std::make_unique_for_overwrite<Node*[]>(bucket_count_));
     const size_t source = bucket_count_ - std::bit_floor(bucket_count_);
-    __builtin_prefetch(get_bucket((source + kPrefetchDistance) & (std::bit_floor(bucket_count_) - 1)));
+    prefetch_address(get_bucket((source + kPrefetchDistance) & (std::bit_floor(bucket_count_) - 1)));
     get_bucket(bucket_count_++) = nullptr;
     link_chain(std::exchange(get_bucket(source), nullptr));
   }

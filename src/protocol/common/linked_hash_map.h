@@ -85,7 +85,7 @@ class LinkedHashMap {
   const T* prefetch_entry(const Key& key, PrefetchStep step) const {
     const Node* node = index_.prefetch_node(get_index_hash(key), step);
     if (node == nullptr) return nullptr;
-    if constexpr (requires { key.data(); }) __builtin_prefetch(node->entry.first.data());
+    if constexpr (requires { key.data(); }) prefetch_address(node->entry.first.data());
     return &node->entry.second;
   }
 

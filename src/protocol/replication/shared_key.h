@@ -10,6 +10,8 @@
 #include <string_view>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace coblob::protocol {
 
 // An immutable key whose copies share one allocation, so that a second index of a replica does not double the memory
@@ -53,7 +55,7 @@ class SharedKey {
     return {get_header()->get_data(), get_header()->size};
   }
   void prefetch_text() const {
-    if (!is_inline()) __builtin_prefetch(get_header());
+    if (!is_inline()) prefetch_address(get_header());
   }
   operator std::string_view() const { return get_text(); }  // NOLINT(google-explicit-constructor)
 
