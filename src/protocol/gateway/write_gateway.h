@@ -18,7 +18,12 @@ class WriteGateway {
   WriteGateway(Context& context, Router& router);
 
   void start_write(WriteOperation operation, OperationService::WriteCallback callback);
-  void prefetch_write(uint64_t sequence, PrefetchStep step) const { writes_.prefetch_entry(sequence, step); }
+  void prefetch_write(uint64_t sequence, PrefetchStep step) const {
+    const PendingWrite* write = writes_.prefetch_entry(sequence, step);
+    if (write == nullptr) return;
+    prefetch_target(write->callback);
+    prefetch_target<2>(write->request.payload.value);
+  }
   void handle_reply(const WriteReply& reply);
   void handle_payload_request(const PayloadRequest& request);
   void handle_refusal(const WriteRefusal& refusal);

@@ -144,6 +144,7 @@ void Replica::append_entry(LogEntry entry) {
   adjust_byte_count(get_entry_footprint(entry), 0);
   log_message_bytes_ += get_message_bytes(entry);
   blobs_.prefetch_entry(entry.key, PrefetchStep::kBucket);  // For the commit.
+  if (!log_.empty()) blobs_.prefetch_entry(log_.back().key, PrefetchStep::kEntry);
   log_expiries_.push_back(entry.payload.is_present() ? context_.get_expiry(entry.time_to_live) : kDistantFuture);
   log_.push_back(std::move(entry));
 }
@@ -172,7 +173,8 @@ void Replica::discard_log() {
 
 LogEntry Replica::commit_next_entry() {
   COBLOB_CHECK(!log_.empty(), "commit index ", commit_.index);
-  if (log_.size() > 1) blobs_.prefetch_entry(log_[1].key, PrefetchStep::kEntry);
+  prefetch_blob(log_.front().key, PrefetchStep::kValue);
+  if (log_.size() > 1) prefetch_blob(log_[1].key, PrefetchStep::kValue);
   const Time expiry = log_expiries_.front();
   LogEntry entry = pop_entry();
   commit_ = {commit_.index + 1, entry.version};
