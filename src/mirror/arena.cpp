@@ -33,6 +33,7 @@ std::optional<uint64_t> Arena::allocate_extent(uint64_t size, bool may_grow) {
 std::shared_ptr<Block> Arena::allocate_block(size_t size) {
   collect_released_blocks(get_collection_count(size));
   std::optional<uint64_t> offset = extent_cache_.take_extent(get_extent_size(size));
+  extent_cache_.prefetch_extent(get_extent_size(size), file_.get_address(0));  // For the next value of a batch.
   if (!offset) offset = allocate_extent(get_extent_size(size), /*may_grow=*/true);
   if (!offset) {
     flush_extent_cache();

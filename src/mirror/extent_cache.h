@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
 #include "base/extent_allocator.h"
+#include "base/prefetch.h"
 #include "mirror/layout.h"
 
 namespace coblob::mirror {
@@ -30,6 +32,15 @@ class ExtentCache {
     offsets_by_size_[index].pop_back();
     byte_count_ -= size;
     return offset;
+  }
+
+  // Starts to load the first bytes of the extent that take_extent(size) would return.
+  void prefetch_extent(uint64_t size, const std::byte* file_address) const {
+    constexpr uint64_t kMaxPrefetchSize = 1024;
+    const size_t index = size / kCacheLineSize;
+    if (index >= offsets_by_size_.size() || offsets_by_size_[index].empty()) return;
+    for (uint64_t offset = 0; offset < std::min(size, kMaxPrefetchSize); offset += kCacheLineSize)
+      prefetch_address(file_address + offsets_by_size_[index].back() + offset);
   }
 
   std::optional<Extent> take_largest_extent() {
