@@ -12,9 +12,9 @@ namespace {
 constexpr size_t kClassSpacing = 16;
 constexpr size_t kChunkHeaderSize = 8;
 constexpr size_t kClassCount = 64;
-// A batch of 1,024 reads holds up to four small blocks for each, and a fetch of about 500 bytes.
+// A batch of 1,024 reads holds up to four small blocks for each.
 constexpr size_t kMaxBlocksPerClass = 4096;
-constexpr size_t kMaxBytesPerClass = 512 << 10;
+constexpr size_t kMaxBytesPerClass = 256 << 10;
 
 // Links inside the blocks would make each allocation wait for a cache miss. Element 0 is unused.
 constinit std::array<std::array<void*, kMaxBlocksPerClass + 1>, kClassCount> free_blocks{};
