@@ -7,8 +7,11 @@
 namespace coblob::protocol {
 namespace {
 
+constexpr uint32_t kWordBits = 64;
 // Limits the allocation for a word count that the decoder has not verified.
 constexpr uint32_t kMaxReservedWordCount = 64;
+
+uint64_t get_mask(NodeId node) { return uint64_t{1} << (node % kWordBits); }
 
 }  // namespace
 
@@ -21,6 +24,8 @@ size_t NodeSet::size() const {
   for (const Word& word : words_) count += std::popcount(word.bits);
   return count;
 }
+
+bool NodeSet::contains(NodeId node) const { return (get_bits(node / kWordBits) & get_mask(node)) != 0; }
 
 bool NodeSet::contains_all(const NodeSet& other) const {
   const Word* word = words_.begin();

@@ -21,12 +21,7 @@ class NodeSet {
 
   bool empty() const { return words_.empty(); }
   size_t size() const;
-  bool contains(NodeId node) const {
-    if (words_.empty()) return false;
-    const Word& first = words_.front();
-    const uint64_t bits = first.index == node / kWordBits ? first.bits : get_bits(node / kWordBits);
-    return (bits & get_mask(node)) != 0;
-  }
+  bool contains(NodeId node) const;
   bool contains_all(const NodeSet& other) const;
   // Returns the members in ascending order.
   std::vector<NodeId> to_vector() const;
@@ -45,14 +40,11 @@ class NodeSet {
   void decode(Decoder& decoder);
 
  private:
-  static constexpr uint32_t kWordBits = 64;
-
   struct Word {
     uint32_t index;
     uint64_t bits;
   };
 
-  static uint64_t get_mask(NodeId node) { return uint64_t{1} << (node % kWordBits); }
   size_t find_position(uint32_t index) const;
   uint64_t get_bits(uint32_t index) const;
   void set_bits(size_t position, Word word);
