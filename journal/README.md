@@ -172,6 +172,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [Cancelled reads blocked the client](cancelled-reads-kept-slots.md)
 - [Waiting writes block the other calls of their client](cancelled-writes-keep-slots.md)
 - [`--check` passed although the start failed](check-missed-start-failures.md)
+- [Starting nodes stayed on a lost branch](starting-node-stayed-on-a-lost-branch.md)
 - [The simulator's checker rejected a salvaged put](checker-rejected-a-salvaged-put.md)
 - [The exit thread of a `multiprocessing` child dropped writes or deadlocked](child-exit-thread.md)
 - [A child that was forked just after close kept its parent's pins](child-kept-socket-of-closed-client.md)

@@ -564,5 +564,29 @@ TEST_F(LifecycleScenario, FileSurvivesAStartOnABranchThatTookNoEffect) {
   expect_value(0);
 }
 
+// No entry follows the empty one, so etcd does not show that it has taken effect.
+TEST_F(LifecycleScenario, StartingNodeLeavesABranchThatPartsAtTheLastEntry) {
+  constexpr HostIndex kNewHost = 3;
+  start_hosts(3);
+  cluster_->has_wrong_metadata = true;
+  const std::string key = protocol::get_node_key(get_host_name(0));
+  append_to_etcd_log(cluster_->metadata, {key, read_etcd_log(cluster_->metadata)->get_newest_value(key)});
+  cluster_->metadata.replace_data(cluster_->metadata.get_data(), kSecondEtcd);
+  run_for(5s);
+  cluster_->metadata.set_endpoints(kNewHost, {kSecondEtcd});
+  separate_hosts(*cluster_, {kNewHost}, 10s);
+  start_daemons({kNewHost});
+  run_for(9s);
+  const protocol::RecordLog log = read_etcd_log(cluster_->metadata).value();
+  const protocol::RecordLog other_log = read_etcd_log(cluster_->metadata, kSecondEtcd).value();
+  ASSERT_TRUE(other_log.contradicts(log.get_newest_position()));
+  ASSERT_TRUE(other_log.contains(log.get_effective_position()));
+
+  cluster_->metadata.set_endpoints(kNewHost, {kMainEtcd});
+  run_for(15s);
+  ASSERT_TRUE(has_joined(kNewHost));
+  expect_value(kNewHost);
+}
+
 }  // namespace
 }  // namespace coblob::simulator

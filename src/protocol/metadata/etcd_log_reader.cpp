@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
+#include "protocol/metadata/greeting.h"
 #include "protocol/metadata/version_checks.h"
 
 namespace coblob::protocol {
@@ -196,7 +198,9 @@ void EtcdLogReader::audit_log(const EtcdLogAnchor& anchor) {
 void EtcdLogReader::adopt_image(const EtcdLogAnchor& anchor, RecordLogImage image, Revision revision) {
   const RecordPosition head = image.get_newest_position();
   const RecordPosition previous = context_.log.get_newest_position();
+  adopt_reported_branch(image);
   const Adoption adoption = context_.log.adopt_image(std::move(image));
+  if (adoption == Adoption::kOtherBranch) probe_voter();
   if (adoption == Adoption::kContradiction) {
     return finish_read(
         "etcd holds entries that have taken effect and contradict those of this node: it has another cluster, or was "
@@ -210,6 +214,29 @@ void EtcdLogReader::adopt_image(const EtcdLogAnchor& anchor, RecordLogImage imag
   base_revision_ = revision;
   finish_read("");
   if (newest != previous) notify_listeners();
+}
+
+// Only a later entry shows in etcd that an entry has taken effect, and a node that has not joined gets no heartbeats.
+void EtcdLogReader::probe_voter() {
+  const RecordLog& log = context_.log;
+  const std::vector<NodeId> voters = log.get_voters_after(log.get_effective_position().index).get_nodes().to_vector();
+  if (context_.has_joined || voters.empty()) return;
+  const auto handle_answer = [this](const ProbeResult& probe, Time now) {
+    context_.now = now;
+    if (probe.wire_version != kWireVersion) return;
+    if (const auto greeting = decode_extensible_object<Greeting>(as_byte_span(probe.greeting)))
+      reported_effective_position_ = greeting->positions.effective;
+  };
+  context_.environment.probe_address(log.find_node(voters[random_() % voters.size()])->address, handle_answer);
+}
+
+// The ID of a position is random, so an answer from another branch or cluster matches no entry of image.
+void EtcdLogReader::adopt_reported_branch(const RecordLogImage& image) {
+  const RecordPosition effective = std::exchange(reported_effective_position_, {});
+  const std::vector<RecordEntry>& entries = image.entries;
+  if (effective.index <= image.effective.index || std::ranges::count(entries, effective, &RecordEntry::position) == 0)
+    return;
+  context_.log.adopt_segment({entries.front().position, {entries.begin() + 1, entries.end()}, effective});
 }
 
 void EtcdLogReader::finish_read(std::string problem) {

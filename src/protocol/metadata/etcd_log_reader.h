@@ -69,6 +69,10 @@ class EtcdLogReader {
   void refuse_later_version(ClusterVersion version, const std::string& cluster_value);
   void audit_log(const EtcdLogAnchor& anchor);
   void adopt_image(const EtcdLogAnchor& anchor, RecordLogImage image, Revision revision);
+  // Sets reported_effective_position_ from the greeting of a random voter, unless this node has joined.
+  void probe_voter();
+  // Replaces pending entries by those of image, if reported_effective_position_ shows that they have taken effect.
+  void adopt_reported_branch(const RecordLogImage& image);
   // problem is empty if this node follows etcd.
   void finish_read(std::string problem);
   void schedule_next_read();
@@ -83,6 +87,7 @@ class EtcdLogReader {
   EtcdLogAuditor auditor_{context_};
   EtcdLogLocation location_;
   RecordPosition etcd_head_;
+  RecordPosition reported_effective_position_;
   uint64_t required_index_ = 0;
   Revision base_revision_ = 0;
   uint64_t read_count_ = 0;
