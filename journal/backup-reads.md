@@ -20,12 +20,16 @@ now delays the shard's writes until its node lease has provably lapsed.
 Backups do not report absence. Their version of it would be the commit position, which in a busy shard always exceeds the
 owner's, so the owner's reply could never be cached.
 
-This variant was not model-checked. Each of its ten mutations fails a scenario; 3,000 random seeds find six.
+This variant was not model-checked at first. Each of its ten mutations fails a scenario; 3,000 random seeds find six.
 
 A later review found one violation of P3. The argument assumed that a backup commits only what its owner has committed,
 but a backfill source also commits up to the joiner's base. A removed backup that had missed a takeover thus served an entry
 that only the next term had committed, and the deposed owner then served the older value. The request now ends the read
 lease. Refusing it instead would count toward `data_lost`, and ignoring it could stall the only source.
+
+The lease later became valid for its whole term, and `backup_lease_model_test.cpp` checks that design. It has one backup, four epochs, a
+lease of two ticks and one write of a later term: 515,206 states in 1 s, with no violation. Each of eight rules has a counterexample when
+it is removed. The model assumes the term barrier, and omits read leases, drift, uncommitted entries and the leases of later terms.
 
 ## When to ask
 
