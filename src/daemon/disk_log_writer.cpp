@@ -3,10 +3,9 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
 
 #include <asio/post.hpp>
-#include <climits>
+#include <cstring>
 
 #include "daemon/disk_log_files.h"
 #include "daemon/lock_file.h"
@@ -15,11 +14,9 @@
 namespace coblob::daemon {
 namespace {
 
-// The disk starts on each chunk while the next is copied.
-constexpr uint64_t kWriteChunkSize = 1 << 20;
-// The page cache counts in the daemon's cgroup.
-constexpr uint64_t kMaxUnsyncedSize = 16 << 20;
-constexpr uint64_t kReleaseAlignment = 2 << 20;
+// The alignment of the addresses, offsets and sizes of O_DIRECT.
+constexpr size_t kBlockSize = 4096;
+constexpr size_t kBufferSize = 4 << 20;
 // A small batch at the end of its file is followed by this many zeros. The next ones then overwrite allocated blocks,
 // and their syncs need no commit of the file system's journal (journal/persistence.md).
 constexpr uint64_t kPaddingSize = 256 << 10;
@@ -50,7 +47,10 @@ void check_log_directory(const std::filesystem::path& directory, const FileDescr
 }  // namespace
 
 DiskLogWriter::DiskLogWriter(asio::io_context& io_context, std::filesystem::path directory)
-    : io_context_(io_context), directory_(std::move(directory)) {
+    : io_context_(io_context),
+      directory_(std::move(directory)),
+      buffer_(static_cast<std::byte*>(std::aligned_alloc(kBlockSize, kBufferSize))) {
+  if (!buffer_) throw std::bad_alloc();
   create_log_directory(directory_);
   lock_ = acquire_lock_file(get_log_lock_path(directory_), "persistence.directory " + directory_.string());
 }
@@ -69,27 +69,11 @@ void DiskLogWriter::write_batch(std::shared_ptr<protocol::DiskBatch> batch, std:
 
 std::string DiskLogWriter::store_batch(protocol::DiskBatch& batch) {
   try {
-    if (batch.get_offset() == 0) {
-      if (segment_) posix_fadvise(segment_.get(), 0, 0, POSIX_FADV_DONTNEED);
-      segment_ = FileDescriptor();
-      file_size_ = released_size_ = 0;
-    }
+    if (batch.get_offset() == 0) segment_ = FileDescriptor();
     check_log_directory(directory_, lock_);
-    if (batch.get_offset() == 0) {
-      create_log_directory(directory_);
-      const std::filesystem::path path = get_segment_path(directory_, batch.get_segment());
-      segment_ =
-          FileDescriptor(check_system_call(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "open"));
-    }
-    std::vector<ByteSpan> pieces = batch.seal_records();
-    const uint64_t end = batch.get_offset() + batch.get_size();
-    if (end > file_size_ && batch.get_size() <= kMaxPaddedBatchSize) {
-      static const std::array<std::byte, 4096> kZeros{};
-      pieces.insert(pieces.end(), kPaddingSize / kZeros.size(), kZeros);
-      file_size_ = end + kPaddingSize;
-    }
-    write_pieces(pieces, batch.get_offset());
-    release_pages(end);
+    if (batch.get_offset() == 0) create_segment(batch.get_segment());
+    write_records(batch);
+    sync_segment();
     if (batch.get_offset() == 0) sync_log_directory(directory_);
     return {};
   } catch (const std::exception& error) {
@@ -102,46 +86,58 @@ std::string DiskLogWriter::store_batch(protocol::DiskBatch& batch) {
   }
 }
 
-void DiskLogWriter::write_pieces(const std::vector<ByteSpan>& pieces, uint64_t offset) {
-  uint64_t synced_size = offset;
-  std::vector<iovec> vectors;
-  size_t piece_offset = 0;  // Of the first byte of piece that is not written.
-  for (auto piece = pieces.begin(); piece != pieces.end();) {
-    vectors.clear();
-    size_t chunk_size = 0;
-    for (auto next = piece; next != pieces.end() && vectors.size() < IOV_MAX && chunk_size < kWriteChunkSize; ++next) {
-      const ByteSpan bytes = next->subspan(next == piece ? piece_offset : 0);
-      vectors.push_back({const_cast<std::byte*>(bytes.data()), std::min(bytes.size(), kWriteChunkSize - chunk_size)});
-      chunk_size += vectors.back().iov_len;
-    }
-    const ssize_t size = check_system_call(
-        pwritev(segment_.get(), vectors.data(), static_cast<int>(vectors.size()), static_cast<off_t>(offset)), "write");
-    for (piece_offset += size; piece != pieces.end() && piece_offset >= piece->size(); ++piece)
-      piece_offset -= piece->size();
-    offset += size;
-    if (piece == pieces.end()) break;
-    if (offset - synced_size < kMaxUnsyncedSize) {
-      sync_file_range(segment_.get(), static_cast<off_t>(offset) - size, size, SYNC_FILE_RANGE_WRITE);
-    } else {
-      sync_segment();
-      release_pages(synced_size = offset);
+void DiskLogWriter::create_segment(uint64_t segment) {
+  create_log_directory(directory_);
+  const std::filesystem::path path = get_segment_path(directory_, segment);
+  segment_ =
+      FileDescriptor(check_system_call(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "open"));
+  // The page cache would double the CPU time, and it counts in the daemon's cgroup (journal/persistence.md).
+  is_direct_ = fcntl(segment_.get(), F_SETFL, O_DIRECT) == 0;
+  file_size_ = 0;
+}
+
+void DiskLogWriter::write_records(protocol::DiskBatch& batch) {
+  size_t size = batch.get_offset() % kBlockSize;
+  uint64_t offset = batch.get_offset() - size;
+  for (ByteSpan piece : batch.seal_records()) {
+    while (!piece.empty()) {
+      const size_t copy_size = std::min(piece.size(), kBufferSize - size);
+      std::memcpy(&buffer_[size], piece.data(), copy_size);
+      piece = piece.subspan(copy_size);
+      size += copy_size;
+      if (size < kBufferSize) continue;
+      write_buffer(offset, std::exchange(size, 0));
+      offset += kBufferSize;
+      if (!is_direct_) sync_segment();
     }
   }
-  sync_segment();
+  const bool is_padded = offset + size > file_size_ && batch.get_size() <= kMaxPaddedBatchSize;
+  const size_t padded_size = (size + kBlockSize - 1) / kBlockSize * kBlockSize + (is_padded ? kPaddingSize : 0);
+  std::memset(&buffer_[size], 0, padded_size - size);
+  write_buffer(offset, padded_size);
+  std::memmove(buffer_.get(), &buffer_[size - size % kBlockSize], size % kBlockSize);
+}
+
+void DiskLogWriter::write_buffer(uint64_t offset, size_t size) {
+  for (size_t position = 0; position < size;) {
+    const ssize_t result =
+        pwrite(segment_.get(), &buffer_[position], size - position, static_cast<off_t>(offset + position));
+    // The file system can need a larger alignment than kBlockSize, and a partial write can end inside a block.
+    if (result < 0 && errno == EINVAL && std::exchange(is_direct_, false)) {
+      check_system_call(fcntl(segment_.get(), F_SETFL, 0), "fcntl");
+    } else {
+      position += check_system_call(result, "write");
+    }
+  }
+  file_size_ = std::max(file_size_, offset + size);
 }
 
 void DiskLogWriter::sync_segment() {
   check_system_call(fdatasync(segment_.get()), "fdatasync");
+  if (!is_direct_) posix_fadvise(segment_.get(), 0, 0, POSIX_FADV_DONTNEED);
   struct stat status {};
   check_system_call(fstat(segment_.get(), &status), "fstat");
   if (status.st_nlink == 0) throw std::runtime_error("the current segment has been deleted");
-}
-
-// The last page stays, because the next write would have to read it.
-void DiskLogWriter::release_pages(uint64_t end) {
-  end -= end % kReleaseAlignment;
-  if (std::exchange(released_size_, end) < end)
-    posix_fadvise(segment_.get(), 0, static_cast<off_t>(end), POSIX_FADV_DONTNEED);
 }
 
 void DiskLogWriter::delete_segments() try {

@@ -2,6 +2,7 @@
 
 #include <asio/io_context.hpp>
 #include <asio/thread_pool.hpp>
+#include <cstdlib>
 #include <filesystem>
 #include <functional>
 
@@ -25,18 +26,25 @@ class DiskLogWriter {
   void delete_segments();
 
  private:
+  struct BufferDeleter {
+    void operator()(std::byte* buffer) const { std::free(buffer); }
+  };
+
   // These run on thread_. The first returns the cause of a failure, or an empty string.
   std::string store_batch(protocol::DiskBatch& batch);
-  void write_pieces(const std::vector<ByteSpan>& pieces, uint64_t offset);
+  void create_segment(uint64_t segment);
+  void write_records(protocol::DiskBatch& batch);
+  void write_buffer(uint64_t offset, size_t size);
   void sync_segment();
-  void release_pages(uint64_t end);
 
   asio::io_context& io_context_;
   const std::filesystem::path directory_;
   FileDescriptor lock_;
   FileDescriptor segment_;
-  uint64_t file_size_ = 0;      // The end of the last padding of segment_.
-  uint64_t released_size_ = 0;  // The page cache has none of its bytes below this offset.
+  uint64_t file_size_ = 0;  // Of segment_, with its padding.
+  bool is_direct_ = false;  // segment_ has O_DIRECT.
+  // Between batches, it starts with the bytes of the last partial block of segment_.
+  const std::unique_ptr<std::byte[], BufferDeleter> buffer_;
   Lifetime lifetime_;
   asio::thread_pool thread_{1};
 };

@@ -1,4 +1,7 @@
+#include <sys/resource.h>
+
 #include <asio/executor_work_guard.hpp>
+#include <csignal>
 
 #include "base/codec.h"
 #include "daemon/disk_log_files.h"
@@ -207,6 +210,45 @@ TEST_F(DiskLogTest, LogThatReplacesTheDirectoryIsNeitherExtendedNorDeleted) {
   EXPECT_NE(write_batch(batch).find("restart the daemon"), std::string::npos);
   writer_->delete_segments();
   EXPECT_EQ(describe_replica(), "13 bb c3");
+}
+
+TEST_F(DiskLogTest, BatchesThatEndAtAnyOffsetOfABlockOrOfTheBufferAreContiguous) {
+  std::string expected_bytes;
+  const auto make_batch = [&expected_bytes](size_t value_size) {
+    const auto batch = std::make_shared<DiskBatch>(1, expected_bytes.size());
+    add_entry(*batch, 1, "a", std::string(value_size, static_cast<char>('a' + value_size % 26)));
+    return batch;
+  };
+  constexpr size_t kBufferSize = 4 << 20;
+  for (const size_t end : std::array<size_t, 9>{1000, 4095, 8192, 8500, 12289, 1 << 20, (1 << 20) + kBufferSize,
+                                                (1 << 20) + 3 * kBufferSize + 1, (1 << 20) + 3 * kBufferSize + 500}) {
+    const auto batch = make_batch(end - expected_bytes.size() - (make_batch(1)->get_size() - 1));
+    ASSERT_EQ(write_batch(batch), "");
+    for (const ByteSpan piece : batch->seal_records())
+      expected_bytes.append(reinterpret_cast<const char*>(piece.data()), piece.size());
+    ASSERT_EQ(expected_bytes.size(), end);
+    const std::string bytes = read_file(get_segment_path(directory_, 1));
+    EXPECT_TRUE(bytes.starts_with(expected_bytes)) << "end " << end;
+    EXPECT_EQ(bytes.find_first_not_of('\0', end), std::string::npos) << "end " << end;
+  }
+}
+
+// O_DIRECT refuses the part of the write that is below an unaligned limit.
+TEST_F(DiskLogTest, WriteThatEndsInsideABlockReportsItsCauseAndKeepsEarlierBatches) {
+  const std::shared_ptr<DiskBatch> first_batch = make_sample_batch();
+  ASSERT_EQ(write_batch(first_batch), "");
+  const auto batch = std::make_shared<DiskBatch>(1, first_batch->get_size());
+  add_entry(*batch, 14, "d", std::string(2 << 20, 'd'));
+  rlimit previous_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &previous_limit), 0);
+  const rlimit limit{(1 << 20) + 1, previous_limit.rlim_max};
+  const auto previous_handler = std::signal(SIGXFSZ, SIG_IGN);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+  const std::string failure = write_batch(batch);
+  setrlimit(RLIMIT_FSIZE, &previous_limit);
+  std::signal(SIGXFSZ, previous_handler);
+  EXPECT_NE(failure.find("File too large"), std::string::npos) << failure;
+  EXPECT_EQ(read_file(get_segment_path(directory_, 1)), golden_bytes_);
 }
 
 TEST_F(DiskLogTest, DeletedSegmentFailsTheWrite) {
