@@ -32,7 +32,7 @@ void ControlLoop::run_batches(const SchedulingConfig& scheduling, const FinishBa
       priority.yield_to_other_daemons();
       yield_time = read_clock();
     }
-    update_phase(next->is_reply_due, batch_start, now);
+    update_phase(*next, batch_start, now);
     const Duration delay = pacer.record_batch(batch_start, now, std::exchange(event_count_, 0));
     if (!has_backlog && next->deadline > now) {
       if (delay > Duration::zero()) std::this_thread::sleep_for(std::min(delay, next->deadline - now));
@@ -45,10 +45,11 @@ void ControlLoop::run_batches(const SchedulingConfig& scheduling, const FinishBa
 }
 
 // Under concurrent load, events are as frequent as for a lone caller, but the phases are long.
-void ControlLoop::update_phase(bool is_reply_due, Time batch_start, Time now) {
-  if (is_reply_due == is_reply_due_) return;
+void ControlLoop::update_phase(const NextBatch& next, Time batch_start, Time now) {
+  const Phase phase = next.is_flush_due ? Phase::kFlushDue : next.is_reply_due ? Phase::kReplyDue : Phase::kIdle;
+  if (phase == phase_) return;
   get_phase_predictor().record_wait(batch_start - phase_start_);
-  is_reply_due_ = is_reply_due;
+  phase_ = phase;
   phase_start_ = now;
 }
 

@@ -18,6 +18,7 @@ class ControlLoop {
   struct NextBatch {
     Time deadline = Time::max();  // Its time if no event comes first.
     bool is_reply_due = false;    // A worker or a write waits for another node.
+    bool is_flush_due = false;    // An operation waits for a disk log.
   };
   // Returns nullopt to end the loop.
   using FinishBatch = std::function<std::optional<NextBatch>(Time now)>;
@@ -31,9 +32,14 @@ class ControlLoop {
   void run_batches(const SchedulingConfig& scheduling, const FinishBatch& finish_batch);
 
  private:
+  enum class Phase : uint8_t { kIdle, kReplyDue, kFlushDue };
+
+  // It covers two round trips and the sync of an SSD (journal/persistence.md).
+  static constexpr Duration kMaxFlushPollTime = std::chrono::microseconds(1500);
+
   void record_batch(Time start, Time end);
-  void update_phase(bool is_reply_due, Time batch_start, Time now);
-  PollPredictor& get_phase_predictor() { return phase_predictors_[is_reply_due_ ? 1 : 0]; }
+  void update_phase(const NextBatch& next, Time batch_start, Time now);
+  PollPredictor& get_phase_predictor() { return phase_predictors_[static_cast<size_t>(phase_)]; }
   // Both return true if a handler has run.
   bool poll_during_short_phase(Time deadline);
   bool poll_for_event(Time now, Time end);
@@ -45,9 +51,9 @@ class ControlLoop {
   asio::steady_timer timer_{io_context_};
   std::optional<Time> timer_deadline_;
   uint64_t event_count_ = 0;  // Of the present batch.
-  // The phases in which a reply is due, and those in which none is, each have a predictor of their duration.
-  std::array<PollPredictor, 2> phase_predictors_;
-  bool is_reply_due_ = false;
+  // Each Phase has a predictor of its duration.
+  std::array<PollPredictor, 3> phase_predictors_{PollPredictor(), PollPredictor(), PollPredictor(kMaxFlushPollTime)};
+  Phase phase_ = Phase::kIdle;
   Time phase_start_;
   LatencyHistogram batch_durations_;
   std::array<Duration, 2> max_batch_durations_{};  // Of the present and the previous period.

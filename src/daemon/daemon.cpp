@@ -224,7 +224,7 @@ std::optional<ControlLoop::NextBatch> Daemon::finish_batch(Time now) {
   deadline = std::min(deadline, advance_shutdown(now));
   sort_freed_chunks();
   if (mirror_.run_maintenance(now)) deadline = now;
-  return ControlLoop::NextBatch{deadline, node_->is_reply_due()};
+  return ControlLoop::NextBatch{deadline, node_->is_reply_due(), node_->is_flush_due()};
 }
 
 void Daemon::keep_lost_blobs() {

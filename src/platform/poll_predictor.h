@@ -16,9 +16,12 @@ class PollPredictor {
  public:
   static constexpr Duration kMaxPollTime = std::chrono::microseconds(400);
 
-  Duration get_poll_time() const { return score_ > kMaxScore / 2 ? kMaxPollTime : Duration::zero(); }
+  PollPredictor() = default;
+  explicit PollPredictor(Duration max_poll_time) : max_poll_time_(max_poll_time) {}
+
+  Duration get_poll_time() const { return score_ > kMaxScore / 2 ? max_poll_time_ : Duration::zero(); }
   void record_wait(Duration wait) {
-    score_ = wait < kMaxPollTime ? std::min(score_ + 1, kMaxScore)
+    score_ = wait < max_poll_time_ ? std::min(score_ + 1, kMaxScore)
                                  : std::max(score_ - kLongWaitPenalty, std::min(score_, 0));
   }
   // A long yield has cost the time slice of a busy thread, which the next one would too.
@@ -43,6 +46,7 @@ class PollPredictor {
   static constexpr int kLongWaitPenalty = 4;
   static constexpr int kScoreAfterLongYield = -256;
 
+  Duration max_poll_time_ = kMaxPollTime;
   int score_ = 0;
 };
 

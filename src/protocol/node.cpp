@@ -247,6 +247,10 @@ bool Node::is_reply_due() const {
          components_->coherence.sharer.get_pending_count() != 0;
 }
 
+bool Node::is_flush_due() const {
+  return components_->context.flush_waiter_count != 0 || components_->persistence.log.has_awaited_batch();
+}
+
 Duration Node::get_round_trip() const { return components_->context.health.get_round_trip(); }
 
 std::string Node::get_node_name(NodeId node) const { return components_->context.map.get_node_name(node); }

@@ -104,6 +104,8 @@ class Node final : public OperationService {
   // See FailureDetector for both.
   // True while a read, a write or a log entry waits for another node.
   bool is_reply_due() const;
+  // True while a durable write of this node, or an operation on one of its shards, waits for a disk log.
+  bool is_flush_due() const;
   // See PeerHealth::get_round_trip.
   Duration get_round_trip() const;
   // See ClusterMap::get_node_name.

@@ -35,6 +35,7 @@ void WriteGateway::start_write(WriteOperation operation, OperationService::Write
     context_.environment.share_value(payload.id, payload.value);
   }
   pending_bytes_ += payload.size;
+  if (operation.is_durable.value) ++context_.flush_waiter_count;
   PendingWrite& write = writes_.try_emplace(sequence).first->second;
   write.request = {.shard = context_.get_shard(operation.key),
                    .request = {config.id, sequence},
@@ -184,6 +185,7 @@ void WriteGateway::finish_write(Writes::iterator position, WriteOutcome outcome)
   PendingWrite& write = extracted->entry.second;
   write.unlink();
   pending_bytes_ -= write.request.payload.size;
+  if (write.request.is_durable) --context_.flush_waiter_count;
   scheduler_.release_ticket(write.ticket);
   write.callback(outcome);
 }

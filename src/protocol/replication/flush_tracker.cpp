@@ -59,6 +59,7 @@ void FlushTracker::await_flush(NodeId origin, uint64_t id, std::function<void()>
   if (!waiter_ids_.emplace(origin, id).second) return;
   const Time expiry = context_.now + get_settings().max_lag + 2 * kMaxRetryTimeout;
   waiters_.push_back({replica_.get_commit().index, expiry, {origin, id}, std::move(callback)});
+  ++context_.flush_waiter_count;
 }
 
 void FlushTracker::forget_commit_times() {
@@ -92,6 +93,7 @@ void FlushTracker::finish_waiters() {
       return;
     }
     waiter_ids_.erase(waiter.id);
+    --context_.flush_waiter_count;
   }
 }
 

@@ -14,6 +14,9 @@ namespace coblob::protocol {
 class FlushTracker {
  public:
   FlushTracker(Context& context, Router& router, ShardId shard, const Replica& replica);
+  FlushTracker(const FlushTracker&) = delete;
+  FlushTracker& operator=(const FlushTracker&) = delete;
+  ~FlushTracker() { context_.flush_waiter_count -= waiters_.size(); }
 
   // Returns kOk if the disks permit another write, and otherwise its refusal.
   WriteOutcome check_admission(bool is_durable) const;
