@@ -217,6 +217,17 @@ TEST_F(PersistenceScenario, NewOwnerAdmitsNoWriteBeforeADiskHasTheEarlierTerm) {
   EXPECT_NE(start_write(writer_).wait_for_outcome().status, Status::kOk);
 }
 
+TEST_F(PersistenceScenario, WriteReportsTheDisksAlsoIfANewOwnerRefusesItsLastAttempt) {
+  start_cluster();
+  stall_disks(get_members());
+  run_for(config_.node.persistence.max_lag);
+  hold_messages<protocol::FlushReport>(kAnyNode, first_backup_);
+  auto write = start_write(writer_);
+  run_for(100ms);
+  change_members({first_backup_, owner_, second_backup_});
+  EXPECT_STREQ(get_status_name(write.wait_for_outcome().status), "resource_exhausted");
+}
+
 TEST_F(PersistenceScenario, RemovedMembersKeepTheirCheckpointsUntilTheJoinersHaveSome) {
   start_cluster();
   const uint32_t put = store_value(kDurablePut);

@@ -129,7 +129,9 @@ void WriteGateway::handle_refusal(const WriteRefusal& refusal) {
     return;
   }
   scheduler_.release_shared_window(write.ticket);
-  write.last_refusal = {refusal.status, 0, refusal.limiting_node, 0, refusal.is_limited_by_disks};
+  // A new owner is unavailable until it has heard of the disks, which must not hide that they have failed.
+  if (!write.last_refusal.is_limited_by_disks || refusal.status != Status::kUnavailable)
+    write.last_refusal = {refusal.status, 0, refusal.limiting_node, 0, refusal.is_limited_by_disks};
   const Duration backoff = context_.get_backoff(write.refusal_count++);
   write.retry_time = context_.now + (refusal.status == Status::kResourceExhausted ? 4 * backoff : backoff);
   const bool is_permanent = refusal.status == Status::kOutOfMemory || refusal.status == Status::kDataLost ||
