@@ -22,7 +22,7 @@ class PollPredictor {
   Duration get_poll_time() const { return score_ > kMaxScore / 2 ? max_poll_time_ : Duration::zero(); }
   void record_wait(Duration wait) {
     score_ = wait < max_poll_time_ ? std::min(score_ + 1, kMaxScore)
-                                 : std::max(score_ - kLongWaitPenalty, std::min(score_, 0));
+                                   : std::max(score_ - kLongWaitPenalty, std::min(score_, 0));
   }
   // A long yield has cost the time slice of a busy thread, which the next one would too.
   void record_yield(Duration duration) {

@@ -19,7 +19,9 @@ class DiskLog {
   // Writes the entries of the shard up to index without waiting for the flush interval.
   void request_flush(ShardId id, uint64_t index);
   // True if a batch that was not synced at the last effective request_flush still is not.
-  bool has_awaited_batch() const { return !queue_.is_empty() && context_.now - queue_.get_lag() <= last_flush_request_time_; }
+  bool has_awaited_batch() const {
+    return !queue_.is_empty() && context_.now - queue_.get_lag() <= last_flush_request_time_;
+  }
   // listener runs after each write of the disk, which may have changed the reports.
   void set_listener(std::function<void()> listener) { listener_ = std::move(listener); }
 

@@ -19,7 +19,8 @@ void FlushResponder::handle_request(NodeId sender, const FlushRequest& request) 
   const FlushReport report = log_.make_report(request.shard);
   // The report after the flush suffices if that is imminent, or if the last one is current.
   const bool awaits_flush = report.state == DiskState::kCounted && report.flushed_index < request.index &&
-                            !report.is_backlogged && (request.is_awaited || report.flushed_index == open_request.last_report.flushed_index);
+                            !report.is_backlogged &&
+                            (request.is_awaited || report.flushed_index == open_request.last_report.flushed_index);
   if (!awaits_flush) send_report(open_request, report);
   if (report.flushed_index >= open_request.index) requests_.erase(request.shard);
 }

@@ -191,7 +191,7 @@ struct Context {
   uint32_t active_replica_count = 0;
   uint32_t directory_count = 0;
   uint64_t unanswered_entry_count = 0;  // Of all backups of the owned shards.
-  uint64_t flush_waiter_count = 0;  // The durable writes of the gateway, and the waiters of all FlushTrackers.
+  uint64_t flush_waiter_count = 0;      // The durable writes of the gateway, and the waiters of all FlushTrackers.
   uint64_t last_id = 0;
   LeaseCycle last_lease_cycle;
   NodeCounters counters;
