@@ -72,6 +72,16 @@ TEST_F(DrainScenario, DrainOutlastsAPauseOfTheRemainingNodes) {
   expect_complete_drain();
 }
 
+TEST_F(DrainScenario, DrainOutlastsAPauseOfAllJoiners) {
+  config_.initial_host_count = config_.node.expected_node_count = 6;
+  config_.node.backfill_bytes_per_second = 8;
+  start_with_values(100);
+  drain_members();
+  run_for(3s);
+  for (const NodeId joiner : {writer_, reader_, spares_[0]}) get_daemon(joiner).get_loop().pause_now(2s);
+  expect_complete_drain();
+}
+
 TEST_F(DrainScenario, DrainOutlastsARestartOfARemainingNode) {
   config_.initial_host_count = config_.node.expected_node_count = 6;
   config_.node.backfill_bytes_per_second = 8;

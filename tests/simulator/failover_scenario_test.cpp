@@ -35,6 +35,32 @@ TEST_F(FailoverScenario, NewOwnerOutwaitsTheLeasesOfTheOldOne) {
   EXPECT_EQ(start_read(reader_).wait_for_outcome().status, Status::kNotFound);
 }
 
+TEST_F(FailoverScenario, NewOwnerOutwaitsASharerThatKeepsItsReadLease) {
+  start_with_cached_value();
+  cluster_->metadata.set_outage(get_daemon(reader_).get_host(), 1h);
+  MessageHold& records = hold_records(reader_);
+  crash_node(owner_);
+  write_key(writer_, kDelete);
+  records.stop_holding();
+  EXPECT_EQ(start_read(reader_).wait_for_outcome().status, Status::kNotFound);
+}
+
+// The backups do not know that the write has committed, and the new owner cannot commit it.
+TEST_F(FailoverScenario, NewOwnerServesNoStateBeforeAnInheritedEntry) {
+  start_with_cached_value();
+  set_etcd_reachable(false);
+  hold_messages<protocol::Heartbeat>(owner_, kAnyNode);
+  const Version version = write_key(owner_);
+  MessageHold& replies = hold_messages<protocol::AppendReply>(spares_[0], first_backup_);
+  crash_node(owner_);
+  change_members({first_backup_, second_backup_, spares_[0]});
+  run_for(200ms);
+  const auto read = start_read(first_backup_);
+  run_for(200ms);
+  replies.release_messages();
+  EXPECT_EQ(read.wait_for_outcome().version, version);
+}
+
 TEST_F(FailoverScenario, RestartedDaemonIgnoresStaleRecords) {
   config_.node.cluster.ownership_lease = 2s;
   const Version old_version = start_without_etcd();

@@ -312,6 +312,7 @@ TEST_F(HandoverScenario, OwnerThatMissedATermPassesNoDirectory) {
   hold_messages<DirectoryPage>(first_backup_, kAnyNode);
   const ShardUpdate update = store_members_silently({second_backup_, first_backup_, spares_[0]});
   deliver_message(*cluster_, {writer_, owner_, update});
+  run_for(kStepDuration);  // Otherwise first_backup_ would order the write.
   write_key(second_backup_);
 }
 

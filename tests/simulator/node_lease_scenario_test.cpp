@@ -328,6 +328,17 @@ TEST_F(NodeLeaseScenario, LapseOfANodeThatOnlySendsIsProved) {
   EXPECT_LT(measure_write(), 2 * config_.node.node_lease + 200ms);
 }
 
+// reader_ stops asking two grantors shortly before the other two.
+TEST_F(NodeLeaseScenario, GrantorsKeepOneGenerationWhileAllGrantsExpire) {
+  for (const NodeId grantor : {grantors_[0], grantors_[1]}) hold_messages<Heartbeat>(grantor, reader_);
+  run_for(200ms);
+  const uint64_t generation = get_state(grantors_[0]).node_lease_grantor.answer_query({reader_}).value().generation;
+  hold_messages<Heartbeat>(kAnyNode, reader_);
+  run_for(2 * config_.node.node_lease);
+  for (const NodeId grantor : grantors_)
+    EXPECT_EQ(get_state(grantor).node_lease_grantor.answer_query({reader_}).value().generation, generation);
+}
+
 TEST_F(NodeLeaseScenario, LapseOfARootThatOnlySendsIsProved) {
   const NodeId root = spares_.back();
   const std::vector<NodeId>& roster = get_state(root).map.get_grantor_cycle();
@@ -420,6 +431,7 @@ TEST_F(NodeLeaseScenario, LateGrantCountsFromItsRequest) {
   hold_messages<Invalidation>(kAnyNode, reader_);
   run_for(config_.node.cluster.cache_lease / 2);
   grants.release_messages();
+  hide_revocations();
   EXPECT_LT(measure_write(), config_.node.cluster.cache_lease / 2 + 300ms);
 }
 
@@ -431,6 +443,45 @@ TEST_F(NodeLeaseScenario, FetchesObtainALeaseWithoutTheLeaseTrees) {
   run_for(200ms);  // The backups learn of reader_.
   read_version(reader_);
   EXPECT_TRUE(get_daemon(reader_).get_cache().has_lease(kShard));
+}
+
+TEST_F(NodeLeaseScenario, LateDirectLeaseCountsFromItsFetch) {
+  const Duration lease = config_.node.cluster.cache_lease;
+  hold_lease_cycles(reader_, kAnyNode);
+  run_for(2 * lease);
+  read_version(reader_);
+  run_for(200ms);  // The backups learn of reader_.
+  read_version(reader_);
+  run_for(lease * 5 / 8);
+  write_key(writer_);
+  hold_messages<BackupReadRequest>(reader_, kAnyNode);
+  MessageHold& replies = hold_messages<FetchReply>(owner_, reader_);
+  start_read(reader_);
+  hold_messages<FetchRequest>(reader_, owner_);
+  run_for(lease / 4);
+  replies.release_messages();
+  run_for(lease / 2);
+  EXPECT_TRUE(get_daemon(reader_).get_cache().has_lease(kShard));
+  run_for(lease / 4);
+  EXPECT_FALSE(get_daemon(reader_).get_cache().has_lease(kShard));
+}
+
+TEST_F(NodeLeaseScenario, SuspensionEndsADirectLease) {
+  const Duration duration = config_.node.cluster.cache_lease + 2s;
+  set_etcd_reachable(false);  // So reader_ stays a voter.
+  MessageHold& reports = hold_messages<LeaseReport>(reader_, kAnyNode);
+  run_for(duration);
+  read_version(reader_);
+  run_for(200ms);  // The backups learn of reader_.
+  read_version(reader_);
+  run_for(100ms);
+  ASSERT_NE(get_daemon(reader_).get_cache().find_readable_entry(0), nullptr);
+  get_daemon(reader_).suspend_host(duration);
+  partition_nodes({reader_}, duration);
+  reports.stop_holding();
+  const Version version = write_key(writer_);
+  run_for(duration + 1s);
+  EXPECT_EQ(read_version(reader_), version);
 }
 
 TEST_F(NodeLeaseScenario, DrainedNodeLapsesBeforeItStops) {

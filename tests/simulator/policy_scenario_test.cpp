@@ -116,24 +116,29 @@ TEST_F(SetTtlScenario, SharerThatMissedThePutDoesNotRenewItsOlderValue) {
   EXPECT_EQ(get_readable_version(get_daemon(reader_)), last_version);
 }
 
-// The owner delays a round while the previous one of the key is open and recent.
+// The owner delays a round while kMaxSentRoundsPerKey rounds of the key are open.
 TEST_F(SetTtlScenario, RoundThatMergesAPutAndAChangeBringsTheValue) {
+  constexpr Version kOpenRoundCount = 16;
   write_key(writer_);
   for (const NodeId node : {reader_, spares_[1], spares_[2], spares_[3], first_backup_, second_backup_})
     read_version(node);
-  hold_messages<InvalidationAnswer>(spares_[1], owner_);
+  MessageHold& answers = hold_messages<InvalidationAnswer>(spares_[1], owner_);
   Client client(*cluster_, get_daemon(owner_).get_host());
   const auto ignore_outcome = [](const auto& /*outcome*/) {};
-  const Version first_version = cluster_->checker.get_highest_version(0);
-  client.write_key({}, ignore_outcome);
+  const Version put_version = cluster_->checker.get_highest_version(0) + kOpenRoundCount + 1;
+  for (Version count = 0; count < kOpenRoundCount; ++count) start_write(owner_);
   client.write_key({}, ignore_outcome);
   // The Checker takes a change only of a version that it knows.
   const auto& put = cluster_->checker.get_writes().back();
   cluster_->checker.check_read(get_daemon(spares_[0]).get_index(), {}, {},
-                               {Status::kOk, first_version + 2, Checker::make_value(put)});
-  client.write_key(make_ttl_change(first_version + 2), ignore_outcome);
+                               {Status::kOk, put_version, Checker::make_value(put)});
+  client.write_key(make_ttl_change(put_version), ignore_outcome);
+  run_for(kStepDuration);
+  ASSERT_EQ(get_readable_version(get_daemon(reader_)), put_version - 1);
+  answers.release_messages();
   run_for(50ms);
-  EXPECT_EQ(get_readable_version(get_daemon(reader_)), first_version + 3);
+  EXPECT_EQ(get_readable_version(get_daemon(reader_)), put_version + 1);
+  read_version(reader_);  // The Checker compares the bytes.
 }
 
 class EvictionScenario : public Scenario {

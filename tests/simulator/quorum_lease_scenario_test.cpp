@@ -218,6 +218,7 @@ class LongCacheLeaseScenario : public VotingScenario {
 
 TEST_F(LongCacheLeaseScenario, WriteOutwaitsTheQuorumLeaseOfAnExpelledSharer) {
   hold_all_but_heartbeats(reader_);
+  hide_revocations();
   const TrueTime start_time = get_time();
   write_key(writer_);
   EXPECT_LT((get_time() - start_time) / 1ms,
@@ -226,7 +227,9 @@ TEST_F(LongCacheLeaseScenario, WriteOutwaitsTheQuorumLeaseOfAnExpelledSharer) {
 
 TEST_F(LongCacheLeaseScenario, ReadmissionRevivesNoCacheLease) {
   MessageHold& messages = hold_all_but_heartbeats(reader_);
+  MessageHold& revocations = hide_revocations();
   const Version version = write_key(writer_);
+  revocations.stop_holding();
   hold_messages<Invalidation>(kAnyNode, reader_);
   messages.stop_holding();
   EXPECT_TRUE(wait_until([&] { return get_state(reader_).quorum_lease.is_valid(); }, 2s));

@@ -206,6 +206,19 @@ TEST_F(DomainRestartScenario, SecondMemberOfAShardWaitsUntilItHasTwoOtherCopies)
   check_values(2);
 }
 
+TEST_F(DomainRestartScenario, SecondMemberOfAShardSavesNothingBeforeABackfill) {
+  config_.node.cluster.shard_count = 1;
+  start_with_values();
+  MessageHold& pages = hold_messages<protocol::BackfillPage>(kAnyNode, kAnyNode);
+  stop_for_restart(get_daemon(writer_).get_host(), {get_daemon(first_backup_).get_host()});
+  Daemon& daemon = get_daemon(second_backup_);
+  cluster_->drain_daemon(daemon, protocol::DrainPurpose::kRestart);
+  const auto is_saving = [&] { return !daemon.is_running() || daemon.get_node().is_save_due(); };
+  EXPECT_FALSE(cluster_->context.run_until(is_saving, config_.node.drain_timeout / 2));
+  pages.stop_holding();
+  EXPECT_TRUE(cluster_->context.run_until(is_saving, 30s));
+}
+
 TEST_F(DomainRestartScenario, CrashedNodeWithADiskLogCopiesOnlyTheChangedValues) {
   config_.node.persistence.is_enabled = true;
   config_.node.backfill_delay_min_bytes = 1;
@@ -230,6 +243,28 @@ TEST_F(DomainRestartScenario, LoadingNodesDoNotReportTheirShardsAsEmpty) {
   ASSERT_TRUE(
       cluster_->context.poll_until([&] { return cluster_->reports_full_replication(get_host_daemon(0)); }, 60s));
   check_values(0);
+}
+
+// A refusal would count toward data_lost.
+TEST_F(DomainRestartScenario, LoadingNodeRefusesNoBackfill) {
+  config_.node.cluster.shard_count = 1;
+  start_with_values();
+  const HostIndex host = get_daemon(first_backup_).get_host();
+  stop_for_restart(get_daemon(writer_).get_host(), {host});
+  Daemon& daemon = cluster_->start_daemon(host);
+  run_for(1s);
+  ASSERT_TRUE(daemon.get_status().is_loading_replicas);
+  bool has_answered = false;
+  hold_matching_messages([&](const RoutedMessage& routed) {
+    has_answered |= routed.origin == daemon.get_id() && std::holds_alternative<protocol::BackfillPage>(routed.message);
+    return false;
+  });
+  protocol::BackfillRequest request;
+  request.shard = kShard;
+  request.epoch = get_record().epoch;
+  deliver_message(*cluster_, {get_record().members.back().node, daemon.get_id(), request});
+  run_for(100ms);
+  EXPECT_FALSE(has_answered);
 }
 
 TEST_F(DomainRestartScenario, DomainWithHalfOfTheVotersIsNotSafeToStop) {

@@ -177,6 +177,15 @@ TEST_F(SpareScenario, ReplicasReturnToARestartedFailureDomain) {
   RecoveryChecks(*cluster_).check_stability();
 }
 
+// Equal replica counts alone would leave a seventh of the shards without a replica in that domain.
+TEST_F(SpareScenario, ReplicasReturnToASmallerFailureDomain) {
+  start_cluster(7, 3, 30);
+  drain_hosts({1, 4});
+  for (const HostIndex host : {1, 4}) cluster_->start_daemon(host);
+  cluster_->context.run_for(30s);
+  EXPECT_EQ(count_separated_shards(), config_.node.cluster.shard_count);
+}
+
 TEST_F(SpareScenario, NewNodeSoonGetsItsShareOfManyShards) {
   extra_host_count_ = 1;
   start_cluster(5, 6, 40, /*shards_per_node=*/120);

@@ -1,4 +1,5 @@
 // Failovers that must end within a few node leases although a member lacks etcd, the data or the list of sharers.
+#include "protocol/runtime/context.h"
 #include "scenario.h"
 
 namespace coblob::simulator {
@@ -27,6 +28,16 @@ TEST_F(StalledFailoverScenario, OwnerWithoutEtcdReplacesACrashedBackup) {
   disconnect_etcd(owner_);
   crash_node(first_backup_);
   expect_write_within(2 * config_.node.node_lease);
+  expect_full_replication();
+}
+
+TEST_F(StalledFailoverScenario, PeerStoresTheRecordIfNoRootReachesEtcd) {
+  disconnect_etcd(owner_);
+  disconnect_etcd(second_backup_);
+  const std::vector<NodeId> roots = get_daemon(owner_).get_node().get_context().map.get_root_candidates();
+  for (size_t rank = 0; rank < 3; ++rank) disconnect_etcd(roots[rank]);
+  crash_node(first_backup_);
+  write_key(writer_);
   expect_full_replication();
 }
 

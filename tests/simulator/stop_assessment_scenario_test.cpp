@@ -7,7 +7,8 @@ namespace coblob::simulator {
 namespace {
 
 TEST_F(Scenario, StopIsUnsafeIfAShardFitsOnNoOtherNode) {
-  // Each of the nine nodes has one shard, which takes 40% and then 60% of its memory.
+  // Each of the nine nodes has one shard, which takes 40%, 53% and 60% of its memory. At 53%, another one still
+  // fits in the memory for repairs.
   config_.node.cluster.shard_count = 3;
   config_.node.replica_bytes = 100'000;
   config_.keys = {"a", "b", "c", "d", "e", "f", "g", "h"};
@@ -16,7 +17,7 @@ TEST_F(Scenario, StopIsUnsafeIfAShardFitsOnNoOtherNode) {
   std::map<ShardId, KeyIndex> keys;
   for (KeyIndex key = 0; key < config_.keys.size(); ++key) keys[cluster_->context.get_shard(key)] = key;
   ASSERT_EQ(keys.size(), 3U);
-  for (const uint32_t value_size : {40'000, 60'000}) {
+  for (const uint32_t value_size : {40'000, 53'000, 60'000}) {
     for (const auto& [shard, key] : keys) {
       write_key(writer_, {.key = key, .value_size = 8});
       run_for(1s);

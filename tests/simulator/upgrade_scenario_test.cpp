@@ -154,6 +154,7 @@ TEST_F(UpgradeScenario, SilentDaemonOfTheEarlierReleasePreventsTheFinalizationUn
   start_unfinalized_cluster();
   restart_with_release({5}, kCurrentRelease);
   get_latest_daemon(5).get_loop().pause_now(20s);
+  cluster_->network.isolate_host(5, 1h);  // Its peers would send it the declaration.
   run_for(10s);
   ASSERT_FALSE(cluster_->log_monitor.get_voters().get_nodes().contains(get_latest_daemon(5).get_id()));
   finalize_upgrade(0, Status::kPermissionDenied);

@@ -96,6 +96,25 @@ TEST_F(WriteStallScenario, FormerRootDoesNotNameAFailedNodeAgain) {
   EXPECT_FALSE(cluster_->context.run_until([&] { return state.detector.is_responsive(reader_); }, 4s));
 }
 
+TEST_F(WriteStallScenario, FormerRootAnnouncesNoReportsOfItsEarlierCycles) {
+  start_with_cached_value();
+  const std::vector<NodeId> roots = get_daemon(writer_).get_node().get_context().map.get_root_candidates();
+  get_daemon(roots.front()).get_loop().pause_now(2s);
+  run_for(8s);
+  std::optional<protocol::LeaseAnnouncement> first_announcement;
+  hold_matching_messages([&](const RoutedMessage& routed) {
+    const auto* announcement = std::get_if<protocol::LeaseAnnouncement>(&routed.message);
+    if (announcement != nullptr && announcement->root == roots[3] && !first_announcement)
+      first_announcement = *announcement;
+    return false;
+  });
+  get_daemon(roots.front()).get_loop().pause_now(2s);
+  run_for(2s);
+  ASSERT_TRUE(first_announcement);
+  EXPECT_GT(first_announcement->cycle, 1U);
+  EXPECT_TRUE(first_announcement->summaries.empty());
+}
+
 // reader_ returns before its lapse is proved. Its next periodic notice is due after 1.9 s.
 TEST_F(WriteStallScenario, SharerThatReturnsGetsItsTermNoticeAtOnce) {
   start_with_cached_value();
