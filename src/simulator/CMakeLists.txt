@@ -7,7 +7,7 @@ target_link_libraries(coblob_etcd_model PUBLIC coblob_protocol)
 add_library(coblob_simulation STATIC
   blocking_readers.cpp checker.cpp client.cpp cluster.cpp cluster_operator.cpp connection_model.cpp context.cpp counter_workload.cpp
   daemon.cpp domain_monitor.cpp etcd_error_episode.cpp event_loop.cpp fault_injector.cpp host_control.cpp isolation_monitor.cpp
-  cpu_model.cpp machine_model.cpp new_key_stream.cpp read_floor.cpp tcp_model.cpp worker_pool.cpp write_backlog.cpp
+  backfill_model.cpp cpu_model.cpp machine_model.cpp new_key_stream.cpp read_floor.cpp tcp_model.cpp worker_pool.cpp write_backlog.cpp
   cache_node_load.cpp child_daemon.cpp child_faults.cpp child_network.cpp daemon_process.cpp
   key_history.cpp lapse_monitor.cpp load_config.cpp load_report.cpp load_simulation.cpp log_monitor.cpp
   metadata_store.cpp network.cpp node_fault_phase.cpp operator_error_phase.cpp packet_limiter.cpp

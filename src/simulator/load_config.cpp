@@ -38,6 +38,7 @@ SimulationConfig make_simulation_config(const LoadConfig& load) {
                           .max_event_count = std::numeric_limits<uint32_t>::max() / 2};
   config.child_count = load.cache_node_count;
   config.node = load.node;
+  if (load.shard_megabytes != 0) config.node.backfill_delay_min_bytes = 0;
   config.node.expected_node_count = load.node_count;
   config.node.cluster.shard_count = 8 * load.node_count;
   for (const LoadGroup& group : load.groups) {

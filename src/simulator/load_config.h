@@ -56,6 +56,7 @@ struct LoadConfig {
   std::optional<NewKeyLoad> new_keys;
   std::optional<MachineOptions> machines;
   uint32_t cache_node_count = 0;  // The hosts for a CacheNodeLoad.
+  uint32_t shard_megabytes = 0;   // Unless it is 0, a BackfillModel applies, and each shard counts as large.
 };
 
 // Replaces the load of config by one that fails as real machines do: each node reads keys of all owners and gets new

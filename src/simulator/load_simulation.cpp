@@ -44,6 +44,7 @@ LoadSimulation::LoadSimulation(LoadConfig config)
     if (group.is_subscribed) subscribe_readers(group);
   }
   cluster_.network.start_replay();
+  if (config_.shard_megabytes != 0) backfills_.emplace(cluster_, 1e6 * config_.shard_megabytes);
   if (machines_) {
     machines_->start_replay(std::move(steal_trace));
     update_background_load();

@@ -4,6 +4,7 @@
 #include <list>
 #include <set>
 
+#include "simulator/backfill_model.h"
 #include "simulator/blocking_readers.h"
 #include "simulator/load_config.h"
 #include "simulator/write_backlog.h"
@@ -27,6 +28,7 @@ class LoadSimulation {
   void exclude_host(HostIndex host) { excluded_hosts_.insert(host); }
 
   MachineModel* find_machine_model() { return machines_ ? &*machines_ : nullptr; }
+  BackfillModel* find_backfill_model() { return backfills_ ? &*backfills_ : nullptr; }
   Cluster& get_cluster() { return cluster_; }
   Daemon& get_daemon(HostIndex host) { return *cluster_.find_latest_daemon(host); }
   // Keys are named "GROUP/INDEX", and index 0 is the most popular. Member 0 is the owner.
@@ -72,6 +74,7 @@ class LoadSimulation {
   Context& context_;
   std::optional<MachineModel> machines_;
   std::optional<WriteBacklog> backlog_;  // From the start of the replay.
+  std::optional<BackfillModel> backfills_;
   const LoadGroup pool_group_{"new"};
   std::deque<BlockingReaders> readers_;
   std::deque<Client> writers_;

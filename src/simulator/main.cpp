@@ -123,6 +123,8 @@ CLI::App* add_load_command(CLI::App& app, LoadOptions& options) {
       ->check(CLI::NonNegativeNumber);
   command->add_option("--write-scale", options.machines.write_scale, "Factor on the reference write rates")
       ->check(CLI::Range(0.0, 10.0));
+  command->add_option("--shard-megabytes", config.shard_megabytes, "Backfills last as long as with shards of this size")
+      ->check(CLI::Range(0, 100'000));
   auto* trace = command->add_option("--delay-trace", config.trace.source,
                                     "Replaces the busy hosts: a file, \"generated\" or \"none\"");
   auto* steal =
@@ -186,6 +188,8 @@ int run_load_command(const LoadOptions& options) {
   cache_nodes.start_warm_nodes(options.cache_node_count);
   simulation.run_for(warmup);
   cache_nodes.take_report();
+  BackfillModel* backfills = simulation.find_backfill_model();
+  if (backfills != nullptr) backfills->take_totals();
   if (config.cache_node_count != 0) {
     const Duration join_duration = std::max<Duration>(duration * 3 / 4, duration - 5s);
     cache_nodes.schedule_joins(options.joining_cache_node_count, join_duration);
@@ -210,6 +214,12 @@ int run_load_command(const LoadOptions& options) {
     return EXIT_FAILURE;
   }
   fmt::print("{}", format_load_report(report));
+  if (backfills != nullptr) {
+    const BackfillTotals totals = backfills->take_totals();
+    fmt::print("backfills copied {:.1f} GB and have {:.1f} GB left; mean of {:.1f} shards with an incomplete replica\n",
+               totals.copied_bytes / 1e9, totals.pending_bytes / 1e9,
+               to_seconds(totals.incomplete_time) / to_seconds(duration));
+  }
   if (!config.trace.source.empty()) print_trace_figures(config, report, warmup, duration);
   if (config.cache_node_count != 0)
     fmt::print("\ncache-only nodes: {}{}", format_load_report(cache_report), cache_nodes.format_parents());
