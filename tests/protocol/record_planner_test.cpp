@@ -39,6 +39,11 @@ struct Situation : TestNode {
     set_complete({1, 2});
     shard.awaited_replica = {NodeId{3}, context.now - wait};
   }
+  void await_slow_member(CapacityLevel level) {
+    await_third_member(5s);
+    shard.awaited_replica = {NodeId{3}, context.now - 5s, /*was_slow=*/true};
+    context.health.record_cluster_health(NodeId{5}, {make_levels({3}, level)});
+  }
   // Node 1 has taken over without the data, and no holder has it.
   void exhaust_sources() {
     change_members({1, 4, 5});
@@ -215,6 +220,34 @@ TEST(RecordPlannerTest, OwnerRecordsTheStateOfReplication) {
        "end wait"},
       {"backfill delay is over", 1, [](Situation& s) { s.await_third_member(30s); },
        "end wait"},
+  });
+}
+
+TEST(RecordPlannerTest, OwnerAwaitsASlowMember) {
+  check_plans({
+      {"slow backup of a large shard", 1,
+       [](Situation& s) { s.shard.byte_count = 64 << 20; s.set_slow(3); s.propose_move(3, 0); },
+       "keep 1 2, ask 4 5; await 3"},
+      {"slow owner of a large shard", 2,
+       [](Situation& s) { s.shard.byte_count = 64 << 20; s.set_slow(1); s.propose_move(1, 0); },
+       "keep 2 3, ask 4 5; await 1"},
+      {"it is still slow", 1, [](Situation& s) { s.await_slow_member(CapacityLevel::kSlow); },
+       "delay backfill"},
+      {"it is still weak", 1, [](Situation& s) { s.await_slow_member(CapacityLevel::kWeak); },
+       "delay backfill"},
+      {"it is only strained", 1, [](Situation& s) { s.await_slow_member(CapacityLevel::kStrained); },
+       "keep 1 2, ask 3; delay backfill"},
+      {"it is still slow, and so is a second member", 1,
+       [](Situation& s) { s.await_slow_member(CapacityLevel::kSlow); s.set_slow(2); },
+       "end wait"},
+      {"it is weak, and a second member is slow", 1,
+       [](Situation& s) {
+         s.await_slow_member(CapacityLevel::kWeak);
+         CapacityLevels levels = make_levels({2});
+         levels.raise_level(NodeId{3}, CapacityLevel::kWeak);
+         s.context.health.record_cluster_health(NodeId{5}, {levels});
+       },
+       "keep 1 2, ask 3; delay backfill"},
   });
 }
 

@@ -224,6 +224,53 @@ TEST_F(SlowNodeScenario, LateNodeKeepsItsRefillsAndRegainsShardsOneAtATime) {
   EXPECT_GE(replica_count, 3);
 }
 
+// A joiner copies a shard in 4 s.
+class LargeShardScenario : public SlowNodeScenario {
+ protected:
+  static constexpr uint32_t kShardMegabytes = 100;
+  static constexpr double kShardBytes = kShardMegabytes * 1e6;
+
+  void SetUp() override {
+    simulation_.emplace(LoadConfig{.node_count = kNodeCount, .shard_megabytes = kShardMegabytes});
+    simulation_->exclude_host(kSlowHost);
+    simulation_->run_for(500ms);
+    get_network().delay_host(kSlowHost, 150ms, 1h);
+    simulation_->run_for(11s);
+    ASSERT_EQ(get_slow_host_status().replica_count, 0);
+  }
+
+  BackfillTotals take_totals() { return simulation_->find_backfill_model()->take_totals(); }
+};
+
+TEST_F(LargeShardScenario, SlowNodeThatRecoversRejoinsWithItsReplicas) {
+  get_network().delay_host(kSlowHost, 0ms, 0ms);
+  expect_unaffected_hosts(simulation_->run_for(16s), 500ms);
+  EXPECT_EQ(get_slow_host_status().replica_count, 24);
+  const BackfillTotals totals = take_totals();
+  EXPECT_LT(totals.copied_bytes, kShardBytes);
+  EXPECT_EQ(totals.pending_bytes, 0);
+}
+
+TEST_F(LargeShardScenario, ShardsOfANodeThatStaysSlowAreCopiedAfterTheBackfillDelay) {
+  simulation_->run_for(20s);
+  EXPECT_EQ(take_totals().copied_bytes, 0);
+  simulation_->run_for(25s);
+  const BackfillTotals totals = take_totals();
+  EXPECT_GE(totals.copied_bytes, 23.9 * kShardBytes);
+  EXPECT_EQ(get_slow_host_status().replica_count, 0);
+}
+
+TEST_F(LargeShardScenario, SecondSlowMemberEndsTheBackfillDelay) {
+  Cluster& cluster = simulation_->get_cluster();
+  ShardId shard{};
+  while (cluster.get_assignment(shard).update.record.is_fully_replicated()) ++shard;
+  const NodeId second_member = cluster.get_assignment(shard).members[1];
+  get_network().delay_host(cluster.get_daemon(second_member).get_host(), 150ms, 1h);
+  // The delay would last for at least 4 s more.
+  simulation_->run_for(15s);
+  EXPECT_GT(take_totals().copied_bytes, kShardBytes);
+}
+
 // The rounds of 40 nodes are direct, unless their budget is zero.
 TEST(WeakSharerTest, GetsEachRoundOnceAndFromFewNodes) {
   constexpr HostIndex kWeakHost = 5;

@@ -30,7 +30,10 @@ void Balancer::run_timers(bool is_elected) {
   estimator_.add_measurements(table);
   MoveRequest request{context_.map.get_shards(), estimator_.get_shard_weights()};
   for (const auto& [shard, pending] : pending_moves_) request.pending_moves[shard] = pending.move;
-  if (is_balance_due) request.allowances = compute_allowances(table);
+  if (is_balance_due) {
+    count_awaited_replicas(table);
+    request.allowances = compute_allowances(table);
+  }
   request.refused_shards = refused_shards_;
   request.first_shard = random_() % request.shards.size();
   for (const auto& [shard, move] : plan_moves(std::move(table), std::move(request))) propose_move(shard, move);
@@ -62,6 +65,19 @@ void Balancer::expire_moves() {
     }
     if (context_.now >= move.expiry) refused_shards_.insert(shard);
     next = record.epoch != move.epoch || context_.now >= move.expiry ? pending_moves_.erase(next) : std::next(next);
+  }
+}
+
+// A node that was slow may rejoin its shards until their joiners are complete. Evening out would then need reversing.
+void Balancer::count_awaited_replicas(PlacementTable& table) {
+  for (const auto& [shard, revision, record] : context_.map.get_shards()) {
+    const NodeId replaced_node = record.find_replaced_member();
+    if (replaced_node == kNoNode || !formerly_weak_nodes_.contains(replaced_node)) continue;
+    record_gain(replaced_node);
+    for (const ShardMember& member : record.members) {
+      if (member.join_epoch == record.membership_epoch && table.find_node(member.node) != nullptr)
+        ++table.get_node(member.node).outgoing_count;
+    }
   }
 }
 

@@ -29,6 +29,7 @@ class Balancer {
   Duration get_move_timeout() const { return 2 * context_.config.node_lease + context_.get_retry_timeout(2); }
   void expire_moves();
   std::map<NodeId, Allowance> compute_allowances(const PlacementTable& table);
+  void count_awaited_replicas(PlacementTable& table);
   void record_gain(NodeId node);
   void propose_move(ShardId shard, const Move& move);
 

@@ -79,7 +79,8 @@ void Reconfigurator::reconfigure_shard(ShardId id, LocalShard& shard) {
     changes_.erase(id);
   }
   if (plan.ends_replica_wait) awaited_replicas_.erase(id);
-  if (plan.new_awaited_node != kNoNode) awaited_replicas_[id] = {plan.new_awaited_node, context_.now};
+  if (plan.new_awaited_node != kNoNode)
+    awaited_replicas_[id] = {plan.new_awaited_node, context_.now, context_.health.is_slow(plan.new_awaited_node)};
   if (plan.search) run_search(id, *plan.search);
   const bool is_proposed = !can_propose(id);
   if (table_.is_owner(id)) {

@@ -145,6 +145,7 @@ class Planner {
     if (context_.health.is_slow(record_.get_owner()) && (record_.is_fully_replicated() || record_.is_intent()) &&
         shard_.change_age < context_.get_retry_timeout(1)) {
       std::erase(nodes, record_.get_owner());
+      await_replica(record_.get_owner());
       plan_.search = {std::move(nodes), context_.get_healthy_nodes()};
     } else {
       plan_.record = record_.make_successor(nodes);
@@ -166,7 +167,11 @@ class Planner {
     std::erase(nodes, shard_.move->from);
     if (!shard_.complete_members.contains_all(NodeSet(nodes))) return;
     plan_.search = {std::move(nodes), context_.get_healthy_nodes()};
-    if (!context_.health.is_slow(shard_.move->from)) plan_.search->candidates -= context_.health.get_weak_nodes();
+    if (context_.health.is_slow(shard_.move->from)) {
+      await_replica(shard_.move->from);
+    } else {
+      plan_.search->candidates -= context_.health.get_weak_nodes();
+    }
   }
 
   void replace_member_without_memory() {
@@ -192,10 +197,16 @@ class Planner {
     const bool is_known = shard_.awaited_replica && shard_.awaited_replica->node == replaced_node;
     if (!is_known && is_restarting) plan_.new_awaited_node = replaced_node;
     const Duration wait = is_known ? context_.now - shard_.awaited_replica->removal_time : Duration::zero();
-    plan_.delays_backfill = (is_known || is_restarting) && can_await_replica(replaced_node, wait);
-    plan_.ends_replica_wait = shard_.awaited_replica && !plan_.delays_backfill && !is_restarting;
     const NodeId holder = context_.map.get_successor(replaced_node);
-    if (!plan_.delays_backfill || !context_.get_healthy_nodes().contains(holder)) return;
+    const bool is_healthy = context_.get_healthy_nodes().contains(holder);
+    const bool was_slow = is_known && shard_.awaited_replica->was_slow && holder == replaced_node;
+    // A second slow member can leave only after a backfill, which is shortest on a holder that is no longer slow.
+    const bool has_slow_member = !(NodeSet(record_.get_nodes()) & context_.health.get_slow_nodes()).empty();
+    plan_.delays_backfill = (is_known || is_restarting) && can_await_replica(replaced_node, wait) &&
+                            (!has_slow_member || (was_slow && is_healthy));
+    plan_.ends_replica_wait = shard_.awaited_replica && !plan_.delays_backfill && !is_restarting;
+    if (!plan_.delays_backfill || !is_healthy) return;
+    if (was_slow && !has_slow_member && context_.health.is_weak(holder)) return;
     // A node counts as responsive for one lease after its last message.
     if (holder == replaced_node && wait < 2 * context_.detector.get_responsiveness_timeout()) return;
     plan_.search = {record_.get_nodes(), NodeSet(std::vector{holder})};
@@ -213,9 +224,7 @@ class Planner {
     const NodeSet members(record_.get_nodes());
     NodeSet draining_nodes = members & map.get_draining_nodes();
     if (!is_restarting && map.get_draining_nodes().contains(holder)) draining_nodes.insert(holder);
-    // A second slow member can leave only once the joiner is complete.
-    if (!draining_nodes.empty() || shard_.is_draining || !(members & context_.health.get_slow_nodes()).empty())
-      return false;
+    if (!draining_nodes.empty() || shard_.is_draining) return false;
     const bool is_loading = holder != node && !context_.detector.is_presumed_dead(holder);
     return shard_.is_complete && !members.contains(holder) &&
            record_.get_join_epoch(self_) != record_.membership_epoch &&

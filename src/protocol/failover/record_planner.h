@@ -7,10 +7,11 @@
 namespace coblob::protocol {
 
 // A removed member that is expected to return with its replica: it restarts, or the shard is large and it may only be
-// paused or have crashed with a disk log.
+// paused, be slow for a few seconds, or have crashed with a disk log.
 struct AwaitedReplica {
   NodeId node = kNoNode;
   Time removal_time;
+  bool was_slow = false;
 };
 
 // What this node knows about one of its shards, besides the record.
