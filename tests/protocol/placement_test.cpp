@@ -67,7 +67,6 @@ struct MemberCase {
   Numbers alternatives, slow_nodes, data_sources, reserved_nodes;
   std::map<NodeId, MemoryFit> known_fits;
   std::map<uint32_t, int> replica_counts;
-  std::map<uint32_t, int> incomplete_replica_counts;
   uint64_t shard_bytes = 100;
 };
 
@@ -89,8 +88,6 @@ PlacementTable make_table(const MemberCase& row) {
   PlacementTable table(map, replica_count / kReplicaCount, memory, map.get_roster(), make_levels(row.slow_nodes));
   for (NodeId node{1}; node <= row.node_count; ++node)
     table.get_node(node).load.replica_count = get_value(row.replica_counts, node, kReplicasPerNode);
-  for (const auto& [node, count] : row.incomplete_replica_counts)
-    table.get_node(NodeId{node}).load.incomplete_replica_count = count;
   return table;
 }
 
@@ -149,13 +146,6 @@ TEST(PlacementTest, ChoiceOfAMember) {
        .candidates = {4, 5},
        .expected = 5,
        .replica_counts = {{4, 26}}},
-      {.name = "a short queue of backfills before a low count of replicas",
-       .node_count = 6,
-       .domain_count = 6,
-       .candidates = {4, 5},
-       .expected = 4,
-       .replica_counts = {{4, 26}, {5, 4}},
-       .incomplete_replica_counts = {{5, 4}}},
       {.name = "shares follow the memory",
        .node_count = 6,
        .domain_count = 6,

@@ -163,8 +163,6 @@ void ClusterMap::add_load(const ShardRecord& record, int increment) {
   for (const ShardMember& member : record.members) {
     NodeLoad& load = loads_[member.node];
     load.replica_count += increment;
-    if (!record.is_fully_replicated() && member.join_epoch == record.membership_epoch)
-      load.incomplete_replica_count += increment;
     if (member.node == record.get_owner()) load.owned_shard_count += increment;
     if (load.owned_shard_count > 0) {
       owners_.insert(member.node);

@@ -15,7 +15,6 @@ namespace coblob::protocol {
 struct NodeLoad {
   int owned_shard_count = 0;
   int replica_count = 0;
-  int incomplete_replica_count = 0;  // Of the shards that it has joined last, and that are not fully replicated yet.
 };
 
 struct NodeDeletions {

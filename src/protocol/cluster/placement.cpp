@@ -10,8 +10,6 @@ namespace {
 // Each spare is a new heartbeat peer of the other members. So the shards that keep the same members form this many
 // batches, with one spare for each. Fewer batches would give a spare over a twelfth of a failed node's replicas.
 constexpr size_t kSpareBatchCount = 4;
-// A joiner copies this many shards at a time.
-constexpr int kBackfillsPerJoiner = 4;
 
 // In the reference load, the reads and writes of a node's own workers cost it this multiple of its share of the shards.
 constexpr double kUnmovableLoad = 1.5;
@@ -149,8 +147,7 @@ std::optional<MemberChoice> choose_member(const PlacementTable& table, const Mem
     return std::tuple(RuleCost(std::max(fit, MemoryFit::kFull), conflicts.leaves_one_domain()),
                       std::max(node.level, CapacityLevel::kStrained), !request.reserved_nodes.contains(node.id),
                       fit >= MemoryFit::kFull, conflicts.same_domain_count, !request.data_sources.contains(node.id),
-                      node.level, node.load.incomplete_replica_count / kBackfillsPerJoiner, fit,
-                      conflicts.neighbor_count, !request.fellow_members.contains(node.id),
+                      node.level, fit, conflicts.neighbor_count, !request.fellow_members.contains(node.id),
                       std::max(table.count_excess_replicas(node), request.min_excess_count));
   };
   std::optional<decltype(get_cost({}, {}))> best_cost;
