@@ -8,8 +8,6 @@ constexpr Allowance kAllowance{.replica_count = 4, .handover_count = 1};
 constexpr size_t kShardsPerAllowance = 32;
 // Only one of this many runs moves shards for balance.
 constexpr int kRunsPerBalance = 4;
-// While other nodes are weak, one that was weak within this time is likely to relapse.
-constexpr Duration kHandoverDelay = 30s;
 
 }  // namespace
 
@@ -48,8 +46,6 @@ void Balancer::record_failures() {
   const NodeSet& weak_nodes = context_.health.get_weak_nodes();
   formerly_weak_nodes_ |= weak_nodes;
   formerly_weak_nodes_ &= roster;
-  weak_times_.raise_times(weak_nodes, context_.now);
-  weak_times_.erase_times_before(context_.now - kHandoverDelay);
   context_.health.erase_memory_rows(context_.map.get_ended_nodes());
   // The score of a weak node has a backoff.
   for (const NodeId node : (previous_members_ - context_.map.get_members() - weak_nodes).to_vector())
@@ -118,7 +114,6 @@ std::map<NodeId, Allowance> Balancer::compute_allowances(const PlacementTable& t
         formerly_weak_nodes_.contains(node)
             ? Allowance{factor, factor}
             : Allowance{factor * kAllowance.replica_count - backfill_counts[node], factor * kAllowance.handover_count};
-    if (table.get_weak_fraction() > 0 && weak_times_.get_time(node) != kDistantPast) allowance.handover_count = 0;
   }
   return allowances;
 }

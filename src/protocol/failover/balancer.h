@@ -43,7 +43,6 @@ class Balancer {
   NodeSet previous_members_;
   std::map<NodeId, RelapseBackoff> backoffs_;  // Of the nodes that have lost all their shards.
   NodeSet formerly_weak_nodes_;
-  NodeTimes weak_times_;    // When those were last weak, within kHandoverDelay.
   NodeTimes gain_times_;    // When those last got a shard.
   NodeSet relieved_nodes_;  // The slow nodes of the last run.
   uint64_t run_count_ = 0;
