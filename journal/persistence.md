@@ -87,6 +87,57 @@ samples. With three logs on the disk it was about 30% above. The sync itself has
 At 85% of `memory.replicas`, with values of 1 MiB, the background load of a log took 0.64-0.98 times `dd`, and that of a saved file 0.68-1.12 times. The socket
 listened after 0.04-0.13 s. Sampled resident memory plus the page cache of the files peaked at 1,233 of 2,048 MiB. No run had a cgroup limit.
 
+### Profiles
+
+The machine had a load average of 25 to 175 for these, so they compare CPU time, or builds that took turns within one run.
+
+| Guess | Finding |
+|---|---|
+| The log delays the control thread | No. Under the reference rates on four nodes, `perf` put about 0.5% of that thread's samples in the log and the flush tracker. |
+| The disk thread disturbs the others | It took 9% as much CPU time as the control thread. Three quarters of that allocated, filled, wrote back and dropped pages of the page cache. |
+| File metadata slows the sync | No. The two `stat` calls before a write and the one after it take 10 to 30 µs with cold caches. |
+| The probe favors the ordinary put, which follows no idle time | Hardly: one after a sync took 10 to 40 µs more. But it hid the worse case. In a series of equal calls an ordinary put takes 150 µs, because its threads poll, and a durable one took 1.7 times the target. |
+| Messages | Each backup sent a report before its flush too, because it had forgotten its last one. That woke the owner twice for nothing. |
+| Wake-ups | A trace of the system calls shows six more threads in sequence than for an ordinary put, or ones that sleep where that polls: the backup, its disk thread, the backup again, the owner, the gateway and the caller. |
+
+| Change | Before | After |
+|---|---|---|
+| `O_DIRECT` from one buffer of 4 MiB: CPU time of the disk thread per byte, values of 16 kB, ns | 0.88, 0.72, 0.84 | 0.45, 0.45, 0.38 |
+| The same with values of 8 MiB | 0.75, 0.59, 0.74 | 0.40, 0.35, 0.31 |
+| The same: MB/s of a node with values of 16 kB; 8 MiB | 88, 184, 147; 177, 257, 123 | 80, 120, 192; 182, 229, 207 |
+
+The next table replaces `fdatasync` by a sleep of 290 µs, because other jobs used the disk. It has durable puts in µs, as the median and range of five rounds.
+Busy cores make wake-ups cheap and stop most polling, so it understates the last two changes.
+
+| Build, each with the earlier changes | Alternating with other calls | In a series |
+|---|---|---|
+| Before | 824 (796-842) | 732 (695-756) |
+| `O_DIRECT`, and no report before an awaited flush | 797 (696-848) | 691 (591-771) |
+| The control thread polls for up to 1.5 ms while an operation waits for a disk | 724 (672-790) | 623 (613-702) |
+| The disk thread polls between consecutive batches | 748 (719-771) | 655 (605-659) |
+
+Two designs were not built. Asynchronous I/O from the control thread would save one wake-up, but its submission can block on a stalled file system.
+Logging an entry before its commit would save the round trip, but a recovery could then publish a write that never committed.
+
+### Recovery in a memory cgroup
+
+Three nodes at 85% of `memory.replicas`, after 0.75 overwrites per blob, each in a cgroup of `memory.total` plus 64 MiB, which is the least that the daemon
+accepts. One run each on four busy cores. The peak covers the load, the salvage and the new checkpoints. No process was killed.
+
+| Values | `memory.total` | Rate of the log / `dd` | Peak / `memory.total` | Rate of the saved file / `dd` | Peak with its save |
+|---|---|---|---|---|---|
+| 50 MB | 1 GiB | 2.60, 0.98, 0.78 | 0.71 | 1.43, 1.36, 0.51 | 1.01 |
+| 1 MiB | 1 GiB | 2.35, 1.30, 1.77 | 0.63 | 1.40, 1.04, 0.77 | 0.97 |
+| 4,000 B | 512 MiB | 1.16, 0.88, 0.66 | 0.67 | 0.65, 0.59, 0.49 | 0.99 |
+| 100 B | 256 MiB | 0.14, 0.34, 0.18 | 0.81 | 0.09, 0.08, 0.19 | 0.88 |
+
+A save leaves its file in the page cache, which the kernel can reclaim. Values of 100 bytes miss the target of half of the disk's rate.
+
+### A handover hid the failed disks
+
+`test_failing_disks.py` failed in 2 of about 60 runs on busy cores. The balancer moved a shard shortly before the timeout of a refused put. The new owner had no report
+yet and said `unavailable`, which replaced the refusal that named the disks. The gateway now keeps that one.
+
 ## Power cuts
 
 `tests/promises/power_loss.py` on five virtual machines of two cores, whose disks dropped all unsynced writes. One run each, with a `max_lag`
