@@ -215,7 +215,7 @@ TEST_F(DiskLogTest, LogThatReplacesTheDirectoryIsNeitherExtendedNorDeleted) {
 TEST_F(DiskLogTest, BatchesThatEndAtAnyOffsetOfABlockOrOfTheBufferAreContiguous) {
   std::string expected_bytes;
   const auto make_batch = [&expected_bytes](size_t value_size) {
-    const auto batch = std::make_shared<DiskBatch>(1, expected_bytes.size());
+    auto batch = std::make_shared<DiskBatch>(1, expected_bytes.size());
     add_entry(*batch, 1, "a", std::string(value_size, static_cast<char>('a' + value_size % 26)));
     return batch;
   };
