@@ -56,10 +56,7 @@ DiskLogWriter::DiskLogWriter(asio::io_context& io_context, std::filesystem::path
 }
 
 void DiskLogWriter::write_batch(std::shared_ptr<protocol::DiskBatch> batch, std::function<void(std::string)> callback) {
-  has_batch_ = true;
   asio::post(thread_, [this, batch = std::move(batch), report = lifetime_.guard(std::move(callback))]() mutable {
-    has_batch_ = false;
-    poll_predictor_.record_wait(read_clock() - idle_start_);
     std::string failure = store_batch(*batch);
     const std::vector<uint64_t> obsolete_segments =
         failure.empty() ? batch->obsolete_segments : std::vector<uint64_t>();
@@ -67,8 +64,6 @@ void DiskLogWriter::write_batch(std::shared_ptr<protocol::DiskBatch> batch, std:
     asio::post(io_context_, [report = std::move(report), failure = std::move(failure)]() mutable { report(failure); });
     // A segment that remains is deleted after the next start.
     for (const uint64_t segment : obsolete_segments) unlink(get_segment_path(directory_, segment).c_str());
-    idle_start_ = read_clock();
-    poll_predictor_.poll_until(idle_start_ + poll_predictor_.get_poll_time(), [this] { return has_batch_.load(); });
   });
 }
 

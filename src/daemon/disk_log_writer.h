@@ -2,14 +2,12 @@
 
 #include <asio/io_context.hpp>
 #include <asio/thread_pool.hpp>
-#include <atomic>
 #include <cstdlib>
 #include <filesystem>
 #include <functional>
 
 #include "platform/file_descriptor.h"
 #include "platform/lifetime.h"
-#include "platform/poll_predictor.h"
 #include "protocol/format/disk_log_format.h"
 
 namespace coblob::daemon {
@@ -47,9 +45,6 @@ class DiskLogWriter {
   bool is_direct_ = false;  // segment_ has O_DIRECT.
   // Between batches, it starts with the bytes of the last partial block of segment_.
   const std::unique_ptr<std::byte[], BufferDeleter> buffer_;
-  std::atomic<bool> has_batch_ = false;  // One is posted to thread_ and has not started.
-  PollPredictor poll_predictor_;
-  Time idle_start_;
   Lifetime lifetime_;
   asio::thread_pool thread_{1};
 };
