@@ -96,9 +96,9 @@ The machine had a load average of 25 to 175 for these, so they compare CPU time,
 | The log delays the control thread | No. Under the reference rates on four nodes, `perf` put about 0.5% of that thread's samples in the log and the flush tracker. |
 | The disk thread disturbs the others | It took 9% as much CPU time as the control thread. Three quarters of that allocated, filled, wrote back and dropped pages of the page cache. |
 | File metadata slows the sync | No. The two `stat` calls before a write and the one after it take 10 to 30 µs with cold caches. |
-| The probe favors the ordinary put, which follows no idle time | Hardly: one after a sync took 10 to 40 µs more. But it hid the worse case. In a series of equal calls an ordinary put takes 150 µs, because its threads poll, and a durable one took 1.7 times the target. |
+| The probe favors the ordinary put, which follows no idle time | Hardly: in quiet rounds, one after a sync took 10 to 40 µs more. But it hid the worse case. In a series of equal calls an ordinary put takes 150 µs, because its threads poll, and a durable one took 1.7 times the target. |
 | Messages | Each backup sent a report before its flush too, because it had forgotten its last one. That woke the owner twice for nothing. |
-| Wake-ups | A trace of the system calls shows six more threads in sequence than for an ordinary put, or ones that sleep where that polls: the backup, its disk thread, the backup again, the owner, the gateway and the caller. |
+| Wake-ups | A trace of the system calls shows them in sequence: the backup and its disk thread before the sync, and after it the backup, the owner, the gateway and the caller. |
 
 | Change | Before | After |
 |---|---|---|
@@ -114,7 +114,7 @@ Busy cores make wake-ups cheap and stop most polling, so it understates the last
 | Before | 824 (796-842) | 732 (695-756) |
 | `O_DIRECT`, and no report before an awaited flush | 797 (696-848) | 691 (591-771) |
 | The control thread polls for up to 1.5 ms while an operation waits for a disk | 724 (672-790) | 623 (613-702) |
-| The disk thread polls between consecutive batches | 748 (719-771) | 655 (605-659) |
+| The disk thread polls too (reverted: "Let the disk thread poll between consecutive batches") | 748 (719-771) | 655 (605-659) |
 
 Two designs were not built. Asynchronous I/O from the control thread would save one wake-up, but its submission can block on a stalled file system.
 Logging an entry before its commit would save the round trip, but a recovery could then publish a write that never committed.
