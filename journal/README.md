@@ -230,7 +230,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A fork test inherited a lock of AddressSanitizer](fork-test-inherited-a-sanitizer-lock.md)
 - [A forked child kept the inherited mirror](forked-child-resources.md)
 - [A forwarded pull without a value crashed the daemon](forwarded-pull-without-a-value.md)
-- [A full cluster that loses a node refuses deletes](full-cluster-refuses-deletes.md)
+- [A full cluster that lost a node refused deletes](full-cluster-refuses-deletes.md)
 - [Writes failed at once while `memory.staging` was in use](full-staging-refused-writes.md)
 - [Three gaps in the first identity checks](gaps-in-the-etcd-identities.md)
 - [A handover to a member that had just failed left keys unavailable](handover-to-failed-member.md)

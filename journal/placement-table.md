@@ -48,4 +48,4 @@ No node ended above 94%. `coblob_simulator load` on 128 nodes for 30 s, with thr
 - A slow node keeps its backups if it is the only one of the second domain.
 
 **Open.** The initial placement precedes the first reports, so a small node has an equal share until the balancer has moved it. No standby is
-named in advance. A cluster without any room [still refuses deletes](full-cluster-refuses-deletes.md).
+named in advance. A cluster without any room [still refused deletes](full-cluster-refuses-deletes.md).

@@ -226,7 +226,7 @@ std::vector<std::string> list_readiness_failures(const NodeStatus& status, const
     causes.push_back(fmt::format("{} shards have no complete replica and answer data_lost", status.lost_shard_count));
   if (status.read_only_shard_count > 0) {
     causes.push_back(
-        fmt::format("{} shards refuse writes, because no third node has room for them", status.read_only_shard_count));
+        fmt::format("{} shards refuse writes, because they have no third member", status.read_only_shard_count));
   }
   if (!status.persistence.failure.empty()) causes.push_back("cannot write the disk log: " + status.persistence.failure);
   if (problems.has_etcd_space_alarm) causes.emplace_back(kSpaceAlarmText);

@@ -1,6 +1,4 @@
 // Failures in a cluster whose remaining nodes have no memory for three copies.
-#include <gtest/gtest-spi.h>
-
 #include "scenario.h"
 #include "simulator/recovery_checks.h"
 
@@ -399,20 +397,34 @@ INSTANTIATE_TEST_SUITE_P(TwoCrashes, FullMemoryScenario,
                                          FullClusterCase{5, 96, {3, 4}, CrashKind::kProcess, false},
                                          FullClusterCase{4, 96, {1, 2}, CrashKind::kProcess, false}));
 
-// A known issue.
-using FullMemoryIssue = FullMemoryScenario;
-
-TEST_P(FullMemoryIssue, DeletesFreeTheMemoryForARepair) {
-  int refused_delete_count = 0;
-  for (const KeyIndex key : std::span(stored_keys_).first(20)) {
+// Three nodes remain, so each shard can have three members.
+class FullWritableScenario : public FullMemoryScenario {
+ protected:
+  Status write_key(KeyIndex key, std::optional<uint32_t> value_size) {
     const Future<WriteOutcome> write(cluster_.context);
-    client_.write_key({.key = key, .value_size = std::nullopt}, write.get_callback());
-    if (write.wait_for_outcome().status != Status::kOk) ++refused_delete_count;
+    client_.write_key({.key = key, .value_size = value_size}, write.get_callback());
+    return write.wait_for_outcome().status;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_delete_count, 0), "refused_delete_count");
+};
+
+TEST_P(FullWritableScenario, DeletesFreeTheMemoryForARepair) {
+  for (const KeyIndex key : std::span(stored_keys_).first(kKeyCount / 2))
+    ASSERT_STREQ(get_status_name(write_key(key, std::nullopt)), "ok") << "key " << key;
+  recovery_.wait_for_full_replication();
 }
 
-INSTANTIATE_TEST_SUITE_P(TwoCrashes, FullMemoryIssue, testing::Values(FullClusterCase{5, 80, {3, 4}}));
+TEST_P(FullWritableScenario, OverwritesStayWithinTheMemoryOfMembersWithoutACopy) {
+  for (const KeyIndex key : stored_keys_) {
+    const Status status = write_key(key, kValueSize);
+    ASSERT_TRUE(status == Status::kOk || status == Status::kOutOfMemory) << get_status_name(status);
+  }
+  cluster_.context.run_for(1s);
+  for (Daemon* daemon : cluster_.get_running_daemons())
+    EXPECT_LE(daemon->get_status().replica_bytes, cluster_.context.config.node.replica_bytes * 9 / 8);
+}
+
+INSTANTIATE_TEST_SUITE_P(TwoCrashes, FullWritableScenario,
+                         testing::Values(FullClusterCase{5, 80, {3, 4}}, FullClusterCase{5, 96, {3, 4}}));
 
 }  // namespace
 }  // namespace coblob::simulator

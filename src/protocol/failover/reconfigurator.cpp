@@ -148,7 +148,7 @@ bool Reconfigurator::finish_pass(PendingChange& change) {
   const bool have_all_answered = std::exchange(change.unanswered_spares, {}).empty();
   if (!have_all_answered) ++change.pass_count;
   if (have_all_answered) change.answer_deadline = kDistantFuture;
-  if (have_all_answered && !change.known_fits.empty()) change.second_member_purpose = SparePurpose::kLeaseGrantor;
+  if (have_all_answered && !change.known_fits.empty()) change.repair_purpose = SparePurpose::kLeaseGrantor;
   std::erase_if(change.known_fits, [&](const auto& entry) { return !change.accepted_spares.contains(entry.first); });
   return have_all_answered;
 }
@@ -193,10 +193,14 @@ std::optional<std::vector<NodeId>> Reconfigurator::fill_membership(ShardId id, c
   const PlacementTable table = context_.make_placement_table();
   MemberRequest request = make_member_request(id, change, search);
   std::vector<NodeId>& nodes = request.members;
+  // One record adds at most one member without memory.
+  const auto needs_member_without_memory = [&] {
+    const bool is_only_addition = nodes.size() == 1 || nodes == record.get_nodes();
+    return is_only_addition && change.repair_purpose == SparePurpose::kLeaseGrantor;
+  };
   const auto choose_next_member = [&] {
-    if (nodes.size() > 1 || change.second_member_purpose != SparePurpose::kLeaseGrantor)
-      return choose_member(table, request);
-    // All have refused the second copy, whatever the table says.
+    if (!needs_member_without_memory()) return choose_member(table, request);
+    // All have refused the copy, whatever the table says.
     MemberRequest grantor_request = request;
     grantor_request.alternatives = {};
     return choose_member(table, grantor_request);
@@ -218,7 +222,7 @@ std::optional<std::vector<NodeId>> Reconfigurator::fill_membership(ShardId id, c
   const size_t accepted_count = nodes.size();
   while (const std::optional<MemberChoice> choice = choose_next_member()) {
     SparePurpose purpose = request.max_fit > MemoryFit::kFull ? SparePurpose::kThirdCopy : SparePurpose::kMove;
-    if (is_repair && nodes.size() == 1) purpose = change.second_member_purpose;
+    if (is_repair && (nodes.size() == 1 || needs_member_without_memory())) purpose = change.repair_purpose;
     const MemoryFit max_fit = purpose == SparePurpose::kLeaseGrantor ? MemoryFit::kLastResort : choice->fit;
     router_.send_request(choice->node,
                          SpareRequest{id, record.epoch, request.shard_bytes, purpose, max_fit,

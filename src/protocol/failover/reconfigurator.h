@@ -47,7 +47,7 @@ class Reconfigurator {
     bool uses_repair_memory = false;         // For the replacement of a draining member.
     NodeId member_without_memory = kNoNode;
     bool lacks_second_copy = false;
-    SparePurpose second_member_purpose = SparePurpose::kSecondCopy;
+    SparePurpose repair_purpose = SparePurpose::kSecondCopy;  // kLeaseGrantor once all spares have refused a copy.
     std::optional<MoveProposal> move;
     Time move_time;  // Of its last repetition.
   };

@@ -11,7 +11,8 @@ enum class SparePurpose : uint8_t {
   kMove,
   kThirdCopy,
   kSecondCopy,
-  // No node has memory for a second copy. The owner still needs a backup's ownership lease to serve reads.
+  // No node has memory for the copy. The owner still needs one backup's ownership lease to serve reads, and two backups
+  // to commit the deletes that free memory.
   kLeaseGrantor,
 };
 constexpr SparePurpose get_last_enumerator(SparePurpose /*tag*/) { return SparePurpose::kLeaseGrantor; }

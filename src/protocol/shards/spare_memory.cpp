@@ -1,6 +1,11 @@
 #include "protocol/shards/spare_memory.h"
 
 namespace coblob::protocol {
+namespace {
+
+constexpr Duration kShortageWarningInterval = 60s;
+
+}  // namespace
 
 MemoryFit SpareMemory::reserve_memory(const SpareRequest& request) {
   // Since the last tick, the reservations have only shrunk. Visiting them for each request would take quadratic time.
@@ -11,9 +16,19 @@ MemoryFit SpareMemory::reserve_memory(const SpareRequest& request) {
   if (!is_reserved && request.purpose != SparePurpose::kLeaseGrantor) return fit;
   const uint64_t shard_bytes = std::min(request.shard_bytes, get_repair_limit());
   Reservation& reservation = reservations_[request.shard];
-  reservation = {shard_bytes, context_.now + 2 * kMaxRetryTimeout, !is_reserved, reservation.reserved_bytes};
+  reservation = {shard_bytes, context_.now + 2 * kMaxRetryTimeout, !is_reserved, reservation.reserved_bytes,
+                 is_third_member(request.shard)};
   set_reserved_bytes(request.shard, reservation, is_reserved ? shard_bytes : 0);
   return std::min(fit, request.max_fit);
+}
+
+bool SpareMemory::is_third_member(ShardId id) const {
+  const ShardRecord& record = context_.map.get_record(id);
+  const auto self = std::ranges::find(record.members, context_.config.id, &ShardMember::node);
+  const LocalShard* shard = self != record.members.end() ? table_.find_shard(id) : nullptr;
+  if (shard != nullptr && shard->get_repair_state().complete_replica_count >= kReplicaCount - 1) return true;
+  const auto is_responsive = [this](const ShardMember& member) { return context_.detector.is_responsive(member.node); };
+  return std::count_if(record.members.begin(), self, is_responsive) >= kReplicaCount - 1;
 }
 
 MemoryFit SpareMemory::find_fit(const SpareRequest& request) {
@@ -21,8 +36,11 @@ MemoryFit SpareMemory::find_fit(const SpareRequest& request) {
     const uint64_t needed_bytes = request.shard_bytes + margin_bytes;
     return needed_bytes <= limit_bytes && uses_at_most(request.shard, limit_bytes - needed_bytes);
   };
-  const bool is_third_copy = request.purpose == SparePurpose::kThirdCopy;
-  if (fits_within(get_repair_limit(), is_third_copy ? estimate_second_copy_bytes(request.shard_bytes) : 0)) {
+  const bool is_third_copy = request.purpose == SparePurpose::kThirdCopy ||
+                             (request.purpose == SparePurpose::kLeaseGrantor && is_third_member(request.shard));
+  const uint64_t second_copy_bytes =
+      is_third_copy ? count_awaited_second_copy_bytes() + estimate_second_copy_bytes(request.shard_bytes) : 0;
+  if (fits_within(get_repair_limit(), second_copy_bytes)) {
     for (const MemoryFit fit : {MemoryFit::kAmple, MemoryFit::kTight, MemoryFit::kFull}) {
       const uint64_t limit_bytes = context_.config.replica_bytes;
       if (fits_within(limit_bytes, get_headroom_bytes(fit, limit_bytes, request.free_share_bytes))) return fit;
@@ -111,12 +129,16 @@ void SpareMemory::update_retired_excess(ShardId id) {
   retired_excess_bytes_ += retired_excesses_[id];
 }
 
-uint64_t SpareMemory::estimate_second_copy_bytes(uint64_t shard_bytes) {
-  uint64_t awaited_bytes = 0;
+uint64_t SpareMemory::count_awaited_second_copy_bytes() const {
+  uint64_t byte_count = 0;
   for (const auto& [id, reservation] : reservations_)
-    awaited_bytes += reservation.is_awaiting_memory ? reservation.shard_bytes : 0;
+    byte_count += reservation.is_awaiting_memory && !reservation.is_third_member ? reservation.shard_bytes : 0;
+  return byte_count;
+}
+
+uint64_t SpareMemory::estimate_second_copy_bytes(uint64_t shard_bytes) {
   const NodeSet& responsive_nodes = context_.detector.get_responsive_nodes();
-  if (responsive_nodes.contains_all(context_.map.get_members())) return awaited_bytes;
+  if (responsive_nodes.contains_all(context_.map.get_members())) return 0;
 
   if (!shard_scan_ || !responsive_nodes.contains_all(shard_scan_->responsive_nodes) ||
       !shard_scan_->responsive_nodes.contains_all(responsive_nodes)) {
@@ -124,8 +146,8 @@ uint64_t SpareMemory::estimate_second_copy_bytes(uint64_t shard_bytes) {
   }
   // Spares and shard sizes are uneven, so this node expects twice the mean count, each as large as its largest shard.
   const uint64_t node_count = std::max<size_t>(responsive_nodes.size(), 2);
-  return awaited_bytes + (2 * shard_scan_->single_copy_count + node_count - 1) / node_count *
-                             std::max(shard_bytes, shard_scan_->max_shard_bytes);
+  return (2 * shard_scan_->single_copy_count + node_count - 1) / node_count *
+         std::max(shard_bytes, shard_scan_->max_shard_bytes);
 }
 
 SpareMemory::ShardScan SpareMemory::scan_shards(const NodeSet& responsive_nodes) const {
@@ -175,21 +197,42 @@ void SpareMemory::update_reservations() {
   has_counted_loaded_replicas_ = true;
 }
 
+void SpareMemory::retry_reservation(ShardId id, Reservation& reservation, uint64_t awaited_second_copy_bytes) {
+  const uint64_t margin_bytes =
+      reservation.is_third_member ? awaited_second_copy_bytes + estimate_second_copy_bytes(reservation.shard_bytes) : 0;
+  // The replica has the blobs that were written since this node joined.
+  const LocalShard* shard = table_.find_shard(id);
+  const Replica* replica = shard != nullptr ? shard->get_replica() : nullptr;
+  const uint64_t missing_bytes =
+      reservation.shard_bytes - std::min(reservation.shard_bytes, replica != nullptr ? replica->get_blob_bytes() : 0);
+  const uint64_t needed_bytes = missing_bytes + margin_bytes;
+  if (needed_bytes > get_repair_limit() || !uses_at_most(id, get_repair_limit() - needed_bytes)) return;
+  reservation.is_awaiting_memory = false;
+  set_reserved_bytes(id, reservation, missing_bytes);
+}
+
 void SpareMemory::run_timers() {
   shard_scan_.reset();
   update_reservations();
   const bool is_report_due = context_.now >= next_report_time_;
   if (is_report_due) next_report_time_ = context_.now + kMaxRetryTimeout;
+  for (auto& [id, reservation] : reservations_)
+    reservation.is_third_member = reservation.is_awaiting_memory && is_third_member(id);
+  const uint64_t awaited_second_copy_bytes = count_awaited_second_copy_bytes();
+  size_t waiting_shard_count = 0;
   for (auto& [id, reservation] : reservations_) {
-    if (!reservation.is_awaiting_memory) continue;
+    if (reservation.is_awaiting_memory) retry_reservation(id, reservation, awaited_second_copy_bytes);
+    if (!reservation.is_awaiting_memory || !is_report_due) continue;
     const ShardRecord& record = context_.map.get_record(id);
-    if (uses_at_most(id, get_repair_limit() - reservation.shard_bytes)) {
-      reservation.is_awaiting_memory = false;
-      set_reserved_bytes(id, reservation, reservation.shard_bytes);
-    } else if (is_report_due && record.has_member(context_.config.id)) {
-      router_.send_message(record.get_owner(), MemoryShortage{id, record.epoch});
-    }
+    if (!record.has_member(context_.config.id)) continue;
+    router_.send_message(record.get_owner(), MemoryShortage{id, record.epoch});
+    ++waiting_shard_count;
   }
+  if (waiting_shard_count == 0 || context_.now < next_warning_time_) return;
+  next_warning_time_ = context_.now + kShortageWarningInterval;
+  context_.write_log(LogLevel::kWarning, waiting_shard_count,
+                     " shards stay under-replicated, because their copies do not fit in memory.replicas of this node: "
+                     "delete blobs or add a node");
 }
 
 }  // namespace coblob::protocol

@@ -31,7 +31,8 @@ class SpareMemory {
     uint64_t shard_bytes = 0;
     Time expiry;  // Unless this node is a member by then.
     bool is_awaiting_memory = false;
-    uint64_t reserved_bytes = 0;  // Part of reserved_bytes_.
+    uint64_t reserved_bytes = 0;   // Part of reserved_bytes_.
+    bool is_third_member = false;  // As of the last request or tick.
   };
   struct ShardScan {
     NodeSet responsive_nodes;
@@ -39,11 +40,15 @@ class SpareMemory {
     uint64_t max_shard_bytes = 0;    // Among the replicas of this node.
   };
 
+  // True if two other members have their copies of the shard, or get them before this node.
+  bool is_third_member(ShardId id) const;
   MemoryFit find_fit(const SpareRequest& request);
   uint64_t get_repair_limit() const { return get_repair_limit_bytes(context_.config.replica_bytes); }
   // True if the replicas and reservations, other than those of the shard, take at most max_bytes.
   bool uses_at_most(ShardId id, uint64_t max_bytes) const;
-  // Returns the memory that third copies must leave free. shard_bytes is the size of one shard.
+  // Third copies must leave the sum of these free: the second copies that wait on this node, and its share of those
+  // that no node has accepted yet. shard_bytes is the size of one shard.
+  uint64_t count_awaited_second_copy_bytes() const;
   uint64_t estimate_second_copy_bytes(uint64_t shard_bytes);
   ShardScan scan_shards(const NodeSet& responsive_nodes) const;
   void update_retired_excess(ShardId id);
@@ -51,11 +56,14 @@ class SpareMemory {
   // Returns false if the reservation has ended.
   bool update_reservation(ShardId id, Reservation& reservation);
   void update_reservations();
+  // Reserves the memory of a waiting backfill if it fits.
+  void retry_reservation(ShardId id, Reservation& reservation, uint64_t awaited_second_copy_bytes);
 
   Context& context_;
   Router& router_;
   ShardTable& table_;
   Time next_report_time_ = kDistantPast;
+  Time next_warning_time_ = kDistantPast;
   std::map<ShardId, Reservation> reservations_;
   uint64_t reserved_bytes_ = 0;  // Part of Context::replica_bytes.
   // By how much the retired replicas of a shard exceed its active replica and reservation, which reuse their values.
