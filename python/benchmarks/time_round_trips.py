@@ -8,6 +8,7 @@ import statistics
 import time
 import uuid
 from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 
 from timing import print_row
 
@@ -15,6 +16,7 @@ import coblob
 
 VALUE = os.urandom(512)
 BATCH_SIZE = 1000
+WRITER_COUNT = 64
 
 Call = Callable[[list[str]], Awaitable[object]]
 
@@ -45,6 +47,10 @@ def wrap_blocking_call(function: Callable[[list[str]], object]) -> Call:
     return call
 
 
+def split_keys(keys: list[str]) -> list[list[str]]:
+    return [keys[index::WRITER_COUNT] for index in range(WRITER_COUNT)]
+
+
 async def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=3, help="alternating measurements of each call")
@@ -64,11 +70,27 @@ async def main() -> None:
                 client.put_async(key, VALUE)
             await client.flush()
 
+        def put_keys(keys: list[str]) -> None:
+            for key in keys:
+                blocking.put(key, VALUE)
+
+        async def put_keys_async(keys: list[str]) -> None:
+            for key in keys:
+                await client.put(key, VALUE)
+
+        def put_on_threads(keys: list[str]) -> None:
+            list(executor.map(put_keys, split_keys(keys)))
+
+        async def put_in_tasks(keys: list[str]) -> None:
+            await asyncio.gather(*map(put_keys_async, split_keys(keys)))
+
+        executor = ThreadPoolExecutor(WRITER_COUNT)
         cases: list[tuple[str, int, Callable[[list[str]], object], Call]] = [
             ("miss", 1, lambda keys: blocking.get(keys[0]), lambda keys: client.get(keys[0])),
             ("put", 1, lambda keys: blocking.put(keys[0], VALUE), lambda keys: client.put(keys[0], VALUE)),
             ("get_many of 1,000 misses", BATCH_SIZE, blocking.get_many, client.get_many),
             ("1,000 put_async, flush", BATCH_SIZE, write_batch, write_batch_async),
+            ("1,000 put from 64 writers", BATCH_SIZE, put_on_threads, put_in_tasks),
         ]
         for name, key_count, blocking_call, async_call in cases:
             calls = (wrap_blocking_call(blocking_call), async_call)
@@ -77,6 +99,7 @@ async def main() -> None:
             for _ in range(arguments.rounds):
                 rounds.append([await time_call(blocking, call, key_count, call_count) for call in calls])
             print_row(name, rounds)
+        executor.shutdown()
 
 
 if __name__ == "__main__":

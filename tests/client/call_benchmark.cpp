@@ -212,6 +212,21 @@ void time_misses_from_c(benchmark::State& state) {
 BENCHMARK(time_misses_from_c)->Name("miss/c")->Arg(1)->Iterations(2000)->UseRealTime();
 BENCHMARK(time_misses_from_c)->Name("miss/c")->Arg(1000)->Iterations(30)->UseRealTime();
 
+// Each thread has its own client, and rewrites 16 keys.
+void time_concurrent_puts_from_c(benchmark::State& state) {
+  coblob_client* client = nullptr;
+  require_ok(coblob_connect(get_cluster_nodes().front().socket.c_str(), &client));
+  const std::vector<std::byte> value(512);
+  size_t put_count = 0;
+  for ([[maybe_unused]] auto iteration : state) {
+    const std::string key = "writers/" + std::to_string(state.thread_index()) + "/" + std::to_string(++put_count % 16);
+    require_ok(coblob_put(client, key.data(), key.size(), value.data(), value.size(), nullptr, nullptr));
+  }
+  coblob_close(client);
+  state.SetItemsProcessed(state.iterations());
+}
+BENCHMARK(time_concurrent_puts_from_c)->Name("concurrent_puts/c")->Threads(64)->Iterations(500)->UseRealTime();
+
 // The argument is the number of arrays, each of 8 doubles.
 void time_get_arrays(benchmark::State& state) {
   std::string header;
