@@ -142,6 +142,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 
 - [Where the main job's time goes](where-the-time-goes.md)
 - [Runs on many machines](many-machines.md)
+- [The limits of writes, misses and repair](speed-limits.md)
 - [What the quorum costs](quorum-costs.md)
 - [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)
 - [Timing of release 0.3.0](release-runs.md)

@@ -7,7 +7,7 @@ a p99 of the other calls within twice its usual value. The rate is met for large
 
 - The default limit is 4 GiB/s. The congestion controller already limited repair on a busy link, and the old limit protected no link below 2 Gbit/s.
 - Four pages are in flight, and had 256 KiB each. They now hold what 2 GB/s needs for the round trip without its queueing delay, and at least
-  32 KiB. A first version included that delay, which the pages raise themselves. The gain of the smaller pages alone was not measured.
+  32 KiB. A first version included that delay, which the pages raise themselves. The smaller pages alone [halve the write p99](speed-limits.md#refill) in two of three runs.
 
 ## Measurements
 
