@@ -234,6 +234,19 @@ TEST_F(EvictionScenario, RetryOfTheWriteThatFilledTheQuotaIsNotRefused) {
   EXPECT_EQ(get_write_status({.key = 1, .value_size = 1500}), Status::kQuotaExceeded);
 }
 
+TEST_F(EvictionScenario, RefusalOfANewOwnerEndsAWriteThatTheFailedOwnerDidNotAnswer) {
+  config_.node.replica_bytes = 10'000;
+  start_cluster();
+  set_policy({.quota_bytes = 50'000});
+  hold_messages<WriteRequest>(writer_, owner_);
+  const Future<WriteOutcome> beyond_memory = start_write(writer_, {.key = 0, .value_size = 20'000});
+  const Future<WriteOutcome> beyond_quota = start_write(writer_, {.key = 1, .value_size = 60'000});
+  crash_node(owner_);
+  EXPECT_EQ(beyond_memory.wait_for_outcome().status, Status::kOutOfMemory);
+  EXPECT_EQ(beyond_quota.wait_for_outcome().status, Status::kQuotaExceeded);
+  EXPECT_EQ(get_read_status(0), Status::kNotFound);
+}
+
 TEST_F(EvictionScenario, OwnerDecidesAloneWhileTheCoordinatorIsSilent) {
   start_cluster();
   set_policy({.quota_bytes = 4000});

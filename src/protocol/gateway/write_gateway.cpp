@@ -8,6 +8,17 @@ namespace {
 // The worker's staging file keeps a value of this size until its write ends, so the caller can start that write again.
 constexpr size_t kMinRestartableSize = 64 << 10;
 
+// Makes request a delete whose condition never holds. Its result is stored under the request ID like any other, so it
+// is either that of an earlier attempt, or proves that none takes effect.
+void replace_with_cancellation(WriteRequest& request) {
+  request.payload = {};
+  request.condition = WriteCondition::kIfVersion;
+  request.expected_version = 0;
+  request.time_to_live = {};
+  request.expiry_time = {};
+  request.attributes = {};
+}
+
 }  // namespace
 
 WriteGateway::WriteGateway(Context& context, Router& router)
@@ -84,6 +95,7 @@ void WriteGateway::send_attempt(PendingWrite& write, bool is_payload_requested) 
   request.timeout = write.deadline - context_.now;
   WriteRequest message = request;
   message.is_inquiry = is_inquiry;
+  if (write.final_refusal) replace_with_cancellation(message);
   if (is_inquiry) {
     message.payload = {};
   } else {
@@ -106,7 +118,8 @@ void WriteGateway::handle_reply(const WriteReply& reply) {
   // The wait for a disk says nothing about the network.
   if (!write.request.payload.is_large() && !reply.is_durable)
     context_.congestion.record_answer(write.send_time, context_.now);
-  finish_write(position, reply.outcome);
+  const bool is_cancelled = write.final_refusal && reply.outcome.status == Status::kVersionMismatch;
+  finish_write(position, is_cancelled ? *write.final_refusal : reply.outcome);
 }
 
 void WriteGateway::handle_payload_request(const PayloadRequest& request) {
@@ -134,8 +147,12 @@ void WriteGateway::handle_refusal(const WriteRefusal& refusal) {
     write.last_refusal = {refusal.status, 0, refusal.limiting_node, 0, refusal.is_limited_by_disks};
   const Duration backoff = context_.get_backoff(write.refusal_count++);
   write.retry_time = context_.now + (refusal.status == Status::kResourceExhausted ? 4 * backoff : backoff);
-  const bool is_permanent = refusal.status == Status::kOutOfMemory || refusal.status == Status::kDataLost ||
-                            refusal.status == Status::kInvalidArgument || refusal.status == Status::kQuotaExceeded;
+  const bool lacks_room = refusal.status == Status::kOutOfMemory || refusal.status == Status::kQuotaExceeded;
+  const bool is_permanent =
+      lacks_room || refusal.status == Status::kDataLost || refusal.status == Status::kInvalidArgument;
+  // The owner of that term may never answer.
+  if (lacks_room && !attempts.empty() && attempts.front().term != write.request.term)
+    write.final_refusal = write.last_refusal;
   // Another attempt would wait in the same queue, and its refusal could miss the deadline.
   const bool is_hopeless = refusal.status == Status::kResourceExhausted && is_too_late_to_admit(write);
   // Two nodes that each keep their own value could otherwise never receive the other's.

@@ -55,6 +55,8 @@ class WriteGateway {
     uint32_t inquiry_count = 0;
     uint32_t refusal_count = 0;
     WriteOutcome last_refusal{Status::kUnavailable};
+    // Set while an attempt of an earlier term is unanswered. Later attempts only make the owner store a failed result.
+    std::optional<WriteOutcome> final_refusal;
   };
   using Writes = LinkedHashMap<uint64_t, PendingWrite>;
   using WriteList = boost::intrusive::list<PendingWrite, boost::intrusive::constant_time_size<false>>;
