@@ -259,6 +259,17 @@ TEST_F(EvictionScenario, OwnerDecidesAloneWhileTheCoordinatorIsSilent) {
   EXPECT_LT(get_time() - start_time, 500ms);
 }
 
+TEST_F(EvictionScenario, OwnerThatHasNeverHadTheTotalsDoesNotDecideAlone) {
+  start_cluster();
+  write_key(writer_, {.value_size = 1500});
+  MessageHold& replies = hold_messages<UsageReply>(kAnyNode, owner_);
+  set_policy({.quota_bytes = 2000});
+  const Future<WriteOutcome> put = start_write(writer_, {.key = 1, .value_size = 1500});
+  run_for(1s);
+  replies.stop_holding();
+  EXPECT_EQ(put.wait_for_outcome().status, Status::kQuotaExceeded);
+}
+
 TEST_F(EvictionScenario, NoMessageIsSentAfterTheLastPolicyIsDeleted) {
   start_cluster();
   set_policy({});

@@ -31,7 +31,8 @@ QuotaDecision QuotaAccounts::decide_write(PolicyIndex policy, uint64_t growth_by
   const uint64_t quota_bytes = table_->get_policies()[policy].policy.quota_bytes;
   const uint64_t room_bytes = quota_bytes - std::min(quota_bytes, account.used_bytes - account.evictable_bytes);
   const bool has_credit = account.demanded_bytes == 0 && growth_bytes <= account.credit_bytes;
-  if (!has_credit && is_coordinator_silent()) {
+  // A node that has just started would take a full quota for an empty one.
+  if (!has_credit && has_usage_ && is_coordinator_silent()) {
     if (account.unconfirmed_bytes + growth_bytes > room_bytes) return QuotaDecision::kRefuse;
   } else if (!has_credit) {
     // By then, the owners have reported the deletes that were acknowledged before this write.
