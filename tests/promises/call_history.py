@@ -52,7 +52,7 @@ class Call(NamedTuple):
 
     @property
     def is_write(self):
-        return self.operation in ("put", "delete")
+        return self.operation in ("put", "delete", "set_ttl")
 
     @property
     def is_settled(self):
@@ -66,6 +66,8 @@ class Call(NamedTuple):
             return [State(self.key, self.version)]
         if self.status != "ok" or self.operation == "export":  # An archive has no versions.
             return []
+        if self.operation == "set_ttl":
+            return [State(self.key, self.version, UNKNOWN_SIZE)]
         return [self.states[0]._replace(version=self.version)] if self.operation == "put" else self.states
 
 
@@ -126,19 +128,32 @@ class KeyHistory:
         self.all_observations = [Observation(call, state, self.get_rank(state)) for call, state in revealed]
         self.observations = [item for item in self.all_observations if item.call.operation not in DELAYED_READS]
         self.settled = Timeline(item for item in self.all_observations if item.call.is_settled)
+        ttl_changes = [call for call in writes if call.operation == "set_ttl"]
+        self.ttl_change_versions = {call.version for call in ttl_changes if call.status == "ok"}
+        self.undecided_ttl_changes = [call for call in ttl_changes if call.status == "outcome_unknown"]
         # By version, the writes that were acknowledged or whose bytes were read.
         self.applied = {
-            state.version: self.puts[state.write_id] for _, state in revealed if state.write_id in self.puts
+            state.version: self.puts[state.write_id]
+            for call, state in revealed
+            if state.write_id in self.puts and not self.can_be_ttl_change(call, state)
         }
         self.versions_by_write_id = {call.states[0].write_id: version for version, call in self.applied.items()}
-        self.applied |= {call.version: call for call in self.deletes if call.status == "ok"}
+        self.applied |= {call.version: call for call in self.deletes + ttl_changes if call.status == "ok"}
         self.change_versions = sorted({*self.value_versions, *self.applied})
         self.undecided_deletes = [call for call in self.deletes if call.status == "outcome_unknown"]
-        self.undecided_puts = [
+        # A set_ttl is a put of the preceding value.
+        self.undecided_puts = self.undecided_ttl_changes + [
             call
             for write_id, call in self.puts.items()
             if call.status == "outcome_unknown" and write_id not in self.versions_by_write_id
         ]
+
+    def can_be_ttl_change(self, call, state):
+        """Whether a set_ttl, and not the put of its bytes, can have created the version of state."""
+        if state.version in self.ttl_change_versions:
+            return call.operation != "put"
+        put = self.puts.get(state.write_id)
+        return bool(self.undecided_ttl_changes) and not (put and put.status == "ok" and put.version == state.version)
 
     def get_rank(self, state):
         """Order the states: 2v for the value with version v, and 2v + 1 for every absence that follows it."""
@@ -189,11 +204,16 @@ class History:
 
 
 def get_earliest_expiry(put):
+    """An eviction counts as an expiry."""
+    if put.options.get("is_evictable"):
+        return put.start
     return put.start + put.options.get("ttl", math.inf) * SECOND * CLOCK_RATE_MARGIN
 
 
 def has_unrecorded_deletes(history, key):
-    return not history.is_complete and key.key.startswith(("deletable/", "replaced/"))
+    return not history.is_complete and key.key.startswith(
+        ("deletable/", "replaced/", "renewed/", "limited/", "evictable/")
+    )
 
 
 def can_be_deleted(history, key, version, time):

@@ -217,6 +217,16 @@ class FaultSchedule:
         self.heal_after_delay()
         return self.nodes[:1]
 
+    def drop_large_packets(self):
+        with self.cluster.drop_large_packets(self.nodes[:1]):
+            self.hold_fault()
+        return self.nodes[:1]
+
+    def drop_large_packets_on_one_link(self):
+        with self.cluster.drop_large_packets(self.nodes[:1], self.nodes[1:2]):
+            self.hold_fault()
+        return self.nodes[:2]
+
     def limit_cpu(self):
         self.cluster.run_dev("limit-cpu", f"--node={self.nodes[0]}", f"--cores={self.random.choice([0.02, 0.1])}")
         self.hold_fault()

@@ -18,6 +18,7 @@ from call_history import (
     group_by,
     has_unrecorded_deletes,
 )
+from policy_checks import check_evictable_flags, check_quotas
 from subscription_checks import check_subscriptions
 from timing_checks import DRAINS, TIMING_CHECKS
 
@@ -36,6 +37,8 @@ def check_values(history, key):
             continue
         has_bytes = state.write_id is not None
         put = key.puts.get(state.write_id) if has_bytes else key.applied.get(state.version)
+        if put and put.operation == "set_ttl":
+            continue
         if put is None or put.operation != "put":
             if put or (history.is_complete and (has_bytes or not key.undecided_puts)):
                 yield "unpublished_value", state, call
@@ -60,13 +63,33 @@ def check_versions(history, key):
             first = by_version.setdefault(state.version, item)
             if first.state != state or (first is not item and not state.is_present):
                 yield "repeated_version", item, first
-        if state.write_id is not None and by_write_id.setdefault(state.write_id, item).state.version != state.version:
+        if state.write_id is None or key.can_be_ttl_change(call, state):
+            continue
+        if by_write_id.setdefault(state.write_id, item).state.version != state.version:
             yield "write_applied_twice", item, by_write_id[state.write_id]
     seen = Timeline(item._replace(rank=item.state.version) for item in key.observations)
     for version, write in key.applied.items():
         newest = seen.find_newest_before(write.start - history.clock_error)
         if newest and version <= newest.state.version:
             yield "version_not_increasing", write, newest
+
+
+def check_ttl_changes(history, key):
+    """A set_ttl keeps the bytes of the preceding version, and creates at most one version."""
+    if not key.ttl_change_versions and not key.undecided_ttl_changes:
+        return
+    # An acknowledged put sorts before the reads of its version.
+    items = (item for item in key.all_observations if item.state.write_id or not item.state.is_present)
+    items = sorted((item for item in items if item.rank), key=lambda item: (item.rank, not item.call.is_write))
+    replaced_write_ids = set()
+    for write_id, group in itertools.groupby(items, lambda item: item.state.write_id):
+        first, put = next(group), key.puts.get(write_id)
+        if put and (write_id in replaced_write_ids or (put.status == "ok" and put.version != first.state.version)):
+            yield "ttl_change_replaced_value", first, put
+        replaced_write_ids.add(write_id)
+    unexplained_versions = set(key.value_versions) - set(key.applied)
+    if history.is_complete and len(unexplained_versions) > len(key.undecided_puts):
+        yield "write_applied_twice", key.key, unexplained_versions
 
 
 def find_regressions(history, key, observations, timeline, clock_error):
@@ -121,8 +144,8 @@ def check_conditions(history, key):
         if "if_version" in write.options:
             if was_absent or write.options["if_version"] != previous:
                 yield "condition_ignored", write, previous
-        elif write.operation == "delete" and was_absent and history.is_complete and not key.undecided_puts:
-            yield "absent_key_deleted", write
+        elif write.operation != "put" and was_absent and history.is_complete and not key.undecided_puts:
+            yield "absent_key_deleted" if write.operation == "delete" else "absent_key_renewed", write
     for call, state, _ in key.observations:
         if call.status == "version_mismatch" and state.version == call.options.get("if_version", 0):
             yield "false_mismatch", call
@@ -142,7 +165,7 @@ def check_absences(history, key):
     # An undecided put with a TTL can replace a value and expire unobserved, which has the effect of one delete.
     unused_starts = sorted(
         [call.start for call in key.undecided_deletes if "if_version" not in call.options]
-        + [get_earliest_expiry(call) for call in key.undecided_puts if "ttl" in call.options]
+        + [get_earliest_expiry(call) for call in key.undecided_puts if get_earliest_expiry(call) < math.inf]
     )
     explained_versions = {0} | {call.version for call in key.deletes if call.status == "ok"} | conditional_versions
     for version, end, call in sorted(absences, key=lambda absence: absence[1]):
@@ -290,7 +313,7 @@ def is_draining(kinds):
 
 def check_availability(history, keys, call):
     """A call with the default timeout fails only during a fault of its own node."""
-    if call.status in ("ok", "not_found", "version_mismatch"):
+    if call.status in ("ok", "not_found", "version_mismatch", "quota_exceeded"):  # See check_quotas.
         return
     kinds = {fault.kind for fault in history.find_faults_during(call) if call.node in fault.nodes}
     if call.status == "data_lost":
@@ -312,6 +335,7 @@ def check_close(history, keys, call):
 KEY_CHECKS = [
     check_values,
     check_versions,
+    check_ttl_changes,
     check_freshness,
     check_monotonic_reads,
     check_node_order,
@@ -319,6 +343,7 @@ KEY_CHECKS = [
     check_absences,
     check_expiry,
     check_remaining_ttl,
+    check_evictable_flags,
 ]
 CALL_CHECKS = [
     check_read_options,
@@ -337,7 +362,7 @@ def find_violations(history):
     keys = history.index_keys()
     by_key = (check(history, key) for key in keys.values() for check in KEY_CHECKS)
     by_call = (check(history, keys, call) for call in history.calls for check in CALL_CHECKS)
-    history_checks = [check_subscriptions, *(TIMING_CHECKS if history.max_round_trip else [])]
+    history_checks = [check_subscriptions, check_quotas, *(TIMING_CHECKS if history.max_round_trip else [])]
     overall = (check(history, keys) for check in history_checks)
     violations = itertools.chain.from_iterable(itertools.chain(by_key, by_call, overall))
     return dict(group_by(violations, lambda violation: violation[0]))

@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cache_workload import CacheWorkload
+from policy_workload import create_policy_workloads
 from subscription_workload import SubscriptionWorkload
 from workload import RecordingClient, RecordWriter, Workload
 
@@ -26,6 +27,9 @@ def parse_arguments():
     parser.add_argument("--rate", type=float, default=900, help="recorded calls per second")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--extended", action="store_true", help="add asyncio, stat, array sets, bursts and exports")
+    parser.add_argument("--policies", action="store_true", help="add set_ttl, quotas and evictions; needs root")
+    parser.add_argument("--durable", action="store_true", help="make some writes of --policies durable")
+    parser.add_argument("--scratch-rate", type=float, default=0, help="evictable MiB per second, with --policies")
     parser.add_argument("--coblob", default="coblob", help="the command that --extended runs")
     parser.add_argument("--import-socket", help="a node of another cluster, into which the last exports are imported")
     return parser.parse_args()
@@ -58,6 +62,8 @@ def main():
         from extended_workload import create_extended_workloads  # It needs NumPy.
 
         workloads += create_extended_workloads(len(workloads), writer, arguments)
+    if arguments.policies:
+        workloads += create_policy_workloads(len(workloads), writer, arguments)
     print("recording", flush=True)
     with ThreadPoolExecutor(len(workloads)) as executor:
         futures = [executor.submit(workload.run_steps, *role, stop_event) for workload, *role in workloads]

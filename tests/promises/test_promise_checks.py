@@ -7,6 +7,7 @@ import check_records
 import pytest
 from call_history import SECOND, UNKNOWN_SIZE, Call, Fault, History, State
 from promise_checks import find_violations
+from record_gateway_calls import check_increments
 
 
 def make_value(version, key="k", **fields):
@@ -250,9 +251,102 @@ FAULT_CASES = [
 ]
 
 
+def make_ttl_change(start, version, status="ok", **options):
+    return make_call("set_ttl", start, status=status, result=version if status == "ok" else 0, **options)
+
+
+def make_limited_put(start, version, key, footprint, status="ok", **options):
+    return make_put(start, version, status, f"limited/{key}", quota=100, footprint=footprint, **options)
+
+
+RENEWED, REFUSED = OLD._replace(version=30), "quota_exceeded"
+EVICTABLE_PUT, LIMITED_PUT = make_put(1, 10, is_evictable=True), make_limited_put(1, 10, "a", 60)
+POLICY_CASES = [
+    ("stale_or_lost", [FIRST_PUT, make_ttl_change(2, 30)], make_read(3, RENEWED), make_read(3, OLD)),
+    (
+        "ttl_change_replaced_value",
+        [FIRST_PUT, SECOND_PUT, make_ttl_change(3, 30)],
+        make_read(4, NEW._replace(version=30)),
+        make_read(4, RENEWED),
+    ),
+    (
+        "ttl_change_replaced_value",
+        [FIRST_PUT, make_delete(2, 20), make_ttl_change(2, 30, UNKNOWN, timeout=1)],
+        make_absence(4, 35),
+        make_read(4, RENEWED),
+    ),
+    (
+        "write_applied_twice",
+        [FIRST_PUT, make_ttl_change(2, 30, UNKNOWN, timeout=1), make_read(3, RENEWED)],
+        make_read(4, RENEWED),
+        make_read(4, OLD._replace(version=31)),
+    ),
+    (
+        "write_applied_twice",
+        [FIRST_PUT, make_read(3, RENEWED)],
+        make_ttl_change(2, 30, UNKNOWN, timeout=1),
+        make_ttl_change(2, 30, "unavailable"),
+    ),
+    ("absent_key_renewed", [FIRST_PUT, make_delete(2, 20)], make_ttl_change(1.5, 15), make_ttl_change(3, 30)),
+    (
+        "condition_ignored",
+        [FIRST_PUT, SECOND_PUT],
+        make_ttl_change(3, 30, if_version=20),
+        make_ttl_change(3, 30, if_version=10),
+    ),
+    (
+        "unexplained_absence",
+        [make_put(1, 10, ttl=2), make_absence(5, 35)],
+        make_ttl_change(2, 30, ttl=1),
+        make_ttl_change(2, 30),
+    ),
+    ("late_expiry", [FIRST_PUT, make_ttl_change(2, 30, ttl=1)], make_read(5, RENEWED), make_read(6, RENEWED)),
+    (
+        "missed_event",
+        [SUBSCRIBED[0], FIRST_PUT, make_ttl_change(2, 30), make_event(3, 10)],
+        make_event(4, 30),
+        IDLE_WAIT,
+    ),
+    ("unexplained_absence", [EVICTABLE_PUT, make_absence(5, 25)], make_put(2, 20, is_evictable=True), SECOND_PUT),
+    (
+        "stale_or_lost",
+        [EVICTABLE_PUT, make_absence(2, 15, linearizable=True), make_put(3, 20)],
+        make_read(4, NEW),
+        make_read(4, OLD),
+    ),
+    (
+        "wrong_evictable_flag",
+        [EVICTABLE_PUT],
+        make_read(2, State("k", 10, 8), operation="stat", is_evictable=True),
+        make_read(2, State("k", 10, 8), operation="stat", is_evictable=False),
+    ),
+    ("quota_ignored", [LIMITED_PUT], make_limited_put(5, 20, "b", 40), make_limited_put(5, 20, "b", 41)),
+    ("quota_ignored", [LIMITED_PUT], make_limited_put(2, 20, "b", 41), make_limited_put(12, 20, "b", 41)),
+    (
+        "false_quota_refusal",
+        [LIMITED_PUT],
+        make_limited_put(5, 20, "b", 41, REFUSED),
+        make_limited_put(5, 20, "b", 40, REFUSED),
+    ),
+    (
+        "false_quota_refusal",
+        [LIMITED_PUT, make_limited_put(1, 20, "b", 60)],
+        make_limited_put(5, 30, "b", 61, REFUSED),
+        make_limited_put(5, 30, "b", 60, REFUSED),
+    ),
+    (
+        "false_quota_refusal",
+        [make_limited_put(5, 20, "b", 60, REFUSED)],
+        LIMITED_PUT,
+        make_limited_put(1, 10, "a", 60, is_evictable=True),
+    ),
+    ("false_quota_refusal", [FIRST_PUT], make_ttl_change(2, 30), make_ttl_change(2, 30, REFUSED)),
+]
+
+
 @pytest.mark.parametrize(
     ("name", "calls", "legal_call", "illegal_call", "faults"),
-    [(*case, None) for case in CASES] + [(*case, FAULTS) for case in FAULT_CASES],
+    [(*case, None) for case in CASES] + [(*case, FAULTS) for case in FAULT_CASES + POLICY_CASES],
 )
 def test_check_rejects_only_the_illegal_history(name, calls, legal_call, illegal_call, faults):
     assert get_violation_names([*calls, legal_call], faults=faults) == set()
@@ -331,6 +425,16 @@ def test_timing_check_rejects_only_the_illegal_history(name, calls, legal_call, 
 def test_clock_error_applies_only_between_nodes(start, node, is_stale):
     calls = [FIRST_PUT, make_put(2, 20, node=1), make_read(start, OLD, node=node)]
     assert ("stale_or_lost" in get_violation_names(calls, clock_error=SECOND)) == is_stale
+
+
+@pytest.mark.parametrize(
+    ("result", "expected_names"),
+    [(3, set()), (2, {"lost_increment"}), (1, {"lost_increment"}), (4, {"write_applied_twice"})],
+)
+def test_increments_are_neither_lost_nor_repeated(result, expected_names):
+    calls = [make_call("increment", 1, status=UNKNOWN), make_call("increment", 2, result=2)]
+    calls.append(make_call("increment", 3, result=result))
+    assert {name for name, _ in check_increments(calls)} == expected_names
 
 
 def test_incomplete_history_permits_unknown_values_but_no_loss():

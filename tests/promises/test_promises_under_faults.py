@@ -12,6 +12,7 @@ from pathlib import Path
 
 import check_records
 import pytest
+from call_history import SECOND
 from fault_schedule import (
     NETWORK_FAULTS,
     OVERLAPPING_FAULTS,
@@ -22,6 +23,7 @@ from fault_schedule import (
     FaultSchedule,
     run_delay_emulator,
 )
+from policy_checks import MAX_TOTALS_AGE
 
 from support.commands import IS_LONG_RUN
 from support.polling import wait_until
@@ -88,6 +90,18 @@ def test_process_faults(start_cluster, tmp_path):
 
 def test_network_faults(start_cluster, tmp_path):
     check_under_faults(start_cluster, tmp_path, NETWORK_FAULTS, [1.4], node_count=5, refill=False, tls=True)
+
+
+def test_policies_and_ttl_changes(start_cluster, tmp_path):
+    node_count = 4
+    cluster = start_cluster(node_count=node_count, memory="256MiB", settings={"mirror.poison_freed_values": True})
+
+    def create_schedule(cluster, recorders):
+        time.sleep(MAX_TOTALS_AGE / SECOND + 1)  # The checker knows only then that a quota is full.
+        return FaultSchedule(cluster, recorders, SEED, durations=[1.2])
+
+    options = ["--policies", "--rate=100"]
+    check_cluster_under_faults(cluster, node_count, tmp_path, create_schedule, ["kill_one"], options)
 
 
 def test_slowdowns(start_cluster, tmp_path):

@@ -27,7 +27,7 @@ PROVABLE_FAULTS = {
 }
 LINK_FAULTS = {"cut_links", "cut_links_one_way"}
 SLOW_NODE_FAULTS = {"delay_node", "limit_one_link", "drop_packets", "limit_cpu"}
-DRAINS = {"terminate_one", "terminate_several"}
+DRAINS = {"terminate_one", "terminate_several", "terminate_for_restart"}
 
 
 def find_small_writes_on_healthy_nodes(history):

@@ -232,8 +232,8 @@ class Cluster:
             self.cut_link(first_index, second_index)
 
     @contextlib.contextmanager
-    def reject_connections(self, indices):
-        """Reset all TCP connections between the nodes and the other nodes, as a firewall does. All still reach etcd."""
+    def _filter_packets(self, indices, other_indices, statement):
+        """Apply an nft statement to the packets between the nodes and other_indices, or all other nodes if None."""
         network = self.read_description()["network"]
         assert network["has_namespaces"]
         command = [
@@ -245,17 +245,30 @@ class Cluster:
             "--file",
             "-",
         ]
-        hosts = ", ".join(str(ipaddress.IPv4Address(network["base_address"] + 1 + index)) for index in indices)
+
+        def format_hosts(nodes):
+            return "{ " + ", ".join(str(ipaddress.IPv4Address(network["base_address"] + 1 + n)) for n in nodes) + " }"
+
+        hosts = format_hosts(indices)
+        other_hosts = f"!= {hosts}" if other_indices is None else format_hosts(other_indices)
         rules = f"""table ip firewall {{
           chain between_nodes {{
             type filter hook forward priority 0
-            ip saddr {{ {hosts} }} ip daddr != {{ {hosts} }} reject with tcp reset
-            ip saddr != {{ {hosts} }} ip daddr {{ {hosts} }} reject with tcp reset
+            ip saddr {hosts} ip daddr {other_hosts} {statement}
+            ip saddr {other_hosts} ip daddr {hosts} {statement}
           }}
         }}"""
         run_command(*command, input=rules, text=True)
         yield
         run_command(*command, input="delete table ip firewall", text=True)
+
+    def reject_connections(self, indices):
+        """Reset all TCP connections between the nodes and the other nodes, as a firewall does. All still reach etcd."""
+        return self._filter_packets(indices, None, "reject with tcp reset")
+
+    def drop_large_packets(self, indices, other_indices=None, max_size=1500):
+        """Drop the packets above max_size bytes without an ICMP error, as a switch with a lower MTU does."""
+        return self._filter_packets(indices, other_indices, f"meta length > {max_size} drop")
 
     def heal_network(self):
         self.run_dev("heal")
