@@ -338,22 +338,20 @@ void Channel::wait_for_request(PendingRequest& request, std::unique_lock<std::mu
     if (has_copies()) {
       run_copy_step(lock);
     } else {
-      const auto* write = std::get_if<ipc::WriteRequest>(&request.body);
-      const bool is_durable = write != nullptr && write->operation.is_durable.value;
       lock.unlock();
-      wait_for_input(descriptor, is_durable ? flush_poll_predictor_ : poll_predictor_, deadline);
+      wait_for_input(descriptor, deadline);
     }
   }
   receive_replies();
   send_requests();
 }
 
-void Channel::wait_for_input(pollfd descriptor, PollPredictor& predictor, Deadline& deadline) {
+void Channel::wait_for_input(pollfd descriptor, Deadline& deadline) {
   const Time start = read_clock();
-  const Time poll_end = std::min(start + predictor.get_poll_time(), deadline.get_time());
-  if (!predictor.poll_until(poll_end, [&] { return poll(&descriptor, 1, 0) > 0; }))
+  const Time poll_end = std::min(start + poll_predictor_.get_poll_time(), deadline.get_time());
+  if (!poll_predictor_.poll_until(poll_end, [&] { return poll(&descriptor, 1, 0) > 0; }))
     wait_for_socket(descriptor, deadline);
-  predictor.record_wait(read_clock() - start);
+  poll_predictor_.record_wait(read_clock() - start);
 }
 
 void Channel::wake_next_waiter() {

@@ -91,7 +91,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
     PendingRequest* request = nullptr;
   };
 
-  static void wait_for_input(pollfd descriptor, PollPredictor& predictor, Deadline& deadline);
+  void wait_for_input(pollfd descriptor, Deadline& deadline);
   bool is_read_window_full() const;
   bool is_write_window_full() const;
   RequestQueue& get_deferred_queue(const PendingRequest& request) {
@@ -132,9 +132,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   boost::intrusive::list<Waiter> waiters_;
   bool is_polled_ = false;
-  // The thread that has set is_polled_ uses these two without the mutex.
-  PollPredictor poll_predictor_;
-  PollPredictor flush_poll_predictor_{PollPredictor::kMaxFlushPollTime};
+  PollPredictor poll_predictor_;  // Used without the mutex by the thread that has set is_polled_.
   bool accepts_pinned_values_ = true;
   bool is_daemon_stopping_ = false;
   bool has_failed_ = false;

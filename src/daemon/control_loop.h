@@ -34,6 +34,9 @@ class ControlLoop {
  private:
   enum class Phase : uint8_t { kIdle, kReplyDue, kFlushDue };
 
+  // It covers two round trips and the sync of an SSD (journal/persistence.md).
+  static constexpr Duration kMaxFlushPollTime = std::chrono::microseconds(1500);
+
   void record_batch(Time start, Time end);
   void update_phase(const NextBatch& next, Time batch_start, Time now);
   PollPredictor& get_phase_predictor() { return phase_predictors_[static_cast<size_t>(phase_)]; }
@@ -49,8 +52,7 @@ class ControlLoop {
   std::optional<Time> timer_deadline_;
   uint64_t event_count_ = 0;  // Of the present batch.
   // Each Phase has a predictor of its duration.
-  std::array<PollPredictor, 3> phase_predictors_{PollPredictor(), PollPredictor(),
-                                                 PollPredictor(PollPredictor::kMaxFlushPollTime)};
+  std::array<PollPredictor, 3> phase_predictors_{PollPredictor(), PollPredictor(), PollPredictor(kMaxFlushPollTime)};
   Phase phase_ = Phase::kIdle;
   Time phase_start_;
   LatencyHistogram batch_durations_;

@@ -15,8 +15,6 @@ namespace coblob {
 class PollPredictor {
  public:
   static constexpr Duration kMaxPollTime = std::chrono::microseconds(400);
-  // For a durable write. It covers two round trips and the sync of an SSD (journal/persistence.md).
-  static constexpr Duration kMaxFlushPollTime = std::chrono::microseconds(1500);
 
   PollPredictor() = default;
   explicit PollPredictor(Duration max_poll_time) : max_poll_time_(max_poll_time) {}
