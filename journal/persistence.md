@@ -106,15 +106,24 @@ The machine had a load average of 25 to 175 for these, so they compare CPU time,
 | The same with values of 8 MiB | 0.75, 0.59, 0.74 | 0.40, 0.35, 0.31 |
 | The same: MB/s of a node with values of 16 kB; 8 MiB | 88, 184, 147; 177, 257, 123 | 80, 120, 192; 182, 229, 207 |
 
-The next table replaces `fdatasync` by a sleep of 290 µs, because other jobs used the disk. It has durable puts in µs, as the median and range of five rounds.
-Busy cores make wake-ups cheap and stop most polling, so it understates the last two changes.
+The next table has one log on the disk and two in memory, on four cores that other jobs hardly used. The builds took turns in six rounds, in which a sync took 290 to
+360 µs. It has the median and the range of a durable put in µs, and the range of its ratio to the target.
 
 | Build, each with the earlier changes | Alternating with other calls | In a series |
 |---|---|---|
-| Before | 824 (796-842) | 732 (695-756) |
-| `O_DIRECT`, and no report before an awaited flush | 797 (696-848) | 691 (591-771) |
-| The control thread polls for up to 1.5 ms while an operation waits for a disk | 724 (672-790) | 623 (613-702) |
-| The disk thread polls too (reverted: "Let the disk thread poll between consecutive batches") | 748 (719-771) | 655 (605-659) |
+| Before | 1,063 (1,039-1,127); 1.19-1.21 | 980 (922-1,009); 1.59-1.84 |
+| `O_DIRECT`, and no report before an awaited flush | 1,029 (917-1,089); 1.11-1.20 | 912 (900-994); 1.67-1.82 |
+| The control thread polls for up to 1.5 ms while an operation waits for a disk | 847 (759-960); 1.07-1.13 | 700 (663-751); 1.22-1.41 |
+
+The target is still missed. Polling also shortened the ordinary put between the durable ones from 370 to 290 µs, which lowered the target. It keeps up to four control threads
+busy while a lone durable write waits. With a load average of 140 on the same cores it gained about 10%.
+
+Two more threads could poll. Each would occupy further cores, and neither reached the target, so both commits are reverted:
+
+| Commit | Alternating, without; with it | In a series, without; with it |
+|---|---|---|
+| "Let the disk thread poll between consecutive batches", four quiet rounds | 837, 887, 916, 818; 949, 813, 941, 847 | 708, 791, 690, 807; 711, 687, 697, 642 |
+| "Let the caller of a durable write poll", two quiet rounds | The same; 934, 754 (ratios 1.16, 1.14) | The same; 674, 632 (1.18, 1.19) |
 
 Two designs were not built. Asynchronous I/O from the control thread would save one wake-up, but its submission can block on a stalled file system.
 Logging an entry before its commit would save the round trip, but a recovery could then publish a write that never committed.
