@@ -45,9 +45,18 @@ credit, each read at the limit would be a copy. Unless the values get [overlays]
 this, `test_excess_views_stop_writes_at_the_memory_limit` reached 372 MiB of 320. The daemon now
 [revokes the file replies](background-copies-held-the-mutex.md) of paused workers.
 
-A model tester also passed the limit with one thread, at 448 of 358 MiB: a hit that takes the thread's own pin checks only the refusal that follows an excess
-(`tests/known_issues/test_first_view_of_a_thread.py`). With overlays, the overwrites succeed, but a small put meanwhile got `out_of_memory`. No fix was tried,
-for lack of time. Applications inline that path, and clients of 0.3.0 would take a further state of `is_pin_refused` as a refusal.
+**Third fix: first views.** A model tester also passed the limit with one thread, at 448 of 358 MiB: a hit that took the thread's own pin checked
+only the refusal that follows an excess. Applications inline that path. It already branches on a flag of the header, so the daemon now also sets that flag
+while the node's largest value does not fit, and publishes the size from which a first view takes the path of further ones
+(`tests/faults/test_first_view_of_a_thread.py`). Libraries of 0.4.0 would take that size for a refusal, so a worker announces its support in its region.
+
+| Option | Verdict |
+|---|---|
+| Check every first view near the limit | Not built: one open model would take all small hits off the inline path. |
+| Keep the exception for one value above the limit as it was | Failed: a scan that saw such a view made the thread's next one a copy (`ClosedViewAboveTheLimitAdmitsTheNextOne`). |
+
+The cost is a private copy for a large first view at the limit, as for any further one. `measure_view` with 300 keys of 512 B had a median of 56.7 ns before
+and 56.9 ns after, in 25 alternating runs each (52-59 and 48-60 ns).
 
 **Test.** `tests/faults/test_open_views.py` reached 367 MiB of 320 without the fix. `PinLimitTest` covers the sharing, and
 `test_nearly_full_cluster.py` holds all its views again.

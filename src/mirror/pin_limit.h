@@ -21,7 +21,8 @@ class PinLimit {
   int get_ledger_descriptor() const { return ledger_file_.get(); }
 
   // Lowers the limit for new pins so that byte_count also holds the reserve.
-  void set_capacity(uint64_t byte_count) {
+  void set_capacity(uint64_t byte_count, uint64_t max_value_size) {
+    max_value_size_ = max_value_size;
     usable_bytes_ = std::min(max_bytes_, std::max(byte_count, 2 * reserve_bytes_) - reserve_bytes_);
   }
   uint64_t get_max_bytes() const { return usable_bytes_; }
@@ -58,9 +59,10 @@ class PinLimit {
     return std::max(std::min(usable_bytes_, worker_bytes), get_reserve_share(worker_count));
   }
   // As in has_room, one value of any size fits while all workers pin at most the reserve. Returns the pinned bytes at
-  // which that ends for a worker that pinned worker_bytes in the last scan.
+  // which that ends for a worker that pinned worker_bytes in the last scan, and may have closed those views.
   uint64_t get_oversize_threshold(uint64_t worker_bytes) const {
-    return pinned_.byte_count <= reserve_bytes_ ? worker_bytes + reserve_bytes_ - pinned_.byte_count + 1 : 0;
+    return pinned_.byte_count <= reserve_bytes_ + worker_bytes ? worker_bytes + reserve_bytes_ - pinned_.byte_count + 1
+                                                               : 0;
   }
   // Call it after finish_scan. Stores only the changed words, because each store takes a cache line from the workers.
   void publish_ledger() const {
@@ -78,7 +80,13 @@ class PinLimit {
   }
   // Until the next scan, the daemon may pin this much for each worker.
   uint64_t get_share(uint64_t worker_count) const { return scanned_free_bytes_ / (2 * worker_count); }
-  // A thread's first pin needs no claim, nor does one in the place of a closed view that other workers still share.
+  // Returns the size from which a thread's first pin needs a claim, or 0 if any value fits. Small values never need
+  // one, so that their hits stay inline.
+  uint32_t get_first_claim_size() const {
+    const uint64_t max_unclaimed_size = std::max<uint64_t>(get_free_bytes(), kMaxSmallValueSize);
+    return pinned_.byte_count <= reserve_bytes_ || max_value_size_ <= max_unclaimed_size ? 0 : max_unclaimed_size + 1;
+  }
+  // A thread's first pin may need no claim, nor does one that replaces a closed view which other workers still share.
   bool is_exceeded() const { return pinned_.byte_count > std::max(max_bytes_, pinned_.max_size) + reserve_bytes_; }
 
  private:
@@ -111,6 +119,7 @@ class PinLimit {
   uint64_t usable_bytes_;  // Of max_bytes_.
   uint64_t reserve_bytes_;
   uint64_t file_size_;  // Of the mirror.
+  uint64_t max_value_size_ = 0;
   FileDescriptor ledger_file_ = create_memory_file("coblob-pins", sizeof(PinLedger));
   Mapping ledger_mapping_ = Mapping::map_file(ledger_file_.get(), sizeof(PinLedger), Mapping::Access::kReadWrite);
   uint64_t claimed_bytes_at_start_ = 0;  // Of the current or last scan.

@@ -34,6 +34,7 @@ FileDescriptor create_worker_region() {
   auto& region = *reinterpret_cast<WorkerRegion*>(mapping.data());
   region.layout_version = kLayoutVersion;
   region.pin_count = kInitialPinCount;
+  region.supports_first_view_claims = 1;
   return file;
 }
 
@@ -169,6 +170,7 @@ LookupResult MirrorReader::retry_lookup(HashedKey key, LookupOptions options, Pi
     const Attempt attempt = attempt_with_any_pin(key, options, has_expired, value);
     if (attempt < Attempt::kNotIndexed) return static_cast<LookupResult>(attempt);
     if (attempt == Attempt::kLeaseExpired) break;
+    if (attempt == Attempt::kNeedsClaim) options.needs_claim = true;
     if (attempt == Attempt::kNotIndexed && header_->bucket_count.load() == bucket_count) break;
   }
   return LookupResult::kMiss;

@@ -39,7 +39,7 @@ uint64_t WorkerRegistry::attach_worker(int region_descriptor, int process_id,
   populate_pages(worker.get_region().read_logs.data(), sizeof(ReadLog), MADV_POPULATE_READ);
   populate_pages(&worker.get_region().thread_count, kFirstSparePin * sizeof(PinLine), MADV_POPULATE_READ);
   worker.is_pin_refused = is_pin_limit_active_ && pin_limit_.is_exceeded();
-  worker.get_region().is_pin_refused = worker.is_pin_refused;
+  publish_pin_restriction(worker);
   publish_pin_limit(workers_.emplace(next_worker_id_, std::move(worker)).first->second);
   return next_worker_id_++;
 }
@@ -82,6 +82,12 @@ void WorkerRegistry::publish_pin_limit(const Worker& worker) const {
   } else if (region.max_pinned_bytes != 0) {
     region.max_pinned_bytes = 0;
   }
+}
+
+void WorkerRegistry::publish_pin_restriction(const Worker& worker) const {
+  WorkerRegion& region = worker.get_region();
+  const uint32_t claim_size = region.supports_first_view_claims != 0 ? get_first_claim_size() : 0;
+  region.pin_restriction = worker.is_pin_refused ? kAllPinsRefused : claim_size;
 }
 
 bool WorkerRegistry::write_reserved_pin(uint64_t worker_id, uint32_t pin_index, Location location) {
@@ -175,16 +181,17 @@ void WorkerRegistry::apply_pin_budget(uint64_t retained_bytes) {
   const uint64_t pin_budget = get_pin_budget_();
   const bool is_exceeded = retained_bytes > pin_budget;
   const bool refuses_all = is_pin_limit_active_ && pin_limit_.is_exceeded();
-  if (!is_exceeded && !refuses_all && !header_.is_pin_budget_exceeded) return;
+  const bool has_restrictions = is_exceeded || refuses_all || get_first_claim_size() != 0;
+  if (!has_restrictions && !header_.has_pin_restrictions) return;
   const uint64_t retaining_count = std::count_if(workers_.begin(), workers_.end(),
                                                  [](const auto& item) { return item.second.pins.retained_bytes != 0; });
   for (auto& [id, worker] : workers_) {
     const bool exceeds_share = is_exceeded && worker.pins.retained_bytes * retaining_count > pin_budget;
     worker.is_pin_refused = exceeds_share || refuses_all;
-    worker.get_region().is_pin_refused = worker.is_pin_refused;
+    publish_pin_restriction(worker);
     if (exceeds_share) report_first_refusal(worker, worker.pins.retained_bytes);
   }
-  header_.is_pin_budget_exceeded = is_exceeded || refuses_all;
+  header_.has_pin_restrictions = has_restrictions;
 }
 
 bool WorkerRegistry::is_pinned(Location location) const {

@@ -35,7 +35,9 @@ class WorkerRegistry {
 
   // The PinLimit applies only while stored_bytes exceeds it. Returns true if that has changed, which needs a scan.
   bool set_stored_bytes(uint64_t stored_bytes);
-  void set_pin_capacity(uint64_t byte_count) { pin_limit_.set_capacity(byte_count); }
+  void set_pin_capacity(uint64_t byte_count, uint64_t max_value_size) {
+    pin_limit_.set_capacity(byte_count, max_value_size);
+  }
   int get_ledger_descriptor() const { return pin_limit_.get_ledger_descriptor(); }
   bool is_pin_limit_active() const { return is_pin_limit_active_; }
   // True if the figures of the last scan are too old to decide on a new pin of size bytes.
@@ -93,6 +95,8 @@ class WorkerRegistry {
   void report_first_refusal(Worker& worker, uint64_t byte_count) const;
   void scan_pin(Location location, bool is_transient, PinVisitor visit);
   void publish_pin_limit(const Worker& worker) const;
+  void publish_pin_restriction(const Worker& worker) const;
+  uint32_t get_first_claim_size() const { return is_pin_limit_active_ ? pin_limit_.get_first_claim_size() : 0; }
   void deliver_changes();
   static void take_backlogs(Worker& worker, std::vector<Backlog>& backlogs);
   static void visit_backlogs(std::span<const Backlog> backlogs, uint64_t max_sample_count, ReadVisitor visit);

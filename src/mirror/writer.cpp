@@ -54,7 +54,8 @@ struct MirrorWriter::Components {
   uint64_t get_replica_bytes() const { return read_replica_bytes ? read_replica_bytes() : 0; }
 
   void update_pin_limit() {
-    workers.set_pin_capacity(limiter.get_view_capacity(get_replica_bytes(), arena.get_max_extent_size()));
+    const uint64_t max_size = arena.get_max_extent_size();
+    workers.set_pin_capacity(limiter.get_view_capacity(get_replica_bytes(), max_size), max_size);
     if (workers.set_stored_bytes(arena.get_occupied_bytes())) scan_pins();
   }
 

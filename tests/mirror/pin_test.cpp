@@ -286,9 +286,35 @@ TEST_F(PinLimitTest, DoesNotCountClosedViews) {
 TEST_F(PinLimitTest, CoversTheFirstPinOfEachWorker) {
   std::list<TestWorker> workers;
   for (uint64_t index = 0; index < 40; ++index) {
-    EXPECT_EQ(open_view(workers.emplace_back(mirror_.writer), index), index <= 20) << index;
+    EXPECT_EQ(open_view(workers.emplace_back(mirror_.writer), index), index < 16) << index;
     mirror_.finish_maintenance();
   }
+}
+
+TEST_F(PinLimitTest, BoundsTheFirstPinsOfWorkersOfEarlierReleases) {
+  std::list<TestWorker> workers;
+  for (uint64_t index = 0; index < 40; ++index) {
+    TestWorker& worker = workers.emplace_back(mirror_.writer);
+    const Mapping region = map_worker_region(worker.region.get());
+    reinterpret_cast<WorkerRegion*>(region.data())->supports_first_view_claims = 0;
+    mirror_.finish_maintenance();
+    EXPECT_EQ(open_view(worker, index), index <= 20) << index;
+    mirror_.finish_maintenance();
+  }
+}
+
+TEST_F(PinLimitTest, FirstViewAtTheLimitMayBeSmallOrAlreadyPinned) {
+  const Value small_replica = make_value(mirror_.writer, "value");
+  mirror_.writer.store_entry("small", {1, small_replica});
+  for (uint64_t index = 0; index < 16; ++index) ASSERT_TRUE(open_view(mirror_.worker, index));
+  std::list<TestWorker> workers;
+  while (workers.size() < 8) workers.emplace_back(mirror_.writer);
+  mirror_.finish_maintenance();
+  TestWorker& worker = workers.front();
+  EXPECT_EQ(worker.look_up(make_key(20)), LookupResult::kPinRefused);
+  EXPECT_EQ(worker.look_up(make_key(0)), LookupResult::kFound);
+  PinnedValue value;
+  EXPECT_EQ(worker.reader.find_common_case(make_hashed_key("small"), value), LookupResult::kFound);
 }
 
 TEST(Pin, AdmitsOneHitAboveTheLimitBesideSmallViews) {
@@ -308,6 +334,21 @@ TEST(Pin, AdmitsOneHitAboveTheLimitBesideSmallViews) {
   mirror.finish_maintenance();
   ASSERT_NE(other.pin_value(make_key(0)).pin, nullptr);
   EXPECT_EQ(other.look_up(make_key(2)), LookupResult::kPinRefused);
+}
+
+TEST(Pin, ClosedViewAboveTheLimitAdmitsTheNextOne) {
+  TestMirror mirror({.memory_bytes = 128 * kMiB, .cache_bytes = 36 * kMiB, .pin_bytes = 4 * kMiB});
+  for (uint64_t index = 0; index < 2; ++index)
+    mirror.writer.store_entry(make_key(index), {1, mirror.writer.allocate_value(10 * kMiB)});
+  // Replicas that fill the node lower the limit to pin_bytes.
+  mirror.writer.set_replica_size_source([] { return 192 * kMiB; });
+  mirror.finish_maintenance();
+  for (uint64_t count = 0; count < 4; ++count) {
+    const PinnedValue view = mirror.worker.pin_value(make_key(count % 2));
+    ASSERT_NE(view.pin, nullptr) << count;
+    mirror.finish_maintenance();
+    release_pin(view.pin);
+  }
 }
 
 TEST(Pin, RefusalsAtTheLimitShareOneRecount) {

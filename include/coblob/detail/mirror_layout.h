@@ -68,7 +68,7 @@ struct MirrorHeader {
   // With has_vm_clock, the deadlines are valid only while this equals the marker of the VmClockPage.
   std::atomic<uint64_t> disruption_marker;
   bool has_vm_clock;
-  std::atomic<bool> is_pin_budget_exceeded;
+  std::atomic<bool> has_pin_restrictions;  // Set while the WorkerRegion::pin_restriction of any worker is.
 
   // A lookup does not read these two cache lines.
   alignas(kCacheLineSize) uint64_t index_offset;
@@ -167,6 +167,10 @@ using ReadLog = std::array<std::atomic<uint32_t>, kReadLogLength>;
 inline constexpr uint32_t kWatchBitCount = 262'144;
 constexpr uint32_t get_watch_bit(uint64_t key_hash) { return key_hash % kWatchBitCount; }
 
+// As WorkerRegion::pin_restriction, it refuses all views: the worker exceeds the pin budget. A higher value is the size
+// from which a thread's first view needs a claim, like its further ones.
+inline constexpr uint32_t kAllPinsRefused = 1;
+
 // The file is sparse: only the pins and read logs in use occupy memory.
 struct WorkerRegion {
   uint32_t get_thread_count() const { return std::min(thread_count.load(), kMaxReadLogCount); }
@@ -174,9 +178,9 @@ struct WorkerRegion {
 
   uint32_t layout_version;
   std::atomic<uint32_t> waiter_count;           // The sum of bucket_waiter_counts.
-  std::atomic<uint32_t> is_pin_refused;         // Set by the daemon on the workers that exceed the pin budget.
+  std::atomic<uint32_t> pin_restriction;        // Set by the daemon. See kAllPinsRefused.
   std::atomic<uint32_t> has_watch_bits;         // Set before the first bit, and never cleared.
-  std::atomic<uint64_t> private_copy_count;     // The hits that were copied because of is_pin_refused.
+  std::atomic<uint64_t> private_copy_count;     // The hits that were copied because their pin was refused.
   std::atomic<uint32_t> borrower_count;         // The forked processes that rely on the lent pins.
   std::atomic<uint32_t> overlay_request_count;  // The daemon increments it after each OverlayState::kRequested.
   // Set by the daemon, unless it is 0: a worker copies a value that would take its distinct pinned bytes above this.
@@ -190,8 +194,9 @@ struct WorkerRegion {
   std::array<std::atomic<uint64_t>, kWatchBitCount / 64> watch_bits;
   std::array<ReadLog, kMaxReadLogCount> read_logs;
   // Neither count ever decreases. A worker raises them before it uses a further pin.
-  std::atomic<uint32_t> thread_count;  // The read logs, and the pins up to kFirstSparePin, are unused from here on.
-  std::atomic<uint32_t> pin_count;     // Pins from this index on are free.
+  std::atomic<uint32_t> thread_count;   // The read logs, and the pins up to kFirstSparePin, are unused from here on.
+  std::atomic<uint32_t> pin_count;      // Pins from this index on are free.
+  uint32_t supports_first_view_claims;  // Otherwise the worker takes any pin_restriction for kAllPinsRefused.
   std::array<PinLine, kMaxPinCount> pin_lines;
 };
 static_assert(sizeof(WorkerRegion) == kCacheLineSize * (2 + kMaxPinCount) + 4 * kChangeBucketCount +

@@ -22,6 +22,7 @@ struct LookupOptions {
   uint64_t min_version = 0;
   bool is_linearizable = false;
   bool is_transient = false;  // The caller copies the value and releases the pin at once: the pin budget is ignored.
+  bool needs_claim = false;   // Set by the reader: the lookup takes a spare pin, even if the thread's own is free.
 };
 
 enum class LookupResult : uint8_t {
@@ -145,7 +146,16 @@ class alignas(kCacheLineSize) MirrorLookup {
 
  protected:
   // The first four enumerators equal those of LookupResult.
-  enum class Attempt : uint8_t { kFound, kAbsent, kMiss, kPinRefused, kNotIndexed, kContended, kLeaseExpired };
+  enum class Attempt : uint8_t {
+    kFound,
+    kAbsent,
+    kMiss,
+    kPinRefused,
+    kNotIndexed,
+    kContended,
+    kLeaseExpired,
+    kNeedsClaim
+  };
 
   struct ProbeResult {
     const IndexSlot* slot = nullptr;  // Null if the key was not found.
@@ -235,8 +245,8 @@ class alignas(kCacheLineSize) MirrorLookup {
     thread_state.bucket_count = bucket_count_.load(std::memory_order_relaxed);
   }
 
-  // Returns the outcome of a lookup whose pin is set.
-  [[gnu::always_inline]] Attempt validate_entry(ProbeResult probe, uint64_t version,
+  // Returns the outcome of a lookup whose pin is set. unclaimed_size is that of the value, or 0 with a spare pin.
+  [[gnu::always_inline]] Attempt validate_entry(ProbeResult probe, uint64_t version, uint64_t unclaimed_size,
                                                 LookupOptions options) const noexcept {
     std::atomic_thread_fence(std::memory_order_acquire);  // Orders the loads of the fields before the state check.
     if (probe.slot->state.load() != probe.state) [[unlikely]]
@@ -247,8 +257,10 @@ class alignas(kCacheLineSize) MirrorLookup {
     }
     if ((probe.state & slot_state::kAbsent) != 0) [[unlikely]]
       return Attempt::kAbsent;
-    if (header_->is_pin_budget_exceeded.load(std::memory_order_relaxed)) [[unlikely]] {
-      if (!options.is_transient && region_->is_pin_refused.load() != 0) return Attempt::kPinRefused;
+    if (header_->has_pin_restrictions.load(std::memory_order_relaxed)) [[unlikely]] {
+      const uint32_t restriction = options.is_transient ? 0 : region_->pin_restriction.load();
+      if (restriction == kAllPinsRefused) return Attempt::kPinRefused;
+      if (restriction != 0 && unclaimed_size >= restriction) return Attempt::kNeedsClaim;
     }
     return Attempt::kFound;
   }
@@ -282,11 +294,13 @@ class alignas(kCacheLineSize) MirrorLookup {
     // of the slot and a fence, sees the pin, or the state check sees the change. prepare_fork relies on the same order.
     Pin* pin = &region_->pin_lines[thread_index].pin;
     const Location pin_value = options.is_transient ? make_transient_pin(location) : location;
-    if (!try_acquire_pin(*pin, pin_value)) [[unlikely]] {
+    Location unclaimed_location = location;
+    if (options.needs_claim || !try_acquire_pin(*pin, pin_value)) [[unlikely]] {
+      unclaimed_location = kEmptyLocation;
       pin = acquire_spare_pin(pin_value);
       if (pin == nullptr) return Attempt::kMiss;
     }
-    const Attempt attempt = validate_entry(probe, version, options);
+    const Attempt attempt = validate_entry(probe, version, get_size(unclaimed_location), options);
     if (attempt != Attempt::kFound) [[unlikely]] {
       release_pin(pin);
       if (attempt != Attempt::kAbsent) return attempt;

@@ -1,5 +1,3 @@
-import pytest
-
 MIB = 1 << 20
 
 
@@ -7,7 +5,6 @@ class ViewLimitExceededError(Exception):
     pass
 
 
-@pytest.mark.xfail(raises=ViewLimitExceededError, reason="a hit that takes its thread's own pin checks no limit")
 def test_refreshed_views_stay_within_the_limit(start_cluster):
     cluster = start_cluster(node_count=3, memory="256MiB")
     client = cluster.connect(0, timeout=60)
