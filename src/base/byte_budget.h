@@ -52,13 +52,19 @@ class ByteBudget {
 
   // handle_grant runs only if the result is not granted at once, from a later grant_waiting_reservations.
   [[nodiscard]] Handle reserve_bytes(uint64_t size, std::function<void()> handle_grant) {
-    const std::shared_ptr<Queue>& queue = size <= max_small_size_ ? small_queue_ : large_queue_;
+    const std::shared_ptr<Queue>& queue = get_queue(size);
     auto reservation = std::make_shared<Reservation>(queue, size);
     if (!queue->waiting_reservations.empty() || !reservation->try_grant()) {
       reservation->handle_grant_ = std::move(handle_grant);
       queue->waiting_reservations.push_back(reservation);
     }
     return reservation;
+  }
+
+  // Passes the waiting reservations. Returns null if size does not fit.
+  [[nodiscard]] Handle try_reserve_bytes(uint64_t size) {
+    auto reservation = std::make_shared<Reservation>(get_queue(size), size);
+    return reservation->try_grant() ? reservation : nullptr;
   }
 
   void grant_waiting_reservations() {
@@ -78,6 +84,10 @@ class ByteBudget {
     uint64_t granted_bytes = 0;
     std::deque<std::weak_ptr<Reservation>> waiting_reservations;
   };
+
+  const std::shared_ptr<Queue>& get_queue(uint64_t size) const {
+    return size <= max_small_size_ ? small_queue_ : large_queue_;
+  }
 
   uint64_t max_small_size_;
   std::shared_ptr<Queue> small_queue_ = std::make_shared<Queue>();

@@ -199,6 +199,8 @@ class OperationService {
   // Starts to load the memory for reads of keys, which may follow. It has no other effect.
   virtual void prefetch_reads(std::span<const std::string_view> /*keys*/) {}
   virtual void start_write(WriteOperation operation, Time now, WriteCallback callback) = 0;
+  // Only a hint. False if a write of key would wait for a silent or missing member of its shard.
+  virtual bool is_shard_available(std::string_view /*key*/) const { return true; }
   virtual void start_list(ListOperation operation, Time now, ListCallback callback, std::stop_token stop_token) = 0;
   // callback gets kOk once all owners push the writes under the prefix to this node. event_callback then runs for each
   // event until end_subscription. Any other status ends the subscription.

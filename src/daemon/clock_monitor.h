@@ -35,6 +35,7 @@ class ClockMonitor final : public OperationService {
   void start_read(ReadOperation operation, Time now, ReadCallback callback, std::stop_token stop_token) override;
   void prefetch_reads(std::span<const std::string_view> keys) override { node_->prefetch_reads(keys); }
   void start_write(WriteOperation operation, Time now, WriteCallback callback) override;
+  bool is_shard_available(std::string_view key) const override { return node_->is_shard_available(key); }
   void start_list(ListOperation operation, Time now, ListCallback callback, std::stop_token stop_token) override;
   SubscriptionId start_subscription(SubscribeOperation operation, Time now, SubscribeCallback callback,
                                     EventCallback event_callback) override;

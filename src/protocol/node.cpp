@@ -100,6 +100,15 @@ void Node::start_write(WriteOperation operation, Time now, WriteCallback callbac
   components_->gateway.writes.start_write(std::move(operation), std::move(callback));
 }
 
+bool Node::is_shard_available(std::string_view key) const {
+  const Context& context = components_->context;
+  if (!context.has_joined) return false;
+  const auto& members = context.map.get_record(context.get_shard(key)).members;
+  return members.size() >= kReplicaCount && std::ranges::all_of(members, [&](const ShardMember& member) {
+           return context.detector.is_responsive(member.node);
+         });
+}
+
 void Node::start_list(ListOperation operation, Time now, ListCallback callback, std::stop_token stop_token) {
   components_->context.now = now;
   if (!is_valid_list(operation)) return callback({{Status::kInvalidArgument}});

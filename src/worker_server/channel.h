@@ -109,7 +109,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   size_t pending_request_count_ = 0;
   size_t pending_delete_count_ = 0;  // Part of pending_request_count_.
   InlineWriteGate inline_write_gate_{context_.io_context, context_.inline_write_budget};
-  StagedWriteQueue write_queue_{context_.io_context, context_.write_budget};
+  StagedWriteQueue write_queue_{context_.io_context, context_.write_budget, &context_.stalled_writes};
   std::vector<std::pair<ipc::Reply, FileDescriptor>> file_replies_;  // Each is sent once the output is empty.
 
   bool is_throttled_ = false;

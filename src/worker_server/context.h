@@ -7,6 +7,7 @@
 #include "mirror/writer.h"
 #include "worker_server/copy_pool.h"
 #include "worker_server/send_pool.h"
+#include "worker_server/staged_write_queue.h"
 #include "worker_server/worker_server.h"
 
 namespace coblob::worker_server {
@@ -25,6 +26,7 @@ struct Context {
   EventBudget event_budget{.max_queue_bytes = 1 << 20};
   ByteBudget inline_write_budget{4 * options.staging_bytes};  // Only its quarter for small values is used.
   ByteBudget write_budget{options.staging_bytes};             // For staged values.
+  StalledWrites stalled_writes{service, ByteBudget(options.staging_bytes)};
   CopyPool copy_pool{io_context};
   // The only lasting owners of channels. Handlers and callbacks hold weak references.
   std::unordered_set<std::shared_ptr<Channel>> channels;

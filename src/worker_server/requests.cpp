@@ -303,12 +303,14 @@ void start_body(Channel& channel, uint64_t id, ipc::WriteRequest& request, Time 
   const Duration max_wait = get_max_wait(request.operation);
   if (!request.staged_value) return start_inline_write(channel, {id, now}, std::move(request.operation), max_wait);
   const uint64_t size = request.staged_value->size;
+  std::string key = request.operation.key;
   channel.get_write_queue().queue_write(
       size, max_wait,
       [&channel, id, now, request = std::make_shared<const ipc::WriteRequest>(std::move(request))](
           std::shared_ptr<const void> reservation) {
         start_staged_write(channel, {id, now, std::move(reservation), request});
-      });
+      },
+      std::move(key));
 }
 
 void start_body(Channel& channel, uint64_t id, ipc::ListRequest& request, Time now) {

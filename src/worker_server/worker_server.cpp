@@ -5,11 +5,26 @@
 
 #include <asio/steady_timer.hpp>
 
+#include "platform/clock.h"
 #include "platform/file_identity.h"
 #include "worker_server/channel.h"
 #include "worker_server/listening_socket.h"
 
 namespace coblob::worker_server {
+namespace {
+
+void move_stalled_writes(Context& context) {
+  constexpr std::chrono::milliseconds kCheckInterval{50};
+  StalledWrites& stalled_writes = context.stalled_writes;
+  if (!stalled_writes.is_check_needed || read_clock() < stalled_writes.next_check_time) return;
+  stalled_writes.next_check_time = read_clock() + kCheckInterval;
+  stalled_writes.is_check_needed = false;
+  // The started writes go first, or waiting ones could leave them no room.
+  for (const std::shared_ptr<Channel>& channel : context.channels) channel->get_write_queue().move_started_writes();
+  for (const std::shared_ptr<Channel>& channel : context.channels) channel->get_write_queue().move_waiting_writes();
+}
+
+}  // namespace
 
 class WorkerServer::Listener : public std::enable_shared_from_this<Listener> {
  public:
@@ -118,7 +133,9 @@ void WorkerServer::flush() {
   for (const std::shared_ptr<Channel>& channel : channels) channel->flush();
   channels.clear();
   listener_->context.inline_write_budget.grant_waiting_reservations();
+  move_stalled_writes(listener_->context);
   listener_->context.write_budget.grant_waiting_reservations();
+  listener_->context.stalled_writes.budget.grant_waiting_reservations();
 }
 
 bool WorkerServer::restore_socket() { return listener_->restore_socket(); }
