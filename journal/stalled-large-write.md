@@ -15,6 +15,7 @@ stays in the first.
 | Release the value and restart the write | Its attempt at a silent owner is not refused, so it could take effect twice. |
 | Release only the reservation | Stalled writes could then evict the whole cache and fill the node. |
 | Call a write stalled by its age | On a slow link every write is old. |
+| Let a new write take the second budget at once | Failed: a write that had started before the failure then found no room there, and kept blocking the first. |
 | Start no write to an unavailable shard | It would not learn `data_lost`, and those that had started would still block. |
 
 **Cost.** During a failover, a node can hold twice `memory.staging` of its workers' values. Each still waits until it fits in `memory.total`.

@@ -19,7 +19,7 @@ void StagedWriteQueue::queue_write(uint64_t size, Duration max_wait, StartWrite 
   position->timer.async_wait(lifetime_.guard([this, position](std::error_code /*error*/) { finish_wait(position); }));
 }
 
-void StagedWriteQueue::reserve_next_writes() {
+void StagedWriteQueue::reserve_writes(bool is_after_check) {
   if (writes_.empty()) return;
   uint64_t healthy_bytes = 0;
   uint64_t stalled_bytes = 0;
@@ -35,6 +35,10 @@ void StagedWriteQueue::reserve_next_writes() {
     if (charge.reservation) continue;
     charge.is_stalled = is_stalled(charge);
     if (charge.is_stalled && stalled_bytes >= kMaxChannelBytes) continue;
+    if (charge.is_stalled && !is_after_check) {
+      stalled_writes_->next_check_time = {};
+      continue;
+    }
     ByteBudget& budget = charge.is_stalled ? stalled_writes_->budget : node_budget_;
     charge.reservation = budget.reserve_bytes(charge.size, [&write] { write.timer.cancel(); });
     if (charge.reservation->is_granted()) write.timer.cancel();
@@ -61,7 +65,7 @@ void StagedWriteQueue::move_waiting_writes() {
       charge.reservation.reset();
     stalled_writes_->is_check_needed = true;
   }
-  reserve_next_writes();
+  reserve_writes(/*is_after_check=*/true);
 }
 
 void StagedWriteQueue::finish_wait(std::list<Write>::iterator position) {

@@ -29,7 +29,7 @@ class StagedWriteQueue {
   // start_write runs in this call or in a later handler of io_context, unless the queue is destroyed first.
   void queue_write(uint64_t size, Duration max_wait, StartWrite start_write, std::string key = {});
   // Call it after a write of this channel may have ended.
-  void reserve_next_writes();
+  void reserve_next_writes() { reserve_writes(/*is_after_check=*/false); }
   // These two follow the changes of the shards' availability, and require stalled_writes.
   void move_started_writes();
   void move_waiting_writes();
@@ -51,6 +51,8 @@ class StagedWriteQueue {
   bool is_stalled(const Charge& charge) const {
     return stalled_writes_ != nullptr && !stalled_writes_->service.is_shard_available(charge.key);
   }
+  // Without is_after_check, a stalled write only requests a check, in which started writes reserve before it.
+  void reserve_writes(bool is_after_check);
   void finish_wait(std::list<Write>::iterator position);
 
   asio::io_context& io_context_;

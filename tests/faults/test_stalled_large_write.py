@@ -1,3 +1,5 @@
+import time
+
 import pytest
 
 import coblob
@@ -57,14 +59,17 @@ def test_stalled_large_write_blocks_no_write_to_a_healthy_shard(start_cluster):
     stalled_write.result()
 
 
-def test_started_and_waiting_writes_to_a_shard_that_stalls_block_no_other_write(start_cluster):
+@pytest.mark.parametrize("delay_seconds", [0, 1])
+def test_started_and_waiting_writes_to_a_shard_that_stalls_block_no_other_write(start_cluster, delay_seconds):
     cluster, members, index = start_cluster_with_blob(start_cluster)
     client = cluster.connect(index)
     key = find_key_of_other_nodes(cluster, client)
     cluster.pause_nodes(*members)
     try:
-        # The node has not noticed the pause yet.
-        stalled_writes = [client.put_async("stalled", bytes(12 * MIB), timeout=60) for _ in range(5)]
+        # The first write starts before the node notices the pause, and the others before or after that.
+        stalled_writes = [client.put_async("stalled", bytes(12 * MIB), timeout=60)]
+        time.sleep(delay_seconds)
+        stalled_writes += [client.put_async("stalled", bytes(12 * MIB), timeout=60) for _ in range(4)]
         client.put_async(key, bytes(8 * MIB), timeout=10).result()
     finally:
         cluster.resume_nodes(*members)
