@@ -36,6 +36,11 @@ Three details follow from changing a retired replica. The disk log must stop obs
 of a loaded replica must not shorten the time to live of an adopted blob. And its log epoch no longer bounds the term of its blobs, so a
 node that has any replica from an unknown term serves none of that shard.
 
+**Cost.** Four nodes with 600,000 small blobs, of which 1,000 change during a restart, on three shared cores. Two alternating runs of three restarts each:
+full replication returned after 1.46-2.31 s before and 1.46-1.87 s after, and the returning daemon used 1.12-1.44 s and 1.12-1.29 s of CPU time.
+
+**Not covered.** A replica from before an accepted loss stays unchanged until the salvage has been copied.
+
 ## Substitutes
 
 The owner charged an overwrite its growth, which is zero, but a substitute lacks the old value. Charging the whole size at the owner would also refuse

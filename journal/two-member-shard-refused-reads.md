@@ -21,5 +21,9 @@ lets a retry fail while the third node's log still has the write.
 header. In a file of an earlier release such entries are undecided. So are those of a rolled-back file, whose
 owner may have committed them after the snapshot; a model tester noticed that by reading the first fix.
 
+**Open.** A new owner keeps the source of its inherited entries only in memory, so it forgets that source if it restarts during its takeover
+(`TwoMembersServeAKeyAfterAnInterruptedTakeover`). Keeping it in the replica until the owner orders an entry should fix that test, but was not tried.
+A recovery would also have to choose between equal logs by their source, and a silent node with a possibly newer log would still leave the key undecided.
+
 **Tests.** `tests/simulator/two_member_scenario_test.cpp`; mutations `undecided_key_is_served` and
 `backup_takes_its_tail_for_unpublished`.
