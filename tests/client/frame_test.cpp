@@ -1,4 +1,5 @@
 // Malformed input on the worker socket.
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -46,12 +47,13 @@ class FrameTest : public ClientFixture {
 
   ipc::FrameStream connect_stream() const { return {ipc::connect_unix_socket(socket_path_), ipc::kMaxReplySize}; }
 
-  ipc::FrameStream attach_stream() const {
+  ipc::FrameStream attach_stream(EncodingVersion version = ipc::kProtocolVersion) const {
     ipc::FrameStream stream = connect_stream();
     stream.queue_descriptor(mirror::create_worker_region());
     stream.queue_descriptor(create_memory_file("staging", ipc::kStagingFileSize));
-    stream.queue_frame(ipc::AttachRequest{});
+    stream.queue_frame(ipc::AttachRequest{version});
     EXPECT_EQ(receive_reply<ipc::AttachReply>(stream).value().status, Status::kOk);
+    stream.set_encoding_version(version);
     return stream;
   }
 
@@ -136,6 +138,17 @@ TEST_F(FrameTest, SurvivesTruncatedAndCorruptedFrames) {
     send_bytes(stream, corrupted);
   }
   ASSERT_OK(client_.put("key", "value"));
+}
+
+TEST_F(FrameTest, FileRepliesToEarlierReleasesCannotBeRevoked) {
+  ASSERT_OK(client_.put("key", make_value(2 * ipc::kMaxSealedFileSize, 1)));
+  ipc::FrameStream stream = attach_stream(ipc::kMinProtocolVersionWithRevocableFiles - 1);
+  std::vector<FileDescriptor> attach_files;
+  while (FileDescriptor file = stream.take_descriptor()) attach_files.push_back(std::move(file));
+  stream.queue_frame(ipc::Request{1, ipc::ReadRequest{{.key = "key"}}});
+  ASSERT_TRUE(std::holds_alternative<ipc::FilePayload>(receive_reply<ipc::Reply>(stream).value().payload));
+  const int seals = fcntl(stream.take_descriptor().get(), F_GET_SEALS);
+  EXPECT_EQ(seals, F_SEAL_SHRINK | F_SEAL_GROW);
 }
 
 TEST_F(FrameTest, StopsReadingAWorkerThatReadsNoReplies) {
