@@ -248,6 +248,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [Large values exceeded the memory limit](large-values-exceed-the-memory-limit.md)
 - [The last node of a rack refused puts in a half-empty cluster](last-node-of-a-rack-refused-puts.md)
 - [Late rounds dropped cached copies while many links were saturated](late-round-dropped-copies-on-saturated-links.md)
+- [A late swap named an incarnation that no record listed](late-swap-after-many-restarts.md)
 - [A sharer that returns got its term notice late](late-term-notice.md)
 - [Listings were limited by count](listings-limited-by-count.md)
 - [A late node had no node lease for 11 s after three guardians crashed](long-testimony-of-lost-guardians.md)

@@ -30,21 +30,29 @@ class DepartedNodeScenario : public LossScenario {
     return keys;
   }
 
-  // The owner proposes spares_[1] as a member while etcd is down. That node then crashes, and loses its records.
-  void delete_node_of_failed_proposal() {
-    replace_second_backup();
+  // The owner proposes spares_[1] as a member while etcd is down. Returns the epoch that the proposal would replace.
+  Epoch propose_spare_without_etcd() {
+    backfill_pages_ = &replace_second_backup();
     refuse_spare_requests({writer_, reader_, second_backup_, spares_[2], spares_[3]});
     run_for(2s);
     const Epoch epoch = get_record().epoch;
     set_etcd_reachable(false);
     partition_nodes({spares_[0]}, 1500ms);
     run_for(20s);
+    return epoch;
+  }
+
+  // The proposed node crashes, and loses its records.
+  void delete_node_of_failed_proposal() {
+    const Epoch epoch = propose_spare_without_etcd();
     cluster_->crash_daemon(get_daemon(spares_[1]), CrashKind::kHost);
     set_etcd_reachable(true);
     run_for(kDeletionDelay);
     ASSERT_FALSE(has_record(spares_[1]));
     ASSERT_EQ(get_record().epoch, epoch);
   }
+
+  MessageHold* backfill_pages_ = nullptr;
 };
 
 TEST_F(DepartedNodeScenario, StateDoesNotGrowWithTheNodesThatEverJoined) {
@@ -168,6 +176,32 @@ TEST_F(DepartedNodeScenario, LateTransactionNamesNoDeletedNode) {
   for (const MetadataCall& call : calls) cluster_->metadata.apply_call(call);
   run_for(2s);
   EXPECT_FALSE(protocol::get_shard_nodes(get_map(owner_)).contains(spares_[1]));
+}
+
+// A successor answers recoveries for only kMaxUnnamedIncarnations predecessors that no shard record names.
+TEST_F(DepartedNodeScenario, LateTransactionNamesNoForgottenIncarnation) {
+  config_.node.departed_node_retention = 1h;
+  config_.node.rebalance_delay = 1h;
+  const Version version = start_with_cached_value();
+  std::vector<MetadataCall> calls;
+  cluster_->metadata.set_failure_listener([&calls](const MetadataCall& call) { calls.push_back(call); });
+  const Epoch epoch = propose_spare_without_etcd();
+  cluster_->metadata.set_failure_listener(nullptr);
+  set_etcd_reachable(true);
+  NodeId spare = spares_[1];
+  for (int count = 0; count < 12; ++count) {
+    drain_nodes({spare});
+    spare = start_successor(spare);
+    run_for(200ms);
+  }
+  ASSERT_EQ(get_record().epoch, epoch);
+  crash_node(owner_);
+  crash_node(first_backup_);
+  for (const MetadataCall& call : calls) cluster_->metadata.apply_call(call);
+  backfill_pages_->stop_holding();
+  run_for(30s);
+  EXPECT_FALSE(protocol::get_shard_nodes(get_map(reader_)).contains(spares_[1]));
+  expect_readable_version(reader_, version);
 }
 
 TEST_F(DepartedNodeScenario, LateRequestNamesNoDeletedNode) {

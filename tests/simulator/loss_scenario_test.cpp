@@ -1,8 +1,6 @@
 // When a shard reports data_lost, and what an accepted loss salvages.
-#include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
-
 #include "loss_scenario.h"
+#include <gmock/gmock.h>
 
 #include "protocol/format/record_format.h"
 #include "simulator/cluster_operator.h"
@@ -380,18 +378,6 @@ TEST_F(LateSwapScenario, SpareRestartsCleanlyTwice) {
   run_for(200ms);
   crash_members_and_apply_swap();
   expect_readable_version(reader_, version_);
-}
-
-// A known issue: a successor answers for only eight predecessors that no shard record names.
-TEST_F(LateSwapScenario, UnnamedSpareRestartsCleanlyTwelveTimes) {
-  NodeId spare = spares_[0];
-  for (int count = 0; count < 12; ++count) {
-    drain_nodes({spare});
-    spare = start_successor(spare);
-    run_for(200ms);
-  }
-  crash_members_and_apply_swap();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_status(), "ok"), "unavailable");
 }
 
 TEST_F(LateSwapScenario, NamedSpareRestartsCleanlyTwelveTimes) {

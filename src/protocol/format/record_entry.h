@@ -37,7 +37,7 @@ enum class EntryKind : uint8_t {
   kMigration,
   kRepair,
   kFinalization,
-  kDeletion,  // Of the records of departed nodes.
+  kDeletion,  // Of the records of departed nodes, or of none. It voids the proposals in flight.
   kPolicyChange,
 };
 constexpr EntryKind get_last_enumerator(EntryKind /*tag*/) { return EntryKind::kPolicyChange; }

@@ -95,6 +95,7 @@ struct StoredExpulsion {
 struct StoredDeletion {
   NodeId last_node_id = kNoNode;
   uint64_t entry_count = 0;
+  NodeId newest_node_id = kNoNode;
 };
 
 struct StoredPolicy {
@@ -305,7 +306,7 @@ std::optional<Record> convert_record(const StoredExpulsion& stored, const Metada
 }
 
 std::optional<Record> convert_record(const StoredDeletion& stored, const MetadataItem& /*item*/) {
-  return DeletionRecord{stored.last_node_id, stored.entry_count};
+  return DeletionRecord{stored.last_node_id, stored.entry_count, stored.newest_node_id};
 }
 
 std::optional<Record> convert_record(const StoredPolicies& stored, const MetadataItem& /*item*/) {
@@ -459,7 +460,8 @@ MetadataItem encode_record(const ExpulsionRecord& expulsion) {
 }
 
 MetadataItem encode_record(const DeletionRecord& deletion) {
-  return make_item(std::string(kDeletionKey), StoredDeletion{deletion.last_node_id, deletion.entry_count});
+  return make_item(std::string(kDeletionKey),
+                   StoredDeletion{deletion.last_node_id, deletion.entry_count, deletion.newest_node_id});
 }
 
 MetadataItem encode_record(const PolicyTable& table) {

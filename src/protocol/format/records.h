@@ -73,6 +73,7 @@ struct ExpulsionRecord {
 struct DeletionRecord {
   NodeId last_node_id = kNoNode;  // No daemon registers with this ID or a lower one any more.
   uint64_t entry_count = 0;
+  NodeId newest_node_id = kNoNode;  // The highest in the roster before the last such entry.
 };
 
 struct ShardTerm {

@@ -3,14 +3,11 @@
 #include <algorithm>
 
 #include "protocol/quorum/counting.h"
+#include "protocol/quorum/deletion_planner.h"
 #include "protocol/quorum/voter_departure.h"
 
 namespace coblob::protocol {
 namespace {
-
-// A swap that etcd applies late can name an incarnation that no record named when it stopped. Each successor answers
-// recoveries for this many of them.
-constexpr size_t kMaxUnnamedIncarnations = 8;
 
 NodeSet select_newest_incarnations(const NodeSet& incarnations) {
   std::vector<NodeId> nodes = incarnations.to_vector();

@@ -39,6 +39,13 @@ std::vector<NodeId> find_unneeded_nodes(const ClusterMap& map, const NodeSet& de
   return nodes;
 }
 
+RecordChange make_deletion_change(const RecordLog& log, const ClusterMap& map, DeletionRecord deletion) {
+  ++deletion.entry_count;
+  for (const NodeId node : map.get_roster().to_vector())
+    deletion.newest_node_id = std::max(deletion.newest_node_id, node);
+  return log.make_change(encode_record(deletion));
+}
+
 }  // namespace
 
 std::vector<RecordChange> plan_deletion(const RecordLog& log, const ClusterMap& map, const NodeSet& departed_nodes) {
@@ -59,9 +66,22 @@ std::vector<RecordChange> plan_deletion(const RecordLog& log, const ClusterMap& 
     delete_record(get_removal_key(node));
   }
   if (changes.empty() && deletion.last_node_id == previous_id) return {};
-  ++deletion.entry_count;
-  changes.push_back(log.make_change(encode_record(deletion)));
+  changes.push_back(make_deletion_change(log, map, deletion));
   return changes;
+}
+
+std::optional<RecordChange> plan_proposal_fence(const RecordLog& log, const ClusterMap& map) {
+  const DeletionRecord deletion = log.get_newest_deletion();
+  const auto is_after_fence = [&](NodeId node) { return node > deletion.newest_node_id; };
+  for (const NodeId node : map.get_roster().to_vector()) {
+    const NodeRecord* record = is_after_fence(node) ? map.find_node(node) : nullptr;
+    if (record == nullptr) continue;
+    const size_t restart_count = std::ranges::count_if(record->predecessors, is_after_fence) +
+                                 std::ranges::count_if(record->crashed_predecessors, is_after_fence);
+    // The entry then has the time of several restarts to be stored.
+    if (restart_count >= kMaxUnnamedIncarnations / 2) return make_deletion_change(log, map, deletion);
+  }
+  return std::nullopt;
 }
 
 bool adds_departed_member(const RecordLog& log, const ShardRecord& current, const ShardRecord& record) {

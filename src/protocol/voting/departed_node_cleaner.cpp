@@ -26,6 +26,7 @@ void DepartedNodeCleaner::run_timers() {
   const NodeSet& voters = context_.log.get_voters_after(context_.log.get_newest_position().index).get_nodes();
   silence_timer_.set_nodes(map.get_roster() - voters - context_.detector.get_responsive_nodes(), context_.now);
   end_timer_.set_nodes(map.get_ended_nodes(), context_.now);
+  fence_late_proposals();
   if (context_.now < next_check_time_) return;
   const Duration retention = context_.config.departed_node_retention;
   next_check_time_ = context_.now + retention / kChecksPerRetention;
@@ -34,6 +35,16 @@ void DepartedNodeCleaner::run_timers() {
   const Duration min_silence = std::max(retention, context_.config.node_lease);
   propose_deletion(ended_nodes | silence_timer_.find_nodes_since(context_.now - min_silence));
   erase_ended_nodes(ended_nodes);
+}
+
+void DepartedNodeCleaner::fence_late_proposals() {
+  if (!tree_.is_root() || context_.now < next_fence_time_ || !context_.quorum_lease.is_valid()) return;
+  next_fence_time_ = context_.now + kIoRetryDelay;
+  std::optional<RecordChange> change = plan_proposal_fence(context_.log, context_.map);
+  if (!change) return;
+  next_fence_time_ = kDistantFuture;
+  sync_.propose_entry({.kind = EntryKind::kDeletion, .changes = {std::move(*change)}},
+                      [this](ProposalOutcome /*outcome*/) { next_fence_time_ = context_.now + kMaxRetryTimeout; });
 }
 
 // The other components have had the whole retention to find them in ClusterMap::get_ended_nodes.

@@ -7,6 +7,7 @@ namespace coblob::protocol {
 
 // Forgets the incarnations that have ended, or have been silent without a vote, for
 // NodeConfig::departed_node_retention. A root deletes their records, and each node erases them from its cluster map.
+// A root also voids the proposals in flight before a node record forgets an earlier incarnation.
 class DepartedNodeCleaner {
  public:
   DepartedNodeCleaner(Context& context, MetadataSync& sync, const LeaseTree& tree)
@@ -28,6 +29,7 @@ class DepartedNodeCleaner {
     NodeTimes start_times_;  // Only those after the last max_start_time.
   };
 
+  void fence_late_proposals();
   void erase_ended_nodes(const NodeSet& nodes);
   void propose_deletion(const NodeSet& nodes);
 
@@ -37,6 +39,7 @@ class DepartedNodeCleaner {
   MembershipTimer silence_timer_;
   MembershipTimer end_timer_;
   Time next_check_time_ = kDistantPast;
+  Time next_fence_time_ = kDistantPast;
 };
 
 }  // namespace coblob::protocol
