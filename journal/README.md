@@ -365,6 +365,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [`CoblobUnderReplicated` did not fire](under-replicated-alert.md)
 - [Unfinished handshakes blocked a node's peer port](unfinished-handshakes.md)
 - [A start that did not join hid a crash from the rebuild](unjoined-start-hid-a-crash.md)
+- [Saturated links gave unknown outcomes](unknown-outcomes-on-saturated-links.md)
 - [A declared node whose start no file knew kept running after a rebuild](unknown-declared-node-kept-running.md)
 - [A node that had not learned of its registration stopped without a saved file](unnoticed-registration-left-no-file.md)
 - [`export -o /dev/fd/3` succeeded without output](unopened-descriptor-was-a-client-file.md)

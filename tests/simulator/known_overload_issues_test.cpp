@@ -62,7 +62,7 @@ TEST(KnownOverloadIssue, ExcessPacketsStopCachedReads) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(served_fraction, 0.99), "served_fraction");
 }
 
-TEST(KnownOverloadIssue, SevereCongestionGivesUnknownOutcomes) {
+TEST(SevereCongestionTest, GivesFewUnknownOutcomes) {
   constexpr uint32_t kNodeCount = 8;
   constexpr KeyIndex kKeyCount = 400;
   constexpr uint64_t kBytesPerSecond = 1'000'000;
@@ -86,7 +86,7 @@ TEST(KnownOverloadIssue, SevereCongestionGivesUnknownOutcomes) {
   fmt::print("{} writes were refused, and {} have an unknown outcome\n", refused_count, unknown_count);
   EXPECT_EQ(cluster.context.get_violation().value_or(Violation()).description, "");
   EXPECT_GT(refused_count, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(unknown_count, refused_count / 100), "unknown_count");
+  EXPECT_LE(unknown_count, refused_count / 100);
 }
 
 // Returns how long cached reads wait from 2.5 to 8.5 s after the end of a partition.

@@ -7,6 +7,10 @@ namespace {
 
 // The worker's staging file keeps a value of this size until its write ends, so the caller can start that write again.
 constexpr size_t kMinRestartableSize = 64 << 10;
+// The memory of the answer times, in writes.
+constexpr int kAnswerTimeSampleCount = 16;
+// A write may wait for at least this fraction of its timeout, both here and at its owner.
+constexpr int kMinWaitDivisor = 16;
 
 // Makes request a delete whose condition never holds. Its result is stored under the request ID like any other, so it
 // is either that of an earlier attempt, or proves that none takes effect.
@@ -66,9 +70,28 @@ void WriteGateway::start_write(WriteOperation operation, OperationService::Write
   if (scheduler_.admit_write(sequence, write.ticket)) admit_write(write);
 }
 
+// The answers after a failover are late too, but say nothing about the next ones.
+bool WriteGateway::are_links_saturated() const {
+  const Capacity& capacity = context_.health.get_capacity();
+  return context_.congestion.is_limiting() || 4 * capacity.congested_link_count > capacity.reporter_count;
+}
+
+void WriteGateway::record_answer_time(Duration answer_time) {
+  if (!are_links_saturated()) answer_time = {};
+  answer_time_deviation_ +=
+      (std::chrono::abs(answer_time - mean_answer_time_) - answer_time_deviation_) / kAnswerTimeSampleCount;
+  mean_answer_time_ += (answer_time - mean_answer_time_) / kAnswerTimeSampleCount;
+}
+
+Duration WriteGateway::estimate_answer_time(const PendingWrite& write, Duration timeout) const {
+  if (write.request.payload.is_large() || !are_links_saturated()) return {};
+  return std::min(mean_answer_time_ + 4 * answer_time_deviation_, timeout - timeout / kMinWaitDivisor);
+}
+
 // A write that had to wait will wait at its owner too.
 bool WriteGateway::is_too_late_to_admit(const PendingWrite& write) const {
-  return context_.now > write.deadline - (write.deadline - write.start_time) / 4;
+  const Duration timeout = write.deadline - write.start_time;
+  return context_.now > write.deadline - std::max(timeout / 4, estimate_answer_time(write, timeout));
 }
 
 void WriteGateway::admit_write(PendingWrite& write) {
@@ -93,6 +116,8 @@ void WriteGateway::send_attempt(PendingWrite& write, bool is_payload_requested) 
   request.attempt = context_.allocate_id();
   request.request.oldest_pending_sequence = shard_writes_[request.shard].front().request.request.sequence;
   request.timeout = write.deadline - context_.now;
+  // The owner cannot see how long the request and its answer spend in the queues of the links.
+  request.timeout -= estimate_answer_time(write, request.timeout);
   WriteRequest message = request;
   message.is_inquiry = is_inquiry;
   if (write.final_refusal) replace_with_cancellation(message);
@@ -116,8 +141,10 @@ void WriteGateway::handle_reply(const WriteReply& reply) {
   }
   scheduler_.record_answer(write.ticket);
   // The wait for a disk says nothing about the network.
-  if (!write.request.payload.is_large() && !reply.is_durable)
+  if (!write.request.payload.is_large() && !reply.is_durable) {
     context_.congestion.record_answer(write.send_time, context_.now);
+    record_answer_time(context_.now - write.send_time);
+  }
   const bool is_cancelled = write.final_refusal && reply.outcome.status == Status::kVersionMismatch;
   finish_write(position, is_cancelled ? *write.final_refusal : reply.outcome);
 }

@@ -61,6 +61,11 @@ class WriteGateway {
   using Writes = LinkedHashMap<uint64_t, PendingWrite>;
   using WriteList = boost::intrusive::list<PendingWrite, boost::intrusive::constant_time_size<false>>;
 
+  bool are_links_saturated() const;
+  void record_answer_time(Duration answer_time);
+  // Returns the part of timeout that an attempt may need on saturated links, estimated like TCP's retransmission
+  // timeout. Otherwise returns zero.
+  Duration estimate_answer_time(const PendingWrite& write, Duration timeout) const;
   bool is_too_late_to_admit(const PendingWrite& write) const;
   void admit_write(PendingWrite& write);
   // Sends the value if the owner asked for it or has never had it, and otherwise an inquiry.
@@ -75,6 +80,9 @@ class WriteGateway {
   std::vector<WriteList> shard_writes_;  // By shard, oldest first.
   WriteScheduler scheduler_;
   uint64_t pending_bytes_ = 0;
+  // From the last attempt of a small write to its reply.
+  Duration mean_answer_time_{};
+  Duration answer_time_deviation_{};
 };
 
 }  // namespace coblob::protocol
