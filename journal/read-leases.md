@@ -112,3 +112,13 @@ that instant lacked the sharer. A backup that is already silent at the listing s
 | The revocation's condition can also replace the two that suppress urgent invalidations. | With half of 20 links saturated, workers then waited 48 s for dropped copies instead of 0. Reverted in "Suppress urgent invalidations during a queue again". |
 | The node lease need not grow any more. | A late member would lose its shards at every spike. It still grows, but no write waits for it as a sharer. |
 | One model can cover the grantors and the owner. | It had not finished after 100 s. Two models have 712,000 and 163,000 states. |
+
+That remains a known issue (`SilentBackupDelaysTheFirstLeaseOfANewNode`). The silent backup can take over, and must then await the new node.
+A model considered these designs, and built none:
+
+| Design | Why not |
+|---|---|
+| A successor also awaits the nodes that registered after its list | A node that fails before it has grantors has no provable lapse. Writes would wait for P + L, to save a new node under a second of fetches. |
+| The owner lists a node when it registers | The same, and a backup that is silent by then still delays the lease. |
+| The owner omits the confirmation of a backup whose read lease has lapsed, and that backup discards its list | Delayed heartbeats and a lapse during the barrier both need new safety rules, and read leases lapse often on busy machines. |
+| The waiting node stores an entry once it has grantors, and a successor awaits the nodes with such an entry after its list | This appears safe and keeps the proof, but needs a new kind of entry and etcd. |
