@@ -28,7 +28,7 @@ bool SpareMemory::is_third_member(ShardId id) const {
   const LocalShard* shard = self != record.members.end() ? table_.find_shard(id) : nullptr;
   if (shard != nullptr && shard->get_repair_state().complete_replica_count >= kReplicaCount - 1) return true;
   const auto is_responsive = [this](const ShardMember& member) { return context_.detector.is_responsive(member.node); };
-  return std::count_if(record.members.begin(), self, is_responsive) >= kReplicaCount - 1;
+  return std::cmp_greater_equal(std::count_if(record.members.begin(), self, is_responsive), kReplicaCount - 1);
 }
 
 MemoryFit SpareMemory::find_fit(const SpareRequest& request) {
