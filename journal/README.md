@@ -165,6 +165,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A failover at the end of a partition hides a fork](adopted-record-hides-a-fork.md)
 - [Cached reads of background calls asked the daemon at the limit on views](asyncio-batch-misses-at-the-view-limit.md)
 - [The asyncio `close` blocked its event loop](asyncio-close-blocked-the-loop.md)
+- [A slow backfill chased the results of new writes](backfill-chased-write-results.md)
 - [Private copies of a batch blocked the client, and a snapshot repeated them](background-copies-held-the-mutex.md)
 - [A background task's `flush` hid a failure from `wait_for(client.flush())`](background-flush-hid-failure.md)
 - [Replies of backups dropped cached copies on saturated links](backup-reply-dropped-copies.md)
@@ -173,7 +174,6 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [Cancelled reads blocked the client](cancelled-reads-kept-slots.md)
 - [Waiting writes block the other calls of their client](cancelled-writes-keep-slots.md)
 - [`--check` passed although the start failed](check-missed-start-failures.md)
-- [Starting nodes stayed on a lost branch](starting-node-stayed-on-a-lost-branch.md)
 - [The simulator's checker rejected a salvaged put](checker-rejected-a-salvaged-put.md)
 - [The exit thread of a `multiprocessing` child dropped writes or deadlocked](child-exit-thread.md)
 - [A child that was forked just after close kept its parent's pins](child-kept-socket-of-closed-client.md)
@@ -277,7 +277,6 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A paused subscriber delayed each stop by 5 s](paused-subscriber-delays-stop.md)
 - [A paused worker made other workers' reads time out](paused-worker-delays-reads.md)
 - [One pending write blocked a later backfill](pending-write-blocks-backfill.md)
-- [A slow backfill chased the results of new writes](backfill-chased-write-results.md)
 - [A pickled client connected to another cluster](pickled-client-socket.md)
 - [False positives of the pin filter admit views above the limit](pin-filter-admits-excess-views.md)
 - [`coblob list ++` listed all keys](plus-plus-argument.md)
@@ -316,6 +315,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [The revalidation of many copies stalled writes](revalidation-stalled-writes.md)
 - [A rolled-back file emptied its shards](rolled-back-file-empties-shard.md)
 - [Rolled-back files left different replicas](rolled-back-files-diverge.md)
+- [`Safe to stop` ignored the NOSPACE alarm of etcd](safe-to-stop-under-nospace.md)
 - [`Safe to stop` said yes when a stop would fail calls](safe-to-stop-was-wrong.md)
 - [A salvage discarded its sources too early](salvage-discarded-its-sources.md)
 - [A salvage restored old versions](salvage-restored-old-versions.md)
@@ -347,6 +347,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [Bytes of earlier values](stale-bytes.md)
 - [A stalled data connection failed a node's calls](stalled-data-connection.md)
 - [A stalled large write blocks large writes to healthy shards](stalled-large-write.md)
+- [Starting nodes stayed on a lost branch](starting-node-stayed-on-a-lost-branch.md)
 - [A stop dropped unsent replies](stop-drops-unsent-replies.md)
 - [Events for many subscriptions stalled the daemon](subscription-fan-out.md)
 - [The documented subscription loop hung or raised](subscription-recipe.md)
@@ -365,8 +366,8 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [`CoblobUnderReplicated` did not fire](under-replicated-alert.md)
 - [Unfinished handshakes blocked a node's peer port](unfinished-handshakes.md)
 - [A start that did not join hid a crash from the rebuild](unjoined-start-hid-a-crash.md)
-- [Saturated links gave unknown outcomes](unknown-outcomes-on-saturated-links.md)
 - [A declared node whose start no file knew kept running after a rebuild](unknown-declared-node-kept-running.md)
+- [Saturated links gave unknown outcomes](unknown-outcomes-on-saturated-links.md)
 - [A node that had not learned of its registration stopped without a saved file](unnoticed-registration-left-no-file.md)
 - [`export -o /dev/fd/3` succeeded without output](unopened-descriptor-was-a-client-file.md)
 - [Unread pushes evicted copies that workers read](unread-pushes-evicted-read-copies.md)
