@@ -53,7 +53,7 @@ served 86.3% against a floor of 88.3%, with no failed write and 665 copies. The 
 |---|---|
 | Two roots for a level, without exception | Two of three roots heard under half of the nodes for the first 3 s, so nothing moved. Such a root now says so. |
 | Average the CPU loss over 1.5 s, because single peaks made 89 of 144 real nodes weak at some time | 400 nodes served 77% instead of 79-81% in the first period, though with other differences. We kept 0.75 s. |
-| Replace two slow members at once | No write was lost in 720 simulated pairs of crashes, because removed members keep their data. But one crash of the only complete member stopped all calls on the shard until a joiner had copied it from the slow nodes: 62 s for 24 MB on real processes, with a delay of 300 ms and a copy limit of 1 MiB/s. The seeds check the delay of a failover only without slow nodes. Members now leave one at a time; the figures above were measured before that. |
+| Replace two slow members at once | No write was lost in 720 simulated pairs of crashes, because removed members keep their data. But one crash of the only complete member stopped all calls on the shard until a joiner had copied it from the slow nodes: 62 s for 24 MB on real processes, with a delay of 300 ms and a copy limit of 1 MiB/s. The seeds check the delay of a failover only without slow nodes. Members now leave one at a time; the figures above were measured before that. The same wait still follows the crash of both complete members: 35 s for 14 MB. |
 | Every strained node sheds load | A node that was late for 2 s lost its heaviest shard, and four tests of transient or small delays failed. |
 | Any node sheds load while another is weak | The noise of the weights moved shards without end. |
 | Always move the replicas of a repair first | Evening out after a failure then gave the two surviving members 21 heartbeat peers instead of 17. The order now applies only while a node is below its share. |
