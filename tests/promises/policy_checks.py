@@ -11,7 +11,7 @@ MAX_TOTALS_AGE = 3 * SECOND
 # A write with an unknown outcome whose version no call has revealed is assumed to take effect within this time.
 MAX_UNDECIDED_DURATION = 20 * SECOND
 # They can leave a shard without an owner for over 3 s, after which a new coordinator counts it as empty.
-LONG_OUTAGES = {"terminate_all", "kill_without_etcd"}
+LONG_OUTAGES = {"terminate_all", "kill_without_etcd", "delay_backups_and_kill_owner"}
 
 
 def check_evictable_flags(history, key):

@@ -56,6 +56,7 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   upgrade_scenario_test.cpp
   write_result_scenario_test.cpp
   write_stall_scenario_test.cpp
+  large_packet_scenario_test.cpp
   scenario.cpp LIBRARIES coblob_simulation)
 add_test(NAME simulator_seeds COMMAND coblob_simulator --count 300)
 add_test(NAME simulator_mutations_apply
