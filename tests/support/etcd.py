@@ -84,6 +84,16 @@ class Etcd:
             for _ in range(item.version if key == "node_counter" else 1):
                 self.put_value(key, item.value)
 
+    def restore_items(self, items):
+        """Like replace_items, but the record log keeps its order too, as in a restored snapshot."""
+        self.delete_keys()
+        for revision in sorted({item.revision for item in items.values()}):
+            values = {key: item.value for key, item in items.items() if item.revision == revision}
+            for key in filter(lambda key: key.endswith(("node_counter", "log_head")), values):
+                for _ in range(items[key].version - 1):
+                    self.put_value(key, values[key])
+            self.put_values(values)
+
     def get_revision(self):
         return int(self._post_request("kv/range", {"key": encode_base64("unrelated")})["header"]["revision"])
 

@@ -16,12 +16,15 @@ import pytest
 
 from support.daemon import get_last_record_file, get_saved_file, remove_last_records
 from support.etcd import Etcd, Item
+from support.persistence import SETTINGS, accept_loss, get_log_directory
 from support.placement import Placement, get_required_distance, wait_until_spread
 from support.polling import wait_until
 from support.repair import check_waits_for_repair, restart_and_repair
 
 GOLDEN_DIRECTORY = Path(__file__).parent / "golden"
-DATA_SETS = sorted(str(path.parent.relative_to(GOLDEN_DIRECTORY)) for path in GOLDEN_DIRECTORY.glob("*/*/cluster.json"))
+ALL_DATA_SETS = sorted(f"{path.parts[-3]}/{path.parts[-2]}" for path in GOLDEN_DIRECTORY.glob("*/*/cluster.json"))
+DISK_LOG_DATA_SETS = [data_set for data_set in ALL_DATA_SETS if data_set.endswith("/power_loss")]
+DATA_SETS = [data_set for data_set in ALL_DATA_SETS if data_set not in DISK_LOG_DATA_SETS]
 YEAR_SECONDS = 365 * 24 * 3600
 
 
@@ -58,13 +61,14 @@ class UpgradedCluster:
         clock_offset = description["stop_time"] + downtime_seconds - time.time()
         self.environment = preload_library.make_wall_clock_environment(clock_offset)
 
-        self.cluster = start_cluster(node_count=len(self.indices), memory="64MiB")
+        settings = SETTINGS if data_set in DISK_LOG_DATA_SETS else None
+        self.cluster = start_cluster(node_count=len(self.indices), memory="64MiB", settings=settings)
         self.cluster.kill_nodes(*self.indices)
         rows = read_json_lines(directory / "etcd.jsonl")
         self.items = {
             key: Item(bytes.fromhex(row["value"]), row["revision"], row["version"]) for key, row in rows.items()
         }
-        Etcd(self.cluster).replace_items(self.items)
+        Etcd(self.cluster).restore_items(self.items)
         # These are from the replaced cluster.
         remove_last_records(self.cluster, *(node["index"] for node in self.cluster.read_description()["nodes"]))
         for index in self.indices:
@@ -73,17 +77,23 @@ class UpgradedCluster:
             else:
                 # Without a saved file, a daemon takes over the vote of its predecessor only at the same address.
                 node = self.cluster.get_node(index)
-                address = get_address(self.items[f"metadata/nodes/node{index}"])
+                [key] = [key for key in self.items if key.endswith(f"metadata/nodes/node{index}")]
+                address = get_address(self.items[key])
                 Path(node["config"]).write_text(Path(node["config"]).read_text().replace(node["peer_address"], address))
             if (path := directory / f"node{index}-last-record.bin").exists():
                 shutil.copy(path, get_last_record_file(self.cluster, index))
+            log_directory = get_log_directory(self.cluster, index)
+            for path in log_directory.glob("*.log"):
+                path.unlink()
+            for path in directory.glob(f"node{index}-segment-*.bin"):
+                shutil.copy(path, log_directory / f"{path.stem.rpartition('-')[2]}.log")
 
     def start_nodes(self):
         self.cluster.restart_nodes(*self.indices, environment=self.environment)
         self.cluster.wait_until_ready()
         self.cluster.wait_until_replicated()
 
-    def check_blobs(self, index):
+    def check_blobs(self, index, is_salvaged=False):
         expected_blobs = {
             key: (row["version"], row["sha256"])
             for key, row in self.rows.items()
@@ -95,6 +105,9 @@ class UpgradedCluster:
         blobs = {
             key: (view.version, hashlib.sha256(view).hexdigest()) for key, view in views.items() if view is not None
         }
+        if is_salvaged:
+            assert all(version > self.rows[key]["version"] for key, (version, _) in blobs.items())
+            blobs = {key: (self.rows[key]["version"], digest) for key, (_, digest) in blobs.items()}
         assert blobs == expected_blobs
         assert {entry.key for entry in client.list()} == set(expected_blobs)
 
@@ -117,9 +130,11 @@ def prepare_upgrade(address_locks, start_cluster, preload_library):
     return prepare
 
 
-@pytest.mark.parametrize(("release", "data_set_count"), [("0.1.0", 4), ("0.2.0", 4), ("0.3.0", 5), ("0.4.0", 6)])
+@pytest.mark.parametrize(
+    ("release", "data_set_count"), [("0.1.0", 4), ("0.2.0", 4), ("0.3.0", 5), ("0.4.0", 6), ("0.5.0", 7)]
+)
 def test_golden_files_exist(release, data_set_count):
-    assert len([data_set for data_set in DATA_SETS if data_set.startswith(f"{release}/")]) == data_set_count
+    assert len([data_set for data_set in ALL_DATA_SETS if data_set.startswith(f"{release}/")]) == data_set_count
 
 
 def test_upgrade_spreads_the_replicas_that_neighbors_hold(prepare_upgrade):
@@ -168,6 +183,19 @@ def test_upgrade_without_a_crashed_voter_needs_its_declaration(prepare_upgrade, 
     cluster.restart_nodes(2, environment=upgrade.environment)
     cluster.wait_until_ready()
     upgrade.check_blobs(0)
+
+
+@pytest.mark.parametrize(
+    ("index", "downtime_seconds"), [(0, 600), (1, 40 * YEAR_SECONDS)], ids=["one_writer", "two_writers"]
+)
+@pytest.mark.parametrize("data_set", DISK_LOG_DATA_SETS)
+def test_one_disk_log_has_all_synced_writes(prepare_upgrade, data_set, index, downtime_seconds):
+    upgrade = prepare_upgrade(data_set, downtime_seconds)
+    for other_index in set(upgrade.indices) - {index}:
+        shutil.rmtree(get_log_directory(upgrade.cluster, other_index))
+    upgrade.cluster.restart_nodes(*upgrade.indices, environment=upgrade.environment)
+    accept_loss(upgrade.cluster)
+    upgrade.check_blobs(0, is_salvaged=True)
 
 
 @pytest.mark.parametrize("key", ["shards/", "nodes/node1"])

@@ -1,4 +1,4 @@
-"""Writes the saved files and etcd keys of clusters that a release has stopped. Every later build must start from them.
+"""Writes the files and etcd keys of clusters that a release has stopped. Every later build must start from them.
 
 For a new release, build its commit, and pass the directory of its binaries:
 
@@ -19,6 +19,7 @@ from support.cli_blobs import get_blob, make_value, put_blob
 from support.cluster import Cluster
 from support.daemon import get_last_record_file, get_saved_file
 from support.etcd import Etcd
+from support.persistence import SETTINGS, get_log_directory, wait_for_checkpoints
 from support.placement import Placement
 from support.polling import wait_until
 from support.repair import restart_and_repair
@@ -92,6 +93,8 @@ class Recorder:
                 (output_directory / f"node{index}.bin").write_bytes(path.read_bytes())
             if (path := get_last_record_file(self.cluster, index)).exists():
                 (output_directory / f"node{index}-last-record.bin").write_bytes(path.read_bytes())
+            for path in get_log_directory(self.cluster, index).glob("*.log"):
+                (output_directory / f"node{index}-segment-{path.stem}.bin").write_bytes(path.read_bytes())
         items = Etcd(self.cluster).read_items()
         write_json_lines(
             output_directory / "etcd.jsonl",
@@ -186,13 +189,16 @@ def write_stop_during_backfill(cluster, output_directory):
 
 
 def write_read_only_stop(cluster, output_directory):
-    """Three nodes, of which only two returned from an earlier stop. The records have two members and successions."""
+    """Three nodes, of which one crashed after a restart from files. The records have two members."""
     cluster.start(node_count=3)
     recorder = Recorder(cluster, 3)
     recorder.write_generation()
     recorder.crash_and_restart(1)
     cluster.terminate_nodes(0, 1, 2)
-    cluster.restart_nodes(0, 1)
+    cluster.restart_nodes(0, 1, 2)
+    recorder.wait_until_recovered()
+    wait_until(lambda: not get_saved_file(cluster, 2).exists(), "node 2 to delete its saved file")
+    cluster.kill_nodes(2)
     node_ids = {cluster.get_status(index)["id"] for index in (0, 1)}
     wait_until(lambda: all(set(shard["members"]) == node_ids for shard in recorder.get_shards()), "two members")
     # A listing needs every owner. Readiness would also need writable shards.
@@ -248,6 +254,21 @@ def write_stop_after_recovery(cluster, output_directory):
     recorder.write_expected_blobs(output_directory)
 
 
+def write_power_loss(cluster, output_directory):
+    """Three killed nodes with disk logs, which have blobs in checkpoints and in entries. One log has two writers."""
+    cluster.start(node_count=3, settings=SETTINGS)
+    recorder = Recorder(cluster, 3)
+    recorder.write_generation()
+    recorder.write_unusual_blobs()
+    recorder.crash_and_restart(1)
+    wait_for_checkpoints(cluster)
+    recorder.write_generation()
+    cluster.run_cli(0, "sync")
+    cluster.kill_nodes(0, 1, 2)
+    recorder.copy_stored_state(output_directory)
+    recorder.write_expected_blobs(output_directory)
+
+
 SCENARIOS = [
     write_planned_stop,
     write_stop_without_etcd,
@@ -255,6 +276,7 @@ SCENARIOS = [
     write_read_only_stop,
     write_stop_during_restart,
     write_stop_after_recovery,
+    write_power_loss,
 ]
 
 
