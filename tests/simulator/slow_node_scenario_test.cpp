@@ -260,6 +260,16 @@ TEST_F(LargeShardScenario, ShardsOfANodeThatStaysSlowAreCopiedAfterTheBackfillDe
   EXPECT_EQ(get_slow_host_status().replica_count, 0);
 }
 
+// The node cannot consent to its rejoins, so the joiners keep their excess replicas while no node is weak.
+TEST_F(LargeShardScenario, BalanceMovesNoReplicaUntilTheRecoveredNodeHasRejoined) {
+  get_network().add_filter({.type_mask = get_type_mask<protocol::SpareRequest, protocol::Forwarded>(),
+                            .host = kSlowHost,
+                            .is_lossy = true,
+                            .end_time = 1h});
+  get_network().delay_host(kSlowHost, 0ms, 0ms);
+  EXPECT_EQ(simulation_->run_for(15s).replica_copy_count, 0);
+}
+
 TEST_F(LargeShardScenario, SecondSlowMemberEndsTheBackfillDelay) {
   Cluster& cluster = simulation_->get_cluster();
   ShardId shard{};
