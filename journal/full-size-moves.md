@@ -5,15 +5,15 @@
 
 **Method.** We replayed the shard records and verdicts in the logs of the 398 surviving daemons, and joined them with the metrics that `tools/many_machines` records every 2 s.
 Times are seconds of the measurement. No log names the rule of a move, so we infer it from the level of the node that lost the shard, to within about 2 s. An epoch without a log line counts as an intent.
-This is one run. **Only change 1 is built. All other gains are estimates, and their reproductions have not been run.**
+This is one run. **The gains in this table are the estimates of that analysis.** [The last section](#what-the-changes-gained) has what we built and measured afterwards.
 
 | Order | Cause | Change | Expected gain |
 |---|---|---|---|
 | 1 | Workers' copies kept a value out of the arena | [Lock its private storage](#two-machines-without-hits-on-one-blob) (done) | 0.26% of all reads |
-| 2 | One second of backlog costs a node all its replicas | [Remove a slow backup without a copy](#moves) | About half of the 594 GB of backfills |
-| 3 | Replicas take the cache's memory | [Count only the arena's usable bytes](#misses-on-tables) | Up to 355,000 misses, 400 GB and 2% of the workers' time |
+| 2 | One second of backlog costs a node all its replicas | [Remove a slow backup without a copy](#moves) (done) | About half of the 594 GB of backfills |
+| 3 | Replicas take the cache's memory | [Count only the arena's usable bytes](#misses-on-tables) (done for the arena) | Up to 355,000 misses, 400 GB and 2% of the workers' time |
 | 4 | Staging waits for weak backups, which no score sees | [Report those waits](#the-load) | A load of 110-130 s |
-| 5 | Ownership follows each burst of stolen time | [Delay the return](#handovers) | Up to half of the handovers |
+| 5 | Ownership follows each burst of stolen time | [Delay the return](#handovers) (reverted) | Up to half of the handovers |
 | 6 | Starved writers queue their own writes | [Report stalls by machine](#stalls-and-faults) | A measurable cost of a fault |
 
 ## Moves
@@ -176,3 +176,62 @@ attribute the last dip. Seconds without a fault vary as much: 86.7% at second 9.
 
 **Change 6.** In `tools/bench/report.cpp`, also report the longest stall of the shards that had the faulty node as a member, and exclude writers that were weak at the time. Log a slow write with its stage and
 awaited node, as a slow read is logged: without that, half of the stalls above have no cause. `coblob bench` on one machine can test both, with a pause and `limit-cpu` on another node.
+
+## What the changes gained
+
+None of these figures is from many machines, and each row is one run.
+
+### Slow members
+
+`coblob_simulator load --shard-megabytes 470` gives each joiner 25 MB/s for four shards at a time. A joiner with a kept replica copies 1% of the shard, which we took from
+the paused node. The copies cost no CPU time or bandwidth in this model. *Left* counts a delayed backfill in full, although it may never start.
+
+| 160 busy nodes, 120 s, floor 87.4% | Reads served | Failed writes | Hot write, p50 / p99 | Record changes | New owners | Copied + left, GB | Incomplete shards, mean |
+|---|---|---|---|---|---|---|---|
+| Before | 85.8% | 46 | 0.78 / 4.2 s | 3,056 | 1,097 | 336 + 96 | 480 |
+| Change 2.1; the node rejoins at the full level | 85.9% | 45 | 0.75 / 2.6 s | 3,470 | 1,051 | 246 + 86 | 447 |
+| It rejoins once it is not weak | 85.9% | 29 | 0.73 / 2.6 s | 3,671 | 1,155 | 226 + 79 | 407 |
+| **The same, and balance leaves its joiners alone** | 85.9% | 38 | 0.76 / 2.7 s | 3,677 | 1,102 | 215 + 99 | 386 |
+| The same with change 2.2, in steps of four backfills (9e866814, reverted) | 85.9% | 36 | 0.76 / 2.6 s | 3,758 | 1,069 | 220 + 101 | 396 |
+| The same in steps of one | 85.8% | 50 | 0.78 / 3.0 s | 3,687 | 1,048 | 211 + 97 | 368 |
+| Change 2.2 and the rule for balance, without 2.1 | 85.6% | 45 | 0.77 / 3.8 s | 3,128 | 1,135 | 346 + 98 | 496 |
+| Change 5 alone, while any node is weak (4cbb3450, reverted) | 85.7% | 46 | 0.76 / 3.1 s | 3,004 | 989 | 343 + 103 | 512 |
+
+| 400 busy nodes, 70 s, floor 87.5% | Reads served | Failed writes | Hot write, p50 / p99 | Record changes | New owners | Copied + left, GB | Incomplete shards, mean |
+|---|---|---|---|---|---|---|---|
+| Before | 71.0% | 470 (0.22%) | 0.87 / 4.7 s | 4,551 | 2,129 | 508 + 187 | 1,060 |
+| The chosen version | 81.7% | 256 (0.12%) | 0.88 / **5.7 s** | **6,120** | 2,133 | 330 + 224 | 869 |
+
+- **Copies that take time cost far more than the default load shows.** Without them, the chosen version serves 83.4% in 30 s, with no failed write and hot writes of 0.87 / 2.6 s (before: 83.5%, 0.89 / 2.8 s).
+  The calm day serves 98.5% with 134 / 779 ms (before: 98.5%, 140 / 847 ms). The shards of those runs are too small to be awaited. We suspect that a second slow member
+  waits for the first joiner, but have not traced it.
+- The old version had three intervals of 5 s below 70%, in which cached reads waited. The new one had none, but one run cannot show that they are gone.
+- We had feared that the delay would leave more shards with two complete replicas. There are fewer, because the other copies queue less. One shard can still have two for 30 s longer.
+- Record changes rise by a fifth to a third, because a rejoin takes two more records.
+- **Wrong guess:** that the node must be at the full level. That takes 4 s longer, or far more after relapses, and saved fewer bytes.
+- Balance evened out the joiners' replicas before the node had rejoined, which copied 23 shards of 16 nodes for nothing. The rule against that shows no gain on busy nodes,
+  where balance tolerates much more.
+- Change 2.2 gained nothing here. But all simulated nodes have ample memory, so the model lacks the preference that gave 40 machines half of the copies.
+- Change 5 saved a tenth of the new owners and no reads. We did not run it with 400 nodes.
+- A new owner does not know of the wait, and lets the backfill start. We have not measured how often.
+
+On six real daemons with 200 MB in 24 shards under writes, one link was limited to 10 Mbit/s for 5 s. With `backfill_delay = "0s"`, which acts as before, backfills
+copied 253 MB and the node had its 12 replicas back after 44 s. With 30 s, they copied 1.3 MB and it took 8 s. The longest write took 0.91 and 0.76 s.
+
+### The arena
+
+| Option | Verdict |
+|---|---|
+| Reject budgets that exceed the arena | Not built: 0.4.0 accepted them. |
+| Make the file larger than the total by most of the index, and let the memory limiter enforce the total | Written, not kept. A worker with the documented `ulimit -v` could not map it, and a doubling of the index could exceed the total. |
+| **Halve the index while the arena is too small for replicas and cache,** down to 128 MiB and a 128th of the total | Chosen. Its uncommitted pages still leave room for the heap. |
+| Count a replica that displaces cached copies as a worse fit | Not built. With the run's budgets, a full cache now fits beside 13.10 GB of replicas, and the tight fit ends at about 13.28 GB, under half a replica later. A worse fit would also rank before the third failure domain. |
+
+With the run's budgets, the arena holds 17.61 GB instead of 16.83 GB, which is 1.7 replicas more. The cache is then limited to 3.1 million keys instead of 7 million.
+Both budgets together, 18.47 GB, still do not fit, but the working set does beside 28 replicas. In one process with a total of 2,560 MiB, replicas at 95% of 1,540 MiB and uniform reads of 95%
+of an 800 MiB cache, 2,862 of 19,240 reads missed before, and none afterwards.
+
+### The load
+
+Change 4 is not built. Its first part adds verdicts, and the last member of a staging chain is always awaited alone, so each write of `weights` would report a wait of seconds.
+The simulator has no model of a pull on a busy CPU with which to check that.
