@@ -131,6 +131,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 
 - [Deterministic simulator](simulator.md)
 - [Simulating restores of etcd under a quorum](simulating-etcd-errors.md)
+- [The first run of all mutations](mutation-run.md)
 - [Delay traces and a loaded simulator](delay-traces.md)
 - [Simulating busy machines](busy-hosts.md)
 - [Benchmark and checker](benchmark.md)

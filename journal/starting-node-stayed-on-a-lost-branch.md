@@ -5,7 +5,8 @@ the real one back. They waited forever, and `coblob repair-etcd` said that etcd 
 only two serving nodes, and so refused writes.
 
 **Cause.** A node leaves its branch only once the first differing entry of the other has taken effect. etcd shows that only through a
-later entry, and peers send nothing to a node that they do not know. The roots append an empty entry after each change for this purpose,
+later entry. One daemon had restarted from a saved file with the lost branch, and takes nothing from peers until it has adopted etcd's log.
+It had also got the ID of the node that collected confirmations for the other two, and so received their answers. The roots append an empty entry after each change for this purpose,
 but here the branches parted at that empty entry. Some entry is always the last one, so further empty entries would only move the case.
 
 | Option | Result |
@@ -15,3 +16,5 @@ but here the branches parted at that empty entry. Some entry is always the last 
 | The waiting node probes one random voter after each poll of etcd (chosen) | The greeting already has the effective position. The node adopts etcd's entries if they contain it, by the same rule as from a peer. |
 
 **Tests.** `StartingNodeLeavesABranchThatPartsAtTheLastEntry`; mutation `quorum_r02_starting_node_asks_no_voter`. The seed passes now.
+The first version of that scenario had no restart, and passed without the fix: a registered node learns of the effect in its confirmation
+rounds. The mutation run showed that.

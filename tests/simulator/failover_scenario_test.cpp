@@ -45,6 +45,17 @@ TEST_F(FailoverScenario, NewOwnerOutwaitsASharerThatKeepsItsReadLease) {
   EXPECT_EQ(start_read(reader_).wait_for_outcome().status, Status::kNotFound);
 }
 
+// reader_ misses the new term, and keeps getting the lease reports of the former owner.
+TEST_F(FailoverScenario, FormerOwnerGrantsNoLeaseOfItsTerm) {
+  start_with_cached_value();
+  set_etcd_reachable(false);
+  hold_records(reader_);
+  hide_revocations();
+  change_members({first_backup_, owner_, second_backup_});
+  write_key(first_backup_);
+  EXPECT_EQ(get_daemon(reader_).get_cache().find_readable_entry(0), nullptr);
+}
+
 // The backups do not know that the write has committed, and the new owner cannot commit it.
 TEST_F(FailoverScenario, NewOwnerServesNoStateBeforeAnInheritedEntry) {
   start_with_cached_value();

@@ -564,7 +564,7 @@ TEST_F(LifecycleScenario, FileSurvivesAStartOnABranchThatTookNoEffect) {
   expect_value(0);
 }
 
-// No entry follows the empty one, so etcd does not show that it has taken effect.
+// No entry follows the empty one, so etcd does not show that it has taken effect. The saved file has the other branch.
 TEST_F(LifecycleScenario, StartingNodeLeavesABranchThatPartsAtTheLastEntry) {
   constexpr HostIndex kNewHost = 3;
   start_hosts(3);
@@ -574,15 +574,18 @@ TEST_F(LifecycleScenario, StartingNodeLeavesABranchThatPartsAtTheLastEntry) {
   cluster_->metadata.replace_data(cluster_->metadata.get_data(), kSecondEtcd);
   run_for(5s);
   cluster_->metadata.set_endpoints(kNewHost, {kSecondEtcd});
-  separate_hosts(*cluster_, {kNewHost}, 10s);
+  separate_hosts(*cluster_, {kNewHost}, 1h);
   start_daemons({kNewHost});
-  run_for(9s);
+  run_for(2s);
+  stop_hosts(*cluster_, {kNewHost});
   const protocol::RecordLog log = read_etcd_log(cluster_->metadata).value();
   const protocol::RecordLog other_log = read_etcd_log(cluster_->metadata, kSecondEtcd).value();
   ASSERT_TRUE(other_log.contradicts(log.get_newest_position()));
   ASSERT_TRUE(other_log.contains(log.get_effective_position()));
 
   cluster_->metadata.set_endpoints(kNewHost, {kMainEtcd});
+  cluster_->network.restore_links();
+  start_daemons({kNewHost});
   run_for(15s);
   ASSERT_TRUE(has_joined(kNewHost));
   expect_value(kNewHost);

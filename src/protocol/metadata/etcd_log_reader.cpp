@@ -216,7 +216,7 @@ void EtcdLogReader::adopt_image(const EtcdLogAnchor& anchor, RecordLogImage imag
   if (newest != previous) notify_listeners();
 }
 
-// Only a later entry shows in etcd that an entry has taken effect, and a node that has not joined gets no heartbeats.
+// Only a later entry shows in etcd that an entry has taken effect, and a starting node adopts nothing from its peers.
 void EtcdLogReader::probe_voter() {
   const RecordLog& log = context_.log;
   const std::vector<NodeId> voters = log.get_voters_after(log.get_effective_position().index).get_nodes().to_vector();
