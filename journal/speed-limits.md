@@ -11,11 +11,11 @@ Three are met, two are met in part, and four are missed.
 | [Refill](#refill), GB/s: 1 MiB; 4 KiB; write p99 during it, to before | 0.26 | 2; 2; 2 | 2.1-2.4; 0.6; 3-6 | Only the first is met |
 | [Lone miss; write](#lone-miss-and-write), to bare sockets | 2.2; 2.0 | 1.3 | 0.6-0.7; 0.9-1.1 | Met |
 | [`put` of 64 MiB](#put-of-64-mib); with TLS, to a plain chain | 2.0; 4.1 | 1.3; 2 | 1.0-1.4; 1.3-1.7 | Met, but not in every run |
-| [1,000 misses](#get_many-of-1000-misses), to Valkey's time | 3.9 | 1 | 2.8-3.4 | Missed |
-| 64 writers; [asynchronous writes](#asynchronous-writes), to Valkey's rate | 0.9; 0.4 | 2; 1 | 2.3-2.6; 0.7 | The second is missed |
+| [1,000 misses](#get_many-of-1000-misses), to Valkey's time | 3.9 | 1 | 1.9-4.0 | Missed |
+| 64 writers; [asynchronous writes](#asynchronous-writes), to Valkey's rate | 0.9; 0.4 | 2; 1 | 2.3-2.6; 0.70-0.84 | The second is missed |
 | [Restart from a saved file](#restart-from-a-saved-file), to `dd` | 4 | 2 | 0.6-1.8 | Met |
 
-The ratios are from the linked entries, on idle guests except for the restart. The column of 0.4.0 is partly from other machines. Measurements that are new in this entry ran on
+The ratios are from this and the linked entries, on idle guests except for the restart. The column of 0.4.0 is partly from other machines. Measurements that are new in this entry ran on
 four cores of a guest with a load average of 50 to 170, unless they say *idle*.
 
 ## Reads above 1 µs
@@ -33,7 +33,7 @@ four cores of a guest with a load average of 50 to 170, unless they say *idle*.
 - **Tried.** [Own TLS records](tls-records.md): 12% less with TLS. [A profile-guided build](message-cost.md#changes): 10% less, and optional.
   [Pacing](polling-and-pacing.md#pacing) by 1 ms: 35% less and 26% fewer writes, for four times the latency, and optional. [io_uring](batched-operations.md#not-built), a heap in huge pages and all changes for batches: nothing.
 - **Limit.** Wake-ups. A new profile of five nodes has 49% in the kernel. In user space, `memmove` has 2%, the arena's B-trees 3.3%, and no other function over 1.2%.
-  The changes below gave 0.277, 0.329 and 0.271 cores against 0.395, 0.270 and 0.293, which resolves nothing.
+  The changes below gave 0.277, 0.329 and 0.271 cores against 0.395, 0.270 and 0.293, which resolves nothing. The 16 nodes on an idle guest take 0.480, 0.468 and 0.492 cores, as before.
 
 ## Hot writes on 400 local nodes
 
@@ -80,7 +80,7 @@ four cores of a guest with a load average of 50 to 170, unless they say *idle*.
 ## Asynchronous writes
 
 - **Roofline.** Valkey's primary takes 2.8-3.7 µs per write. The caller's node is the gateway of every write, the owner of a fifth and a backup of two fifths. It makes 13 allocations
-  and handles a worker's request, its reply and over two peer messages per write, in 4.0-4.9 µs.
+  and handles a worker's request, its reply and over two peer messages per write, in 4.0-4.5 µs.
 - **Tried.** [The codec, hash indexes, sends on other threads](batched-operations.md#changes), and the changes below: 6-8% less CPU time for rewrites, and 3% for new keys.
 - **Limit.** The instructions of that one thread. Under Callgrind, no function has over 3% of them. What helps such a profile is the
   [profile-guided build](message-cost.md#changes), which gained 5-48%.
@@ -120,6 +120,17 @@ reports the median ratio of 50 turns. Two copies of one binary differed by up to
 - A heap in huge pages (`glibc.malloc.hugetlb=1`) gave 0.92 and 0.94 in one run. It was not pursued: the heap trimmer returns single pages, and a new huge page can [take 9.5 ms](huge-pages.md).
 - An idle daemon executes 5.77-5.79 million instructions per second, and 5.73-5.86 before. Its CPU time was 1.4-2.3% of a core against 1.3-2.4%, higher in five of seven pairs.
 - On 16 simulated nodes, both traces gave the same report as before, to the last digit.
+
+On an *idle* 32-core guest, `coblob-peers --seconds 0.5 miss-batch async-write` alternated between 1139511d and db2a2035, which also has unrelated changes. Each ratio is the median
+of the ratios within its run. Valkey's own time for the misses varied from 1.6 to 2.9 ms, so the two best ratios for misses overstate the gain.
+
+| | Before | After |
+|---|---|---|
+| 1,000 misses, ms | 8.0, 7.7, 5.6 | 6.6, 5.3, 4.6 |
+| Valkey's time, to coblob's | 0.23, 0.33, 0.31 | 0.25, 0.43, 0.54 |
+| Asynchronous writes, thousands/s | 196, 193, 200 | 223, 248, 236 |
+| To Valkey's rate | 0.66, 0.77, 0.62 | 0.70, 0.78, 0.84 |
+| Thousands per CPU-second of the daemons; Valkey has 134-162 | 70, 76, 73 | 78, 87, 82 |
 
 Two earlier changes had overlapping ranges. The same probe gives the CPU time without each, as a ratio:
 
