@@ -115,7 +115,7 @@ The next table has one log on the disk and two in memory, on four cores that oth
 | `O_DIRECT`, and no report before an awaited flush | 1,029 (917-1,089); 1.11-1.20 | 912 (900-994); 1.67-1.82 |
 | The control thread polls for up to 1.5 ms while an operation waits for a disk | 847 (759-960); 1.07-1.13 | 700 (663-751); 1.22-1.41 |
 
-The target is still missed. Polling also shortened the ordinary put between the durable ones from 370 to 290 µs, which lowered the target. It keeps up to four control threads
+On those cores the target is still missed. Polling also shortened the ordinary put between the durable ones from 370 to 290 µs, which lowered the target. It keeps up to four control threads
 busy while a lone durable write waits. With a load average of 140 on the same cores it gained about 10%.
 
 Two more threads could poll. Each would occupy further cores, and neither reached the target, so both commits are reverted:
@@ -141,6 +141,29 @@ accepts. One run each on four busy cores. The peak covers the load, the salvage 
 | 100 B | 256 MiB | 0.14, 0.34, 0.18 | 0.81 | 0.09, 0.08, 0.19 | 0.88 |
 
 A save leaves its file in the page cache, which the kernel can reclaim. Values of 100 bytes miss the target of half of the disk's rate.
+
+### All changes on an idle machine
+
+Three alternating runs of 1139511d and db2a2035 on an idle 32-core guest, with three samples each. The table has the range of a durable put's ratio to the target.
+
+| Logs on the disk | Calls | Before | After |
+|---|---|---|---|
+| One | Alternating | 1.12-1.18 (738-1,076 µs) | 0.94-1.05 (581-724 µs); seven of nine are below 1 |
+| One | In a series | 1.41-1.80 (712-980 µs) | 1.07-1.37 (551-713 µs) |
+| Three | Alternating | 1.28-1.39 (931-1,095 µs) | 1.08-1.24 (737-964 µs) |
+| Three | In a series | 1.67-2.12 (904-1,021 µs) | 1.07-1.47 (599-788 µs) |
+
+At 85%, in the cgroups, a log loaded at 1.38-2.08 times the rate of `dd` with values of 1 MiB and at 0.86-1.34 times with 4,000 bytes. A saved file reached 1.25-1.62
+and 0.71-1.03. The recovery peaked at 61-66% of `memory.total`, and no process was killed.
+
+| `reference_local.toml` for 10 s, without; with persistence | Write p99, ms | Reads within 1 µs, % | Daemon cores |
+|---|---|---|---|
+| Calm host | 2.79; 2.98 | 99.07; 98.90 | 0.468; 0.482 |
+| Contended host | 3.34; 4.16 | 98.81; 98.49 | 0.480; 0.496 |
+| Contended host | 6.29; 4.26 | 98.18; 98.17 | 0.492; 0.496 |
+
+Only the calm run says much: it meets the 10% for the write p99, and misses the 0.1 points for the reads. The cause of that loss is unknown, and these runs do not show that
+`O_DIRECT` improved either figure. They end before the first checkpoint is repeated.
 
 ### A handover hid the failed disks
 
