@@ -23,6 +23,7 @@ constexpr size_t kReservedDescriptorCount = 64;
 constexpr std::chrono::seconds kClientCheckInterval(1);
 constexpr std::chrono::milliseconds kAcceptRetryDelay(100);
 constexpr int kKeepaliveIdleSeconds = 300;
+constexpr int kMaxLoopbackUnsentSize = 16 << 10;
 
 std::vector<tcp::endpoint> resolve_endpoints(const ServerOptions& options) {
   const bool is_protected = !options.tls_files.certificate_file.empty() && !options.password_file.empty();
@@ -101,6 +102,9 @@ class Server {
       acceptor.set_option(tcp::acceptor::keep_alive(true));
       setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_KEEPIDLE, &kKeepaliveIdleSeconds, sizeof(int));
       transport::disable_loopback_pacing(acceptor.native_handle(), endpoint);
+      // On loopback, queued bytes are transmitted on the core of the client whose recv opens the window.
+      if (endpoint.address().is_loopback())
+        setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxLoopbackUnsentSize, sizeof(int));
       acceptor.bind(endpoint);
       acceptor.listen();
     } catch (const std::system_error& error) {
