@@ -82,12 +82,15 @@ void CopyTable::handle_item(CopyDrop& drop) { erase_copy(drop.key); }
 
 void CopyTable::handle_item(LeaseDelegation& delegation) {
   if (is_withdrawing()) return;
-  if (const Time deadline(delegation.common_deadline); deadline > context_.now) {
+  // Far above any lease. It keeps the sums with a deadline from overflowing.
+  const Time max_deadline = context_.now + std::chrono::hours(1);
+  if (const Time deadline(delegation.common_deadline); deadline > context_.now && deadline <= max_deadline) {
     deadlines_.extend_all_leases(deadline);
     cache_.extend_all_leases(deadline);
   }
   for (const auto& [shard, deadline] : delegation.shard_deadlines) {
     if (shard >= context_.config.cluster.shard_count || Time(deadline) <= context_.now) continue;
+    if (Time(deadline) > max_deadline) continue;
     deadlines_.extend_shard_lease(shard, Time(deadline));
     cache_.extend_shard_lease(shard, Time(deadline));
   }
