@@ -152,6 +152,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Baseline](baseline.md)
 - [Benchmark beside LMDB and Redis](peer-benchmark.md)
 - [Independent promise check](promise-check.md)
+- [Promise check of 0.5.0](promise-check-0.5.0.md)
 - [Tests that the quorum changed](quorum-test-changes.md)
 - [Tests that revocations, restarts, upgrades and policies changed](redesign-test-changes.md)
 - [Rechecked findings of earlier releases](rechecked-overload-findings.md)
