@@ -155,6 +155,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Promise check of 0.5.0](promise-check-0.5.0.md)
 - [Tests that the quorum changed](quorum-test-changes.md)
 - [Tests that revocations, restarts, upgrades and policies changed](redesign-test-changes.md)
+- [Tests that the last fixes of 0.5.0 changed, and a test of those fixes](release-test-changes.md)
 - [Rechecked findings of earlier releases](rechecked-overload-findings.md)
 - [Three tests that had never been seen to fail](tests-seen-to-fail.md)
 
