@@ -142,6 +142,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 ## Measurements and reviews
 
 - [Where the main job's time goes](where-the-time-goes.md)
+- [The release candidate of 0.5.0 on 400 machines](release-run.md)
 - [Runs on many machines](many-machines.md)
 - [The limits of writes, misses and repair](speed-limits.md)
 - [What the quorum costs](quorum-costs.md)
