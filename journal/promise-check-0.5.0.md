@@ -1,6 +1,6 @@
 # Promise check of 0.5.0
 
-A reviewer who had written none of the code listed the promises of the brief and the manual, extended the
+A model that had written none of the code listed the promises of the requirements and the manual, extended the
 [call recorder](promise-check.md) where it lacked one, and ran all features at once under faults. No read returned a wrong
 value, and no write was lost. Two broken promises are fixed, one is a known issue, and three sentences of the manual promised too much.
 
@@ -10,14 +10,14 @@ value, and no write was lost. Two broken promises are fixed, one is a known issu
 
 | Source | Promise | Recorder |
 |---|---|---|
-| Brief, P1 | A write survives two crashes | `stale_or_lost`, `unexplained_absence` |
-| Brief, P2 | No stale read after a write or a delete | `stale_or_lost` |
-| Brief, P3 | No regression; no torn, failed or unpublished bytes; no use after free | `client_regression`, `node_regression`, `torn_value`, `unpublished_value`, `changed_view`, with poisoned memory |
-| Brief, P4 | No cached read without a lease | `served_while_isolated` |
-| Brief, P5 | No silent loss; a failed write has no effect | `failed_write_applied` |
-| Brief, P6 | Hits need no round trip | Only that they stay hits, with the timing checks. System calls and latency: directed tests and the benchmark. |
-| Brief, P7 | A paused node delays a write for a bounded time | `healthy_node_failed`; `write_delayed` with the timing checks |
-| Brief | Writer latency with 400 copies | No: benchmark |
+| Requirements, P1 | A write survives two crashes | `stale_or_lost`, `unexplained_absence` |
+| Requirements, P2 | No stale read after a write or a delete | `stale_or_lost` |
+| Requirements, P3 | No regression; no torn, failed or unpublished bytes; no use after free | `client_regression`, `node_regression`, `torn_value`, `unpublished_value`, `changed_view`, with poisoned memory |
+| Requirements, P4 | No cached read without a lease | `served_while_isolated` |
+| Requirements, P5 | No silent loss; a failed write has no effect | `failed_write_applied` |
+| Requirements, P6 | Hits need no round trip | Only that they stay hits, with the timing checks. System calls and latency: directed tests and the benchmark. |
+| Requirements, P7 | A paused node delays a write for a bounded time | `healthy_node_failed`; `write_delayed` with the timing checks |
+| Requirements | Writer latency with 400 copies | No: benchmark |
 | Calls | Exactly-once, versions, linearizable reads, `min_version`, conditions | Yes |
 | Calls | Time to live, listing, snapshots, `wait_for_change`, subscriptions, `close`, views | Yes, except `keep_ttl`, paged listings and the deletion of a prefix |
 | Calls | `set_ttl` keeps the value, and is a write with an event | **`ttl_change_replaced_value`, `absent_key_renewed`**, and the checks of a put |
