@@ -28,7 +28,8 @@ GilRelease::GilRelease() { release_gil(); }
 GilRelease::~GilRelease() { acquire_gil(); }
 
 bool run_signal_handlers() {
-  if (saved_thread_state == nullptr) return false;
+  // Only the main thread runs signal handlers. If all blocked threads took the GIL, a thousand would starve the others.
+  if (saved_thread_state == nullptr || gettid() != getpid()) return false;
   acquire_gil();
   const bool has_exception = PyErr_Occurred() != nullptr || PyErr_CheckSignals() < 0;
   release_gil();
