@@ -59,6 +59,8 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   large_packet_scenario_test.cpp
   scenario.cpp LIBRARIES coblob_simulation)
 add_test(NAME simulator_seeds COMMAND coblob_simulator --count 300)
+# A refused directory transfer opens a term barrier at which events wait.
+add_test(NAME simulator_event_order_seed COMMAND coblob_simulator --seed 21035)
 add_test(NAME simulator_mutations_apply
   COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/run_mutations.py --check)
 if(CMAKE_BUILD_TYPE STREQUAL "Release")

@@ -98,7 +98,7 @@ class Directory {
   // Reports that all rows have been imported. See DirectoryHeader for backup_readers.
   void finish_import(const NodeSet& backup_readers);
   void record_page() { barrier_.record_page(); }
-  void cancel_import() { barrier_.stop_awaiting_transfer(); }
+  void cancel_import();
   // See TermBarrier.
   void record_informed_backup(NodeId backup);
 

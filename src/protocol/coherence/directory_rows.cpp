@@ -52,6 +52,12 @@ void Directory::finish_import(const NodeSet& backup_readers) {
   send_barrier_replies();
 }
 
+// This can open the barrier, after which a later event of a key would pass those that still wait.
+void Directory::cancel_import() {
+  barrier_.stop_awaiting_transfer();
+  send_barrier_replies();
+}
+
 std::optional<WideTermNotice> Directory::take_wide_notice(const Replica& replica) {
   if (!barrier_.take_wide_notice()) return std::nullopt;
   if (!wide_notice_) wide_notice_ = {shard_, term_, track_wide_keys(replica)};
