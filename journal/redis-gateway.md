@@ -70,3 +70,28 @@ with one core each for the server and the client, gave these ratios to Valkey:
 
 We kept it, because most clients do not pipeline. The last row stays below Valkey although the gateway uses less CPU time per `GET` there, so the client is the limit. We did not trace why it
 spends more on the gateway's replies. The other cases were not repeated.
+
+## Unsent bytes
+
+With 16 KiB in pipelines of 16, the client's system time per `GET` varied between 4 and 6.4 µs, and Valkey's rate between 109,000 and 210,000, mostly with the pair of virtual cores. The ratios above came from one pair.
+Our explanation, which no profile confirmed: the gateway queues 256 KiB at once, and on loopback the kernel transmits the excess over the window when the client's `recv` opens it, on the client's core.
+
+| Variant, one pair of cores | Thousands of `GET`s per second, three runs |
+|---|---|
+| Unchanged | 150, 146, 135 |
+| BBR instead of Reno | 113, 121, 122 |
+| `TCP_NOTSENT_LOWAT` of 16 KiB; of 1 | 136, 154, 159; 143, 137, 150 |
+| `SO_SNDBUF` of 64 KiB | 136, 143, 143 |
+| 60 KB per turn of a connection; 30 KB | 136, 143, 141; 160, 141, 147 |
+| Valkey | 120, 131, 119 |
+
+That is too noisy to choose, so we took the geometric mean of the ratio to Valkey over ten pairs of cores, each the median of three alternating measurements, and repeated it three times.
+
+| Value; pipeline | Unchanged | `TCP_NOTSENT_LOWAT` of 16 KiB |
+|---|---|---|
+| 16 KiB; 16 | 1.07, 1.08, 1.07 | 1.16, 1.17, 1.19 |
+| 16 KiB; 1 | 1.02, 1.01, 1.03 | 1.02, 1.05, 1.02 |
+| 512 B; 1 | 1.05, 1.03, 1.06 | 1.05, 1.03, 1.05 |
+
+We kept the limit, for loopback only. It costs the gateway about 1.5 µs per pipelined 16 KiB. Nine single runs of `compare_gateway.py` on another, noisier host showed no gain: the median ratio
+was 1.01 with and without it, and 0.97 to 0.99 for unpipelined values with it. So with one client the two servers are about equal, and Reno accounts for the gateway's lead.
