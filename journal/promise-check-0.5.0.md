@@ -120,3 +120,25 @@ after 10 s, while those shards took 10 and 12 s to become complete. That matches
 | One move at a time | `delay_backups_and_kill_owner` | Only the first two findings |
 | Shared keys in a backfill, SIGUSR2 | The schedule `restarts` | Only the first finding |
 | Gateway limits | 16 connections with random pipelines and transactions against a model, at `--max-request-memory=1MiB` | 39,000 commands, 5,900 of them refused; each reply matched the model. |
+
+## Repetition after the last fixes
+
+Another model that had written none of the code ran each test once per row, with `COBLOB_LONG_TESTS=1`. **No read returned a wrong value, and
+no write was lost**, except after `accept-data-loss`, where the test requires that. Other jobs shared the 32 cores, with load averages of 40 to 206
+during the timing checks. The counts of calls and writes omit the tests of datasets and of a power loss.
+
+| Commit | Tests | Seed | Passed | Faults | Recorded calls | Acknowledged writes |
+|---|---|---|---|---|---|---|
+| "Take the GIL for signal handlers only in the main thread" | All features, power loss and six short tests | 7979 | 15 of 15 | 76 | 2,041,000 | 275,000 |
+| The same | Rolling upgrade, lost shard, gateways, datasets | 7301 | 6 of 6 | 62 | 272,000 | 32,000 |
+| The same | All other long tests and three short ones, with `COBLOB_PROMISE_ROUND_TRIP_MS=60` | 7301 | 13 of 16 | 207 | 7,622,000 | 1,203,000 |
+| "Send the waiting replies when a refused transfer opens the barrier" | Those of the first row | 16654 | 14 of 15 | 76 | 2,091,000 | 275,000 |
+
+No write exceeded its bound in the timing checks. The three records with misses have no violation without those checks.
+
+| Failed test | Violations | Trace |
+|---|---|---|
+| `test_all_features[large_packets]` | 57 `healthy_node_failed` | All links of a node dropped large packets, and it kept its eight shards until the repair, about 15 s later. **It had owned them since the cluster's creation**, so the known issue needs no recent handover. Two owners suspected it as their backup after 1 s, but its own two backups did not. The probable cause is that they sent it no appends. |
+| `test_cache_only_nodes[short]` | 128 missed hits | Two children left a draining parent, and missed once for each of 64 keys. The manual names that limit, but the checker does not exempt it. |
+| `test_cache_only_nodes[long]` | 348 missed hits | 256 followed four changes of a parent: two drains, a weak parent and a cut link. The other 92 were on a storage node and its child, for 0.3 s, 1.2 s after one or two of that node's links were cut in one direction. Their cause is not traced. |
+| `test_overlapping_faults[False]` | 64 `cached_read_missed` | Three of six nodes were killed within 0.7 s, and a fourth 0.3 s later. The first two had restarted by then. The other two nodes missed for 2.2 s, which matches the known issue of three crashed grantors. Their grantors are not in the logs. |
