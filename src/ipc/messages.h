@@ -15,7 +15,7 @@
 namespace coblob::ipc {
 
 // Increment it with every change to the encoding. The two attach messages never change.
-inline constexpr uint32_t kProtocolVersion = 6;
+inline constexpr uint32_t kProtocolVersion = 7;
 // A daemon also accepts the versions from this one on, which only lack some requests and Since fields.
 inline constexpr uint32_t kMinProtocolVersion = 2;
 inline constexpr uint32_t kMinProtocolVersionWithLedger = 5;

@@ -8,7 +8,8 @@ import pytest
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("COBLOB_BUILD_DIR", SOURCE_DIRECTORY / "build")).resolve()
 BINARY_DIRECTORY = BUILD_DIRECTORY / "bin"
-PREVIOUS_BINARY_DIRECTORY = SOURCE_DIRECTORY / "build-previous-release" / "bin"
+PREVIOUS_BINARY_DIRECTORY = SOURCE_DIRECTORY / "build-previous-release" / "bin"  # Release 0.4.0.
+RELEASE_0_5_BINARY_DIRECTORY = SOURCE_DIRECTORY / "build-release-0.5.0" / "bin"
 NEXT_BINARY_DIRECTORY = BUILD_DIRECTORY / "next-release"
 
 # Selects the full pause durations and repetition counts, which take too long for CI.
@@ -16,7 +17,7 @@ IS_LONG_RUN = os.environ.get("COBLOB_LONG_TESTS") == "1"
 
 require_root = pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 require_previous_release = pytest.mark.skipif(
-    not (PREVIOUS_BINARY_DIRECTORY.parent / "commit").exists(),
+    not all((path.parent / "commit").exists() for path in (PREVIOUS_BINARY_DIRECTORY, RELEASE_0_5_BINARY_DIRECTORY)),
     reason="requires scripts/build-previous-release, which needs the git history",
 )
 require_next_release = pytest.mark.skipif(

@@ -12,6 +12,6 @@ inline constexpr ClusterVersion kFirstClusterVersion = 6;
 
 // The versions at which this release can run. The range must include the highest version of the previous release.
 inline constexpr ClusterVersion kMinClusterVersion = 6;
-inline constexpr ClusterVersion kMaxClusterVersion = 6;
+inline constexpr ClusterVersion kMaxClusterVersion = 7;
 
 }  // namespace coblob::protocol
