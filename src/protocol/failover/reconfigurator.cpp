@@ -116,13 +116,15 @@ ShardObservation Reconfigurator::observe_shard(ShardId id, const LocalShard& sha
   if (const OwnerHandle owner = shard.borrow_owner()) {
     observation.complete_members = owner->get_replicator().get_complete_members();
     observation.have_members_flushed = owner->get_flush_tracker().have_members_flushed();
+    observation.checkpointed_members = owner->get_flush_tracker().get_checkpointed_members();
+    observation.pending_members = owner->get_flush_tracker().get_pending_members();
   }
   observation.complete_replica_count = observation.complete_members.size();
   observation.has_exhausted_sources = !observation.is_complete && recovery_.has_exhausted_sources(id);
   observation.is_querying_sources = record.is_lost && !observation.is_complete && recovery_.is_querying_sources(id);
   if (record.is_loss_accepted) observation.salvage_sources = recovery_.get_salvage_sources(id);
   if (record.is_loss_accepted) observation.salvaged_write_time = recovery_.get_salvaged_write_time(id);
-  observation.can_release_term = observation.move && table_.can_release_term(id);
+  observation.can_release_term = (observation.move || !record.history.empty()) && table_.can_release_term(id);
   if (const auto found = awaited_replicas_.find(id); found != awaited_replicas_.end()) {
     observation.awaited_replica = found->second;
   }
@@ -180,6 +182,7 @@ MemberRequest Reconfigurator::make_member_request(ShardId id, PendingChange& cha
     request.max_fit = change.move ? change.move->max_fit : MemoryFit::kFull;
     for (const NodeId member : record.get_nodes()) request.known_fits[member] = MemoryFit::kAmple;
   }
+  request.alternatives -= search.excluded_nodes - members;
   // A node can take part in the lease cycles although no request reaches it.
   if (context_.now >= change.answer_deadline) request.alternatives -= change.unanswered_spares;
   return request;

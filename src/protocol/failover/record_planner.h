@@ -34,7 +34,9 @@ struct ShardObservation {
   bool is_querying_sources = false;    // See LogRecovery. Only set if the record says that the shard is lost.
   std::vector<NodeId> salvage_sources;
   WallTime salvaged_write_time{};
-  bool have_members_flushed = true;  // See FlushTracker.
+  bool have_members_flushed = true;  // See FlushTracker, also for the next two.
+  NodeSet checkpointed_members;
+  NodeSet pending_members;
   NodeId member_without_memory = kNoNode;
   std::optional<AwaitedReplica> awaited_replica;
   std::optional<MoveProposal> move;
@@ -48,6 +50,7 @@ struct SpareSearch {
   // What to propose when all candidates have answered and too few have accepted.
   bool accepts_two_members = false;
   bool is_for_substitute = false;  // The spare stands in for a restarting member, and reserves no memory.
+  NodeSet excluded_nodes;          // They are no candidates, and no reason to pass one over.
 };
 
 struct RecordPlan {

@@ -94,6 +94,21 @@ std::string find_memory_shortage(const Context& context, ShardTable& table) {
   return shortage.empty() ? find_blockable_shard(context, table, nodes) : shortage;
 }
 
+std::string find_disk_shortage(const Context& context, ShardTable& table, const NodeSet& other_nodes) {
+  const NodeSet self({context.config.id});
+  const NodeSet inferior_nodes = context.health.get_disk_logs().get_inferior_nodes(self);
+  if (inferior_nodes.empty()) return "";
+  const NodeSet target_nodes = other_nodes - inferior_nodes;
+  for (const auto& [id, shard] : table.get_shards()) {
+    const NodeSet members(context.map.get_record(id).get_nodes());
+    if (inferior_nodes.contains_all(members - self))
+      return absl::StrCat("no other member of shard ", id, " has a working disk log");
+    if (other_nodes.size() >= kReplicaCount && members.contains_all(target_nodes))
+      return absl::StrCat("no other node with a working disk log can take shard ", id);
+  }
+  return "";
+}
+
 std::string find_quorum_shortage(const Context& context, const NodeSet& stopped_nodes, const NodeSet& other_nodes) {
   for (const auto& [index, voters] : context.log.get_voter_sets()) {
     if ((voters.get_nodes() & stopped_nodes).empty() || voters.is_majority(other_nodes)) continue;
@@ -170,9 +185,11 @@ void assess_stop(const Context& context, ShardTable& table, NodeStatus& status) 
     status.stop_consequence = kUnderReplicationText;
   } else if (!quorum_shortage.empty()) {
     status.stop_consequence = quorum_shortage;
-  } else if (other_nodes.size() >= kReplicaCount) {
-    status.stop_consequence = find_memory_shortage(context, table);
+  } else {
+    status.stop_consequence = find_disk_shortage(context, table, other_nodes);
   }
+  if (status.stop_consequence.empty() && other_nodes.size() >= kReplicaCount)
+    status.stop_consequence = find_memory_shortage(context, table);
   status.is_safe_to_stop = status.stop_consequence.empty();
   if (status.is_safe_to_stop) status.stop_consequence = find_outage(context, status, other_nodes);
 }

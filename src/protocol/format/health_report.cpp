@@ -29,6 +29,7 @@ void HealthReport::merge_report(const HealthReport& other) {
   capacity.reporter_count += other.capacity.reporter_count;
   capacity.cpu_loss_percent_sum += other.capacity.cpu_loss_percent_sum;
   capacity.shard_load_sum += other.capacity.shard_load_sum;
+  capacity.unlogged_shard_count.value += other.capacity.unlogged_shard_count.value;
   capacity.draining_limit_bytes += other.capacity.draining_limit_bytes;
   capacity.min_free_bytes_per_replica =
       std::min(capacity.min_free_bytes_per_replica, other.capacity.min_free_bytes_per_replica);

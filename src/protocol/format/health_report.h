@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "base/encoding_version.h"
 #include "protocol/common/node_set.h"
 
 namespace coblob::protocol {
@@ -24,12 +25,16 @@ enum class MemoryFit : uint8_t {
 };
 constexpr MemoryFit get_last_enumerator(MemoryFit /*tag*/) { return MemoryFit::kNone; }
 
-// The replica memory of one node.
+enum class DiskLogState : uint8_t { kUnknown, kDisabled, kWorking, kFailing };
+constexpr DiskLogState get_last_enumerator(DiskLogState /*tag*/) { return DiskLogState::kFailing; }
+
+// The replica memory and the disk log of one node.
 struct NodeMemory {
   NodeId node = kNoNode;
   uint32_t sequence = 0;  // Orders the reports of node, which arrive through several trees.
   uint64_t limit_bytes = 0;
   uint64_t used_bytes = 0;
+  Since<7, DiskLogState> disk_log_state;
 
   uint64_t get_free_bytes() const { return limit_bytes - std::min(limit_bytes, used_bytes); }
 };
@@ -52,8 +57,9 @@ struct Capacity {
   // Of the node that new blobs fill first, which may not be fullest_node.
   uint64_t min_free_bytes_per_replica = UINT64_MAX;
   uint32_t reporter_count = 0;
-  uint32_t cpu_loss_percent_sum = 0;  // See Environment::get_cpu_loss.
-  uint64_t shard_load_sum = 0;        // See ShardLoadMeter.
+  uint32_t cpu_loss_percent_sum = 0;        // See Environment::get_cpu_loss.
+  uint64_t shard_load_sum = 0;              // See ShardLoadMeter.
+  Since<7, uint32_t> unlogged_shard_count;  // Of the owned shards. See FlushTracker::lacks_checkpoint.
 };
 
 // The two longest durations that different nodes have measured. One slow link can cause the first, but not the second.

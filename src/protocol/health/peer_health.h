@@ -6,6 +6,7 @@
 
 #include "protocol/common/config.h"
 #include "protocol/format/health_report.h"
+#include "protocol/health/disk_log_states.h"
 
 namespace coblob::protocol {
 
@@ -77,6 +78,16 @@ class PeerHealth {
   const NodeSet& get_slow_nodes() const { return levels_.slow_nodes; }
   bool is_slow(NodeId node) const { return levels_.slow_nodes.contains(node); }
   const Capacity& get_capacity() const { return capacity_; }
+  void record_own_disk_log(DiskLogState state, uint32_t unlogged_shard_count) {
+    disk_logs_.record_state(config_.id, state);
+    own_unlogged_shard_count_ = unlogged_shard_count;
+  }
+  // Of the cluster. The reports can predate those of this node's shards.
+  uint32_t get_unlogged_shard_count() const {
+    return std::max(capacity_.unlogged_shard_count.value, own_unlogged_shard_count_);
+  }
+  // Before cluster version 7 it has only this node.
+  const DiskLogStates& get_disk_logs() const { return disk_logs_; }
   // Lacks the nodes whose turn to report has not come yet.
   const MemoryTable& get_memory_table() const { return memory_table_; }
   void erase_memory_rows(const NodeSet& nodes) {
@@ -131,6 +142,8 @@ class PeerHealth {
   CapacityLevels levels_;
   Capacity capacity_;
   MemoryTable memory_table_;
+  DiskLogStates disk_logs_;
+  uint32_t own_unlogged_shard_count_ = 0;
 };
 
 }  // namespace coblob::protocol

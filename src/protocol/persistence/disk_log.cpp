@@ -100,8 +100,7 @@ FlushReport DiskLog::make_report(ShardId id) const {
     report.state = DiskState::kCounted;
     report.flushed_index = stream->flushed_index;
   }
-  if (!get_settings().is_enabled || queue_.get_lag() > get_settings().max_lag ||
-      (!failure_.empty() && !report.flushed_index)) {
+  if (!get_settings().is_enabled || exceeds_max_lag() || (is_failing() && !report.flushed_index)) {
     report.state = DiskState::kFailed;
   }
   return report;
@@ -116,6 +115,7 @@ void DiskLog::request_flush(ShardId id, uint64_t index) {
 }
 
 bool DiskLog::send_batches() {
+  has_stalled_ = has_stalled_ || exceeds_max_lag();
   if (!get_settings().is_enabled || !can_write()) return false;
   if (!scan_ && std::exchange(needs_planning_, false)) start_next_checkpoint();
   const uint64_t end_count = scan_ ? scan_->record_count + kScanStepRecordCount : 0;
@@ -342,6 +342,7 @@ void DiskLog::finish_batch(const std::vector<Progress>& progress,
     if (found != shards_.end() && found->second.stream && found->second.stream->id == stream_id)
       found->second.stream->flushed_index = index;
   }
+  if (has_stalled_ && get_status().unlogged_replica_count == 0) has_stalled_ = false;
   if (!failure_.empty() && get_status().unlogged_replica_count == 0) {
     context_.write_log(LogLevel::kInfo, "the disk log has all replicas again");
     failure_.clear();
@@ -380,6 +381,9 @@ PersistenceStatus DiskLog::get_status() const {
     status.unlogged_replica_count += shard.is_complete() && !make_report(id).flushed_index ? 1 : 0;
   if (status.failure.empty() && status.lag > get_settings().max_lag)
     status.failure = absl::StrCat("the disk has not finished a write for ", status.lag / 1s, " s");
+  if (status.failure.empty() && has_stalled_)
+    status.failure =
+        absl::StrCat("the disk has stalled, and ", status.unlogged_replica_count, " replicas have no checkpoint yet");
   return status;
 }
 

@@ -29,6 +29,8 @@ class DiskLog {
   bool send_batches();
   Time get_next_timer_time() const { return queue_.get_next_flush_time(); }
   void run_timers();
+  // True from a failure or a stall of the disk until all replicas have checkpoints again.
+  bool is_failing() const { return !failure_.empty() || has_stalled_ || exceeds_max_lag(); }
   PersistenceStatus get_status() const;
 
  private:
@@ -85,6 +87,7 @@ class DiskLog {
 
   const PersistenceSettings& get_settings() const { return context_.config.persistence; }
   bool is_loading() const { return table_.get_file_activity() == FileActivity::kLoading; }
+  bool exceeds_max_lag() const { return queue_.get_lag() > get_settings().max_lag; }
   bool can_write() const {
     return context_.now >= retry_time_ && context_.wall_clock.is_downtime_known() && !is_loading();
   }
@@ -124,7 +127,8 @@ class DiskLog {
   std::string node_record_;
   std::optional<uint64_t> record_log_segment_;  // Unset if the next segment needs the whole record log.
   uint64_t logged_record_index_ = 0;
-  std::string failure_;  // It stays until all replicas have checkpoints again.
+  std::string failure_;       // It stays until all replicas have checkpoints again.
+  bool has_stalled_ = false;  // Likewise, because the owners may have stopped waiting for the first checkpoints.
   uint32_t failure_count_ = 0;
   uint64_t total_failure_count_ = 0;
   Time retry_time_ = kDistantPast;

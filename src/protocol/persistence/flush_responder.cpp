@@ -41,6 +41,21 @@ void FlushResponder::send_changed_reports() {
   }
 }
 
+void FlushResponder::send_checkpoint_progress() {
+  const NodeSet& draining_nodes = context_.map.get_draining_nodes();
+  if (draining_nodes.empty() || context_.now < next_progress_time_ || log_.is_failing()) return;
+  next_progress_time_ = context_.now + context_.get_retry_timeout(0);
+  const uint64_t written_bytes = log_.get_status().written_bytes;
+  if (std::exchange(reported_written_bytes_, written_bytes) == written_bytes) return;
+  NodeSet holders;
+  for (const auto& [id, shard] : table_.get_shards()) {
+    if (shard.is_complete() && !log_.make_report(id).flushed_index)
+      holders |= NodeSet(context_.map.get_data_sources(id));
+  }
+  holders.erase(context_.config.id);
+  for (const NodeId node : (holders & draining_nodes).to_vector()) router_.send_message(node, BackfillProgress());
+}
+
 void FlushResponder::send_report(OpenRequest& request, FlushReport report) {
   report.epoch = request.epoch;
   request.last_report = report;

@@ -4,7 +4,7 @@
 
 namespace coblob::protocol {
 
-// Tells the owners what this member's disk holds.
+// Tells the owners what this member's disk holds, and draining nodes that it advances.
 class FlushResponder {
  public:
   FlushResponder(Context& context, Router& router, ShardTable& table, DiskLog& log)
@@ -14,6 +14,8 @@ class FlushResponder {
 
   void handle_request(NodeId sender, const FlushRequest& request);
   void send_changed_reports();
+  // A drain waits for the first checkpoints of the nodes that keep its shards.
+  void send_checkpoint_progress();
 
  private:
   struct OpenRequest {
@@ -31,6 +33,8 @@ class FlushResponder {
   ShardTable& table_;
   DiskLog& log_;
   std::map<ShardId, OpenRequest> requests_;  // Those whose index the disk lacks.
+  Time next_progress_time_ = kDistantPast;
+  uint64_t reported_written_bytes_ = 0;
 };
 
 }  // namespace coblob::protocol

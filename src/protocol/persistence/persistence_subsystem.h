@@ -6,8 +6,11 @@
 namespace coblob::protocol {
 
 struct PersistenceSubsystem {
-  PersistenceSubsystem(Context& context, Router& router, ShardTable& shard_table, const DiskLogContents& contents)
-      : table(shard_table), log(context, table, contents), responder(context, router, table, log) {}
+  PersistenceSubsystem(Context& node_context, Router& router, ShardTable& shard_table, const DiskLogContents& contents)
+      : context(node_context),
+        table(shard_table),
+        log(context, table, contents),
+        responder(context, router, table, log) {}
 
   void handle_message(NodeId sender, FlushRequest& message) { responder.handle_request(sender, message); }
   void handle_message(NodeId sender, FlushReport& message) {
@@ -18,8 +21,24 @@ struct PersistenceSubsystem {
   void run_timers() {
     log.run_timers();
     responder.send_changed_reports();
+    responder.send_checkpoint_progress();
+    update_health();
   }
 
+  void update_health() {
+    if (!context.config.persistence.is_enabled) return context.health.record_own_disk_log(DiskLogState::kDisabled, 0);
+    uint32_t unlogged_shard_count = 0;
+    for (const auto& [id, shard] : table.get_owned_shards()) {
+      const OwnerHandle owner = shard->borrow_owner();
+      if (owner && shard->is_complete() && !context.map.get_record(id).is_lost &&
+          owner->get_flush_tracker().lacks_checkpoint())
+        ++unlogged_shard_count;
+    }
+    context.health.record_own_disk_log(log.is_failing() ? DiskLogState::kFailing : DiskLogState::kWorking,
+                                       unlogged_shard_count);
+  }
+
+  Context& context;
   ShardTable& table;
   DiskLog log;
   FlushResponder responder;

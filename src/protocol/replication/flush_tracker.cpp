@@ -14,12 +14,54 @@ FlushTracker::FlushTracker(Context& context, Router& router, ShardId shard, cons
   follow_record();
 }
 
+bool FlushTracker::is_active() const {
+  if (get_settings().is_enabled) return true;
+  const NodeSet& enabled_nodes = context_.health.get_disk_logs().get_enabled_nodes();
+  return !enabled_nodes.empty() &&
+         std::ranges::any_of(context_.map.get_record(shard_).members,
+                             [&](const ShardMember& member) { return enabled_nodes.contains(member.node); });
+}
+
 void FlushTracker::follow_record() {
   const ShardRecord& record = context_.map.get_record(shard_);
   if (std::exchange(epoch_, record.epoch) == record.epoch) return;
   epoch_start_index_ = std::max(sampled_index_, replica_.get_commit().index);
-  members_.clear();
-  for (const ShardMember& member : record.members) members_.push_back({member.node});
+  const std::vector<Member> previous_members = std::exchange(members_, {});
+  for (const auto& [node, join_epoch] : record.members) {
+    const auto previous = std::ranges::find(previous_members, node, &Member::node);
+    // An owner with persistence clears the history only once the working disks have checkpoints.
+    const bool is_checkpoint_expected = get_settings().is_enabled && join_epoch <= record.get_oldest_needed_epoch() &&
+                                        context_.health.get_disk_logs().get_state(node) != DiskLogState::kDisabled;
+    const bool has_stayed = previous != previous_members.end() && join_epoch < record.epoch;
+    members_.push_back({node, has_stayed ? previous->has_checkpoint : is_checkpoint_expected});
+  }
+}
+
+NodeSet FlushTracker::select_members(absl::FunctionRef<bool(const Member&)> predicate) const {
+  NodeSet nodes;
+  for (const Member& member : members_) {
+    if (predicate(member)) nodes.insert(member.node);
+  }
+  return nodes;
+}
+
+bool FlushTracker::is_pending(const Member& member) const {
+  return !member.has_checkpoint && !member.has_state(DiskState::kFailed) &&
+         context_.health.get_disk_logs().get_state(member.node) != DiskLogState::kDisabled;
+}
+
+NodeSet FlushTracker::get_checkpointed_members() const { return select_members(&Member::has_checkpoint); }
+
+NodeSet FlushTracker::get_pending_members() const {
+  if (!is_active()) return {};
+  // A member that follow_record has not seen yet has sent no report.
+  return NodeSet(context_.map.get_record(shard_).get_nodes()) -
+         select_members([this](const Member& member) { return !is_pending(member); });
+}
+
+bool FlushTracker::lacks_checkpoint() const {
+  return get_settings().is_enabled && members_.front().report &&
+         std::ranges::none_of(members_, &Member::has_checkpoint);
 }
 
 WriteOutcome FlushTracker::check_admission(bool is_durable) const {
@@ -37,19 +79,27 @@ bool FlushTracker::have_all_disks_failed() const {
 }
 
 bool FlushTracker::have_members_flushed() const {
-  if (!get_settings().is_enabled) return true;
+  if (!is_active()) return true;
+  const ShardRecord& record = context_.map.get_record(shard_);
+  // While a rolling restart enables persistence, the former members have no disk.
+  if (!get_settings().is_enabled && !record.history.empty() &&
+      (NodeSet(record.history.front().nodes) & context_.health.get_disk_logs().get_enabled_nodes()).empty())
+    return true;
   const auto has_flushed = [this](const Member& member) { return member.has_flushed(epoch_start_index_); };
-  return epoch_ == context_.map.get_record(shard_).epoch && std::ranges::any_of(members_, has_flushed) &&
+  return epoch_ == record.epoch && std::ranges::any_of(members_, has_flushed) &&
          std::ranges::all_of(members_, [&](const Member& member) {
            return has_flushed(member) || member.has_state(DiskState::kFailed);
          });
 }
 
 // A member that does not count must know of the commit, so that the checkpoint with which it starts to count has it.
+// In a fully replicated shard, only a failure exempts it.
 bool FlushTracker::is_durable(uint64_t index) const {
   const auto has_flushed = [index](const Member& member) { return member.has_flushed(index); };
-  const auto is_exempt = [index](const Member& member) {
-    return member.report && member.report->state != DiskState::kCounted && member.report->commit_index >= index;
+  const bool is_fully_replicated = context_.map.get_record(shard_).is_fully_replicated();
+  const auto is_exempt = [=](const Member& member) {
+    return (member.has_state(DiskState::kFailed) || (member.has_state(DiskState::kPending) && !is_fully_replicated)) &&
+           member.report->commit_index >= index;
   };
   return std::ranges::any_of(members_, has_flushed) &&
          std::ranges::all_of(members_, [&](const Member& member) { return has_flushed(member) || is_exempt(member); });
@@ -67,11 +117,12 @@ void FlushTracker::forget_commit_times() {
 }
 
 void FlushTracker::handle_report(NodeId sender, const FlushReport& report) {
-  if (!get_settings().is_enabled) return;
+  if (!is_active()) return;
   follow_record();
   const auto member = std::ranges::find(members_, sender, &Member::node);
   if (member == members_.end() || report.epoch != epoch_) return;
   member->report = report;
+  member->has_checkpoint = report.flushed_index && report.state == DiskState::kCounted;
   while (!samples_.empty() && member->has_flushed(samples_.front().last_index)) samples_.pop_front();
 }
 
@@ -98,18 +149,19 @@ void FlushTracker::finish_waiters() {
 }
 
 void FlushTracker::send_requests() {
-  if (!get_settings().is_enabled) return;
+  if (!is_active()) return;
   follow_record();
-  sample_commits();
+  if (get_settings().is_enabled) sample_commits();
   finish_waiters();
   const uint64_t index = replica_.get_commit().index;
   const bool is_awaited = !waiters_.empty() || get_lag() > get_settings().max_lag / 2;
   const uint64_t awaited_index = waiters_.empty() ? std::min(index, epoch_start_index_) : waiters_.back().index;
   const bool asks_backups =
       is_awaited || members_.front().is_overloaded() || !context_.map.get_record(shard_).history.empty();
-  for (Member& member : std::span(members_).first(asks_backups ? members_.size() : 1)) {
-    if (member.has_flushed(index) && !member.is_overloaded()) continue;
+  for (Member& member : members_) {
     const bool is_local = member.node == context_.config.id;
+    if (!is_local && !asks_backups && !is_pending(member)) continue;
+    if (member.has_flushed(index) && !member.is_overloaded()) continue;
     const bool has_new_need =
         (is_awaited && (!member.is_request_awaited || member.requested_index < awaited_index)) ||
         (is_local && member.requested_index < index && member.has_flushed(member.requested_index));

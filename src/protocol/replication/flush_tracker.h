@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 
@@ -10,7 +11,8 @@
 namespace coblob::protocol {
 
 // The owner's view of the disks of a shard's members, for one term. It bounds what a power loss can take, and tells
-// when a write is durable. It asks the backups only while an operation waits or its own disk does not suffice.
+// when a write is durable and which members a move may remove. It asks a backup only while an operation waits, the
+// backup has no checkpoint yet, or the owner's disk does not suffice.
 class FlushTracker {
  public:
   FlushTracker(Context& context, Router& router, ShardId shard, const Replica& replica);
@@ -24,6 +26,12 @@ class FlushTracker {
   bool have_all_disks_failed() const;
   // True if the disks of the members, as far as they work, have all that those of former members may have.
   bool have_members_flushed() const;
+  // The members whose disks work and have a checkpoint of the shard.
+  NodeSet get_checkpointed_members() const;
+  // The members whose disks work, and have yet to write that checkpoint.
+  NodeSet get_pending_members() const;
+  // True if check_admission refuses writes until a member has written a checkpoint or a disk has recovered.
+  bool lacks_checkpoint() const;
 
   // Remembers that an ordered write needs await_flush.
   void mark_durable(const RequestId& request) { durable_requests_.emplace(request.origin, request.sequence); }
@@ -43,6 +51,7 @@ class FlushTracker {
  private:
   struct Member {
     NodeId node = kNoNode;
+    bool has_checkpoint = false;  // As of its last report, which can be from an earlier epoch.
     std::optional<FlushReport> report;
     uint64_t requested_index = 0;
     bool is_request_awaited = false;
@@ -67,6 +76,10 @@ class FlushTracker {
   };
 
   const PersistenceSettings& get_settings() const { return context_.config.persistence; }
+  // True if this node or another member has persistence.
+  bool is_active() const;
+  bool is_pending(const Member& member) const;
+  NodeSet select_members(absl::FunctionRef<bool(const Member&)> predicate) const;
   void follow_record();
   void sample_commits();
   void finish_waiters();
