@@ -64,12 +64,22 @@ class SegmentFiles final : public protocol::SegmentSource {
     auto file = std::make_shared<const MappedFile>(get_segment_path(directory_, segment));
     file->read_pages(file->get_bytes());
     const ByteSpan bytes = protocol::verify_segment(segment, file->get_bytes());
-    const auto is_padding = [](std::byte byte) { return byte == std::byte{}; };
-    if (!std::ranges::all_of(file->get_bytes().subspan(bytes.size()), is_padding)) {
-      spdlog::warn("{} is torn or damaged at offset {} of {}", get_segment_path(directory_, segment).string(),
-                   bytes.size(), file->get_bytes().size());
-    }
+    report_damage(segment, file->get_bytes(), bytes.size());
     return {std::move(file), bytes};
+  }
+
+  // The second name of a damaged segment outlasts its deletion, and is the same at each start.
+  void report_damage(uint64_t segment, ByteSpan bytes, size_t offset) const {
+    const auto is_padding = [](std::byte byte) { return byte == std::byte{}; };
+    if (std::ranges::all_of(bytes.subspan(offset), is_padding)) return;
+    const std::string path = get_segment_path(directory_, segment);
+    if (!protocol::is_segment_damaged(segment, bytes, offset))
+      return spdlog::warn("{} is torn or damaged at offset {} of {}", path, offset, bytes.size());
+    const auto write_time = std::chrono::file_clock::to_sys(std::filesystem::last_write_time(path));
+    const std::string new_path = fmt::format("{}.damaged-{}", path, write_time.time_since_epoch().count());
+    if (!std::filesystem::exists(new_path)) std::filesystem::create_hard_link(path, new_path);
+    spdlog::error("{} is torn or damaged at offset {} of {}; it is kept as {}, and its later records are not loaded",
+                  path, offset, bytes.size(), new_path);
   }
 
   const std::filesystem::path directory_;

@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <sys/resource.h>
 
 #include <asio/executor_work_guard.hpp>
@@ -7,6 +8,7 @@
 #include "daemon/disk_log_files.h"
 #include "daemon/disk_log_writer.h"
 #include "directory_fixture.h"
+#include "protocol/format/record_format.h"
 #include "protocol/format/replica_format.h"
 
 namespace coblob::daemon {
@@ -46,9 +48,16 @@ void add_entry(DiskBatch& batch, uint64_t index, const std::string& key, const s
       text.empty() ? nullptr : make_text_value(text));
 }
 
+std::string join_records(DiskBatch& batch) {
+  std::string bytes;
+  for (const ByteSpan piece : batch.seal_records())
+    bytes.append(reinterpret_cast<const char*>(piece.data()), piece.size());
+  return bytes;
+}
+
 // Has each type of record, and entries before and after the end of its checkpoint.
-std::shared_ptr<DiskBatch> make_sample_batch() {
-  auto batch = std::make_shared<DiskBatch>(1, 0);
+std::shared_ptr<DiskBatch> make_sample_batch(protocol::ClusterVersion version = protocol::kFirstClusterVersion) {
+  auto batch = std::make_shared<DiskBatch>(1, 0, version);
   batch->add_record(make_header());
   batch->add_record(StoredClock{1000, 1'000'000});
   batch->add_record(StoredRecordEntry{"entry"});
@@ -77,8 +86,7 @@ class DiskLogTest : public DirectoryFixture {
     return *failure;
   }
 
-  protocol::SavedState load_log() {
-    protocol::SavedState state;
+  protocol::SavedState load_log(protocol::SavedState state = {}) {
     load_disk_log_files(directory_, "node", allocator_, state);
     return state;
   }
@@ -96,6 +104,18 @@ class DiskLogTest : public DirectoryFixture {
   void store_segment(uint64_t segment, const std::string& bytes) const {
     std::filesystem::remove(get_segment_path(directory_, segment));  // ext4 flushes a file that was truncated.
     std::ofstream(get_segment_path(directory_, segment), std::ios::binary) << bytes;
+  }
+
+  // Returns the contents of the damaged segments that were kept, and deletes them.
+  std::vector<std::string> take_damaged_files() const {
+    std::vector<std::string> contents;
+    for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+      const std::filesystem::path& path = entry.path();
+      if (!path.extension().string().starts_with(".damaged-")) continue;
+      contents.push_back(read_file(path));
+      std::filesystem::remove(path);
+    }
+    return contents;
   }
 
   const std::string golden_bytes_ = read_file(GOLDEN_SEGMENT);
@@ -130,18 +150,60 @@ TEST_F(DiskLogTest, LoadsVersion1AsARolledBackIncarnation) {
 }
 
 TEST_F(DiskLogTest, TruncatedOrDamagedSegmentGivesAPrefix) {
-  constexpr size_t kSegmentVersionOffset = 8;
   std::vector<std::string> states;
   for (size_t size = 0; size <= golden_bytes_.size(); size += size > 400 && size < 1300 ? 100 : 1) {
     store_segment(1, golden_bytes_.substr(0, size));
     if (const std::string state = describe_replica(); states.empty() || states.back() != state) states.push_back(state);
-    if (size == golden_bytes_.size() || size / 4 == kSegmentVersionOffset / 4) continue;
+    if (size == golden_bytes_.size()) continue;
     std::string bytes = golden_bytes_;
     bytes[size] ^= 1;
     store_segment(1, bytes);
     EXPECT_EQ(describe_replica(), states.back()) << "offset " << size;
   }
   EXPECT_EQ(states, (std::vector<std::string>{"none", "11 a2 bb", "12 a2 bb c3", "13 bb c3"}));
+}
+
+TEST_F(DiskLogTest, SegmentWithAFlippedBitIsKeptAndOneWithAnInterruptedWriteIsNot) {
+  for (const protocol::ClusterVersion version : {protocol::kFirstClusterVersion, protocol::kMaxClusterVersion}) {
+    const std::string first_batch = join_records(*make_sample_batch(version));
+    DiskBatch second_batch(1, first_batch.size(), version);
+    second_batch.add_record(StoredClock{3000, 1'002'000});
+    const std::string intact_bytes = first_batch + join_records(second_batch);
+    for (size_t offset = 0; offset < first_batch.size(); offset += offset < 40 ? 1 : 37) {
+      for (const int mask : {1, 8, 128}) {
+        std::string bytes = intact_bytes;
+        bytes[offset] ^= static_cast<char>(mask);
+        store_segment(1, bytes);
+        load_log();
+        load_log();
+        EXPECT_EQ(take_damaged_files(), std::vector{bytes}) << "offset " << offset << ", mask " << mask;
+      }
+      store_segment(1, intact_bytes.substr(0, offset) + std::string(4096, '\0'));
+      load_log();
+      EXPECT_TRUE(take_damaged_files().empty()) << "offset " << offset;
+    }
+  }
+}
+
+TEST_F(DiskLogTest, LogOfAnotherClusterIsRefusedUnlessItsWriterSharesTheLineageOfTheSavedFile) {
+  const protocol::NodeRecord writer{.id = NodeId{9}, .name = "node", .token = 90, .ancestors = {{NodeId{8}, 80}}};
+  SegmentHeader header = make_header();
+  header.node_record = protocol::encode_record(writer).value;
+  DiskBatch batch(1, 0);
+  batch.add_record(header);
+  store_segment(1, join_records(batch));
+  const auto load_beside_file = [this](NodeId id, uint64_t token, uint64_t ancestor_token) {
+    protocol::NodeRecord record{.id = id, .name = "node", .token = token};
+    if (id > NodeId{9}) record.ancestors.push_back({NodeId{9}, ancestor_token});
+    load_log({.cluster_id = 78, .incarnations = {id}, .node_id = id, .records = {protocol::encode_record(record)}});
+  };
+  const auto throws_cluster_error =
+      testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("to cluster 77, but the saved file to cluster 78"));
+  EXPECT_THAT([&] { load_beside_file(NodeId{8}, 81, 0); }, throws_cluster_error);
+  EXPECT_THAT([&] { load_beside_file(NodeId{9}, 91, 0); }, throws_cluster_error);
+  EXPECT_THAT([&] { load_beside_file(NodeId{10}, 100, 91); }, throws_cluster_error);
+  EXPECT_NO_THROW(load_beside_file(NodeId{8}, 80, 0));
+  EXPECT_NO_THROW(load_beside_file(NodeId{10}, 100, 90));
 }
 
 TEST_F(DiskLogTest, EntriesAfterAGapAndUnlistedCheckpointsAreIgnored) {
@@ -224,8 +286,7 @@ TEST_F(DiskLogTest, BatchesThatEndAtAnyOffsetOfABlockOrOfTheBufferAreContiguous)
                                                 (1 << 20) + 3 * kBufferSize + 1, (1 << 20) + 3 * kBufferSize + 500}) {
     const auto batch = make_batch(end - expected_bytes.size() - (make_batch(1)->get_size() - 1));
     ASSERT_EQ(write_batch(batch), "");
-    for (const ByteSpan piece : batch->seal_records())
-      expected_bytes.append(reinterpret_cast<const char*>(piece.data()), piece.size());
+    expected_bytes += join_records(*batch);
     ASSERT_EQ(expected_bytes.size(), end);
     const std::string bytes = read_file(get_segment_path(directory_, 1));
     EXPECT_TRUE(bytes.starts_with(expected_bytes)) << "end " << end;

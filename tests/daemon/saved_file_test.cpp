@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/codec.h"
+#include "base/key_hash.h"
 #include "daemon/background_load.h"
 #include "daemon/state_directory.h"
 #include "directory_fixture.h"
@@ -159,9 +160,16 @@ TEST_F(SavedFileTest, DetectsEveryFlippedBitAndTruncation) {
     for (int bit = 0; bit < 8; ++bit) {
       std::string damaged_bytes = bytes;
       damaged_bytes[offset] ^= static_cast<char>(1 << bit);
-      EXPECT_THROW(parse_bytes(damaged_bytes), std::runtime_error) << offset;
+      EXPECT_THROW(parse_bytes(damaged_bytes), DamagedFileError) << offset;
     }
   }
+}
+
+TEST_F(SavedFileTest, DetectsADamagedVersionInAFileWithoutAFooter) {
+  std::string bytes = "COBLOBRF" + encode_object(uint32_t{3}) + "contents";
+  bytes += encode_object(uint64_t{XXH3_64bits(bytes.data(), bytes.size())});
+  bytes[kVersionOffset] ^= 8;
+  EXPECT_THAT([&] { parse_bytes(bytes); }, throws_error_with("damaged format version"));
 }
 
 TEST_F(SavedFileTest, KeepsADamagedFileUnderAnotherName) {
@@ -176,13 +184,15 @@ TEST_F(SavedFileTest, KeepsADamagedFileUnderAnotherName) {
 }
 
 TEST_F(SavedFileTest, RefusesAndKeepsForeignFiles) {
-  std::string bytes = save_sample_file();
+  save_sample_file();
   EXPECT_THAT([&] { StateDirectory(directory_, "other", "node").load_file(allocator_); },
               throws_error_with(R"(of cluster "cluster", but this is node "node" of cluster "other")"));
   EXPECT_THAT([&] { StateDirectory(directory_, "cluster", "other").load_file(allocator_); },
               throws_error_with(R"(but this is node "other")"));
-  bytes[kVersionOffset] = 99;
-  write_file(get_file_path(), bytes);
+  SavedFile later_file = make_saved_file(1);
+  later_file.state.cluster_version = 99;
+  open_directory().save_file(later_file);
+  const std::string bytes = read_file(get_file_path());
   EXPECT_THAT([&] { open_directory().load_file(allocator_); },
               throws_error_with("format version 99, but this coblobd reads versions 1 to " +
                                 std::to_string(protocol::kMaxClusterVersion)));

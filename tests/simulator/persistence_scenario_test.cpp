@@ -371,6 +371,21 @@ TEST_F(PersistenceScenario, PlannedStopKeepsUnsalvagedCheckpoints) {
   EXPECT_NE(get_record().salvaged_write_time, WallTime::zero());
 }
 
+TEST_F(PersistenceScenario, RestartBeforeTheAcceptanceKeepsTheCheckpointsInTheLog) {
+  start_cluster();
+  const uint32_t put = store_value(kDurablePut);
+  cut_power();
+  for (int count = 0; count < 3; ++count) {
+    start_stopped_hosts(*cluster_);
+    run_for(15s);
+    stop_hosts(*cluster_, get_running_hosts(*cluster_));
+  }
+  for (HostIndex host = 0; host < config_.initial_host_count; ++host) cluster_->set_saved_file(host, {});
+  start_stopped_hosts(*cluster_);
+  accept_loss();
+  expect_value(put);
+}
+
 TEST_F(PersistenceScenario, RetryAfterASalvageGetsTheFirstResult) {
   start_cluster();
   MessageHold& replies = hold_messages<protocol::WriteReply>(kAnyNode, writer_);

@@ -104,7 +104,9 @@ bool has_saved_files(const ClusterState& state) {
   if (!fs::exists(state.get_data_directory())) return false;
   const fs::recursive_directory_iterator entries(state.get_data_directory());
   return std::any_of(begin(entries), end(entries), [](const fs::directory_entry& entry) {
-    return entry.path().filename().string().starts_with("replicas.bin");
+    const std::string name = entry.path().filename();
+    const bool is_log_segment = name.find_first_not_of("0123456789") == name.find(".log") && name.ends_with(".log");
+    return name.starts_with("replicas.bin") || is_log_segment;
   });
 }
 
@@ -127,10 +129,11 @@ void remove_previous_cluster(const fs::path& directory) {
                                          directory.string()));
   }
   if (has_saved_files(state)) {
-    throw std::runtime_error(fmt::format(
-        "the stopped cluster in {0} has saved replicas; start it with: coblob dev restart --dir {0} --etcd INDEX... "
-        "--node INDEX...; or delete them with: coblob dev down --dir {0}",
-        directory.string()));
+    throw std::runtime_error(
+        fmt::format("the stopped cluster in {0} has saved replicas or disk logs; start it with: coblob dev restart "
+                    "--dir {0} --etcd INDEX... "
+                    "--node INDEX...; or delete them with: coblob dev down --dir {0}",
+                    directory.string()));
   }
   release_resources(state);
 }

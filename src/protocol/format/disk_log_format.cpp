@@ -12,6 +12,8 @@ constexpr std::string_view kSegmentSignature = "COBLOBDL";
 constexpr size_t kPreambleSize = kSegmentSignature.size() + sizeof(uint32_t);
 // A copy of a smaller value costs the control thread less than a reference.
 constexpr size_t kMinReferencedSize = 1024;
+constexpr uint32_t kFirstVersionInChecksum = 7;
+constexpr uint32_t kMaxClockHeadSize = 32;
 
 struct RecordPrefix {
   uint64_t checksum = 0;
@@ -38,9 +40,15 @@ std::optional<RecordFrame> split_record(ByteSpan bytes) {
   return RecordFrame{prefix, bytes.first(prefix.head_size), bytes.subspan(prefix.head_size, prefix.value_size)};
 }
 
-uint64_t compute_checksum(uint64_t segment, uint64_t offset, const RecordFrame& frame) {
+uint64_t compute_checksum(uint64_t segment, uint32_t version, uint64_t offset, const RecordFrame& frame) {
+  if (offset == kPreambleSize && version >= kFirstVersionInChecksum) offset += uint64_t{version} << 32;
   const std::array<uint64_t, 3> fields{segment, offset, XXH3_64bits(frame.value.data(), frame.value.size())};
   return XXH3_64bits_withSeed(frame.head.data(), frame.head.size(), XXH3_64bits(fields.data(), sizeof(fields)));
+}
+
+std::optional<RecordFrame> find_valid_record(uint64_t segment, uint32_t version, ByteSpan bytes, size_t offset) {
+  const std::optional<RecordFrame> frame = split_record(bytes.subspan(offset));
+  return frame && frame->prefix.checksum == compute_checksum(segment, version, offset, *frame) ? frame : std::nullopt;
 }
 
 }  // namespace
@@ -84,7 +92,7 @@ std::vector<ByteSpan> DiskBatch::seal_records() {
       frame.value = bytes.subspan(position, frame.prefix.value_size);
       position += frame.value.size();
     }
-    const uint64_t checksum = compute_checksum(segment_, offset, frame);
+    const uint64_t checksum = compute_checksum(segment_, version_, offset, frame);
     std::memcpy(&bytes_[start], &checksum, sizeof(checksum));
     offset += frame.get_size();
   }
@@ -106,14 +114,37 @@ std::optional<uint32_t> read_segment_version(ByteSpan bytes) {
   return decode_object<uint32_t>(bytes.subspan(signature.size(), sizeof(uint32_t)));
 }
 
+bool has_damaged_version(uint64_t segment, ByteSpan bytes, ClusterVersion max_version) {
+  const std::optional<uint32_t> named_version = read_segment_version(bytes);
+  for (uint32_t version = kFirstClusterVersion; named_version && version <= max_version; ++version) {
+    if (version != named_version && find_valid_record(segment, version, bytes, kPreambleSize)) return true;
+  }
+  return false;
+}
+
+bool is_segment_damaged(uint64_t segment, ByteSpan bytes, size_t offset) {
+  size_t end = bytes.size();
+  while (end > offset && bytes[end - 1] == std::byte{}) --end;
+  offset = std::max(offset, kPreambleSize);
+  if (offset >= end) return false;
+  if (split_record(bytes.first(end).subspan(offset))) return true;
+  // The sizes of the record may be damaged. Each later batch starts with a StoredClock.
+  for (++offset; offset < end; ++offset) {
+    const std::optional<RecordFrame> frame = split_record(bytes.subspan(offset));
+    if (frame && frame->value.empty() && !frame->head.empty() && frame->head.size() <= kMaxClockHeadSize &&
+        find_valid_record(segment, kFirstClusterVersion, bytes, offset))
+      return true;
+  }
+  return false;
+}
+
 ByteSpan verify_segment(uint64_t segment, ByteSpan bytes, size_t max_count) {
-  if (const uint32_t version = read_segment_version(bytes).value_or(0);
-      version < kFirstClusterVersion || version > kMaxEncodingVersion)
-    return {};
+  const uint32_t version = read_segment_version(bytes).value_or(0);
+  if (version < kFirstClusterVersion || version > kMaxEncodingVersion) return {};
   size_t offset = kPreambleSize;
   for (; max_count > 0; --max_count) {
-    const std::optional<RecordFrame> frame = split_record(bytes.subspan(offset));
-    if (!frame || frame->prefix.checksum != compute_checksum(segment, offset, *frame)) break;
+    const std::optional<RecordFrame> frame = find_valid_record(segment, version, bytes, offset);
+    if (!frame) break;
     offset += frame->get_size();
   }
   return bytes.first(offset);

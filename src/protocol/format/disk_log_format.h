@@ -6,7 +6,8 @@
 //
 // The format version is the cluster version at the start of the segment, and also that of the encoding of its records.
 // The checksum is an XXH3 of the rest of the record, seeded with its segment number and offset, so that old blocks of
-// the disk never pass for a record. A segment ends before its first invalid record.
+// the disk never pass for a record. Since version 7, the seed of the header also has the format version, which tells a
+// damaged version from a later one. A segment ends before its first invalid record.
 #pragma once
 
 #include <optional>
@@ -149,6 +150,11 @@ class DiskBatch {
 
 // Returns nullopt unless bytes start with the signature of a segment.
 std::optional<uint32_t> read_segment_version(ByteSpan bytes);
+// True if the header of the segment was written in another version than the segment names, and that is at most
+// max_version.
+bool has_damaged_version(uint64_t segment, ByteSpan bytes, ClusterVersion max_version);
+// True unless the bytes from the first invalid record, which is at offset, can be those of an interrupted last write.
+bool is_segment_damaged(uint64_t segment, ByteSpan bytes, size_t offset);
 // Returns the bytes of the segment up to its first invalid record, or up to the end of record max_count.
 ByteSpan verify_segment(uint64_t segment, ByteSpan bytes, size_t max_count = SIZE_MAX);
 

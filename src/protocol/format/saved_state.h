@@ -42,7 +42,8 @@ struct ReplicaSource {
   }
 };
 
-// A checkpoint of the disk log, with the entries that follow it. Its replica is among SavedState::replicas.
+// A checkpoint of the disk log, with the entries that follow it. SavedState::replicas has its replica, from the log or
+// from the saved file.
 struct LoadedCheckpoint {
   ShardId shard{};
   uint64_t id = 0;
@@ -50,6 +51,7 @@ struct LoadedCheckpoint {
   uint64_t last_segment = 0;
   Epoch reset_epoch = kNoEpoch;
   uint64_t commit_index = 0;
+  uint64_t stream_id = 0;
 };
 
 struct SegmentSize {

@@ -98,8 +98,12 @@ struct ReplayedReplica {
 class LogReplay {
  public:
   LogReplay(SegmentSource& source, const SavedState& saved_file, uint64_t newest_segment, const SegmentHeader& manifest,
-            LoadScope scope)
-      : source_(source), newest_segment_(newest_segment), manifest_(manifest), scope_(scope) {
+            LoadScope scope, bool loads_replicas)
+      : source_(source),
+        newest_segment_(newest_segment),
+        manifest_(manifest),
+        scope_(scope),
+        loads_replicas_(loads_replicas) {
     for (const SavedReplica& replica : saved_file.replicas) {
       const auto sorted_end = std::ranges::is_sorted_until(replica.blobs, {}, &SavedBlob::key);
       if (const std::optional<ReplicaHeader> header = decode_replica_header(replica.header))
@@ -124,8 +128,9 @@ class LogReplay {
     for (auto& [id, shard] : shards_) {
       if (!shard.complete) continue;
       state.disk_log.checkpoints.push_back(shard.complete->checkpoint);
-      state.replicas.push_back(std::exchange(shard.complete, nullptr)->take_saved_replica());
+      if (loads_replicas_) state.replicas.push_back(std::exchange(shard.complete, nullptr)->take_saved_replica());
     }
+    if (!loads_replicas_) return std::move(warnings_);
     if (record_log_.get_cluster_id() != 0 && state.node_id == manifest_.node_id)
       state.record_log = encode_log_image(record_log_.make_image());
     if (state.save_time == WallTime::zero()) state.save_time = clock_->wall_time;
@@ -170,12 +175,12 @@ class LogReplay {
     if (has_skipped_checkpoint_) return;
     ShardReplay& shard = shards_[start.shard];
     shard.saved_blobs = &saved_blobs_[start.shard];
-    shard.partial = std::make_unique<ReplayedReplica>(
-        ReplayedReplica{{start.shard, name.id, segment_, segment_, start.reset_epoch, start.commit_index},
-                        start.commit_version,
-                        start.stream_id,
-                        clock_,
-                        clock_->get_wall_time(clamp_stored_time(start.last_write_time))});
+    shard.partial = std::make_unique<ReplayedReplica>(ReplayedReplica{
+        {start.shard, name.id, segment_, segment_, start.reset_epoch, start.commit_index, start.stream_id},
+        start.commit_version,
+        start.stream_id,
+        clock_,
+        clock_->get_wall_time(clamp_stored_time(start.last_write_time))});
     partial_checkpoints_[name.id] = streams_[start.stream_id] = &shard;
   }
 
@@ -190,6 +195,7 @@ class LogReplay {
     ShardReplay* shard = find_partial_checkpoint(stored.checkpoint_id);
     if (shard == nullptr) return;
     ++shard->partial->record_count;
+    if (!loads_replicas_) return;
     ReplayedReplica::Blob blob = load_blob(*shard, stored.blob, value);
     shard->partial->blobs.insert_or_assign(shard->partial->blobs.end(), std::move(stored.blob.key), std::move(blob));
   }
@@ -230,7 +236,7 @@ class LogReplay {
       replica->commit_version = entry.blob.version;
       replica->last_write_time = clock_->wall_time;
       replica->add_result(entry.result);
-      if (find_coded_status(entry.result.status_code) != Status::kOk) continue;
+      if (!loads_replicas_ || find_coded_status(entry.result.status_code) != Status::kOk) continue;
       if (entry.keeps_value) {
         replica->change_expiry(entry.blob);
       } else if (entry.has_value) {
@@ -267,6 +273,7 @@ class LogReplay {
   const uint64_t newest_segment_;
   const SegmentHeader& manifest_;
   const LoadScope scope_;
+  const bool loads_replicas_;  // Otherwise only the positions of the checkpoints.
   bool has_skipped_checkpoint_ = false;
   std::map<ShardId, std::vector<std::span<const SavedBlob>>> saved_blobs_;
   uint64_t segment_ = 0;
@@ -287,6 +294,7 @@ std::optional<SegmentHeader> read_header(SegmentSource& source, uint64_t segment
   source.visit_header(segment, [&](uint64_t number, ByteSpan bytes) {
     const uint32_t version = read_segment_version(bytes).value_or(0);
     if (version > max_version) {
+      if (has_damaged_version(number, bytes, max_version)) return;
       throw std::runtime_error(absl::StrCat("segment ", number, " has format version ", version,
                                             ", but this coblobd reads versions up to ", max_version,
                                             "; install the later release that wrote it"));
@@ -297,6 +305,21 @@ std::optional<SegmentHeader> read_header(SegmentSource& source, uint64_t segment
     state.cluster_version = std::max(state.cluster_version, static_cast<ClusterVersion>(version));
   });
   return header;
+}
+
+// A node changes its cluster ID only at the creation of the cluster, and in `coblob repair-etcd --new-cluster`.
+void check_cluster(const SavedState& saved_file, const SegmentHeader& header) {
+  if (header.cluster_id == 0 || header.cluster_id == saved_file.cluster_id) return;
+  const bool is_file_older = saved_file.node_id < header.node_id;
+  if (saved_file.cluster_id == 0 && is_file_older) return;
+  std::optional<NodeRecord> earlier = decode_node_record({get_node_key(header.node_name), header.node_record});
+  std::optional<NodeRecord> later = find_registration(saved_file, header.node_name);
+  if (is_file_older) std::swap(earlier, later);
+  if (earlier && later && earlier->token != 0 &&
+      check_descent(*later, {earlier->id, earlier->token}) == Descent::kConfirmed)
+    return;
+  throw std::runtime_error(absl::StrCat("it belongs to cluster ", header.cluster_id, ", but the saved file to cluster ",
+                                        saved_file.cluster_id, "; check persistence.directory"));
 }
 
 // True if a later incarnation ran without the log, although the shard records in its saved file still need that.
@@ -338,13 +361,21 @@ std::vector<std::string> load_disk_log(SegmentSource& source, const std::string&
   // Nothing is deleted before the header that permits it is synced, so a torn one leaves its predecessor intact.
   std::optional<SegmentHeader> manifest;
   uint64_t newest_segment = 0;
-  for (auto segment = sizes.rbegin(); segment != sizes.rend() && !manifest; ++segment)
+  for (auto segment = sizes.rbegin(); segment != sizes.rend() && !manifest; ++segment) {
     manifest = read_header(source, newest_segment = segment->first, max_version, state);
+    // The source reports the damage.
+    if (!manifest) source.visit_segments({newest_segment}, [](uint64_t /*segment*/, ByteSpan /*bytes*/) {});
+  }
   if (!manifest) return {};
   if (manifest->node_name != node_name)
     throw std::runtime_error(absl::StrCat("it belongs to node '", manifest->node_name, "', not to '", node_name, "'"));
   const bool has_saved_file = !state.incarnations.empty();
-  if (has_saved_file && state.node_id >= manifest->node_id && !has_missed_log(state, *manifest)) return {};
+  if (has_saved_file) check_cluster(state, *manifest);
+  const bool is_superseded = has_saved_file && state.node_id >= manifest->node_id && !has_missed_log(state, *manifest);
+  // A shard gets no new checkpoint until its loss is accepted, and the file may be on a less durable volume.
+  const bool has_unsalvaged_checkpoints =
+      !(NodeSet(state.rolled_back_incarnations) & NodeSet(manifest->incarnations)).empty();
+  if (is_superseded && (scope == LoadScope::kIdentity || !has_unsalvaged_checkpoints)) return {};
 
   uint64_t first_segment = std::min(newest_segment, manifest->record_log_segment);
   for (const CheckpointName& name : manifest->checkpoints) {
@@ -354,10 +385,14 @@ std::vector<std::string> load_disk_log(SegmentSource& source, const std::string&
   for (const auto& [segment, size] : sizes) {
     if (segment >= first_segment && segment <= newest_segment) segments.push_back(segment);
   }
-  LogReplay replay(source, state, newest_segment, *manifest, scope);
+  LogReplay replay(source, state, newest_segment, *manifest, scope, /*loads_replicas=*/!is_superseded);
   source.visit_segments(segments, std::bind_front(&LogReplay::replay_segment, &replay));
-  add_identity(*manifest, state);
-  return replay.finish_replay(state);
+  if (!is_superseded) add_identity(*manifest, state);
+  std::vector<std::string> warnings = replay.finish_replay(state);
+  const auto is_missing = [&sizes](const CheckpointName& name) { return !sizes.contains(name.first_segment); };
+  if (const auto count = std::ranges::count_if(manifest->checkpoints, is_missing); count > 0)
+    warnings.push_back(absl::StrCat("the segments of ", count, " checkpoints are missing"));
+  return warnings;
 }
 
 }  // namespace coblob::protocol

@@ -32,10 +32,11 @@ enum class LoadScope : uint8_t {
 
 // Adds the checkpoints of the disk log to state, which is that of the saved file or empty, unless the same or a later
 // incarnation wrote that file and had all that its shard records needed. The incarnations of the log count as rolled
-// back, because it may lack their last commits.
+// back, because it may lack their last commits. If such a file has the replicas of those checkpoints, state gets only
+// their positions, so that the log keeps them.
 //
 // It accepts untrusted input, and returns the warnings about damage. Throws std::runtime_error if the log belongs to
-// another node or has a format version above max_version.
+// another node or cluster, or has a format version above max_version.
 std::vector<std::string> load_disk_log(SegmentSource& source, const std::string& node_name, SavedState& state,
                                        ClusterVersion max_version = kMaxClusterVersion,
                                        LoadScope scope = LoadScope::kAll);
