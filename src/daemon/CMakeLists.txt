@@ -29,7 +29,7 @@ target_link_libraries(coblob_daemon
 if(TARGET coblob_protocol AND TARGET coblob_worker_server)
   add_library(coblobd_objects OBJECT
     admin_commands.cpp allocation_cache.cpp cache_daemon.cpp clock_monitor.cpp core_dump.cpp daemon.cpp main.cpp
-    socket_monitor.cpp worker_options.cpp)
+    inherited_memory.cpp socket_monitor.cpp worker_options.cpp)
   target_link_libraries(coblobd_objects PUBLIC
     coblob_daemon coblob_mirror_writer coblob_protocol coblob_worker_server absl::strings CLI11::CLI11 PkgConfig::systemd)
   # GCC reports inlined replacements of operator new and delete as mismatched.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "daemon/inherited_memory.h"
 #include "platform/available_memory.h"
 #include "platform/system_error.h"
 
@@ -60,7 +61,10 @@ FileDescriptor monitor_memory(mirror::MirrorWriter& mirror) {
   FileDescriptor statm_file(
       check_system_call(open("/proc/self/statm", O_RDONLY | O_CLOEXEC), "opening /proc/self/statm"));
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // Their shadow memory is private memory too.
-  mirror.set_private_memory_source([descriptor = statm_file.get()] { return read_private_memory(descriptor); });
+  mirror.set_private_memory_source(
+      [descriptor = statm_file.get(), inherited = InheritedMemory(mirror.get_descriptor())]() mutable {
+        return read_private_memory(descriptor) + inherited.measure_excess_bytes();
+      });
 #endif
   mirror.set_pin_refusal_listener(log_pin_refusal);
   return statm_file;

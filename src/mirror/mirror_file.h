@@ -3,6 +3,7 @@
 #include "base/extent_allocator.h"
 #include "mirror/config.h"
 #include "mirror/layout.h"
+#include "mirror/mirror_trimmer.h"
 #include "mirror/page_committer.h"
 #include "platform/available_memory.h"
 #include "platform/shared_memory.h"
@@ -51,6 +52,10 @@ class MirrorFile {
   void restore_pages(Extent extent);
   // Thread-safe. See PageCommitter::help_to_commit.
   void help_to_commit_arena(uint64_t end) { committer_.help_to_commit(kArenaPart, end); }
+  // The destructor then frees all other pages. See MirrorTrimmer.
+  void keep_only_pinned_pages(int ledger_descriptor, const std::vector<Location>& pinned_locations) {
+    trimmer_.emplace(mapping_, ledger_descriptor, pinned_locations, is_preallocated_);
+  }
 
  private:
   uint64_t get_index_end(uint64_t bucket_count) const;
@@ -62,6 +67,7 @@ class MirrorFile {
   uint64_t max_bucket_count_;
   uint64_t small_tiers_end_;
   std::array<uint64_t, kFilePartCount> requested_ends_{};
+  std::optional<MirrorTrimmer> trimmer_;  // It is destroyed after the thread of committer_ has ended.
   PageCommitter committer_;
 };
 

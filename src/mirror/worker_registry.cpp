@@ -54,6 +54,17 @@ void WorkerRegistry::detach_worker(uint64_t worker_id, ReadVisitor visit) {
   visit_backlogs(backlogs, kMaxSamplesPerDetach, visit);
 }
 
+// The workers are visited in the order of their attachment, as in continue_scan.
+const std::vector<Location>& WorkerRegistry::retain_current_pins() {
+  absl::flat_hash_set<Location> locations(retained_locations_.begin(), retained_locations_.end());
+  for (const auto& [id, worker] : workers_) {
+    visit_pins(worker.get_region(), [&](uint32_t /*index*/, Location location, bool /*is_transient*/) {
+      if (locations.insert(location).second) retained_locations_.push_back(location);
+    });
+  }
+  return retained_locations_;
+}
+
 bool WorkerRegistry::set_stored_bytes(uint64_t stored_bytes) {
   const bool is_active = stored_bytes > pin_limit_.get_max_bytes();
   return std::exchange(is_pin_limit_active_, is_active) != is_active;
@@ -165,6 +176,7 @@ bool WorkerRegistry::continue_scan(size_t max_pin_count, PinVisitor visit) {
       has_reported_change_ = true;
     }
   }
+  for (const Location location : retained_locations_) visit(location);
   overlays_.finish_scan();
   pin_limit_.finish_scan();
   if (is_pin_limit_active_) pin_limit_.publish_ledger();

@@ -32,6 +32,8 @@ class WorkerRegistry {
   uint64_t attach_worker(int region_descriptor, int process_id, std::function<void(uint64_t)> report_change);
   // Visits a sample of the worker's last reads.
   void detach_worker(uint64_t worker_id, ReadVisitor visit);
+  // Returns the locations of all current pins, which every later scan visits, also once their workers are detached.
+  const std::vector<Location>& retain_current_pins();
 
   // The PinLimit applies only while stored_bytes exceeds it. Returns true if that has changed, which needs a scan.
   bool set_stored_bytes(uint64_t stored_bytes);
@@ -108,6 +110,7 @@ class WorkerRegistry {
   std::function<uint64_t()> get_pin_budget_;
   std::function<void(int, uint64_t)> report_refusal_;
   std::map<uint64_t, Worker> workers_;
+  std::vector<Location> retained_locations_;
   uint64_t next_worker_id_ = 1;
   uint64_t detached_hit_count_ = 0;
   uint64_t private_copy_count_ = 0;           // Of misses, and of the hits of detached workers.

@@ -248,6 +248,12 @@ void MirrorWriter::detach_worker(WorkerId worker) {
   components_->workers.detach_worker(worker, std::bind_front(&Cache::record_reads, &components_->cache));
 }
 
+void MirrorWriter::close_for_workers() {
+  cancel_leases();
+  end_all_lookups(components_->file->get_header());
+  components_->file->keep_only_pinned_pages(get_ledger_descriptor(), components_->workers.retain_current_pins());
+}
+
 bool MirrorWriter::pin_value(WorkerId worker, uint32_t pin_index, const Value& value) {
   const std::shared_ptr<Block> block = components_->arena.find_block(value);
   if (!block || !block->is_resident()) return false;

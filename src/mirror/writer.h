@@ -88,8 +88,11 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
   // Throws std::runtime_error if the file is not a worker region of this layout version.
   // report_change receives the hash of each changed key whose watch bit is set. It must not call this MirrorWriter.
   WorkerId attach_worker(int region_descriptor, int process_id, std::function<void(uint64_t)> report_change = {});
-  // Drops the worker's pins. Call it only after the worker has hung up.
+  // Drops the worker's pins. Call it only after the worker has hung up, or after close_for_workers.
   void detach_worker(WorkerId worker);
+  // Call it before the daemon hangs up on workers that may still run, and store no entry afterwards. Lookups then miss,
+  // and the pinned values keep their bytes for good. All other pages are freed with the writer and its last value.
+  void close_for_workers();
 
   // Hands a non-null value, cached or not, to a worker by writing the pin that it reserved. Returns false if the value
   // is not in the arena, the worker exceeds the pin budget or pin_index is not reserved; send a copy instead.

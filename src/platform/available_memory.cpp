@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 #include <limits>
+#include <optional>
 #include <sstream>
 #include <string>
 
@@ -21,41 +22,66 @@ uint64_t read_number(const path& file) {
   return std::ifstream(file) >> number ? number : kUnlimited;
 }
 
-uint64_t read_host_available_memory(const path& root) {
-  std::ifstream input(root / "proc/meminfo");
-  uint64_t kibibytes = 0;
+// Returns the number after name in a file of names and numbers.
+std::optional<uint64_t> read_named_number(const path& file, std::string_view name) {
+  std::ifstream input(file);
+  uint64_t number = 0;
   for (std::string word; input >> word;) {
-    if (word == "MemAvailable:" && input >> kibibytes) return kibibytes << 10;
+    if (word == name && input >> number) return number;
   }
-  return kUnlimited;
+  return std::nullopt;
 }
 
-// Returns the lowest limit of the cgroup and its ancestors.
-uint64_t read_cgroup_limit(path directory, const path& cgroup, const char* file_name) {
-  uint64_t limit = read_number(directory / file_name);
-  for (const path& component : cgroup.relative_path()) {
-    directory /= component;
-    limit = std::min(limit, read_number(directory / file_name));
-  }
-  return limit;
+uint64_t read_host_available_memory(const path& root) {
+  const std::optional<uint64_t> kibibytes = read_named_number(root / "proc/meminfo", "MemAvailable:");
+  return kibibytes ? *kibibytes << 10 : kUnlimited;
+}
+
+struct CgroupVersion {
+  const char* mount_point;
+  const char* limit_file;
+  const char* shared_counter;
+  const char* anonymous_counter;
+};
+constexpr CgroupVersion kCgroupVersion1{"sys/fs/cgroup/memory", "memory.limit_in_bytes", "total_shmem", "total_rss"};
+constexpr CgroupVersion kCgroupVersion2{"sys/fs/cgroup", "memory.max", "shmem", "anon"};
+
+void add_limited_cgroup(const path& directory, const CgroupVersion& version, std::vector<CgroupMemory>& cgroups) {
+  const uint64_t limit = read_number(directory / version.limit_file);
+  if (limit > kUnlimited / 4) return;  // Version 1 shows no limit as about 2^63.
+  cgroups.push_back({limit, read_named_number(directory / "memory.stat", version.shared_counter).value_or(0),
+                     read_named_number(directory / "memory.stat", version.anonymous_counter).value_or(0)});
 }
 
 }  // namespace
 
-uint64_t read_available_memory(const path& root) {
-  uint64_t available = read_host_available_memory(root);
+std::vector<CgroupMemory> read_cgroup_memory(const path& root) {
+  std::vector<CgroupMemory> cgroups;
   std::ifstream input(root / "proc/self/cgroup");
   std::string controllers;
   std::string cgroup;
   for (std::string id; getline(input, id, ':') && getline(input, controllers, ':') && getline(input, cgroup);) {
-    if (controllers.empty()) {
-      available = std::min(available, read_cgroup_limit(root / "sys/fs/cgroup", cgroup, "memory.max"));
-    } else if (controllers == "memory") {
-      available =
-          std::min(available, read_cgroup_limit(root / "sys/fs/cgroup/memory", cgroup, "memory.limit_in_bytes"));
-    }
+    if (!controllers.empty() && controllers != "memory") continue;
+    const CgroupVersion& version = controllers.empty() ? kCgroupVersion2 : kCgroupVersion1;
+    path directory = root / version.mount_point;
+    add_limited_cgroup(directory, version, cgroups);
+    for (const path& component : path(cgroup).relative_path())
+      add_limited_cgroup(directory /= component, version, cgroups);
   }
+  return cgroups;
+}
+
+uint64_t read_available_memory(const path& root) {
+  uint64_t available = read_host_available_memory(root);
+  for (const CgroupMemory& cgroup : read_cgroup_memory(root)) available = std::min(available, cgroup.limit);
   return available;
+}
+
+uint64_t read_free_memory(const path& root) {
+  uint64_t free_bytes = read_host_available_memory(root);
+  for (const auto& [limit, shared_bytes, anonymous_bytes] : read_cgroup_memory(root))
+    free_bytes = std::min(free_bytes, limit - std::min(limit, shared_bytes + anonymous_bytes));
+  return free_bytes;
 }
 
 uint64_t read_private_memory(int statm_descriptor) {

@@ -5,6 +5,7 @@
 
 #include <asio/steady_timer.hpp>
 
+#include "mirror/writer.h"
 #include "platform/clock.h"
 #include "platform/file_identity.h"
 #include "worker_server/channel.h"
@@ -125,6 +126,7 @@ WorkerServer::~WorkerServer() {
   listener_->context.send_pool.stop();
   start_shutdown();
   flush();
+  listener_->context.mirror.close_for_workers();
 }
 
 void WorkerServer::flush() {

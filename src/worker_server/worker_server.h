@@ -56,7 +56,7 @@ class WorkerServer {
   // for example that another daemon listens there.
   WorkerServer(asio::io_context& io_context, ServerOptions options, OperationService& service,
                mirror::MirrorWriter& mirror);
-  // Closes all connections. Workers may still hold views, so the mirror must not be changed afterwards.
+  // Calls MirrorWriter::close_for_workers, because workers may still hold views, and closes all connections.
   ~WorkerServer();
 
   // Sends the queued replies, one system call per worker. Call it after Node::advance and before blocking.

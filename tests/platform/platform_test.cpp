@@ -97,6 +97,10 @@ TEST(AvailableMemory, IsTheLowestOfTheHostAndTheCgroupLimits) {
   EXPECT_EQ(read_available_memory(root), 5000U);
   write_file("sys/fs/cgroup/memory/legacy/memory.limit_in_bytes", "4000\n");
   EXPECT_EQ(read_available_memory(root), 4000U);
+  write_file("sys/fs/cgroup/parent/memory.stat", "anon 1000\nfile 4000\nshmem 500\n");
+  EXPECT_EQ(read_free_memory(root), 3500U);
+  write_file("sys/fs/cgroup/memory/legacy/memory.stat", "rss 1\nshmem 2\ntotal_rss 2000\ntotal_shmem 700\n");
+  EXPECT_EQ(read_free_memory(root), 1300U);
   remove_all(root);
 }
 

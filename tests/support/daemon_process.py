@@ -48,7 +48,7 @@ class DaemonProcess:
         directory = Path(config_path).parent
         settings = read_settings(config_path)
         self.socket = directory / settings["node.socket"]
-        self.saved_file = directory / settings["node.state_directory"] / "replicas.bin"
+        self.saved_file = directory / settings.get("node.state_directory", "") / "replicas.bin"
         descriptor, log_path = tempfile.mkstemp(suffix=".log", dir=directory)
         self._log_path = Path(log_path)
         with open(descriptor, "wb") as log:

@@ -1,0 +1,22 @@
+# Open views kept the whole mirror of a stopped daemon
+
+**Found by** two model testers, one of whom held model weights through a rolling restart.
+
+**Symptom.** 80 MiB of views kept 564 MiB of a 1 GiB node's shared memory after a restart, and a paused worker without views kept all of it.
+That memory stayed charged to the daemon's cgroup, so the kernel killed each new daemon.
+
+**Cause.** One mapped page keeps a whole memfd. A worker copied its views only up to 64 MiB, and the daemon freed nothing.
+
+**Fix.**
+
+| Case | Change |
+|---|---|
+| The daemon stops | `MirrorTrimmer` frees every page that the [last scan](views-in-a-stop-during-a-load.md) found unpinned. It runs when the last value is released, because the save and the disk log's thread read values until then. It needs nothing of the workers, so it covers paused ones and the library of 0.5.0. |
+| The daemon crashes | A word in the pin ledger tells workers that the mirror was not trimmed. Each then copies all its views, 8 MiB at a time between its other work. It waits while the rest does not fit in its free memory. |
+| Pinned pages remain | The next daemon counts them as its own memory where its cgroup has no room for both, and so caches less. The limit on views had already set that much aside beside the replicas. |
+
+**Rejected: always copying.** 32 workers that share 2 GiB of weights would need 64 GiB after each planned restart.
+
+**Cost.** After a crash they do pay that, as far as it fits. The code of a hit is unchanged.
+
+**Tests.** `tests/faults/test_views_across_restarts.py`, `ClosedMirror.*` and `CrashedMirror.*`.
