@@ -344,7 +344,8 @@ class Client {
   COBLOB_API Outcome flush(Timeout timeout = {}) const;
 
   // Returns once all writes that any client had acknowledged before this call survive a power loss. It needs
-  // persistence.enabled, and does not wait for unfinished asynchronous writes.
+  // persistence.enabled, and does not wait for unfinished asynchronous writes. Like fsync, it reports a loss once: it
+  // fails with kDataLost if one was accepted since this client connected or last got that status from it.
   COBLOB_API Outcome sync_writes(Timeout timeout = {}) const;
 
   // Filling a Buffer in place and publishing it is a put with one copy less. The bytes must not change during publish.

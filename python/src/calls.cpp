@@ -121,7 +121,8 @@ PreparedCall prepare_stat(const CallFactory& factory, nb::handle key, const Seco
 }
 
 PreparedCall prepare_sync(const CallFactory& factory, const Seconds& timeout) {
-  auto call = std::make_shared<client::RequestCall>(client::create_sync_request(), convert_duration(timeout));
+  auto call = std::make_shared<client::RequestCall>(client::create_client_sync_request(factory.get_client()),
+                                                    convert_duration(timeout));
   return prepare_call(factory, std::move(call), nb::none(),
                       [](const client::RequestCall& /*call*/) { return nb::none(); });
 }

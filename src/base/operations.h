@@ -122,6 +122,9 @@ struct WriteOutcome {
   }
 };
 
+// Changes whenever the loss of any shard is accepted: the sum of the reset epochs of all shards. 0 means unknown.
+using HistoryId = uint64_t;
+
 inline constexpr uint32_t kMaxListLimit = 10'000;
 
 struct ListOperation {
@@ -134,6 +137,8 @@ struct ListOperation {
   // kResourceExhausted with a limiting node says that those disks have failed.
   Since<6, bool> is_sync;
   Since<6, bool> lists_policies;  // Lists no key, and fills ListOutcome::policies.
+  // A sync fails with kDataLost unless the cluster still has this ID. 0 stands for the ID at the start of the sync.
+  Since<7, HistoryId> history_id;
 };
 
 inline bool is_valid_list(const ListOperation& operation) {
@@ -202,6 +207,8 @@ class OperationService {
   // Only a hint. False if a write of key would wait for a silent or missing member of its shard.
   virtual bool is_shard_available(std::string_view /*key*/) const { return true; }
   virtual void start_list(ListOperation operation, Time now, ListCallback callback, std::stop_token stop_token) = 0;
+  // Includes each accepted loss that precedes a write or a sync whose callback has run.
+  virtual HistoryId get_history_id() const = 0;
   // callback gets kOk once all owners push the writes under the prefix to this node. event_callback then runs for each
   // event until end_subscription. Any other status ends the subscription.
   virtual SubscriptionId start_subscription(SubscribeOperation operation, Time now, SubscribeCallback callback,

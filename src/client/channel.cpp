@@ -201,6 +201,7 @@ void Channel::process_reply(ipc::Reply reply, Time now) {
   FileDescriptor file = file_payload != nullptr ? stream_.take_descriptor() : FileDescriptor();
   if (file && file_payload->size > ipc::kMaxSealedFileSize)
     return process_file_reply(reply, file_payload->size, std::move(file));
+  if (sync_history_id_ == 0) sync_history_id_ = reply.history_id.value;
   auto entry = sent_attempts_.extract(reply.id);
   if (!entry) return;
 
@@ -208,6 +209,8 @@ void Channel::process_reply(ipc::Reply reply, Time now) {
   if (attempt.request && (accepts_pinned_values_ || !std::holds_alternative<ipc::PinnedPayload>(reply.payload))) {
     try {
       load_value(attempt, reply, file);
+      if (attempt.request->is_client_sync && reply.status == Status::kDataLost)
+        sync_history_id_ = reply.history_id.value;
       attempt.request->accept_reply(std::move(reply), now);
     } catch (const std::exception&) {
       attempt.request->finish_request(translate_exception());

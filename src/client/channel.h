@@ -29,8 +29,9 @@ struct ChannelEvents {
 class Channel : public std::enable_shared_from_this<Channel> {
  public:
   // events may be null.
-  Channel(ipc::FrameStream stream, mirror::MirrorReader& reader, ChannelEvents* events)
-      : stream_(std::move(stream)), reader_(reader), events_(events) {}
+  Channel(ipc::FrameStream stream, mirror::MirrorReader& reader, std::atomic<HistoryId>& sync_history_id,
+          ChannelEvents* events)
+      : stream_(std::move(stream)), reader_(reader), sync_history_id_(sync_history_id), events_(events) {}
 
   bool accepts_requests() const { return !has_failed_ && !is_daemon_stopping_; }
   bool has_output() const { return stream_.get_unsent_size() > 0; }
@@ -117,6 +118,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   ipc::FrameStream stream_;
   mirror::MirrorReader& reader_;
+  std::atomic<HistoryId>& sync_history_id_;  // Of the DaemonConnection.
   ChannelEvents* events_;
 
   RequestQueue queued_requests_;

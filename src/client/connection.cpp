@@ -73,9 +73,11 @@ Outcome DaemonConnection::open_session(Deadline& deadline) try {
 
   lock.lock();
   if (is_closed_) return make_failure(Status::kUnavailable, close_cause_);
+  if (sync_history_id == 0) sync_history_id = attachment.history_id;
   Session session{.reader = reader, .mirror_identity = read_file_identity(attachment.mirror_file.get())};
-  session.channels = {std::make_shared<Channel>(std::move(*attachment.async_stream), *reader, &state_->events),
-                      std::make_shared<Channel>(std::move(*attachment.blocking_stream), *reader, nullptr)};
+  session.channels = {
+      std::make_shared<Channel>(std::move(*attachment.async_stream), *reader, sync_history_id, &state_->events),
+      std::make_shared<Channel>(std::move(*attachment.blocking_stream), *reader, sync_history_id, nullptr)};
   sessions_.reserve(sessions_.size() + 1);
   readers_.push_back(reader);
   newest_reader_ = reader.get();

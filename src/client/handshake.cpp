@@ -33,11 +33,13 @@ Result<Reply> exchange_frames(ipc::FrameStream& stream, Deadline& deadline, std:
   // A refusal may be waiting even if the send fails.
   const int send_error = stream.send_output() ? 0 : errno;
   if (send_error == ETOOMANYREFS) throw std::system_error(EMFILE, std::generic_category(), "cannot send descriptors");
+  PrivateAllocator allocator;
   do {
     wait_for_reply(stream.get_socket(), deadline, lock);
     if (!stream.receive_input()) return Outcome(Status::kUnavailable, "the daemon closed the new connection");
     const std::optional<ByteSpan> frame = stream.take_frame();
-    if (auto reply = frame ? decode_object<Reply>(*frame) : std::nullopt) return std::move(*reply);
+    if (auto reply = frame ? decode_object<Reply>(*frame, allocator, ipc::kProtocolVersion) : std::nullopt)
+      return std::move(*reply);
     if (frame || stream.is_input_malformed()) {
       return Outcome(Status::kUnavailable, "the process that listens on the socket is not a coblob daemon");
     }
@@ -85,6 +87,7 @@ Result<Duration> Attachment::measure_clock_offset(Deadline& deadline) {
     if (!reply) return reply.get_outcome();
     const auto* reading = std::get_if<Duration>(&reply->payload);
     if (reading == nullptr) return Outcome(Status::kUnavailable, "the daemon is stopping");
+    history_id = reply->history_id.value;
     upper_bound = std::min(upper_bound, Time(*reading) - send_time);
     const Duration lower_bound = Time(*reading) - read_clock();
     if (upper_bound - lower_bound <= kClockOffsetTolerance) break;

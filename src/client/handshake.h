@@ -27,6 +27,7 @@ struct Attachment {
   FileDescriptor ledger_file;
   FileDescriptor vm_clock_file;                  // Invalid if the daemon has none.
   std::shared_ptr<mirror::MirrorReader> reader;  // The only owner, so that a forked child can unmap the mirror.
+  HistoryId history_id = 0;                      // From measure_clock_offset.
 };
 
 }  // namespace coblob::client

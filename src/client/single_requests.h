@@ -29,8 +29,12 @@ Result<RequestPointer> create_put_request(const Client& client, std::string_view
                                           const WriteOptions& options);
 Result<RequestPointer> create_publish_request(const Client& client, std::string_view key, const Buffer& buffer,
                                               const WriteOptions& options);
-// With a key, it covers only the writes to the shard of that key.
-RequestPointer create_sync_request(std::string_view key = {});
+// The version of its outcome is the HistoryId, or 0 if the daemon does not know it.
+RequestPointer create_history_request();
+// With a key, it covers only the writes to the shard of that key. See ListOperation for history_id.
+RequestPointer create_sync_request(std::string_view key = {}, HistoryId history_id = 0);
+// The request of Client::sync_writes.
+RequestPointer create_client_sync_request(const Client& client);
 
 // client.cpp
 RequestPointer create_admin_request(std::string_view command);

@@ -141,13 +141,24 @@ Outcome Client::remove_async(std::string_view key, WriteCallback callback, const
 
 Outcome Client::flush(Timeout timeout) const { return connection_->flush_requests(timeout); }
 
-RequestPointer client::create_sync_request(std::string_view key) {
-  return std::make_shared<PendingRequest>(
-      ipc::ListRequest{{.prefix = std::string(key), .limit = 1, .is_exact = !key.empty(), .is_sync = {true}}});
+RequestPointer client::create_history_request() { return std::make_shared<PendingRequest>(ipc::ClockRequest()); }
+
+RequestPointer client::create_sync_request(std::string_view key, HistoryId history_id) {
+  return std::make_shared<PendingRequest>(ipc::ListRequest{{.prefix = std::string(key),
+                                                            .limit = 1,
+                                                            .is_exact = !key.empty(),
+                                                            .is_sync = {true},
+                                                            .history_id = {history_id}}});
+}
+
+RequestPointer client::create_client_sync_request(const Client& client) {
+  RequestPointer request = create_sync_request({}, ClientAccess::get_connection(client).sync_history_id);
+  request->is_client_sync = true;
+  return request;
 }
 
 Outcome Client::sync_writes(Timeout timeout) const {
-  return run_write(*connection_, client::create_sync_request(), timeout);
+  return run_write(*connection_, client::create_client_sync_request(*this), timeout);
 }
 
 Result<Buffer> Client::create_buffer(size_t size) const {

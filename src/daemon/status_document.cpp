@@ -63,6 +63,7 @@ Json describe_summary(const Snapshot& snapshot) {
                     {"lag_ms", convert_to_milliseconds(snapshot.node.persistence.lag)}}},
                   {"cluster_name", snapshot.config.transport.cluster_name},
                   {"cluster_id", fmt::format("{:016x}", snapshot.node.cluster_id)},
+                  {"history_id", snapshot.node.history_id},
                   {"node_lease_ms", convert_to_milliseconds(config.node_lease)},
                   {"cache_lease_ms", convert_to_milliseconds(config.cluster.cache_lease)},
                   {"ownership_lease_ms", convert_to_milliseconds(config.cluster.ownership_lease)}};

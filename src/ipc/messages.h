@@ -82,7 +82,7 @@ struct AdminRequest {
   std::string command;
 };
 
-// Asks for a reading of the daemon's clock.
+// Asks for a reading of the daemon's clock. Reply::version is the HistoryId.
 struct ClockRequest {};
 
 // The worker chooses handle. A request with the handle of an existing subscription of the channel changes nothing.
@@ -144,6 +144,7 @@ struct Reply {
   Status status = Status::kOk;
   Version version = 0;  // For a WriteCondition::kDatasetUpdate with kOk, it is WriteOutcome::generation.
   Payload payload;
+  Since<7, HistoryId> history_id;  // Of the daemon when it answered. A notice has none.
 };
 
 // Writes the keys of the ReadRequests with which the frames of input begin to keys, and returns that part of keys. It

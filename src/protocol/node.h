@@ -53,6 +53,7 @@ class Node final : public OperationService {
   void start_write(WriteOperation operation, Time now, WriteCallback callback) override;
   bool is_shard_available(std::string_view key) const override;
   void start_list(ListOperation operation, Time now, ListCallback callback, std::stop_token stop_token) override;
+  HistoryId get_history_id() const override;
   SubscriptionId start_subscription(SubscribeOperation operation, Time now, SubscribeCallback callback,
                                     EventCallback event_callback) override;
   void end_subscription(SubscriptionId id) override;

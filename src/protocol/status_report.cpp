@@ -109,6 +109,7 @@ NodeStatus build_status_report(const Context& context, ShardTable& table, const 
       detail == StatusDetail::kFull ? map.get_roster() : monitor.get_late_sharers() | context.health.get_slow_nodes();
   listed_nodes.insert(context.config.id);
   NodeStatus status{.cluster_id = map.get_cluster_id(),
+                    .history_id = context.has_joined ? map.get_history_id() : 0,
                     .node_count = static_cast<uint32_t>(map.get_node_count()),
                     .responsive_node_count = static_cast<uint32_t>(responsive_nodes.size()),
                     .leased_shard_count = leases.count_leased_shards(),

@@ -243,11 +243,12 @@ void Channel::describe_local_failure(ipc::Reply& reply) const {
   if (std::string message = describe_failure(reply.status); !message.empty()) reply.payload = std::move(message);
 }
 
-void Channel::send_reply(const ipc::Reply& reply, FileDescriptor file) {
+void Channel::send_reply(ipc::Reply reply, FileDescriptor file) {
   --pending_request_count_;
   if (has_failed_) return;
+  reply.history_id.value = context_.service.get_history_id();
   if (file) {
-    file_replies_.emplace_back(reply, std::move(file));
+    file_replies_.emplace_back(std::move(reply), std::move(file));
   } else {
     stream_.queue_frame(reply);
     update_reply_end_offset();

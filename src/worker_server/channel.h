@@ -62,7 +62,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // Since then, all calls of reserve_file_bytes have failed.
   Time get_file_wait_start() const { return file_wait_start_; }
   // Answers a started request. file accompanies a FilePayload.
-  void send_reply(const ipc::Reply& reply, FileDescriptor file = {});
+  void send_reply(ipc::Reply reply, FileDescriptor file = {});
   // Gives reply the message of ServerOptions::describe_local_failure, if there is one.
   void describe_local_failure(ipc::Reply& reply) const;
   // Sends the queued replies before the end of the batch if no other reply could share their write.

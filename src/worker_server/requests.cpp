@@ -314,8 +314,14 @@ void start_body(Channel& channel, uint64_t id, ipc::WriteRequest& request, Time 
 }
 
 void start_body(Channel& channel, uint64_t id, ipc::ListRequest& request, Time now) {
-  auto complete = [id](Channel& channel, const LocalListOutcome& outcome) {
+  auto complete = [id, is_sync = request.operation.is_sync.value](Channel& channel, const LocalListOutcome& outcome) {
     if (!channel.remove_waiting_read(id)) return;
+    if (is_sync && outcome.status == Status::kDataLost) {
+      const Outcome failure(
+          outcome.status,
+          "a shard is lost, or its loss has been accepted; earlier writes may be missing and must be repeated");
+      return channel.send_reply(make_failure_reply(id, failure));
+    }
     const ListOutcome& page = outcome;
     const bool is_limited_by_disks = page.status == Status::kResourceExhausted && outcome.limiting_node != kNoNode;
     channel.send_reply(describe_limiting_node(channel, {.id = id, .status = page.status, .payload = page},
@@ -350,7 +356,7 @@ void start_body(Channel& channel, uint64_t id, const ipc::UnsubscribeRequest& re
 }
 
 void start_body(Channel& channel, uint64_t id, const ipc::ClockRequest& /*request*/, Time now) {
-  channel.send_reply({.id = id, .payload = now.time_since_epoch()});
+  channel.send_reply({id, Status::kOk, channel.get_context().service.get_history_id(), now.time_since_epoch()});
 }
 
 }  // namespace

@@ -31,6 +31,7 @@ class FakeService final : public OperationService {
     run_or_hold([=, this] { callback(take_failure() ? WriteOutcome{failure_status_} : write_blob(operation, now)); });
   }
   // The tests of subscriptions use real daemons.
+  HistoryId get_history_id() const override { return 1; }
   SubscriptionId start_subscription(SubscribeOperation, Time, SubscribeCallback callback, EventCallback) override {
     callback(Status::kResourceExhausted);
     return 0;

@@ -34,7 +34,8 @@ class FrameTest : public ClientFixture {
   static std::optional<Reply> receive_reply(ipc::FrameStream& stream) {
     stream.send_output();
     while (true) {
-      if (const std::optional<ByteSpan> frame = stream.take_frame()) return decode_object<Reply>(*frame).value();
+      if (const std::optional<ByteSpan> frame = stream.take_frame())
+        return decode_object<Reply>(*frame, stream.get_encoding_version()).value();
       pollfd request{stream.get_socket(), POLLIN};
       if (poll(&request, 1, 60'000) != 1) throw std::runtime_error("the daemon neither replied nor hung up");
       if (!stream.receive_input()) return std::nullopt;

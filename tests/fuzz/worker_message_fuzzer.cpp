@@ -32,6 +32,7 @@ class CheckingService final : public OperationService {
             "time_to_live is in range");
     callback({Status::kOk, 1});
   }
+  HistoryId get_history_id() const override { return 1; }
   SubscriptionId start_subscription(SubscribeOperation operation, Time, SubscribeCallback callback,
                                     EventCallback event_callback) override {
     check_key_and_timeout(operation.prefix, operation.timeout);

@@ -26,7 +26,8 @@ struct CacheContext {
   CacheEnvironment& environment;
   Time now;  // Read after the current event was received.
   uint64_t last_id = 0;
-  uint64_t cluster_id = 0;  // Of the first parent.
+  uint64_t cluster_id = 0;   // Of the first parent.
+  HistoryId history_id = 0;  // Of the last HistoryNotice.
   NodeCounters counters;
   std::map<NodeId, std::string> node_names;
 };

@@ -76,6 +76,8 @@ void CacheNode::Components::dispatch_item(StreamId stream, Item& item) {
     link.record_dismissal();
   } else if constexpr (std::is_same_v<Item, ParentCapacity>) {
     link.record_capacity(item);
+  } else if constexpr (std::is_same_v<Item, HistoryNotice>) {
+    context.history_id = item.history_id;
   } else if constexpr (requires { reads.handle_item(item); }) {
     reads.handle_item(item);
   } else if constexpr (requires { subscriptions.handle_item(item); }) {
@@ -222,8 +224,12 @@ void CacheNode::start_list(ListOperation operation, Time now, ListCallback callb
   components_->context.now = now;
   if (!is_valid_list(operation)) return callback({{Status::kInvalidArgument}});
   if (!components_->is_running()) return callback({{Status::kUnavailable}});
+  // Each attempt needs the same ID, also at another parent.
+  if (operation.history_id.value == 0) operation.history_id.value = get_history_id();
   components_->reads.start_list(std::move(operation), std::move(callback), std::move(stop_token));
 }
+
+HistoryId CacheNode::get_history_id() const { return components_->context.history_id; }
 
 SubscriptionId CacheNode::start_subscription(SubscribeOperation operation, Time now, SubscribeCallback callback,
                                              EventCallback event_callback) {
@@ -282,7 +288,7 @@ std::string CacheNode::get_node_name(NodeId node) const {
 NodeStatus CacheNode::get_status(Time now) {
   Components& components = *components_;
   components.context.now = now;
-  NodeStatus status{.phase = get_phase(), .cluster_id = get_cluster_id()};
+  NodeStatus status{.phase = get_phase(), .cluster_id = get_cluster_id(), .history_id = get_history_id()};
   status.leased_shard_count = components.copies.count_leased_shards();
   status.pending_operation_count = components.reads.get_pending_count() + components.writes.get_pending_count();
   status.read_waits = components.reads.get_waits();

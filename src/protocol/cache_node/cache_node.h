@@ -28,6 +28,7 @@ class CacheNode final : public OperationService {
   void start_read(ReadOperation operation, Time now, ReadCallback callback, std::stop_token stop_token) override;
   void start_write(WriteOperation operation, Time now, WriteCallback callback) override;
   void start_list(ListOperation operation, Time now, ListCallback callback, std::stop_token stop_token) override;
+  HistoryId get_history_id() const override;
   SubscriptionId start_subscription(SubscribeOperation operation, Time now, SubscribeCallback callback,
                                     EventCallback event_callback) override;
   void end_subscription(SubscriptionId id) override;

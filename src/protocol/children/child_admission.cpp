@@ -71,8 +71,16 @@ std::string ChildAdmission::find_refusal(const AdmissionRequest& request) const 
   if (!context_.has_joined) return "it has not joined the cluster";
   if (child_count >= context_.config.max_child_count)
     return absl::StrCat("it has reached its cache.max_child_count of ", context_.config.max_child_count);
-  if (!streams_.has_lease()) return "it holds no lease";
+  // While all shards are lost, no node has a lease, and only a parent can tell the workers of the child why.
+  if (!streams_.has_lease() && !(request.tolerance == ParentTolerance::kAny && has_lost_shard()))
+    return "it holds no lease";
   return find_better_parent(request);
+}
+
+bool ChildAdmission::has_lost_shard() const {
+  return context_.quorum_lease.is_valid() &&
+         std::ranges::any_of(context_.map.get_shards(),
+                             [this](const ShardUpdate& shard) { return context_.holders.is_lost(shard.record); });
 }
 
 std::string ChildAdmission::find_better_parent(const AdmissionRequest& request) const {

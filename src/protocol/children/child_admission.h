@@ -34,6 +34,7 @@ class ChildAdmission {
   // Returns the child, or nullopt if request was refused.
   std::optional<ChildIndex> admit_child(StreamId stream, const AdmissionRequest& request);
   std::string find_refusal(const AdmissionRequest& request) const;
+  bool has_lost_shard() const;
   // Returns why another node would be a better parent, or an empty string.
   std::string find_better_parent(const AdmissionRequest& request) const;
   std::vector<std::string> choose_candidates(const std::string& failure_domain);

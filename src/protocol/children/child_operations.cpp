@@ -14,6 +14,7 @@ void ChildOperations::end_service(ChildIndex child) {
 void ChildOperations::send_reply(StreamId stream, NodeId limiting_node, const ParentItem& reply) {
   const std::optional<ChildIndex> child = streams_.find_child(stream);
   if (!child) return;
+  streams_.announce_history(*child);
   if (limiting_node != kNoNode)
     streams_.send_item(*child, LimitingNodeName{limiting_node, context_.map.get_node_name(limiting_node)});
   streams_.send_item(*child, reply);

@@ -98,6 +98,13 @@ void ChildStreams::send_item(ChildIndex child, const ParentItem& item) {
   request_flush(child);
 }
 
+void ChildStreams::announce_history(ChildIndex child) {
+  const HistoryId history_id = context_.map.get_history_id();
+  if (children_[child].version >= HistoryNotice::kFirstVersion &&
+      std::exchange(children_[child].history_id, history_id) != history_id)
+    send_item(child, HistoryNotice{history_id});
+}
+
 void ChildStreams::send_frame(Child& child) {
   const uint64_t number = context_.child_barrier.allocate_number();
   child.builder.finish_frame({number, child.received_bytes}, [&](ByteSpan frame) {
@@ -119,6 +126,7 @@ Time ChildStreams::send_batches() {
   const bool is_batch_due = context_.now >= next_batch_time_;
   Time next_time = kDistantFuture;
   visit_children(open_children, [&](ChildIndex index) {
+    announce_history(index);
     Child& child = children_[index];
     // An empty frame shows the child that this node runs, and its acknowledgement shows the same of the child.
     const bool is_idle = context_.now >= child.last_send_time + context_.get_heartbeat_interval();

@@ -52,6 +52,8 @@ class ChildStreams {
   void queue_item(ChildSet children, const ParentItem& item);
   // The same, but the batch leaves at the end of this event.
   void send_item(ChildIndex child, const ParentItem& item);
+  // Queues a HistoryNotice unless child has the current one.
+  void announce_history(ChildIndex child);
   void request_flush(ChildIndex child) { children_[child].is_urgent = true; }
   // Returns the time of the next call.
   Time send_batches();
@@ -86,6 +88,7 @@ class ChildStreams {
     Time reference_time = kDistantPast;
     uint64_t delegated_extension_count = 0;  // The extensions that the last LeaseDelegation included.
     Time full_delegation_time = kDistantPast;
+    HistoryId history_id = 0;  // Of the last HistoryNotice.
   };
 
   // Returns a reading that the clock of child reaches at or before time, which is not before its reference time.

@@ -71,6 +71,7 @@ void ClusterMap::apply_shard(const ShardUpdate& update) {
   if (update.record.epoch <= get_record(update.shard).epoch) return;
   const ShardRecord previous = std::exchange(shards_[update.shard], update).record;
   shard_owners_[update.shard] = update.record.get_owner();
+  history_id_ += HistoryId{update.record.reset_epoch} - previous.reset_epoch;
   unchecked_shards_.push_back(update.shard);
   if (previous.epoch != 0) add_load(previous, -1);
   add_load(update.record, 1);

@@ -44,6 +44,7 @@ class ClusterMap {
   uint64_t get_cluster_id() const { return cluster_id_; }
   // The map includes every entry of the record log up to this index.
   Revision get_revision() const { return revision_; }
+  HistoryId get_history_id() const { return history_id_; }
 
   // Never null. A change replaces the object.
   const std::shared_ptr<const PolicyTable>& get_policies() const { return policies_; }
@@ -126,6 +127,7 @@ class ClusterMap {
   ShardListener shard_listener_;
   uint64_t cluster_id_ = 0;
   Revision revision_ = 0;
+  HistoryId history_id_ = 0;
   std::shared_ptr<const PolicyTable> policies_ = std::make_shared<const PolicyTable>();
   std::vector<ShardUpdate> shards_;
   std::unordered_map<NodeId, NodeLoad> loads_;

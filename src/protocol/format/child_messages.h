@@ -143,6 +143,14 @@ struct ParentCapacity {
   bool is_weak = false;
 };
 
+// Follows the admission, and precedes each reply after a change.
+struct HistoryNotice {
+  static constexpr uint8_t kTypeId = 149;
+  static constexpr ClusterVersion kFirstVersion = 7;
+
+  HistoryId history_id = 0;
+};
+
 // Replaces the child's copy.
 struct CopyUpdate {
   static constexpr uint8_t kTypeId = 138;
@@ -236,7 +244,7 @@ struct ChildPreload {
 
 using ParentItem = std::variant<AdmissionReply, ServiceStart, Dismissal, CopyUpdate, CopyDrop, LeaseDelegation,
                                 LeaseCancellation, LimitingNodeName, ChildReadReply, ChildWriteReply, ChildListReply,
-                                ChildSubscriptionReply, ChildEvent, ChildPreload, ParentCapacity>;
+                                ChildSubscriptionReply, ChildEvent, ChildPreload, ParentCapacity, HistoryNotice>;
 
 struct ParentFrame {
   uint64_t number = 0;          // Ascends, with gaps.

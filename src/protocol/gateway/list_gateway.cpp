@@ -5,6 +5,9 @@ namespace coblob::protocol {
 void ListGateway::start_list(ListOperation operation, OperationService::ListCallback callback,
                              std::stop_token stop_token) {
   if (lists_.size() >= context_.config.max_pending_operations) return callback({{Status::kResourceExhausted}});
+  if (has_history_changed(operation)) return callback({{Status::kDataLost}});
+  if (operation.is_sync.value && !context_.config.persistence.is_enabled)
+    return callback({{Status::kInvalidArgument}, context_.config.id});
   const uint64_t id = context_.allocate_id();
   PendingList& list = lists_[id];
   list.deadline = context_.get_deadline(operation.timeout);
@@ -28,6 +31,12 @@ uint32_t ListGateway::get_shard_limit(const ListOperation& operation) const {
   return std::min(operation.limit, 2 * operation.limit / context_.config.cluster.shard_count + kMinListReplyLength);
 }
 
+bool ListGateway::has_history_changed(const ListOperation& operation) const {
+  const HistoryId history_id = operation.history_id.value;
+  return operation.is_sync.value && context_.has_joined && history_id != 0 &&
+         history_id != context_.map.get_history_id();
+}
+
 void ListGateway::ask_all_shards(uint64_t id) {
   PendingList& list = lists_.at(id);
   for (ShardId shard{}; shard < context_.config.cluster.shard_count; ++shard) {
@@ -39,7 +48,8 @@ void ListGateway::ask_all_shards(uint64_t id) {
 void ListGateway::send_requests(uint64_t id, PendingList& list) {
   list.retry_time = context_.now + context_.get_retry_timeout(list.retry_count++);
   if (!context_.has_joined) return;
-  const ListOperation& operation = list.operation;
+  ListOperation& operation = list.operation;
+  if (operation.history_id.value == 0) operation.history_id.value = context_.map.get_history_id();
   const uint32_t shard_limit = get_shard_limit(operation);
   for (const ShardId shard : list.awaited_shards) {
     const ShardRecord& record = context_.map.get_record(shard);
@@ -96,6 +106,9 @@ void ListGateway::abort_lists() {
 
 void ListGateway::finish_list(uint64_t id, Status status, NodeId limiting_node) {
   PendingList list = std::move(lists_.extract(id).mapped());
+  // An owner answers only in the term of the request, and each reset starts a term. So the map has every reset that
+  // precedes an answer.
+  if (has_history_changed(list.operation)) return list.callback({{Status::kDataLost}});
   if (status != Status::kOk) return list.callback({{status}, limiting_node});
   if (list.last_complete_key) {
     std::erase_if(list.keys, [&](const ListedKey& listed) { return listed.key > *list.last_complete_key; });

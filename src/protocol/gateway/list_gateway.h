@@ -34,6 +34,8 @@ class ListGateway {
   };
 
   uint32_t get_shard_limit(const ListOperation& operation) const;
+  // True if operation is a sync, and this node knows of a loss that was accepted after its history ID.
+  bool has_history_changed(const ListOperation& operation) const;
   void ask_all_shards(uint64_t id);
   void send_requests(uint64_t id, PendingList& list);
   void finish_list(uint64_t id, Status status, NodeId limiting_node = kNoNode);

@@ -189,6 +189,7 @@ struct DomainStatus {
 struct NodeStatus {
   NodePhase phase = NodePhase::kStarting;
   uint64_t cluster_id = 0;
+  HistoryId history_id = 0;
   uint32_t node_count = 0;
   uint32_t responsive_node_count = 0;
   uint32_t under_replicated_shard_count = 0;  // In the cluster.
