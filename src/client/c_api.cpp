@@ -168,21 +168,17 @@ coblob_status coblob_create_key_handle(const char* key, size_t key_size, coblob_
 void coblob_release_key_handle(coblob_key_handle* handle) { delete handle; }
 
 coblob_status coblob_get_many(coblob_client* client, const coblob_key* keys, size_t key_count,
-                              const coblob_read_options* options, coblob_view* views, coblob_status* statuses) try {
-  BatchOutput output(views, statuses, key_count);
-  return output.export_results(
-      require_client(client).get_many(require_keys(keys, key_count), convert_options(options)));
-} catch (const std::exception&) {
-  return report_exception();
+                              const coblob_read_options* options, coblob_view* views, coblob_status* statuses) {
+  return export_batch(views, statuses, key_count, [&] {
+    return require_client(client).get_many(require_keys(keys, key_count), convert_options(options));
+  });
 }
 
 coblob_status coblob_get_snapshot(coblob_client* client, const coblob_key* keys, size_t key_count, uint64_t timeout_ns,
-                                  coblob_view* views, coblob_status* statuses) try {
-  BatchOutput output(views, statuses, key_count);
-  return output.export_results(
-      require_client(client).get_snapshot(require_keys(keys, key_count), convert_timeout(timeout_ns)));
-} catch (const std::exception&) {
-  return report_exception();
+                                  coblob_view* views, coblob_status* statuses) {
+  return export_batch(views, statuses, key_count, [&] {
+    return require_client(client).get_snapshot(require_keys(keys, key_count), convert_timeout(timeout_ns));
+  });
 }
 
 coblob_status coblob_prefetch(coblob_client* client, const coblob_key* keys, size_t key_count) try {

@@ -208,12 +208,10 @@ uint64_t coblob_snapshot_get_generation(const coblob_dataset_snapshot* snapshot)
 
 coblob_status coblob_snapshot_get_many(const coblob_dataset_snapshot* snapshot, const coblob_key* keys,
                                        size_t key_count, uint64_t timeout_ns, coblob_view* views,
-                                       coblob_status* statuses) try {
-  BatchOutput output(views, statuses, key_count);
-  return output.export_results(
-      require_snapshot(snapshot).get_many(require_keys(keys, key_count), convert_timeout(timeout_ns)));
-} catch (const std::exception&) {
-  return report_exception();
+                                       coblob_status* statuses) {
+  return export_batch(views, statuses, key_count, [&] {
+    return require_snapshot(snapshot).get_many(require_keys(keys, key_count), convert_timeout(timeout_ns));
+  });
 }
 
 coblob_status coblob_snapshot_list(const coblob_dataset_snapshot* snapshot, const char* prefix, size_t prefix_size,

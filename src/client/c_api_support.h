@@ -79,29 +79,24 @@ inline coblob_status export_view(Result<View>&& result, coblob_view& view) {
   return report_outcome(result);
 }
 
-// The output arrays of a batch read. Construction leaves every view releasable.
-class BatchOutput {
- public:
-  BatchOutput(coblob_view* views, coblob_status* statuses, size_t count)
-      : views_(require_array(views, count, "views")) {
-    std::ranges::fill(views_, coblob_view{});
-    statuses_ = require_array(statuses, count, "statuses");
+// Fills the output arrays of a batch read with the results of read_batch(). Each view is releasable and each status is
+// set, also after a failure of the whole call.
+coblob_status export_batch(coblob_view* views, coblob_status* statuses, size_t count, const auto& read_batch) try {
+  std::ranges::fill(require_array(views, count, "views"), coblob_view{});
+  const std::span<coblob_status> status_array = require_array(statuses, count, "statuses");
+  Result<std::vector<Result<View>>> results = read_batch();
+  coblob_status batch_status = report_outcome(results);
+  std::ranges::fill(status_array, batch_status);
+  // The reverse order leaves the status and the message of the first failure.
+  for (size_t index = results->size(); index-- > 0;) {
+    statuses[index] = export_view(std::move((*results)[index]), views[index]);
+    if (statuses[index] != COBLOB_OK && statuses[index] != COBLOB_NOT_FOUND) batch_status = statuses[index];
   }
-
-  coblob_status export_results(Result<std::vector<Result<View>>> results) {
-    coblob_status batch_status = report_outcome(results);
-    std::ranges::fill(statuses_, batch_status);
-    // The reverse order leaves the status and the message of the first failure.
-    for (size_t index = results->size(); index-- > 0;) {
-      statuses_[index] = export_view(std::move((*results)[index]), views_[index]);
-      if (statuses_[index] != COBLOB_OK && statuses_[index] != COBLOB_NOT_FOUND) batch_status = statuses_[index];
-    }
-    return batch_status;
-  }
-
- private:
-  std::span<coblob_view> views_;
-  std::span<coblob_status> statuses_;
-};
+  return batch_status;
+} catch (const std::exception&) {
+  const coblob_status status = report_exception();
+  if (statuses != nullptr) std::fill_n(statuses, count, status);
+  return status;
+}
 
 }  // namespace coblob::client::c_api

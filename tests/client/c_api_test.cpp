@@ -100,6 +100,18 @@ TEST_F(CApiTest, Reads) {
   EXPECT_EQ(take_text(views[0]), "one");
 }
 
+TEST_F(CApiTest, FailureOfAWholeBatchFillsEachStatus) {
+  const std::array<coblob_key, 2> keys{{{"a", 1}, {nullptr, 1}}};
+  std::array<coblob_view, 2> views{};
+  std::array<coblob_status, 2> statuses{COBLOB_OK, COBLOB_OK};
+  EXPECT_EQ(coblob_get_many(c_client_, keys.data(), 2, nullptr, views.data(), statuses.data()),
+            COBLOB_INVALID_ARGUMENT);
+  EXPECT_THAT(statuses, ::testing::Each(COBLOB_INVALID_ARGUMENT));
+  statuses = {COBLOB_OK, COBLOB_OK};
+  EXPECT_EQ(coblob_get_snapshot(c_client_, keys.data(), 2, 0, views.data(), statuses.data()), COBLOB_INVALID_ARGUMENT);
+  EXPECT_THAT(statuses, ::testing::Each(COBLOB_INVALID_ARGUMENT));
+}
+
 TEST_F(CApiTest, WritesAndLists) {
   coblob_buffer buffer{};
   ASSERT_EQ(coblob_create_buffer(c_client_, kMebibyte, &buffer), COBLOB_OK);
