@@ -226,6 +226,10 @@ def _check_nested_timestamps(data_type: pa.DataType, is_in_struct: bool = False)
 
 def _has_rounded_integers(column: pa.ChunkedArray) -> bool:
     """to_pandas converts integers with a null in any chunk to float64, unless the metadata names a nullable dtype."""
+    if pa.types.is_run_end_encoded(column.type):
+        return _has_rounded_integers(
+            pa.chunked_array([chunk.values for chunk in column.chunks], column.type.value_type)
+        )
     if pa.types.is_nested(column.type):
         children = zip(*map(_list_children, column.chunks), strict=True)
         return any(_has_rounded_integers(pa.chunked_array(chunks)) for chunks in children)

@@ -96,15 +96,23 @@ def _encode_label(label: object) -> object:
 
 
 def _find_changed_labels(table: pa.Table, labels: Any) -> list[object]:
-    import pandas as pd
-
     try:
         # to_pandas raises for an empty chunk of zoned intervals.
         restored_labels = table.slice(0, 1).to_pandas().columns
     except (AssertionError, KeyError, NotImplementedError, SyntaxError, TypeError, ValueError):
         return list(labels) or [labels.name]  # The dtype of no labels can fail too.
-    return [
-        label
-        for label, restored in zip(labels, restored_labels, strict=True)
-        if (pd.isna(label) != pd.isna(restored) if pd.isna(label) or pd.isna(restored) else label != restored)
-    ]
+    return [label for label, restored in zip(labels, restored_labels, strict=True) if _is_changed(label, restored)]
+
+
+def _is_changed(label: object, restored: object) -> bool:
+    import numpy as np
+    import pandas as pd
+
+    if pd.isna(label) or pd.isna(restored):
+        return bool(pd.isna(label) != pd.isna(restored))
+    # NumPy rounds an integer before it compares it with a float.
+    label, restored = (
+        value.item() if isinstance(value, np.number) and value.dtype.kind in "iuf" else value
+        for value in (label, restored)
+    )
+    return bool(label != restored)

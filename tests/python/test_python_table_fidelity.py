@@ -282,6 +282,8 @@ def make_object_frame(*values):
         (make_arrow_frame([[TIMESTAMP.replace(tzinfo=UTC)]]), "'column'"),
         (make_arrow_frame([[2**53 + 1, None]], pa.large_list(pa.int64())), "'column'"),
         (make_arrow_frame([[(1, 2**53 + 1), (2, None)]], pa.map_(pa.int8(), pa.int64())), "'column'"),
+        (make_chunked_frame(pa.RunEndEncodedArray.from_arrays([1, 2], [2**53 + 1, None])), "'column'"),
+        (pd.DataFrame([[1, 2]], columns=pd.Index([np.int64(2**53 + 1), None], dtype=object)), ".*9007199254740993"),
         (make_object_frame({"delay": np.timedelta64(1, "ns")}), "'refused'"),
         (make_chunked_frame([2**53 + 1], [1, None]).set_index("column"), "'column'"),
         (make_chunked_frame([[2**53 + 1]], [[1, None]]), "'column'"),
