@@ -16,6 +16,7 @@ from collections.abc import Coroutine
 from typing import TYPE_CHECKING, Any, TypeVar
 
 import coblob
+from coblob._flush_callers import record_creator
 from coblob._native import CallFactory, CompletionQueue
 
 if TYPE_CHECKING:
@@ -455,6 +456,7 @@ class Client:
         """Start a delete and return the future of its version."""
         return self._start_write(self._calls.delete_async(key, **options))
 
+    @record_creator
     async def flush(self, *, timeout: Seconds = None) -> None:
         """Wait for the earlier asynchronous writes of any event loop, and raise the first failure since the last flush.
 
@@ -479,6 +481,11 @@ class Client:
 
 
 _FLUSH_CODE = Client.flush.__code__
+
+
+def _list_tasks() -> list[asyncio.Task[Any]]:
+    dispatchers = [reference() for reference in _dispatchers_by_loop_id.valuerefs()]
+    return [task for dispatcher in dispatchers if dispatcher for task in asyncio.all_tasks(dispatcher._loop)]
 
 
 async def connect(

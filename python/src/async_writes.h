@@ -9,6 +9,8 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
+#include <vector>
 
 #include "coblob/result.h"
 
@@ -22,6 +24,12 @@ struct Caller {
   bool is_inherited = false;   // The caller has started no write, and writer is the thread or task that created it.
   uint64_t write_count = 0;    // Of writer. If is_inherited, at the time when the caller's context was copied.
   bool is_flush_task = false;  // The caller is a task that runs only flush, like that of asyncio.wait_for.
+};
+
+// The IDs of coblob._flush_callers.
+struct FlushCallers {
+  uint64_t own_id = 0;
+  std::vector<uint64_t> all_ids;
 };
 
 struct AsyncWrite;
@@ -39,8 +47,12 @@ struct WriterFailures {
   FlushReport report;
   std::list<std::shared_ptr<AsyncWrite>> unretrieved_writes;
   uint64_t max_sequence_number = 0;  // Of the failed writes.
+  uint64_t last_failure_index = 0;
   bool is_covered_by_close = false;
   bool is_reported_to_flush_task = false;
+  // A copy of report.failure that awaits the flush of the other callers. It counts as retrieved once the writer has
+  // flushed.
+  std::shared_ptr<AsyncWrite> distributed_failure;
 };
 
 using FailuresByWriter = std::map<WriterId, WriterFailures, std::owner_less<>>;
@@ -69,8 +81,9 @@ class WriteFailureLog {
 
   void finish_write(const std::shared_ptr<AsyncWrite>& write, const Outcome& outcome);
   // Reports the failures of caller's writes since its last flush, or else the first failure of any write since the last
-  // flush that ended before this one began. start_epoch is the result of get_flush_epoch at that time.
-  FlushReport take_flush_report(const Caller& caller, uint64_t start_epoch);
+  // flush that ended before this one began, or else one that another flush has seen since caller's last one, and that
+  // its writer has not. start_epoch is the result of get_flush_epoch at the start. Returns nullopt if it needs callers.
+  std::optional<FlushReport> take_flush_report(const Caller& caller, uint64_t start_epoch, const FlushCallers* callers);
   // Returns the first failure that neither a flush nor the result of its write has reported, or null. One of caller has
   // priority. Later calls return one of the remaining failures only to its own writer.
   std::shared_ptr<AsyncWrite> take_first_unretrieved_failure(const Caller& caller);
@@ -78,6 +91,11 @@ class WriteFailureLog {
   size_t printing_thread_count = 0;  // Those that have taken a failure and still print it. A SharedStateLock guards it.
 
  private:
+  using FailureList = std::vector<std::shared_ptr<AsyncWrite>>;
+
+  FlushReport take_own_report(const Caller& caller, uint64_t start_epoch);
+  void distribute_failures(const FlushCallers& callers);
+  std::shared_ptr<AsyncWrite> take_distributed_failure(uint64_t caller_id);
   void remove_expired_writers();
 
   const pid_t process_id_ = getpid();
@@ -85,10 +103,12 @@ class WriteFailureLog {
   FailuresByWriter failures_by_writer_;
   size_t pruning_threshold_ = 0;
   uint64_t failure_count_ = 0;
+  uint64_t distributed_failure_count_ = 0;
   // An epoch ends with the first flush after a failure.
   std::atomic<uint64_t> flush_epoch_ = 0;
   std::shared_ptr<AsyncWrite> first_failure_;
   std::shared_ptr<AsyncWrite> first_failure_of_previous_epoch_;
+  std::map<uint64_t, FailureList> distributed_failures_by_caller_;
 };
 
 }  // namespace coblob::python

@@ -33,7 +33,14 @@ std::map<const BoundClient*, RegisteredClient>& get_registered_clients() {
 void raise_flush_failure(const BoundClient& self, uint64_t start_epoch, bool is_flush_task = false) {
   Caller caller = get_caller();
   caller.is_flush_task = is_flush_task;
-  const auto [write, failure_count] = self.get_failure_log()->take_flush_report(caller, start_epoch);
+  std::optional<FlushReport> report = self.get_failure_log()->take_flush_report(caller, start_epoch, nullptr);
+  if (!report) {
+    const nb::module_ module = nb::module_::import_("coblob._flush_callers");
+    FlushCallers callers{nb::cast<uint64_t>(module.attr("get_caller_id")(is_flush_task))};
+    for (const nb::handle id : module.attr("list_caller_ids")()) callers.all_ids.push_back(nb::cast<uint64_t>(id));
+    report = self.get_failure_log()->take_flush_report(caller, start_epoch, &callers);
+  }
+  const auto& [write, failure_count] = *report;
   if (!write) return;
   if (failure_count <= 1) raise_write_failure(write, write->outcome);
   const std::string message =

@@ -56,6 +56,42 @@ def test_each_task_gets_its_own_failure(async_client):
     asyncio.run(async_client.close())
 
 
+@pytest.mark.parametrize("wrap_flush", [lambda flush: flush, lambda flush: asyncio.wait_for(flush, 60)])
+def test_no_flush_hides_the_failure_of_a_child_task_from_its_creator(async_client, wrap_flush):
+    async def start_write():
+        async_client.put_async("key", OVERSIZED_VALUE)
+
+    async def run_handler(is_writer, previous_handler):
+        if is_writer:
+            await asyncio.gather(start_write())
+        await previous_handler
+        with raises_for_key("key"):
+            await wrap_flush(async_client.flush())
+        await wrap_flush(async_client.flush())
+
+    async def run_handlers():
+        handler = asyncio.sleep(0.01)
+        for index in range(5):
+            handler = asyncio.create_task(run_handler(index == 4, handler))
+        await handler
+        await asyncio.create_task(flush_in_later_handler())
+
+    async def flush_in_later_handler():
+        await wrap_flush(async_client.flush())
+
+    asyncio.run(run_handlers())
+
+
+def test_no_flush_hides_the_failure_of_a_child_thread_from_its_creator(client):
+    with ThreadPoolExecutor(1) as writer, ThreadPoolExecutor(1) as other_handler:
+        writer.submit(client.put_async, "key", OVERSIZED_VALUE).result()
+        with raises_for_key("key"):
+            other_handler.submit(client.flush).result()
+    with raises_for_key("key"):
+        client.flush()
+    client.flush()
+
+
 def test_background_flush_does_not_hide_a_failure_from_its_writer(async_client):
     async def write_and_flush():
         async_client.put_async("key", OVERSIZED_VALUE)

@@ -1,0 +1,17 @@
+# A flush succeeded after the write of its child task had failed
+
+**Found by** a model tester, and a known issue of 0.5.0. A handler started a put through `asyncio.gather` and flushed. Another handler's
+`flush` came first and took the failure, so the writer's succeeded although its key was absent. Threads of an executor did the same.
+
+**Cause.** Python does not record who created a task or thread, and the failure of a foreign write was raised only once.
+
+**Fix.** The first `flush` that sees such a failure hands it to each thread and task that exists then, since the creator is among them. Each
+raises it in its next `flush`, unless the writer has flushed meanwhile. Tasks that start later never see it.
+
+An [earlier prototype](repeated-failure-hid-a-new-one.md#failed-attempt-for-the-writes-of-child-tasks) did much the same, and failed under
+`wait_for(client.flush())`, whose task is new. The lookup of `flush` now records the calling task in a context variable, which that task inherits.
+
+**Cost.** With 100 handlers that write in child tasks, one failed write makes all 100 flushes raise. That was the reason to drop the prototype,
+but a needless error can be retried, and a false success loses a write. A handler that calls `put_async` itself and flushes first is not affected.
+
+**Tests.** `test_no_flush_hides_the_failure_of_a_child_task_from_its_creator` and `test_no_flush_hides_the_failure_of_a_child_thread_from_its_creator`.
