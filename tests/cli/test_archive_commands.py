@@ -150,6 +150,14 @@ def test_blob_of_a_0_2_0_archive_never_expires_early(start_cluster):
     assert 80_000 < store.client.stat(b"golden/\0\xff/..").ttl < 86_400
 
 
+def test_blob_of_a_0_2_0_archive_that_has_long_expired_is_skipped(start_cluster):
+    store = Store(start_cluster(node_count=3), b"golden/")
+    archive = (SOURCE_DIRECTORY / "tests/cli/format_1.tar").read_bytes()
+    result = store.run_cli("import", "-", input=set_export_time(archive, time.time() - 30 * 86_400, "%FT%TZ"))
+    assert b"skipped 1 expired blobs" in result.stderr
+    assert store.read_blobs() == {b"empty": b""}
+
+
 @pytest.mark.parametrize("options", [[], ["--if-absent"], ["--overwrite"]])
 def test_time_to_live_counts_from_the_export(store, options):
     store.put_blobs({b"permanent": b""})

@@ -70,8 +70,9 @@ def test_commands(run_cli, prefix, tmp_path):
     assert b"is empty" in run_cli("dataset", "get", name, "usd", "--pin", "", exit_code=2)
 
 
-def test_commit_refuses_two_values_from_standard_input(run_cli, client, prefix):
-    arguments = ["dataset", "commit", prefix + "market", "--put", "usd", "-", "--put", "eur", "-"]
+@pytest.mark.parametrize("path", ["-", "/dev/stdin"])
+def test_commit_refuses_two_values_from_standard_input(run_cli, client, prefix, path):
+    arguments = ["dataset", "commit", prefix + "market", "--put", "usd", path, "--put", "eur", "-"]
     assert b"standard input" in run_cli(*arguments, input=b"0.0425", exit_code=18)
     assert client.list(prefix) == []
 

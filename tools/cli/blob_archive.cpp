@@ -81,13 +81,13 @@ std::vector<PolicyInfo> parse_policies(const std::string& header) {
   return policies;
 }
 
-// Only release 0.2.0 wrote whole seconds. Its times to live count from unrecorded later times, so it yields nullopt.
-std::optional<std::chrono::system_clock::time_point> parse_export_time(const std::string& header) {
+// Only release 0.2.0 wrote whole seconds. Its times to live count from unrecorded later times.
+ExportTime parse_export_time(const std::string& header) {
   for (absl::string_view line : absl::StrSplit(header, '\n')) {
     absl::Time time;
     if (absl::ConsumePrefix(&line, "time\t") && absl::ParseTime(absl::RFC3339_full, line, &time, nullptr) &&
         time >= absl::UnixEpoch()) {
-      return absl::StrContains(line, '.') ? std::optional(absl::ToChronoTime(time)) : std::nullopt;
+      return {absl::ToChronoTime(time), absl::StrContains(line, '.')};
     }
   }
   throw ArchiveError(fmt::format("{} has no valid time", kHeaderName));

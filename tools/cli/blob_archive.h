@@ -47,6 +47,11 @@ class ArchiveWriter {
 // True if a regular file has its end marker exactly where ArchiveWriter puts it. Reads one block.
 bool has_end_marker(int descriptor, uint64_t file_size);
 
+struct ExportTime {
+  std::chrono::system_clock::time_point time;
+  bool is_ttl_start = false;  // Otherwise each IndexEntry::ttl counts from a later, unrecorded time.
+};
+
 // Each method throws ArchiveError with the cause and the position if the archive is not intact.
 class ArchiveReader {
  public:
@@ -57,8 +62,7 @@ class ArchiveReader {
   std::optional<IndexEntry> read_blob(std::string* value);
   const BlobTotals& get_totals() const { return totals_; }
   uint64_t get_offset() const { return tar_.get_offset(); }
-  // Returns the time from which each IndexEntry::ttl counts, or nullopt if the archive does not record it.
-  std::optional<std::chrono::system_clock::time_point> get_export_time() const { return export_time_; }
+  ExportTime get_export_time() const { return export_time_; }
   const std::vector<PolicyInfo>& get_policies() const { return policies_; }
 
  private:
@@ -76,7 +80,7 @@ class ArchiveReader {
   void check_end_marker(const std::string& text);
 
   TarReader tar_;
-  std::optional<std::chrono::system_clock::time_point> export_time_;
+  ExportTime export_time_;
   std::vector<PolicyInfo> policies_;
   uint64_t batch_count_ = 0;
   size_t batch_value_count_ = 0;  // Of the values that have been read in the current batch.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -15,6 +16,7 @@ namespace {
 
 constexpr std::chrono::seconds kExportPinTtl{60};
 constexpr uint64_t kMaxDatasetBatchSize = 32 << 20;  // A batch can exceed it by one value.
+constexpr std::string_view kWithdrawalField = "withdrawn\t";
 
 template <typename OutcomeType>
 OutcomeType check_dataset_outcome(OutcomeType outcome, const std::string& name) {
@@ -78,20 +80,51 @@ Integer parse_description_field(const std::string& description, absl::string_vie
   throw ArchiveError(fmt::format("the description of a dataset has no valid {}", std::string(name)));
 }
 
-}  // namespace
+void write_dataset_record(const std::string& name, std::string_view text, ArchiveWriter& archive) {
+  archive.write_batch(std::array{IndexEntry{"", {}, text.size(), compute_checksum(text), name}}, std::array{text});
+}
 
-bool export_dataset(const Client& client, const std::string& name, ArchiveWriter& archive, ProgressMeter& progress) {
-  const Result<View> head_view = read_uncached_blob(client, dataset::DatasetKeys(name).get_head_key());
-  if (head_view.get_status() == Status::kNotFound) return false;
-  std::ignore = check_dataset_outcome(head_view.get_outcome(), name);
-  const std::optional<dataset::Head> head = dataset::decode_stored_object<dataset::Head>(head_view->get_bytes());
-  if (!head) {
-    progress.print_warning(
-        fmt::format("\"{}\" is not a dataset of format version {}, so its keys are exported as blobs",
-                    absl::CHexEscape(name), dataset::kFormatVersion));
-    return false;
+// Calls visit_batch(keys) for consecutive parts of entries.
+void visit_entry_batches(const std::vector<DatasetEntry>& entries, const auto& visit_batch) {
+  for (auto next = entries.begin(); next != entries.end();) {
+    std::vector<std::string_view> keys;
+    for (uint64_t size = 0;
+         next != entries.end() && size < kMaxDatasetBatchSize && keys.size() < ArchiveWriter::kMaxBatchLength; ++next) {
+      keys.emplace_back(next->key);
+      size += next->size;
+    }
+    visit_batch(keys);
   }
+}
 
+bool has_lost_value(const DatasetSnapshot& snapshot, const std::string& name) {
+  bool has_loss = false;
+  visit_entry_batches(snapshot.list(), [&](std::span<const std::string_view> keys) {
+    if (has_loss) return;
+    for (const Result<View>& view : snapshot.get_many_uncached(keys)) {
+      if (view.get_status() == Status::kDataLost) {
+        has_loss = true;
+      } else if (view.get_status() != Status::kSnapshotExpired) {
+        std::ignore = check_dataset_outcome(view.get_outcome(), name);
+      }
+    }
+  });
+  return has_loss;
+}
+
+// Fails with kNotFound if the head is absent, and with kInvalidArgument if it has another format.
+Result<dataset::Head> read_dataset_head(const Client& client, const std::string& name) {
+  const Result<View> view = client.get(dataset::DatasetKeys(name).get_head_key(), {.linearizable = true});
+  if (view.get_status() == Status::kNotFound) return view.get_outcome();
+  std::ignore = check_dataset_outcome(view.get_outcome(), name);
+  std::optional<dataset::Head> head = dataset::decode_stored_object<dataset::Head>(view->get_bytes());
+  if (!head) return Outcome(Status::kInvalidArgument, "");
+  return *std::move(head);
+}
+
+// Returns the number of entries.
+uint64_t write_current_generation(const Client& client, const std::string& name, const dataset::Settings& settings,
+                                  ArchiveWriter& archive, ProgressMeter& progress) {
   const Dataset dataset = *check_outcome(client.open_dataset(name));
   const ExportPin pin(dataset);
   // A backup must also work without write access, and in a cluster that takes no writes.
@@ -101,27 +134,60 @@ bool export_dataset(const Client& client, const std::string& name, ArchiveWriter
     progress.print_warning(fmt::format("cannot pin dataset \"{}\", so the export fails if its generation expires: {}",
                                        absl::CHexEscape(name), pin.get_snapshot().get_message()));
   }
+  if (snapshot.generation() == 0) return 0;
   const std::vector<DatasetEntry> entries = snapshot.list();
-  const std::string description =
-      fmt::format("generation\t{}\nentry_count\t{}\nretained_generation_count\t{}\ncollection_interval\t{}\n",
-                  snapshot.generation(), entries.size(), head->settings.retained_generation_count,
-                  head->settings.collection_interval.count());
-  archive.write_batch(std::array{IndexEntry{"", {}, description.size(), compute_checksum(description), name}},
-                      std::array{std::string_view(description)});
-  for (auto next = entries.begin(); next != entries.end();) {
-    std::vector<std::string_view> keys;
-    for (uint64_t size = 0;
-         next != entries.end() && size < kMaxDatasetBatchSize && keys.size() < ArchiveWriter::kMaxBatchLength; ++next) {
-      keys.emplace_back(next->key);
-      size += next->size;
-    }
+  const std::string description = fmt::format(
+      "generation\t{}\nentry_count\t{}\nretained_generation_count\t{}\ncollection_interval\t{}\n",
+      snapshot.generation(), entries.size(), settings.retained_generation_count, settings.collection_interval.count());
+  write_dataset_record(name, description, archive);
+  visit_entry_batches(entries, [&](std::span<const std::string_view> keys) {
     write_dataset_batch(snapshot, name, keys, archive);
     progress.report_progress(archive.get_totals());
-  }
-  return true;
+  });
+  return entries.size();
 }
 
-void DatasetImporter::add_record(const IndexEntry& entry, const std::string& value) {
+void warn_of_missing_dataset(const std::string& name, std::string_view reason, ProgressMeter& progress) {
+  progress.print_warning(fmt::format("the archive lacks dataset \"{}\": {}", absl::CHexEscape(name), reason));
+}
+
+}  // namespace
+
+DatasetExport export_dataset(const Client& client, const std::string& name, ArchiveWriter& archive,
+                             ProgressMeter& progress) {
+  const Result<dataset::Head> head = read_dataset_head(client, name);
+  if (head.get_status() == Status::kNotFound) {
+    warn_of_missing_dataset(name, "it has keys but no head, so it was deleted or its head was lost", progress);
+    return {};
+  }
+  if (!head) {
+    progress.print_warning(
+        fmt::format("\"{}\" is not a dataset of format version {}, so its keys are exported as blobs",
+                    absl::CHexEscape(name), dataset::kFormatVersion));
+    return {.has_other_format = true};
+  }
+  try {
+    return {.entry_count = write_current_generation(client, name, head->settings, archive, progress)};
+  } catch (const StatusError& error) {
+    if (error.get_status() != Status::kDataLost && error.get_status() != Status::kSnapshotExpired) throw;
+    const Result<dataset::Head> later_head = read_dataset_head(client, name);
+    const bool is_deleted = !later_head || later_head->dataset_id != head->dataset_id;
+    const std::string_view reason = is_deleted ? "it was deleted during the export"
+                                    : error.get_status() == Status::kDataLost
+                                        ? "it was damaged"
+                                        : "its generation expired during the export";
+    write_dataset_record(name, fmt::format("{}{}\n", kWithdrawalField, reason), archive);
+    warn_of_missing_dataset(name, reason, progress);
+    return {.failure = is_deleted ? Outcome() : Outcome(error.get_status(), error.what())};
+  }
+}
+
+void DatasetImporter::add_record(const IndexEntry& entry, const std::string& value, ProgressMeter& progress) {
+  if (entry.key.empty() && value.starts_with(kWithdrawalField)) {
+    if (pending_ && pending_->name == entry.dataset) pending_.reset();
+    const std::string reason = value.substr(0, value.find('\n')).substr(kWithdrawalField.size());
+    return warn_of_missing_dataset(entry.dataset, absl::CHexEscape(reason), progress);
+  }
   if (entry.key.empty()) {
     check_completeness();
     start_dataset(entry.dataset, value);
@@ -138,15 +204,27 @@ void DatasetImporter::check_completeness() const {
   if (pending_) throw ArchiveError(fmt::format("dataset \"{}\" is incomplete", absl::CHexEscape(pending_->name)));
 }
 
+// Such a dataset can have newer entries than the archive, so only its user may replace it.
+void DatasetImporter::check_kept_datasets() const {
+  if (damaged_names_.empty()) return;
+  throw StatusError(
+      Status::kDataLost,
+      fmt::format("these existing datasets are damaged and unchanged: \"{}\"; to restore one, run `coblob "
+                  "delete --prefix NAME{}` and repeat the import",
+                  absl::StrJoin(damaged_names_, "\", \""), dataset::kKeyInfix));
+}
+
 void DatasetImporter::start_dataset(const std::string& name, const std::string& description) {
   const DatasetOptions options{parse_description_field<uint32_t>(description, "retained_generation_count"),
                                Duration(parse_description_field<int64_t>(description, "collection_interval"))};
-  if (!client_) client_ = connect_client(connection_);
-  const Dataset dataset = *check_dataset_outcome(client_->open_dataset(name, options), name);
+  const Dataset dataset = *check_dataset_outcome(client_.open_dataset(name, options), name);
   PendingDataset& pending =
       pending_.emplace(PendingDataset{name, parse_description_field<uint64_t>(description, "entry_count")});
   if (policy_ != ExistingKeyPolicy::kOverwrite) {
-    pending.existing_snapshot = *check_dataset_outcome(dataset.get_snapshot({.linearizable = true}), name);
+    const Result<DatasetSnapshot> snapshot = dataset.get_snapshot({.linearizable = true});
+    pending.is_damaged = snapshot.get_status() == Status::kDataLost;
+    if (pending.is_damaged) return;
+    pending.existing_snapshot = *check_dataset_outcome(snapshot, name);
     if (pending.existing_snapshot.generation() > 0) return;
   }
   pending.transaction = dataset.begin_transaction();
@@ -157,7 +235,7 @@ void DatasetImporter::add_entry(const std::string& key, const std::string& value
   PendingDataset& pending = *pending_;
   if (pending.transaction) {
     std::ignore = check_dataset_outcome(pending.transaction->put(key, value), pending.name);
-  } else if (policy_ == ExistingKeyPolicy::kCompare && !pending.is_different) {
+  } else if (policy_ == ExistingKeyPolicy::kCompare && !pending.is_different && !pending.is_damaged) {
     pending.uncompared_entries.emplace_back(key, value);
   }
   pending.buffered_size += value.size();
@@ -175,13 +253,15 @@ void DatasetImporter::add_entry(const std::string& key, const std::string& value
 // An expired snapshot shows that the dataset has changed meanwhile.
 void DatasetImporter::compare_entries(PendingDataset& pending) {
   const auto entries = std::exchange(pending.uncompared_entries, {});
+  if (entries.empty()) return;
   std::vector<std::string_view> keys;
   keys.reserve(entries.size());
   for (const auto& [key, value] : entries) keys.emplace_back(key);
   const std::vector<Result<View>> views = pending.existing_snapshot.get_many_uncached(keys);
   for (size_t index = 0; index < views.size(); ++index) {
     const Result<View>& view = views[index];
-    if (view.get_status() != Status::kNotFound && view.get_status() != Status::kSnapshotExpired)
+    const Status status = view.get_status();
+    if (status != Status::kNotFound && status != Status::kSnapshotExpired && status != Status::kDataLost)
       std::ignore = check_dataset_outcome(view.get_outcome(), pending.name);
     pending.is_different |= !view || view->get_text() != entries[index].second;
   }
@@ -199,11 +279,15 @@ void DatasetImporter::finish_dataset() {
       report_.stored.size += pending.totals.size;
       return;
     }
-  } else {
+  } else if (!pending.is_damaged) {
     compare_entries(pending);
     pending.is_different |= pending.existing_snapshot.list().size() != pending.entry_count;
+    const bool was_read_whole = policy_ == ExistingKeyPolicy::kCompare && !pending.is_different;
+    pending.is_damaged = !was_read_whole && has_lost_value(pending.existing_snapshot, pending.name);
   }
-  if (!pending.is_different || policy_ == ExistingKeyPolicy::kKeep) {
+  if (pending.is_damaged) {
+    damaged_names_.push_back(absl::CHexEscape(pending.name));
+  } else if (!pending.is_different || policy_ == ExistingKeyPolicy::kKeep) {
     report_.kept_count += pending.totals.blob_count;
   } else if (report_.conflict_count++ == 0) {
     report_.first_conflict_key = pending.name;

@@ -1,4 +1,5 @@
-// A dataset in an archive: a record without a key that describes it, and then the entries of one generation.
+// A dataset in an archive: a record without a key that describes it, and then the entries of one generation. A
+// further record without a key can withdraw it.
 #pragma once
 
 #include "cli/blob_uploader.h"
@@ -7,21 +8,28 @@
 
 namespace coblob::cli {
 
-// Returns false, and writes nothing, if the keys of that name do not have the head of a dataset.
-bool export_dataset(const Client& client, const std::string& name, ArchiveWriter& archive, ProgressMeter& progress);
+struct DatasetExport {
+  bool has_other_format = false;  // Nothing was written, and the keys of that name are to be exported as blobs.
+  uint64_t entry_count = 0;
+  Outcome failure;  // The dataset exists, but is damaged or has expired, so the archive lacks it.
+};
+
+DatasetExport export_dataset(const Client& client, const std::string& name, ArchiveWriter& archive,
+                             ProgressMeter& progress);
 
 // Commits each dataset of an archive as one generation, once its last record has arrived.
 class DatasetImporter {
  public:
-  DatasetImporter(const ConnectionOptions& connection, ExistingKeyPolicy policy)
-      : connection_(connection), policy_(policy) {}
+  DatasetImporter(const Client& client, ExistingKeyPolicy policy) : client_(client), policy_(policy) {}
 
   // Throws StatusError or ArchiveError.
-  void add_record(const IndexEntry& entry, const std::string& value);
+  void add_record(const IndexEntry& entry, const std::string& value, ProgressMeter& progress);
   // Throws ArchiveError if a dataset lacks an entry.
   void check_completeness() const;
   // Counts each record as a blob, and each dataset that differs as one conflict.
   const BlobUploader::Report& get_report() const { return report_; }
+  // Throws StatusError if an existing dataset was kept although it is damaged.
+  void check_kept_datasets() const;
 
  private:
   struct PendingDataset {
@@ -33,6 +41,7 @@ class DatasetImporter {
     uint64_t buffered_size = 0;
     std::vector<std::pair<std::string, std::string>> uncompared_entries;
     bool is_different = false;
+    bool is_damaged = false;  // The existing dataset is.
   };
 
   void start_dataset(const std::string& name, const std::string& description);
@@ -40,11 +49,11 @@ class DatasetImporter {
   static void compare_entries(PendingDataset& pending);
   void finish_dataset();
 
-  const ConnectionOptions& connection_;
+  const Client& client_;
   const ExistingKeyPolicy policy_;
-  std::optional<Client> client_;
   std::optional<PendingDataset> pending_;
   BlobUploader::Report report_;
+  std::vector<std::string> damaged_names_;
 };
 
 }  // namespace coblob::cli

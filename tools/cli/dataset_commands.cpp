@@ -1,6 +1,8 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "cli/commands.h"
 #include "cli/file_io.h"
 #include "cli/listing.h"
@@ -90,9 +92,8 @@ void get_dataset_entry(const Client& client, const DatasetArguments& arguments) 
 }
 
 void commit_dataset_changes(const Client& client, const DatasetArguments& arguments) {
-  if (std::ranges::count(arguments.keys_and_paths, "-", &std::pair<std::string, std::string>::second) > 1)
-    throw StatusError(Status::kInvalidArgument,
-                      "several --put options have the FILE -, but standard input can be read only once");
+  const auto paths = std::views::values(arguments.keys_and_paths);
+  check_distinct_streams({paths.begin(), paths.end()});
   const Transaction transaction =
       check_outcome(client.open_dataset(arguments.name, arguments.options))->begin_transaction();
   for (const std::string& key : arguments.deleted_keys) std::ignore = check_outcome(transaction.remove(key));

@@ -106,6 +106,8 @@ class ExportPipeline {
                     absent_count_));
   }
 
+  uint64_t get_blob_count() const { return blob_count_; }
+
  private:
   void start_batch() {
     while (pending_batches_.size() == kMaxPendingBatchCount ||
@@ -125,6 +127,7 @@ class ExportPipeline {
     std::vector<std::string_view> values;
     for (const View& view : batch.views) values.push_back(view.get_text());
     archive_.write_batch(batch.entries, values);
+    blob_count_ += values.size();
     for (const std::string& key : batch.absent_keys) {
       if (++absent_count_ > kMaxPrintedKeyCount) continue;
       progress_.print_warning(
@@ -137,6 +140,7 @@ class ExportPipeline {
   ArchiveWriter& archive_;
   ProgressMeter& progress_;
   Time start_time_;
+  uint64_t blob_count_ = 0;
   uint64_t absent_count_ = 0;
   std::vector<ListEntry> listing_;
   uint64_t listing_size_ = 0;
@@ -153,28 +157,41 @@ void export_blobs(const Client& client, const ExportArguments& arguments) {
   ProgressMeter progress("Exported", arguments.is_quiet);
   ExportPipeline pipeline(client, archive, progress, start_time);
   std::string last_dataset_name;
-  bool is_last_dataset_exported = false;
+  DatasetExport last_dataset;
+  uint64_t entry_count = 0;
+  Outcome dataset_failure;
   const auto export_key = [&](ListEntry& entry) {
     const std::optional<std::string_view> name = dataset::find_dataset_name(entry.key);
-    if (name && name != last_dataset_name) {
+    if (!name || !dataset::DatasetKeys(*name).contains_key(entry.key) ||
+        !dataset::DatasetKeys(*name).get_prefix().starts_with(arguments.prefix)) {
+      return pipeline.add_blob(entry);
+    }
+    if (name != last_dataset_name) {
       last_dataset_name = *name;
       pipeline.write_all_batches();
-      is_last_dataset_exported = dataset::DatasetKeys(*name).get_prefix().starts_with(arguments.prefix) &&
-                                 export_dataset(client, last_dataset_name, archive, progress);
+      last_dataset = export_dataset(client, last_dataset_name, archive, progress);
+      entry_count += last_dataset.entry_count;
+      if (dataset_failure.is_ok()) dataset_failure = last_dataset.failure;
     }
-    if (!name || !is_last_dataset_exported || !dataset::DatasetKeys(*name).contains_key(entry.key))
-      pipeline.add_blob(entry);
+    if (last_dataset.has_other_format) pipeline.add_blob(entry);
   };
   visit_keys(client, arguments.prefix, export_key, start_time);
   pipeline.finish_batches();
   // A scheduled export after the loss of all blobs must not replace the last backup.
-  if (archive.get_totals().blob_count == 0 && output.has_previous_contents()) {
-    throw StatusError(Status::kNotFound, fmt::format("no key starts with \"{}\", so {} is not replaced",
-                                                     absl::CHexEscape(arguments.prefix), arguments.output_path));
+  if (pipeline.get_blob_count() + entry_count == 0 && dataset_failure.is_ok() && output.has_previous_contents()) {
+    throw StatusError(
+        Status::kNotFound,
+        fmt::format("no key starts with \"{}\" but those of empty or deleted datasets, so {} is not replaced",
+                    absl::CHexEscape(arguments.prefix), arguments.output_path));
   }
   archive.finish_archive();
+  // The last backup may have the only whole copy of a damaged dataset.
+  if (!dataset_failure.is_ok()) output.append_to_name(".incomplete");
   output.commit_file();
   progress.report_completion(archive.get_totals());
+  if (dataset_failure.is_ok()) return;
+  throw StatusError(dataset_failure.get_status(),
+                    fmt::format("{}; all else is in {}", dataset_failure.get_message(), output.get_name()));
 }
 
 }  // namespace

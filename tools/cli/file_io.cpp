@@ -14,6 +14,7 @@
 #include <array>
 #include <csignal>
 #include <cstdio>
+#include <map>
 #include <memory>
 
 #include "base/types.h"
@@ -180,6 +181,22 @@ std::string read_value(const std::string& path) {
   }
   if (std::ferror(stream.get()) != 0) throw_errno("cannot read " + name);
   return value;
+}
+
+void check_distinct_streams(const std::vector<std::string>& paths) {
+  std::map<std::pair<dev_t, ino_t>, std::string> names;
+  for (const std::string& path : paths) {
+    struct stat attributes {};
+    const bool is_standard_input = path == "-";
+    if ((is_standard_input ? fstat(STDIN_FILENO, &attributes) : stat(path.c_str(), &attributes)) != 0) continue;
+    // Each open of these starts at the beginning.
+    if (!is_standard_input && (S_ISREG(attributes.st_mode) || path == "/dev/null")) continue;
+    const std::string name = is_standard_input ? "standard input" : path;
+    if (const auto [entry, is_new] = names.try_emplace({attributes.st_dev, attributes.st_ino}, name); !is_new) {
+      throw StatusError(Status::kInvalidArgument,
+                        fmt::format("{} and {} are one stream, which can be read only once", entry->second, name));
+    }
+  }
 }
 
 void write_values(const std::vector<OutputValue>& outputs) {

@@ -20,6 +20,9 @@ namespace {
 constexpr uint64_t kMaxImportBatchSize = 4 << 20;  // A batch can exceed it by one blob.
 // Verifying a file before the first write makes an import take 1.5 to 3 times as long. See journal/export.md.
 constexpr uint64_t kMaxVerifiedFileSize = 256 << 20;
+// Release 0.2.0 measured each time to live at an unrecorded time during the export, which is assumed to end within
+// this.
+constexpr std::chrono::hours kMaxExportDuration{24};
 
 struct ImportArguments {
   std::string input_path;
@@ -110,13 +113,15 @@ void store_policies(const Client& client, const std::vector<PolicyInfo>& policie
 }
 
 // Another thread reads ahead. Writes that start in bursts share system calls, here and in the daemons.
-void store_archive(const ConnectionOptions& connection, const ImportArguments& arguments, const ArchiveInput& input,
+void store_archive(const Client& client, const ImportArguments& arguments, const ArchiveInput& input,
                    BlobUploader& uploader, DatasetImporter& datasets) {
   ProgressMeter progress("Imported", arguments.is_quiet);
   ArchiveReader archive(input.file.get());
   // A clock behind that of the export extends no time to live.
   const auto start_time = std::chrono::system_clock::now();
-  const auto ttl_start_time = std::min(archive.get_export_time().value_or(start_time), start_time);
+  const ExportTime export_time = archive.get_export_time();
+  const Duration ttl_delay = export_time.is_ttl_start ? Duration() : kMaxExportDuration;
+  const auto ttl_start_time = std::min(export_time.time, start_time - ttl_delay) + ttl_delay;
   uint64_t restarted_ttl_count = 0;
   std::future<ImportBatch> next_batch = std::async(std::launch::async, read_batch, std::ref(archive));
   while (next_batch.valid()) {
@@ -125,10 +130,10 @@ void store_archive(const ConnectionOptions& connection, const ImportArguments& a
     if (!batch.is_last) next_batch = std::async(std::launch::async, read_batch, std::ref(archive));
     for (auto& [entry, value] : batch.blobs) {
       if (!entry.dataset.empty()) {
-        datasets.add_record(entry, value);
+        datasets.add_record(entry, value, progress);
         continue;
       }
-      if (entry.ttl.count() != 0 && !archive.get_export_time()) ++restarted_ttl_count;
+      if (entry.ttl.count() != 0 && !export_time.is_ttl_start) ++restarted_ttl_count;
       uploader.start_write(std::move(entry), std::move(value), ttl_start_time);
     }
     if (batch.error) std::rethrow_exception(batch.error);
@@ -137,17 +142,18 @@ void store_archive(const ConnectionOptions& connection, const ImportArguments& a
   const BlobUploader::Report report = add_reports(uploader.finish_writes(), datasets.get_report());
   std::ignore = check_outcome(report.first_failure);
   if (const std::vector<PolicyInfo>& policies = archive.get_policies(); !policies.empty())
-    store_policies(connect_client(connection), policies, arguments.policy == ExistingKeyPolicy::kOverwrite, progress);
+    store_policies(client, policies, arguments.policy == ExistingKeyPolicy::kOverwrite, progress);
   if (restarted_ttl_count > 0) {
-    progress.print_warning(
-        fmt::format("the times to live of {} blobs count from this import, because an archive of "
-                    "release 0.2.0 does not record when they were measured",
-                    restarted_ttl_count));
+    progress.print_warning(fmt::format(
+        "the times to live of {} blobs count from this import, at most a day after the export, because an archive of "
+        "release 0.2.0 does not record when they were measured",
+        restarted_ttl_count));
   }
   std::string details;
   if (report.kept_count > 0) details += fmt::format("; kept {} existing blobs", report.kept_count);
   if (report.expired_count > 0) details += fmt::format("; skipped {} expired blobs", report.expired_count);
   progress.report_completion(report.stored, details);
+  datasets.check_kept_datasets();
   if (report.conflict_count == 0) return;
   throw StatusError(Status::kVersionMismatch,
                     fmt::format("{} keys, such as \"{}\", have another value than in the archive and are unchanged; "
@@ -159,7 +165,9 @@ void import_blobs(const ConnectionOptions& connection, const ImportArguments& ar
   const ArchiveInput input = open_archive_input(arguments.input_path);
   std::optional<BlobUploader> uploader;
   if (!arguments.is_check_only) uploader.emplace(connection, arguments.policy);
-  DatasetImporter datasets(connection, arguments.policy);
+  // A connection fails while the daemon restarts, but the calls of an existing client wait.
+  const Client client = uploader ? connect_client(connection) : Client();
+  DatasetImporter datasets(client, arguments.policy);
   const auto describe_effect = [&]() -> std::string {
     if (!uploader) return "";
     return fmt::format("; {} blobs were stored",
@@ -171,7 +179,7 @@ void import_blobs(const ConnectionOptions& connection, const ImportArguments& ar
       verify_archive(input, arguments.is_quiet);
       check_system_call(lseek(input.file.get(), 0, SEEK_SET), "cannot rewind " + input.name);
     }
-    store_archive(connection, arguments, input, *uploader, datasets);
+    store_archive(client, arguments, input, *uploader, datasets);
   } catch (const ArchiveError& error) {
     throw std::runtime_error(fmt::format("{}: {}{}", input.name, error.what(), describe_effect()));
   } catch (const StatusError& error) {

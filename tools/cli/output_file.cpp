@@ -132,6 +132,12 @@ void OutputFile::write_bytes(std::string_view bytes) {
   buffer_ += bytes;
 }
 
+void OutputFile::append_to_name(const std::string& suffix) {
+  if (final_path_.empty()) return;
+  final_path_ += suffix;
+  name_ = final_path_.string();
+}
+
 void OutputFile::write_directly(std::string_view bytes) {
   while (!bytes.empty()) {
     const ssize_t size = write(file_.get(), bytes.data(), std::min(bytes.size(), kWritebackStep));

@@ -38,7 +38,11 @@ class OutputFile {
   // True if commit_file would replace a file that is not empty.
   bool has_previous_contents() const { return has_previous_contents_; }
 
+  const std::string& get_name() const { return name_; }
+
   void write_bytes(std::string_view bytes);
+  // Makes commit_file leave PATH unchanged, and write a file of mode 0600 beside it. No effect on a direct output.
+  void append_to_name(const std::string& suffix);
   void commit_file();
 
  private:
