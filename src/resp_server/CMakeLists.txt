@@ -9,11 +9,11 @@ add_library(coblob_resp_syntax STATIC glob_pattern.cpp request_parser.cpp)
 target_link_libraries(coblob_resp_syntax PUBLIC coblob_base fmt::fmt)
 
 add_library(coblob_resp_server STATIC
-  arguments.cpp blocking_pool.cpp command_table.cpp connection.cpp credentials.cpp event_loop.cpp key_commands.cpp
+  arguments.cpp blob_writer.cpp blocking_pool.cpp command_table.cpp connection.cpp credentials.cpp event_loop.cpp key_commands.cpp
   key_locks.cpp key_scanner.cpp reply_buffer.cpp session.cpp session_commands.cpp socket_stream.cpp transaction.cpp)
 target_compile_definitions(coblob_resp_server PUBLIC COBLOB_VERSION="${PROJECT_VERSION}")
 target_link_libraries(coblob_resp_server
-  PUBLIC coblob coblob_resp_syntax coblob_transport absl::strings OpenSSL::SSL spdlog::spdlog)
+  PUBLIC coblob_static coblob_resp_syntax coblob_transport absl::strings OpenSSL::SSL spdlog::spdlog)
 
 add_executable(coblob_gateway main.cpp server.cpp)
 set_target_properties(coblob_gateway PROPERTIES OUTPUT_NAME coblob-gateway)

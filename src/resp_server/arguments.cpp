@@ -57,7 +57,12 @@ std::optional<ExpiryUnit> find_expiry_unit(std::string_view argument) {
   return std::nullopt;
 }
 
-Clock::time_point parse_expiry(std::string_view argument, ExpiryUnit unit, bool must_be_positive) {
+Clock::duration ExpiryTime::get_time_to_live() const {
+  return std::max(unix_time ? *unix_time - std::chrono::system_clock::now().time_since_epoch() : duration,
+                  Clock::duration(1));
+}
+
+ExpiryTime parse_expiry(std::string_view argument, ExpiryUnit unit, bool must_be_positive) {
   const int64_t count = parse_integer(argument);
   if (count <= 0 && must_be_positive) throw CommandError("ERR invalid expire time {}: it must be positive", count);
   const Clock::duration origin =
@@ -65,7 +70,8 @@ Clock::time_point parse_expiry(std::string_view argument, ExpiryUnit unit, bool 
   if (count > (origin + kMaxExpiryDelay) / unit.duration) {
     throw CommandError("ERR invalid expire time {}: it must be within {} years", count, kMaxExpiryDelay.count());
   }
-  return Clock::now() + std::max(std::max<int64_t>(count, 0) * unit.duration - origin, Clock::duration());
+  const Clock::duration time = std::max<int64_t>(count, 0) * unit.duration;
+  return {std::max(time - origin, Clock::duration()), unit.is_unix_time ? std::optional(time) : std::nullopt};
 }
 
 }  // namespace coblob::resp

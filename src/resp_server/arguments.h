@@ -11,8 +11,18 @@
 namespace coblob::resp {
 
 using Clock = std::chrono::steady_clock;
+
+// A duration counts from the write, however long that waits. A Unix time is fixed.
+struct ExpiryTime {
+  Clock::duration duration{};  // Of a Unix time, from when it was parsed. Zero if the time had passed then.
+  std::optional<std::chrono::nanoseconds> unix_time;
+
+  bool has_passed() const { return duration == Clock::duration(); }
+  // The result is positive.
+  Clock::duration get_time_to_live() const;
+};
 // When a blob expires, or nullopt for never.
-using Expiry = std::optional<Clock::time_point>;
+using Expiry = std::optional<ExpiryTime>;
 
 // Compares without regard to case. keyword is in upper case.
 inline bool is_keyword(std::string_view argument, std::string_view keyword) {
@@ -37,7 +47,6 @@ struct ExpiryUnit {
 
 // Recognizes EX, PX, EXAT and PXAT.
 std::optional<ExpiryUnit> find_expiry_unit(std::string_view argument);
-// A time in the past gives the present.
-Clock::time_point parse_expiry(std::string_view argument, ExpiryUnit unit, bool must_be_positive);
+ExpiryTime parse_expiry(std::string_view argument, ExpiryUnit unit, bool must_be_positive);
 
 }  // namespace coblob::resp

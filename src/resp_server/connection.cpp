@@ -67,7 +67,8 @@ Connection::Progress Connection::execute_requests(bool may_block) {
       } else {
         input_.consume_bytes(result.consumed_size);
         if (result.status == ParseStatus::kIncomplete) break;
-        if (result.status == ParseStatus::kRejected) session_.reject_request("ERR " + parser_.get_error());
+        if (result.status == ParseStatus::kRejected)
+          session_.reject_request("ERR " + parser_.get_error(), parser_.get_rejected_name());
         if (result.status == ParseStatus::kMalformed) stop_serving("ERR Protocol error: " + parser_.get_error());
         continue;
       }
@@ -82,14 +83,16 @@ Connection::Progress Connection::execute_requests(bool may_block) {
 }
 
 bool Connection::execute_request(bool may_block) {
-  if (!needs_blocking_ && session_.execute_request(parser_.get_arguments(), /*may_block=*/false)) return true;
-  needs_blocking_ = !may_block;
+  if (!request_deadline_) {
+    if (session_.execute_request(parser_.get_arguments(), std::nullopt)) return true;
+    request_deadline_ = Clock::now() + server_.options.timeout;
+  }
   if (!may_block) return false;
   prefetch_pipelined_keys();
   // The earlier replies do not wait for this command. A failure also shows that the client has given up, after which
   // the rest of its pipeline could overwrite what it writes on a new connection.
   send_replies();
-  return session_.execute_request(parser_.get_arguments(), /*may_block=*/true);
+  return session_.execute_request(parser_.get_arguments(), std::exchange(request_deadline_, std::nullopt));
 }
 
 // Overlaps the round trips of consecutive GETs. Each still reads the cache in its turn, so their order holds.
@@ -117,8 +120,9 @@ bool Connection::receive_input(bool is_request_incomplete) {
     return size > 0;
   }
   if (!is_request_incomplete) return false;
-  parser_.discard_request();
-  session_.reject_request(StoreError(Status::kResourceExhausted, server_.request_memory.describe_exhaustion()).what());
+  parser_.discard_request(input_.get_text());
+  session_.reject_request(StoreError(Status::kResourceExhausted, server_.request_memory.describe_exhaustion()).what(),
+                          parser_.get_rejected_name());
   return true;
 }
 
@@ -140,10 +144,12 @@ ConnectionState Connection::finish_connection() {
   std::array<char, InputBuffer::kMinCapacity> discarded_bytes;
   int step = 0;
   while (step < kMaxStepsPerTurn && stream_.receive_bytes(discarded_bytes) > 0) ++step;
+  has_received_ = has_received_ || step > 0;
   if (phase_ == Phase::kFlushing && send_replies()) {
     stream_.end_output();
     phase_ = Phase::kLingering;
-    linger_deadline_ = Clock::now() + kLingerTimeout;
+    send_time_ = Clock::now();
+    linger_deadline_ = send_time_ + kLingerTimeout;
   }
   const bool can_send = phase_ == Phase::kFlushing && stream_.is_established();
   if (!can_send && stream_.has_input_ended()) return ConnectionState::kClosed;
@@ -157,14 +163,24 @@ void Connection::stop_serving(const std::string& error) {
   replies_.add_error(error);
 }
 
+// Input after a close resets the connection, which destroys the bytes that the client has not yet received.
+ConnectionState Connection::check_lingering(Clock::time_point now) {
+  const size_t size = stream_.get_unacknowledged_size();
+  if (std::exchange(unacknowledged_size_, size) != size) send_time_ = now;
+  // A stop does not wait for idle clients, which notice the end only with their next command.
+  const bool is_idle = !std::exchange(has_received_, false) && server_.is_stopping;
+  if (size == 0) return now >= linger_deadline_ || is_idle ? ConnectionState::kClosed : ConnectionState::kWaiting;
+  linger_deadline_ = now + kLingerTimeout;
+  if (now - send_time_ <= server_.options.stall_timeout) return ConnectionState::kWaiting;
+  log_closure("the client has not read its last replies within --stall-timeout");
+  return ConnectionState::kClosed;
+}
+
 ConnectionState Connection::check_timeouts(Clock::time_point now) {
-  if (phase_ == Phase::kLingering) {
-    // A stop does not wait for idle clients, which notice the end only with their next command.
-    const bool is_idle = !has_received_ && server_.is_stopping;
-    return now >= linger_deadline_ || is_idle ? ConnectionState::kClosed : ConnectionState::kWaiting;
-  }
+  if (phase_ == Phase::kLingering) return check_lingering(now);
   const bool is_request_incomplete = !has_unsent_output_ && (!input_.get_text().empty() || parser_.is_discarding());
-  if (has_sent_ || !has_unsent_output_) send_time_ = now;
+  // Many clients read nothing until they have sent their whole pipeline, and repeat it if the connection ends.
+  if (has_sent_ || !has_unsent_output_ || (has_received_ && phase_ == Phase::kServing)) send_time_ = now;
   if (has_received_ || has_sent_ || !is_request_incomplete) receive_time_ = now;
   if (session_.is_authenticated() && stream_.is_established()) authentication_time_ = now;
   if (!std::exchange(has_received_, false) && parsed_request_size_ == 0) input_.release_memory();

@@ -46,6 +46,7 @@ class Connection {
   bool receive_input(bool is_request_incomplete);
   bool send_replies();
   ConnectionState finish_connection();
+  ConnectionState check_lingering(Clock::time_point now);
   void stop_serving(const std::string& error = {});
   void log_closure(std::string_view cause) const;
 
@@ -59,7 +60,8 @@ class Connection {
   Session session_;
   Phase phase_ = Phase::kServing;
   size_t parsed_request_size_ = 0;  // Non-zero while the parser's arguments await their execution.
-  bool needs_blocking_ = false;     // Whether that request has already been attempted.
+  // Set once that request has been attempted, so that the wait for a thread counts.
+  std::optional<Clock::time_point> request_deadline_;
   size_t prefetched_request_count_ = 0;
   bool has_received_ = false;  // These two cover the time since check_timeouts.
   bool has_sent_ = false;
@@ -68,6 +70,7 @@ class Connection {
   Clock::time_point send_time_ = receive_time_;
   Clock::time_point authentication_time_ = receive_time_;  // When it was last seen authenticated, or accepted.
   Clock::time_point linger_deadline_;
+  size_t unacknowledged_size_ = 0;  // In the socket, at the last check while lingering.
 };
 
 }  // namespace coblob::resp

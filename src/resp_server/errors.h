@@ -22,8 +22,10 @@ class CommandError : public std::runtime_error {
 class StoreError : public std::runtime_error {
  public:
   StoreError(Status status, std::string_view message)
-      : std::runtime_error(fmt::format("{} {}", get_error_code(status), message)) {}
+      : std::runtime_error(fmt::format("{} {}", get_error_code(status), message)), status_(status) {}
   explicit StoreError(const Outcome& outcome) : StoreError(outcome.get_status(), outcome.get_message()) {}
+
+  Status get_status() const { return status_; }
 
  private:
   static std::string get_error_code(Status status) {
@@ -32,6 +34,8 @@ class StoreError : public std::runtime_error {
     if (status == Status::kPermissionDenied) return "NOPERM";
     return absl::AsciiStrToUpper(get_status_name(status));
   }
+
+  Status status_;
 };
 
 // An event loop cannot finish the command. It had no effect, and starts again on a thread that may block.

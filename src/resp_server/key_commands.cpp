@@ -67,7 +67,7 @@ template <int64_t kUnit>
 void run_ttl(const CommandCall& call) {
   const Expiry expiry = call.get_key().get_expiry();
   if (!expiry) return call.replies.add_integer(call.get_key().is_present() ? -1 : -2);
-  call.replies.add_integer((std::chrono::ceil<milliseconds>(get_time_to_live(expiry)).count() + kUnit / 2) / kUnit);
+  call.replies.add_integer((std::chrono::ceil<milliseconds>(expiry->get_time_to_live()).count() + kUnit / 2) / kUnit);
 }
 
 struct SetOptions {
@@ -222,23 +222,49 @@ void run_append(const CommandCall& call) {
   call.replies.add_integer(static_cast<int64_t>(size));
 }
 
-bool is_expiry_condition_met(std::string_view option, KeyState& key, Clock::time_point new_expiry) {
-  if (is_keyword(option, "NX")) return !key.get_expiry();
-  if (is_keyword(option, "XX")) return key.get_expiry().has_value();
-  if (is_keyword(option, "GT")) return new_expiry > key.get_expiry().value_or(Clock::time_point::max());
-  if (is_keyword(option, "LT")) return new_expiry < key.get_expiry().value_or(Clock::time_point::max());
-  throw_syntax_error(option);
+struct ExpiryConditions {
+  bool if_none = false;
+  bool if_any = false;
+  bool if_later = false;
+  bool if_earlier = false;
+};
+
+ExpiryConditions parse_expiry_conditions(Arguments options) {
+  ExpiryConditions conditions;
+  for (const std::string_view option : options) {
+    if (is_keyword(option, "NX")) {
+      conditions.if_none = true;
+    } else if (is_keyword(option, "XX")) {
+      conditions.if_any = true;
+    } else if (is_keyword(option, "GT")) {
+      conditions.if_later = true;
+    } else if (is_keyword(option, "LT")) {
+      conditions.if_earlier = true;
+    } else {
+      throw_syntax_error(option);
+    }
+  }
+  if (conditions.if_none && (conditions.if_any || conditions.if_later || conditions.if_earlier))
+    throw CommandError("ERR NX and XX, GT or LT options at the same time are not compatible");
+  if (conditions.if_later && conditions.if_earlier)
+    throw CommandError("ERR GT and LT options at the same time are not compatible");
+  return conditions;
+}
+
+bool are_conditions_met(const ExpiryConditions& conditions, const Expiry& expiry, const ExpiryTime& new_expiry) {
+  const Clock::duration ttl = expiry ? expiry->get_time_to_live() : Clock::duration::max();
+  const Clock::duration new_ttl = new_expiry.has_passed() ? Clock::duration() : new_expiry.get_time_to_live();
+  return !(expiry ? conditions.if_none : conditions.if_any) && (!conditions.if_later || new_ttl > ttl) &&
+         (!conditions.if_earlier || new_ttl < ttl);
 }
 
 template <int64_t kUnit, bool kIsUnixTime>
 void run_expire(const CommandCall& call) {
-  const Clock::time_point expiry =
+  const ExpiryConditions conditions = parse_expiry_conditions(call.arguments.subspan(3));
+  const ExpiryTime expiry =
       parse_expiry(call.arguments[2], {milliseconds(kUnit), kIsUnixTime}, /*must_be_positive=*/false);
   KeyState& key = call.get_key();
-  bool is_applied = true;
-  for (const std::string_view option : call.arguments.subspan(3)) {
-    is_applied = is_expiry_condition_met(option, key, expiry) && is_applied;
-  }
+  const bool is_applied = call.arguments.size() == 3 || are_conditions_met(conditions, key.get_expiry(), expiry);
   call.replies.add_integer(is_applied && key.set_expiry_if_present(expiry) ? 1 : 0);
 }
 
@@ -262,11 +288,10 @@ void add_written_version(const Outcome& outcome, ReplyBuffer& replies) {
 void run_versioned_set(const CommandCall& call) {
   const SetOptions options = parse_set_options(call.arguments, /*uses_versions=*/true);
   WriteOptions write_options{.if_absent = options.condition == SetOptions::Condition::kAbsent,
-                             .ttl = get_time_to_live(options.expiry),
                              .durable = options.is_durable};
   if (options.condition == SetOptions::Condition::kVersion) write_options.if_version = parse_version(options.operand);
-  add_written_version(call.transaction.get_blocking_client().put(call.arguments[1], call.arguments[2], write_options),
-                      call.replies);
+  const BlobWrite write{.value = call.arguments[2], .expiry = options.expiry, .options = write_options};
+  add_written_version(call.transaction.run_write(call.arguments[1], write), call.replies);
 }
 
 void run_versioned_del(const CommandCall& call) {
@@ -280,7 +305,8 @@ void run_versioned_del(const CommandCall& call) {
       throw_syntax_error(call.arguments[index]);
     }
   }
-  add_written_version(call.transaction.get_blocking_client().remove(call.arguments[1], options), call.replies);
+  const BlobWrite write{.kind = BlobWrite::Kind::kRemove, .options = options};
+  add_written_version(call.transaction.run_write(call.arguments[1], write), call.replies);
 }
 
 constexpr bool kReads = false;

@@ -50,7 +50,8 @@ void add_limit_options(CLI::App& app, ServerOptions& options) {
   app.add_option_function<std::string>("--max-request-memory", parse_memory,
                                        "Memory for the buffered requests of all connections [default: 2GiB]")
       ->type_name("SIZE");
-  add_duration_option(app, "--timeout", options.timeout, "Timeout of each call to the cluster [default: 10s]");
+  add_duration_option(app, "--timeout", options.timeout,
+                      "Timeout of each command; keep it below that of the clients [default: 4s]");
   add_duration_option(app, "--stall-timeout", options.stall_timeout,
                       "Time for a client to authenticate, continue a request or read a reply [default: 30s]");
 }

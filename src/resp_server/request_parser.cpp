@@ -9,6 +9,7 @@ namespace coblob::resp {
 namespace {
 
 constexpr size_t kMaxLengthDigitCount = 18;
+constexpr size_t kMaxRejectedNameSize = 15;
 constexpr char kTlsHandshakeRecordType = 0x16;
 
 }  // namespace
@@ -16,6 +17,7 @@ constexpr char kTlsHandshakeRecordType = 0x16;
 ParseResult RequestParser::parse_request(std::string_view input, const RequestLimits& limits) {
   for (size_t consumed_size = 0;;) {
     const ParseStatus status = parse_next_request(input.substr(consumed_size), limits);
+    if (status == ParseStatus::kRejected) record_rejected_name(input.substr(consumed_size));
     if (status == ParseStatus::kComplete || status == ParseStatus::kRejected || is_discarding_) {
       consumed_size += std::exchange(position_, 0);
     }
@@ -23,6 +25,13 @@ ParseResult RequestParser::parse_request(std::string_view input, const RequestLi
     // Neither an empty request nor the end of a rejected one gets a reply.
     if (!std::exchange(is_discarding_, false) && !arguments_.empty()) return {status, consumed_size};
   }
+}
+
+void RequestParser::record_rejected_name(std::string_view input) {
+  std::string_view name = arguments_.empty() ? "" : arguments_.front();
+  if (!extents_.empty()) name = input.substr(extents_.front().offset, extents_.front().size);
+  name = name.substr(0, kMaxRejectedNameSize);
+  rejected_name_ = name.find_first_of("\"'") == std::string_view::npos ? name : "";
 }
 
 ParseStatus RequestParser::parse_next_request(std::string_view input, const RequestLimits& limits) {

@@ -40,15 +40,21 @@ class RequestParser {
   ParseResult parse_request(std::string_view input, const RequestLimits& limits);
 
   // After kIncomplete within an array, has later calls discard that array.
-  void discard_request() { is_discarding_ = true; }
+  void discard_request(std::string_view input) {
+    is_discarding_ = true;
+    record_rejected_name(input);
+  }
   bool is_discarding() const { return is_discarding_; }
 
   // After kComplete: at least one view into input.
   Arguments get_arguments() const { return arguments_; }
   // After kRejected or kMalformed.
   const std::string& get_error() const { return error_; }
+  // After kRejected or discard_request: the start of the command's name, or empty if that is unknown.
+  const std::string& get_rejected_name() const { return rejected_name_; }
 
  private:
+  void record_rejected_name(std::string_view input);
   ParseStatus parse_next_request(std::string_view input, const RequestLimits& limits);
   ParseStatus parse_inline_request(std::string_view input, const RequestLimits& limits);
   ParseStatus parse_array_elements(std::string_view input, const RequestLimits& limits);
@@ -69,6 +75,7 @@ class RequestParser {
   std::vector<Extent> extents_;
   std::vector<std::string_view> arguments_;
   std::string error_;
+  std::string rejected_name_;
 };
 
 }  // namespace coblob::resp

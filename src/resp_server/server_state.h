@@ -18,7 +18,8 @@ struct ServerOptions {
   size_t thread_count = 1;
   size_t max_connection_count = 10'000;
   size_t max_request_memory = size_t{2} << 30;
-  std::chrono::nanoseconds timeout = ClientOptions().timeout;
+  // Of a whole command. After 5 s without a reply, redis-py sends it again, which would be a second write.
+  std::chrono::nanoseconds timeout = std::chrono::seconds(4);
   std::chrono::nanoseconds stall_timeout = std::chrono::seconds(30);
 };
 

@@ -53,12 +53,12 @@ const RequestLimits& Session::get_request_limits() const {
   return is_authenticated_ ? kAuthenticatedLimits : kUnauthenticatedLimits;
 }
 
-bool Session::execute_request(Arguments arguments, bool may_block) {
+bool Session::execute_request(Arguments arguments, std::optional<Clock::time_point> deadline) {
   if (is_get_request(arguments) && is_authenticated_ && !is_queueing()) [[likely]] {
     if (execute_cached_get(arguments[1])) return true;
-    if (!may_block) return false;
+    if (!deadline) return false;
   }
-  may_block_ = may_block;
+  deadline_ = deadline;
   const ReplyBuffer::Position position = replies_.get_position();
   try {
     dispatch_request(arguments);
@@ -73,9 +73,11 @@ bool Session::execute_request(Arguments arguments, bool may_block) {
   return true;
 }
 
-void Session::reject_request(std::string error) {
+void Session::reject_request(std::string error, std::string_view command_name) {
   replies_.add_error(is_authenticated_ ? std::move(error) : kAuthenticationError);
-  if (is_queueing()) transaction_->has_failed = true;
+  const bool may_be_watch = is_authenticated_ && (command_name.empty() || is_keyword(command_name, "WATCH"));
+  if (may_be_watch && !transaction_) transaction_.emplace(server_.request_memory);
+  if (may_be_watch || is_queueing()) transaction_->has_failed = true;
 }
 
 bool Session::execute_cached_get(std::string_view key) {
@@ -119,11 +121,20 @@ void Session::execute_key_command(const KeyCommand& command, Arguments arguments
   }
   if (is_queueing()) return queue_command(command, arguments);
   if (command.is_writing) require_blocking();
-  const TransactionScope scope{
-      .keys = keys, .is_writing = command.is_writing, .is_single_command = true, .may_block = may_block_};
-  Transaction::run_attempts(server_, scope, replies_, [&](Transaction& transaction) {
-    command.run({arguments, transaction, replies_});
-  });
+  run_transaction({.keys = keys, .is_writing = command.is_writing, .is_single_command = true},
+                  [&](Transaction& transaction) {
+                    command.run({arguments, transaction, replies_});
+                  });
+}
+
+void Session::run_transaction(TransactionScope scope, const std::function<void(Transaction&)>& run_commands) try {
+  scope.may_block = deadline_.has_value();
+  scope.deadline = deadline_.value_or(Clock::time_point());
+  Transaction::run_attempts(server_, scope, replies_, run_commands);
+  if (scope.is_writing && write_state_ == WriteState::kReportedAsUnknown) write_state_ = WriteState::kReplicated;
+} catch (const StoreError& error) {
+  if (error.get_status() == Status::kOutcomeUnknown) write_state_ = WriteState::kUnknown;
+  throw;
 }
 
 void Session::queue_command(const KeyCommand& command, Arguments arguments) {
@@ -152,7 +163,7 @@ void Session::add_to_transaction(Arguments keys, Arguments stored_arguments) {
 }
 
 void Session::require_blocking() const {
-  if (!may_block_) throw WouldBlock();
+  if (!deadline_) throw WouldBlock();
 }
 
 void Session::run_watch(Arguments arguments) {
@@ -165,11 +176,9 @@ void Session::run_watch(Arguments arguments) {
   std::ranges::for_each(keys, validate_key);
   add_to_transaction(keys, keys);
   for (const std::string_view& key : keys) {
-    uint64_t version = 0;
-    Transaction::run_attempts(server_, {.keys = {&key, 1}, .may_block = true}, replies_, [&](Transaction& transaction) {
-      version = transaction.get_key(key).get_stored_version();
+    run_transaction({.keys = {&key, 1}}, [&](Transaction& transaction) {
+      pending.watched_states.emplace(key, transaction.get_key(key).watch_state());
     });
-    pending.watched_versions.emplace(key, version);
   }
   pending.has_failed = had_failed;
   replies_.add_status("OK");
@@ -198,19 +207,19 @@ void Session::run_exec(Arguments /*arguments*/) {
   const absl::Cleanup end_transaction = [this] { transaction_.reset(); };
   if (pending.has_failed) throw CommandError("EXECABORT Transaction discarded because of previous errors.");
   std::vector<std::string_view> keys;
-  for (const auto& [key, version] : pending.watched_versions) keys.push_back(key);
+  for (const auto& [key, state] : pending.watched_states) keys.push_back(key);
   for (const QueuedCommand& queued : pending.commands) {
     const std::vector<std::string_view> arguments(queued.arguments.begin(), queued.arguments.end());
     std::ranges::copy(queued.command->get_keys(arguments), std::back_inserter(keys));
   }
-  Transaction::run_attempts(server_, {.keys = keys, .is_writing = pending.is_writing, .may_block = true}, replies_,
-                            [this](Transaction& transaction) { run_queued_commands(transaction); });
+  run_transaction({.keys = keys, .is_writing = pending.is_writing},
+                  [this](Transaction& transaction) { run_queued_commands(transaction); });
 }
 
 void Session::run_queued_commands(Transaction& transaction) {
   const PendingTransaction& pending = transaction_.value();
-  for (const auto& [key, version] : pending.watched_versions) {
-    if (transaction.get_key(key).get_stored_version() != version) return replies_.add_null_array();
+  for (const auto& [key, state] : pending.watched_states) {
+    if (transaction.get_key(key).watch_state() != state) return replies_.add_null_array();
   }
   replies_.start_array(pending.commands.size());
   for (const QueuedCommand& queued : pending.commands) {

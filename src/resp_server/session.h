@@ -12,10 +12,11 @@ class Session {
  public:
   Session(ServerState& server, std::shared_ptr<const Credentials> credentials, ReplyBuffer& replies);
 
-  // Adds one reply and returns true. Without may_block, it can instead return false and have no effect.
-  bool execute_request(Arguments arguments, bool may_block);
-  // Answers a request that was not parsed, which also fails an open transaction.
-  void reject_request(std::string error);
+  // Adds one reply and returns true. It may block until deadline. Without one, it can return false and have no effect.
+  bool execute_request(Arguments arguments, std::optional<Clock::time_point> deadline);
+  // Answers a request that was not parsed, which also fails an open transaction. command_name is empty if it is
+  // unknown.
+  void reject_request(std::string error, std::string_view command_name);
 
   const RequestLimits& get_request_limits() const;
   bool is_authenticated() const { return is_authenticated_; }
@@ -40,7 +41,7 @@ class Session {
   struct PendingTransaction {
     explicit PendingTransaction(RequestMemory& request_memory) : memory(request_memory) {}
 
-    std::map<std::string, uint64_t> watched_versions;
+    std::map<std::string, WatchedState> watched_states;
     std::vector<QueuedCommand> commands;
     RequestMemory::Reservation memory;
     std::string first_key;
@@ -49,6 +50,9 @@ class Session {
     bool is_queueing = false;
     bool has_failed = false;
   };
+  // What WAIT reports. A write with an unknown outcome counts until a WAIT and then a successful write have followed
+  // it.
+  enum class WriteState : uint8_t { kReplicated, kUnknown, kReportedAsUnknown };
 
   static std::span<const Command> get_commands();
   bool is_queueing() const { return transaction_ && transaction_->is_queueing; }
@@ -58,6 +62,7 @@ class Session {
   void queue_command(const KeyCommand& command, Arguments arguments);
   void add_to_transaction(Arguments keys, Arguments stored_arguments);
   void run_queued_commands(Transaction& transaction);
+  void run_transaction(TransactionScope scope, const std::function<void(Transaction&)>& run_commands);
   void require_blocking() const;
 
   void run_watch(Arguments arguments);
@@ -86,7 +91,8 @@ class Session {
   const int64_t id_;
   bool is_authenticated_;
   bool has_ended_ = false;
-  bool may_block_ = false;
+  std::optional<Clock::time_point> deadline_;  // Of the running request, if it may block.
+  WriteState write_state_ = WriteState::kReplicated;
   int failed_authentication_count_ = 0;
   std::string client_name_;
   std::optional<PendingTransaction> transaction_;

@@ -137,7 +137,8 @@ void Session::run_scan(Arguments arguments) {
 // Both backups hold each acknowledged write.
 void Session::run_wait(Arguments arguments) {
   std::ranges::for_each(arguments.subspan(1), parse_integer);
-  replies_.add_integer(kBackupCount);
+  if (write_state_ == WriteState::kUnknown) write_state_ = WriteState::kReportedAsUnknown;
+  replies_.add_integer(write_state_ == WriteState::kReplicated ? kBackupCount : 0);
 }
 
 void Session::run_reset(Arguments /*arguments*/) {

@@ -1,8 +1,10 @@
 #include "resp_server/socket_stream.h"
 
+#include <linux/sockios.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -121,6 +123,12 @@ bool SocketStream::flush_records() {
   BIO_reset(output);
   sent_record_size_ = 0;
   return true;
+}
+
+size_t SocketStream::get_unacknowledged_size() const {
+  int size = 0;
+  ioctl(socket_.get(), SIOCOUTQ, &size);
+  return std::max(size - 1, 0);  // The FIN counts as a byte.
 }
 
 void SocketStream::end_output() {

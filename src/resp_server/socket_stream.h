@@ -39,6 +39,8 @@ class SocketStream {
   bool flush_records();
   // Ends the output. Later input is discarded without decryption.
   void end_output();
+  // After end_output, returns how many bytes the kernel holds that the peer has not received.
+  size_t get_unacknowledged_size() const;
 
  private:
   size_t receive_from_socket(std::span<char> destination);

@@ -8,15 +8,14 @@ namespace {
 // A key has changed since the attempt first read it.
 struct Conflict {};
 
-bool has_passed(Expiry expiry) { return expiry && *expiry <= Clock::now(); }
+// With less than this part of the timeout left, a write would probably end as kOutcomeUnknown, so none starts.
+constexpr int kMinWriteTimeDivisor = 4;
+
+bool has_passed(Expiry expiry) { return expiry && expiry->has_passed(); }
 
 bool is_cache_miss(const Outcome& outcome) { return outcome.get_status() == Status::kUnavailable; }
 
 }  // namespace
-
-std::chrono::nanoseconds get_time_to_live(Expiry expiry) {
-  return expiry ? std::max(*expiry - Clock::now(), Clock::duration(1)) : Clock::duration();
-}
 
 bool is_write_applied(const Outcome& outcome) {
   if (outcome.get_status() != Status::kVersionMismatch) check_read(outcome);
@@ -56,6 +55,16 @@ uint64_t KeyState::get_stored_version() {
   return stored_version_.value();
 }
 
+WatchedState KeyState::watch_state() {
+  is_watched_ = true;
+  if (get_stored_version() != 0) return {true, get_stored_version()};
+  if (absence_version_ == 0) {  // stat gives none.
+    value_.reset();
+    get_value();
+  }
+  return {false, absence_version_};
+}
+
 void KeyState::set_value(SharedBytes value, Expiry expiry) {
   set_value_keeping_expiry(std::move(value));
   set_expiry(expiry);
@@ -81,7 +90,7 @@ void KeyState::set_expiry(Expiry expiry) {
 bool KeyState::set_value_if_absent(SharedBytes value, Expiry expiry) {
   if (can_write_directly() && !has_passed(expiry)) {
     return is_write_applied(
-        transaction_.get_blocking_client().put(key_, value.text, {.if_absent = true, .ttl = get_time_to_live(expiry)}));
+        transaction_.run_write(key_, {.value = value.text, .expiry = expiry, .options = {.if_absent = true}}));
   }
   if (is_present()) return false;
   set_value(std::move(value), expiry);
@@ -90,15 +99,15 @@ bool KeyState::set_value_if_absent(SharedBytes value, Expiry expiry) {
 
 bool KeyState::set_expiry_if_present(Expiry expiry) {
   if (can_write_directly()) {
-    const Client& client = transaction_.get_blocking_client();
-    return is_write_applied(has_passed(expiry) ? client.remove(key_) : client.set_ttl(key_, get_time_to_live(expiry)));
+    if (has_passed(expiry)) return is_write_applied(transaction_.run_write(key_, {BlobWrite::Kind::kRemove}));
+    return is_write_applied(transaction_.run_write(key_, {.kind = BlobWrite::Kind::kSetExpiry, .expiry = expiry}));
   }
   if (!is_present()) return false;
   set_expiry(expiry);
   return true;
 }
 
-bool KeyState::remove_value() { return set_expiry_if_present(Clock::time_point::min()); }
+bool KeyState::remove_value() { return set_expiry_if_present(ExpiryTime()); }
 
 bool KeyState::can_write_directly() const { return transaction_.scope_.is_single_command && !stored_version_; }
 
@@ -116,11 +125,12 @@ void KeyState::load_info() {
   const Result<BlobInfo> info = transaction_.get_blocking_client().stat(key_, transaction_.get_remaining_time());
   accept_version(info ? Outcome(Status::kOk, info->version) : info.get_outcome());
   stored_size_ = info->size;
-  if (!expiry_) expiry_ = info->ttl.count() == 0 ? Expiry() : Clock::now() + info->ttl;
+  if (!expiry_) expiry_ = info->ttl.count() == 0 ? Expiry() : ExpiryTime{info->ttl};
 }
 
 void KeyState::accept_view(Result<View> view) {
   accept_version(view);
+  if (!view) absence_version_ = view.get_version();
   if (!value_) value_ = share_view(std::move(*view));
 }
 
@@ -134,22 +144,25 @@ void KeyState::accept_version(const Outcome& outcome) {
   expiry_.emplace();
 }
 
-Outcome KeyState::write_change(WriteOptions options) {
-  const Client& client = transaction_.get_blocking_client();
-  if (change_ == Change::kRemoval) return client.remove(key_, options);
-  const std::chrono::nanoseconds ttl = get_time_to_live(has_new_expiry_ ? expiry_.value() : Expiry());
-  if (change_ == Change::kExpiry) return client.set_ttl(key_, ttl, options);
-  options.ttl = ttl;
-  options.keep_ttl = !has_new_expiry_;
-  return client.put(key_, value_.value().text, options);
-}
-
 void KeyState::commit_change() {
   if (change_ == Change::kNone || (change_ == Change::kRemoval && stored_version_ == 0)) return;
-  // The write has its own timeout, because the rest of the transaction's could make it end as kOutcomeUnknown.
-  WriteOptions options{.if_absent = stored_version_ == 0};
-  if (!options.if_absent) options.if_version = stored_version_;
-  if (!is_write_applied(write_change(options)) && stored_version_) throw Conflict();
+  BlobWrite write{.options = {.if_absent = stored_version_ == 0}};
+  if (!write.options.if_absent) write.options.if_version = stored_version_;
+  // The owner remembers deletes only roughly. This attempt has read the same absence after its last refusal.
+  if (is_watched_) write.absence_version = std::max(absence_version_, transaction_.refused_version_);
+  if (change_ == Change::kRemoval) {
+    write.kind = BlobWrite::Kind::kRemove;
+  } else if (change_ == Change::kExpiry) {
+    write.kind = BlobWrite::Kind::kSetExpiry;
+  } else {
+    write.value = value_.value().text;
+    write.options.keep_ttl = !has_new_expiry_;
+  }
+  if (has_new_expiry_) write.expiry = expiry_.value();
+  const Outcome outcome = transaction_.run_write(key_, write);
+  if (is_write_applied(outcome) || !stored_version_) return;
+  transaction_.refused_version_ = outcome.get_version();
+  throw Conflict();
 }
 
 void Transaction::run_attempts(ServerState& server, const TransactionScope& scope, ReplyBuffer& replies,
@@ -171,6 +184,14 @@ void Transaction::run_attempts(ServerState& server, const TransactionScope& scop
       throw StoreError(Status::kTimeout, "the timeout expired while other clients kept changing the key");
     }
   }
+}
+
+Outcome Transaction::run_write(std::string_view key, BlobWrite write) const {
+  const Client& client = get_blocking_client();
+  write.options.timeout = get_remaining_time();
+  if (*write.options.timeout < server_.options.timeout / kMinWriteTimeDivisor)
+    throw StoreError(Status::kTimeout, "the command has waited for most of --timeout, so its write was not started");
+  return write_blob(client, key, write);
 }
 
 const Client& Transaction::get_blocking_client() const {
@@ -206,13 +227,13 @@ Result<View> Transaction::read_cached_value(std::string_view key) {
 }
 
 std::chrono::nanoseconds Transaction::get_remaining_time() const {
-  return std::max(deadline_ - Clock::now(), Clock::duration());
+  return std::max(scope_.deadline - Clock::now(), Clock::duration());
 }
 
 void Transaction::lock_written_key() {
   if (!scope_.is_writing || key_lock_) return;
   if (!scope_.may_block) throw WouldBlock();
-  key_lock_.emplace(server_.key_locks, scope_.keys.front(), deadline_);
+  key_lock_.emplace(server_.key_locks, scope_.keys.front(), scope_.deadline);
 }
 
 }  // namespace coblob::resp

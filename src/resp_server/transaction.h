@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 
+#include "resp_server/blob_writer.h"
 #include "resp_server/reply_buffer.h"
 #include "resp_server/server_state.h"
 
@@ -15,7 +16,16 @@ struct TransactionScope {
   std::span<const std::string_view> keys;  // May repeat. With is_writing, all are equal.
   bool is_writing = false;
   bool is_single_command = false;
-  bool may_block = false;  // Otherwise, anything but a cached read throws WouldBlock.
+  bool may_block = false;      // Otherwise, anything but a cached read throws WouldBlock.
+  Clock::time_point deadline;  // Only with may_block.
+};
+
+// What WATCH remembers of a key.
+struct WatchedState {
+  bool is_present = false;
+  uint64_t version = 0;  // An absence has one too, which a creation and a deletion raise.
+
+  friend bool operator==(const WatchedState&, const WatchedState&) = default;
 };
 
 class Transaction;
@@ -31,6 +41,8 @@ class KeyState {
   Expiry get_expiry();
   // Ignores the changes of the attempt. It is 0 for an absent key.
   uint64_t get_stored_version();
+  // Ignores the changes of the attempt. Afterwards, its write also conflicts with a creation that is deleted again.
+  WatchedState watch_state();
 
   // An expiry that has passed removes the key.
   void set_value(SharedBytes value, Expiry expiry);
@@ -50,12 +62,13 @@ class KeyState {
   void load_info();
   void accept_view(Result<View> view);
   void accept_version(const Outcome& outcome);
-  Outcome write_change(WriteOptions options);
   void commit_change();
 
   Transaction& transaction_;
   std::string_view key_;
   std::optional<uint64_t> stored_version_;  // Unset until the first read.
+  uint64_t absence_version_ = 0;            // Set by a read of the value that finds none.
+  bool is_watched_ = false;
   size_t stored_size_ = 0;
   Change change_ = Change::kNone;
   bool has_new_expiry_ = false;
@@ -72,14 +85,15 @@ class Transaction {
 
   // key is one of the scope.
   KeyState& get_key(std::string_view key) { return keys_.try_emplace(key, *this, key).first->second; }
-  // For a command that calls the client itself.
-  const Client& get_blocking_client() const;
+  // For a command that writes by itself. It sets the timeout.
+  Outcome run_write(std::string_view key, BlobWrite write) const;
 
  private:
   friend class KeyState;
 
   Transaction(ServerState& server, const TransactionScope& scope) : server_(server), scope_(scope) {}
 
+  const Client& get_blocking_client() const;
   void load_snapshot();
   Result<View> read_cached_value(std::string_view key);
   std::chrono::nanoseconds get_remaining_time() const;
@@ -87,13 +101,11 @@ class Transaction {
 
   ServerState& server_;
   const TransactionScope& scope_;
-  const Clock::time_point deadline_ = Clock::now() + server_.options.timeout;
   std::optional<KeyLocks::Guard> key_lock_;
   std::map<std::string_view, KeyState> keys_;
+  uint64_t refused_version_ = 0;  // The owner had ordered the writes up to this one when it refused the last attempt.
 };
 
-// Returns the ttl of WriteOptions.
-std::chrono::nanoseconds get_time_to_live(Expiry expiry);
 // Returns false if the condition of a write failed or its key was absent, and throws for other failures.
 bool is_write_applied(const Outcome& outcome);
 

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import coblob
 from support.gateway import ErrorReply, RespConnection, encode_request
 from support.polling import wait_until
 
@@ -262,3 +263,40 @@ def test_repeated_reads_do_not_reach_the_daemon(connection, key):
         return get_miss_count() == miss_count
 
     wait_until(has_only_hits, "80 reads without a miss")
+
+
+def test_watch_detects_a_key_that_is_created_and_deleted(shared_cluster, connection, key):
+    transaction = [["MULTI"], ["SET", key, "mine"], ["EXEC"]]
+    with coblob.connect(shared_cluster.get_socket(1)) as client:
+        assert connection.run_request("WATCH", key) == "OK"
+        client.put(key, b"other")
+        client.delete(key)
+        assert connection.run_pipeline(*transaction, ["GET", key])[-2:] == [None, None]
+
+        assert connection.run_request("WATCH", key) == "OK"
+        for index in range(3000):
+            client.put_async(f"{key}/{index}", b"")
+        client.flush()
+        client.delete_prefix(f"{key}/")
+        assert connection.run_pipeline(*transaction)[-1] == ["OK"]
+
+
+@pytest.mark.parametrize(
+    ("request_bytes", "is_aborted"),
+    [
+        (encode_request("WATCH", *["key"] * 100_000), True),
+        (b'watch "key"\r\n', True),
+        (b'GET "key"\r\n', False),
+    ],
+    ids=["long", "quoted", "other command"],
+)
+def test_refused_watch_aborts_the_next_transaction(connection, key, request_bytes, is_aborted):
+    connection.socket.sendall(request_bytes)
+    assert connection.read_reply().startswith("ERR")
+    assert connection.run_pipeline(["MULTI"], ["SET", key, 1], ["EXEC"], ["EXISTS", key])[-1] == (not is_aborted)
+
+
+@pytest.mark.parametrize("options", [["NX", "LT"], ["NX", "XX"], ["GT", "NX"], ["GT", "LT"]])
+def test_expire_refuses_conflicting_options(connection, key, options):
+    _, reply, ttl = connection.run_pipeline(["SET", key, 1], ["EXPIRE", key, 0, *options], ["TTL", key])
+    assert "not compatible" in reply and ttl == -1
