@@ -48,6 +48,8 @@ struct ReadOutcome {
 enum class WriteCondition : uint8_t {
   kNone,
   kIfVersion,
+  // With an expected_version, it also fails if the key may have been deleted after that. The failure then has the last
+  // version that the owner has ordered. Owners of release 0.5.0 omit this check.
   kIfAbsent,
   // The value is a dataset::HeadUpdate. The owner stores the result of applying it to the current value, if it applies.
   kDatasetUpdate,

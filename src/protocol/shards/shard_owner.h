@@ -9,6 +9,7 @@
 #include "protocol/coherence/directory_transfer.h"
 #include "protocol/replication/flush_tracker.h"
 #include "protocol/replication/replicator.h"
+#include "protocol/shards/recent_deletes.h"
 
 namespace coblob::protocol {
 
@@ -136,6 +137,7 @@ class ShardOwner {
   BackupLeaseGrantor backup_leases_{context_, router_, grantor_, shard_};
   absl::flat_hash_set<std::pair<NodeId, uint64_t>> open_requests_;  // Those of the log and of unconfirmed_replies_.
   absl::flat_hash_set<std::string> expiring_keys_;  // Those whose expiry this owner has ordered but not committed.
+  RecentDeletes recent_deletes_{std::max(get_last_version(), make_version(context_.map.get_record(shard_).term, 0))};
   std::deque<UnconfirmedReply> unconfirmed_replies_;
   std::map<std::pair<NodeId, uint64_t>, WaitingList> waiting_lists_;  // By sender and request ID.
 };
