@@ -19,6 +19,7 @@ import pytest
 import xxhash
 
 from support.commands import BINARY_DIRECTORY, SOURCE_DIRECTORY, require_root, run_coblob, run_command
+from support.policies import wait_for_exact_usage
 from support.polling import wait_until
 
 NOT_FOUND = 11
@@ -170,6 +171,22 @@ def test_time_to_live_counts_from_the_export(store, options):
     assert 7000 < store.client.stat(store.prefix + b"result").ttl < 8000
     store.run_cli("import", *options, "-", input=set_export_time(archive, time.time() + 2000))
     assert store.client.stat(store.prefix + b"lock").ttl < 1001  # A clock behind that of the export extends nothing.
+
+
+@pytest.mark.parametrize(("options", "exit_code"), [(["--if-absent"], 0), ([], 12)])
+def test_import_needs_no_room_for_a_key_that_it_keeps(start_cluster, options, exit_code):
+    cluster = start_cluster(node_count=3)
+    client = cluster.connect()
+    client.put("team/large", bytes(4 << 20))
+    client.put("team/small", b"1")
+    archive = cluster.run_cli(0, "export", "-o", "-").stdout
+    client.put("team/large", b"shrunk")
+    client.delete("team/small")
+    client.set_policy("team/", quota=1 << 20)
+    wait_for_exact_usage(client, "team/")
+    result = cluster.run_cli(0, "import", *options, "-", input=archive, check=False)
+    assert result.returncode == exit_code, result.stderr
+    assert client.get_many(["team/large", "team/small"]) == [b"shrunk", b"1"]
 
 
 def test_export_leaves_nothing_in_the_cache(start_cluster):

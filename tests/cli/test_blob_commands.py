@@ -1,5 +1,6 @@
 import json
 import os
+import signal
 import subprocess
 import uuid
 
@@ -181,6 +182,18 @@ def test_status(cluster):
     assert [str(os.getpid()), "1", f"{len(view) / (1 << 20):.1f}", "MiB"] in [row[:4] for row in rows]
     assert ["node4", cluster.get_node(4)["peer_address"]] in [row[:2] for row in rows]
     assert commands.get_output("accept-data-loss") == b"No shard is lost.\n"
+
+
+@pytest.mark.parametrize("options", [[], ["--yes"]])
+def test_acceptance_does_not_deny_a_loss_that_is_undecided(start_cluster, options):
+    """Without etcd, no node takes over the shards of the crashed one, or finds out whether they are lost."""
+    cluster = start_cluster(node_count=7)
+    cluster.signal_etcd(signal.SIGSTOP)
+    cluster.kill_nodes(6)
+    wait_until(lambda: (status := cluster.get_status())["leased_shard_count"] < status["shard_count"], "a lease to end")
+    result = cluster.run_cli(0, "accept-data-loss", *options, "--timeout=3", check=False, text=True)
+    cluster.signal_etcd(signal.SIGCONT)
+    assert result.returncode != 0 and "No shard is lost" not in result.stdout
 
 
 @pytest.mark.parametrize(

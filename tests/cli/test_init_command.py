@@ -55,6 +55,15 @@ def test_written_files_run_a_cluster(tmp_path, etcd_host_format):
         assert run_coblob("get", "key", "--socket", sockets[3]).stdout == b"value"
 
 
+def test_second_run_keeps_the_config_of_cache_only_nodes(tmp_path):
+    run_coblob("init", "--dir", tmp_path, *HOST_OPTIONS, "d.invalid", "--cache-config")
+    with (tmp_path / "cache" / "coblobd.toml").open("a") as file:
+        file.write('[[access]]\nprefix = "curves/"\n')
+    previous_files = read_files(tmp_path)
+    run_coblob("init", "--dir", tmp_path, "--node", "c.invalid", "--cache-config")
+    assert previous_files.items() < read_files(tmp_path).items()
+
+
 def test_second_run_adds_nodes_and_changes_no_file(tmp_path):
     directory = tmp_path / "output"
     (tmp_path / "hosts").write_bytes(b"\xef\xbb\xbfc.invalid\r\n\r\n2001:db8::1\r\n")

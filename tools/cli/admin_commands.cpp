@@ -72,12 +72,30 @@ void print_key_location(const Client& client, const LocateArguments& arguments) 
              location.at("is_cached") ? "yes" : "no");
 }
 
+// A shard without a lease may turn out to be lost, once its holders have loaded their files and answered.
+uint32_t count_unleased_shards(const nlohmann::json& status) {
+  return status.at("shard_count").get<uint32_t>() - status.at("leased_shard_count").get<uint32_t>();
+}
+
+[[noreturn]] void throw_undecided_shards(uint32_t shard_count) {
+  throw StatusError(
+      Status::kTimeout,
+      fmt::format(
+          "{} shards are not in service, and may turn out to be lost; see `coblob status`, and repeat the command",
+          shard_count));
+}
+
 void accept_data_loss(const ConnectionOptions& connection, bool is_confirmed) {
   const Client client = connect_client(connection);
+  auto deadline = std::chrono::steady_clock::now() + connection.client.timeout;
   if (!is_confirmed) {
-    const nlohmann::json status = run_admin_command(client, "status");
-    if (status.at("lost_shard_count") == 0 && status.at("awaited_nodes").empty())
-      return fmt::print("No shard is lost.\n");
+    nlohmann::json status = run_admin_command(client, "status");
+    while (status.at("lost_shard_count") == 0 && status.at("awaited_nodes").empty()) {
+      if (count_unleased_shards(status) == 0) return fmt::print("No shard is lost.\n");
+      if (std::chrono::steady_clock::now() > deadline) throw_undecided_shards(count_unleased_shards(status));
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      status = run_admin_command(client, "status");
+    }
     throw std::runtime_error(fmt::format(
         "{} shards are lost, and {} nodes that may have data are awaited; see `coblob status`. Shards "
         "recover if a node with their data returns. "
@@ -105,21 +123,17 @@ void accept_data_loss(const ConnectionOptions& connection, bool is_confirmed) {
   };
   const auto accept_losses = [&] { repeat_admin_command(request_acceptance, connection.client.timeout, pending_text); };
   accept_losses();
-  // The owner of another shard may still be asking its holders. A lost shard whose holder has just returned does not
-  // count as lost until then, so a shard without a lease is awaited briefly even if none is lost.
-  constexpr std::chrono::nanoseconds kHolderQueryTimeout = std::chrono::seconds(2);
-  const auto start_time = std::chrono::steady_clock::now();
-  while (std::chrono::steady_clock::now() - start_time <
-         (lost_shards.empty() ? kHolderQueryTimeout : connection.client.timeout)) {
+  deadline = std::chrono::steady_clock::now() + connection.client.timeout;
+  uint32_t unleased_count = 0;
+  while (true) {
     const nlohmann::json status = run_admin_command(client, "status_summary");
-    if (status.at("lost_shard_count") != 0) {
-      accept_losses();
-    } else if (status.at("leased_shard_count") == status.at("shard_count")) {
-      break;
-    }
+    const uint32_t lost_count = status.at("lost_shard_count");
+    if (lost_count != 0) accept_losses();
+    unleased_count = std::max(count_unleased_shards(status), lost_count);
+    if (unleased_count == 0 || std::chrono::steady_clock::now() > deadline) break;
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
   }
-  if (lost_shards.empty()) return fmt::print("No shard is lost.\n");
+  if (lost_shards.empty() && unleased_count == 0) return fmt::print("No shard is lost.\n");
   for (const uint32_t shard : lost_shards) {
     const auto sources = salvage_sources.value(std::to_string(shard), std::vector<std::string>());
     if (sources.empty()) {
@@ -132,6 +146,7 @@ void accept_data_loss(const ConnectionOptions& connection, bool is_confirmed) {
       fmt::print("Shard {}: salvaged from {:?}.\n", shard, fmt::join(sources, ", "));
     }
   }
+  if (unleased_count != 0) throw_undecided_shards(unleased_count);
   fmt::print("{} shards are back in service without their missing writes.\n", lost_shards.size());
 }
 

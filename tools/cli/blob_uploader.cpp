@@ -16,6 +16,10 @@ constexpr uint64_t kMaxPendingWriteSize = 32 << 20;
 constexpr uint64_t kResumeWriteCount = kMaxPendingWriteCount * 3 / 4;
 constexpr std::chrono::milliseconds kWriteRetryDelay{10};
 
+bool lacks_room(const Outcome& outcome) {
+  return outcome.get_status() == Status::kOutOfMemory || outcome.get_status() == Status::kQuotaExceeded;
+}
+
 }  // namespace
 
 BlobUploader::BlobUploader(const ConnectionOptions& connection, ExistingKeyPolicy policy)
@@ -81,7 +85,8 @@ void BlobUploader::handle_reply(const std::shared_ptr<Write>& write, const Outco
   const Lock lock(mutex_);
   --pending_.blob_count;
   pending_.size -= write->entry.size;
-  if (outcome.get_status() == Status::kResourceExhausted) {
+  if (outcome.get_status() == Status::kResourceExhausted ||
+      (lacks_room(outcome) && policy_ != ExistingKeyPolicy::kOverwrite)) {
     refused_writes_.push_back(write);
   } else {
     record_outcome(write, outcome);
@@ -125,7 +130,12 @@ void BlobUploader::repeat_write(const std::shared_ptr<Write>& write) {
   while (!has_expired(*write)) {
     const auto reply = std::make_shared<std::promise<Outcome>>();
     start_put(*write, [reply](const Outcome& outcome) { reply->set_value(outcome); });
-    const Outcome outcome = reply->get_future().get();
+    Outcome outcome = reply->get_future().get();
+    // The owner needs room for a value before it evaluates the condition, but an existing key is not written.
+    if (lacks_room(outcome) && policy_ != ExistingKeyPolicy::kOverwrite) {
+      if (const Result<BlobInfo> info = client_.stat(write->entry.key))
+        outcome = Outcome(Status::kVersionMismatch, info->version);
+    }
     const bool has_timed_out = std::chrono::steady_clock::now() - start_time >= timeout_;
     if (outcome.get_status() != Status::kResourceExhausted || has_timed_out) return record_outcome(write, outcome);
     std::this_thread::sleep_for(kWriteRetryDelay);

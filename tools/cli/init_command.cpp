@@ -195,6 +195,10 @@ toml::table read_shared_config(const std::string& path) {
 
 // All cache-only machines share these files, and each takes its host name as node.name.
 void write_cache_files(const InitArguments& arguments, toml::table config) {
+  const fs::path directory = arguments.directory / "cache";
+  if (fs::exists(directory / kNodeConfigFileName))
+    return fmt::print("Kept the files for cache-only nodes in {}; delete the config to get new seeds.\n",
+                      directory.string());
   std::set<std::string> addresses;
   for (const fs::directory_entry& entry : fs::directory_iterator(arguments.directory / "nodes")) {
     if (const fs::path path = entry.path() / kNodeConfigFileName; fs::exists(path))
@@ -205,7 +209,6 @@ void write_cache_files(const InitArguments& arguments, toml::table config) {
     *address = absl::StrReplaceAll(address->get(), {{kHostPlaceholder, "0.0.0.0"}});
   const std::string text = cluster::format_config(config);
   daemon::parse_config(fs::path("/etc/coblob") / kNodeConfigFileName, text);
-  const fs::path directory = arguments.directory / "cache";
   fs::create_directories(directory);
   if (!fs::exists(directory / cluster::kCertificateFileName))
     cluster::issue_certificate(arguments.directory, "coblob cache-only nodes", directory,
