@@ -56,7 +56,9 @@ class Checker {
   // Later writes to these keys may be evictable without saying so.
   void record_evictable_prefix(const std::string& prefix);
   void check_write(WriteRecord& write, const WriteOutcome& outcome);
-  void record_sync(TrueTime start_time) { last_sync_start_ = std::max(last_sync_start_, start_time); }
+  // For a successful sync. unreported_reset_count counts the resets between the connection of its client, or its last
+  // sync with kDataLost, and the answers of the owners.
+  void record_sync(TrueTime start_time, uint32_t unreported_reset_count);
   // Of the syncs that have succeeded.
   TrueTime get_last_sync_start() const { return last_sync_start_; }
   static Value make_value(const WriteRecord& write);
@@ -73,8 +75,11 @@ class Checker {
   // Repeats the last allow_loss of the keys of shard, whose copies were readable when the acceptance took effect in
   // epoch.
   void record_accepted_loss(ShardId shard, Epoch epoch);
-  // Records that the blobs of shard may have version, without a write.
+  // Records that the blobs of shard may have the salvaged versions of the epoch of version, without a write.
   void record_salvage(ShardId shard, Version version) { salvaged_versions_.emplace(shard, version); }
+  void record_reset() { ++reset_count_; }
+  // Of all shards.
+  uint32_t get_reset_count() const { return reset_count_; }
   // The checks that need the whole history.
   void check_histories() const;
 
@@ -112,6 +117,7 @@ class Checker {
   std::vector<NodeView> nodes_;  // Indexed by DaemonIndex.
   std::deque<WriteRecord> writes_;
   TrueTime last_sync_start_{};
+  uint32_t reset_count_ = 0;
   std::set<std::pair<ShardId, Version>> salvaged_versions_;
   std::map<std::pair<ShardId, Version>, uint32_t> write_ids_;
 };

@@ -13,6 +13,7 @@ bool Client::attach_or_fail(const Callback<Outcome>& callback) {
     return false;
   }
   daemon_ = daemon;
+  if (sync_history_id_ == 0) adopt_history(*daemon);
   return true;
 }
 
@@ -23,6 +24,11 @@ void Client::schedule_callback(const Callback<Outcome>& callback, const Outcome&
     context_.report_violation("false_data_lost", "an operation on h{} ended as data_lost without a fault", host_);
   }
   context_.scheduler.schedule_action(1us, [callback, outcome] { callback(outcome); });
+}
+
+void Client::adopt_history(DaemonProcess& daemon) {
+  sync_history_id_ = daemon.get_service().get_history_id();
+  sync_reset_count_ = cluster_.checker.get_reset_count();
 }
 
 void Client::read_key(const ClientRead& request, Callback<ReadOutcome> callback) {
@@ -99,13 +105,21 @@ void Client::sync_writes(Duration timeout, Callback<ListOutcome> callback) {
   if (!attach_or_fail(callback)) return;
   const NodeId node = daemon_->get_id();
   context_.write_trace("n{} client: sync starts", node);
-  daemon_->submit_list(
-      {.limit = 1, .timeout = timeout, .is_sync = {true}},
-      [this, node, start_time = context_.get_time(), callback = std::move(callback)](const ListOutcome& outcome) {
-        context_.write_trace("n{} client: sync ends as {}", node, get_status_name(outcome.status));
-        if (outcome.status == Status::kOk) cluster_.checker.record_sync(start_time);
-        schedule_callback(callback, outcome);
-      });
+  // An owner that runs now can answer before a later reset, and the reply can arrive after it.
+  const bool includes_later_resets = cluster_.get_running_daemons().empty();
+  const auto count_unreported_resets = [this, is_known = sync_history_id_ != 0, base_count = sync_reset_count_,
+                                        includes_later_resets, start_count = cluster_.checker.get_reset_count()] {
+    return is_known ? (includes_later_resets ? cluster_.checker.get_reset_count() : start_count) - base_count : 0;
+  };
+  daemon_->submit_list({.limit = 1, .timeout = timeout, .is_sync = {true}, .history_id = {sync_history_id_}},
+                       [this, daemon = daemon_, node, start_time = context_.get_time(), count_unreported_resets,
+                        callback = std::move(callback)](const ListOutcome& outcome) {
+                         context_.write_trace("n{} client: sync ends as {}", node, get_status_name(outcome.status));
+                         if (outcome.status == Status::kOk)
+                           cluster_.checker.record_sync(start_time, count_unreported_resets());
+                         if (outcome.status == Status::kDataLost) adopt_history(*daemon);
+                         schedule_callback(callback, outcome);
+                       });
 }
 
 void Client::update_policy(const std::string& prefix, const std::optional<Policy>& policy, Duration timeout,

@@ -32,12 +32,16 @@ class Client {
   bool attach_or_fail(const Callback<Outcome>& callback);
   template <typename Outcome>
   void schedule_callback(const Callback<Outcome>& callback, const Outcome& outcome);
+  // Makes later syncs compare with the history ID of daemon.
+  void adopt_history(DaemonProcess& daemon);
   void trace_read(NodeId node, const ClientRead& request, std::string_view result) const;
 
   Cluster& cluster_;
   Context& context_;
   HostIndex host_;
   DaemonProcess* daemon_ = nullptr;
+  HistoryId sync_history_id_ = 0;
+  uint32_t sync_reset_count_ = 0;  // Of the Checker, when sync_history_id_ was set.
 };
 
 // Receives the outcome of one operation of a Client, for code that runs outside the events of the simulation.

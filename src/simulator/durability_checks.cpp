@@ -11,16 +11,20 @@ std::map<KeyIndex, VersionFloor> find_durable_floors(Cluster& cluster, bool has_
   const Context& context = cluster.context;
   const std::deque<WriteRecord>& writes = cluster.checker.get_writes();
   std::map<ShardId, TrueTime> last_start_times;
+  std::map<ShardId, TrueTime> sync_start_times;
   for (const WriteRecord& write : writes) {
-    if (write.status == Status::kOk) last_start_times[context.get_shard(write.request.key)] = write.start_time;
+    const ShardId shard = context.get_shard(write.request.key);
+    if (write.status == Status::kOk) last_start_times[shard] = write.start_time;
+    if (write.request.is_durable && (write.status == Status::kVersionMismatch || write.status == Status::kNotFound))
+      sync_start_times[shard] = write.start_time;
   }
   std::map<ShardId, Version> durable_versions;
   for (const WriteRecord& write : writes) {
     const ShardId shard = context.get_shard(write.request.key);
     const bool exceeds_lag =
         has_all_disks && write.end_time + context.config.node.persistence.max_lag < last_start_times[shard];
-    const bool is_durable = write.status == Status::kOk && (write.request.is_durable || exceeds_lag ||
-                                                            write.end_time < cluster.checker.get_last_sync_start());
+    const bool is_synced = write.end_time < std::max(sync_start_times[shard], cluster.checker.get_last_sync_start());
+    const bool is_durable = write.status == Status::kOk && (write.request.is_durable || exceeds_lag || is_synced);
     durable_versions[shard] =
         std::max({durable_versions[shard], is_durable ? write.version : 0, write.salvaged_version});
   }

@@ -6,8 +6,9 @@
 namespace coblob::simulator {
 
 // Returns for each key the state that a salvage from the disks must keep, or replace by a newer one. It is that at the
-// newest write of its shard that was durable, synced or salvaged before. If has_all_disks, a write also counts if
-// another one was acknowledged that started over max_lag after its acknowledgement.
+// newest write of its shard that was durable, synced or salvaged before. The failed condition of a durable write syncs
+// its shard. If has_all_disks, a write also counts if another one was acknowledged that started over max_lag after its
+// acknowledgement.
 std::map<KeyIndex, VersionFloor> find_durable_floors(Cluster& cluster, bool has_all_disks);
 
 // Checks that each shard has a prefix of its writes after a salvage.

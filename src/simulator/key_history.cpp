@@ -48,10 +48,8 @@ void KeyHistory::truncate_history(VersionFloor retained) {
         if (state.write == write && is_salvaged_version(version)) write->salvaged_version = version;
       }
     }
-    if (write->status == Status::kOk && write->version >= first_lost_version) {
-      write->lost_acknowledged_version = write->version;
-    }
-    if (write->version >= first_lost_version) write->version = 0;
+    if (write->version != 0 && write->version >= first_lost_version)
+      write->lost_version = std::exchange(write->version, 0);
     if (write->has_version()) continue;
     if (write->status == Status::kOk) write->status = Status::kOutcomeUnknown;
     // The state that met the condition may be lost.
@@ -115,11 +113,9 @@ bool KeyHistory::can_explain_version(const WriteRecord& write, Version version, 
   const auto entry = states_.find(version);
   const TrueTime deadline = entry->second.first_observed;
   if (write.start_time > deadline) return false;
-  // No client retries an acknowledged write, so only a salvage gives it another version.
-  if (write.lost_acknowledged_version != 0) {
-    return version == write.lost_acknowledged_version ||
-           (is_salvaged_version(version) && version > write.lost_acknowledged_version);
-  }
+  // A write takes effect at most once, so only a salvage gives it another version.
+  if (write.lost_version != 0)
+    return version == write.lost_version || (is_salvaged_version(version) && version > write.lost_version);
   const WriteCondition condition = get_condition(write, version);
   if (condition == WriteCondition::kIfVersion) {
     if (entry == states_.begin()) return false;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/operations.h"
+#include "protocol/replication/salvaged_versions.h"
 #include "simulator/context.h"
 
 namespace coblob::simulator {
@@ -48,9 +49,9 @@ struct WriteRecord {
   TrueTime start_time{};
   OperationStart start;
   Status status = Status::kOutcomeUnknown;
-  Version version = 0;                    // Nonzero once the write was acknowledged or its value was read.
-  Version salvaged_version = 0;           // Nonzero once its value was read with the version of a salvage.
-  Version lost_acknowledged_version = 0;  // The acknowledged version, once truncate_history has cleared `version`.
+  Version version = 0;           // Nonzero once the write was acknowledged or its value was read.
+  Version salvaged_version = 0;  // Nonzero once its value was read with the version of a salvage.
+  Version lost_version = 0;      // The value of `version` that truncate_history has cleared.
   TrueTime end_time{};
   bool may_be_evicted = false;
   WriteRecord* ttl_change = nullptr;  // The only write that can give the same value a later version.
@@ -58,8 +59,11 @@ struct WriteRecord {
   bool has_version() const { return version != 0 || salvaged_version != 0; }
 };
 
-// A salvage gives all its blobs the version with sequence number 0, which no write has.
-constexpr bool is_salvaged_version(Version version) { return version != 0 && (version & kMaxVersionSequence) == 0; }
+// A salvage gives its blobs sequence numbers that no write has.
+constexpr bool is_salvaged_version(Version version) {
+  const uint64_t sequence = version & kMaxVersionSequence;
+  return version != 0 && (sequence == 0 || sequence >= protocol::SalvagedVersions::kFirstSequence);
+}
 
 // All that clients learned about one key. Versions give the order, so no search for a linearization is needed: each
 // change between two observed states must be explained by a write with an unknown outcome, an expiry, an eviction or

@@ -207,6 +207,7 @@ void LogMonitor::apply_shard_record(const protocol::ShardUpdate& update) {
     check_accepted_loss(assignment.update);
     cluster_.checker.record_accepted_loss(shard, record.epoch);
   }
+  if (record.reset_epoch == record.epoch && record.epoch != kFirstEpoch) cluster_.checker.record_reset();
   if (record.is_loss_accepted && record.reset_epoch == record.epoch)
     cluster_.checker.record_salvage(shard, make_version(record.epoch, 0));
   if (record.term == record.epoch) {

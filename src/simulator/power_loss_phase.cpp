@@ -10,7 +10,9 @@ void PowerLossPhase::run_power_losses() {
   cut_power();
   if (may_destroy_disks) destroy_disks();
   injector_.stop_faults();
+  const std::vector<ChildDaemon*> isolated_children = start_syncs_on_isolated_children();
   recover_cluster();
+  for (ChildDaemon* child : isolated_children) child->isolation_end = context_.get_time();
   if (context_.get_violation() || random_.draw_bool(0.5)) return;
   write_keys();
   cut_power();
@@ -27,6 +29,20 @@ void PowerLossPhase::cut_power() {
     cluster_.get_disk(host).log.lose_power(random_);
     has_saved_files_ = has_saved_files_ || cluster_.has_saved_file(host);
   }
+}
+
+// A child that reaches a parent during the recovery gets data_lost before the loss is accepted.
+std::vector<ChildDaemon*> PowerLossPhase::start_syncs_on_isolated_children() {
+  constexpr Duration kTimeout = 1h;
+  std::vector<ChildDaemon*> children;
+  for (const HostIndex host : cluster_.get_child_hosts()) {
+    ChildDaemon* child = cluster_.find_latest_child(host);
+    if (!child->is_running() || random_.draw_bool(0.5)) continue;
+    child->isolation_end = context_.get_time() + kTimeout;
+    clients_.emplace_back(cluster_, host).sync_writes(kTimeout, [](const ListOutcome& /*outcome*/) {});
+    children.push_back(child);
+  }
+  return children;
 }
 
 // Each shard has three counted members.

@@ -19,6 +19,8 @@ class PowerLossPhase {
  private:
   void cut_power();
   void destroy_disks();
+  // Returns those children.
+  std::vector<ChildDaemon*> start_syncs_on_isolated_children();
   void recover_cluster();
   void write_keys();
   bool are_losses_known();

@@ -6,6 +6,7 @@ namespace coblob::simulator {
 namespace {
 
 constexpr uint32_t kMaxPendingOperationsPerWorker = 3;
+constexpr Duration kLongWriteTimeout = 1h;
 
 }  // namespace
 
@@ -26,6 +27,18 @@ void Workload::start_workers() {
 
 bool Workload::is_idle() const {
   return std::ranges::all_of(workers_, [](const Worker& worker) { return worker.pending_count == 0; });
+}
+
+void Workload::finish_workers() {
+  if (!context_.poll_until([this] { return std::ranges::none_of(workers_, &Worker::has_long_write); },
+                           5 * kDefaultTimeout))
+    context_.report_violation("no_progress", "a write with a long timeout is still pending without faults");
+  if (!context_.config.node.persistence.is_enabled || cluster_.checker.get_reset_count() == 0) return;
+  for (Worker& worker : workers_) {
+    ++worker.pending_count;
+    worker.client.sync_writes(kDefaultTimeout, [&worker](const ListOutcome& /*outcome*/) { --worker.pending_count; });
+  }
+  context_.poll_until([this] { return is_idle(); }, 2 * kDefaultTimeout);
 }
 
 void Workload::schedule_operation(Worker& worker) {
@@ -128,6 +141,15 @@ void Workload::start_write(Worker& worker, OperationKind kind) {
   } else if (const double probability = context_.config.evictability_probability;
              probability > 0 && request.value_size && random_.draw_bool(probability)) {
     request.is_evictable = random_.draw_bool(0.7);
+  }
+  // A parent does not stop while a write of its child is pending.
+  const bool is_storage_host = worker.client.get_host() < context_.config.max_host_count;
+  if (context_.config.profile == Profile::kExcessCrashes && is_storage_host && request.timeout == kDefaultTimeout &&
+      !std::exchange(worker.has_long_write, true)) {
+    --worker.pending_count;
+    request.timeout = kLongWriteTimeout;
+    return worker.client.write_key(request,
+                                   [&worker](const WriteOutcome& /*outcome*/) { worker.has_long_write = false; });
   }
   worker.client.write_key(request, make_callback<WriteOutcome>(worker, request.key, request.timeout));
 }

@@ -20,6 +20,8 @@ class Workload {
   void start_workers();
   void stop_workers() { is_stopped_ = true; }
   bool is_idle() const;
+  // Call it when the cluster is healthy. Awaits the long writes, and lets each worker sync after an accepted loss.
+  void finish_workers();
   // Call it when the cluster is healthy and idle.
   void check_subscriptions();
   // The same. It then deletes the policies.
@@ -30,6 +32,7 @@ class Workload {
   struct Worker {
     Client client;
     uint32_t pending_count = 0;
+    bool has_long_write = false;  // It can span an accepted loss, and is not part of pending_count.
     std::shared_ptr<Subscriber> subscriber;
   };
 

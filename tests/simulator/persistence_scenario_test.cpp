@@ -399,6 +399,122 @@ TEST_F(PersistenceScenario, RetryAfterASalvageGetsTheFirstResult) {
   finish_write(write);
 }
 
+TEST_F(PersistenceScenario, RetryAfterASalvageDoesNotRepeatALostWrite) {
+  start_cluster();
+  const uint32_t durable_write = store_value(kDurablePut);
+  stall_disks(get_members());
+  MessageHold& replies = hold_messages<protocol::WriteReply>(kAnyNode, writer_);
+  const Future<WriteOutcome> write = start_write(writer_, {.timeout = 50s});
+  read_version(reader_);
+  for (const NodeId node : get_members()) cluster_->crash_daemon(get_daemon(node), CrashKind::kHost);
+  replies.stop_holding();
+  start_stopped_hosts(*cluster_);
+  accept_loss();
+  EXPECT_EQ(write.wait_for_outcome().status, Status::kOutcomeUnknown);
+  expect_value(durable_write);
+}
+
+TEST_F(PersistenceScenario, SyncReportsAnEarlierAcceptedLossOnce) {
+  start_cluster();
+  Client client(*cluster_, get_daemon(writer_).get_host());
+  const auto sync_writes = [&] {
+    const Future<ListOutcome> future(cluster_->context);
+    client.sync_writes(kDefaultTimeout, future.get_callback());
+    return future.wait_for_outcome().status;
+  };
+  EXPECT_EQ(sync_writes(), Status::kOk);
+  stall_disks(get_members());
+  recover_from_power_loss();
+  EXPECT_EQ(sync_writes(), Status::kDataLost);
+  EXPECT_EQ(sync_writes(), Status::kOk);
+}
+
+// A worker of release 0.5.0 sends no history ID.
+TEST_F(PersistenceScenario, SyncWithoutAHistoryIdFailsAcrossAnAcceptedLoss) {
+  config_.child_count = 1;
+  start_cluster();
+  ChildDaemon& child = cluster_->start_child(config_.max_host_count);
+  stall_disks(get_members());
+  ASSERT_TRUE(child.get_cache().has_lease(kShard));
+  child.isolation_end = get_time() + 1h;
+  MessageHold& requests = hold_messages<protocol::SyncRequest>(writer_, kAnyNode);
+  const std::array syncs{Future<ListOutcome>(cluster_->context), Future<ListOutcome>(cluster_->context)};
+  const ListOperation operation{.limit = 1, .timeout = 1h, .is_sync = {true}};
+  child.submit_list(operation, syncs[0].get_callback());
+  get_daemon(writer_).submit_list(operation, syncs[1].get_callback());
+  for (const NodeId node : get_members()) restart_node(node);
+  accept_loss();
+  child.isolation_end = get_time();
+  requests.stop_holding();
+  for (const Future<ListOutcome>& sync : syncs) EXPECT_EQ(sync.wait_for_outcome().status, Status::kDataLost);
+}
+
+TEST_F(PersistenceScenario, FailedConditionOfADurableWriteWaitsForTheDisks) {
+  start_cluster();
+  stall_disks(get_members(), 2s);
+  const uint32_t put = store_value();
+  const ClientWrite request{.condition = WriteCondition::kIfAbsent, .is_durable = true};
+  EXPECT_EQ(start_write(writer_, request).wait_for_outcome().status, Status::kVersionMismatch);
+  recover_from_power_loss();
+  expect_value(put);
+}
+
+TEST_F(PersistenceScenario, InheritedFailedConditionOfADurableWriteWaitsForTheDisks) {
+  start_cluster();
+  stall_disks(get_members(), 2s);
+  const uint32_t put = store_value();
+  MessageHold& replies = hold_messages<protocol::AppendReply>(kAnyNode, owner_);
+  const Future<WriteOutcome> write = start_write(writer_, {.condition = WriteCondition::kIfAbsent, .is_durable = true});
+  change_members({first_backup_, owner_, second_backup_});
+  replies.stop_holding();
+  EXPECT_EQ(write.wait_for_outcome().status, Status::kVersionMismatch);
+  recover_from_power_loss();
+  expect_value(put);
+}
+
+TEST_F(PersistenceScenario, SecondRecoveryWithoutAWriteReportsTheSameWriteTime) {
+  start_cluster();
+  store_value(kDurablePut);
+  recover_from_power_loss();
+  const WallTime write_time = get_record().salvaged_write_time;
+  wait_until([this] { return get_record().is_fully_replicated(); });
+  recover_from_power_loss();
+  EXPECT_EQ(get_record().salvaged_write_time, write_time);
+  store_value(kDurablePut);
+  recover_from_power_loss();
+  EXPECT_GT(get_record().salvaged_write_time, write_time);
+}
+
+TEST_F(PersistenceScenario, RestartedMemberCopiesNoSalvagedValue) {
+  config_.initial_host_count = config_.node.expected_node_count = 5;
+  start_cluster();
+  const uint32_t put = store_value();
+  store_value({.key = 1, .is_durable = true, .is_evictable = true});
+  recover_from_power_loss();
+  wait_until([this] { return get_record().is_fully_replicated(); });
+  const protocol::NodeSet members(get_record().get_nodes());
+  std::vector<NodeId> other_nodes;
+  for (const Daemon* daemon : cluster_->get_running_daemons()) {
+    if (!members.contains(daemon->get_id())) other_nodes.push_back(daemon->get_id());
+  }
+  refuse_spare_requests(other_nodes);
+  std::vector<bool> has_values;
+  hold_matching_messages([&](const RoutedMessage& routed) {
+    if (const auto* page = std::get_if<protocol::BackfillPage>(&routed.message)) {
+      for (const protocol::BlobState& blob : page->blobs) has_values.push_back(blob.payload.is_present());
+    }
+    return false;
+  });
+  const NodeId backup = get_record().members.back().node;
+  stall_disks({backup});
+  cluster_->crash_daemon(get_daemon(backup), CrashKind::kHost);
+  const NodeId successor = start_successor(backup);
+  wait_until([&] { return get_record().is_fully_replicated() && get_record().has_member(successor); });
+  EXPECT_EQ(has_values, std::vector({false, false, true}));  // The last is kFillerKey.
+  change_members({successor, get_record().members[0].node, get_record().members[1].node});
+  expect_value(put);
+}
+
 TEST_F(PersistenceScenario, TimeToLiveCountsTheDowntime) {
   start_cluster();
   store_value({.key = 1, .time_to_live = 100s, .is_durable = true});
