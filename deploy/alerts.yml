@@ -11,7 +11,12 @@ groups:
           summary: "{{ $value }} shards have no complete replica and answer data_lost."
 
       - alert: CoblobAwaitedNodes
-        expr: min by (job) (coblob_awaited_nodes) > 0
+        # A node that is starting or cut off reaches fewer nodes than the others, and its count is ignored.
+        expr: |
+          min by (job) (
+            coblob_awaited_nodes
+            unless coblob_responsive_nodes < on (job) group_left max by (job) (coblob_responsive_nodes)
+          ) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -50,7 +55,6 @@ groups:
           summary: The disk of this node's log is full, failing or stalled, so its shards have fewer copies on disk.
 
       - alert: CoblobUnderReplicated
-        # A node that is starting or cut off reaches fewer nodes than the others, and its count is ignored.
         expr: |
           min by (job) (
             coblob_under_replicated_shards
@@ -113,11 +117,22 @@ groups:
 
       - alert: CoblobVotersMissing
         # A majority expels a silent voter within seconds, unless etcd is down or only three voters are left.
-        expr: min by (job) (coblob_missing_voters) > 0
+        expr: |
+          min by (job) (
+            coblob_missing_voters
+            unless coblob_responsive_nodes < on (job) group_left max by (job) (coblob_responsive_nodes)
+          ) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} voters are missing, so fewer further failures end the quorum. coblob status names them."
+
+      - alert: CoblobPersistenceMixed
+        expr: max by (job) (coblob_persistence_mismatched_nodes) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes lack persistence.enabled, which the others have. coblob status names them."
 
       - alert: CoblobReadsSlow
         expr: sum by (job) (rate(coblob_slow_reads_total[2m])) > 0

@@ -345,9 +345,9 @@ HttpResponse Daemon::handle_http_request(std::string_view path) {
     return {503,
             fmt::format("starting: {}\n", alarm_monitor_.has_space_alarm() ? kSpaceAlarmText : "waiting for etcd")};
   if (path == "/metrics") return {200, format_metrics(take_snapshot(StatusDetail::kSummary)), kMetricsContentType};
-  const std::optional<std::string> failure =
-      find_readiness_failure(node_->get_status(read_clock(), StatusDetail::kSummary), config_.node, get_problems());
-  return {failure ? 503U : 200U, failure.value_or("ready") + "\n"};
+  const protocol::NodeStatus status = node_->get_status(read_clock(), StatusDetail::kSummary);
+  const std::optional<std::string> failure = find_readiness_failure(status, config_.node, get_problems());
+  return {failure ? 503U : 200U, failure.value_or(describe_readiness(status)) + "\n"};
 }
 
 }  // namespace coblob::daemon

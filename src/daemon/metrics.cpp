@@ -182,7 +182,7 @@ std::string format_metrics(const Snapshot& snapshot) {
   add_message_family(families, snapshot.node.sent_message_counts, static_cast<protocol::Message*>(nullptr));
   add_histogram(families, "control_batch_duration_seconds",
                 "Time that the control thread spends on one batch of events.", snapshot.batch_durations);
-  for (const Measurement& measurement : list_measurements(snapshot, snapshot.config.role)) {
+  for (const Measurement& measurement : list_known_measurements(snapshot)) {
     add_sample(add_family(families, measurement.metric_name, measurement.description), measurement.value);
   }
   return prometheus::TextSerializer().Serialize(families);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "daemon/alarm_monitor.h"
+#include "protocol/quorum/newest_records.h"
 
 namespace coblob::daemon {
 namespace {
@@ -11,12 +12,8 @@ using protocol::NodePhase;
 using protocol::NodeStatus;
 using protocol::PeerStatus;
 
-std::vector<Measurement> measure_node_state(const NodeStatus& status, const protocol::NodeConfig& config) {
-  const auto position = std::ranges::find(status.nodes, config.id, &PeerStatus::id);
-  const PeerStatus local = position == status.nodes.end() ? PeerStatus() : *position;
+std::vector<Measurement> measure_cluster_state(const NodeStatus& status) {
   return {
-      {"/node_count", "nodes", status.node_count, "Nodes in the cluster."},
-      {"/responsive_node_count", "responsive_nodes", status.responsive_node_count, "Nodes that respond."},
       {"/under_replicated_shard_count", "under_replicated_shards", status.under_replicated_shard_count,
        "Shards in the cluster with fewer than three complete replicas."},
       {"/lost_shard_count", "lost_shards", status.lost_shard_count, "Shards in the cluster that answer data_lost."},
@@ -32,10 +29,23 @@ std::vector<Measurement> measure_node_state(const NodeStatus& status, const prot
        "Free replica memory of the fullest node."},
       {"/capacity/writable_bytes", "cluster_writable_bytes", status.writable_bytes,
        "Size of the further blobs that fit until the first node is full."},
-      {"/cluster_version", "cluster_version", status.cluster_version,
-       "The version of the messages and files that the nodes use."},
       {"/awaited_node_count", "awaited_nodes", status.awaited_nodes.size(),
        "Silent or stopped nodes that may have the only copy of some data."},
+      {"/unlogged_shard_count", "unlogged_shards", status.unlogged_shard_count,
+       "Shards in the cluster that refuse writes until a disk has them."},
+      {"/persistence/mismatched_node_count", "persistence_mismatched_nodes", status.nodes_without_persistence.size(),
+       "Nodes without persistence, if others have it."},
+  };
+}
+
+std::vector<Measurement> measure_node_state(const NodeStatus& status, const protocol::NodeConfig& config) {
+  const auto position = std::ranges::find(status.nodes, config.id, &PeerStatus::id);
+  const PeerStatus local = position == status.nodes.end() ? PeerStatus() : *position;
+  return {
+      {"/node_count", "nodes", status.node_count, "Nodes in the cluster."},
+      {"/responsive_node_count", "responsive_nodes", status.responsive_node_count, "Nodes that respond."},
+      {"/cluster_version", "cluster_version", status.cluster_version,
+       "The version of the messages and files that the nodes use."},
       {"/record_problem_count", "record_problems", status.record_problem.empty() ? 0U : 1U,
        "1 if etcd has lost records or has an unreadable one."},
       {"/owned_shard_count", "owned_shards", local.owned_shard_count, "Shards that this node owns."},
@@ -228,6 +238,10 @@ std::vector<std::string> list_readiness_failures(const NodeStatus& status, const
     causes.push_back(
         fmt::format("{} shards refuse writes, because they have no third member", status.read_only_shard_count));
   }
+  if (status.unlogged_shard_count > 0) {
+    causes.push_back(fmt::format("{} shards refuse writes, because no working disk has their checkpoint",
+                                 status.unlogged_shard_count));
+  }
   if (!status.persistence.failure.empty()) causes.push_back("cannot write the disk log: " + status.persistence.failure);
   if (problems.has_etcd_space_alarm) causes.emplace_back(kSpaceAlarmText);
   if (status.phase == NodePhase::kServing && !problems.last_record_failure.empty())
@@ -235,9 +249,7 @@ std::vector<std::string> list_readiness_failures(const NodeStatus& status, const
   return causes;
 }
 
-}  // namespace
-
-std::vector<Measurement> list_measurements(const Snapshot& snapshot, NodeRole role) {
+std::vector<Measurement> collect_measurements(const Snapshot& snapshot, NodeRole role, bool includes_cluster_state) {
   std::vector<Measurement> measurements = {
       {"/etcd_failure_count", "etcd_failures_total", snapshot.etcd_failure_count, "Requests to etcd that failed."}};
   for (const auto& group :
@@ -250,7 +262,18 @@ std::vector<Measurement> list_measurements(const Snapshot& snapshot, NodeRole ro
   for (const auto& group : {measure_node_state(snapshot.node, snapshot.config.node),
                             measure_quorum(snapshot.node.quorum), measure_persistence(snapshot.node.persistence)})
     measurements.insert(measurements.end(), group.begin(), group.end());
+  if (includes_cluster_state) std::ranges::copy(measure_cluster_state(snapshot.node), std::back_inserter(measurements));
   return measurements;
+}
+
+}  // namespace
+
+std::vector<Measurement> list_measurements(const Snapshot& snapshot) {
+  return collect_measurements(snapshot, NodeRole::kStorage, /*includes_cluster_state=*/true);
+}
+
+std::vector<Measurement> list_known_measurements(const Snapshot& snapshot) {
+  return collect_measurements(snapshot, snapshot.config.role, snapshot.node.is_cluster_state_known);
 }
 
 std::vector<MemoryBudget> list_memory_budgets(const Snapshot& snapshot) {
@@ -293,6 +316,12 @@ std::optional<std::string> find_readiness_failure(const NodeStatus& status, cons
   }
   if (status.unconnected_peer_count == 0) return std::nullopt;
   return fmt::format("this node is still connecting to {} peers", status.unconnected_peer_count);
+}
+
+std::string describe_readiness(const NodeStatus& status) {
+  if (status.nodes_without_persistence.empty()) return "ready";
+  return "ready, but persistence.enabled is false on only some nodes: " +
+         protocol::format_node_names(status.nodes_without_persistence);
 }
 
 std::string describe_stop_consequence(const DaemonProblems& problems, bool is_safe_to_stop,

@@ -54,8 +54,9 @@ struct MemoryBudget {
   uint64_t limit_bytes;
 };
 
-// NodeRole::kCache omits what such a node cannot know, because its zeros would hide the alerts about the cluster.
-std::vector<Measurement> list_measurements(const Snapshot& snapshot, NodeRole role = NodeRole::kStorage);
+std::vector<Measurement> list_measurements(const Snapshot& snapshot);
+// Omits what the node cannot know, because its zeros would hide the alerts about the cluster.
+std::vector<Measurement> list_known_measurements(const Snapshot& snapshot);
 std::vector<MemoryBudget> list_memory_budgets(const Snapshot& snapshot);
 
 const char* get_role_name(NodeRole role);
@@ -63,6 +64,8 @@ const char* get_phase_name(protocol::NodePhase phase);
 // Returns nullopt if the node is ready.
 std::optional<std::string> find_readiness_failure(const protocol::NodeStatus& status,
                                                   const protocol::NodeConfig& config, const DaemonProblems& problems);
+// Returns the body of /ready for status 200. It names the nodes whose settings differ, as in a rolling restart.
+std::string describe_readiness(const protocol::NodeStatus& status);
 // Returns an empty string if stopping the node affects nobody.
 std::string describe_stop_consequence(const DaemonProblems& problems, bool is_safe_to_stop,
                                       const std::string& consequence);

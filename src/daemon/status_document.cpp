@@ -42,6 +42,7 @@ Json describe_summary(const Snapshot& snapshot) {
                   {"phase", get_phase_name(snapshot.node.phase)},
                   {"is_ready", !readiness_failure},
                   {"readiness_failure", readiness_failure.value_or("")},
+                  {"is_cluster_state_known", snapshot.node.is_cluster_state_known},
                   {"is_safe_to_stop", snapshot.node.is_safe_to_stop},
                   {"stop_consequence", describe_stop_consequence(snapshot.problems, snapshot.node.is_safe_to_stop,
                                                                  snapshot.node.stop_consequence)},
@@ -183,6 +184,7 @@ std::string format_status_document(const Snapshot& snapshot) {
   append_array(document, "children", snapshot.node.children);
   append_array(document, "awaited_nodes", snapshot.node.awaited_nodes);
   append_array(document, "missing_voters", snapshot.node.quorum.missing_voters);
+  append_array(document, "nodes_without_persistence", snapshot.node.nodes_without_persistence);
   append_array(document, "shards", snapshot.node.shards);
   return document;
 }

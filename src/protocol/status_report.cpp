@@ -19,14 +19,10 @@ std::vector<PeerStatus> describe_nodes(const Context& context, const NodeSet& no
   return peers;
 }
 
-void scan_shards(const Context& context, StatusDetail detail, NodeStatus& status) {
+void describe_shards(const Context& context, NodeStatus& status) {
   for (const auto& [id, revision, record] : context.map.get_shards()) {
     const bool lacks_replicas = context.holders.is_under_replicated(record);
     const bool is_lost = lacks_replicas ? context.holders.is_lost(record) : record.is_lost;
-    status.under_replicated_shard_count += lacks_replicas ? 1 : 0;
-    status.lost_shard_count += is_lost ? 1 : 0;
-    status.read_only_shard_count += record.members.size() < kReplicaCount ? 1 : 0;
-    if (detail != StatusDetail::kFull) continue;
     NodeSet holders;
     for (const NodeId holder : record.get_data_holders()) {
       const bool is_gone = lacks_replicas && !context.holders.may_have_data(holder);
@@ -35,7 +31,6 @@ void scan_shards(const Context& context, StatusDetail detail, NodeStatus& status
     status.shards.push_back({record.epoch, record.get_nodes(), lacks_replicas, is_lost, holders.to_vector(),
                              record.salvage_sources, record.salvaged_write_time});
   }
-  status.awaited_nodes = find_awaited_nodes(context);
 }
 
 // Keys cannot avoid the shards of any node, so the free memory of the others helps only until the first node is full.
@@ -128,10 +123,17 @@ NodeStatus build_status_report(const Context& context, ShardTable& table, const 
   status.writable_bytes = estimate_writable_bytes(context);
 
   // Every hot write waits for this thread, so a summary of a healthy cluster does not scan the shards.
-  if (detail == StatusDetail::kFull || map.has_degraded_records() ||
-      !responsive_nodes.contains_all(map.get_members())) {
-    scan_shards(context, detail, status);
-  }
+  const ShardFaultCounts faults = context.holders.count_faults();
+  status.is_cluster_state_known = context.has_joined;
+  status.under_replicated_shard_count = faults.under_replicated_count;
+  status.lost_shard_count = faults.lost_count;
+  status.read_only_shard_count = faults.read_only_count;
+  status.unlogged_shard_count = context.health.get_unlogged_shard_count();
+  const NodeSet mismatched_nodes = context.health.get_disk_logs().find_mismatched_nodes(map.get_roster());
+  status.nodes_without_persistence = get_node_names(context.log, mismatched_nodes);
+  if (detail == StatusDetail::kFull) describe_shards(context, status);
+  if (detail == StatusDetail::kFull || context.holders.may_have_faults())
+    status.awaited_nodes = find_awaited_nodes(context);
   for (const auto& [id, shard] : table.get_shards()) {
     if (const Replica* replica = shard.get_replica()) status.replica_blob_count += replica->get_blob_count();
     if (const OwnerHandle owner = shard.borrow_owner()) {

@@ -13,6 +13,7 @@
 #include "simulator/operator_error_phase.h"
 #include "simulator/power_loss_phase.h"
 #include "simulator/recovery_checks.h"
+#include "simulator/redundancy_monitor.h"
 #include "simulator/upgrade_operator.h"
 #include "simulator/workload.h"
 
@@ -36,6 +37,7 @@ class Simulation {
     start_isolation_monitor(cluster_);
     start_lapse_monitor(cluster_);
     start_domain_monitor(cluster_);
+    start_redundancy_monitor(cluster_);
     if (!config.has_startup_faults) recovery_.wait_for_full_replication();
     context_.rates = config.rates;
     upgrade_.start_upgrade();

@@ -157,6 +157,16 @@ void draw_persistence(Random& random, SimulationConfig& config) {
   if (random.draw_bool(0.2)) config.node.persistence.max_queue_bytes = 4000;
 }
 
+// A power loss would take the shards without a disk, and a node that leaves could find no spare with one.
+void draw_mixed_persistence(Random& random, SimulationConfig& config) {
+  draw_persistence(random, config);
+  config.has_power_loss = false;
+  std::erase(config.fault_kinds, FaultKind::kLeave);
+  for (HostIndex host = 0; host < config.max_host_count; ++host) {
+    if (random.draw_bool(0.3)) config.hosts_without_persistence.push_back(host);
+  }
+}
+
 void draw_policies(Random& random, SimulationConfig& config) {
   config.evictability_probability = random.draw_element({0.0, 0.3, 1.0});
   if (random.draw_bool(0.8)) config.operation_kinds.push_back(OperationKind::kPolicyUpdate);
@@ -209,6 +219,9 @@ SimulationConfig generate_config(uint64_t seed) {
     config.old_host_count = random.draw_integer(1, 3);
   if (config.profile != Profile::kNodeFaults && random.draw_bool(config.has_small_memory() ? 0.5 : 0.2))
     draw_policies(random, config);
+  if ((config.profile == Profile::kMixedFaults || config.profile == Profile::kPlannedChanges) &&
+      !config.node.persistence.is_enabled && !config.has_small_memory() && random.draw_bool(0.15))
+    draw_mixed_persistence(random, config);
   return config;
 }
 

@@ -117,8 +117,9 @@ struct SimulationConfig {
   double durable_write_probability = 0;
   double evictability_probability = 0;  // That a put says whether it is evictable.
 
-  bool has_power_loss = false;  // It ends the fault phase.
-  bool keeps_disks = false;     // No disk is lost or restored, but disks can fail and stall.
+  std::vector<HostIndex> hosts_without_persistence;  // Exceptions from node.persistence.
+  bool has_power_loss = false;                       // It ends the fault phase.
+  bool keeps_disks = false;                          // No disk is lost or restored, but disks can fail and stall.
   FaultRates rates;
   std::vector<FaultKind> fault_kinds;  // A kind is repeated in proportion to its frequency.
   bool has_startup_faults = false;

@@ -82,6 +82,31 @@ TEST_F(SnapshotTest, ReadinessNamesEveryCause) {
   EXPECT_EQ(get_failure({}), "starting: no quorum; another log");
 }
 
+TEST_F(SnapshotTest, ReadinessNeedsACheckpointOfEveryShard) {
+  const protocol::NodeStatus status{.phase = protocol::NodePhase::kServing,
+                                    .leased_shard_count = config_.node.cluster.shard_count,
+                                    .unlogged_shard_count = 2};
+  EXPECT_THAT(find_readiness_failure(status, config_.node, {}).value_or(""), HasSubstr("2 shards refuse writes"));
+}
+
+TEST_F(SnapshotTest, MixedPersistenceIsNamedAndPermitsARollingRestart) {
+  const protocol::NodeStatus status{.phase = protocol::NodePhase::kServing,
+                                    .leased_shard_count = config_.node.cluster.shard_count,
+                                    .nodes_without_persistence = {"node7"}};
+  EXPECT_FALSE(find_readiness_failure(status, config_.node, {}));
+  EXPECT_THAT(describe_readiness(status), testing::MatchesRegex("ready, .*persistence.enabled.*node7.*"));
+}
+
+TEST_F(SnapshotTest, MetricsOmitTheClusterWhileItIsUnknown) {
+  for (const bool is_known : {false, true}) {
+    snapshot_.node.is_cluster_state_known = is_known;
+    const std::string metrics = format_metrics(snapshot_);
+    for (const char* name : {"coblob_awaited_nodes", "coblob_lost_shards", "coblob_under_replicated_shards"})
+      EXPECT_EQ(metrics.find(name) != std::string::npos, is_known) << name;
+    EXPECT_THAT(metrics, HasSubstr("coblob_record_problems"));
+  }
+}
+
 TEST_F(SnapshotTest, SpaceAlarmDoesNotHideARiskToTheData) {
   snapshot_.problems.has_etcd_space_alarm = true;
   EXPECT_THAT(describe_stop_consequence(snapshot_.problems, /*is_safe_to_stop=*/true, ""), HasSubstr("NOSPACE"));

@@ -45,6 +45,24 @@ tests:
         exp_samples:
           - {labels: '{job="coblob"}', value: 1}
 
+  - name: a node that waits to join hides no awaited node and no missing voter
+    interval: 1m
+    input_series:
+      - {series: 'coblob_responsive_nodes{job="coblob", instance="a"}', values: 4+0x20}
+      - {series: 'coblob_awaited_nodes{job="coblob", instance="a"}', values: 3+0x20}
+      - {series: 'coblob_missing_voters{job="coblob", instance="a"}', values: 1+0x20}
+      - {series: 'coblob_responsive_nodes{job="coblob", instance="waiting"}', values: 0+0x20}
+      - {series: 'coblob_awaited_nodes{job="coblob", instance="waiting"}', values: 0+0x20}
+      - {series: 'coblob_missing_voters{job="coblob", instance="waiting"}', values: 0+0x20}
+      - {series: 'coblob_persistence_mismatched_nodes{job="mixed", instance="b"}', values: 1+0x20}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="CoblobAwaitedNodes", job="coblob"}', value: 1}
+          - {labels: '{alertname="CoblobVotersMissing", job="coblob"}', value: 1}
+          - {labels: '{alertname="CoblobPersistenceMixed", job="mixed"}', value: 1}
+
   - name: the loss of the quorum raises an alert, but one node that is cut off does not
     interval: 1m
     input_series:

@@ -14,6 +14,7 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   coherence_scenario_test.cpp
   dataset_scenario_test.cpp
   departed_node_scenario_test.cpp
+  disk_placement_scenario_test.cpp
   drain_scenario_test.cpp
   expiry_scenario_test.cpp
   failover_scenario_test.cpp

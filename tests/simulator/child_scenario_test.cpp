@@ -340,5 +340,19 @@ TEST_F(ChildScenario, SubscribedKeyIsPushedBeforeItsAcknowledgement) {
   subscriber->check_completeness();
 }
 
+TEST_F(ChildScenario, StatusOfAChildCountsTheReadOnlyShards) {
+  start_with_child_copy();
+  const auto count_read_only_shards = [this] {
+    return child_->get_node().get_status(child_->read_clock()).read_only_shard_count;
+  };
+  MessageHold& requests = hold_messages<protocol::SpareRequest>(kAnyNode, kAnyNode);
+  change_members({owner_, first_backup_});
+  run_for(1s);
+  EXPECT_EQ(count_read_only_shards(), 1U);
+  requests.stop_holding();
+  run_for(5s);
+  EXPECT_EQ(count_read_only_shards(), 0U);
+}
+
 }  // namespace
 }  // namespace coblob::simulator

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "scenario.h"
+#include "simulator/host_control.h"
 
 namespace coblob::simulator {
 namespace {
@@ -38,6 +39,24 @@ TEST_F(Scenario, StatusNamesTheConsequenceOfAStopWithoutEtcd) {
   set_etcd_reachable(true);
   run_for(10s);
   EXPECT_EQ(get_daemon(owner_).get_status().stop_consequence, "");
+}
+
+TEST_F(Scenario, StopIsUnsafeWhileANodeWithASavedFileWaitsToJoin) {
+  start_cluster();
+  write_key(writer_);
+  stop_hosts(*cluster_, get_running_hosts(*cluster_));
+  HostIndex host = 0;
+  while (!cluster_->has_saved_file(host)) ++host;
+  Daemon& daemon = cluster_->start_daemon(host);
+  run_for(5s);
+  const protocol::NodeStatus status = daemon.get_status();
+  ASSERT_EQ(status.phase, protocol::NodePhase::kStarting);
+  EXPECT_FALSE(status.is_cluster_state_known);
+  EXPECT_FALSE(status.is_safe_to_stop);
+  std::string log;
+  daemon.log_observer = [&](std::string_view text) { log += text; };
+  stop_hosts(*cluster_, {host});
+  EXPECT_THAT(log, testing::HasSubstr("keep the saved file"));
 }
 
 class UnevenShardScenario : public Scenario, public testing::WithParamInterface<uint64_t> {};

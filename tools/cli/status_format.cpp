@@ -97,6 +97,18 @@ std::string format_persistence(const json& status) {
                      format_number(persistence->at("unlogged_replica_count")));
 }
 
+// A daemon before release 0.6.0 has neither is_cluster_state_known nor nodes_without_persistence.
+std::string format_cluster_state(const json& status) {
+  if (!status.value("is_cluster_state_known", true)) return "Shards        unknown until this node has joined\n";
+  std::vector<std::string> names;
+  for (const json& name : status.value("nodes_without_persistence", json::array())) names.push_back(format_name(name));
+  return fmt::format("Shards        {} in total, {} under-replicated, {} lost\n",
+                     format_number(status.at("shard_count")), format_number(status.at("under_replicated_shard_count")),
+                     format_number(status.at("lost_shard_count"))) +
+         format_capacity(status.at("capacity")) +
+         (names.empty() ? "" : fmt::format("Persistence   MIXED: disabled on {}\n", fmt::join(names, " ")));
+}
+
 std::string format_node_line(const json& status) {
   const auto get_count = [&](const char* field) { return format_number(status.at(field)); };
   return fmt::format("Node          {} (pid {}): {}, {}, up {} s\n", format_name(status.at("name")), get_count("pid"),
@@ -122,10 +134,7 @@ std::string format_summary(const json& status) {
   return format_node_line(status) +
          fmt::format("Cluster       {}: {} of {} nodes responsive\n", format_name(status.at("cluster_name")),
                      get_count("responsive_node_count"), get_count("node_count")) +
-         format_quorum(status) +
-         fmt::format("Shards        {} in total, {} under-replicated, {} lost\n", get_count("shard_count"),
-                     get_count("under_replicated_shard_count"), get_count("lost_shard_count")) +
-         format_capacity(status.at("capacity")) + format_network(status) +
+         format_quorum(status) + format_cluster_state(status) + format_network(status) +
          fmt::format("Stored here   {} blobs in {} shards{}\n", get_count("replica_blob_count"),
                      get_count("replica_count"),
                      evictable_bytes == 0 ? "" : "; " + format_bytes(evictable_bytes) + " are evictable") +

@@ -46,6 +46,7 @@ class CacheNode::Components {
   WriteForwarder writes{context, link};
   SubscriptionForwarder subscriptions{context, link};
   std::string parent_name;
+  ShardFaultNotice shard_faults;
   std::optional<Time> stop_time;
   std::string failure_reason;
 
@@ -78,6 +79,8 @@ void CacheNode::Components::dispatch_item(StreamId stream, Item& item) {
     link.record_capacity(item);
   } else if constexpr (std::is_same_v<Item, HistoryNotice>) {
     context.history_id = item.history_id;
+  } else if constexpr (std::is_same_v<Item, ShardFaultNotice>) {
+    shard_faults = item;
   } else if constexpr (requires { reads.handle_item(item); }) {
     reads.handle_item(item);
   } else if constexpr (requires { subscriptions.handle_item(item); }) {
@@ -95,6 +98,7 @@ void CacheNode::Components::handle_admission(StreamId stream, const AdmissionRep
   context.environment.set_parent(reply.parent, link.get_address(stream));
   ++context.counters.parent_changes;
   parent_name = absl::CHexEscape(reply.name);
+  shard_faults = {};
   search_time_ = context.now + kFirstLeaseTimeout * (1 << std::min(unleased_parent_count_++, kMaxTimeoutDoublings));
   context.environment.write_log(LogLevel::kInfo,
                                 absl::StrCat("the parent is now node ", parent_name, " at ", link.get_address(stream)));
@@ -291,6 +295,9 @@ NodeStatus CacheNode::get_status(Time now) {
   NodeStatus status{.phase = get_phase(), .cluster_id = get_cluster_id(), .history_id = get_history_id()};
   status.leased_shard_count = components.copies.count_leased_shards();
   status.pending_operation_count = components.reads.get_pending_count() + components.writes.get_pending_count();
+  status.lost_shard_count = components.shard_faults.lost_count;
+  status.read_only_shard_count = components.shard_faults.read_only_count;
+  status.unlogged_shard_count = components.shard_faults.unlogged_count;
   status.read_waits = components.reads.get_waits();
   status.counters = components.context.counters;
   status.subscriptions = components.subscriptions.get_status();

@@ -78,9 +78,7 @@ std::string ChildAdmission::find_refusal(const AdmissionRequest& request) const 
 }
 
 bool ChildAdmission::has_lost_shard() const {
-  return context_.quorum_lease.is_valid() &&
-         std::ranges::any_of(context_.map.get_shards(),
-                             [this](const ShardUpdate& shard) { return context_.holders.is_lost(shard.record); });
+  return context_.quorum_lease.is_valid() && context_.holders.count_faults().lost_count > 0;
 }
 
 std::string ChildAdmission::find_better_parent(const AdmissionRequest& request) const {
@@ -112,6 +110,17 @@ void ChildAdmission::update_load() {
   is_weak_ = !is_weak_;
   visit_children(streams_.get_current_children(),
                  [this](ChildIndex child) { streams_.send_item(child, ParentCapacity{is_weak_}); });
+}
+
+void ChildAdmission::announce_shard_faults() {
+  if (streams_.get_current_children() == 0) return;
+  if (context_.now >= next_fault_count_time_) {
+    next_fault_count_time_ = context_.now + context_.get_retry_timeout(0);
+    const ShardFaultCounts counts = context_.holders.count_faults();
+    shard_faults_ = {counts.lost_count, counts.read_only_count, context_.health.get_unlogged_shard_count()};
+  }
+  visit_children(streams_.get_current_children(),
+                 [this](ChildIndex child) { streams_.announce_shard_faults(child, shard_faults_); });
 }
 
 std::vector<std::string> ChildAdmission::choose_candidates(const std::string& failure_domain) {
@@ -193,6 +202,7 @@ bool ChildAdmission::has_current_records(StartingChild& child) const {
 
 void ChildAdmission::run_timers() {
   update_load();
+  announce_shard_faults();
   visit_children(streams_.find_stalled_children(), [this](ChildIndex child) {
     context_.environment.close_child_stream(streams_.get_stream(child));
     end_service(child, ChildState::kClosed);

@@ -40,6 +40,7 @@ class ChildAdmission {
   std::vector<std::string> choose_candidates(const std::string& failure_domain);
   std::string suggest_parent(const AdmissionRequest& request);
   void update_load();
+  void announce_shard_faults();
   bool handle_item(ChildIndex child, AdmissionRequest& /*request*/) { return !streams_.has_applied_frame(child, 1); }
   bool handle_item(ChildIndex child, StreamStart& start);
   bool handle_item(ChildIndex child, StreamEnd& end);
@@ -57,6 +58,8 @@ class ChildAdmission {
   uint64_t dismissal_number_ = 0;  // Each frame from this number on follows the Dismissal of its stream.
   bool is_stopped_ = false;
   bool is_weak_ = false;  // As the children know it.
+  Time next_fault_count_time_ = kDistantPast;
+  ShardFaultNotice shard_faults_;
   ParentSample sample_;
 };
 

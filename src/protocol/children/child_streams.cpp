@@ -105,6 +105,12 @@ void ChildStreams::announce_history(ChildIndex child) {
     send_item(child, HistoryNotice{history_id});
 }
 
+void ChildStreams::announce_shard_faults(ChildIndex child, const ShardFaultNotice& notice) {
+  if (children_[child].version >= ShardFaultNotice::kFirstVersion &&
+      std::exchange(children_[child].shard_faults, notice) != notice)
+    send_item(child, notice);
+}
+
 void ChildStreams::send_frame(Child& child) {
   const uint64_t number = context_.child_barrier.allocate_number();
   child.builder.finish_frame({number, child.received_bytes}, [&](ByteSpan frame) {

@@ -54,6 +54,8 @@ class ChildStreams {
   void send_item(ChildIndex child, const ParentItem& item);
   // Queues a HistoryNotice unless child has the current one.
   void announce_history(ChildIndex child);
+  // The same for notice.
+  void announce_shard_faults(ChildIndex child, const ShardFaultNotice& notice);
   void request_flush(ChildIndex child) { children_[child].is_urgent = true; }
   // Returns the time of the next call.
   Time send_batches();
@@ -88,7 +90,8 @@ class ChildStreams {
     Time reference_time = kDistantPast;
     uint64_t delegated_extension_count = 0;  // The extensions that the last LeaseDelegation included.
     Time full_delegation_time = kDistantPast;
-    HistoryId history_id = 0;  // Of the last HistoryNotice.
+    HistoryId history_id = 0;       // Of the last HistoryNotice.
+    ShardFaultNotice shard_faults;  // The last one.
   };
 
   // Returns a reading that the clock of child reaches at or before time, which is not before its reference time.

@@ -54,7 +54,12 @@ bool Drain::has_enough_targets() const {
   return std::cmp_greater_equal(std::ranges::count_if(nodes.to_vector(), is_target), is_copying ? 1 : kReplicaCount);
 }
 
-void Drain::log_remaining_shards() const {
+void Drain::log_remaining_shards(bool has_saved_state) const {
+  if (!context_.has_joined && has_saved_state) {
+    context_.write_log(LogLevel::kWarning,
+                       "this node has not joined, and may have the only copy of some data: "
+                       "keep the saved file and the disk log, and start this node again");
+  }
   if (!context_.has_joined || table_.get_file_activity() == FileActivity::kSaving) return;
   const NodeSet remaining_nodes = context_.detector.get_available_nodes() - context_.incarnations;
   size_t shard_count = 0;

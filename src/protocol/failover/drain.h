@@ -19,7 +19,7 @@ class Drain {
   void finish_save() { leave_cluster(); }
   void run_timers();
   // Warns if the stop leaves data that the cluster needs in the saved file.
-  void log_remaining_shards() const;
+  void log_remaining_shards(bool has_saved_state) const;
   bool is_finished() const { return context_.now >= finish_time_; }
 
  private:

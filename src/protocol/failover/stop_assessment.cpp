@@ -173,8 +173,13 @@ std::string find_copy_shortage(const Context& context, const DomainContents& dom
 
 }  // namespace
 
-void assess_stop(const Context& context, ShardTable& table, NodeStatus& status) {
-  if (context.map.get_cluster_id() == 0) return;
+void assess_stop(const Context& context, ShardTable& table, bool has_saved_state, NodeStatus& status) {
+  if (!context.has_joined) {
+    status.is_safe_to_stop = !has_saved_state;
+    if (has_saved_state)
+      status.stop_consequence = "it has not joined, and its saved file or disk log may have the only copy of some data";
+    return;
+  }
   NodeSet other_nodes = context.detector.get_available_nodes();
   other_nodes.erase(context.config.id);
   const std::string quorum_shortage = find_quorum_shortage(context, NodeSet({context.config.id}), other_nodes);
@@ -195,7 +200,7 @@ void assess_stop(const Context& context, ShardTable& table, NodeStatus& status) 
 }
 
 void assess_domain_restarts(const Context& context, NodeStatus& status) {
-  if (context.map.get_cluster_id() == 0) return;
+  if (!context.has_joined) return;
   for (const auto& [name, domain] : collect_domains(context)) {
     const NodeSet other_nodes = context.detector.get_available_nodes() - domain.nodes;
     std::string cause = domain.has_under_replicated_shard ? kUnderReplicationText

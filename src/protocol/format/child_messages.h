@@ -151,6 +151,18 @@ struct HistoryNotice {
   HistoryId history_id = 0;
 };
 
+// The shards of the cluster that refuse writes, as in NodeStatus. A stream starts with none, and each change is sent.
+struct ShardFaultNotice {
+  static constexpr uint8_t kTypeId = 91;
+  static constexpr ClusterVersion kFirstVersion = 7;
+
+  uint32_t lost_count = 0;
+  uint32_t read_only_count = 0;
+  uint32_t unlogged_count = 0;
+
+  friend bool operator==(const ShardFaultNotice&, const ShardFaultNotice&) = default;
+};
+
 // Replaces the child's copy.
 struct CopyUpdate {
   static constexpr uint8_t kTypeId = 138;
@@ -242,9 +254,10 @@ struct ChildPreload {
   Payload payload;
 };
 
-using ParentItem = std::variant<AdmissionReply, ServiceStart, Dismissal, CopyUpdate, CopyDrop, LeaseDelegation,
-                                LeaseCancellation, LimitingNodeName, ChildReadReply, ChildWriteReply, ChildListReply,
-                                ChildSubscriptionReply, ChildEvent, ChildPreload, ParentCapacity, HistoryNotice>;
+using ParentItem =
+    std::variant<AdmissionReply, ServiceStart, Dismissal, CopyUpdate, CopyDrop, LeaseDelegation, LeaseCancellation,
+                 LimitingNodeName, ChildReadReply, ChildWriteReply, ChildListReply, ChildSubscriptionReply, ChildEvent,
+                 ChildPreload, ParentCapacity, HistoryNotice, ShardFaultNotice>;
 
 struct ParentFrame {
   uint64_t number = 0;          // Ascends, with gaps.

@@ -25,6 +25,11 @@ class DiskLogStates {
   const NodeSet& get_disabled_nodes() const { return disabled_nodes_; }
   NodeSet get_nodes_without_working_log() const { return disabled_nodes_ | failing_nodes_; }
 
+  // Returns those of nodes that have no persistence, unless none of nodes has it.
+  NodeSet find_mismatched_nodes(const NodeSet& nodes) const {
+    return (nodes & enabled_nodes_).empty() ? NodeSet() : nodes & disabled_nodes_;
+  }
+
   // Returns the nodes that would keep a shard on fewer disks than removed_nodes do.
   NodeSet get_inferior_nodes(const NodeSet& removed_nodes) const {
     const NodeSet nodes = removed_nodes & enabled_nodes_;

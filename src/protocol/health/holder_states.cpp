@@ -52,6 +52,23 @@ bool HolderStates::has_original_member(const ShardRecord& record) const {
   });
 }
 
+bool HolderStates::may_have_faults() const {
+  return map_.has_degraded_records() ||
+         !(detector_.get_responsive_nodes() & map_.get_roster()).contains_all(map_.get_members());
+}
+
+ShardFaultCounts HolderStates::count_faults() const {
+  ShardFaultCounts counts;
+  if (!may_have_faults()) return counts;
+  for (const auto& [id, revision, record] : map_.get_shards()) {
+    const bool lacks_replicas = is_under_replicated(record);
+    counts.under_replicated_count += lacks_replicas ? 1 : 0;
+    counts.lost_count += (lacks_replicas ? is_lost(record) : record.is_lost) ? 1 : 0;
+    counts.read_only_count += record.members.size() < kReplicaCount ? 1 : 0;
+  }
+  return counts;
+}
+
 void HolderStates::set_record_readable(ShardId shard, bool is_readable) {
   if (is_readable) {
     unreadable_shards_.erase(shard);

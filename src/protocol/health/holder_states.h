@@ -19,6 +19,12 @@ enum class HolderState : uint8_t {
 
 const char* get_holder_state_name(HolderState state);
 
+struct ShardFaultCounts {
+  uint32_t under_replicated_count = 0;
+  uint32_t lost_count = 0;
+  uint32_t read_only_count = 0;
+};
+
 // Decides which holders of a shard's data can still return.
 class HolderStates {
  public:
@@ -47,6 +53,10 @@ class HolderStates {
     return !may_have_data(record.get_owner()) && get_possible_sources(record).empty() && !may_be_superseded(record);
   }
   bool is_lost(const ShardRecord& record) const { return record.is_lost || is_orphaned(record); }
+
+  // False proves, without a visit of the shards, that all of count_faults are 0.
+  bool may_have_faults() const;
+  ShardFaultCounts count_faults() const;
 
   void set_record_readable(ShardId shard, bool is_readable);
   // The newest record of these shards in etcd is unreadable, so the map may have an earlier one.

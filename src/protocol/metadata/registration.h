@@ -17,6 +17,8 @@ class Registration {
   Registration& operator=(const Registration&) = delete;
 
   void run_timers();
+  // True if this node has started with a saved file or a disk log.
+  bool has_saved_state() const { return !saved_incarnations_.empty(); }
   bool is_registered() const { return stored_state_.has_value(); }
   // Returns why this daemon cannot confirm entries yet, or an empty string if it only awaits answers.
   std::string describe_obstacle() const;

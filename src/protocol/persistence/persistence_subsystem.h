@@ -23,6 +23,7 @@ struct PersistenceSubsystem {
     responder.send_changed_reports();
     responder.send_checkpoint_progress();
     update_health();
+    log_mismatch();
   }
 
   void update_health() {
@@ -30,18 +31,26 @@ struct PersistenceSubsystem {
     uint32_t unlogged_shard_count = 0;
     for (const auto& [id, shard] : table.get_owned_shards()) {
       const OwnerHandle owner = shard->borrow_owner();
-      if (owner && shard->is_complete() && !context.map.get_record(id).is_lost &&
-          owner->get_flush_tracker().lacks_checkpoint())
+      // An owner that still recovers its log counts, so that the other nodes know of the shard before its first lease.
+      if (!context.map.get_record(id).is_lost && (!owner || owner->get_flush_tracker().lacks_checkpoint()))
         ++unlogged_shard_count;
     }
     context.health.record_own_disk_log(log.is_failing() ? DiskLogState::kFailing : DiskLogState::kWorking,
                                        unlogged_shard_count);
   }
 
+  void log_mismatch() {
+    const NodeSet nodes = context.health.get_disk_logs().find_mismatched_nodes(context.map.get_roster());
+    if (std::exchange(has_logged_mismatch, !nodes.empty()) || nodes.empty()) return;
+    context.write_log(LogLevel::kWarning, "persistence.enabled differs between the nodes: it is false on node ",
+                      nodes.to_vector().front(), " and ", nodes.size() - 1, " others");
+  }
+
   Context& context;
   ShardTable& table;
   DiskLog log;
   FlushResponder responder;
+  bool has_logged_mismatch = false;
 };
 
 }  // namespace coblob::protocol

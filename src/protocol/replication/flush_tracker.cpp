@@ -16,10 +16,12 @@ FlushTracker::FlushTracker(Context& context, Router& router, ShardId shard, cons
 
 bool FlushTracker::is_active() const {
   if (get_settings().is_enabled) return true;
-  const NodeSet& enabled_nodes = context_.health.get_disk_logs().get_enabled_nodes();
-  return !enabled_nodes.empty() &&
-         std::ranges::any_of(context_.map.get_record(shard_).members,
-                             [&](const ShardMember& member) { return enabled_nodes.contains(member.node); });
+  const ShardRecord& record = context_.map.get_record(shard_);
+  if (record.history.empty() && get_disk_logs().get_enabled_nodes().empty()) return false;
+  return std::ranges::any_of(record.members, [&](const ShardMember& member) {
+    const DiskLogState state = get_disk_logs().get_state(member.node);
+    return state == DiskLogState::kUnknown ? !record.history.empty() : state != DiskLogState::kDisabled;
+  });
 }
 
 void FlushTracker::follow_record() {
@@ -31,32 +33,36 @@ void FlushTracker::follow_record() {
     const auto previous = std::ranges::find(previous_members, node, &Member::node);
     // An owner with persistence clears the history only once the working disks have checkpoints.
     const bool is_checkpoint_expected = get_settings().is_enabled && join_epoch <= record.get_oldest_needed_epoch() &&
-                                        context_.health.get_disk_logs().get_state(node) != DiskLogState::kDisabled;
+                                        get_disk_logs().get_state(node) != DiskLogState::kDisabled;
     const bool has_stayed = previous != previous_members.end() && join_epoch < record.epoch;
     members_.push_back({node, has_stayed ? previous->has_checkpoint : is_checkpoint_expected});
   }
 }
 
-NodeSet FlushTracker::select_members(absl::FunctionRef<bool(const Member&)> predicate) const {
+bool FlushTracker::is_pending(const Member& member) const {
+  if (member.has_checkpoint) return false;
+  if (member.report) return !member.has_state(DiskState::kFailed);
+  const DiskLogState state = get_disk_logs().get_state(member.node);
+  return state == DiskLogState::kUnknown ? get_settings().is_enabled : state != DiskLogState::kDisabled;
+}
+
+NodeSet FlushTracker::get_checkpointed_members() const {
   NodeSet nodes;
   for (const Member& member : members_) {
-    if (predicate(member)) nodes.insert(member.node);
+    if (member.has_checkpoint) nodes.insert(member.node);
   }
-  return nodes;
+  return nodes & NodeSet(context_.map.get_record(shard_).get_nodes());
 }
-
-bool FlushTracker::is_pending(const Member& member) const {
-  return !member.has_checkpoint && !member.has_state(DiskState::kFailed) &&
-         context_.health.get_disk_logs().get_state(member.node) != DiskLogState::kDisabled;
-}
-
-NodeSet FlushTracker::get_checkpointed_members() const { return select_members(&Member::has_checkpoint); }
 
 NodeSet FlushTracker::get_pending_members() const {
   if (!is_active()) return {};
-  // A member that follow_record has not seen yet has sent no report.
-  return NodeSet(context_.map.get_record(shard_).get_nodes()) -
-         select_members([this](const Member& member) { return !is_pending(member); });
+  NodeSet nodes;
+  for (const ShardMember& record_member : context_.map.get_record(shard_).members) {
+    // follow_record may not have seen the member yet.
+    const auto member = std::ranges::find(members_, record_member.node, &Member::node);
+    if (is_pending(member != members_.end() ? *member : Member{record_member.node})) nodes.insert(record_member.node);
+  }
+  return nodes;
 }
 
 bool FlushTracker::lacks_checkpoint() const {
@@ -83,10 +89,12 @@ bool FlushTracker::have_members_flushed() const {
   const ShardRecord& record = context_.map.get_record(shard_);
   // While a rolling restart enables persistence, the former members have no disk.
   if (!get_settings().is_enabled && !record.history.empty() &&
-      (NodeSet(record.history.front().nodes) & context_.health.get_disk_logs().get_enabled_nodes()).empty())
+      get_disk_logs().get_disabled_nodes().contains_all(NodeSet(record.history.front().nodes)))
     return true;
   const auto has_flushed = [this](const Member& member) { return member.has_flushed(epoch_start_index_); };
-  return epoch_ == record.epoch && std::ranges::any_of(members_, has_flushed) &&
+  const bool needs_disk =
+      get_settings().is_enabled || !(NodeSet(record.get_nodes()) & get_disk_logs().get_enabled_nodes()).empty();
+  return epoch_ == record.epoch && (!needs_disk || std::ranges::any_of(members_, has_flushed)) &&
          std::ranges::all_of(members_, [&](const Member& member) {
            return has_flushed(member) || member.has_state(DiskState::kFailed);
          });

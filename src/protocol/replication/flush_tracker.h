@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
-#include <absl/functional/function_ref.h>
 
 #include <deque>
 
@@ -76,10 +75,10 @@ class FlushTracker {
   };
 
   const PersistenceSettings& get_settings() const { return context_.config.persistence; }
-  // True if this node or another member has persistence.
+  const DiskLogStates& get_disk_logs() const { return context_.health.get_disk_logs(); }
+  // True if a member has persistence, or may have it while the shard has a history.
   bool is_active() const;
   bool is_pending(const Member& member) const;
-  NodeSet select_members(absl::FunctionRef<bool(const Member&)> predicate) const;
   void follow_record();
   void sample_commits();
   void finish_waiters();

@@ -190,6 +190,9 @@ struct NodeStatus {
   NodePhase phase = NodePhase::kStarting;
   uint64_t cluster_id = 0;
   HistoryId history_id = 0;
+  // False on a cache-only node and before the join. A count of 0 or an empty list about the cluster then proves
+  // nothing.
+  bool is_cluster_state_known = false;
   uint32_t node_count = 0;
   uint32_t responsive_node_count = 0;
   uint32_t under_replicated_shard_count = 0;  // In the cluster.
@@ -197,6 +200,7 @@ struct NodeStatus {
   size_t unconnected_peer_count = 0;          // See Router::count_unconnected_peers.
   uint32_t leased_shard_count = 0;            // Shards for which this node holds a cache lease.
   uint32_t read_only_shard_count = 0;         // In the cluster.
+  uint32_t unlogged_shard_count = 0;          // In the cluster. They refuse writes until a disk has them.
   uint32_t degraded_node_count = 0;
   bool is_link_congested = false;  // Most peers answer late.
   bool is_cluster_congested = false;
@@ -229,6 +233,7 @@ struct NodeStatus {
   ClusterVersion cluster_version = 0;  // 0 on a cache-only node.
   QuorumStatus quorum;
   PersistenceStatus persistence;
+  std::vector<std::string> nodes_without_persistence;  // Empty unless other nodes have it.
   // Why the node has not joined or has no quorum lease, and the command that helps. Empty if it serves.
   std::string wait_reason;
   std::vector<HotKey> hot_keys;  // Among the keys that this node owns, hottest first.
