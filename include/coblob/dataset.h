@@ -46,7 +46,8 @@ struct PinInfo {
 // closes. A default-constructed or moved-from one can only be assigned to or destroyed.
 class DatasetSnapshot {
  public:
-  // Counts the commits. A dataset without one has the empty generation 0.
+  // A dataset without a commit has the empty generation 0. Each commit adds 1, or more if the dataset may have lost
+  // commits or been deleted, so that no number is used twice.
   COBLOB_API uint64_t generation() const;
 
   // Returns the value that key has in this generation, or kNotFound. A cached read makes no system call.
@@ -74,7 +75,7 @@ class Transaction {
   // A key has 1 to 1,024 bytes. The last change of a key counts. put copies value.
   COBLOB_API Outcome put(std::string_view key, std::span<const std::byte> value) const;
   Outcome put(std::string_view key, std::string_view value) const { return put(key, std::as_bytes(std::span(value))); }
-  // Like put, with one copy less. The bytes must not change until commit returns.
+  // Like put, so buffer can be refilled once it returns.
   COBLOB_API Outcome publish(std::string_view key, const Buffer& buffer) const;
   // Has no effect on an absent entry.
   COBLOB_API Outcome remove(std::string_view key) const;
@@ -82,8 +83,8 @@ class Transaction {
   COBLOB_API Outcome clear() const;
 
   // Stores the values so far, still invisibly, and frees their memory in this process. A transaction needs it only for
-  // more than 4 GiB. Afterwards, any failure ends the transaction, and so can Dataset::collect_garbage or a minute
-  // without another call of this method or commit.
+  // more than 4 GiB. Afterwards, any failure ends the transaction, and so can Dataset::collect_garbage, an accepted
+  // data loss, or a minute without another call of this method or commit. Its destruction deletes the uploaded values.
   COBLOB_API Outcome upload_values(Timeout timeout = {}) const;
 
   // Returns the new generation, once no node can return an older one. Commits conflict only through if_generation, and

@@ -293,7 +293,8 @@ void bind_snapshot(nb::module_& module) {
       "Return a View of the value in this generation, or raise NotFoundError or SnapshotExpiredError.");
   snapshot_class
       .def_prop_ro(
-          "generation", [](const BoundSnapshot& self) { return self.snapshot.generation(); }, "The number of commits.")
+          "generation", [](const BoundSnapshot& self) { return self.snapshot.generation(); },
+          "Its number, which no other contents have.")
       .def("get_many", get_many_entries, "keys"_a, nb::kw_only(), timeout,
            "Return one View per key, or None for an absent key.")
       .def("list", list_entries, "prefix"_a = "",
@@ -316,8 +317,7 @@ void bind_transaction(nb::module_& module) {
               "The result of the commit, or None before it.")
       .def_ro("_has_started_commit", &BoundTransaction::has_started_commit, nb::lock_self())
       .def("put", put_entry, "key"_a, "value"_a, "Copy the bytes of a buffer object as the new value of key.")
-      .def("publish", publish_entry, "key"_a, "buffer"_a,
-           "Like put, for a Buffer, which must not change until the commit has returned.")
+      .def("publish", publish_entry, "key"_a, "buffer"_a, "Like put, for a Buffer.")
       .def("delete", delete_entry, "key"_a, "Delete the entry, if it exists at the time of the commit.")
       .def(
           "clear", [](const BoundTransaction& self) { check_outcome(self.transaction.clear()); },

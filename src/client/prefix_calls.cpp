@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/read_steps.h"
+#include "dataset_format/keys.h"
 
 namespace coblob::client {
 namespace {
@@ -11,6 +12,8 @@ constexpr size_t kDeletePageSize = 4096;
 constexpr size_t kMaxUnfinishedDeletes = 2048;
 // A delete that got only the last milliseconds of the call would blame the cluster for its failure.
 constexpr Duration kMinDeleteTimeout = std::chrono::seconds(1);
+// The tags of deletes. That of a head is durable if the cluster has persistence, so that no power loss returns it.
+enum DeleteTag : uint8_t { kPlainKeyTag, kHeadTag, kDurableHeadTag };
 
 RequestPointer create_list_request(const std::string& prefix, const std::string& start_after, size_t limit) {
   const auto page_size = static_cast<uint32_t>(std::min<size_t>(limit, kMaxListLimit));
@@ -40,8 +43,11 @@ void RemovePrefixCall::start_steps() {
   send_request(std::make_shared<PendingRequest>(ipc::PrefixDeletionRequest{{prefix_, "", kDeletePageSize}}));
 }
 
-void RemovePrefixCall::process_reply(PendingRequest& request, size_t /*tag*/) {
+void RemovePrefixCall::process_reply(PendingRequest& request, size_t tag) {
   Outcome outcome = request.outcome;
+  if (tag == kDurableHeadTag && outcome.get_status() == Status::kInvalidArgument && !is_aborted())
+    return send_delete(std::get<ipc::WriteRequest>(request.body).operation.key, kHeadTag);
+  if (tag != kPlainKeyTag) --unfinished_head_count_;
   if (request.is_write()) {
     deleted_count_ += outcome ? 1 : 0;
   } else {
@@ -63,18 +69,32 @@ Outcome RemovePrefixCall::describe_abort(const Outcome& cause) const {
 
 void RemovePrefixCall::accept_page(ListOutcome page) {
   if (page.has_more && !page.keys.empty()) start_after_ = page.keys.back().key;
-  for (ListedKey& listed : page.keys) listed_keys_.push_back(std::move(listed.key));
+  std::string last_head_key;
+  for (ListedKey& listed : page.keys) {
+    const std::optional<std::string_view> name = dataset::find_dataset_name(listed.key);
+    const std::string head_key = name ? dataset::DatasetKeys(*name).get_head_key() : "";
+    if (head_key.starts_with(prefix_) && std::exchange(last_head_key, head_key) != head_key) {
+      head_keys_.push_back(head_key);
+      ++unfinished_head_count_;
+    }
+    if (listed.key != head_key) listed_keys_.push_back(std::move(listed.key));
+  }
 }
 
 void RemovePrefixCall::send_next_requests() {
-  if (start_after_ && listed_keys_.size() <= kDeletePageSize) {
+  if (start_after_ && listed_keys_.size() + head_keys_.size() <= kDeletePageSize) {
     send_request(create_list_request(prefix_, *start_after_, kDeletePageSize));
     start_after_.reset();
   }
-  for (; !listed_keys_.empty() && get_request_count() < kMaxUnfinishedDeletes; listed_keys_.pop_front()) {
-    send_request(std::make_shared<PendingRequest>(ipc::WriteRequest{{.key = std::move(listed_keys_.front())}}), 0,
-                 kMinDeleteTimeout);
-  }
+  const bool awaits_heads = unfinished_head_count_ > 0;
+  std::deque<std::string>& keys = awaits_heads ? head_keys_ : listed_keys_;
+  for (; !keys.empty() && get_request_count() < kMaxUnfinishedDeletes; keys.pop_front())
+    send_delete(std::move(keys.front()), awaits_heads ? kDurableHeadTag : kPlainKeyTag);
+}
+
+void RemovePrefixCall::send_delete(std::string key, size_t tag) {
+  ipc::WriteRequest request{{.key = std::move(key), .is_durable = {tag == kDurableHeadTag}}};
+  send_request(std::make_shared<PendingRequest>(std::move(request)), tag, kMinDeleteTimeout);
 }
 
 Outcome RemovePrefixCall::add_progress(const Outcome& failure) const {

@@ -27,6 +27,9 @@ class ListCall final : public BackgroundCall {
 };
 
 // Client::remove_prefix. Lists the next page while it deletes the keys of the previous one.
+//
+// The parts of a dataset are deleted only after a deletion of its head that follows their listing. Shards answer a
+// listing at different times, so it can have the parts of a commit but not the head.
 class RemovePrefixCall final : public BackgroundCall {
  public:
   RemovePrefixCall(std::string_view prefix, Timeout timeout) : BackgroundCall(timeout), prefix_(prefix) {}
@@ -40,11 +43,14 @@ class RemovePrefixCall final : public BackgroundCall {
 
   void accept_page(ListOutcome page);
   void send_next_requests();
+  void send_delete(std::string key, size_t tag);
   Outcome add_progress(const Outcome& failure) const;
 
   const std::string prefix_;
   std::optional<std::string> start_after_;  // Of the next page, unless it is requested or there is none.
   std::deque<std::string> listed_keys_;
+  std::deque<std::string> head_keys_;
+  size_t unfinished_head_count_ = 0;  // Those of head_keys_, and those whose delete is sent.
   uint64_t deleted_count_ = 0;
   Outcome failure_;
 };

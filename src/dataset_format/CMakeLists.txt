@@ -1,3 +1,3 @@
-add_library(coblob_dataset_format STATIC format.cpp head_update.cpp keys.cpp)
+add_library(coblob_dataset_format STATIC deletion_marker.cpp format.cpp head_update.cpp keys.cpp)
 target_link_libraries(coblob_dataset_format PUBLIC coblob_base)
 set_target_properties(coblob_dataset_format PROPERTIES CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)

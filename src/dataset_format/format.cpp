@@ -17,9 +17,11 @@ constexpr std::string_view get_signature() {
 }
 
 template <typename Object>
-std::string get_preamble() {
-  return std::string(get_signature<Object>()) + static_cast<char>(kFormatVersion);
+uint8_t get_format_version(const Object& /*object*/) {
+  return kFormatVersion;
 }
+
+uint8_t get_format_version(const Head& head) { return head.gaps.value.empty() ? kFormatVersion : kGapFormatVersion; }
 
 bool is_valid_name(const std::string& name) { return !name.empty() && name.size() <= kMaxEntryNameSize; }
 
@@ -36,9 +38,20 @@ bool is_valid(const CommitLog& log) {
          std::ranges::all_of(log.commits, [](const Commit& commit) { return is_valid(commit); });
 }
 
+bool has_valid_gaps(const Head& head) {
+  GenerationGap previous;
+  for (const GenerationGap& gap : head.gaps.value) {
+    if (gap.index <= previous.index || gap.number < gap.index ||
+        gap.number - gap.index <= previous.number - previous.index)
+      return false;
+    previous = gap;
+  }
+  return previous.index <= head.log.get_last_generation();
+}
+
 bool is_valid(const Head& head) {
-  return is_valid(head.settings) && is_valid(head.log) && head.min_epoch <= head.epoch && head.epoch <= kMaxCounter &&
-         head.min_generation <= head.epoch_start_generation &&
+  return has_valid_gaps(head) && is_valid(head.settings) && is_valid(head.log) && head.min_epoch <= head.epoch &&
+         head.epoch <= kMaxCounter && head.min_generation <= head.epoch_start_generation &&
          head.epoch_start_generation <= head.log.get_last_generation();
 }
 
@@ -62,22 +75,46 @@ bool is_valid(const HeadUpdate& update) {
 
 }  // namespace
 
+uint64_t get_generation_number(const Head& head, uint64_t index) {
+  uint64_t number = index;
+  for (const GenerationGap& gap : head.gaps.value) {
+    if (gap.index <= index) number = gap.number + (index - gap.index);
+  }
+  return number;
+}
+
+uint64_t get_last_generation_number(const Head& head) {
+  return get_generation_number(head, head.log.get_last_generation());
+}
+
+std::optional<uint64_t> find_retained_index(const Head& head, uint64_t number) {
+  uint64_t index = number;
+  for (const GenerationGap& gap : head.gaps.value) {
+    if (gap.number <= number) index = gap.index + (number - gap.number);
+  }
+  const bool is_retained = index >= head.min_generation && index <= head.log.get_last_generation() &&
+                           get_generation_number(head, index) == number;
+  return is_retained ? std::optional(index) : std::nullopt;
+}
+
 template <typename Object>
 std::string encode_stored_object(const Object& object) {
-  std::string bytes = get_preamble<Object>();
-  Encoder(bytes).write(object);
+  const uint8_t version = get_format_version(object);
+  std::string bytes = std::string(get_signature<Object>()) + static_cast<char>(version);
+  Encoder(bytes, version).write(object);
   return bytes;
 }
 
 template <typename Object>
 std::optional<Object> decode_stored_object(ByteSpan bytes) {
-  const std::string preamble = get_preamble<Object>();
-  if (bytes.size() < preamble.size() || !std::ranges::equal(bytes.first(preamble.size()), as_byte_span(preamble)))
+  const ByteSpan signature = as_byte_span(get_signature<Object>());
+  if (bytes.size() <= signature.size() || !std::ranges::equal(bytes.first(signature.size()), signature))
     return std::nullopt;
   if ((std::is_same_v<Object, Head> || std::is_same_v<Object, HeadUpdate>)&&bytes.size() > kMaxHeadSize)
     return std::nullopt;
-  std::optional<Object> object = decode_object<Object>(bytes.subspan(preamble.size()));
-  if (object && !is_valid(*object)) return std::nullopt;
+  const auto version = static_cast<uint8_t>(bytes[signature.size()]);
+  std::optional<Object> object = decode_object<Object>(bytes.subspan(signature.size() + 1), version);
+  if (object && (get_format_version(*object) != version || !is_valid(*object))) return std::nullopt;
   return object;
 }
 

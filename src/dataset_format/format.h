@@ -2,6 +2,9 @@
 //
 // Each object is a 4-byte signature, kFormatVersion and then its fields in the encoding of base/codec.h. These structs
 // are therefore a stored format: tests/protocol/dataset_format_test.cpp has their golden bytes.
+//
+// The *index* of a generation counts the commits of its head. Its *number* is what users see, and is never reused, so
+// it exceeds the index after a GenerationGap. Only Pin::generation and CommitUpdate::if_generation are numbers.
 #pragma once
 
 #include <optional>
@@ -9,11 +12,14 @@
 #include <variant>
 #include <vector>
 
+#include "base/encoding_version.h"
 #include "base/types.h"
 
 namespace coblob::dataset {
 
 inline constexpr uint8_t kFormatVersion = 1;
+// That of a Head with a gap. All other objects keep kFormatVersion, which release 0.5.0 reads.
+inline constexpr uint8_t kGapFormatVersion = 2;
 
 inline constexpr size_t kMaxEntryNameSize = 1024;
 // Keeps a head small enough to travel inside a log entry.
@@ -69,15 +75,27 @@ struct Settings {
   Duration collection_interval = std::chrono::seconds(10);
 };
 
+// A commit that has skipped the numbers which a deleted dataset or a lost history can have used.
+struct GenerationGap {
+  uint64_t index = 0;
+  uint64_t number = 0;
+};
+
 struct Head {
   uint64_t dataset_id = 0;  // Random. Distinguishes a dataset from a deleted one with the same name.
   Settings settings;
   uint64_t epoch = 0;                   // Counts the garbage collections.
   uint64_t min_epoch = 0;               // No attempt of an earlier epoch is accepted any more.
-  uint64_t epoch_start_generation = 0;  // The last generation at the start of this epoch.
+  uint64_t epoch_start_generation = 0;  // The last generation at the start of this epoch, or before.
   uint64_t min_generation = 0;          // The parts of earlier generations may be deleted, unless a pin names them.
   CommitLog log;
+  Since<kGapFormatVersion, std::vector<GenerationGap>> gaps;  // In ascending order.
 };
+
+uint64_t get_generation_number(const Head& head, uint64_t index);
+uint64_t get_last_generation_number(const Head& head);
+// Returns the index of that generation, unless head does not have it or no longer retains it.
+std::optional<uint64_t> find_retained_index(const Head& head, uint64_t number);
 
 struct Entry {
   std::string name;
@@ -118,13 +136,21 @@ struct CompactionUpdate {
 // Starts an epoch. An automatic collection retains the attempts and the generations of the previous one.
 struct CollectionUpdate {
   bool is_forced = false;
-  std::optional<uint64_t> min_leased_epoch;  // An automatic collection also retains the attempts from this epoch on.
+  std::optional<uint64_t> min_leased_epoch;  // The attempts from this epoch on are retained too.
+};
+
+// An automatic collection that no delay makes premature: it has only what its sender read before it started the timer.
+// It changes nothing if another collection has ended the epoch since. Owners of release 0.5.0 refuse it.
+struct TimedCollectionUpdate {
+  uint64_t epoch = 0;
+  uint64_t last_generation = 0;  // Becomes Head::epoch_start_generation.
+  std::optional<uint64_t> min_leased_epoch;
 };
 
 // The value of a write with WriteCondition::kDatasetUpdate.
 struct HeadUpdate {
   uint64_t dataset_id = 0;
-  std::variant<CommitUpdate, CompactionUpdate, CollectionUpdate> change;
+  std::variant<CommitUpdate, CompactionUpdate, CollectionUpdate, TimedCollectionUpdate> change;
 };
 
 // Object is Head, HeadUpdate, ChangeList, Manifest or Pin.

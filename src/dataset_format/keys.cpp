@@ -46,6 +46,11 @@ bool is_part_key(std::string_view key) {
   return name && DatasetKeys(*name).parse_part_key(key);
 }
 
+bool is_head_key(std::string_view key) {
+  const std::optional<std::string_view> name = find_dataset_name(key);
+  return name && key == DatasetKeys(*name).get_head_key();
+}
+
 std::string DatasetKeys::get_lease_key(const AttemptId& attempt) const {
   return format_part_key(get_lease_prefix(), {attempt});
 }

@@ -16,6 +16,7 @@ inline constexpr std::string_view kKeyInfix = "/.dataset/";
 std::optional<std::string_view> find_dataset_name(std::string_view key);
 bool is_valid_dataset_name(std::string_view name);
 bool is_part_key(std::string_view key);
+bool is_head_key(std::string_view key);
 
 class DatasetKeys {
  public:

@@ -97,7 +97,8 @@ def test_export_keeps_plain_blobs_among_the_keys_of_a_dataset(run_cli, client, p
     client.delete_prefix(prefix)
     run_cli("import", "-", input=archive)
     assert [client.get(key) for key in keys] == 3 * [b"plain"]
-    assert (read_contents(dataset), dataset.list_pins()) == ((1, {"usd": b"1"}), [])
+    generation, contents = read_contents(dataset)
+    assert (generation > 1, contents, dataset.list_pins()) == (True, {"usd": b"1"}, [])
 
 
 def test_export_under_a_publisher_holds_one_generation(run_cli, client, prefix):
@@ -120,10 +121,11 @@ def test_export_under_a_publisher_holds_one_generation(run_cli, client, prefix):
     assert market.list_pins() == []
     client.flush()
     for archive in archives:
+        deleted_generation = market.get_snapshot().generation
         client.delete_prefix(prefix)
         run_cli("import", "-", input=archive)
         generation, contents = read_contents(market)
-        assert (generation, contents.keys(), len(set(contents.values()))) == (1, set(keys), 1)
+        assert (generation > deleted_generation, contents.keys(), len(set(contents.values()))) == (True, set(keys), 1)
 
 
 def test_blocked_export_keeps_its_generation(shared_cluster, run_cli, client, prefix):
@@ -181,14 +183,17 @@ def test_import_policies(run_cli, client, prefix):
     client.flush()
     client.delete_prefix(prefix)
     run_cli("import", "-", input=archive)
-    assert read_contents(market) == (1, contents)
-    assert read_contents(client.open_dataset(prefix + "empty")) == (1, {})
+    generation, restored_contents = read_contents(market)
+    assert (generation > 4, restored_contents) == (True, contents)
+    empty_generation, restored_contents = read_contents(client.open_dataset(prefix + "empty"))
+    assert (empty_generation > 2, restored_contents) == (True, {})
     assert client.get_many(plain_keys) == [b"plain"] * 3
     with tarfile.open(fileobj=io.BytesIO(run_cli("export", prefix + "market", "-o", "-"))) as tar:
         description = tar.extractfile("coblob/000001/0001-").read()
     assert (
         description
-        == b"generation\t1\nentry_count\t2\nretained_generation_count\t3\ncollection_interval\t77000000000\n"
+        == b"generation\t%d\nentry_count\t2\nretained_generation_count\t3\ncollection_interval\t77000000000\n"
+        % generation
     )
 
 

@@ -22,6 +22,10 @@ coblob_add_test(client_dataset_test SOURCES dataset_c_api_test.cpp dataset_test.
   LIBRARIES coblob coblob_cluster coblob_dataset_format)
 add_dependencies(client_dataset_test coblobd coblob_cli)
 
+find_package(spdlog REQUIRED)
+coblob_add_test(client_dataset_step_test SHARD_COUNT 4 SOURCES dataset_step_test.cpp model_store.cpp
+  LIBRARIES coblob_static coblob_cluster coblob_dataset_format coblob_worker_server spdlog::spdlog)
+
 # These tests replace operator new and mmap and limit the address space, which no sanitizer permits.
 if(NOT CMAKE_CXX_FLAGS_DEBUG MATCHES "-fsanitize")
   coblob_add_test(client_failure_test SHARD_COUNT 3

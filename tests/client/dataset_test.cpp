@@ -211,6 +211,36 @@ TEST_F(DatasetTest, UploadedValuesOutlastAutomaticCollectionsOnly) {
   EXPECT_EQ(read_contents(require_value(reader_.get_snapshot())), (Contents{{"a", "1"}, {"b", "2"}, {"c", "3"}}));
 }
 
+TEST_F(DatasetTest, CommitFailsWithoutAnUploadedValue) {
+  const Transaction transaction = writer_.begin_transaction();
+  ASSERT_OK(transaction.put("usd", "new"));
+  ASSERT_OK(transaction.upload_values());
+  ASSERT_OK(writer_client_.remove(list_parts(kValueSize).at(0)));
+  EXPECT_STATUS(transaction.commit(), Status::kSnapshotExpired, "upload_values");
+  EXPECT_EQ(require_value(reader_.get_snapshot()).generation(), 0);
+}
+
+TEST_F(DatasetTest, DestroyedTransactionDeletesItsUploadedValues) {
+  {
+    const Transaction transaction = writer_.begin_transaction();
+    ASSERT_OK(transaction.put("usd", "new"));
+    ASSERT_OK(transaction.upload_values());
+  }
+  ASSERT_OK(writer_client_.close());
+  EXPECT_TRUE(list_parts(kValueSize).empty());
+  EXPECT_TRUE(require_value(reader_client_.list(name_ + "/.dataset/lease/")).entries.empty());
+}
+
+TEST_F(DatasetTest, PublishedBufferCanBeRefilledBeforeTheCommit) {
+  const Buffer buffer = require_value(writer_client_.create_buffer(kMebibyte));
+  const Transaction transaction = writer_.begin_transaction();
+  std::ranges::copy(get_bytes(make_value(kMebibyte, 1)), buffer.data());
+  ASSERT_OK(transaction.publish("usd", buffer));
+  std::ranges::copy(get_bytes(make_value(kMebibyte, 2)), buffer.data());
+  ASSERT_OK(transaction.commit());
+  EXPECT_TRUE(require_value(reader_.get_snapshot()).get("usd")->get_text() == make_value(kMebibyte, 1));
+}
+
 // The head fills up if the writers that should compact it are killed first.
 TEST_F(DatasetTest, CommitCompactsAFullHead) {
   dataset::Head head{.dataset_id = 7};
@@ -293,13 +323,19 @@ TEST_F(DatasetTest, WaitEndsWithACommitATimeoutOrClose) {
   EXPECT_STATUS(reader_.begin_transaction().commit(), Status::kUnavailable, "closed");
 }
 
-TEST_F(DatasetTest, DeletedPartIsALossAndDeletedDatasetStartsAgain) {
+TEST_F(DatasetTest, DeletedPartIsALossAndDeletedDatasetReusesNoGeneration) {
   commit_values(writer_, {{"usd", "old"}});
   const DatasetSnapshot snapshot = require_value(reader_.get_snapshot());
   ASSERT_OK(writer_client_.remove(list_parts(kValueSize).at(0)));
   EXPECT_STATUS(snapshot.get("usd"), Status::kDataLost, "although the generation is retained");
   ASSERT_OK(writer_client_.remove_prefix(name_ + "/.dataset/"));
-  EXPECT_EQ(commit_values(writer_, {{"eur", "new"}}), 1);
+  EXPECT_TRUE(require_value(writer_client_.list(std::string(1, '\0'))).entries.empty());
+  const uint64_t generation = commit_values(writer_, {{"eur", "new"}});
+  EXPECT_GT(generation, 1);
+  EXPECT_EQ(require_value(reader_.wait_for_change(1, 10s)).generation(), generation);
+  EXPECT_STATUS(reader_.get_snapshot({.generation = 1}), Status::kSnapshotExpired);
+  EXPECT_STATUS(writer_.begin_transaction().commit({.if_generation = 1}), Status::kVersionMismatch);
+  EXPECT_EQ(require_value(writer_.begin_transaction().commit({.if_generation = generation})), generation + 1);
   EXPECT_STATUS(snapshot.get("usd"), Status::kSnapshotExpired);
   EXPECT_EQ(read_contents(require_value(reader_.get_snapshot())), (Contents{{"eur", "new"}}));
 }

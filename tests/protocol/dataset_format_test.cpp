@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/codec.h"
+#include "dataset_format/deletion_marker.h"
 #include "dataset_format/head_update.h"
 
 namespace coblob::dataset {
@@ -17,12 +18,13 @@ const Head kHead{0x77, {2, 10s}, 5, 4, 11, 9, kLog};
 const std::vector<Entry> kEntries{{"usd", {{4, 0xbb}, 1}, 4096}};
 const HeadUpdate kCommit{0x77, CommitUpdate{{{5, 0xdd}, kChangeList}, 12, 64, 1s}};
 
-UpdatedHead apply_to_head(const Head& head, const HeadUpdate& update) {
-  return apply_head_update(as_byte_span(encode_stored_object(head)), as_byte_span(encode_stored_object(update)));
+UpdatedHead apply_to_head(const Head& head, const HeadUpdate& update, const UpdateContext& context = {}) {
+  return apply_head_update(as_byte_span(encode_stored_object(head)), as_byte_span(encode_stored_object(update)),
+                           context);
 }
 
-Head get_updated_head(const Head& head, const HeadUpdate& update) {
-  return decode_stored_object<Head>(as_byte_span(apply_to_head(head, update).bytes)).value();
+Head get_updated_head(const Head& head, const HeadUpdate& update, const UpdateContext& context = {}) {
+  return decode_stored_object<Head>(as_byte_span(apply_to_head(head, update, context).bytes)).value();
 }
 
 template <typename Object>
@@ -33,7 +35,7 @@ void expect_golden_bytes(const Object& object, std::string_view hexadecimal) {
   EXPECT_FALSE(decode_stored_object<Object>(as_byte_span(bytes + '\0')));
   for (size_t size = 0; size < bytes.size(); ++size)
     EXPECT_FALSE(decode_stored_object<Object>(as_byte_span(bytes).first(size)));
-  bytes[4] = kFormatVersion + 1;
+  ++bytes[4];
   EXPECT_FALSE(decode_stored_object<Object>(as_byte_span(bytes)));
 }
 
@@ -57,6 +59,53 @@ TEST(DatasetFormat, Version1HasGoldenBytes) {
   expect_golden_bytes(HeadUpdate{0x77, CompactionUpdate{{5, 0xee}, 10, 12}},
                       "43424455017700000000000000010500000000000000ee000000000000000a000000000000000c00000000000000");
   expect_golden_bytes(HeadUpdate{0x77, CollectionUpdate{true, 4}}, "434244550177000000000000000201010400000000000000");
+}
+
+TEST(DatasetFormat, AdditionsOfRelease06HaveGoldenBytes) {
+  expect_golden_bytes(Head{0x77, {2, 10s}, 0, 0, 0, 0, {0, std::nullopt, {{{0, 0xbb}}}}, {{{1, 0x99}}}},
+                      "434244480277000000000000000200000000e40b5402000000000000000000000000000000000000000000000000"
+                      "0000000000000000000000000000000000000000010000000000000000000000bb00000000000000000100000001"
+                      "000000000000009900000000000000");
+  expect_golden_bytes(HeadUpdate{0x77, TimedCollectionUpdate{5, 12, 4}},
+                      "434244550177000000000000000305000000000000000c00000000000000010400000000000000");
+}
+
+TEST(DatasetFormat, DeletionMarkerHasGoldenBytes) {
+  EXPECT_EQ(get_deletion_marker_key("market/.dataset/head", 24), '\0' + std::string("deleted-dataset/41/16"));
+  EXPECT_EQ(absl::BytesToHexString(add_head_key({}, "market/.dataset/head")), "9f0c954e0d5eb033");
+}
+
+TEST(DatasetFormat, DeletionMarkerIsExactUntilItIsFull) {
+  std::string marker;
+  for (int count = 1; count <= 33; ++count) {
+    marker = add_head_key(as_byte_span(marker), std::to_string(count));
+    for (int key = 1; key <= 34; ++key)
+      EXPECT_EQ(marks_head_key(as_byte_span(marker), std::to_string(key)), key <= count || count == 33);
+  }
+  EXPECT_EQ(marker, "");
+}
+
+TEST(DatasetHeadUpdate, FirstCommitAfterAResetSkipsTheLostNumbers) {
+  const UpdateContext context{.sender_history_id = 9, .history_id = 9, .reset_version = 1000, .allows_gaps = true};
+  const HeadUpdate commit{0x77, CommitUpdate{{{5, 1}}}};
+  const Head head = get_updated_head(get_updated_head(kHead, kCommit, context), commit, context);
+  EXPECT_EQ(get_last_generation_number(head), 1002);
+  const std::pair<uint64_t, std::optional<uint64_t>> cases[] = {{8, {}},    {9, 9},     {12, 12},   {13, {}},
+                                                                {1000, {}}, {1001, 13}, {1002, 14}, {1003, {}}};
+  for (const auto& [number, index] : cases) EXPECT_EQ(find_retained_index(head, number), index) << number;
+  EXPECT_EQ(apply_to_head(head, {0x77, CommitUpdate{{{5, 2}}, 14}}, context).refusal, Refusal::kGenerationMismatch);
+  EXPECT_EQ(apply_to_head(head, {0x77, CommitUpdate{{{5, 2}}, 1002}}, context).generation, 1003);
+  EXPECT_EQ(apply_to_head(kHead, commit, {.sender_history_id = 8, .history_id = 9}).refusal, Refusal::kOtherHistory);
+}
+
+TEST(DatasetHeadUpdate, Release05GetsNoGapAndChangesNoHeadWithOne) {
+  UpdateContext context{.sender_history_id = 9, .history_id = 9, .reset_version = 1000};
+  EXPECT_EQ(apply_to_head(kHead, kCommit, context).generation, 13);
+  context.allows_gaps = true;
+  const Head head = get_updated_head(kHead, kCommit, context);
+  context.sender_history_id = 0;
+  EXPECT_EQ(apply_to_head(kHead, kCommit, context).generation, 13);
+  EXPECT_EQ(apply_to_head(head, {0x77, CompactionUpdate{{5, 1}, 10, 13}}, context).refusal, Refusal::kOtherHistory);
 }
 
 TEST(DatasetHeadUpdate, Refusals) {
@@ -113,10 +162,10 @@ TEST(DatasetHeadUpdate, CollectionRetainsByCountAndByEpoch) {
   }
 }
 
-TEST(DatasetHeadUpdate, AutomaticCollectionRetainsLeasedEpochs) {
+TEST(DatasetHeadUpdate, CollectionRetainsLeasedEpochs) {
   // The leased epoch, whether it is forced, and the expected min_epoch.
-  const std::tuple<uint64_t, bool, uint64_t> cases[] = {
-      {3, false, 4}, {4, false, 4}, {5, false, 5}, {9, false, 5}, {4, true, 6}};
+  const std::tuple<uint64_t, bool, uint64_t> cases[] = {{3, false, 4}, {4, false, 4}, {5, false, 5},
+                                                        {9, false, 5}, {4, true, 4},  {9, true, 6}};
   for (const auto& [leased_epoch, is_forced, min_epoch] : cases)
     EXPECT_EQ(get_updated_head(kHead, {0x77, CollectionUpdate{is_forced, leased_epoch}}).min_epoch, min_epoch);
 }

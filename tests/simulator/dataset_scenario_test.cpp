@@ -1,6 +1,7 @@
 // The owner of a dataset's head merges commits. These writes bypass the Checker, which knows only plain values.
 #include "dataset_format/format.h"
-#include "scenario.h"
+#include "loss_scenario.h"
+#include "simulator/host_control.h"
 
 namespace coblob::simulator {
 namespace {
@@ -133,6 +134,90 @@ TEST_P(DatasetFaultScenario, NoCommitIsLostOrRepeated) {
   }
   EXPECT_GT(check_head(), commits_.size() / 2);
 }
+
+// Commits, deletions and re-creations of one head among crashes and power losses. Parts and clients are not simulated.
+class DatasetGenerationScenario : public LossScenario, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static constexpr const char* kHeadKey = "market/.dataset/head";
+
+  Daemon& draw_daemon() { return *cluster_->context.random.draw_element(cluster_->get_running_daemons()); }
+
+  WriteOutcome write_head(const std::optional<std::string>& bytes, WriteCondition condition, HistoryId history_id = 0) {
+    const MutableValue value = bytes ? std::make_shared<HeapBuffer>(bytes->size()) : nullptr;
+    if (bytes) std::ranges::copy(as_byte_span(*bytes), value->data());
+    Future<WriteOutcome> future(cluster_->context);
+    draw_daemon().submit_write({kHeadKey, value, condition, history_id, {}, kDefaultTimeout}, future.get_callback());
+    return future.wait_for_outcome();
+  }
+
+  WriteOutcome commit_in_history(HistoryId history_id) {
+    const dataset::HeadUpdate update{dataset_id_, dataset::CommitUpdate{{{0, ++commit_count_}}}};
+    return write_head(dataset::encode_stored_object(update), WriteCondition::kDatasetUpdate, history_id);
+  }
+
+  // Creates the head if it is absent, and checks that each of its generation numbers has the commit that it had before.
+  void check_generations() {
+    const dataset::Head empty_head{++commit_count_};
+    std::ignore = write_head(dataset::encode_stored_object(empty_head), WriteCondition::kIfAbsent);
+    Future<ReadOutcome> read(cluster_->context);
+    draw_daemon().submit_read({kHeadKey, true, 0, kDefaultTimeout, /*bypasses_cache=*/true}, read.get_callback());
+    const ReadOutcome outcome = read.wait_for_outcome();
+    ASSERT_STREQ(get_status_name(outcome.status), "ok");
+    const dataset::Head head = dataset::decode_stored_object<dataset::Head>(outcome.value->get_bytes()).value();
+    dataset_id_ = head.dataset_id;
+    for (size_t index = 1; index <= head.log.commits.size(); ++index) {
+      const uint64_t commit = head.log.commits[index - 1].attempt.random_id;
+      const uint64_t number = dataset::get_generation_number(head, index);
+      ASSERT_EQ(commits_.try_emplace(number, commit).first->second, commit) << "generation " << number;
+    }
+  }
+
+  void recover_from_power_loss() {
+    crash_hosts(*cluster_, get_running_hosts(*cluster_), CrashKind::kHost);
+    for (const HostIndex host : hosts_) cluster_->get_disk(host).log.lose_power(cluster_->context.random);
+    start_stopped_hosts(*cluster_);
+    run_for(15s);
+    Daemon& daemon = draw_daemon();
+    EXPECT_EQ(daemon.get_node().accept_data_loss(daemon.read_clock()).get_status(), Status::kOk);
+  }
+
+  std::vector<HostIndex> hosts_;
+  uint64_t dataset_id_ = 0;
+  uint64_t commit_count_ = 0;
+  std::map<uint64_t, uint64_t> commits_;  // The random ID of the commit of each generation number.
+};
+
+TEST_P(DatasetGenerationScenario, NoGenerationNumberIsReused) {
+  config_.seed = GetParam();
+  config_.node.persistence.is_enabled = true;
+  config_.keys = {kHeadKey};
+  start_cluster();
+  hosts_ = get_running_hosts(*cluster_);
+  Random& random = cluster_->context.random;
+  for (int round = 0; round < 4; ++round) {
+    const HistoryId history_id = draw_daemon().get_node().get_history_id();
+    for (int step = 0; step < 8; ++step) {
+      if (random.draw_bool(0.2)) std::ignore = write_head(std::nullopt, WriteCondition::kNone);
+      ASSERT_NO_FATAL_FAILURE(check_generations());
+      const WriteOutcome outcome = commit_in_history(history_id);
+      ASSERT_STREQ(get_status_name(outcome.status), "ok");
+      ASSERT_GT(outcome.generation, commits_.empty() ? 0 : commits_.rbegin()->first);
+      commits_[outcome.generation] = commit_count_;
+      run_for(random.draw_skewed_duration(300ms));
+    }
+    if (random.draw_bool(0.5)) std::ignore = write_head(std::nullopt, WriteCondition::kNone);
+    const bool loses_power = random.draw_bool(0.6);
+    loses_power ? recover_from_power_loss() : restart_node(get_record().get_owner());
+    run_for(10s);
+    ASSERT_NO_FATAL_FAILURE(check_generations());
+    if (!loses_power) continue;
+    const WriteOutcome late_outcome = commit_in_history(history_id);
+    EXPECT_EQ(std::pair(late_outcome.status, late_outcome.version), std::pair(Status::kVersionMismatch, Version{0}));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DatasetGenerationScenario,
+                         testing::Range<uint64_t>(0, std::getenv("COBLOB_LONG_TESTS") != nullptr ? 1000 : 12));
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DatasetFaultScenario,
                          testing::Range<uint64_t>(0, std::getenv("COBLOB_LONG_TESTS") != nullptr ? 4000 : 16));

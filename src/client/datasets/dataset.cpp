@@ -37,6 +37,16 @@ Result<DatasetSnapshot> convert_snapshot(const Dataset& dataset, Result<client::
   return std::move(*results);
 }
 
+// The copies of a Transaction share it. No call does, so it never ends under the mutex of the connection.
+struct TransactionOwner {
+  std::shared_ptr<client::DaemonConnection> connection;
+  std::shared_ptr<client::TransactionState> state;
+
+  ~TransactionOwner() {
+    if (state) discard_transaction(*connection, state);
+  }
+};
+
 Outcome validate_dataset(std::string_view name, const DatasetOptions& options) {
   if (!dataset::is_valid_dataset_name(name)) {
     return {Status::kInvalidArgument, "the dataset name has " + std::to_string(name.size()) +
@@ -86,9 +96,12 @@ DatasetSnapshot DatasetAccess::create_snapshot(const Dataset& dataset, SnapshotP
 }
 
 Transaction DatasetAccess::create_transaction(const Dataset& dataset) {
+  const auto owner = std::make_shared<TransactionOwner>();
+  owner->connection = dataset.connection_;
+  owner->state = std::make_shared<TransactionState>(dataset.state_);
   Transaction transaction;
-  transaction.connection_ = dataset.connection_;
-  transaction.state_ = std::make_shared<TransactionState>(dataset.state_);
+  transaction.connection_ = {owner, owner->connection.get()};
+  transaction.state_ = owner->state;
   return transaction;
 }
 
@@ -197,6 +210,9 @@ Outcome Transaction::put(std::string_view key, std::span<const std::byte> value)
 
 Outcome Transaction::publish(std::string_view key, const Buffer& buffer) const {
   Result<client::WriteValue> value = client::share_write_value(*connection_, buffer);
+  // The caller may refill the buffer before the commit.
+  if (value && value->extent == client::ClientAccess::get_extent(buffer))
+    return put(key, {buffer.data(), buffer.size()});
   return value ? add_change(*state_, key, std::move(*value)) : value.get_outcome();
 }
 

@@ -7,12 +7,12 @@ std::string describe_generation(const DatasetState& state, uint64_t generation) 
   return "generation " + std::to_string(generation) + " of dataset " + state.name;
 }
 
-// True if the commits of head's log after the last generation of earlier_head lead from that to generation number.
-bool continues_log(const dataset::Head& earlier_head, const dataset::Head& head, uint64_t number) {
+// True if the commits of head's log after the last generation of earlier_head lead from that to the one at index.
+bool continues_log(const dataset::Head& earlier_head, const dataset::Head& head, uint64_t index) {
   const std::vector<dataset::Commit>& commits = earlier_head.log.commits;
   return earlier_head.dataset_id == head.dataset_id && earlier_head.log.manifest == head.log.manifest &&
          earlier_head.log.base_generation == head.log.base_generation &&
-         earlier_head.log.get_last_generation() <= number &&
+         earlier_head.log.get_last_generation() <= index &&
          (commits.empty() || commits.back().attempt == head.log.commits[commits.size() - 1].attempt);
 }
 
@@ -66,22 +66,30 @@ Task<std::vector<Result<dataset::ChangeList>>> read_change_lists(TaskContext& co
 }
 
 Task<Result<GenerationPointer>> load_generation(TaskContext& context, DatasetState& state, HeadPointer head,
-                                                uint64_t number) {
+                                                uint64_t generation_index) {
+  const uint64_t number = dataset::get_generation_number(head->head, generation_index);
+  const bool is_last = generation_index == head->head.log.get_last_generation();
   GenerationPointer base;  // Unset for that of the manifest.
-  if (state.last_generation && continues_log(state.last_generation_head->head, head->head, number))
+  uint64_t base_index = 0;
+  if (state.last_generation && continues_log(state.last_generation_head->head, head->head, generation_index)) {
     base = state.last_generation;
-  if (base && base->number == number) co_return std::move(base);
+    base_index = state.last_generation_head->head.log.get_last_generation();
+  }
+  if (base && base->number == number) {
+    if (is_last) state.last_generation_head = head;
+    co_return std::move(base);
+  }
 
   const dataset::CommitLog* log = &head->head.log;
   dataset::CommitLog earlier_log;
-  for (; number < log->base_generation; log = &earlier_log) {
+  for (; generation_index < log->base_generation; log = &earlier_log) {
     Result<dataset::Manifest> manifest = co_await read_manifest(context, state, *log);
     if (!manifest) co_return manifest.get_outcome();
     earlier_log = std::move(manifest->previous_log);
   }
   const auto commits = std::span(log->commits)
-                           .first(number - log->base_generation)
-                           .subspan(base ? base->number - log->base_generation : 0);
+                           .first(generation_index - log->base_generation)
+                           .subspan(base ? base_index - log->base_generation : 0);
   const std::vector<Result<dataset::ChangeList>> lists = co_await read_change_lists(context, state, commits);
 
   // Nothing before a commit that clears all entries is needed, so such a commit repairs a dataset that has lost parts.
@@ -102,7 +110,7 @@ Task<Result<GenerationPointer>> load_generation(TaskContext& context, DatasetSta
     if (!lists[index]) co_return lists[index].get_outcome();
     generation->table.apply_changes(state.keys, commits[index].attempt, lists[index]->changes);
   }
-  if (number == head->head.log.get_last_generation()) {
+  if (is_last) {
     state.last_generation = generation;
     state.last_generation_head = head;
   }
@@ -112,22 +120,27 @@ Task<Result<GenerationPointer>> load_generation(TaskContext& context, DatasetSta
 Task<Result<GenerationPointer>> read_generation(TaskContext& context, DatasetState& state,
                                                 std::optional<uint64_t> number, bool is_linearizable) {
   HeadPointer incomplete_head;  // It has led to an absent part.
+  bool has_asked_owner = false;
   while (true) {
     const Result<HeadPointer> result = co_await read_head(context, state, is_linearizable);
     if (!result) co_return result.get_outcome();
     const dataset::Head& head = (*result)->head;
-    const uint64_t last_number = head.log.get_last_generation();
-    if (number && *number < head.min_generation) co_return make_expiry_failure(state, *number);
+    const uint64_t last_number = dataset::get_last_generation_number(head);
     if (number > last_number) {
-      // Another node can show a generation before its commit has settled.
-      if (!std::exchange(is_linearizable, true)) continue;
+      // Another node can show a generation while this one still caches the head before it.
+      if (!std::exchange(has_asked_owner, true)) {
+        const Result<BlobInfo> info = co_await stat_blob(context, state.keys.get_head_key());
+        if (is_failure(info)) co_return info.get_outcome();
+        continue;
+      }
       co_return Outcome(Status::kSnapshotExpired, describe_generation(state, *number) +
                                                       " does not exist; the last is " + std::to_string(last_number));
     }
+    const std::optional<uint64_t> index = dataset::find_retained_index(head, number.value_or(last_number));
+    if (!index) co_return make_expiry_failure(state, number.value_or(last_number));
     if (incomplete_head && retains_same_parts(incomplete_head->head, head))
       co_return make_loss_failure(state, number.value_or(last_number));
-    Result<GenerationPointer> generation =
-        co_await load_generation(context, state, *result, number.value_or(last_number));
+    Result<GenerationPointer> generation = co_await load_generation(context, state, *result, *index);
     if (generation.get_status() != Status::kNotFound) co_return generation;
     incomplete_head = *result;
     is_linearizable = true;

@@ -12,9 +12,9 @@ Task<Result<dataset::Manifest>> read_manifest(TaskContext& context, const Datase
 // Returns the change list of each commit.
 Task<std::vector<Result<dataset::ChangeList>>> read_change_lists(TaskContext& context, const DatasetState& state,
                                                                  std::span<const dataset::Commit> commits);
-// number is at most the last generation of head.
+// generation_index is at most that of the last generation of head.
 Task<Result<GenerationPointer>> load_generation(TaskContext& context, DatasetState& state, HeadPointer head,
-                                                uint64_t number);
+                                                uint64_t generation_index);
 
 // Returns the generation with that number, or else the current one. Never returns kNotFound.
 Task<Result<GenerationPointer>> read_generation(TaskContext& context, DatasetState& state,

@@ -71,7 +71,7 @@ Task<Result<std::vector<std::string>>> find_garbage(TaskContext& context, Datase
     const Result<HeadPointer> result = co_await read_head(context, state, /*is_linearizable=*/true);
     if (!result) co_return result.get_outcome();
     if (head && retains_same_parts(head->head, (*result)->head))
-      co_return make_loss_failure(state, head->head.min_generation);
+      co_return make_loss_failure(state, dataset::get_generation_number(head->head, head->head.min_generation));
     head = *result;
     Result<std::vector<dataset::PartId>> parts = co_await find_retained_parts(context, state, head);
     if (is_failure(parts)) co_return parts.get_outcome();
@@ -103,40 +103,60 @@ Task<Result<std::vector<std::string>>> find_garbage(TaskContext& context, Datase
   co_return std::move(garbage_keys);
 }
 
-std::optional<uint64_t> find_min_leased_epoch(const dataset::DatasetKeys& keys, const std::vector<ListedKey>& leases) {
+std::optional<uint64_t> find_min_leased_epoch(const dataset::DatasetKeys& keys, const std::vector<ListedKey>& leases,
+                                              bool is_forced) {
   std::optional<uint64_t> min_epoch;
   for (const ListedKey& lease : leases) {
+    if (is_forced && lease.size != kRetryLeaseValue.size()) continue;
     if (const std::optional<dataset::AttemptId> attempt = keys.parse_lease_key(lease.key))
       min_epoch = std::min(attempt->epoch, min_epoch.value_or(UINT64_MAX));
   }
   return min_epoch;
 }
 
+// head was read before the write of the timer. Returns kVersionMismatch if its dataset or its history has ended.
+Task<Outcome> start_epoch(TaskContext& context, const DatasetState& state, HeadPointer head, HistoryId history_id,
+                          bool is_forced) {
+  const Result<std::vector<ListedKey>> leases = co_await list_blobs(context, state.keys.get_lease_prefix());
+  if (!leases) co_return leases.get_outcome();
+  std::optional<uint64_t> min_leased_epoch = find_min_leased_epoch(state.keys, *leases, is_forced);
+  dataset::HeadUpdate update{head->head.dataset_id};
+  if (!is_forced) {
+    // The attempt of a lease that the listing has missed has at least this epoch.
+    min_leased_epoch = std::min(head->head.epoch, min_leased_epoch.value_or(UINT64_MAX));
+    update.change =
+        dataset::TimedCollectionUpdate{head->head.epoch, head->head.log.get_last_generation(), min_leased_epoch};
+    const Outcome outcome = co_await update_head(context, state, update, history_id);
+    if (outcome.get_status() != Status::kVersionMismatch) co_return outcome;
+    // The owner can be of release 0.5.0. Any other refuses the next update too.
+  }
+  update.change = dataset::CollectionUpdate{is_forced, min_leased_epoch};
+  co_return co_await update_head(context, state, update, history_id);
+}
+
 Task<Result<uint64_t>> run_collection(TaskContext& context, DatasetState& state, bool is_forced) {
+  const Result<HistoryId> history_id = co_await read_history_id(context, state);
+  if (!history_id) co_return history_id;
   const Result<HeadPointer> head = co_await read_head(context, state, /*is_linearizable=*/is_forced);
   if (!head) co_return head.get_outcome();
   if ((*head)->version == 0) co_return uint64_t{0};
   // A forced collection restarts the timer. Otherwise an automatic one could end the new epoch at once.
   const Duration interval = (*head)->head.settings.collection_interval;
   const WriteOptions options{.if_absent = !is_forced, .ttl = interval};
-  Outcome outcome = co_await write_blob(context, state.keys.get_timer_key(), "", options);
-  // The garbage may be what fills the store.
-  if (!outcome && outcome.get_status() != Status::kOutOfMemory) co_return outcome;
+  Outcome outcome = co_await write_blob(context, state.keys.get_timer_key(), "", options, /*frees_memory=*/true);
+  // The garbage may be what fills the store. Without its timer, an automatic collection is not elected.
+  if (!outcome && !(is_forced && outcome.get_status() == Status::kOutOfMemory)) co_return outcome;
 
-  dataset::CollectionUpdate change{is_forced};
-  if (!is_forced) {
-    const Result<std::vector<ListedKey>> leases = co_await list_blobs(context, state.keys.get_lease_prefix());
-    if (!leases) co_return leases.get_outcome();
-    change.min_leased_epoch = find_min_leased_epoch(state.keys, *leases);
-  }
-  const dataset::HeadUpdate update{(*head)->head.dataset_id, change};
-  outcome = co_await update_head(context, state, update);
-  if (outcome.get_status() == Status::kVersionMismatch) co_return uint64_t{0};  // The dataset was deleted.
+  outcome = co_await start_epoch(context, state, *head, *history_id, is_forced);
+  if (outcome.get_status() == Status::kVersionMismatch) co_return uint64_t{0};
   if (!outcome) co_return outcome;
   Result<std::vector<std::string>> keys = co_await find_garbage(context, state);
   if (!keys) co_return keys.get_outcome();
-  // A power loss must not return to a head that has these parts.
-  if (!keys->empty()) outcome = co_await sync_blob(context, state.keys.get_head_key());
+  if (keys->empty()) co_return uint64_t{0};
+  // A power loss must not return to a head or a pin that has these parts. One owner without persistence ends the sync
+  // of all shards, so the head has its own.
+  outcome = co_await sync_blob(context, state.keys.get_head_key(), *history_id);
+  if (outcome) outcome = co_await sync_blob(context, "", *history_id);
   if (!outcome) co_return outcome;
   const Duration duration = is_forced ? Duration() : std::min(interval / 2, kMaxDeletionTime);
   co_return co_await delete_gradually(context, std::move(*keys), duration);
@@ -153,6 +173,8 @@ Task<Outcome> run_maintenance(TaskContext& context, DatasetPointer state, Mainte
 }  // namespace
 
 Task<Outcome> compact_log(TaskContext& context, DatasetState& state, bool frees_memory) {
+  const Result<HistoryId> history_id = co_await read_history_id(context, state);
+  if (!history_id) co_return history_id.get_outcome();
   const Result<GenerationPointer> current = co_await read_generation(context, state, std::nullopt);
   if (!current) co_return current.get_outcome();
   const GenerationPointer generation = state.last_generation;
@@ -165,11 +187,12 @@ Task<Outcome> compact_log(TaskContext& context, DatasetState& state, bool frees_
   const WriteOptions options;
   Outcome outcome = co_await write_blob(context, key, dataset::encode_stored_object(manifest), options, frees_memory);
   // A power loss must not leave a head without its manifest.
-  if (outcome) outcome = co_await sync_blob(context, key);
+  if (outcome) outcome = co_await sync_blob(context, key, *history_id);
   if (!outcome) co_return outcome;
   const dataset::HeadUpdate update{
-      head->head.dataset_id, dataset::CompactionUpdate{attempt, head->head.log.base_generation, generation->number}};
-  outcome = co_await update_head(context, state, update);
+      head->head.dataset_id,
+      dataset::CompactionUpdate{attempt, head->head.log.base_generation, head->head.log.get_last_generation()}};
+  outcome = co_await update_head(context, state, update, *history_id);
   if (outcome.get_status() != Status::kVersionMismatch) co_return outcome;
   std::ignore = co_await delete_blob(context, key, options);
   co_return Outcome();

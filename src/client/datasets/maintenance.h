@@ -5,6 +5,9 @@
 
 namespace coblob::client {
 
+// The value of the lease of a repeated commit, which Dataset::collect_garbage honors too. That of an upload is empty.
+inline constexpr std::string_view kRetryLeaseValue = "r";
+
 // Replaces the commits in the head by a manifest. Also returns kOk if a concurrent change has prevented that.
 Task<Outcome> compact_log(TaskContext& context, DatasetState& state, bool frees_memory = false);
 

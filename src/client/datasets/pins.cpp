@@ -98,7 +98,9 @@ Task<Result<std::vector<StoredPin>>> read_listed_pins(TaskContext& context, cons
     Result<dataset::Pin> pin = decode_blob<dataset::Pin>(views[index], keys[index]);
     if (is_failure(pin)) co_return pin.get_outcome();
     if (!pin) continue;
-    pins.push_back({std::string(keys[index].substr(prefix.size())), listed_pins[index]->time_to_live, std::move(*pin)});
+    std::optional<Duration> time_to_live;
+    if (listed_pins[index]->version == pin.get_version()) time_to_live = listed_pins[index]->time_to_live;
+    pins.push_back({std::string(keys[index].substr(prefix.size())), time_to_live, std::move(*pin)});
   }
   co_return std::move(pins);
 }
@@ -113,7 +115,7 @@ Task<Result<SnapshotPointer>> pin_snapshot(TaskContext& context, DatasetPointer 
     if (!pin) co_return pin.get_outcome();
     const Result<HeadPointer> head = co_await read_head(context, *state, /*is_linearizable=*/true);
     if (!head) co_return head.get_outcome();
-    if ((*head)->head.dataset_id != pin->dataset_id || (*head)->head.min_generation > pin->generation) {
+    if ((*head)->head.dataset_id != pin->dataset_id || !dataset::find_retained_index((*head)->head, pin->generation)) {
       const WriteOptions options{.if_version = pin.get_version()};
       std::ignore = co_await delete_blob(context, key, options);
       generation = co_await select_generation(context, *state, number);
@@ -147,14 +149,27 @@ Task<Outcome> delete_pin(TaskContext& context, DatasetPointer state, std::string
 }
 
 Task<Result<std::vector<PinInfo>>> list_pins(TaskContext& context, DatasetPointer state) {
-  const Result<std::vector<ListedKey>> keys = co_await list_blobs(context, state->keys.get_pin_prefix());
+  Result<std::vector<ListedKey>> keys = co_await list_blobs(context, state->keys.get_pin_prefix());
   if (!keys) co_return keys.get_outcome();
-  const Result<std::vector<StoredPin>> pins = co_await read_listed_pins(context, *state, *keys);
-  if (!pins) co_return pins.get_outcome();
   std::vector<PinInfo> infos;
-  for (const StoredPin& stored : *pins) {
-    if (stored.pin.is_confirmed) infos.push_back({stored.name, stored.pin.generation, stored.time_to_live});
+  // A listing has the time to live and a read the generation. Both are repeated for the pins that changed in between.
+  while (!keys->empty()) {
+    const Result<std::vector<StoredPin>> pins = co_await read_listed_pins(context, *state, *keys);
+    if (!pins) co_return pins.get_outcome();
+    keys->clear();
+    for (const StoredPin& stored : *pins) {
+      if (!stored.pin.is_confirmed) continue;
+      if (stored.time_to_live) {
+        infos.push_back({stored.name, stored.pin.generation, *stored.time_to_live});
+        continue;
+      }
+      std::string key = state->keys.get_pin_key(stored.name);
+      const Result<BlobInfo> info = co_await stat_blob(context, key);
+      if (is_failure(info)) co_return info.get_outcome();
+      if (info) keys->push_back({std::move(key), info->version, info->size, info->ttl});
+    }
   }
+  std::ranges::sort(infos, {}, &PinInfo::name);
   co_return std::move(infos);
 }
 

@@ -15,7 +15,7 @@ SnapshotPointer create_pinned_snapshot(const DatasetPointer& state, std::string 
 
 struct StoredPin {
   std::string name;
-  Duration time_to_live{};
+  std::optional<Duration> time_to_live;  // Unset if the pin has changed since its listing.
   dataset::Pin pin;
 };
 

@@ -18,7 +18,8 @@ Task<Outcome> explain_absent_part(TaskContext& context, const SnapshotState& sna
   const Result<HeadPointer> head = co_await read_head(context, state, /*is_linearizable=*/true);
   if (!head) co_return head.get_outcome();
   if ((*head)->head.dataset_id != generation.dataset_id) co_return make_expiry_failure(state, generation.number);
-  if ((*head)->head.min_generation <= generation.number) co_return make_loss_failure(state, generation.number);
+  if (dataset::find_retained_index((*head)->head, generation.number))
+    co_return make_loss_failure(state, generation.number);
   if (snapshot.pin.empty()) co_return make_expiry_failure(state, generation.number);
   const Result<dataset::Pin> pin = co_await read_confirmed_pin(context, state, snapshot.pin, /*is_linearizable=*/true);
   if (!pin) co_return pin.get_outcome();
@@ -64,7 +65,7 @@ Task<Result<SnapshotPointer>> wait_for_change(TaskContext& context, DatasetPoint
   while (true) {
     const Result<HeadPointer> head = co_await read_head(context, *state);
     if (!head) co_return head.get_outcome();
-    if ((*head)->head.log.get_last_generation() > known_generation) {
+    if (dataset::get_last_generation_number((*head)->head) > known_generation) {
       const Result<GenerationPointer> generation = co_await read_generation(context, *state, std::nullopt);
       if (!generation) co_return generation.get_outcome();
       if ((*generation)->number > known_generation) co_return create_unpinned_snapshot(state, *generation);

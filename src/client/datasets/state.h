@@ -35,6 +35,7 @@ struct DatasetState {
   // The mutex of the connection guards the rest.
   HeadPointer last_head;
   Time last_head_time;
+  HistoryId attempt_history_id = 0;   // From before the read of last_head. 0 until a commit has read it.
   GenerationPointer last_generation;  // The last generation of last_generation_head.
   HeadPointer last_generation_head;
   Time next_collection_time;
@@ -68,11 +69,13 @@ struct TransactionState {
   std::map<std::string, PendingChange, std::less<>> changes;
   bool clears_entries = false;
   uint32_t last_part_index = 0;
-  uint64_t dataset_id = 0;
   std::optional<dataset::AttemptId> attempt;
+  uint64_t dataset_id = 0;           // Of attempt.
+  HistoryId history_id = 0;          // The same.
   bool has_released_values = false;  // So no other attempt is possible.
   Duration lease_ttl{};              // If not zero, each write of parts first creates or renews the lease.
   std::string lease_key;             // Empty without a lease.
+  Time lease_time;                   // The start of its last write.
 };
 
 }  // namespace coblob::client

@@ -81,8 +81,26 @@ Task<Result<uint64_t>> delete_blobs(TaskContext& context, std::vector<std::strin
       std::ranges::count_if(requests, [](const RequestPointer& request) { return request->outcome.is_ok(); }));
 }
 
-Task<Outcome> sync_blob(TaskContext& context, std::string key) {
-  const Outcome outcome = co_await context.run_request(create_sync_request(key));
+Task<Result<BlobInfo>> stat_blob(TaskContext& context, std::string key) {
+  const RequestPointer request = create_stat_request(key);
+  std::ignore = co_await context.run_request(request);
+  co_return take_blob_info(*request);
+}
+
+Task<Result<HistoryId>> read_history_id(TaskContext& context, DatasetState& state) {
+  Outcome outcome = co_await context.run_request(create_history_request());
+  if (outcome && outcome.get_version() == 0) {
+    // A node that has just started knows the ID once it answers a read.
+    const Result<HeadPointer> head = co_await read_head(context, state);
+    if (!head) co_return head.get_outcome();
+    outcome = co_await context.run_request(create_history_request());
+  }
+  if (!outcome) co_return outcome;
+  co_return HistoryId{outcome.get_version()};
+}
+
+Task<Outcome> sync_blob(TaskContext& context, std::string key, HistoryId history_id) {
+  const Outcome outcome = co_await context.run_request(create_sync_request(key, history_id));
   co_return outcome.get_status() == Status::kInvalidArgument ? Outcome() : outcome;
 }
 
@@ -94,7 +112,8 @@ Outcome to_definite_failure(const Outcome& failure) {
 
 Outcome make_format_failure(std::string_view key) {
   return {Status::kInvalidArgument, "the blob " + std::string(key) + " is not part of a dataset of format version " +
-                                        std::to_string(dataset::kFormatVersion) +
+                                        std::to_string(dataset::kFormatVersion) + " or " +
+                                        std::to_string(dataset::kGapFormatVersion) +
                                         "; a later release or a plain put has written it"};
 }
 
@@ -125,11 +144,13 @@ Task<Result<HeadPointer>> read_or_create_head(TaskContext& context, DatasetState
 }
 
 Task<Outcome> update_head(TaskContext& context, const DatasetState& state, const dataset::HeadUpdate& update,
-                          bool is_durable, bool frees_memory) {
+                          HistoryId history_id, bool is_durable, bool frees_memory) {
   const Result<RequestPointer> request = create_blob_request(
       context, state.keys.get_head_key(), dataset::encode_stored_object(update), {.durable = is_durable}, frees_memory);
   if (!request) co_return request.get_outcome();
-  std::get<ipc::WriteRequest>((*request)->body).operation.condition = WriteCondition::kDatasetUpdate;
+  WriteOperation& operation = std::get<ipc::WriteRequest>((*request)->body).operation;
+  operation.condition = WriteCondition::kDatasetUpdate;
+  operation.expected_version = history_id;
   co_return co_await context.run_request(*request);
 }
 

@@ -22,8 +22,14 @@ Task<Outcome> delete_blob(TaskContext& context, std::string key, const WriteOpti
 Task<Result<uint64_t>> delete_blobs(TaskContext& context, std::vector<std::string> keys);
 Result<RequestPointer> create_blob_request(TaskContext& context, std::string_view key, const std::string& bytes,
                                            const WriteOptions& options, bool frees_memory = false);
-// Waits until the acknowledged writes to key survive a power loss. Returns kOk at once without persistence.
-Task<Outcome> sync_blob(TaskContext& context, std::string key);
+// Asks the owner of key. Once it has answered, no node can read an earlier state.
+Task<Result<BlobInfo>> stat_blob(TaskContext& context, std::string key);
+// Call it before the reads and writes on which an update or a deletion depends. Gives 0 behind a parent of release
+// 0.5.0.
+Task<Result<HistoryId>> read_history_id(TaskContext& context, DatasetState& state);
+// Waits until the acknowledged writes to key, or to all keys if it is empty, survive a power loss. Without persistence
+// it does not wait. Fails with kDataLost if a loss was accepted since history_id was read.
+Task<Outcome> sync_blob(TaskContext& context, std::string key, HistoryId history_id);
 
 // For a write that only prepares the effect of its call: the call has no effect, whatever the outcome of that write.
 Outcome to_definite_failure(const Outcome& failure);
@@ -41,8 +47,10 @@ Result<Object> decode_blob(const Result<View>& view, std::string_view key) {
 
 Task<Result<HeadPointer>> read_head(TaskContext& context, DatasetState& state, bool is_linearizable = false);
 Task<Result<HeadPointer>> read_or_create_head(TaskContext& context, DatasetState& state);
-// The version of kOk is the last generation of the new head. Any dataset::Refusal gives kVersionMismatch.
+// The version of kOk is the last generation number of the new head. Any
+// dataset::Refusal gives kVersionMismatch, with version 0 if the head is absent or a loss was accepted since
+// history_id.
 Task<Outcome> update_head(TaskContext& context, const DatasetState& state, const dataset::HeadUpdate& update,
-                          bool is_durable = false, bool frees_memory = false);
+                          HistoryId history_id, bool is_durable = false, bool frees_memory = false);
 
 }  // namespace coblob::client

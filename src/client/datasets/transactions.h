@@ -28,6 +28,9 @@ class TransactionLock {
   bool is_finished_ = false;
 };
 
+// For a transaction whose last handle has ended. Deletes its uploaded values in the background, if it has any.
+void discard_transaction(DaemonConnection& connection, const std::shared_ptr<TransactionState>& transaction) noexcept;
+
 // The methods of Transaction with these names.
 Task<Outcome> upload_values(TaskContext& context, TransactionLock lock);
 Task<Result<uint64_t>> commit_transaction(TaskContext& context, TransactionLock lock, CommitOptions options);

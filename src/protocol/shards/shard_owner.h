@@ -120,6 +120,9 @@ class ShardOwner {
   WriteOutcome decide_outcome(const WriteRequest& request, Version version) const;
   // Returns the head that request, a kDatasetUpdate, would store if it were ordered now.
   dataset::UpdatedHead apply_dataset_update(const WriteRequest& request) const;
+  bool has_deletion_marker(const std::string& head_key) const;
+  // Appends the deletion marker if request may delete the head of a dataset.
+  void mark_dataset_deletion(const WriteRequest& request);
   WriteOutcome replace_update_with_head(WriteRequest& request, Version version);
   // Returns the footprint of the blob that request would store if it were ordered now.
   uint64_t get_new_footprint(const WriteRequest& request) const;
