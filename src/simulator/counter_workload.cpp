@@ -36,7 +36,7 @@ void CounterWorkload::write_counter(const Increment& increment) {
   const ClientWrite request{.key = key,
                             .value_size = context_.random.draw_integer(1, context_.config.max_value_size),
                             .condition = read.value ? WriteCondition::kIfVersion : WriteCondition::kIfAbsent,
-                            .expected_version = read.version,
+                            .expected_version = read.value ? read.version : 0,
                             .counter = second + 1};
   ++counters_[key].possible_increment_count;
   increment.client->write_key(request, [this, request, callback = increment.callback](const WriteOutcome& outcome) {

@@ -111,6 +111,7 @@ class Simulation {
     act_as_operator();
     recovery_.wait_for_full_replication();
     stop_workload();
+    workload_.finish_workers();
     workload_.check_policies();
     recovery_.check_service();
     children_.check_service();
