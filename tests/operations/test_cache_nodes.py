@@ -78,6 +78,7 @@ def test_status_names_parents_and_children(cluster):
     assert cluster.get_status(CHILD)["read_waits"]["by_cause"]["new_key"]["read_count"] == 1
     assert [node["role"] for node in cluster.read_description()["nodes"]] == ["storage"] * 4 + ["cache"] * 2
     assert b"on a storage node" in cluster.run_cli(CHILD, "locate", "key", check=False).stderr
+    assert b"needs a storage node" in cluster.run_cli(CHILD, "accept-data-loss", check=False).stderr
 
 
 @pytest.mark.parametrize("fault", ["kill_nodes", "pause_nodes", "terminate_nodes"])

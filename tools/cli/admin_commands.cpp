@@ -90,6 +90,8 @@ void accept_data_loss(const ConnectionOptions& connection, bool is_confirmed) {
   auto deadline = std::chrono::steady_clock::now() + connection.client.timeout;
   if (!is_confirmed) {
     nlohmann::json status = run_admin_command(client, "status");
+    if (!status.value("is_cluster_state_known", true))
+      throw StatusError(Status::kUnavailable, "accept-data-loss needs a storage node that has joined the cluster");
     while (status.at("lost_shard_count") == 0 && status.at("awaited_nodes").empty()) {
       if (count_unleased_shards(status) == 0) return fmt::print("No shard is lost.\n");
       if (std::chrono::steady_clock::now() > deadline) throw_undecided_shards(count_unleased_shards(status));
