@@ -6,18 +6,29 @@ namespace coblob::simulator {
 
 std::shared_ptr<Subscriber> Subscriber::subscribe(Cluster& cluster, DaemonProcess& daemon, const std::string& prefix) {
   auto subscriber = std::make_shared<Subscriber>(cluster, daemon, prefix);
-  const auto record_status = [subscriber](Status status) {
-    subscriber->context_.write_trace("n{} client: subscription to {:?}: {}", subscriber->daemon_.get_id(),
-                                     subscriber->prefix_, get_status_name(status));
-    subscriber->status_ = status;
-    subscriber->last_gap_time_ = subscriber->context_.get_time();
-  };
-  daemon.get_loop().post_handler([subscriber, record_status](Time now) {
-    subscriber->id_ =
-        subscriber->daemon_.get_service().start_subscription({subscriber->prefix_, kDefaultTimeout}, now, record_status,
-                                                             std::bind_front(&Subscriber::record_event, subscriber));
-  });
+  subscriber->start_subscription(/*is_resumed=*/false);
   return subscriber;
+}
+
+std::shared_ptr<Subscriber> Subscriber::resume_subscription(DaemonProcess& daemon) const {
+  auto subscriber = std::make_shared<Subscriber>(cluster_, daemon, prefix_);
+  subscriber->versions_ = versions_;
+  subscriber->start_subscription(/*is_resumed=*/true);
+  return subscriber;
+}
+
+void Subscriber::start_subscription(bool is_resumed) {
+  const auto record_status = [this](Status status) {
+    context_.write_trace("n{} client: subscription to {:?}: {}", daemon_.get_id(), prefix_, get_status_name(status));
+    status_ = status;
+    last_gap_time_ = context_.get_time();
+  };
+  daemon_.get_loop().post_handler([self = shared_from_this(), record_status, is_resumed](Time now) {
+    self->id_ = self->daemon_.get_service().start_subscription(
+        {self->prefix_, kDefaultTimeout, is_resumed}, now,
+        [self, record_status](Status status) { record_status(status); },
+        std::bind_front(&Subscriber::record_event, self));
+  });
 }
 
 void Subscriber::unsubscribe() {

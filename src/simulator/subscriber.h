@@ -14,6 +14,8 @@ class Subscriber : public std::enable_shared_from_this<Subscriber> {
   Subscriber(Cluster& cluster, DaemonProcess& daemon, std::string prefix)
       : cluster_(cluster), context_(cluster.context), daemon_(daemon), prefix_(std::move(prefix)) {}
 
+  // Continues a subscription whose daemon has exited, and checks the order of the events across both.
+  std::shared_ptr<Subscriber> resume_subscription(DaemonProcess& daemon) const;
   void unsubscribe();
   // Returns nullopt until the daemon has answered.
   std::optional<Status> get_status() const { return status_; }
@@ -23,6 +25,7 @@ class Subscriber : public std::enable_shared_from_this<Subscriber> {
   void check_completeness();
 
  private:
+  void start_subscription(bool is_resumed);
   void record_event(const ChangeEvent& event);
   // With later_event, it considers only the earlier writes to that key.
   const WriteRecord* find_unreported_write(const ChangeEvent* later_event = nullptr) const;

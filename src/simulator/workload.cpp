@@ -86,6 +86,8 @@ void Workload::update_subscription(Worker& worker, DaemonProcess& daemon) {
   if (!worker.subscriber) {
     if (random_.draw_bool(0.3))
       worker.subscriber = Subscriber::subscribe(cluster_, daemon, random_.draw_element({"a/", "a", "b/", "b/1", "c"}));
+  } else if (worker.subscriber->has_ended() && worker.subscriber->get_status() == Status::kOk) {
+    worker.subscriber = worker.subscriber->resume_subscription(daemon);
   } else if (worker.subscriber->has_ended() || random_.draw_bool(probability)) {
     std::exchange(worker.subscriber, nullptr)->unsubscribe();
   }

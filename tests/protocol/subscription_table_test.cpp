@@ -50,6 +50,30 @@ TEST_F(SubscriptionTableTest, FanOutIsSpreadOverTime) {
   EXPECT_EQ(gap_count_, 0);
 }
 
+TEST_F(SubscriptionTableTest, ResumedSubscriptionGetsNoEventFromBeforeItsRegistration) {
+  add_subscriptions(1);
+  receive_events(2);
+  size_t resumed_event_count = 0;
+  bool has_final_gap = false;
+  table_.start_subscription(
+      {.prefix = "in/", .is_resumed = true}, [](Status) {},
+      [&](const ChangeEvent& event) {
+        has_final_gap = event.is_gap();
+        resumed_event_count += event.is_gap() ? 0 : 1;
+      });
+  deliver_for(10ms);
+  const EventBatch late_batch{node_.context.allocate_id(), {{"in/key", make_version(node_.get_record().term, 1)}}};
+  table_.handle_registration_reply(kSender, {node_.context.allocate_id(), node_.context.allocate_id()});
+  table_.handle_events(kSender, late_batch);
+  deliver_for(10ms);
+  EXPECT_EQ(resumed_event_count, 0);
+  EXPECT_TRUE(has_final_gap);
+  receive_events(4);
+  deliver_for(10ms);
+  EXPECT_EQ(resumed_event_count, 4);
+  EXPECT_EQ(event_count_, 7);
+}
+
 TEST_F(SubscriptionTableTest, ExcessBacklogBecomesAGap) {
   add_subscriptions(1);
   receive_events(100'000);

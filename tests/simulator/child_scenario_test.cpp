@@ -325,6 +325,27 @@ TEST_F(ChildScenario, LargeWriteCausesNoMissOnTheChildOfAMember) {
   EXPECT_TRUE(keeps_hit_during_large_write());
 }
 
+TEST_F(ChildScenario, ResumedSubscriptionGetsNoEventOfTheNextParentsBacklog) {
+  start_cluster();
+  start_child(reader_);
+  const auto subscriber = Subscriber::subscribe(*cluster_, *child_, "k");
+  const auto parent_subscriber = Subscriber::subscribe(*cluster_, get_daemon(spares_[0]), "k");
+  run_for(100ms);
+  MessageHold& hold = hold_messages<protocol::EventBatch>(kAnyNode, spares_[0]);
+  for (int count = 0; count < 3; ++count) write_key(writer_);
+  subscriber->check_completeness();
+
+  child_->end_process(/*is_silent=*/false);
+  start_child(spares_[0]);
+  const auto resumed_subscriber = subscriber->resume_subscription(*child_);
+  run_for(100ms);
+  hold.release_messages();
+  parent_subscriber->check_completeness();
+  const Version version = write_key(writer_);
+  resumed_subscriber->check_completeness();
+  EXPECT_EQ(resumed_subscriber->get_events().back().version, version);
+}
+
 TEST_F(ChildScenario, SubscribedKeyIsPushedBeforeItsAcknowledgement) {
   start_cluster();
   start_child(reader_);

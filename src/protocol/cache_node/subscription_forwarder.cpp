@@ -1,5 +1,7 @@
 #include "protocol/cache_node/subscription_forwarder.h"
 
+#include "protocol/common/subscription_limits.h"
+
 namespace coblob::protocol {
 namespace {
 
@@ -10,13 +12,14 @@ constexpr Duration kForwardedSubscriptionTimeout = 10s;
 SubscriptionId SubscriptionForwarder::start_subscription(SubscribeOperation operation,
                                                          OperationService::SubscribeCallback callback,
                                                          OperationService::EventCallback event_callback) {
-  if (subscribed_prefixes_.size() >= kMaxSubscriptionsPerNode ||
-      (prefixes_.size() >= kMaxPrefixesPerNode && !prefixes_.contains(operation.prefix))) {
+  if (subscribed_prefixes_.size() >= get_subscription_limit(operation.is_resumed) ||
+      (prefixes_.size() >= get_prefix_limit(operation.is_resumed) && !prefixes_.contains(operation.prefix))) {
     callback(Status::kResourceExhausted);
     return 0;
   }
   const SubscriptionId id = context_.allocate_id();
   Prefix& prefix = prefixes_[operation.prefix];
+  if (operation.is_resumed && prefix.request_id != 0 && !prefix.is_resumed) end_request(prefix);
   subscribed_prefixes_[id] = std::move(operation.prefix);
   Subscription& subscription = prefix.subscriptions[id] = {
       context_.get_deadline(operation.timeout), std::move(callback), std::move(event_callback), operation.is_resumed};
@@ -44,6 +47,11 @@ SubscriptionForwarder::Prefix* SubscriptionForwarder::find_prefix(uint64_t reque
   return request_id == 0 || found == prefixes_.end() ? nullptr : &found->second;
 }
 
+void SubscriptionForwarder::end_request(Prefix& prefix) {
+  ended_request_ids_.push_back(std::exchange(prefix.request_id, 0));
+  prefix.is_confirmed = false;
+}
+
 void SubscriptionForwarder::confirm_subscription(Subscription& subscription) {
   if (subscription.callback) std::exchange(subscription.callback, nullptr)(Status::kOk);
   if (!std::exchange(subscription.needs_gap, false)) return;
@@ -59,7 +67,7 @@ void SubscriptionForwarder::handle_item(ChildSubscriptionReply& reply) {
     for (auto& [id, subscription] : prefix->subscriptions) confirm_subscription(subscription);
     return;
   }
-  ended_request_ids_.push_back(std::exchange(prefix->request_id, 0));
+  end_request(*prefix);
   prefix->retry_time = context_.now + kResponseTimeout;
   if (reply.status != Status::kResourceExhausted) return;
   std::vector<SubscriptionId> refused_ids;
@@ -97,9 +105,9 @@ void SubscriptionForwarder::send_requests() {
   for (auto& [name, prefix] : prefixes_) {
     if (prefix.request_id != 0 || context_.now < prefix.retry_time) continue;
     prefix.request_id = context_.allocate_id();
-    const bool is_resumed =
+    prefix.is_resumed =
         std::ranges::any_of(prefix.subscriptions, [](const auto& entry) { return !entry.second.callback; });
-    link_.send_item(ChildSubscription{prefix.request_id, {name, kForwardedSubscriptionTimeout, is_resumed}});
+    link_.send_item(ChildSubscription{prefix.request_id, {name, kForwardedSubscriptionTimeout, prefix.is_resumed}});
   }
 }
 

@@ -32,12 +32,14 @@ class SubscriptionForwarder {
   };
   struct Prefix {
     uint64_t request_id = 0;  // 0 if the parent does not have the prefix.
+    bool is_resumed = false;  // The request says so, and the parent then omits the events from before it.
     bool is_confirmed = false;
     Time retry_time = kDistantPast;
     std::map<SubscriptionId, Subscription> subscriptions;
   };
 
   Prefix* find_prefix(uint64_t request_id);
+  void end_request(Prefix& prefix);
   // Requires a prefix that the parent has confirmed.
   void confirm_subscription(Subscription& subscription);
   void end_subscription(SubscriptionId id, Status status);

@@ -119,10 +119,29 @@ bool ChildOperations::handle_item(ChildIndex child, ChildSubscription& subscript
       [this, stream = streams_.get_stream(child), id](Status status) {
         send_reply(stream, kNoNode, ChildSubscriptionReply{id, status});
       },
-      [this, child, id](const ChangeEvent& event) {
-        streams_.queue_item(make_child_set(child), ChildEvent{id, event});
-      });
+      std::bind_front(&ChildOperations::forward_event, this, child, id));
   return true;
+}
+
+void ChildOperations::forward_event(ChildIndex child, uint64_t id, const ChangeEvent& event) {
+  Service& service = services_.at(child);
+  Subscription& subscription = service.subscriptions.at(id);
+  if (subscription.has_omitted_events || streams_.is_congested(child)) {
+    subscription.has_omitted_events = service.has_omitted_events = true;
+  } else {
+    streams_.queue_item(make_child_set(child), ChildEvent{id, event});
+  }
+}
+
+void ChildOperations::send_gaps() {
+  for (auto& [child, service] : services_) {
+    if (!service.has_omitted_events || streams_.is_congested(child)) continue;
+    service.has_omitted_events = false;
+    for (auto& [id, subscription] : service.subscriptions) {
+      if (std::exchange(subscription.has_omitted_events, false))
+        streams_.queue_item(make_child_set(child), ChildEvent{id});
+    }
+  }
 }
 
 bool ChildOperations::handle_item(ChildIndex child, ChildSubscriptionEnd& end) {

@@ -24,6 +24,8 @@ class ChildOperations {
   void start_service(ChildIndex child);
   // Ends the reads, listings and subscriptions of child. Its writes continue.
   void end_service(ChildIndex child);
+  // Sends a gap to each subscription that has lost events to a congestion which has ended.
+  void send_gaps();
   bool has_pending_writes() const { return pending_write_count_ != 0; }
 
   // These require a child in service, and return false for a malformed item.
@@ -45,6 +47,7 @@ class ChildOperations {
   struct Subscription {
     std::string prefix;
     SubscriptionId id = 0;
+    bool has_omitted_events = false;
   };
   struct Upload {
     MutableValue value;  // Null if it was refused.
@@ -58,9 +61,11 @@ class ChildOperations {
     std::map<uint64_t, Subscription> subscriptions;
     absl::btree_map<NodeId, uint64_t> min_rounds;  // By owner: the rounds that started after the service.
     std::optional<Upload> upload;
+    bool has_omitted_events = false;
   };
 
   void send_reply(StreamId stream, NodeId limiting_node, const ParentItem& reply);
+  void forward_event(ChildIndex child, uint64_t id, const ChangeEvent& event);
   Status check_write_budget() const;
 
   Context& context_;

@@ -10,6 +10,8 @@ constexpr Duration kBatchIntervalPerChild = 250us;
 constexpr size_t kMaxBatchBytes = 1 << 20;
 constexpr uint64_t kCongestionBytes = 8 << 20;
 constexpr uint64_t kMaxUnacknowledgedBytes = 64 << 20;
+// All streams together may queue this part of the node's memory. Half of that makes the longer ones congested.
+constexpr uint64_t kBacklogDivisor = 16;
 
 }  // namespace
 
@@ -49,10 +51,30 @@ ChildSet ChildStreams::find_stalled_children() const {
     if (get_delay(child) > get_fallback_timeout(context_.config) || child.sent_bytes > kMaxUnacknowledgedBytes)
       stalled_children |= make_child_set(index);
   }
-  return stalled_children;
+  if (stalled_children != 0 || count_backlog_bytes() <= get_max_backlog_bytes()) return stalled_children;
+  // Drops and replies cannot be omitted. The longest stream may have one large reply, so only the others count.
+  const auto longest = std::ranges::max_element(children_, {}, get_backlog_bytes);
+  if (count_backlog_bytes() - get_backlog_bytes(*longest) <= get_max_backlog_bytes()) return 0;
+  const auto latest = std::ranges::max_element(children_, {}, [this](const Child& child) { return get_delay(child); });
+  return get_delay(*latest) > context_.get_heartbeat_interval() ? make_child_set(latest - children_.begin()) : 0;
 }
 
-bool ChildStreams::is_congested(ChildIndex child) const { return children_[child].sent_bytes > kCongestionBytes; }
+uint64_t ChildStreams::count_backlog_bytes() const {
+  uint64_t byte_count = 0;
+  for (const Child& child : children_) byte_count += get_backlog_bytes(child);
+  return byte_count;
+}
+
+uint64_t ChildStreams::get_max_backlog_bytes() const {
+  return std::max(context_.config.total_bytes / kBacklogDivisor, 2 * kCongestionBytes);
+}
+
+bool ChildStreams::is_congested(ChildIndex child) const {
+  const uint64_t byte_count = get_backlog_bytes(children_[child]);
+  const uint64_t shared_bytes = get_max_backlog_bytes() / 2;
+  return byte_count > kCongestionBytes ||
+         (byte_count * children_.size() > shared_bytes && count_backlog_bytes() > shared_bytes);
+}
 
 bool ChildStreams::record_frame(ChildIndex index, const ChildFrame& frame, size_t frame_size) {
   Child& child = children_[index];

@@ -39,9 +39,9 @@ class ChildStreams {
   }
   // The children whose workers can read copies from this node.
   ChildSet get_readers() const { return get_children(State::kServing) | get_children(State::kClosed); }
-  // The children whose acknowledgement is so late that their streams must be closed.
+  // The children whose streams must be closed, because their acknowledgements are too late or their backlogs too large.
   ChildSet find_stalled_children() const;
-  // True if child must not get further values that it has not asked for.
+  // True if child must not get further values or events that it has not asked for.
   bool is_congested(ChildIndex child) const;
   bool has_applied_frame(ChildIndex child, uint64_t number) const { return children_[child].applied_number >= number; }
   bool has_lease() const { return context_.now < deadlines_.get_latest_deadline(); }
@@ -97,6 +97,9 @@ class ChildStreams {
   // Returns a reading that the clock of child reaches at or before time, which is not before its reference time.
   static Duration convert_time(const Child& child, Time time);
   Duration get_delay(const Child& child) const;
+  static uint64_t get_backlog_bytes(const Child& child) { return child.sent_bytes + child.builder.get_size(); }
+  uint64_t count_backlog_bytes() const;
+  uint64_t get_max_backlog_bytes() const;
   void delegate_leases(ChildIndex index);
   void send_frame(Child& child);
 

@@ -44,6 +44,7 @@ struct ChildSubsystem {
   // Call it at the end of each batch of events. Returns the time of the next call.
   Time advance() {
     admission.run_timers();
+    operations.send_gaps();
     caches.values.run_timers();
     caches.directory.evict_entries();
     const Time expiry = context.child_barrier.finish_expired_changes();

@@ -7,7 +7,9 @@ void EventSender::queue_event(const SettledChange& change) {
   for (const NodeId subscriber : (change.subscribers - context_.map.get_ended_nodes()).to_vector()) {
     const auto [position, is_new] = streams_.try_emplace(subscriber, event_budget_);
     if (is_new) ready_subscribers_.push_back(subscriber);
-    position->second.queue.add_event(change.event);
+    Stream& stream = position->second;
+    if (stream.queue.empty()) stream.next_batch_id = context_.allocate_id();
+    stream.queue.add_event(change.event);
   }
 }
 
@@ -17,7 +19,7 @@ void EventSender::send_batches() {
     if (position == streams_.end()) continue;
     auto& [subscriber, stream] = *position;
     batch_budget_.take_tokens(1, context_.now);
-    stream.batch = {context_.allocate_id(), stream.queue.take_all_events()};
+    stream.batch = {stream.next_batch_id, stream.queue.take_all_events()};
     for (const ChangeEvent& event : stream.batch.events) {
       const ShardId shard = context_.get_shard(event.changed_key);
       if (std::ranges::count(stream.batch.terms, shard, &ShardTerm::shard) == 0)

@@ -22,6 +22,9 @@ class EventSender {
     explicit Stream(EventBudget& budget) : queue(budget) {}
 
     EventQueue queue;
+    // From when the first event entered queue, so a batch with a higher ID than a registration's reply has only later
+    // ones.
+    uint64_t next_batch_id = 0;
     EventBatch batch;  // Its ID is 0 unless it is in flight.
     Time retry_time = kDistantFuture;
     uint32_t retry_count = 0;

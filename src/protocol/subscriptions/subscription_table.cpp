@@ -1,6 +1,7 @@
 #include "protocol/subscriptions/subscription_table.h"
 
 #include "base/event_queue.h"
+#include "protocol/common/subscription_limits.h"
 
 namespace coblob::protocol {
 namespace {
@@ -12,13 +13,34 @@ constexpr size_t kMaxDeliveryStepCount = 16'384;
 
 bool is_selected(std::string_view prefix, std::string_view key) { return key.empty() || key.starts_with(prefix); }
 
+// Resumed subscriptions can have more prefixes than a registration. Returns the largest size to which they can be cut
+// so that they fit. Shorter ones select more events, which this node then discards.
+size_t find_max_registered_size(const std::map<std::string, std::set<SubscriptionId>>& prefixes) {
+  static_assert(kMaxPrefixesPerNode > UINT8_MAX, "prefixes of one byte must fit");
+  if (prefixes.size() <= kMaxPrefixesPerNode) return kMaxKeySize;
+  std::vector<size_t> common_sizes;  // Of neighbors, which stay distinct if they keep more bytes than that.
+  for (auto previous = prefixes.begin(), next = std::next(previous); next != prefixes.end(); previous = next++)
+    common_sizes.push_back(std::ranges::mismatch(previous->first, next->first).in1 - previous->first.begin());
+  const auto limit = common_sizes.begin() + kMaxPrefixesPerNode - 1;
+  std::ranges::nth_element(common_sizes, limit);
+  return *limit;
+}
+
 }  // namespace
+
+bool SubscriptionTable::has_room(const SubscribeOperation& operation) const {
+  // Each child can bring all its prefixes from another parent.
+  const size_t child_prefix_count = context_.config.max_child_count * get_prefix_limit(/*is_resumed=*/true);
+  const size_t extra_count = operation.is_resumed ? child_prefix_count : 0;
+  return subscriptions_.size() < get_subscription_limit(operation.is_resumed) + extra_count &&
+         (prefixes_.size() < get_prefix_limit(operation.is_resumed) + extra_count ||
+          prefixes_.contains(operation.prefix));
+}
 
 SubscriptionId SubscriptionTable::start_subscription(SubscribeOperation operation,
                                                      OperationService::SubscribeCallback callback,
                                                      OperationService::EventCallback event_callback) {
-  if (subscriptions_.size() >= kMaxSubscriptionsPerNode ||
-      (prefixes_.size() >= kMaxPrefixesPerNode && !prefixes_.contains(operation.prefix))) {
+  if (!has_room(operation)) {
     callback(Status::kResourceExhausted);
     return 0;
   }
@@ -30,7 +52,7 @@ SubscriptionId SubscriptionTable::start_subscription(SubscribeOperation operatio
   register_prefixes();
   if (operation.is_resumed) {
     // An owner that never answers must not withhold the events of the others.
-    subscription.owners_with_gaps = subscription.awaited_owners;
+    subscription.owners_with_gaps = subscription.owners_with_backlogs = subscription.awaited_owners;
     std::exchange(subscription.callback, nullptr)(Status::kOk);
   }
   return id;
@@ -50,9 +72,14 @@ void SubscriptionTable::end_subscription(SubscriptionId id) {
 }
 
 void SubscriptionTable::register_prefixes() {
+  const size_t max_size = find_max_registered_size(prefixes_);
   std::vector<PrefixDigest> digests;
-  digests.reserve(prefixes_.size());
-  for (const auto& [prefix, ids] : prefixes_) digests.push_back(make_prefix_digest(prefix));
+  std::string_view previous_prefix;
+  for (const auto& [whole_prefix, ids] : prefixes_) {
+    const std::string_view prefix = std::string_view(whole_prefix).substr(0, max_size);
+    if (std::exchange(previous_prefix, prefix) != prefix) digests.push_back(make_prefix_digest(prefix));
+  }
+  COBLOB_CHECK(digests.size() <= kMaxPrefixesPerNode, digests.size(), " prefixes of at most ", max_size, " bytes");
   registrar_.set_prefixes(std::move(digests));
 }
 
@@ -75,7 +102,10 @@ void SubscriptionTable::handle_registration_reply(NodeId sender, const PrefixReg
   if (min_id != min_registration_ids_.end() && reply.id < min_id->second) return;
   const NodeSet owners({sender});
   for (auto& [id, subscription] : subscriptions_) {
-    if (id < reply.id && subscription.awaited_owners.contains(sender)) remove_awaited_owners(owners, subscription);
+    if (id >= reply.id || !subscription.awaited_owners.contains(sender)) continue;
+    if (subscription.owners_with_backlogs.contains(sender))
+      min_batch_ids_[sender] = std::max(min_batch_ids_[sender], reply.min_round);
+    remove_awaited_owners(owners, subscription);
   }
 }
 
@@ -137,7 +167,7 @@ bool SubscriptionTable::deliver_pending_events() {
     const size_t delivery_count = count_subscriptions(event.changed_key);
     delivery_budget_.take_tokens(delivery_count, context_.now);
     step_count += 1 + prefixes_.size() + delivery_count;
-    deliver_event(pending.sender, event.changed_key, is_current(pending, event) ? event : ChangeEvent());
+    deliver_event(pending, event.changed_key, is_current(pending, event) ? event : ChangeEvent());
     if (pending.next_index < pending.batch.events.size()) continue;
     pending_byte_count_ -= pending.byte_count;
     pending_delivery_count_ -= pending.delivery_count;
@@ -156,13 +186,25 @@ bool SubscriptionTable::is_current(const PendingBatch& pending, const ChangeEven
   return pending.sender == record.get_owner() && event.version > make_version(record.term, 0) && !has_missed_term;
 }
 
-void SubscriptionTable::deliver_event(NodeId sender, std::string_view key, const ChangeEvent& event) {
+bool SubscriptionTable::precedes_resumption(const PendingBatch& pending, Subscription& subscription) const {
+  if (!subscription.owners_with_backlogs.contains(pending.sender)) return false;
+  const auto min_id = min_batch_ids_.find(pending.sender);
+  if (subscription.awaited_owners.contains(pending.sender) || min_id == min_batch_ids_.end() ||
+      pending.batch.id < min_id->second) {
+    return true;
+  }
+  subscription.owners_with_backlogs.erase(pending.sender);
+  return false;
+}
+
+void SubscriptionTable::deliver_event(const PendingBatch& pending, std::string_view key, const ChangeEvent& event) {
+  const NodeId sender = pending.sender;
   for (const auto& [prefix, ids] : prefixes_) {
     if (!is_selected(prefix, key)) continue;
     for (const SubscriptionId id : ids) {
       Subscription& subscription = subscriptions_.at(id);
       if (subscription.callback) continue;
-      if (!event.is_gap()) {
+      if (!event.is_gap() && !precedes_resumption(pending, subscription)) {
         if (subscription.owners_with_gaps.contains(sender)) deliver_gap(subscription);
         subscription.event_callback(event);
       } else if (key.empty() || subscription.awaited_owners.empty()) {
@@ -183,12 +225,15 @@ bool SubscriptionTable::has_withheld_gap(const Subscription& subscription) const
 void SubscriptionTable::run_timers() {
   for (auto next = subscriptions_.begin(); next != subscriptions_.end();) {
     auto& [id, subscription] = *next++;
-    if (!subscription.awaited_owners.empty())
-      remove_awaited_owners(subscription.awaited_owners - context_.map.get_owners(), subscription);
+    if (!subscription.awaited_owners.empty()) {
+      const NodeSet former_owners = subscription.awaited_owners - context_.map.get_owners();
+      subscription.owners_with_backlogs -= former_owners;  // Their events are not current.
+      remove_awaited_owners(former_owners, subscription);
+    }
     if (has_withheld_gap(subscription)) deliver_gap(subscription);
     if (subscription.callback && context_.now >= subscription.deadline) end_subscription(id);
   }
-  for (auto* ids : {&last_batch_ids_, &min_registration_ids_}) {
+  for (auto* ids : {&last_batch_ids_, &min_registration_ids_, &min_batch_ids_}) {
     if (ids->size() > 2 * context_.map.get_node_count())
       absl::erase_if(*ids, [this](const auto& entry) { return context_.map.get_ended_nodes().contains(entry.first); });
   }

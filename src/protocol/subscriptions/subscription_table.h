@@ -44,6 +44,8 @@ class SubscriptionTable {
     OperationService::EventCallback event_callback;
     NodeSet awaited_owners;    // Their replies precede the confirmation, or else a gap.
     NodeSet owners_with_gaps;  // A gap must precede their next events, even if other owners are still awaited.
+    // These may still send events from before its resumption, which its worker can have got through another node.
+    NodeSet owners_with_backlogs;
   };
 
   struct PendingBatch {
@@ -62,7 +64,9 @@ class SubscriptionTable {
   bool has_withheld_gap(const Subscription& subscription) const;
   void deliver_gap(Subscription& subscription);
   // An empty key selects all subscriptions.
-  void deliver_event(NodeId sender, std::string_view key, const ChangeEvent& event);
+  void deliver_event(const PendingBatch& pending, std::string_view key, const ChangeEvent& event);
+  bool precedes_resumption(const PendingBatch& pending, Subscription& subscription) const;
+  bool has_room(const SubscribeOperation& operation) const;
   void register_prefixes();
 
   Context& context_;
@@ -72,6 +76,7 @@ class SubscriptionTable {
   std::map<std::string, std::set<SubscriptionId>> prefixes_;
   absl::btree_map<NodeId, uint64_t> last_batch_ids_;
   absl::btree_map<NodeId, uint64_t> min_registration_ids_;  // By owner. Lower ones precede its newest term.
+  absl::btree_map<NodeId, uint64_t> min_batch_ids_;         // By owner. Lower ones can precede the last resumption.
   std::deque<PendingBatch> pending_batches_;
   size_t pending_byte_count_ = 0;
   size_t pending_delivery_count_ = 0;

@@ -1,0 +1,12 @@
+# Paused cache-only nodes got all their parents killed
+
+**Found by** a model tester. With 16 paused, subscribed children each, the kernel killed up to three of three storage nodes of 256 MiB within 3 s, and all blobs were lost.
+
+**Cause.** Each stream could queue 64 MiB, whatever `memory.total` and the number of children were. Congestion stopped values, but not events.
+
+**Fix.** All streams share a sixteenth of `memory.total`, or 16 MiB. Above half of that, a stream with more than an equal share is congested, and its events
+become one gap, which is sent when the congestion ends. Drops and replies cannot be omitted, so above the whole budget the parent disconnects its latest child.
+
+**Not fixed here.** The longest stream can still hold 64 MiB of replies, since one page of a listing can exceed the budget. That needs a listing to keep its reservation until the child has it.
+
+**Test.** `test_paused_children_take_bounded_memory_of_their_parents_and_get_gaps`.
