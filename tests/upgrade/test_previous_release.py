@@ -13,7 +13,7 @@ from support.cli_blobs import get_blob, make_value, put_blob
 from support.cluster import pause_process
 from support.commands import BINARY_DIRECTORY, PREVIOUS_BINARY_DIRECTORY, require_previous_release
 from support.daemon import check_blobs, get_saved_file
-from support.daemon_process import write_extra_config
+from support.daemon_process import copy_config, write_extra_config
 from support.etcd import MAX_EPOCH, Etcd, encode_shard_record
 from support.placement import Placement
 from support.polling import wait_until
@@ -96,6 +96,25 @@ def test_upgrade_by_a_full_stop_keeps_the_blobs_also_through_a_repair(start_clus
     cluster.terminate_nodes(*indices)
     restart_and_repair(cluster, indices)
     check_blobs(cluster.connect(indices[-1], timeout=60), blobs)
+
+
+def test_nodes_that_start_after_the_deletion_of_departed_nodes_use_their_files(start_cluster):
+    cluster = start_cluster(PREVIOUS_BINARY_DIRECTORY, node_count=7)
+    blobs = store_cli_blobs(cluster)
+    early_indices, saving_index, drained_index = range(5), 5, 6
+    cluster.terminate_nodes(drained_index)
+    cluster.wait_until_replicated()
+    cluster.terminate_nodes(*early_indices, saving_index)
+    assert get_saved_file(cluster, saving_index).exists()
+    select_current_binaries(cluster)
+    for index in early_indices:
+        config_path = copy_config(cluster, index, {"protocol.departed_node_retention": "1s"})
+        config_path.replace(cluster.get_node(index)["config"])
+    cluster.restart_nodes(*early_indices)
+    wait_until(lambda: not Etcd(cluster).read_items(f"metadata/nodes/node{drained_index}"), "the deletion")
+    cluster.restart_nodes(saving_index, drained_index)
+    cluster.wait_until_ready()
+    check_blobs(cluster.connect(saving_index, timeout=60), blobs)
 
 
 def test_worker_with_the_previous_library_keeps_running_through_the_upgrade(start_cluster):

@@ -21,8 +21,17 @@ std::string describe_file_fault(const MetadataItem& item, const RecordMark& mark
                       "data, move ", file, " out of node.state_directory");
 }
 
-std::string find_mark_fault(const RecordLog& log, const RecordMark& mark, const char* file) {
-  const MetadataItem item = get_newest_item(log, mark.key);
+// True if the record log can have deleted record as that of a departed node.
+bool is_deletable(const RecordLog& log, const Record& record) {
+  const auto* removal = std::get_if<RemovalRecord>(&record);
+  const NodeRecord* node = removal != nullptr ? &removal->node : std::get_if<NodeRecord>(&record);
+  return node != nullptr && node->id <= log.get_newest_deletion().last_node_id;
+}
+
+std::string find_record_fault(const RecordLog& log, const MetadataItem& saved_item, const char* file) {
+  const MetadataItem item = get_newest_item(log, saved_item.key);
+  if (item.value.empty() && is_deletable(log, decode_record(saved_item))) return "";
+  const RecordMark mark = get_record_mark(saved_item);
   return is_plausible_successor(item, mark) ? "" : describe_file_fault(item, mark, file);
 }
 
@@ -49,7 +58,7 @@ EarlierReleaseFiles::EarlierReleaseFiles(const NodeConfig& config, const SavedSt
   if (!state.record_log.empty() || state.cluster_id == 0) return;
   saved_cluster_id_ = state.cluster_id;
   log_epochs_ = log_epochs;
-  for (const MetadataItem& item : state.records) saved_marks_.push_back(get_record_mark({item.key, item.value}));
+  for (const MetadataItem& item : state.records) saved_records_.push_back({item.key, item.value});
 }
 
 std::string EarlierReleaseFiles::find_fault(const RecordLog& log) const {
@@ -66,7 +75,7 @@ std::string EarlierReleaseFiles::find_last_record_fault(const RecordLog& log) co
                : describe_other_cluster(config_.last_cluster_id, log.get_cluster_id(), kLastRecordFileName);
   }
   const auto& [key, value, revision] = config_.last_record;
-  std::string fault = find_mark_fault(log, get_record_mark({key, value}), kLastRecordFileName);
+  std::string fault = find_record_fault(log, {key, value}, kLastRecordFileName);
   for (ShardId shard{}; fault.empty() && shard < config_.last_epochs.size(); ++shard)
     fault = find_epoch_fault(log, shard, config_.last_epochs[shard], kLastRecordFileName);
   return fault;
@@ -81,8 +90,8 @@ std::string EarlierReleaseFiles::find_saved_file_fault(const RecordLog& log) con
   for (const auto& [shard, epoch] : log_epochs_) {
     if (std::string fault = find_epoch_fault(log, shard, epoch, kSavedFile); !fault.empty()) return fault;
   }
-  for (const RecordMark& mark : saved_marks_) {
-    if (std::string fault = find_mark_fault(log, mark, kSavedFile); !fault.empty()) return fault;
+  for (const MetadataItem& item : saved_records_) {
+    if (std::string fault = find_record_fault(log, item, kSavedFile); !fault.empty()) return fault;
   }
   return find_base_record_fault(log);
 }
@@ -97,7 +106,8 @@ std::string EarlierReleaseFiles::find_base_record_fault(const RecordLog& log) co
     const RecordMark mark = get_record_mark({key.substr(separator_index + 1), value});
     base_marks.emplace(mark.key, mark);
   }
-  for (const RecordMark& mark : saved_marks_) {
+  for (const MetadataItem& item : saved_records_) {
+    const RecordMark mark = get_record_mark(item);
     for (auto [base, end] = base_marks.equal_range(mark.key); base != end; ++base) {
       if (base->second.covers(mark) || mark.covers(base->second)) continue;
       return absl::StrCat("record '", mark.key, "' of epoch ", mark.rank,

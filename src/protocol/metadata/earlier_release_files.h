@@ -24,7 +24,7 @@ class EarlierReleaseFiles {
 
   const NodeConfig& config_;
   uint64_t saved_cluster_id_ = 0;
-  std::vector<RecordMark> saved_marks_;
+  std::vector<MetadataItem> saved_records_;
   std::map<ShardId, Epoch> log_epochs_;
 };
 
