@@ -3,12 +3,15 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <asio/post.hpp>
 #include <cstring>
 
+#include "daemon/buffered_file.h"
 #include "daemon/disk_log_files.h"
 #include "daemon/lock_file.h"
+#include "daemon/mapped_file.h"
 #include "platform/system_error.h"
 
 namespace coblob::daemon {
@@ -21,6 +24,7 @@ constexpr size_t kBufferSize = 4 << 20;
 // and their syncs need no commit of the file system's journal (journal/persistence.md).
 constexpr uint64_t kPaddingSize = 256 << 10;
 constexpr uint64_t kMaxPaddedBatchSize = kPaddingSize / 16;
+constexpr const char* kCompactionFileName = "compaction.tmp";
 
 void sync_log_directory(const std::filesystem::path& directory) {
   const FileDescriptor file(check_system_call(open(directory.c_str(), O_RDONLY | O_CLOEXEC), "open"));
@@ -34,14 +38,14 @@ void create_log_directory(const std::filesystem::path& directory) {
   sync_log_directory(directory.parent_path());
 }
 
-// A volume that is mounted after the start can have the only copy of writes, in segments that this daemon did not load.
-void check_log_directory(const std::filesystem::path& directory, const FileDescriptor& lock) {
+bool is_same_file(const std::filesystem::path& path, const FileDescriptor& file) {
   struct stat current {};
-  if (stat(get_log_lock_path(directory).c_str(), &current) != 0) return;
-  struct stat locked {};
-  check_system_call(fstat(lock.get(), &locked), "fstat");
-  if (current.st_dev != locked.st_dev || current.st_ino != locked.st_ino)
-    throw std::runtime_error("another log has replaced the directory since the start; restart the daemon to load it");
+  const int result = stat(path.c_str(), &current);
+  if (result != 0 && errno == ENOENT) return false;
+  check_system_call(result, "stat");
+  struct stat opened {};
+  check_system_call(fstat(file.get(), &opened), "fstat");
+  return current.st_dev == opened.st_dev && current.st_ino == opened.st_ino;
 }
 
 }  // namespace
@@ -51,46 +55,107 @@ DiskLogWriter::DiskLogWriter(asio::io_context& io_context, std::filesystem::path
       directory_(std::move(directory)),
       buffer_(static_cast<std::byte*>(std::aligned_alloc(kBlockSize, kBufferSize))) {
   if (!buffer_) throw std::bad_alloc();
+  lock_directory(/*may_wait=*/true);
+}
+
+void DiskLogWriter::lock_directory(bool may_wait) {
   create_log_directory(directory_);
-  lock_ = acquire_lock_file(get_log_lock_path(directory_), "persistence.directory " + directory_.string());
+  FileDescriptor directory_file(check_system_call(open(directory_.c_str(), O_RDONLY | O_CLOEXEC), "open"));
+  lock_ = acquire_lock_file(get_log_lock_path(directory_), "persistence.directory " + directory_.string(), may_wait);
+  directory_file_ = std::move(directory_file);
+  unlinkat(directory_file_.get(), kCompactionFileName, 0);
+}
+
+// A volume that is mounted after the start can have the only copy of writes, in segments that this daemon did not load.
+// An empty one hides the checkpoints, which the failure makes the log repeat.
+void DiskLogWriter::check_directory() {
+  const std::filesystem::path lock_path = get_log_lock_path(directory_);
+  if (is_same_file(lock_path, lock_)) return;
+  if (is_same_file(directory_, directory_file_) && !std::filesystem::exists(lock_path))
+    return lock_directory(/*may_wait=*/false);
+  if (std::filesystem::exists(directory_) && !list_segment_files(directory_).empty())
+    throw std::runtime_error("another log has replaced the directory since the start; restart the daemon to load it");
+  lock_directory(/*may_wait=*/false);
+  throw std::runtime_error("an empty directory or volume has replaced the log since the start");
+}
+
+std::optional<uint64_t> DiskLogWriter::read_free_bytes() const {
+  struct statvfs status {};
+  // A file system without a size reports no blocks.
+  if (fstatvfs(directory_file_.get(), &status) != 0 || status.f_blocks == 0) return std::nullopt;
+  return uint64_t{status.f_bavail} * status.f_frsize;
 }
 
 void DiskLogWriter::write_batch(std::shared_ptr<protocol::DiskBatch> batch, std::function<void(std::string)> callback) {
   asio::post(thread_, [this, batch = std::move(batch), report = lifetime_.guard(std::move(callback))]() mutable {
     std::string failure = store_batch(*batch);
+    if (failure.empty() && batch->compaction) batch->compacted_bytes = run_compaction(*batch->compaction);
+    batch->free_bytes = free_bytes_ = read_free_bytes();
     const std::vector<uint64_t> obsolete_segments =
         failure.empty() ? batch->obsolete_segments : std::vector<uint64_t>();
     batch.reset();
     asio::post(io_context_, [report = std::move(report), failure = std::move(failure)]() mutable { report(failure); });
     // A segment that remains is deleted after the next start.
-    for (const uint64_t segment : obsolete_segments) unlink(get_segment_path(directory_, segment).c_str());
+    for (const uint64_t segment : obsolete_segments)
+      unlinkat(directory_file_.get(), get_segment_path({}, segment).c_str(), 0);
   });
 }
 
 std::string DiskLogWriter::store_batch(protocol::DiskBatch& batch) {
+  const bool is_empty = batch.get_size() == 0;
+  const bool starts_segment = !is_empty && batch.get_offset() == 0;
   try {
-    if (batch.get_offset() == 0) segment_ = FileDescriptor();
-    check_log_directory(directory_, lock_);
-    if (batch.get_offset() == 0) create_segment(batch.get_segment());
+    if (starts_segment) segment_ = FileDescriptor();
+    check_directory();
+    if (is_empty) return {};
+    if (starts_segment) create_segment(batch.get_segment());
     write_records(batch);
     sync_segment();
-    if (batch.get_offset() == 0) sync_log_directory(directory_);
+    if (starts_segment) check_system_call(fsync(directory_file_.get()), "fsync");
     return {};
   } catch (const std::exception& error) {
     // After a failed sync, the page cache can have bytes that the disk lacks, and a later start must not rely on them.
-    const std::filesystem::path path = get_segment_path(directory_, batch.get_segment());
-    if (segment_ && batch.get_offset() == 0) unlink(path.c_str());
-    if (segment_) std::ignore = ftruncate(segment_.get(), static_cast<off_t>(batch.get_offset()));
+    if (segment_ && starts_segment)
+      unlinkat(directory_file_.get(), get_segment_path({}, batch.get_segment()).c_str(), 0);
+    if (segment_ && !is_empty) std::ignore = ftruncate(segment_.get(), static_cast<off_t>(batch.get_offset()));
     segment_ = FileDescriptor();
     return fmt::format("{}: {}", directory_.string(), error.what());
   }
 }
 
+std::optional<uint64_t> DiskLogWriter::run_compaction(const protocol::SegmentCompaction& compaction) const try {
+  const std::filesystem::path path = get_segment_path(directory_, compaction.segment);
+  const MappedFile input(path);
+  input.read_pages(input.get_bytes());
+  const ByteSpan bytes = protocol::verify_segment(compaction.segment, input.get_bytes());
+  if (protocol::is_segment_damaged(compaction.segment, input.get_bytes(), bytes.size()))
+    throw std::runtime_error(fmt::format("it is damaged at offset {}", bytes.size()));
+  const uint64_t size = protocol::compact_segment(compaction, bytes);
+  if (size + kBlockSize > input.get_bytes().size()) return size;
+  {
+    const BufferedFile output(directory_ / kCompactionFileName, O_WRONLY | O_CREAT | O_EXCL, "w");
+    std::FILE* stream = output.get_stream();
+    protocol::compact_segment(compaction, bytes, [stream](ByteSpan piece) {
+      if (!piece.empty() && std::fwrite(piece.data(), 1, piece.size(), stream) != piece.size()) throw_errno("write");
+    });
+    check_system_call(std::fflush(stream), "write");
+    check_system_call(fdatasync(fileno(stream)), "fdatasync");
+    posix_fadvise(fileno(stream), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  const int directory = directory_file_.get();
+  check_system_call(renameat(directory, kCompactionFileName, directory, path.filename().c_str()), "rename");
+  check_system_call(fsync(directory), "fsync");
+  return size;
+} catch (const std::runtime_error& error) {
+  unlinkat(directory_file_.get(), kCompactionFileName, 0);
+  spdlog::debug("cannot compact segment {} in {}: {}", compaction.segment, directory_.string(), error.what());
+  return std::nullopt;
+}
+
 void DiskLogWriter::create_segment(uint64_t segment) {
-  create_log_directory(directory_);
-  const std::filesystem::path path = get_segment_path(directory_, segment);
-  segment_ =
-      FileDescriptor(check_system_call(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "open"));
+  const std::filesystem::path name = get_segment_path({}, segment);
+  segment_ = FileDescriptor(check_system_call(
+      openat(directory_file_.get(), name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "open"));
   // The page cache would double the CPU time, and it counts in the daemon's cgroup (journal/persistence.md).
   is_direct_ = fcntl(segment_.get(), F_SETFL, O_DIRECT) == 0;
   file_size_ = 0;
@@ -111,7 +176,8 @@ void DiskLogWriter::write_records(protocol::DiskBatch& batch) {
       if (!is_direct_) sync_segment();
     }
   }
-  const bool is_padded = offset + size > file_size_ && batch.get_size() <= kMaxPaddedBatchSize;
+  const bool is_padded = offset + size > file_size_ && batch.get_size() <= kMaxPaddedBatchSize &&
+                         free_bytes_.value_or(UINT64_MAX) > 4 * kPaddingSize;
   const size_t padded_size = (size + kBlockSize - 1) / kBlockSize * kBlockSize + (is_padded ? kPaddingSize : 0);
   std::memset(&buffer_[size], 0, padded_size - size);
   write_buffer(offset, padded_size);
@@ -142,7 +208,7 @@ void DiskLogWriter::sync_segment() {
 
 void DiskLogWriter::delete_segments() try {
   thread_.join();
-  check_log_directory(directory_, lock_);
+  check_directory();
   for (const auto& [segment, size] : list_segment_files(directory_))
     std::filesystem::remove(get_segment_path(directory_, segment));
   sync_log_directory(directory_);

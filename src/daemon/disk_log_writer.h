@@ -32,6 +32,12 @@ class DiskLogWriter {
 
   // These run on thread_. The first returns the cause of a failure, or an empty string.
   std::string store_batch(protocol::DiskBatch& batch);
+  // Throws std::runtime_error if directory_ no longer leads to the directory that has the segments.
+  void check_directory();
+  void lock_directory(bool may_wait);
+  std::optional<uint64_t> read_free_bytes() const;
+  // Returns the new size of the segment, or nullopt after a failure.
+  std::optional<uint64_t> run_compaction(const protocol::SegmentCompaction& compaction) const;
   void create_segment(uint64_t segment);
   void write_records(protocol::DiskBatch& batch);
   void write_buffer(uint64_t offset, size_t size);
@@ -39,7 +45,9 @@ class DiskLogWriter {
 
   asio::io_context& io_context_;
   const std::filesystem::path directory_;
+  FileDescriptor directory_file_;
   FileDescriptor lock_;
+  std::optional<uint64_t> free_bytes_;  // After the last batch.
   FileDescriptor segment_;
   uint64_t file_size_ = 0;  // Of segment_, with its padding.
   bool is_direct_ = false;  // segment_ has O_DIRECT.

@@ -39,6 +39,34 @@ void SimulatedDiskLog::lose_power(Random& random) {
   }
 }
 
+std::optional<uint64_t> SimulatedDiskLog::compact_segment(const protocol::SegmentCompaction& compaction) {
+  const auto found = segments_.find(compaction.segment);
+  if (found == segments_.end()) return std::nullopt;
+  std::string bytes;
+  protocol::compact_segment(
+      compaction, protocol::verify_segment(compaction.segment, as_byte_span(found->second)),
+      [&bytes](ByteSpan piece) { bytes.append(reinterpret_cast<const char*>(piece.data()), piece.size()); });
+  if (bytes.size() < found->second.size() && bytes.size() > count_free_bytes().value_or(UINT64_MAX))
+    return std::nullopt;
+  found->second = std::move(bytes);
+  return found->second.size();
+}
+
+void SimulatedDiskLog::limit_free_bytes(std::optional<uint64_t> free_bytes) {
+  capacity_ = free_bytes ? std::optional(count_bytes() + *free_bytes) : std::nullopt;
+}
+
+std::optional<uint64_t> SimulatedDiskLog::count_free_bytes() const {
+  return capacity_ ? std::optional(*capacity_ - std::min(*capacity_, count_bytes())) : std::nullopt;
+}
+
+uint64_t SimulatedDiskLog::count_bytes_without_headers() const {
+  uint64_t byte_count = 0;
+  for (const auto& [segment, bytes] : segments_)
+    byte_count += bytes.size() - protocol::verify_segment(segment, as_byte_span(bytes), 1).size();
+  return byte_count;
+}
+
 uint64_t SimulatedDiskLog::count_bytes() const {
   uint64_t byte_count = 0;
   for (const auto& [segment, bytes] : segments_) byte_count += bytes.size();

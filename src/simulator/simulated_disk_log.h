@@ -16,6 +16,15 @@ class SimulatedDiskLog final : public protocol::SegmentSource {
   void fail_write(Random& random);
   void lose_power(Random& random);
 
+  // Returns the new size of the segment, or nullopt if its copy does not fit.
+  std::optional<uint64_t> compact_segment(const protocol::SegmentCompaction& compaction);
+
+  // Another program leaves free_bytes of the disk, or with nullopt no longer limits the log.
+  void limit_free_bytes(std::optional<uint64_t> free_bytes);
+  // Returns nullopt without a limit.
+  std::optional<uint64_t> count_free_bytes() const;
+  // Returns count_bytes without the first records.
+  uint64_t count_bytes_without_headers() const;
   std::map<uint64_t, std::string>& get_segments() { return segments_; }
   uint64_t count_bytes() const;
 
@@ -24,6 +33,8 @@ class SimulatedDiskLog final : public protocol::SegmentSource {
   void visit_header(uint64_t segment, const Visitor& visitor) override;
   void visit_segments(const std::vector<uint64_t>& segments, const Visitor& visitor) override;
   Value copy_value(ByteSpan bytes) override;
+
+  bool is_limit_random = false;  // It ends with the random faults.
 
  private:
   struct UnsyncedWrite {
@@ -34,6 +45,7 @@ class SimulatedDiskLog final : public protocol::SegmentSource {
   std::map<uint64_t, std::string> segments_;
   std::map<uint64_t, std::string> deleted_segments_;  // Since the last sync of the directory.
   std::optional<UnsyncedWrite> unsynced_write_;
+  std::optional<uint64_t> capacity_;
 };
 
 }  // namespace coblob::simulator

@@ -144,6 +144,15 @@ def test_up_keeps_the_saved_replicas_of_a_stopped_cluster(start_cluster):
     assert cluster.run_cli(1, "get", "key", "--timeout=60").stdout == b"value"
 
 
+def test_up_keeps_the_disk_logs_of_a_killed_cluster(start_cluster):
+    cluster = start_cluster(node_count=3, settings={"persistence.enabled": True})
+    cluster.run_cli(0, "put", "key", "-", "--durable", input=b"value")
+    cluster.kill_nodes(0, 1, 2)
+    Etcd(cluster).kill_member()
+    assert "disk logs" in get_error(cluster, "up", "--detach", f"--owner-pid={os.getpid()}")
+    assert sum(b"value" in path.read_bytes() for path in cluster.directory.glob("data-*/*/log/*.log")) >= 3
+
+
 def test_up_keeps_the_authority_of_a_deployment(unstarted_cluster):
     directory = unstarted_cluster.directory
     run_coblob("init", "--dir", directory, "--node", "a.invalid", "b.invalid", "c.invalid", "--etcd", "d.invalid")

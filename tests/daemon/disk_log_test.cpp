@@ -274,6 +274,39 @@ TEST_F(DiskLogTest, LogThatReplacesTheDirectoryIsNeitherExtendedNorDeleted) {
   EXPECT_EQ(describe_replica(), "13 bb c3");
 }
 
+TEST_F(DiskLogTest, EmptyDirectoryThatReplacesTheLogFailsOneBatchAndTakesTheNextSegment) {
+  ASSERT_EQ(write_batch(make_sample_batch()), "");
+  std::filesystem::remove(get_log_lock_path(directory_));
+  EXPECT_EQ(write_batch(std::make_shared<DiskBatch>()), "");
+  std::filesystem::remove_all(directory_);
+  EXPECT_THAT(write_batch(std::make_shared<DiskBatch>()), testing::HasSubstr("empty directory or volume"));
+  EXPECT_EQ(write_batch(make_sample_batch()), "");
+  EXPECT_EQ(describe_replica(), "13 bb c3");
+  EXPECT_TRUE(std::filesystem::exists(get_log_lock_path(directory_)));
+}
+
+TEST_F(DiskLogTest, CompactionDropsOnlyTheRecordsOfOtherCheckpoints) {
+  const std::shared_ptr<DiskBatch> first_batch = make_sample_batch(protocol::kMaxClusterVersion);
+  const uint64_t needed_bytes = first_batch->get_size();
+  first_batch->add_record(CheckpointStart{kCheckpointId + 1, kStreamId + 1, ShardId{7}});
+  first_batch->add_record(CheckpointBlob{kCheckpointId + 1, {"x"}}, make_text_value(std::string(9000, 'x')));
+  first_batch->add_record(StreamEntry{kStreamId + 1, 1}, make_text_value(std::string(9000, 'y')));
+  const uint64_t garbage_bytes = first_batch->get_size() - needed_bytes;
+  add_entry(*first_batch, 14, "d", "4");
+  ASSERT_EQ(write_batch(first_batch), "");
+  const auto second_batch = std::make_shared<DiskBatch>(2, 0);
+  second_batch->add_record(make_header({{1, kCheckpointId}}));
+  add_entry(*second_batch, 15, "e", "5");
+  ASSERT_EQ(write_batch(second_batch), "");
+
+  const auto batch = std::make_shared<DiskBatch>();
+  batch->compaction = {1, {kCheckpointId}, {kStreamId}};
+  ASSERT_EQ(write_batch(batch), "");
+  EXPECT_EQ(batch->compacted_bytes, first_batch->get_size() - garbage_bytes);
+  EXPECT_EQ(batch->compacted_bytes, std::filesystem::file_size(get_segment_path(directory_, 1)));
+  EXPECT_EQ(describe_replica(), "15 bb c3 d4 e5");
+}
+
 TEST_F(DiskLogTest, BatchesThatEndAtAnyOffsetOfABlockOrOfTheBufferAreContiguous) {
   std::string expected_bytes;
   const auto make_batch = [&expected_bytes](size_t value_size) {

@@ -13,15 +13,19 @@ INDICES = range(3)
 LARGE_VALUE = bytes(300_000)
 
 
+def mount_volume(directory, add_finalizer):
+    if run_command("mount", "-t", "tmpfs", "-o", "size=48m", "tmpfs", directory, check=False).returncode != 0:
+        pytest.skip("mounting a tmpfs requires root")
+    add_finalizer(lambda: run_command("umount", "--lazy", directory))
+
+
 class FullDisks:
     cause = "No space left on device"
 
     def __init__(self, cluster, stack):
         self._paths = [get_log_directory(cluster, index) / "filler" for index in INDICES]
         for path in self._paths:
-            if run_command("mount", "-t", "tmpfs", "-o", "size=48m", "tmpfs", path.parent, check=False).returncode != 0:
-                pytest.skip("mounting a tmpfs requires root")
-            stack(lambda path=path: run_command("umount", "--lazy", path.parent))
+            mount_volume(path.parent, stack)
 
     def make_environment(self, index):
         return {}
@@ -89,7 +93,9 @@ def test_writes_need_one_working_disk_and_resume_with_it(cluster, disks):
         wait_for_failure(cluster, index, disks.cause)
 
     disks.start_fault(2)
-    with pytest.raises(coblob.OutcomeUnknownError):
+    # A node that has already measured its free space refuses the write before the commit.
+    refusals = (coblob.ResourceExhaustedError,) if isinstance(disks, FullDisks) else ()
+    with pytest.raises((coblob.OutcomeUnknownError, *refusals)) as error:
         client.put("undecided", LARGE_VALUE, durable=True, timeout=1.5)
     wait_for_failure(cluster, 2, disks.cause)
     with pytest.raises(coblob.ResourceExhaustedError, match="the disks of all members"):
@@ -106,4 +112,22 @@ def test_writes_need_one_working_disk_and_resume_with_it(cluster, disks):
     kill_and_recover(cluster)
     for key, (_, value) in blobs.items():
         assert bytes(client.get(key)) == value
-    assert bytes(client.get("undecided")) == LARGE_VALUE
+    if error.type is coblob.OutcomeUnknownError:
+        assert bytes(client.get("undecided")) == LARGE_VALUE
+    else:
+        assert client.get_many(["undecided"]) == [None]
+
+
+def test_empty_volume_that_is_mounted_over_an_idle_log_gets_all_checkpoints(cluster, request):
+    client = cluster.connect()
+    blobs = store_blobs(client)
+    wait_for_checkpoints(cluster)
+    client.sync_writes()
+    for index in INDICES:
+        mount_volume(get_log_directory(cluster, index), request.addfinalizer)
+    message = "an empty directory or volume has replaced the log"
+    wait_until(lambda: all(message in cluster.read_log(index) for index in INDICES), "the detection of the volumes")
+    wait_for_checkpoints(cluster)
+    kill_and_recover(cluster)
+    for key, (_, value) in blobs.items():
+        assert bytes(client.get(key)) == value

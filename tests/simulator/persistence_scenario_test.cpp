@@ -551,5 +551,87 @@ TEST_F(PersistenceScenario, RestartedMemberCopiesOnlyWhatChanged) {
   EXPECT_LE(value_count, 2);
 }
 
+// The first checkpoints of all shards of a node are in its first segment.
+class LogSpaceScenario : public PersistenceScenario {
+ protected:
+  static constexpr KeyIndex kKeyCount = 200;
+  static constexpr uint32_t kValueSize = 8000;
+  static constexpr uint64_t kLiveBytes = kKeyCount * kValueSize * 3 / 5;  // Of the average node.
+
+  void start_full_cluster(uint64_t replica_bytes) {
+    config_.initial_host_count = config_.node.expected_node_count = 5;
+    config_.node.cluster.shard_count = 20;
+    config_.node.replica_bytes = replica_bytes;
+    config_.node.persistence.segment_bytes = kLiveBytes / 16;
+    for (KeyIndex key = config_.keys.size(); key < kKeyCount; ++key) config_.keys.push_back(fmt::format("k{}", key));
+    start_cluster();
+    for (KeyIndex key = 0; key < kKeyCount; ++key) puts_.push_back(store_value({.key = key, .value_size = kValueSize}));
+    run_for(1s);
+  }
+
+  void limit_free_bytes(std::optional<uint64_t> free_bytes) {
+    for (Daemon* daemon : cluster_->get_running_daemons()) get_log(daemon->get_id()).limit_free_bytes(free_bytes);
+  }
+
+  // Overwrites the first key_count keys in turn, six at a time.
+  void overwrite_durably(KeyIndex key_count, size_t write_count) {
+    for (size_t index = 0; index < write_count;) {
+      std::vector<Future<WriteOutcome>> writes;
+      for (; writes.size() < 6; ++index) {
+        const auto key = static_cast<KeyIndex>(index % key_count);
+        writes.push_back(start_write(writer_, {.key = key, .value_size = kValueSize, .is_durable = true}));
+        puts_[key] = cluster_->checker.get_writes().back().id;
+      }
+      for (auto& write : writes) ASSERT_STREQ(get_status_name(write.wait_for_outcome().status), "ok") << index;
+    }
+  }
+
+  protocol::PersistenceStatus get_log_status() { return get_running_reader().get_status().persistence; }
+
+  void expect_values_after_power_loss() {
+    cut_power();
+    start_stopped_hosts(*cluster_);
+    run_for(15s);
+    RecoveryChecks(*cluster_).accept_data_loss(find_durable_floors(*cluster_, true), &get_running_reader(), [this] {
+      return get_running_reader().get_status().lost_shard_count == 0;
+    });
+    for (const uint32_t put : puts_) expect_value(put);
+  }
+
+  std::vector<uint32_t> puts_;
+};
+
+// The simulated disk reports a violation once the log exceeds get_max_log_bytes.
+TEST_F(LogSpaceScenario, CheckpointsKeepUpWithOverwritesOfAFullNode) {
+  start_full_cluster(kLiveBytes + kLiveBytes / 4);
+  overwrite_durably(6, 5 * kKeyCount);
+  overwrite_durably(kKeyCount, 5 * kKeyCount);
+  for (Daemon* daemon : cluster_->get_running_daemons()) EXPECT_EQ(daemon->get_status().persistence.failure_count, 0);
+  expect_values_after_power_loss();
+}
+
+TEST_F(LogSpaceScenario, FullDiskRecoversWithRoomForOneCheckpoint) {
+  start_full_cluster(4 * kLiveBytes);
+  limit_free_bytes(0);
+  start_write(writer_, {.key = 0, .value_size = kValueSize}).wait_for_outcome();
+  run_for(5s);
+  EXPECT_EQ(start_write(writer_).wait_for_outcome().status, Status::kResourceExhausted);
+  EXPECT_NE(get_log_status().failure, "");
+  limit_free_bytes(kLiveBytes / 2);
+  run_for(30s);
+  EXPECT_EQ(get_log_status().failure, "");
+  overwrite_durably(kKeyCount, 2 * kKeyCount);
+  expect_values_after_power_loss();
+}
+
+TEST_F(LogSpaceScenario, RecoveryFromAPowerLossNeedsNoRoomForASecondCopyOfAllShards) {
+  start_full_cluster(4 * kLiveBytes);
+  limit_free_bytes(kLiveBytes / 2);
+  expect_values_after_power_loss();
+  writer_ = get_running_reader().get_id();
+  overwrite_durably(kKeyCount, kKeyCount);
+  expect_values_after_power_loss();
+}
+
 }  // namespace
 }  // namespace coblob::simulator

@@ -1,5 +1,7 @@
 #include "protocol/format/disk_log_format.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstring>
 
 #include "base/codec.h"
@@ -148,6 +150,48 @@ ByteSpan verify_segment(uint64_t segment, ByteSpan bytes, size_t max_count) {
     offset += frame->get_size();
   }
   return bytes.first(offset);
+}
+
+uint64_t compact_segment(const SegmentCompaction& compaction, ByteSpan bytes,
+                         const std::function<void(ByteSpan)>& write_bytes) {
+  if (bytes.empty()) return 0;
+  const absl::flat_hash_set<uint64_t> checkpoint_ids(compaction.checkpoint_ids.begin(),
+                                                     compaction.checkpoint_ids.end());
+  const absl::flat_hash_set<uint64_t> stream_ids(compaction.stream_ids.begin(), compaction.stream_ids.end());
+  const auto is_needed = [&](const auto& record) {
+    if constexpr (requires { record.checkpoint_id; }) {
+      return checkpoint_ids.contains(record.checkpoint_id);
+    } else if constexpr (requires { record.stream_id; }) {
+      return stream_ids.contains(record.stream_id);
+    } else {
+      return true;
+    }
+  };
+  const auto version = static_cast<ClusterVersion>(*read_segment_version(bytes));
+  if (write_bytes) write_bytes(bytes.first(kPreambleSize));
+  uint64_t offset = kPreambleSize;
+  const auto write_record = [&](std::optional<RecordFrame> frame) {
+    if (!frame) return;
+    if (write_bytes) {
+      frame->prefix.checksum = compute_checksum(compaction.segment, version, offset, *frame);
+      for (const ByteSpan piece : {ByteSpan(std::as_bytes(std::span(&frame->prefix, 1))), frame->head, frame->value})
+        write_bytes(piece);
+    }
+    offset += frame->get_size();
+  };
+  std::optional<RecordFrame> clock;  // Only the last one before each needed record matters.
+  for (bytes = bytes.subspan(kPreambleSize); const std::optional<RecordFrame> frame = split_record(bytes);) {
+    bytes = bytes.subspan(frame->get_size());
+    const std::optional<DiskRecord> record = decode_object<DiskRecord>(frame->head, version);
+    if (record && std::holds_alternative<StoredClock>(*record)) {
+      clock = frame;
+    } else if (!record || std::visit(is_needed, *record)) {
+      write_record(std::exchange(clock, std::nullopt));
+      write_record(frame);
+    }
+  }
+  write_record(clock);
+  return offset;
 }
 
 SegmentDecoder::SegmentDecoder(ByteSpan bytes)

@@ -10,6 +10,7 @@
 // damaged version from a later one. A segment ends before its first invalid record.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <variant>
@@ -113,9 +114,18 @@ struct StreamEntry {
 using DiskRecord = std::variant<SegmentHeader, StoredRecordEntry, StoredClock, CheckpointStart, CheckpointBlob,
                                 CheckpointResult, CheckpointEnd, StreamEntry>;
 
+// Replaces a finished segment atomically by one without the records of other checkpoints and streams.
+struct SegmentCompaction {
+  uint64_t segment = 0;
+  std::vector<uint64_t> checkpoint_ids;
+  std::vector<uint64_t> stream_ids;
+};
+
 // Consecutive records of one segment, which are written and synced together.
 class DiskBatch {
  public:
+  // Without records: it only checks the disk, and runs its compaction.
+  DiskBatch() = default;
   // A batch at offset 0 creates its segment.
   DiskBatch(uint64_t segment, uint64_t offset, ClusterVersion version = kFirstClusterVersion);
 
@@ -127,10 +137,16 @@ class DiskBatch {
   uint64_t get_segment() const { return segment_; }
   uint64_t get_offset() const { return offset_; }
   uint64_t get_size() const { return bytes_.size() + referenced_bytes_; }
+  uint64_t get_copied_bytes() const { return bytes_.size(); }
   // Returns the memory that only this batch keeps, such as that of overwritten values.
   uint64_t count_retained_bytes() const;
 
   std::vector<uint64_t> obsolete_segments;  // They may be deleted once the batch is synced.
+  std::optional<SegmentCompaction> compaction;
+
+  // The disk sets these before it reports the result.
+  std::optional<uint64_t> free_bytes;       // Before the deletion of obsolete_segments.
+  std::optional<uint64_t> compacted_bytes;  // Unset if the compaction has failed, which leaves its segment intact.
 
  private:
   struct Reference {
@@ -138,9 +154,9 @@ class DiskBatch {
     AddressLock lock;
   };
 
-  uint64_t segment_;
-  uint64_t offset_;
-  ClusterVersion version_;
+  uint64_t segment_ = 0;
+  uint64_t offset_ = 0;
+  ClusterVersion version_ = kFirstClusterVersion;
   std::string bytes_;
   std::vector<Reference> references_;
   uint64_t referenced_bytes_ = 0;
@@ -157,6 +173,10 @@ bool has_damaged_version(uint64_t segment, ByteSpan bytes, ClusterVersion max_ve
 bool is_segment_damaged(uint64_t segment, ByteSpan bytes, size_t offset);
 // Returns the bytes of the segment up to its first invalid record, or up to the end of record max_count.
 ByteSpan verify_segment(uint64_t segment, ByteSpan bytes, size_t max_count = SIZE_MAX);
+
+// Passes the compacted form of bytes, which are a result of verify_segment, to write_bytes, and returns its size.
+uint64_t compact_segment(const SegmentCompaction& compaction, ByteSpan bytes,
+                         const std::function<void(ByteSpan)>& write_bytes = nullptr);
 
 // Decodes the result of verify_segment.
 class SegmentDecoder {

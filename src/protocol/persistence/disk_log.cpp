@@ -9,12 +9,14 @@ namespace {
 // One step of a scan delays the control thread about as much as a write does. Large values are not copied.
 constexpr uint32_t kScanPageBytes = 32 << 10;
 constexpr uint64_t kScanStepRecordCount = 64;
+constexpr uint64_t kMaxScanStepCount = 16;  // In one event, while the checkpoints are behind the commits.
 // A checkpoint adds about an eighth of a segment to a batch, and far less while operations wait for the disk.
 constexpr uint64_t kScanBatchesPerSegment = 8;
 constexpr uint64_t kAwaitedScanBatchesPerSegment = 256;
 // A starting daemon reads at most this many segments before it serves its workers.
 constexpr uint64_t kSegmentsPerRecordLog = 4;
 constexpr Duration kAwaitedPeriod = 50ms;
+constexpr Duration kIdleCheckInterval = 1s;
 constexpr Duration kFirstDiskRetryDelay = 500ms;
 constexpr uint32_t kMaxDiskRetryDoublings = 4;
 
@@ -48,12 +50,12 @@ DiskLog::Stream::Stream(DiskLog& log, ShardId shard, Replica& replica, Epoch res
 
 void DiskLog::Stream::record_commit(const LogEntry& entry, Time expiry) {
   last_write_time = log_.context_.now;
-  log_.mark_changed(*this);
-  log_.queue_.add_record(StreamEntry{id, replica.get_commit().index, to_stored_time(last_write_time),
-                                     to_stored_result(entry.request, entry.outcome),
-                                     to_stored_blob(entry.key, entry.version, entry.payload, expiry),
-                                     entry.payload.is_present(), entry.value_version.has_value()},
-                         entry.value_version ? nullptr : entry.payload.value);
+  log_.append_entry(*this,
+                    StreamEntry{id, replica.get_commit().index, to_stored_time(last_write_time),
+                                to_stored_result(entry.request, entry.outcome),
+                                to_stored_blob(entry.key, entry.version, entry.payload, expiry),
+                                entry.payload.is_present(), entry.value_version.has_value()},
+                    entry.value_version ? nullptr : entry.payload.value);
 }
 
 DiskLog::DiskLog(Context& context, ShardTable& table, const DiskLogContents& contents)
@@ -67,8 +69,12 @@ DiskLog::DiskLog(Context& context, ShardTable& table, const DiskLogContents& con
 
 void DiskLog::adopt_checkpoints(const std::vector<LoadedCheckpoint>& checkpoints) {
   for (const LoadedCheckpoint& loaded : checkpoints) {
-    shards_[loaded.shard].stored = {
-        {loaded.first_segment, loaded.id}, 0, loaded.last_segment, loaded.reset_epoch, loaded.commit_index};
+    shards_[loaded.shard].stored = {.name = {loaded.first_segment, loaded.id},
+                                    .stream_id = loaded.stream_id,
+                                    .last_segment = loaded.last_segment,
+                                    .reset_epoch = loaded.reset_epoch,
+                                    .commit_index = loaded.commit_index,
+                                    .scan_bytes = queue_.get_log_bytes() / checkpoints.size()};
   }
 }
 
@@ -76,15 +82,40 @@ void DiskLog::mark_changed(Stream& stream) {
   if (!std::exchange(stream.is_changed, true)) changed_shards_.push_back(stream.shard);
 }
 
+// An entry before the first checkpoint of its stream needs no reserve, because it is garbage if that fails.
+void DiskLog::append_entry(Stream& stream, const StreamEntry& entry, const Value& value) {
+  const uint64_t limit_bytes = queue_.get_limits().hard_bytes;
+  const uint64_t free_bytes = limit_bytes - std::min(limit_bytes, value ? value->size() : uint64_t{0});
+  const bool is_full = queue_.get_log_bytes() > free_bytes;
+  if (stream.has_checkpoint ? is_full || lacks_reserve(free_bytes) : is_full && !scan_->is_oversized) {
+    record_failure("No space left on device, or in three times memory.replicas, for further commits");
+    return end_stream(stream.shard);
+  }
+  mark_changed(stream);
+  const uint64_t size = queue_.add_record(entry, value);
+  auto& [unused_stream, stored, next] = shards_.at(stream.shard);
+  if (next) next->entry_bytes += size;
+  if (stored && stored->is_open()) {
+    stored->entry_bytes += size;
+    space_.needed_bytes += size;
+  }
+  scan_debt_bytes_ += static_cast<uint64_t>(static_cast<double>(size) * space_.scan_ratio);
+}
+
+void DiskLog::record_removal() {
+  has_removed_checkpoint_ = true;
+  ++removal_count_;
+}
+
 void DiskLog::end_stream(ShardId id) {
   ShardState& state = shards_.at(id);
-  if (scan_ && scan_->cursor.shard == id) {
+  if (is_scanned(id)) {
     scan_.reset();
     state.next.reset();
-    has_removed_checkpoint_ = true;
+    record_removal();
   }
   for (std::optional<Checkpoint>* checkpoint : {&state.stored, &state.next}) {
-    if (!*checkpoint || (*checkpoint)->stream_id != state.stream->id) continue;
+    if (!*checkpoint || !(*checkpoint)->is_open()) continue;
     (*checkpoint)->last_segment = queue_.get_segment();
     (*checkpoint)->commit_index = state.stream->replica.get_commit().index;
   }
@@ -93,7 +124,9 @@ void DiskLog::end_stream(ShardId id) {
 
 FlushReport DiskLog::make_report(ShardId id) const {
   const Replica& replica = *table_.find_shard(id)->get_replica();
-  FlushReport report{.shard = id, .commit_index = replica.get_commit().index, .is_backlogged = queue_.is_backlogged()};
+  FlushReport report{.shard = id,
+                     .commit_index = replica.get_commit().index,
+                     .is_backlogged = queue_.is_backlogged() || is_short_of_space()};
   const auto found = shards_.find(id);
   const Stream* stream = found != shards_.end() ? found->second.stream.get() : nullptr;
   if (stream != nullptr && &stream->replica == &replica && stream->has_checkpoint) {
@@ -117,9 +150,12 @@ void DiskLog::request_flush(ShardId id, uint64_t index) {
 bool DiskLog::send_batches() {
   has_stalled_ = has_stalled_ || exceeds_max_lag();
   if (!get_settings().is_enabled || !can_write()) return false;
-  if (!scan_ && std::exchange(needs_planning_, false)) start_next_checkpoint();
-  const uint64_t end_count = scan_ ? scan_->record_count + kScanStepRecordCount : 0;
-  while (scan_ && scan_->record_count < end_count && has_room_for_scan()) continue_scan();
+  is_scan_paused_ = exceeds_soft_limit(0) && reclaim_space();
+  for (uint64_t step = 0; step < (scan_debt_bytes_ > 0 ? kMaxScanStepCount : 1); ++step) {
+    if (!scan_ && std::exchange(needs_planning_, false)) start_next_checkpoint();
+    const uint64_t end_count = scan_ ? scan_->record_count + kScanStepRecordCount : 0;
+    while (scan_ && scan_->record_count < end_count && has_room_for_scan()) continue_scan();
+  }
   queue_.submit_due_batch();
   return scan_ ? has_room_for_scan() : needs_planning_;
 }
@@ -133,15 +169,23 @@ void DiskLog::run_timers() {
     return !entry.second.stream &&
            (shard == nullptr || (shard->get_replica() == nullptr && shard->get_retired_replicas().empty()));
   };
-  if (std::erase_if(shards_, is_unneeded) != 0) has_removed_checkpoint_ = true;
+  if (std::erase_if(shards_, is_unneeded) != 0) record_removal();
   if (!can_write()) return;
   find_unlogged_shards();
+  measure_space();
   needs_planning_ = true;
   append_record_entries();
+  check_idle_disk();
   if (!std::exchange(has_removed_checkpoint_, false)) return;
   uint64_t obsolete_bytes = 0;
   for (const uint64_t segment : find_obsolete_segments()) obsolete_bytes += queue_.get_segment_sizes().at(segment);
-  if (obsolete_bytes >= get_settings().segment_bytes) queue_.request_segment();
+  if (obsolete_bytes >= queue_.get_limits().segment_bytes) queue_.request_segment();
+}
+
+// Another volume may have been mounted over the log, or the free space may have changed.
+void DiskLog::check_idle_disk() {
+  if (queue_.is_empty() && context_.now >= queue_.get_last_write_time() + kIdleCheckInterval)
+    queue_.submit_empty_batch(std::make_shared<DiskBatch>(), listener_);
 }
 
 // A forced repair of etcd finds the checkpoints only if its records name their nodes.
@@ -189,35 +233,104 @@ void DiskLog::find_unlogged_shards() {
   std::ranges::sort(unlogged_shards_, std::greater());
 }
 
-std::optional<ShardId> DiskLog::find_outdated_shard() const {
-  std::optional<std::pair<uint64_t, ShardId>> oldest;
-  uint64_t live_bytes = 0;
-  for (const auto& [id, state] : shards_) {
-    if (!state.stream) continue;
-    live_bytes += state.stream->replica.get_blob_bytes();
-    if (state.next || !state.stored) continue;
-    live_bytes += state.stored->overhead_bytes;
-    if (!oldest || state.stored->name.first_segment < oldest->first) oldest = {state.stored->name.first_segment, id};
+void DiskLog::measure_space() {
+  space_ = {};
+  for (const auto& [id, shard] : table_.get_shards()) {
+    const uint64_t byte_count = shard.get_replica() != nullptr ? shard.get_replica()->get_blob_bytes() : 0;
+    space_.live_bytes += byte_count;
+    space_.max_checkpoint_bytes = std::max(space_.max_checkpoint_bytes, byte_count);
   }
-  if (!oldest) return std::nullopt;
-  uint64_t log_bytes = 0;
+  std::optional<std::pair<uint64_t, ShardId>> oldest;
+  uint64_t first_segment = queue_.get_segment();
+  uint64_t logged_bytes = 0;
+  for (const auto& [id, state] : shards_) {
+    const auto& [stream, stored, next] = state;
+    if (stored) space_.needed_bytes += stored->scan_bytes + stored->entry_bytes;
+    if (!stream) continue;
+    const Checkpoint& checkpoint = stored && stored->is_open() && (!next || is_scanned(id)) ? *stored : *next;
+    logged_bytes += stream->replica.get_blob_bytes() + checkpoint.overhead_bytes;
+    first_segment = std::min(first_segment, checkpoint.name.first_segment);
+    if (!next && (!oldest || stored->name.first_segment < oldest->first)) oldest = {stored->name.first_segment, id};
+  }
   const auto& sizes = queue_.get_segment_sizes();
-  for (auto segment = sizes.lower_bound(oldest->first); segment != sizes.end(); ++segment) log_bytes += segment->second;
-  const bool is_outdated = log_bytes > 2 * (live_bytes + get_settings().segment_bytes);
-  return is_outdated && oldest->first < queue_.get_segment() ? std::optional(oldest->second) : std::nullopt;
+  uint64_t log_bytes = 0;
+  for (auto segment = sizes.lower_bound(first_segment); segment != sizes.end(); ++segment) log_bytes += segment->second;
+  // The segments that only await their deletion are not pinned.
+  uint64_t pinned_end = 0;
+  for (const auto& [id, state] : shards_) {
+    if (state.stored && !state.stored->is_open()) pinned_end = std::max(pinned_end, state.stored->last_segment + 1);
+  }
+  uint64_t pinned_bytes = 0;
+  for (const auto& [segment, size] : sizes) pinned_bytes += segment < std::min(pinned_end, first_segment) ? size : 0;
+  const uint64_t live_bytes = std::max(space_.live_bytes, logged_bytes);
+  const uint64_t allowance = queue_.get_limits().compute_garbage_allowance(live_bytes, pinned_bytes);
+  if (log_bytes <= logged_bytes + allowance) {
+    scan_debt_bytes_ = 0;
+    return;
+  }
+  space_.scan_ratio = static_cast<double>(live_bytes) / static_cast<double>(allowance);
+  scan_debt_bytes_ = std::min(scan_debt_bytes_, live_bytes);
+  if (oldest && oldest->first == first_segment && first_segment < queue_.get_segment())
+    space_.outdated_shard = oldest->second;
+}
+
+bool DiskLog::exceeds_soft_limit(uint64_t byte_count) const {
+  return queue_.get_log_bytes() + byte_count > queue_.get_limits().soft_bytes;
+}
+
+// A replaced checkpoint shares its segments with others, so only their compaction may free its space.
+bool DiskLog::reclaim_space() {
+  if (queued_removal_count_ != removal_count_) queue_.request_segment();
+  if (synced_removal_count_ != removal_count_) {
+    queue_.request_flush();
+    return true;
+  }
+  const auto& compaction = compaction_planner_.find_compaction(queue_.get_segment_sizes());
+  if (!compaction) {
+    return std::ranges::any_of(shards_,
+                               [this](const auto& entry) { return entry.second.next && !is_scanned(entry.first); });
+  }
+  if (!queue_.can_submit_empty_batch()) return true;
+  const auto batch = std::make_shared<DiskBatch>();
+  batch->compaction = compaction;
+  queue_.submit_empty_batch(batch, [this, batch] {
+    compaction_planner_.record_compaction(*batch->compaction, batch->compacted_bytes.has_value());
+    needs_planning_ = true;
+    listener_();
+  });
+  return true;
+}
+
+// Without room, the entries of any shard may be what fills the disk.
+std::optional<ShardId> DiskLog::find_shard_to_rewrite() const {
+  if (space_.outdated_shard || !is_short_of_space()) return space_.outdated_shard;
+  std::optional<ShardId> shard;
+  uint64_t max_entry_bytes = 0;
+  for (const auto& [id, state] : shards_) {
+    if (!state.stream || state.next || state.stored->entry_bytes <= max_entry_bytes) continue;
+    max_entry_bytes = state.stored->entry_bytes;
+    shard = id;
+  }
+  return shard;
 }
 
 void DiskLog::start_next_checkpoint() {
+  const auto awaits_space = [this](const Replica& replica) {
+    return exceeds_soft_limit(replica.get_blob_bytes()) && reclaim_space();
+  };
   for (; !unlogged_shards_.empty(); unlogged_shards_.pop_back()) {
     const ShardId id = unlogged_shards_.back().second;
     const LocalShard* shard = table_.find_shard(id);
     if (shard == nullptr || !can_start_stream(id, *shard)) continue;
+    if (awaits_space(*shard->get_replica())) return;
     ShardState& state = shards_[id];
     if (state.stream) end_stream(id);
     state.stream = std::make_unique<Stream>(*this, id, *shard->get_replica(), context_.map.get_record(id).reset_epoch);
     return start_checkpoint(id);
   }
-  if (const std::optional<ShardId> id = find_outdated_shard()) start_checkpoint(*id);
+  measure_space();
+  const std::optional<ShardId> id = find_shard_to_rewrite();
+  if (id && !awaits_space(shards_.at(*id).stream->replica)) start_checkpoint(*id);
 }
 
 void DiskLog::start_checkpoint(ShardId id) {
@@ -225,13 +338,16 @@ void DiskLog::start_checkpoint(ShardId id) {
   ShardState& state = shards_.at(id);
   const Stream& stream = *state.stream;
   state.next = {{segment, context_.allocate_id()}, stream.id, UINT64_MAX, stream.reset_epoch};
-  scan_ = {{.shard = id, .max_bytes = kScanPageBytes}};
+  scan_ = {.cursor = {.shard = id, .max_bytes = kScanPageBytes},
+           .is_oversized = queue_.get_log_bytes() + stream.replica.get_blob_bytes() > queue_.get_limits().hard_bytes};
   const LogPosition commit = stream.replica.get_commit();
   queue_.add_record(CheckpointStart{state.next->name.id, stream.id, id, stream.reset_epoch, commit.index,
                                     commit.version, to_stored_time(stream.last_write_time)});
 }
 
 bool DiskLog::has_room_for_scan() const {
+  if (is_scan_paused_) return false;
+  if (scan_debt_bytes_ > 0 && queue_.get_copied_bytes() <= get_settings().max_queue_bytes / 4) return true;
   const bool is_awaited = context_.now < last_flush_request_time_ + kAwaitedPeriod;
   return queue_.get_waiting_bytes() <=
          get_settings().segment_bytes / (is_awaited ? kAwaitedScanBatchesPerSegment : kScanBatchesPerSegment);
@@ -242,6 +358,7 @@ void DiskLog::continue_scan() {
   const ShardId id = cursor.shard;
   ShardState& state = shards_.at(id);
   const uint64_t checkpoint_id = state.next->name.id;
+  const uint64_t previous_log_bytes = queue_.get_log_bytes();
   BackfillPage page = state.stream->replica.read_page(cursor);
   if (!page.blobs.empty()) cursor.start_after = page.blobs.back().key;
   if (page.next_result) cursor.first_result = *page.next_result;
@@ -260,6 +377,9 @@ void DiskLog::continue_scan() {
     scan_->record_count += 1 + results.size();
     state.next->overhead_bytes += (1 + results.size()) * 2 * sizeof(CheckpointResult);
   }
+  const uint64_t page_bytes = queue_.get_log_bytes() - previous_log_bytes;
+  state.next->scan_bytes += page_bytes;
+  scan_debt_bytes_ -= std::min(scan_debt_bytes_, page_bytes);
   if (page.is_last) {
     state.stream->has_checkpoint = true;
     mark_changed(*state.stream);
@@ -300,7 +420,12 @@ void DiskLog::start_segment(DiskBatch& batch) {
   NodeSet incarnations = table_.get_needed_incarnations();
   incarnations.insert(config.id);
   SegmentHeader header{config.name, context_.map.get_cluster_id(), config.id, node_record_, incarnations.to_vector()};
-  for (const Checkpoint* checkpoint : get_checkpoints()) header.checkpoints.push_back(checkpoint->name);
+  open_header_ = {batch.get_segment(), queued_removal_count_ = removal_count_};
+  for (const Checkpoint* checkpoint : get_checkpoints()) {
+    header.checkpoints.push_back(checkpoint->name);
+    open_header_->checkpoints.push_back({checkpoint->name, checkpoint->last_segment, checkpoint->stream_id});
+  }
+  needs_planning_ = true;
   batch.obsolete_segments = find_obsolete_segments();
   if (!record_log_segment_ || batch.get_segment() >= *record_log_segment_ + kSegmentsPerRecordLog ||
       (!batch.obsolete_segments.empty() && batch.obsolete_segments.back() >= *record_log_segment_)) {
@@ -326,16 +451,25 @@ std::function<void()> DiskLog::close_batch() {
     stream->closed_index = stream->replica.get_commit().index;
     progress.push_back({id, stream->id, *stream->closed_index});
   }
-  return std::bind_front(&DiskLog::finish_batch, this, std::move(progress), std::exchange(ended_checkpoints_, {}));
+  return std::bind_front(&DiskLog::finish_batch, this, std::move(progress), std::exchange(ended_checkpoints_, {}),
+                         std::exchange(open_header_, std::nullopt));
 }
 
-void DiskLog::finish_batch(const std::vector<Progress>& progress,
-                           const std::vector<std::pair<ShardId, uint64_t>>& ends) {
+void DiskLog::finish_batch(const std::vector<Progress>& progress, const std::vector<std::pair<ShardId, uint64_t>>& ends,
+                           const std::optional<Header>& header) {
+  if (header) {
+    synced_removal_count_ = header->removal_count;
+    compaction_planner_.record_header(header->segment, header->checkpoints);
+  }
   for (const auto& [id, checkpoint_id] : ends) {
     const auto found = shards_.find(id);
     if (found == shards_.end() || !found->second.next || found->second.next->name.id != checkpoint_id) continue;
-    has_removed_checkpoint_ = has_removed_checkpoint_ || found->second.stored;
+    if (found->second.stored) record_removal();
     found->second.stored = std::exchange(found->second.next, std::nullopt);
+  }
+  if (header || !ends.empty()) {
+    measure_space();
+    needs_planning_ = true;
   }
   for (const auto& [id, stream_id, index] : progress) {
     const auto found = shards_.find(id);
@@ -351,13 +485,17 @@ void DiskLog::finish_batch(const std::vector<Progress>& progress,
   listener_();
 }
 
-// The streams now have a gap, so each replica needs a new checkpoint. The stored ones stay until then.
-void DiskLog::handle_failure(const std::string& cause) {
+void DiskLog::record_failure(const std::string& cause) {
   if (std::exchange(failure_, cause) != cause) {
     context_.write_log(LogLevel::kWarning, "cannot write the disk log: ", cause,
                        "; the replicas stay in memory, and their checkpoints are repeated until they succeed");
   }
   ++total_failure_count_;
+}
+
+// The streams now have a gap, so each replica needs a new checkpoint. The stored ones stay until then.
+void DiskLog::handle_failure(const std::string& cause) {
+  record_failure(cause);
   retry_time_ = context_.now + kFirstDiskRetryDelay * (1 << std::min(failure_count_++, kMaxDiskRetryDoublings));
   for (auto& [id, state] : shards_) {
     if (state.stream) end_stream(id);
@@ -365,6 +503,9 @@ void DiskLog::handle_failure(const std::string& cause) {
   }
   changed_shards_.clear();
   ended_checkpoints_.clear();
+  open_header_.reset();
+  record_removal();
+  compaction_planner_.retry_failed_compactions();
   record_log_segment_.reset();
   listener_();
 }
@@ -376,7 +517,7 @@ PersistenceStatus DiskLog::get_status() const {
                            .lag = queue_.get_lag(),
                            .written_bytes = queue_.get_written_bytes(),
                            .failure_count = total_failure_count_};
-  for (const auto& [segment, size] : queue_.get_segment_sizes()) status.disk_bytes += size;
+  status.disk_bytes = queue_.get_log_bytes();
   for (const auto& [id, shard] : table_.get_shards())
     status.unlogged_replica_count += shard.is_complete() && !make_report(id).flushed_index ? 1 : 0;
   if (status.failure.empty() && status.lag > get_settings().max_lag)
@@ -384,6 +525,10 @@ PersistenceStatus DiskLog::get_status() const {
   if (status.failure.empty() && has_stalled_)
     status.failure =
         absl::StrCat("the disk has stalled, and ", status.unlogged_replica_count, " replicas have no checkpoint yet");
+  if (status.failure.empty() && is_short_of_space() && !scan_ && !is_scan_paused_ && queue_.get_waiting_bytes() == 0) {
+    status.failure =
+        absl::StrCat("No space left on device for a checkpoint of ", space_.max_checkpoint_bytes, " bytes");
+  }
   return status;
 }
 

@@ -59,11 +59,15 @@ class DiskLog {
 
   struct Checkpoint {
     CheckpointName name;
-    uint64_t stream_id = 0;              // 0 if an earlier incarnation has written it.
+    uint64_t stream_id = 0;
     uint64_t last_segment = UINT64_MAX;  // Is set when its stream ends.
     Epoch reset_epoch = kNoEpoch;
     uint64_t commit_index = 0;    // Is set when its stream ends.
     uint64_t overhead_bytes = 0;  // Of its write results.
+    uint64_t scan_bytes = 0;      // Of its own records. An estimate if it was loaded.
+    uint64_t entry_bytes = 0;     // Of the entries of its stream since its start.
+
+    bool is_open() const { return last_segment == UINT64_MAX; }
   };
 
   struct ShardState {
@@ -76,6 +80,17 @@ class DiskLog {
   struct Scan {
     BackfillRequest cursor;
     uint64_t record_count = 0;
+    bool is_oversized =
+        false;  // It started without room, as in a log from a larger budget. Only the disk can refuse it.
+  };
+
+  // The use of the disk's space, as of the last measure_space.
+  struct SpaceUse {
+    uint64_t needed_bytes = 0;              // Of the stored checkpoints and their entries. Each commit updates it.
+    uint64_t max_checkpoint_bytes = 0;      // Of the largest replica.
+    uint64_t live_bytes = 0;                // Of all replicas.
+    std::optional<ShardId> outdated_shard;  // Has the oldest checkpoint, if the log has outgrown the replicas.
+    double scan_ratio = 0;                  // The bytes of checkpoints that each committed byte requires.
   };
 
   // What a batch has added for one stream.
@@ -85,20 +100,42 @@ class DiskLog {
     uint64_t index = 0;
   };
 
+  // What the first batch of a segment has listed.
+  struct Header {
+    uint64_t segment = 0;
+    uint64_t removal_count = 0;
+    std::vector<CompactionPlanner::ListedCheckpoint> checkpoints;
+  };
+
   const PersistenceSettings& get_settings() const { return context_.config.persistence; }
   bool is_loading() const { return table_.get_file_activity() == FileActivity::kLoading; }
+  bool is_scanned(ShardId id) const { return scan_ && scan_->cursor.shard == id; }
   bool exceeds_max_lag() const { return queue_.get_lag() > get_settings().max_lag; }
   bool can_write() const {
     return context_.now >= retry_time_ && context_.wall_clock.is_downtime_known() && !is_loading();
   }
   void end_stream(ShardId id);
   void mark_changed(Stream& stream);
+  // Ends the stream instead if the log has no room for the entry.
+  void append_entry(Stream& stream, const StreamEntry& entry, const Value& value);
   void append_record_entries();
 
   bool can_start_stream(ShardId id, const LocalShard& shard) const;
   void find_unlogged_shards();
-  // Returns the shard whose checkpoint keeps the oldest segments, if the log has outgrown the replicas.
-  std::optional<ShardId> find_outdated_shard() const;
+  void measure_space();
+  // True if the log with byte_count further bytes is above its soft limit.
+  bool exceeds_soft_limit(uint64_t byte_count) const;
+  // True if the checkpoints and their entries leave no room for another checkpoint within limit_bytes.
+  bool lacks_reserve(uint64_t limit_bytes) const {
+    return space_.needed_bytes + space_.max_checkpoint_bytes > limit_bytes;
+  }
+  bool is_short_of_space() const { return exceeds_soft_limit(0) || lacks_reserve(queue_.get_limits().soft_bytes); }
+  // Returns false if no deletion or compaction is left to wait for.
+  bool reclaim_space();
+  void check_idle_disk();
+  void record_removal();
+
+  std::optional<ShardId> find_shard_to_rewrite() const;
   void start_next_checkpoint();
   void start_checkpoint(ShardId id);
   bool has_room_for_scan() const;
@@ -108,7 +145,9 @@ class DiskLog {
   std::vector<const Checkpoint*> get_checkpoints() const;
   std::vector<uint64_t> find_obsolete_segments() const;
   std::function<void()> close_batch();
-  void finish_batch(const std::vector<Progress>& progress, const std::vector<std::pair<ShardId, uint64_t>>& ends);
+  void finish_batch(const std::vector<Progress>& progress, const std::vector<std::pair<ShardId, uint64_t>>& ends,
+                    const std::optional<Header>& header);
+  void record_failure(const std::string& cause);
   void handle_failure(const std::string& cause);
 
   Context& context_;
@@ -119,7 +158,16 @@ class DiskLog {
   std::optional<Scan> scan_;
   std::vector<std::pair<uint64_t, ShardId>> unlogged_shards_;  // As of the last tick, by rank. The most urgent is last.
   bool needs_planning_ = false;
-  bool has_removed_checkpoint_ = false;
+  bool has_removed_checkpoint_ = false;  // Since the last tick.
+  // Of the checkpoints that have been removed: so far, at the last header, and at the last synced one.
+  uint64_t removal_count_ = 1;
+  uint64_t queued_removal_count_ = 0;
+  uint64_t synced_removal_count_ = 0;
+  std::optional<Header> open_header_;  // Of the open batch.
+  SpaceUse space_;
+  uint64_t scan_debt_bytes_ = 0;  // By how much the checkpoints are behind the commits.
+  bool is_scan_paused_ = false;   // It waits for reclaim_space.
+  CompactionPlanner compaction_planner_;
   // Since the last batch was closed: the shards with new entries, and the checkpoints that have ended.
   std::vector<ShardId> changed_shards_;
   std::vector<std::pair<ShardId, uint64_t>> ended_checkpoints_;
