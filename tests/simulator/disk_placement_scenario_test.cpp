@@ -129,12 +129,12 @@ TEST_F(DiskPlacementScenario, WritesContinueWhileAllMembersDrainToSlowDisks) {
 
 TEST_F(DiskPlacementScenario, DrainSkipsASpareWhoseDiskIsFailing) {
   start_filled_cluster();
-  for (const NodeId node : get_other_nodes()) get_daemon(node).is_log_disk_failing = node != writer_;
+  for (const NodeId node : get_other_nodes()) get_daemon(node).is_log_disk_failing = node != writer_ && node != reader_;
   // Each node logs the new record.
   change_members(get_record().get_nodes());
   run_for(2s);
-  drain_nodes({second_backup_});
-  EXPECT_TRUE(get_record().has_member(writer_));
+  drain_nodes({first_backup_, second_backup_});
+  EXPECT_THAT(get_record().get_nodes(), testing::UnorderedElementsAre(owner_, writer_, reader_));
 }
 
 TEST_F(DiskPlacementScenario, WeakBackupWithTheLastWorkingDiskStays) {
@@ -196,6 +196,7 @@ TEST_F(DiskPlacementScenario, HandoverAvoidsAMemberWithoutItsCheckpoint) {
   slow_down_disk(get_daemon(joiner));
   change_members({owner_, first_backup_, joiner});
   wait_until([&] { return get_record().is_fully_replicated(); });
+  run_for(1s);
   deliver_message(*cluster_, {reader_, owner_, protocol::MoveProposal{kShard, get_record().epoch, owner_, joiner}});
   run_for(2s);
   EXPECT_EQ(get_record().get_owner(), owner_);
