@@ -22,7 +22,8 @@ std::string get_deletion_marker_key(std::string_view head_key, uint32_t shard_co
 
 bool marks_head_key(ByteSpan marker, std::string_view head_key) {
   const std::string hash = encode_object(hash_key(head_key));
-  return marker.empty() || !std::ranges::search(marker, as_byte_span(hash)).empty();
+  const ByteSpan bytes = as_byte_span(hash);
+  return marker.empty() || std::search(marker.begin(), marker.end(), bytes.begin(), bytes.end()) != marker.end();
 }
 
 std::string add_head_key(ByteSpan marker, std::string_view head_key) {
