@@ -16,7 +16,7 @@ TrueTime get_earliest_removal(const WriteRecord& write) {
 
 // A condition applies only to the first version of a value.
 WriteCondition get_condition(const WriteRecord& write, Version version) {
-  return is_salvaged_version(version) ? WriteCondition::kNone : write.request.condition;
+  return is_salvaged_version(version) || write.may_follow_lost_state ? WriteCondition::kNone : write.request.condition;
 }
 
 bool is_undecided(const WriteRecord& write) { return write.status == Status::kOutcomeUnknown && !write.has_version(); }
@@ -52,8 +52,7 @@ void KeyHistory::truncate_history(VersionFloor retained) {
       write->lost_version = std::exchange(write->version, 0);
     if (write->has_version()) continue;
     if (write->status == Status::kOk) write->status = Status::kOutcomeUnknown;
-    // The state that met the condition may be lost.
-    write->request.condition = WriteCondition::kNone;
+    write->may_follow_lost_state = true;
   }
 }
 

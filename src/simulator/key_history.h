@@ -54,7 +54,8 @@ struct WriteRecord {
   Version lost_version = 0;      // The value of `version` that truncate_history has cleared.
   TrueTime end_time{};
   bool may_be_evicted = false;
-  WriteRecord* ttl_change = nullptr;  // The only write that can give the same value a later version.
+  bool may_follow_lost_state = false;  // The state that met its condition may be lost.
+  WriteRecord* ttl_change = nullptr;   // The only write that can give the same value a later version.
 
   bool has_version() const { return version != 0 || salvaged_version != 0; }
 };
