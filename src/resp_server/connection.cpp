@@ -24,7 +24,7 @@ Connection::Connection(ServerState& server, FileDescriptor socket, std::string p
       stream_(std::move(socket), credentials->get_tls_context()),
       input_(server.request_memory),
       session_(server, credentials, replies_) {
-  if (is_refused) stop_serving("ERR max number of clients reached");  // Client libraries recognize this exact text.
+  if (is_refused) stop_serving(kRefusalError);
   ++connection_count_;
 }
 
@@ -79,6 +79,7 @@ Connection::Progress Connection::execute_requests(bool may_block) {
     if (session_.has_ended() || server_.is_stopping.load(std::memory_order_relaxed)) stop_serving();
   }
   input_.release_memory(kMaxRetainedInputCapacity);
+  parser_.release_memory();
   return Progress::kNeedsInput;
 }
 
@@ -183,7 +184,8 @@ ConnectionState Connection::check_timeouts(Clock::time_point now) {
   if (has_sent_ || !has_unsent_output_ || (has_received_ && phase_ == Phase::kServing)) send_time_ = now;
   if (has_received_ || has_sent_ || !is_request_incomplete) receive_time_ = now;
   if (session_.is_authenticated() && stream_.is_established()) authentication_time_ = now;
-  if (!std::exchange(has_received_, false) && parsed_request_size_ == 0) input_.release_memory();
+  has_received_ = false;
+  if (parsed_request_size_ == 0) input_.release_unused_memory();
   if (!std::exchange(has_sent_, false)) replies_.release_memory();
 
   const auto timeout = server_.options.stall_timeout;

@@ -17,6 +17,8 @@ enum class ConnectionState : uint8_t {
 // One thread at a time uses it, so the commands of a connection take effect in order.
 class Connection {
  public:
+  static constexpr const char* kRefusalError = "ERR max number of clients reached";  // Client libraries recognize it.
+
   // With is_refused, the only reply is that the gateway has too many connections.
   Connection(ServerState& server, FileDescriptor socket, std::string peer_address,
              const std::shared_ptr<const Credentials>& credentials, bool is_refused);

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <memory>
 #include <span>
+#include <utility>
 
 #include "resp_server/request_memory.h"
 
@@ -31,13 +32,21 @@ class InputBuffer {
     }
     return {storage_.get() + end_, capacity_ - end_};
   }
-  void commit_bytes(size_t size) { end_ += size; }
+  void commit_bytes(size_t size) {
+    end_ += size;
+    max_text_size_ = std::max(max_text_size_, end_ - start_);
+  }
 
   // Shrinks a buffer above max_capacity if its text is short. Moves the text.
   void release_memory(size_t max_capacity = kMinCapacity) {
     if (capacity_ <= max_capacity || end_ - start_ > kMinCapacity / 2) return;
     move_text_to_front();
     if (resize_storage(kMinCapacity)) reservation_.release_bytes();
+  }
+
+  // Shrinks a buffer whose text has been short since the last call. Moves the text.
+  void release_unused_memory() {
+    if (std::exchange(max_text_size_, end_ - start_) <= kMinCapacity / 2) release_memory();
   }
 
  private:
@@ -61,6 +70,7 @@ class InputBuffer {
   size_t capacity_ = 0;
   size_t start_ = 0;
   size_t end_ = 0;
+  size_t max_text_size_ = 0;
   RequestMemory::Reservation reservation_;
 };
 

@@ -46,6 +46,16 @@ class RequestParser {
   }
   bool is_discarding() const { return is_discarding_; }
 
+  // Between requests, frees the arrays that a long one has left.
+  void release_memory() {
+    constexpr size_t kMaxRetainedArgumentCount = 256;
+    if (remaining_element_count_ != 0 ||
+        std::max(extents_.capacity(), arguments_.capacity()) <= kMaxRetainedArgumentCount)
+      return;
+    extents_ = std::vector<Extent>();
+    arguments_ = std::vector<std::string_view>();
+  }
+
   // After kComplete: at least one view into input.
   Arguments get_arguments() const { return arguments_; }
   // After kRejected or kMalformed.

@@ -128,7 +128,12 @@ class Server {
 
   void start_connection(FileDescriptor socket, const tcp::endpoint& peer) {
     const bool is_refused = state_.connection_count >= state_.options.max_connection_count;
-    if (is_refused && state_.refused_connection_count >= kMaxRefusedConnectionCount) return;
+    if (is_refused && state_.refused_connection_count >= kMaxRefusedConnectionCount) {
+      // With TLS, a reply would need a handshake.
+      const std::string reply = fmt::format("-{}\r\n", Connection::kRefusalError);
+      if (credentials_->get_tls_context() == nullptr) send(socket.get(), reply.data(), reply.size(), MSG_NOSIGNAL);
+      return;
+    }
     loops_[next_loop_index_++ % loops_.size()].add_connection(std::make_unique<Connection>(
         state_, std::move(socket), transport::format_endpoint(peer), credentials_, is_refused));
   }

@@ -1,8 +1,10 @@
 """Oversized requests, stalled clients, outages and stops."""
 
+import contextlib
 import itertools
 import signal
 import socket
+from pathlib import Path
 
 import pytest
 
@@ -84,6 +86,40 @@ def test_connection_limit(shared_cluster, start_gateway):
         assert first.run_request("PING") == "PONG"
         first.close()
         wait_until(lambda: gateway.run_redis_cli("PING", check=False).stdout == "PONG\n", "a free connection")
+
+
+def test_each_excess_connection_gets_the_error(shared_cluster, start_gateway):
+    gateway = start_gateway(shared_cluster.get_socket(0), "--max-connections=1")
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(gateway.connect()) for _ in range(150)]
+        assert {connection.read_reply() for connection in connections[1:]} == {"ERR max number of clients reached"}
+
+
+def test_busy_connection_returns_the_memory_of_an_answered_request(shared_cluster, start_gateway, key):
+    gateway = start_gateway(shared_cluster.get_socket(0), "--max-request-memory=4MiB")
+    with gateway.connect() as first, gateway.connect() as second:
+        assert first.run_request("SET", key, bytes(2 * MEBIBYTE)) == "OK"
+
+        def try_write():
+            assert first.run_request("PING") == "PONG"
+            return second.run_request("SET", key, bytes(2 * MEBIBYTE)) == "OK"
+
+        wait_until(try_write, "the memory of the first request", timeout=5, interval=0.01)
+
+
+def test_idle_connections_keep_no_memory_of_long_requests(shared_cluster, start_gateway):
+    gateway = start_gateway(shared_cluster.get_socket(0))
+    request = encode_request("UNKNOWN", *[""] * 99_999)
+
+    def read_private_bytes():
+        return int(Path(f"/proc/{gateway.process.pid}/status").read_text().split("RssAnon:")[1].split()[0]) << 10
+
+    with contextlib.ExitStack() as stack:
+        for _ in range(60):
+            connection = stack.enter_context(gateway.connect())
+            connection.socket.sendall(request)
+            assert connection.read_reply().startswith("ERR")
+        wait_until(lambda: read_private_bytes() < 100 * MEBIBYTE, "the gateway to free its memory", timeout=5)
 
 
 def test_stalled_clients_are_disconnected_but_idle_ones_are_not(shared_cluster, start_gateway, tmp_path, key):
