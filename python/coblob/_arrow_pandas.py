@@ -124,6 +124,9 @@ def import_pandas_frame(frame: Any) -> pa.Table:
     if table.num_rows == 0 and not needs_chunk:
         table = pa.Table.from_batches([], table.schema)
     _check_columns(table, len(frame.columns))
+    for source in [*sources, *getattr(frame.columns, "levels", [frame.columns])]:
+        with name_column_in_errors(source.name):
+            _check_time_zone(source)
     # record_labels calls to_pandas, which raises for interval categories without _CategoricalType.
     table = record_index_names(record_labels(table, frame.columns), frame)
     _check_shape(table, frame)
@@ -165,6 +168,18 @@ def _check_columns(table: pa.Table, first_level_index: int) -> None:
             if has_multi_index and is_level and pa.types.is_nested(data_type):
                 raise TypeError("to_pandas cannot restore a MultiIndex with nested values; pass frame.reset_index()")
             column[:1].to_pandas()
+
+
+def _check_time_zone(source: Any) -> None:
+    """Arrow stores only the name of a fixed offset such as tzoffset("CET", 3600), which can be that of another zone."""
+    import pandas as pd
+
+    if not isinstance(source.dtype, pd.DatetimeTZDtype):
+        return
+    times = pd.DatetimeIndex(source)
+    name = pa.timestamp("s", times.tz).tz
+    if name != str(times.tz) and not times.tz_localize(None).equals(times.tz_convert(name).tz_localize(None)):
+        raise TypeError(f"its time zone would read back as {name!r}, with other local times; use tz_convert")
 
 
 def _check_shape(table: pa.Table, frame: Any) -> None:

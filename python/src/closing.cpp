@@ -92,8 +92,8 @@ void flush_writes(const BoundClient& self, const Seconds& seconds) {
   client::DaemonConnection& connection = client::ClientAccess::get_connection(self.client);
   const Time deadline = connection.create_deadline(timeout).get_time();
   const uint64_t start_epoch = self.get_failure_log()->get_flush_epoch();
-  std::ignore = call_checked([&] { return self.client.flush(timeout); });
-  wait_for_writes(connection, std::max(deadline - read_clock(), Duration()));  // Those of an asyncio client remain.
+  // Client::flush would also wait for the later writes of other threads.
+  wait_for_writes(connection, std::max(deadline - read_clock(), Duration()));
   raise_flush_failure(self, start_epoch);
 }
 

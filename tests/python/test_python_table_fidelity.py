@@ -284,6 +284,7 @@ def make_object_frame(*values):
         (make_arrow_frame([[(1, 2**53 + 1), (2, None)]], pa.map_(pa.int8(), pa.int64())), "'column'"),
         (make_chunked_frame(pa.RunEndEncodedArray.from_arrays([1, 2], [2**53 + 1, None])), "'column'"),
         (pd.DataFrame([[1, 2]], columns=pd.Index([np.int64(2**53 + 1), None], dtype=object)), ".*9007199254740993"),
+        (pd.DataFrame({"refused": pd.to_datetime(["2020-07"]).tz_localize(tzoffset("CET", 3600))}), "'refused'"),
         (make_object_frame({"delay": np.timedelta64(1, "ns")}), "'refused'"),
         (make_chunked_frame([2**53 + 1], [1, None]).set_index("column"), "'column'"),
         (make_chunked_frame([[2**53 + 1]], [[1, None]]), "'column'"),

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -167,6 +168,20 @@ def test_all_flushes_that_wait_for_a_write_raise_its_failure(cluster, async_clie
         await async_client.flush()
 
     asyncio.run(flush_concurrently())
+
+
+def test_flush_does_not_wait_for_the_later_writes_of_another_thread(start_cluster):
+    cluster = start_cluster(node_count=3)
+    client = cluster.connect(timeout=60)
+    cluster.pause_nodes(0)
+    client.put_async("earlier", b"", timeout=2)
+    with ThreadPoolExecutor(1) as executor:
+        flush = executor.submit(client.flush, timeout=10)
+        time.sleep(1)
+        client.put_async("later", b"")
+        error = flush.exception()
+    cluster.resume_nodes(0)
+    assert isinstance(error, coblob.OutcomeUnknownError) and error.key == "earlier"
 
 
 def test_flush_reports_all_failures_of_its_caller_at_once(client):
