@@ -39,7 +39,8 @@ def run_calls(name, socket, other_socket, stop):
         assert run_worker_command(other_socket, "dataset", "get", name, "key") == value
         last_version, last_generation = version, generation
         if stop.wait(0.05):
-            return value
+            break
+    return value
 
 
 def test_domains_are_upgraded_rolled_back_and_finalized_without_a_failed_call(start_cluster):
