@@ -13,7 +13,8 @@ namespace {
 constexpr size_t kMaxProbedEarlierNodeCount = 64;
 constexpr uint32_t kFirstWireVersionWithTokens = 5;
 constexpr const char* kSavedLogAdvice =
-    ". If this node's files are from another cluster or are obsolete, move them out of node.state_directory instead";
+    ". If this node's files are from another cluster or are obsolete, move them out of node.state_directory and "
+    "persistence.directory instead";
 
 }  // namespace
 

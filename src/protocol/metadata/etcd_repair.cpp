@@ -193,7 +193,8 @@ Result<CommandProgress> EtcdRepair::finish_survey() {
         Status::kPermissionDenied,
         "etcd holds entries that have taken effect and contradict those of this node, as after `coblob "
         "repair-etcd --force` without it, and other nodes may be serving from them. To join those, move this "
-        "node's files out of node.state_directory. To give up their writes instead, stop all of them, "
+        "node's files out of node.state_directory and persistence.directory. To give up their writes instead, stop all "
+        "of them, "
         "delete the cluster's keys in etcd, and repeat this command");
   }
   for (const auto& [address, greeting] : daemons) {
