@@ -52,6 +52,16 @@ std::optional<uint64_t> SimulatedDiskLog::compact_segment(const protocol::Segmen
   return found->second.size();
 }
 
+std::map<ShardId, uint64_t> SimulatedDiskLog::load_commit_indexes(const std::string& node_name) const {
+  SimulatedDiskLog log = *this;
+  protocol::SavedState state;
+  protocol::load_disk_log(log, node_name, state, kMaxEncodingVersion);
+  std::map<ShardId, uint64_t> indexes;
+  for (const protocol::LoadedCheckpoint& checkpoint : state.disk_log.checkpoints)
+    indexes[checkpoint.shard] = checkpoint.commit_index;
+  return indexes;
+}
+
 void SimulatedDiskLog::limit_free_bytes(std::optional<uint64_t> free_bytes) {
   capacity_ = free_bytes ? std::optional(count_bytes() + *free_bytes) : std::nullopt;
 }

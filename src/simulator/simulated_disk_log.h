@@ -19,6 +19,9 @@ class SimulatedDiskLog final : public protocol::SegmentSource {
   // Returns the new size of the segment, or nullopt if its copy does not fit.
   std::optional<uint64_t> compact_segment(const protocol::SegmentCompaction& compaction);
 
+  // Returns the commit index of each shard that a start of node_name would load now.
+  std::map<ShardId, uint64_t> load_commit_indexes(const std::string& node_name) const;
+
   // Another program leaves free_bytes of the disk, or with nullopt no longer limits the log.
   void limit_free_bytes(std::optional<uint64_t> free_bytes);
   // Returns nullopt without a limit.

@@ -573,11 +573,11 @@ class LogSpaceScenario : public PersistenceScenario {
     for (Daemon* daemon : cluster_->get_running_daemons()) get_log(daemon->get_id()).limit_free_bytes(free_bytes);
   }
 
-  // Overwrites the first key_count keys in turn, six at a time.
+  // Overwrites the first key_count keys in turn, 25 at a time.
   void overwrite_durably(KeyIndex key_count, size_t write_count) {
     for (size_t index = 0; index < write_count;) {
       std::vector<Future<WriteOutcome>> writes;
-      for (; writes.size() < 6; ++index) {
+      for (; writes.size() < 25; ++index) {
         const auto key = static_cast<KeyIndex>(index % key_count);
         writes.push_back(start_write(writer_, {.key = key, .value_size = kValueSize, .is_durable = true}));
         puts_[key] = cluster_->checker.get_writes().back().id;
@@ -604,7 +604,8 @@ class LogSpaceScenario : public PersistenceScenario {
 // The simulated disk reports a violation once the log exceeds get_max_log_bytes.
 TEST_F(LogSpaceScenario, CheckpointsKeepUpWithOverwritesOfAFullNode) {
   start_full_cluster(kLiveBytes + kLiveBytes / 4);
-  overwrite_durably(6, 5 * kKeyCount);
+  for (Daemon* daemon : cluster_->get_running_daemons()) daemon->log_disk_delay = 100ms;
+  overwrite_durably(25, 5 * kKeyCount);
   overwrite_durably(kKeyCount, 5 * kKeyCount);
   for (Daemon* daemon : cluster_->get_running_daemons()) EXPECT_EQ(daemon->get_status().persistence.failure_count, 0);
   expect_values_after_power_loss();
