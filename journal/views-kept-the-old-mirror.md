@@ -17,6 +17,11 @@ That memory stayed charged to the daemon's cgroup, so the kernel killed each new
 
 **Rejected: always copying.** 32 workers that share 2 GiB of weights would need 64 GiB after each planned restart.
 
+**Still open: a crash beside a paused worker.** Only that worker can unmap the file, and so it is with large views of the library of 0.5.0 or
+of a forked child that has made no call. With the accounting alone, the next daemon survived, but took shards and then refused their puts. So it
+now waits, and logs the cause, while the remains leave less than `memory.replicas`. A second process that holds the mirror, the regions and the
+sockets could trim after a crash. It was not built: it dies with a container, and outlives a killed daemon in its cgroup, which tools do not expect.
+
 **Cost.** After a crash they do pay that, as far as it fits. The code of a hit is unchanged.
 
 **Tests.** `tests/faults/test_views_across_restarts.py`, `ClosedMirror.*` and `CrashedMirror.*`.

@@ -60,39 +60,47 @@ Daemon::Daemon(DaemonConfig config, const AccessControl& access_control)
                          std::bind_front(&Daemon::handle_http_request, this));
   }
   mirror_.set_replica_size_source([this] { return node_ ? node_->get_context().blob_bytes : 0; });
-  start_load();
+  load_identity();
   state_directory_.warn_about_free_space(config_.node.replica_bytes);
 }
 
-void Daemon::start_load() {
+void Daemon::load_identity() {
   using protocol::LoadScope;
   loaded_file_ = state_directory_.load_file(mirror_, /*may_defer_replicas=*/true);
   protocol::SavedState& state = loaded_file_.state;
-  const auto add_disk_log = [this](ValueAllocator& allocator, protocol::SavedState& target, LoadScope scope) {
-    if (disk_log_) load_disk_log_files(config_.persistence_directory, config_.node.name, allocator, target, scope);
-  };
+  file_identity_ = state;
   if (config_.node.persistence.is_enabled)
     environment_.set_disk_log(disk_log_.emplace(loop_.get_io_context(), config_.persistence_directory));
-  add_disk_log(mirror_, state, state.replicas.empty() ? LoadScope::kIdentity : LoadScope::kAll);
-  if (!state.has_unloaded_replicas) return;
-  // Without a record log, the admission needs the epochs of the replicas.
-  if (state.record_log.empty()) {
-    loaded_file_ = state_directory_.load_file(mirror_);
-    return add_disk_log(mirror_, state, LoadScope::kAll);
-  }
-  load_.emplace(loop_.get_io_context(), mirror_, [this, add_disk_log](ValueAllocator& allocator) {
-    protocol::SavedState whole_state = state_directory_.load_deferred_replicas(allocator);
-    add_disk_log(allocator, whole_state, LoadScope::kAll);
-    return whole_state;
-  });
+  add_disk_log(mirror_, state, LoadScope::kIdentity);
+  // Without a record log, the admission needs the epochs of all replicas.
+  const bool has_all_epochs = !state.replicas.empty() && state.disk_log.segments.empty();
+  if (!state.has_unloaded_replicas || !state.record_log.empty() || has_all_epochs) return;
+  loaded_file_ = state_directory_.load_file(mirror_);
+  add_disk_log(mirror_, state, LoadScope::kAll);
+}
+
+void Daemon::add_disk_log(ValueAllocator& allocator, protocol::SavedState& state, protocol::LoadScope scope,
+                          const protocol::LoadStepSink& add_step) const {
+  if (disk_log_)
+    load_disk_log_files(config_.persistence_directory, config_.node.name, allocator, state, scope, add_step);
+}
+
+void Daemon::start_load() {
+  load_.emplace(loop_.get_io_context(), mirror_, std::bind_front(&protocol::Node::apply_load_step, &*node_),
+                [this, state = std::move(file_identity_)](ValueAllocator& allocator,
+                                                          const protocol::LoadStepSink& add_step) mutable {
+                  add_disk_log(allocator, state, protocol::LoadScope::kAll, add_step);
+                  state_directory_.load_deferred_replicas(allocator, add_step);
+                  return std::move(state.disk_log.checkpoints);
+                });
 }
 
 void Daemon::finish_load() {
   if (!load_) return;
   try {
-    protocol::SavedState state = load_->wait_for_state();
+    const std::vector<protocol::LoadedCheckpoint> checkpoints = load_->wait_for_result();
     load_.reset();
-    node_->load_replicas(std::move(state.replicas), state.disk_log.checkpoints, coblob::read_clock());
+    node_->end_load(checkpoints, coblob::read_clock());
   } catch (const std::exception&) {
     load_.reset();
     throw;
@@ -189,8 +197,11 @@ void Daemon::start_node(const NodeIdAllocation& allocation) {
               },
       });
 
+  const bool has_unloaded_replicas = loaded_file_.state.has_unloaded_replicas;
   node_.emplace(config_.node, environment_, mirror_, mirror_, std::move(loaded_file_.state), read_clock());
   loaded_file_ = {};
+  if (has_unloaded_replicas) start_load();
+  file_identity_ = {};
   if (node_->get_phase() == NodePhase::kFailed) return;
   start_worker_server();
   spdlog::info("node {} of cluster {} started with ID {}: peers connect to {} ({}), workers to {}", config_.node.name,

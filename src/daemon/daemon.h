@@ -17,13 +17,15 @@
 #include "daemon/worker_options.h"
 #include "mirror/writer.h"
 #include "protocol/node.h"
+#include "protocol/persistence/disk_log_reader.h"
 
 namespace coblob::daemon {
 
 // One node: connects the protocol to its peers, etcd, the mirror and the workers, and runs its life cycle.
 class Daemon {
  public:
-  // Acquires the locks, memory and ports, and starts to load the replicas. Throws std::runtime_error naming the cause.
+  // Acquires the locks, memory and ports, and reads the identity in its files. Throws std::runtime_error naming the
+  // cause.
   Daemon(DaemonConfig config, const AccessControl& access_control);
 
   // Serves on the calling thread until a stop signal, then drains and saves the replicas that remain.
@@ -37,8 +39,11 @@ class Daemon {
   // Hides the global function, so that no reading reaches the node without the check for a clock disruption.
   Time read_clock() { return clock_monitor_.read_clock(); }
 
+  void load_identity();
+  void add_disk_log(ValueAllocator& allocator, protocol::SavedState& state, protocol::LoadScope scope,
+                    const protocol::LoadStepSink& add_step = {}) const;
   void start_load();
-  // Blocks until the load has ended, and passes the replicas to the node. Throws the error of the load.
+  // Blocks until the node has all replicas. Throws the error of the load.
   void finish_load();
   void advance_save();
 
@@ -81,7 +86,9 @@ class Daemon {
   AdminCommands admin_commands_;
   std::optional<HttpServer> http_server_;
   asio::steady_timer node_id_retry_timer_;
-  SavedFile loaded_file_;  // Until the node starts.
+  // Until the node starts. Only the first includes the disk log.
+  SavedFile loaded_file_;
+  protocol::SavedState file_identity_;
   bool has_kept_lost_blobs_ = false;
   WriteStatistics write_statistics_;
   // These two exist once etcd has assigned the node's ID.

@@ -21,8 +21,8 @@ constexpr size_t kPrefetchedSegmentCount = 2;
 
 class SegmentFiles final : public protocol::SegmentSource {
  public:
-  SegmentFiles(std::filesystem::path directory, ValueAllocator& allocator)
-      : directory_(std::move(directory)), loader_(allocator) {}
+  SegmentFiles(std::filesystem::path directory, ValueAllocator& allocator, protocol::LoadStepSink add_step)
+      : directory_(std::move(directory)), loader_(allocator, std::move(add_step)) {}
 
   std::map<uint64_t, uint64_t> list_segments() override { return list_segment_files(directory_); }
 
@@ -52,6 +52,7 @@ class SegmentFiles final : public protocol::SegmentSource {
 
   Value copy_value(ByteSpan bytes) override { return loader_.start_copy(bytes); }
 
+  ValueLoader& get_loader() { return loader_; }
   uint64_t get_loaded_bytes() const { return loaded_bytes_; }
 
  private:
@@ -106,12 +107,16 @@ std::map<uint64_t, uint64_t> list_segment_files(const std::filesystem::path& dir
 }
 
 void load_disk_log_files(const std::filesystem::path& directory, const std::string& node_name,
-                         ValueAllocator& allocator, protocol::SavedState& state, protocol::LoadScope scope) try {
+                         ValueAllocator& allocator, protocol::SavedState& state, protocol::LoadScope scope,
+                         const protocol::LoadStepSink& add_step) try {
   const Time start_time = read_clock();
-  SegmentFiles files(directory, allocator);
+  SegmentFiles files(directory, allocator, add_step);
+  protocol::LoadStepSink queue_step;
+  if (add_step) queue_step = std::bind_front(&ValueLoader::queue_step, &files.get_loader());
   for (const std::string& warning :
-       protocol::load_disk_log(files, node_name, state, protocol::kMaxClusterVersion, scope))
+       protocol::load_disk_log(files, node_name, state, protocol::kMaxClusterVersion, scope, queue_step))
     spdlog::warn("the disk log in {} is damaged: {}", directory.string(), warning);
+  files.get_loader().finish_copies();
   if (files.get_loaded_bytes() == 0 || scope == protocol::LoadScope::kIdentity) return;
   spdlog::info("loaded {} checkpoints, {} bytes, from {} in {} ms", state.disk_log.checkpoints.size(),
                files.get_loaded_bytes(), directory.string(),

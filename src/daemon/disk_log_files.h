@@ -18,6 +18,7 @@ std::map<uint64_t, uint64_t> list_segment_files(const std::filesystem::path& dir
 // Runs protocol::load_disk_log, and logs the result. Throws std::runtime_error naming the directory and the cause.
 void load_disk_log_files(const std::filesystem::path& directory, const std::string& node_name,
                          ValueAllocator& allocator, protocol::SavedState& state,
-                         protocol::LoadScope scope = protocol::LoadScope::kAll);
+                         protocol::LoadScope scope = protocol::LoadScope::kAll,
+                         const protocol::LoadStepSink& add_step = {});
 
 }  // namespace coblob::daemon

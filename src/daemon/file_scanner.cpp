@@ -24,13 +24,12 @@ void FileScanner::read_until(uint64_t end) {
 }
 
 Value FileScanner::start_copy(ByteSpan bytes) {
-  if (!loader_) loader_.emplace(allocator_);
   if (!window_ || window_->bytes.size() >= kScanWindowSize) {
     // The page cache frees only whole folios, so each window overlaps the previous one.
     const std::byte* start = file_.get_bytes().data();
     if (window_) start += (window_->bytes.data() + window_->bytes.size() - start) / kHugeFolioSize * kHugeFolioSize;
     window_ = std::make_shared<Window>(file_, start);
-    loader_->set_source(window_);
+    get_loader().set_source(window_);
   }
   window_->bytes = {window_->bytes.data(), bytes.data() + bytes.size()};
   return loader_->start_copy(bytes);

@@ -18,12 +18,16 @@ class InheritedMemory {
   uint64_t measure_excess_bytes();
 
  private:
-  uint64_t compute_excess_bytes(const std::vector<CgroupMemory>& cgroups) const;
+  uint64_t compute_excess_bytes(std::vector<CgroupMemory> cgroups) const;
 
   int mirror_descriptor_;
   std::vector<CgroupMemory> initial_cgroups_ = read_cgroup_memory();
   uint64_t excess_bytes_ = compute_excess_bytes(initial_cgroups_);
   Time next_measurement_time_;
 };
+
+// Blocks while that memory leaves less than replica_bytes of total_bytes. The node would otherwise take shards whose
+// writes it then refuses, or be killed during its load. Returns false after a stop signal.
+bool wait_for_inherited_memory(uint64_t total_bytes, uint64_t replica_bytes);
 
 }  // namespace coblob::daemon

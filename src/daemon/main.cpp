@@ -9,6 +9,7 @@
 #include "daemon/cache_daemon.h"
 #include "daemon/core_dump.h"
 #include "daemon/daemon.h"
+#include "daemon/inherited_memory.h"
 #include "daemon/logging.h"
 #include "daemon/startup_check.h"
 #include "platform/standard_streams.h"
@@ -47,7 +48,8 @@ void run_daemon(const std::string& config_path, const DaemonConfig& config) {
   enable_allocation_cache();
   start_logging(config.log_level);
   const AccessControl access_control(config_path, config.access_rules);
-  while (!(config.role == NodeRole::kCache ? CacheDaemon(config, access_control).run_until_stopped()
+  while (wait_for_inherited_memory(config.mirror.memory_bytes, config.mirror.replica_bytes) &&
+         !(config.role == NodeRole::kCache ? CacheDaemon(config, access_control).run_until_stopped()
                                            : Daemon(config, access_control).run_until_stopped()))
     spdlog::info("starting a new incarnation");
 }

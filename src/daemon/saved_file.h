@@ -19,7 +19,7 @@
 #include <stdexcept>
 
 #include "daemon/mapped_file.h"
-#include "protocol/format/saved_state.h"
+#include "protocol/format/load_steps.h"
 
 namespace coblob::daemon {
 
@@ -60,7 +60,11 @@ void write_saved_file(std::FILE* stream, const SavedFile& file, std::span<const 
 // std::runtime_error for an I/O error or another format version. Replicas with the same blob share its buffer.
 SavedFile read_saved_file(const MappedFile& input, ValueAllocator& allocator);
 
-// The same, but leaves the replicas unread and unverified if the format allows that: see
+// The same, but passes the replicas to add_step before the file is verified, and returns their number.
+uint64_t stream_saved_replicas(const MappedFile& input, ValueAllocator& allocator,
+                               const protocol::LoadStepSink& add_step);
+
+// As read_saved_file, but leaves the blobs unloaded, and unverified if the file has a footer: see
 // SavedState::has_unloaded_replicas.
 SavedFile read_saved_identity(const MappedFile& input, ValueAllocator& allocator);
 

@@ -93,13 +93,16 @@ SavedFile StateDirectory::load_file(ValueAllocator& allocator, bool may_defer_re
   try {
     const std::optional<FileFingerprint> fingerprint =
         read_fingerprint(opened_file_.emplace(file_path_).get_descriptor());
-    SavedFile file = read_opened_file(allocator, may_defer_replicas);
+    const auto start_time = std::chrono::steady_clock::now();
+    SavedFile file = (may_defer_replicas ? read_saved_identity : read_saved_file)(*opened_file_, allocator);
     check_file_owner(file);
     loaded_fingerprint_ = fingerprint;
-    if (!file.state.has_unloaded_replicas) {
-      opened_file_.reset();
-      if (file.state.replicas.empty()) state_without_replicas_ = file.state;
+    if (file.state.has_unloaded_replicas) {
+      spdlog::info("found {}, whose replicas are loaded once the node has its ID", file_path_.string());
+      return file;
     }
+    log_load(file.state.replicas.size(), start_time);
+    opened_file_.reset();
     return file;
   } catch (const DamagedFileError& error) {
     quarantine_file(error.what());
@@ -109,25 +112,20 @@ SavedFile StateDirectory::load_file(ValueAllocator& allocator, bool may_defer_re
   }
 }
 
-protocol::SavedState StateDirectory::load_deferred_replicas(ValueAllocator& allocator) try {
-  if (!opened_file_) return std::move(state_without_replicas_);
-  SavedFile file = read_opened_file(allocator, /*may_defer_replicas=*/false);
+void StateDirectory::load_deferred_replicas(ValueAllocator& allocator, const protocol::LoadStepSink& add_step) try {
+  if (!opened_file_) return;
+  const auto start_time = std::chrono::steady_clock::now();
+  log_load(stream_saved_replicas(*opened_file_, allocator, add_step), start_time);
   opened_file_.reset();
-  return std::move(file.state);
 } catch (const DamagedFileError&) {
   throw;
 } catch (const std::runtime_error& error) {
   throw_load_failure(file_path_, error);
 }
 
-SavedFile StateDirectory::read_opened_file(ValueAllocator& allocator, bool may_defer_replicas) const {
-  const auto start_time = std::chrono::steady_clock::now();
-  SavedFile file = (may_defer_replicas ? read_saved_identity : read_saved_file)(*opened_file_, allocator);
-  if (file.state.has_unloaded_replicas) return file;
-  spdlog::info("loaded {} replicas, {} bytes, from {} in {} ms", file.state.replicas.size(),
-               opened_file_->get_bytes().size(), file_path_.string(),
-               (std::chrono::steady_clock::now() - start_time) / std::chrono::milliseconds(1));
-  return file;
+void StateDirectory::log_load(uint64_t replica_count, std::chrono::steady_clock::time_point start_time) const {
+  spdlog::info("loaded {} replicas, {} bytes, from {} in {} ms", replica_count, opened_file_->get_bytes().size(),
+               file_path_.string(), (std::chrono::steady_clock::now() - start_time) / std::chrono::milliseconds(1));
 }
 
 void StateDirectory::write_replicas(std::span<const protocol::ReplicaSource> sources, protocol::ClusterVersion version,

@@ -42,9 +42,9 @@ class StateDirectory {
   // Throws std::runtime_error if the file is unreadable, or belongs to another cluster, node or format version.
   // With may_defer_replicas, the result can have has_unloaded_replicas.
   SavedFile load_file(ValueAllocator& allocator, bool may_defer_replicas = false);
-  // Returns the whole state after such a call, or after one that found no file. Any thread may call it. It throws in
+  // Passes the replicas that such a call has left unloaded, if any, to add_step. Any thread may call it. It throws in
   // the same way, or DamagedFileError; then call quarantine_file.
-  protocol::SavedState load_deferred_replicas(ValueAllocator& allocator);
+  void load_deferred_replicas(ValueAllocator& allocator, const protocol::LoadStepSink& add_step);
   void quarantine_file(std::string_view damage);
 
   // Writes the replicas of the next save_file ahead, on any thread. That call writes them again if it has a label,
@@ -86,7 +86,7 @@ class StateDirectory {
   void keep_interrupted_file(const std::filesystem::path& path) const;
   std::string make_labeled_path(std::string_view label) const;
   void check_file_owner(const SavedFile& file) const;
-  SavedFile read_opened_file(ValueAllocator& allocator, bool may_defer_replicas) const;
+  void log_load(uint64_t replica_count, std::chrono::steady_clock::time_point start_time) const;
   void write_temporary_file(const SavedFile& file, std::span<const protocol::ReplicaSource> sources,
                             bool may_use_partial_file);
 
@@ -98,8 +98,7 @@ class StateDirectory {
   std::string node_name_;
   FileDescriptor lock_;
   std::optional<FileFingerprint> loaded_fingerprint_;
-  std::optional<MappedFile> opened_file_;        // While its replicas are deferred.
-  protocol::SavedState state_without_replicas_;  // Of a loaded file that has none.
+  std::optional<MappedFile> opened_file_;  // While its replicas are deferred.
   std::unique_ptr<PartialFile> partial_file_;
   std::string saved_path_;  // Of the file that save_file has written, which a retry replaces.
   std::future<void> removal_;

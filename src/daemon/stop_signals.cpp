@@ -21,6 +21,13 @@ void block_stop_signals() {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
+bool wait_for_stop_signal(std::chrono::nanoseconds timeout) {
+  constexpr std::chrono::seconds kSecond(1);
+  const sigset_t signals = make_stop_signal_set();
+  const timespec duration{timeout / kSecond, (timeout % kSecond).count()};
+  return sigtimedwait(&signals, nullptr, &duration) > 0;
+}
+
 StopSignals::StopSignals(asio::io_context& io_context) : descriptor_(io_context) {
   const sigset_t signals = make_stop_signal_set();
   descriptor_.assign(check_system_call(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));

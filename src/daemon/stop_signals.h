@@ -2,6 +2,7 @@
 
 #include <asio/io_context.hpp>
 #include <asio/posix/stream_descriptor.hpp>
+#include <chrono>
 #include <csignal>
 #include <functional>
 
@@ -15,6 +16,8 @@ inline constexpr int kRestartSignal = SIGUSR2;
 // Blocks that, SIGTERM, SIGINT, SIGQUIT, SIGPWR and SIGXCPU, so that only StopSignals receives them. Call it before the
 // process starts a thread.
 void block_stop_signals();
+// Returns true if one of those signals has arrived within timeout, and consumes it.
+bool wait_for_stop_signal(std::chrono::nanoseconds timeout);
 
 // Receives the stop signals through a signalfd. Unlike a signal handler, that interrupts no system call.
 class StopSignals {

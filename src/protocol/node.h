@@ -8,7 +8,7 @@
 #include "protocol/common/config.h"
 #include "protocol/common/drain_purpose.h"
 #include "protocol/common/environment.h"
-#include "protocol/format/saved_state.h"
+#include "protocol/format/load_steps.h"
 #include "protocol/runtime/admin_command.h"
 #include "protocol/runtime/node_status.h"
 
@@ -28,9 +28,11 @@ class Node final : public OperationService {
        SavedState saved_state, Time now);
   ~Node() override;
 
-  // Supplies the rest of a saved_state with has_unloaded_replicas. Until advance has indexed them, the node serves
-  // operations, but joins no shard, answers no recovery and finishes no drain. Without this call it exports no state.
-  void load_replicas(std::vector<SavedReplica> replicas, const std::vector<LoadedCheckpoint>& checkpoints, Time now);
+  // These two supply the rest of a saved_state with has_unloaded_replicas. Until some advances after end_load, the node
+  // serves operations, but joins no shard, answers no recovery and finishes no drain. Before end_load it exports no
+  // state.
+  void apply_load_step(LoadStep step);
+  void end_load(const std::vector<LoadedCheckpoint>& checkpoints, Time now);
   bool is_loading_replicas() const;
 
   // Runs due timers and sends batched messages. Returns the time of the next call if no event comes first.

@@ -46,10 +46,18 @@ std::map<ShardId, Epoch> Node::Components::load_replicas(SavedState& saved_state
   if (!saved_state.replicas.empty() || saved_state.has_unloaded_replicas)
     context.wall_clock.record_load(saved_state.save_time);
   shards.table.set_rolled_back_incarnations(NodeSet(saved_state.rolled_back_incarnations));
-  if (saved_state.has_unloaded_replicas) return {};
-  shards.loader.start_load(std::move(saved_state.replicas));
+  std::map<ShardId, Epoch> log_epochs;
+  for (const SavedReplica& replica : saved_state.replicas) {
+    const std::optional<ReplicaHeader> header = decode_replica_header(replica.header);
+    if (header && header->shard < context.config.cluster.shard_count)
+      log_epochs[header->shard] = std::max(log_epochs[header->shard], header->tail.log_epoch);
+  }
+  if (saved_state.has_unloaded_replicas) return log_epochs;
+  for (SavedReplica& replica : saved_state.replicas)
+    split_into_steps(std::move(replica), std::bind_front(&ReplicaLoader::apply_step, &shards.loader));
+  shards.loader.end_load();
   shards.loader.finish_load();
-  return shards.table.get_log_epochs();
+  return log_epochs;
 }
 
 LeaseSummary Node::Components::make_lease_report(uint64_t cycle, const NodeSet& requesters) {
@@ -173,7 +181,7 @@ Time Node::Components::advance() {
   voting.run_timers();
   metadata.run_timers();
   bool has_more_work = context.reclaimer.free_next_entries();
-  has_more_work = shards.loader.load_next_blobs() || has_more_work;
+  has_more_work = shards.loader.add_next_replicas() || has_more_work;
   has_more_work = coherence.sharer.drop_expired_copies() || has_more_work;
   // Local messages can cause more, so their number is limited like that of a peer's.
   for (int pass = 0; pass == 0 || (router.has_local_messages() && pass < kMaxLocalPasses); ++pass) {

@@ -86,6 +86,13 @@ TEST_F(SavedFileTest, ReplicasShareTheBufferOfAValueThatIsRepeatedOrReferenced) 
   }
 }
 
+BackgroundLoad::Load make_load(StateDirectory& directory) {
+  return [&directory](ValueAllocator& allocator, const protocol::LoadStepSink& add_step) {
+    directory.load_deferred_replicas(allocator, add_step);
+    return std::vector<protocol::LoadedCheckpoint>();
+  };
+}
+
 TEST_F(SavedFileTest, LoadsTheReplicasOnAnotherThread) {
   const SavedFile expected = make_saved_file(5 << 20);
   open_directory().save_file(expected);
@@ -96,11 +103,16 @@ TEST_F(SavedFileTest, LoadsTheReplicasOnAnotherThread) {
 
   asio::io_context io_context;
   const auto work_guard = asio::make_work_guard(io_context);
-  BackgroundLoad load(io_context, allocator_, std::bind_front(&StateDirectory::load_deferred_replicas, &directory));
+  std::vector<protocol::SavedReplica> replicas;
+  const auto apply_step = [&](protocol::LoadStep step) {
+    if (auto* start = std::get_if<protocol::FileReplicaStart>(&step)) return replicas.push_back({start->header});
+    replicas.back().blobs.push_back(std::get<protocol::FileBlob>(step).blob);
+  };
+  BackgroundLoad load(io_context, allocator_, apply_step, make_load(directory));
   while (!load.is_finished()) io_context.run_one();
-  const protocol::SavedState state = load.wait_for_state();
-  EXPECT_TRUE(encode_object(state) == encode_object(expected.state));
-  EXPECT_NE(dynamic_cast<const HeapBuffer*>(state.replicas[0].blobs[0].value.get()), nullptr);
+  load.wait_for_result();
+  EXPECT_TRUE(encode_object(replicas) == encode_object(expected.state.replicas));
+  EXPECT_NE(dynamic_cast<const HeapBuffer*>(replicas.at(0).blobs.at(0).value.get()), nullptr);
 }
 
 TEST_F(SavedFileTest, BackgroundLoadEndsWithoutTheEventLoop) {
@@ -111,9 +123,10 @@ TEST_F(SavedFileTest, BackgroundLoadEndsWithoutTheEventLoop) {
   for (const bool is_cancelled : {true, false}) {
     StateDirectory directory = open_directory();
     ASSERT_TRUE(directory.load_file(allocator_, /*may_defer_replicas=*/true).state.has_unloaded_replicas);
-    BackgroundLoad load(io_context, allocator_, std::bind_front(&StateDirectory::load_deferred_replicas, &directory));
+    BackgroundLoad load(
+        io_context, allocator_, [](const protocol::LoadStep& /*step*/) {}, make_load(directory));
     if (is_cancelled) continue;
-    EXPECT_THROW(load.wait_for_state(), DamagedFileError);
+    EXPECT_THROW(load.wait_for_result(), DamagedFileError);
   }
 }
 

@@ -15,7 +15,7 @@ from support.daemon import send_signal, wait_for_exit, wait_for_log
 from support.daemon_process import copy_config
 from support.memory_cgroup import MemoryCgroup
 from support.polling import wait_until
-from support.views import MIB, are_views_intact, hold_views_in_paused_worker
+from support.views import MIB, are_views_intact, crash_beside_paused_worker, hold_views_in_paused_worker
 
 
 def put_values(client, prefix, count, value_size=MIB):
@@ -122,3 +122,17 @@ def test_views_of_an_earlier_daemon_count_against_the_memory_of_its_successor(st
                 assert client.get(key) == key.encode().ljust(MIB)
             assert daemon.process.poll() is None
             assert are_views_intact(views, MIB)
+
+
+def test_start_waits_while_a_paused_worker_keeps_the_mirror_of_a_crashed_daemon(start_cluster):
+    cluster = start_cluster(node_count=3, memory="256MiB")
+    with MemoryCgroup(256 * MIB) as cgroup:
+        with crash_beside_paused_worker(cluster, cgroup):
+            daemon = cgroup.start_daemon(cluster.get_node(0)["config"])
+            wait_until(lambda: "the start waits until" in daemon.read_log(), "the cause in the log")
+            daemon.process.terminate()
+            assert daemon.process.wait(30) == 0
+            daemon = cgroup.start_daemon(cluster.get_node(0)["config"])
+            wait_until(lambda: "the start waits until" in daemon.read_log(), "the cause in the log")
+        daemon.wait_until_serving()
+        cluster.wait_until_replicated(1)

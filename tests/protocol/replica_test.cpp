@@ -25,6 +25,16 @@ void append_entries(Replica& replica, const std::vector<LogEntry>& entries, uint
   replica.commit_through(commit_index);
 }
 
+std::unique_ptr<Replica> load_replica(Context& context, const SavedReplica& saved) {
+  const ReplicaHeader header = decode_replica_header(saved.header).value();
+  std::unique_ptr<Replica> replica = Replica::create_loaded_replica(context);
+  replica->load_header(header, context.now);
+  auto blob = saved.blobs.begin();
+  for (; blob != saved.blobs.end() - std::ssize(header.tail.entries); ++blob) replica->load_blob(*blob, context.now);
+  for (const LogEntry& entry : header.tail.entries) replica->load_entry(entry, *blob++, context.now);
+  return replica;
+}
+
 TEST(ReplicaTest, LogDecidesBlobsAndSurvivesSaving) {
   const struct {
     const char* name;
@@ -49,12 +59,9 @@ TEST(ReplicaTest, LogDecidesBlobsAndSurvivesSaving) {
     auto original = std::make_unique<Replica>(node.context, LogPosition());
     append_entries(*original, row.entries, row.commit_index);
     EXPECT_EQ(node.context.replica_bytes, row.expected_value_count * Replica::get_footprint("a", make_test_payload()));
-    ShardId shard{};
-    SavedReplica saved = original->make_source(ShardId{7}).copy_replica();
-    auto loaded = Replica::load_log(node.context, saved, node.context.now, shard);
-    ASSERT_NE(loaded, nullptr);
-    for (const SavedBlob& blob : saved.blobs) loaded->load_blob(blob, node.context.now);
-    EXPECT_EQ(shard, 7U);
+    const SavedReplica saved = original->make_source(ShardId{7}).copy_replica();
+    auto loaded = load_replica(node.context, saved);
+    EXPECT_EQ(decode_replica_header(saved.header).value().shard, 7U);
     for (const Replica* replica : {original.get(), loaded.get()}) {
       EXPECT_EQ(list_blobs(*replica), row.expected_blobs);
       EXPECT_EQ(replica->get_latest_state("a").version, row.expected_latest_version);
@@ -193,9 +200,7 @@ TEST(ReplicaTest, DiscardedEntriesLeaveNoTrace) {
 
 TEST(ReplicaTest, RejectsASavedIndexThatCouldWrap) {
   TestNode node(1);
-  ShardId shard{};
-  SavedReplica saved = Replica(node.context, {UINT64_MAX, 1}).make_source(shard).copy_replica();
-  EXPECT_EQ(Replica::load_log(node.context, saved, node.context.now, shard), nullptr);
+  EXPECT_FALSE(decode_replica_header(Replica(node.context, {UINT64_MAX, 1}).make_source(ShardId{}).header));
 }
 
 TEST(ReplicaTest, PageOfAnOlderSourceKeepsTheExpiryOfTheKnownVersion) {
@@ -245,10 +250,7 @@ TEST(ReplicaTest, DowntimeDoesNotShortenTheTimeToLiveOfAnAdoptedBlob) {
   LogEntry kept_put = make_put("kept", 2);
   kept_put.time_to_live = 5h;
   append_entries(active, {make_put("adopted", 1), kept_put}, 2);
-  ShardId shard{};
-  SavedReplica saved = active.make_source(shard).copy_replica();
-  const auto loaded = Replica::load_log(node.context, saved, node.context.now, shard);
-  for (const SavedBlob& blob : saved.blobs) loaded->load_blob(blob, node.context.now);
+  const auto loaded = load_replica(node.context, active.make_source(ShardId{}).copy_replica());
   loaded->adopt_blob(active, "adopted", 0, {3, make_test_payload(), node.context.now + 5h});
 
   const WallTime wall_time = node.context.environment.read_wall_clock();
@@ -258,7 +260,7 @@ TEST(ReplicaTest, DowntimeDoesNotShortenTheTimeToLiveOfAnAdoptedBlob) {
   ASSERT_EQ(page.blobs.size(), 2U);
   EXPECT_EQ(page.blobs[0].time_to_live, 5h);
   EXPECT_LT(page.blobs[1].time_to_live, 4h + 1min);
-  EXPECT_EQ(loaded->make_source(shard).copy_replica().blobs[0].time_to_live, 5h);
+  EXPECT_EQ(loaded->make_source(ShardId{}).copy_replica().blobs[0].time_to_live, 5h);
 }
 
 }  // namespace

@@ -30,6 +30,7 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   lease_scenario_test.cpp
   lifecycle_scenario_test.cpp
   load_scenario_test.cpp
+  load_scenario_test.cpp
   loss_scenario_test.cpp
   move_scenario_test.cpp
   node_lease_scenario_test.cpp

@@ -118,3 +118,27 @@ def hold_views_in_paused_worker(open_views, value_size):
         parent_pipe.send(None)
         worker.join()
     assert worker.exitcode == 0
+
+
+@contextlib.contextmanager
+def crash_beside_paused_worker(cluster, cgroup):
+    """Run node 0 of three nodes of 256 MiB in cgroup, and fill it. In the block, it is dead and a worker is paused."""
+    import coblob
+
+    cluster.terminate_nodes(0)
+    daemon = cgroup.start_daemon(cluster.get_node(0)["config"])
+    daemon.wait_until_serving()
+    cluster.wait_until_replicated(1)
+    client = cluster.connect(1, timeout=60)
+    for index in range(130):
+        client.put(f"key/{index}", bytes(MIB))
+    workers = []
+
+    def open_view():
+        workers.append(coblob.connect(daemon.socket))
+        return {"view": workers[0].get("view")}
+
+    client.put("view", b"view")
+    with hold_views_in_paused_worker(open_view, 4):
+        daemon.kill_process()
+        yield

@@ -82,7 +82,8 @@ struct SavedState {
   std::string record_log;
   DiskLogContents disk_log;                               // Only load_disk_log sets it.
   ClusterVersion cluster_version = kFirstClusterVersion;  // The format version of its files.
-  // replicas and disk_log.checkpoints are empty, and follow in Node::load_replicas. It requires record_log.
+  // The replicas and disk_log.checkpoints follow in Node::apply_load_step and end_load. Without record_log, replicas
+  // must have all their headers already.
   bool has_unloaded_replicas = false;
 };
 

@@ -19,10 +19,6 @@ Duration clamp_stored_time(int64_t time) {
   return std::clamp(Duration(time), Duration::min() / 8, Duration::max() / 4);
 }
 
-std::optional<Duration> load_expiry_time(const StoredBlob& stored) {
-  return stored.expiry_time ? std::optional(clamp_stored_time(*stored.expiry_time)) : std::nullopt;
-}
-
 // The latest known readings of one incarnation's clocks.
 struct ClockReading {
   Duration time{};
@@ -31,15 +27,8 @@ struct ClockReading {
   WallTime get_wall_time(Duration other_time) const { return wall_time + (other_time - time); }
 };
 
-// A checkpoint with the entries of its stream so far.
+// A checkpoint with the entries of its stream so far. Its blobs are passed on as LoggedBlobs.
 struct ReplayedReplica {
-  struct Blob {
-    Version version = 0;
-    ValueId value_id;
-    Value value;
-    std::optional<Duration> expiry_time;
-    bool is_evictable = false;
-  };
   struct Results {
     uint64_t oldest_pending_sequence = 0;
     std::map<uint64_t, WriteOutcome> outcomes;
@@ -50,8 +39,10 @@ struct ReplayedReplica {
   uint64_t stream_id = 0;
   std::shared_ptr<const ClockReading> clock;
   WallTime last_write_time{};
+  uint64_t replica_id = 0;
+  NodeId writer = kNoNode;
+  Duration start_time{};  // Of clock.
   uint64_t record_count = 0;
-  absl::btree_map<std::string, Blob> blobs;
   std::map<NodeId, Results> results;
 
   void add_result(const StoredWriteResult& result) {
@@ -63,15 +54,18 @@ struct ReplayedReplica {
       outcomes[result.sequence] = {*status, result.version};
   }
 
-  // The scan of an unfinished checkpoint may reach the blob only later.
-  void change_expiry(const StoredBlob& stored) {
-    const auto found = blobs.find(stored.key);
-    if (found == blobs.end()) return;
-    found->second.version = stored.version;
-    found->second.expiry_time = load_expiry_time(stored);
+  LoggedBlob make_blob_step(StoredBlob stored, Value value, bool keeps_value = false) const {
+    const Duration time_to_live = stored.expiry_time
+                                      ? std::max(clamp_stored_time(*stored.expiry_time) - start_time, Duration(1))
+                                      : Duration::zero();
+    const ValueId value_id = value ? ValueId{stored.value_origin, stored.value_sequence} : ValueId();
+    return {replica_id,
+            checkpoint.shard,
+            {std::move(stored.key), stored.version, value_id, std::move(value), time_to_live, stored.is_evictable},
+            keeps_value};
   }
 
-  SavedReplica take_saved_replica() {
+  LoggedReplicaEnd make_end_step() const {
     // Ranks by log epoch then agree with those by commit index.
     const Epoch log_epoch =
         std::max(static_cast<Epoch>(commit_version >> kVersionSequenceBits), checkpoint.reset_epoch);
@@ -83,33 +77,60 @@ struct ReplayedReplica {
       for (const auto& [sequence, outcome] : origin_results.outcomes)
         header.results.back().results.push_back({sequence, outcome});
     }
-    SavedReplica replica{encode_replica_header(header)};
-    replica.blobs.reserve(blobs.size());
-    while (!blobs.empty()) {
-      auto node = blobs.extract(blobs.begin());
-      auto& [version, value_id, value, expiry_time, is_evictable] = node.mapped();
-      const Duration time_to_live = expiry_time ? std::max(*expiry_time - clock->time, Duration(1)) : Duration::zero();
-      replica.blobs.push_back({std::move(node.key()), version, value_id, std::move(value), time_to_live, is_evictable});
-    }
-    return replica;
+    return {replica_id, checkpoint.shard, encode_replica_header(header),
+            std::max(clock->time - start_time, Duration::zero())};
   }
+};
+
+// Turns the steps of a replay into SavedReplicas, for a node that cannot start without them.
+class ReplicaCollector {
+ public:
+  explicit ReplicaCollector(std::vector<SavedReplica>& replicas) : replicas_(replicas) {}
+
+  void add_step(LoadStep step) {
+    if (auto* logged = std::get_if<LoggedBlob>(&step)) add_blob(*logged);
+    auto* end = std::get_if<LoggedReplicaEnd>(&step);
+    if (end == nullptr) return;
+    Blobs blobs = std::exchange(blobs_[end->replica_id], {});
+    if (end->header.empty()) return;
+    replicas_.push_back({std::move(end->header)});
+    for (auto& [key, blob] : blobs) {
+      if (blob.time_to_live != Duration::zero())
+        blob.time_to_live = std::max(blob.time_to_live - end->elapsed_time, Duration(1));
+      replicas_.back().blobs.push_back(std::move(blob));
+    }
+  }
+
+ private:
+  using Blobs = absl::btree_map<std::string, SavedBlob>;
+
+  void add_blob(const LoggedBlob& step) {
+    Blobs& blobs = blobs_[step.replica_id];
+    if (step.blob.value) {
+      blobs.insert_or_assign(step.blob.key, step.blob);
+    } else if (!step.keeps_value) {
+      blobs.erase(step.blob.key);
+    } else if (const auto found = blobs.find(step.blob.key); found != blobs.end()) {
+      found->second.version = step.blob.version;
+      found->second.time_to_live = step.blob.time_to_live;
+    }
+  }
+
+  std::vector<SavedReplica>& replicas_;
+  std::map<uint64_t, Blobs> blobs_;  // By replica_id.
 };
 
 class LogReplay {
  public:
-  LogReplay(SegmentSource& source, const SavedState& saved_file, uint64_t newest_segment, const SegmentHeader& manifest,
-            LoadScope scope, bool loads_replicas)
+  // Without add_step, it finds only the positions of the checkpoints.
+  LogReplay(SegmentSource& source, NodeId file_writer, uint64_t newest_segment, const SegmentHeader& manifest,
+            LoadScope scope, LoadStepSink add_step)
       : source_(source),
+        file_writer_(file_writer),
         newest_segment_(newest_segment),
         manifest_(manifest),
         scope_(scope),
-        loads_replicas_(loads_replicas) {
-    for (const SavedReplica& replica : saved_file.replicas) {
-      const auto sorted_end = std::ranges::is_sorted_until(replica.blobs, {}, &SavedBlob::key);
-      if (const std::optional<ReplicaHeader> header = decode_replica_header(replica.header))
-        saved_blobs_[header->shard].emplace_back(replica.blobs.begin(), sorted_end);
-    }
-  }
+        add_step_(std::move(add_step)) {}
 
   void replay_segment(uint64_t segment, ByteSpan bytes) {
     segment_ = segment;
@@ -122,15 +143,17 @@ class LogReplay {
 
   // Returns the warnings.
   std::vector<std::string> finish_replay(SavedState& state) {
-    saved_blobs_.clear();
     if (scope_ == LoadScope::kIdentity && (has_skipped_checkpoint_ || !manifest_.checkpoints.empty()))
       state.has_unloaded_replicas = true;
     for (auto& [id, shard] : shards_) {
+      discard_replica(shard.partial);
       if (!shard.complete) continue;
       state.disk_log.checkpoints.push_back(shard.complete->checkpoint);
-      if (loads_replicas_) state.replicas.push_back(std::exchange(shard.complete, nullptr)->take_saved_replica());
+      if (add_step_) add_step_(shard.complete->make_end_step());
     }
-    if (!loads_replicas_) return std::move(warnings_);
+    if (!add_step_) return std::move(warnings_);
+    if (scope_ == LoadScope::kAll && file_writer_ != kNoNode && file_writer_ < manifest_.node_id)
+      supersede_saved_replicas(NodeSet(state.incarnations));
     if (record_log_.get_cluster_id() != 0 && state.node_id == manifest_.node_id)
       state.record_log = encode_log_image(record_log_.make_image());
     if (state.save_time == WallTime::zero()) state.save_time = clock_->wall_time;
@@ -141,15 +164,34 @@ class LogReplay {
   struct ShardReplay {
     std::unique_ptr<ReplayedReplica> complete;
     std::unique_ptr<ReplayedReplica> partial;
-    std::vector<std::span<const SavedBlob>>* saved_blobs = nullptr;
   };
+
+  void discard_replica(std::unique_ptr<ReplayedReplica>& replica) {
+    if (replica && add_step_) add_step_(LoggedReplicaEnd{replica->replica_id, replica->checkpoint.shard});
+    replica.reset();
+  }
+
+  // The later incarnations had freed these replicas of the saved file, or their values, and used the memory for others.
+  void supersede_saved_replicas(const NodeSet& incarnations) {
+    for (const auto& [id, shard] : shards_) {
+      if (!shard.complete || shard.complete->writer <= file_writer_) continue;
+      const LoadedCheckpoint& checkpoint = shard.complete->checkpoint;
+      add_step_(Supersession{id, checkpoint.reset_epoch, checkpoint.commit_index, shard.complete->commit_version});
+    }
+    if (record_log_.get_cluster_id() == 0) return;
+    const ClusterMap map = build_newest_map(record_log_);
+    for (const ShardUpdate& update : map.get_shards()) {
+      if ((NodeSet(update.record.get_data_holders()) & incarnations).empty())
+        add_step_(Supersession{update.shard, update.record.get_oldest_needed_epoch()});
+    }
+  }
 
   void apply_record(SegmentHeader& header, ByteSpan /*value*/) {
     if (std::exchange(writer_, header.node_id) != header.node_id) {
       streams_.clear();
       partial_checkpoints_.clear();
       clock_ = std::make_shared<ClockReading>();
-      for (auto& [id, shard] : shards_) shard.partial.reset();
+      for (auto& [id, shard] : shards_) discard_replica(shard.partial);
     }
     if (segment_ != manifest_.record_log_segment) return;
     if (std::optional<RecordLogImage> image = decode_log_image(header.record_log))
@@ -174,13 +216,16 @@ class LogReplay {
     has_skipped_checkpoint_ = scope_ == LoadScope::kIdentity;
     if (has_skipped_checkpoint_) return;
     ShardReplay& shard = shards_[start.shard];
-    shard.saved_blobs = &saved_blobs_[start.shard];
+    discard_replica(shard.partial);
     shard.partial = std::make_unique<ReplayedReplica>(ReplayedReplica{
         {start.shard, name.id, segment_, segment_, start.reset_epoch, start.commit_index, start.stream_id},
         start.commit_version,
         start.stream_id,
         clock_,
-        clock_->get_wall_time(clamp_stored_time(start.last_write_time))});
+        clock_->get_wall_time(clamp_stored_time(start.last_write_time)),
+        ++replica_count_,
+        writer_,
+        clock_->time});
     partial_checkpoints_[name.id] = streams_[start.stream_id] = &shard;
   }
 
@@ -195,9 +240,7 @@ class LogReplay {
     ShardReplay* shard = find_partial_checkpoint(stored.checkpoint_id);
     if (shard == nullptr) return;
     ++shard->partial->record_count;
-    if (!loads_replicas_) return;
-    ReplayedReplica::Blob blob = load_blob(*shard, stored.blob, value);
-    shard->partial->blobs.insert_or_assign(shard->partial->blobs.end(), std::move(stored.blob.key), std::move(blob));
+    if (add_step_) add_step_(shard->partial->make_blob_step(std::move(stored.blob), source_.copy_value(value)));
   }
 
   void apply_record(const CheckpointResult& stored, ByteSpan /*value*/) {
@@ -210,11 +253,14 @@ class LogReplay {
   void apply_record(const CheckpointEnd& end, ByteSpan /*value*/) {
     ShardReplay* shard = find_partial_checkpoint(end.checkpoint_id);
     if (shard == nullptr) return;
-    std::unique_ptr<ReplayedReplica> replica = std::move(shard->partial);
-    if (replica->record_count != end.record_count || replica->checkpoint.commit_index != end.commit_index)
-      return warnings_.push_back(absl::StrCat("a checkpoint of shard ", replica->checkpoint.shard, " is damaged"));
-    replica->checkpoint.last_segment = segment_;
-    shard->complete = std::move(replica);
+    std::unique_ptr<ReplayedReplica>& replica = shard->partial;
+    if (replica->record_count == end.record_count && replica->checkpoint.commit_index == end.commit_index) {
+      replica->checkpoint.last_segment = segment_;
+      std::swap(shard->complete, replica);
+    } else {
+      warnings_.push_back(absl::StrCat("a checkpoint of shard ", replica->checkpoint.shard, " is damaged"));
+    }
+    discard_replica(replica);
   }
 
   void apply_record(const StreamEntry& entry, ByteSpan value) {
@@ -223,6 +269,7 @@ class LogReplay {
     const auto found = streams_.find(entry.stream_id);
     if (found == streams_.end()) return;
     ShardReplay& shard = *found->second;
+    Value copy;
     for (ReplayedReplica* replica : {shard.complete.get(), shard.partial.get()}) {
       if (replica == nullptr || replica->stream_id != entry.stream_id || replica->clock != clock_) continue;
       if (entry.index != replica->checkpoint.commit_index + 1) {
@@ -236,46 +283,20 @@ class LogReplay {
       replica->commit_version = entry.blob.version;
       replica->last_write_time = clock_->wall_time;
       replica->add_result(entry.result);
-      if (!loads_replicas_ || find_coded_status(entry.result.status_code) != Status::kOk) continue;
-      if (entry.keeps_value) {
-        replica->change_expiry(entry.blob);
-      } else if (entry.has_value) {
-        replica->blobs.insert_or_assign(entry.blob.key, load_blob(shard, entry.blob, value));
-      } else {
-        replica->blobs.erase(entry.blob.key);
-      }
+      if (!add_step_ || find_coded_status(entry.result.status_code) != Status::kOk) continue;
+      if (entry.has_value && !entry.keeps_value && !copy) copy = source_.copy_value(value);
+      add_step_(replica->make_blob_step(entry.blob, copy, entry.keeps_value));
     }
-  }
-
-  ReplayedReplica::Blob load_blob(const ShardReplay& shard, const StoredBlob& stored, ByteSpan bytes) {
-    Value value = find_loaded_value(shard, stored);
-    return {stored.version,
-            {stored.value_origin, stored.value_sequence},
-            value ? std::move(value) : source_.copy_value(bytes),
-            load_expiry_time(stored),
-            stored.is_evictable};
-  }
-
-  // The replicas of a shard shared their values in the memory of the writer too.
-  static Value find_loaded_value(const ShardReplay& shard, const StoredBlob& stored) {
-    if (shard.complete) {
-      const auto found = shard.complete->blobs.find(stored.key);
-      if (found != shard.complete->blobs.end() && found->second.version == stored.version) return found->second.value;
-    }
-    for (const std::span<const SavedBlob> blobs : *shard.saved_blobs) {
-      const auto found = std::ranges::lower_bound(blobs, stored.key, {}, &SavedBlob::key);
-      if (found != blobs.end() && found->key == stored.key && found->version == stored.version) return found->value;
-    }
-    return nullptr;
   }
 
   SegmentSource& source_;
+  const NodeId file_writer_;  // Of the saved file, or kNoNode.
   const uint64_t newest_segment_;
   const SegmentHeader& manifest_;
   const LoadScope scope_;
-  const bool loads_replicas_;  // Otherwise only the positions of the checkpoints.
+  const LoadStepSink add_step_;
   bool has_skipped_checkpoint_ = false;
-  std::map<ShardId, std::vector<std::span<const SavedBlob>>> saved_blobs_;
+  uint64_t replica_count_ = 0;
   uint64_t segment_ = 0;
   std::map<ShardId, ShardReplay> shards_;
   RecordLog record_log_;
@@ -309,9 +330,13 @@ std::optional<SegmentHeader> read_header(SegmentSource& source, uint64_t segment
 
 // A node changes its cluster ID only at the creation of the cluster, and in `coblob repair-etcd --new-cluster`.
 void check_cluster(const SavedState& saved_file, const SegmentHeader& header) {
-  if (header.cluster_id == 0 || header.cluster_id == saved_file.cluster_id) return;
+  // A node that has not joined knows its cluster only from the record log.
+  RecordLog log;
+  if (std::optional<RecordLogImage> image = decode_log_image(saved_file.record_log)) log.adopt_image(std::move(*image));
+  const uint64_t cluster_id = saved_file.cluster_id != 0 ? saved_file.cluster_id : log.get_cluster_id();
+  if (header.cluster_id == 0 || header.cluster_id == cluster_id || header.cluster_id == log.get_cluster_id()) return;
   const bool is_file_older = saved_file.node_id < header.node_id;
-  if (saved_file.cluster_id == 0 && is_file_older) return;
+  if (cluster_id == 0 && is_file_older) return;
   std::optional<NodeRecord> earlier = decode_node_record({get_node_key(header.node_name), header.node_record});
   std::optional<NodeRecord> later = find_registration(saved_file, header.node_name);
   if (is_file_older) std::swap(earlier, later);
@@ -319,7 +344,7 @@ void check_cluster(const SavedState& saved_file, const SegmentHeader& header) {
       check_descent(*later, {earlier->id, earlier->token}) == Descent::kConfirmed)
     return;
   throw std::runtime_error(absl::StrCat("it belongs to cluster ", header.cluster_id, ", but the saved file to cluster ",
-                                        saved_file.cluster_id, "; check persistence.directory"));
+                                        cluster_id, "; check persistence.directory"));
 }
 
 // True if a later incarnation ran without the log, although the shard records in its saved file still need that.
@@ -355,7 +380,7 @@ void add_identity(const SegmentHeader& header, SavedState& state) {
 }  // namespace
 
 std::vector<std::string> load_disk_log(SegmentSource& source, const std::string& node_name, SavedState& state,
-                                       ClusterVersion max_version, LoadScope scope) {
+                                       ClusterVersion max_version, LoadScope scope, const LoadStepSink& add_step) {
   const std::map<uint64_t, uint64_t> sizes = source.list_segments();
   for (const auto& [segment, size] : sizes) state.disk_log.segments.push_back({segment, size});
   // Nothing is deleted before the header that permits it is synced, so a torn one leaves its predecessor intact.
@@ -385,7 +410,10 @@ std::vector<std::string> load_disk_log(SegmentSource& source, const std::string&
   for (const auto& [segment, size] : sizes) {
     if (segment >= first_segment && segment <= newest_segment) segments.push_back(segment);
   }
-  LogReplay replay(source, state, newest_segment, *manifest, scope, /*loads_replicas=*/!is_superseded);
+  ReplicaCollector collector(state.replicas);
+  LoadStepSink sink;
+  if (!is_superseded) sink = add_step ? add_step : std::bind_front(&ReplicaCollector::add_step, &collector);
+  LogReplay replay(source, has_saved_file ? state.node_id : kNoNode, newest_segment, *manifest, scope, std::move(sink));
   source.visit_segments(segments, std::bind_front(&LogReplay::replay_segment, &replay));
   if (!is_superseded) add_identity(*manifest, state);
   std::vector<std::string> warnings = replay.finish_replay(state);

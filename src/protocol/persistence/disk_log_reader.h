@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "protocol/format/saved_state.h"
+#include "protocol/format/load_steps.h"
 
 namespace coblob::protocol {
 
@@ -35,10 +35,12 @@ enum class LoadScope : uint8_t {
 // back, because it may lack their last commits. If such a file has the replicas of those checkpoints, state gets only
 // their positions, so that the log keeps them.
 //
+// add_step, if it is set, receives the replicas instead of state, which then needs none of the saved file's either.
+//
 // It accepts untrusted input, and returns the warnings about damage. Throws std::runtime_error if the log belongs to
 // another node or cluster, or has a format version above max_version.
 std::vector<std::string> load_disk_log(SegmentSource& source, const std::string& node_name, SavedState& state,
                                        ClusterVersion max_version = kMaxClusterVersion,
-                                       LoadScope scope = LoadScope::kAll);
+                                       LoadScope scope = LoadScope::kAll, const LoadStepSink& add_step = {});
 
 }  // namespace coblob::protocol

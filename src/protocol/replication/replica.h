@@ -127,7 +127,7 @@ class Replica {
   // Returns the largest footprint of key among its committed blob and its uncommitted entries.
   uint64_t find_max_footprint(const std::string& key) const;
   ListOutcome list_keys(const ListRequest& request) const;
-  // The committed blobs that have a time to live, by expiry.
+  // The committed blobs that have a time to live, by expiry. A loaded replica has none.
   const Expiries& get_expiries() const { return expiries_; }
 
   std::optional<WriteOutcome> find_result(const RequestId& request) const;
@@ -151,10 +151,21 @@ class Replica {
   // earlier_replicas are those of the shard that precede this one in the file. None may change while the result is
   // used.
   ReplicaSource make_source(ShardId shard, std::vector<const Replica*> earlier_replicas = {}) const;
-  // Takes the uncommitted entries out of saved, and leaves the blobs for load_blob. Returns null if saved is malformed.
-  // The times to live count from load_time. The result does not use the budget.
-  static std::unique_ptr<Replica> load_log(Context& context, SavedReplica& saved, Time load_time, ShardId& shard);
-  void load_blob(const SavedBlob& blob, Time load_time);
+
+  // For the ReplicaLoader. The times to live count from load_time. A loaded replica does not use the budget.
+  static std::unique_ptr<Replica> create_loaded_replica(Context& context);
+  // Takes all of header but its entries. elapsed_time is subtracted from the times to live, like the downtime.
+  void load_header(const ReplicaHeader& header, Time load_time, Duration elapsed_time = {});
+  // A new entry shares equal_key, unless that is null.
+  void load_blob(const SavedBlob& blob, Time load_time, const SharedKey* equal_key = nullptr);
+  void load_entry(LogEntry entry, const SavedBlob& blob, Time load_time);
+  // Instead of load_blob: raises the base to the commit position, so that only the log remains.
+  void omit_committed_blobs();
+  bool has_omitted_blobs() const { return has_omitted_blobs_; }
+  // Lets peers pull the large values of max_count blobs from next_key on, and at last those of the log. Returns true if
+  // more calls must follow, and otherwise clears next_key.
+  bool share_large_values(std::string& next_key, size_t max_count);
+  const SortedHashMap<Blob>::value_type* find_entry(std::string_view key) const { return blobs_.find_entry(key); }
 
  private:
   struct StoredOutcome {
@@ -205,9 +216,11 @@ class Replica {
   uint64_t log_message_bytes_ = 0;
   bool uses_budget_ = true;
   bool is_loaded_ = false;  // Its expiries do not count the time on disk.
+  bool has_omitted_blobs_ = false;
   uint64_t max_source_index_ = 0;
   std::optional<DiskOrigin> disk_origin_;
-  Duration load_offset_{};  // With disk_origin_, see WallClock::get_downtime.
+  Duration load_offset_{};   // With disk_origin_, see WallClock::get_downtime.
+  Duration elapsed_time_{};  // With disk_origin_, see load_header.
   ReplicaObserver* observer_ = nullptr;
   BlobListener blob_listener_;
   uint64_t shared_bytes_ = 0;   // Of the blobs that this retired replica shares with the active one; an estimate.

@@ -109,21 +109,19 @@ void ShardTable::confirm_replacements() {
 
 void ShardTable::discard_obsolete_replicas(ShardId id, LocalShard& shard) {
   const auto& [shard_id, revision, record] = context_.map.get_update(id);
+  // Only the saved file has their blobs, and a save would replace it.
+  for (const std::unique_ptr<Replica>& replica : shard.get_retired_replicas()) {
+    if (replica->has_omitted_blobs() && record.reset_epoch > std::max(replica->get_log_epoch(), kFirstEpoch))
+      has_loaded_lost_blobs_ = true;
+  }
   for (std::unique_ptr<Replica>& replica : shard.take_obsolete_replicas()) {
-    if (replica->is_loaded() && replica->get_byte_count() > 0 && context_.holders.is_under_replicated(record))
+    const bool has_blobs = replica->get_byte_count() > 0 || replica->has_omitted_blobs();
+    if (replica->is_loaded() && has_blobs && context_.holders.is_under_replicated(record))
       unreplaced_log_epochs_.try_emplace(id, replica->get_log_epoch());
     if (record.reset_epoch <= std::max(replica->get_log_epoch(), kFirstEpoch)) continue;
     if (replica->is_loaded()) has_loaded_lost_blobs_ = true;
     superseded_replicas_.push_back({id, revision, std::move(replica)});
   }
-}
-
-std::map<ShardId, Epoch> ShardTable::get_log_epochs() const {
-  std::map<ShardId, Epoch> epochs;
-  for (const auto& [id, shard] : shards_) {
-    for (const Replica* replica : shard.get_replicas()) epochs[id] = std::max(epochs[id], replica->get_log_epoch());
-  }
-  return epochs;
 }
 
 void ShardTable::install_log(ShardId id, LogTail tail) {
@@ -306,6 +304,10 @@ void ShardTable::run_timers() {
   services_.grantor.update_awaited_sharers(std::move(outdated_sharers));
   if (is_file_active()) return;
   confirm_replacements();
+  for (auto& [id, shard] : shards_) {
+    if (shard.get_retired_replicas().empty() || !shard.is_complete()) continue;
+    discard_obsolete_replicas(id, shard);
+  }
   for (auto& [id, shard] : shards_) shard.discard_covered_replicas();
   std::erase_if(superseded_replicas_, [this](const SupersededReplica& superseded) {
     return superseded.revision <= context_.map.get_revision();

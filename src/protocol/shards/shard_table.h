@@ -24,7 +24,6 @@ class ShardTable {
   void finish_loading();
   void start_saving() { context_.file_activity = FileActivity::kSaving; }
   std::vector<ReplicaSource> make_replica_sources() const;
-  std::map<ShardId, Epoch> get_log_epochs() const;
   // True if a loaded replica is from before an accepted loss, and so may have blobs that the cluster has given up.
   bool has_loaded_lost_blobs() const { return has_loaded_lost_blobs_; }
   // True if a loaded replica is obsolete, but its shard has not had three complete, responsive replicas since.
