@@ -107,8 +107,11 @@ void Client::sync_writes(Duration timeout, Callback<ListOutcome> callback) {
   context_.write_trace("n{} client: sync starts", node);
   // An owner that runs now can answer before a later reset, and the reply can arrive after it.
   const bool includes_later_resets = cluster_.get_running_daemons().empty();
-  const auto count_unreported_resets = [this, is_known = sync_history_id_ != 0, base_count = sync_reset_count_,
-                                        includes_later_resets, start_count = cluster_.checker.get_reset_count()] {
+  // A stream to or from the earlier release has no history ID.
+  const bool may_lack_history = context_.config.old_host_count != 0 && host_ >= context_.config.max_host_count;
+  const auto count_unreported_resets = [this, is_known = sync_history_id_ != 0 && !may_lack_history,
+                                        base_count = sync_reset_count_, includes_later_resets,
+                                        start_count = cluster_.checker.get_reset_count()] {
     return is_known ? (includes_later_resets ? cluster_.checker.get_reset_count() : start_count) - base_count : 0;
   };
   daemon_->submit_list({.limit = 1, .timeout = timeout, .is_sync = {true}, .history_id = {sync_history_id_}},

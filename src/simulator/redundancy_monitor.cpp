@@ -50,6 +50,7 @@ class RedundancyMonitor : public std::enable_shared_from_this<RedundancyMonitor>
   }
 
   void check_disk_count(ShardId shard, const protocol::ShardRecord& previous, const protocol::ShardRecord& record) {
+    if (context_.config.old_host_count != 0) return;  // Nodes learn of each other's disks only after the finalization.
     const auto is_running = [this](NodeId node) {
       return cluster_.get_daemon(node).is_running() && !cluster_.get_daemon(node).is_declared_destroyed;
     };

@@ -14,9 +14,9 @@ namespace coblob::simulator {
 using HostIndex = uint32_t;
 using KeyIndex = uint32_t;
 
-// A release is named by the highest cluster version that it supports. The next one has no other difference.
-inline constexpr protocol::ClusterVersion kCurrentRelease = protocol::kMaxClusterVersion;
-inline constexpr protocol::ClusterVersion kNextRelease = kCurrentRelease + 1;
+// A release is named by the highest cluster version that it supports. The earlier one is this source, limited to that.
+inline constexpr protocol::ClusterVersion kEarlierRelease = protocol::kMaxClusterVersion - 1;
+inline constexpr protocol::ClusterVersion kNextRelease = protocol::kMaxClusterVersion;
 
 // Faults that apply to single messages, requests and cache calls. The defaults describe a healthy system.
 struct FaultRates {

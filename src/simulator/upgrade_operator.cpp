@@ -8,9 +8,9 @@ UpgradeOperator::UpgradeOperator(Cluster& cluster, FaultInjector& injector)
   if (config.old_host_count == 0) return;
   for (HostIndex host = 0; host < config.max_host_count; ++host) cluster.install_release(host, kNextRelease);
   for (uint32_t count = 0; count < config.old_host_count; ++count)
-    cluster.install_release(context_.random.draw_index(config.initial_host_count), kCurrentRelease);
+    cluster.install_release(context_.random.draw_index(config.initial_host_count), kEarlierRelease);
   for (const HostIndex host : cluster.get_child_hosts())
-    cluster.install_release(host, context_.random.draw_element({kCurrentRelease, kNextRelease}));
+    cluster.install_release(host, context_.random.draw_element({kEarlierRelease, kNextRelease}));
 }
 
 void UpgradeOperator::start_upgrade() {
@@ -29,10 +29,10 @@ void UpgradeOperator::schedule_installation() {
     if (context_.has_stopped_faults) return;
     std::vector<Daemon*> daemons = cluster_.get_running_daemons();
     const bool is_rollback = context_.random.draw_bool(0.2);
-    std::erase_if(daemons, [&](Daemon* daemon) { return (daemon->get_release() == kCurrentRelease) == is_rollback; });
+    std::erase_if(daemons, [&](Daemon* daemon) { return (daemon->get_release() == kEarlierRelease) == is_rollback; });
     if (!daemons.empty()) {
       Daemon& daemon = *context_.random.draw_element(daemons);
-      cluster_.install_release(daemon.get_host(), is_rollback ? kCurrentRelease : kNextRelease);
+      cluster_.install_release(daemon.get_host(), is_rollback ? kEarlierRelease : kNextRelease);
       // The episodes of that profile restart the daemons themselves.
       if (context_.config.profile != Profile::kOperatorErrors && !daemon.has_stop_signal)
         injector_.inject_fault(FaultKind::kDrain, daemon, context_.random.draw_skewed_duration(500ms));

@@ -78,9 +78,9 @@ TEST_F(DepartedNodeScenario, StateDoesNotGrowWithTheNodesThatEverJoined) {
   }
   run_for(2 * kDeletionDelay);
 
-  // For each name the node record, the expulsion record and the allocation; the cluster and the deletion record, the
-  // head and the counter.
-  EXPECT_THAT(get_etcd_keys(), testing::SizeIs(3 * kRunningCount + 4));
+  // For each name the node record, the expulsion record and the allocation; the cluster, its version and the deletion
+  // record, the head and the counter.
+  EXPECT_THAT(get_etcd_keys(), testing::SizeIs(3 * kRunningCount + 5));
   for (Daemon* daemon : cluster_->get_running_daemons()) {
     EXPECT_EQ(daemon->get_status().nodes.size(), kRunningCount);
     EXPECT_THAT(get_map(daemon->get_id()).get_ended_nodes().to_vector(), testing::IsEmpty());

@@ -18,6 +18,7 @@ class UpgradeScenario : public Scenario {
   UpgradeScenario() {
     config_.initial_host_count = config_.node.expected_node_count = 6;
     config_.max_host_count = config_.failure_domain_count = 7;
+    config_.node.max_cluster_version = kEarlierRelease;
   }
 
   HostIndex get_host(NodeId node) { return get_daemon(node).get_host(); }
@@ -70,7 +71,7 @@ class UpgradeScenario : public Scenario {
     run_for(10s);
     set_etcd_reachable(true);
     run_for(3s);
-    EXPECT_EQ(get_etcd_version(), kCurrentRelease);
+    EXPECT_EQ(get_etcd_version(), kEarlierRelease);
     return version_call_;
   }
 
@@ -93,7 +94,7 @@ class UpgradeScenario : public Scenario {
     hold_records(backup);
     finalize_upgrade(get_host(get_record().get_owner()));
     run_for(200ms);
-    EXPECT_EQ(get_newest_version(get_node_context(get_host(backup)).log), kCurrentRelease);
+    EXPECT_EQ(get_newest_version(get_node_context(get_host(backup)).log), kEarlierRelease);
     return get_host(backup);
   }
 
@@ -104,7 +105,7 @@ TEST_F(UpgradeScenario, NodesChangeTheirReleaseUntilTheFinalization) {
   const Version version = start_with_cached_value();
   EXPECT_THAT(finalize_upgrade(0), testing::HasSubstr("version is 6"));
   for (HostIndex host = 0; host < 5; ++host) restart_with_release({host}, kNextRelease);
-  restart_with_release({2}, kCurrentRelease);
+  restart_with_release({2}, kEarlierRelease);
   EXPECT_THAT(finalize_upgrade(0, Status::kPermissionDenied), testing::HasSubstr("support version 7: h2 h5."));
   restart_with_release({2, 5}, kNextRelease);
   EXPECT_FALSE(get_node_context(0).is_feature_enabled(kNextRelease));
@@ -131,7 +132,7 @@ TEST_F(UpgradeScenario, CreationAtTheNextVersionFailsIfADaemonOfTheEarlierReleas
   capture_version_calls();
   cluster_->metadata.set_outage(0, 1h);
   ASSERT_TRUE(cluster_->context.run_until([this] { return version_call_.make_transaction != nullptr; }, 1s));
-  cluster_->install_release(6, kCurrentRelease);
+  cluster_->install_release(6, kEarlierRelease);
   cluster_->start_daemon(6);
   run_for(200ms);
   EXPECT_FALSE(cluster_->metadata.apply_call(version_call_).has_succeeded);
@@ -152,7 +153,7 @@ TEST_F(UpgradeScenario, BothSidesRefuseAHandshakeWithTheEarlierReleaseAfterTheFi
 
 TEST_F(UpgradeScenario, SilentDaemonOfTheEarlierReleasePreventsTheFinalizationUntilItIsDeclared) {
   start_unfinalized_cluster();
-  restart_with_release({5}, kCurrentRelease);
+  restart_with_release({5}, kEarlierRelease);
   get_latest_daemon(5).get_loop().pause_now(20s);
   cluster_->network.isolate_host(5, 1h);  // Its peers would send it the declaration.
   run_for(10s);
@@ -309,10 +310,10 @@ TEST_F(UpgradeScenario, DiskLogChangesItsFormatWithTheClusterVersion) {
     return state;
   };
   write_key(writer_, {.is_durable = true});
-  EXPECT_EQ(load_log(kCurrentRelease).replicas.size(), 1);
+  EXPECT_EQ(load_log(kEarlierRelease).replicas.size(), 1);
   finalize_upgrade(host);
   const Version version = write_key(writer_, {.is_durable = true});
-  EXPECT_THROW(load_log(kCurrentRelease), std::runtime_error);
+  EXPECT_THROW(load_log(kEarlierRelease), std::runtime_error);
   const protocol::SavedState state = load_log(kNextRelease);
   EXPECT_EQ(state.cluster_version, kNextRelease);
   EXPECT_EQ(state.replicas.at(0).blobs.at(0).version, version);
@@ -342,10 +343,10 @@ TEST_F(UpgradeScenario, EachChildTalksAtTheHighestVersionThatItSharesWithItsPare
   };
   cluster_->install_release(cluster_->get_child_hosts().front(), kNextRelease);
   for (const HostIndex host : cluster_->get_child_hosts()) cluster_->start_child(host).forced_parent_host = 0;
-  check_children({kCurrentRelease, kCurrentRelease});
+  check_children({kEarlierRelease, kEarlierRelease});
   restart_with_release(get_running_hosts(*cluster_), kNextRelease);
   finalize_upgrade(0);
-  check_children({kCurrentRelease, kNextRelease});
+  check_children({kEarlierRelease, kNextRelease});
 }
 
 }  // namespace

@@ -1,8 +1,6 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
-#include <ranges>
-
 #include "cli/commands.h"
 #include "cli/file_io.h"
 #include "cli/listing.h"
@@ -92,8 +90,10 @@ void get_dataset_entry(const Client& client, const DatasetArguments& arguments) 
 }
 
 void commit_dataset_changes(const Client& client, const DatasetArguments& arguments) {
-  const auto paths = std::views::values(arguments.keys_and_paths);
-  check_distinct_streams({paths.begin(), paths.end()});
+  std::vector<std::string> paths;
+  paths.reserve(arguments.keys_and_paths.size());
+  for (const auto& [key, path] : arguments.keys_and_paths) paths.push_back(path);
+  check_distinct_streams(paths);
   const Transaction transaction =
       check_outcome(client.open_dataset(arguments.name, arguments.options))->begin_transaction();
   for (const std::string& key : arguments.deleted_keys) std::ignore = check_outcome(transaction.remove(key));
