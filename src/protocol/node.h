@@ -14,6 +14,7 @@
 
 namespace coblob::protocol {
 
+class Replica;
 struct Context;
 
 // The whole protocol of one node, as a deterministic state machine without I/O, threads or a clock.
@@ -129,6 +130,7 @@ class Node final : public OperationService {
   NodeStatus get_status(Time now, StatusDetail detail);
   // Lets the simulator check invariants that span several nodes.
   const Context& get_context() const;
+  const Replica* find_replica(ShardId shard) const;  // Null unless this node has one as a member.
 
  private:
   class Components;

@@ -12,6 +12,7 @@
 #include "simulator/object_format.h"
 #include "simulator/operator_error_phase.h"
 #include "simulator/power_loss_phase.h"
+#include "simulator/quota_monitor.h"
 #include "simulator/recovery_checks.h"
 #include "simulator/redundancy_monitor.h"
 #include "simulator/upgrade_operator.h"
@@ -37,6 +38,7 @@ class Simulation {
     start_isolation_monitor(cluster_);
     start_lapse_monitor(cluster_);
     start_domain_monitor(cluster_);
+    start_quota_monitor(cluster_);
     start_redundancy_monitor(cluster_);
     if (!config.has_startup_faults) recovery_.wait_for_full_replication();
     context_.rates = config.rates;

@@ -6,12 +6,8 @@ import math
 
 from call_history import SECOND, get_earliest_expiry, group_by
 
-# An owner may decide by totals from this long before a put, or before a fault that overlaps that interval.
-MAX_TOTALS_AGE = 3 * SECOND
 # A write with an unknown outcome whose version no call has revealed is assumed to take effect within this time.
 MAX_UNDECIDED_DURATION = 20 * SECOND
-# They can leave a shard without an owner for over 3 s, after which a new coordinator counts it as empty.
-LONG_OUTAGES = {"terminate_all", "kill_without_etcd", "delay_backups_and_kill_owner"}
 
 
 def check_evictable_flags(history, key):
@@ -66,16 +62,15 @@ def check_quotas(history, keys):
                 call.status == "ok" and call.options.get("is_evictable")
             ):
                 continue
-            faults = history.find_faults(call.start - MAX_TOTALS_AGE, call.end)
-            start = min([call.start] + [fault.start for fault in faults]) - MAX_TOTALS_AGE - history.clock_error
-            end = call.end + history.clock_error
+            faults = history.find_faults(call.start, call.end)
+            start, end = call.start - history.clock_error, call.end + history.clock_error
             others = [item.list_footprints(start, end) for name, item in written_items if name != call.key]
-            own = footprints[call.key].list_footprints(call.start - history.clock_error, end)
+            own = footprints[call.key].list_footprints(start, end)
             footprint, quota = call.options["footprint"], call.options["quota"]
             if call.status == "quota_exceeded":
                 if footprint <= min(own) or sum(map(max, others)) + footprint <= quota:
                     yield "false_quota_refusal", call, faults
-            elif not any(fault.kind in LONG_OUTAGES for fault in faults):
+            else:
                 own.remove(FootprintHistory.get_footprint(call))
                 if footprint > max(own) and sum(map(min, others)) + footprint > quota:
                     yield "quota_ignored", call, sum(map(min, others)), faults

@@ -321,7 +321,10 @@ POLICY_CASES = [
         make_read(2, State("k", 10, 8), operation="stat", is_evictable=False),
     ),
     ("quota_ignored", [LIMITED_PUT], make_limited_put(5, 20, "b", 40), make_limited_put(5, 20, "b", 41)),
-    ("quota_ignored", [LIMITED_PUT], make_limited_put(2, 20, "b", 41), make_limited_put(12, 20, "b", 41)),
+    *[
+        ("quota_ignored", [LIMITED_PUT], make_limited_put(1, 20, "b", 41), make_limited_put(start, 20, "b", 41))
+        for start in (2, 12, 32)
+    ],
     (
         "false_quota_refusal",
         [LIMITED_PUT],

@@ -12,7 +12,6 @@ from pathlib import Path
 
 import check_records
 import pytest
-from call_history import SECOND
 from fault_schedule import (
     NETWORK_FAULTS,
     OVERLAPPING_FAULTS,
@@ -23,7 +22,6 @@ from fault_schedule import (
     FaultSchedule,
     run_delay_emulator,
 )
-from policy_checks import MAX_TOTALS_AGE
 
 from support.commands import IS_LONG_RUN
 from support.polling import wait_until
@@ -97,7 +95,7 @@ def test_policies_and_ttl_changes(start_cluster, tmp_path):
     cluster = start_cluster(node_count=node_count, memory="256MiB", settings={"mirror.poison_freed_values": True})
 
     def create_schedule(cluster, recorders):
-        time.sleep(MAX_TOTALS_AGE / SECOND + 1)  # The checker knows only then that a quota is full.
+        time.sleep(4)  # The workload fills a quota before the first fault.
         return FaultSchedule(cluster, recorders, SEED, durations=[1.2])
 
     options = ["--policies", "--rate=100"]

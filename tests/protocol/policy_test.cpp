@@ -64,18 +64,32 @@ TEST(EvictionPlanTest, RemovesTheOldestBlobsDownToTheLowerMark) {
 
 class QuotaLedgerTest : public testing::Test {
  protected:
-  uint64_t report(uint32_t node, const PolicyReport& report = {}) {
-    ledger_.record_node(NodeId{node}, report, now_);
+  // Node 1 owns shard 0, and node 2 the empty shard 1.
+  uint64_t report(uint32_t node, PolicyReport policy = {}) {
+    if (node == 1) {
+      policy.shards = first_report_.shards;
+      first_report_ = policy;
+    }
+    record_report(node, ShardId{node - 1}, policy);
     return ledger_.grant_credit(NodeId{node}, 2);
   }
+  void record_report(uint32_t node, ShardId shard, const PolicyReport& policy) {
+    const UsageReport report{.id = ++last_id_, .shards = {{shard, 7}}};
+    ledger_.record_report(
+        NodeId{node}, report, policy, [](const ReportedShard& /*shard*/) { return true; }, now_);
+  }
   void set_usage(uint64_t used_bytes, uint32_t evictable_bytes) {
-    ledger_.record_shard({ShardId{0}, 7}, {0, used_bytes, {evictable_bytes, evictable_bytes != 0 ? 100U : 0U}}, now_);
+    first_report_.shards = {{0, used_bytes, {evictable_bytes, evictable_bytes != 0 ? 100U : 0U}}};
+    record_report(1, ShardId{0}, first_report_);
+    record_report(2, ShardId{1}, {});
   }
   std::vector<EvictionTarget> plan_evictions() const {
     return ledger_.plan_evictions([](ShardId /*shard*/) { return true; }, now_);
   }
 
   QuotaLedger ledger_{1000, 2};
+  PolicyReport first_report_;  // The last one of node 1.
+  uint64_t last_id_ = 0;
   const Time now_{1h};
 };
 
@@ -88,14 +102,24 @@ TEST_F(QuotaLedgerTest, CreditsAndReservationsStayWithinTheQuota) {
   EXPECT_EQ(report(1), 0);
   EXPECT_EQ(report(2, {.reserved_bytes = 100, .demanded_bytes = 700}), 700);
   ledger_.remove_node(NodeId{2});
+  EXPECT_EQ(report(1), 0);
+  record_report(3, ShardId{1}, {});
   EXPECT_EQ(report(1), 200);
+}
+
+TEST_F(QuotaLedgerTest, CreditStaysTakenUntilItsNodeReportsLess) {
+  set_usage(200, 0);
+  report(1, {.credit_bytes = {500}});
+  EXPECT_EQ(report(2, {.demanded_bytes = 700}), 300);
+  EXPECT_EQ(report(1), 100);
+  EXPECT_EQ(report(2, {.demanded_bytes = 700}), 700);
 }
 
 TEST_F(QuotaLedgerTest, OlderDemandGetsTheEvictedRoomFirst) {
   set_usage(800, 800);
   EXPECT_TRUE(plan_evictions().empty());
   EXPECT_EQ(report(1, {.demanded_bytes = 600, .demand_age = 2s}), 200);
-  EXPECT_EQ(plan_evictions(), (std::vector{EvictionTarget{ShardId{0}, 300, 7}}));
+  EXPECT_EQ(plan_evictions(), (std::vector{EvictionTarget{ShardId{0}, 300, 7, {499}}}));
   set_usage(400, 400);
   EXPECT_EQ(report(2, {.demanded_bytes = 100, .demand_age = 1s}), 0);
   EXPECT_EQ(report(1, {.demanded_bytes = 600, .demand_age = 2s}), 600);
@@ -144,6 +168,25 @@ TEST_F(ReplicaUsageTest, ScanCountsEachBlobOnceWhileKeysChange) {
   EXPECT_EQ(list_victims(0), "a3a7a6");
   EXPECT_EQ(list_victims(std::nullopt), "a3a7ba6");
   EXPECT_EQ(list_victims(std::nullopt, "", 4), "a3a7");
+}
+
+TEST_F(ReplicaUsageTest, ChangeKeepsTheCountsOfPoliciesWithTheSameKeys) {
+  for (const char* key : {"a1", "b1", "b2", "c1"}) write_blob(key, /*is_evictable=*/true);
+  const PolicyTable table = make_policy_table({"b", "c"});
+  context_.map.apply_policies(table);
+  replica_.count_next_blobs(10);
+  context_.map.apply_policies(table.make_successor("b2", Policy()).value());
+  replica_.count_next_blobs(1);
+  const ReplicaUsage& usage = replica_.get_usage();
+  EXPECT_FALSE(usage.is_counted(0) || usage.is_counted(1));
+  ASSERT_TRUE(usage.is_counted(2));
+  write_blob("c2", true);
+  EXPECT_EQ(usage.get_used_bytes(2), 2000);
+  replica_.count_next_blobs(10);
+  ASSERT_TRUE(usage.is_counted());
+  EXPECT_EQ(usage.get_used_bytes(0), 1000);
+  EXPECT_EQ(usage.get_used_bytes(1), 1000);
+  EXPECT_EQ(list_victims(std::nullopt), "a1b1b2c1c2");
 }
 
 TEST_F(ReplicaUsageTest, CachedBlobsStayLongerButDoNotDisplaceTheNewest) {

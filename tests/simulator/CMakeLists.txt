@@ -37,6 +37,7 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   persistence_scenario_test.cpp
   policy_scenario_test.cpp
   quorum_lease_scenario_test.cpp
+  quota_scenario_test.cpp
   read_lease_scenario_test.cpp
   read_wait_scenario_test.cpp
   record_scenario_test.cpp

@@ -199,6 +199,19 @@ TEST_F(EvictionScenario, PutWaitsForTheEvictionsThatMakeItsRoom) {
   EXPECT_EQ(get_read_status(0), Status::kOk);
 }
 
+TEST_F(EvictionScenario, OverwriteThatCannotFitTheMemoryEvictsNothing) {
+  config_.node.replica_bytes = 10'000;
+  start_cluster();
+  write_key(writer_, {.key = 0, .value_size = 5000});
+  write_key(writer_, {.key = 1, .value_size = 2500, .is_evictable = true});
+  write_key(writer_, {.key = 2, .is_evictable = true});
+  run_for(100ms);
+  EXPECT_EQ(get_write_status({.key = 1, .value_size = 6000, .is_evictable = true}), Status::kOutOfMemory);
+  EXPECT_EQ(get_read_status(1), Status::kOk);
+  EXPECT_EQ(get_read_status(2), Status::kOk);
+  EXPECT_EQ(get_write_status({.key = 1, .value_size = 4200, .is_evictable = true}), Status::kOk);
+}
+
 TEST_F(EvictionScenario, OnlyEvictablePutsWaitBehindOneThatNeedsEvictions) {
   config_.node.replica_bytes = 10'000;
   start_cluster();
@@ -245,18 +258,6 @@ TEST_F(EvictionScenario, RefusalOfANewOwnerEndsAWriteThatTheFailedOwnerDidNotAns
   EXPECT_EQ(beyond_memory.wait_for_outcome().status, Status::kOutOfMemory);
   EXPECT_EQ(beyond_quota.wait_for_outcome().status, Status::kQuotaExceeded);
   EXPECT_EQ(get_read_status(0), Status::kNotFound);
-}
-
-TEST_F(EvictionScenario, OwnerDecidesAloneWhileTheCoordinatorIsSilent) {
-  start_cluster();
-  set_policy({.quota_bytes = 4000});
-  write_key(writer_, {.value_size = 1500});
-  run_for(1s);
-  hold_messages<UsageReport>(kAnyNode, kAnyNode);
-  const TrueTime start_time = get_time();
-  EXPECT_EQ(get_write_status({.key = 1, .value_size = 1500}), Status::kOk);
-  EXPECT_EQ(get_write_status({.key = 2, .value_size = 1500}), Status::kQuotaExceeded);
-  EXPECT_LT(get_time() - start_time, 500ms);
 }
 
 TEST_F(EvictionScenario, OwnerThatHasNeverHadTheTotalsDoesNotDecideAlone) {

@@ -35,6 +35,22 @@ PolicyIndex PolicyTable::find_prefix(std::string_view prefix) const {
   return index != kNoPolicy && policies_[index].prefix == prefix ? index : kNoPolicy;
 }
 
+std::vector<std::string_view> PolicyTable::list_nested_prefixes(PolicyIndex policy) const {
+  std::vector<std::string_view> prefixes;
+  for (size_t index = 0; index < policies_.size(); ++index) {
+    if (parents_[index] == policy) prefixes.emplace_back(policies_[index].prefix);
+  }
+  return prefixes;
+}
+
+std::optional<PolicyIndex> PolicyTable::find_same_keys(PolicyIndex policy, const PolicyTable& other) const {
+  const PolicyIndex index = policy != kNoPolicy ? other.find_prefix(policies_[policy].prefix) : kNoPolicy;
+  if ((index == kNoPolicy) != (policy == kNoPolicy) ||
+      list_nested_prefixes(policy) != other.list_nested_prefixes(index))
+    return std::nullopt;
+  return index;
+}
+
 std::optional<PolicyTable> PolicyTable::make_successor(const std::string& prefix,
                                                        const std::optional<Policy>& policy) const {
   std::vector<PrefixPolicy> policies = policies_;

@@ -33,11 +33,14 @@ class PolicyTable {
   PolicyIndex find_policy(std::string_view key) const { return policies_.empty() ? kNoPolicy : search_policies(key); }
   // Returns the policy with exactly this prefix, or kNoPolicy.
   PolicyIndex find_prefix(std::string_view prefix) const;
+  // Returns the policy of other that has the same keys as policy has here, or nullopt. Both can be kNoPolicy.
+  std::optional<PolicyIndex> find_same_keys(PolicyIndex policy, const PolicyTable& other) const;
   // Returns the next revision, in which prefix has policy or none. Returns nullopt if that is invalid.
   std::optional<PolicyTable> make_successor(const std::string& prefix, const std::optional<Policy>& policy) const;
 
  private:
   PolicyIndex search_policies(std::string_view key) const;
+  std::vector<std::string_view> list_nested_prefixes(PolicyIndex policy) const;
 
   uint64_t revision_ = 0;
   std::vector<PrefixPolicy> policies_;

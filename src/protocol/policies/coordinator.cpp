@@ -6,8 +6,6 @@
 namespace coblob::protocol {
 namespace {
 
-// Longer than a failover. The quotas then omit the shards that no owner has reported.
-constexpr Duration kMaxLedgerStartTime = 3s;
 constexpr int kMaxMissedReportCount = 3;
 
 }  // namespace
@@ -19,56 +17,92 @@ void PolicyCoordinator::start_ledgers() {
   for (const auto& [prefix, policy] : table_->get_policies()) policies_.push_back({{policy.quota_bytes, shard_count}});
   is_shard_reported_.assign(shard_count, false);
   unreported_shard_count_ = shard_count;
-  start_time_ = context_.now;
+  has_granted_credit_ = false;
 }
 
-void PolicyCoordinator::record_shards(NodeId sender, const UsageReport& report) {
-  const auto is_owned = [&](const ReportedShard& shard) {
-    return context_.map.get_shard_owners()[shard.shard] == sender;
+bool PolicyCoordinator::is_available(ShardId shard) const {
+  const ShardRecord& record = context_.map.get_record(shard);
+  return !record.is_lost && std::ranges::any_of(record.members, [&](const ShardMember& member) {
+    return member.join_epoch <= record.get_oldest_needed_epoch() && is_responsive(member.node);
+  });
+}
+
+void PolicyCoordinator::record_report(NodeId sender, const UsageReport& report) {
+  // The sender can have a record that this node lacks.
+  const auto is_owner = [&](const ReportedShard& shard) {
+    return context_.map.get_shard_owners()[shard.shard] == sender ||
+           shard.commit_version >> kVersionSequenceBits > context_.map.get_record(shard.shard).epoch;
   };
-  for (const PolicyReport& policy : report.policies) {
-    auto usage = policy.shards.begin();
-    for (uint32_t index = 0; index < report.shards.size(); ++index) {
-      const bool has_blobs = usage != policy.shards.end() && usage->index == index;
-      const ShardUsage shard_usage = has_blobs ? *usage++ : ShardUsage();
-      if (is_owned(report.shards[index]))
-        policies_[policy.policy].ledger.record_shard(report.shards[index], shard_usage, context_.now);
-    }
-  }
+  for (const PolicyReport& policy : report.policies)
+    policies_[policy.policy].ledger.record_report(sender, report, policy, is_owner, context_.now);
   if (report.policies.size() < policies_.size()) return;
   for (const ReportedShard& shard : report.shards) {
-    if (!is_owned(shard) || is_shard_reported_[shard.shard]) continue;
+    if (is_shard_reported_[shard.shard] || !is_owner(shard)) continue;
     is_shard_reported_[shard.shard] = true;
     --unreported_shard_count_;
   }
 }
 
+bool PolicyCoordinator::has_all_reports() const {
+  if (unreported_shard_count_ == 0) return true;
+  for (ShardId shard{}; shard < is_shard_reported_.size(); ++shard) {
+    if (!is_shard_reported_[shard] && is_available(shard)) return false;
+  }
+  return true;
+}
+
 void PolicyCoordinator::handle_report(NodeId sender, const UsageReport& report) {
   const PolicyTable& table = *context_.map.get_policies();
   const auto is_known = [&](const PolicyReport& policy) { return policy.policy < table.get_policies().size(); };
-  UsageReply reply{report.id};
+  UsageReply reply{.id = report.id, .sequence = {context_.allocate_id()}};
+  const auto reporter = reporters_.find(sender);
+  if (report.id <= (reporter != reporters_.end() ? reporter->second.report_id : 0)) return;
+  if (report.has_changed_coordinator.value && has_granted_credit_) {
+    start_ledgers();
+    if (!policies_.empty()) query_reporters(0);
+  }
   if (report.revision != table.get_revision() || !std::ranges::all_of(report.policies, is_known))
     return router_.send_message(sender, std::move(reply));
   if (table_.get() != &table) start_ledgers();
-  Reporter& reporter = reporters_[sender];
-  if (report.id <= reporter.report_id) return;
-  reporter = {report.id, context_.now};
+  reporters_[sender] = {report.id, context_.now};
 
-  record_shards(sender, report);
-  reply.is_complete = unreported_shard_count_ == 0 || context_.now >= start_time_ + kMaxLedgerStartTime;
-  if (!reply.is_complete) return router_.send_message(sender, std::move(reply));
+  record_report(sender, report);
+  reply.is_complete = has_all_reports();
   for (const PolicyReport& policy : report.policies) {
-    QuotaLedger& ledger = policies_[policy.policy].ledger;
-    ledger.record_node(sender, policy, context_.now);
-    const uint64_t credit_bytes = ledger.grant_credit(sender, context_.map.get_node_count());
-    reply.credits.push_back({policy.policy, credit_bytes, ledger.get_used_bytes(), ledger.get_evictable_bytes()});
+    if (reply.is_complete ||
+        policies_[policy.policy].ledger.is_complete(std::bind_front(&PolicyCoordinator::is_available, this)))
+      reply.credits.push_back(grant_credit(sender, policy, reply.sequence.value));
   }
-  router_.send_message(sender, std::move(reply));
-  for (const PolicyReport& policy : report.policies) request_room(policy.policy);
+  router_.send_message(sender, reply);
+  for (const PolicyCredit& credit : reply.credits) request_room(credit.policy);
+}
+
+PolicyCredit PolicyCoordinator::grant_credit(NodeId sender, const PolicyReport& report, CoordinatorSequence sequence) {
+  has_granted_credit_ = true;
+  QuotaLedger& ledger = policies_[report.policy].ledger;
+  PolicyCredit credit{report.policy,
+                      ledger.grant_credit(sender, context_.map.get_node_count()),
+                      ledger.get_used_bytes(),
+                      ledger.get_evictable_bytes(),
+                      {ledger.find_max_shard_bytes()}};
+  if (!report.min_sequence.value) return credit;
+  credit.confirmed_bytes.value = ledger.count_confirmed_bytes(std::min(*report.min_sequence.value, sequence));
+  if (credit.confirmed_bytes.value < credit.used_bytes - credit.evictable_bytes) query_reporters(report.policy);
+  return credit;
+}
+
+void PolicyCoordinator::query_reporters(PolicyIndex policy) {
+  Time& next_query_time = policies_[policy].next_query_time;
+  if (context_.now < next_query_time) return;
+  next_query_time = context_.now + get_min_report_interval(context_);
+  std::vector<NodeId> nodes;
+  nodes.reserve(reporters_.size());
+  for (const auto& [node, reporter] : reporters_) nodes.push_back(node);
+  router_.multicast_message(nodes, UsageQuery{policy, {context_.allocate_id()}, /*keeps_credit=*/{true}});
 }
 
 void PolicyCoordinator::request_room(PolicyIndex policy) {
-  auto& [ledger, next_plan_time] = policies_[policy];
+  auto& [ledger, next_plan_time, next_query_time] = policies_[policy];
   if (const NodeSet nodes = ledger.take_recalled_nodes(); !nodes.empty())
     router_.multicast_message(nodes.to_vector(), UsageQuery{policy});
   if (context_.now < next_plan_time) return;
@@ -85,14 +119,13 @@ void PolicyCoordinator::run_timers() {
   const Time min_report_time = context_.now - kMaxMissedReportCount * get_max_report_interval(context_);
   std::erase_if(reporters_, [&](const auto& entry) {
     const auto& [node, reporter] = entry;
-    if (reporter.report_time >= min_report_time &&
-        (node == context_.config.id || context_.detector.is_responsive(node)))
-      return false;
+    if (reporter.report_time >= min_report_time && is_responsive(node)) return false;
     for (PolicyState& policy : policies_) policy.ledger.remove_node(node);
     return true;
   });
   if (!reporters_.empty()) return;
   table_.reset();
+  has_granted_credit_ = false;
   policies_.clear();
 }
 

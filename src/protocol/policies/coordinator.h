@@ -7,7 +7,7 @@
 namespace coblob::protocol {
 
 // Answers the UsageReports of all nodes, which send them to the first root of the lease trees. It keeps nothing that
-// the next reports do not restore, and a wrong choice of it only makes the quotas less exact.
+// the next reports do not restore. It grants nothing until all owners have reported to it, so two do not grant at once.
 class PolicyCoordinator {
  public:
   PolicyCoordinator(Context& context, Router& router) : context_(context), router_(router) {}
@@ -24,10 +24,18 @@ class PolicyCoordinator {
   struct PolicyState {
     QuotaLedger ledger;
     Time next_plan_time = kDistantPast;
+    Time next_query_time = kDistantPast;
   };
 
   void start_ledgers();
-  void record_shards(NodeId sender, const UsageReport& report);
+  // False if no node can report shard before an operator acts or a silent node returns.
+  bool is_available(ShardId shard) const;
+  bool is_responsive(NodeId node) const { return node == context_.config.id || context_.detector.is_responsive(node); }
+  void record_report(NodeId sender, const UsageReport& report);
+  // True if all available shards have been reported with all policies.
+  bool has_all_reports() const;
+  PolicyCredit grant_credit(NodeId sender, const PolicyReport& report, CoordinatorSequence sequence);
+  void query_reporters(PolicyIndex policy);
   void request_room(PolicyIndex policy);
 
   Context& context_;
@@ -37,7 +45,7 @@ class PolicyCoordinator {
   std::map<NodeId, Reporter> reporters_;
   std::vector<bool> is_shard_reported_;
   size_t unreported_shard_count_ = 0;
-  Time start_time_;
+  bool has_granted_credit_ = false;
 };
 
 }  // namespace coblob::protocol

@@ -24,7 +24,10 @@ std::vector<EvictionTarget> plan_evictions(std::vector<EvictableShard> shards, u
     const auto blob_count =
         static_cast<uint64_t>(std::ceil(fraction * static_cast<double>(blobs.byte_count) / blobs.next_bytes));
     const uint64_t byte_count = std::min(blob_count * blobs.next_bytes, blobs.byte_count);
-    targets.push_back({shard, blobs.byte_count - byte_count, commit_version});
+    // A later blob can be much larger than the next one, and is then left to another plan. The first shard evicts one
+    // blob of any size, because its owner may have another next blob than the sender.
+    const uint64_t tolerance_bytes = targets.empty() ? byte_count - 1 : kMaxReportedBytes;
+    targets.push_back({shard, blobs.byte_count - byte_count, commit_version, {tolerance_bytes}});
     planned_bytes += byte_count;
   }
   return targets;

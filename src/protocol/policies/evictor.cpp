@@ -37,7 +37,10 @@ void Evictor::handle_request(const EvictionRequest& request) {
     ShardWork& work = work_[target.shard];
     if (std::exchange(work.revision, policies.get_revision()) != policies.get_revision()) work.targets.clear();
     EvictionTarget& merged = work.targets.try_emplace(request.policy, target).first->second;
+    const uint64_t max_bytes = std::min(merged.remaining_bytes + merged.tolerance_bytes.value,
+                                        target.remaining_bytes + target.tolerance_bytes.value);
     merged.remaining_bytes = std::min(merged.remaining_bytes, target.remaining_bytes);
+    merged.tolerance_bytes.value = max_bytes - merged.remaining_bytes;
     merged.max_version = std::max(merged.max_version, target.max_version);
   }
 }
@@ -113,6 +116,8 @@ bool Evictor::order_evictions(ShardOwner& owner, Replica& replica, std::optional
   if (!has_room) return false;
   const auto is_cached = [&](const std::string& key) { return !owner.get_directory().get_sharers(key).empty(); };
   replica.get_usage().visit_victims(policy, target.max_version, is_cached, [&](const ReplicaUsage::Victim& victim) {
+    const uint64_t excess_bytes = evictable_bytes - target.remaining_bytes;
+    if (excess_bytes <= target.tolerance_bytes.value && victim.footprint / 2 > excess_bytes) return false;
     if (owner.order_eviction(victim.key, victim.version)) {
       ++context_.counters.evicted_blobs;
       context_.counters.evicted_bytes += victim.footprint;

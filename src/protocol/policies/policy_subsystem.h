@@ -10,8 +10,8 @@ namespace coblob::protocol {
 
 struct PolicySubsystem {
   void handle_message(NodeId sender, UsageReport& message) { coordinator.handle_report(sender, message); }
-  void handle_message(NodeId /*sender*/, UsageReply& message) { reporter.handle_reply(message); }
-  void handle_message(NodeId /*sender*/, UsageQuery& message) { reporter.handle_query(message); }
+  void handle_message(NodeId sender, UsageReply& message) { reporter.handle_reply(sender, message); }
+  void handle_message(NodeId sender, UsageQuery& message) { reporter.handle_query(sender, message); }
   void handle_message(NodeId /*sender*/, EvictionRequest& message) { evictor.handle_request(message); }
 
   void run_timers() {

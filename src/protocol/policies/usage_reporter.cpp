@@ -8,19 +8,44 @@ constexpr Duration kIncompleteReportInterval = 10ms;
 
 }  // namespace
 
-void UsageReporter::handle_reply(const UsageReply& reply) {
+void UsageReporter::handle_reply(NodeId sender, const UsageReply& reply) {
   accounts_.update_table();
+  if (sender != coordinator_) return;
+  last_reply_sender_ = sender;
+  sequence_ = std::max(sequence_, reply.sequence.value);
   if (reply.id != unanswered_id_ || revision_ != context_.map.get_policies()->get_revision()) return;
   unanswered_id_ = 0;
   next_report_time_ = report_time_ + get_min_report_interval(context_);
-  if (reply.is_complete) return accounts_.record_reply(reply);
+  accounts_.record_reply(reply);
+  if (reply.is_complete) return;
   needs_full_report_ = true;
   next_report_time_ = std::max(next_report_time_, report_time_ + kIncompleteReportInterval);
 }
 
-void UsageReporter::handle_query(const UsageQuery& query) {
+void UsageReporter::handle_query(NodeId sender, const UsageQuery& query) {
   accounts_.update_table();
-  if (query.policy < context_.map.get_policies()->get_policies().size()) accounts_.mark_due(query.policy);
+  if (sender != coordinator_ || query.policy >= context_.map.get_policies()->get_policies().size()) return;
+  sequence_ = std::max(sequence_, query.sequence.value);
+  if (!query.keeps_credit.value) accounts_.release_credit(query.policy);
+  accounts_.mark_due(query.policy);
+}
+
+void UsageReporter::set_coordinator(NodeId coordinator) {
+  if (std::exchange(coordinator_, coordinator) == coordinator) return;
+  sequence_ = 0;
+  accounts_.discard_confirmations();
+  needs_full_report_ = true;
+  next_report_time_ = context_.now;
+}
+
+void UsageReporter::check_owned_shards() {
+  auto reported = reported_shards_.begin();
+  for (const auto& [id, shard] : table_.get_owned_shards()) {
+    if (!shard->is_complete() || (reported != reported_shards_.end() && *reported++ == id)) continue;
+    needs_full_report_ = true;
+    return;
+  }
+  if (reported != reported_shards_.end()) needs_full_report_ = true;
 }
 
 void UsageReporter::count_replicas() {
@@ -46,27 +71,38 @@ bool UsageReporter::continue_reports() {
   accounts_.update_table();
   const QuotaAccounts::PolicySet due_policies = accounts_.find_due_policies();
   is_report_due_ = due_policies != 0 || needs_full_report_ || unanswered_id_ != 0;
-  if (is_report_due_ && context_.now >= next_report_time_)
-    send_report(needs_full_report_ || unanswered_id_ != 0 ? ~QuotaAccounts::PolicySet() : due_policies);
+  if (is_report_due_ && context_.now >= next_report_time_) send_report(due_policies);
   return has_uncounted_replicas_;
 }
 
 void UsageReporter::send_report(QuotaAccounts::PolicySet policies) {
+  if (coordinator_ == kNoNode) set_coordinator(tree_.find_first_root());
+  check_owned_shards();
+  const bool is_full = needs_full_report_ || unanswered_id_ != 0;
   UsageReport report{context_.allocate_id(), revision_};
+  report.sequence.value = sequence_;
+  report.has_changed_coordinator.value = last_reply_sender_ != kNoNode && last_reply_sender_ != coordinator_;
+  std::vector<const ReplicaUsage*> usages;
+  reported_shards_.clear();
+  for (const auto& [id, shard] : table_.get_owned_shards()) {
+    if (!shard->is_complete()) continue;
+    Replica& replica = *shard->get_replica();
+    replica.get_usage().update_table();
+    usages.push_back(&replica.get_usage());
+    const OwnerHandle owner = shard->borrow_owner();
+    const bool is_current = owner && owner->can_serve_reads() && owner->get_replicator().count_inherited_entries() == 0;
+    report.shards.push_back({id, replica.get_max_version(), {is_current}});
+    reported_shards_.push_back(id);
+  }
   const size_t policy_count = context_.map.get_policies()->get_policies().size();
   for (PolicyIndex policy = 0; policy < policy_count; ++policy) {
-    if ((policies >> policy & 1) != 0) report.policies.push_back({policy});
-  }
-  for (const auto& [id, shard] : table_.get_owned_shards()) {
-    if (!shard->is_complete() || !shard->get_replica()->get_usage().is_counted()) continue;
-    const ReplicaUsage& usage = shard->get_replica()->get_usage();
-    for (PolicyReport& policy : report.policies) {
-      if (const uint64_t used_bytes = usage.get_used_bytes(policy.policy); used_bytes != 0) {
-        policy.shards.push_back(
-            {static_cast<uint32_t>(report.shards.size()), used_bytes, usage.describe_evictable_blobs(policy.policy)});
-      }
+    const auto is_counted = [policy](const ReplicaUsage* usage) { return usage->is_counted(policy); };
+    if ((!is_full && (policies >> policy & 1) == 0) || !std::ranges::all_of(usages, is_counted)) continue;
+    std::vector<ShardUsage>& shards = report.policies.emplace_back(policy).shards;
+    for (uint32_t index = 0; index < usages.size(); ++index) {
+      if (const uint64_t used_bytes = usages[index]->get_used_bytes(policy); used_bytes != 0)
+        shards.push_back({index, used_bytes, usages[index]->describe_evictable_blobs(policy)});
     }
-    report.shards.push_back({id, shard->get_replica()->get_max_version()});
   }
   add_reservations(report);
   accounts_.record_report(report);
@@ -76,7 +112,6 @@ void UsageReporter::send_report(QuotaAccounts::PolicySet policies) {
   unanswered_id_ = report.id;
   report_time_ = context_.now;
   next_report_time_ = context_.now + std::max(context_.get_retry_timeout(0), get_min_report_interval(context_));
-  if (coordinator_ == kNoNode) coordinator_ = tree_.find_first_root();
   if (coordinator_ != kNoNode) router_.send_message(coordinator_, std::move(report));
 }
 
@@ -114,10 +149,8 @@ void UsageReporter::run_timers() {
     return;
   }
   if (context_.now >= next_full_report_time_) needs_full_report_ = true;
-  if (const NodeId root = tree_.find_first_root(); std::exchange(coordinator_, root) != root) {
-    needs_full_report_ = true;
-    next_report_time_ = context_.now;
-  }
+  check_owned_shards();
+  set_coordinator(tree_.find_first_root());
 }
 
 }  // namespace coblob::protocol

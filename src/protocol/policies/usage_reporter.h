@@ -11,8 +11,8 @@ class UsageReporter {
   UsageReporter(Context& context, Router& router, const LeaseTree& tree, ShardTable& table, WriteAdmission& admission)
       : context_(context), router_(router), tree_(tree), table_(table), admission_(admission) {}
 
-  void handle_reply(const UsageReply& reply);
-  void handle_query(const UsageQuery& query);
+  void handle_reply(NodeId sender, const UsageReply& reply);
+  void handle_query(NodeId sender, const UsageQuery& query);
   // Returns true if it has left work for a later event.
   bool send_batches() {
     return (has_uncounted_replicas_ || context_.map.get_policies()->get_revision() != 0) && continue_reports();
@@ -23,6 +23,9 @@ class UsageReporter {
  private:
   bool continue_reports();
   void count_replicas();
+  void set_coordinator(NodeId coordinator);
+  // Requires a full report if this node has other shards than in the last one.
+  void check_owned_shards();
   void send_report(QuotaAccounts::PolicySet policies);
   void add_reservations(UsageReport& report) const;
 
@@ -35,6 +38,9 @@ class UsageReporter {
   uint64_t revision_ = 0;
   bool has_uncounted_replicas_ = false;
   NodeId coordinator_ = kNoNode;
+  NodeId last_reply_sender_ = kNoNode;
+  CoordinatorSequence sequence_ = 0;  // The last one from coordinator_.
+  std::vector<ShardId> reported_shards_;
   uint64_t unanswered_id_ = 0;
   bool needs_full_report_ = false;
   bool is_report_due_ = false;

@@ -17,8 +17,16 @@ const ReplicaUsage::Queue* ReplicaUsage::Group::select_queue(Version max_version
 }
 
 void ReplicaUsage::replace_blob(const SharedKey& key, const Blob& previous, const Blob& blob) {
-  if (!table_ || (scan_start_ && key.get_text() >= *scan_start_)) return;
+  if (!table_) return;
   const PolicyIndex policy = table_->find_policy(key);
+  if (is_counted(policy) || key.get_text() < scan_start_) update_group(policy, key, previous, blob);
+}
+
+void ReplicaUsage::add_scanned_blob(const SharedKey& key, const Blob& blob) {
+  if (const PolicyIndex policy = table_->find_policy(key); !is_counted(policy)) update_group(policy, key, {}, blob);
+}
+
+void ReplicaUsage::update_group(PolicyIndex policy, const SharedKey& key, const Blob& previous, const Blob& blob) {
   if (policy == kNoPolicy && !previous.is_evictable && !blob.is_evictable) return;
   if (groups_.empty()) groups_.resize(table_->get_policies().size() + 1);
   Group& group = groups_[get_group_index(policy)];
@@ -51,13 +59,28 @@ void ReplicaUsage::discard_counts() {
   table_.reset();
 }
 
-const std::string& ReplicaUsage::get_scan_start() {
-  if (!has_current_table()) {
-    discard_groups();
-    table_ = context_.map.get_policies();
-    scan_start_.emplace();
+void ReplicaUsage::update_table() {
+  if (has_current_table()) return;
+  const PolicyTable& table = *context_.map.get_policies();
+  const size_t policy_count = table.get_policies().size();
+  std::vector<Group> groups(groups_.empty() ? 0 : policy_count + 1);
+  decltype(uncounted_policies_) uncounted_policies;
+  for (size_t index = 0; index <= policy_count; ++index) {
+    const PolicyIndex policy = index < policy_count ? static_cast<PolicyIndex>(index) : kNoPolicy;
+    const std::optional<PolicyIndex> previous = table_ ? table.find_same_keys(policy, *table_) : std::nullopt;
+    uncounted_policies[policy] = !previous || !is_counted(*previous);
+    if (!uncounted_policies[policy] && !groups.empty()) std::swap(groups[index], groups_[get_group_index(*previous)]);
   }
-  return *scan_start_;
+  discard_groups();
+  groups_ = std::move(groups);
+  uncounted_policies_ = uncounted_policies;
+  table_ = context_.map.get_policies();
+  scan_start_.clear();
+}
+
+void ReplicaUsage::set_scan_start(std::optional<std::string> key) {
+  if (!key) uncounted_policies_.reset();
+  scan_start_ = std::move(key).value_or("");
 }
 
 std::optional<size_t> ReplicaUsage::select_group(std::optional<PolicyIndex> policy, Version max_version) const {

@@ -9,11 +9,19 @@ void QuotaAccounts::replace_table() {
   const std::vector<Account> previous_accounts = std::exchange(accounts_, {});
   for (const auto& [prefix, policy] : table_->get_policies()) {
     Account& account = accounts_.emplace_back();
-    const PolicyIndex index = previous_table->find_prefix(prefix);
-    if (index == kNoPolicy) continue;
-    account = previous_accounts[index];
-    if (previous_table->get_policies()[index].policy.quota_bytes != policy.quota_bytes)
-      account.granted_bytes = account.credit_bytes = 0;
+    const auto index = static_cast<PolicyIndex>(accounts_.size() - 1);
+    const PolicyIndex previous = previous_table->find_prefix(prefix);
+    if (previous == kNoPolicy) continue;
+    // A skipped revision may have had another quota.
+    if (table_->get_revision() == previous_table->get_revision() + 1 &&
+        table_->find_same_keys(index, *previous_table)) {
+      account = previous_accounts[previous];
+      if (previous_table->get_policies()[previous].policy.quota_bytes != policy.quota_bytes) release_credit(index);
+    } else {
+      // They only serve describe_policies until the next reply.
+      account.used_bytes = previous_accounts[previous].used_bytes;
+      account.evictable_bytes = previous_accounts[previous].evictable_bytes;
+    }
   }
   context_.policy_changes = {};
   due_policies_ = 0;
@@ -21,40 +29,53 @@ void QuotaAccounts::replace_table() {
   is_confirmed_ = false;
 }
 
-bool QuotaAccounts::is_coordinator_silent() const {
-  return context_.now - context_.get_retry_timeout(1) - get_min_report_interval(context_) >= silence_start_;
+uint64_t QuotaAccounts::get_confirmed_bytes(const Account& account, Time time) const {
+  // An earlier coordinator confirms nothing. After one interval, it has the deletes that exceed half of a credit.
+  if (!context_.is_feature_enabled(7)) {
+    const bool is_recent = account.reply_request_time >= time + get_min_report_interval(context_);
+    return is_recent ? account.used_bytes - account.evictable_bytes : 0;
+  }
+  return account.confirmation && account.confirmation->start_time >= time ? account.confirmation->byte_count : 0;
 }
 
-QuotaDecision QuotaAccounts::decide_write(PolicyIndex policy, uint64_t growth_bytes, bool is_evictable,
-                                          Time arrival_time) {
+QuotaDecision QuotaAccounts::decide_write(PolicyIndex policy, const QuotaClaim& claim) {
   Account& account = accounts_[policy];
-  const uint64_t quota_bytes = table_->get_policies()[policy].policy.quota_bytes;
-  const uint64_t room_bytes = quota_bytes - std::min(quota_bytes, account.used_bytes - account.evictable_bytes);
-  const bool has_credit = account.demanded_bytes == 0 && growth_bytes <= account.credit_bytes;
-  // A node that has just started would take a full quota for an empty one.
-  if (!has_credit && has_usage_ && is_coordinator_silent()) {
-    if (account.unconfirmed_bytes + growth_bytes > room_bytes) return QuotaDecision::kRefuse;
-  } else if (!has_credit) {
-    // By then, the owners have reported the deletes that were acknowledged before this write.
-    const bool is_room_known = account.reply_request_time >= arrival_time + get_min_report_interval(context_);
-    if (growth_bytes > room_bytes && is_room_known) return QuotaDecision::kRefuse;
-    mark_due(policy);
-    // A write that cannot fit must neither cause evictions nor delay others.
-    if (growth_bytes > room_bytes) return QuotaDecision::kWait;
-    if (account.demanded_bytes == 0) account.demand_time = arrival_time;
-    account.demanded_bytes += growth_bytes;
-    return QuotaDecision::kWait;
+  // A waiting write collects the credit, unless the coordinator adds none.
+  const bool is_credit_free = account.demanded_bytes == 0 || account.unanswered_report_count > 1;
+  if (is_credit_free && claim.missing_bytes <= account.credit_bytes) {
+    account.credit_bytes -= claim.missing_bytes;
+    account.unreported_bytes += claim.missing_bytes;
+    if (account.credit_bytes <= account.granted_bytes / 2) mark_due(policy);
+    return QuotaDecision::kAdmit;
   }
-  account.credit_bytes -= std::min(account.credit_bytes, growth_bytes);
-  account.unreported_bytes += growth_bytes;
-  if (!is_evictable) account.unconfirmed_bytes += growth_bytes;
-  if (account.credit_bytes <= account.granted_bytes / 2) mark_due(policy);
-  return QuotaDecision::kAdmit;
+  const auto fits_beside = [&](uint64_t unevictable_bytes) {
+    return unevictable_bytes - std::min(unevictable_bytes, claim.replaced_bytes) + claim.footprint <=
+           table_->get_policies()[policy].policy.quota_bytes;
+  };
+  if (!fits_beside(get_confirmed_bytes(account, claim.change_time))) return QuotaDecision::kRefuse;
+  mark_due(policy);
+  // A write that cannot fit must neither cause evictions nor delay others.
+  if (!fits_beside(account.used_bytes - account.evictable_bytes)) {
+    account.first_unconfirmed_time = std::min(account.first_unconfirmed_time, claim.change_time);
+    return QuotaDecision::kConfirm;
+  }
+  if (account.demanded_bytes == 0) account.demand_time = claim.arrival_time;
+  account.demanded_bytes += claim.missing_bytes;
+  account.required_room_bytes =
+      std::max(account.required_room_bytes, claim.footprint - std::min(claim.footprint, claim.replaced_bytes));
+  return QuotaDecision::kWait;
 }
 
 void QuotaAccounts::clear_demands() {
   has_changed_ = false;
-  for (Account& account : accounts_) account.demanded_bytes = 0;
+  for (Account& account : accounts_) {
+    account.demanded_bytes = account.required_room_bytes = 0;
+    account.first_unconfirmed_time = kDistantFuture;
+  }
+}
+
+void QuotaAccounts::discard_confirmations() {
+  for (Account& account : accounts_) account.confirmation.reset();
 }
 
 QuotaAccounts::PolicySet QuotaAccounts::find_due_policies() {
@@ -70,30 +91,47 @@ QuotaAccounts::PolicySet QuotaAccounts::find_due_policies() {
 
 void QuotaAccounts::record_report(UsageReport& report) {
   report_time_ = context_.now;
-  silence_start_ = std::min(silence_start_, context_.now);
   due_policies_ = 0;
   for (PolicyReport& policy : report.policies) {
     Account& account = accounts_[policy.policy];
     policy.demanded_bytes = std::min(account.demanded_bytes, kMaxReportedBytes);
     if (account.demanded_bytes != 0) policy.demand_age = context_.now - account.demand_time;
+    policy.required_room_bytes.value = account.required_room_bytes;
+    policy.credit_bytes.value = std::min(account.credit_bytes, kMaxReportedBytes);
+    policy.max_shard_bytes.value = account.max_shard_bytes;
+    std::optional<Confirmation>& confirmation = account.confirmation;
+    if (account.first_unconfirmed_time == kDistantFuture) {
+      confirmation.reset();
+    } else {
+      if (!confirmation || confirmation->min_sequence == 0 || confirmation->start_time < account.first_unconfirmed_time)
+        confirmation = {context_.now};
+      policy.min_sequence.value = confirmation->min_sequence != 0 ? confirmation->min_sequence : UINT64_MAX;
+    }
     account.reserved_bytes = policy.reserved_bytes;
     account.unreported_bytes = 0;
+    ++account.unanswered_report_count;
     context_.policy_changes.byte_counts[policy.policy] = 0;
   }
 }
 
 void QuotaAccounts::record_reply(const UsageReply& reply) {
-  silence_start_ = kDistantFuture;
-  has_changed_ = is_confirmed_ = has_usage_ = true;
-  for (const auto& [policy, credit_bytes, used_bytes, evictable_bytes] : reply.credits) {
+  has_changed_ = true;
+  if (reply.is_complete) is_confirmed_ = has_usage_ = true;
+  for (const auto& [policy, credit_bytes, used_bytes, evictable_bytes, max_shard_bytes, confirmed_bytes] :
+       reply.credits) {
     if (policy >= accounts_.size()) continue;
     Account& account = accounts_[policy];
     account.used_bytes = used_bytes;
     account.evictable_bytes = std::min(evictable_bytes, used_bytes);
     account.reply_request_time = report_time_;
+    account.unanswered_report_count = 0;
     account.granted_bytes = credit_bytes;
     account.credit_bytes = credit_bytes - std::min(credit_bytes, account.unreported_bytes);
-    account.unconfirmed_bytes = 0;
+    account.max_shard_bytes = std::min(max_shard_bytes.value, std::optional(kMaxReportedBytes));
+    if (account.confirmation) {
+      if (account.confirmation->min_sequence == 0) account.confirmation->min_sequence = reply.sequence.value;
+      account.confirmation->byte_count = confirmed_bytes.value;
+    }
     // Until the coordinator learns how these writes end, it can neither refuse others for them nor evict them.
     const bool has_quota = table_->get_policies()[policy].policy.quota_bytes != 0;
     if (has_quota && account.reserved_bytes > credit_bytes / 2) mark_due(policy);

@@ -13,7 +13,17 @@ inline Duration get_max_report_interval(const Context& context) {
   return std::max<Duration>(kResponseTimeout, 12 * get_min_report_interval(context));
 }
 
-enum class QuotaDecision : uint8_t { kAdmit, kWait, kRefuse };
+// kConfirm waits because the write does not fit by the last totals, which may lack a delete.
+enum class QuotaDecision : uint8_t { kAdmit, kWait, kConfirm, kRefuse };
+
+// What one write needs of its quota.
+struct QuotaClaim {
+  uint64_t missing_bytes = 0;   // The growth for which it has no credit yet.
+  uint64_t footprint = 0;       // Of the new blob.
+  uint64_t replaced_bytes = 0;  // The most that an unevictable blob of its key can count in the totals.
+  Time arrival_time;
+  Time change_time;  // Of its arrival, or of the last decrease of replaced_bytes.
+};
 
 // What this node knows about the use of each policy, and the credit from which it admits the writes to its shards.
 // The UsageReporter exchanges these with the coordinator. See docs/policies.md.
@@ -29,8 +39,8 @@ class QuotaAccounts {
     if (table_ != context_.map.get_policies()) replace_table();
   }
 
-  // policy has a quota. After kWait, ask again whenever has_changed, in the order of arrival.
-  QuotaDecision decide_write(PolicyIndex policy, uint64_t growth_bytes, bool is_evictable, Time arrival_time);
+  // policy has a quota. After kWait or kConfirm, ask again whenever has_changed, in the order of arrival.
+  QuotaDecision decide_write(PolicyIndex policy, const QuotaClaim& claim);
   bool has_changed() const { return has_changed_; }
   // Forgets the waiting writes, which must all be decided again.
   void clear_demands();
@@ -40,9 +50,12 @@ class QuotaAccounts {
   void mark_due(PolicyIndex policy) { due_policies_ |= PolicySet{1} << policy; }
   // Adds the demands to report, whose other fields are set.
   void record_report(UsageReport& report);
-  // reply is complete, and answers the last report.
+  // reply answers the last report.
   void record_reply(const UsageReply& reply);
-  // The decisions of waiting writes also depend on the time.
+  void release_credit(PolicyIndex policy) { accounts_[policy].granted_bytes = accounts_[policy].credit_bytes = 0; }
+  // For a change of the coordinator, whose sequences they use.
+  void discard_confirmations();
+  // The waiting writes also have deadlines.
   void run_timers() { has_changed_ = true; }
 
   // True once all owners have counted the current policies.
@@ -52,28 +65,39 @@ class QuotaAccounts {
   std::vector<PolicyInfo> describe_policies() const;
 
  private:
+  // Finds how much of a quota is still used after start_time.
+  struct Confirmation {
+    Time start_time;                       // Of the first report that has asked for it.
+    CoordinatorSequence min_sequence = 0;  // Of the reply to that report, or 0 before it.
+    uint64_t byte_count = 0;
+  };
+
   struct Account {
     uint64_t used_bytes = 0;  // In the cluster, by the last reply.
     uint64_t evictable_bytes = 0;
+    std::optional<uint64_t> max_shard_bytes;
     Time reply_request_time = kDistantPast;  // When the report for that reply was sent.
     uint64_t granted_bytes = 0;
-    uint64_t credit_bytes = 0;       // What remains of granted_bytes.
-    uint64_t unreported_bytes = 0;   // Admitted since the last report.
-    uint64_t unconfirmed_bytes = 0;  // Admitted since the last reply, and not evictable.
-    uint64_t reserved_bytes = 0;     // In the last report.
+    uint64_t credit_bytes = 0;      // What remains of granted_bytes.
+    uint64_t unreported_bytes = 0;  // Admitted since the last report.
+    uint64_t reserved_bytes = 0;    // In the last report.
+    uint32_t unanswered_report_count = 0;
     uint64_t demanded_bytes = 0;
+    uint64_t required_room_bytes = 0;
     Time demand_time;
+    Time first_unconfirmed_time = kDistantFuture;  // The first change_time of the writes that got kConfirm.
+    std::optional<Confirmation> confirmation;
   };
 
   void replace_table();
-  bool is_coordinator_silent() const;
+  // Returns a lower bound of the unevictable bytes that the policy has had after time.
+  uint64_t get_confirmed_bytes(const Account& account, Time time) const;
 
   Context& context_;
   std::shared_ptr<const PolicyTable> table_ = context_.map.get_policies();
   std::vector<Account> accounts_{table_->get_policies().size()};
   PolicySet due_policies_ = 0;
   Time report_time_;
-  Time silence_start_ = kDistantFuture;  // Of the first report after the last complete reply.
   bool has_changed_ = false;
   bool is_confirmed_ = true;
   bool has_usage_ = false;

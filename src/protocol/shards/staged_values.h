@@ -64,8 +64,11 @@ class StagedValues {
   uint64_t count_used_bytes() const;
   // Returns the memory that would be free if used_bytes were lower by freed_bytes.
   uint64_t get_free_bytes(uint64_t used_bytes, uint64_t freed_bytes) const;
-  // Returns the memory that would be free without any reservation or evictable blob.
-  uint64_t get_reservable_bytes(uint64_t used_bytes) const;
+  // Returns the part of evictable_bytes whose eviction would help request. Its reserved_bytes already omit the blob
+  // that it replaces.
+  uint64_t subtract_replaced_blob(uint64_t evictable_bytes, const StageRequest& request) const;
+  // Returns the memory that would be free for request without any reservation or evictable blob.
+  uint64_t get_reservable_bytes(const StageRequest& request, uint64_t used_bytes) const;
   uint64_t get_missing_bytes(const StageRequest& request) const;
   bool exceeds_repair_limit(uint64_t missing_bytes) const;
   // Returns what must end before request can have its memory. kNone if it has room now, or if no wait would help.

@@ -39,7 +39,14 @@ class WriteAdmission {
   struct ReceivedAttempt {
     WriteRequest request;
     Time arrival_time;
-    Time deadline;  // Later, its acknowledgement would probably miss the origin's deadline.
+    Time deadline;              // Later, its acknowledgement would probably miss the origin's deadline.
+    uint64_t credit_bytes = 0;  // The growth that its quota has admitted.
+    QuotaClaim claim{.arrival_time = arrival_time, .change_time = arrival_time};
+    QuotaDecision quota_decision = QuotaDecision::kAdmit;  // The last one.
+
+    bool awaits_quota() const {
+      return quota_decision == QuotaDecision::kWait || quota_decision == QuotaDecision::kConfirm;
+    }
   };
 
   struct TreeEdge {
@@ -69,7 +76,8 @@ class WriteAdmission {
   void refuse_request(const WriteRequest& request, Status status, NodeId limiting_node = kNoNode,
                       bool is_limited_by_disks = false);
   bool is_evictable(const WriteRequest& request) const;
-  QuotaDecision check_quota(const ShardOwner& owner, const ReceivedAttempt& attempt);
+  // Decides on the growth of attempt beyond its credit_bytes.
+  QuotaDecision check_quota(const ShardOwner& owner, ReceivedAttempt& attempt);
   void start_attempt(ShardOwner& owner, ReceivedAttempt attempt);
   // Counts attempt as waiting. Refuses it and returns false if too many bytes wait.
   bool record_wait(const ReceivedAttempt& attempt);
@@ -96,6 +104,8 @@ class WriteAdmission {
   bool update_readiness(Stage& stage);
   // Asks the members for more memory, and returns true, if the key has shrunk since they reserved some for the write.
   bool raise_reservation(ValueId id, Stage& stage);
+  // Orders a stage that is ready, unless its key has shrunk and its quota or the members lack room for the difference.
+  void complete_stage(ValueId id, Stage& stage);
   void check_stage(ValueId id, Stage& stage);
   void finish_stage(ValueId id, Status status, NodeId limiting_node = kNoNode);
 
@@ -110,6 +120,7 @@ class WriteAdmission {
   std::deque<ShardId> queued_shards_;  // In the order of their turns.
   QuotaAccounts quotas_{context_};
   std::deque<ReceivedAttempt> quota_waits_;
+  bool has_staged_quota_waits_ = false;
   absl::flat_hash_set<std::pair<NodeId, uint64_t>> queued_requests_;
   uint64_t queued_bytes_ = 0;
 };
