@@ -7,6 +7,7 @@
 #include "simulator/durability_checks.h"
 #include "simulator/fault_injector.h"
 #include "simulator/isolation_monitor.h"
+#include "simulator/joiner_monitor.h"
 #include "simulator/lapse_monitor.h"
 #include "simulator/node_fault_phase.h"
 #include "simulator/object_format.h"
@@ -40,6 +41,7 @@ class Simulation {
     start_domain_monitor(cluster_);
     start_quota_monitor(cluster_);
     start_redundancy_monitor(cluster_);
+    start_joiner_monitor(cluster_);
     if (!config.has_startup_faults) recovery_.wait_for_full_replication();
     context_.rates = config.rates;
     upgrade_.start_upgrade();

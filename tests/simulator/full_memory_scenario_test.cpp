@@ -367,6 +367,111 @@ TEST_F(ReplicaBudgetScenario, RemovedMemberRejoinsAShardThatItStillHolds) {
   write_key(writer_, {.key = cluster_->context.get_shard_keys(kShard).front(), .value_size = std::nullopt});
 }
 
+class JoinerMemoryScenario : public ReplicaBudgetScenario {
+ protected:
+  static constexpr ShardId kOtherShard{1};
+
+  // Makes writer_, which has other_blob_count blobs of kOtherShard, a member of kShard that copies nothing.
+  void start_with_joiner(size_t other_blob_count) {
+    config_.node.cluster.shard_count = 2;
+    start_cluster();
+    const protocol::ShardRecord other_record = cluster_->get_assignment(kOtherShard).update.record;
+    cluster_->store_record(kOtherShard, other_record.make_successor({writer_, reader_, spares_.front()}));
+    wait_for_full_replication();
+    put_blobs(kShard, kMaxBlobCount);
+    put_blobs(kOtherShard, other_blob_count);
+    hold_messages<protocol::BackfillRequest>(writer_, kAnyNode);
+    change_members({owner_, first_backup_, writer_});
+    run_for(1s);
+  }
+  ClientWrite make_renewal(size_t index) const {
+    const KeyIndex key = cluster_->context.get_shard_keys(kShard)[index];
+    return {.key = key,
+            .value_size = kValueSize,
+            .condition = WriteCondition::kIfVersion,
+            .expected_version = cluster_->checker.get_highest_version(key),
+            .time_to_live = 1h,
+            .keeps_value = true};
+  }
+  // Returns the number of successful renewals.
+  size_t renew_all_blobs_concurrently() {
+    // The owner orders all of them before it learns of their effect on the joiner.
+    MessageHold& appends = hold_messages<protocol::Append>(owner_, writer_);
+    std::vector<Future<WriteOutcome>> writes;
+    writes.reserve(kMaxBlobCount);
+    for (size_t index = 0; index < kMaxBlobCount; ++index) writes.push_back(start_write(reader_, make_renewal(index)));
+    appends.release_messages();
+    size_t success_count = 0;
+    for (const Future<WriteOutcome>& write : writes) {
+      const Status status = write.wait_for_outcome().status;
+      EXPECT_TRUE(status == Status::kOk || status == Status::kOutOfMemory) << get_status_name(status);
+      success_count += status == Status::kOk ? 1 : 0;
+    }
+    run_for(1s);
+    return success_count;
+  }
+};
+
+TEST_F(JoinerMemoryScenario, RenewalsStayWithinTheMemoryOfAJoiner) {
+  start_with_joiner(5);
+  EXPECT_EQ(renew_all_blobs_concurrently(), 3U);
+  EXPECT_EQ(get_used_bytes(writer_), kMaxBlobCount * kBlobBytes);
+  // The joiner has this value already.
+  write_key(reader_, make_renewal(0));
+}
+
+TEST_F(JoinerMemoryScenario, UncommittedRenewalsShareTheWriteAllowance) {
+  // The allowance of a node with two replicas is a 16th of this, which is between two and three blobs.
+  config_.node.replica_bytes = 40 * kBlobBytes;
+  start_with_joiner(0);
+  hold_messages<protocol::AppendReply>(first_backup_, owner_);
+  hold_messages<protocol::StageRequest>(owner_, writer_);
+  for (size_t index = 0; index < kMaxBlobCount; ++index) start_write(reader_, make_renewal(index));
+  EXPECT_EQ(get_used_bytes(writer_), 2 * kBlobBytes);
+}
+
+TEST_F(JoinerMemoryScenario, UncommittedRenewalCountsOnlyOnTheJoiner) {
+  start_with_joiner(0);
+  hold_messages<protocol::AppendReply>(first_backup_, owner_);
+  start_write(reader_, make_renewal(0));
+  EXPECT_EQ(get_used_bytes(writer_), kBlobBytes);
+  EXPECT_EQ(get_used_bytes(first_backup_), kMaxBlobCount * kBlobBytes);
+}
+
+TEST_F(JoinerMemoryScenario, TombstonesCountUntilTheirKeysReturn) {
+  start_with_joiner(0);
+  const KeyIndex key = cluster_->context.get_shard_keys(kShard).front();
+  write_key(reader_, {.key = key, .value_size = std::nullopt});
+  run_for(1s);
+  EXPECT_GT(get_used_bytes(writer_), 0U);
+  write_key(reader_, make_put(key));
+  run_for(1s);
+  EXPECT_EQ(get_used_bytes(writer_), kBlobBytes);
+}
+
+TEST_F(JoinerMemoryScenario, RenewalOfAFullyReplicatedBlobNeedsNoConsent) {
+  start_cluster();
+  put_blobs(kShard, kMaxBlobCount);
+  hold_messages<protocol::StageRequest>(owner_, kAnyNode);
+  write_key(writer_, make_renewal(0));
+}
+
+TEST_F(ReplicaBudgetScenario, ShortLivedKeysEndTheDelayOfASubstitute) {
+  start_cluster();
+  put_blobs(kShard, 2);
+  cluster_->drain_daemon(get_daemon(second_backup_), protocol::DrainPurpose::kRestart);
+  run_for(2s);
+  ASSERT_FALSE(get_record().has_member(second_backup_));
+  ASSERT_FALSE(get_record().is_fully_replicated());
+  for (KeyIndex key = 2; key < kKeyCount; ++key) {
+    write_key(owner_, make_put(key));
+    write_key(owner_, {.key = key, .value_size = std::nullopt});
+  }
+  run_for(1s);
+  EXPECT_TRUE(get_record().is_fully_replicated());
+  for (const NodeId member : get_record().get_nodes()) EXPECT_EQ(get_used_bytes(member), 2 * kBlobBytes);
+}
+
 TEST_P(FullMemoryScenario, AllBlobsStayReadable) {
   std::map<ShardId, size_t> blob_counts;
   for (const KeyIndex key : stored_keys_) {

@@ -124,9 +124,14 @@ TEST_P(KeptReplicaScenario, ManyDeletedBlobsAreFreedInSteps) {
   constexpr KeyIndex kDeletedKeyCount = 1100;
   for (KeyIndex key = kKeyCount; key < kKeyCount + kDeletedKeyCount; ++key)
     config_.keys.push_back(fmt::format("{:04}", key));
+  // For the tombstones of the substitute, which must stay incomplete. The returned node still gets kReplicaBytes.
+  config_.node.replica_bytes += uint64_t{kDeletedKeyCount} * 100;
   start_cluster();
   for (KeyIndex key = kKeyCount; key < kKeyCount + kDeletedKeyCount; ++key) write_value(key, 400);
   remove_backup();
+  hold_matching_messages([this](const RoutedMessage& routed) {
+    return std::holds_alternative<protocol::BackfillRequest>(routed.message) && !is_from_returned_node(routed);
+  });
   for (KeyIndex key = kKeyCount; key < kKeyCount + kDeletedKeyCount; ++key) write_value(key, std::nullopt);
   write_half(/*is_upper=*/false, kValueSize);
   check_return_within_budget();

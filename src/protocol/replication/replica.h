@@ -65,6 +65,10 @@ class Replica {
   // Excludes the uncommitted entries.
   uint64_t get_blob_bytes() const { return blob_bytes_; }
   uint64_t get_log_bytes() const { return byte_count_ - blob_bytes_; }
+  // Returns the footprints of the values that uncommitted changes of a time to live share with their blobs.
+  uint64_t get_kept_value_bytes() const { return kept_value_bytes_; }
+  // Part of Context::replica_bytes or retired_bytes, but not of get_byte_count, which is the size of a copy.
+  uint64_t get_tombstone_bytes() const { return tombstone_bytes_; }
   size_t get_blob_count() const { return blobs_.size(); }
   // Returns how many bytes of committed blobs and of earlier entries the uncommitted entries replace or delete.
   uint64_t get_replaced_bytes() const;
@@ -110,6 +114,7 @@ class Replica {
   // The approximate size of the uncommitted entries in a message.
   uint64_t get_log_message_bytes() const { return log_message_bytes_; }
   // The time to live of entry counts from this call, because the commit can come after any delay.
+  // An incomplete replica that lacks the value_version of entry stores it as a put.
   void append_entry(LogEntry entry);
   // Gives an entry whose Append has omitted the payload that of its value_version. Returns false if this replica lacks
   // it.
@@ -195,6 +200,7 @@ class Replica {
   void merge_results(const std::vector<OriginResults>& all_results);
   LogEntry pop_entry();
   void adjust_byte_count(uint64_t added, uint64_t removed);
+  void adjust_tombstone_bytes(uint64_t added, uint64_t removed);
   Duration get_downtime() const;
   uint64_t get_max_applied_index() const { return std::max(commit_.index, max_source_index_); }
 
@@ -212,6 +218,8 @@ class Replica {
   uint64_t byte_count_ = 0;
   uint64_t blob_bytes_ = 0;
   uint64_t evictable_bytes_ = 0;
+  uint64_t kept_value_bytes_ = 0;
+  uint64_t tombstone_bytes_ = 0;
   ReplicaUsage usage_{context_};
   uint64_t log_message_bytes_ = 0;
   bool uses_budget_ = true;

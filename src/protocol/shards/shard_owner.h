@@ -47,6 +47,8 @@ class ShardOwner {
   // Returns kOk if the shard takes writes, apart from memory and has_log_space.
   Status get_write_status() const;
   bool has_log_space() const;
+  // Returns a payload with the size and is_evictable of the blob that request would store if it were ordered now.
+  Payload get_new_payload(const WriteRequest& request) const;
   // Returns by how much request would increase the size that each replica has once its log has committed.
   uint64_t get_growth_bytes(const WriteRequest& request) const;
   // Returns the least such growth of a member, whose log can end at any uncommitted entry.

@@ -4,6 +4,8 @@ namespace coblob::protocol {
 namespace {
 
 constexpr Duration kShortageWarningInterval = 60s;
+// Tombstones of up to this fraction of the replica budget do not end the delay of any backfill.
+constexpr uint64_t kTombstoneBudgetDivisor = 64;
 
 }  // namespace
 
@@ -56,6 +58,7 @@ MemoryFit SpareMemory::find_fit(const SpareRequest& request) {
 void SpareMemory::record_shard_sizes(const std::vector<OwnershipRequest>& requests) {
   for (const OwnershipRequest& request : requests) {
     if (!request.shard_bytes || request.epoch != context_.map.get_record(request.shard).epoch) continue;
+    check_tombstones(request.shard, *request.shard_bytes);
     const auto found = reservations_.find(request.shard);
     if (found == reservations_.end()) continue;
     Reservation& reservation = found->second;
@@ -72,6 +75,19 @@ void SpareMemory::record_shard_sizes(const std::vector<OwnershipRequest>& reques
         shard != nullptr && shard->get_replica() != nullptr && shard->get_replica()->get_blob_bytes() > 0;
     if (has_grown && (!has_blobs || is_substitute) && !uses_at_most(request.shard, get_repair_limit() - shard_bytes))
       reservation.is_awaiting_memory = true;
+  }
+}
+
+void SpareMemory::check_tombstones(ShardId id, uint64_t shard_bytes) {
+  const LocalShard* shard = table_.find_shard(id);
+  const Replica* replica = shard != nullptr ? shard->get_replica() : nullptr;
+  if (replica == nullptr) return;
+  const uint64_t missing_bytes = shard_bytes - std::min(shard_bytes, replica->get_blob_bytes());
+  const uint64_t min_bytes = context_.config.replica_bytes / kTombstoneBudgetDivisor / context_.active_replica_count;
+  if (replica->get_tombstone_bytes() > std::max(missing_bytes, min_bytes)) {
+    excess_tombstone_shards_.insert(id);
+  } else {
+    excess_tombstone_shards_.erase(id);
   }
 }
 
@@ -213,6 +229,10 @@ void SpareMemory::retry_reservation(ShardId id, Reservation& reservation, uint64
 
 void SpareMemory::run_timers() {
   shard_scan_.reset();
+  std::erase_if(excess_tombstone_shards_, [this](ShardId id) {
+    const LocalShard* shard = table_.find_shard(id);
+    return shard == nullptr || shard->get_replica() == nullptr || shard->get_replica()->get_tombstone_bytes() == 0;
+  });
   update_reservations();
   const bool is_report_due = context_.now >= next_report_time_;
   if (is_report_due) next_report_time_ = context_.now + kMaxRetryTimeout;

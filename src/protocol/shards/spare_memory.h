@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/shards/shard_table.h"
 
 namespace coblob::protocol {
@@ -19,6 +21,8 @@ class SpareMemory {
   // True if this node has no memory for its backfill yet, because it has joined for SparePurpose::kLeaseGrantor, or the
   // shard has grown since its consent.
   bool is_awaiting_memory(ShardId id) const;
+  // True if the backfill would free more bytes of tombstones than it copies. It then waits for no delay and no memory.
+  bool has_excess_tombstones(ShardId id) const { return excess_tombstone_shards_.contains(id); }
   // Returns the size of a shard of which this node has data, even if its active replica is incomplete or missing.
   uint64_t estimate_shard_bytes(ShardId id) const;
   uint64_t get_retired_bytes(ShardId id) const;
@@ -51,6 +55,7 @@ class SpareMemory {
   uint64_t count_awaited_second_copy_bytes() const;
   uint64_t estimate_second_copy_bytes(uint64_t shard_bytes);
   ShardScan scan_shards(const NodeSet& responsive_nodes) const;
+  void check_tombstones(ShardId id, uint64_t shard_bytes);
   void update_retired_excess(ShardId id);
   void set_reserved_bytes(ShardId id, Reservation& reservation, uint64_t byte_count);
   // Returns false if the reservation has ended.
@@ -65,7 +70,8 @@ class SpareMemory {
   Time next_report_time_ = kDistantPast;
   Time next_warning_time_ = kDistantPast;
   std::map<ShardId, Reservation> reservations_;
-  uint64_t reserved_bytes_ = 0;  // Part of Context::replica_bytes.
+  std::set<ShardId> excess_tombstone_shards_;  // As of the last heartbeat of each owner.
+  uint64_t reserved_bytes_ = 0;                // Part of Context::replica_bytes.
   // By how much the retired replicas of a shard exceed its active replica and reservation, which reuse their values.
   std::map<ShardId, uint64_t> retired_excesses_;
   uint64_t retired_excess_bytes_ = 0;  // Their sum.

@@ -59,6 +59,9 @@ class WriteAdmission {
     ReceivedAttempt attempt;
     std::vector<NodeId> members;
     uint64_t reserved_bytes = 0;
+    uint32_t blob_size = 0;  // Of the value that the write stores, which an incomplete member may lack.
+    bool is_blob_evictable = false;
+    NodeSet complete_members;
     NodeSet awaited_members;
     NodeTimes consent_times;  // Of the last answer of each member.
     NodeSet sharers;          // Those that preload the value.

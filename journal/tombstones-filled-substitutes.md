@@ -1,0 +1,19 @@
+# Tombstones filled empty nodes during a restart
+
+**Found by** a model tester. While one node was away on SIGUSR2, workers wrote short-lived keys of 1,024 bytes. After a million keys, each daemon had
+273 MiB of private memory, and puts gave `out_of_memory` beside 1 MiB of replicas.
+
+**Cause.** An incomplete replica keeps a tombstone of each deleted key. No budget counted them, and a substitute delays its backfill for minutes.
+
+**Fix.** A tombstone counts in `memory.replicas`, as its key plus 96 bytes. A delete cannot be refused, so counting alone would only fail puts earlier. A joiner
+therefore starts its backfill, despite a delay or a lack of memory, once its tombstones exceed the bytes that it has yet to copy: the copy then frees more than it takes.
+Tombstones of up to a 64th of the budget start none. The tester's case ends with 37 MiB of private memory after 1.5 million keys, and no failure.
+
+**Rejected.** Omitting tombstones before the backfill starts. The substitute and the saved file of the restarting node are together the third copy, and
+without tombstones that copy would revive deleted blobs.
+
+**Cost.** Such a shard is complete before the restarted node returns, so that node does not rejoin it. During the copy, a node holds both the tombstones and the blobs,
+and can briefly exceed its repair limit by the size of four shards.
+
+**Tests.** `TombstonesCountUntilTheirKeysReturn` and `ShortLivedKeysEndTheDelayOfASubstitute`. Seeds with small memory check `uncounted_tombstones`.
+`ManyDeletedBlobsAreFreedInSteps` had relied on a substitute whose tombstones were free. It now has memory for them and holds that node's backfill; its limit is unchanged.
