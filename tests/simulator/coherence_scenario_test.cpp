@@ -307,5 +307,42 @@ TEST_F(CoherenceScenario, RetryAfterALostReplyIsNotAppliedAgain) {
   EXPECT_EQ(read_version(reader_), second_version);
 }
 
+TEST_F(CoherenceScenario, PagesThatWaitForARoundStayWithinTheirBudget) {
+  constexpr KeyIndex kKeyCount = 100;
+  constexpr size_t kKeySize = 1000;
+  constexpr size_t kRequestCount = 100;
+  config_.node.staging_bytes = 1 << 20;
+  for (KeyIndex key = 0; key < kKeyCount; ++key) config_.keys.push_back(fmt::format("{:0{}}", key, kKeySize));
+  start_with_cached_value();
+  for (KeyIndex key = 1; key < config_.keys.size(); ++key) write_key(writer_, {.key = key});
+  MessageHold& invalidations = hold_messages<protocol::Invalidation>(kAnyNode, reader_);
+  const Future<WriteOutcome> write = start_write(writer_);
+  invalidations.wait_for_message();
+  uint64_t key_bytes = 0;
+  hold_matching_messages([&](const RoutedMessage& routed) {
+    if (const auto* reply = std::get_if<protocol::ListReply>(&routed.message)) {
+      for (const ListedKey& listed : reply->outcome.keys) key_bytes += listed.key.size();
+    }
+    return false;
+  });
+  for (uint64_t id = 1; id <= kRequestCount; ++id) {
+    const protocol::ListRequest request{.shard = kShard, .term = get_record().term, .id = id, .limit = kMaxListLimit};
+    deliver_message(*cluster_, {.origin = writer_, .destination = owner_, .message = request});
+  }
+  run_for(kStepDuration);
+  // Its first request is dropped too.
+  const Future<ListOutcome> list(cluster_->context);
+  Client client(*cluster_, get_daemon(writer_).get_host());
+  client.list_keys({.limit = kMaxListLimit, .timeout = kDefaultTimeout}, list.get_callback());
+  run_for(kStepDuration);
+  ASSERT_EQ(key_bytes, 0U);
+  invalidations.release_messages();
+  finish_write(write);
+  run_for(kStepDuration);
+  EXPECT_GT(key_bytes, 0U);
+  EXPECT_LE(key_bytes, config_.node.staging_bytes);
+  EXPECT_EQ(list.wait_for_outcome().keys.size(), config_.keys.size());
+}
+
 }  // namespace
 }  // namespace coblob::simulator

@@ -48,6 +48,7 @@ struct CoherenceSubsystem {
 
   InvalidationRelay relay{context, router};
   RoundMonitor round_monitor{context};
+  ByteBudget reply_budget{std::max<uint64_t>(context.config.staging_bytes, 1 << 20)};
   Revalidator revalidator{context, router, cache, leases.holder};
   PreloadedValues preloaded_values{context, router, resolver};
   Sharer sharer{context, router, cache, leases.holder, resolver, revalidator, push_gate, find_backup_copy};

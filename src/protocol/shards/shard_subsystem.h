@@ -50,7 +50,8 @@ struct ShardSubsystem {
   CoherenceSubsystem& coherence;
   SubscriberIndex& subscribers;
 
-  ShardTable table{{context, router, grantor, coherence.relay, coherence.round_monitor, resolver, subscribers}};
+  ShardTable table{{context, router, grantor, coherence.relay, coherence.round_monitor, resolver, subscribers,
+                    coherence.reply_budget}};
   ReplicaLoader loader{context, table};
   Heartbeats heartbeats{context, router, table, grantor};
   SpareMemory spare_memory{context, router, table};
