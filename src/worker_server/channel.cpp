@@ -21,6 +21,16 @@ namespace {
 
 // Above this limit, too, the channel is not read, so the worker's own queue fills.
 constexpr size_t kMaxUnsentBytes = size_t{1} << 20;
+// The daemon's state for an unfinished request, apart from two copies of its key.
+constexpr uint64_t kRequestOverheadBytes = 1024;
+// A channel may have this many reads, this many writes and this much output without a reservation, so that neither
+// paused workers nor stalled requests stop it.
+constexpr size_t kMaxUnreservedRequestCount = 16;
+constexpr size_t kMaxUnreservedOutputBytes = 64 << 10;
+// Of the listings that one channel has started.
+constexpr uint64_t kMaxPageBytes = 8 << 20;
+
+uint64_t get_request_bytes(size_t key_size) { return kRequestOverheadBytes + 2 * key_size; }
 
 bool has_many_pages(int descriptor) {
   constexpr blkcnt_t kBlocksPerMebibyte = 2048;
@@ -91,7 +101,7 @@ void Channel::process_frames() {
   schedule_flush();
   bool is_valid = true;
   for (size_t count = 0; is_valid && !has_failed_ && !context_.is_shutting_down; ++count) {
-    is_throttled_ = !is_within_limits();
+    is_throttled_ = !is_within_limits() || !check_memory();
     if (is_throttled_) return;
     if (count % kMaxPrefetchGroupSize == 0) prefetch_reads();
     const std::optional<ByteSpan> frame = stream_.take_frame();
@@ -122,7 +132,12 @@ bool Channel::process_frame(ByteSpan frame) {
   if (!request || request->id <= last_request_id_) return false;
   last_request_id_ = request->id;
   ++pending_request_count_;
-  start_request(*this, std::move(*request), read_clock());
+  if (!has_request_memory_ && is_repeatable(request->body)) {
+    --remaining_refusal_count_;
+    send_memory_refusal(*this, request->id);
+  } else {
+    start_request(*this, std::move(*request), read_clock());
+  }
   return true;
 }
 
@@ -208,6 +223,86 @@ bool Channel::is_within_limits() const {
   return has_slot && stream_.get_unsent_size() < kMaxUnsentBytes && file_replies_.empty();
 }
 
+bool Channel::reserve_next_request() {
+  const size_t count = ipc::starts_with_write(stream_.get_input()) ? pending_write_count_ : waiting_reads_.size();
+  return count < kMaxUnreservedRequestCount ||
+         memory_.reserve_bytes(get_expected_bytes() + get_request_bytes(2 * kMaxKeySize) + mean_inline_value_bytes_);
+}
+
+// The input can continue with a CancelRequest, or with requests that have memory. So after kResponseTimeout without
+// progress, the channel refuses a window of requests. It then waits again, which paces their repetitions.
+bool Channel::check_memory() {
+  has_request_memory_ = !stream_.has_input() || reserve_next_request();
+  if (has_request_memory_ || remaining_refusal_count_ > 0) {
+    memory_wait_start_ = kDistantFuture;
+    return true;
+  }
+  const Time now = read_clock();
+  memory_wait_start_ = std::min(memory_wait_start_, now);
+  if (now >= memory_wait_start_ + kResponseTimeout) {
+    remaining_refusal_count_ = ipc::kMaxWaitingReadCount;
+    return true;
+  }
+  if (std::exchange(is_waiting_for_memory_, true)) return false;
+  memory_timer_.expires_after(memory_wait_start_ + kResponseTimeout - now);
+  memory_timer_.async_wait(bind_to_channel(*this, [](Channel& channel, std::error_code /*error*/) {
+    channel.is_waiting_for_memory_ = false;
+    channel.schedule_flush();
+  }));
+  return false;
+}
+
+bool Channel::reserve_inline_value(size_t size) {
+  mean_inline_value_bytes_ += size / 16;
+  return stream_.get_unsent_size() < kMaxUnreservedOutputBytes || memory_.reserve_bytes(get_used_bytes() + size);
+}
+
+void Channel::add_pending_writes(int count, size_t key_size) {
+  pending_write_count_ += count;
+  request_bytes_ += count * get_request_bytes(key_size);
+}
+
+std::stop_token Channel::add_waiting_read(uint64_t id, size_t key_size) {
+  WaitingRead& read = waiting_reads_[id];
+  read.request_bytes = get_request_bytes(key_size);
+  request_bytes_ += read.request_bytes;
+  return read.stop_source.get_token();
+}
+
+bool Channel::remove_waiting_read(uint64_t id) {
+  const auto found = waiting_reads_.find(id);
+  if (found == waiting_reads_.end()) return false;
+  request_bytes_ -= found->second.request_bytes;
+  page_bytes_ -= found->second.page_bytes;
+  mean_inline_value_bytes_ -= mean_inline_value_bytes_ / 16;
+  waiting_reads_.erase(found);
+  return true;
+}
+
+void Channel::add_waiting_listing(uint64_t id, size_t key_size, uint64_t page_bytes, StartListing start_listing) {
+  add_waiting_read(id, key_size);
+  queued_listings_[id] = {page_bytes, std::move(start_listing)};
+  start_queued_listings();
+}
+
+// A channel without a page may start one listing, so it waits only for its own worker and its own listings.
+bool Channel::reserve_next_page() {
+  if (queued_listings_.empty() || has_failed_ || stream_.get_unsent_size() >= kMaxUnsentBytes) return false;
+  const uint64_t page_bytes = queued_listings_.begin()->second.page_bytes;
+  if (page_bytes_ + page_bytes <= kMaxPageBytes && memory_.reserve_bytes(get_used_bytes() + page_bytes)) return true;
+  return page_bytes_ == 0 && stream_.get_unsent_size() < kMaxUnreservedOutputBytes;
+}
+
+void Channel::start_queued_listings() {
+  while (reserve_next_page()) {
+    const auto listing = queued_listings_.extract(queued_listings_.begin());
+    WaitingRead& read = waiting_reads_.at(listing.key());
+    read.page_bytes = listing.mapped().page_bytes;
+    page_bytes_ += read.page_bytes;
+    listing.mapped().start_listing(read.stop_source.get_token());
+  }
+}
+
 bool Channel::reserve_file_bytes(uint64_t size) {
   constexpr uint64_t kMaxUnreadFileBytes = 1 << 20;
   const bool has_unstarted_file = revocable_files_.has_unstarted_file();
@@ -227,14 +322,17 @@ bool Channel::reserve_file_bytes(uint64_t size) {
 
 void Channel::cancel_read(uint64_t id) {
   --pending_request_count_;
-  const auto entry = waiting_reads_.extract(id);
-  if (!entry) return;
-  entry.mapped().request_stop();
+  const auto found = waiting_reads_.find(id);
+  if (found == waiting_reads_.end()) return;
+  std::stop_source stop_source = found->second.stop_source;
+  remove_waiting_read(id);
+  queued_listings_.erase(id);
+  stop_source.request_stop();
   send_reply({id, Status::kTimeout});
 }
 
 void Channel::stop_waiting_reads() {
-  for (auto& [id, stop_source] : waiting_reads_) stop_source.request_stop();
+  for (auto& [id, read] : waiting_reads_) read.stop_source.request_stop();
 }
 
 void Channel::describe_local_failure(ipc::Reply& reply) const {
@@ -292,13 +390,17 @@ void Channel::flush() {
     wait_for_socket(asio::posix::descriptor_base::wait_error, is_waiting_for_hangup_, &Channel::handle_hangup);
   }
   write_queue_.reserve_next_writes();
-  if (is_throttled_ && (has_failed_ || is_within_limits())) {
-    // Requests start only in handlers, because Node::advance must follow them.
+  memory_.release_excess(has_failed_ ? 0 : get_expected_bytes());
+  if (reserve_next_page()) post_handler(&Channel::start_queued_listings);
+  if (is_throttled_ && (has_failed_ || (is_within_limits() && check_memory()))) {
     is_throttled_ = false;
-    asio::post(context_.io_context, [weak_channel = weak_from_this()] {
-      if (const auto channel = weak_channel.lock()) channel->process_frames();
-    });
+    post_handler(&Channel::process_frames);
   }
+}
+
+// Requests start only in handlers, because Node::advance must follow them.
+void Channel::post_handler(void (Channel::*handle)()) {
+  asio::post(context_.io_context, bind_to_channel(*this, [handle](Channel& channel) { (channel.*handle)(); }));
 }
 
 bool Channel::send_output() {

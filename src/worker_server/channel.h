@@ -3,9 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <asio/posix/stream_descriptor.hpp>
+#include <map>
 
 #include "ipc/frame_stream.h"
 #include "ipc/messages.h"
+#include "worker_server/channel_memory.h"
 #include "worker_server/channel_subscriptions.h"
 #include "worker_server/context.h"
 #include "worker_server/inline_write_gate.h"
@@ -46,9 +48,12 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool is_idle() const;
 
   // A stop is requested once the worker cancels the read, or no reply can reach it.
-  std::stop_token add_waiting_read(uint64_t id) { return waiting_reads_[id].get_token(); }
+  std::stop_token add_waiting_read(uint64_t id, size_t key_size = 0);
+  // The same for a listing. start_listing runs, in this call or in a later handler, once its page has room.
+  using StartListing = std::function<void(std::stop_token)>;
+  void add_waiting_listing(uint64_t id, size_t key_size, uint64_t page_bytes, StartListing start_listing);
   // Returns false if the read was cancelled, and so must not be answered again.
-  bool remove_waiting_read(uint64_t id) { return waiting_reads_.erase(id) != 0; }
+  bool remove_waiting_read(uint64_t id);
   // Completes a CancelRequest for the read with id.
   void cancel_read(uint64_t id);
 
@@ -56,6 +61,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
   StagedWriteQueue& get_write_queue() { return write_queue_; }
   // Call it with 1 when a delete starts and with -1 before its reply.
   void add_pending_deletes(int count) { pending_delete_count_ += count; }
+  // The same for each write, deletes included.
+  void add_pending_writes(int count, size_t key_size);
+  // Returns false if the output has no room for a value inside a reply.
+  bool reserve_inline_value(size_t size);
   // A file reply is the daemon's memory until the worker has read it. Returns false while earlier ones are unread.
   bool reserve_file_bytes(uint64_t size);
   RevocableFiles& get_revocable_files() { return revocable_files_; }
@@ -78,6 +87,16 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void announce_shutdown();
 
  private:
+  struct WaitingRead {
+    std::stop_source stop_source;
+    uint64_t request_bytes = 0;
+    uint64_t page_bytes = 0;  // Of a listing that has started.
+  };
+  struct QueuedListing {
+    uint64_t page_bytes = 0;
+    StartListing start_listing;
+  };
+
   void receive_input();
   void process_frames();
   void prefetch_reads();
@@ -87,6 +106,15 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void send_change_notice(uint64_t key_hash);
   void update_reply_end_offset() { reply_end_offset_ = stream_.get_total_sent_size() + stream_.get_unsent_size(); }
   bool is_within_limits() const;
+  uint64_t get_used_bytes() const { return request_bytes_ + page_bytes_ + stream_.get_unsent_size(); }
+  // Also counts the likely replies to the waiting reads.
+  uint64_t get_expected_bytes() const { return get_used_bytes() + waiting_reads_.size() * mean_inline_value_bytes_; }
+  bool reserve_next_request();
+  // Returns true if the next request can be started or refused. Otherwise, a later flush is scheduled.
+  bool check_memory();
+  bool reserve_next_page();
+  void start_queued_listings();
+  void post_handler(void (Channel::*handle)());
   bool send_output();
   void wait_for_socket(asio::posix::descriptor_base::wait_type type, bool& is_waiting, void (Channel::*handle)());
   void handle_hangup();
@@ -98,7 +126,19 @@ class Channel : public std::enable_shared_from_this<Channel> {
   asio::posix::stream_descriptor readiness_;  // Does not own the socket.
   std::shared_ptr<Worker> worker_;
   ChannelSubscriptions subscriptions_{context_, *this};
-  absl::flat_hash_map<uint64_t, std::stop_source> waiting_reads_;
+  absl::flat_hash_map<uint64_t, WaitingRead> waiting_reads_;
+  std::map<uint64_t, QueuedListing> queued_listings_;  // Their IDs are also in waiting_reads_.
+
+  ChannelMemory memory_{context_.channel_budget};
+  uint64_t request_bytes_ = 0;            // Of waiting_reads_ and the pending writes.
+  uint64_t page_bytes_ = 0;               // Of waiting_reads_.
+  uint64_t mean_inline_value_bytes_ = 0;  // Of the recent replies to reads.
+  size_t pending_write_count_ = 0;
+  asio::steady_timer memory_timer_{context_.io_context};
+  Time memory_wait_start_ = kDistantFuture;  // Since then, no request has had memory.
+  size_t remaining_refusal_count_ = 0;
+  bool has_request_memory_ = true;  // The result of the last reserve_next_request.
+  bool is_waiting_for_memory_ = false;
 
   RevocableFiles revocable_files_{context_.io_context, context_.copy_pool};
   uint64_t unread_file_bytes_ = 0;

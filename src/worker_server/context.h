@@ -26,6 +26,7 @@ struct Context {
   EventBudget event_budget{.max_queue_bytes = 1 << 20};
   ByteBudget inline_write_budget{4 * options.staging_bytes};  // Only its quarter for small values is used.
   ByteBudget write_budget{options.staging_bytes};             // For staged values.
+  ByteBudget channel_budget{4 * options.staging_bytes};       // For ChannelMemory, which uses only that quarter too.
   StalledWrites stalled_writes{service, ByteBudget(options.staging_bytes)};
   CopyPool copy_pool{io_context};
   // The only lasting owners of channels. Handlers and callbacks hold weak references.

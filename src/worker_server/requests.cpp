@@ -13,6 +13,9 @@
 namespace coblob::worker_server {
 namespace {
 
+// A page of longer keys ends before its limit.
+constexpr uint64_t kPageBytesPerKey = 192;
+
 ipc::Reply make_failure_reply(uint64_t id, const Outcome& failure) {
   return {.id = id, .status = failure.get_status(), .payload = std::string(failure.get_message())};
 }
@@ -104,6 +107,7 @@ void send_value(Channel& channel, ipc::Reply reply, const ReadOutcome& outcome, 
     reply.payload = ipc::PinnedPayload{};
     channel.send_reply(reply);
   } else if (value->size() <= ipc::kMaxInlineValueSize) {
+    if (!channel.reserve_inline_value(value->size())) return send_memory_refusal(channel, reply.id);
     reply.payload = value;
     channel.send_reply(reply);
   } else {
@@ -128,8 +132,9 @@ void start_body(Channel& channel, uint64_t id, ipc::ReadRequest& request, Time n
     }
     channel.send_output_if_idle();  // A read blocks its worker.
   };
+  std::stop_token stop_token = channel.add_waiting_read(id, request.operation.key.size());
   channel.get_context().service.start_read(std::move(request.operation), now, bind_to_channel(channel, complete),
-                                           channel.add_waiting_read(id));
+                                           std::move(stop_token));
 }
 
 void start_body(Channel& channel, uint64_t /*id*/, const ipc::CancelRequest& request, Time /*now*/) {
@@ -169,9 +174,12 @@ void submit_write(Channel& channel, const WriteReceipt& receipt, WriteOperation 
   operation.timeout = std::max(operation.timeout - (now - receipt.receive_time), Duration::zero());
   const int delete_count = operation.value ? 0 : 1;
   channel.add_pending_deletes(delete_count);
+  const auto key_size = static_cast<uint16_t>(operation.key.size());
+  channel.add_pending_writes(1, key_size);
   const bool is_dataset_update = operation.condition == WriteCondition::kDatasetUpdate;
-  auto complete = [receipt, delete_count, is_dataset_update](Channel& channel, WriteOutcome outcome) {
+  auto complete = [receipt, delete_count, key_size, is_dataset_update](Channel& channel, WriteOutcome outcome) {
     channel.add_pending_deletes(-delete_count);
+    channel.add_pending_writes(-1, key_size);
     // The write has had no effect, and has released its value for one that waits.
     if ((outcome.status == Status::kResourceExhausted || outcome.status == Status::kUnavailable) &&
         receipt.staged_request && channel.get_context().mirror.has_memory_shortage() &&
@@ -327,8 +335,19 @@ void start_body(Channel& channel, uint64_t id, ipc::ListRequest& request, Time n
     channel.send_reply(describe_limiting_node(channel, {.id = id, .status = page.status, .payload = page},
                                               outcome.limiting_node, is_limited_by_disks));
   };
-  channel.get_context().service.start_list(std::move(request.operation), now, bind_to_channel(channel, complete),
-                                           channel.add_waiting_read(id));
+  const ListOperation& operation = request.operation;
+  const size_t key_size = operation.prefix.size() + operation.start_after.size();
+  const bool has_page = !operation.is_exact && !operation.is_sync.value && !operation.lists_policies.value;
+  const uint64_t page_bytes = kPageBytesPerKey * operation.limit;
+  auto start_listing = [&channel, complete, now,
+                        operation = std::move(request.operation)](std::stop_token stop_token) mutable {
+    const Time start_time = read_clock();
+    operation.timeout = std::max(operation.timeout - (start_time - now), Duration::zero());
+    channel.get_context().service.start_list(std::move(operation), start_time, bind_to_channel(channel, complete),
+                                             std::move(stop_token));
+  };
+  if (!has_page) return start_listing(channel.add_waiting_read(id, key_size));
+  channel.add_waiting_listing(id, key_size, page_bytes, std::move(start_listing));
 }
 
 void start_body(Channel& channel, uint64_t id, ipc::PrefixDeletionRequest& request, Time now) {
@@ -360,6 +379,18 @@ void start_body(Channel& channel, uint64_t id, const ipc::ClockRequest& /*reques
 }
 
 }  // namespace
+
+bool is_repeatable(const ipc::RequestBody& body) {
+  return holds_alternative<ipc::ReadRequest>(body) || holds_alternative<ipc::WriteRequest>(body) ||
+         holds_alternative<ipc::ListRequest>(body);
+}
+
+// The client repeats a request after kTimeout, until its own timeout.
+void send_memory_refusal(Channel& channel, uint64_t id) {
+  channel.send_reply(make_failure_reply(
+      id,
+      {Status::kTimeout, "unfinished requests and unread replies used this node's memory.staging until the timeout"}));
+}
 
 void start_request(Channel& channel, ipc::Request request, Time now) {
   const Outcome validation = ipc::validate_request(request.body);

@@ -26,6 +26,9 @@ find_package(spdlog REQUIRED)
 coblob_add_test(client_dataset_step_test SHARD_COUNT 4 SOURCES dataset_step_test.cpp model_store.cpp
   LIBRARIES coblob_static coblob_cluster coblob_dataset_format coblob_worker_server spdlog::spdlog)
 
+coblob_add_test(channel_memory_test SOURCES channel_memory_test.cpp
+  LIBRARIES coblob_cluster coblob_mirror_reader coblob_worker_server)
+
 # These tests replace operator new and mmap and limit the address space, which no sanitizer permits.
 if(NOT CMAKE_CXX_FLAGS_DEBUG MATCHES "-fsanitize")
   coblob_add_test(client_failure_test SHARD_COUNT 3
