@@ -33,7 +33,8 @@ struct ShardHarness : TestNode {
   RoundMonitor monitor{context};
   ValueResolver resolver{context, router};
   SubscriberIndex subscribers{context, router};
-  const OwnerServices services{context, router, grantor, relay, monitor, resolver, subscribers};
+  ByteBudget reply_budget{context.config.staging_bytes};
+  const OwnerServices services{context, router, grantor, relay, monitor, resolver, subscribers, reply_budget};
   LocalShard shard{services, kShard};
 };
 

@@ -29,7 +29,8 @@ struct StagingHarness : TestNode {
   RoundMonitor monitor{context};
   ValueResolver resolver{context, router};
   SubscriberIndex subscribers{context, router};
-  ShardTable table{{context, router, grantor, relay, monitor, resolver, subscribers}};
+  ByteBudget reply_budget{context.config.staging_bytes};
+  ShardTable table{{context, router, grantor, relay, monitor, resolver, subscribers, reply_budget}};
   SpareMemory spare_memory{context, router, table};
   StagedValues staged_values{context, router, resolver, table, spare_memory};
   PreloadedValues preloaded_values{context, router, resolver};
