@@ -42,6 +42,7 @@ TEST(StagedValuesTest, CancellationStopsThePullAndFreesItsBudget) {
     harness.request_stage(sequence);
     ASSERT_EQ(harness.get_pull_count(), 1);
     harness.staged_values.release_value({StagingHarness::kOwner, sequence});
+    harness.staged_values.release_reservation({StagingHarness::kOwner, sequence});
     ASSERT_EQ(harness.get_pull_count(), 0);
   }
 }
