@@ -25,6 +25,9 @@ All but the chosen ones were rejected by argument.
 | Refusal | Wait for all owners | A silent owner would delay each refusal, and a lost shard prevent it. |
 | | Sum the owners that have answered | Chosen. That is a lower bound, so it is always safe. |
 
+The first version gave up its credit as soon as a recall arrived. When the grant came in the same event, the waiting write never got it, and
+two writes waited for good (`no_progress` in one of 4,000 seeds). The next report now gives it up (`RecallLeavesAWaitingWriteItsCredit`).
+
 ## Cost
 
 | Case | Before | Now |
@@ -33,7 +36,7 @@ All but the chosen ones were rejected by argument.
 | The same into a quota of 4 MiB, which is beyond the credit | 0.27 s | 0.83 s |
 | A refusal on those nodes, median of 200 | 2.9 ms | 2.9 ms |
 | 32 simulated nodes, 3,980 refusals | 1.3 s | 2.8 s |
-| 4,000 blobs through an evictable quota of 100; of 1,000 | 2.0; 0.37 s | 2.9; 0.46 s |
+| 4,000 blobs through an evictable quota of 100; of 1,000 | 2.0; 0.37 s | 2.0; 0.36 s |
 
 While a shard has no responsive member, a put into a full prefix can end as `unavailable` instead of `quota_exceeded`. If no node has earlier
 totals, as for a new policy or after a restart of all nodes, growth under a quota waits until the shard returns or its loss is accepted.

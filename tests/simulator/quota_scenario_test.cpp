@@ -149,6 +149,22 @@ TEST_F(QuotaScenario, WriteThatWaitsForASilentCoordinatorDelaysNoneWithinTheCred
   EXPECT_LT(get_time() - start_time, 250ms);
 }
 
+// The coordinator's own node gets its grant and the recall for the later write in one event.
+TEST_F(QuotaScenario, RecallLeavesAWaitingWriteItsCredit) {
+  start_with_policy({.quota_bytes = 10'000});
+  const KeyIndex first_key = find_key([this](const ShardRecord& record) { return record.get_owner() == coordinator_; });
+  const KeyIndex second_key = find_remote_key();
+  const KeyIndex silent_key = find_key([&](const ShardRecord& record) {
+    return record.get_owner() != coordinator_ && record.get_owner() != get_key_record(second_key).get_owner();
+  });
+  MessageHold& reports = hold_messages<UsageReport>(get_key_record(silent_key).get_owner(), kAnyNode);
+  const Future<WriteOutcome> first_put = start_write(writer_, {.key = first_key, .value_size = 9500});
+  const Future<WriteOutcome> second_put = start_write(writer_, {.key = second_key, .value_size = 9500});
+  reports.stop_holding();
+  EXPECT_EQ(first_put.wait_for_outcome().status, Status::kOk);
+  EXPECT_EQ(second_put.wait_for_outcome().status, Status::kQuotaExceeded);
+}
+
 TEST_F(QuotaScenario, CreditOfASilentOwnerIsNotGrantedAgain) {
   start_with_policy({.quota_bytes = 36'000});
   const KeyIndex key = find_remote_key();

@@ -26,7 +26,7 @@ void UsageReporter::handle_query(NodeId sender, const UsageQuery& query) {
   accounts_.update_table();
   if (sender != coordinator_ || query.policy >= context_.map.get_policies()->get_policies().size()) return;
   sequence_ = std::max(sequence_, query.sequence.value);
-  if (!query.keeps_credit.value) accounts_.release_credit(query.policy);
+  if (!query.keeps_credit.value) accounts_.record_recall(query.policy);
   accounts_.mark_due(query.policy);
 }
 

@@ -16,7 +16,8 @@ void QuotaAccounts::replace_table() {
     if (table_->get_revision() == previous_table->get_revision() + 1 &&
         table_->find_same_keys(index, *previous_table)) {
       account = previous_accounts[previous];
-      if (previous_table->get_policies()[previous].policy.quota_bytes != policy.quota_bytes) release_credit(index);
+      if (previous_table->get_policies()[previous].policy.quota_bytes != policy.quota_bytes)
+        account.granted_bytes = account.credit_bytes = 0;
     } else {
       // They only serve describe_policies until the next reply.
       account.used_bytes = previous_accounts[previous].used_bytes;
@@ -97,6 +98,7 @@ void QuotaAccounts::record_report(UsageReport& report) {
     policy.demanded_bytes = std::min(account.demanded_bytes, kMaxReportedBytes);
     if (account.demanded_bytes != 0) policy.demand_age = context_.now - account.demand_time;
     policy.required_room_bytes.value = account.required_room_bytes;
+    if (std::exchange(account.is_recalled, false)) account.granted_bytes = account.credit_bytes = 0;
     policy.credit_bytes.value = std::min(account.credit_bytes, kMaxReportedBytes);
     policy.max_shard_bytes.value = account.max_shard_bytes;
     std::optional<Confirmation>& confirmation = account.confirmation;

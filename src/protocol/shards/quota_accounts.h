@@ -52,7 +52,8 @@ class QuotaAccounts {
   void record_report(UsageReport& report);
   // reply answers the last report.
   void record_reply(const UsageReply& reply);
-  void release_credit(PolicyIndex policy) { accounts_[policy].granted_bytes = accounts_[policy].credit_bytes = 0; }
+  // The next report gives up the credit. Until then, the waiting writes can take what was granted for them.
+  void record_recall(PolicyIndex policy) { accounts_[policy].is_recalled = true; }
   // For a change of the coordinator, whose sequences they use.
   void discard_confirmations();
   // The waiting writes also have deadlines.
@@ -87,6 +88,7 @@ class QuotaAccounts {
     Time demand_time;
     Time first_unconfirmed_time = kDistantFuture;  // The first change_time of the writes that got kConfirm.
     std::optional<Confirmation> confirmation;
+    bool is_recalled = false;
   };
 
   void replace_table();
