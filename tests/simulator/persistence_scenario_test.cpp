@@ -485,6 +485,18 @@ TEST_F(PersistenceScenario, SecondRecoveryWithoutAWriteReportsTheSameWriteTime) 
   EXPECT_GT(get_record().salvaged_write_time, write_time);
 }
 
+TEST_F(PersistenceScenario, SalvagesKeepTheOrderOfEvictableBlobs) {
+  start_cluster();
+  for (const KeyIndex key : {2, 0, 1}) store_value({.key = key, .is_durable = true, .is_evictable = true});
+  for (int count = 0; count < 2; ++count) {
+    recover_from_power_loss();
+    EXPECT_GE(read_version(reader_, {.key = 2}), make_version(get_record().reset_epoch, 0));
+    EXPECT_LT(read_version(reader_, {.key = 2}), read_version(reader_, {.key = 0}));
+    EXPECT_LT(read_version(reader_, {.key = 0}), read_version(reader_, {.key = 1}));
+    wait_until([this] { return get_record().is_fully_replicated(); });
+  }
+}
+
 TEST_F(PersistenceScenario, RestartedMemberCopiesNoSalvagedValue) {
   config_.initial_host_count = config_.node.expected_node_count = 5;
   start_cluster();

@@ -90,7 +90,7 @@ class Replica {
   void set_log_epoch(Epoch epoch) { log_epoch_ = epoch; }
   LogPosition get_base() const { return base_; }
   LogPosition get_commit() const { return commit_; }
-  // No committed blob of a complete replica has a higher version. An accepted loss raises them without a commit.
+  // No committed blob of a complete replica in service has a higher version. A salvage raises them without a commit.
   Version get_max_version() const { return std::max(commit_.version, make_version(log_epoch_, 0)); }
   uint64_t get_last_index() const { return commit_.index + log_.size(); }
   bool is_complete() const { return base_.index == 0; }
@@ -150,8 +150,9 @@ class Replica {
   size_t erase_deleted_blobs(const BackfillRequest& request, const BackfillPage& page, size_t max_count);
   void set_base(LogPosition base);
   // Declares the replica complete, so that the blobs which it lacks are absent. A lost write may have replaced any of
-  // its blobs, so all get the first version of reset_epoch.
-  void accept_loss(Epoch reset_epoch);
+  // its blobs, so all get a version of reset_epoch: the first one, unless is_read_only promises that no write will
+  // have that epoch. Evictable blobs then keep their order.
+  void accept_loss(Epoch reset_epoch, bool is_read_only);
 
   // earlier_replicas are those of the shard that precede this one in the file. None may change while the result is
   // used.
