@@ -15,7 +15,9 @@ std::map<KeyIndex, VersionFloor> find_durable_floors(Cluster& cluster, bool has_
   for (const WriteRecord& write : writes) {
     const ShardId shard = context.get_shard(write.request.key);
     if (write.status == Status::kOk) last_start_times[shard] = write.start_time;
-    if (write.request.is_durable && (write.status == Status::kVersionMismatch || write.status == Status::kNotFound))
+    // Before cluster version 7, an owner that inherits a failed condition does not wait for the disks.
+    const bool has_failed_condition = write.status == Status::kVersionMismatch || write.status == Status::kNotFound;
+    if (write.request.is_durable && has_failed_condition && context.config.old_host_count == 0)
       sync_start_times[shard] = write.start_time;
   }
   std::map<ShardId, Version> durable_versions;
