@@ -31,7 +31,13 @@
 | Disk log and salvage, 97% of 384 MiB | 576 | 676 to 685 | 432 to 437 |
 | Saved file and later log | 320 | 357 to 363 | 236 to 240 |
 
-**Cost.** The load starts only once etcd has assigned the node's ID. A node that is short of memory copies its shards one at a time.
+**Still open.** With a single shard, that copy is a third of the node's memory. A node of 384 MiB with replicas of 80%, full of 8-byte values,
+ran in 329 MiB and was killed at 448 MiB during the salvage. By that ratio, three shards on a node or the default budgets are enough.
+
+Overwritten values of 64 and 250 MiB peaked at 870 and 785 MiB in a recovery, as in the running nodes of 1 GiB.
+
+**Cost.** Values of 4,000 bytes and of 1 MiB load at the same rate as before, within the noise of a shared disk. The logged time of a load now
+includes the indexing, so a log of 100-byte values shows 0.1 instead of 0.2 GB/s. The load starts only once etcd has assigned the node's ID. A node that is short of memory copies its shards one at a time.
 
 **Tests.** `tests/operations/test_restart_memory.py` runs in a cgroup; two of its three cases fail with 0.5.0. `LoadScenario.*` has one scenario
 for each rule, and `mutations/loading.toml` removes each.

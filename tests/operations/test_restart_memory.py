@@ -27,6 +27,7 @@ def put_blobs(cluster, blob_count, value):
         client.put_async(f"{index:0{KEY_SIZE}}", value, ttl=3600)
         if index % min(10_000, max(1, 16 * MIB // len(value))) == 0:
             client.flush()
+            client.sync_writes()  # A disk that falls behind would refuse writes.
     client.flush()
     client.sync_writes()
 

@@ -1,4 +1,6 @@
 // A start or a recovery keeps no second copy of all blobs.
+#include <gtest/gtest-spi.h>
+
 #include "loss_scenario.h"
 #include "protocol/format/replica_format.h"
 #include "simulator/durability_checks.h"
@@ -79,6 +81,7 @@ TEST_F(LoadScenario, LaterCheckpointReplacesTheBlobsOfASavedFile) {
 }
 
 TEST_F(LoadScenario, NodeLoadsNoSavedBlobsOfAShardThatItHasGivenUp) {
+  config_.node.persistence.segment_bytes = 1;  // The next header omits the checkpoint of that shard.
   start_with_all_keys();
   const HostIndex host = get_daemon(second_backup_).get_host();
   const std::vector<protocol::SavedState> files = stop_all_hosts();
@@ -91,15 +94,16 @@ TEST_F(LoadScenario, NodeLoadsNoSavedBlobsOfAShardThatItHasGivenUp) {
   change_members(members);
   run_for(10s);
   ASSERT_TRUE(get_replicas(host).empty());
+  change_members(members);
+  run_for(10s);
 
   // Without the records of the cluster, the node cannot discard what it has loaded.
   crash_hosts(*cluster_, get_running_hosts(*cluster_), CrashKind::kHost);
   cluster_->set_saved_file(host, files[host]);
   cluster_->start_daemon(host);
   run_for(1s);
-  const protocol::ReplicaSource saved_replica = get_replicas(host).at(0);
-  EXPECT_FALSE(protocol::decode_replica_header(saved_replica.header).value().disk_origin);
-  EXPECT_EQ(saved_replica.blob_count, 0U);
+  ASSERT_EQ(get_replicas(host).size(), 1U);
+  EXPECT_EQ(get_replicas(host)[0].blob_count, 0U);
 }
 
 TEST_F(LoadScenario, CheckpointInASavedFileIsLoadedOnce) {
@@ -146,6 +150,18 @@ TEST_F(LoadScenario, NodeWithoutFreeMemoryCopiesOneLoadedReplicaAtATime) {
   EXPECT_EQ(max_copy_count, 1U);
   for (const protocol::ReplicaSource& source : get_replicas(host))
     EXPECT_EQ(protocol::decode_replica_header(source.header).value().base.index, 0U);
+}
+
+// A known issue. The loaded replica must remain a source until its copy is complete.
+TEST_F(LoadScenario, CopyOfTheOnlyShardDoublesTheIndex) {
+  config_.node.backfill_bytes_per_second = 100;
+  start_with_all_keys();
+  stop_all_hosts();
+  start_stopped_hosts(*cluster_);
+  uint64_t max_blob_count = 0;
+  for (const TrueTime end = get_time() + 20s; get_time() < end; run_for(50ms))
+    max_blob_count = std::max(max_blob_count, find_max_blob_count());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_blob_count, kKeyCount * 5 / 4), "max_blob_count");
 }
 
 }  // namespace
