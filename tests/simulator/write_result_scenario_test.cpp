@@ -74,5 +74,29 @@ TEST_F(WriteResultScenario, SlowBackfillEndsWhileNewResultsArrive) {
   finish_write(pending_write);
 }
 
+TEST_F(WriteResultScenario, BackfillSkipsTheResultsThatTheirOriginHasAbandoned) {
+  config_.node.backfill_bytes_per_second = config_.node.max_backfill_page_bytes;
+  start_cluster();
+  const KeyIndex pending_key = find_key(kShard, find_key(kShard) + 1);
+  hold_matching_messages([&](const RoutedMessage& routed) {
+    const auto* request = std::get_if<protocol::WriteRequest>(&routed.message);
+    return request != nullptr && request->key == config_.keys[pending_key];
+  });
+  const auto pending_write = start_write(writer_, {.key = pending_key, .timeout = 5s});
+  for (size_t count = 0; count < 4 * kWriteCount; ++count) write_key(writer_, {.key = find_key(kShard)});
+  ASSERT_FALSE(pending_write.is_ready());
+  // The removed backup keeps these results in its retired replica, from which it copies first when it returns.
+  hold_matching_messages([&](const RoutedMessage& routed) {
+    return std::holds_alternative<protocol::BackfillRequest>(routed.message) && routed.origin == spares_[0];
+  });
+  change_members({owner_, first_backup_, spares_[0]});
+  run_for(6s);
+  change_members({owner_, first_backup_, second_backup_});
+  for (const TrueTime deadline = get_time() + 6s; !get_record().is_fully_replicated();) {
+    ASSERT_LT(get_time(), deadline);
+    write_key(writer_, {.key = find_key(kShard)});
+  }
+}
+
 }  // namespace
 }  // namespace coblob::simulator

@@ -138,6 +138,8 @@ class Replica {
   std::optional<WriteOutcome> find_result(const RequestId& request) const;
   // True if the origin has stopped waiting for request, whose result may therefore have been dropped.
   bool is_abandoned(const RequestId& request) const;
+  // Advances cursor past the results that this replica would drop at once.
+  ResultCursor skip_abandoned_results(ResultCursor cursor) const;
   void erase_results(const NodeSet& origins);
   NodeSet get_result_origins() const;
 
