@@ -109,6 +109,7 @@ std::optional<protocol::RecordLog> append_record(Cluster& cluster, const Metadat
 
 void confirm_record(Cluster& cluster, ShardId shard, const protocol::ShardRecord& record,
                     std::function<void(const protocol::ShardUpdate&)> handle_effect) {
+  cluster.forged_epochs.emplace(shard, record.epoch);
   const std::optional<protocol::RecordLog> etcd_log = read_etcd_log(cluster.metadata);
   if (etcd_log && protocol::adds_departed_member(*etcd_log, cluster.get_assignment(shard).update.record, record))
     return;
