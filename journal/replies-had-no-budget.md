@@ -20,3 +20,7 @@ Refusing at once would make each client repeat 1,024 requests every 10 ms.
 **Result.** All 3,000 listings of the first case succeed, and the daemons peak at 536 MiB, against 534 MiB with four listings at a time.
 
 **Tests.** `channel_memory_test`.
+
+**Cost.** None above the noise of a busy machine: in four alternating runs of `client_benchmark`, 1,000 batched misses took 4.6 to 6.5 ms (0.5.0: 5.5 to 6.9), 1,000
+asynchronous puts 11 to 15 ms (12 to 18), a listing of 1,000 keys 0.51 to 0.71 ms (0.54 to 0.88), and their `remove_prefix` 8.7 to 11.7 ms (9.0 to 10.9).
+32 workers that each read 2,000 private copies of 32 KiB finish in 2.1 s with a peak of 289 of 320 MiB; the daemon of 0.5.0 is killed.
