@@ -86,7 +86,7 @@ class DomainMonitor : public std::enable_shared_from_this<DomainMonitor> {
     const protocol::NodeSet previous_members(previous.members);
     if (members.size() < protocol::kReplicaCount || previous_members.contains_all(protocol::NodeSet(members))) return;
     // A forged record follows no search, but can name the nodes that a concurrent one has asked.
-    if (cluster_.forged_epochs.contains({shard, previous.epoch + 1})) return;
+    if (cluster_.forged_epochs.contains({shard, cluster_.get_assignment(shard).get_epoch()})) return;
     const auto search = searches_.find({shard, previous.epoch, members.front()});
     if (search == searches_.end() ||
         !search->second.asked_nodes.contains_all(protocol::NodeSet(members) - previous_members)) {
