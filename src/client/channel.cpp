@@ -164,7 +164,7 @@ void Channel::receive_replies() {
 
 void Channel::process_frame(ByteSpan frame, Time now) try {
   PrivateAllocator allocator;
-  std::optional<ipc::Reply> reply = decode_object<ipc::Reply>(frame, allocator, ipc::kProtocolVersion);
+  std::optional<ipc::Reply> reply = decode_object<ipc::Reply>(frame, allocator, stream_.get_encoding_version());
   reply ? process_reply(std::move(*reply), now) : fail_channel("the daemon sent a malformed reply");
 } catch (const std::bad_alloc&) {
   process_frame_without_payload(frame, now);

@@ -38,7 +38,7 @@ Result<Reply> exchange_frames(ipc::FrameStream& stream, Deadline& deadline, std:
     wait_for_reply(stream.get_socket(), deadline, lock);
     if (!stream.receive_input()) return Outcome(Status::kUnavailable, "the daemon closed the new connection");
     const std::optional<ByteSpan> frame = stream.take_frame();
-    if (auto reply = frame ? decode_object<Reply>(*frame, allocator, ipc::kProtocolVersion) : std::nullopt)
+    if (auto reply = frame ? decode_object<Reply>(*frame, allocator, stream.get_encoding_version()) : std::nullopt)
       return std::move(*reply);
     if (frame || stream.is_input_malformed()) {
       return Outcome(Status::kUnavailable, "the process that listens on the socket is not a coblob daemon");
@@ -51,22 +51,31 @@ Result<Reply> exchange_frames(ipc::FrameStream& stream, Deadline& deadline, std:
 }  // namespace
 
 Outcome Attachment::attach_worker(const std::string& socket_path, int staging_file, Deadline& deadline) {
-  ipc::FrameStream& stream =
-      async_stream.emplace(ipc::connect_unix_socket(socket_path), ipc::kMaxReplySize, get_socket_buffer_resource());
-  stream.queue_descriptor(duplicate_descriptor(region_file.get()));
-  stream.queue_descriptor(duplicate_descriptor(staging_file));
-  stream.queue_frame(ipc::AttachRequest{});
-  const Result<ipc::AttachReply> reply = exchange_frames<ipc::AttachReply>(stream, deadline, lock);
-  if (!reply) return reply.get_outcome();
-  if (reply->status != Status::kOk) return Outcome(reply->status, reply->message);
+  const auto request_attachment = [&](EncodingVersion version) {
+    ipc::FrameStream& stream =
+        async_stream.emplace(ipc::connect_unix_socket(socket_path), ipc::kMaxReplySize, get_socket_buffer_resource());
+    stream.set_encoding_version(version);
+    stream.queue_descriptor(duplicate_descriptor(region_file.get()));
+    stream.queue_descriptor(duplicate_descriptor(staging_file));
+    stream.queue_frame(ipc::AttachRequest{.protocol_version = version});
+    const Result<ipc::AttachReply> reply = exchange_frames<ipc::AttachReply>(stream, deadline, lock);
+    if (!reply) return reply.get_outcome();
+    return reply->status == Status::kOk ? Outcome() : Outcome(reply->status, reply->message);
+  };
+  Outcome outcome = request_attachment(ipc::kProtocolVersion);
+  // The daemon may be of the previous release, before its upgrade or after a rollback.
+  if (outcome.get_status() == Status::kInvalidArgument) outcome = request_attachment(ipc::kProtocolVersion - 1);
+  if (!outcome) return outcome;
 
+  ipc::FrameStream& stream = async_stream.value();
   mirror_file = stream.take_descriptor();
   FileDescriptor blocking_socket = stream.take_descriptor();
   ledger_file = stream.take_descriptor();
   vm_clock_file = stream.take_descriptor();
   if (!blocking_socket || !ledger_file)
     throw std::system_error(EMFILE, std::generic_category(), "cannot receive descriptors");
-  blocking_stream.emplace(std::move(blocking_socket), ipc::kMaxReplySize, get_socket_buffer_resource());
+  blocking_stream.emplace(std::move(blocking_socket), ipc::kMaxReplySize, get_socket_buffer_resource())
+      .set_encoding_version(stream.get_encoding_version());
   return {};
 }
 

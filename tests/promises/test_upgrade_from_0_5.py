@@ -1,4 +1,4 @@
-"""Upgrades a loaded cluster of release 0.5.0 to the current build. Its workers keep the library of 0.5.0."""
+"""Upgrades a loaded cluster of release 0.5.0 to the current build."""
 
 import contextlib
 import itertools
@@ -74,3 +74,21 @@ def test_domains_are_upgraded_rolled_back_and_finalized_without_a_failed_call(st
     client = cluster.connect(timeout=60)
     for name, value in values.items():
         assert client.get(name) == client.open_dataset(name).get_snapshot().get("key") == value
+
+
+def test_worker_with_the_current_library_runs_through_an_upgrade_and_a_rollback(start_cluster):
+    cluster = start_cluster(RELEASE_0_5_BINARY_DIRECTORY, node_count=4, settings=SETTINGS)
+    client = cluster.connect(timeout=60)
+    dataset = client.open_dataset("market")
+    for generation, directory in enumerate([None, BINARY_DIRECTORY, RELEASE_0_5_BINARY_DIRECTORY], 1):
+        if directory:
+            restart_nodes(cluster, [0], directory)
+        value = bytes([generation]) * 100_000
+        client.put("key", value)
+        client.sync_writes()
+        with dataset.begin_transaction(durable=True) as transaction:
+            transaction.put("key", value)
+            transaction.upload_values()
+        assert transaction.generation == generation
+        dataset.collect_garbage()
+        assert client.get("key") == dataset.get_snapshot().get("key") == value
