@@ -24,6 +24,7 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   history_scenario_test.cpp
   kept_replica_scenario_test.cpp
   known_issue_scenario_test.cpp
+  known_outage_issues_test.cpp
   large_value_scenario_test.cpp
   late_expiry_scenario_test.cpp
   latency_scenario_test.cpp

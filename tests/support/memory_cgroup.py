@@ -44,6 +44,11 @@ class MemoryCgroup:
     def __exit__(self, *_):
         self._stack.close()
 
+    def read_used_bytes(self):
+        """Return the anonymous and shared memory that is charged to this cgroup."""
+        counters = dict(line.split() for line in (self._directory / "memory.stat").read_text().splitlines())
+        return sum(int(counters.get(name, 0)) for name in ("rss", "anon", "shmem"))
+
     def start_daemon(self, config_path):
         """Return a DaemonProcess in this cgroup, which is killed on exit."""
 

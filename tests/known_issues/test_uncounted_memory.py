@@ -1,0 +1,93 @@
+import re
+import resource
+import sys
+from pathlib import Path
+
+import pytest
+
+import coblob
+from support.commands import BINARY_DIRECTORY, run_command
+from support.daemon_process import copy_config, write_extra_config
+from support.gateway import Gateway
+from support.known_issues import check_promise, expect_failure
+from support.memory_cgroup import MIB, MemoryCgroup
+from support.paused_workers import SMALL_VIEW_LIMIT_SETTINGS
+
+LOCKING_WORKER_SCRIPT = """
+import ctypes, sys, coblob
+MCL_FUTURE = 2
+if ctypes.CDLL(None).mlockall(MCL_FUTURE) != 0: sys.exit()
+client = coblob.connect(sys.argv[1], prefault=False)
+print(open("/proc/self/status").read())
+"""
+
+
+def parse_mebibytes(process_status):
+    return {name: int(value) / 1024 for name, value in re.findall(r"(\w+):\s+(\d+) kB", process_status)}
+
+
+@pytest.fixture
+def raised_descriptor_limit():
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+    yield
+    resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+@expect_failure("the daemon allocates 32 KiB of each worker's region and does not count them")
+def test_daemon_counts_the_memory_of_idle_workers(start_cluster, raised_descriptor_limit):
+    worker_count = 1000
+    cluster = start_cluster(node_count=3)
+    with MemoryCgroup(128 * MIB) as cgroup:
+        daemon = cgroup.start_daemon(write_extra_config(cluster, "extra"))
+        daemon.wait_until_serving()
+
+        def get_uncounted_bytes():
+            return cgroup.read_used_bytes() - daemon.get_status()["memory"]["total"]["used_bytes"]
+
+        start_bytes = get_uncounted_bytes()
+        clients = []
+        try:
+            for _ in range(worker_count):
+                clients.append(coblob.connect(daemon.socket, prefault=False, timeout=60))
+            bytes_per_worker = (get_uncounted_bytes() - start_bytes) // worker_count
+        finally:
+            for client in clients:
+                client.close()
+    check_promise(bytes_per_worker < 16 << 10, f"each worker adds {bytes_per_worker} uncounted bytes")
+
+
+@expect_failure("under MCL_FUTURE, mmap populates the whole sparse file")
+def test_worker_with_mlockall_maps_only_what_it_reads(start_cluster):
+    cluster = start_cluster(node_count=3, memory="256MiB")
+    process_status = run_command(sys.executable, "-c", LOCKING_WORKER_SCRIPT, cluster.get_socket(0), text=True).stdout
+    if not process_status:
+        pytest.skip("requires mlockall")
+    resident_mebibytes = parse_mebibytes(process_status)["RssShmem"]
+    check_promise(resident_mebibytes <= 160, f"the worker has mapped {resident_mebibytes:.0f} MiB of an empty node")
+
+
+@expect_failure("a read of several keys copies all values that exceed the limit on views")
+def test_exists_of_many_keys_copies_no_values(start_cluster, tmp_path):
+    keys = [f"weights/{index}" for index in range(24)]
+    cluster = start_cluster(node_count=3, memory="256MiB", settings=SMALL_VIEW_LIMIT_SETTINGS)
+    client = cluster.connect(timeout=60)
+    for key in keys:
+        client.put(key, bytes(4 * MIB))
+    with (
+        Gateway(cluster.get_socket(0), tmp_path / "gateway.log", "--timeout=60s") as gateway,
+        gateway.connect(timeout=90) as connection,
+    ):
+        assert connection.run_request("EXISTS", *keys) == len(keys)
+        sizes = parse_mebibytes(Path(f"/proc/{gateway.process.pid}/status").read_text())
+    peak_mebibytes = sizes["VmHWM"] - sizes["RssShmem"] - sizes["RssFile"]
+    check_promise(peak_mebibytes < 48, f"the gateway took {peak_mebibytes:.0f} MiB of private memory")
+
+
+@expect_failure("the budgets are compared with memory.total, of which the index and the hot zone take at least 8%")
+def test_check_reports_budgets_that_exceed_the_arena(shared_cluster):
+    sizes = {"total": 256, "replicas": 170, "cache": 84, "staging": 1, "pins": 1}
+    config_path = copy_config(shared_cluster, 0, {f"memory.{name}": f"{size}MiB" for name, size in sizes.items()})
+    result = run_command(BINARY_DIRECTORY / "coblobd", "--config", config_path, "--check", check=False, text=True)
+    assert result.returncode == 0 or "memory." in result.stderr, result.stderr
+    check_promise("memory." in result.stderr, f"--check accepts the budgets {sizes} in MiB")
