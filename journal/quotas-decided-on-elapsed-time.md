@@ -7,21 +7,21 @@ Model testers found six symptoms on real clusters, and a model's review of the d
 | `quota_exceeded` in an empty prefix, 10 of 10 | A refusal assumed that all deletes were reported after one interval. | It counts only shards whose owners repeat a sequence number that the coordinator issued after the write arrived. | `PutAfterDeletesGetsTheirRoom` |
 | 28 times an evictable quota during one pause; 2.3 times during a change of another policy | After 250 ms without a grant, each owner admitted the whole room. | An owner spends only credit. A change keeps the counts of the policies whose keys are the same. | `OwnersSpendOnlyTheirCredit`, `ChangeOfAnotherPolicyKeepsTheCredit` |
 | Puts passed after `delete_policy` had filled a quota | Credit ended only with a new quota. | It also ends with new keys, or a skipped revision. | `ChangeThatAddsBlobsToAQuotaEndsItsCredit` |
-| 1.89 times the quota with three paused nodes | After 3 s, an unheard shard counted as empty. | It counts as the fullest shard that the previous coordinator knew, and only if no member answers. | `NewCoordinatorDoesNotTakeAnUnheardShardForEmpty` |
+| 1.89 times the quota with three paused nodes | After 3 s, an unheard shard counted as empty. | No credit is added until all shards are reported. Owners keep what they have. | `NewCoordinatorDoesNotTakeAnUnheardShardForEmpty` |
 | 32 MiB in a quota of 20 | An overwrite was checked only before its transfer, during which its key was deleted. | It is checked again before it is ordered. | `StagedOverwriteOfADeletedKeyNeedsRoom` |
 | Room granted twice | The coordinator forgot the credit of a silent owner, and assumed that each reply arrives. | Reports name the remaining credit. It stays taken until each shard of that owner is reported again. | `CreditOfASilentOwnerIsNotGrantedAgain` |
 
 ## Options
 
-All but the chosen ones were rejected by argument.
+Those without a measurement were rejected by argument.
 
 | Question | Option | Result |
 |---|---|---|
 | Silent coordinator | Admit the room, or a fixed part of it | The excess grows with the number of owners. |
 | | Spend only credit | Chosen. Credit is half the free room divided by the nodes, so a prefix with ample room does not wait. |
-| Unheard shard | Grant nothing | One lost shard would stop every prefix with a quota. |
+| Unheard shard | Grant nothing | Chosen. A lost shard stops the growth beyond the owners' credit, if the coordinator changes meanwhile. |
 | | Count the previous total | It counts all other shards twice, and stops a prefix that is half full. |
-| | Count the fullest shard | Chosen. It misses what the shard grew since the last reports. Only a replicated ledger would know that. |
+| | Count the fullest shard | Built first, for shards without a responsive member. `quota_overshoot` failed in 2 of 3,000 seeds with policies: an owner that the coordinator did not hear went on spending its credit. Only a replicated ledger would know that. |
 | Refusal | Wait for all owners | A silent owner would delay each refusal, and a lost shard prevent it. |
 | | Sum the owners that have answered | Chosen. That is a lower bound, so it is always safe. |
 
@@ -38,8 +38,8 @@ two writes waited for good (`no_progress` in one of 4,000 seeds). The next repor
 | 32 simulated nodes, 3,980 refusals | 1.3 s | 2.8 s |
 | 4,000 blobs through an evictable quota of 100; of 1,000 | 2.0; 0.37 s | 2.0; 0.36 s |
 
-While a shard has no responsive member, a put into a full prefix can end as `unavailable` instead of `quota_exceeded`. If no node has earlier
-totals, as for a new policy or after a restart of all nodes, growth under a quota waits until the shard returns or its loss is accepted.
+While a shard has no responsive member, a put into a full prefix can end as `unavailable` instead of `quota_exceeded`. A new coordinator or
+a new quota then adds no credit until the shard returns or its loss is accepted. Before, that wait ended after 3 s.
 
 ## Checks
 

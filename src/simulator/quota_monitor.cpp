@@ -42,11 +42,9 @@ class QuotaMonitor : public std::enable_shared_from_this<QuotaMonitor> {
   void adopt_table(const std::shared_ptr<const protocol::PolicyTable>& table) {
     if (table->get_revision() <= table_->get_revision()) return;
     std::vector<ObservedPolicy> policies;
-    for (const auto& [prefix, policy] : table->get_policies()) {
-      const auto previous = table->find_same_keys(static_cast<protocol::PolicyIndex>(policies.size()), *table_);
-      const bool is_unchanged = previous && table->get_revision() == table_->get_revision() + 1 &&
-                                table_->get_policies()[*previous].policy.quota_bytes == policy.quota_bytes;
-      policies.push_back(is_unchanged ? policies_[*previous] : ObservedPolicy{table->get_revision()});
+    while (policies.size() < table->get_policies().size()) {
+      const auto previous = table->find_same_quota(static_cast<protocol::PolicyIndex>(policies.size()), *table_);
+      policies.push_back(previous ? policies_[*previous] : ObservedPolicy{table->get_revision()});
     }
     policies_ = std::move(policies);
     table_ = table;

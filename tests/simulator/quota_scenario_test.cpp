@@ -188,8 +188,8 @@ TEST_F(QuotaScenario, NewCoordinatorDoesNotTakeAnUnheardShardForEmpty) {
   EXPECT_NE(put_blob(pause_shard_with_coordinator(key), 5000), Status::kOk);
 }
 
-TEST_F(QuotaScenario, NewCoordinatorGrantsAmpleRoomWithoutAnUnheardShard) {
-  start_with_policy({.quota_bytes = 50'000});
+TEST_F(QuotaScenario, OwnersKeepTheirCreditWhileANewCoordinatorLacksAShard) {
+  start_with_policy({.quota_bytes = 500'000});
   const KeyIndex key = find_key([this](const ShardRecord& record) { return record.has_member(coordinator_); });
   ASSERT_EQ(put_blob(key, 2000), Status::kOk);
   run_for(1s);

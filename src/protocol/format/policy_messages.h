@@ -40,13 +40,12 @@ struct PolicyReport {
   Since<7, uint64_t> credit_bytes;  // What the sender may still admit until it gets the reply.
   // The most that one of the waiting writes needs beside the unevictable blobs.
   Since<7, uint64_t> required_room_bytes;
-  Since<7, std::optional<uint64_t>> max_shard_bytes;  // Of the last PolicyCredit, from any coordinator.
   // If set, asks for PolicyCredit::confirmed_bytes since this sequence, or since the reply if that is lower.
   Since<7, std::optional<CoordinatorSequence>> min_sequence;
 
   bool is_valid() const {
     return reserved_bytes <= kMaxReportedBytes && demanded_bytes <= kMaxReportedBytes && is_valid_age(demand_age) &&
-           credit_bytes.value <= kMaxReportedBytes && max_shard_bytes.value <= kMaxReportedBytes;
+           credit_bytes.value <= kMaxReportedBytes;
   }
 };
 
@@ -75,7 +74,7 @@ struct PolicyCredit {
   uint64_t credit_bytes = 0;  // The growth that the receiver may admit, counted from its report.
   uint64_t used_bytes = 0;    // In the whole cluster.
   uint64_t evictable_bytes = 0;
-  Since<7, std::optional<uint64_t>> max_shard_bytes;  // The highest use of one shard, if all are known.
+  Since<7, bool> lacks_shards;  // The totals omit some shards, so the receiver only keeps its credit.
   // The unevictable bytes of the shards whose owners have reported since PolicyReport::min_sequence.
   Since<7, uint64_t> confirmed_bytes;
 };

@@ -51,6 +51,15 @@ std::optional<PolicyIndex> PolicyTable::find_same_keys(PolicyIndex policy, const
   return index;
 }
 
+std::optional<PolicyIndex> PolicyTable::find_same_quota(PolicyIndex policy, const PolicyTable& previous) const {
+  const std::optional<PolicyIndex> index = find_same_keys(policy, previous);
+  // A skipped revision may have had another quota.
+  if (!index || revision_ != previous.revision_ + 1 ||
+      previous.policies_[*index].policy.quota_bytes != policies_[policy].policy.quota_bytes)
+    return std::nullopt;
+  return index;
+}
+
 std::optional<PolicyTable> PolicyTable::make_successor(const std::string& prefix,
                                                        const std::optional<Policy>& policy) const {
   std::vector<PrefixPolicy> policies = policies_;

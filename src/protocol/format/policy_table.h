@@ -35,6 +35,8 @@ class PolicyTable {
   PolicyIndex find_prefix(std::string_view prefix) const;
   // Returns the policy of other that has the same keys as policy has here, or nullopt. Both can be kNoPolicy.
   std::optional<PolicyIndex> find_same_keys(PolicyIndex policy, const PolicyTable& other) const;
+  // The same for a policy whose quota is also the same, if previous is the revision before this one.
+  std::optional<PolicyIndex> find_same_quota(PolicyIndex policy, const PolicyTable& previous) const;
   // Returns the next revision, in which prefix has policy or none. Returns nullopt if that is invalid.
   std::optional<PolicyTable> make_successor(const std::string& prefix, const std::optional<Policy>& policy) const;
 

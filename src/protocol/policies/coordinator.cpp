@@ -12,12 +12,19 @@ constexpr int kMaxMissedReportCount = 3;
 
 void PolicyCoordinator::start_ledgers() {
   const uint32_t shard_count = context_.config.cluster.shard_count;
-  table_ = context_.map.get_policies();
-  policies_.clear();
-  for (const auto& [prefix, policy] : table_->get_policies()) policies_.push_back({{policy.quota_bytes, shard_count}});
+  const std::shared_ptr<const PolicyTable> previous_table = std::exchange(table_, context_.map.get_policies());
+  std::vector<PolicyState> previous_policies = std::exchange(policies_, {});
+  has_granted_credit_ = false;
+  for (const auto& [prefix, policy] : table_->get_policies()) {
+    const auto index = static_cast<PolicyIndex>(policies_.size());
+    const std::optional<PolicyIndex> previous =
+        previous_table ? table_->find_same_quota(index, *previous_table) : std::nullopt;
+    policies_.push_back(previous ? std::move(previous_policies[*previous])
+                                 : PolicyState{{policy.quota_bytes, shard_count}});
+    if (!policies_.back().ledger.lacks_shards()) has_granted_credit_ = true;
+  }
   is_shard_reported_.assign(shard_count, false);
   unreported_shard_count_ = shard_count;
-  has_granted_credit_ = false;
 }
 
 bool PolicyCoordinator::is_available(ShardId shard) const {
@@ -58,6 +65,7 @@ void PolicyCoordinator::handle_report(NodeId sender, const UsageReport& report) 
   const auto reporter = reporters_.find(sender);
   if (report.id <= (reporter != reporters_.end() ? reporter->second.report_id : 0)) return;
   if (report.has_changed_coordinator.value && has_granted_credit_) {
+    table_.reset();
     start_ledgers();
     if (!policies_.empty()) query_reporters(0);
   }
@@ -78,13 +86,13 @@ void PolicyCoordinator::handle_report(NodeId sender, const UsageReport& report) 
 }
 
 PolicyCredit PolicyCoordinator::grant_credit(NodeId sender, const PolicyReport& report, CoordinatorSequence sequence) {
-  has_granted_credit_ = true;
   QuotaLedger& ledger = policies_[report.policy].ledger;
+  if (!ledger.lacks_shards()) has_granted_credit_ = true;
   PolicyCredit credit{report.policy,
                       ledger.grant_credit(sender, context_.map.get_node_count()),
                       ledger.get_used_bytes(),
                       ledger.get_evictable_bytes(),
-                      {ledger.find_max_shard_bytes()}};
+                      {ledger.lacks_shards()}};
   if (!report.min_sequence.value) return credit;
   credit.confirmed_bytes.value = ledger.count_confirmed_bytes(std::min(*report.min_sequence.value, sequence));
   if (credit.confirmed_bytes.value < credit.used_bytes - credit.evictable_bytes) query_reporters(report.policy);

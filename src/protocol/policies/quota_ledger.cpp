@@ -18,7 +18,6 @@ void QuotaLedger::record_report(NodeId node, const UsageReport& report, const Po
     ++recorded_count;
   }
   if (nodes_[node].shard_count != recorded_count) hold_omitted_shards(node, report.id);
-  inherited_max_shard_bytes_ = std::max(inherited_max_shard_bytes_, policy.max_shard_bytes.value);
   record_node(node, policy, now);
 }
 
@@ -33,11 +32,6 @@ void QuotaLedger::record_shard(NodeId node, const UsageReport& report, const Rep
   if (const auto hold = holds_.find(row.hold_id); hold != holds_.end() && --hold->second.shard_count == 0) {
     held_bytes_ -= hold->second.byte_count;
     holds_.erase(hold);
-  }
-  if (max_shard_bytes_ && usage.used_bytes >= *max_shard_bytes_) {
-    max_shard_bytes_ = usage.used_bytes;
-  } else if (max_shard_bytes_ == row.used_bytes) {
-    max_shard_bytes_.reset();
   }
   used_bytes_ += usage.used_bytes - row.used_bytes;
   evictable_bytes_ += usage.evictable.byte_count - row.evictable.byte_count;
@@ -96,20 +90,13 @@ uint64_t QuotaLedger::count_confirmed_bytes(CoordinatorSequence min_sequence) co
   return byte_count;
 }
 
-std::optional<uint64_t> QuotaLedger::find_max_shard_bytes() {
-  if (unheard_shard_count_ != 0) return inherited_max_shard_bytes_;
-  if (!max_shard_bytes_) max_shard_bytes_ = std::ranges::max(shards_, {}, &ShardRow::used_bytes).used_bytes;
-  return max_shard_bytes_;
-}
-
 uint64_t QuotaLedger::compute_free_bytes() const {
-  if (unheard_shard_count_ != 0 && !inherited_max_shard_bytes_) return 0;
-  const uint64_t unheard_bytes = unheard_shard_count_ * inherited_max_shard_bytes_.value_or(0);
-  return quota_bytes_ - std::min(quota_bytes_, used_bytes_ + reserved_bytes_ + held_bytes_ + unheard_bytes);
+  return quota_bytes_ - std::min(quota_bytes_, used_bytes_ + reserved_bytes_ + held_bytes_);
 }
 
 uint64_t QuotaLedger::grant_credit(NodeId node, size_t owner_count) {
   if (quota_bytes_ == 0) return 0;
+  if (lacks_shards()) return nodes_[node].credit_bytes;
   const auto own = demands_.find(node);
   const Demand demand = own != demands_.end() ? own->second : Demand{0, kDistantFuture};
   NodeRow& row = nodes_[node];

@@ -25,7 +25,7 @@ class QuotaLedger {
   // True if each shard has been reported, or has no owner that could report it.
   bool is_complete(absl::FunctionRef<bool(ShardId)> is_available) const;
   // Returns the credit of node, which has just reported. Older demands are served first. Beyond its demand, a node
-  // gets its part of half the free room. Requires is_complete.
+  // gets its part of half the free room. While lacks_shards, it only keeps the credit that it has.
   uint64_t grant_credit(NodeId node, size_t owner_count);
   // Returns the nodes whose credit is needed for a demand or is no longer covered, each once for a grant.
   NodeSet take_recalled_nodes();
@@ -33,8 +33,7 @@ class QuotaLedger {
 
   // Returns the unevictable bytes of the shards whose owners have reported after they got min_sequence.
   uint64_t count_confirmed_bytes(CoordinatorSequence min_sequence) const;
-  // Returns nullopt if neither this ledger nor an earlier coordinator has known all shards.
-  std::optional<uint64_t> find_max_shard_bytes();
+  bool lacks_shards() const { return unheard_shard_count_ != 0; }
   uint64_t get_used_bytes() const { return used_bytes_; }
   uint64_t get_evictable_bytes() const { return evictable_bytes_; }
 
@@ -81,8 +80,6 @@ class QuotaLedger {
   uint64_t quota_bytes_;  // 0 means unlimited.
   std::vector<ShardRow> shards_;
   size_t unheard_shard_count_;
-  std::optional<uint64_t> max_shard_bytes_;            // Caches that of shards_.
-  std::optional<uint64_t> inherited_max_shard_bytes_;  // Each unheard shard counts as this.
   std::map<uint64_t, Hold> holds_;
   uint64_t last_hold_id_ = 0;
   uint64_t held_bytes_ = 0;

@@ -12,12 +12,8 @@ void QuotaAccounts::replace_table() {
     const auto index = static_cast<PolicyIndex>(accounts_.size() - 1);
     const PolicyIndex previous = previous_table->find_prefix(prefix);
     if (previous == kNoPolicy) continue;
-    // A skipped revision may have had another quota.
-    if (table_->get_revision() == previous_table->get_revision() + 1 &&
-        table_->find_same_keys(index, *previous_table)) {
+    if (table_->find_same_quota(index, *previous_table)) {
       account = previous_accounts[previous];
-      if (previous_table->get_policies()[previous].policy.quota_bytes != policy.quota_bytes)
-        account.granted_bytes = account.credit_bytes = 0;
     } else {
       // They only serve describe_policies until the next reply.
       account.used_bytes = previous_accounts[previous].used_bytes;
@@ -100,7 +96,6 @@ void QuotaAccounts::record_report(UsageReport& report) {
     policy.required_room_bytes.value = account.required_room_bytes;
     if (std::exchange(account.is_recalled, false)) account.granted_bytes = account.credit_bytes = 0;
     policy.credit_bytes.value = std::min(account.credit_bytes, kMaxReportedBytes);
-    policy.max_shard_bytes.value = account.max_shard_bytes;
     std::optional<Confirmation>& confirmation = account.confirmation;
     if (account.first_unconfirmed_time == kDistantFuture) {
       confirmation.reset();
@@ -119,17 +114,15 @@ void QuotaAccounts::record_report(UsageReport& report) {
 void QuotaAccounts::record_reply(const UsageReply& reply) {
   has_changed_ = true;
   if (reply.is_complete) is_confirmed_ = has_usage_ = true;
-  for (const auto& [policy, credit_bytes, used_bytes, evictable_bytes, max_shard_bytes, confirmed_bytes] :
-       reply.credits) {
+  for (const auto& [policy, credit_bytes, used_bytes, evictable_bytes, lacks_shards, confirmed_bytes] : reply.credits) {
     if (policy >= accounts_.size()) continue;
     Account& account = accounts_[policy];
     account.used_bytes = used_bytes;
     account.evictable_bytes = std::min(evictable_bytes, used_bytes);
     account.reply_request_time = report_time_;
-    account.unanswered_report_count = 0;
+    if (!lacks_shards.value) account.unanswered_report_count = 0;
     account.granted_bytes = credit_bytes;
     account.credit_bytes = credit_bytes - std::min(credit_bytes, account.unreported_bytes);
-    account.max_shard_bytes = std::min(max_shard_bytes.value, std::optional(kMaxReportedBytes));
     if (account.confirmation) {
       if (account.confirmation->min_sequence == 0) account.confirmation->min_sequence = reply.sequence.value;
       account.confirmation->byte_count = confirmed_bytes.value;

@@ -76,7 +76,6 @@ class QuotaAccounts {
   struct Account {
     uint64_t used_bytes = 0;  // In the cluster, by the last reply.
     uint64_t evictable_bytes = 0;
-    std::optional<uint64_t> max_shard_bytes;
     Time reply_request_time = kDistantPast;  // When the report for that reply was sent.
     uint64_t granted_bytes = 0;
     uint64_t credit_bytes = 0;      // What remains of granted_bytes.
