@@ -23,8 +23,10 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   handover_scenario_test.cpp
   history_scenario_test.cpp
   kept_replica_scenario_test.cpp
+  known_child_issues_test.cpp
   known_issue_scenario_test.cpp
   known_outage_issues_test.cpp
+  known_stall_issues_test.cpp
   large_value_scenario_test.cpp
   late_expiry_scenario_test.cpp
   latency_scenario_test.cpp
