@@ -15,7 +15,8 @@ class QuotaMonitor : public std::enable_shared_from_this<QuotaMonitor> {
     std::vector<Daemon*> daemons = cluster_.get_running_daemons();
     std::erase_if(daemons, [](Daemon* daemon) { return !daemon->get_node().get_context().has_joined; });
     for (Daemon* daemon : daemons) adopt_table(daemon->get_node().get_context().map.get_policies());
-    for (protocol::PolicyIndex policy = 0; policy < policies_.size(); ++policy) {
+    const auto policy_count = static_cast<protocol::PolicyIndex>(policies_.size());
+    for (protocol::PolicyIndex policy = 0; policy < policy_count; ++policy) {
       if (table_->get_policies()[policy].policy.quota_bytes != 0) check_policy(policy, daemons);
     }
     context_.scheduler.schedule_action(kQuotaSampleInterval,

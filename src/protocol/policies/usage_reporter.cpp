@@ -98,7 +98,7 @@ void UsageReporter::send_report(QuotaAccounts::PolicySet policies) {
   for (PolicyIndex policy = 0; policy < policy_count; ++policy) {
     const auto is_counted = [policy](const ReplicaUsage* usage) { return usage->is_counted(policy); };
     if ((!is_full && (policies >> policy & 1) == 0) || !std::ranges::all_of(usages, is_counted)) continue;
-    std::vector<ShardUsage>& shards = report.policies.emplace_back(policy).shards;
+    std::vector<ShardUsage>& shards = report.policies.emplace_back(PolicyReport{policy}).shards;
     for (uint32_t index = 0; index < usages.size(); ++index) {
       if (const uint64_t used_bytes = usages[index]->get_used_bytes(policy); used_bytes != 0)
         shards.push_back({index, used_bytes, usages[index]->describe_evictable_blobs(policy)});
