@@ -39,5 +39,5 @@ Overwritten values of 64 and 250 MiB peaked at 870 and 785 MiB in a recovery, as
 **Cost.** Values of 4,000 bytes and of 1 MiB load at the same rate as before, within the noise of a shared disk. The logged time of a load now
 includes the indexing, so a log of 100-byte values shows 0.1 instead of 0.2 GB/s. The load starts only once etcd has assigned the node's ID. A node that is short of memory copies its shards one at a time.
 
-**Tests.** `tests/operations/test_restart_memory.py` runs in a cgroup; two of its three cases fail with 0.5.0. `LoadScenario.*` has one scenario
+**Tests.** `tests/operations/test_restart_memory.py` runs in a cgroup; two of its three cases fail with 0.5.0. `ReplicaLoadScenario.*` has one scenario
 for each rule, and `mutations/loading.toml` removes each.

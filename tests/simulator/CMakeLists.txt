@@ -33,7 +33,6 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   lease_scenario_test.cpp
   lifecycle_scenario_test.cpp
   load_scenario_test.cpp
-  load_scenario_test.cpp
   loss_scenario_test.cpp
   move_scenario_test.cpp
   node_lease_scenario_test.cpp
@@ -46,6 +45,7 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   record_scenario_test.cpp
   recovery_scenario_test.cpp
   replaced_node_scenario_test.cpp
+  replica_load_scenario_test.cpp
   restart_delay_scenario_test.cpp
   restart_scenario_test.cpp
   revalidation_scenario_test.cpp

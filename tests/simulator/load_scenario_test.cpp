@@ -1,167 +1,153 @@
-// A start or a recovery keeps no second copy of all blobs.
+// More writes, expiries, shards or pauses than the cluster can handle at once, in simulated time.
 #include <gtest/gtest-spi.h>
 
-#include "loss_scenario.h"
-#include "protocol/format/replica_format.h"
-#include "simulator/durability_checks.h"
-#include "simulator/host_control.h"
-#include "simulator/recovery_checks.h"
+#include "scenario.h"
+#include "simulator/load_simulation.h"
 
 namespace coblob::simulator {
 namespace {
 
-class LoadScenario : public LossScenario {
+using namespace protocol;
+
+class LoadScenario : public Scenario {
  protected:
-  static constexpr KeyIndex kKeyCount = 60;
-
-  LoadScenario() {
-    config_.node.persistence = {.is_enabled = true};
-    config_.node.max_backfill_page_bytes = 1;
-    config_.node.rebalance_delay = 1h;
-    config_.keys.clear();
-    for (KeyIndex key = 0; key < kKeyCount; ++key) config_.keys.push_back(fmt::format("{:04}", key));
-  }
-
-  void write_all_keys() {
-    for (KeyIndex key = 0; key < kKeyCount; ++key) write_key(writer_, {.key = key, .is_durable = true});
-    run_for(1s);
-  }
-
-  void start_with_all_keys() {
+  void start_with_keys(KeyIndex key_count, uint32_t shard_count) {
+    for (KeyIndex key = 1; key < key_count; ++key) config_.keys.push_back('k' + std::to_string(key));
+    config_.node.cluster.shard_count = shard_count;
     start_cluster();
-    cluster_->context.rates.max_file_delay = 50ms;
-    write_all_keys();
+    client_.emplace(*cluster_, get_daemon(writer_).get_host());
   }
 
-  std::vector<protocol::SavedState> stop_all_hosts() {
-    stop_hosts(*cluster_, get_running_hosts(*cluster_));
-    std::vector<protocol::SavedState> files(config_.initial_host_count);
-    for (HostIndex host = 0; host < files.size(); ++host) files[host] = cluster_->get_saved_file(host);
-    return files;
-  }
-
-  void cut_power(const std::vector<protocol::SavedState>& files = {}) {
-    crash_hosts(*cluster_, get_running_hosts(*cluster_), CrashKind::kHost);
-    for (HostIndex host = 0; host < files.size(); ++host) cluster_->set_saved_file(host, files[host]);
-    start_stopped_hosts(*cluster_);
-    run_for(15s);
-  }
-
-  void accept_loss() {
-    RecoveryChecks(*cluster_).accept_data_loss(find_durable_floors(*cluster_, /*has_all_disks=*/true),
-                                               cluster_->find_running_daemon(0),
-                                               [this] { return !get_record().is_lost; });
-  }
-
-  std::vector<protocol::ReplicaSource> get_replicas(HostIndex host) {
-    return cluster_->find_running_daemon(host)->get_node().make_replica_sources();
-  }
-
-  // Returns the highest number of blobs in all replicas of one node.
-  uint64_t find_max_blob_count() {
-    uint64_t max_count = 0;
-    for (const HostIndex host : get_running_hosts(*cluster_)) {
-      uint64_t count = 0;
-      for (const protocol::ReplicaSource& source : get_replicas(host)) count += source.blob_count;
-      max_count = std::max(max_count, count);
+  // Starts request for each of the keys in turn, write_count times in all and one per interval.
+  void offer_writes(ClientWrite request, size_t write_count, Duration interval) {
+    for (size_t index = 0; index < write_count; ++index) {
+      request.key = index % config_.keys.size();
+      client_->write_key(request, [this](const WriteOutcome& outcome) { ++outcome_counts_[outcome.status]; });
+      run_for(interval);
     }
-    return max_count;
   }
+
+  uint64_t sum_counter(uint64_t NodeCounters::*counter) {
+    uint64_t sum = 0;
+    for (Daemon* daemon : cluster_->get_running_daemons()) sum += daemon->get_status().counters.*counter;
+    return sum;
+  }
+
+  std::optional<Client> client_;
+  std::map<Status, size_t> outcome_counts_;
 };
 
-TEST_F(LoadScenario, LaterCheckpointReplacesTheBlobsOfASavedFile) {
-  start_with_all_keys();
-  const std::vector<protocol::SavedState> files = stop_all_hosts();
-  start_stopped_hosts(*cluster_);
-  run_for(10s);
-  write_all_keys();
-  cut_power(files);
-  EXPECT_EQ(find_max_blob_count(), kKeyCount);
-  accept_loss();
+TEST_F(LoadScenario, ExcessWritesAreRefusedAndTheOthersFinish) {
+  constexpr uint32_t kValueSize = 10'000;
+  constexpr uint64_t kBytesPerSecond = 2'000'000;
+  start_with_keys(500, 18);
+  for (HostIndex host = 0; host < config_.max_host_count; ++host)
+    cluster_->network.limit_bandwidth(host, {kBytesPerSecond, 200ms, 1h});
+  const ClientWrite request{.value_size = kValueSize, .timeout = 2s};
+  offer_writes(request, 5000, 1ms);
+  const size_t initial_count = outcome_counts_[Status::kOk];
+  offer_writes(request, 5000, 1ms);
+  EXPECT_GT(outcome_counts_[Status::kOk] - initial_count, 0.7 * 5 * kBytesPerSecond / kValueSize);
+  // The stricter bound is a known issue.
+  const size_t write_count = outcome_counts_[Status::kOk] - initial_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(write_count, 0.8 * 5 * kBytesPerSecond / kValueSize), "write_count");
+  // The link's utilization: a write to one of the writer's own shards passes it twice, once for each backup.
+  const uint64_t local_write_count = get_daemon(writer_).get_status().counters.writes_committed;
+  EXPECT_GT(outcome_counts_[Status::kOk] + local_write_count, 0.8 * 10 * kBytesPerSecond / kValueSize);
+  run_for(3s);
+  EXPECT_GT(outcome_counts_[Status::kResourceExhausted], 0);
+  EXPECT_LT(outcome_counts_[Status::kOutcomeUnknown], outcome_counts_[Status::kOk] / 100);
+  EXPECT_EQ(sum_counter(&NodeCounters::takeovers), 0);
 }
 
-TEST_F(LoadScenario, NodeLoadsNoSavedBlobsOfAShardThatItHasGivenUp) {
-  config_.node.persistence.segment_bytes = 1;  // The next header omits the checkpoint of that shard.
-  start_with_all_keys();
-  const HostIndex host = get_daemon(second_backup_).get_host();
-  const std::vector<protocol::SavedState> files = stop_all_hosts();
-  start_stopped_hosts(*cluster_);
-  run_for(10s);
-  ASSERT_TRUE(cluster_->context.run_until([this] { return get_record().is_fully_replicated(); }, 10s));
-  std::vector<NodeId> members = get_record().get_nodes();
-  std::ranges::replace(members, cluster_->find_running_daemon(host)->get_id(),
-                       cluster_->find_running_daemon(get_daemon(spares_[0]).get_host())->get_id());
-  change_members(members);
-  run_for(10s);
-  ASSERT_TRUE(get_replicas(host).empty());
-  change_members(members);
-  run_for(10s);
-
-  // Without the records of the cluster, the node cannot discard what it has loaded.
-  crash_hosts(*cluster_, get_running_hosts(*cluster_), CrashKind::kHost);
-  cluster_->set_saved_file(host, files[host]);
-  cluster_->start_daemon(host);
+// Each shard has few waiting writes, as in a large cluster.
+TEST_F(LoadScenario, SmallWritesPassTheBigWritesOfOtherShards) {
+  start_with_keys(4000, 1500);
+  cluster_->network.limit_bandwidth(get_daemon(writer_).get_host(), {8'000'000, 200ms, 1h});
+  offer_writes({.value_size = 60'000}, 2000, 1ms);
+  size_t small_write_count = 0;
+  for (KeyIndex key = 2000; key < 2100; ++key) {
+    client_->write_key(
+        {key, 1000}, [&](const WriteOutcome& outcome) { small_write_count += outcome.status == Status::kOk ? 1 : 0; });
+  }
   run_for(1s);
-  ASSERT_EQ(get_replicas(host).size(), 1U);
-  EXPECT_EQ(get_replicas(host)[0].blob_count, 0U);
-}
-
-TEST_F(LoadScenario, CheckpointInASavedFileIsLoadedOnce) {
-  start_with_all_keys();
-  cut_power();
-  stop_all_hosts();
-  start_stopped_hosts(*cluster_);
+  EXPECT_EQ(small_write_count, 100);
   run_for(10s);
-  cut_power();
-  EXPECT_EQ(find_max_blob_count(), kKeyCount);
-  accept_loss();
 }
 
-TEST_F(LoadScenario, SalvageFreesItsSourcesBeforeTheDisksHaveItsResult) {
-  start_with_all_keys();
-  cut_power();
-  for (const HostIndex host : get_running_hosts(*cluster_)) cluster_->find_running_daemon(host)->log_disk_delay = 1h;
-  EXPECT_EQ(cluster_->find_running_daemon(0)
-                ->get_node()
-                .accept_data_loss(cluster_->find_running_daemon(0)->read_clock())
-                .get_status(),
-            Status::kOk);
-  ASSERT_TRUE(cluster_->context.run_until([this] { return !get_record().is_lost; }, 10s));
-  run_for(200ms);
-  EXPECT_FALSE(get_record().history.empty());
-  EXPECT_EQ(find_max_blob_count(), kKeyCount);
+TEST(SaturationScenario, HotWritesShareRoundsAndBlockNoRead) {
+  constexpr HostIndex kHostCount = 8;
+  LoadSimulation simulation({.node_count = kHostCount, .groups = {{"curves", 1, 2000, 2000, std::nullopt, 1000, 400}}});
+  Network& network = simulation.get_cluster().network;
+  network.add_filter({.type_mask = kAllMessageTypes, .delay = 5ms, .end_time = 1h});
+  for (HostIndex host = 0; host < kHostCount; ++host) network.limit_bandwidth(host, {2'500'000, 200ms, 1h});
+  const LoadReport report = simulation.run_for(10s);
+  EXPECT_FALSE(simulation.get_cluster().context.get_violation());
+  EXPECT_EQ(report.record_change_count, 0);
+  EXPECT_EQ(report.get_total_reads().get_cached_read_wait(), 0s);
+  // With a round of its own, a write passes the owner's link nine times, which allows 140 per second.
+  EXPECT_GT(report.writes.at("curves").latencies.size(), 2000);
 }
 
-TEST_F(LoadScenario, NodeWithoutFreeMemoryCopiesOneLoadedReplicaAtATime) {
-  config_.node.cluster.shard_count = 12;
-  config_.node.backfill_bytes_per_second = 100;
-  start_with_all_keys();
-  const HostIndex host = get_daemon(owner_).get_host();
-  stop_all_hosts();
-  start_stopped_hosts(*cluster_);
-  Daemon& daemon = *cluster_->find_running_daemon(host);
-  daemon.free_memory_bytes = 0;
-  size_t max_copy_count = 0;
-  const auto is_partial_copy = [](const protocol::ReplicaSource& source) {
-    return source.blob_count > 0 && protocol::decode_replica_header(source.header).value().base.index != 0;
+TEST_F(LoadScenario, NewOwnerServesOtherKeysDuringAMassExpiry) {
+  constexpr KeyIndex kKeyCount = 3000;
+  start_with_keys(kKeyCount, 1);
+  offer_writes({.time_to_live = 1s}, kKeyCount, 50us);
+  run_for(100ms);
+  const Version version = write_key(writer_);
+  run_for(700ms);
+  cluster_->network.add_filter({.type_mask = kAllMessageTypes, .delay = 10ms, .end_time = 1h});
+  crash_node(owner_);
+  EXPECT_EQ(read_version(reader_), version);
+  write_key(writer_);
+  EXPECT_GT(get_daemon(get_record().get_owner()).get_status().replica_blob_count, kKeyCount / 4);
+}
+
+TEST_F(LoadScenario, RepairOfAFullStoreExceedsNoBudgetByMoreThanAnEighth) {
+  constexpr uint64_t kBudgetBytes = 1'000'000;
+  config_.node.replica_bytes = kBudgetBytes;
+  start_with_keys(4000, 72);
+  offer_writes({.value_size = 1000}, 4000, 1ms);
+  EXPECT_GT(outcome_counts_[Status::kOutOfMemory], 0);
+  crash_node(owner_);
+  crash_node(reader_);
+  run_for(5s);
+  EXPECT_GT(sum_counter(&NodeCounters::backfill_bytes), 0);
+  for (Daemon* daemon : cluster_->get_running_daemons())
+    EXPECT_LE(daemon->get_status().replica_bytes, kBudgetBytes + kBudgetBytes / 8);
+}
+
+TEST_F(LoadScenario, NodeThatPausesRepeatedlyStopsGettingShards) {
+  start_with_keys(1, 72);
+  const auto pause_repeatedly = [this](int pause_count) {
+    for (int index = 0; index < pause_count; ++index) {
+      get_daemon(reader_).get_loop().pause_now(900ms);
+      run_for(4500ms);
+    }
+    return sum_counter(&NodeCounters::takeovers);
   };
-  for (const TrueTime end = get_time() + 10s; get_time() < end; run_for(1ms))
-    max_copy_count = std::max<size_t>(max_copy_count, std::ranges::count_if(get_replicas(host), is_partial_copy));
-  EXPECT_EQ(max_copy_count, 1U);
-  for (const protocol::ReplicaSource& source : get_replicas(host))
-    EXPECT_EQ(protocol::decode_replica_header(source.header).value().base.index, 0U);
+  const uint64_t takeover_count = pause_repeatedly(8);
+  EXPECT_GT(takeover_count, 0);
+  EXPECT_EQ(pause_repeatedly(5), takeover_count);
 }
 
-// A known issue. The loaded replica must remain a source until its copy is complete.
-TEST_F(LoadScenario, CopyOfTheOnlyShardDoublesTheIndex) {
-  config_.node.backfill_bytes_per_second = 100;
-  start_with_all_keys();
-  stop_all_hosts();
-  start_stopped_hosts(*cluster_);
-  uint64_t max_blob_count = 0;
-  for (const TrueTime end = get_time() + 20s; get_time() < end; run_for(50ms))
-    max_blob_count = std::max(max_blob_count, find_max_blob_count());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_blob_count, kKeyCount * 5 / 4), "max_blob_count");
+TEST_F(LoadScenario, HandoverKeepsMoreCopiesThanOneRevalidationHolds) {
+  const KeyIndex key_count = 3 * config_.node.revalidation_batch_size;
+  start_with_keys(key_count, 1);
+  offer_writes({}, key_count, 1ms);
+  for (KeyIndex key = 0; key < key_count; ++key) read_version(reader_, {.key = key});
+  change_members({first_backup_, owner_, second_backup_});
+  run_for(1s);
+  for (KeyIndex key = 0; key < key_count; ++key)
+    ASSERT_NE(get_daemon(reader_).get_cache().find_readable_entry(key), nullptr) << key;
+}
+
+TEST_F(LoadScenario, RepairOfManySmallShardsDoesNotWaitForTicks) {
+  config_.node.rebalance_delay = 1h;  // A shard that moves for balance counts as under-replicated too.
+  start_with_keys(1, 1500);
+  crash_node(owner_);
+  run_for(600ms);
+  EXPECT_EQ(get_daemon(writer_).get_status().under_replicated_shard_count, 0);
 }
 
 }  // namespace
