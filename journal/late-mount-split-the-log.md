@@ -9,6 +9,10 @@ mount point, and the later segments on the volume were useless without them. An 
 without segments is locked and gets all checkpoints again; one with segments is left alone. An idle log submits a batch without records each second, which
 costs two system calls and no write.
 
+**A tester broke the first fix.** The old segments stayed below the mount point. If the volume was late at the next boot too, the daemon loaded them. Its saved file
+then named their writer, so the restart that the manual asks for took the volume's newer log for superseded, and the recovery returned 200 of 200 older values.
+The writer now keeps the replaced directory open, and renames each segment there when it becomes obsolete, which is as soon as the failure has ended. `test_segments_below_a_late_mount_are_not_loaded_again` shows it.
+
 **Limit.** A power loss between the mount and the new checkpoints finds only those that are finished. The others are below the mount point.
 
 **Tests.** `test_empty_volume_that_is_mounted_over_an_idle_log_gets_all_checkpoints` and `EmptyDirectoryThatReplacesTheLogFailsOneBatchAndTakesTheNextSegment`.

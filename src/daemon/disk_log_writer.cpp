@@ -62,6 +62,8 @@ void DiskLogWriter::lock_directory(bool may_wait) {
   create_log_directory(directory_);
   FileDescriptor directory_file(check_system_call(open(directory_.c_str(), O_RDONLY | O_CLOEXEC), "open"));
   lock_ = acquire_lock_file(get_log_lock_path(directory_), "persistence.directory " + directory_.string(), may_wait);
+  if (directory_file_ && !is_same_file(directory_, directory_file_))
+    replaced_directories_.push_back(std::move(directory_file_));
   directory_file_ = std::move(directory_file);
   unlinkat(directory_file_.get(), kCompactionFileName, 0);
 }
@@ -96,9 +98,19 @@ void DiskLogWriter::write_batch(std::shared_ptr<protocol::DiskBatch> batch, std:
     batch.reset();
     asio::post(io_context_, [report = std::move(report), failure = std::move(failure)]() mutable { report(failure); });
     // A segment that remains is deleted after the next start.
-    for (const uint64_t segment : obsolete_segments)
-      unlinkat(directory_file_.get(), get_segment_path({}, segment).c_str(), 0);
+    for (const uint64_t segment : obsolete_segments) delete_segment(segment);
   });
+}
+
+// A start before the next mount would load the segments below the mount point, and take the volume's for superseded. An
+// operator may have moved that directory instead, so they are only renamed.
+void DiskLogWriter::delete_segment(uint64_t segment) const {
+  const std::string name = get_segment_path({}, segment);
+  unlinkat(directory_file_.get(), name.c_str(), 0);
+  for (const FileDescriptor& directory : replaced_directories_) {
+    if (renameat(directory.get(), name.c_str(), directory.get(), (name + ".obsolete").c_str()) == 0)
+      fsync(directory.get());
+  }
 }
 
 std::string DiskLogWriter::store_batch(protocol::DiskBatch& batch) {

@@ -39,6 +39,7 @@ class DiskLogWriter {
   // Returns the new size of the segment, or nullopt after a failure.
   std::optional<uint64_t> run_compaction(const protocol::SegmentCompaction& compaction) const;
   void create_segment(uint64_t segment);
+  void delete_segment(uint64_t segment) const;
   void write_records(protocol::DiskBatch& batch);
   void write_buffer(uint64_t offset, size_t size);
   void sync_segment();
@@ -46,6 +47,7 @@ class DiskLogWriter {
   asio::io_context& io_context_;
   const std::filesystem::path directory_;
   FileDescriptor directory_file_;
+  std::vector<FileDescriptor> replaced_directories_;  // directory_ has led to these before.
   FileDescriptor lock_;
   std::optional<uint64_t> free_bytes_;  // After the last batch.
   FileDescriptor segment_;

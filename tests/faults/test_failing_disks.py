@@ -1,5 +1,7 @@
 """A full, slow or failing disk under the disk log gives a clear error, loses nothing in memory, and can recover."""
 
+import os
+
 import pytest
 
 import coblob
@@ -131,3 +133,17 @@ def test_empty_volume_that_is_mounted_over_an_idle_log_gets_all_checkpoints(clus
     kill_and_recover(cluster)
     for key, (_, value) in blobs.items():
         assert bytes(client.get(key)) == value
+
+
+def test_segments_below_a_late_mount_are_not_loaded_again(cluster, request):
+    cluster.connect().put("key", b"old", durable=True)
+    directory = os.open(get_log_directory(cluster, 0), os.O_RDONLY)
+    request.addfinalizer(lambda: os.close(directory))
+
+    def list_hidden_segments():
+        return [name for name in os.listdir(directory) if name.endswith(".log")]
+
+    assert list_hidden_segments()
+    mount_volume(get_log_directory(cluster, 0), request.addfinalizer)
+    wait_until(lambda: not list_hidden_segments(), "the hidden segments to be renamed", timeout=30)
+    assert any(get_log_directory(cluster, 0).glob("*.log"))

@@ -481,6 +481,8 @@ void DiskLog::finish_batch(const std::vector<Progress>& progress, const std::vec
     context_.write_log(LogLevel::kInfo, "the disk log has all replicas again");
     failure_.clear();
     failure_count_ = 0;
+    // Its header makes the earlier segments obsolete, which a mount may have hidden.
+    queue_.request_segment();
   }
   listener_();
 }
