@@ -47,15 +47,24 @@ std::string describe_missing_quorum(const RecordLog& log, uint32_t voter_count, 
   std::string text = absl::StrCat("waiting for a quorum of the ", voter_count, " voters");
   if (missing_voters.empty()) return text;
   std::vector<std::string> names;
+  std::vector<std::string> names_without_votes;
   for (const NodeId voter : missing_voters.to_vector()) {
     const NodeRecord& record = *log.find_node(voter);
     const std::string key = get_node_key(record.name);
     const std::optional<NodeRecord> newest = decode_node_record({key, log.get_newest_value(key)});
     const bool has_moved = newest && newest->address != record.address;
+    if (newest && newest->has_lost_votes && is_successor(*newest, record)) names_without_votes.push_back(record.name);
     names.push_back(has_moved ? absl::StrCat(record.name, " (the earlier daemon at ", record.address, ")")
                               : record.name);
   }
   std::ranges::sort(names);
+  std::ranges::sort(names_without_votes);
+  if (names_without_votes.size() == names.size()) {
+    return absl::StrCat(text, ". These have restarted without their votes in ", kLastRecordFileName,
+                        ", or on an etcd that lacks the entries: ", format_node_names(names_without_votes),
+                        ". Restart them with their disks. If those are lost and etcd was not restored, run "
+                        "`coblob declare-destroyed NAME... --force`. Otherwise run `coblob repair-etcd --force`");
+  }
   return absl::StrCat(text, ". These do not answer: ", format_node_names(names),
                       ". Start or reconnect them. If they will never return, make sure that they are off, and run "
                       "`coblob declare-destroyed NAME... --force`");

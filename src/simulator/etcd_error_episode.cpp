@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/metadata/last_run.h"
+#include "protocol/metadata/version_checks.h"
 #include "protocol/quorum/newest_records.h"
 #include "protocol/runtime/context.h"
 #include "simulator/cluster_operator.h"
@@ -22,6 +24,8 @@ EtcdErrorEpisode::EtcdErrorEpisode(Cluster& cluster, FaultInjector& injector)
       injector_(injector),
       start_time_(context_.get_time()),
       is_etcd_only_emptied_(!cluster.has_wrong_metadata && random_.draw_bool(0.2)),
+      has_stored_votes_(protocol::get_effective_version(cluster.log_monitor.get_log()) >=
+                        protocol::kFirstVersionWithStoredVotes),
       hosts_(get_running_hosts(cluster)),
       sides_{Side{hosts_}} {}
 
@@ -90,7 +94,8 @@ void EtcdErrorEpisode::start_fork() {
   replace_etcd_data(snapshots_.front(), etcd);
   sides_[1].endpoints = {etcd};
   run_step(&EtcdErrorEpisode::apply_sides);
-  if (random_.draw_bool(0.5)) run_step(&EtcdErrorEpisode::move_host);
+  if (random_.draw_bool(0.3)) run_step(&EtcdErrorEpisode::move_host);
+  if (random_.draw_bool(0.5)) run_step(&EtcdErrorEpisode::move_crashed_hosts);
 }
 
 // New hosts replace all others, which then start on a snapshot in which they are the voters.
@@ -218,6 +223,23 @@ void EtcdErrorEpisode::move_host() {
   if (cluster_.find_running_daemon(host) == nullptr) cluster_.start_daemon(host);
 }
 
+// With the second side, their successors can be over three quarters of the voters.
+void EtcdErrorEpisode::move_crashed_hosts() {
+  std::vector<HostIndex> hosts;
+  while (hosts.size() < protocol::kReplicaCount - 1 && !sides_[0].hosts.empty() &&
+         consume_fault_budget(sides_[0].hosts.back())) {
+    hosts.push_back(sides_[0].hosts.back());
+    sides_[0].hosts.pop_back();
+    sides_[1].hosts.push_back(hosts.back());
+    crash_hosts(cluster_, {hosts.back()}, CrashKind::kProcess);
+  }
+  apply_sides();
+  for (const HostIndex host : hosts) {
+    if (random_.draw_bool(0.7)) cluster_.get_disk(host) = {};
+    cluster_.start_daemon(host);
+  }
+}
+
 void EtcdErrorEpisode::end_partition() {
   context_.write_trace("cluster: the partition ends");
   cluster_.network.restore_links();
@@ -289,11 +311,11 @@ void EtcdErrorEpisode::crash_host() {
 // A backup can be older than any snapshot, and so from a time with few voters. So only one is used.
 void EtcdErrorEpisode::replace_disk() {
   const HostIndex host = random_.draw_element(hosts_);
-  if (has_false_vote_ || !consume_fault_budget(host)) return;
-  context_.write_trace("cluster: h{} gets an empty disk or a backup", host);
-  has_false_vote_ = true;
+  const bool is_backup = !has_false_vote_ && random_.draw_bool(0.7);
+  if (!consume_fault_budget(host, /*is_false_vote=*/is_backup)) return;
+  context_.write_trace("cluster: h{} gets another disk, is_backup={}", host, is_backup);
   crash_hosts(cluster_, {host}, CrashKind::kProcess);
-  if (random_.draw_bool(0.3) || !cluster_.restore_old_disk(host)) cluster_.get_disk(host) = {};
+  if (!is_backup || !cluster_.restore_old_disk(host)) cluster_.get_disk(host) = {};
   cluster_.start_daemon(host);
 }
 
@@ -310,9 +332,8 @@ void EtcdErrorEpisode::declare_falsely() {
   const size_t side = random_.draw_index(2);
   const HostIndex host = random_.draw_element(sides_[side].hosts);
   const bool is_forced = !has_false_vote_ && random_.draw_bool(0.4);
-  if (!(is_forced ? consume_fault_budget(host) : injector_.consume_crash_budget())) return;
+  if (!(is_forced ? consume_fault_budget(host, /*is_false_vote=*/true) : injector_.consume_crash_budget())) return;
   has_declared_host_ = true;
-  has_false_vote_ = has_false_vote_ || is_forced;
   cluster_.is_loss_impossible = false;
   cluster_.expect_declaration(host);
   ClusterOperator(cluster_).declare_destroyed(random_.draw_element(sides_[1 - side].hosts), {host}, is_forced,
@@ -337,7 +358,7 @@ Daemon* EtcdErrorEpisode::draw_daemon() {
   return daemons.empty() ? nullptr : random_.draw_element(daemons);
 }
 
-bool EtcdErrorEpisode::consume_fault_budget(HostIndex host) {
+bool EtcdErrorEpisode::consume_fault_budget(HostIndex host, bool is_false_vote) {
   // Two branches can part at any position that has been the newest one since the first snapshot.
   size_t voter_count = SIZE_MAX;
   for (const protocol::NodeSet& voters : cluster_.log_monitor.get_voters_since(start_time_))
@@ -348,7 +369,9 @@ bool EtcdErrorEpisode::consume_fault_budget(HostIndex host) {
   }
   const size_t host_count = forgetful_hosts_.size() + (forgetful_hosts_.contains(host) ? 0 : 1);
   const size_t max_host_count = voter_count < protocol::kReplicaCount ? 0 : std::max<size_t>(voter_count / 4, 1);
-  if ((host_count > max_host_count && !is_etcd_only_emptied_) || !injector_.consume_crash_budget()) return false;
+  const bool is_limited = (is_false_vote || has_false_vote_ || !has_stored_votes_) && !is_etcd_only_emptied_;
+  if ((is_limited && host_count > max_host_count) || !injector_.consume_crash_budget()) return false;
+  has_false_vote_ = has_false_vote_ || is_false_vote;
   forgetful_hosts_.insert(host);
   return true;
 }

@@ -8,8 +8,9 @@ namespace coblob::simulator {
 
 // A random sequence in which etcd is restored, copied and emptied while hosts are partitioned, stop and crash.
 //
-// It stays just inside the limits of the guarantee: a quarter of the voters, or one of three, may forget entries, and
-// `--force` names at most one running node. It also keeps to the two crashes of P1, so no write may be undone.
+// It stays just inside the limits of the guarantee: any voters may crash or get empty disks. Beside a disk from a
+// backup or a `--force` that names a running node, at most a quarter of them or one of three may. It also keeps to the
+// two crashes of P1, so no write may be undone.
 class EtcdErrorEpisode {
  public:
   EtcdErrorEpisode(Cluster& cluster, FaultInjector& injector);
@@ -46,6 +47,7 @@ class EtcdErrorEpisode {
 
   void partition_hosts();
   void move_host();
+  void move_crashed_hosts();
   void end_partition();
   void apply_sides();
 
@@ -67,21 +69,22 @@ class EtcdErrorEpisode {
   std::vector<HostIndex> draw_hosts();
   // Returns null if no daemon runs.
   Daemon* draw_daemon();
-  // Counts that host forgets the entries that it has confirmed. Returns false if that would exceed a limit.
-  bool consume_fault_budget(HostIndex host);
+  // Counts that host loses its record log. Returns false if that would exceed a limit.
+  bool consume_fault_budget(HostIndex host, bool is_false_vote = false);
 
   Cluster& cluster_;
   Context& context_;
   Random& random_;
   FaultInjector& injector_;
   TrueTime start_time_;
-  bool is_etcd_only_emptied_;  // Any number of voters may then crash.
+  bool is_etcd_only_emptied_;  // Any number of voters may then crash beside a false vote.
+  bool has_stored_votes_;      // Otherwise the limit of a false vote always holds.
   std::vector<HostIndex> hosts_;
   std::array<Side, 2> sides_;  // Without a partition, the second has no hosts.
   std::vector<EtcdData> snapshots_;
   bool has_second_etcd_ = false;
   std::set<HostIndex> forgetful_hosts_;
-  bool has_false_vote_ = false;  // By a disk from a backup or by --force. Unlike crashes, these also count in a repair.
+  bool has_false_vote_ = false;  // By a disk from a backup or by --force.
   bool has_declared_host_ = false;
 };
 

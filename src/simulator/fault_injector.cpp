@@ -500,12 +500,41 @@ void FaultInjector::restart_host(HostIndex host) {
   if (!is_stopped_ && !context_.config.keeps_disks && random_.draw_bool(0.2) &&
       (!cluster_.has_saved_file(host) || consume_crash_budget())) {
     context_.write_trace("cluster: h{} has an empty or old disk", host);
-    const std::string last_run = std::exchange(cluster_.get_disk(host), {}).last_run;
+    const std::string last_run = empty_disk(host).last_run;
     if (random_.draw_bool(0.8)) cluster_.restore_old_disk(host);
     // Only the saved file may be old or missing.
     if (random_.draw_bool(0.3)) cluster_.get_disk(host).last_run = last_run;
   }
   cluster_.start_daemon(host);
+}
+
+Disk FaultInjector::empty_disk(HostIndex host) {
+  hosts_[host].has_lost_disk = true;
+  return std::exchange(cluster_.get_disk(host), {});
+}
+
+bool FaultInjector::has_lost_disks() const { return std::ranges::any_of(hosts_, &HostPlan::has_lost_disk); }
+
+bool FaultInjector::declare_lost_disks() {
+  const auto find_lost_hosts = [this](Daemon& daemon) {
+    std::vector<HostIndex> hosts;
+    const protocol::NodeStatus status = daemon.get_status();
+    if (status.wait_reason.find("without their votes") == std::string::npos) return hosts;
+    for (const std::string& name : status.quorum.missing_voters) {
+      if (hosts_[parse_host_name(name)].has_lost_disk) hosts.push_back(parse_host_name(name));
+    }
+    return hosts;
+  };
+  for (Daemon* daemon : cluster_.get_running_daemons()) {
+    const std::vector<HostIndex> hosts = find_lost_hosts(*daemon);
+    if (hosts.empty()) continue;
+    ++context_.coverage.forced_declarations;
+    ClusterOperator cluster_operator(cluster_);
+    if (cluster_operator.declare_destroyed(daemon->get_host(), hosts, /*is_forced=*/true) != Status::kOk)
+      context_.report_violation("no_progress", "a declaration does not end: {}", cluster_operator.get_last_output());
+    return true;
+  }
+  return false;
 }
 
 // A host that has drained stays a voter for a restarted cluster that cannot tell whether its stop took effect.

@@ -27,6 +27,12 @@ class FaultInjector {
   void add_host(HostIndex host) { hosts_[host].is_in_cluster = true; }
   // Unless a daemon has a quorum lease, adds the hosts of the voters that do not answer. Returns true if there are any.
   bool start_missing_voters();
+  // Returns the former disk of host, which has no running daemon.
+  Disk empty_disk(HostIndex host);
+  // If the voters lack a majority that has kept its disks, confirms for the others as an operator must.
+  // Returns true in that case.
+  bool declare_lost_disks();
+  bool has_lost_disks() const;
 
   // Counts a crash or a lost saved file. Returns false if the profile permits no further one now.
   bool consume_crash_budget();
@@ -42,6 +48,7 @@ class FaultInjector {
   struct HostPlan {
     bool is_in_cluster = false;
     Duration remaining_downtime{};  // Counts down once the daemon has ended.
+    bool has_lost_disk = false;
   };
 
   ShardId draw_shard() { return context_.get_shard(random_.draw_index(context_.get_key_count())); }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/metadata/last_run.h"
+#include "protocol/metadata/version_checks.h"
 #include "protocol/quorum/newest_records.h"
 #include "protocol/runtime/context.h"
 #include "simulator/cluster.h"
@@ -256,10 +258,26 @@ void LogMonitor::check_daemons() {
     if (ignored_hosts_.contains(daemon->get_host())) continue;
     // A paused daemon can have unobserved entries.
     if (!daemon->get_loop().is_paused()) check_shard_records(*daemon);
+    check_stored_votes(*daemon);
     const bool was_voter = daemon->is_registered && recent_voters.contains(daemon->get_id());
     if (was_voter || !has_any_lease(*daemon, settings.shard_count)) continue;
     context_.report_violation("lease_without_vote", "n{} has a lease, but has been no voter since {:.6f} s",
                               daemon->get_id(), to_seconds(start));
+  }
+}
+
+void LogMonitor::check_stored_votes(Daemon& daemon) {
+  const protocol::Context& node_context = daemon.get_node().get_context();
+  const RecordLog& log = node_context.log;
+  for (const auto& [position, nodes] : node_context.make_own_confirmation()) {
+    if (position == log.get_effective_position() ||
+        protocol::get_effective_version(log) < protocol::kFirstVersionWithStoredVotes)
+      continue;
+    const std::optional<protocol::LastRun> run =
+        protocol::decode_last_run(cluster_.get_disk(daemon.get_host()).last_run);
+    if (run && run->votes.value && run->votes.value->positions.back().index >= position.index) continue;
+    context_.report_violation("unstored_vote", "n{} confirms entry {}, which is not on its disk", daemon.get_id(),
+                              position.index);
   }
 }
 

@@ -65,6 +65,7 @@ class LogMonitor {
   void apply_node_record(const protocol::NodeRecord& node);
   void apply_shard_record(const protocol::ShardUpdate& update);
   void check_accepted_loss(const protocol::ShardUpdate& previous);
+  void check_stored_votes(Daemon& daemon);
   void check_shard_records(Daemon& daemon);
 
   Cluster& cluster_;

@@ -104,7 +104,10 @@ bool OperatorErrorPhase::can_reach_quorum(Daemon& daemon) {
       Daemon* holder = cluster_.find_running_daemon(parse_host_name(voter.address));
       if (holder == nullptr || std::ranges::count(contradicting_hosts, holder->get_host()) != 0) continue;
       if (holder->get_token() == voter.token) tally.by_voter.insert(node);
-      if (!holder->get_node().get_context().is_blank) tally.by_proxy.insert(node);
+      if (holder->get_node().get_context().is_blank) continue;
+      const protocol::NodeRecord* successor = log.find_node(holder->get_id());
+      (successor != nullptr && successor->has_lost_votes ? tally.by_successor_without_votes : tally.by_proxy)
+          .insert(node);
     }
     return protocol::has_quorum(element.second, tally);
   });

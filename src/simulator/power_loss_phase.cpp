@@ -50,7 +50,7 @@ void PowerLossPhase::destroy_disks() {
   for (int count = random_.draw_integer(0, 2); count > 0; --count) {
     const HostIndex host = random_.draw_index(context_.config.initial_host_count);
     context_.write_trace("cluster: h{} loses its disk", host);
-    cluster_.get_disk(host) = {};
+    injector_.empty_disk(host);
   }
 }
 
@@ -75,6 +75,7 @@ void PowerLossPhase::recover_cluster() {
   if (!context_.poll_until([this] { return are_losses_known(); }, 10s)) {
     injector_.start_missing_voters();
     context_.run_for(10s);
+    injector_.declare_lost_disks();
     recovery_.declare_destroyed(injector_.get_destroyed_hosts());
   }
   // A shard counts as lost only until its next owner or member.

@@ -90,9 +90,10 @@ class Simulation {
   void act_as_operator() {
     const bool may_lose_data = injector_.has_exceeded_crash_budget();
     const bool may_need_memory = context_.config.has_small_memory();
-    if (!(may_lose_data || may_need_memory || injector_.has_removed_hosts()) ||
+    if (!(may_lose_data || may_need_memory || injector_.has_removed_hosts() || injector_.has_lost_disks()) ||
         recovery_.poll_full_replication(kOperatorDelay))
       return;
+    if (injector_.declare_lost_disks() && recovery_.poll_full_replication(kOperatorDelay)) return;
     // The cluster cannot tell a host that stays silent from a partition, so it may need a confirmation.
     const bool may_need_operator = may_lose_data || may_need_memory || !injector_.get_destroyed_hosts().empty();
     const bool has_started_voters = injector_.start_missing_voters();

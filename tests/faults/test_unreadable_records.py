@@ -18,7 +18,7 @@ SHARD_RECORD = encode_shard_record(2, [1, 2, 3])
 
 def raise_version(record):
     """Gives record a version that no type of record has."""
-    return bytes([RECORD_VERSION + 4]) + record[1:]
+    return bytes([RECORD_VERSION + 5]) + record[1:]
 
 
 def replace_field(record, offset, number):

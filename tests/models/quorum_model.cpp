@@ -78,7 +78,9 @@ bool has_file_variant(const QuorumOptions& options) {
 }
 
 // Without a restore or a copy of etcd, any number of crashes must be safe.
-bool is_crash_a_fault(const QuorumOptions& options) { return options.restores || options.duplicates; }
+bool is_crash_a_fault(const QuorumOptions& options) {
+  return (options.restores || options.duplicates) && !options.stored_votes;
+}
 
 }  // namespace
 
@@ -147,7 +149,8 @@ bool QuorumModel::has_quorum(const QuorumOptions& options, int entry) const {
   int mask = candidate.voter_mask | candidate.file_mask;
   if (!candidate.is_repair || !options.repair_ignores_blank) mask |= candidate.blank_mask;
   if (!options.require_three_quarters) return is_majority(options, mask, voter_mask);
-  return 4 * count_bits(mask & voter_mask) > 3 * count_bits(voter_mask);
+  if (!is_majority(options, mask, voter_mask)) return false;
+  return 4 * count_bits((mask | candidate.lost_vote_mask) & voter_mask) > 3 * count_bits(voter_mask);
 }
 
 bool QuorumModel::is_removal_effective() const {
@@ -297,6 +300,8 @@ void QuorumModel::confirm_position(const QuorumOptions& options, int name, int p
     if (voter == 0) continue;
     if (!is_forced && voter == nodes_[name].incarnation) {
       entry.voter_mask |= 1 << name;
+    } else if (!is_forced && nodes_[name].has_lost_votes) {
+      entry.lost_vote_mask |= 1 << name;
     } else if (!is_forced && has_bit(nodes_[name].inherited_mask, voter) && has_file_variant(options)) {
       entry.file_mask |= 1 << name;
     } else if (is_forced || !options.successor_needs_a_file || nodes_[name].inherited_mask != 0 ||
@@ -315,6 +320,7 @@ void QuorumModel::apply_quorums(const QuorumOptions& options) {
     for (int prefix = entry; prefix != kNoEntry; prefix = entries_[prefix].parent) {
       entries_[prefix].is_effective = true;
       entries_[prefix].voter_mask = entries_[prefix].file_mask = entries_[prefix].blank_mask = 0;
+      entries_[prefix].lost_vote_mask = 0;
     }
   }
 }
@@ -397,6 +403,8 @@ void QuorumModel::apply_node_action(const QuorumOptions& options, const Action& 
         has_retracted_ = true;
       node.position = action.choice;
       node.is_admitted = true;
+      if (const Entry& entry = entries_[action.choice]; entry.is_effective && entry.voters[name] == node.incarnation)
+        node.has_lost_votes = false;
       confirm_position(options, name, action.choice, false);
       break;
     case kStop: {
@@ -415,6 +423,7 @@ void QuorumModel::apply_node_action(const QuorumOptions& options, const Action& 
       ++drain_count_;
       break;
     case kCrash:
+      node.has_lost_votes = options.stored_votes != 0;
       node.last_run_position = 0;
       if (!options.consume_file && node.file_inherited_mask != 0) {
         restart_node(name, node.file_position, node.file_inherited_mask);
@@ -425,6 +434,7 @@ void QuorumModel::apply_node_action(const QuorumOptions& options, const Action& 
       ++crash_count_;
       break;
     case kRestoreDisk:
+      node.has_lost_votes = false;
       node.last_run_position = 0;
       restart_node(name, node.file_position, node.file_inherited_mask);
       faulty_mask_ |= 1 << name;

@@ -10,11 +10,13 @@
 namespace coblob::models {
 
 // Each bound or rule, with its default. A rule is removed by 0, and a rejected variant is added by 1.
+// stored_votes=1 stands for cluster version 7: a crash that keeps its disk is then a stop, and the others are no
+// faults.
 // clang-format off
 #define COBLOB_QUORUM_BOUNDS(X) \
   X(nodes, 3) X(voters, 3) X(entries, 3) X(voter_changes, 9) X(min_voters, 3) X(restores, 0) X(duplicates, 0) \
   X(wipes, 0) X(repairs, 0) X(stops, 0) X(drains, 0) X(crashes, 0) X(old_disks, 0) X(forces, 0) \
-  X(fault_limit, 1) X(lease_ticks, 0) X(silent_mask, 0) X(late_silent_mask, 0) X(goal, 0)
+  X(fault_limit, 1) X(lease_ticks, 0) X(silent_mask, 0) X(late_silent_mask, 0) X(goal, 0) X(stored_votes, 0)
 #define COBLOB_QUORUM_RULES(X) \
   X(check_branch, 1) X(fresh_attempt_id, 1) X(require_quorum, 1) X(reject_other_half, 1) X(break_tie, 1) \
   X(count_in_order, 1) X(count_previous_voters, 1) X(retract, 1) X(retract_only_for_effect, 1) \
@@ -72,11 +74,13 @@ class QuorumModel {
     uint8_t voter_mask = 0;
     uint8_t file_mask = 0;
     uint8_t blank_mask = 0;
+    uint8_t lost_vote_mask = 0;  // By a successor that has lost the votes.
   };
   struct Node {
     uint8_t incarnation = 0;
     uint8_t position = 0;
     bool is_admitted = false;
+    bool has_lost_votes = false;
     uint8_t inherited_mask = 0;  // The earlier incarnations whose saved position this one continues.
     // A saved file that can come back. The mask is 0 without one.
     uint8_t file_position = 0;

@@ -76,6 +76,20 @@ TEST(QuorumModelTest, AssumptionsAreNeeded) {
                         40);
 }
 
+TEST(QuorumModelTest, StoredVotesMakeEmptyDisksSafe) {
+  expect_outcomes({
+      {Outcome::kSafe, "stored_votes=1 restores=1 crashes=2"},
+      {Outcome::kGoal, "stored_votes=1 crashes=1 stops=2 goal=1"},
+      {Outcome::kSafe, "stored_votes=1 crashes=2 entries=2 goal=1"},
+  });
+  for (const char* options : {"nodes=3", "nodes=5 voters=4", "nodes=7 voters=7"}) {
+    expect_random_outcome(
+        Outcome::kSafe,
+        options + std::string(" stored_votes=1 entries=12 restores=3 duplicates=1 repairs=1 stops=2 crashes=4"),
+        has_long_tests() ? 200'000 : 2000, 140);
+  }
+}
+
 // A daemon with an empty disk has the same state after a drain as after a crash. So a rule that makes the first safe on
 // a restored etcd also keeps the second from recovering on an intact one.
 TEST(QuorumModelTest, DrainedNodeWithoutItsDiskIsACrashedOne) {

@@ -256,6 +256,34 @@ def test_repair_does_not_count_the_file_of_another_cluster(start_cluster):
     assert Etcd(cluster).read_record("cluster") is None
 
 
+def test_majority_with_empty_disks_serves_no_older_value_from_a_restored_etcd(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    cluster.connect().put("key", b"old", timeout=60)
+    cluster.terminate_nodes(0)
+    Etcd(cluster).back_up_data(tmp_path / "backup")
+    [new_index] = cluster.add_nodes(1)
+    cluster.connect(1).put("key", b"new", timeout=60)
+    cluster.kill_nodes(1, 2, new_index)
+    remove_last_records(cluster, 1, 2)
+    Etcd(cluster).restore_data(tmp_path / "backup")
+
+    cluster.restart_nodes(0, 1, 2)
+    check_waits_for_repair(cluster, range(3), "without their votes")
+    check_unavailable(cluster.connect(0), "key")
+
+
+def test_operator_confirms_for_a_majority_with_empty_disks(start_cluster):
+    cluster = start_cluster(node_count=3)
+    blobs = store_blobs(cluster.connect())
+    cluster.kill_nodes(1, 2)
+    remove_last_records(cluster, 1, 2)
+    cluster.restart_nodes(1, 2)
+    check_waits_for_repair(cluster, [1, 2], "without their votes")
+
+    cluster.run_cli(1, "declare-destroyed", "node1", "node2", "--force", "--timeout=60")
+    check_blobs(cluster.connect(1, timeout=60), blobs)
+
+
 def test_nodes_without_files_report_no_absence_after_etcd_was_emptied(start_cluster):
     cluster = start_cluster(node_count=3, settings={"protocol.rebalance_delay": "600s"})
     cluster.connect().put("key", b"value", timeout=60)

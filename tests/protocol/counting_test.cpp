@@ -47,6 +47,13 @@ TEST(Voters, QuorumIsAMajorityOfVotersOrOverThreeQuartersWithProxies) {
   }
 }
 
+TEST(Voters, SuccessorsWithoutVotesOnlyCompleteAMajority) {
+  const VoterSet voters = make_voter_set(5);
+  EXPECT_TRUE(has_quorum(voters, {to_set({1}), to_set({2, 3}), to_set({4})}));
+  EXPECT_FALSE(has_quorum(voters, {to_set({1}), to_set({2, 3}), {}}));
+  EXPECT_FALSE(has_quorum(voters, {to_set({1}), to_set({2}), to_set({3, 4, 5})}));
+}
+
 TEST(Voters, ExactlyOneSideOfAnySplitIsAMajority) {
   for (uint32_t voter_count = 1; voter_count <= 8; ++voter_count) {
     const VoterSet voters = make_voter_set(voter_count);

@@ -72,6 +72,52 @@ TEST(LastRunCheck, LogMustContainThePositionUnlessALaterRepairWasForced) {
   EXPECT_THAT(find_last_run_fault({0, 8, {50, 1}}, log), HasSubstr("etcd holds cluster 7"));
 }
 
+TEST(LastRunFormat, HasTheBytesOfTheEarlierReleaseWithoutVotes) {
+  LastRun run{3, 7, {4, 1}, {NodeId{5}, Epoch{6}}};
+  EXPECT_EQ(encode_last_run(run).front(), 1);
+  EXPECT_EQ(decode_last_run(encode_last_run(run)), run);
+  run.votes.value = {{{4, 1}, {5, 9}}, true};
+  EXPECT_EQ(decode_last_run(encode_last_run(run)), run);
+  run.votes.value->positions.clear();
+  EXPECT_EQ(decode_last_run(encode_last_run(run)), std::nullopt);
+}
+
+TEST(LastRunCheck, VotesAreCompleteIfTheLogContainsThemOrHasReplacedThem) {
+  RecordLog log;
+  create_test_cluster(log);
+  const RecordPosition effective = log.get_effective_position();
+  append_history(log, "x");
+  const RecordPosition pending = log.get_newest_position();
+  const RecordPosition other{pending.index, pending.id + 1};
+  const RecordPosition later{pending.index + 1, 1};
+  const auto check_votes = [&](const RecordPosition& position, std::vector<RecordPosition> votes,
+                               bool is_complete = true) {
+    return has_complete_votes({.position = position, .votes = {StoredVotes{std::move(votes), is_complete}}}, log);
+  };
+  EXPECT_FALSE(has_complete_votes({}, log)) << "no file";
+  EXPECT_TRUE(has_complete_votes({.position = effective}, log)) << "a file of release 0.5.0";
+  EXPECT_TRUE(check_votes({}, {effective, pending}));
+  EXPECT_FALSE(check_votes(effective, {effective, pending}, /*is_complete=*/false));
+  EXPECT_FALSE(check_votes(effective, {effective, pending, later}));
+  EXPECT_FALSE(check_votes(effective, {effective, other, later}));
+  log.mark_effective(pending);
+  EXPECT_TRUE(check_votes(effective, {effective, other, later}));
+  EXPECT_FALSE(check_votes({}, {effective, other, later})) << "no daemon has joined";
+  EXPECT_FALSE(check_votes(effective, {other, later})) << "the other entry has taken effect too";
+}
+
+TEST(ForcedRepair, SkipGrowsWithTheAgeAndKeepsVersionsPositive) {
+  constexpr Duration kDay = 24h;
+  for (const Duration age : {Duration(1s), Duration(1h), kDay, 30 * kDay, 180 * kDay})
+    EXPECT_GE(count_skipped_epochs(Epoch{9}, age + 2min, 0), count_skipped_epochs(Epoch{9}, age, 4000) + 7);
+  for (const Duration age : {Duration::zero(), -kDay, 1000 * kDay, Duration::max()})
+    EXPECT_NE(count_skipped_epochs(Epoch{9}, age, 1), count_skipped_epochs(Epoch{9}, age, 2));
+  uint32_t epoch = 0;
+  for (int count = 0; count < 10; ++count)
+    epoch += count_skipped_epochs(Epoch{epoch}, Duration::max(), 4095) + kRestoreMargin;
+  EXPECT_GT(static_cast<int64_t>(make_version(Epoch{epoch}, 0)), 0);
+}
+
 TEST(ForcedRepair, LosesEveryShardAndKeepsItsHolders) {
   RecordLog log;
   create_test_cluster(log);

@@ -59,8 +59,14 @@ TEST_F(KnownIssueScenario, SilentBackupDelaysTheFirstLeaseOfANewNode) {
   start_cluster();
   Daemon& daemon = cluster_->start_daemon(9);
   const TrueTime deadline = get_time() + 1s;
-  wait_until([&] { return daemon.get_status().quorum.is_voter; });
+  // The owner names the sharer to its backups as soon as it holds this entry.
+  const protocol::RecordLog& log = daemon.get_node().get_context().log;
+  wait_until([&] {
+    const protocol::RecordEntry* entry = log.find_entry(log.get_newest_position().index);
+    return entry != nullptr && entry->kind == protocol::EntryKind::kReadmission;
+  });
   partition_nodes({first_backup_});
+  wait_until([&] { return daemon.get_status().quorum.is_voter; });
   ASSERT_LT(get_time(), deadline);
   run_for(deadline - get_time());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(daemon.get_cache().has_lease(kShard)), "has_lease");

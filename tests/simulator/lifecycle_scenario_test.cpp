@@ -1,5 +1,6 @@
 // Starts, stops and repairs that depend on the counting of voters.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -93,6 +94,43 @@ class LifecycleScenario : public Scenario {
     run_for(10s);
     for (const HostIndex host : all_hosts_) EXPECT_THAT(get_status(host).wait_reason, HasSubstr("lacks entry"));
   }
+  // h0 has stopped and misses an entry. h1 and h2 crash as soon as it has taken effect, and etcd is restored to before
+  // it.
+  void restart_majority_on_a_snapshot(const std::function<void(HostIndex)>& change_disk) {
+    start_hosts(3);
+    stop_hosts(*cluster_, {0});
+    run_for(3s);
+    const EtcdData snapshot = cluster_->metadata.get_data();
+    disks_at_snapshot_ = {cluster_->get_disk(0), cluster_->get_disk(1), cluster_->get_disk(2)};
+    const uint64_t index = cluster_->log_monitor.get_log().get_effective_position().index;
+    start_daemons({3});
+    ASSERT_TRUE(cluster_->context.run_until(
+        [&] { return cluster_->log_monitor.get_log().get_effective_position().index > index; }, 5s));
+    crash_daemons({1, 2, 3});
+    for (const HostIndex host : {1, 2}) change_disk(host);
+    replace_etcd_data(snapshot);
+    start_daemons(all_hosts_);
+    run_for(10s);
+  }
+  void expect_no_service() {
+    for (const HostIndex host : all_hosts_) EXPECT_FALSE(get_status(host).quorum.has_quorum_lease) << host;
+  }
+  void restart_with_empty_disks(const Hosts& hosts) {
+    crash_daemons(hosts);
+    for (const HostIndex host : hosts) cluster_->get_disk(host) = {};
+    start_daemons(hosts);
+  }
+  // Returns the epoch of kShard after a forced repair from disk that finds no trace of earlier ones.
+  Epoch force_repair_from_disk(const Disk& disk, Duration wall_clock_error = {}) {
+    crash_daemons({0});
+    replace_etcd_data();
+    cluster_->get_disk(0) = disk;
+    Daemon& daemon = cluster_->start_daemon(0);
+    daemon.wall_clock_error = wall_clock_error;
+    cluster_->log_monitor.discard_missing_entries(daemon.get_node().get_context().log);
+    EXPECT_EQ(repair_etcd(0, {.is_forced = true, .absent_names = {"h1", "h2"}}), Status::kOk);
+    return get_record().epoch;
+  }
   // Follows the advice to run the command on a node with a longer log.
   Status repair_etcd(HostIndex host, const protocol::RepairOptions& options = {}) {
     const Status status = operator_->repair_etcd(host, options);
@@ -103,6 +141,7 @@ class LifecycleScenario : public Scenario {
 
   std::optional<ClusterOperator> operator_;
   Hosts all_hosts_;
+  std::vector<Disk> disks_at_snapshot_;
   Version version_ = 0;
 };
 
@@ -506,21 +545,140 @@ TEST_F(LifecycleScenario, RepairReplacesNoBranchThatHasTakenEffect) {
   EXPECT_GT(map.get_record(kShard).epoch, first_epoch + protocol::kRestoreMargin);
 }
 
-// The second repair has the same inputs as the first.
+// The second repair has the same inputs as the first, and its wall clock is before the time of the file.
 TEST_F(LifecycleScenario, ForcedRepairsFromOneFileChooseDifferentEpochs) {
   start_hosts(3);
   stop_hosts(*cluster_, all_hosts_);
-  const auto disk = cluster_->get_disk(0);
-  const auto repair_from_file = [&] {
-    crash_daemons({0});
-    replace_etcd_data();
-    cluster_->get_disk(0) = disk;
-    cluster_->log_monitor.discard_missing_entries(cluster_->start_daemon(0).get_node().get_context().log);
-    EXPECT_EQ(repair_etcd(0, {.is_forced = true, .absent_names = {"h1", "h2"}}), Status::kOk);
-    return get_record().epoch;
-  };
-  const Epoch first_epoch = repair_from_file();
-  EXPECT_NE(repair_from_file(), first_epoch);
+  const Disk disk = cluster_->get_disk(0);
+  const TrueTime start_time = cluster_->context.get_time();
+  const Epoch first_epoch = force_repair_from_disk(disk, -24h);
+  EXPECT_NE(force_repair_from_disk(disk, -24h - (cluster_->context.get_time() - start_time)), first_epoch);
+}
+
+TEST_F(LifecycleScenario, LaterForcedRepairFromOneFileHasHigherEpochs) {
+  start_hosts(3);
+  stop_hosts(*cluster_, all_hosts_);
+  const Disk disk = cluster_->get_disk(0);
+  for (int count = 0; count < 8; ++count) {
+    run_for(5s);
+    const Epoch previous_epoch = get_record().epoch;
+    EXPECT_GT(force_repair_from_disk(disk), previous_epoch);
+  }
+}
+
+// The inputs of the second repair are those of a first one.
+TEST_F(LifecycleScenario, ForcedRepairFromANewerFileLowersTheEpochs) {
+  start_hosts(3);
+  stop_hosts(*cluster_, all_hosts_);
+  const Disk old_disk = cluster_->get_disk(0);
+  run_for(10min);
+  start_daemons(all_hosts_);
+  expect_recovery();
+  stop_hosts(*cluster_, all_hosts_);
+  const Disk new_disk = cluster_->get_disk(0);
+  const Epoch first_epoch = force_repair_from_disk(old_disk);
+  crash_daemons({0});
+  replace_etcd_data();
+  cluster_->get_disk(0) = new_disk;
+  cluster_->log_monitor.ignore_host(0);
+  start_daemons({0});
+  ASSERT_EQ(repair_etcd(0, {.is_forced = true, .absent_names = {"h1", "h2"}}), Status::kOk);
+  const Epoch second_epoch =
+      protocol::build_newest_map(read_etcd_log(cluster_->metadata).value()).get_record(kShard).epoch;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(second_epoch, first_epoch), "second_epoch");
+}
+
+TEST_F(LifecycleScenario, CrashedMajorityRemembersItsLastVote) {
+  restart_majority_on_a_snapshot([](HostIndex /*host*/) {});
+  expect_no_service();
+}
+
+TEST_F(LifecycleScenario, MajorityWithEmptyDisksConfirmsNoSnapshot) {
+  restart_majority_on_a_snapshot([this](HostIndex host) { cluster_->get_disk(host) = {}; });
+  expect_no_service();
+  EXPECT_THAT(get_status(0).wait_reason, HasSubstr("lacks the entries: h1 h2."));
+  // The files that these daemons have written are no better than none.
+  crash_daemons({1, 2});
+  start_daemons({1, 2});
+  run_for(10s);
+  expect_no_service();
+
+  cluster_->log_monitor.discard_missing_entries(cluster_->find_running_daemon(0)->get_node().get_context().log);
+  ASSERT_EQ(repair_etcd(0, {.is_forced = true}), Status::kOk);
+  expect_salvaged_value(1);
+}
+
+// All inputs are those of a cluster in which h1 and h2 have crashed at the time of the snapshot.
+TEST_F(LifecycleScenario, MajorityWithDisksFromABackupConfirmsASnapshot) {
+  restart_majority_on_a_snapshot([this](HostIndex host) {
+    cluster_->get_disk(host) = disks_at_snapshot_[host];
+    for (const HostIndex ignored_host : all_hosts_) cluster_->log_monitor.ignore_host(ignored_host);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_status(0).quorum.has_quorum_lease), "has_quorum_lease");
+}
+
+TEST_F(LifecycleScenario, MajorityWithEmptyDisksConfirmsASnapshotOfTheEarlierClusterVersion) {
+  config_.node.max_cluster_version = protocol::kFirstClusterVersion;
+  restart_majority_on_a_snapshot([this](HostIndex host) {
+    cluster_->get_disk(host) = {};
+    for (const HostIndex ignored_host : all_hosts_) cluster_->log_monitor.ignore_host(ignored_host);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_status(0).quorum.has_quorum_lease), "has_quorum_lease");
+}
+
+TEST_F(LifecycleScenario, MajorityWithEmptyDisksWaitsForAnOperator) {
+  start_hosts(3);
+  restart_with_empty_disks({1, 2});
+  run_for(10s);
+  expect_no_service();
+  EXPECT_THAT(get_status(1).wait_reason, HasSubstr("`coblob declare-destroyed NAME... --force`"));
+  EXPECT_THAT(get_status(1).quorum.missing_voters, ElementsAre("h1", "h2"));
+  EXPECT_EQ(operator_->declare_destroyed(1, {1, 2}, /*is_forced=*/true), Status::kOk);
+  expect_recovery();
+  expect_value(1);
+  EXPECT_EQ(operator_->declare_destroyed(0, {1}, /*is_forced=*/true), Status::kInvalidArgument);
+
+  // They have caught up, so their successors count.
+  crash_daemons({1, 2});
+  start_daemons({1, 2});
+  expect_recovery();
+  expect_value(2);
+}
+
+TEST_F(LifecycleScenario, MajorityReturnsOnceItHasItsDisksAgain) {
+  start_hosts(3);
+  const std::array disks{cluster_->get_disk(1), cluster_->get_disk(2)};
+  restart_with_empty_disks({1, 2});
+  run_for(10s);
+  crash_daemons({1, 2});
+  for (const HostIndex host : {1, 2}) cluster_->get_disk(host) = disks[host - 1];
+  start_daemons({1, 2});
+  expect_recovery();
+  expect_value(1);
+}
+
+TEST_F(LifecycleScenario, MinorityWithAnEmptyDiskNeedsNoOperator) {
+  start_hosts(3);
+  crash_daemons({1});
+  restart_with_empty_disks({2});
+  start_daemons({1});
+  expect_recovery();
+  expect_value(2);
+}
+
+TEST_F(LifecycleScenario, FullDisksOfAMajorityDelayOnlyChangesOfRecords) {
+  start_hosts(3);
+  for (const HostIndex host : {1, 2}) cluster_->find_running_daemon(host)->is_disk_full = true;
+  start_daemons({3});
+  run_for(20s);
+  EXPECT_FALSE(has_joined(3));
+  EXPECT_THAT(get_status(3).wait_reason, HasSubstr("waiting for a quorum"));
+  EXPECT_EQ(get_status(0).quorum.voter_count, 3U);
+  write_value(1);
+  expect_value(2);
+  cluster_->find_running_daemon(1)->is_disk_full = false;
+  run_for(5s);
+  EXPECT_TRUE(has_joined(3));
 }
 
 // A later repair continues above the epochs of each node that answers it.

@@ -28,9 +28,9 @@ class RecordScenario : public LossScenario {
 
 TEST_F(RecordScenario, UnreadableRecordIsNamedAndStopsOnlyNewDaemons) {
   const Version version = start_with_cached_value();
-  overwrite_record("nodes/h0", [](std::string& value) { value.front() += 1; });
+  overwrite_record("nodes/h0", [](std::string& value) { value.front() += 2; });
   EXPECT_EQ(cluster_->get_running_daemons().size(), config_.initial_host_count);
-  expect_problem_on_all_nodes(testing::HasSubstr("'nodes/h0' has format version 6"));
+  expect_problem_on_all_nodes(testing::HasSubstr("'nodes/h0' has format version 7"));
 
   const RecordPosition position = read_etcd_log(cluster_->metadata)->get_newest_position();
   restart_node(spares_[0]);
@@ -40,7 +40,7 @@ TEST_F(RecordScenario, UnreadableRecordIsNamedAndStopsOnlyNewDaemons) {
 
   crash_node(owner_);
   EXPECT_EQ(read_version(writer_), version);
-  overwrite_record("nodes/h0", [](std::string& value) { value.front() -= 1; });
+  overwrite_record("nodes/h0", [](std::string& value) { value.front() -= 2; });
   expect_problem_on_all_nodes("");
 }
 
@@ -50,14 +50,14 @@ TEST_F(RecordScenario, StartingNodeOverwritesItsMalformedRecordButNotANewerOne) 
   const std::string key = get_node_key(get_host_name(host));
   crash_node(spares_[0]);
   run_for(5s);
-  overwrite_record(key, [](std::string& value) { value.front() += 1; });
+  overwrite_record(key, [](std::string& value) { value.front() += 2; });
   const RecordPosition position = read_etcd_log(cluster_->metadata)->get_newest_position();
   cluster_->start_daemon(host);
   run_for(2s);
   EXPECT_EQ(cluster_->find_running_daemon(host), nullptr);
   EXPECT_EQ(read_etcd_log(cluster_->metadata)->get_newest_position(), position);
 
-  overwrite_record(key, [](std::string& value) { value = {static_cast<char>(value.front() - 1), '\0'}; });
+  overwrite_record(key, [](std::string& value) { value = {static_cast<char>(value.front() - 2), '\0'}; });
   cluster_->start_daemon(host);
   run_for(5s);
   ASSERT_NE(cluster_->find_running_daemon(host), nullptr);

@@ -220,7 +220,13 @@ TEST_F(WriteStallScenario, JoinersDoNotHideTheGrantorsOfACrashedOwner) {
   run_for(1s);
   ASSERT_FALSE(write.is_ready());
   queries.stop_holding();
-  run_for(300ms);
+  // The time counts from the next repetition of a query, whose phase is random.
+  MessageHold& next_queries = hold_messages<protocol::LapseQuery>(kAnyNode, kAnyNode);
+  const TrueTime release_time = get_time();
+  next_queries.wait_for_message();
+  EXPECT_LE(get_time() - release_time, 250ms);
+  next_queries.release_messages();
+  run_for(215ms);
   EXPECT_TRUE(write.is_ready());
   finish_write(write);
 }

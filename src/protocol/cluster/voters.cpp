@@ -19,7 +19,10 @@ bool is_successor(const NodeRecord& record, const NodeRecord& voter) {
 }
 
 bool has_quorum(const VoterSet& voters, const Tally& tally) {
-  return voters.is_majority(tally.by_voter) || voters.is_supermajority(tally.by_voter | tally.by_proxy);
+  const NodeSet informed_voters = tally.by_voter | tally.by_proxy;
+  return voters.is_majority(tally.by_voter) ||
+         (voters.is_majority(informed_voters) &&
+          voters.is_supermajority(informed_voters | tally.by_successor_without_votes));
 }
 
 }  // namespace coblob::protocol

@@ -36,10 +36,12 @@ bool is_successor(const NodeRecord& record, const NodeRecord& voter);
 // The voters for which an entry has been confirmed.
 struct Tally {
   NodeSet by_voter;
-  NodeSet by_proxy;  // By a successor, or by an operator with --force.
+  NodeSet by_proxy;                    // By a successor, or by an operator with --force.
+  NodeSet by_successor_without_votes;  // See NodeRecord::has_lost_votes.
 };
 
-// voters are those before the entry. All earlier entries must have taken effect.
+// voters are those before the entry. All earlier entries must have taken effect. A successor that has lost the votes
+// counts toward the supermajority, but the others must be a majority, so that one of them remembers any other branch.
 bool has_quorum(const VoterSet& voters, const Tally& tally);
 
 }  // namespace coblob::protocol

@@ -79,6 +79,11 @@ struct StoredNodeWithCrashes {
   uint8_t max_cluster_version = 0;
 };
 
+// A record with NodeRecord::has_lost_votes, from cluster version 7 on.
+struct StoredNodeWithLostVotes {
+  StoredNodeWithCrashes node;
+};
+
 template <typename Node>
 struct StoredRemoval {
   Node node;
@@ -173,6 +178,9 @@ constexpr uint8_t kStoredVersion<StoredNodeWithUnusedFile> = 4;
 
 template <>
 constexpr uint8_t kStoredVersion<StoredNodeWithCrashes> = 5;
+
+template <>
+constexpr uint8_t kStoredVersion<StoredNodeWithLostVotes> = 6;
 
 template <>
 constexpr uint8_t kStoredVersion<StoredShardWithTimes> = 4;
@@ -291,6 +299,12 @@ std::optional<NodeRecord> from_stored(const StoredNodeWithCrashes& stored) {
 std::optional<Record> convert_record(const StoredNodeWithCrashes& stored, const MetadataItem& item) {
   if (item.key != get_node_key(stored.node.node.name)) return std::nullopt;
   return from_stored(stored);
+}
+
+std::optional<Record> convert_record(const StoredNodeWithLostVotes& stored, const MetadataItem& item) {
+  std::optional<Record> record = convert_record(stored.node, item);
+  if (record) std::get<NodeRecord>(*record).has_lost_votes = true;
+  return record;
 }
 
 template <typename Node>
@@ -448,6 +462,7 @@ MetadataItem encode_record(const VersionRecord& version) {
 
 MetadataItem encode_record(const NodeRecord& node) {
   const std::string key = get_node_key(node.name);
+  if (node.has_lost_votes) return make_item(key, StoredNodeWithLostVotes{to_stored_with_crashes(node)});
   if (!node.crashed_predecessors.empty() || node.max_cluster_version != kFirstClusterVersion)
     return make_item(key, to_stored_with_crashes(node));
   if (node.has_unused_file) return make_item(key, StoredNodeWithUnusedFile{to_stored_with_token(node)});
@@ -499,8 +514,8 @@ Record decode_record(const MetadataItem& item) {
   if (item.key == kClusterKey) return decode_either_version<StoredCluster, StoredPackedCluster>(item);
   if (item.key == kVersionKey) return decode_stored_record<StoredClusterVersion>(item);
   if (item.key.starts_with(kNodeKeyPrefix))
-    return decode_either_version<StoredNode, StoredNodeWithToken, StoredNodeWithUnusedFile, StoredNodeWithCrashes>(
-        item);
+    return decode_either_version<StoredNode, StoredNodeWithToken, StoredNodeWithUnusedFile, StoredNodeWithCrashes,
+                                 StoredNodeWithLostVotes>(item);
   if (item.key.starts_with(kRemovalKeyPrefix))
     return decode_either_version<StoredRemoval<StoredNode>, StoredRemoval<StoredNodeWithToken>,
                                  StoredRemoval<StoredNodeWithCrashes>>(item);

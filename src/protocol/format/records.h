@@ -52,6 +52,8 @@ struct NodeRecord {
   std::vector<NodeId> crashed_predecessors;
   bool is_restarting = false;  // It drains or has stopped for a restart, and its successor will load its replicas.
   ClusterVersion max_cluster_version = kFirstClusterVersion;  // Of its release.
+  // Its disk does not show that its registration extends all entries that earlier daemons of its name have confirmed.
+  bool has_lost_votes = false;
 };
 
 // An incarnation that left the roster without stopping itself: a daemon took its name while it was silent or from

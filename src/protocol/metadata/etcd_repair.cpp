@@ -11,9 +11,6 @@ namespace {
 
 // The first read to end after a request can have started before it.
 constexpr uint64_t kFreshReadCount = 2;
-// A forced repair also skips a random number of epochs below this, because an earlier one from the same files may have
-// left no trace. Neither must pass for later than the other in find_last_run_fault.
-constexpr uint32_t kRepairEpochRange = kRestoreMargin / 4;
 constexpr const char* kChangedEtcd = "etcd or this node's record log has changed during the repair; repeat it";
 constexpr const char* kUnansweredRead = "etcd does not answer; check etcd.endpoints";
 
@@ -239,7 +236,9 @@ Outcome EtcdRepair::write_copy(const std::vector<SurveyedDaemon>& daemons) {
   for (const auto& [address, greeting] : daemons) used.raise_to(greeting.last_run_numbers);
   std::vector<RecordChange> changes;
   if (options_.is_forced) {
-    used.epoch = Epoch{used.epoch + static_cast<uint32_t>(random_() % kRepairEpochRange)};
+    const bool has_state_age = !context_.has_joined && save_time_ > WallTime::zero();
+    const Duration state_age = has_state_age ? context_.environment.read_wall_clock() - save_time_ : Duration::zero();
+    used.epoch = Epoch{used.epoch + count_skipped_epochs(used.epoch, state_age, random_())};
     std::optional<std::vector<RecordChange>> losses = plan_shard_losses(log, map, used);
     if (!losses) return {Status::kResourceExhausted, absl::StrCat("the next epoch exceeds the limit of ", kMaxEpoch)};
     changes = std::move(*losses);

@@ -10,7 +10,9 @@ namespace coblob::protocol {
 // A repeated command, also on a later incarnation, recognizes the repair in the log and waits for it.
 class EtcdRepair {
  public:
-  EtcdRepair(Context& context, MetadataSync& metadata) : context_(context), metadata_(metadata) {}
+  // save_time is that of the state with which this node has started, or zero.
+  EtcdRepair(Context& context, MetadataSync& metadata, WallTime save_time)
+      : context_(context), metadata_(metadata), save_time_(save_time) {}
 
   // missing_voters only appear in the progress text.
   Result<CommandProgress> poll_command(const RepairOptions& options, const NodeSet& missing_voters);
@@ -48,6 +50,7 @@ class EtcdRepair {
   Context& context_;
   std::mt19937_64 random_ = context_.make_random_generator("etcd_repair");
   MetadataSync& metadata_;
+  const WallTime save_time_;
   AddressSurvey survey_{context_};
   LogCopyWriter copy_writer_{context_};
   Stage stage_ = Stage::kIdle;

@@ -1,15 +1,26 @@
 #include "protocol/metadata/last_run.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "protocol/metadata/earlier_release_files.h"
+#include "protocol/metadata/version_checks.h"
 #include "protocol/quorum/operator_entries.h"
 
 namespace coblob::protocol {
 namespace {
 
-constexpr char kLastRunVersion = 1;
-// A crashed node forgets the entries of at most this long, and an idle cluster writes nothing.
+constexpr char kVersionWithoutVotes = 1;
+constexpr char kVersionWithVotes = 2;
+// The stored effective position is at most this old, and an idle cluster writes nothing.
 constexpr Duration kPositionWriteInterval = 1s;
+
+StoredVotes make_stored_votes(const RecordLog& log, bool is_complete) {
+  StoredVotes votes{{log.get_effective_position()}, is_complete};
+  for (uint64_t index = log.get_effective_position().index + 1; index <= log.get_newest_position().index; ++index)
+    votes.positions.push_back(log.find_entry(index)->position);
+  return votes;
+}
 
 // Only a forced repair raises the epochs that much without the entries of run.
 bool has_later_forced_repair(const LastRun& run, const RecordLog& log) {
@@ -20,11 +31,18 @@ bool has_later_forced_repair(const LastRun& run, const RecordLog& log) {
 
 }  // namespace
 
-std::string encode_last_run(const LastRun& run) { return kLastRunVersion + encode_object(run); }
+std::string encode_last_run(const LastRun& run) {
+  return run.votes.value ? kVersionWithVotes + encode_object(run, kFirstVersionWithStoredVotes)
+                         : kVersionWithoutVotes + encode_object(run);
+}
 
 std::optional<LastRun> decode_last_run(const std::string& bytes) {
   if (bytes.empty()) return LastRun();
-  return bytes.front() == kLastRunVersion ? decode_object<LastRun>(as_byte_span(bytes).subspan(1)) : std::nullopt;
+  const ByteSpan fields = as_byte_span(bytes).subspan(1);
+  if (bytes.front() == kVersionWithoutVotes) return decode_object<LastRun>(fields);
+  if (bytes.front() != kVersionWithVotes) return std::nullopt;
+  std::optional<LastRun> run = decode_object<LastRun>(fields, kFirstVersionWithStoredVotes);
+  return run && run->votes.value && !run->votes.value->positions.empty() ? run : std::nullopt;
 }
 
 // The last record is the node's own, with the token of the incarnation that saved the file. A disk log can add
@@ -54,15 +72,48 @@ std::string find_last_run_fault(const LastRun& run, const RecordLog& log) {
                       "data back, or run `coblob repair-etcd` on a node that has the record log");
 }
 
-void LastRunWriter::store_changes(bool is_urgent) {
+bool has_complete_votes(const LastRun& run, const RecordLog& log) {
+  const bool has_joined = run.position.index != 0;
+  if (!run.votes.value) return has_joined;
+  const auto& [positions, is_complete] = *run.votes.value;
+  if (!is_complete) return false;
+  if (log.contains(positions.back())) return true;
+  // A daemon that has not joined may know nothing of the earlier voters of its name on other branches.
+  if (!has_joined || log.contradicts(positions.front())) return false;
+  const auto is_replaced = [&log](const RecordPosition& position) {
+    return position.index <= log.get_effective_position().index && log.contradicts(position);
+  };
+  return positions.back().index < log.get_first_index() || std::ranges::any_of(positions, is_replaced);
+}
+
+LastRunWriter::LastRunWriter(Context& context, const LastRun& stored_run)
+    : context_(context), stored_run_(stored_run), used_file_id_(stored_run.used_file_id) {
+  const auto follow_log = [this] {
+    const RecordLog& log = context_.log;
+    needs_stored_votes_ = log.get_cluster_id() == 0 || get_newest_version(log) >= kFirstVersionWithStoredVotes;
+    if (!needs_stored_votes_) context_.stored_position = log.get_newest_position();
+  };
+  context.log.add_listener(follow_log);
+}
+
+bool LastRunWriter::has_unstored_votes(bool are_votes_complete) const {
+  if (!needs_stored_votes_) return false;
+  return context_.get_confirmed_position() != context_.log.get_newest_position() || !stored_run_.votes.value ||
+         stored_run_.votes.value->is_complete != are_votes_complete;
+}
+
+void LastRunWriter::store_changes(bool is_urgent, bool are_votes_complete) {
   const RecordPosition& position = context_.log.get_effective_position();
+  const bool is_blocking = !is_mark_stored() || has_unstored_votes(are_votes_complete);
   const bool is_due = context_.now >= next_write_time_ || (is_urgent && position != attempted_position_) ||
-                      (failure_.empty() && !is_mark_stored());
+                      (failure_.empty() && is_blocking);
   const bool has_new_position = context_.has_joined && position != stored_run_.position;
-  if (is_write_in_flight_ || !is_due || (is_mark_stored() && !has_new_position)) return;
+  if (is_write_in_flight_ || !is_due || (!is_blocking && !has_new_position)) return;
   LastRun run = stored_run_;
   if (has_new_position) run = {0, context_.map.get_cluster_id(), position, get_used_numbers(context_.map)};
   run.used_file_id = used_file_id_;
+  run.votes.value =
+      needs_stored_votes_ ? std::optional(make_stored_votes(context_.log, are_votes_complete)) : std::nullopt;
   context_.last_run_numbers.raise_to(run.numbers);
   is_write_in_flight_ = true;
   attempted_position_ = run.position;
@@ -70,6 +121,11 @@ void LastRunWriter::store_changes(bool is_urgent) {
     context_.now = now;
     is_write_in_flight_ = false;
     if (failure.empty()) stored_run_ = run;
+    if (failure.empty() && run.votes.value && needs_stored_votes_ &&
+        run.votes.value->positions.back().index > context_.get_confirmed_position().index &&
+        context_.log.contains(run.votes.value->positions.back())) {
+      context_.stored_position = run.votes.value->positions.back();
+    }
     if (!failure.empty() && failure != failure_)
       context_.write_log(LogLevel::kWarning, "cannot write ", kLastRecordFileName, ": ", failure);
     failure_ = std::move(failure);

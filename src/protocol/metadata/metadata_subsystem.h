@@ -17,7 +17,7 @@ struct MetadataSubsystem {
         registration(context, sync, saved_state, log_epochs),
         creation(context, sync, registration),
         declaration(context, sync),
-        repair(context, sync) {}
+        repair(context, sync, saved_state.save_time) {}
 
   void handle_message(NodeId /*sender*/, RecordNotice& message) { sync.get_peers().handle_notice(message); }
   void handle_message(NodeId sender, RecordRequest& message) { sync.get_peers().handle_request(sender, message); }

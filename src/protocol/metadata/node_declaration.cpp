@@ -27,6 +27,7 @@ Result<CommandProgress> NodeDeclaration::poll_command(const std::vector<std::str
   if (names != names_ || is_forced != is_forced_ || context_.now > last_poll_time_ + kMaxRetryTimeout) {
     names_ = names;
     is_forced_ = is_forced;
+    successors_without_votes_ = {};
     start_survey();
   }
   last_poll_time_ = context_.now;
@@ -52,6 +53,13 @@ void NodeDeclaration::start_survey() {
 Result<CommandProgress> NodeDeclaration::advance_command(const NodeSet& missing_voters) {
   const RecordLog& log = context_.log;
   const ClusterMap map = build_newest_map(log);
+  for (const std::string& name : is_forced_ ? names_ : std::vector<std::string>()) {
+    const NodeRecord* newest = map.find_node_by_name(name);
+    const std::string key = get_node_key(name);
+    const std::optional<NodeRecord> effective = decode_node_record({key, log.get_effective_value(key)});
+    if (newest != nullptr && newest->has_lost_votes && !(effective && effective->id == newest->id))
+      successors_without_votes_.insert(newest->id);
+  }
   const Result<NodeSet> running_nodes = find_running_nodes(map);
   if (!running_nodes) return running_nodes.get_outcome();
   const Declaration declaration = plan_declaration(log, map, names_, *running_nodes);
@@ -93,7 +101,8 @@ Result<NodeSet> NodeDeclaration::find_running_nodes(const ClusterMap& newest_map
         newest->id != context_.config.id) {
       continue;
     }
-    if (std::ranges::none_of(newest_map.get_removals(),
+    if (!successors_without_votes_.contains(newest->id) &&
+        std::ranges::none_of(newest_map.get_removals(),
                              [&](const auto& entry) { return entry.second.node.name == name; })) {
       return Outcome(Status::kInvalidArgument,
                      absl::StrCat("node '", name, "' at ", newest->address, " is responsive"));

@@ -28,6 +28,8 @@ class NodeDeclaration {
   AddressSurvey survey_{context_};
   std::vector<std::string> names_;
   bool is_forced_ = false;
+  NodeSet
+      successors_without_votes_;  // With one of names_. They keep running, and the command is for their predecessors.
   Time last_poll_time_ = kDistantPast;
   bool is_proposal_in_flight_ = false;
   bool has_proposal_failed_ = false;

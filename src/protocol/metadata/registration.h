@@ -35,6 +35,8 @@ class Registration {
  private:
   void load_saved_log(const SavedState& saved_state);
   void advance_registration();
+  // Returns NodeRecord::has_lost_votes for a registration after the newest position.
+  bool has_lost_votes() const;
   bool may_have_unloaded_file(const NodeRecord& name_holder) const;
   void adopt_predecessors(const Admission::Result& admitted);
   // One of the last three voters keeps its vote and its log, even without replicas.

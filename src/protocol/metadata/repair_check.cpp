@@ -35,6 +35,9 @@ Forecast make_forecast(const RecordLog& log, const std::vector<SurveyedDaemon>& 
         forecast.diverged_voters.insert(id);
       } else if (greeting.token == voter.token) {
         forecast.tally.by_voter.insert(id);
+      } else if (is_registered && is_successor(*record, voter) && record->has_lost_votes && !options.is_forced) {
+        forecast.tally.by_successor_without_votes.insert(id);
+        forecast.blank_voters.insert(id);
       } else if (is_registered ? is_successor(*record, voter) : !greeting.is_blank) {
         forecast.tally.by_proxy.insert(id);
       } else if (!is_registered && address == voter.address) {

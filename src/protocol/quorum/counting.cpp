@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <string_view>
 
+#include "protocol/quorum/newest_records.h"
+
 namespace coblob::protocol {
 namespace {
 
@@ -35,7 +37,8 @@ NodeSet find_forced_voters(const RecordLog& log, uint64_t first_index) {
 }
 
 // Returns, for each voter, the last index that a successor has confirmed in its stead.
-ConfirmedIndexes find_proxy_indexes(const RecordLog& log, const ConfirmedIndexes& confirmed_indexes) {
+ConfirmedIndexes find_proxy_indexes(const RecordLog& log, const ConfirmedIndexes& confirmed_indexes,
+                                    bool requires_votes) {
   const NodeSet voters = log.get_recent_voters();
   std::vector<NodeId> newest_first = voters.to_vector();
   std::ranges::reverse(newest_first);
@@ -48,6 +51,7 @@ ConfirmedIndexes find_proxy_indexes(const RecordLog& log, const ConfirmedIndexes
     // A successor's registration proves that the voter has stopped, also for the successors of that one.
     for (const NodeRecord* later : later_records[record->name]) {
       if (!is_successor(*later, *record)) continue;
+      if (requires_votes && later->has_lost_votes) continue;
       proxy_indexes[voter] =
           std::max({get_confirmed_index(proxy_indexes, voter), get_confirmed_index(confirmed_indexes, later->id),
                     get_confirmed_index(proxy_indexes, later->id)});
@@ -57,10 +61,36 @@ ConfirmedIndexes find_proxy_indexes(const RecordLog& log, const ConfirmedIndexes
   return proxy_indexes;
 }
 
+// Counts the confirmations of successors and operators.
+class ProxyCounter {
+ public:
+  ProxyCounter(const RecordLog& log, const ConfirmedIndexes& confirmed_indexes)
+      : log_(log),
+        informed_indexes_(find_proxy_indexes(log, confirmed_indexes, /*requires_votes=*/true)),
+        all_indexes_(find_proxy_indexes(log, confirmed_indexes, /*requires_votes=*/false)) {
+    for (uint64_t index = log.get_effective_position().index + 1; index <= log.get_newest_position().index; ++index) {
+      if (is_forced_repair(*log.find_entry(index))) forced_repair_index_ = index;
+    }
+  }
+
+  void add_proxies(uint64_t index, Tally& tally) const {
+    // A forced repair gives up all that other branches have stored.
+    const ConfirmedIndexes& indexes = index <= forced_repair_index_ ? all_indexes_ : informed_indexes_;
+    tally.by_proxy = select_confirmers(indexes, index) | find_forced_voters(log_, index);
+    tally.by_successor_without_votes = select_confirmers(all_indexes_, index);
+  }
+
+ private:
+  const RecordLog& log_;
+  ConfirmedIndexes informed_indexes_;
+  ConfirmedIndexes all_indexes_;
+  uint64_t forced_repair_index_ = 0;
+};
+
 }  // namespace
 
 uint64_t find_quorum_index(const RecordLog& log, const ConfirmedIndexes& confirmed_indexes) {
-  std::optional<ConfirmedIndexes> proxy_indexes;
+  std::optional<ProxyCounter> proxy_counter;
   uint64_t quorum_index = log.get_effective_position().index;
   for (uint64_t index = quorum_index + 1; index <= log.get_newest_position().index; ++index) {
     const VoterSet& voters = log.get_deciding_voters(index);
@@ -69,8 +99,8 @@ uint64_t find_quorum_index(const RecordLog& log, const ConfirmedIndexes& confirm
       const NodeSet forced_voters = find_forced_voters(log, index);
       // Each daemon stands for at most one voter. This saves the search while a restarted cluster waits.
       if (2 * (tally.by_voter.size() + forced_voters.size()) <= voters.size()) break;
-      if (!proxy_indexes) proxy_indexes = find_proxy_indexes(log, confirmed_indexes);
-      tally.by_proxy = select_confirmers(*proxy_indexes, index) | forced_voters;
+      if (!proxy_counter) proxy_counter.emplace(log, confirmed_indexes);
+      proxy_counter->add_proxies(index, tally);
       if (!has_quorum(voters, tally)) break;
     }
     // The registrations before the creation take effect only with it, because another creation has other voters.
@@ -89,8 +119,12 @@ NodeSet find_missing_voters(const RecordLog& log, const NodeSet& daemons) {
   const ConfirmedIndexes indexes = make_equal_indexes(daemons, newest_index + 1);
   const uint64_t index = find_quorum_index(log, indexes) + 1;
   const VoterSet& voters = index <= newest_index ? log.get_deciding_voters(index) : log.get_voters_after(newest_index);
-  return voters.get_nodes() - daemons - select_confirmers(find_proxy_indexes(log, indexes), index) -
-         find_forced_voters(log, index);
+  Tally tally{daemons};
+  ProxyCounter(log, indexes).add_proxies(index, tally);
+  const NodeSet uninformed_voters = voters.get_nodes() - daemons - tally.by_proxy;
+  const NodeSet silent_voters = uninformed_voters - tally.by_successor_without_votes;
+  const bool lacks_votes = !voters.is_majority(voters.get_nodes() - (uninformed_voters - silent_voters));
+  return lacks_votes ? uninformed_voters : silent_voters;
 }
 
 }  // namespace coblob::protocol

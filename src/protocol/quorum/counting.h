@@ -17,7 +17,8 @@ uint64_t find_quorum_index(const RecordLog& log, const ConfirmedIndexes& confirm
 bool has_quorum(const RecordLog& log, uint64_t index, const NodeSet& holders);
 
 // Returns the voters for which neither one of daemons nor an operator confirms. They are among the voters of the first
-// entry that daemons cannot make take effect, or else among the newest voters.
+// entry that daemons cannot make take effect, or else among the newest voters. A successor that has lost the votes
+// counts, unless there are so many of those that the other voters are no majority.
 NodeSet find_missing_voters(const RecordLog& log, const NodeSet& daemons);
 
 }  // namespace coblob::protocol

@@ -1,10 +1,17 @@
 #include "protocol/quorum/operator_entries.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 namespace coblob::protocol {
 namespace {
+
+// The skip then grows by one epoch in 1.1 s for a state that is a day old, and in 6.3 s for one of 30 days.
+constexpr double kSkippedEpochsAfterOneSecond = 512;
+// Two repairs with a random skip must not pass for later than each other in find_last_run_fault.
+constexpr uint32_t kRandomEpochRange = kRestoreMargin / 4;
+constexpr uint32_t kMaxSignedEpoch = kMaxEpoch / 2;
 
 bool is_declaration_effective(const RecordLog& log, NodeId node) {
   const std::string key = get_removal_key(node);
@@ -42,6 +49,14 @@ Declaration plan_declaration(const RecordLog& log, const ClusterMap& newest_map,
     if (record != nullptr && name_set.contains(record->name)) declaration.forced_voters.insert(voter);
   }
   return declaration;
+}
+
+uint32_t count_skipped_epochs(Epoch used_epoch, Duration state_age, uint64_t random_number) {
+  const auto random_count = static_cast<uint32_t>(random_number % kRandomEpochRange);
+  if (state_age <= Duration::zero()) return random_count;
+  const uint32_t max_count = (kMaxSignedEpoch - std::min<uint32_t>(used_epoch, kMaxSignedEpoch)) / 4;
+  const double count = kSkippedEpochsAfterOneSecond * std::sqrt(std::chrono::duration<double>(state_age).count());
+  return count <= max_count ? static_cast<uint32_t>(count) : max_count + random_count;
 }
 
 std::optional<std::vector<RecordChange>> plan_shard_losses(const RecordLog& log, const ClusterMap& newest_map,

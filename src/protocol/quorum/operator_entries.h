@@ -23,6 +23,12 @@ Declaration plan_declaration(const RecordLog& log, const ClusterMap& newest_map,
 // Returns the highest ID that a repair reserves. New incarnations need higher ones.
 inline NodeId get_last_reserved_id(const UsedNumbers& used) { return NodeId{used.node_id + kRestoreMargin}; }
 
+// Returns how many epochs a forced repair skips beside kRestoreMargin, because an earlier one from the same state may
+// have left no trace. The count grows with the square root of state_age, so that the later repair gets the higher
+// versions and an old backup still fits. It is random if state_age is not positive, or so high that the count would
+// exceed a quarter of the epochs from used_epoch to the first whose versions are negative as signed integers.
+uint32_t count_skipped_epochs(Epoch used_epoch, Duration state_age, uint64_t random_number);
+
 // Returns the changes that mark each shard as lost, so that only a salvage returns it to service. Returns nullopt if an
 // epoch would exceed kMaxEpoch.
 std::optional<std::vector<RecordChange>> plan_shard_losses(const RecordLog& log, const ClusterMap& newest_map,

@@ -9,10 +9,14 @@ void ConfirmationResponder::handle_request(NodeId sender, ConfirmationRequest re
   children.erase(context_.config.id);  // As its own parent, this node would pass a reply to itself for ever.
   Round& round = rounds_[request.collector];
   send_reply(request.collector, round);
+  // New entries are confirmed once they are on the disk. A stalled disk must not keep this node from answering at all.
+  const bool awaits_disk = !request.segment.entries.empty() && !round.requested_index &&
+                           context_.log.contains(request.positions.newest) &&
+                           context_.get_confirmed_position().index < request.positions.newest.index;
   round = {request.round, sender, context_.now, request.positions.newest.index,
            children & context_.detector.get_responsive_nodes()};
   round.early_reply_threshold = round.awaited_children.size() / 4;
-  add_own_confirmation(round);
+  if (!awaits_disk) add_own_confirmation(round);
   if (round.awaited_children.empty()) send_reply(request.collector, round);
 
   request.positions = context_.log.get_positions();
@@ -38,7 +42,7 @@ void ConfirmationResponder::add_own_confirmation(Round& round) {
   if (!context_.can_confirm) return;
   merge_confirmations(round.unsent_confirmations, context_.make_own_confirmation());
   round.send_time = std::min(round.send_time, context_.now + kMaxMergeDelay);
-  if (context_.log.get_newest_position().index >= round.requested_index) round.requested_index.reset();
+  if (context_.get_confirmed_position().index >= round.requested_index) round.requested_index.reset();
 }
 
 void ConfirmationResponder::send_reply(NodeId collector, Round& round) {
@@ -50,7 +54,7 @@ void ConfirmationResponder::send_reply(NodeId collector, Round& round) {
 
 void ConfirmationResponder::run_timers() {
   for (auto& [collector, round] : rounds_) {
-    if (round.requested_index && context_.log.get_newest_position().index >= *round.requested_index) {
+    if (round.requested_index && context_.get_confirmed_position().index >= *round.requested_index) {
       add_own_confirmation(round);
       if (round.awaited_children.empty()) send_reply(collector, round);
     }
