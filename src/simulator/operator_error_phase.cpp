@@ -19,6 +19,13 @@ constexpr Duration kRepairTimeout = 15s;
 
 const protocol::RecordLog& get_log(Daemon& daemon) { return daemon.get_node().get_context().log; }
 
+// True if daemon lacks the entries that its predecessor has confirmed, and has not caught up.
+bool has_lost_entries(Daemon* daemon) {
+  const protocol::Context& context = daemon->get_node().get_context();
+  const protocol::NodeRecord* record = context.log.find_node(daemon->get_id());
+  return context.is_blank || (!context.has_joined && record != nullptr && record->has_lost_votes);
+}
+
 }  // namespace
 
 void OperatorErrorPhase::run_episodes() {
@@ -126,6 +133,9 @@ void OperatorErrorPhase::force_repair() {
   const std::vector<HostIndex> losing_hosts = find_contradicting_hosts(daemon);
   ++(losing_hosts.empty() ? context_.coverage.forced_repairs : context_.coverage.split_votes);
   cluster_.is_loss_impossible = false;
+  // The crashed voters were then the only ones that knew the last commits, and a salvage drops uncommitted entries.
+  const bool has_lost_commits = !get_log(daemon).contains(cluster_.log_monitor.get_log().get_effective_position()) &&
+                                std::ranges::count_if(cluster_.get_running_daemons(), has_lost_entries) >= 2;
   // Nodes that drain completely keep only the position of their last entry.
   cluster_.log_monitor.discard_missing_entries(get_log(daemon));
   const HostIndex host = daemon.get_host();
@@ -134,7 +144,7 @@ void OperatorErrorPhase::force_repair() {
     return get_log(daemon).get_newest_value(protocol::get_node_key(get_host_name(losing_host))).empty();
   });
   stop_hosts(cluster_, losing_hosts);
-  finish_forced_repair(host, absent_hosts, /*keeps_all_writes=*/losing_hosts.empty());
+  finish_forced_repair(host, absent_hosts, /*keeps_all_writes=*/losing_hosts.empty() && !has_lost_commits);
 }
 
 void OperatorErrorPhase::finish_forced_repair(HostIndex host, const std::vector<HostIndex>& absent_hosts,
