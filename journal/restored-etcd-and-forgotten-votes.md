@@ -36,6 +36,7 @@ entries that the grantor has confirmed, and it keeps a stalled disk from ending 
 |---|---|---|
 | One write of the file: two syncs and a rename, on a shared virtual ext4 disk under load | Not awaited | 5.3 ms in the median, 15.6 ms at the 99th percentile of 200. Each change of a record waits for it on a majority. |
 | The three entries of a failover among 59 simulated nodes, from the first swap to the last effect, in one run | 36 ms | 40 ms |
+| A put across a SIGKILL of its owner, five nodes on three busy cores, four alternating runs each | 749 to 775 ms | 752 to 776 ms |
 | Half or more of the voters restart without their state directories | They rejoin. | All nodes answer `unavailable` until an operator acts. No write is lost. |
 | The same on a restored etcd | A stale read | `data_lost` after `repair-etcd --force`. The salvage can lack the last writes, whose commit only those voters knew, as two of 9,000 seeds showed. |
 | The state directories of half or more of the voters are full or stalled | No effect | No record changes, as in an etcd outage. |
