@@ -12,3 +12,6 @@ node or child supplies the ID at the start of the request. A child needs a paren
 loss, and each worker syncs after a reset; `sync_hides_loss` is the violation.
 
 **Tests.** `faults/test_calls_across_an_accepted_loss.py`, `SyncReportsAnEarlierAcceptedLossOnce`, `SyncWithoutAHistoryIdFailsAcrossAnAcceptedLoss`.
+
+**A tester broke the first fix.** The client advanced its history ID when the reply arrived. An asyncio call that was cancelled between that and its task's next step
+dropped the only report, and the next sync succeeded. The ID now advances where the outcome reaches the caller: `test_cancelled_sync_does_not_consume_the_report_of_a_loss`.

@@ -3,6 +3,7 @@
 #include <nanobind/stl/string_view.h>
 
 #include "blocking.h"
+#include "client/connection.h"
 #include "client/prefix_calls.h"
 #include "client/read_calls.h"
 #include "client/single_requests.h"
@@ -121,10 +122,14 @@ PreparedCall prepare_stat(const CallFactory& factory, nb::handle key, const Seco
 }
 
 PreparedCall prepare_sync(const CallFactory& factory, const Seconds& timeout) {
-  auto call = std::make_shared<client::RequestCall>(client::create_client_sync_request(factory.get_client()),
-                                                    convert_duration(timeout));
-  return prepare_call(factory, std::move(call), nb::none(),
-                      [](const client::RequestCall& /*call*/) { return nb::none(); });
+  const client::RequestPointer request = client::create_client_sync_request(factory.get_client());
+  const auto call = std::make_shared<client::RequestCall>(request, convert_duration(timeout));
+  return {factory, call, [call, request, connection = &client::ClientAccess::get_connection(factory.get_client())] {
+            if (call->get_outcome().get_status() == Status::kDataLost)
+              client::record_sync_report(*connection, *request);
+            check_outcome(call->get_outcome());
+            return nb::none();
+          }};
 }
 
 PreparedCall prepare_policy_update(const CallFactory& factory, nb::handle prefix, const std::optional<Policy>& policy,

@@ -209,8 +209,7 @@ void Channel::process_reply(ipc::Reply reply, Time now) {
   if (attempt.request && (accepts_pinned_values_ || !std::holds_alternative<ipc::PinnedPayload>(reply.payload))) {
     try {
       load_value(attempt, reply, file);
-      if (attempt.request->is_client_sync && reply.status == Status::kDataLost)
-        sync_history_id_ = reply.history_id.value;
+      attempt.request->history_id = reply.history_id.value;
       attempt.request->accept_reply(std::move(reply), now);
     } catch (const std::exception&) {
       attempt.request->finish_request(translate_exception());

@@ -83,7 +83,7 @@ class DaemonConnection : public std::enable_shared_from_this<DaemonConnection> {
 
   std::atomic<uint64_t> miss_count{0};
   // What sync_writes compares with, like the error cursor of a file for fsync: the first ID that a daemon has sent, and
-  // then that of each sync_writes that has reported kDataLost. Changes need the mutex.
+  // then that of each sync_writes that has returned kDataLost to its caller.
   std::atomic<HistoryId> sync_history_id{0};
 
  private:

@@ -68,7 +68,7 @@ struct PendingRequest : boost::intrusive::list_base_hook<> {
   bool has_short_timeout = false;  // Too short to detect an outage.
   // Of put_async and remove_async. It waits in the socket, so that it starts without a wake-up of the client.
   bool is_bulk_write = false;
-  bool is_client_sync = false;  // Of sync_writes. See DaemonConnection::sync_history_id.
+  HistoryId history_id = 0;  // Of the daemon at its last reply.
   Client::WriteCallback callback;
   WritePosition write_position;          // Only of a write that start_requests has admitted.
   std::shared_ptr<BackgroundCall> call;  // If set, it takes the reply and enforces the deadline.

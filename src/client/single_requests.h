@@ -35,6 +35,8 @@ RequestPointer create_history_request();
 RequestPointer create_sync_request(std::string_view key = {}, HistoryId history_id = 0);
 // The request of Client::sync_writes.
 RequestPointer create_client_sync_request(const Client& client);
+// Call it once the application is certain to get the outcome of that request, since a loss is reported only once.
+void record_sync_report(DaemonConnection& connection, const PendingRequest& request);
 
 // client.cpp
 RequestPointer create_admin_request(std::string_view command);

@@ -152,13 +152,18 @@ RequestPointer client::create_sync_request(std::string_view key, HistoryId histo
 }
 
 RequestPointer client::create_client_sync_request(const Client& client) {
-  RequestPointer request = create_sync_request({}, ClientAccess::get_connection(client).sync_history_id);
-  request->is_client_sync = true;
-  return request;
+  return create_sync_request({}, ClientAccess::get_connection(client).sync_history_id);
+}
+
+void client::record_sync_report(DaemonConnection& connection, const PendingRequest& request) {
+  if (request.outcome.get_status() == Status::kDataLost) connection.sync_history_id = request.history_id;
 }
 
 Outcome Client::sync_writes(Timeout timeout) const {
-  return run_write(*connection_, client::create_client_sync_request(*this), timeout);
+  const RequestPointer request = client::create_client_sync_request(*this);
+  Outcome outcome = run_write(*connection_, RequestPointer(request), timeout);
+  client::record_sync_report(*connection_, *request);
+  return outcome;
 }
 
 Result<Buffer> Client::create_buffer(size_t size) const {

@@ -1,6 +1,9 @@
 """A call that spans an accepted loss, or covers writes from before one, must not report success for them."""
 
+import asyncio
 import concurrent.futures
+import contextlib
+import time
 
 import pytest
 
@@ -38,6 +41,26 @@ def test_sync_reports_an_accepted_loss_once_to_each_earlier_client(start_cluster
         client.sync_writes()
     cluster.connect().sync_writes()
     assert cluster.get_status(CACHE_INDEX)["history_id"] == cluster.get_status()["history_id"] > history_id
+
+
+def test_cancelled_sync_does_not_consume_the_report_of_a_loss(start_cluster):
+    cluster = start_persistent_cluster(start_cluster, cache_node_count=1)
+    client = coblob.asyncio.Client(cluster.connect(timeout=60))
+    kill_and_recover_with_cache_node(cluster)
+    client.blocking_client.put("key", b"")
+
+    async def cancel_and_repeat_sync():
+        sync = asyncio.create_task(client.sync_writes())
+        await asyncio.sleep(0)
+        time.sleep(1)  # The reply arrives while the event loop is blocked.
+        sync.cancel()
+        with pytest.raises(coblob.DataLostError):
+            with contextlib.suppress(asyncio.CancelledError):
+                await sync
+            await client.sync_writes()
+        await client.sync_writes()
+
+    asyncio.run(cancel_and_repeat_sync())
 
 
 def kill_and_recover_with_cache_node(cluster):

@@ -22,6 +22,7 @@ def test_node_without_persistence_is_named_and_takes_no_disk_copy(start_cluster)
     restart_with_persistence(cluster, 3, False)
     wait_for_checkpoints(cluster)
     wait_until(lambda: cluster.get_status(0)["nodes_without_persistence"] == ["node3"], "the name of node3")
+    wait_until(lambda: cluster.get_status(0)["responsive_node_count"] == 4, "the first heartbeat of node3")
     wait_until(lambda: cluster.get_status(0)["is_ready"], "/ready")
 
     assert cluster.fetch_page(0, "/ready").endswith("persistence.enabled is false on only some nodes: node3\n")
