@@ -225,6 +225,32 @@ TEST_F(KnownOutageScenario, RepairAfterAFullStopNeedsAnotherNode) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, Status::kOk) << command.get_last_output(), "has a longer record log");
 }
 
+// A voter leaves its branch only for one that has taken effect.
+TEST_F(KnownOutageScenario, BranchesWithoutAQuorumDivideTheVoters) {
+  set_node_count(6);
+  start_monitored_cluster();
+  const std::vector<std::vector<NodeId>> groups{
+      {owner_, first_backup_}, {second_backup_, writer_}, {reader_, spares_.at(0)}};
+  const EtcdData snapshot = cluster_->metadata.get_data();
+  set_etcd_reachable(false);
+  for (const std::vector<NodeId>& group : groups) partition_nodes(group);
+  for (const std::vector<NodeId>& group : groups) {
+    load_wrong_data(snapshot);
+    forge_records(kShard, {owner_, second_backup_, first_backup_}, 1);
+    set_outages(group, {});
+    run_for(15s);
+    set_outages(group, 1h);
+    run_for(4s);
+  }
+  cluster_->network.restore_links();
+  set_etcd_reachable(true);
+  run_for(15s);
+  ClusterOperator(*cluster_).repair_etcd_from_longest_log(get_host(owner_));
+  run_for(15s);
+  crash_node(owner_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_write_successful(writer_)), "is_write_successful");
+}
+
 // A real etcd slows down further with each request. The simulated one does not, so these tests count requests.
 class KnownEtcdLoadScenario : public KnownOutageScenario {
  protected:
