@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "loss_scenario.h"
+#include "protocol/runtime/context.h"
 
 namespace coblob::simulator {
 namespace {
