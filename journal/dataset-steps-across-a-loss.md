@@ -24,3 +24,6 @@ for each collection that deletes something. Any accepted loss ends all uploads.
 **Test:** `DatasetInvariantTest` runs the real client on a model of the store. It pauses each of nine calls before each of its requests, for other commits and a
 collection, a deletion, or one of four power losses. Without the ID in the syncs, 13 of its 54 cases fail, and without the owner's comparison, 3.
 `DatasetTest.CommitFailsWithoutAnUploadedValue` covers the `stat`.
+
+**A regression that a tester found.** After an accepted loss, the next commit of an open handle is refused once, and stored its values again beside the refused ones: 6 MiB failed
+under a quota of 10. A commit now deletes a refused attempt before the next (`test_first_commit_after_a_loss_needs_room_for_its_values_only_once`).

@@ -63,6 +63,20 @@ def test_cancelled_sync_does_not_consume_the_report_of_a_loss(start_cluster):
     asyncio.run(cancel_and_repeat_sync())
 
 
+def test_first_commit_after_a_loss_needs_room_for_its_values_only_once(start_cluster):
+    cluster = start_persistent_cluster(start_cluster, cache_node_count=1)
+    client = cluster.connect(timeout=60)
+    client.set_policy("market/", quota=10 << 20)
+    dataset = client.open_dataset("market")
+    with dataset.begin_transaction(durable=True) as transaction:
+        transaction.put("small", b"1")
+    client.flush()
+    kill_and_recover_with_cache_node(cluster)
+    with dataset.begin_transaction() as transaction:
+        transaction.put("large", bytes(6 << 20))
+    assert [entry.key for entry in dataset.get_snapshot().list()] == ["large", "small"]
+
+
 def kill_and_recover_with_cache_node(cluster):
     cluster.kill_nodes(*STORAGE_INDICES, CACHE_INDEX)
     cluster.restart_nodes(*STORAGE_INDICES)

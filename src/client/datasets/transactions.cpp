@@ -251,6 +251,8 @@ Task<Outcome> run_attempts(TaskContext& context, TransactionLock& lock, const Co
     }
     abandon_attempt(transaction, maintenance);
     transaction.lease_ttl = kRetryLeaseFactor * (read_clock() - start_time);
+    // The next attempt may need the room of these parts. The maintenance repeats a failure.
+    if (co_await delete_blobs(context, maintenance.abandoned_keys)) maintenance.abandoned_keys.clear();
   }
 }
 
