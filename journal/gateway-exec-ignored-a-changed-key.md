@@ -4,7 +4,7 @@
 
 | Trigger | Cause | Fix |
 |---|---|---|
-| The parser refused the `WATCH`, as for too many arguments. | The session never learned of it. | A refused request fails the next transaction, unless its name is known to be another. |
+| The parser refused the `WATCH`, as for too many arguments. | The session never learned of it. | A refused request fails the next transaction, unless its name is known to be another. The count of arguments is checked after the name, since a tester found that a long `MGET` failed the transaction too. |
 | An absent key was created and deleted again. | `EXEC` compared version 0 with version 0, and wrote with `if_absent`. | It compares the versions of the two absences, and the owner checks for a delete since then. |
 
 **The first attempt** only compared the absences. A creation and a deletion between that read and the write still passed, in the first round of a test that raced them.

@@ -40,9 +40,8 @@ ParseStatus RequestParser::parse_next_request(std::string_view input, const Requ
     extents_.clear();
     arguments_.clear();
     if (input.front() != '*') return parse_inline_request(input, limits);
-    ParseStatus status = parse_length(input, remaining_element_count_);
-    if (status == ParseStatus::kComplete) status = check_argument_count(remaining_element_count_, limits);
-    if (status != ParseStatus::kComplete) return status;
+    if (const ParseStatus status = parse_length(input, remaining_element_count_); status != ParseStatus::kComplete)
+      return status;
   }
   return parse_array_elements(input, limits);
 }
@@ -77,6 +76,12 @@ ParseStatus RequestParser::parse_inline_request(std::string_view input, const Re
 ParseStatus RequestParser::parse_array_elements(std::string_view input, const RequestLimits& limits) {
   for (; remaining_element_count_ > 0; --remaining_element_count_) {
     if (!element_size_) {
+      // After the name, which says what the rejection means for a transaction.
+      if (!is_discarding_ && extents_.size() == 1) {
+        if (const ParseStatus status = check_argument_count(remaining_element_count_ + 1, limits);
+            status != ParseStatus::kComplete)
+          return status;
+      }
       if (const ParseStatus status = parse_element_header(input, limits); status != ParseStatus::kComplete)
         return status;
     }

@@ -55,7 +55,8 @@ def test_packaged_gateway_runs_with_the_options_of_its_unit(shared_cluster, pref
     (tmp_path / "password").write_text("secret\n")
     process_options = {"program": prefix / program, "cwd": tmp_path, "env": {}}
     with Gateway(shared_cluster.get_socket(0), tmp_path / "log", *options, **process_options) as gateway:
-        assert f"{prefix}/lib" in Path(f"/proc/{gateway.process.pid}/maps").read_text()
+        mapped_paths = re.findall(r"/\S*coblob\S*", Path(f"/proc/{gateway.process.pid}/maps").read_text())
+        assert {path for path in mapped_paths if not path.startswith("/memfd:")} == {str(prefix / program)}
         assert "NOAUTH" in gateway.run_redis_cli("PING").stdout
         assert gateway.run_redis_cli("-a", "secret", "SET", "packaged", "value").stdout == "OK\n"
     assert shared_cluster.run_cli(1, "get", "packaged").stdout == b"value"

@@ -287,8 +287,9 @@ def test_watch_detects_a_key_that_is_created_and_deleted(shared_cluster, connect
         (encode_request("WATCH", *["key"] * 100_000), True),
         (b'watch "key"\r\n', True),
         (b'GET "key"\r\n', False),
+        (encode_request("MGET", *["key"] * 100_000), False),
     ],
-    ids=["long", "quoted", "other command"],
+    ids=["long", "quoted", "other command", "other long command"],
 )
 def test_refused_watch_aborts_the_next_transaction(connection, key, request_bytes, is_aborted):
     connection.socket.sendall(request_bytes)
