@@ -6,10 +6,13 @@
 **Cause.** Python does not record who created a task or thread, and the failure of a foreign write was raised only once.
 
 **Fix.** The first `flush` that sees such a failure hands it to each thread and task that exists then, since the creator is among them. Each
-raises it in its next `flush`, unless the writer has flushed meanwhile. Tasks that start later never see it.
+raises it in its next `flush`, unless the writer has flushed meanwhile.
 
 An [earlier prototype](repeated-failure-hid-a-new-one.md#failed-attempt-for-the-writes-of-child-tasks) did much the same, and failed under
-`wait_for(client.flush())`, whose task is new. The lookup of `flush` now records the calling task in a context variable, which that task inherits.
+`wait_for(client.flush())`, whose task is new. The first fix here recorded the calling task when `flush` was looked up. A tester broke that with a helper coroutine
+and with `to_thread`. Now each existing task also gets a mark in its context, which whatever it starts inherits, and the first `flush` with that mark raises too.
+
+**What remains.** If only a blocking client is used and the first `flush` runs outside the event loop, as in `to_thread`, no public call finds that loop's tasks.
 
 **Cost.** With 100 handlers that write in child tasks, one failed write makes all 100 flushes raise. That was the reason to drop the prototype,
 but a needless error can be retried, and a false success loses a write. A handler that calls `put_async` itself and flushes first is not affected.

@@ -3,7 +3,9 @@
 Python does not record who created a task. So the failure of a write whose own task does not flush concerns all of them.
 """
 
+import contextlib
 import contextvars
+import gc
 import itertools
 import sys
 import threading
@@ -13,7 +15,9 @@ from typing import Any, TypeVar, cast
 _Method = TypeVar("_Method")
 
 _ids: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
-_next_ids = itertools.count(1)
+_next_ids = itertools.count(2, 2)
+# One more than the ID of a task. The tasks and threads that it starts inherit that, and together flush once for it.
+_helper_id = contextvars.ContextVar("coblob_flush_helper", default=0)
 _creator_id = contextvars.ContextVar("coblob_flush_creator", default=0)
 
 
@@ -23,30 +27,41 @@ class _CreatorRecorder:
 
     def __get__(self, instance: object, owner: type | None = None) -> Any:
         if instance is not None:
-            _creator_id.set(get_caller_id(is_flush_task=False))
+            _creator_id.set(get_caller_ids(is_flush_task=False)[0])
         return self._method.__get__(instance, owner)
 
 
 def record_creator(method: _Method) -> _Method:
-    """Let a task that runs only this coroutine method, as under wait_for, act for the task that has looked it up."""
+    """Let a task that runs only this coroutine method, as under wait_for, act as the task that has looked it up."""
     return cast(_Method, _CreatorRecorder(method))
 
 
-def get_caller_id(is_flush_task: bool) -> int:
-    """Return the ID of the current task, or else of the current thread."""
+def get_caller_ids(is_flush_task: bool) -> tuple[int, int]:
+    """Return the ID of the current task, or else of the current thread, and that for which it flushes too."""
     if is_flush_task and (creator_id := _creator_id.get()):
-        return creator_id
-    asyncio = sys.modules.get("asyncio")
-    loop = asyncio and asyncio._get_running_loop()
-    return _get_id((asyncio and loop and asyncio.current_task(loop)) or threading.current_thread())
+        return creator_id, _helper_id.get()
+    loop = _get_running_loop()
+    task = loop and sys.modules["asyncio"].current_task(loop)
+    return _get_id(task or threading.current_thread()), _helper_id.get()
 
 
 def list_caller_ids() -> list[int]:
-    """Return the IDs of the other threads, and of the tasks of each event loop that uses an asyncio client."""
-    callers: list[object] = [thread for thread in threading.enumerate() if thread is not threading.current_thread()]
-    if client_module := sys.modules.get("coblob.asyncio"):
-        callers += client_module._list_tasks()
-    return [_get_id(caller) for caller in callers]
+    """Return the IDs of the other threads, and of the tasks of this event loop and of those with an asyncio client."""
+    ids = [_get_id(thread) for thread in threading.enumerate() if thread is not threading.current_thread()]
+    client_module = sys.modules.get("coblob.asyncio")
+    for loop in {_get_running_loop(), *(client_module._list_loops() if client_module else [])} - {None}:
+        for task in sys.modules["asyncio"].all_tasks(loop):
+            ids += [_get_id(task), _get_id(task) + 1]
+            # Task.get_context needs Python 3.12. Any further contexts are those of its callbacks.
+            contexts = [value for value in gc.get_referents(task) if isinstance(value, contextvars.Context)]
+            with contextlib.suppress(IndexError, RuntimeError):  # The task has another class, or is running.
+                contexts[0].run(_helper_id.set, _get_id(task) + 1)
+    return ids
+
+
+def _get_running_loop() -> Any:
+    asyncio = sys.modules.get("asyncio")
+    return asyncio and asyncio._get_running_loop()
 
 
 def _get_id(caller: object) -> int:

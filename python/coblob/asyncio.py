@@ -483,9 +483,9 @@ class Client:
 _FLUSH_CODE = Client.flush.__code__
 
 
-def _list_tasks() -> list[asyncio.Task[Any]]:
+def _list_loops() -> list[asyncio.AbstractEventLoop]:
     dispatchers = [reference() for reference in _dispatchers_by_loop_id.valuerefs()]
-    return [task for dispatcher in dispatchers if dispatcher for task in asyncio.all_tasks(dispatcher._loop)]
+    return [dispatcher._loop for dispatcher in dispatchers if dispatcher]
 
 
 async def connect(

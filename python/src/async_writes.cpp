@@ -47,8 +47,11 @@ std::optional<FlushReport> WriteFailureLog::take_flush_report(const Caller& call
   FlushReport report = take_own_report(caller, start_epoch);
   if (callers == nullptr) return report;
   if (ends_epoch) distribute_failures(*callers);
-  std::shared_ptr<AsyncWrite> failure = take_distributed_failure(callers->own_id);
-  if (!report.failure) report.failure = std::move(failure);
+  // The caller's own helpers need not raise what it has.
+  for (const uint64_t id : {callers->own_id, callers->own_id + 1, callers->helper_id}) {
+    std::shared_ptr<AsyncWrite> failure = take_distributed_failure(id);
+    if (!report.failure) report.failure = std::move(failure);
+  }
   return report;
 }
 

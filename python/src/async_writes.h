@@ -29,6 +29,7 @@ struct Caller {
 // The IDs of coblob._flush_callers.
 struct FlushCallers {
   uint64_t own_id = 0;
+  uint64_t helper_id = 0;
   std::vector<uint64_t> all_ids;
 };
 

@@ -36,7 +36,8 @@ void raise_flush_failure(const BoundClient& self, uint64_t start_epoch, bool is_
   std::optional<FlushReport> report = self.get_failure_log()->take_flush_report(caller, start_epoch, nullptr);
   if (!report) {
     const nb::module_ module = nb::module_::import_("coblob._flush_callers");
-    FlushCallers callers{nb::cast<uint64_t>(module.attr("get_caller_id")(is_flush_task))};
+    const nb::object own_ids = module.attr("get_caller_ids")(is_flush_task);
+    FlushCallers callers{nb::cast<uint64_t>(own_ids[0]), nb::cast<uint64_t>(own_ids[1])};
     for (const nb::handle id : module.attr("list_caller_ids")()) callers.all_ids.push_back(nb::cast<uint64_t>(id));
     report = self.get_failure_log()->take_flush_report(caller, start_epoch, &callers);
   }

@@ -57,8 +57,28 @@ def test_each_task_gets_its_own_failure(async_client):
     asyncio.run(async_client.close())
 
 
-@pytest.mark.parametrize("wrap_flush", [lambda flush: flush, lambda flush: asyncio.wait_for(flush, 60)])
-def test_no_flush_hides_the_failure_of_a_child_task_from_its_creator(async_client, wrap_flush):
+async def flush_in_helper_task(client):
+    async def finish_request():
+        await client.flush()
+
+    await asyncio.create_task(finish_request())
+
+
+async def flush_blocking_client(client):
+    client.blocking_client.flush()
+
+
+@pytest.mark.parametrize(
+    "flush",
+    [
+        lambda client: client.flush(),
+        lambda client: asyncio.wait_for(client.flush(), 60),
+        lambda client: asyncio.to_thread(client.blocking_client.flush),
+        flush_in_helper_task,
+        flush_blocking_client,
+    ],
+)
+def test_no_flush_hides_the_failure_of_a_child_task_from_its_creator(async_client, flush):
     async def start_write():
         async_client.put_async("key", OVERSIZED_VALUE)
 
@@ -67,18 +87,16 @@ def test_no_flush_hides_the_failure_of_a_child_task_from_its_creator(async_clien
             await asyncio.gather(start_write())
         await previous_handler
         with raises_for_key("key"):
-            await wrap_flush(async_client.flush())
-        await wrap_flush(async_client.flush())
+            await flush(async_client)
 
     async def run_handlers():
         handler = asyncio.sleep(0.01)
         for index in range(5):
             handler = asyncio.create_task(run_handler(index == 4, handler))
         await handler
-        await asyncio.create_task(flush_in_later_handler())
-
-    async def flush_in_later_handler():
-        await wrap_flush(async_client.flush())
+        with raises_for_key("key"):
+            await async_client.flush()
+        await flush_in_helper_task(async_client)
 
     asyncio.run(run_handlers())
 
