@@ -94,7 +94,7 @@ void EtcdErrorEpisode::start_fork() {
   replace_etcd_data(snapshots_.front(), etcd);
   sides_[1].endpoints = {etcd};
   run_step(&EtcdErrorEpisode::apply_sides);
-  if (random_.draw_bool(0.3)) run_step(&EtcdErrorEpisode::move_host);
+  if (random_.draw_bool(0.5)) run_step(&EtcdErrorEpisode::move_host);
   if (random_.draw_bool(0.5)) run_step(&EtcdErrorEpisode::move_crashed_hosts);
 }
 
@@ -372,6 +372,7 @@ bool EtcdErrorEpisode::consume_fault_budget(HostIndex host, bool is_false_vote) 
   const bool is_limited = (is_false_vote || has_false_vote_ || !has_stored_votes_) && !is_etcd_only_emptied_;
   if ((is_limited && host_count > max_host_count) || !injector_.consume_crash_budget()) return false;
   has_false_vote_ = has_false_vote_ || is_false_vote;
+  if (host_count > max_host_count && !is_etcd_only_emptied_) has_exceeded_quarter_ = true;
   forgetful_hosts_.insert(host);
   return true;
 }

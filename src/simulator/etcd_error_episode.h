@@ -19,6 +19,8 @@ class EtcdErrorEpisode {
   void run_steps();
 
   bool has_declared_host() const { return has_declared_host_; }
+  // True if over a quarter of the voters, or two of three, have lost their logs beside a restored or copied etcd.
+  bool has_exceeded_quarter() const { return has_exceeded_quarter_; }
 
  private:
   using Step = void (EtcdErrorEpisode::*)();
@@ -86,6 +88,7 @@ class EtcdErrorEpisode {
   std::set<HostIndex> forgetful_hosts_;
   bool has_false_vote_ = false;  // By a disk from a backup or by --force.
   bool has_declared_host_ = false;
+  bool has_exceeded_quarter_ = false;
 };
 
 }  // namespace coblob::simulator

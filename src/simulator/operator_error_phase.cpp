@@ -63,7 +63,7 @@ void OperatorErrorPhase::corrupt_etcd() {
   episode.run_steps();
   if (repair_etcd()) return;
   if (episode.has_declared_host()) recovery_.confirm_declarations();
-  if (!recovery_.poll_full_replication({}) || !do_all_nodes_follow_etcd()) force_repair();
+  if (!recovery_.poll_full_replication({}) || !do_all_nodes_follow_etcd()) force_repair(episode.has_exceeded_quarter());
 }
 
 bool OperatorErrorPhase::do_all_nodes_follow_etcd() {
@@ -120,7 +120,7 @@ bool OperatorErrorPhase::can_reach_quorum(Daemon& daemon) {
   });
 }
 
-void OperatorErrorPhase::force_repair() {
+void OperatorErrorPhase::force_repair(bool may_lose_commits) {
   if (context_.get_violation()) return;
   Daemon& daemon = *std::ranges::max(cluster_.get_running_daemons(), {}, [this](Daemon* candidate) {
     return std::pair(get_log(*candidate).contains(cluster_.log_monitor.get_log().get_effective_position()),
@@ -134,7 +134,8 @@ void OperatorErrorPhase::force_repair() {
   ++(losing_hosts.empty() ? context_.coverage.forced_repairs : context_.coverage.split_votes);
   cluster_.is_loss_impossible = false;
   // The crashed voters were then the only ones that knew the last commits, and a salvage drops uncommitted entries.
-  const bool has_lost_commits = !get_log(daemon).contains(cluster_.log_monitor.get_log().get_effective_position()) &&
+  const bool has_lost_commits = may_lose_commits &&
+                                !get_log(daemon).contains(cluster_.log_monitor.get_log().get_effective_position()) &&
                                 std::ranges::count_if(cluster_.get_running_daemons(), has_lost_entries) >= 2;
   // Nodes that drain completely keep only the position of their last entry.
   cluster_.log_monitor.discard_missing_entries(get_log(daemon));

@@ -35,7 +35,7 @@ class OperatorErrorPhase {
   // True if the running daemons that have kept their logs are a quorum for each pending entry of daemon, and the next.
   bool can_reach_quorum(Daemon& daemon);
   // Reports a violation if the longest log can reach a quorum.
-  void force_repair();
+  void force_repair(bool may_lose_commits);
   // Runs `repair-etcd --force` on host, and accepts the loss.
   void finish_forced_repair(HostIndex host, const std::vector<HostIndex>& absent_hosts, bool keeps_all_writes);
   void repair_from_outdated_file();

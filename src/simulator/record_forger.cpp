@@ -109,7 +109,6 @@ std::optional<protocol::RecordLog> append_record(Cluster& cluster, const Metadat
 
 void confirm_record(Cluster& cluster, ShardId shard, const protocol::ShardRecord& record,
                     std::function<void(const protocol::ShardUpdate&)> handle_effect) {
-  cluster.forged_epochs.emplace(shard, record.epoch);
   const std::optional<protocol::RecordLog> etcd_log = read_etcd_log(cluster.metadata);
   if (etcd_log && protocol::adds_departed_member(*etcd_log, cluster.get_assignment(shard).update.record, record))
     return;
@@ -118,6 +117,7 @@ void confirm_record(Cluster& cluster, ShardId shard, const protocol::ShardRecord
   cluster.context.write_trace("cluster: forges epoch={} of shard={}, is_stored={}", record.epoch, shard,
                               log.has_value());
   if (!log) return;
+  cluster.forged_epochs.emplace(shard, record.epoch);
   update.revision = log->get_newest_position().index;
   send_to_majority(cluster, *log, shard, record.get_owner());
   const auto report_effect = [update, handle_effect = std::move(handle_effect)] {

@@ -45,6 +45,12 @@ def read_contents(dataset):
     return snapshot.generation, {entry.key: bytes(snapshot.get(entry.key)) for entry in snapshot.list()}
 
 
+def check_first_generation(dataset, generation):
+    """The dataset must retain at least two generations."""
+    with pytest.raises(coblob.SnapshotExpiredError):
+        dataset.get_snapshot(generation=generation - 1)
+
+
 def test_commands(run_cli, prefix, tmp_path):
     name = prefix + "market"
     (tmp_path / "eur").write_bytes(b"0.021")
@@ -99,6 +105,7 @@ def test_export_keeps_plain_blobs_among_the_keys_of_a_dataset(run_cli, client, p
     assert [client.get(key) for key in keys] == 3 * [b"plain"]
     generation, contents = read_contents(dataset)
     assert (generation > 1, contents, dataset.list_pins()) == (True, {"usd": b"1"}, [])
+    check_first_generation(dataset, generation)
 
 
 def test_export_under_a_publisher_holds_one_generation(run_cli, client, prefix):
@@ -185,8 +192,10 @@ def test_import_policies(run_cli, client, prefix):
     run_cli("import", "-", input=archive)
     generation, restored_contents = read_contents(market)
     assert (generation > 4, restored_contents) == (True, contents)
+    check_first_generation(market, generation)
     empty_generation, restored_contents = read_contents(client.open_dataset(prefix + "empty"))
     assert (empty_generation > 2, restored_contents) == (True, {})
+    check_first_generation(client.open_dataset(prefix + "empty"), empty_generation)
     assert client.get_many(plain_keys) == [b"plain"] * 3
     with tarfile.open(fileobj=io.BytesIO(run_cli("export", prefix + "market", "-o", "-"))) as tar:
         description = tar.extractfile("coblob/000001/0001-").read()

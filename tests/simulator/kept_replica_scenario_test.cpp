@@ -46,8 +46,10 @@ class KeptReplicaScenario : public Scenario, public testing::WithParamInterface<
       ASSERT_TRUE(cluster_->context.run_until([this] { return !get_record().has_member(second_backup_); }, 10s));
     }
     hold_matching_messages([this](const RoutedMessage& routed) {
-      if (std::holds_alternative<protocol::BackfillRequest>(routed.message) && is_from_returned_node(routed))
-        max_value_bytes_ = std::max(max_value_bytes_, count_value_bytes());
+      if (std::holds_alternative<protocol::BackfillRequest>(routed.message) && is_from_returned_node(routed)) {
+        last_value_bytes_ = count_value_bytes();
+        max_value_bytes_ = std::max(max_value_bytes_, last_value_bytes_);
+      }
       return false;
     });
   }
@@ -100,6 +102,7 @@ class KeptReplicaScenario : public Scenario, public testing::WithParamInterface<
   std::map<KeyIndex, Version> versions_;
   HostIndex host_ = 0;
   uint64_t max_value_bytes_ = 0;
+  uint64_t last_value_bytes_ = 0;  // At the last BackfillRequest of the returned node.
 };
 
 TEST_P(KeptReplicaScenario, CopiedValuesReplaceTheOldOnes) {
@@ -135,6 +138,7 @@ TEST_P(KeptReplicaScenario, ManyDeletedBlobsAreFreedInSteps) {
   for (KeyIndex key = kKeyCount; key < kKeyCount + kDeletedKeyCount; ++key) write_value(key, std::nullopt);
   write_half(/*is_upper=*/false, kValueSize);
   check_return_within_budget();
+  EXPECT_EQ(last_value_bytes_ % kValueSize, 0U) << "the returned node still has deleted values";
 }
 
 TEST_P(KeptReplicaScenario, ShrunkValuesAreCopiedBeforeGrownOnes) {
