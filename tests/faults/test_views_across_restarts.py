@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -134,5 +135,8 @@ def test_start_waits_while_a_paused_worker_keeps_the_mirror_of_a_crashed_daemon(
             assert daemon.process.wait(30) == 0
             daemon = cgroup.start_daemon(cluster.get_node(0)["config"])
             wait_until(lambda: "the start waits until" in daemon.read_log(), "the cause in the log")
+            time.sleep(2)  # Ten measurements of the cgroup.
+            assert daemon.process.poll() is None
+            assert "coblob-mirror" not in Path(f"/proc/{daemon.process.pid}/maps").read_text()
         daemon.wait_until_serving()
         cluster.wait_until_replicated(1)
