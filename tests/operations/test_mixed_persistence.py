@@ -3,6 +3,9 @@
 import json
 from pathlib import Path
 
+import pytest
+
+import coblob
 from support.daemon_process import read_settings
 from support.persistence import SETTINGS, wait_for_checkpoints
 from support.polling import wait_until
@@ -32,3 +35,17 @@ def test_node_without_persistence_is_named_and_takes_no_disk_copy(start_cluster)
     assert "Safe to stop  no: no other node with a working disk log" in status
     assert cluster.get_status(3)["replica_count"] == 0
     wait_until(lambda: "persistence.enabled differs" in cluster.read_log(3), "the warning")
+
+
+def test_durable_commit_fails_if_its_uploaded_values_cannot_be_synced(start_cluster):
+    cluster = start_cluster(node_count=3, memory="256MiB", settings=SETTINGS)
+    restart_with_persistence(cluster, 2, False)
+    wait_until(lambda: cluster.get_status(2) and cluster.get_status(2)["owned_shard_count"], "a shard of node2")
+    client = cluster.connect(0, timeout=60)
+    # Most of these datasets have their head on an owner with persistence.
+    for index in range(20):
+        transaction = client.open_dataset(f"market{index}").begin_transaction(durable=True)
+        transaction.put("weights", bytes(100_000))
+        transaction.upload_values()
+        with pytest.raises(coblob.InvalidArgumentError):
+            transaction.commit()

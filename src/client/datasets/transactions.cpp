@@ -102,7 +102,8 @@ Outcome make_upload_failure(const DatasetState& state) {
 Task<Outcome> verify_uploaded_values(TaskContext& context, TransactionState& transaction, bool is_durable) {
   const DatasetState& state = *transaction.dataset;
   if (is_durable) {
-    const Outcome outcome = co_await sync_blob(context, "", transaction.history_id);
+    // Not sync_blob: one owner without persistence ends the sync of all shards, which must fail the commit.
+    const Outcome outcome = co_await context.run_request(create_sync_request("", transaction.history_id));
     if (!outcome) co_return outcome;
   }
   std::vector<PartRequest> requests;
