@@ -349,5 +349,19 @@ TEST_F(UpgradeScenario, EachChildTalksAtTheHighestVersionThatItSharesWithItsPare
   check_children({kEarlierRelease, kNextRelease});
 }
 
+TEST_F(UpgradeScenario, ChildKeepsNoHistoryIdUnderAParentThatAnnouncesNone) {
+  config_.child_count = 1;
+  start_cluster();
+  restart_with_release({0}, kNextRelease);
+  const HostIndex host = cluster_->get_child_hosts().front();
+  cluster_->install_release(host, kNextRelease);
+  ChildDaemon& child = cluster_->start_child(host);
+  child.forced_parent_host = 0;
+  run_for(2s);
+  ASSERT_NE(child.get_node().get_history_id(), 0U);
+  restart_with_release({0}, kEarlierRelease);
+  EXPECT_EQ(child.get_node().get_history_id(), 0U);
+}
+
 }  // namespace
 }  // namespace coblob::simulator

@@ -95,6 +95,8 @@ void CacheNode::Components::handle_admission(StreamId stream, const AdmissionRep
   leave_parent();
   link.set_parent(stream, reply.stream_version);
   context.cluster_id = reply.cluster_id;
+  // Such a parent announces no accepted loss, after which the owners would refuse the earlier ID.
+  if (reply.stream_version < HistoryNotice::kFirstVersion) context.history_id = 0;
   context.environment.set_parent(reply.parent, link.get_address(stream));
   ++context.counters.parent_changes;
   parent_name = absl::CHexEscape(reply.name);
