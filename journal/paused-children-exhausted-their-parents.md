@@ -7,6 +7,9 @@
 **Fix.** All streams share a sixteenth of `memory.total`, or 16 MiB. Above half of that, a stream with more than an equal share is congested, and its events
 become one gap, which is sent when the congestion ends. Drops and replies cannot be omitted, so above the whole budget the parent disconnects its latest child.
 
+**A tester broke the first fix.** Twelve healthy children that each awaited 2 MiB of replies over a link of 1 Gbit/s exceeded the budget, and lost their parent.
+Only a child with over 4 MiB, twice its read window, is now disconnected for the shared budget, so the streams can hold 4 MiB for each child.
+
 **Not fixed here.** The longest stream can still hold 64 MiB of replies, since one page of a listing can exceed the budget. That needs a listing to keep its reservation until the child has it.
 
-**Test.** `test_paused_children_take_bounded_memory_of_their_parents_and_get_gaps`.
+**Test.** `test_paused_children_take_bounded_memory_of_their_parents_and_get_gaps` and `ChildrenThatAwaitTheirReadsKeepTheirParent`.

@@ -325,6 +325,38 @@ TEST_F(ChildScenario, LargeWriteCausesNoMissOnTheChildOfAMember) {
   EXPECT_TRUE(keeps_hit_during_large_write());
 }
 
+TEST_F(ChildScenario, ChildrenThatAwaitTheirReadsKeepTheirParent) {
+  constexpr KeyIndex kKeyCount = 64;
+  config_.child_count = 12;
+  config_.node.total_bytes = 256 << 20;
+  config_.node.max_inline_value_size = 32 << 10;
+  config_.keys.clear();
+  for (KeyIndex key = 0; key < kKeyCount; ++key) config_.keys.push_back(fmt::format("k{}", key));
+  start_cluster();
+  for (KeyIndex key = 0; key < kKeyCount; ++key) write_key(writer_, {.key = key, .value_size = 32'000});
+  for (const HostIndex host : cluster_->get_child_hosts())
+    cluster_->start_child(host).forced_parent_host = get_daemon(reader_).get_host();
+  run_for(3s);
+  ASSERT_EQ(get_daemon(reader_).get_status().children.size(), 12U);
+
+  MessageHold& replies = hold_messages<protocol::FetchReply>(kAnyNode, reader_);
+  std::deque<Client> clients;
+  for (const HostIndex host : cluster_->get_child_hosts()) {
+    Client& client = clients.emplace_back(*cluster_, host);
+    for (KeyIndex key = 0; key < kKeyCount; ++key) client.read_key({.key = key}, [](const ReadOutcome&) {});
+  }
+  run_for(20ms);
+  // A busy link delays the replies, 24 MB in all, in the same way.
+  for (const HostIndex host : cluster_->get_child_hosts())
+    cluster_->find_latest_child(host)->isolation_end = get_time() + 200ms;
+  replies.release_messages();
+  run_for(3s);
+  for (const HostIndex host : cluster_->get_child_hosts()) {
+    ChildDaemon& child = *cluster_->find_latest_child(host);
+    EXPECT_EQ(child.get_node().get_status(child.read_clock()).counters.parent_changes, 1U);
+  }
+}
+
 TEST_F(ChildScenario, ResumedSubscriptionGetsNoEventOfTheNextParentsBacklog) {
   start_cluster();
   start_child(reader_);

@@ -12,6 +12,8 @@ constexpr uint64_t kCongestionBytes = 8 << 20;
 constexpr uint64_t kMaxUnacknowledgedBytes = 64 << 20;
 // All streams together may queue this part of the node's memory. Half of that makes the longer ones congested.
 constexpr uint64_t kBacklogDivisor = 16;
+// Twice the replies to a full read window, which a healthy child can await for as long as the parent's link is busy.
+constexpr uint64_t kMaxRequestedBytes = 4 << 20;
 
 }  // namespace
 
@@ -55,8 +57,11 @@ ChildSet ChildStreams::find_stalled_children() const {
   // Drops and replies cannot be omitted. The longest stream may have one large reply, so only the others count.
   const auto longest = std::ranges::max_element(children_, {}, get_backlog_bytes);
   if (count_backlog_bytes() - get_backlog_bytes(*longest) <= get_max_backlog_bytes()) return 0;
-  const auto latest = std::ranges::max_element(children_, {}, [this](const Child& child) { return get_delay(child); });
-  return get_delay(*latest) > context_.get_heartbeat_interval() ? make_child_set(latest - children_.begin()) : 0;
+  const auto get_excess_delay = [this](const Child& child) {
+    return get_backlog_bytes(child) > kMaxRequestedBytes ? get_delay(child) : Duration::zero();
+  };
+  const auto latest = std::ranges::max_element(children_, {}, get_excess_delay);
+  return get_excess_delay(*latest) > context_.get_heartbeat_interval() ? make_child_set(latest - children_.begin()) : 0;
 }
 
 uint64_t ChildStreams::count_backlog_bytes() const {
