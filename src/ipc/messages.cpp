@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "dataset_format/deletion_marker.h"
+
 namespace coblob::ipc {
 namespace {
 
@@ -42,6 +44,8 @@ Outcome validate_write_options(const WriteOperation& operation, bool has_value) 
 Outcome validate_body(const WriteRequest& request) {
   const WriteOperation& operation = request.operation;
   if (Outcome outcome = validate_key(operation.key); !outcome) return outcome;
+  if (operation.key.starts_with(dataset::kDeletionMarkerPrefix))
+    return {Status::kInvalidArgument, "keys that start with a zero byte and deleted-dataset/ are reserved"};
   if (Outcome outcome = validate_timeout(operation.timeout); !outcome) return outcome;
   if (const auto& staged = request.staged_value) {
     if (Outcome outcome = validate_value_size(staged->size); !outcome) return outcome;

@@ -31,6 +31,11 @@ CALLS_BY_NAME = {
 parametrize_calls = pytest.mark.parametrize("call", CALLS_BY_NAME.values(), ids=CALLS_BY_NAME.keys())
 
 
+def test_put_of_a_reserved_key(client):
+    with pytest.raises(coblob.InvalidArgumentError, match="reserved"):
+        client.put("\0deleted-dataset/1", b"value")
+
+
 @parametrize_calls
 def test_invalid_key(client, call):
     for invalid_key in ["", b"", "k" * 1025, "é" * 513]:
