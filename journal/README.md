@@ -25,6 +25,10 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [A restart that keeps its replicas](restart-keeps-replicas.md)
 - [A returning node waited for the memory of its own old values](kept-replicas-hold-old-values.md)
 - [The rate of a refill](refill.md)
+- [Generation numbers that never repeat](dataset-generation-numbers.md)
+- [Bounding the disk log](disk-log-space.md)
+- [How a call learns that a loss was accepted](history-id.md)
+- [How a cluster with mixed persistence settings behaves](mixed-persistence.md)
 
 ### Leases and failure detection
 
@@ -165,14 +169,18 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 In the order of their file names. The [known issues](../docs/known-issues.md) are those that remain.
 
 - [The version of an absence fell](absence-version-fell.md)
+- [`accept-data-loss` reported no loss while the disk logs loaded](acceptance-denied-an-undecided-loss.md)
 - [`accept-data-loss` printed a refusal although the salvage completed](acceptance-refused-during-salvage.md)
 - [A failover at the end of a partition hides a fork](adopted-record-hides-a-fork.md)
 - [Cached reads of background calls asked the daemon at the limit on views](asyncio-batch-misses-at-the-view-limit.md)
 - [The asyncio `close` blocked its event loop](asyncio-close-blocked-the-loop.md)
 - [A slow backfill chased the results of new writes](backfill-chased-write-results.md)
+- [A backfill copied write results that nobody could ask for](backfill-copied-abandoned-results.md)
 - [Private copies of a batch blocked the client, and a snapshot repeated them](background-copies-held-the-mutex.md)
 - [A background task's `flush` hid a failure from `wait_for(client.flush())`](background-flush-hid-failure.md)
 - [Replies of backups dropped cached copies on saturated links](backup-reply-dropped-copies.md)
+- [Backups failed, or were replaced, beside a damaged or deleted dataset](backups-beside-damaged-datasets.md)
+- [A failed batch read of the C API left its statuses unwritten](c-batch-left-statuses-unfilled.md)
 - [Calls in exit handlers used freed memory](calls-in-exit-handlers.md)
 - [Cancelled listings blocked their client](cancelled-listings-kept-slots.md)
 - [Cancelled reads blocked the client](cancelled-reads-kept-slots.md)
@@ -180,6 +188,8 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [`--check` passed although the start failed](check-missed-start-failures.md)
 - [The simulator's checker rejected a salvaged put](checker-rejected-a-salvaged-put.md)
 - [The exit thread of a `multiprocessing` child dropped writes or deadlocked](child-exit-thread.md)
+- [A cache-only node answered `unavailable` while all shards were lost](child-hid-lost-shards.md)
+- [A cache-only node kept its history ID under a parent of 0.5.0](child-kept-a-stale-history.md)
 - [A child that was forked just after close kept its parent's pins](child-kept-socket-of-closed-client.md)
 - [A forked child kept its parent's staging file](child-kept-staging-file.md)
 - [The client was not exception-safe](client-exception-safety.md)
@@ -196,12 +206,25 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A crash between the two renames of a save left no file to load](crash-between-renames-of-a-save.md)
 - [Current nodes exited as forked if they never read the restored etcd](current-nodes-exit-as-forked.md)
 - [The exit ended a daemon thread that had taken a write's failure](daemon-thread-hid-a-failure.md)
+- [A segment with a damaged header was deleted without a message](damaged-segment-was-deleted.md)
+- [An abandoned upload kept its values](dataset-abandoned-upload.md)
+- [A commit never ended beside periodic collections](dataset-commit-beside-collections.md)
+- [`dataset commit` stored an empty value from a stream that it had already read](dataset-commit-read-one-stream-twice.md)
+- [A deletion left half of a commit](dataset-deletion-beside-a-commit.md)
+- [The current generation was reported as expired](dataset-denied-generation.md)
+- [Early collections expired snapshots and uploads](dataset-late-collector.md)
+- [`list_pins` reported a time to live that the pin never had](dataset-pin-time-to-live.md)
+- [Dataset steps across an accepted loss](dataset-steps-across-a-loss.md)
+- [A dataset's timer blocked every listing of a read-only cluster](dataset-timer-blocked-listings.md)
+- [A slow upload lost its lease early](dataset-upload-lease.md)
 - [A declared node with an old file canceled the loss that a rebuild had reported](declared-node-cancels-reported-loss.md)
 - [A delayed import lengthened each time to live](delayed-import-lengthens-time-to-live.md)
 - [A deleted shard record emptied the shard, and an unreadable one gave a false `data_lost`](deleted-or-unreadable-shard-record.md)
+- [`coblob dev up` deleted the disk logs of a killed cluster](dev-up-deleted-disk-logs.md)
 - [`dev up` failed after the directory of a running cluster was deleted](dev-up-in-deleted-directory.md)
 - [Directories did not fit beside large replicas](directories-beside-large-replicas.md)
 - [An ended queue delayed the replacement of a backup](discount-outlasted-its-queue.md)
+- [The disk log filled a disk of the documented size, and no write succeeded again](disk-log-filled-its-disk.md)
 - [One distant sharer stalled listings after a change of owner](distant-sharer-stalled-listings.md)
 - [A drain gave up while its copies advanced](drain-ends-during-backfill.md)
 - [A drain filled single nodes, and writes failed](drain-fills-single-nodes.md)
@@ -209,12 +232,16 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [Drained nodes served old values on a restored etcd](drained-nodes-on-restored-etcd.md)
 - [Asynchronous writes were dropped at the end of a process or event loop](dropped-asynchronous-writes.md)
 - [Dropped copies during faults](dropped-copies.md)
+- [A durable commit skipped the sync of its uploaded values](durable-commit-skipped-its-sync.md)
 - [A node exited if its first etcd endpoint was from before a rebuild](endpoint-of-an-earlier-history.md)
+- [A subscription got old events again after its cache-only node restarted](events-repeated-after-a-childs-restart.md)
+- [One eviction removed most large blobs of a prefix](eviction-removed-most-large-blobs.md)
 - [The exit dropped the writes of a client that another thread was finalizing](exit-during-finalizer.md)
 - [Caches served expired values](expired-values-in-caches.md)
 - [The expiry index copied each key](expiry-index-copied-keys.md)
 - [An export shortened each time to live](export-shortened-time-to-live.md)
 - [A failed condition kept its staged value](failed-condition-kept-its-value.md)
+- [The failed condition of a durable write reported a state that a power loss undid](failed-condition-was-not-durable.md)
 - [A failed import kept late expiries](failed-import-keeps-late-expiries.md)
 - [A failed save renamed the loaded file](failed-save-renames-loaded-file.md)
 - [A refused `resize_` left a tensor larger than its storage](failed-tensor-resize.md)
@@ -224,6 +251,9 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [The first node of a start copied all its keys at once](first-node-copies-all-keys.md)
 - [The first read of a large blob starved while it was rewritten](first-read-of-rewritten-value.md)
 - [`put_table` changed four kinds of pandas data and refused a fifth](five-pandas-conversions.md)
+- [A flush succeeded after the write of its child task had failed](flush-hid-the-failure-of-a-child-task.md)
+- [Python's blocking `flush` timed out beside a thread that kept writing](flush-waited-for-later-writes.md)
+- [A daemon deleted the disk log of another cluster](foreign-log-was-deleted.md)
 - [Forked nodes kept serving if the current nodes had restarted](fork-after-a-restart.md)
 - [`put_async` waited for another thread's fork](fork-delayed-asynchronous-calls.md)
 - [A fork during a connect kept the mirror](fork-during-connect-kept-mirror.md)
@@ -238,12 +268,21 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A full cluster that lost a node refused deletes](full-cluster-refuses-deletes.md)
 - [Writes failed at once while `memory.staging` was in use](full-staging-refused-writes.md)
 - [Three gaps in the first identity checks](gaps-in-the-etcd-identities.md)
+- [The gateway closed connections that were making progress](gateway-closed-connections-too-early.md)
+- [The gateway closed excess connections without an error](gateway-closed-excess-connections-silently.md)
+- [`EXEC` committed although a watched key had changed](gateway-exec-ignored-a-changed-key.md)
+- [The gateway kept the memory of requests that it had answered](gateway-kept-the-memory-of-answered-requests.md)
+- [The gateway mistimed expiries of commands that waited](gateway-mistimed-expiries.md)
+- [redis-py applied a write twice, with all defaults](gateway-outlasted-the-clients-timeout.md)
+- [`WAIT` confirmed a write that no node had](gateway-wait-confirmed-a-lost-write.md)
 - [A handover to a member that had just failed left keys unavailable](handover-to-failed-member.md)
 - [Each handshake of a new cluster decoded the cluster record twice](handshakes-decoded-the-cluster-record.md)
 - [`flush` and `close` succeeded after a failed write of their caller](hidden-write-failures.md)
 - [An idle child that forked at its descriptor limit kept its pins](idle-child-keeps-lent-pins.md)
 - [An import was slow on a busy link](import-is-slow-on-a-busy-link.md)
+- [An import stopped at a key that it would not have written](import-stopped-at-a-key-that-it-keeps.md)
 - [An incomplete joiner kept a shard that a backup could serve](incomplete-joiner-kept-a-shard.md)
+- [A repeated `init --cache-config` removed the access rules of cache-only nodes](init-replaced-the-cache-config.md)
 - [An intermediate authority in `ca_file` stopped the start](intermediate-authority.md)
 - [A start deleted the complete file of an interrupted save](interrupted-save-is-deleted.md)
 - [An interrupted wait lost an event](interrupted-wait-lost-event.md)
@@ -251,18 +290,22 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [Two restarts hid a guardian of a crashed node](joiners-hid-a-guardian.md)
 - [Large values exceeded the memory limit](large-values-exceed-the-memory-limit.md)
 - [The last node of a rack refused puts in a half-empty cluster](last-node-of-a-rack-refused-puts.md)
+- [An empty volume that was mounted after the start split the disk log](late-mount-split-the-log.md)
 - [Late rounds dropped cached copies while many links were saturated](late-round-dropped-copies-on-saturated-links.md)
 - [A late swap named an incarnation that no record listed](late-swap-after-many-restarts.md)
 - [A sharer that returns got its term notice late](late-term-notice.md)
+- [Files of 0.4.0 were refused for good after ten minutes](late-upgrade-refused-saved-files.md)
 - [Listings were limited by count](listings-limited-by-count.md)
 - [A late node had no node lease for 11 s after three guardians crashed](long-testimony-of-lost-guardians.md)
 - [Five long recorded tests miss the bounds of P6 and P7](long-tests-miss-timing-bounds.md)
+- [A start or a recovery needed far more memory than the running node](memory-of-a-start.md)
 - [Root can write to the mirror (open)](mirror-write-seal.md)
 - [A subscription missed an event without a gap](missed-events-at-a-new-term.md)
 - [Cached reads miss after a partition has healed](misses-after-a-partition.md)
 - [`to_pandas` changed nested values and coded integers](nested-pandas-values-changed.md)
 - [A `numpy.timedelta64` was taken as seconds](numpy-durations.md)
 - [Blobs from an archive of 0.2.0 expire early](old-archive-expired-early.md)
+- [An archive of 0.2.0 revived blobs that had long expired](old-archive-revived-expired-blobs.md)
 - [Nodes started on the old etcd beside the rebuilt cluster](old-etcd-beside-a-rebuilt-cluster.md)
 - [CI did not run the oldest Python and PyTorch](oldest-python.md)
 - [Attempts at three open delays](open-write-stalls.md)
@@ -277,19 +320,25 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A `Timedelta` of pandas 2 was taken as 0 seconds](pandas-timedelta-was-zero.md)
 - [Reads failed while another thread imported `numpy.ma`](partially-imported-modules.md)
 - [Nodes that were cut off across a restore of etcd kept serving after the partition](partition-across-a-restore.md)
+- [Paused cache-only nodes got all their parents killed](paused-children-exhausted-their-parents.md)
 - [A paused 0.3.0 daemon keeps running after the upgrade](paused-daemon-of-the-previous-release.md)
 - [A paused subscriber delayed each stop by 5 s](paused-subscriber-delays-stop.md)
 - [A paused worker made other workers' reads time out](paused-worker-delays-reads.md)
 - [One pending write blocked a later backfill](pending-write-blocks-backfill.md)
 - [A pickled client connected to another cluster](pickled-client-socket.md)
 - [False positives of the pin filter admit views above the limit](pin-filter-admits-excess-views.md)
+- [Placement ignored which members had a shard on disk](placement-ignored-disks.md)
 - [`coblob list ++` listed all keys](plus-plus-argument.md)
 - [A current node stored the shard record of a fork in the current etcd](proxy-stored-a-forked-record.md)
 - [Pushes were refused because of another key's version](pushes-refused-by-version-slots.md)
 - [`out_of_memory` right after a delete of the same size](put-after-delete-above-the-budget.md)
 - [A put after an uncommitted delete gave `out_of_memory`](put-after-uncommitted-delete-out-of-memory.md)
+- [`put_table` changed a fixed offset that had the name of a time zone](put-table-changed-a-named-offset.md)
+- [`put_table` accepted two more kinds of integers that read back rounded](put-table-rounded-two-more-kinds-of-integers.md)
 - [Puts starved expiries](puts-starved-expiries.md)
+- [Quotas decided on elapsed time instead of answers](quotas-decided-on-elapsed-time.md)
 - [Reads had no byte budget](reads-without-byte-budget.md)
+- [Writes failed long after `/ready`](ready-before-the-first-checkpoint.md)
 - [`/ready` succeeds while full nodes refuse puts](ready-with-full-nodes.md)
 - [`/ready` succeeded while all shards were lost](ready-with-lost-shards.md)
 - [No daemon started on a rebuilt etcd after an upgrade](rebuild-after-upgrade.md)
@@ -298,6 +347,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A recovery skipped what two restarted members had committed](recovery-skipped-two-restarted-members.md)
 - [A value that could not move kept its node in a shortage](refused-move-renewed-a-shortage.md)
 - [Refused moves made other replicas move back and forth without end](refused-moves-caused-endless-moves.md)
+- [A refused overwrite evicted blobs, and its own key](refused-overwrite-evicted-blobs.md)
 - [A link that refuses connections makes shards change their members repeatedly](refusing-link-repeats-member-changes.md)
 - [Released private copies stayed in the worker's memory](released-copies-stayed-resident.md)
 - [Two more ways in which flush hid a failure](repeated-failure-hid-a-new-one.md)
@@ -306,7 +356,10 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [Replaced nodes counted in name distances](replaced-nodes-separated-neighbors.md)
 - [The daemon deleted a saved file that it never loaded](replaced-saved-file-is-deleted.md)
 - [Replicas stayed in one failure domain](replicas-stay-in-one-failure-domain.md)
+- [Unfinished requests and unread replies got daemons OOM-killed](replies-had-no-budget.md)
+- [A restart between a power loss and its acceptance erased the disk logs](restart-erased-unsalvaged-checkpoints.md)
 - [A healthy node could not restart beside a restored etcd member](restart-fails-beside-restored-etcd-member.md)
+- [A restored etcd and two crashes gave a stale read](restored-etcd-and-forgotten-votes.md)
 - [A restored etcd member gave a starting node the ID of a running one](restored-etcd-member-repeats-node-id.md)
 - [A restored socket directory lost its group](restored-socket-directory-lost-its-group.md)
 - [A resumed root listed a failed node again](resumed-root-listed-failed-node.md)
@@ -325,12 +378,16 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A salvage restored old versions](salvage-restored-old-versions.md)
 - [A salvage took the replica of a node that ran on a restored etcd](salvage-takes-a-forked-replica.md)
 - [A salvage undid acknowledged writes that its source held](salvage-undid-acknowledged-writes.md)
+- [The versions of a salvage hid the age of blobs, and made restarts copy all values](salvaged-versions.md)
 - [A file of root blocked the save](save-blocked-by-foreign-file.md)
 - [The save exceeded the memory limit](save-exceeds-memory-limit.md)
 - [A save failed forever in a removed state directory](save-into-removed-directory.md)
 - [Each retry of a save left another file](save-retry-fills-the-disk.md)
 - [A saved file loaded one value twice](saved-file-loads-value-twice.md)
+- [A second forced repair lowered versions](second-forced-repair-lowered-versions.md)
 - [A second rebuild from the same files repeated the first](second-rebuild.md)
+- [A second recovery reported a last write from after the lost writes](second-recovery-reported-a-late-write-time.md)
+- [`set_ttl` copied values to incomplete replicas until the daemons were OOM-killed](set-ttl-overfilled-joiners.md)
 - [Some shards stay in two racks after a node of a nearly full rack restarts](shards-stay-in-two-racks.md)
 - [`get_array` returned field names that were never stored](shared-structured-dtypes.md)
 - [A short pause delayed forwarding around a cut link](short-pause-delayed-forwarding.md)
@@ -350,11 +407,14 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [The first nodes of a staggered start exceeded their memory](staggered-start-exceeds-memory.md)
 - [Bytes of earlier values](stale-bytes.md)
 - [A stalled data connection failed a node's calls](stalled-data-connection.md)
+- [Durable writes skipped a healthy disk after one stall](stalled-disk-stayed-exempt.md)
 - [A stalled large write blocks large writes to healthy shards](stalled-large-write.md)
 - [Starting nodes stayed on a lost branch](starting-node-stayed-on-a-lost-branch.md)
 - [A stop dropped unsent replies](stop-drops-unsent-replies.md)
 - [Events for many subscriptions stalled the daemon](subscription-fan-out.md)
 - [The documented subscription loop hung or raised](subscription-recipe.md)
+- [Subscriptions stayed silent after a change of parent](subscriptions-silent-after-a-change-of-parent.md)
+- [`sync_writes` succeeded for writes that a power loss took](sync-succeeded-across-a-power-loss.md)
 - [`put_table` still changed three kinds of objects silently](table-objects-changed.md)
 - [A table slice stored the rows that it excluded](table-slices-stored-excluded-rows.md)
 - [One pause under a packet limit stopped reads on healthy nodes](takeover-overloaded-new-owner.md)
@@ -362,6 +422,8 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A thread that could not start stopped the daemon](thread-start-stopped-the-daemon.md)
 - [With three racks, a spare stayed overfull after a crash](three-racks-keep-an-overfull-spare.md)
 - [CI did not check P6 and P7 under slow nodes](timing-promises-were-unchecked.md)
+- [Tombstones filled empty nodes during a restart](tombstones-filled-substitutes.md)
+- [`Transaction.publish` stored later contents of its buffer](transaction-publish.md)
 - [A reload of a truncated config removed all access rules](truncated-config-reload.md)
 - [Two crashes just after a move stalled writes for 6 s](two-crashes-after-a-move.md)
 - [Two members with all the data refused every read](two-member-shard-refused-reads.md)
@@ -372,6 +434,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A start that did not join hid a crash from the rebuild](unjoined-start-hid-a-crash.md)
 - [A declared node whose start no file knew kept running after a rebuild](unknown-declared-node-kept-running.md)
 - [Saturated links gave unknown outcomes](unknown-outcomes-on-saturated-links.md)
+- [Unknown status was reported as healthy](unknown-status-reported-as-healthy.md)
 - [A node that had not learned of its registration stopped without a saved file](unnoticed-registration-left-no-file.md)
 - [`export -o /dev/fd/3` succeeded without output](unopened-descriptor-was-a-client-file.md)
 - [Unread pushes evicted copies that workers read](unread-pushes-evicted-read-copies.md)
@@ -382,10 +445,14 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A client compared the versions of two clusters](versions-across-clusters.md)
 - [Views within their limit left no room for a large value](views-block-large-values.md)
 - [Many views exhausted a worker's mappings](views-exhausted-mappings.md)
+- [A stop during a load overwrote open views](views-in-a-stop-during-a-load.md)
+- [Open views kept the whole mirror of a stopped daemon](views-kept-the-old-mirror.md)
 - [Views of overwritten blobs exceeded the memory limit](views-of-overwritten-blobs.md)
+- [Owners kept a page for every listing request during a failover](waiting-pages-had-no-budget.md)
 - [Waiting reads blocked the writes of their client](waiting-reads-block-writes.md)
 - [An owner withdrew `data_lost` after a member change](withdrawn-data-loss.md)
 - [A lost shard withheld the gaps of healthy ones](withheld-subscription-gap.md)
 - [A write was acknowledged by two nodes](write-acknowledged-by-two-nodes.md)
+- [One put took effect twice across an accepted loss](write-applied-again-after-a-salvage.md)
 - [New blobs consumed a joiner's reservation](writes-consume-backfill-reservation.md)
 - [Polling with a timeout of 0 never saw a change](zero-timeout-wait.md)
