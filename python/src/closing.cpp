@@ -75,17 +75,19 @@ void exit_context(BoundClient& self, const nb::args& exception) {
   exception.empty() || exception[0].is_none() ? close_client(self, {}) : close_and_print_failure(self);
 }
 
-// A closed client refuses the barrier, but has no unfinished write.
+// A closed client refuses the barrier, and fails its unfinished writes.
 void check_barrier(const Outcome& outcome) {
   if (outcome.get_status() == Status::kTimeout) throw_error(outcome);
 }
 
-void wait_for_writes(client::DaemonConnection& connection, Timeout timeout) {
+// Returns false if the client is closed.
+bool wait_for_writes(client::DaemonConnection& connection, Timeout timeout) {
   const auto barrier = std::make_shared<client::WriteBarrierCall>(timeout);
   check_barrier(call_without_gil([&] {
     connection.run_call(barrier);
     return barrier->get_outcome();
   }));
+  return barrier->get_outcome().is_ok();
 }
 
 void flush_writes(const BoundClient& self, const Seconds& seconds) {
@@ -94,7 +96,10 @@ void flush_writes(const BoundClient& self, const Seconds& seconds) {
   const Time deadline = connection.create_deadline(timeout).get_time();
   const uint64_t start_epoch = self.get_failure_log()->get_flush_epoch();
   // Client::flush would also wait for the later writes of other threads.
-  wait_for_writes(connection, std::max(deadline - read_clock(), Duration()));
+  if (!wait_for_writes(connection, std::max(deadline - read_clock(), Duration()))) {
+    // A close aborts the barrier before the callbacks of the writes have recorded their failures.
+    std::ignore = call_checked([&] { return self.client.flush(std::max(deadline - read_clock(), Duration())); });
+  }
   raise_flush_failure(self, start_epoch);
 }
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -291,3 +292,24 @@ def test_asyncio_close_refuses_writes_until_it_is_cancelled(cluster, async_clien
         assert [entry.key for entry in await async_client.list()] == ["first", "last"]
 
     asyncio.run(write_during_close())
+
+
+def test_flush_raises_the_failure_of_writes_that_a_close_ends(start_cluster):
+    cluster = start_cluster(node_count=3)
+    clients = [cluster.connect(timeout=60) for _ in range(20)]
+    cluster.kill_nodes(0)
+
+    def write_and_flush(client, has_written):
+        for index in range(1000):
+            client.put_async(f"key/{index}", b"")
+        has_written.set()
+        client.flush()
+
+    with ThreadPoolExecutor(1) as executor:
+        for client in clients:
+            has_written = threading.Event()
+            flush = executor.submit(write_and_flush, client, has_written)
+            has_written.wait()
+            with contextlib.suppress(coblob.Error):
+                client.close(timeout=0.05)
+            assert isinstance(flush.exception(), coblob.Error)
