@@ -36,3 +36,6 @@ that grew with each deletion, and tests that share a cluster would have failed a
 - Markers take at most 36 KB of each shard, and count in `replica_blob_count`.
 
 **Tests:** `DatasetInvariantTest`, `DatasetGenerationScenario` with three mutations, and `tests/upgrade/test_golden_datasets.py`.
+
+A model tester ran the new library on a cache-only node of 0.5.0, which knows no history ID. Its commits to a dataset with a gap looped until their timeout.
+They now fail at once, and name the daemon to upgrade (`test_commit_names_a_cache_only_node_that_cannot_follow_skipped_generations`).

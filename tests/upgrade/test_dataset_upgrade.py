@@ -2,6 +2,9 @@
 
 import signal
 
+import pytest
+
+import coblob
 from support.commands import BINARY_DIRECTORY, RELEASE_0_5_BINARY_DIRECTORY, require_previous_release, run_command
 from support.daemon import send_signal, wait_for_exit
 from support.polling import wait_until
@@ -69,3 +72,19 @@ def test_both_releases_commit_read_and_collect(start_cluster):
         client.delete_prefix(NAMES[0] + "/")
         commit_with_previous_cli(cluster, NAMES[0], b"old")
         assert run_previous_cli(cluster, "dataset", "get", NAMES[0], "usd") == b"old"
+
+
+def test_commit_names_a_cache_only_node_that_cannot_follow_skipped_generations(start_cluster):
+    cluster = start_cluster(RELEASE_0_5_BINARY_DIRECTORY, node_count=3, cache_node_count=1)
+    for index in range(3):
+        upgrade_node(cluster, index)
+    run_command(BINARY_DIRECTORY / "coblob", "upgrade", "finalize", env=cluster.make_environment(0))
+    client = cluster.connect(0, timeout=60)
+
+    def has_skipped_generations():
+        client.delete_prefix("market/")
+        return commit_value(client.open_dataset("market"), b"new") > 1
+
+    wait_until(has_skipped_generations, "a generation that follows a deletion")
+    with pytest.raises(coblob.InvalidArgumentError, match="upgrade the daemon"):
+        commit_value(cluster.connect(CACHE_NODE).open_dataset("market"), b"newer")

@@ -162,6 +162,12 @@ Task<Outcome> write_parts(TaskContext& context, TransactionState& transaction, c
       if (!result) co_return result.get_outcome();
       head = *result;
     }
+    if (transaction.history_id == 0 && !head->head.gaps.value.empty()) {
+      co_return Outcome(Status::kInvalidArgument,
+                        "dataset " + state.name +
+                            " has skipped generation numbers, which release 0.5.0 cannot commit to; upgrade the daemon "
+                            "of this node");
+    }
     transaction.dataset_id = head->head.dataset_id;
     transaction.attempt = {head->head.epoch, generate_random_id()};
   }
