@@ -163,6 +163,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Tests that the last fixes of 0.5.0 changed, and a test of those fixes](release-test-changes.md)
 - [Rechecked findings of earlier releases](rechecked-overload-findings.md)
 - [Three tests that had never been seen to fail](tests-seen-to-fail.md)
+- [Review of the test changes after 0.5.0](test-changes-after-0.5.0.md)
 
 ## Defects
 

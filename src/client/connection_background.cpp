@@ -23,20 +23,6 @@ size_t get_max_copied_bytes(const Session& retired_session) {
   return retired_session.reader->has_overlay_requests() ? SIZE_MAX : kMaxCopiedBytesWithDaemon;
 }
 
-// True after a crash of the daemon. One that stops trims its mirror after the hang-up, but before its successor starts.
-bool keeps_whole_mirror(const Session& session, const Session* active_session) {
-  if (!session.is_retired || session.is_mirror_released || session.has_daemon()) return false;
-  const mirror::TrimState state = session.reader->get_trim_state();
-  return state == mirror::TrimState::kPending ? active_session != nullptr : state != mirror::TrimState::kTrimmed;
-}
-
-// Otherwise, views above kMaxCopiedBytesWithoutDaemon stay shared among the workers. Returns true if more steps follow.
-bool run_release_step(const std::vector<Session>& sessions, const Session* active_session) {
-  return std::ranges::any_of(sessions, [active_session](const Session& session) {
-    return keeps_whole_mirror(session, active_session) && session.reader->run_release_step();
-  });
-}
-
 }  // namespace
 
 void Session::retire_session(size_t max_copied_bytes) {
@@ -77,13 +63,11 @@ void DaemonConnection::run_background_thread() {
   std::ignore = std::current_exception();
   Time maintenance_time = read_clock() + kMaintenanceInterval;
   Time reconnect_time;
-  bool is_release_step_due = false;
   Lock lock(mutex_);
   state_->background_thread_id = std::this_thread::get_id();
   while (true) {
     if (read_clock() >= maintenance_time) {
       run_maintenance(lock);
-      is_release_step_due = true;
       maintenance_time = read_clock() + kMaintenanceInterval;
     }
     update_sessions(false);
@@ -104,8 +88,7 @@ void DaemonConnection::run_background_thread() {
     if (!state_->async_requests.empty()) wake_time = std::min(wake_time, state_->async_requests.begin()->first);
     if (find_copying_channel()) wake_time = read_clock();
     const Session* session = find_active_session();
-    is_release_step_due = is_release_step_due && run_release_step(sessions_, session);
-    if (is_release_step_due || (session != nullptr && session->reader->run_overlay_step()))
+    if (session != nullptr && session->reader->run_overlay_step())
       wake_time = std::min(wake_time, read_clock() + kOverlayStepInterval);
     wait_for_events(lock, wake_time);
   }

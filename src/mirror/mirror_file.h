@@ -53,8 +53,8 @@ class MirrorFile {
   // Thread-safe. See PageCommitter::help_to_commit.
   void help_to_commit_arena(uint64_t end) { committer_.help_to_commit(kArenaPart, end); }
   // The destructor then frees all other pages. See MirrorTrimmer.
-  void keep_only_pinned_pages(int ledger_descriptor, const std::vector<Location>& pinned_locations) {
-    trimmer_.emplace(mapping_, ledger_descriptor, pinned_locations, is_preallocated_);
+  void keep_only_pinned_pages(const std::vector<Location>& pinned_locations) {
+    trimmer_.emplace(mapping_, pinned_locations, is_preallocated_);
   }
 
  private:

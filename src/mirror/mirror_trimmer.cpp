@@ -26,10 +26,8 @@ void end_all_lookups(MirrorHeader& header) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 
-MirrorTrimmer::MirrorTrimmer(const Mapping& mirror, int ledger_descriptor,
-                             const std::vector<Location>& pinned_locations, bool keeps_index)
-    : mirror_(mirror),
-      ledger_mapping_(Mapping::map_file(ledger_descriptor, sizeof(PinLedger), Mapping::Access::kReadWrite)) {
+MirrorTrimmer::MirrorTrimmer(const Mapping& mirror, const std::vector<Location>& pinned_locations, bool keeps_index)
+    : mirror_(mirror) {
   const auto& header = *reinterpret_cast<const MirrorHeader*>(mirror_.data());
   kept_extents_.push_back({0, kLeaseTableOffset + header.shard_count * sizeof(SharedDeadline)});
   if (keeps_index) kept_extents_.push_back(get_used_index(header));
@@ -38,7 +36,6 @@ MirrorTrimmer::MirrorTrimmer(const Mapping& mirror, int ledger_descriptor,
   }
   kept_extents_.push_back({mirror_.size(), 0});
   std::ranges::sort(kept_extents_, {}, &Extent::offset);
-  get_ledger().trim_state = TrimState::kPending;
 }
 
 MirrorTrimmer::~MirrorTrimmer() {
@@ -46,14 +43,12 @@ MirrorTrimmer::~MirrorTrimmer() {
   for (CommittedRange& range : reinterpret_cast<MirrorHeader*>(mirror_.data())->committed_ranges)
     range.end = range.begin;
   const size_t page_size = getpagesize();
-  bool has_failed = false;
   uint64_t gap_begin = 0;
   for (const Extent& extent : kept_extents_) {
     const uint64_t gap_end = round_down(extent.offset, page_size);
-    if (gap_begin < gap_end) has_failed |= madvise(mirror_.data() + gap_begin, gap_end - gap_begin, MADV_REMOVE) != 0;
+    if (gap_begin < gap_end) madvise(mirror_.data() + gap_begin, gap_end - gap_begin, MADV_REMOVE);
     gap_begin = std::max<uint64_t>(gap_begin, round_up(extent.get_end(), page_size));
   }
-  get_ledger().trim_state = has_failed ? TrimState::kUntrimmed : TrimState::kTrimmed;
 }
 
 }  // namespace coblob::mirror

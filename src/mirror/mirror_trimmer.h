@@ -3,7 +3,8 @@
 
 #include <vector>
 
-#include "mirror/pin_ledger.h"
+#include "mirror/layout.h"
+#include "platform/shared_memory.h"
 
 namespace coblob::mirror {
 
@@ -15,17 +16,13 @@ class MirrorTrimmer {
  public:
   // mirror is a writable mapping that outlives this object. pinned_locations are unvalidated, and from a scan that
   // followed end_all_lookups. keeps_index is for a file in which the read of a freed page could raise SIGBUS.
-  MirrorTrimmer(const Mapping& mirror, int ledger_descriptor, const std::vector<Location>& pinned_locations,
-                bool keeps_index);
+  MirrorTrimmer(const Mapping& mirror, const std::vector<Location>& pinned_locations, bool keeps_index);
   MirrorTrimmer(const MirrorTrimmer&) = delete;
   MirrorTrimmer& operator=(const MirrorTrimmer&) = delete;
   ~MirrorTrimmer();
 
  private:
-  PinLedger& get_ledger() const { return *reinterpret_cast<PinLedger*>(ledger_mapping_.data()); }
-
   const Mapping& mirror_;
-  Mapping ledger_mapping_;
   std::vector<Extent> kept_extents_;  // By offset. They may overlap.
 };
 

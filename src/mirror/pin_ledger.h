@@ -7,9 +7,6 @@
 
 namespace coblob::mirror {
 
-// Whether the daemon has freed the unpinned pages of its mirror. One that crashes leaves kUntrimmed or kPending.
-enum class TrimState : uint32_t { kUntrimmed, kPending, kTrimmed };
-
 // Shares the PinLimit among the hits of all workers. It is valid only while WorkerRegion::max_pinned_bytes is set.
 struct PinLedger {
   static constexpr uint64_t kBitCount = uint64_t{1} << 20;
@@ -43,7 +40,6 @@ struct PinLedger {
   std::atomic<uint64_t> claimed_bytes;
   // claimed_bytes at the start of the last scan, plus the free bytes that it found.
   std::atomic<uint64_t> max_claimed_bytes;
-  std::atomic<TrimState> trim_state;  // Always valid.
   // The values that the last scan found pinned or that were claimed since. A further pin of one needs no memory.
   alignas(kCacheLineSize) std::array<std::atomic<uint64_t>, kBitCount / 64> pinned_bits;
 };

@@ -102,11 +102,6 @@ class MirrorReader : public MirrorLookup {
   // Call it after the daemon has exited. Makes all lookups miss and unmaps the mirror file. Pinned values keep their
   // addresses, as private copies. Returns false, and keeps the arena mapped, while they exceed max_copied_bytes.
   bool release_mirror(size_t max_copied_bytes = size_t{64} << 20);
-  // Continues a release_mirror that has returned false, for views of any size: copies a few mebibytes of them, if the
-  // rest fits in the free memory of this process. Returns true if more steps must follow. release_mirror returns true
-  // after the last one.
-  bool run_release_step() noexcept;
-  TrimState get_trim_state() const noexcept { return get_ledger().trim_state; }
   uint64_t count_view_bytes() const noexcept;
 
  private:

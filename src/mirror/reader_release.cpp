@@ -1,6 +1,5 @@
 // The methods of MirrorReader that keep views valid across a fork and after the end of a session.
 #include "mirror/reader.h"
-#include "platform/available_memory.h"
 #include "platform/futex.h"
 
 namespace coblob::mirror {
@@ -137,18 +136,6 @@ bool MirrorReader::release_mirror(size_t max_copied_bytes) {
   is_file_unmapped_ = true;
   if (std::exchange(is_borrowing_, false)) --region_->borrower_count;
   return true;
-}
-
-bool MirrorReader::run_release_step() noexcept try {
-  constexpr uint64_t kStepBytes = 8 << 20;
-  // Each worker copies for itself, and the others may take a step meanwhile.
-  constexpr uint64_t kReservedBytes = 64 << 20;
-  if (is_file_unmapped_) return false;
-  const std::vector<PageRange> pinned_ranges = discard_unpinned_pages();
-  if (retained_pages_->count_uncopied_bytes(pinned_ranges) + kReservedBytes > read_free_memory()) return false;
-  return !retained_pages_->copy_pinned_pages(pinned_ranges, kStepBytes) || !release_mirror(SIZE_MAX);
-} catch (const std::exception&) {
-  return false;  // The views are intact, and a later call repeats the step.
 }
 
 uint64_t MirrorReader::count_view_bytes() const noexcept {

@@ -52,12 +52,10 @@ void RetainedPages::discard_unpinned_pages(const std::vector<PageRange>& pinned_
   ranges_ = std::move(new_ranges);
 }
 
-bool RetainedPages::copy_pinned_pages(const std::vector<PageRange>& pinned_ranges, uint64_t max_bytes) {
-  uint64_t copied_bytes = 0;
+void RetainedPages::copy_pinned_pages(const std::vector<PageRange>& pinned_ranges) const {
   const uint64_t step_size = round_up(mapping_.size() / kMaxRetainedRangeCount, kMinCopyStepSize);
   for (const PageRange& range : ranges_) {
-    for (uint64_t begin = std::max(range.begin, copied_end_); begin < range.end; begin += step_size) {
-      if (copied_bytes >= max_bytes) return false;
+    for (uint64_t begin = range.begin; begin < range.end; begin += step_size) {
       const uint64_t end = std::min(begin + step_size, range.end);
       Mapping copy = Mapping::map_anonymous(end - begin);
       copy.disable_huge_pages();
@@ -68,18 +66,8 @@ bool RetainedPages::copy_pinned_pages(const std::vector<PageRange>& pinned_range
       }
       copy.make_read_only();
       std::move(copy).move_over(mapping_.data() + begin);
-      copied_bytes += end - begin;
-      copied_end_ = end;
     }
   }
-  return true;
-}
-
-uint64_t RetainedPages::count_uncopied_bytes(const std::vector<PageRange>& pinned_ranges) const {
-  uint64_t byte_count = 0;
-  for (const PageRange& range : pinned_ranges)
-    byte_count += range.end - std::clamp(copied_end_, range.begin, range.end);
-  return byte_count;
 }
 
 void RetainedPages::unmap_discarded_pages(uint64_t min_offset) {

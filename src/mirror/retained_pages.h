@@ -24,18 +24,14 @@ class RetainedPages {
   std::vector<PageRange> find_pinned_ranges(const WorkerRegion& region) const;
   // Replaces the other pages with zero pages, except in short gaps, which bounds the number of mappings.
   void discard_unpinned_pages(const std::vector<PageRange>& pinned_ranges);
-  // Replaces the retained pages with private, read-only ones, of which only the pinned ones use memory. Returns false
-  // if it has stopped after about max_bytes; the next call continues there.
-  bool copy_pinned_pages(const std::vector<PageRange>& pinned_ranges, uint64_t max_bytes = UINT64_MAX);
-  // Returns the size of the pages of pinned_ranges that copy_pinned_pages has not reached.
-  uint64_t count_uncopied_bytes(const std::vector<PageRange>& pinned_ranges) const;
+  // Replaces all retained pages with private, read-only ones, of which only the pinned ones use memory.
+  void copy_pinned_pages(const std::vector<PageRange>& pinned_ranges) const;
   // Frees the address space of the discarded pages from min_offset on. Only the first call has an effect.
   void unmap_discarded_pages(uint64_t min_offset);
 
  private:
   Mapping& mapping_;
   std::vector<PageRange> ranges_;
-  uint64_t copied_end_ = 0;  // The retained pages below it are private.
 };
 
 }  // namespace coblob::mirror

@@ -251,7 +251,7 @@ void MirrorWriter::detach_worker(WorkerId worker) {
 void MirrorWriter::close_for_workers() {
   cancel_leases();
   end_all_lookups(components_->file->get_header());
-  components_->file->keep_only_pinned_pages(get_ledger_descriptor(), components_->workers.retain_current_pins());
+  components_->file->keep_only_pinned_pages(components_->workers.retain_current_pins());
 }
 
 bool MirrorWriter::pin_value(WorkerId worker, uint32_t pin_index, const Value& value) {

@@ -41,16 +41,14 @@ struct CgroupVersion {
   const char* mount_point;
   const char* limit_file;
   const char* shared_counter;
-  const char* anonymous_counter;
 };
-constexpr CgroupVersion kCgroupVersion1{"sys/fs/cgroup/memory", "memory.limit_in_bytes", "total_shmem", "total_rss"};
-constexpr CgroupVersion kCgroupVersion2{"sys/fs/cgroup", "memory.max", "shmem", "anon"};
+constexpr CgroupVersion kCgroupVersion1{"sys/fs/cgroup/memory", "memory.limit_in_bytes", "total_shmem"};
+constexpr CgroupVersion kCgroupVersion2{"sys/fs/cgroup", "memory.max", "shmem"};
 
 void add_limited_cgroup(const path& directory, const CgroupVersion& version, std::vector<CgroupMemory>& cgroups) {
   const uint64_t limit = read_number(directory / version.limit_file);
   if (limit > kUnlimited / 4) return;  // Version 1 shows no limit as about 2^63.
-  cgroups.push_back({limit, read_named_number(directory / "memory.stat", version.shared_counter).value_or(0),
-                     read_named_number(directory / "memory.stat", version.anonymous_counter).value_or(0)});
+  cgroups.push_back({limit, read_named_number(directory / "memory.stat", version.shared_counter).value_or(0)});
 }
 
 }  // namespace
@@ -75,13 +73,6 @@ uint64_t read_available_memory(const path& root) {
   uint64_t available = read_host_available_memory(root);
   for (const CgroupMemory& cgroup : read_cgroup_memory(root)) available = std::min(available, cgroup.limit);
   return available;
-}
-
-uint64_t read_free_memory(const path& root) {
-  uint64_t free_bytes = read_host_available_memory(root);
-  for (const auto& [limit, shared_bytes, anonymous_bytes] : read_cgroup_memory(root))
-    free_bytes = std::min(free_bytes, limit - std::min(limit, shared_bytes + anonymous_bytes));
-  return free_bytes;
 }
 
 uint64_t read_private_memory(int statm_descriptor) {

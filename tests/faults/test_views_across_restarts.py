@@ -88,19 +88,18 @@ def test_stopped_daemon_leaves_only_the_pinned_pages(start_cluster, index, stop_
 
 @require_root
 @pytest.mark.parametrize("stop_signal", [signal.SIGUSR2, signal.SIGKILL])
-def test_worker_copies_large_views_only_after_a_crash(start_cluster, stop_signal):
+def test_large_views_stay_shared_after_their_daemon_has_ended(start_cluster, stop_signal):
+    """Each worker of a node would make its own copy, so that together they exceed their memory limit."""
     cluster = start_cluster(node_count=3, memory="512MiB")
     client = cluster.connect(0, timeout=60)
     views = open_views(client, put_values(client, "weights", 2, 40 * MIB))
     with open_mirror(cluster, 0) as mirror:
         send_signal(cluster, 0, stop_signal)
         cluster.wait_for_exit_code(0)
-        if stop_signal == signal.SIGKILL:
-            wait_until(lambda: not is_mapped(mirror), "the worker to copy its views")
         cluster.restart_nodes(0)
         cluster.wait_until_ready()
         client.put("key", b"value")
-        assert is_mapped(mirror) == (stop_signal != signal.SIGKILL)
+        assert is_mapped(mirror)
     assert are_views_intact(views, 40 * MIB)
 
 

@@ -46,37 +46,13 @@ TEST(ClosedMirror, KeepsOnlyThePinnedPagesOnceItsLastValueIsReleased) {
   Value saved_value = make_value(mirror->writer, "saved");
   mirror->writer.close_for_workers();
   mirror.reset();
-  EXPECT_EQ(worker.reader.get_trim_state(), TrimState::kPending);
   EXPECT_EQ(std::string_view(reinterpret_cast<const char*>(saved_value->data()), saved_value->size()), "saved");
 
   saved_value = nullptr;
   worker.reader.update_page_tables();
-  EXPECT_EQ(worker.reader.get_trim_state(), TrimState::kTrimmed);
   EXPECT_LT(read_allocated_bytes(file), 12 * kMiB);  // The kernel may fail to split a huge page.
   for (const auto& [view, text] : views) EXPECT_TRUE(get_text(view) == text) << text.size();
   EXPECT_EQ(worker.look_up(make_key(5)), LookupResult::kMiss);
-}
-
-TEST(CrashedMirror, IsReleasedInStepsThatKeepTheViews) {
-  auto mirror = std::make_unique<TestMirror>();
-  TestWorker worker(mirror->writer);
-  std::vector<PinnedValue> views;
-  for (int index = 0; index < 10; ++index) {
-    mirror->store_text(make_key(index), std::string(4 * kMiB + 1, 'a' + index));
-    views.push_back(worker.pin_value(make_key(index)));
-  }
-  mirror.reset();
-  EXPECT_EQ(worker.reader.get_trim_state(), TrimState::kUntrimmed);
-
-  ASSERT_FALSE(worker.reader.release_mirror(kMiB));
-  release_pin(views.back().pin);
-  views.pop_back();
-  int step_count = 1;
-  while (worker.reader.run_release_step()) ++step_count;
-  EXPECT_GE(step_count, 4);
-  EXPECT_TRUE(worker.reader.release_mirror(kMiB));
-  for (size_t index = 0; index < views.size(); ++index)
-    EXPECT_TRUE(get_text(views[index]) == std::string(4 * kMiB + 1, 'a' + index)) << index;
 }
 
 }  // namespace

@@ -98,9 +98,9 @@ TEST(AvailableMemory, IsTheLowestOfTheHostAndTheCgroupLimits) {
   write_file("sys/fs/cgroup/memory/legacy/memory.limit_in_bytes", "4000\n");
   EXPECT_EQ(read_available_memory(root), 4000U);
   write_file("sys/fs/cgroup/parent/memory.stat", "anon 1000\nfile 4000\nshmem 500\n");
-  EXPECT_EQ(read_free_memory(root), 3500U);
+  EXPECT_EQ(read_cgroup_memory(root).back().shared_bytes, 500U);
   write_file("sys/fs/cgroup/memory/legacy/memory.stat", "rss 1\nshmem 2\ntotal_rss 2000\ntotal_shmem 700\n");
-  EXPECT_EQ(read_free_memory(root), 1300U);
+  EXPECT_EQ(read_cgroup_memory(root).front().shared_bytes, 700U);
   remove_all(root);
 }
 
