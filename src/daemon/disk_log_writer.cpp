@@ -48,6 +48,14 @@ bool is_same_file(const std::filesystem::path& path, const FileDescriptor& file)
   return current.st_dev == opened.st_dev && current.st_ino == opened.st_ino;
 }
 
+// A mount over the file does not change the result, but a rename or the detachment of its volume does.
+std::string read_descriptor_path(const FileDescriptor& file) {
+  std::string path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file.get()));
+  constexpr std::string_view kDeletedSuffix = " (deleted)";
+  if (path.ends_with(kDeletedSuffix)) path.resize(path.size() - kDeletedSuffix.size());
+  return path;
+}
+
 }  // namespace
 
 DiskLogWriter::DiskLogWriter(asio::io_context& io_context, std::filesystem::path directory)
@@ -62,23 +70,43 @@ void DiskLogWriter::lock_directory(bool may_wait) {
   create_log_directory(directory_);
   FileDescriptor directory_file(check_system_call(open(directory_.c_str(), O_RDONLY | O_CLOEXEC), "open"));
   lock_ = acquire_lock_file(get_log_lock_path(directory_), "persistence.directory " + directory_.string(), may_wait);
-  if (directory_file_ && !is_same_file(directory_, directory_file_))
+  resolved_directory_ = read_descriptor_path(directory_file);
+  if (directory_file_ && !is_same_file(directory_, directory_file_)) {
     replaced_directories_.push_back(std::move(directory_file_));
+    created_segments_.clear();
+  }
   directory_file_ = std::move(directory_file);
   unlinkat(directory_file_.get(), kCompactionFileName, 0);
 }
 
 // A volume that is mounted after the start can have the only copy of writes, in segments that this daemon did not load.
-// An empty one hides the checkpoints, which the failure makes the log repeat.
+// An empty one hides the checkpoints, which the failure makes the log repeat. The log must not move to a bare mount
+// point, which the volume hides again at the next boot.
 void DiskLogWriter::check_directory() {
   const std::filesystem::path lock_path = get_log_lock_path(directory_);
   if (is_same_file(lock_path, lock_)) return;
   if (is_same_file(directory_, directory_file_) && !std::filesystem::exists(lock_path))
     return lock_directory(/*may_wait=*/false);
+  if (read_descriptor_path(directory_file_) != resolved_directory_) {
+    throw std::runtime_error(
+        "the volume of the log has been unmounted, or its directory moved; restore it, or restart the daemon");
+  }
   if (std::filesystem::exists(directory_) && !list_segment_files(directory_).empty())
     throw std::runtime_error("another log has replaced the directory since the start; restart the daemon to load it");
   lock_directory(/*may_wait=*/false);
   throw std::runtime_error("an empty directory or volume has replaced the log since the start");
+}
+
+// Two changes within one tick of the file system's clock have the same time, so an idle check ignores that time.
+void DiskLogWriter::check_created_segments(bool is_idle) {
+  struct stat status {};
+  check_system_call(fstat(directory_file_.get(), &status), "fstat");
+  const std::pair<int64_t, int64_t> change_time(status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+  if (std::exchange(directory_change_time_, change_time) == change_time && !is_idle) return;
+  const size_t deleted_count = std::erase_if(created_segments_, [this](uint64_t segment) {
+    return faccessat(directory_file_.get(), get_segment_path({}, segment).c_str(), F_OK, 0) != 0 && errno == ENOENT;
+  });
+  if (deleted_count != 0) throw std::runtime_error("a segment of the log has been deleted by another process");
 }
 
 std::optional<uint64_t> DiskLogWriter::read_free_bytes() const {
@@ -102,9 +130,10 @@ void DiskLogWriter::write_batch(std::shared_ptr<protocol::DiskBatch> batch, std:
   });
 }
 
-// A start before the next mount would load the segments below the mount point, and take the volume's for superseded. An
-// operator may have moved that directory instead, so they are only renamed.
-void DiskLogWriter::delete_segment(uint64_t segment) const {
+// A start before the next mount would load the segments below the mount point, and take the volume's for superseded.
+// They are only renamed, in case the new volume does not last.
+void DiskLogWriter::delete_segment(uint64_t segment) {
+  created_segments_.erase(segment);
   const std::string name = get_segment_path({}, segment);
   unlinkat(directory_file_.get(), name.c_str(), 0);
   for (const FileDescriptor& directory : replaced_directories_) {
@@ -119,11 +148,15 @@ std::string DiskLogWriter::store_batch(protocol::DiskBatch& batch) {
   try {
     if (starts_segment) segment_ = FileDescriptor();
     check_directory();
+    check_created_segments(/*is_idle=*/is_empty);
     if (is_empty) return {};
     if (starts_segment) create_segment(batch.get_segment());
     write_records(batch);
     sync_segment();
-    if (starts_segment) check_system_call(fsync(directory_file_.get()), "fsync");
+    if (starts_segment) {
+      check_system_call(fsync(directory_file_.get()), "fsync");
+      created_segments_.insert(batch.get_segment());
+    }
     return {};
   } catch (const std::exception& error) {
     // After a failed sync, the page cache can have bytes that the disk lacks, and a later start must not rely on them.

@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <functional>
+#include <set>
 
 #include "platform/file_descriptor.h"
 #include "platform/lifetime.h"
@@ -34,12 +35,14 @@ class DiskLogWriter {
   std::string store_batch(protocol::DiskBatch& batch);
   // Throws std::runtime_error if directory_ no longer leads to the directory that has the segments.
   void check_directory();
+  // Throws std::runtime_error once for the segments in created_segments_ that no longer exist.
+  void check_created_segments(bool is_idle);
   void lock_directory(bool may_wait);
   std::optional<uint64_t> read_free_bytes() const;
   // Returns the new size of the segment, or nullopt after a failure.
   std::optional<uint64_t> run_compaction(const protocol::SegmentCompaction& compaction) const;
   void create_segment(uint64_t segment);
-  void delete_segment(uint64_t segment) const;
+  void delete_segment(uint64_t segment);
   void write_records(protocol::DiskBatch& batch);
   void write_buffer(uint64_t offset, size_t size);
   void sync_segment();
@@ -47,7 +50,10 @@ class DiskLogWriter {
   asio::io_context& io_context_;
   const std::filesystem::path directory_;
   FileDescriptor directory_file_;
-  std::vector<FileDescriptor> replaced_directories_;  // directory_ has led to these before.
+  std::vector<FileDescriptor> replaced_directories_;   // directory_ has led to these before.
+  std::string resolved_directory_;                     // The path of directory_file_ when it was opened.
+  std::pair<int64_t, int64_t> directory_change_time_;  // Seconds and nanoseconds, at the last check.
+  std::set<uint64_t> created_segments_;                // Those in directory_file_ that this writer has not deleted.
   FileDescriptor lock_;
   std::optional<uint64_t> free_bytes_;  // After the last batch.
   FileDescriptor segment_;

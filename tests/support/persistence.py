@@ -1,5 +1,10 @@
 """Steps of docs/persistence.md on a Cluster."""
 
+import contextlib
+
+import pytest
+
+from support.commands import run_command
 from support.daemon import get_saved_file
 from support.polling import wait_until
 
@@ -8,6 +13,18 @@ SETTINGS = {"persistence.enabled": True}
 
 def get_log_directory(cluster, index):
     return get_saved_file(cluster, index).with_name("log")
+
+
+@contextlib.contextmanager
+def mount_tmpfs(directory, size_bytes):
+    """Skip the test if this process cannot mount a file system."""
+    directory.mkdir(exist_ok=True)
+    if run_command("mount", "-t", "tmpfs", "-o", f"size={size_bytes}", "tmpfs", directory, check=False).returncode != 0:
+        pytest.skip("mounting a tmpfs requires root")
+    try:
+        yield
+    finally:
+        run_command("umount", "--lazy", directory)
 
 
 def wait_for_checkpoints(cluster):
