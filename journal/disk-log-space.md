@@ -23,8 +23,8 @@ The capacity is the lesser of 2.875 R and the log plus the free space, which eac
    allowance to the scan, so a pass ends within the capacity even if it frees nothing before.
 2. Three segments below the capacity, the scan pauses while finished segments are copied without the records that the last synced header no longer needs. The
    member reports a backlog, so owners delay writes if all members do.
-3. A commit that would exceed the capacity, or take the room of the largest checkpoint, ends only its own stream, and the disk counts as failing until that shard has
-   a new checkpoint. Dropping the whole queue would also drop finished checkpoints, and a loaded node would never recover.
+3. A commit that would exceed the capacity, or take the room of the largest checkpoint, ends only its own stream. Durable writes
+   [wait for the new checkpoint](log-budget-failed-healthy-disks.md), unless the disk is the limit. Dropping the whole queue would also drop finished checkpoints, and a loaded node would never recover.
 
 ## Cost
 
@@ -46,6 +46,6 @@ Four durable writers of a full node were slower in each pair, by 10 to 34%. The 
 
 Small values are copied into the queue, so their scan gets at most a quarter of `memory.staging` per write of the disk. With 50,000 blobs of 900 bytes and six durable
 writers of 3 MiB on ext4 volumes of exactly 3 R, one node reached rule 3 seventy times in 8 s. No put failed, the log peaked at 2.61 R, and the failure ended with the load.
-Meanwhile, durable writes of the affected shards did not wait for that disk. Delaying its flush reports while its scan is behind would avoid that; it was not built.
+That was measured while rule 3 still counted as a failure at once.
 
 After other files had filled those volumes, durable writes succeeded 0.8 s after about 15 MiB were freed, beside logs of 63 to 79 MiB.

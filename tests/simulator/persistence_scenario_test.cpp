@@ -154,6 +154,22 @@ TEST_F(PersistenceScenario, StalledDiskDelaysOnlyDurableWritesAndAtMostForMaxLag
   for (int count = 0; count < 100; ++count, run_for(100ms)) EXPECT_TRUE(start_write(writer_).is_ready());
 }
 
+TEST_F(PersistenceScenario, StallOfAnIdleDiskEndsWithoutAWrite) {
+  start_cluster();
+  store_value(kDurablePut);
+  run_for(5s);
+  const Duration max_lag = config_.node.persistence.max_lag;
+  get_daemon(owner_).log_disk_delay = max_lag + 3s;
+  run_for(2s);
+  get_daemon(owner_).log_disk_delay = {};
+  run_for(max_lag);
+  EXPECT_NE(get_daemon(owner_).get_status().persistence.failure, "");
+  const uint64_t written_bytes = get_daemon(owner_).get_status().persistence.written_bytes;
+  run_for(5s);
+  EXPECT_EQ(get_daemon(owner_).get_status().persistence.failure, "");
+  EXPECT_EQ(get_daemon(owner_).get_status().persistence.written_bytes, written_bytes);
+}
+
 TEST_F(PersistenceScenario, MemberWithoutACheckpointMustKnowOfADurableCommit) {
   start_cluster();
   store_value();
@@ -585,11 +601,11 @@ class LogSpaceScenario : public PersistenceScenario {
     for (Daemon* daemon : cluster_->get_running_daemons()) get_log(daemon->get_id()).limit_free_bytes(free_bytes);
   }
 
-  // Overwrites the first key_count keys in turn, 25 at a time.
-  void overwrite_durably(KeyIndex key_count, size_t write_count) {
+  // Overwrites the first key_count keys in turn, concurrent_count at a time.
+  void overwrite_durably(KeyIndex key_count, size_t write_count, size_t concurrent_count = 25) {
     for (size_t index = 0; index < write_count;) {
       std::vector<Future<WriteOutcome>> writes;
-      for (; writes.size() < 25; ++index) {
+      for (; writes.size() < concurrent_count; ++index) {
         const auto key = static_cast<KeyIndex>(index % key_count);
         writes.push_back(start_write(writer_, {.key = key, .value_size = kValueSize, .is_durable = true}));
         puts_[key] = cluster_->checker.get_writes().back().id;
@@ -620,6 +636,35 @@ TEST_F(LogSpaceScenario, CheckpointsKeepUpWithOverwritesOfAFullNode) {
   overwrite_durably(25, 5 * kKeyCount);
   overwrite_durably(kKeyCount, 5 * kKeyCount);
   for (Daemon* daemon : cluster_->get_running_daemons()) EXPECT_EQ(daemon->get_status().persistence.failure_count, 0);
+  expect_values_after_power_loss();
+}
+
+// All keys are overwritten at once, which takes a log from below its soft limit to its hard limit.
+TEST_F(LogSpaceScenario, DurableWritesAtTheBudgetWaitInsteadOfFailingTheDisk) {
+  start_full_cluster(kLiveBytes + kLiveBytes / 4);
+  for (Daemon* daemon : cluster_->get_running_daemons()) daemon->log_disk_delay = 10ms;
+  overwrite_durably(kKeyCount, 5 * kKeyCount, kKeyCount);
+  for (Daemon* daemon : cluster_->get_running_daemons()) EXPECT_EQ(daemon->get_status().persistence.failure_count, 0);
+  expect_values_after_power_loss();
+}
+
+// Owners admit ordinary writes unless all members are backlogged, so they keep one slow disk at its budget.
+TEST_F(LogSpaceScenario, DiskThatStaysAtTheBudgetFailsAfterMaxLag) {
+  start_full_cluster(kLiveBytes + kLiveBytes / 4);
+  Daemon& slow_daemon = get_daemon(owner_);
+  slow_daemon.log_disk_delay = 50ms;
+  const auto overwrite_keys_once = [this] {
+    std::vector<Future<WriteOutcome>> writes;
+    for (KeyIndex key = 0; key < 50; ++key)
+      writes.push_back(start_write(writer_, {.key = key, .value_size = kValueSize}));
+    for (auto& write : writes) EXPECT_STREQ(get_status_name(write.wait_for_outcome().status), "ok");
+    run_for(50ms);
+  };
+  for (int round = 0; round < 200; ++round) overwrite_keys_once();
+  EXPECT_NE(slow_daemon.get_status().persistence.failure.find("for further commits"), std::string::npos);
+  overwrite_durably(kKeyCount, kKeyCount);
+  run_for(30s);
+  EXPECT_EQ(slow_daemon.get_status().persistence.failure, "");
   expect_values_after_power_loss();
 }
 

@@ -19,6 +19,7 @@ constexpr Duration kAwaitedPeriod = 50ms;
 constexpr Duration kIdleCheckInterval = 1s;
 constexpr Duration kFirstDiskRetryDelay = 500ms;
 constexpr uint32_t kMaxDiskRetryDoublings = 4;
+constexpr char kNoSpaceForCommits[] = "No space left on device, or in three times memory.replicas, for further commits";
 
 int64_t to_stored_time(Time time) { return time.time_since_epoch().count(); }
 
@@ -88,8 +89,7 @@ void DiskLog::append_entry(Stream& stream, const StreamEntry& entry, const Value
   const uint64_t free_bytes = limit_bytes - std::min(limit_bytes, value ? value->size() : uint64_t{0});
   const bool is_full = queue_.get_log_bytes() > free_bytes;
   if (stream.has_checkpoint ? is_full || lacks_reserve(free_bytes) : is_full && !scan_->is_oversized) {
-    record_failure("No space left on device, or in three times memory.replicas, for further commits");
-    return end_stream(stream.shard);
+    return interrupt_stream(stream);
   }
   mark_changed(stream);
   const uint64_t size = queue_.add_record(entry, value);
@@ -100,6 +100,34 @@ void DiskLog::append_entry(Stream& stream, const StreamEntry& entry, const Value
     space_.needed_bytes += size;
   }
   scan_debt_bytes_ += static_cast<uint64_t>(static_cast<double>(size) * space_.scan_ratio);
+}
+
+// A failure would exempt the member from durable writes, which are what gives its checkpoints the time to catch up.
+void DiskLog::interrupt_stream(const Stream& stream) {
+  const ShardId id = stream.shard;
+  if (is_limited_by_disk() || !failure_.empty()) {
+    record_failure(kNoSpaceForCommits);
+  } else if (find_interruption(id) == nullptr) {
+    interruptions_[id] = {context_.now, context_.map.get_record(id).epoch, stream.flushed_index};
+  }
+  end_stream(id);
+}
+
+const DiskLog::Interruption* DiskLog::find_interruption(ShardId id) const {
+  const auto found = interruptions_.find(id);
+  const bool is_current = found != interruptions_.end() && found->second.epoch == context_.map.get_record(id).epoch;
+  return is_current ? &found->second : nullptr;
+}
+
+void DiskLog::expire_interruptions() {
+  std::erase_if(interruptions_, [this](const auto& entry) {
+    const LocalShard* shard = table_.find_shard(entry.first);
+    return shard == nullptr || shard->get_replica() == nullptr || find_interruption(entry.first) == nullptr;
+  });
+  const auto is_overdue = [this](const auto& entry) {
+    return context_.now - entry.second.start_time > get_settings().max_lag;
+  };
+  if (std::ranges::any_of(interruptions_, is_overdue)) record_failure(kNoSpaceForCommits);
 }
 
 void DiskLog::record_removal() {
@@ -133,6 +161,11 @@ FlushReport DiskLog::make_report(ShardId id) const {
     report.state = DiskState::kCounted;
     report.flushed_index = stream->flushed_index;
   }
+  if (const Interruption* interruption = find_interruption(id); interruption != nullptr && !is_failing()) {
+    report.is_backlogged = true;
+    report.flushed_index = interruption->flushed_index;
+    if (report.flushed_index) report.state = DiskState::kCounted;
+  }
   if (!get_settings().is_enabled || exceeds_max_lag() || (is_failing() && !report.flushed_index)) {
     report.state = DiskState::kFailed;
   }
@@ -150,6 +183,7 @@ void DiskLog::request_flush(ShardId id, uint64_t index) {
 bool DiskLog::send_batches() {
   has_stalled_ = has_stalled_ || exceeds_max_lag();
   if (!get_settings().is_enabled || !can_write()) return false;
+  if (!is_short_of_space()) last_space_progress_time_ = context_.now;
   is_scan_paused_ = exceeds_soft_limit(0) && reclaim_space();
   for (uint64_t step = 0; step < (scan_debt_bytes_ > 0 ? kMaxScanStepCount : 1); ++step) {
     if (!scan_ && std::exchange(needs_planning_, false)) start_next_checkpoint();
@@ -163,6 +197,7 @@ bool DiskLog::send_batches() {
 void DiskLog::run_timers() {
   if (!get_settings().is_enabled || is_loading()) return;
   queue_.check_memory();
+  expire_interruptions();
   // The record keeps the replicas of a former member until the disks of the members have all that its disk has.
   const auto is_unneeded = [this](const auto& entry) {
     const LocalShard* shard = table_.find_shard(entry.first);
@@ -185,7 +220,7 @@ void DiskLog::run_timers() {
 // Another volume may have been mounted over the log, or the free space may have changed.
 void DiskLog::check_idle_disk() {
   if (queue_.is_empty() && context_.now >= queue_.get_last_write_time() + kIdleCheckInterval)
-    queue_.submit_empty_batch(std::make_shared<DiskBatch>(), listener_);
+    queue_.submit_empty_batch(std::make_shared<DiskBatch>(), std::bind_front(&DiskLog::finish_empty_batch, this));
 }
 
 // A forced repair of etcd finds the checkpoints only if its records name their nodes.
@@ -219,14 +254,14 @@ bool DiskLog::can_start_stream(ShardId id, const LocalShard& shard) const {
   return !stored || stored->reset_epoch != record.reset_epoch || replica->get_commit().index >= stored_index;
 }
 
-// Writes wait for the first checkpoint of their shard, so the owned shards go first. On a disk that may be full, those
+// Writes wait for the first checkpoint of their shard, so the owned shards go first. In a log that may be full, those
 // that free the oldest segments do.
 void DiskLog::find_unlogged_shards() {
   unlogged_shards_.clear();
   for (const auto& [id, shard] : table_.get_shards()) {
     if (!can_start_stream(id, shard)) continue;
     uint64_t rank = table_.is_owner(id) ? 0 : 1;
-    if (const auto found = shards_.find(id); !failure_.empty())
+    if (const auto found = shards_.find(id); !failure_.empty() || !interruptions_.empty())
       rank = found != shards_.end() && found->second.stored ? found->second.stored->name.first_segment : UINT64_MAX;
     unlogged_shards_.emplace_back(rank, id);
   }
@@ -278,6 +313,10 @@ bool DiskLog::exceeds_soft_limit(uint64_t byte_count) const {
   return queue_.get_log_bytes() + byte_count > queue_.get_limits().soft_bytes;
 }
 
+bool DiskLog::is_limited_by_disk() const {
+  return queue_.get_limits().hard_bytes < SpaceLimits(context_.config, UINT64_MAX).hard_bytes;
+}
+
 // A replaced checkpoint shares its segments with others, so only their compaction may free its space.
 bool DiskLog::reclaim_space() {
   if (queued_removal_count_ != removal_count_) queue_.request_segment();
@@ -296,7 +335,7 @@ bool DiskLog::reclaim_space() {
   queue_.submit_empty_batch(batch, [this, batch] {
     compaction_planner_.record_compaction(*batch->compaction, batch->compacted_bytes.has_value());
     needs_planning_ = true;
-    listener_();
+    finish_empty_batch();
   });
   return true;
 }
@@ -466,6 +505,7 @@ void DiskLog::finish_batch(const std::vector<Progress>& progress, const std::vec
     if (found == shards_.end() || !found->second.next || found->second.next->name.id != checkpoint_id) continue;
     if (found->second.stored) record_removal();
     found->second.stored = std::exchange(found->second.next, std::nullopt);
+    last_space_progress_time_ = context_.now;
   }
   if (header || !ends.empty()) {
     measure_space();
@@ -473,10 +513,11 @@ void DiskLog::finish_batch(const std::vector<Progress>& progress, const std::vec
   }
   for (const auto& [id, stream_id, index] : progress) {
     const auto found = shards_.find(id);
-    if (found != shards_.end() && found->second.stream && found->second.stream->id == stream_id)
-      found->second.stream->flushed_index = index;
+    if (found == shards_.end() || !found->second.stream || found->second.stream->id != stream_id) continue;
+    found->second.stream->flushed_index = index;
+    interruptions_.erase(id);
   }
-  if (has_stalled_ && get_status().unlogged_replica_count == 0) has_stalled_ = false;
+  clear_stall_if_recovered();
   if (!failure_.empty() && get_status().unlogged_replica_count == 0) {
     context_.write_log(LogLevel::kInfo, "the disk log has all replicas again");
     failure_.clear();
@@ -487,7 +528,17 @@ void DiskLog::finish_batch(const std::vector<Progress>& progress, const std::vec
   listener_();
 }
 
+void DiskLog::finish_empty_batch() {
+  clear_stall_if_recovered();
+  listener_();
+}
+
+void DiskLog::clear_stall_if_recovered() {
+  if (has_stalled_ && get_status().unlogged_replica_count == 0) has_stalled_ = false;
+}
+
 void DiskLog::record_failure(const std::string& cause) {
+  interruptions_.clear();
   if (std::exchange(failure_, cause) != cause) {
     context_.write_log(LogLevel::kWarning, "cannot write the disk log: ", cause,
                        "; the replicas stay in memory, and their checkpoints are repeated until they succeed");
@@ -527,7 +578,9 @@ PersistenceStatus DiskLog::get_status() const {
   if (status.failure.empty() && has_stalled_)
     status.failure =
         absl::StrCat("the disk has stalled, and ", status.unlogged_replica_count, " replicas have no checkpoint yet");
-  if (status.failure.empty() && is_short_of_space() && !scan_ && !is_scan_paused_ && queue_.get_waiting_bytes() == 0) {
+  const bool is_idle = !scan_ && !is_scan_paused_ && queue_.get_waiting_bytes() == 0;
+  const bool has_recent_progress = context_.now <= last_space_progress_time_ + get_settings().max_lag;
+  if (status.failure.empty() && is_short_of_space() && is_idle && (is_limited_by_disk() || !has_recent_progress)) {
     status.failure =
         absl::StrCat("No space left on device for a checkpoint of ", space_.max_checkpoint_bytes, " bytes");
   }

@@ -70,6 +70,14 @@ class DiskLog {
     bool is_open() const { return last_segment == UINT64_MAX; }
   };
 
+  // The stream of a shard has ended at the log's budget, on a disk that has room. Until a new checkpoint is synced, the
+  // member reports the index of the stored one, so that durable writes wait as for a slow disk.
+  struct Interruption {
+    Time start_time;
+    Epoch epoch = kNoEpoch;
+    std::optional<uint64_t> flushed_index;
+  };
+
   struct ShardState {
     std::unique_ptr<Stream> stream;
     std::optional<Checkpoint> stored;  // Complete and synced.
@@ -118,6 +126,11 @@ class DiskLog {
   void mark_changed(Stream& stream);
   // Ends the stream instead if the log has no room for the entry.
   void append_entry(Stream& stream, const StreamEntry& entry, const Value& value);
+  void interrupt_stream(const Stream& stream);
+  // Returns nullptr also if the shard has another epoch by now.
+  const Interruption* find_interruption(ShardId id) const;
+  // An interruption that has lasted for max_lag becomes a failure.
+  void expire_interruptions();
   void append_record_entries();
 
   bool can_start_stream(ShardId id, const LocalShard& shard) const;
@@ -130,6 +143,8 @@ class DiskLog {
     return space_.needed_bytes + space_.max_checkpoint_bytes > limit_bytes;
   }
   bool is_short_of_space() const { return exceeds_soft_limit(0) || lacks_reserve(queue_.get_limits().soft_bytes); }
+  // True if the free space allows less than get_max_log_bytes.
+  bool is_limited_by_disk() const;
   // Returns false if no deletion or compaction is left to wait for.
   bool reclaim_space();
   void check_idle_disk();
@@ -147,6 +162,8 @@ class DiskLog {
   std::function<void()> close_batch();
   void finish_batch(const std::vector<Progress>& progress, const std::vector<std::pair<ShardId, uint64_t>>& ends,
                     const std::optional<Header>& header);
+  void finish_empty_batch();
+  void clear_stall_if_recovered();
   void record_failure(const std::string& cause);
   void handle_failure(const std::string& cause);
 
@@ -155,6 +172,7 @@ class DiskLog {
   BatchQueue queue_;
   std::function<void()> listener_;
   std::map<ShardId, ShardState> shards_;
+  std::map<ShardId, Interruption> interruptions_;
   std::optional<Scan> scan_;
   std::vector<std::pair<uint64_t, ShardId>> unlogged_shards_;  // As of the last tick, by rank. The most urgent is last.
   bool needs_planning_ = false;
@@ -167,6 +185,8 @@ class DiskLog {
   SpaceUse space_;
   uint64_t scan_debt_bytes_ = 0;  // By how much the checkpoints are behind the commits.
   bool is_scan_paused_ = false;   // It waits for reclaim_space.
+  // When the log last was not short of space, or stored a checkpoint.
+  Time last_space_progress_time_ = kDistantPast;
   CompactionPlanner compaction_planner_;
   // Since the last batch was closed: the shards with new entries, and the checkpoints that have ended.
   std::vector<ShardId> changed_shards_;
