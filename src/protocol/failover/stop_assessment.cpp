@@ -128,9 +128,17 @@ std::string find_outage(const Context& context, const NodeStatus& status, const 
   return absl::StrCat("writes fail until it returns, because only ", other_nodes.size(), " other nodes remain");
 }
 
+// Members that all have persistence disabled accept writes, and are the last step of disabling it everywhere.
+bool has_only_working_logs(const DiskLogStates& logs, const NodeSet& members, const NodeSet& stopped_nodes) {
+  const NodeSet other_members = members - stopped_nodes;
+  return !(other_members & logs.get_enabled_nodes()).empty() &&
+         logs.get_inferior_nodes(members & stopped_nodes).contains_all(other_members);
+}
+
 struct DomainContents {
   NodeSet nodes;
   bool has_under_replicated_shard = false;
+  std::optional<ShardId> shard_without_other_log;
   uint64_t copied_replica_count = 0;  // Of the shards with several members in the domain.
 };
 
@@ -151,6 +159,9 @@ std::map<std::string_view, DomainContents> collect_domains(const Context& contex
       if (found == domains_by_node.end()) continue;
       DomainContents& domain = *found->second;
       domain.has_under_replicated_shard = domain.has_under_replicated_shard || is_under_replicated;
+      if (!domain.shard_without_other_log &&
+          has_only_working_logs(context.health.get_disk_logs(), members, domain.nodes))
+        domain.shard_without_other_log = id;
       if ((members & domain.nodes).size() > 1) ++domain.copied_replica_count;
     }
   }
@@ -205,6 +216,8 @@ void assess_domain_restarts(const Context& context, NodeStatus& status) {
     const NodeSet other_nodes = context.detector.get_available_nodes() - domain.nodes;
     std::string cause = domain.has_under_replicated_shard ? kUnderReplicationText
                                                           : find_quorum_shortage(context, domain.nodes, other_nodes);
+    if (cause.empty() && domain.shard_without_other_log)
+      cause = absl::StrCat("no other member of shard ", *domain.shard_without_other_log, " has a working disk log");
     if (cause.empty()) cause = find_copy_shortage(context, domain, other_nodes);
     const bool is_safe = cause.empty();
     status.failure_domains.push_back({std::string(name), static_cast<uint32_t>(domain.nodes.size()), is_safe,
