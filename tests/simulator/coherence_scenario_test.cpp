@@ -77,6 +77,28 @@ TEST_F(CoherenceScenario, LostInvalidationIsResentWithinTheLease) {
   EXPECT_TRUE(has_reader_lease());
 }
 
+// The rounds start at different times, so their backoffs end at different times.
+TEST_F(CoherenceScenario, DetourResendsAllLostInvalidationsAtOnce) {
+  constexpr KeyIndex kKeyCount = 32;
+  config_.keys.clear();
+  for (KeyIndex key = 0; key < kKeyCount; ++key) config_.keys.push_back(std::to_string(key));
+  start_cluster();
+  for (KeyIndex key = 0; key < kKeyCount; ++key) {
+    write_key(writer_, {.key = key});
+    read_version(reader_, {.key = key});
+  }
+  cluster_->network.cut_data_connection(get_daemon(owner_).get_host(), get_daemon(reader_).get_host(), 1h, 0);
+  std::vector<Future<WriteOutcome>> writes;
+  for (KeyIndex key = 0; key < kKeyCount; ++key) writes.push_back(start_write(writer_, {.key = key}));
+  const auto count_finished_writes = [&] { return std::ranges::count_if(writes, &Future<WriteOutcome>::is_ready); };
+  ASSERT_EQ(count_finished_writes(), 0);
+  const TrueTime deadline = get_time() + 1s;
+  while (count_finished_writes() == 0 && get_time() < deadline) run_for(1ms);
+  run_for(2 * kStepDuration);
+  EXPECT_EQ(count_finished_writes(), kKeyCount);
+  for (const auto& write : writes) finish_write(write);
+}
+
 TEST_F(CoherenceScenario, WritesOutwaitTheLeaseOfASharerThatNeverAnswers) {
   start_with_cached_value();
   hold_messages<Invalidation>(owner_, reader_);

@@ -34,6 +34,15 @@ NodeId DataLinkMonitor::get_forwarder(NodeId peer) const {
   return detour != requested_detours_.end() ? detour->second.forwarder : kNoNode;
 }
 
+NodeSet DataLinkMonitor::get_forwarded_peers() const {
+  NodeSet peers;
+  for (const auto& [peer, check] : checks_) {
+    if (check.has_detour()) peers.insert(peer);
+  }
+  for (const auto& [peer, detour] : requested_detours_) peers.insert(peer);
+  return peers;
+}
+
 void DataLinkMonitor::run_timers() {
   start_times_.erase_times_before(context_.now - kMaxRetryTimeout);
   std::erase_if(requested_detours_, [this](const auto& entry) { return entry.second.expiry <= context_.now; });

@@ -28,6 +28,8 @@ class DataLinkMonitor {
   void handle_probe(NodeId sender, NodeId forwarder, const DataProbe& probe);
   // Returns the node that forwards the messages for peer that are not urgent, or kNoNode.
   NodeId get_forwarder(NodeId peer) const;
+  // Returns the peers for which get_forwarder returns a node.
+  NodeSet get_forwarded_peers() const;
   void run_timers();
 
  private:
