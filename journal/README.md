@@ -221,12 +221,15 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A declared node with an old file canceled the loss that a rebuild had reported](declared-node-cancels-reported-loss.md)
 - [A delayed import lengthened each time to live](delayed-import-lengthens-time-to-live.md)
 - [A deleted shard record emptied the shard, and an unreadable one gave a false `data_lost`](deleted-or-unreadable-shard-record.md)
+- [Deleted segments went unnoticed](deleted-segments-went-unnoticed.md)
+- [A stalled data connection stopped a healthy node's cached reads](detour-awaited-the-backoff.md)
 - [`coblob dev up` deleted the disk logs of a killed cluster](dev-up-deleted-disk-logs.md)
 - [`dev up` failed after the directory of a running cluster was deleted](dev-up-in-deleted-directory.md)
 - [Directories did not fit beside large replicas](directories-beside-large-replicas.md)
 - [An ended queue delayed the replacement of a backup](discount-outlasted-its-queue.md)
 - [The disk log filled a disk of the documented size, and no write succeeded again](disk-log-filled-its-disk.md)
 - [One distant sharer stalled listings after a change of owner](distant-sharer-stalled-listings.md)
+- [The assessment of a domain's restart ignored the disks](domain-restart-ignored-disks.md)
 - [A drain gave up while its copies advanced](drain-ends-during-backfill.md)
 - [A drain filled single nodes, and writes failed](drain-fills-single-nodes.md)
 - [Nodes without a saved file formed an empty cluster on an emptied etcd](drained-nodes-form-an-empty-cluster.md)
@@ -280,6 +283,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [Each handshake of a new cluster decoded the cluster record twice](handshakes-decoded-the-cluster-record.md)
 - [`flush` and `close` succeeded after a failed write of their caller](hidden-write-failures.md)
 - [An idle child that forked at its descriptor limit kept its pins](idle-child-keeps-lent-pins.md)
+- [An idle node stayed unready after a stall of its disk](idle-disk-stayed-stalled.md)
 - [An import was slow on a busy link](import-is-slow-on-a-busy-link.md)
 - [An import stopped at a key that it would not have written](import-stopped-at-a-key-that-it-keeps.md)
 - [An incomplete joiner kept a shard that a backup could serve](incomplete-joiner-kept-a-shard.md)
@@ -297,6 +301,8 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A sharer that returns got its term notice late](late-term-notice.md)
 - [Files of 0.4.0 were refused for good after ten minutes](late-upgrade-refused-saved-files.md)
 - [Listings were limited by count](listings-limited-by-count.md)
+- [Three load tests held for only one history](load-tests-and-histories.md)
+- [Durable overwrites made healthy disks count as failing](log-budget-failed-healthy-disks.md)
 - [A late node had no node lease for 11 s after three guardians crashed](long-testimony-of-lost-guardians.md)
 - [Five long recorded tests miss the bounds of P6 and P7](long-tests-miss-timing-bounds.md)
 - [A start or a recovery needed far more memory than the running node](memory-of-a-start.md)
@@ -376,6 +382,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [`Safe to stop` ignored the NOSPACE alarm of etcd](safe-to-stop-under-nospace.md)
 - [`Safe to stop` said yes when a stop would fail calls](safe-to-stop-was-wrong.md)
 - [A salvage discarded its sources too early](salvage-discarded-its-sources.md)
+- [An accepted loss published a put that had returned `quota_exceeded`](salvage-published-a-refused-put.md)
 - [A salvage restored old versions](salvage-restored-old-versions.md)
 - [A salvage took the replica of a node that ran on a restored etcd](salvage-takes-a-forked-replica.md)
 - [A salvage undid acknowledged writes that its source held](salvage-undid-acknowledged-writes.md)
@@ -436,6 +443,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A declared node whose start no file knew kept running after a rebuild](unknown-declared-node-kept-running.md)
 - [Saturated links gave unknown outcomes](unknown-outcomes-on-saturated-links.md)
 - [Unknown status was reported as healthy](unknown-status-reported-as-healthy.md)
+- [The disk log moved to the mount point of its unmounted volume](unmounted-volume-moved-the-log.md)
 - [A node that had not learned of its registration stopped without a saved file](unnoticed-registration-left-no-file.md)
 - [`export -o /dev/fd/3` succeeded without output](unopened-descriptor-was-a-client-file.md)
 - [Unread pushes evicted copies that workers read](unread-pushes-evicted-read-copies.md)

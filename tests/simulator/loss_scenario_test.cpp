@@ -288,6 +288,55 @@ TEST_F(LossScenario, SalvageOmitsAWriteWhoseRetryFailed) {
   expect_salvaged_write(version);
 }
 
+class RefusedPutScenario : public LossScenario {
+ protected:
+  void SetUp() override {
+    version_ = start_with_cached_value();
+    run_for(100ms);
+    set_quota(1 << 20);
+  }
+
+  void set_quota(uint64_t quota_bytes) {
+    const Future<WriteOutcome> future(cluster_->context);
+    Client client(*cluster_, get_daemon(reader_).get_host());
+    client.update_policy(config_.keys[0], Policy{.quota_bytes = quota_bytes}, kDefaultTimeout, future.get_callback());
+    ASSERT_EQ(future.wait_for_outcome().status, Status::kOk);
+  }
+
+  // The put does not reach new_members, which refuse its retry.
+  void refuse_put(const std::vector<NodeId>& new_members) {
+    std::vector<MessageHold*> holds;
+    for (const NodeId node : new_members) holds.push_back(&hold_messages<Append>(owner_, node));
+    const auto put = start_write(writer_, {.value_size = 1500});
+    MessageHold& retries = hold_messages<WriteRequest>(writer_, kAnyNode);
+    holds.push_back(&hold_messages<BackfillPage>(kAnyNode, kAnyNode));
+    change_members(new_members);
+    set_quota(1024);
+    retries.stop_holding();
+    ASSERT_EQ(put.wait_for_outcome().status, Status::kQuotaExceeded);
+    for (MessageHold* hold : holds) hold->stop_holding();
+    cluster_->checker.allow_loss(0);
+  }
+
+  Version version_ = 0;
+};
+
+TEST_F(RefusedPutScenario, SalvageOmitsARefusedPutOfAFormerOwner) {
+  refuse_put({first_backup_, second_backup_, spares_[0]});
+  lose_nodes_and_salvage(get_record().get_nodes());
+  expect_salvaged_write(version_);
+}
+
+// A known issue: the log of that backup is the same after an acknowledged put, which the salvage must keep.
+TEST_F(RefusedPutScenario, SalvagePublishesARefusedPutOfAFormerBackup) {
+  refuse_put({second_backup_, spares_[0], spares_[1]});
+  std::vector<NodeId> lost_nodes = get_record().get_nodes();
+  lost_nodes.push_back(owner_);
+  lose_nodes_and_salvage(lost_nodes);
+  expected_violation_kind_ = "failed_write_applied";
+  std::ignore = read_status();
+}
+
 // A spare consents to replace the first backup and crashes, while the shard counts as fully replicated. The other two
 // members crash when etcd applies the owner's swap.
 class CrashedSpareScenario : public LossScenario {

@@ -1,0 +1,14 @@
+# An accepted loss published a put that had returned `quota_exceeded`
+
+**Found by** a model tester. The put was only in the log of an owner that had lost its links. The next owner refused the retry, and then all its members crashed.
+
+**Cause.** A salvage keeps the uncommitted unconditional puts of the surviving log, since a backup learns of their commit after the acknowledgement. But a new owner
+can refuse such a put for a quota or for memory, and only the lost log recorded that.
+
+**Fix.** The salvage omits them if that log is their owner's, which has acknowledged none, and a later membership is lost.
+
+**Still open.** The put can also be in the log of one backup that was removed together with the owner. That log is the same after an acknowledged put, which
+`SalvageKeepsAnAcknowledgedPutOfASavedFile` requires, so no rule at the salvage gets both right. The writer's node would have to answer `outcome_unknown`
+instead of the refusal until the former members have left the history.
+
+**Tests.** `SalvageOmitsARefusedPutOfAFormerOwner`, and `SalvagePublishesARefusedPutOfAFormerBackup` for what is open.
