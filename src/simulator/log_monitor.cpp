@@ -300,7 +300,11 @@ void LogMonitor::discard_missing_entries(const RecordLog& log) {
   assignments_.assign(assignments_.size(), {});
   registrations_.clear();
   deleted_nodes_ = {};
+  // The replay must not record the voters of the earlier entries as voters at the current time.
+  auto previous_history = std::exchange(voter_history_, {});
   for (uint64_t index = 1; index <= last_index; ++index) apply_entry(previous_log, index, context_.get_time());
+  voter_history_ = std::move(previous_history);
+  voter_history_.emplace(context_.get_time(), get_voters().get_nodes());
 }
 
 }  // namespace coblob::simulator

@@ -83,9 +83,14 @@ bool OperatorErrorPhase::repair_etcd() {
   // A node without a log can only ask for a repair on another one.
   std::vector<HostIndex> hosts = get_running_hosts(cluster_);
   random_.shuffle_elements(hosts);
-  for (const HostIndex host : hosts) {
-    const Status status = ClusterOperator(cluster_).repair_etcd_from_longest_log(host, {}, kRepairTimeout);
+  const size_t max_attempt_count = 2 * hosts.size();
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    const std::vector<Daemon*> daemons = cluster_.get_running_daemons();
+    const Status status = ClusterOperator(cluster_).repair_etcd_from_longest_log(hosts[index], {}, kRepairTimeout);
     if (context_.poll_until(is_repaired, status == Status::kOk ? kRepairTimeout : 1s)) return true;
+    // A daemon restarts when it leaves its branch, so the last refusal may be outdated.
+    const bool may_repeat = index + 1 == hosts.size() && hosts.size() < max_attempt_count;
+    if (may_repeat && status != Status::kOk && daemons != cluster_.get_running_daemons()) hosts.push_back(hosts[index]);
   }
   return false;
 }

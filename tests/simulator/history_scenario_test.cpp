@@ -277,6 +277,21 @@ TEST_P(OutdatedFileScenario, RepairServesNoOlderValue) {
 
 INSTANTIATE_TEST_SUITE_P(DoCrashedNodesStart, OutdatedFileScenario, testing::Bool());
 
+TEST_F(HistoryScenario, LogMonitorRecordsNoFormerVoterWhenItDiscardsEntries) {
+  start_cluster();
+  drain_nodes({spares_[0]});
+  run_for(10s);
+  partition_nodes({reader_});
+  cluster_->metadata.set_outage(get_host(reader_), 1h);
+  drain_nodes({spares_[1]});
+  run_for(1s);
+  cluster_->log_monitor.discard_missing_entries(get_log(reader_));
+  protocol::NodeSet recent_voters;
+  for (const protocol::NodeSet& voters : cluster_->log_monitor.get_voters_since(get_time())) recent_voters |= voters;
+  EXPECT_FALSE(recent_voters.contains(spares_[0]));
+  EXPECT_TRUE(recent_voters.contains(spares_[1]));
+}
+
 TEST_F(HistoryScenario, FalselyDeclaredMembersStopServingBeforeTheirLossIsAccepted) {
   start_monitored_cluster();
   const std::vector<NodeId> members = get_record().get_nodes();
