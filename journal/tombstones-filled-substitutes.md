@@ -15,5 +15,10 @@ without tombstones that copy would revive deleted blobs.
 **Cost.** Such a shard is complete before the restarted node returns, so that node does not rejoin it. During the copy, a node holds both the tombstones and the blobs,
 and can briefly exceed its repair limit by the size of four shards.
 
+**Open.** A model tester filled four nodes to 91% of `memory.replicas` and restarted one. After about 180,000 short-lived keys, tombstones had taken the free 9%, and puts
+gave `out_of_memory` for the rest of the restart. 0.5.0 accepted them, in uncounted memory. An earlier backfill cannot help, by calculation: the rule above already starts each
+backfill that fits, and here the copies would take 121% of the budget. A fix must omit the tombstones of keys that were created after the replica's base.
+`SubstituteWithoutMemoryForItsBackfillAcceptsShortLivedKeys` is the expected failure.
+
 **Tests.** `TombstonesCountUntilTheirKeysReturn` and `ShortLivedKeysEndTheDelayOfASubstitute`. Seeds with small memory check `uncounted_tombstones`.
 `ManyDeletedBlobsAreFreedInSteps` had relied on a substitute whose tombstones were free. It now has memory for them and holds that node's backfill; its limit is unchanged.

@@ -23,8 +23,8 @@ namespace {
 constexpr size_t kMaxUnsentBytes = size_t{1} << 20;
 // The daemon's state for an unfinished request, apart from two copies of its key.
 constexpr uint64_t kRequestOverheadBytes = 1024;
-// A channel may have this many reads, this many writes and this much output without a reservation, so that neither
-// paused workers nor stalled requests stop it.
+// A channel may have this many reads, this many writes and this much output without a reservation, so that other
+// channels cannot stop it. Its own waiting reads count against this limit.
 constexpr size_t kMaxUnreservedRequestCount = 16;
 constexpr size_t kMaxUnreservedOutputBytes = 64 << 10;
 // Of the listings that one channel has started.

@@ -125,6 +125,17 @@ TEST_F(QuotaLedgerTest, OlderDemandGetsTheEvictedRoomFirst) {
   EXPECT_EQ(report(1, {.demanded_bytes = 600, .demand_age = 2s}), 600);
 }
 
+TEST_F(QuotaLedgerTest, HeldCreditCausesEvictionsOnlyForADemand) {
+  set_usage(800, 800);
+  report(2, {.credit_bytes = {200}});
+  ledger_.remove_node(NodeId{2});
+  EXPECT_TRUE(plan_evictions().empty());
+  EXPECT_EQ(report(1, {.demanded_bytes = 50, .required_room_bytes = {50}}), 0);
+  EXPECT_FALSE(plan_evictions().empty());
+  EXPECT_EQ(report(1, {.demanded_bytes = 801, .required_room_bytes = {801}}), 0);
+  EXPECT_TRUE(plan_evictions().empty());
+}
+
 class ReplicaUsageTest : public testing::Test {
  protected:
   void write_blob(const std::string& key, bool is_evictable, bool is_present = true) {

@@ -1,4 +1,6 @@
 // Failures in a cluster whose remaining nodes have no memory for three copies.
+#include <gtest/gtest-spi.h>
+
 #include "scenario.h"
 #include "simulator/recovery_checks.h"
 
@@ -470,6 +472,36 @@ TEST_F(ReplicaBudgetScenario, ShortLivedKeysEndTheDelayOfASubstitute) {
   run_for(1s);
   EXPECT_TRUE(get_record().is_fully_replicated());
   for (const NodeId member : get_record().get_nodes()) EXPECT_EQ(get_used_bytes(member), 2 * kBlobBytes);
+}
+
+// A known issue: only a backfill frees tombstones, and the substitute has no memory for one.
+TEST_F(ReplicaBudgetScenario, SubstituteWithoutMemoryForItsBackfillAcceptsShortLivedKeys) {
+  constexpr ShardId kOtherShard{1};
+  constexpr size_t kBlobCount = 6;
+  config_.initial_host_count = config_.max_host_count = config_.node.expected_node_count = 6;
+  config_.node.cluster.shard_count = 2;
+  start_cluster();
+  std::vector<NodeId> other_nodes;
+  for (Daemon* daemon : cluster_->get_running_daemons()) {
+    if (!get_record().has_member(daemon->get_id())) other_nodes.push_back(daemon->get_id());
+  }
+  cluster_->store_record(kOtherShard, cluster_->get_assignment(kOtherShard).update.record.make_successor(other_nodes));
+  wait_for_full_replication();
+  put_blobs(kShard, kBlobCount);
+  put_blobs(kOtherShard, kBlobCount);
+  cluster_->drain_daemon(get_daemon(second_backup_), protocol::DrainPurpose::kRestart);
+  run_for(2s);
+  ASSERT_FALSE(get_record().has_member(second_backup_));
+  size_t accepted_count = 0;
+  Status put_status = Status::kOk;
+  for (const KeyIndex key : std::span(cluster_->context.get_shard_keys(kShard)).subspan(kBlobCount)) {
+    put_status = start_write(owner_, make_put(key)).wait_for_outcome().status;
+    if (put_status != Status::kOk) break;
+    ++accepted_count;
+    write_key(owner_, {.key = key, .value_size = std::nullopt});
+  }
+  ASSERT_GT(accepted_count, 5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(put_status, Status::kOutOfMemory), "put_status");
 }
 
 TEST_P(FullMemoryScenario, AllBlobsStayReadable) {

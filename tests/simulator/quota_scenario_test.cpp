@@ -180,6 +180,20 @@ TEST_F(QuotaScenario, CreditOfASilentOwnerIsNotGrantedAgain) {
   EXPECT_EQ(put_blob(other_key, 34'500), Status::kOk);
 }
 
+// Both blobs fit in the quota, but not beside the held credit.
+TEST_F(QuotaScenario, PutEvictsBlobsBesideTheCreditOfASilentOwner) {
+  start_with_policy({.quota_bytes = 100'000, .is_evictable = true});
+  const NodeId silent_owner = get_key_record(find_remote_key()).get_owner();
+  hold_messages<UsageReport>(silent_owner, kAnyNode);
+  run_for(2s);
+  const auto has_other_owner = [&](const ShardRecord& record) { return record.get_owner() != silent_owner; };
+  const KeyIndex first_key = find_key(has_other_owner);
+  ASSERT_EQ(put_blob(first_key, 49'500), Status::kOk);
+  run_for(1s);
+  EXPECT_EQ(put_blob(find_key(has_other_owner, first_key + 1), 49'500), Status::kOk);
+  EXPECT_FALSE(is_present(first_key));
+}
+
 TEST_F(QuotaScenario, NewCoordinatorDoesNotTakeAnUnheardShardForEmpty) {
   start_with_policy({.quota_bytes = 50'000});
   const KeyIndex key = find_key([this](const ShardRecord& record) { return record.has_member(coordinator_); });
@@ -194,6 +208,16 @@ TEST_F(QuotaScenario, OwnersKeepTheirCreditWhileANewCoordinatorLacksAShard) {
   ASSERT_EQ(put_blob(key, 2000), Status::kOk);
   run_for(1s);
   EXPECT_EQ(put_blob(pause_shard_with_coordinator(key), 20'000, 100ms), Status::kOk);
+}
+
+// A known issue: a new coordinator has no upper bound on the use of a shard without an owner, so it adds no credit.
+TEST_F(QuotaScenario, EmptyPrefixAcceptsAPutWhileANewCoordinatorLacksAShard) {
+  start_with_policy({.quota_bytes = 100'000});
+  const KeyIndex key = find_key([this](const ShardRecord& record) { return record.has_member(coordinator_); });
+  const KeyIndex healthy_key = pause_shard_with_coordinator(key);
+  ASSERT_EQ(put_blob(healthy_key, 1000), Status::kOk);
+  const Status put_status = put_blob(healthy_key, 30'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(put_status, Status::kOk), "put_status");
 }
 
 TEST_F(QuotaScenario, StagedOverwriteOfADeletedKeyNeedsRoom) {

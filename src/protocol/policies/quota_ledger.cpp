@@ -131,15 +131,18 @@ NodeSet QuotaLedger::take_recalled_nodes() {
 std::vector<EvictionTarget> QuotaLedger::plan_evictions(absl::FunctionRef<bool(ShardId)> can_evict_from,
                                                         Time now) const {
   if (quota_bytes_ == 0 || evictable_bytes_ == 0) return {};
-  uint64_t needed_bytes = used_bytes_ + reserved_bytes_;
+  uint64_t demanded_bytes = 0;
   for (const auto& [node, demand] : demands_) {
     // A write that cannot fit must evict nothing. Until a recall ends, other nodes may have spent their credit.
     const uint64_t own_bytes = nodes_.at(node).credit_bytes;
     const uint64_t taken_bytes = reserved_bytes_ + held_bytes_ + credit_bytes_ - own_bytes;
     const uint64_t required_bytes = demand.required_room_bytes;
     if (required_bytes == 0 || required_bytes + taken_bytes <= get_room_bytes())
-      needed_bytes += demand.missing_bytes + own_bytes;
+      demanded_bytes += demand.missing_bytes + own_bytes;
   }
+  // No recall frees held_bytes_, so a demand must fit beside them. They cause no eviction without a demand.
+  const uint64_t needed_bytes =
+      used_bytes_ + reserved_bytes_ + (demanded_bytes != 0 ? demanded_bytes + held_bytes_ : 0);
   const auto get_evictable_room = [&](uint64_t evictable_bytes) {
     return quota_bytes_ - std::min(quota_bytes_, needed_bytes - evictable_bytes);
   };
