@@ -281,6 +281,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [`WAIT` confirmed a write that no node had](gateway-wait-confirmed-a-lost-write.md)
 - [A handover to a member that had just failed left keys unavailable](handover-to-failed-member.md)
 - [Each handshake of a new cluster decoded the cluster record twice](handshakes-decoded-the-cluster-record.md)
+- [The held credit of a crashed owner stopped evictions](held-credit-stopped-evictions.md)
 - [`flush` and `close` succeeded after a failed write of their caller](hidden-write-failures.md)
 - [An idle child that forked at its descriptor limit kept its pins](idle-child-keeps-lent-pins.md)
 - [An idle node stayed unready after a stall of its disk](idle-disk-stayed-stalled.md)
@@ -395,6 +396,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A second forced repair lowered versions](second-forced-repair-lowered-versions.md)
 - [A second rebuild from the same files repeated the first](second-rebuild.md)
 - [A second recovery reported a last write from after the lost writes](second-recovery-reported-a-late-write-time.md)
+- [Four of 20,000 seeds failed after the changes for 0.6.0](seeds-after-stored-votes.md)
 - [`set_ttl` copied values to incomplete replicas until the daemons were OOM-killed](set-ttl-overfilled-joiners.md)
 - [Some shards stay in two racks after a node of a nearly full rack restarts](shards-stay-in-two-racks.md)
 - [`get_array` returned field names that were never stored](shared-structured-dtypes.md)

@@ -306,6 +306,7 @@ class RefusedPutScenario : public LossScenario {
   // The put does not reach new_members, which refuse its retry.
   void refuse_put(const std::vector<NodeId>& new_members) {
     std::vector<MessageHold*> holds;
+    holds.reserve(new_members.size() + 1);
     for (const NodeId node : new_members) holds.push_back(&hold_messages<Append>(owner_, node));
     const auto put = start_write(writer_, {.value_size = 1500});
     MessageHold& retries = hold_messages<WriteRequest>(writer_, kAnyNode);
