@@ -174,6 +174,7 @@ void Daemon::request_node_id() {
 void Daemon::start_node(const NodeIdAllocation& allocation) {
   const NodeId id = config_.node.id = allocation.id;
   last_record_file_.load_last_run(config_.node);
+  last_record_file_.start_monitoring();
   config_.node.allocation_proof = allocation.proof;
   config_.node.address = transport_.get_address();
   config_.node.random_seed = draw_random_number();

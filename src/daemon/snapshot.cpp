@@ -75,7 +75,7 @@ std::vector<Measurement> measure_quorum(const protocol::QuorumStatus& quorum) {
   return {
       {"/quorum/voter_count", "voters", quorum.voter_count, "Nodes of which a majority must confirm each record."},
       {"/quorum/missing_voter_count", "missing_voters", quorum.missing_voters.size(),
-       "Voters for which no daemon answers this node."},
+       "Voters for which no daemon answers this node, or that cannot store a vote."},
       {"/quorum/effective_index", "record_log_effective_index", quorum.effective_index,
        "The last entry of the record log that has taken effect."},
       {"/quorum/newest_index", "record_log_newest_index", quorum.newest_index,

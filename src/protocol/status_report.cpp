@@ -93,13 +93,14 @@ void add_quorum_status(const Context& context, MetadataSubsystem& metadata, cons
   const auto& [effective, newest] = log.get_positions();
   const VoterSet& voters =
       log.has_pending_entries() ? log.get_deciding_voters(effective.index + 1) : log.get_voters_after(effective.index);
+  const NodeSet failing_voters = context.health.find_nodes_with_vote_storage_failure() & voters.get_nodes();
   status.cluster_version = context.cluster_version.get_value();
   status.quorum = {.voter_count = static_cast<uint32_t>(voters.size()),
                    .is_voter = context.quorum_lease.is_voter(),
                    .has_quorum_lease = context.quorum_lease.is_valid(),
                    .effective_index = effective.index,
                    .newest_index = newest.index,
-                   .missing_voters = get_node_names(log, missing_voters),
+                   .missing_voters = get_node_names(log, missing_voters | failing_voters),
                    .ignored_branch = metadata.sync.get_peers().describe_ignored_branch()};
   status.wait_reason = find_wait_reason(context, metadata.registration, status.quorum, missing_voters);
   if (!context.has_joined) status.node_count = static_cast<uint32_t>(log.get_newest_roster().size());

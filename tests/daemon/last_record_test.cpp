@@ -44,9 +44,29 @@ TEST_F(LastRecordTest, LoadsTheLastValueOfItsOwnCluster) {
 
 TEST_F(LastRecordTest, FailedWriteNamesTheFileAndKeepsThePreviousValue) {
   EXPECT_EQ(store_last_run("first"), "");
+  std::filesystem::remove(directory_ / "last-record.tmp");
   std::filesystem::create_directory(directory_ / "last-record.tmp");
   EXPECT_THAT(store_last_run("second"), testing::HasSubstr("cannot write " + get_path().string()));
   EXPECT_EQ(load_last_run().last_run, "first");
+}
+
+TEST_F(LastRecordTest, TornSpareFileDoesNotAffectAnyValue) {
+  EXPECT_EQ(store_last_run("first"), "");
+  write_file(directory_ / "last-record.tmp", std::string(100'000, 'x'));
+  EXPECT_EQ(load_last_run().last_run, "first");
+  for (const std::string& last_run :
+       {std::string("second"), std::string(50'000, 'y'), std::string(), std::string("5")}) {
+    EXPECT_EQ(store_last_run(last_run), "");
+    EXPECT_EQ(load_last_run().last_run, last_run);
+  }
+}
+
+TEST_F(LastRecordTest, LinkedBackupIsNotOverwritten) {
+  EXPECT_EQ(store_last_run("first"), "");
+  const std::string bytes = read_file(get_path());
+  std::filesystem::create_hard_link(get_path(), directory_ / "backup");
+  for (const char* last_run : {"second", "third"}) EXPECT_EQ(store_last_run(last_run), "");
+  EXPECT_TRUE(read_file(directory_ / "backup") == bytes);
 }
 
 TEST_F(LastRecordTest, DamagedFileDiffersFromNone) {

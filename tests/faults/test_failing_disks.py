@@ -1,4 +1,4 @@
-"""A full, slow or failing disk under the disk log gives a clear error, loses nothing in memory, and can recover."""
+"""A full, slow or failing disk gives a clear error, loses nothing in memory, and can recover."""
 
 import os
 
@@ -6,7 +6,7 @@ import pytest
 
 import coblob
 from support.commands import run_command
-from support.daemon import check_blobs, store_blobs
+from support.daemon import check_blobs, get_saved_file, remove_idle_spare_file, store_blobs
 from support.persistence import SETTINGS, get_log_directory, kill_and_recover, wait_for_checkpoints
 from support.polling import wait_until
 
@@ -147,3 +147,40 @@ def test_segments_below_a_late_mount_are_not_loaded_again(cluster, request):
     mount_volume(get_log_directory(cluster, 0), request.addfinalizer)
     wait_until(lambda: not list_hidden_segments(), "the hidden segments to be renamed", timeout=30)
     assert any(get_log_directory(cluster, 0).glob("*.log"))
+
+
+def test_node_with_a_full_state_directory_votes_for_a_failover_and_a_restart(start_cluster, request):
+    cluster = start_cluster(node_count=4)
+    blobs = store_blobs(cluster.connect(1))
+    directory = get_saved_file(cluster, 0).parent
+    cluster.terminate_nodes(0)
+    mount_volume(directory, request.addfinalizer)
+    cluster.restart_nodes(0)
+    cluster.wait_until_replicated()
+    cluster.wait_for_voter_count(4)
+    run_command("dd", "if=/dev/zero", f"of={directory / 'filler'}", "bs=4k", check=False)
+    assert os.statvfs(directory).f_bavail == 0
+
+    cluster.kill_nodes(3)
+    client = cluster.connect(1)
+    for key in blobs:
+        blobs[key] = client.put(key, b"new", timeout=20), b"new"
+    cluster.restart_nodes(3)
+    cluster.wait_until_ready()
+    check_blobs(cluster.connect(3), blobs)
+
+
+def test_idle_node_with_a_stalled_state_directory_counts_as_a_missing_voter(start_cluster):
+    cluster = start_cluster(node_count=4)
+    path = remove_idle_spare_file(cluster, 0)
+    os.mkfifo(path)  # Opening it for writing blocks until it has a reader.
+    cause = "last-record.bin: the disk has not finished a write"
+    wait_until(lambda: cause in (cluster.get_status(0)["readiness_failure"] or ""), "node 0 to report the stall")
+    wait_until(lambda: cluster.get_status(3)["missing_voters"] == ["node0"], "node 3 to learn of the stall")
+    assert not cluster.get_status(3)["is_safe_to_stop"]
+    assert cause in cluster.read_log(0)
+
+    with open(path, "r+b", buffering=0):
+        path.unlink()
+        wait_until(lambda: cluster.get_status(3)["is_safe_to_stop"], "node 3 to learn of the recovery")
+    cluster.wait_until_ready()

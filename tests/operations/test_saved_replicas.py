@@ -11,6 +11,7 @@ from support.daemon import (
     check_blobs,
     get_last_record_file,
     get_saved_file,
+    remove_idle_spare_file,
     send_signal,
     store_blobs,
     wait_for_exit,
@@ -216,8 +217,8 @@ def test_drained_node_does_not_exit_before_it_has_stored_its_last_position(start
     cluster = start_cluster(node_count=4)
     etcd = Etcd(cluster)
     wait_until(get_last_record_file(cluster, 0).exists, "node 0 to store its position")
-    obstacle = get_last_record_file(cluster, 0).with_suffix(".tmp")
-    wait_until(lambda: run_command("mkdir", obstacle, check=False).returncode == 0, "an interval between two writes")
+    obstacle = remove_idle_spare_file(cluster, 0)
+    obstacle.mkdir()
     cluster.add_nodes()
     wait_for_readiness_failure(cluster, 0, "last-record.bin")
     etcd.back_up_data(tmp_path / "backup")

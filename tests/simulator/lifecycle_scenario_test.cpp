@@ -681,6 +681,41 @@ TEST_F(LifecycleScenario, FullDisksOfAMajorityDelayOnlyChangesOfRecords) {
   EXPECT_TRUE(has_joined(3));
 }
 
+TEST_F(LifecycleScenario, VoterWithAFailedDiskCountsAsMissing) {
+  start_hosts(4);
+  ASSERT_TRUE(get_status(3).is_safe_to_stop);
+  cluster_->find_running_daemon(0)->is_disk_full = true;
+  run_for(1s);
+  EXPECT_THAT(get_status(3).quorum.missing_voters, ElementsAre("h0"));
+  EXPECT_FALSE(get_status(3).is_safe_to_stop);
+  EXPECT_THAT(get_status(3).stop_consequence, HasSubstr("cannot write last-record.bin: h0"));
+  EXPECT_TRUE(get_status(0).is_safe_to_stop);
+  cluster_->find_running_daemon(0)->is_disk_full = false;
+  run_for(1s);
+  EXPECT_THAT(get_status(3).quorum.missing_voters, ElementsAre());
+  EXPECT_TRUE(get_status(3).is_safe_to_stop);
+}
+
+// An open bug: a voter that cannot store a vote is not expelled, so it adds to later crashes.
+TEST_F(LifecycleScenario, FailedDiskAndOneCrashPreventAFailover) {
+  start_hosts(4);
+  const HostIndex owner = get_member_hosts(*cluster_, kShard).front();
+  Daemon& failing_daemon = *cluster_->find_running_daemon(owner == 0 ? 1 : 0);
+  const HostIndex observer = owner == 3 ? 2 : 3;
+  failing_daemon.is_disk_full = true;
+  run_for(20s);
+  crash_daemons({owner});
+  run_for(10s);
+  const auto has_failed_over = [&] {
+    return get_status(observer).leased_shard_count == config_.node.cluster.shard_count;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_failed_over()), "has_failed_over");
+  failing_daemon.is_disk_full = false;
+  run_for(5s);
+  EXPECT_TRUE(has_failed_over());
+  expect_value(observer);
+}
+
 // A later repair continues above the epochs of each node that answers it.
 TEST_F(LifecycleScenario, GreetingHasTheEpochsOfAForcedRepair) {
   start_hosts(3);

@@ -3,6 +3,7 @@
 import os
 import random
 import re
+import time
 from pathlib import Path
 
 from support.commands import BINARY_DIRECTORY, run_command
@@ -24,6 +25,21 @@ def get_saved_file(cluster, index):
 
 def get_last_record_file(cluster, index):
     return get_saved_file(cluster, index).with_name("last-record.bin")
+
+
+def remove_idle_spare_file(cluster, index):
+    """Remove last-record.tmp just after the node has tested its idle disk with it, and return its path."""
+    path = get_last_record_file(cluster, index)
+    spare_path = path.with_suffix(".tmp")
+    wait_until(spare_path.exists, f"node {index} to reserve its spare file")
+
+    def is_test_recent():
+        test_time = spare_path.stat().st_mtime
+        return test_time > path.stat().st_mtime + 2 and time.time() < test_time + 2
+
+    wait_until(is_test_recent, f"node {index} to test its idle disk")
+    spare_path.unlink()
+    return spare_path
 
 
 def remove_last_records(cluster, *indices):

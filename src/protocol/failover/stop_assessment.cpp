@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "protocol/quorum/newest_records.h"
+
 namespace coblob::protocol {
 namespace {
 
@@ -110,8 +112,13 @@ std::string find_disk_shortage(const Context& context, ShardTable& table, const 
 }
 
 std::string find_quorum_shortage(const Context& context, const NodeSet& stopped_nodes, const NodeSet& other_nodes) {
+  const NodeSet failing_nodes = context.health.find_nodes_with_vote_storage_failure() & other_nodes;
   for (const auto& [index, voters] : context.log.get_voter_sets()) {
-    if ((voters.get_nodes() & stopped_nodes).empty() || voters.is_majority(other_nodes)) continue;
+    if ((voters.get_nodes() & stopped_nodes).empty() || voters.is_majority(other_nodes - failing_nodes)) continue;
+    if (voters.is_majority(other_nodes)) {
+      return absl::StrCat("no majority of the voters would remain, because these cannot write ", kLastRecordFileName,
+                          ": ", format_node_names(get_node_names(context.log, voters.get_nodes() & failing_nodes)));
+    }
     return absl::StrCat("only ", (voters.get_nodes() & other_nodes).size(), " of the ", voters.size(),
                         " voters would remain, which is no majority, so all reads and writes would fail");
   }

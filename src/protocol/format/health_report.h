@@ -28,13 +28,14 @@ constexpr MemoryFit get_last_enumerator(MemoryFit /*tag*/) { return MemoryFit::k
 enum class DiskLogState : uint8_t { kUnknown, kDisabled, kWorking, kFailing };
 constexpr DiskLogState get_last_enumerator(DiskLogState /*tag*/) { return DiskLogState::kFailing; }
 
-// The replica memory and the disk log of one node.
+// The replica memory and the disks of one node.
 struct NodeMemory {
   NodeId node = kNoNode;
   uint32_t sequence = 0;  // Orders the reports of node, which arrive through several trees.
   uint64_t limit_bytes = 0;
   uint64_t used_bytes = 0;
   Since<7, DiskLogState> disk_log_state;
+  Since<7, bool> has_vote_storage_failure;  // See Environment::has_last_run_failure.
 
   uint64_t get_free_bytes() const { return limit_bytes - std::min(limit_bytes, used_bytes); }
 };

@@ -88,6 +88,8 @@ class PeerHealth {
   }
   // Before cluster version 7 it has only this node.
   const DiskLogStates& get_disk_logs() const { return disk_logs_; }
+  // Returns the nodes that have reported that they cannot store a vote, and so confirm no new entry.
+  NodeSet find_nodes_with_vote_storage_failure() const;
   // Lacks the nodes whose turn to report has not come yet.
   const MemoryTable& get_memory_table() const { return memory_table_; }
   void erase_memory_rows(const NodeSet& nodes) {

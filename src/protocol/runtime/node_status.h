@@ -164,7 +164,7 @@ struct QuorumStatus {
   bool has_quorum_lease = false;
   uint64_t effective_index = 0;             // Of the last entry of the record log that is known to have taken effect.
   uint64_t newest_index = 0;                // Of the last entry that this node holds.
-  std::vector<std::string> missing_voters;  // The names for which no daemon answers, sorted.
+  std::vector<std::string> missing_voters;  // Sorted. No daemon answers for them, or it cannot store a vote.
   std::string ignored_branch;               // Says who has a log that contradicts this node's, if anyone does.
 };
 
