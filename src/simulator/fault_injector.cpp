@@ -537,10 +537,30 @@ bool FaultInjector::declare_lost_disks() {
   return false;
 }
 
+std::vector<HostIndex> FaultInjector::find_hosts_to_declare() {
+  std::vector<HostIndex> hosts = get_destroyed_hosts();
+  if (hosts.empty() || has_any_quorum_lease()) return hosts;
+  for (Daemon* daemon : cluster_.get_running_daemons()) {
+    for (const std::string& name : daemon->get_status().quorum.missing_voters) {
+      const HostIndex host = parse_host_name(name);
+      Daemon* successor = cluster_.find_running_daemon(host);
+      if (successor == nullptr || !hosts_[host].has_lost_disk || std::ranges::count(hosts, host) != 0) continue;
+      const protocol::Context& node_context = successor->get_node().get_context();
+      const protocol::NodeRecord* record = node_context.log.find_node(successor->get_id());
+      if (!node_context.has_joined && record != nullptr && record->has_lost_votes) hosts.push_back(host);
+    }
+  }
+  return hosts;
+}
+
+bool FaultInjector::has_any_quorum_lease() {
+  return std::ranges::any_of(cluster_.get_running_daemons(),
+                             [](Daemon* daemon) { return daemon->get_status().quorum.has_quorum_lease; });
+}
+
 // A host that has drained stays a voter for a restarted cluster that cannot tell whether its stop took effect.
 bool FaultInjector::start_missing_voters() {
-  const auto has_quorum_lease = [](Daemon* daemon) { return daemon->get_status().quorum.has_quorum_lease; };
-  if (std::ranges::any_of(cluster_.get_running_daemons(), has_quorum_lease)) return false;
+  if (has_any_quorum_lease()) return false;
   std::vector<HostIndex> hosts = ClusterOperator(cluster_).find_missing_voters();
   for (const HostIndex host : get_destroyed_hosts()) std::erase(hosts, host);
   for (const HostIndex host : hosts) add_host(host);

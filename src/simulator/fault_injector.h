@@ -33,6 +33,9 @@ class FaultInjector {
   // Returns true in that case.
   bool declare_lost_disks();
   bool has_lost_disks() const;
+  // Returns the destroyed hosts. If there are any, it adds the running voters that are missing for a lost disk, because
+  // a quorum then needs one declaration of both.
+  std::vector<HostIndex> find_hosts_to_declare();
 
   // Counts a crash or a lost saved file. Returns false if the profile permits no further one now.
   bool consume_crash_budget();
@@ -51,6 +54,7 @@ class FaultInjector {
     bool has_lost_disk = false;
   };
 
+  bool has_any_quorum_lease();
   ShardId draw_shard() { return context_.get_shard(random_.draw_index(context_.get_key_count())); }
   void pause_daemon(Daemon& daemon, Duration duration);
   void crash_daemon(Daemon& daemon, Duration downtime);
