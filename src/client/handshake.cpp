@@ -64,7 +64,9 @@ Outcome Attachment::attach_worker(const std::string& socket_path, int staging_fi
   };
   Outcome outcome = request_attachment(ipc::kProtocolVersion);
   // The daemon may be of the previous release, before its upgrade or after a rollback.
-  if (outcome.get_status() == Status::kInvalidArgument) outcome = request_attachment(ipc::kProtocolVersion - 1);
+  // Its refusal has no status of its own.
+  if (std::string_view(outcome.get_message()).find("uses worker protocol version") != std::string_view::npos)
+    outcome = request_attachment(ipc::kProtocolVersion - 1);
   if (!outcome) return outcome;
 
   ipc::FrameStream& stream = async_stream.value();
