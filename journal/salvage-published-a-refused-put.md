@@ -6,6 +6,7 @@
 can refuse such a put for a quota or for memory, and only the lost log recorded that.
 
 **Fix.** The salvage omits them if that log is their owner's, which has acknowledged none, and a later membership is lost.
+The first fix also dropped an acknowledged put that this owner had inherited, which a model reviewer found (`InheritedPutScenario`).
 
 **Still open.** The put can also be in the log of one backup that was removed together with the owner. That log is the same after an acknowledged put, which
 `SalvageKeepsAnAcknowledgedPutOfASavedFile` requires, so no rule at the salvage gets both right. The writer's node would have to answer `outcome_unknown`

@@ -117,6 +117,34 @@ TEST_F(AcknowledgedTailScenario, SalvageKeepsAnAcknowledgedPutOfASavedFile) {
   EXPECT_EQ(outcome.value->size(), 20);
 }
 
+// first_backup_ takes over with an acknowledged put in its tail, and is replaced before it commits that entry.
+class InheritedPutScenario : public AcknowledgedTailScenario {
+ protected:
+  void check_salvage(bool is_source_owner) {
+    write_key(writer_, {.value_size = 20});
+    crash_node(owner_);
+    cluster_->checker.allow_loss(0);
+    for (const NodeId joiner : {spares_[0], spares_[1]}) hold_messages<BackfillRequest>(joiner, kAnyNode);
+    MessageHold& replies = hold_messages<AppendReply>(kAnyNode, first_backup_);
+    if (is_source_owner) {
+      change_members({first_backup_, second_backup_, spares_[0]});
+      run_for(20ms);
+    }
+    change_members({second_backup_, spares_[0], spares_[1]});
+    run_for(20ms);
+    replies.stop_holding();
+    start_successor(owner_);
+    lose_nodes_and_salvage(get_record().get_nodes());
+    EXPECT_EQ(get_record().salvage_sources, std::vector<NodeId>{first_backup_});
+    const ReadOutcome outcome = start_read(reader_).wait_for_outcome();
+    ASSERT_NE(outcome.value, nullptr);
+    EXPECT_EQ(outcome.value->size(), 20);
+  }
+};
+
+TEST_F(InheritedPutScenario, SalvageKeepsAnAcknowledgedPutThatItsSourceInherited) { check_salvage(true); }
+TEST_F(InheritedPutScenario, SalvageKeepsAnAcknowledgedPutOfABackup) { check_salvage(false); }
+
 using UnknownOutcomeSalvageScenario = LossScenario;
 
 // No client reads the bytes before the salvage, so the Checker never learns which write had the original version.
