@@ -271,6 +271,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A forwarded pull without a value crashed the daemon](forwarded-pull-without-a-value.md)
 - [A full cluster that lost a node refused deletes](full-cluster-refuses-deletes.md)
 - [Writes failed at once while `memory.staging` was in use](full-staging-refused-writes.md)
+- [One full state disk and one crash stopped the cluster](full-state-disk-blocked-failover.md)
 - [Three gaps in the first identity checks](gaps-in-the-etcd-identities.md)
 - [The gateway closed connections that were making progress](gateway-closed-connections-too-early.md)
 - [The gateway closed excess connections without an error](gateway-closed-excess-connections-silently.md)

@@ -66,3 +66,10 @@ Both controls pass on both builds. The originals now fail in their setup.
 | `FailureOfAWholeBatchFillsEachStatus` | No statuses after an exception |
 | `test_worker_with_the_current_library_runs_through_an_upgrade_and_a_rollback` | No second attachment with the previous version |
 | `test_start_waits_while_a_paused_worker_keeps_the_mirror_of_a_crashed_daemon` | At first it passed with a daemon that logged the wait and started 200 ms later. It now requires that no mirror exists after 2 s, and fails with that daemon. |
+
+## Later changes
+
+| Test | Change |
+|---|---|
+| `test_killed_publishers_and_runs_leak_nothing` | It checked the stored bytes once, when up to 32 change lists can await a compaction; 2 of 32 runs of 0.5.0 ended so. It now commits until they are within the same bound. |
+| The expected failure for logs that 0.5.0 has filled | Removed, because that release did not always fill them. The issue is listed without a test. |

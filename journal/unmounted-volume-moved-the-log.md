@@ -11,3 +11,5 @@ In that case each batch fails until `persistence.directory` leads to the same di
 **Cost.** A node whose log directory is renamed now stays failing too, where it used to start a new log. If all members of a shard lose their volumes, its writes fail.
 
 **Test.** `test_log_of_an_unmounted_volume_fails_until_the_volume_returns`.
+
+**Still open.** A restart while the volume is unmounted starts a new log on the mount point, as in 0.5.0 (`test_changed_log_files.py`). The state directory would have to name the log.

@@ -89,7 +89,8 @@ void DiskLogWriter::check_directory() {
     return lock_directory(/*may_wait=*/false);
   if (read_descriptor_path(directory_file_) != resolved_directory_) {
     throw std::runtime_error(
-        "the volume of the log has been unmounted, or its directory moved; restore it, or restart the daemon");
+        "the volume of the log has been unmounted, or its directory moved; restore it before any restart of the "
+        "daemon");
   }
   if (std::filesystem::exists(directory_) && !list_segment_files(directory_).empty())
     throw std::runtime_error("another log has replaced the directory since the start; restart the daemon to load it");

@@ -237,10 +237,11 @@ while True:
 
     def has_only_current_values():
         commit_values(market)
-        return count_parts(client, key, value_size) == entry_count
+        # The change lists of the killed publishers remain until a later commit compacts the log.
+        stored_size = sum(entry.size for entry in client.list(key))
+        return count_parts(client, key, value_size) == entry_count and stored_size < 1.02 * entry_count * value_size
 
-    wait_until(has_only_current_values, "the commits to delete all other values")
-    assert sum(entry.size for entry in client.list(key)) < 1.02 * entry_count * value_size
+    wait_until(has_only_current_values, "the commits to delete all other values and change lists")
 
 
 def test_example(shared_cluster, key):
