@@ -1,5 +1,6 @@
 // What the other nodes observe during a fault, under the reference load and the recorded delays.
 // With COBLOB_LONG_TESTS=1, every test has 400 nodes and its full length.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -197,6 +198,7 @@ TEST(OverloadRecoveryTest, ChangesNoRecord) {
     apply_overload(simulation);
     const uint64_t record_change_count = simulation.run_for(14s).record_change_count;
     fmt::print("seed {}: {} record changes\n", seed, record_change_count);
+    EXPECT_LE(record_change_count, 100);  // The moves of one node's 24 replicas.
     unchanged_count += record_change_count == 0 ? 1 : 0;
     check_reads(simulation);
   }
@@ -283,6 +285,7 @@ RepairResult measure_repair(uint64_t seed) {
   }
   fmt::print("seed {}: at most {} heartbeat peers, {} record changes\n", seed, max_peer_count, record_change_count);
   EXPECT_EQ(peers.size(), cluster.get_running_daemons().size());
+  EXPECT_LE(max_peer_count, 18);
   EXPECT_EQ(replica_counts, (std::set<uint32_t>{24, 25}));
   expect_no_violation(cluster);
   return {max_peer_count, record_change_count};
@@ -308,27 +311,41 @@ TEST_F(RecordedLatenessTest, NoCachedReadWaitsOnTheOtherNodes) {
   const std::set<HostIndex> late_hosts = find_late_hosts(cluster_.network.get_trace(), 1s, duration);
   EXPECT_LE(late_hosts.size(), 4);
   // A write that awaits a late node for two round trips can make it weak, and it then hands over its eight shards.
-  EXPECT_LE(run_and_check_service(duration, late_hosts).owner_change_count, 4 * 8);
+  const LoadReport report = run_and_check_service(duration, late_hosts);
+  EXPECT_LE(report.owner_change_count, late_hosts.size() * 2 * 8);  // It gets as many back.
+  EXPECT_LE(report.record_change_count, late_hosts.size() * 100);
   for (Daemon* daemon : cluster_.get_running_daemons())
     EXPECT_EQ(daemon->get_status().counters.takeovers, 0) << "host " << daemon->get_host();
 }
 
 // The machine of row 56 is 100 to 400 ms late for 4.7 s, which raises its score to 1.85 of the 2 that make it weak.
 // One long write wait adds the rest in up to half of the seeds. A score that rises too fast does so in all of them.
-TEST(TransientLatenessTest, RoundTripsAloneChangeNoRecord) {
+uint64_t count_changes_beside_a_late_machine(uint64_t seed) {
   constexpr uint32_t kNodeCount = 40;
   std::vector<size_t> row_indices(kNodeCount);
   std::iota(row_indices.begin(), row_indices.end(), 40);
-  for (uint64_t seed = 0; seed < 12; ++seed) {
-    LoadSimulation simulation(
-        {.node_count = kNodeCount, .seed = seed, .trace = {COBLOB_RECORDED_TRACE, 930, row_indices}});
-    ASSERT_EQ(find_late_hosts(simulation.get_cluster().network.get_trace(), 1s, 5s).size(), 1);
-    const uint64_t record_change_count = simulation.run_for(7s).record_change_count;
-    fmt::print("seed {}: {} record changes\n", seed, record_change_count);
-    expect_no_violation(simulation.get_cluster());
-    if (record_change_count == 0) return;
-  }
-  FAIL() << "record_change_count is above 0 in every seed";
+  LoadSimulation simulation(
+      {.node_count = kNodeCount, .seed = seed, .trace = {COBLOB_RECORDED_TRACE, 930, row_indices}});
+  EXPECT_EQ(find_late_hosts(simulation.get_cluster().network.get_trace(), 1s, 5s).size(), 1);
+  const uint64_t record_change_count = simulation.run_for(7s).record_change_count;
+  fmt::print("seed {}: {} record changes\n", seed, record_change_count);
+  expect_no_violation(simulation.get_cluster());
+  return record_change_count;
+}
+
+TEST(TransientLatenessTest, RoundTripsAloneChangeNoRecord) {
+  int unchanged_count = 0;
+  for (uint64_t seed = 0; seed < 12 && unchanged_count < 6; ++seed)
+    unchanged_count += count_changes_beside_a_late_machine(seed) == 0 ? 1 : 0;
+  EXPECT_EQ(unchanged_count, 6);
+}
+
+// A known issue: no seed should have a change.
+TEST(TransientLatenessTest, ShortLatenessMovesShardsInSomeSeeds) {
+  uint64_t record_change_count = 0;
+  for (uint64_t seed = 0; seed < 32 && record_change_count == 0; ++seed)
+    record_change_count = count_changes_beside_a_late_machine(seed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record_change_count, 0), "record_change_count");
 }
 
 }  // namespace
