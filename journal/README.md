@@ -165,6 +165,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Three tests that had never been seen to fail](tests-seen-to-fail.md)
 - [Review of the test changes after 0.5.0](test-changes-after-0.5.0.md)
 - [Both traces on 0.5.0 and 0.6.0](traces-after-0.5.0.md)
+- [100,000 seeds after the first fixes of 0.6.0](seeds-after-the-first-fixes.md)
 
 ## Defects
 
