@@ -64,7 +64,7 @@ def main() -> None:
     while True:
         sample = {"time": round(time.time(), 2)} | read_machine_totals() | add_process_times(process_times)
         print(json.dumps(sample | read_daemon_totals(options.daemon_pid, options.metrics_url)), flush=True)
-        time.sleep(INTERVAL_SECONDS)
+        time.sleep(INTERVAL_SECONDS - time.time() % INTERVAL_SECONDS)  # All machines sample at the same times.
 
 
 if __name__ == "__main__":
