@@ -1,4 +1,5 @@
 add_executable(fanout fanout.cpp)
+add_executable(page_table_cost page_table_cost.cpp)
 add_executable(read_floor read_floor.cpp)
 add_executable(record_noise record_noise.cpp)
 add_executable(put_floor put_floor.cpp)
