@@ -14,6 +14,7 @@ struct Forwarded {
   NodeId destination = kNoNode;
   std::string frame;
   bool is_urgent = false;
+  Since<7, bool> is_aggregated;  // The direct link works, and frame is deferrable (aggregator_routes.h).
 };
 
 struct LinkProbe {

@@ -1,2 +1,3 @@
 coblob_add_protocol_library(messaging DEPENDS runtime
-  SOURCES data_link_monitor.cpp retained_values.cpp router.cpp source_selector.cpp value_resolver.cpp)
+  SOURCES aggregator_routes.cpp data_link_monitor.cpp retained_values.cpp router.cpp source_selector.cpp
+    value_resolver.cpp)

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "protocol/format/messages.h"
+#include "protocol/runtime/context.h"
+
+namespace coblob::protocol {
+
+// True for the messages of a round that passes through relays.
+bool is_relayed_round(const Message& message);
+
+// Routes the write requests and direct invalidations from and to a weak node through its aggregators: two healthy nodes
+// that forward them. The weak node then uses two connections for them instead of one per node, so they share packets.
+// See journal/weak-node-aggregators.md.
+//
+// Only the sender of a request chooses, and a reply takes the route of that peer's last request. Nodes therefore need
+// not agree on who is weak, and a direct retry gets a direct reply. Progress never depends on an aggregator.
+class AggregatorRoutes {
+ public:
+  explicit AggregatorRoutes(Context& context) : context_(context) {}
+
+  // Returns the aggregator for message, which the caller must then use, or kNoNode for the direct link.
+  NodeId route_message(NodeId peer, const Message& message, bool is_retry);
+  // Call it for each received message. aggregator is kNoNode unless message has passed through one.
+  void record_message(NodeId sender, NodeId aggregator, const Message& message);
+  void run_timers();
+
+ private:
+  struct Route {
+    NodeId reply_aggregator = kNoNode;  // Has delivered the peer's last request.
+    // When this node sent its first aggregated request after the last aggregated reply.
+    Time unanswered_request_time = kDistantFuture;
+  };
+
+  NodeId route_request(NodeId peer);
+  const std::vector<NodeId>& get_aggregators(NodeId weak_node);
+
+  Context& context_;
+  absl::flat_hash_map<NodeId, Route> routes_;                     // By peer.
+  absl::flat_hash_map<NodeId, std::vector<NodeId>> aggregators_;  // By weak node, for the present candidates_.
+  NodeSet candidates_;
+  NodeSet weak_nodes_;  // Empty unless the cluster aggregates.
+};
+
+}  // namespace coblob::protocol
