@@ -26,7 +26,7 @@ uint64_t count_excess_bytes(const std::vector<CgroupMemory>& cgroups, uint64_t t
 }  // namespace
 
 bool wait_for_inherited_memory(uint64_t total_bytes, uint64_t replica_bytes) {
-  const uint64_t max_excess_bytes = total_bytes - std::min(total_bytes, std::max(replica_bytes, total_bytes / 8));
+  const uint64_t max_excess_bytes = mirror::get_max_inherited_bytes(total_bytes, replica_bytes);
   for (bool has_waited = false;; has_waited = true) {
     const uint64_t excess_bytes = count_excess_bytes(read_cgroup_memory(), total_bytes);
     if (excess_bytes <= max_excess_bytes) return true;

@@ -176,6 +176,8 @@ std::vector<Measurement> measure_mirror(const mirror::MirrorStatistics& mirror) 
       {"/mirror/private_copy_count", "private_copies_total", mirror.private_copy_count,
        "Reads that were copied because open views exceeded the pin budget."},
       {"/mirror/huge_page_bytes", "mirror_huge_page_bytes", mirror.huge_page_bytes, "Shared memory in huge pages."},
+      {"/mirror/private_bytes", "mirror_private_bytes", mirror.private_bytes,
+       "Memory that counts against memory.total beside the mirror's used bytes."},
       {"/mirror/index_bytes", "mirror_index_bytes", mirror.index_bytes, "Shared memory of the index."},
       {"/mirror/value_bytes", "mirror_value_bytes", mirror.value_bytes, "Shared memory of referenced values."},
       {"/mirror/overflow_bytes", "mirror_overflow_bytes", mirror.overflow_bytes,

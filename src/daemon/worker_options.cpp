@@ -62,8 +62,10 @@ FileDescriptor monitor_memory(mirror::MirrorWriter& mirror) {
       check_system_call(open("/proc/self/statm", O_RDONLY | O_CLOEXEC), "opening /proc/self/statm"));
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // Their shadow memory is private memory too.
   mirror.set_private_memory_source(
-      [descriptor = statm_file.get(), inherited = InheritedMemory(mirror.get_descriptor())]() mutable {
-        return read_private_memory(descriptor) + inherited.measure_excess_bytes();
+      [&mirror, descriptor = statm_file.get(), inherited = InheritedMemory(mirror.get_descriptor())]() mutable {
+        const uint64_t inherited_bytes = inherited.measure_excess_bytes();
+        mirror.set_inherited_bytes(inherited_bytes);
+        return read_private_memory(descriptor) + inherited_bytes;
       });
 #endif
   mirror.set_pin_refusal_listener(log_pin_refusal);

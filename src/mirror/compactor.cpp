@@ -120,8 +120,7 @@ void Compactor::continue_move() {
     if (!move_->private_bytes) arena_.free_extent(move_->extent);
     if (block != nullptr && block->is_resident()) release_gap(gap_.get_end());
     if (block != nullptr && !block->is_resident()) deferred_blocks_.push_back(block);
-    move_.reset();
-    return;
+    return end_move();
   }
 
   const size_t size = std::min(kBytesPerStep, block->size() - move_->copied_bytes);
@@ -136,8 +135,13 @@ void Compactor::continue_move() {
   } else {
     arena_.set_resident_storage(*block, move_->extent.offset);
   }
-  move_.reset();
+  end_move();
   on_block_moved_(*block);
+}
+
+void Compactor::end_move() {
+  move_.reset();
+  limiter_.set_moving_bytes(0);
 }
 
 // Returns false at the end of the arena.
@@ -169,8 +173,10 @@ bool Compactor::move_block_after_gap(Block& block) {
     if (is_sweep_optional()) return false;
     // Workers may be reading the block, so its source and destination must not overlap: it returns to the gap
     // through private memory. Workers miss meanwhile.
+    if (block.size() >= kMinSizeForMemoryCheck && !limiter_.make_room_for_copy(block.size())) return false;
     MutableValue private_bytes = std::make_shared<HeapBuffer>(block.size());
     arena_.set_moving_block(&block);
+    limiter_.set_moving_bytes(block.size());
     move_ = Move{.destination = private_bytes->data(), .private_bytes = private_bytes};
   }
   return true;

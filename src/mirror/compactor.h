@@ -57,6 +57,7 @@ class Compactor {
   bool make_room_for_copy(const Block& block) const;
   Time get_time_after_futile_pass(Time now) const;
   void continue_move();
+  void end_move();
   bool continue_sweep();
   bool extend_gap();
   bool move_block_after_gap(Block& block);

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <memory>
 
 #include "base/types.h"
 
@@ -22,6 +24,14 @@ struct MirrorConfig {
 
 // The daemon's memory beyond memory_bytes: its code, its buffers, and the growth between two measurements.
 inline constexpr uint64_t kProcessOverheadBytes = 64 << 20;
+
+// Returns how much memory the views of earlier daemons may keep when a daemon starts.
+constexpr uint64_t get_max_inherited_bytes(uint64_t memory_bytes, uint64_t replica_bytes) {
+  return memory_bytes - std::min(memory_bytes, std::max(replica_bytes, memory_bytes / 8));
+}
+
+// Counts some bytes against memory_bytes until its last copy is destroyed.
+using MemoryReservation = std::shared_ptr<const void>;
 
 inline constexpr uint8_t kPoisonByte = 0xdd;
 

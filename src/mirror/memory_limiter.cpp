@@ -20,10 +20,15 @@ void MemoryLimiter::run_periodic_work(Time now) {
     next_trim_time_ = now;
   }
   const uint64_t private_bytes = read_private_bytes_();
-  const uint64_t min_heap_bytes = private_bytes - std::min(private_bytes, arena_.get_overflow_bytes());
+  const uint64_t min_heap_bytes = private_bytes - std::min(private_bytes, get_overflow_bytes());
   // The measurement lacks the pages of overflowed values that are not written yet, so the estimate falls slowly.
   heap_bytes_ = std::clamp(heap_bytes_ - heap_bytes_ / 64, min_heap_bytes, private_bytes);
-  is_heap_large_ = min_heap_bytes > cache_bytes_ + kProcessOverheadBytes / 2;
+  is_heap_large_ = min_heap_bytes + worker_bytes_ > cache_bytes_ + kProcessOverheadBytes / 2;
+}
+
+MemoryReservation MemoryLimiter::reserve_copy(uint64_t size) {
+  *copy_bytes_ += size;
+  return {this, [copy_bytes = copy_bytes_, size](const void* /*limiter*/) { *copy_bytes -= size; }};
 }
 
 bool MemoryLimiter::continue_trim() {
@@ -37,7 +42,10 @@ bool MemoryLimiter::continue_trim() {
 uint64_t MemoryLimiter::get_free_bytes() const {
   // Without this reserve for fragmentation, a full node would pack its arena continuously.
   const uint64_t usable_bytes = get_limit() - file_.get_size() / 32;
-  return usable_bytes - std::min(usable_bytes, get_bytes_outside_arena() + arena_.get_occupied_bytes());
+  // A copy is short-lived, so it evicts cached copies only if it has to wait for their memory.
+  const uint64_t copy_bytes = *copy_bytes_;
+  const uint64_t used_bytes = get_bytes_outside_arena() + arena_.get_occupied_bytes();
+  return usable_bytes + copy_bytes - std::min(usable_bytes + copy_bytes, used_bytes);
 }
 
 // The committer adds to the committed bytes meanwhile, so the order of the loads makes each result an upper bound.
@@ -51,17 +59,22 @@ uint64_t MemoryLimiter::get_bytes_outside_arena() const {
   return file_.get_committed_bytes() - arena_bytes + get_private_bytes();
 }
 
-bool MemoryLimiter::has_room(uint64_t size) const {
+bool MemoryLimiter::has_room(uint64_t size, bool may_use_extent) const {
   if (get_used_bytes() + size <= get_hard_limit()) return true;
+  if (!may_use_extent) return false;
   const std::optional<Extent> extent =
       arena_.get_free_extents().find_best_fit(get_extent_size(size), arena_.get_used_end());
   return extent && file_.is_committed({extent->offset, size});
 }
 
-bool MemoryLimiter::make_room(uint64_t size) {
-  if (!has_room(size)) {
+bool MemoryLimiter::make_room(uint64_t size) { return release_pages_for(size, /*may_use_extent=*/true); }
+
+bool MemoryLimiter::make_room_for_copy(uint64_t size) { return release_pages_for(size, /*may_use_extent=*/false); }
+
+bool MemoryLimiter::release_pages_for(uint64_t size, bool may_use_extent) {
+  if (!has_room(size, may_use_extent)) {
     if (get_bytes_outside_arena() + arena_.get_occupied_bytes() + size > get_hard_limit()) return false;
-    while (!has_room(size)) {
+    while (!has_room(size, may_use_extent)) {
       if (!arena_.release_unused_page()) return false;
     }
   }
@@ -76,8 +89,9 @@ bool MemoryLimiter::exceeds_capacity(uint64_t size, uint64_t replica_bytes) cons
 uint64_t MemoryLimiter::get_view_capacity(uint64_t replica_bytes, uint64_t value_size) const {
   const uint64_t metadata_bytes = file_.get_committed_bytes() -
                                   std::min(file_.get_committed_bytes(), file_.get_committed_arena_bytes()) +
-                                  heap_bytes_;
-  return get_limit() - std::min(get_limit(), metadata_bytes + replica_bytes + value_size);
+                                  get_lasting_bytes();
+  // Only a value that waits for memory evicts the last quarter of the cache.
+  return get_limit() - std::min(get_limit(), metadata_bytes + replica_bytes + std::max(value_size, cache_bytes_ / 4));
 }
 
 void MemoryLimiter::record_shortage(uint64_t size, uint64_t cached_bytes) {

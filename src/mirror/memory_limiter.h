@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 
 #include "mirror/arena.h"
@@ -18,6 +19,14 @@ class MemoryLimiter {
 
   // Until this call, the private memory counts as 0.
   void set_private_memory_source(std::function<uint64_t()> read_bytes) { read_private_bytes_ = std::move(read_bytes); }
+  // Sets the memory of the workers that the kernel charges to the daemon, and that the private memory source omits.
+  void set_worker_bytes(uint64_t byte_count) { worker_bytes_ = byte_count; }
+  // Sets the size of the heap buffer that the compactor is filling, whose unwritten pages no measurement shows.
+  void set_moving_bytes(uint64_t byte_count) { moving_bytes_ = byte_count; }
+  // Counts size bytes of a memory file until the result is destroyed, on any thread. Call make_room_for_copy first.
+  [[nodiscard]] MemoryReservation reserve_copy(uint64_t size);
+  // Returns the memory outside the mirror file.
+  uint64_t get_private_bytes() const { return get_lasting_bytes() + get_overflow_bytes() + *copy_bytes_; }
   // Measures the private memory, and starts to return the heap's free pages if they are needed.
   void run_periodic_work(Time now);
   // Returns some of those pages. Returns false if none are left.
@@ -35,6 +44,8 @@ class MemoryLimiter {
 
   // Returns true if the pages of a new value of size bytes fit at once. It may release free pages for them.
   bool make_room(uint64_t size);
+  // The same for a copy outside the arena, which a free extent cannot hold.
+  bool make_room_for_copy(uint64_t size);
   // True if the value would not fit beside replica_bytes even on an idle node.
   bool exceeds_capacity(uint64_t size, uint64_t replica_bytes) const;
   // Returns how many bytes views may keep beside replica_bytes, so that a further value of value_size bytes fits.
@@ -51,20 +62,25 @@ class MemoryLimiter {
   }
 
  private:
-  uint64_t get_private_bytes() const { return read_private_bytes_ ? heap_bytes_ + arena_.get_overflow_bytes() : 0; }
+  uint64_t get_lasting_bytes() const { return read_private_bytes_ ? heap_bytes_ + worker_bytes_ : 0; }
+  uint64_t get_overflow_bytes() const { return read_private_bytes_ ? arena_.get_overflow_bytes() + moving_bytes_ : 0; }
   uint64_t get_used_bytes() const;
   // Of the index, the hot zone and the private memory.
   uint64_t get_bytes_outside_arena() const;
   // For new values. The rest of the overhead is for the growth of the heap between two measurements.
   uint64_t get_hard_limit() const { return file_.get_size() + kProcessOverheadBytes * 3 / 4; }
-  bool has_room(uint64_t size) const;
+  bool has_room(uint64_t size, bool may_use_extent = true) const;
+  bool release_pages_for(uint64_t size, bool may_use_extent);
   uint64_t get_limit() const { return file_.get_size() + kProcessOverheadBytes / 2; }
 
   MirrorFile& file_;
   const Arena& arena_;
   const uint64_t cache_bytes_;
   std::function<uint64_t()> read_private_bytes_;
-  uint64_t heap_bytes_ = 0;    // The private memory without the overflowed values.
+  uint64_t heap_bytes_ = 0;  // The private memory without the overflowed values.
+  uint64_t worker_bytes_ = 0;
+  uint64_t moving_bytes_ = 0;
+  std::shared_ptr<std::atomic<uint64_t>> copy_bytes_ = std::make_shared<std::atomic<uint64_t>>(0);
   uint64_t awaited_size_ = 0;  // Of the largest value for which the maintenance makes room.
   int awaited_period_count_ = 0;
   int shortage_period_count_ = 0;

@@ -181,6 +181,13 @@ LookupResult MirrorReader::retry_lookup(HashedKey key, LookupOptions options, Pi
   const LookupResult result = find_untracked_value(key, options, value);
   add_resident_bytes(get_home(key.hash), sizeof(IndexSlot));
   if (result == LookupResult::kFound) add_resident_bytes(value.data, value.size);
+  if (key.text.size() <= kMaxInlineKeySize) return result;
+  if (const ProbeResult probe = probe_index(get_home(key.hash), key); probe.slot != nullptr) {
+    LongKeyReference reference{};
+    std::memcpy(&reference, probe.slot->key.data(), sizeof(reference));
+    std::atomic_thread_fence(std::memory_order_acquire);
+    if (probe.slot->state.load() == probe.state) add_resident_bytes(get_address(reference.location), key.text.size());
+  }
   return result;
 }
 

@@ -27,6 +27,7 @@ struct MirrorStatistics {
 
   uint64_t committed_bytes = 0;  // Shared memory in use or ready for use.
   uint64_t huge_page_bytes = 0;  // The part of committed_bytes in huge pages.
+  uint64_t private_bytes = 0;    // All other memory that counts against the total.
   uint64_t index_bytes = 0;
   uint64_t value_bytes = 0;     // Referenced values in the arena: replicas, staged writes and cached copies.
   uint64_t hot_zone_bytes = 0;  // Further copies of the most-read values.

@@ -15,6 +15,8 @@ constexpr uint64_t kMaxSamplesPerDetach = 16;
 constexpr size_t kPinsPerWorker = 8;  // Scanning them takes about as long as the TLB miss of a worker's region.
 constexpr size_t kMaxWorkersPerChange = 8;
 constexpr size_t kMaxDelayedChangeCount = 256;
+// The pages that attach_worker populates, their page tables, and the kernel's objects for the worker's sockets.
+constexpr uint64_t kChargedBytesPerWorker = 56 << 10;
 
 uint64_t count_hits(const WorkerRegion& region) {
   uint64_t hit_count = 0;
@@ -40,6 +42,7 @@ uint64_t WorkerRegistry::attach_worker(int region_descriptor, int process_id,
   populate_pages(&worker.get_region().thread_count, kFirstSparePin * sizeof(PinLine), MADV_POPULATE_READ);
   worker.is_pin_refused = is_pin_limit_active_ && pin_limit_.is_exceeded();
   publish_pin_restriction(worker);
+  update_charged_bytes(worker);
   publish_pin_limit(workers_.emplace(next_worker_id_, std::move(worker)).first->second);
   return next_worker_id_++;
 }
@@ -47,6 +50,7 @@ uint64_t WorkerRegistry::attach_worker(int region_descriptor, int process_id,
 void WorkerRegistry::detach_worker(uint64_t worker_id, ReadVisitor visit) {
   const auto node = workers_.extract(worker_id);
   if (!node) return;
+  charged_bytes_ -= node.mapped().charged_bytes;
   detached_hit_count_ += count_hits(node.mapped().get_region());
   private_copy_count_ += node.mapped().get_region().private_copy_count;
   std::vector<Backlog> backlogs;
@@ -75,6 +79,15 @@ bool WorkerRegistry::needs_scan(uint64_t worker_id, uint64_t size) const {
   return is_pin_limit_active_ && worker != workers_.end() &&
          (worker->second.pins.written_bytes + size > pin_limit_.get_share(workers_.size()) ||
           pin_limit_.is_claimed(size));
+}
+
+// The daemon reads these parts of a region, which allocates each page that the worker has not written.
+void WorkerRegistry::update_charged_bytes(Worker& worker) {
+  const WorkerRegion& region = worker.get_region();
+  const uint64_t byte_count = kChargedBytesPerWorker + region.get_pin_count() * sizeof(PinLine) +
+                              (region.waiter_count != 0 ? sizeof(region.bucket_waiter_counts) : 0) +
+                              (region.has_watch_bits != 0 ? sizeof(region.watch_bits) : 0);
+  if (byte_count > worker.charged_bytes) charged_bytes_ += byte_count - std::exchange(worker.charged_bytes, byte_count);
 }
 
 void WorkerRegistry::report_first_refusal(Worker& worker, uint64_t byte_count) const {
@@ -213,7 +226,10 @@ bool WorkerRegistry::is_pinned(Location location) const {
 
 void WorkerRegistry::drain_read_logs(ReadVisitor visit) {
   std::vector<Backlog> backlogs;
-  for (auto& [id, worker] : workers_) take_backlogs(worker, backlogs);
+  for (auto& [id, worker] : workers_) {
+    take_backlogs(worker, backlogs);
+    update_charged_bytes(worker);
+  }
   visit_backlogs(backlogs, kMaxSamplesPerDrain, visit);
 }
 

@@ -30,6 +30,8 @@ class WorkerRegistry {
   }
 
   uint64_t attach_worker(int region_descriptor, int process_id, std::function<void(uint64_t)> report_change);
+  // Returns how much memory the kernel may have charged to the daemon for the workers, apart from its heap.
+  uint64_t get_charged_bytes() const { return charged_bytes_; }
   // Visits a sample of the worker's last reads.
   void detach_worker(uint64_t worker_id, ReadVisitor visit);
   // Returns the locations of all current pins, which every later scan visits, also once their workers are detached.
@@ -81,6 +83,7 @@ class WorkerRegistry {
     std::function<void(uint64_t)> report_change;
     bool is_pin_refused = false;
     bool was_pin_refused = false;
+    uint64_t charged_bytes = 0;
     PinTotals pins;
     OverlayRegistry::WorkerRecords overlay_records;
     std::array<uint64_t, kMaxReadLogCount> drained_read_counts{};
@@ -94,6 +97,7 @@ class WorkerRegistry {
     uint64_t read_count;
   };
 
+  void update_charged_bytes(Worker& worker);
   void report_first_refusal(Worker& worker, uint64_t byte_count) const;
   void scan_pin(Location location, bool is_transient, PinVisitor visit);
   void publish_pin_limit(const Worker& worker) const;
@@ -112,6 +116,7 @@ class WorkerRegistry {
   std::map<uint64_t, Worker> workers_;
   std::vector<Location> retained_locations_;
   uint64_t next_worker_id_ = 1;
+  uint64_t charged_bytes_ = 0;  // Of workers_.
   uint64_t detached_hit_count_ = 0;
   uint64_t private_copy_count_ = 0;           // Of misses, and of the hits of detached workers.
   std::vector<uint64_t> changed_key_hashes_;  // Not delivered yet.

@@ -23,6 +23,8 @@ constexpr int kScanIntervalPerScanTime = 4;
 struct MirrorWriter::Components {
   Components(const MirrorConfig& config, FileDescriptor vm_clock_file)
       : max_view_bytes(config.pin_bytes + config.cache_bytes),
+        max_inheritable_bytes(get_max_inherited_bytes(config.memory_bytes, config.replica_bytes)),
+        min_worker_bytes(config.cache_bytes / 4 + kProcessOverheadBytes / 8),
         file(std::make_shared<MirrorFile>(config)),
         leases(*file, std::move(vm_clock_file)),
         workers(file->get_header(), PinLimit(max_view_bytes, config.pin_bytes, file->get_size()),
@@ -55,15 +57,19 @@ struct MirrorWriter::Components {
 
   void update_pin_limit() {
     const uint64_t max_size = arena.get_max_extent_size();
-    workers.set_pin_capacity(limiter.get_view_capacity(get_replica_bytes(), max_size), max_size);
+    uint64_t capacity = limiter.get_view_capacity(get_replica_bytes(), max_size);
+    // The next daemon must be able to start beside the views of this one and of all earlier ones.
+    if (inherited_bytes != 0)
+      capacity = std::min(capacity, max_inheritable_bytes - std::min(max_inheritable_bytes, inherited_bytes));
+    workers.set_pin_capacity(capacity, max_size);
     if (workers.set_stored_bytes(arena.get_occupied_bytes())) scan_pins();
   }
 
-  Status make_room(size_t size) {
-    if (limiter.make_room(size)) return Status::kOk;
+  Status make_room(size_t size, bool (MemoryLimiter::*make_room_now)(uint64_t)) {
+    if ((limiter.*make_room_now)(size)) return Status::kOk;
     if (limiter.exceeds_capacity(size, get_replica_bytes())) return Status::kOutOfMemory;
     for (int step = 0; step < kMaxImmediateScanSteps && arena.reclaim_extents();) ++step;
-    if (limiter.make_room(size)) return Status::kOk;
+    if ((limiter.*make_room_now)(size)) return Status::kOk;
     limiter.record_shortage(size, cache.get_charged_bytes());
     if (reclaimer.get_retained_memory_bytes() > limiter.get_view_capacity(get_replica_bytes(), size))
       request_overlays();
@@ -100,6 +106,7 @@ struct MirrorWriter::Components {
     update_pin_limit();
     if (now >= next_periodic_work_time) {
       next_periodic_work_time = now + kPeriodicWorkInterval;
+      limiter.set_worker_bytes(workers.get_charged_bytes());
       limiter.run_periodic_work(now);
       const bool is_flush_due = ++period_count % kPeriodsPerExtentFlush == 0 || limiter.is_limit_exceeded();
       is_flush_due ? arena.flush_extent_cache() : arena.resume_extent_cache();
@@ -130,6 +137,8 @@ struct MirrorWriter::Components {
   }
 
   const uint64_t max_view_bytes;
+  const uint64_t max_inheritable_bytes;
+  const uint64_t min_worker_bytes;  // Workers may always take this much, so that large transfers do not refuse them.
   std::shared_ptr<MirrorFile> file;
   LeaseTable leases;
   WorkerRegistry workers;
@@ -142,6 +151,7 @@ struct MirrorWriter::Components {
   std::function<uint64_t()> read_replica_bytes;
   Time next_periodic_work_time;
   uint64_t period_count = 0;
+  uint64_t inherited_bytes = 0;
   Time next_immediate_scan_time;
 };
 
@@ -156,7 +166,13 @@ MutableValue MirrorWriter::allocate_value(size_t size) {
   return components_->arena.allocate_block(size);
 }
 
-Status MirrorWriter::make_room(size_t size) { return components_->make_room(size); }
+Status MirrorWriter::make_room(size_t size) { return components_->make_room(size, &MemoryLimiter::make_room); }
+
+Status MirrorWriter::make_room_for_copy(size_t size) {
+  return components_->make_room(size, &MemoryLimiter::make_room_for_copy);
+}
+
+MemoryReservation MirrorWriter::reserve_copy(size_t size) { return components_->limiter.reserve_copy(size); }
 
 bool MirrorWriter::is_blocked_by_views(size_t size) const {
   return components_->limiter.exceeds_capacity(
@@ -214,6 +230,8 @@ void MirrorWriter::set_private_memory_source(std::function<uint64_t()> read_byte
   components_->limiter.set_private_memory_source(std::move(read_bytes));
 }
 
+void MirrorWriter::set_inherited_bytes(uint64_t byte_count) { components_->inherited_bytes = byte_count; }
+
 void MirrorWriter::set_replica_size_source(std::function<uint64_t()> read_bytes) {
   components_->read_replica_bytes = std::move(read_bytes);
 }
@@ -238,6 +256,12 @@ int MirrorWriter::get_ledger_descriptor() const { return components_->workers.ge
 int MirrorWriter::get_vm_clock_descriptor() const { return components_->leases.get_vm_clock_descriptor(); }
 
 uint64_t MirrorWriter::get_committed_bytes() const { return components_->file->get_committed_bytes(); }
+
+bool MirrorWriter::has_room_for_worker() const {
+  components_->limiter.set_worker_bytes(components_->workers.get_charged_bytes());
+  return components_->workers.get_charged_bytes() < components_->min_worker_bytes ||
+         components_->get_available_bytes() != 0;
+}
 
 WorkerId MirrorWriter::attach_worker(int region_descriptor, int process_id,
                                      std::function<void(uint64_t)> report_change) {
@@ -275,6 +299,8 @@ bool MirrorWriter::has_unused_memory() const {
 MirrorStatistics MirrorWriter::collect_statistics() {
   MirrorStatistics statistics;
   statistics.committed_bytes = get_committed_bytes();
+  components_->limiter.set_worker_bytes(components_->workers.get_charged_bytes());
+  statistics.private_bytes = components_->limiter.get_private_bytes();
   statistics.huge_page_bytes = std::min(components_->file->get_huge_page_bytes(), statistics.committed_bytes);
   components_->arena.collect_released_blocks();
   components_->reclaimer.force_scan();

@@ -28,6 +28,9 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
   // memory limit, kOutOfMemory if they can never fit beside the replicas, and otherwise kResourceExhausted. The
   // maintenance then evicts what it can, so call it again.
   Status make_room(size_t size);
+  // The same for a memory file with a copy of a value, which reserve_copy then counts. Any thread may release it.
+  Status make_room_for_copy(size_t size);
+  [[nodiscard]] MemoryReservation reserve_copy(size_t size);
   // True if a value of size bytes cannot fit beside the replicas until views of replaced or evicted values close,
   // or their workers have copied them.
   bool is_blocked_by_views(size_t size) const;
@@ -65,6 +68,8 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
 
   // run_maintenance then counts the result of read_bytes against MirrorConfig::memory_bytes.
   void set_private_memory_source(std::function<uint64_t()> read_bytes);
+  // Sets the part of that result which views of earlier daemons keep. It lowers the limit on new views.
+  void set_inherited_bytes(uint64_t byte_count);
   // read_bytes returns the size of the committed blobs, for make_room.
   void set_replica_size_source(std::function<uint64_t()> read_bytes);
   // Returns how many more bytes of replicas fit beside a large heap or views above their limit, or UINT64_MAX if only
@@ -84,6 +89,8 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
   // When it has grown, workers should call MirrorReader::update_page_tables.
   uint64_t get_committed_bytes() const;
 
+  // False if the workers take much memory, and no cached copy can be evicted for another one.
+  bool has_room_for_worker() const;
   // Maps a file from create_worker_region; the caller may then close it. process_id is only for statistics.
   // Throws std::runtime_error if the file is not a worker region of this layout version.
   // report_change receives the hash of each changed key whose watch bit is set. It must not call this MirrorWriter.

@@ -110,7 +110,10 @@ Mapping::Mapping(int descriptor, size_t size, int protection, int flags, size_t 
     : address_(nullptr, Unmapper{size}) {
   if (size >= kHugePageSize) {
     address_.reset(reserve_aligned_range(size));
-    map_pages(data(), size, protection, flags | MAP_FIXED, descriptor, offset);
+    // After mlockall(MCL_FUTURE), mmap allocates every page that is accessible, also those of a sparse file.
+    map_pages(data(), size, PROT_NONE, flags | MAP_FIXED, descriptor, offset);
+    munlock(data(), size);
+    check_system_call(mprotect(data(), size, protection), "mprotect");
   } else if (size != 0) {
     address_.reset(map_pages(nullptr, size, protection, flags, descriptor, offset));
   }

@@ -159,6 +159,10 @@ Outcome Channel::attach_worker(const ipc::AttachRequest& request) {
                         "use libcoblob and coblobd of the same release",
                         request.protocol_version, ipc::kProtocolVersion)};
   }
+  if (!context_.mirror.has_room_for_worker()) {
+    return {Status::kResourceExhausted, fmt::format("this node's memory.total has no room for more than {} workers",
+                                                    context_.counters.worker_count)};
+  }
   try {
     const FileDescriptor region = stream_.take_descriptor();
     FileDescriptor staging_file = stream_.take_descriptor();

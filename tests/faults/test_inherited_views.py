@@ -3,7 +3,6 @@
 import signal
 
 import coblob
-from support.known_issues import check_promise, expect_failure
 from support.memory_cgroup import MIB, MemoryCgroup
 from support.polling import wait_until
 
@@ -22,7 +21,6 @@ def stop_for_restart(daemon):
     assert daemon.process.wait(60) == 0
 
 
-@expect_failure("the limit on new views leaves no memory for the part of the cache that is never evicted")
 def test_overwrites_beside_inherited_views_stay_within_the_memory(start_cluster):
     cluster = start_cluster(node_count=3, memory=f"{TOTAL_BYTES // MIB}MiB")
     cluster.terminate_nodes(0)
@@ -46,10 +44,9 @@ def test_overwrites_beside_inherited_views_stay_within_the_memory(start_cluster)
                 except coblob.Error:
                     if daemon.process.poll() is None:
                         raise
-                check_promise(daemon.process.poll() != -signal.SIGKILL, "the kernel has killed the daemon")
+                assert daemon.process.poll() is None, "the kernel has killed the daemon"
 
 
-@expect_failure("a daemon admits views beyond the memory that its successor can inherit")
 def test_node_restarts_beside_the_views_of_two_daemons(start_cluster):
     cluster = start_cluster(node_count=3, memory=f"{TOTAL_BYTES // MIB}MiB")
     cluster.terminate_nodes(0)
@@ -68,4 +65,4 @@ def test_node_restarts_beside_the_views_of_two_daemons(start_cluster):
             stop_for_restart(daemon)
             daemon = cgroup.start_daemon(cluster.get_node(0)["config"])
             wait_until(lambda: "the start waits until" in daemon.read_log() or daemon.get_status(), "the start")
-            check_promise(daemon.get_status(), daemon.read_log())
+            assert daemon.get_status(), daemon.read_log()

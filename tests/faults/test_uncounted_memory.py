@@ -34,7 +34,6 @@ def raised_descriptor_limit():
     resource.setrlimit(resource.RLIMIT_NOFILE, limits)
 
 
-@expect_failure("the daemon allocates 32 KiB of each worker's region and does not count them")
 def test_daemon_counts_the_memory_of_idle_workers(start_cluster, raised_descriptor_limit):
     worker_count = 1000
     cluster = start_cluster(node_count=3)
@@ -43,7 +42,9 @@ def test_daemon_counts_the_memory_of_idle_workers(start_cluster, raised_descript
         daemon.wait_until_serving()
 
         def get_uncounted_bytes():
-            return cgroup.read_used_bytes() - daemon.get_status()["memory"]["total"]["used_bytes"]
+            status = daemon.get_status()
+            counted_bytes = status["memory"]["total"]["used_bytes"] + status["mirror"].get("private_bytes", 0)
+            return cgroup.read_used_bytes() - counted_bytes
 
         start_bytes = get_uncounted_bytes()
         clients = []
@@ -54,17 +55,16 @@ def test_daemon_counts_the_memory_of_idle_workers(start_cluster, raised_descript
         finally:
             for client in clients:
                 client.close()
-    check_promise(bytes_per_worker < 16 << 10, f"each worker adds {bytes_per_worker} uncounted bytes")
+    assert bytes_per_worker < 16 << 10
 
 
-@expect_failure("under MCL_FUTURE, mmap populates the whole sparse file")
 def test_worker_with_mlockall_maps_only_what_it_reads(start_cluster):
     cluster = start_cluster(node_count=3, memory="256MiB")
     process_status = run_command(sys.executable, "-c", LOCKING_WORKER_SCRIPT, cluster.get_socket(0), text=True).stdout
     if not process_status:
         pytest.skip("requires mlockall")
     resident_mebibytes = parse_mebibytes(process_status)["RssShmem"]
-    check_promise(resident_mebibytes <= 160, f"the worker has mapped {resident_mebibytes:.0f} MiB of an empty node")
+    assert resident_mebibytes <= 160
 
 
 @expect_failure("a read of several keys copies all values that exceed the limit on views")
