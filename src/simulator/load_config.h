@@ -20,6 +20,7 @@ struct LoadGroup {
   bool is_absent = false;  // The keys are not loaded, so their readers cache absences.
   // With creates_keys and one reader: it subscribes to the keys of one writer, which are named "GROUP/WRITER/INDEX".
   bool is_subscribed = false;
+  std::optional<uint32_t> real_mean_size;  // In the workload file, if the simulated values are smaller.
 };
 
 // New keys at their real rate. Each is an evicted copy of a key in a common pool, so it costs a fetch but no write.
@@ -37,6 +38,7 @@ struct MachineOptions {
   std::string steal_trace;  // A file with one row for each row of the delay trace. If empty, no CPU time is stolen.
   // The simulated writes are this fraction of the real ones. The models get the others as background load.
   double write_scale = 1;
+  bool has_delay_feedback = false;  // See DelayFeedback.
 };
 
 // Returns the groups of workloads/reference.toml with their read rates, fewer keys, small weights and tables, and the
@@ -44,11 +46,14 @@ struct MachineOptions {
 std::vector<LoadGroup> make_reference_groups(uint32_t node_count, double write_scale);
 
 inline constexpr double kDefaultWriteScale = 0.02;
+// Of the values of workloads/reference.toml, except for the curves and the large ones.
+inline constexpr uint32_t kReferenceMeanValueSize = 13'400;
 
 struct LoadConfig {
   uint32_t node_count = 400;
   uint64_t seed = 0;
   delay_trace::TraceOptions trace;  // Without a source, a message takes at most 0.5 ms.
+  double delay_scale = 1;           // Multiplies the delays of trace, in steps of 19%.
   std::vector<LoadGroup> groups = make_reference_groups(node_count, kDefaultWriteScale);
   uint32_t workers_per_node = 32;
   protocol::NodeConfig node;
@@ -62,6 +67,9 @@ struct LoadConfig {
 // Replaces the load of config by one that fails as real machines do: each node reads keys of all owners and gets new
 // keys at the real rate, and a MachineModel applies. Values are small, because the model's costs are per message.
 void set_machine_load(LoadConfig& config, MachineOptions machines, bool is_subscribed);
+
+// Returns the row of each node, with delay_scale applied, or no rows if the trace has no source.
+delay_trace::Trace load_delay_rows(const LoadConfig& config);
 
 // Returns the prefix of the keys that writer writes in a group that is_subscribed.
 std::string get_writer_prefix(const LoadGroup& group, HostIndex writer);

@@ -6,6 +6,7 @@
 
 #include "simulator/backfill_model.h"
 #include "simulator/blocking_readers.h"
+#include "simulator/delay_feedback.h"
 #include "simulator/load_config.h"
 #include "simulator/write_backlog.h"
 
@@ -29,6 +30,7 @@ class LoadSimulation {
 
   MachineModel* find_machine_model() { return machines_ ? &*machines_ : nullptr; }
   BackfillModel* find_backfill_model() { return backfills_ ? &*backfills_ : nullptr; }
+  TrafficMeter* find_traffic_meter() { return traffic_ ? &*traffic_ : nullptr; }
   Cluster& get_cluster() { return cluster_; }
   Daemon& get_daemon(HostIndex host) { return *cluster_.find_latest_daemon(host); }
   // Keys are named "GROUP/INDEX", and index 0 is the most popular. Member 0 is the owner.
@@ -55,6 +57,7 @@ class LoadSimulation {
 
   void add_group(const LoadGroup& group);
   void load_keys();
+  void start_traffic_meter();
   void subscribe_readers(const LoadGroup& group);
   // Gives the machine model the messages of the writes that are not simulated, for the present placement.
   void update_background_load();
@@ -75,7 +78,9 @@ class LoadSimulation {
   std::optional<MachineModel> machines_;
   std::optional<WriteBacklog> backlog_;  // From the start of the replay.
   std::optional<BackfillModel> backfills_;
-  const LoadGroup pool_group_{"new"};
+  std::optional<TrafficMeter> traffic_;  // With machines_.
+  std::optional<DelayFeedback> delay_feedback_;
+  const LoadGroup pool_group_{.name = "new", .reader_count = 1, .real_mean_size = kReferenceMeanValueSize};
   std::deque<BlockingReaders> readers_;
   std::deque<Client> writers_;
   std::vector<LoadKey> keys_;

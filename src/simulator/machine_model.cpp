@@ -1,9 +1,10 @@
 #include "simulator/machine_model.h"
 
+#include "simulator/load_config.h"
+
 namespace coblob::simulator {
 namespace {
 
-constexpr double kMeanValueBytes = 13'400;
 constexpr double kMaxSupply = 3;
 constexpr double kSupplySlotCount = 10;
 // A daemon knows its stolen CPU time only afterwards.
@@ -37,7 +38,8 @@ void MachineModel::update_hosts() {
       daemon->cpu_loss = std::min(factor * cpu_->get_stolen_fraction(host, context_.get_time() - kCpuLossAge), 1.0);
     }
     // One connection carries the shards of one owner, which are a third of the replicas of host.
-    const double bytes_per_second = std::max(replication_rates_[host] / protocol::kReplicaCount, 1.0) * kMeanValueBytes;
+    const double bytes_per_second =
+        std::max(replication_rates_[host] / protocol::kReplicaCount, 1.0) * kReferenceMeanValueSize;
     const double supply = std::min(cpu_->take_heavy_supply(host, delay_trace::kSlotDuration),
                                    tcp_.get_max_connection_rate(host) / bytes_per_second);
     replication_supplies_[host] +=

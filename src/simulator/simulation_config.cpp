@@ -222,6 +222,8 @@ SimulationConfig generate_config(uint64_t seed) {
   if ((config.profile == Profile::kMixedFaults || config.profile == Profile::kPlannedChanges) &&
       !config.node.persistence.is_enabled && !config.has_small_memory() && random.draw_bool(0.15))
     draw_mixed_persistence(random, config);
+  // The round trips of most seeds are too short for a write interval.
+  config.write_interval_scale = random.draw_element({0, 0, 1, 10, 100});
   return config;
 }
 

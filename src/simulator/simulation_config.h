@@ -107,6 +107,8 @@ struct SimulationConfig {
   std::optional<HostIndex> wrong_clock_host;  // Its wall clock may be hours off, differently at each start.
   protocol::NodeConfig node;                  // The identity fields are set for each daemon.
   std::optional<Duration> short_node_lease;   // Replaces node.node_lease on every second host.
+  // The write intervals are those for this multiple of the measured round trip. With 0, no frame is held.
+  uint32_t write_interval_scale = 0;
 
   std::vector<std::string> keys;
   std::vector<OperationKind> operation_kinds;  // A kind is repeated in proportion to its frequency.

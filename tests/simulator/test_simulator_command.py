@@ -49,9 +49,13 @@ def test_load_replays_the_busy_hosts_by_default():
     report = run_simulator(*arguments).stdout
     assert "floor of the reads served" in report
     assert "waiting for cached keys" in report
-    other_reports = [run_simulator(*arguments, option).stdout for option in ["--calm", "--subscribe", "--delays-only"]]
+    assert "WriteRequest" in report
+    assert "backfills copied" in report
+    assert report == run_simulator(*arguments, "--write-scale=1", "--delay-scale=0.5", "--shard-megabytes=470").stdout
+    options = ["--calm", "--subscribe", "--delays-only", "--delay-scale=1", "--delay-feedback"]
+    other_reports = [run_simulator(*arguments, option).stdout for option in options]
     assert all("reads served" in other_report for other_report in other_reports)
-    assert len({report, *other_reports}) == 4
+    assert len({report, *other_reports}) == 1 + len(options)
 
 
 def test_load_rejects_a_steal_trace_of_other_machines(tmp_path):
