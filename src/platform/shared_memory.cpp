@@ -21,6 +21,10 @@ rlim_t get_address_space_limit() {
   return getrlimit(RLIMIT_AS, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
 }
 
+int get_protection(Mapping::Access access) {
+  return access == Mapping::Access::kReadWrite ? PROT_READ | PROT_WRITE : PROT_READ;
+}
+
 std::byte* map_pages(void* address, size_t size, int protection, int flags, int descriptor, size_t offset = 0) {
   void* result = mmap(address, size, protection, flags, descriptor, static_cast<off_t>(offset));
   if (result == MAP_FAILED) {
@@ -120,7 +124,18 @@ Mapping::Mapping(int descriptor, size_t size, int protection, int flags, size_t 
 }
 
 Mapping Mapping::map_file(int descriptor, size_t size, Access access, size_t offset) {
-  return {descriptor, size, access == Access::kReadWrite ? PROT_READ | PROT_WRITE : PROT_READ, MAP_SHARED, offset};
+  return {descriptor, size, get_protection(access), MAP_SHARED, offset};
+}
+
+Mapping Mapping::map_file_at(uintptr_t address, int descriptor, size_t size, Access access) {
+  if (address != 0) {
+    // Without MAP_FIXED, the kernel takes another range if this one is occupied. That range is not aligned.
+    auto* hint = reinterpret_cast<std::byte*>(address);
+    Mapping mapping;
+    mapping.address_ = {map_pages(hint, size, get_protection(access), MAP_SHARED, descriptor), Unmapper{size}};
+    if (mapping.data() == hint) return mapping;
+  }
+  return map_file(descriptor, size, access);
 }
 
 Mapping Mapping::map_anonymous(size_t size) {

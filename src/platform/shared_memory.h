@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <string>
 
@@ -36,7 +37,7 @@ std::string describe_address_space_limit();
 // advice is MADV_POPULATE_READ or MADV_POPULATE_WRITE. A failure only means that the first access takes a page fault.
 void populate_pages(const void* address, size_t size, int advice) noexcept;
 
-// Owns a range of the address space. A mapping of at least kHugePageSize is aligned to kHugePageSize.
+// Owns a range of the address space. A mapping of at least kHugePageSize is aligned to kHugePageSize by default.
 // Core files leave it out: it may hold blobs, and a dump would commit every page of a sparse file.
 class Mapping {
  public:
@@ -45,6 +46,8 @@ class Mapping {
   Mapping() = default;
   // Maps size bytes of a file, shared. size may be 0.
   static Mapping map_file(int descriptor, size_t size, Access access, size_t offset = 0);
+  // Maps them at address, with any page alignment, unless that is 0 or the range is occupied. size must not be 0.
+  static Mapping map_file_at(uintptr_t address, int descriptor, size_t size, Access access);
   // Maps private zero pages, which use memory only after they are written.
   static Mapping map_anonymous(size_t size);
 
