@@ -9,6 +9,6 @@ A missing one fails the batch, so the log repeats all checkpoints. Loaded segmen
 
 **Cost.** One `fstat` per batch, and one `faccessat` per segment after each change of the directory and in each idle second. The effect on speed is not measured.
 
-**Test.** `test_deleted_segments_are_replaced_by_new_checkpoints`.
+**Test.** `test_changed_segments_are_replaced_by_new_checkpoints`.
 
-**Still open.** Another model tester truncated and replaced segments, which keeps their names. The check would need their sizes and inodes (`test_changed_log_files.py`).
+[Truncated and replaced segments](truncated-segments-went-unnoticed.md) keep their names, and needed a further check.

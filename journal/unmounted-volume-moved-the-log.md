@@ -6,10 +6,10 @@
 The volume hid them at the next boot.
 
 **Fix.** The writer remembers the path of its directory descriptor in `/proc/self/fd`. A mount over the directory leaves that path alone, while a detachment or a rename changes it.
-In that case each batch fails until `persistence.directory` leads to the same directory again, or the daemon restarts. Device numbers cannot tell the two cases apart, because both change them.
+In that case each batch fails until `persistence.directory` leads to the same directory again. Device numbers cannot tell the two cases apart, because both change them.
 
 **Cost.** A node whose log directory is renamed now stays failing too, where it used to start a new log. If all members of a shard lose their volumes, its writes fail.
 
 **Test.** `test_log_of_an_unmounted_volume_fails_until_the_volume_returns`.
 
-**Still open.** A restart while the volume is unmounted starts a new log on the mount point, as in 0.5.0 (`test_changed_log_files.py`). The state directory would have to name the log.
+A [start without the volume](start-without-the-log-volume.md) needed a further fix.

@@ -19,7 +19,7 @@ target_link_libraries(coblob_config
 add_library(coblob_daemon STATIC
   access_control.cpp certificates.cpp control_loop.cpp http_server.cpp lock_file.cpp metrics.cpp
   network_environment.cpp snapshot.cpp startup_check.cpp state_directory.cpp status_document.cpp stop_signals.cpp
-  background_load.cpp disk_log_files.cpp disk_log_writer.cpp
+  background_load.cpp disk_log_files.cpp disk_log_writer.cpp log_identity.cpp
   alarm_monitor.cpp last_record.cpp logging.cpp thread_priority.cpp)
 target_compile_definitions(coblob_daemon PUBLIC COBLOB_VERSION="${PROJECT_VERSION}")
 target_link_libraries(coblob_daemon

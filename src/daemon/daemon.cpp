@@ -70,7 +70,8 @@ void Daemon::load_identity() {
   protocol::SavedState& state = loaded_file_.state;
   file_identity_ = state;
   if (config_.node.persistence.is_enabled)
-    environment_.set_disk_log(disk_log_.emplace(loop_.get_io_context(), config_.persistence_directory));
+    environment_.set_disk_log(
+        disk_log_.emplace(loop_.get_io_context(), config_.persistence_directory, config_.state_directory));
   add_disk_log(mirror_, state, LoadScope::kIdentity);
   // Without a record log, the admission needs the epochs of all replicas.
   const bool has_all_epochs = !state.replicas.empty() && state.disk_log.segments.empty();

@@ -11,7 +11,9 @@
 #include "daemon/buffered_file.h"
 #include "daemon/disk_log_files.h"
 #include "daemon/lock_file.h"
+#include "daemon/log_identity.h"
 #include "daemon/mapped_file.h"
+#include "platform/clock.h"
 #include "platform/system_error.h"
 
 namespace coblob::daemon {
@@ -25,6 +27,9 @@ constexpr size_t kBufferSize = 4 << 20;
 constexpr uint64_t kPaddingSize = 256 << 10;
 constexpr uint64_t kMaxPaddedBatchSize = kPaddingSize / 16;
 constexpr const char* kCompactionFileName = "compaction.tmp";
+constexpr std::chrono::seconds kSegmentCheckInterval{1};
+constexpr const char* kDeletedSegmentMessage = "a segment of the log has been deleted by another process";
+constexpr const char* kChangedSegmentMessage = "a segment of the log has been truncated or replaced by another process";
 
 void sync_log_directory(const std::filesystem::path& directory) {
   const FileDescriptor file(check_system_call(open(directory.c_str(), O_RDONLY | O_CLOEXEC), "open"));
@@ -58,9 +63,11 @@ std::string read_descriptor_path(const FileDescriptor& file) {
 
 }  // namespace
 
-DiskLogWriter::DiskLogWriter(asio::io_context& io_context, std::filesystem::path directory)
+DiskLogWriter::DiskLogWriter(asio::io_context& io_context, std::filesystem::path directory,
+                             std::filesystem::path state_directory)
     : io_context_(io_context),
       directory_(std::move(directory)),
+      state_directory_(std::move(state_directory)),
       buffer_(static_cast<std::byte*>(std::aligned_alloc(kBlockSize, kBufferSize))) {
   if (!buffer_) throw std::bad_alloc();
   lock_directory(/*may_wait=*/true);
@@ -76,6 +83,7 @@ void DiskLogWriter::lock_directory(bool may_wait) {
     created_segments_.clear();
   }
   directory_file_ = std::move(directory_file);
+  is_identity_stored_ = false;
   unlinkat(directory_file_.get(), kCompactionFileName, 0);
 }
 
@@ -88,9 +96,7 @@ void DiskLogWriter::check_directory() {
   if (is_same_file(directory_, directory_file_) && !std::filesystem::exists(lock_path))
     return lock_directory(/*may_wait=*/false);
   if (read_descriptor_path(directory_file_) != resolved_directory_) {
-    throw std::runtime_error(
-        "the volume of the log has been unmounted, or its directory moved; restore it before any restart of the "
-        "daemon");
+    throw std::runtime_error("the volume of the log has been unmounted, or its directory moved; restore it");
   }
   if (std::filesystem::exists(directory_) && !list_segment_files(directory_).empty())
     throw std::runtime_error("another log has replaced the directory since the start; restart the daemon to load it");
@@ -98,16 +104,50 @@ void DiskLogWriter::check_directory() {
   throw std::runtime_error("an empty directory or volume has replaced the log since the start");
 }
 
-// Two changes within one tick of the file system's clock have the same time, so an idle check ignores that time.
+void DiskLogWriter::check_identity() {
+  if (is_identity_stored_) return;
+  if (!has_expected_log_) check_log_identity(state_directory_, directory_);
+  has_expected_log_ = true;
+  store_log_identity(state_directory_, directory_);
+  is_identity_stored_ = true;
+}
+
+// The directory's change time misses a truncation, and the second change within one tick of the file system's clock.
 void DiskLogWriter::check_created_segments(bool is_idle) {
   struct stat status {};
   check_system_call(fstat(directory_file_.get(), &status), "fstat");
   const std::pair<int64_t, int64_t> change_time(status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
-  if (std::exchange(directory_change_time_, change_time) == change_time && !is_idle) return;
-  const size_t deleted_count = std::erase_if(created_segments_, [this](uint64_t segment) {
-    return faccessat(directory_file_.get(), get_segment_path({}, segment).c_str(), F_OK, 0) != 0 && errno == ENOENT;
-  });
-  if (deleted_count != 0) throw std::runtime_error("a segment of the log has been deleted by another process");
+  const Time now = read_clock();
+  if (std::exchange(directory_change_time_, change_time) == change_time && !is_idle && now < next_segment_check_time_)
+    return;
+  next_segment_check_time_ = now + kSegmentCheckInterval;
+  for (auto& [segment, file] : created_segments_) check_segment(segment, file);
+}
+
+void DiskLogWriter::check_segment(uint64_t segment, SegmentFile& file) const {
+  const std::filesystem::path name = get_segment_path({}, segment);
+  struct stat status {};
+  const int result = fstatat(directory_file_.get(), name.c_str(), &status, 0);
+  if (result != 0 && errno == ENOENT) throw std::runtime_error(kDeletedSegmentMessage);
+  check_system_call(result, "stat");
+  if (status.st_ino != file.inode || std::cmp_not_equal(status.st_size, file.size))
+    throw std::runtime_error(kChangedSegmentMessage);
+  if (std::exchange(file.is_header_checked, true)) return;
+  // A write that races with a truncation restores the size, and leaves a hole in place of the header.
+  const FileDescriptor input(
+      check_system_call(openat(directory_file_.get(), name.c_str(), O_RDONLY | O_CLOEXEC), "open"));
+  posix_fadvise(input.get(), 0, 0, POSIX_FADV_RANDOM);
+  uint64_t first_bytes = 0;
+  check_system_call(read(input.get(), &first_bytes, sizeof(first_bytes)), "read");
+  if (first_bytes == 0) throw std::runtime_error(kChangedSegmentMessage);
+}
+
+uint64_t DiskLogWriter::check_current_segment() const {
+  struct stat status {};
+  check_system_call(fstat(segment_.get(), &status), "fstat");
+  if (status.st_nlink == 0) throw std::runtime_error(kDeletedSegmentMessage);
+  if (std::cmp_not_equal(status.st_size, file_size_)) throw std::runtime_error(kChangedSegmentMessage);
+  return status.st_ino;
 }
 
 std::optional<uint64_t> DiskLogWriter::read_free_bytes() const {
@@ -149,15 +189,14 @@ std::string DiskLogWriter::store_batch(protocol::DiskBatch& batch) {
   try {
     if (starts_segment) segment_ = FileDescriptor();
     check_directory();
+    check_identity();
     check_created_segments(/*is_idle=*/is_empty);
     if (is_empty) return {};
     if (starts_segment) create_segment(batch.get_segment());
     write_records(batch);
     sync_segment();
-    if (starts_segment) {
-      check_system_call(fsync(directory_file_.get()), "fsync");
-      created_segments_.insert(batch.get_segment());
-    }
+    created_segments_[batch.get_segment()] = {check_current_segment(), file_size_};
+    if (starts_segment) check_system_call(fsync(directory_file_.get()), "fsync");
     return {};
   } catch (const std::exception& error) {
     // After a failed sync, the page cache can have bytes that the disk lacks, and a later start must not rely on them.
@@ -165,19 +204,25 @@ std::string DiskLogWriter::store_batch(protocol::DiskBatch& batch) {
       unlinkat(directory_file_.get(), get_segment_path({}, batch.get_segment()).c_str(), 0);
     if (segment_ && !is_empty) std::ignore = ftruncate(segment_.get(), static_cast<off_t>(batch.get_offset()));
     segment_ = FileDescriptor();
+    created_segments_.clear();  // The log repeats all checkpoints in new ones.
     return fmt::format("{}: {}", directory_.string(), error.what());
   }
 }
 
-std::optional<uint64_t> DiskLogWriter::run_compaction(const protocol::SegmentCompaction& compaction) const try {
+std::optional<uint64_t> DiskLogWriter::run_compaction(const protocol::SegmentCompaction& compaction) try {
   const std::filesystem::path path = get_segment_path(directory_, compaction.segment);
   const MappedFile input(path);
+  const auto created = created_segments_.find(compaction.segment);
+  // The copy must not hide a truncation from the next check.
+  if (created != created_segments_.end() && created->second.size != input.get_bytes().size())
+    throw std::runtime_error(kChangedSegmentMessage);
   input.read_pages(input.get_bytes());
   const ByteSpan bytes = protocol::verify_segment(compaction.segment, input.get_bytes());
   if (protocol::is_segment_damaged(compaction.segment, input.get_bytes(), bytes.size()))
     throw std::runtime_error(fmt::format("it is damaged at offset {}", bytes.size()));
   const uint64_t size = protocol::compact_segment(compaction, bytes);
   if (size + kBlockSize > input.get_bytes().size()) return size;
+  struct stat status {};
   {
     const BufferedFile output(directory_ / kCompactionFileName, O_WRONLY | O_CREAT | O_EXCL, "w");
     std::FILE* stream = output.get_stream();
@@ -186,10 +231,12 @@ std::optional<uint64_t> DiskLogWriter::run_compaction(const protocol::SegmentCom
     });
     check_system_call(std::fflush(stream), "write");
     check_system_call(fdatasync(fileno(stream)), "fdatasync");
+    check_system_call(fstat(fileno(stream), &status), "fstat");
     posix_fadvise(fileno(stream), 0, 0, POSIX_FADV_DONTNEED);
   }
   const int directory = directory_file_.get();
   check_system_call(renameat(directory, kCompactionFileName, directory, path.filename().c_str()), "rename");
+  if (created != created_segments_.end()) created->second = {status.st_ino, static_cast<uint64_t>(status.st_size)};
   check_system_call(fsync(directory), "fsync");
   return size;
 } catch (const std::runtime_error& error) {
@@ -231,6 +278,7 @@ void DiskLogWriter::write_records(protocol::DiskBatch& batch) {
 }
 
 void DiskLogWriter::write_buffer(uint64_t offset, size_t size) {
+  check_current_segment();
   for (size_t position = 0; position < size;) {
     const ssize_t result =
         pwrite(segment_.get(), &buffer_[position], size - position, static_cast<off_t>(offset + position));
@@ -247,9 +295,6 @@ void DiskLogWriter::write_buffer(uint64_t offset, size_t size) {
 void DiskLogWriter::sync_segment() {
   check_system_call(fdatasync(segment_.get()), "fdatasync");
   if (!is_direct_) posix_fadvise(segment_.get(), 0, 0, POSIX_FADV_DONTNEED);
-  struct stat status {};
-  check_system_call(fstat(segment_.get(), &status), "fstat");
-  if (status.st_nlink == 0) throw std::runtime_error("the current segment has been deleted");
 }
 
 void DiskLogWriter::delete_segments() try {

@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <functional>
-#include <set>
+#include <map>
 
 #include "platform/file_descriptor.h"
 #include "platform/lifetime.h"
@@ -18,7 +18,7 @@ namespace coblob::daemon {
 class DiskLogWriter {
  public:
   // Creates and locks the directory, or throws std::runtime_error.
-  DiskLogWriter(asio::io_context& io_context, std::filesystem::path directory);
+  DiskLogWriter(asio::io_context& io_context, std::filesystem::path directory, std::filesystem::path state_directory);
   ~DiskLogWriter() { thread_.join(); }
 
   // Follows the contract of Environment::write_disk_batch.
@@ -31,16 +31,28 @@ class DiskLogWriter {
     void operator()(std::byte* buffer) const { std::free(buffer); }
   };
 
+  // A segment as this writer has left it.
+  struct SegmentFile {
+    uint64_t inode = 0;
+    uint64_t size = 0;
+    bool is_header_checked = false;  // Since the last write.
+  };
+
   // These run on thread_. The first returns the cause of a failure, or an empty string.
   std::string store_batch(protocol::DiskBatch& batch);
   // Throws std::runtime_error if directory_ no longer leads to the directory that has the segments.
   void check_directory();
-  // Throws std::runtime_error once for the segments in created_segments_ that no longer exist.
+  // Throws std::runtime_error while the state directory names a log that this daemon has not found.
+  void check_identity();
+  // These throw std::runtime_error if another process has deleted, replaced or truncated a segment.
   void check_created_segments(bool is_idle);
+  void check_segment(uint64_t segment, SegmentFile& file) const;
+  // Returns the inode of segment_.
+  uint64_t check_current_segment() const;
   void lock_directory(bool may_wait);
   std::optional<uint64_t> read_free_bytes() const;
   // Returns the new size of the segment, or nullopt after a failure.
-  std::optional<uint64_t> run_compaction(const protocol::SegmentCompaction& compaction) const;
+  std::optional<uint64_t> run_compaction(const protocol::SegmentCompaction& compaction);
   void create_segment(uint64_t segment);
   void delete_segment(uint64_t segment);
   void write_records(protocol::DiskBatch& batch);
@@ -49,11 +61,15 @@ class DiskLogWriter {
 
   asio::io_context& io_context_;
   const std::filesystem::path directory_;
+  const std::filesystem::path state_directory_;
+  bool has_expected_log_ = false;    // The check of the state directory has passed once.
+  bool is_identity_stored_ = false;  // The state directory names directory_file_.
   FileDescriptor directory_file_;
   std::vector<FileDescriptor> replaced_directories_;   // directory_ has led to these before.
   std::string resolved_directory_;                     // The path of directory_file_ when it was opened.
   std::pair<int64_t, int64_t> directory_change_time_;  // Seconds and nanoseconds, at the last check.
-  std::set<uint64_t> created_segments_;                // Those in directory_file_ that this writer has not deleted.
+  Time next_segment_check_time_;
+  std::map<uint64_t, SegmentFile> created_segments_;  // Those since the last failure that this writer has not deleted.
   FileDescriptor lock_;
   std::optional<uint64_t> free_bytes_;  // After the last batch.
   FileDescriptor segment_;

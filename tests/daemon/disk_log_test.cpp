@@ -77,7 +77,7 @@ class DiskLogTest : public DirectoryFixture {
  protected:
   // Returns the failure.
   std::string write_batch(const std::shared_ptr<DiskBatch>& batch) {
-    if (!writer_) writer_.emplace(io_context_, directory_);
+    if (!writer_) writer_.emplace(io_context_, directory_, directory_);
     std::optional<std::string> failure;
     const auto work = asio::make_work_guard(io_context_);
     io_context_.restart();
@@ -119,6 +119,7 @@ class DiskLogTest : public DirectoryFixture {
   }
 
   const std::string golden_bytes_ = read_file(GOLDEN_SEGMENT);
+
   HeapAllocator allocator_;
   asio::io_context io_context_;
   std::optional<DiskLogWriter> writer_;
@@ -305,6 +306,7 @@ TEST_F(DiskLogTest, CompactionDropsOnlyTheRecordsOfOtherCheckpoints) {
   EXPECT_EQ(batch->compacted_bytes, first_batch->get_size() - garbage_bytes);
   EXPECT_EQ(batch->compacted_bytes, std::filesystem::file_size(get_segment_path(directory_, 1)));
   EXPECT_EQ(describe_replica(), "15 bb c3 d4 e5");
+  EXPECT_EQ(write_batch(std::make_shared<DiskBatch>()), "");
 }
 
 TEST_F(DiskLogTest, BatchesThatEndAtAnyOffsetOfABlockOrOfTheBufferAreContiguous) {
@@ -352,6 +354,68 @@ TEST_F(DiskLogTest, DeletedSegmentFailsTheWrite) {
   const auto batch = std::make_shared<DiskBatch>(1, first_batch->get_size());
   add_entry(*batch, 14, "d", "4");
   EXPECT_NE(write_batch(batch).find("has been deleted"), std::string::npos);
+}
+
+TEST_F(DiskLogTest, TruncatedOrReplacedSegmentFailsOneBatch) {
+  const std::filesystem::path path = get_segment_path(directory_, 1);
+  const std::function<void()> changes[] = {[&] { std::filesystem::resize_file(path, 100); },
+                                           [&] {  // As a write leaves it that races with the truncation.
+                                             const uint64_t size = std::filesystem::file_size(path);
+                                             std::filesystem::resize_file(path, 0);
+                                             std::filesystem::resize_file(path, size);
+                                           },
+                                           [&] {
+                                             std::filesystem::rename(path, directory_ / "rotated");
+                                             std::filesystem::copy_file(directory_ / "rotated", path);
+                                           }};
+  for (const auto& change_segment : changes) {
+    ASSERT_EQ(write_batch(make_sample_batch()), "");
+    change_segment();
+    EXPECT_THAT(write_batch(std::make_shared<DiskBatch>()), testing::HasSubstr("truncated or replaced"));
+    EXPECT_EQ(write_batch(std::make_shared<DiskBatch>()), "");
+    std::filesystem::remove(path);
+  }
+}
+
+TEST_F(DiskLogTest, TruncationOfTheCurrentSegmentFailsItsNextWrite) {
+  const std::shared_ptr<DiskBatch> first_batch = make_sample_batch();
+  ASSERT_EQ(write_batch(first_batch), "");
+  const auto second_batch = std::make_shared<DiskBatch>(1, first_batch->get_size());
+  add_entry(*second_batch, 14, "d", "4");
+  ASSERT_EQ(write_batch(second_batch), "");
+  std::filesystem::resize_file(get_segment_path(directory_, 1), 100);
+  const auto batch = std::make_shared<DiskBatch>(1, first_batch->get_size() + second_batch->get_size());
+  add_entry(*batch, 15, "e", std::string(1 << 20, 'e'));
+  EXPECT_THAT(write_batch(batch), testing::HasSubstr("truncated or replaced"));
+}
+
+TEST_F(DiskLogTest, WriterRefusesAnyLogButTheLastOneAtTheSamePath) {
+  const std::filesystem::path path = directory_ / "log";
+  const auto start_writer = [this](const std::filesystem::path& log_directory) {
+    writer_.emplace(io_context_, log_directory, directory_);
+    return write_batch(std::make_shared<DiskBatch>());
+  };
+  const auto is_refusal = testing::HasSubstr("lacks the log that this node last wrote");
+  ASSERT_EQ(start_writer(path), "");
+  std::filesystem::rename(path, directory_ / "first");
+  EXPECT_THAT(start_writer(path / ""), is_refusal);
+  std::filesystem::remove_all(path);
+  EXPECT_THAT(write_batch(std::make_shared<DiskBatch>()), testing::HasSubstr("empty directory or volume"));
+  EXPECT_THAT(write_batch(make_sample_batch()), is_refusal);
+  EXPECT_TRUE(list_segment_files(path).empty());
+
+  std::filesystem::remove(directory_ / "expected-log.id");
+  EXPECT_EQ(write_batch(make_sample_batch()), "");
+  // A directory that replaces the log of a running daemon gets all checkpoints, and becomes the expected one.
+  std::filesystem::remove_all(path);
+  EXPECT_THAT(write_batch(std::make_shared<DiskBatch>()), testing::HasSubstr("empty directory or volume"));
+  EXPECT_EQ(write_batch(make_sample_batch()), "");
+  EXPECT_EQ(start_writer(path), "");
+
+  std::filesystem::remove_all(path);
+  std::filesystem::rename(directory_ / "first", path);
+  EXPECT_THAT(start_writer(path), is_refusal);
+  EXPECT_EQ(start_writer(directory_ / "other"), "");
 }
 
 }  // namespace

@@ -7,7 +7,7 @@ import pytest
 import coblob
 from support.commands import run_command
 from support.daemon import check_blobs, get_saved_file, remove_idle_spare_file, store_blobs
-from support.persistence import SETTINGS, get_log_directory, kill_and_recover, wait_for_checkpoints
+from support.persistence import SETTINGS, confirm_new_log, get_log_directory, kill_and_recover, wait_for_checkpoints
 from support.polling import wait_until
 
 INDICES = range(3)
@@ -26,8 +26,9 @@ class FullDisks:
 
     def __init__(self, cluster, stack):
         self._paths = [get_log_directory(cluster, index) / "filler" for index in INDICES]
-        for path in self._paths:
+        for index, path in enumerate(self._paths):
             mount_volume(path.parent, stack)
+            confirm_new_log(cluster, index)
 
     def make_environment(self, index):
         return {}

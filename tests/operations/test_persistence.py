@@ -14,6 +14,7 @@ from support.etcd import Etcd
 from support.persistence import (
     SETTINGS,
     accept_loss,
+    confirm_new_log,
     get_log_directory,
     kill_and_recover,
     wait_for_checkpoints,
@@ -192,6 +193,7 @@ def test_damaged_log_leaves_the_other_disks_and_a_foreign_one_is_refused(start_c
     shutil.copytree(get_log_directory(cluster, 1), get_log_directory(cluster, 2))
     assert "belongs to node 'node1'" in run_failing_daemon(cluster.get_node(2)["config"])
     shutil.rmtree(get_log_directory(cluster, 2))
+    confirm_new_log(cluster, 2)
     cluster.restart_nodes(*INDICES)
     assert "is torn or damaged at offset" in cluster.read_log(0)
     accept_loss(cluster)

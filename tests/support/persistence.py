@@ -15,6 +15,11 @@ def get_log_directory(cluster, index):
     return get_saved_file(cluster, index).with_name("log")
 
 
+def confirm_new_log(cluster, index):
+    """Let the node write a new log in place of a deleted one."""
+    get_saved_file(cluster, index).with_name("expected-log.id").unlink(missing_ok=True)
+
+
 @contextlib.contextmanager
 def mount_tmpfs(directory, size_bytes):
     """Skip the test if this process cannot mount a file system."""

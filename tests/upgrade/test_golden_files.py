@@ -16,7 +16,7 @@ import pytest
 
 from support.daemon import get_last_record_file, get_saved_file, remove_last_records
 from support.etcd import Etcd, Item
-from support.persistence import SETTINGS, accept_loss, get_log_directory
+from support.persistence import SETTINGS, accept_loss, confirm_new_log, get_log_directory
 from support.placement import Placement, get_required_distance, wait_until_spread
 from support.polling import wait_until
 from support.repair import check_waits_for_repair, restart_and_repair
@@ -85,6 +85,7 @@ class UpgradedCluster:
             log_directory = get_log_directory(self.cluster, index)
             for path in log_directory.glob("*.log"):
                 path.unlink()
+            confirm_new_log(self.cluster, index)
             for path in directory.glob(f"node{index}-segment-*.bin"):
                 shutil.copy(path, log_directory / f"{path.stem.rpartition('-')[2]}.log")
 

@@ -26,7 +26,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests"))
 from support.cluster import Cluster
 from support.commands import BINARY_DIRECTORY, SOURCE_DIRECTORY
 from support.daemon import get_saved_file
-from support.persistence import SETTINGS, accept_loss, get_log_directory, wait_for_checkpoints
+from support.persistence import SETTINGS, accept_loss, confirm_new_log, get_log_directory, wait_for_checkpoints
 from support.polling import wait_until
 
 INDICES = range(3)
@@ -75,6 +75,7 @@ def time_writes_on_separate_disks(cluster: Cluster) -> None:
         cluster.terminate_nodes(*INDICES)
         for index in INDICES[1:]:
             shutil.rmtree(get_log_directory(cluster, index))
+            confirm_new_log(cluster, index)
             get_log_directory(cluster, index).symlink_to(tempfile.mkdtemp(dir=directory))
         cluster.restart_nodes(*INDICES)
         cluster.connect().put("first", b"", timeout=30)
