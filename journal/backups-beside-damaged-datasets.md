@@ -14,7 +14,7 @@
 
 - **An export beside a damaged dataset does not replace `FILE`.** That file can have the only whole copy. Failing without an output
   would stop the backups of all other blobs, so the new archive gets another name.
-- **Keys without a head give only a warning.** A deletion in progress looks the same, and must not fail an export.
+- **Values without a head count as damage**, [unless a deletion removes them](export-dropped-a-dataset-without-its-head.md).
 - **An import does not replace a damaged dataset.** Its readable entries can be newer than the archive.
 
 **Cost.** `import --if-absent` reads each value of a dataset that it keeps.

@@ -97,6 +97,32 @@ def test_export_continues_after_a_damaged_dataset_and_keeps_the_backup(
     assert client.list(prefix + "market") == []
 
 
+def test_export_beside_other_blobs_keeps_the_backup_of_a_dataset_without_its_head(run_cli, client, prefix, backup_path):
+    contents = backup_path.read_bytes()
+    client.put(prefix + "weights", b"0.5")
+    client.delete(prefix + "market/.dataset/head")
+    assert b"has values but no head" in run_cli("export", prefix, "-o", backup_path, exit_code=DATA_LOST)
+    assert backup_path.read_bytes() == contents
+
+    client.delete(prefix + "weights")
+    assert b"it had lost its head" in run_cli("import", f"{backup_path}.incomplete")
+    assert client.get(prefix + "weights") == b"0.5"
+    run_cli("import", backup_path)
+    assert read_entries(client, prefix + "market") == ENTRIES
+    run_cli("export", prefix, "-o", backup_path)
+
+
+def test_export_succeeds_once_a_deletion_has_removed_the_parts(shared_cluster, client, prefix, backup_path):
+    client.put(prefix + "weights", b"0.5")
+    client.delete(prefix + "market/.dataset/head")
+    command = [BINARY_DIRECTORY / "coblob", "export", "-q", prefix, "-o", backup_path]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, env=shared_cluster.make_environment(0)) as export:
+        assert b"no head" in export.stderr.readline()
+        client.delete_prefix(prefix + "market/.dataset/")
+        assert export.stderr.read() == b""
+    assert export.returncode == 0
+
+
 @pytest.mark.parametrize("options", [[], ["--if-absent"]])
 @pytest.mark.parametrize("part_index", [0, 7])
 def test_import_continues_after_a_damaged_dataset_and_names_it(

@@ -8,7 +8,9 @@
 
 #include <future>
 #include <random>
+#include <thread>
 
+#include "cli/listing.h"
 #include "dataset_format/keys.h"
 
 namespace coblob::cli {
@@ -17,6 +19,8 @@ namespace {
 constexpr std::chrono::seconds kExportPinTtl{60};
 constexpr uint64_t kMaxDatasetBatchSize = 32 << 20;  // A batch can exceed it by one value.
 constexpr std::string_view kWithdrawalField = "withdrawn\t";
+constexpr std::chrono::seconds kDeletionProgressTimeout{5};
+constexpr std::chrono::milliseconds kDeletionPollInterval{200};
 
 template <typename OutcomeType>
 OutcomeType check_dataset_outcome(OutcomeType outcome, const std::string& name) {
@@ -151,14 +155,49 @@ void warn_of_missing_dataset(const std::string& name, std::string_view reason, P
   progress.print_warning(fmt::format("the archive lacks dataset \"{}\": {}", absl::CHexEscape(name), reason));
 }
 
+// Returns 0 if the dataset has a head.
+uint64_t count_parts_without_head(const Client& client, const std::string& name) {
+  const dataset::DatasetKeys keys(name);
+  uint64_t part_count = 0;
+  visit_keys(client, keys.get_prefix(),
+             [&](const ListEntry& entry) { part_count += keys.parse_part_key(entry.key) ? 1 : 0; });
+  return part_count != 0 && read_dataset_head(client, name).get_status() == Status::kNotFound ? part_count : 0;
+}
+
 }  // namespace
+
+Outcome check_datasets_without_head(const Client& client, std::vector<std::string> names, ArchiveWriter& archive) {
+  uint64_t min_part_count = UINT64_MAX;
+  for (Time deadline;; std::this_thread::sleep_for(kDeletionPollInterval)) {
+    const Time start_time = read_clock();
+    uint64_t total_part_count = 0;
+    std::erase_if(names, [&](const std::string& name) {
+      const uint64_t part_count = count_parts_without_head(client, name);
+      total_part_count += part_count;
+      return part_count == 0;
+    });
+    if (names.empty()) return {};
+    if (total_part_count < min_part_count) {
+      min_part_count = total_part_count;
+      deadline = read_clock() + kDeletionProgressTimeout;
+    }
+    if (start_time >= deadline) break;
+  }
+  for (const std::string& name : names)
+    write_dataset_record(name, fmt::format("{}it had lost its head\n", kWithdrawalField), archive);
+  return {
+      Status::kDataLost,
+      fmt::format("dataset \"{}\" has values but no head; import it from a backup, or finish its deletion with "
+                  "`coblob delete --prefix {}`",
+                  absl::CHexEscape(names.front()), absl::CHexEscape(dataset::DatasetKeys(names.front()).get_prefix()))};
+}
 
 DatasetExport export_dataset(const Client& client, const std::string& name, ArchiveWriter& archive,
                              ProgressMeter& progress) {
   const Result<dataset::Head> head = read_dataset_head(client, name);
   if (head.get_status() == Status::kNotFound) {
     warn_of_missing_dataset(name, "it has keys but no head, so it was deleted or its head was lost", progress);
-    return {};
+    return {.lacks_head = true};
   }
   if (!head) {
     progress.print_warning(

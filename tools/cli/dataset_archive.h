@@ -10,12 +10,17 @@ namespace coblob::cli {
 
 struct DatasetExport {
   bool has_other_format = false;  // Nothing was written, and the keys of that name are to be exported as blobs.
+  bool lacks_head = false;        // See check_datasets_without_head.
   uint64_t entry_count = 0;
   Outcome failure;  // The dataset exists, but is damaged or has expired, so the archive lacks it.
 };
 
 DatasetExport export_dataset(const Client& client, const std::string& name, ArchiveWriter& archive,
                              ProgressMeter& progress);
+
+// A deletion removes the head before the parts, so this waits while parts of the datasets in names vanish. Returns
+// kDataLost if some remain without a head, and records those datasets as withdrawn.
+Outcome check_datasets_without_head(const Client& client, std::vector<std::string> names, ArchiveWriter& archive);
 
 // Commits each dataset of an archive as one generation, once its last record has arrived.
 class DatasetImporter {

@@ -160,6 +160,7 @@ void export_blobs(const Client& client, const ExportArguments& arguments) {
   DatasetExport last_dataset;
   uint64_t entry_count = 0;
   Outcome dataset_failure;
+  std::vector<std::string> names_without_head;
   const auto export_key = [&](ListEntry& entry) {
     const std::optional<std::string_view> name = dataset::find_dataset_name(entry.key);
     if (!name || !dataset::DatasetKeys(*name).contains_key(entry.key) ||
@@ -171,6 +172,7 @@ void export_blobs(const Client& client, const ExportArguments& arguments) {
       pipeline.write_all_batches();
       last_dataset = export_dataset(client, last_dataset_name, archive, progress);
       entry_count += last_dataset.entry_count;
+      if (last_dataset.lacks_head) names_without_head.push_back(last_dataset_name);
       if (dataset_failure.is_ok()) dataset_failure = last_dataset.failure;
     }
     if (last_dataset.has_other_format) pipeline.add_blob(entry);
@@ -184,6 +186,8 @@ void export_blobs(const Client& client, const ExportArguments& arguments) {
         fmt::format("no key starts with \"{}\" but those of empty or deleted datasets, so {} is not replaced",
                     absl::CHexEscape(arguments.prefix), arguments.output_path));
   }
+  if (dataset_failure.is_ok())
+    dataset_failure = check_datasets_without_head(client, std::move(names_without_head), archive);
   archive.finish_archive();
   // The last backup may have the only whole copy of a damaged dataset.
   if (!dataset_failure.is_ok()) output.append_to_name(".incomplete");
