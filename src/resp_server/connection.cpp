@@ -1,6 +1,8 @@
 #include "resp_server/connection.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
+#include <sys/epoll.h>
 
 #include "resp_server/errors.h"
 
@@ -11,6 +13,7 @@ namespace {
 constexpr size_t kMaxUnsentSize = 256 << 10;
 constexpr size_t kMaxRetainedInputCapacity = 4 << 20;
 constexpr int kMaxStepsPerTurn = 8;
+constexpr size_t kMaxReadAheadSizePerTurn = 4 << 20;
 constexpr size_t kMaxPrefetchCount = 128;
 constexpr std::chrono::seconds kLingerTimeout(2);
 
@@ -23,14 +26,18 @@ Connection::Connection(ServerState& server, FileDescriptor socket, std::string p
       peer_address_(std::move(peer_address)),
       stream_(std::move(socket), credentials->get_tls_context()),
       input_(server.request_memory),
+      backlog_(server.request_memory),
       session_(server, credentials, replies_) {
   if (is_refused) stop_serving(kRefusalError);
   ++connection_count_;
 }
 
 ConnectionState Connection::process_events(uint32_t events, bool may_block) {
+  std::unique_lock lock(mutex_, std::defer_lock);
+  if (may_block) lock.lock();
   stream_.record_events(events);
   try {
+    if (read_ahead_failure_) std::rethrow_exception(read_ahead_failure_);
     return phase_ == Phase::kServing ? serve_requests(may_block) : finish_connection();
   } catch (const ConnectionReset&) {
     return ConnectionState::kClosed;
@@ -38,6 +45,34 @@ ConnectionState Connection::process_events(uint32_t events, bool may_block) {
     log_closure(error.what());
     return ConnectionState::kClosed;
   }
+}
+
+void Connection::read_ahead() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || phase_ != Phase::kServing || read_ahead_failure_) return;
+  stream_.record_events(EPOLLIN);
+  try {
+    // The space that this frees in the socket causes another event.
+    for (size_t total_size = 0; total_size < kMaxReadAheadSizePerTurn;) {
+      const std::span<char> space = backlog_.prepare_space();
+      if (space.empty()) return;
+      const size_t size = stream_.receive_bytes(space);
+      backlog_.commit_bytes(size);
+      if (size == 0) return;
+      has_received_ = true;
+      total_size += size;
+    }
+  } catch (...) {
+    read_ahead_failure_ = std::current_exception();
+  }
+}
+
+template <typename Call>
+auto Connection::run_blocking_call(const Call& call) {
+  if (read_ahead_failure_) std::rethrow_exception(read_ahead_failure_);
+  mutex_.unlock();
+  const absl::Cleanup lock_again = [this] { mutex_.lock(); };
+  return call();
 }
 
 ConnectionState Connection::serve_requests(bool may_block) {
@@ -93,7 +128,9 @@ bool Connection::execute_request(bool may_block) {
   // The earlier replies do not wait for this command. A failure also shows that the client has given up, after which
   // the rest of its pipeline could overwrite what it writes on a new connection.
   send_replies();
-  return session_.execute_request(parser_.get_arguments(), std::exchange(request_deadline_, std::nullopt));
+  return run_blocking_call([this] {
+    return session_.execute_request(parser_.get_arguments(), std::exchange(request_deadline_, std::nullopt));
+  });
 }
 
 // Overlaps the round trips of consecutive GETs. Each still reads the cache in its turn, so their order holds.
@@ -108,14 +145,16 @@ void Connection::prefetch_pipelined_keys() {
     text.remove_prefix(result.consumed_size);
   }
   prefetched_request_count_ = keys.size() + 1;
-  if (!keys.empty()) std::ignore = server_.client.prefetch(keys);
+  if (!keys.empty()) run_blocking_call([&] { std::ignore = server_.client.prefetch(keys); });
 }
 
 // Returns whether execute_requests can have more to do.
 bool Connection::receive_input(bool is_request_incomplete) {
   const std::span<char> space = input_.prepare_space();
   if (!space.empty()) {
-    const size_t size = stream_.receive_bytes(space);
+    if (read_ahead_failure_) std::rethrow_exception(read_ahead_failure_);
+    size_t size = backlog_.take_bytes(space);
+    if (size == 0) size = stream_.receive_bytes(space);
     input_.commit_bytes(size);
     has_received_ = has_received_ || size > 0;
     return size > 0;
@@ -159,6 +198,7 @@ ConnectionState Connection::finish_connection() {
 
 void Connection::stop_serving(const std::string& error) {
   phase_ = Phase::kFlushing;
+  backlog_.discard_bytes();
   if (error.empty()) return;
   log_closure(error);
   replies_.add_error(error);

@@ -1,6 +1,9 @@
 // One client: moves bytes between its socket and its Session, and enforces the limits on a client that stalls.
 #pragma once
 
+#include <mutex>
+
+#include "resp_server/input_backlog.h"
 #include "resp_server/input_buffer.h"
 #include "resp_server/session.h"
 #include "resp_server/socket_stream.h"
@@ -14,7 +17,7 @@ enum class ConnectionState : uint8_t {
   kClosed,
 };
 
-// One thread at a time uses it, so the commands of a connection take effect in order.
+// One thread at a time uses it, except for read_ahead, so the commands of a connection take effect in order.
 class Connection {
  public:
   static constexpr const char* kRefusalError = "ERR max number of clients reached";  // Client libraries recognize it.
@@ -30,6 +33,9 @@ class Connection {
 
   // events are the epoll flags since the last call. With may_block, it never returns kBlocking.
   ConnectionState process_events(uint32_t events, bool may_block);
+  // May run beside a process_events that may block. It empties the socket while a command waits, because a client
+  // whose send times out repeats its whole pipeline. A call of process_events must follow.
+  void read_ahead();
   // To be called periodically. Returns kRunnable or kClosed after a timeout or a stop of the server, else kWaiting.
   ConnectionState check_timeouts(Clock::time_point now);
 
@@ -45,6 +51,9 @@ class Connection {
   Progress execute_requests(bool may_block);
   bool execute_request(bool may_block);
   void prefetch_pipelined_keys();
+  // Runs call without mutex_.
+  template <typename Call>
+  auto run_blocking_call(const Call& call);
   bool receive_input(bool is_request_incomplete);
   bool send_replies();
   ConnectionState finish_connection();
@@ -55,8 +64,11 @@ class Connection {
   ServerState& server_;
   std::atomic<size_t>& connection_count_;
   const std::string peer_address_;
+  std::mutex mutex_;  // A thread that may block holds it, except while it waits for the daemon.
   SocketStream stream_;
   InputBuffer input_;
+  InputBacklog backlog_;
+  std::exception_ptr read_ahead_failure_;
   RequestParser parser_;
   ReplyBuffer replies_;
   Session session_;

@@ -63,6 +63,7 @@ void EventLoop::wait_for_events() {
       continue;
     }
     entry->events |= event.events;
+    if (entry->reads_ahead) entry->connection->read_ahead();
     if (entry->state == ConnectionState::kWaiting) set_state(*entry, ConnectionState::kRunnable);
   }
 }
@@ -99,6 +100,11 @@ void EventLoop::check_timeouts() {
   if (now < next_check_time_) return;
   next_check_time_ = now + kTimeoutCheckInterval;
   for (auto& [connection, entry] : entries_) {
+    if (entry.state == ConnectionState::kBlocking) {
+      entry.reads_ahead = true;
+      entry.events |= EPOLLIN;
+      entry.connection->read_ahead();
+    }
     if (entry.state != ConnectionState::kWaiting && entry.state != ConnectionState::kRunnable) continue;
     const ConnectionState state = entry.connection->check_timeouts(now);
     if (state == ConnectionState::kWaiting || state == entry.state) continue;
@@ -109,6 +115,7 @@ void EventLoop::check_timeouts() {
 
 void EventLoop::set_state(Entry& entry, ConnectionState state) {
   entry.state = state;
+  entry.reads_ahead = false;
   if (state == ConnectionState::kRunnable) runnable_entries_.push_back(&entry);
   if (state == ConnectionState::kClosed) closed_connections_.push_back(entry.connection.get());
   if (state != ConnectionState::kBlocking) return;

@@ -23,6 +23,7 @@ class EventLoop {
     std::unique_ptr<Connection> connection;
     ConnectionState state = ConnectionState::kWaiting;  // With kBlocking, the pool has the connection.
     uint32_t events = 0;                                // Those that the connection has not been given yet.
+    bool reads_ahead = false;  // From a check of the timeouts until the pool returns the connection.
   };
   struct Inbox {
     std::vector<std::unique_ptr<Connection>> new_connections;

@@ -37,6 +37,10 @@ class RequestMemory {
 
   explicit RequestMemory(size_t max_size) : max_size_(max_size) {}
 
+  // Backlogs leave half of the memory to incomplete requests. Each stays below the free part of the other half, so that
+  // a long one leaves room for further ones.
+  bool permits_backlog(size_t backlog_size) const { return used_size_ + backlog_size <= max_size_ / 2; }
+
   std::string describe_exhaustion() const {
     return fmt::format("the buffered requests of all connections would exceed --max-request-memory ({} bytes)",
                        max_size_);

@@ -1,6 +1,7 @@
 """Commands that wait for a paused daemon, and clients that are slow to read."""
 
 import contextlib
+import os
 import signal
 import socket
 import threading
@@ -38,6 +39,37 @@ def test_default_redis_py_gets_an_answer_before_it_resends(cluster, start_gatewa
         with pytest.raises(redis.ResponseError, match="OUTCOME_UNKNOWN"):
             client.set("key", "value")
         assert client.client_id() == connection_id
+
+
+def test_gateway_receives_a_pipeline_while_its_commands_wait(cluster, start_gateway):
+    """redis-py sends the whole pipeline again if a send times out."""
+    gateway = start_gateway(cluster.get_socket(0), "--timeout=120s")
+    value = os.urandom(MEBIBYTE)
+    requests = [
+        request for index in range(48) for request in (["INCR", "count"], ["SET", "key", value + b"%d" % index])
+    ]
+    with gateway.connect() as connection:
+        cluster.pause_nodes(0)
+        connection.socket.sendall(b"".join(encode_request(*request) for request in [*requests, ["GET", "key"]]))
+        connection.socket.shutdown(socket.SHUT_WR)
+        cluster.resume_nodes(0)
+        assert [connection.read_reply() for _ in requests] == [
+            reply for count in range(1, 49) for reply in (count, "OK")
+        ]
+        assert connection.read_reply() == value + b"47"
+
+
+def test_waiting_pipelines_leave_request_memory_to_others(cluster, start_gateway):
+    gateway = start_gateway(cluster.get_socket(0), "--timeout=120s", "--max-request-memory=128MiB")
+    request = encode_request("SET", "key", bytes(1000))
+    with gateway.connect(timeout=2) as first, gateway.connect() as second, gateway.connect() as third:
+        cluster.pause_nodes(0)
+        with pytest.raises(TimeoutError):
+            first.socket.sendall(request * 200_000)
+        second.socket.sendall(request * 15_000)
+        value = bytes(40 * MEBIBYTE)
+        assert third.run_request("ECHO", value) == value
+        cluster.resume_nodes(0)
 
 
 def test_time_to_live_does_not_end_within_a_transaction(cluster, start_gateway):
