@@ -12,9 +12,13 @@ An [earlier prototype](repeated-failure-hid-a-new-one.md#failed-attempt-for-the-
 `wait_for(client.flush())`, whose task is new. The first fix here recorded the calling task when `flush` was looked up. A tester broke that with a helper coroutine
 and with `to_thread`. Now each existing task also gets a mark in its context, which whatever it starts inherits, and the first `flush` with that mark raises too.
 
-**What remains.** If only a blocking client is used and the first `flush` runs outside the event loop, as in `to_thread`, no public call finds that loop's tasks.
+A `flush` of a blocking client outside the event loop, as in `to_thread`, at first found none of that loop's tasks. The first write of each task now records its loop.
+A task that runs during that `flush` gets its mark at its next suspension, because an entered context cannot be changed from outside.
+
+**What remains.** A loop is still unknown if it has no asyncio client and all its writes start in other threads (`test_flush_outside_the_event_loop.py`). No public call lists the loops.
+asyncio's registry of tasks is private and differs between 3.11, 3.12 and 3.14, and a search of the heap would hold the GIL in each failing `flush`. Neither was built.
 
 **Cost.** With 100 handlers that write in child tasks, one failed write makes all 100 flushes raise. That was the reason to drop the prototype,
 but a needless error can be retried, and a false success loses a write. A handler that calls `put_async` itself and flushes first is not affected.
 
-**Tests.** `test_no_flush_hides_the_failure_of_a_child_task_from_its_creator` and `test_no_flush_hides_the_failure_of_a_child_thread_from_its_creator`.
+**Tests.** `test_no_flush_hides_the_failure_of_a_child_task_from_its_creator`, `test_flush_of_a_blocking_client_in_another_thread_hides_no_failure_from_a_task` and `test_no_flush_hides_the_failure_of_a_child_thread_from_its_creator`.

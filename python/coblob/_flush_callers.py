@@ -15,6 +15,7 @@ from typing import Any, TypeVar, cast
 _Method = TypeVar("_Method")
 
 _ids: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
+_writer_loops: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 _next_ids = itertools.count(2, 2)
 # One more than the ID of a task. The tasks and threads that it starts inherit that, and together flush once for it.
 _helper_id = contextvars.ContextVar("coblob_flush_helper", default=0)
@@ -45,18 +46,33 @@ def get_caller_ids(is_flush_task: bool) -> tuple[int, int]:
     return _get_id(task or threading.current_thread()), _helper_id.get()
 
 
+def record_writer_loop() -> None:
+    """Let a flush in any thread find the tasks of this event loop, because one of them starts to write."""
+    if loop := _get_running_loop():
+        _writer_loops[id(loop)] = loop
+
+
 def list_caller_ids() -> list[int]:
-    """Return the IDs of the other threads, and of the tasks of this event loop and of those with an asyncio client."""
+    """Return the IDs of the other threads, and of the tasks of each loop that runs here, writes or has a client."""
     ids = [_get_id(thread) for thread in threading.enumerate() if thread is not threading.current_thread()]
     client_module = sys.modules.get("coblob.asyncio")
-    for loop in {_get_running_loop(), *(client_module._list_loops() if client_module else [])} - {None}:
+    # Unlike an iteration, valuerefs is atomic.
+    writer_loops = [reference() for reference in _writer_loops.valuerefs()]
+    for loop in {_get_running_loop(), *writer_loops, *(client_module._list_loops() if client_module else [])} - {None}:
         for task in sys.modules["asyncio"].all_tasks(loop):
             ids += [_get_id(task), _get_id(task) + 1]
-            # Task.get_context needs Python 3.12. Any further contexts are those of its callbacks.
-            contexts = [value for value in gc.get_referents(task) if isinstance(value, contextvars.Context)]
-            with contextlib.suppress(IndexError, RuntimeError):  # The task has another class, or is running.
-                contexts[0].run(_helper_id.set, _get_id(task) + 1)
+            _mark_context(task)
     return ids
+
+
+def _mark_context(task: Any) -> None:
+    # Task.get_context needs Python 3.12. Any further contexts are those of its callbacks.
+    contexts = [value for value in gc.get_referents(task) if isinstance(value, contextvars.Context)]
+    with contextlib.suppress(IndexError, RuntimeError):  # The task has another class, or its loop is closed.
+        try:
+            contexts[0].run(_helper_id.set, _get_id(task) + 1)
+        except RuntimeError:  # The task is running.
+            task.get_loop().call_soon_threadsafe(_helper_id.set, _get_id(task) + 1, context=contexts[0])
 
 
 def _get_running_loop() -> Any:

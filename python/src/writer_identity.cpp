@@ -16,6 +16,7 @@ struct WriterState {
 
 // Its value is a capsule of a WriterState.
 PyObject* writer_variable = nullptr;
+nb::handle record_writer_loop;
 
 WriterState get_writer_state() {
   PyObject* value = nullptr;
@@ -30,6 +31,7 @@ bool is_inherited(const WriterState& state) { return state.address && *state.add
 
 void initialize_writer_identity() {
   writer_variable = steal_or_throw(PyContextVar_New("coblob_writer", nullptr)).release().ptr();
+  record_writer_loop = nb::getattr(nb::module_::import_("coblob._flush_callers"), "record_writer_loop").release();
 }
 
 Caller get_caller() {
@@ -39,7 +41,10 @@ Caller get_caller() {
 
 Caller register_writer() {
   WriterState state = get_writer_state();
-  if (!state.address || is_inherited(state)) state = {.address = std::make_shared<const PyObject*>()};
+  if (!state.address || is_inherited(state)) {
+    state = {.address = std::make_shared<const PyObject*>()};
+    record_writer_loop();
+  }
   ++state.write_count;
   const nb::capsule capsule(new WriterState(state),
                             [](void* data) noexcept { delete static_cast<WriterState*>(data); });

@@ -102,6 +102,22 @@ def test_no_flush_hides_the_failure_of_a_child_task_from_its_creator(async_clien
     asyncio.run(run_handlers())
 
 
+@pytest.mark.parametrize("flushes_in_thread", [False, True])
+def test_flush_of_a_blocking_client_in_another_thread_hides_no_failure_from_a_task(client, flushes_in_thread):
+    async def start_write():
+        client.put_async("key", OVERSIZED_VALUE)
+
+    async def run_handler():
+        await asyncio.gather(start_write())
+        with ThreadPoolExecutor(1) as other_handler, raises_for_key("key"):
+            other_handler.submit(client.flush).result()
+        await asyncio.sleep(0)
+        with raises_for_key("key"):
+            await asyncio.to_thread(client.flush) if flushes_in_thread else client.flush()
+
+    asyncio.run(run_handler())
+
+
 def test_no_flush_hides_the_failure_of_a_child_thread_from_its_creator(client):
     with ThreadPoolExecutor(1) as writer, ThreadPoolExecutor(1) as other_handler:
         writer.submit(client.put_async, "key", OVERSIZED_VALUE).result()
