@@ -163,6 +163,19 @@ def test_synced_writes_survive_the_loss_of_two_disks_and_of_etcd(start_cluster):
     check_values(client, blobs)
 
 
+def test_time_to_live_of_99_years_survives_a_restart_and_a_power_loss(start_cluster):
+    cluster = start_cluster(node_count=len(INDICES), settings=SETTINGS)
+    client = cluster.connect(timeout=60)
+    ttl = 99 * 365 * 86_400
+    client.put("key", b"value", ttl=ttl, durable=True)
+    assert ttl - 600 < client.stat("key").ttl <= ttl
+    kill_and_recover(cluster)
+    assert ttl - 600 < client.stat("key").ttl <= ttl + 1
+    cluster.terminate_nodes(*INDICES)
+    cluster.restart_nodes(*INDICES)
+    assert ttl - 600 < client.stat("key").ttl <= ttl + 2
+
+
 def test_overwrites_do_not_grow_the_log_and_a_drain_deletes_it(start_cluster):
     cluster = start_cluster(node_count=4, settings=SETTINGS)
     client = cluster.connect()

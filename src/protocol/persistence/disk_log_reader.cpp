@@ -15,8 +15,8 @@ namespace coblob::protocol {
 namespace {
 
 // Input must leave room for sums and differences of times.
-Duration clamp_stored_time(int64_t time) {
-  return std::clamp(Duration(time), Duration::min() / 8, Duration::max() / 4);
+Duration clamp_stored_time(int64_t time, Duration max_time = Duration::max() / 4) {
+  return std::clamp(Duration(time), Duration::min() / 8, max_time);
 }
 
 // The latest known readings of one incarnation's clocks.
@@ -55,9 +55,11 @@ struct ReplayedReplica {
   }
 
   LoggedBlob make_blob_step(StoredBlob stored, Value value, bool keeps_value = false) const {
-    const Duration time_to_live = stored.expiry_time
-                                      ? std::max(clamp_stored_time(*stored.expiry_time) - start_time, Duration(1))
-                                      : Duration::zero();
+    const Duration time_to_live =
+        stored.expiry_time
+            ? std::max(clamp_stored_time(*stored.expiry_time, kDistantFuture.time_since_epoch()) - start_time,
+                       Duration(1))
+            : Duration::zero();
     const ValueId value_id = value ? ValueId{stored.value_origin, stored.value_sequence} : ValueId();
     return {replica_id,
             checkpoint.shard,
