@@ -28,6 +28,7 @@ coblob_add_test(scenario_test SHARD_COUNT 12
   known_outage_issues_test.cpp
   known_stall_issues_test.cpp
   large_value_scenario_test.cpp
+  large_write_queue_scenario_test.cpp
   late_expiry_scenario_test.cpp
   latency_scenario_test.cpp
   lease_scenario_test.cpp

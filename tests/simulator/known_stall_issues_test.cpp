@@ -30,36 +30,6 @@ class KnownStallIssue : public LossScenario {
   }
 };
 
-// WriteAdmission::has_stage_room counts the stages of all shards of an owner against one limit.
-TEST_F(KnownStallIssue, SlowBackupBlocksLargeWritesToOtherShards) {
-  constexpr uint32_t kValueSize = 256 << 10;
-  constexpr ShardId kHealthyShard{1};
-  config_.node.cluster.shard_count = 2;
-  config_.node.rebalance_delay = 1h;
-  add_numbered_keys(300);
-  start_cluster();
-  const auto change_healthy_members = [&](const std::vector<NodeId>& members) {
-    cluster_->store_record(kHealthyShard,
-                           cluster_->get_assignment(kHealthyShard).update.record.make_successor(members));
-    run_for(2s);
-  };
-  const std::vector<NodeId> old_members = cluster_->get_assignment(kHealthyShard).update.record.get_nodes();
-  ASSERT_EQ(std::ranges::count(old_members, second_backup_), 0);
-  change_healthy_members({old_members[0], old_members[1], owner_});
-  change_healthy_members({owner_, old_members[0], old_members[1]});
-  const ClientWrite healthy_put{.key = cluster_->context.get_shard_keys(kHealthyShard).at(0), .value_size = kValueSize};
-  ASSERT_LT(measure_write_milliseconds(writer_, healthy_put), 100);
-
-  get_daemon(second_backup_).transfers.bytes_per_second = 5'000'000;
-  for (size_t index = 0; index < 120; ++index) {
-    start_write(spares_[index % spares_.size()],
-                {.key = cluster_->context.get_shard_keys(kShard).at(index), .value_size = kValueSize});
-  }
-  const int64_t write_ms = measure_write_milliseconds(writer_, healthy_put);
-  ASSERT_EQ(cluster_->get_assignment(kHealthyShard).update.record.get_owner(), owner_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(write_ms, 250), "write_ms");
-}
-
 // The term barrier awaits the crashed node's quorum lease from the restart on, however old its expulsion is.
 TEST_F(KnownStallIssue, EarlierCrashStallsWritesAfterAClusterRestart) {
   config_.initial_host_count = config_.max_host_count = config_.node.expected_node_count = 5;

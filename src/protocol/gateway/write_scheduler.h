@@ -11,10 +11,9 @@
 
 namespace coblob::protocol {
 
-// Decides when each write of this node may be sent. A small write needs room in the window of its shard and in that of
-// the node, and the consent of the congestion controller; large writes have a window of their own. Writes that wait are
-// served by size class, each class with an equal share of the bytes, so that small writes pass big ones of any shard
-// and none starves.
+// Decides when each small write of this node may be sent. It needs room in the window of its shard and in that of the
+// node, and the consent of the congestion controller. Writes that wait are served by size class, each class with an
+// equal share of the bytes, so that small writes pass big ones of any shard and none starves.
 class WriteScheduler {
  public:
   // The parts of the windows that one write holds. The ranges are empty until it is admitted.
@@ -30,7 +29,7 @@ class WriteScheduler {
 
   WriteScheduler(Context& context, TicketFinder find_ticket, Sender send_write);
 
-  Ticket make_ticket(ShardId shard, const std::string& key, const Payload& payload) const;
+  static Ticket make_ticket(ShardId shard, const std::string& key, const Payload& payload);
   // Returns true if the write may be sent now. Otherwise send_queued_writes passes it to the Sender later.
   bool admit_write(uint64_t sequence, Ticket& ticket);
   void send_queued_writes();
@@ -54,7 +53,6 @@ class WriteScheduler {
   };
 
   static size_t get_size_class(uint32_t cost);
-  bool is_large_lane(uint32_t lane) const { return lane + 1 == lanes_.size(); }
   bool may_send_small_write();
   void take_windows(Ticket& ticket);
   void mark_ready(uint32_t lane);
@@ -66,7 +64,7 @@ class WriteScheduler {
   Context& context_;
   TicketFinder find_ticket_;
   Sender send_write_;
-  std::vector<Lane> lanes_;  // One per shard, and then that of the large writes.
+  std::vector<Lane> lanes_;  // One per shard.
   congestion::SendWindow node_window_;
   std::array<SizeClass, kSizeClassCount> size_classes_;
 };

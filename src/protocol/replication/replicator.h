@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/common/write_wait.h"
 #include "protocol/messaging/router.h"
 #include "protocol/replication/replica.h"
 
@@ -18,6 +19,8 @@ class Replicator {
   void start_epoch();
   // True if the windows of all backups have room, and the congestion controller allows another entry.
   bool has_window() const;
+  // Returns the backups whose windows have no room.
+  NodeSet find_full_backups() const;
   // Charges the replica's last entry to both.
   void record_new_entry();
   // Reports that a write has waited this long for them.
@@ -26,6 +29,7 @@ class Replicator {
   void handle_reply(NodeId sender, const AppendReply& reply);
   void handle_refusal(NodeId sender);
   void run_timers();
+  void visit_oldest_waits(WriteWaitVisitor visit) const;
 
   // Returns the highest index that all members hold and that three nodes have held.
   uint64_t get_committable_index() const;
@@ -97,6 +101,7 @@ class Replicator {
   // No later epoch before this term has a commit. kNoEpoch after a recovery or pin_inherited_entries.
   Epoch inherited_epoch_;
   std::vector<Backup> backups_;
+  Time epoch_start_time_;
   uint64_t announced_index_ = 0;
   std::optional<Time> first_proposal_time_;  // In this epoch.
 };

@@ -114,6 +114,7 @@ void ShardSubsystem::run_timers() {
   backup_reader.run_timers();
   staged_values.run_timers();
   admission.run_timers();
+  write_wait_log.run_timers();
   recovery.run_timers();
   spare_memory.run_timers();
   backfill.run_timers();

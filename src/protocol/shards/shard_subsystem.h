@@ -7,7 +7,7 @@
 #include "protocol/shards/heartbeats.h"
 #include "protocol/shards/log_recovery.h"
 #include "protocol/shards/replica_loader.h"
-#include "protocol/shards/write_admission.h"
+#include "protocol/shards/write_wait_log.h"
 
 namespace coblob::protocol {
 
@@ -57,6 +57,7 @@ struct ShardSubsystem {
   SpareMemory spare_memory{context, router, table};
   StagedValues staged_values{context, router, resolver, table, spare_memory};
   WriteAdmission admission{context, router, table, staged_values, grantor};
+  WriteWaitLog write_wait_log{context, table, admission};
   BackupReader backup_reader{context, router, table};
   Backfill backfill{context, router, table, resolver, spare_memory};
   LogRecovery recovery{context, router, table, backfill};

@@ -26,6 +26,8 @@ class StagedValues {
   // The size of payload does not matter, or smaller values would starve it. So the last one can exceed staging_bytes.
   // One writer gets half of that limit, because it may be slow.
   bool has_room(const Payload& payload) const;
+  // True if no writer has room for a further value.
+  bool is_full() const;
   // A request that fits only after evictions waits for them, and later evictable ones wait behind it.
   void handle_request(NodeId sender, StageRequest request);
   void serve_waiting_requests();

@@ -7,15 +7,17 @@
 #include <unordered_map>
 
 #include "protocol/common/node_times.h"
+#include "protocol/common/write_wait.h"
 #include "protocol/shards/quota_accounts.h"
 #include "protocol/shards/shard_table.h"
+#include "protocol/shards/stage_windows.h"
 #include "protocol/shards/staged_values.h"
 
 namespace coblob::protocol {
 
 // Decides each write attempt that reaches this node: refuses it, or passes it to the shard's owner, and never both.
 // A write waits here for the append windows of its backups, and for credit in its quota. A large value is first copied
-// to the replicas and the sharers, so that its transfer does not block the log.
+// to the replicas and the sharers, so that its transfer does not block the log, and waits for the StageWindows instead.
 class WriteAdmission {
  public:
   WriteAdmission(Context& context, Router& router, ShardTable& table, StagedValues& staged_values,
@@ -34,6 +36,7 @@ class WriteAdmission {
   QuotaAccounts& get_quotas() { return quotas_; }
   // Calls visit with the key and the growth of each write that is admitted but not in a log yet.
   void visit_staged_writes(absl::FunctionRef<void(const std::string&, uint64_t)> visit) const;
+  void visit_oldest_waits(WriteWaitVisitor visit) const;
 
  private:
   struct ReceivedAttempt {
@@ -49,6 +52,16 @@ class WriteAdmission {
     }
   };
 
+  // The large writes of one shard that wait for room to copy their values.
+  struct StageQueue {
+    std::multimap<Time, ReceivedAttempt> attempts;  // The oldest write is first. See queue_large_attempt.
+    NodeId full_member = kNoNode;                   // In each tick since full_time.
+    Time full_time;
+    Duration stage_duration{};  // Of the shard's last stage.
+
+    NodeId get_limiting_node(NodeId owner) const { return full_member != kNoNode ? full_member : owner; }
+  };
+
   struct TreeEdge {
     NodeId sharer;
     NodeId parent;
@@ -57,7 +70,10 @@ class WriteAdmission {
   // Reserves memory at the members. For a large value it also copies the bytes.
   struct Stage {
     ReceivedAttempt attempt;
-    std::vector<NodeId> members;
+    std::vector<NodeId> members;  // In the order of the record.
+    std::vector<NodeId> chain;    // In the order in which they pull the value.
+    Time start_time;
+    Time lag_time = kDistantFuture;  // From then on, the blocking member is slow compared to those before it.
     uint64_t reserved_bytes = 0;
     uint32_t blob_size = 0;  // Of the value that the write stores, which an incomplete member may lack.
     bool is_blob_evictable = false;
@@ -72,6 +88,9 @@ class WriteAdmission {
     uint32_t send_count = 0;
     Time resend_time;
     Time sharer_deadline = kDistantFuture;  // Set once the members and nearly all sharers have the value.
+
+    // Returns the first member of the chain that lacks the large value, or kNoNode.
+    NodeId find_blocking_member() const;
   };
 
   // Returns the owner that can order request. Otherwise answers the request and returns an empty handle.
@@ -92,7 +111,13 @@ class WriteAdmission {
   bool decide_first_attempt(std::deque<ReceivedAttempt>& queue);
   void decide_attempt(ReceivedAttempt attempt);
   void refuse_late_attempts(std::deque<ReceivedAttempt>& queue);
-  bool has_stage_room(const Payload& payload) const;
+  void queue_large_attempt(ReceivedAttempt attempt);
+  StageWindows make_stage_windows() const;
+  // Starts the stage of the oldest large write that has room.
+  void start_next_stage();
+  // Refuses the writes of queue that its shard cannot take, or not in time.
+  void refuse_large_attempts(ShardId shard, StageQueue& queue);
+  void record_stage_waits();
   void shorten_sharer_waits();
   void order_or_stage(ShardOwner& owner, ReceivedAttempt attempt);
   void start_stage(ShardOwner& owner, ReceivedAttempt attempt);
@@ -121,6 +146,7 @@ class WriteAdmission {
   std::map<ValueId, Stage> stages_;
   std::map<ShardId, std::deque<ReceivedAttempt>> queues_;
   std::deque<ShardId> queued_shards_;  // In the order of their turns.
+  std::map<ShardId, StageQueue> stage_queues_;
   QuotaAccounts quotas_{context_};
   std::deque<ReceivedAttempt> quota_waits_;
   bool has_staged_quota_waits_ = false;

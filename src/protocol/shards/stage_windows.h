@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "protocol/common/node_set.h"
+#include "protocol/format/records.h"
+
+namespace coblob::protocol {
+
+// Limits the large values that an owner copies at once. The members pull a value in a chain, so its stage is *blocked*
+// by the first of them that lacks it. A stage that a backup blocks counts only against the shards of that backup.
+class StageWindows {
+ public:
+  StageWindows(NodeId owner, uint64_t staging_bytes) : owner_(owner), staging_bytes_(staging_bytes) {}
+
+  // chain starts with the owner.
+  void add_stage(const std::vector<NodeId>& chain, NodeId blocking_member, uint64_t value_size);
+  // Returns a member of record that has no room for another stage, or kNoNode.
+  NodeId find_full_member(const ShardRecord& record) const;
+
+ private:
+  struct Window {
+    NodeId backup = kNoNode;
+    uint64_t blocked_cost = 0;  // Of the stages that the backup blocks.
+    uint64_t total_cost = 0;    // Also of those that the owner blocks, which will reach the backup next.
+    uint64_t total_bytes = 0;
+  };
+
+  NodeId owner_;
+  uint64_t staging_bytes_;
+  size_t owner_stage_count_ = 0;
+  absl::InlinedVector<Window, 16> windows_;
+};
+
+}  // namespace coblob::protocol
