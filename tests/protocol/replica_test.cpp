@@ -152,6 +152,73 @@ TEST(ReplicaTest, BackfillDoesNotUndoNewerEntries) {
   }
 }
 
+// The tests of keys that are created and deleted after the base of a joiner.
+class ShortLivedKeyTest : public testing::Test {
+ protected:
+  static Version get_version(uint64_t index) { return make_version(get_next_epoch(kFirstEpoch), index); }
+  static LogPosition get_position(uint64_t index) { return {index, index == 0 ? 0 : get_version(index)}; }
+
+  // Returns a replica that has the entries above base_index, up to commit_index.
+  std::unique_ptr<Replica> create_replica(uint64_t base_index, uint64_t commit_index) {
+    auto replica = std::make_unique<Replica>(node_.context, get_position(base_index));
+    append_entries(*replica, {entries_.begin() + static_cast<ptrdiff_t>(base_index), entries_.end()}, commit_index);
+    return replica;
+  }
+  static void merge_blobs(Replica& replica, const Replica& source) {
+    replica.merge_page(source.read_page({.max_bytes = 1 << 20}), nullptr, 0);
+  }
+  static void copy_replica(Replica& replica, const Replica& source) {
+    merge_blobs(replica, source);
+    replica.set_base(source.get_base());
+  }
+  void add_put(const char* key, bool is_creation = true) {
+    entries_.push_back(make_put(key, get_version(entries_.size() + 1)));
+    entries_.back().is_creation.value = is_creation;
+  }
+  void add_delete(const char* key) { entries_.push_back(make_delete(key, get_version(entries_.size() + 1))); }
+
+  TestNode node_{4};
+  std::vector<LogEntry> entries_;
+};
+
+TEST_F(ShortLivedKeyTest, NoReaderOfTheJoinerRevivesTheKey) {
+  add_put("lasting");
+  add_put("short");
+  add_put("short", /*is_creation=*/false);
+  add_delete("short");
+  const auto joiner = create_replica(1, 4);
+  EXPECT_EQ(joiner->get_tombstone_bytes(), 0);
+  const auto later_joiner = create_replica(4, 4);
+  copy_replica(*later_joiner, *joiner);
+  for (Replica* replica : {later_joiner.get(), joiner.get()}) {
+    copy_replica(*replica, *create_replica(0, 3));
+    EXPECT_EQ(list_blobs(*replica), (Blobs{{"lasting", get_version(1)}}));
+  }
+}
+
+TEST_F(ShortLivedKeyTest, KeyThatExistedAtTheBaseKeepsItsTombstone) {
+  add_put("key");
+  add_delete("key");
+  add_put("key");
+  add_delete("key");
+  const auto joiner = create_replica(1, 4);
+  copy_replica(*joiner, *create_replica(0, 1));
+  EXPECT_EQ(list_blobs(*joiner), Blobs());
+}
+
+TEST_F(ShortLivedKeyTest, KeyThatExistedAtALoweredBaseKeepsItsTombstone) {
+  add_put("key");
+  add_delete("key");
+  add_put("key");
+  add_delete("key");
+  const auto joiner = create_replica(2, 3);
+  merge_blobs(*joiner, *create_replica(1, 2));
+  joiner->commit_through(4);
+  joiner->set_base(get_position(1));
+  copy_replica(*joiner, *create_replica(0, 1));
+  EXPECT_EQ(list_blobs(*joiner), Blobs());
+}
+
 // A saved file of an earlier release can have such an entry.
 TEST(ReplicaTest, AbsentBlobHasNoExpiry) {
   TestNode node(1);
