@@ -314,7 +314,7 @@ class RefusedPutScenario : public LossScenario {
     change_members(new_members);
     set_quota(1024);
     retries.stop_holding();
-    ASSERT_EQ(put.wait_for_outcome().status, Status::kQuotaExceeded);
+    ASSERT_EQ(put.wait_for_outcome().status, Status::kOutcomeUnknown);
     for (MessageHold* hold : holds) hold->stop_holding();
     cluster_->checker.allow_loss(0);
   }
@@ -328,14 +328,15 @@ TEST_F(RefusedPutScenario, SalvageOmitsARefusedPutOfAFormerOwner) {
   expect_salvaged_write(version_);
 }
 
-// A known issue: the log of that backup is the same after an acknowledged put, which the salvage must keep.
-TEST_F(RefusedPutScenario, SalvagePublishesARefusedPutOfAFormerBackup) {
+// The log of that backup is the same after an acknowledged put, which the salvage must keep.
+TEST_F(RefusedPutScenario, RefusedPutThatAFormerBackupHasEndsWithAnUnknownOutcome) {
   refuse_put({second_backup_, spares_[0], spares_[1]});
   std::vector<NodeId> lost_nodes = get_record().get_nodes();
   lost_nodes.push_back(owner_);
   lose_nodes_and_salvage(lost_nodes);
-  expected_violation_kind_ = "failed_write_applied";
-  std::ignore = read_status();
+  const ReadOutcome outcome = start_read(reader_).wait_for_outcome();
+  ASSERT_NE(outcome.value, nullptr);
+  EXPECT_EQ(outcome.value->size(), 1500);
 }
 
 // A spare consents to replace the first backup and crashes, while the shard counts as fully replicated. The other two
