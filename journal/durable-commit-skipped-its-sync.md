@@ -7,6 +7,6 @@ One owner without persistence ends the sync of all shards with that status.
 
 **Fix.** A durable commit fails with it, as in 0.5.0.
 
-**Open.** Compactions and collections must work without persistence, so they still continue in such a mixed cluster.
+Compactions and collections must work without persistence, so they needed [another fix](dataset-maintenance-with-mixed-persistence.md).
 
 **Test.** `test_durable_commit_fails_if_its_uploaded_values_cannot_be_synced`.

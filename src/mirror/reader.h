@@ -55,6 +55,7 @@ class MirrorReader : public MirrorLookup {
   std::optional<uint32_t> reserve_pin() noexcept;
   PinnedValue get_pinned_value(uint32_t pin_index) noexcept;
   bool has_pins() const noexcept;
+  uint32_t get_shard_count() const noexcept { return shard_count_; }
   // Returns MirrorHeader::cluster_id, also after release_mirror. The caller serializes it with that method.
   uint64_t get_cluster_id() const noexcept {
     return (suspension_flags_ & kReleased) != 0 ? released_cluster_id_ : header_->cluster_id.load();

@@ -1,8 +1,10 @@
 #include <future>
 #include <random>
 
+#include "base/key_hash.h"
+#include "client/connection.h"
 #include "dataset_fixture.h"
-#include "dataset_format/format.h"
+#include "dataset_format/keys.h"
 
 namespace coblob::test {
 namespace {
@@ -250,6 +252,22 @@ TEST_F(DatasetTest, CommitCompactsAFullHead) {
   ASSERT_OK(writer_client_.put(name_ + "/.dataset/head", dataset::encode_stored_object(head)));
   EXPECT_EQ(commit_values(writer_, {{std::string(1000, 'm'), "1"}}), head.log.commits.size() + 1);
   EXPECT_LT(require_value(reader_client_.stat(name_ + "/.dataset/head")).size, 2000);
+}
+
+// A power loss would take a manifest in a shard without a disk, and leave its head.
+TEST_F(DatasetTest, ManifestIsInTheShardOfItsHead) {
+  const dataset::DatasetKeys keys(name_);
+  const uint32_t shard_count = client::ClientAccess::get_connection(reader_client_).get_reader().get_shard_count();
+  ASSERT_GT(shard_count, 1);
+  for (int index = 0; index < 200; ++index) {
+    commit_values(writer_, {});
+    const View view = require_value(writer_client_.get(keys.get_head_key()));
+    const auto manifest = dataset::decode_stored_object<dataset::Head>(view.get_bytes())->log.manifest;
+    ASSERT_TRUE(manifest || index < 199);
+    if (!manifest) continue;
+    ASSERT_EQ(get_shard_of_hash(hash_key(keys.get_part_key({*manifest})), shard_count),
+              get_shard_of_hash(hash_key(keys.get_head_key()), shard_count));
+  }
 }
 
 TEST_F(DatasetTest, ManifestsAndPinsCanBeLarge) {

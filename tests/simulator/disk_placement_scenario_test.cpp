@@ -179,6 +179,28 @@ TEST_F(DiskPlacementScenario, OwnerWithoutPersistenceAwaitsTheCheckpointsOfTheJo
   EXPECT_EQ(get_daemon(spares_[0]).get_status().persistence.unlogged_replica_count, 0U);
 }
 
+// The maintenance of a dataset continues after invalid_argument.
+TEST_F(DiskPlacementScenario, SyncBesideANodeWithoutPersistenceAwaitsTheOtherDisks) {
+  start_filled_cluster();
+  const NodeId node = restart_with_persistence(owner_, false);
+  wait_until([&] { return get_record().is_fully_replicated() && get_record().has_member(node); });
+  std::vector<NodeId> members = get_record().get_nodes();
+  std::erase(members, node);
+  for (const bool is_owner : {true, false}) {
+    change_members(is_owner ? std::vector{node, members[0], members[1]} : std::vector{members[0], members[1], node});
+    run_for(3s);
+    for (const NodeId member : members) slow_down_disk(get_daemon(member));
+    write_key(writer_);
+    ASSERT_EQ(get_record().get_owner() == node, is_owner);
+    const TrueTime start_time = get_time();
+    const Future<ListOutcome> sync(cluster_->context);
+    get_daemon(is_owner ? members[0] : node)
+        .submit_list({.limit = 1, .timeout = 10s, .is_sync = {true}}, sync.get_callback());
+    EXPECT_EQ(sync.wait_for_outcome().status, Status::kInvalidArgument);
+    EXPECT_GT(get_time() - start_time, 900ms) << "is_owner " << is_owner;
+  }
+}
+
 TEST_F(DiskPlacementScenario, StopIsUnsafeWithTheLastWorkingDisk) {
   start_filled_cluster();
   EXPECT_TRUE(get_daemon(second_backup_).get_status().is_safe_to_stop);

@@ -1,5 +1,7 @@
 #include "client/datasets/maintenance.h"
 
+#include "base/key_hash.h"
+#include "client/connection.h"
 #include "client/datasets/generations.h"
 #include "client/datasets/pins.h"
 
@@ -153,8 +155,8 @@ Task<Result<uint64_t>> run_collection(TaskContext& context, DatasetState& state,
   Result<std::vector<std::string>> keys = co_await find_garbage(context, state);
   if (!keys) co_return keys.get_outcome();
   if (keys->empty()) co_return uint64_t{0};
-  // A power loss must not return to a head or a pin that has these parts. One owner without persistence ends the sync
-  // of all shards, so the head has its own.
+  // A power loss must not return to a head or a pin that has these parts. In release 0.5.0, one owner without
+  // persistence ends the sync of all shards, so the head has its own.
   outcome = co_await sync_blob(context, state.keys.get_head_key(), *history_id);
   if (outcome) outcome = co_await sync_blob(context, "", *history_id);
   if (!outcome) co_return outcome;
@@ -170,6 +172,17 @@ Task<Outcome> run_maintenance(TaskContext& context, DatasetPointer state, Mainte
   co_return count.get_outcome();
 }
 
+// The manifest gets the shard of the head, because another one may have no member with persistence.
+dataset::AttemptId make_manifest_attempt(const DatasetState& state, uint32_t shard_count) {
+  const auto get_shard = [shard_count](const std::string& key) {
+    return get_shard_of_hash(hash_key(key), shard_count);
+  };
+  const ShardId head_shard = get_shard(state.keys.get_head_key());
+  dataset::AttemptId attempt{state.last_head->head.epoch, generate_random_id()};
+  while (get_shard(state.keys.get_part_key({attempt})) != head_shard) ++attempt.random_id;
+  return attempt;
+}
+
 }  // namespace
 
 Task<Outcome> compact_log(TaskContext& context, DatasetState& state, bool frees_memory) {
@@ -181,7 +194,8 @@ Task<Outcome> compact_log(TaskContext& context, DatasetState& state, bool frees_
   const HeadPointer head = state.last_generation_head;
   if (head->head.log.commits.empty()) co_return Outcome();
 
-  const dataset::AttemptId attempt{state.last_head->head.epoch, generate_random_id()};
+  const dataset::AttemptId attempt =
+      make_manifest_attempt(state, context.get_scheduler().get_connection().get_reader().get_shard_count());
   const dataset::Manifest manifest{head->head.log, generation->table.to_stored_entries()};
   const std::string key = state.keys.get_part_key({attempt});
   const WriteOptions options;

@@ -6,7 +6,9 @@ void ListGateway::start_list(ListOperation operation, OperationService::ListCall
                              std::stop_token stop_token) {
   if (lists_.size() >= context_.config.max_pending_operations) return callback({{Status::kResourceExhausted}});
   if (has_history_changed(operation)) return callback({{Status::kDataLost}});
-  if (operation.is_sync.value && !context_.config.persistence.is_enabled)
+  const bool lacks_persistence = operation.is_sync.value && !context_.config.persistence.is_enabled;
+  if (lacks_persistence && context_.has_joined &&
+      context_.health.get_disk_logs().get_disabled_nodes().contains_all(context_.map.get_roster()))
     return callback({{Status::kInvalidArgument}, context_.config.id});
   const uint64_t id = context_.allocate_id();
   PendingList& list = lists_[id];
@@ -14,6 +16,7 @@ void ListGateway::start_list(ListOperation operation, OperationService::ListCall
   list.operation = std::move(operation);
   list.callback = std::move(callback);
   list.stop_token = std::move(stop_token);
+  if (lacks_persistence) list.node_without_persistence = context_.config.id;
   if (list.operation.is_exact) {
     list.awaited_shards = {context_.get_shard(list.operation.prefix)};
     return send_requests(id, list);
@@ -67,6 +70,11 @@ void ListGateway::handle_reply(ListReply reply) {
   PendingList& list = found->second;
   ListOutcome& outcome = reply.outcome;
   if (outcome.status == Status::kDataLost) return finish_list(reply.id, outcome.status);
+  if (outcome.status == Status::kInvalidArgument && list.operation.is_sync.value) {
+    if (list.node_without_persistence == kNoNode)
+      list.node_without_persistence = context_.map.get_record(reply.shard).get_owner();
+    outcome.status = Status::kOk;
+  }
   if (outcome.status == Status::kInvalidArgument || outcome.status == Status::kResourceExhausted)
     return finish_list(reply.id, outcome.status, context_.map.get_record(reply.shard).get_owner());
   if (outcome.status != Status::kOk) list.has_refusal = true;
@@ -110,6 +118,8 @@ void ListGateway::finish_list(uint64_t id, Status status, NodeId limiting_node) 
   // precedes an answer.
   if (has_history_changed(list.operation)) return list.callback({{Status::kDataLost}});
   if (status != Status::kOk) return list.callback({{status}, limiting_node});
+  if (list.node_without_persistence != kNoNode)
+    return list.callback({{Status::kInvalidArgument}, list.node_without_persistence});
   if (list.last_complete_key) {
     std::erase_if(list.keys, [&](const ListedKey& listed) { return listed.key > *list.last_complete_key; });
   }

@@ -28,6 +28,8 @@ class ListGateway {
     Time retry_time = kDistantFuture;
     uint32_t retry_count = 0;
     bool has_refusal = false;
+    // A sync fails for it only at the end, because the maintenance of datasets needs the disks that exist.
+    NodeId node_without_persistence = kNoNode;
     std::set<ShardId> awaited_shards;
     std::vector<ListedKey> keys;
     std::optional<std::string> last_complete_key;  // A shard has keys after this one that it did not return.

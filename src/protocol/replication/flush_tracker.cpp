@@ -79,6 +79,13 @@ WriteOutcome FlushTracker::check_admission(bool is_durable) const {
   return get_lag() > subtract_drift(get_settings().max_lag) ? disk_refusal : WriteOutcome();
 }
 
+// A member without persistence reports a failure too.
+bool FlushTracker::may_have_disk_log() const {
+  const NodeSet members(context_.map.get_record(shard_).get_nodes());
+  return get_settings().is_enabled || !(members & get_disk_logs().get_enabled_nodes()).empty() ||
+         (is_active() && !have_all_disks_failed());
+}
+
 bool FlushTracker::have_all_disks_failed() const {
   return !is_durable(replica_.get_commit().index) &&
          std::ranges::all_of(members_, [](const Member& member) { return member.has_state(DiskState::kFailed); });
@@ -157,7 +164,7 @@ void FlushTracker::finish_waiters() {
 }
 
 void FlushTracker::send_requests() {
-  if (!is_active()) return;
+  if (!is_active() && waiters_.empty()) return;
   follow_record();
   if (get_settings().is_enabled) sample_commits();
   finish_waiters();

@@ -21,6 +21,8 @@ class FlushTracker {
 
   // Returns kOk if the disks permit another write, and otherwise its refusal.
   WriteOutcome check_admission(bool is_durable) const;
+  // False if no member has persistence.
+  bool may_have_disk_log() const;
   // True if no member can store its log at present.
   bool have_all_disks_failed() const;
   // True if the disks of the members, as far as they work, have all that those of former members may have.
