@@ -1,5 +1,5 @@
 add_library(coblob_mirror_reader STATIC
-  layout.cpp reader.cpp reader_release.cpp resident_set.cpp retained_pages.cpp view_overlays.cpp)
+  layout.cpp reader.cpp reader_addresses.cpp reader_release.cpp resident_set.cpp retained_pages.cpp view_overlays.cpp)
 target_link_libraries(coblob_mirror_reader PUBLIC coblob_platform)
 
 if(SKBUILD)  # The Python package needs only the reader.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "mirror/reader_addresses.h"
 #include "platform/futex.h"
 #include "platform/system_error.h"
 
@@ -44,10 +45,12 @@ MirrorReader::MirrorReader(int mirror_descriptor, int region_descriptor, int led
   boot_clock_offset_ = clock_offset - get_clock_origin();
   check_layout_version(mirror_descriptor, FileCreator::kDaemon);
   check_layout_version(region_descriptor, FileCreator::kWorker);
-  mirror_mapping_ =
-      Mapping::map_file(mirror_descriptor, get_sealed_file_size(mirror_descriptor), Mapping::Access::kReadOnly);
+  const size_t mirror_size = get_sealed_file_size(mirror_descriptor);
+  const ReaderAddresses addresses = choose_reader_addresses(read_address_space(), mirror_size);
+  mirror_mapping_ = Mapping::map_file_at(addresses.mirror, mirror_descriptor, mirror_size, Mapping::Access::kReadOnly);
   retained_pages_.emplace(mirror_mapping_);
-  region_mapping_ = map_worker_region(region_descriptor);
+  region_mapping_ =
+      Mapping::map_file_at(addresses.region, region_descriptor, sizeof(WorkerRegion), Mapping::Access::kReadWrite);
   ledger_mapping_ = Mapping::map_file(ledger_descriptor, sizeof(PinLedger), Mapping::Access::kReadWrite);
   header_ = reinterpret_cast<const MirrorHeader*>(mirror_mapping_.data());
   slots_ = reinterpret_cast<const IndexSlot*>(mirror_mapping_.data() + header_->index_offset);

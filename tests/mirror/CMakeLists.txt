@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED)
 
 coblob_add_test(mirror_test
   SOURCES arena_test.cpp eviction_test.cpp hot_zone_test.cpp lease_test.cpp lookup_test.cpp
-    memory_accounting_test.cpp overlay_test.cpp pin_test.cpp trim_test.cpp
+    memory_accounting_test.cpp overlay_test.cpp pin_test.cpp reader_addresses_test.cpp trim_test.cpp
   LIBRARIES coblob_mirror_writer)
 
 add_executable(mirror_stress stress.cpp)
