@@ -1,6 +1,7 @@
 #include "mirror/hot_zone.h"
 
 #include <cstring>
+#include <ranges>
 
 namespace coblob::mirror {
 namespace {
@@ -13,6 +14,7 @@ constexpr uint64_t kAllowanceBytesPerCopy = 4096;  // Copying them takes as long
 constexpr uint64_t kRetiredBytesPerScan = 128 << 10;
 constexpr uint64_t kCommitHeadroom = 4 << 20;  // So that workers map a page before it has copies.
 constexpr float kPriorReadCount = 0.25;
+constexpr size_t kFirstSpareTier = 2;  // The earlier tiers share the page-table line of the header.
 constexpr int kMaxVictimCount = 8;
 // A copy of this many bytes takes about as long as one cold read saves.
 constexpr float kCopiedBytesPerRead = 16 << 10;
@@ -64,7 +66,8 @@ void HotZone::start_period(uint64_t arena_bytes) {
     const uint64_t limit = tier.is_large() ? tier.begin + arena_bytes / kArenaBytesPerLargeTierByte
                                            : tiers_.front().begin + arena_bytes / kArenaBytesPerHotByte;
     tier.limit = std::clamp(limit, tier.begin, tier.end);
-    if (!tier.is_large() && tier.limit > tier.begin) spare_tier_ = &tier;
+    if (!tier.is_large() && tier.limit > tier.begin)
+      spare_tiers_ = {std::min(&tier, &tiers_[kFirstSpareTier]), &tier + 1};
   }
 }
 
@@ -76,7 +79,7 @@ void HotZone::record_read(Entry& entry) {
   ++entry.hot.read_count;
   const uint8_t tier_count = entry.hot.offset != 0 ? get_tier_index(entry.hot.offset) : kSmallTierCount;
   const bool has_large_copy = entry.hot.offset != 0 && tier_count == kSmallTierCount;
-  if (spare_tier_ == nullptr || has_large_copy) return;
+  if (spare_tiers_.empty() || has_large_copy) return;
   if (entry.value_bytes > kMaxSmallValueSize && copied_entry_ == nullptr && promote_entry(entry, tiers_.back())) return;
   if (allowance_bytes_ <= 0) return;
   for (Tier& tier : std::span(tiers_).first(tier_count)) {
@@ -84,6 +87,7 @@ void HotZone::record_read(Entry& entry) {
     allowance_bytes_ -= kAllowanceBytesPerCopy + tier.get_copy_size(entry);
     return;
   }
+  if (entry.hot.offset == 0) publish_spare_copy(entry);
 }
 
 void HotZone::publish_new_value(Entry& entry) {
@@ -183,17 +187,19 @@ bool HotZone::publish_copy(Entry& entry, Tier& tier, double rank) {
   return true;
 }
 
-// Most keys are read too rarely to be ranked, but together they have many reads. In a cache that is under pressure,
-// ranked copies fill every tier, so a miss pays for no copy.
+// Most keys are read too rarely to repay a copy, but together they have many reads. In a cache that is under pressure,
+// the copies that have been read outrank a new entry, so a miss pays for no copy.
 bool HotZone::publish_spare_copy(Entry& entry) {
-  if (spare_tier_ == nullptr || allowance_bytes_ <= 0) return false;
-  Tier& tier = *spare_tier_;
-  const uint64_t size = tier.get_copy_size(entry);
-  if (size == 0 || tier.used_bytes + size > tier.get_capacity() / 8 * 7) return false;
-  apply_decay(entry.hot);
-  if (!publish_copy(entry, tier, tier.compute_rank(entry))) return false;
-  allowance_bytes_ -= kAllowanceBytesPerCopy + size;
-  return true;
+  for (Tier& tier : spare_tiers_ | std::views::reverse) {
+    const uint64_t size = tier.get_copy_size(entry);
+    if (size == 0 || allowance_bytes_ <= 0) return false;
+    apply_decay(entry.hot);
+    const double rank = tier.compute_rank(entry);
+    if (!make_room(tier, size, rank) || !publish_copy(entry, tier, rank)) continue;
+    allowance_bytes_ -= kAllowanceBytesPerCopy + size;
+    return true;
+  }
+  return false;
 }
 
 void HotZone::publish_original(Entry& entry) {

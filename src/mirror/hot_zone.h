@@ -17,7 +17,7 @@ class HotZone {
 
   // Limits the zone to a share of arena_bytes, and renews the allowance for new copies.
   void start_period(uint64_t arena_bytes);
-  // Call it after entry has entered the index. It gets a copy in the last small tier, if that has room to spare.
+  // Call it after entry has entered the index. It gets a copy in a spare tier, if that has room or staler copies.
   void insert_entry(Entry& entry);
   // Counts one sampled read, and may publish a new copy of entry.
   void record_read(Entry& entry);
@@ -68,10 +68,10 @@ class HotZone {
   IndexWriter& index_;
   Reclaimer& reclaimer_;
   std::array<Tier, kSmallTierCount + 1> tiers_;  // The last one is the large tier.
-  Tier* spare_tier_ = nullptr;                   // The last small tier in use, or null while the arena is small.
-  Entry* copied_entry_ = nullptr;                // The one whose uncopied_size is not 0.
-  int64_t allowance_bytes_ = 0;                  // For the new small copies of this period.
-  uint64_t retired_bytes_ = 0;                   // Since the last request for a scan.
+  std::span<Tier> spare_tiers_;    // The last one or two small tiers in use. Empty while the arena is small.
+  Entry* copied_entry_ = nullptr;  // The one whose uncopied_size is not 0.
+  int64_t allowance_bytes_ = 0;    // For the new small copies of this period.
+  uint64_t retired_bytes_ = 0;     // Since the last request for a scan.
   uint64_t sample_count_ = 0;
 };
 

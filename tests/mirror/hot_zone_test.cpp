@@ -110,6 +110,18 @@ TEST_F(HotZoneTest, TakesAtMostAThirtySecondOfTheArena) {
   EXPECT_LE(statistics.hot_zone_bytes, statistics.value_bytes / 32);
 }
 
+TEST_F(HotZoneTest, ReplacesUnreadCopiesAfterOneRead) {
+  constexpr int kKeyCount = 600;
+  for (int index = 0; index < kKeyCount; ++index) {
+    mirror_.store_uninitialized(make_key(index), 16 * kKiB);
+    mirror_.finish_maintenance();
+  }
+  const std::string key = make_key(kKeyCount - 1);
+  ASSERT_GT(get_read_offset(key), 12 * kMiB);
+  mirror_.finish_maintenance();
+  EXPECT_LT(get_read_offset(key), 8 * kMiB);
+}
+
 TEST_F(HotZoneTest, KeepsAPinnedCopyThroughARefillAndTheReleaseOfTheMirror) {
   mirror_.store_text("key", "old");
   promote_key("key");
