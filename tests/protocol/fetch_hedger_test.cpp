@@ -37,6 +37,33 @@ TEST(FetchHedgerTest, AsksTheFastestBackupAtOnceOnlyIfItIsClearlyFasterThanTheOw
   }
 }
 
+TEST(FetchHedgerTest, WeakNodeAsksAnotherNodeAtOnceOnlyIfTheOwnerIsStrainedOrSilent) {
+  const struct {
+    const char* name;
+    uint32_t reader;
+    CapacityLevel owner_level;
+    bool is_owner_responsive;
+    bool is_asked_at_once;
+  } cases[] = {{"a healthy owner", 4, CapacityLevel::kFull, true, false},
+               {"a strained owner", 4, CapacityLevel::kStrained, true, true},
+               {"a silent owner", 4, CapacityLevel::kFull, false, true},
+               {"a local backup", 2, CapacityLevel::kFull, true, true}};
+  for (const auto& row : cases) {
+    SCOPED_TRACE(row.name);
+    TestNode node(row.reader);
+    CapacityLevels levels = make_levels({row.reader}, CapacityLevel::kWeak);
+    levels.raise_level(NodeId{1}, row.owner_level);
+    node.context.health.record_cluster_health(NodeId{5}, {levels});
+    if (!row.is_owner_responsive) node.set_responsive({2, 3, 4, 5});
+    HeapAllocator allocator;
+    Router router(node.context, allocator);
+    FetchHedger hedger(node.context, router);
+    for (uint32_t count = 0; count < 60; ++count)
+      hedger.record_round_trip(NodeId{count % 3 + 1}, count % 3 == 0 ? 90ms : 30ms);
+    EXPECT_EQ(hedger.start_hedge(node.get_record()).send_time == node.context.now, row.is_asked_at_once);
+  }
+}
+
 TEST(FetchHedgerTest, OwnerThatStopsAnsweringLosesItsEstimate) {
   TestNode node(4);
   HeapAllocator allocator;
