@@ -40,8 +40,10 @@ struct Situation : TestNode {
     shard.awaited_replica = {NodeId{3}, context.now - wait};
   }
   void await_slow_member(CapacityLevel level) {
-    await_third_member(5s);
-    shard.awaited_replica = {NodeId{3}, context.now - 5s, /*was_slow=*/true};
+    change_members({1, 2, 4});
+    set_complete({1, 2});
+    shard.byte_count = 64 << 20;
+    shard.slow_holders = {kFirstEpoch, to_set({3}), context.now - 5s};
     context.health.record_cluster_health(NodeId{5}, {make_levels({3}, level)});
   }
   // Node 1 has taken over without the data, and no holder has it.
@@ -226,11 +228,11 @@ TEST(RecordPlannerTest, OwnerRecordsTheStateOfReplication) {
 TEST(RecordPlannerTest, OwnerAwaitsASlowMember) {
   check_plans({
       {"slow backup of a large shard", 1,
-       [](Situation& s) { s.shard.byte_count = 64 << 20; s.set_slow(3); s.propose_move(3, 0); },
-       "keep 1 2, ask 4 5; await 3"},
+       [](Situation& s) { s.shard.byte_count = 64 << 20; s.set_slow(3); s.propose_move(3, 0); s.store_intent(0s); s.shard.slow_holders.nodes = to_set({3}); },
+       "wait; keep 1 2, ask 4 5; delay backfill"},
       {"slow owner of a large shard", 2,
        [](Situation& s) { s.shard.byte_count = 64 << 20; s.set_slow(1); s.propose_move(1, 0); },
-       "keep 2 3, ask 4 5; await 1"},
+       "keep 2 3, ask 4 5"},
       {"it is still slow", 1, [](Situation& s) { s.await_slow_member(CapacityLevel::kSlow); },
        "delay backfill"},
       {"it is still weak", 1, [](Situation& s) { s.await_slow_member(CapacityLevel::kWeak); },
@@ -239,9 +241,22 @@ TEST(RecordPlannerTest, OwnerAwaitsASlowMember) {
        "keep 1 2, ask 3; delay backfill"},
       {"it is still slow, and so is a second member", 1,
        [](Situation& s) { s.await_slow_member(CapacityLevel::kSlow); s.set_slow(2); },
-       "end wait"},
-      {"it is weak, and a second member is slow", 1,
+       ""},
+      {"that member leaves", 1,
+       [](Situation& s) { s.await_slow_member(CapacityLevel::kSlow); s.set_slow(2); s.propose_move(2, 0); },
+       "keep 1 4, ask 5"},
+      {"it stays until the joiner has a checkpoint", 1,
+       [](Situation& s) { s.await_slow_member(CapacityLevel::kSlow); s.set_slow(2); s.propose_move(2, 0); s.shard.pending_members = to_set({4}); },
+       ""},
+      {"it stays beside a slow owner", 1,
+       [](Situation& s) { s.await_slow_member(CapacityLevel::kSlow); s.set_slow(1); s.set_slow(2); s.propose_move(2, 0); },
+       ""},
+      {"no member is complete", 4,
+       [](Situation& s) { s.await_slow_member(CapacityLevel::kSlow); s.change_members({4, 5, 6}); s.set_complete({}); s.set_exited({1, 2}); },
+       "keep 4 6, ask 3"},
+      {"it is weak, and a second slow member cannot leave", 1,
        [](Situation& s) {
+         s.shard.pending_members = to_set({4});
          s.await_slow_member(CapacityLevel::kWeak);
          CapacityLevels levels = make_levels({2});
          levels.raise_level(NodeId{3}, CapacityLevel::kWeak);

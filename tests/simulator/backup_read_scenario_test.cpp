@@ -33,6 +33,12 @@ class BackupReadScenario : public Scenario {
     change_members({owner, other_backup, spares_[0]});
   }
 
+  void add_joiner_without_backfill() {
+    hold_messages<BackfillRequest>(kAnyNode, kAnyNode);
+    const ShardUpdate update = store_record(get_record().make_successor({owner_, spares_[0], second_backup_}));
+    deliver_message(*cluster_, {.origin = owner_, .destination = reader_, .message = update});
+  }
+
   Version old_version_ = 0;
 };
 
@@ -43,6 +49,21 @@ TEST_F(BackupReadScenario, MissDoesNotWaitForAPausedOwner) {
             Status::kUnavailable);
   run_for(700ms);
   EXPECT_NE(get_daemon(reader_).get_cache().find_readable_entry(0), nullptr);
+}
+
+TEST_F(BackupReadScenario, JoinerDoesNotAnswerForAKeyThatItLacks) {
+  add_joiner_without_backfill();
+  wait_for_heartbeats();
+  hold_fetches();
+  EXPECT_EQ(get_read_status(), Status::kUnavailable);
+}
+
+TEST_F(BackupReadScenario, JoinerAnswersForAKeyThatWasWrittenSinceItJoined) {
+  add_joiner_without_backfill();
+  const Version version = write_key(writer_);
+  wait_for_heartbeats();
+  hold_fetches();
+  EXPECT_EQ(read_version(reader_, {.timeout = 200ms}), version);
 }
 
 TEST_F(BackupReadScenario, SuccessorAnswersBeforeTheFormerOwner) {
@@ -268,10 +289,18 @@ TEST_F(LargeBackupReadScenario, BackfillOfALaterTermPublishesNothingInTheEarlier
   run_for(kStepDuration);
   crash_node(spares_[0]);
   crash_node(spares_[1]);
-  MessageHold& requests = hold_messages<BackfillRequest>(kAnyNode, first_backup_);
+  // A joiner asks the removed members last.
+  std::optional<RoutedMessage> request;
+  MessageHold& requests = hold_matching_messages([&](const RoutedMessage& routed) {
+    if (std::holds_alternative<BackfillRequest>(routed.message)) request = routed;
+    return std::holds_alternative<BackfillRequest>(routed.message);
+  });
   change_members({second_backup_, spares_[2], spares_[3]});
   requests.wait_for_message();
-  requests.release_messages();
+  requests.stop_holding();
+  request->destination = first_backup_;
+  deliver_message(*cluster_, *request);
+  run_for(kStepDuration);
 
   MessageHold& fetches = hold_messages<FetchRequest>(reader_, kAnyNode);
   EXPECT_EQ(get_read_status(), Status::kUnavailable);

@@ -128,25 +128,6 @@ TEST_F(KnownOutageScenario, WriteOfAChildDelaysTheStopOfItsParent) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_running(owner_)), "is_running");
 }
 
-// The joiner that replaces a slow member copies nothing for backfill_delay, so that member becomes the only source.
-TEST_F(KnownOutageScenario, TwoCrashesAfterASlowMemberStopAShard) {
-  constexpr KeyIndex kKeyCount = 200;
-  constexpr ClientWrite kWrite{.value_size = 4000};
-  config_.node.backfill_delay_min_bytes = 100'000;
-  config_.node.max_backfill_page_bytes = 8000;
-  for (KeyIndex key = 1; key < kKeyCount; ++key) config_.keys.push_back(fmt::format("{:04}", key));
-  start_cluster();
-  for (KeyIndex key = 0; key < kKeyCount; ++key) write_key(writer_, {.key = key, .value_size = kWrite.value_size});
-  cluster_->network.delay_host(get_host(second_backup_), 300ms, 1h);
-  for (int count = 0; count < 300 && get_record().has_member(second_backup_); ++count) write_key(writer_, kWrite);
-  ASSERT_FALSE(get_record().has_member(second_backup_));
-  run_for(2s);
-  cluster_->network.limit_bandwidth(get_host(second_backup_), {30'000, 100ms, get_time() + 1h});
-  crash_node(owner_);
-  crash_node(first_backup_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_write_successful(writer_)), "is_write_successful");
-}
-
 // Two members commit the inherited entry, and the owner withholds its reply until the joiner has the whole shard.
 TEST_F(KnownOutageScenario, WriteInFlightAwaitsTheBackfillAfterATakeover) {
   start_with_cached_value();

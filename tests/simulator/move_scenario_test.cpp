@@ -73,5 +73,102 @@ TEST_F(MoveScenario, WritesSurviveTwoCrashesAfterAJoinerIsReplaced) {
   expect_repair_after_crashes(owner_, first_backup_);
 }
 
+// No joiner gets a page before the crashes. After them, a copy of the shard from a slow node takes 27 s.
+class LargeShardMoveScenario : public LossScenario {
+ protected:
+  static constexpr KeyIndex kKeyCount = 200;
+  static constexpr uint32_t kValueSize = 4000;
+
+  void SetUp() override {
+    config_.node.backfill_delay_min_bytes = 100'000;
+    config_.node.max_backfill_page_bytes = 8000;
+    for (KeyIndex key = 1; key < kKeyCount; ++key) config_.keys.push_back(fmt::format("{:04}", key));
+    start_cluster();
+    for (KeyIndex key = 0; key < kKeyCount; ++key) overwrite_key(key);
+    hold_matching_messages([this](const RoutedMessage& routed) {
+      if (!std::holds_alternative<protocol::BackfillRequest>(routed.message)) return false;
+      requesters_.insert(routed.origin);
+      return !slow_nodes_.contains(routed.origin) && !has_crashes_;
+    });
+  }
+
+  void overwrite_key(KeyIndex key) { versions_[key] = write_key(writer_, {.key = key, .value_size = kValueSize}); }
+  void set_delay(NodeId node, Duration delay) { cluster_->network.delay_host(get_daemon(node).get_host(), delay, 1h); }
+
+  // Then writes a key that node lacks.
+  void remove_slow_member(NodeId node) {
+    slow_nodes_.insert(node);
+    set_delay(node, 300ms);
+    for (const TrueTime end_time = get_time() + 15s; get_time() < end_time && get_record().has_member(node);
+         run_for(50ms))
+      start_write(writer_);
+    ASSERT_FALSE(get_record().has_member(node));
+    overwrite_key(slow_nodes_.size());
+    run_for(2s);
+  }
+
+  void expect_service_after_crashes(const std::vector<NodeId>& nodes) {
+    for (const NodeId node : slow_nodes_.to_vector())
+      cluster_->network.limit_bandwidth(get_daemon(node).get_host(), {30'000, 100ms, get_time() + 1h});
+    for (const NodeId node : nodes) crash_node(node);
+    has_crashes_ = true;
+    overwrite_key(0);
+    for (KeyIndex key = 0; key < 4; ++key) EXPECT_EQ(read_version(reader_, {.key = key}), versions_[key]);
+  }
+
+  bool has_crashes_ = false;
+  protocol::NodeSet slow_nodes_;
+  protocol::NodeSet requesters_;  // Of backfills.
+  std::map<KeyIndex, Version> versions_;
+};
+
+TEST_F(LargeShardMoveScenario, SlowHolderServesAfterBothCompleteMembersCrash) {
+  remove_slow_member(second_backup_);
+  expect_service_after_crashes({owner_, first_backup_});
+}
+
+TEST_F(LargeShardMoveScenario, SecondSlowBackupLeavesBeforeTheJoinerIsComplete) {
+  remove_slow_member(second_backup_);
+  remove_slow_member(first_backup_);
+  expect_service_after_crashes({owner_});
+}
+
+TEST_F(LargeShardMoveScenario, BackfillDelayOutlastsAHandover) {
+  remove_slow_member(second_backup_);
+  change_members({first_backup_, owner_, get_record().get_nodes().back()});
+  run_for(5s);
+  EXPECT_TRUE(requesters_.empty());
+}
+
+TEST_F(LargeShardMoveScenario, BackfillDelayOutlastsTheReplacementOfTheJoiner) {
+  remove_slow_member(second_backup_);
+  remove_slow_member(get_record().get_nodes().back());
+  EXPECT_TRUE(requesters_.empty());
+}
+
+TEST_F(LargeShardMoveScenario, RecoveredHolderReplacesAJoinerThatIsCopying) {
+  remove_slow_member(second_backup_);
+  run_for(config_.node.backfill_delay);
+  ASSERT_FALSE(requesters_.empty());
+  set_delay(second_backup_, 0ms);
+  ASSERT_TRUE(cluster_->context.run_until([this] { return get_record().is_fully_replicated(); }, 20s));
+  EXPECT_TRUE(get_record().has_member(second_backup_));
+}
+
+TEST_F(LargeShardMoveScenario, JoinerCopiesFromTheMemberThatIsNotWeak) {
+  get_daemon(first_backup_).cpu_loss = 0.6;
+  run_for(4s);
+  ASSERT_TRUE(get_daemon(spares_[0]).get_node().get_context().health.is_weak(first_backup_));
+  protocol::NodeSet sources;
+  cluster_->set_frame_interceptor([&](NodeId sender, NodeId receiver, const std::string& frame) {
+    const RoutedMessage routed = decode_frame(sender, receiver, frame);
+    if (std::holds_alternative<protocol::BackfillRequest>(routed.message)) sources.insert(routed.destination);
+    return false;
+  });
+  change_members({owner_, first_backup_, spares_[0]});
+  wait_until([this] { return get_record().is_fully_replicated(); });
+  EXPECT_FALSE(sources.contains(first_backup_));
+}
+
 }  // namespace
 }  // namespace coblob::simulator

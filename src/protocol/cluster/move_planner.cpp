@@ -3,8 +3,9 @@
 namespace coblob::protocol {
 namespace {
 
-// These limit the new moves of one plan. A handover copies no data, so a large cluster makes more of them.
-constexpr size_t kMaxReplacementCount = 16;
+// These limit the new moves of one plan. In a large cluster, several nodes become weak or slow at a time.
+constexpr size_t kMinReplacementCount = 16;
+constexpr size_t kNodesPerReplacement = 8;
 constexpr size_t kMinSuccessionCount = 8;
 constexpr size_t kNodesPerSuccession = 16;
 constexpr size_t kMaxCopyCount = 64;
@@ -144,7 +145,7 @@ class MovePlanner {
       const ShardRecord& record = get_record(shard);
       return std::pair(count_slow_members(record), get_level(record.get_owner()));
     });
-    size_t replacement_budget = kMaxReplacementCount;
+    size_t replacement_budget = std::max(kMinReplacementCount, table_.get_nodes().size() / kNodesPerReplacement);
     size_t succession_budget = kMinSuccessionCount + table_.get_nodes().size() / kNodesPerSuccession;
     for (const ShardId shard : shards) {
       const auto pending = request_.pending_moves.find(shard);
@@ -188,20 +189,22 @@ class MovePlanner {
     std::vector<NodeId> complete_backups;
     for (const ShardMember& member : std::span(record.members).subspan(1)) {
       backups.push_back(member.node);
-      if (are_all_complete || member.join_epoch < record.membership_epoch) complete_backups.push_back(member.node);
+      if (record.history.empty() || std::ranges::count(record.history.front().nodes, member.node) > 0)
+        complete_backups.push_back(member.node);
     }
     if (backups.empty()) return std::nullopt;
     const bool is_owner_weak = get_level(owner) >= CapacityLevel::kWeak;
     const bool needs_successor =
         get_level(owner) == CapacityLevel::kSlow || (is_owner_weak && !has_late_backup(record));
-    // A joiner accepts the proposal once it is complete.
+    const NodeId worst_backup =
+        std::ranges::max(backups, {}, [this](NodeId node) { return std::pair(get_level(node), get_round_trip(node)); });
+    // A joiner accepts the proposal only once it is complete, which must not keep a slow backup in the shard.
+    if (get_level(worst_backup) == CapacityLevel::kSlow && get_level(owner) < CapacityLevel::kSlow) backups.clear();
     for (const std::vector<NodeId>* candidates : {&complete_backups, &backups}) {
       if (!needs_successor || candidates->empty()) continue;
       const NodeId successor = choose_successor(table_, shard, get_weight(shard), *candidates);
       if (is_better_owner(successor, owner)) return Move{MoveKind::kSuccession, owner, successor};
     }
-    const NodeId worst_backup =
-        std::ranges::max(backups, {}, [this](NodeId node) { return std::pair(get_level(node), get_round_trip(node)); });
     // A weak backup is only likely to hold up writes. That is worth a copy for a shard that lacks a successor, and for
     // the few that have most of the writes.
     const bool is_copy_useful = is_owner_weak || get_weight(shard) >= kMinHeavyWeight;

@@ -66,11 +66,14 @@ void Reconfigurator::run_timers() {
   std::erase_if(next_proposal_times_, [this](const auto& entry) { return entry.second <= context_.now; });
   std::erase_if(changes_,
                 [this](const auto& entry) { return entry.second.epoch != context_.map.get_record(entry.first).epoch; });
+  std::erase_if(slow_holders_,
+                [this](const auto& entry) { return context_.map.get_record(entry.first).history.empty(); });
   visit_next_shards(table_.get_shards(), next_shard_, std::bind_front(&Reconfigurator::reconfigure_shard, this));
 }
 
 void Reconfigurator::reconfigure_shard(ShardId id, LocalShard& shard) {
   if (!can_propose(id) || (table_.is_file_active() && shard.has_role<LocalShard::FormerMember>())) return;
+  update_slow_holders(id);
   const ShardObservation observation = observe_shard(id, shard);
   const RecordPlan plan = plan_next_record(context_, observation);
   if (plan.needs_change()) {
@@ -79,8 +82,7 @@ void Reconfigurator::reconfigure_shard(ShardId id, LocalShard& shard) {
     changes_.erase(id);
   }
   if (plan.ends_replica_wait) awaited_replicas_.erase(id);
-  if (plan.new_awaited_node != kNoNode)
-    awaited_replicas_[id] = {plan.new_awaited_node, context_.now, context_.health.is_slow(plan.new_awaited_node)};
+  if (plan.new_awaited_node != kNoNode) awaited_replicas_[id] = {plan.new_awaited_node, context_.now};
   if (plan.search) run_search(id, *plan.search);
   const bool is_proposed = !can_propose(id);
   if (table_.is_owner(id)) {
@@ -89,6 +91,22 @@ void Reconfigurator::reconfigure_shard(ShardId id, LocalShard& shard) {
   }
   if (is_proposed) return;
   if (plan.record) propose_record(id, *plan.record, find_counter(id, plan.record->get_nodes()));
+}
+
+void Reconfigurator::update_slow_holders(ShardId id) {
+  const std::vector<Membership>& history = context_.map.get_record(id).history;
+  if (!history.empty() && slow_holders_.contains(id) && slow_holders_[id].first_epoch != history.front().first_epoch)
+    slow_holders_.erase(id);
+  if (history.empty()) return;
+  NodeSet nodes = context_.health.get_slow_nodes();
+  // The proposal of a root can arrive before the levels.
+  if (const auto change = changes_.find(id);
+      table_.is_owner(id) && change != changes_.end() && change->second.move && change->second.move->to == kNoNode)
+    nodes.insert(change->second.move->from);
+  nodes &= NodeSet(history.front().nodes);
+  if (nodes.empty()) return;
+  slow_holders_.try_emplace(id, SlowHolders{history.front().first_epoch, {}, context_.now}).first->second.nodes |=
+      nodes;
 }
 
 ShardObservation Reconfigurator::observe_shard(ShardId id, const LocalShard& shard) const {
@@ -111,6 +129,7 @@ ShardObservation Reconfigurator::observe_shard(ShardId id, const LocalShard& sha
       if (context_.now - found->second.move_time < context_.get_retry_timeout(2)) observation.move = found->second.move;
     }
   }
+  if (const auto found = slow_holders_.find(id); found != slow_holders_.end()) observation.slow_holders = found->second;
   if (!table_.is_owner(id)) return observation;
 
   if (const OwnerHandle owner = shard.borrow_owner()) {
@@ -311,7 +330,7 @@ void Reconfigurator::propose_record(ShardId id, ShardRecord record, uint64_t* su
       return resume_change(id, change.mapped());
     if (success_counter != nullptr) ++*success_counter;
     // The first heartbeat of the term precedes the next plan, and would let the joiner start its backfill.
-    if (is_takeover && table_.is_owner(id) && awaited_replicas_.contains(id)) {
+    if (is_takeover && table_.is_owner(id) && (awaited_replicas_.contains(id) || slow_holders_.contains(id))) {
       LocalShard& shard = *table_.find_shard(id);
       shard.set_repair_state({shard.get_repair_state().complete_replica_count, true});
     }

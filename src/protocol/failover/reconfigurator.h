@@ -53,6 +53,7 @@ class Reconfigurator {
   };
 
   void reconfigure_shard(ShardId id, LocalShard& shard);
+  void update_slow_holders(ShardId id);
   ShardObservation observe_shard(ShardId id, const LocalShard& shard) const;
   NodeSet get_suspected_members(const ShardRecord& record) const;
   // Starts the change of the current epoch unless that has been done.
@@ -84,6 +85,7 @@ class Reconfigurator {
   std::map<ShardId, PendingChange> changes_;
   std::map<ShardId, Time> next_proposal_times_;  // kDistantFuture while a proposal is in flight.
   std::map<ShardId, AwaitedReplica> awaited_replicas_;
+  std::map<ShardId, SlowHolders> slow_holders_;  // Backups keep them too, so that they outlast a handover.
 };
 
 }  // namespace coblob::protocol

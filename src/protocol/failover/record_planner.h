@@ -7,11 +7,18 @@
 namespace coblob::protocol {
 
 // A removed member that is expected to return with its replica: it restarts, or the shard is large and it may only be
-// paused, be slow for a few seconds, or have crashed with a disk log.
+// paused, or have crashed with a disk log.
 struct AwaitedReplica {
   NodeId node = kNoNode;
   Time removal_time;
-  bool was_slow = false;
+};
+
+// The members of a shard's last full replication that have been slow since, or that had to leave because they were
+// weak. One that was removed keeps its replica, so it copies only the changes if it rejoins.
+struct SlowHolders {
+  Epoch first_epoch = kNoEpoch;  // Of that Membership.
+  NodeSet nodes;
+  Time start_time;  // When the first of them was found.
 };
 
 // What this node knows about one of its shards, besides the record.
@@ -21,6 +28,7 @@ struct ShardObservation {
   NodeSet suspected_members;
   uint8_t complete_replica_count = 0;
   Duration change_age{};  // How long the plans for this epoch have needed a change.
+  SlowHolders slow_holders;
 
   // This node's active replica.
   bool has_replica = false;

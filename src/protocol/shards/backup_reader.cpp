@@ -36,7 +36,11 @@ const Replica* BackupReader::find_readable_replica(const BackupReadRequest& requ
   // A new owner publishes writes while the previous term still serves reads.
   if (request.term != context_.map.get_record(request.shard).term) return nullptr;
   const LocalShard* shard = table_.find_shard(request.shard);
-  return shard == nullptr || !shard->is_complete() || !shard->has_backup_lease() ? nullptr : shard->get_replica();
+  const Replica* replica = shard != nullptr && shard->has_backup_lease() ? shard->get_replica() : nullptr;
+  if (replica == nullptr || replica->is_complete()) return replica;
+  // A joiner has all entries after its base, so each key that it has is current. A salvage lowers the base over gaps.
+  const bool has_key = replica->get_latest_state(request.key).version != 0;
+  return has_key && !context_.map.get_record(request.shard).is_loss_accepted ? replica : nullptr;
 }
 
 bool BackupReader::answer_request(NodeId sender, const WaitingRequest& waiting) {
