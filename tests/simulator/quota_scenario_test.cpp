@@ -202,6 +202,46 @@ TEST_F(QuotaScenario, NewCoordinatorDoesNotTakeAnUnheardShardForEmpty) {
   EXPECT_NE(put_blob(pause_shard_with_coordinator(key), 5000), Status::kOk);
 }
 
+TEST_F(QuotaScenario, DelayedReportOfASilentOwnerHidesNoBlob) {
+  start_with_policy({.quota_bytes = 50'000});
+  const KeyIndex key = find_remote_key();
+  const NodeId owner = get_key_record(key).get_owner();
+  MessageHold& old_report = hold_messages<UsageReport>(owner, coordinator_);
+  old_report.wait_for_message();
+  old_report.stop_holding();
+  ASSERT_EQ(put_blob(key, 30'000), Status::kOk);
+  run_for(1s);
+  hold_messages<UsageReport>(owner, kAnyNode);
+  run_for(2s);
+  old_report.deliver_first_message();
+  const KeyIndex other_key = find_key([&](const ShardRecord& record) { return record.get_owner() != owner; });
+  EXPECT_NE(put_blob(other_key, 30'000, 2s), Status::kOk);
+}
+
+TEST_F(QuotaScenario, DelayedReportDoesNotCompleteANewCoordinator) {
+  start_with_policy({.quota_bytes = 50'000});
+  const NodeId first_coordinator = coordinator_;
+  const KeyIndex key = find_key([&](const ShardRecord& record) { return !record.has_member(first_coordinator); });
+  const NodeId owner = get_key_record(key).get_owner();
+  std::optional<UsageReport> old_report;
+  hold_matching_messages([&](const RoutedMessage& routed) {
+    const auto* report = std::get_if<UsageReport>(&routed.message);
+    if (report != nullptr && routed.origin == owner && !old_report) old_report = *report;
+    return false;
+  });
+  run_for(1s);
+  ASSERT_EQ(put_blob(key, 30'000), Status::kOk);
+  hold_messages<UsageReport>(owner, kAnyNode);
+  crash_node(first_coordinator);
+  run_for(5s);
+  ASSERT_TRUE(coordinator_ != first_coordinator && coordinator_ != owner && writer_ != first_coordinator);
+  // The owner can have taken the second coordinator for the first root before.
+  old_report.value().sequence.value = 0;
+  deliver_message(*cluster_, {owner, coordinator_, old_report.value()});
+  const KeyIndex other_key = find_key([&](const ShardRecord& record) { return record.get_owner() != owner; });
+  EXPECT_NE(put_blob(other_key, 30'000, 2s), Status::kOk);
+}
+
 TEST_F(QuotaScenario, OwnersKeepTheirCreditWhileANewCoordinatorLacksAShard) {
   start_with_policy({.quota_bytes = 500'000});
   const KeyIndex key = find_key([this](const ShardRecord& record) { return record.has_member(coordinator_); });

@@ -65,7 +65,7 @@ struct UsageReport {
   std::vector<ReportedShard> shards;  // Those that the sender owns and has counted.
   std::vector<PolicyReport> policies;
   Since<7, CoordinatorSequence> sequence;  // The last one from the receiver.
-  // Another coordinator has answered the sender since the receiver last did, and may have granted the same room.
+  // The sender has reported to another coordinator since the receiver last answered, which may grant the same room.
   Since<7, bool> has_changed_coordinator;
 };
 

@@ -14,17 +14,26 @@ void PolicyCoordinator::start_ledgers() {
   const uint32_t shard_count = context_.config.cluster.shard_count;
   const std::shared_ptr<const PolicyTable> previous_table = std::exchange(table_, context_.map.get_policies());
   std::vector<PolicyState> previous_policies = std::exchange(policies_, {});
-  has_granted_credit_ = false;
   for (const auto& [prefix, policy] : table_->get_policies()) {
     const auto index = static_cast<PolicyIndex>(policies_.size());
     const std::optional<PolicyIndex> previous =
         previous_table ? table_->find_same_quota(index, *previous_table) : std::nullopt;
     policies_.push_back(previous ? std::move(previous_policies[*previous])
                                  : PolicyState{{policy.quota_bytes, shard_count}});
-    if (!policies_.back().ledger.lacks_shards()) has_granted_credit_ = true;
   }
   is_shard_reported_.assign(shard_count, false);
   unreported_shard_count_ = shard_count;
+}
+
+void PolicyCoordinator::discard_reports() {
+  min_sequence_ = context_.allocate_id();
+  if (!policies_.empty()) {
+    policies_.front().next_query_time = kDistantPast;
+    query_reporters(0);
+  }
+  reporters_.clear();
+  table_.reset();
+  policies_.clear();
 }
 
 bool PolicyCoordinator::is_available(ShardId shard) const {
@@ -61,15 +70,13 @@ bool PolicyCoordinator::has_all_reports() const {
 void PolicyCoordinator::handle_report(NodeId sender, const UsageReport& report) {
   const PolicyTable& table = *context_.map.get_policies();
   const auto is_known = [&](const PolicyReport& policy) { return policy.policy < table.get_policies().size(); };
-  UsageReply reply{.id = report.id, .sequence = {context_.allocate_id()}};
   const auto reporter = reporters_.find(sender);
   if (report.id <= (reporter != reporters_.end() ? reporter->second.report_id : 0)) return;
-  if (report.has_changed_coordinator.value && has_granted_credit_) {
-    table_.reset();
-    start_ledgers();
-    if (!policies_.empty()) query_reporters(0);
-  }
-  if (report.revision != table.get_revision() || !std::ranges::all_of(report.policies, is_known))
+  if (report.has_changed_coordinator.value) discard_reports();
+  UsageReply reply{.id = report.id, .sequence = {context_.allocate_id()}};
+  const bool is_recent =
+      reporters_.contains(sender) || report.sequence.value >= min_sequence_ || !context_.is_feature_enabled(7);
+  if (!is_recent || report.revision != table.get_revision() || !std::ranges::all_of(report.policies, is_known))
     return router_.send_message(sender, std::move(reply));
   if (table_.get() != &table) start_ledgers();
   reporters_[sender] = {report.id, context_.now};
@@ -87,7 +94,6 @@ void PolicyCoordinator::handle_report(NodeId sender, const UsageReport& report) 
 
 PolicyCredit PolicyCoordinator::grant_credit(NodeId sender, const PolicyReport& report, CoordinatorSequence sequence) {
   QuotaLedger& ledger = policies_[report.policy].ledger;
-  if (!ledger.lacks_shards()) has_granted_credit_ = true;
   PolicyCredit credit{report.policy,
                       ledger.grant_credit(sender, context_.map.get_node_count()),
                       ledger.get_used_bytes(),
@@ -129,11 +135,11 @@ void PolicyCoordinator::run_timers() {
     const auto& [node, reporter] = entry;
     if (reporter.report_time >= min_report_time && is_responsive(node)) return false;
     for (PolicyState& policy : policies_) policy.ledger.remove_node(node);
+    min_sequence_ = context_.allocate_id();
     return true;
   });
   if (!reporters_.empty()) return;
   table_.reset();
-  has_granted_credit_ = false;
   policies_.clear();
 }
 

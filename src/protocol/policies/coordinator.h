@@ -7,7 +7,8 @@
 namespace coblob::protocol {
 
 // Answers the UsageReports of all nodes, which send them to the first root of the lease trees. It keeps nothing that
-// the next reports do not restore. It grants nothing until all owners have reported to it, so two do not grant at once.
+// the next reports do not restore. It grants nothing until all owners have reported to it since any node last reported
+// to another, so no two grant the same room.
 class PolicyCoordinator {
  public:
   PolicyCoordinator(Context& context, Router& router) : context_(context), router_(router) {}
@@ -28,6 +29,8 @@ class PolicyCoordinator {
   };
 
   void start_ledgers();
+  // Forgets all reports, and asks their senders again.
+  void discard_reports();
   // False if no node can report shard before an operator acts or a silent node returns.
   bool is_available(ShardId shard) const;
   bool is_responsive(NodeId node) const { return node == context_.config.id || context_.detector.is_responsive(node); }
@@ -45,7 +48,9 @@ class PolicyCoordinator {
   std::map<NodeId, Reporter> reporters_;
   std::vector<bool> is_shard_reported_;
   size_t unreported_shard_count_ = 0;
-  bool has_granted_credit_ = false;
+  // A report from outside reporters_ counts only if it repeats at least this sequence. An older one can have been
+  // delayed while its sender spent credit.
+  CoordinatorSequence min_sequence_ = 1;
 };
 
 }  // namespace coblob::protocol

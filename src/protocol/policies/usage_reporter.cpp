@@ -11,7 +11,7 @@ constexpr Duration kIncompleteReportInterval = 10ms;
 void UsageReporter::handle_reply(NodeId sender, const UsageReply& reply) {
   accounts_.update_table();
   if (sender != coordinator_) return;
-  last_reply_sender_ = sender;
+  if (sender == last_receiver_ && reply.id >= changed_receiver_id_) changed_receiver_id_ = 0;
   sequence_ = std::max(sequence_, reply.sequence.value);
   if (reply.id != unanswered_id_ || revision_ != context_.map.get_policies()->get_revision()) return;
   unanswered_id_ = 0;
@@ -81,7 +81,10 @@ void UsageReporter::send_report(QuotaAccounts::PolicySet policies) {
   const bool is_full = needs_full_report_ || unanswered_id_ != 0;
   UsageReport report{context_.allocate_id(), revision_};
   report.sequence.value = sequence_;
-  report.has_changed_coordinator.value = last_reply_sender_ != kNoNode && last_reply_sender_ != coordinator_;
+  if (coordinator_ != kNoNode && coordinator_ != last_receiver_ &&
+      std::exchange(last_receiver_, coordinator_) != kNoNode)
+    changed_receiver_id_ = report.id;
+  report.has_changed_coordinator.value = changed_receiver_id_ != 0;
   std::vector<const ReplicaUsage*> usages;
   reported_shards_.clear();
   for (const auto& [id, shard] : table_.get_owned_shards()) {

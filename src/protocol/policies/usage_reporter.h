@@ -38,7 +38,8 @@ class UsageReporter {
   uint64_t revision_ = 0;
   bool has_uncounted_replicas_ = false;
   NodeId coordinator_ = kNoNode;
-  NodeId last_reply_sender_ = kNoNode;
+  NodeId last_receiver_ = kNoNode;
+  uint64_t changed_receiver_id_ = 0;  // Of the first report to last_receiver_ after another. 0 after its answer.
   CoordinatorSequence sequence_ = 0;  // The last one from coordinator_.
   std::vector<ShardId> reported_shards_;
   uint64_t unanswered_id_ = 0;
