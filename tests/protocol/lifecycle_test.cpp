@@ -101,6 +101,8 @@ TEST(LastRunCheck, VotesAreCompleteIfTheLogContainsThemOrHasReplacedThem) {
   EXPECT_FALSE(check_votes(effective, {effective, pending, later}));
   EXPECT_FALSE(check_votes(effective, {effective, other, later}));
   log.mark_effective(pending);
+  EXPECT_TRUE(check_votes({}, {effective, pending}, /*is_complete=*/false)) << "its registration has taken effect";
+  EXPECT_FALSE(check_votes({}, {effective, other}, /*is_complete=*/false));
   EXPECT_TRUE(check_votes(effective, {effective, other, later}));
   EXPECT_FALSE(check_votes({}, {effective, other, later})) << "no daemon has joined";
   EXPECT_FALSE(check_votes(effective, {other, later})) << "the other entry has taken effect too";

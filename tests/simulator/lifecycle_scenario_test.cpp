@@ -608,6 +608,20 @@ TEST_F(LifecycleScenario, MajorityWithEmptyDisksConfirmsNoSnapshot) {
   expect_salvaged_value(1);
 }
 
+// h0 is one of two remaining voters, and has stopped before it could learn that its registration had taken effect.
+TEST_F(LifecycleScenario, SuccessorOfARegistrationThatHasTakenEffectHasItsVotes) {
+  start_hosts(5);
+  crash_daemons({0, 2, 3, 4});
+  restart_with_empty_disks({0});
+  run_for(3s);
+  stop_hosts(*cluster_, {0});
+  ASSERT_EQ(operator_->declare_destroyed(1, {2, 3, 4}, /*is_forced=*/true), Status::kOk);
+  run_for(3s);
+  start_daemons({0});
+  run_for(10s);
+  EXPECT_TRUE(has_joined(0)) << get_status(0).wait_reason;
+}
+
 // All inputs are those of a cluster in which h1 and h2 have crashed at the time of the snapshot.
 TEST_F(LifecycleScenario, MajorityWithDisksFromABackupConfirmsASnapshot) {
   restart_majority_on_a_snapshot([this](HostIndex host) {

@@ -76,7 +76,9 @@ bool has_complete_votes(const LastRun& run, const RecordLog& log) {
   const bool has_joined = run.position.index != 0;
   if (!run.votes.value) return has_joined;
   const auto& [positions, is_complete] = *run.votes.value;
-  if (!is_complete) return false;
+  // The writer has registered before its last position, and may have stopped before it learned of the effect.
+  if (!is_complete)
+    return positions.back().index <= log.get_effective_position().index && log.contains(positions.back());
   if (log.contains(positions.back())) return true;
   // A daemon that has not joined may know nothing of the earlier voters of its name on other branches.
   if (!has_joined || log.contradicts(positions.front())) return false;
