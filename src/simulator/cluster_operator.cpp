@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/runtime/context.h"
+#include "simulator/host_control.h"
 
 namespace coblob::simulator {
 namespace {
@@ -76,6 +77,14 @@ Status ClusterOperator::repair_etcd_from_longest_log(HostIndex host, const proto
                                                      Duration timeout) {
   for (std::set<HostIndex> tried_hosts;;) {
     const Status status = repair_etcd(host, options, timeout);
+    // An operator follows the advice in the error.
+    if (last_output_.starts_with("the cluster has been upgraded") &&
+        cluster_.find_latest_daemon(host)->get_release() == kEarlierRelease) {
+      cluster_.install_release(host, kNextRelease);
+      stop_hosts(cluster_, {host});
+      cluster_.start_daemon(host);
+      continue;
+    }
     const size_t name_end = last_output_.find("' has a longer record log");
     if (name_end == std::string::npos || !tried_hosts.insert(host).second) return status;
     host = parse_host_name(last_output_.substr(last_output_.rfind('\'', name_end - 1) + 1));

@@ -52,7 +52,8 @@ bool RecoveryChecks::has_quorum_lease() {
                              [](Daemon* daemon) { return daemon->get_status().quorum.has_quorum_lease; });
 }
 
-void RecoveryChecks::declare_destroyed(const std::vector<HostIndex>& hosts) {
+void RecoveryChecks::declare_destroyed(const std::vector<HostIndex>& hosts,
+                                       const std::function<bool()>& start_missing_voters) {
   if (context_.get_violation() || hosts.empty()) return;
   ClusterOperator cluster_operator(cluster_);
   const HostIndex host = draw_daemon().get_host();
@@ -60,7 +61,10 @@ void RecoveryChecks::declare_destroyed(const std::vector<HostIndex>& hosts) {
   context_.run_for(context_.config.node.quorum_lease);
   const bool is_forced = !has_quorum_lease();
   context_.coverage.forced_declarations += is_forced ? 1 : 0;
-  if (cluster_operator.declare_destroyed(host, hosts, is_forced) != Status::kOk)
+  Status status = cluster_operator.declare_destroyed(host, hosts, is_forced);
+  if (status == Status::kTimeout && start_missing_voters && start_missing_voters())
+    status = cluster_operator.declare_destroyed(host, hosts, is_forced);
+  if (status != Status::kOk)
     context_.report_violation("no_progress", "a declaration does not end: {}", cluster_operator.get_last_output());
 }
 

@@ -18,7 +18,9 @@ class RecoveryChecks {
   // True if any daemon has one.
   bool has_quorum_lease();
   // Uses --force only if the command fails without it, and no daemon has a quorum lease.
-  void declare_destroyed(const std::vector<HostIndex>& hosts);
+  // A forced declaration can let an entry take effect that adds a voter. If it then does not end, the operator calls
+  // start_missing_voters, and repeats it if that returns true.
+  void declare_destroyed(const std::vector<HostIndex>& hosts, const std::function<bool()>& start_missing_voters = {});
   // Checks that lost shards answer data_lost, and accepts their loss as an operator would.
   // The salvage must keep the states of retained_floors, or newer ones. The default for operator_daemon is a random
   // one. It returns once is_finished, whose default is full replication.

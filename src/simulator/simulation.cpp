@@ -100,7 +100,7 @@ class Simulation {
     if (!may_need_operator && !has_started_voters) return recovery_.wait_for_full_replication(/*timeout=*/{});
     if (!may_need_operator || (has_started_voters && recovery_.poll_full_replication(kOperatorDelay))) return;
     stop_workload();
-    recovery_.declare_destroyed(injector_.find_hosts_to_declare());
+    recovery_.declare_destroyed(injector_.find_hosts_to_declare(), [this] { return injector_.start_missing_voters(); });
     if (recovery_.poll_full_replication(kOperatorDelay)) return;
     if (may_need_memory) {
       injector_.add_all_hosts();
