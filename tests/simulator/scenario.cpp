@@ -10,7 +10,8 @@
 namespace coblob::simulator {
 
 void deliver_message(Cluster& cluster, const RoutedMessage& routed) {
-  cluster.get_daemon(routed.destination).deliver_frame(routed.origin, encode_object(routed.message));
+  cluster.get_daemon(routed.destination)
+      .deliver_frame(routed.origin, encode_object(routed.message, cluster.version_monitor.get_version()));
 }
 
 bool MessageHold::intercept_message(const RoutedMessage& message) {
