@@ -5,7 +5,7 @@ set_directory_properties(PROPERTIES LABELS simulated)
 
 coblob_add_test(simulator_test SOURCES checker_test.cpp seed_runner_test.cpp trace_test.cpp LIBRARIES coblob_simulation)
 coblob_add_test(load_simulation_test SOURCES delay_trace_test.cpp load_simulation_test.cpp machine_model_test.cpp
-  subscription_scale_test.cpp LIBRARIES coblob_simulation)
+  subscription_scale_test.cpp traffic_test.cpp LIBRARIES coblob_simulation)
 coblob_add_test(scenario_test SHARD_COUNT 12
   SOURCES
   backfill_scenario_test.cpp
