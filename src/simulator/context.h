@@ -41,6 +41,7 @@ struct Coverage {
   uint64_t forced_repairs = 0;
   uint64_t split_votes = 0;
   uint64_t accepted_losses = 0;
+  uint64_t aggregated_frames = 0;
   uint64_t directory_transfers = 0;     // To the daemons that run at the end.
   uint64_t evicted_blobs = 0;           // By the daemons that run at the end.
   uint64_t quota_refusals = 0;          // The same.

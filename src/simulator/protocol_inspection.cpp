@@ -56,6 +56,12 @@ TypeMask get_record_type_mask() {
                        protocol::ConfirmationRequest>();
 }
 
+bool is_aggregated_frame(const std::string& frame) {
+  if (frame.front() != protocol::Forwarded::kTypeId) return false;
+  return std::get<protocol::Forwarded>(decode_object<protocol::Message>(as_byte_span(frame)).value())
+      .is_aggregated.value;
+}
+
 std::string format_frame(const std::string& frame) {
   const RoutedMessage routed = decode_frame(kNoNode, kNoNode, frame);
   if (routed.origin == kNoNode) return format_object(routed.message);

@@ -18,6 +18,8 @@ struct RoutedMessage {
 
 // For a frame that a third node forwards, returns the inner message and its endpoints.
 RoutedMessage decode_frame(NodeId sender, NodeId receiver, const std::string& frame);
+// True if frame is on its way to or from an aggregator.
+bool is_aggregated_frame(const std::string& frame);
 std::string format_frame(const std::string& frame);
 
 // Returns the index in protocol::Message of the outermost message of frame.

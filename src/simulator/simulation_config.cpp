@@ -224,6 +224,7 @@ SimulationConfig generate_config(uint64_t seed) {
     draw_mixed_persistence(random, config);
   // The round trips of most seeds are too short for a write interval.
   config.write_interval_scale = random.draw_element({0, 0, 1, 10, 100});
+  if (random.draw_bool(0.15)) config.weak_host = random.draw_index(config.initial_host_count);
   return config;
 }
 

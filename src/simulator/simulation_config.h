@@ -126,6 +126,8 @@ struct SimulationConfig {
   std::vector<FaultKind> fault_kinds;  // A kind is repeated in proportion to its frequency.
   bool has_startup_faults = false;
   Duration slow_sharer_delay{};  // If not zero, the messages of one host take this much longer.
+  // It lacks CPU time until the faults stop, so its writes and invalidations pass through aggregators.
+  std::optional<HostIndex> weak_host;
   Duration fault_phase_duration = 5s;
   Duration max_fault_interval = 1s;
   Duration max_fault_duration = 2s;

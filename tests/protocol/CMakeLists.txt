@@ -5,7 +5,7 @@ coblob_add_test(protocol_test
   relay_planner_test.cpp source_selector_test.cpp subscription_table_test.cpp absence_versions_test.cpp salvaged_versions_test.cpp
   detector_test.cpp domain_spread_test.cpp quorum_lease_test.cpp lease_holder_test.cpp
   capacity_estimator_test.cpp dataset_format_test.cpp wall_clock_test.cpp event_sender_test.cpp
-  fetch_hedger_test.cpp hash_map_test.cpp policy_test.cpp move_planner_test.cpp
+  fetch_hedger_test.cpp hash_map_test.cpp policy_test.cpp move_planner_test.cpp aggregator_routes_test.cpp
   round_monitor_test.cpp
   LIBRARIES coblob_protocol)
 

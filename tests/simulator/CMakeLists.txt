@@ -71,7 +71,8 @@ add_test(NAME simulator_event_order_seed COMMAND coblob_simulator --seed 21035)
 add_test(NAME simulator_mutations_apply
   COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/run_mutations.py --check)
 if(CMAKE_BUILD_TYPE STREQUAL "Release")
-  add_executable(scale_test failure_cost_test.cpp known_overload_issues_test.cpp loaded_fault_test.cpp scale_test.cpp slow_node_scenario_test.cpp)
+  add_executable(scale_test aggregator_scenario_test.cpp
+    failure_cost_test.cpp known_overload_issues_test.cpp loaded_fault_test.cpp scale_test.cpp slow_node_scenario_test.cpp)
   target_link_libraries(scale_test PRIVATE coblob_simulation GTest::gtest_main)
   include(GoogleTest)
   gtest_add_tests(TARGET scale_test)

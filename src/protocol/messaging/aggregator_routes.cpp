@@ -5,7 +5,7 @@ namespace {
 
 constexpr size_t kAggregatorCount = 2;
 // A route without replies is tried again after this long.
-constexpr Duration kRouteRetryInterval = 8s;
+constexpr Duration kRouteLifetime = 8s;
 
 bool is_aggregatable_request(const Message& message) {
   return std::holds_alternative<WriteRequest>(message) ||
@@ -26,13 +26,9 @@ bool is_relayed_round(const Message& message) {
   return answer != nullptr && !answer->round_trips.empty();
 }
 
-NodeId AggregatorRoutes::route_message(NodeId peer, const Message& message, bool is_retry) {
-  if (is_aggregatable_request(message)) return is_retry ? kNoNode : route_request(peer);
-  if (routes_.empty() || !is_aggregatable_reply(message)) return kNoNode;
-  const auto route = routes_.find(peer);
-  // A write can take long enough for its aggregator to fail.
-  const bool has_aggregator = route != routes_.end() && candidates_.contains(route->second.reply_aggregator);
-  return has_aggregator ? route->second.reply_aggregator : kNoNode;
+AggregatorRoutes::Choice AggregatorRoutes::route_message(NodeId peer, const Message& message, bool is_retry) {
+  if (is_aggregatable_request(message)) return {is_retry ? kNoNode : route_request(peer)};
+  return is_aggregatable_reply(message) ? route_reply(peer, std::holds_alternative<WriteReply>(message)) : Choice();
 }
 
 NodeId AggregatorRoutes::route_request(NodeId peer) {
@@ -41,11 +37,24 @@ NodeId AggregatorRoutes::route_request(NodeId peer) {
   if (!weak_nodes_.contains(weak_node)) return kNoNode;
   const std::vector<NodeId>& aggregators = get_aggregators(weak_node);
   if (aggregators.empty() || std::ranges::count(aggregators, other_node) != 0) return kNoNode;
-  Time& request_time = routes_[peer].unanswered_request_time;
+  const NodeId aggregator = aggregators[hash_node(other_node, weak_node) % aggregators.size()];
+  Route& route = unanswered_routes_[peer];
+  if (route.aggregator != aggregator) route = {aggregator, context_.now};
   // The aggregator or one of its links may have failed. If the reply is only late, it restores the route.
-  if (request_time < context_.now - context_.get_retry_timeout(1)) return kNoNode;
-  request_time = std::min(request_time, context_.now);
-  return aggregators[hash_node(other_node, weak_node) % aggregators.size()];
+  return context_.now - route.time < context_.get_retry_timeout(1) ? aggregator : kNoNode;
+}
+
+AggregatorRoutes::Choice AggregatorRoutes::route_reply(NodeId peer, bool is_write_reply) {
+  const auto position = incoming_routes_.find(peer);
+  if (position == incoming_routes_.end()) return {};
+  const Route route = position->second;
+  // A write can take long enough for its aggregator to fail.
+  if (!context_.detector.is_responsive(route.aggregator)) return {};
+  if (!route.has_direct_request) return {route.aggregator};
+  if (!is_write_reply) return {};
+  // Each slow write causes a direct inquiry. The aggregated copy of its reply shows peer that the route works.
+  incoming_routes_.erase(position);
+  return {route.aggregator, /*uses_direct_link=*/true};
 }
 
 const std::vector<NodeId>& AggregatorRoutes::get_aggregators(NodeId weak_node) {
@@ -60,11 +69,12 @@ const std::vector<NodeId>& AggregatorRoutes::get_aggregators(NodeId weak_node) {
 }
 
 void AggregatorRoutes::record_message(NodeId sender, NodeId aggregator, const Message& message) {
-  if (aggregator == kNoNode && routes_.empty()) return;
-  if (is_aggregatable_request(message)) {
-    if (aggregator != kNoNode || routes_.contains(sender)) routes_[sender].reply_aggregator = aggregator;
+  if (!is_aggregatable_request(message)) {
+    if (aggregator != kNoNode) unanswered_routes_.erase(sender);
   } else if (aggregator != kNoNode) {
-    routes_[sender].unanswered_request_time = kDistantFuture;
+    incoming_routes_[sender] = {aggregator, context_.now};
+  } else if (const auto route = incoming_routes_.find(sender); route != incoming_routes_.end()) {
+    route->second.has_direct_request = true;
   }
 }
 
@@ -73,18 +83,13 @@ void AggregatorRoutes::run_timers() {
   const bool is_enabled =
       context_.is_feature_enabled(7) && context_.map.get_node_count() >= context_.config.relay_min_sharers;
   weak_nodes_ = is_enabled ? context_.health.get_weak_nodes() : NodeSet();
-  if (weak_nodes_.empty() && routes_.empty()) return;
+  for (auto* routes : {&incoming_routes_, &unanswered_routes_})
+    absl::erase_if(*routes, [this](const auto& entry) { return entry.second.time < context_.now - kRouteLifetime; });
+  if (weak_nodes_.empty()) return;
   NodeSet candidates =
       context_.detector.get_available_nodes() - context_.health.get_levels().strained_nodes - weak_nodes_;
   if (!candidates.contains_all(candidates_) || !candidates_.contains_all(candidates)) aggregators_.clear();
   candidates_ = std::move(candidates);
-  absl::erase_if(routes_, [this](auto& entry) {
-    auto& [peer, route] = entry;
-    if (route.unanswered_request_time < context_.now - kRouteRetryInterval)
-      route.unanswered_request_time = kDistantFuture;
-    return (route.reply_aggregator == kNoNode && route.unanswered_request_time == kDistantFuture) ||
-           !context_.map.get_roster().contains(peer);
-  });
 }
 
 }  // namespace coblob::protocol

@@ -18,26 +18,34 @@ bool is_relayed_round(const Message& message);
 // not agree on who is weak, and a direct retry gets a direct reply. Progress never depends on an aggregator.
 class AggregatorRoutes {
  public:
+  struct Choice {
+    NodeId aggregator = kNoNode;
+    bool uses_direct_link = aggregator == kNoNode;  // With an aggregator, the message takes both routes.
+  };
+
   explicit AggregatorRoutes(Context& context) : context_(context) {}
 
-  // Returns the aggregator for message, which the caller must then use, or kNoNode for the direct link.
-  NodeId route_message(NodeId peer, const Message& message, bool is_retry);
+  // The caller must send message as the result says.
+  Choice route_message(NodeId peer, const Message& message, bool is_retry);
   // Call it for each received message. aggregator is kNoNode unless message has passed through one.
   void record_message(NodeId sender, NodeId aggregator, const Message& message);
   void run_timers();
 
  private:
   struct Route {
-    NodeId reply_aggregator = kNoNode;  // Has delivered the peer's last request.
-    // When this node sent its first aggregated request after the last aggregated reply.
-    Time unanswered_request_time = kDistantFuture;
+    NodeId aggregator = kNoNode;
+    Time time;
+    bool has_direct_request = false;  // Only for incoming_routes_: one has arrived since.
   };
 
   NodeId route_request(NodeId peer);
+  Choice route_reply(NodeId peer, bool is_write_reply);
   const std::vector<NodeId>& get_aggregators(NodeId weak_node);
 
   Context& context_;
-  absl::flat_hash_map<NodeId, Route> routes_;                     // By peer.
+  // By peer: its last aggregated request, and this node's first one since the last aggregated reply.
+  absl::flat_hash_map<NodeId, Route> incoming_routes_;
+  absl::flat_hash_map<NodeId, Route> unanswered_routes_;
   absl::flat_hash_map<NodeId, std::vector<NodeId>> aggregators_;  // By weak node, for the present candidates_.
   NodeSet candidates_;
   NodeSet weak_nodes_;  // Empty unless the cluster aggregates.
