@@ -59,7 +59,7 @@ bool Compactor::pack_next_block(Time now) {
   packing_offset_ = get_offset(block->get_location());
   if (!is_movable(*block)) return true;
   if (const auto offset = arena_.allocate_extent_below(get_extent_size(block->size()), packing_offset_)) {
-    start_move_to(*block, *offset);
+    if (!start_move_to(*block, *offset)) arena_.free_extent({*offset, get_extent_size(block->size())});
   }
   return true;
 }
@@ -97,20 +97,22 @@ bool Compactor::start_move(Block& block) {
   // Otherwise a block that has just left the end of the gap could return there, and the sweep would never end.
   if (gap_.size != 0) extend_gap();
   const uint64_t size = get_extent_size(block.size());
-  std::optional<uint64_t> offset = arena_.allocate_extent(size, /*may_grow=*/!is_sweep_optional());
-  if (!offset) {
-    if (gap_.size < size) return false;
-    offset = gap_.offset;
-    gap_ = {gap_.offset + size, gap_.size - size};
+  if (const std::optional<uint64_t> offset = arena_.allocate_extent(size, /*may_grow=*/!is_sweep_optional())) {
+    if (start_move_to(block, *offset)) return true;
+    arena_.free_extent({*offset, size});
   }
-  start_move_to(block, *offset);
+  if (gap_.size < size || !start_move_to(block, gap_.offset)) return false;
+  gap_ = {gap_.offset + size, gap_.size - size};
   return true;
 }
 
-void Compactor::start_move_to(Block& block, uint64_t offset) {
+// make_room_for_copy may have counted on the committed pages of another extent.
+bool Compactor::start_move_to(Block& block, uint64_t offset) {
   const Extent extent{offset, get_extent_size(block.size())};
+  if (block.size() >= kMinSizeForMemoryCheck && !limiter_.make_room_for_extent(extent)) return false;
   arena_.set_moving_block(&block);
   move_ = Move{.destination = arena_.prepare_destination(extent), .extent = extent};
+  return true;
 }
 
 void Compactor::continue_move() {

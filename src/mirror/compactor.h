@@ -52,7 +52,8 @@ class Compactor {
   bool reduce_fragmentation(Time now);
   void place_block(Block& block, Time now);
   bool start_move(Block& block);
-  void start_move_to(Block& block, uint64_t offset);
+  // Returns false if the destination's pages do not fit in the memory.
+  bool start_move_to(Block& block, uint64_t offset);
   bool is_movable(const Block& block) const;
   bool make_room_for_copy(const Block& block) const;
   Time get_time_after_futile_pass(Time now) const;

@@ -24,6 +24,7 @@ void MemoryLimiter::run_periodic_work(Time now) {
   // The measurement lacks the pages of overflowed values that are not written yet, so the estimate falls slowly.
   heap_bytes_ = std::clamp(heap_bytes_ - heap_bytes_ / 64, min_heap_bytes, private_bytes);
   is_heap_large_ = min_heap_bytes + worker_bytes_ > cache_bytes_ + kProcessOverheadBytes / 2;
+  limit_headroom(0);
 }
 
 MemoryReservation MemoryLimiter::reserve_copy(uint64_t size) {
@@ -79,7 +80,22 @@ bool MemoryLimiter::release_pages_for(uint64_t size, bool may_use_extent) {
     }
   }
   if (size >= awaited_size_) awaited_size_ = 0;
+  limit_headroom(size);
   return true;
+}
+
+bool MemoryLimiter::make_room_for_extent(Extent extent) {
+  const uint64_t missing_bytes = file_.count_missing_bytes(extent);
+  return missing_bytes == 0 || release_pages_for(missing_bytes, /*may_use_extent=*/false);
+}
+
+void MemoryLimiter::release_excess_pages() {
+  while (get_used_bytes() > get_hard_limit() && arena_.release_unused_page()) {
+  }
+}
+
+void MemoryLimiter::limit_headroom(uint64_t size) {
+  file_.set_spare_bytes(get_hard_limit() - std::min(get_hard_limit(), get_used_bytes() + size));
 }
 
 bool MemoryLimiter::exceeds_capacity(uint64_t size, uint64_t replica_bytes) const {

@@ -46,6 +46,10 @@ class MemoryLimiter {
   bool make_room(uint64_t size);
   // The same for a copy outside the arena, which a free extent cannot hold.
   bool make_room_for_copy(uint64_t size);
+  // The same for the pages that extent lacks. It must not be free any more.
+  bool make_room_for_extent(Extent extent);
+  // Call it after the allocation of a value, which can take another extent than make_room has expected.
+  void release_excess_pages();
   // True if the value would not fit beside replica_bytes even on an idle node.
   bool exceeds_capacity(uint64_t size, uint64_t replica_bytes) const;
   // Returns how many bytes views may keep beside replica_bytes, so that a further value of value_size bytes fits.
@@ -71,6 +75,8 @@ class MemoryLimiter {
   uint64_t get_hard_limit() const { return file_.get_size() + kProcessOverheadBytes * 3 / 4; }
   bool has_room(uint64_t size, bool may_use_extent = true) const;
   bool release_pages_for(uint64_t size, bool may_use_extent);
+  // Keeps the pages that are committed ahead of use within what a new value of size bytes leaves.
+  void limit_headroom(uint64_t size);
   uint64_t get_limit() const { return file_.get_size() + kProcessOverheadBytes / 2; }
 
   MirrorFile& file_;

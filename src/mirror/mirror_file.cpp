@@ -123,6 +123,14 @@ bool MirrorFile::is_committed(Extent extent) const {
   return !committer_.has_released_page({begin, round_up(extent.get_end(), kHugePageSize) - begin});
 }
 
+uint64_t MirrorFile::count_missing_bytes(Extent extent) const {
+  uint64_t byte_count = 0;
+  for (uint64_t offset = round_down(extent.offset, kHugePageSize); offset < extent.get_end(); offset += kHugePageSize) {
+    if (offset >= requested_ends_[kArenaPart] || !is_committed({offset, kHugePageSize})) byte_count += kHugePageSize;
+  }
+  return byte_count;
+}
+
 bool MirrorFile::release_page(Extent free_extent) {
   return !is_preallocated_ && committer_.release_page(round_up(free_extent.offset, kHugePageSize),
                                                       round_down(free_extent.get_end(), kHugePageSize));
@@ -159,7 +167,8 @@ void MirrorFile::commit_index(uint64_t bucket_count) { request_commit(kIndexPart
 
 // Keeps between one and two headrooms committed beyond used_end, so workers can map pages before they hold values.
 void MirrorFile::commit_arena(uint64_t used_end) {
-  const uint64_t headroom = std::clamp((used_end - get_header().arena_offset) / 64, kHugePageSize / 2, kMaxHeadroom);
+  const uint64_t headroom = std::clamp(std::min((used_end - get_header().arena_offset) / 64, spare_bytes_ / 2),
+                                       kHugePageSize / 2, kMaxHeadroom);
   if (std::min(used_end + headroom, get_size()) <= requested_ends_[kArenaPart]) return;
   request_commit(kArenaPart, std::min(round_up(used_end + 2 * headroom, kHugePageSize), get_size()));
 }

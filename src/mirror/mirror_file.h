@@ -36,11 +36,15 @@ class MirrorFile {
   uint64_t get_pending_arena_bytes() const;
   // True if a write to an extent below the arena's used end needs no new page.
   bool is_committed(Extent extent) const;
+  // Returns the size of the pages of an extent of the arena that are neither committed nor requested.
+  uint64_t count_missing_bytes(Extent extent) const;
   uint64_t get_huge_page_bytes() const { return committer_.get_huge_page_bytes(); }
 
   // Both return at once. The daemon may write to the memory before it is committed, at the cost of page faults.
   void commit_index(uint64_t bucket_count);
   void commit_arena(uint64_t used_end);
+  // Limits how far beyond used_end the later calls of commit_arena commit pages.
+  void set_spare_bytes(uint64_t byte_count) { spare_bytes_ = byte_count; }
   // Both return at once, with the end of the committed pages.
   uint64_t commit_small_tiers(uint64_t end);
   uint64_t commit_large_tier(uint64_t end);
@@ -67,6 +71,7 @@ class MirrorFile {
   uint64_t max_bucket_count_;
   uint64_t small_tiers_end_;
   std::array<uint64_t, kFilePartCount> requested_ends_{};
+  uint64_t spare_bytes_ = UINT64_MAX;
   std::optional<MirrorTrimmer> trimmer_;  // It is destroyed after the thread of committer_ has ended.
   PageCommitter committer_;
 };

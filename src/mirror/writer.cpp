@@ -161,9 +161,12 @@ MirrorWriter::MirrorWriter(const MirrorConfig& config, FileDescriptor vm_clock_f
 MirrorWriter::~MirrorWriter() = default;
 
 MutableValue MirrorWriter::allocate_value(size_t size) {
+  if (size < kHugePageSize) return components_->arena.allocate_block(size);
   // Even a caller that cannot wait must not add its pages to free ones.
-  if (size >= kHugePageSize) components_->limiter.make_room(size);
-  return components_->arena.allocate_block(size);
+  components_->limiter.make_room(size);
+  MutableValue value = components_->arena.allocate_block(size);
+  components_->limiter.release_excess_pages();
+  return value;
 }
 
 Status MirrorWriter::make_room(size_t size) { return components_->make_room(size, &MemoryLimiter::make_room); }

@@ -64,6 +64,31 @@ TEST(MemoryAccounting, NewValueDoesNotGetTheMemoryOfAPendingMove) {
 }
 
 // A lookup compares a long key in the arena, and ResidentSet does not record that page.
+// A move can go to an extent whose pages are released, while another free extent has all its pages.
+TEST(MemoryAccounting, OverwritesOfLargeValuesStayWithinTheLimit) {
+  constexpr uint64_t kTotalBytes = 256 * kMiB;
+  TestMirror mirror({.memory_bytes = kTotalBytes, .use_huge_pages = false});
+  mirror.writer.set_private_memory_source([] { return 0; });
+  std::mt19937_64 random(1);
+  std::array<Value, 5> values;
+  uint64_t peak_bytes = 0;
+  const auto run_step = [&] {
+    const bool has_more_work = mirror.writer.run_maintenance(mirror.now += std::chrono::milliseconds(5));
+    const MirrorStatistics statistics = mirror.writer.collect_statistics();
+    peak_bytes = std::max(peak_bytes, statistics.committed_bytes + statistics.private_bytes);
+    return has_more_work;
+  };
+  for (int count = 0; count < 150; ++count) {
+    const size_t size = draw_log_uniform(random, 32 * kMiB, 72 * kMiB);
+    Value value = mirror.writer.make_room(size) == Status::kOk ? mirror.writer.allocate_value(size) : nullptr;
+    values[random() % values.size()] = std::move(value);
+    while (run_step()) {
+    }
+  }
+  EXPECT_GT(mirror.writer.collect_statistics().moved_bytes, kTotalBytes);
+  EXPECT_LE(peak_bytes / kMiB, (kTotalBytes + kProcessOverheadBytes) / kMiB - 8);
+}
+
 TEST(MemoryAccounting, LongKeysCountInTheResidentSizeWithoutPrefaulting) {
   constexpr uint64_t kKeyCount = 5120;
   constexpr uint64_t kValueSize = 64 * kKiB;
