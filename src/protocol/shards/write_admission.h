@@ -57,7 +57,8 @@ class WriteAdmission {
     std::multimap<Time, ReceivedAttempt> attempts;  // The oldest write is first. See queue_large_attempt.
     NodeId full_member = kNoNode;                   // In each tick since full_time.
     Time full_time;
-    Duration stage_duration{};  // Of the shard's last stage.
+    bool has_overflowed = false;  // It has refused a write since then.
+    Duration stage_duration{};    // Of the shard's last stage.
 
     NodeId get_limiting_node(NodeId owner) const { return full_member != kNoNode ? full_member : owner; }
   };
