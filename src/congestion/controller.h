@@ -32,6 +32,7 @@ class Controller {
 
   void record_heartbeat(NodeId peer, RoundTrip round_trip, Time now);
   void record_round_trip(Time send_time, Time now) { limit_.record_round_trip({send_time, now - send_time}, now); }
+  void set_cpu_loss(double cpu_loss, Time now) { limit_.set_cpu_loss(cpu_loss, now); }
   void record_answer(Time send_time, Time now) { limit_.record_answer(send_time, now); }
   // Call it after each event. Returns when traffic that may_send has refused since the last call can continue.
   Time update_rates(TrafficTotals totals, Time now);

@@ -18,6 +18,10 @@ struct Tolerance {
 constexpr Tolerance kOverloadTolerance{kStandingInterval / 6, 8};
 // A miss blocks a worker for a round trip, so a link whose capacity is known gets a much shorter queue.
 constexpr Tolerance kQueueTolerance{kStandingInterval / 25, 2.5};
+// A node that lacks CPU time has standing delays in its host, which its rate does not change. They grow with the square
+// of the loss, up to this.
+constexpr Duration kMaxCpuLossDelay = std::chrono::seconds(1);
+constexpr Duration kCpuLossDecayTime = std::chrono::seconds(4);
 // Both thresholds also allow for a queue of a few messages.
 constexpr double kMinQueueBytes = 48 << 10;
 // The memory of the mean standing delay and of a raised threshold.
@@ -132,8 +136,12 @@ RateLimit::Thresholds RateLimit::get_thresholds(Time now) const {
   };
   // A full queue bounds the round trip, which could then never exceed a raised threshold.
   const double backlog_scale = has_full_queue(now) ? 0.5 : threshold_scale_ / 2;
-  return {get_threshold(kQueueTolerance, threshold_scale_),
-          get_threshold(kOverloadTolerance, has_backlog(now) ? backlog_scale : threshold_scale_)};
+  const double cpu_loss = has_full_queue(now) ? 0 : cpu_loss_;
+  const auto host_delay = std::chrono::duration_cast<Duration>(kMaxCpuLossDelay * cpu_loss * cpu_loss);
+  // A confirmed capacity is that of a link.
+  const bool is_confirmed = cycle_ && cycle_->growth_time > kMinGrowthTime;
+  return {get_threshold(kQueueTolerance, threshold_scale_) + (is_confirmed ? Duration::zero() : host_delay),
+          get_threshold(kOverloadTolerance, has_backlog(now) ? backlog_scale : threshold_scale_) + host_delay};
 }
 
 void RateLimit::update_threshold(Duration round_trip, Time now) {
@@ -167,6 +175,11 @@ void RateLimit::record_round_trip(RoundTrip round_trip, Time now) {
   if (drain_) return check_drain(round_trip, now);
   if (drain_due_time_ == kDistantFuture) drain_due_time_ = now + kStandingInterval;
   if (now >= drain_due_time_) drain_ = {now, send_rate_, round_trip.duration, now + kStandingInterval};
+}
+
+void RateLimit::set_cpu_loss(double cpu_loss, Time now) {
+  const Seconds elapsed = now - std::exchange(cpu_loss_time_, now);
+  cpu_loss_ = std::max(cpu_loss, cpu_loss_ * std::exp(-elapsed / kCpuLossDecayTime));
 }
 
 void RateLimit::record_answer(Time send_time, Time now) {

@@ -31,6 +31,8 @@ class RateLimit {
   void record_answer(Time send_time, Time now);
   // Reports that data waits far longer than heartbeats to the same peer, as on a link that drops packets.
   void record_backlog(Time now);
+  // Reports the fraction of its CPU time that the node does not get.
+  void set_cpu_loss(double cpu_loss, Time now);
   // Returns the last time at which the link had no queue.
   Time get_empty_queue_time() const { return last_short_round_trip_.send_time; }
 
@@ -75,6 +77,8 @@ class RateLimit {
   double send_rate_ = 0;
 
   Duration mean_standing_delay_{};
+  double cpu_loss_ = 0;  // Its recent peak.
+  Time cpu_loss_time_{};
   double threshold_scale_ = 1;  // Rises with each delay that this node has not caused, and decays.
   Duration interval_minimum_ = Duration::max();
   Time interval_end_time_ = kDistantPast;

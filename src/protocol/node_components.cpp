@@ -237,6 +237,7 @@ void Node::Components::run_timers() {
   persistence.run_timers();
   policies.run_timers();
   context.health.run_timers();
+  context.congestion.set_cpu_loss(context.environment.get_cpu_loss(), context.now);
   failover.run_timers();
   shards.heartbeats.send_lapse_queries();
 }

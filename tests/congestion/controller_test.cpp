@@ -31,6 +31,7 @@ class LinkModel {
   Rates demands{30};
   std::function<Duration(Duration)> get_jitter = [](Duration) { return 0ms; };  // Of the time since run_for began.
 
+  std::function<double(Duration)> get_cpu_loss = [](Duration) { return 0.0; };
   Duration loss_interval = 1h;  // A retransmission timeout delays one message this often.
 
   Result run_for(Duration duration) {
@@ -48,6 +49,7 @@ class LinkModel {
         controller_.record_unanswered_message(*path_, now_ - path_delay - 200ms, now_);
       for (size_t index = 0; index < demands.size(); ++index)
         result.sent_rates[index] += send_traffic(index) / step_count;
+      if (elapsed % 500ms == 0ms) controller_.set_cpu_loss(get_cpu_loss(elapsed), now_);
       controller_.update_rates(totals_, now_);
       result.limited_fraction += controller_.is_limiting() ? 1 / step_count : 0;
       result.mean_queue_delay += queue_delay / (duration / 1ms);
@@ -176,6 +178,38 @@ TEST(ControllerTest, RecordedJitterWithPacketLossKeepsNoLimit) {
       EXPECT_LT(result.longest_backlog / 1ms, 2000);
     }
   }
+}
+
+// A node learns of its loss only after the delay has begun.
+TEST(ControllerTest, DelaysOfStolenCpuTimeRarelyCauseALimit) {
+  const delay_trace::TraceOptions options{COBLOB_BUSY_DELAY_TRACE};
+  constexpr size_t kNodeCount = 50;
+  const delay_trace::Trace delays = delay_trace::load_node_rows(options, kNodeCount, 0);
+  const delay_trace::StealTrace steal =
+      delay_trace::load_node_steal_rows(COBLOB_BUSY_STEAL_TRACE, options, kNodeCount, 0);
+  double limited_fraction = 0;
+  for (size_t row = 0; row < kNodeCount; ++row) {
+    LinkModel model;
+    model.get_cpu_loss = [&](Duration time) {
+      return delay_trace::get_stolen_fraction(steal[row], std::max<Duration>(time - 500ms, 0ms));
+    };
+    model.run_for(10s);
+    model.loss_interval = 1s;
+    model.get_jitter = [&](Duration time) { return delay_trace::get_delay(delays[row], time) / 2; };
+    limited_fraction += model.run_for(60s).limited_fraction / kNodeCount;
+  }
+  EXPECT_LT(limited_fraction, 0.015);
+}
+
+TEST(ControllerTest, SaturatedLinkOfANodeThatLacksCpuTimeIsLimited) {
+  LinkModel model;
+  model.get_cpu_loss = [](Duration) { return 0.3; };
+  model.run_for(2s);
+  model.capacity = 22;
+  model.run_for(3s);
+  const LinkModel::Result result = model.run_for(60s);
+  EXPECT_GT(result.sent_rates[0], 0.85 * model.capacity);
+  EXPECT_LT(result.mean_queue_delay / 1ms, 20);
 }
 
 TEST(ControllerTest, SaturatedLinkIsUsedWithAShortQueue) {
