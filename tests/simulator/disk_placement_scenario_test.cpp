@@ -1,5 +1,6 @@
 // How moves, drains and restarts treat the disk copies of a shard.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "loss_scenario.h"
 #include "simulator/host_control.h"
@@ -199,6 +200,42 @@ TEST_F(DiskPlacementScenario, SyncBesideANodeWithoutPersistenceAwaitsTheOtherDis
     EXPECT_EQ(sync.wait_for_outcome().status, Status::kInvalidArgument);
     EXPECT_GT(get_time() - start_time, 900ms) << "is_owner " << is_owner;
   }
+}
+
+TEST_F(DiskPlacementScenario, NewOwnerReplacesTheDiskCopyOfAMemberThatItHasNeverHeard) {
+  start_filled_cluster();
+  const NodeId diskless_node = restart_with_persistence(spares_[0], false);
+  MessageHold& pages = hold_messages<protocol::BackfillPage>(kAnyNode, diskless_node);
+  change_members({owner_, first_backup_, diskless_node});
+  partition_nodes({second_backup_});
+  drain_nodes({spares_[1]});
+  const NodeId new_owner = start_successor(spares_[1]);
+  run_for(2s);
+  change_members({owner_, new_owner, diskless_node});
+  run_for(1s);
+  change_members({new_owner, owner_, diskless_node});
+  run_for(1s);
+  pages.stop_holding();
+  wait_until([&] { return get_record().is_fully_replicated(); });
+  EXPECT_EQ(count_members_with_persistence(), 3);
+}
+
+// A known issue: the only node of the second failure domain has no persistence, so the repair gives up a disk copy. The
+// owner neither accepts that, nor gives up the domain for a spare with a disk.
+TEST_F(DiskPlacementScenario, ShardStaysUnderReplicatedBetweenADiskCopyAndAFailureDomain) {
+  config_.initial_host_count = config_.node.expected_node_count = 5;
+  config_.max_host_count = 6;
+  config_.failure_domain_count = 2;
+  config_.hosts_without_persistence = {5};
+  start_cluster();
+  stop_hosts(*cluster_, {1, 3});
+  wait_until([&] { return get_record().is_fully_replicated(); });
+  cluster_->start_daemon(5);
+  run_for(5s);
+  const NodeId backup = get_record().members.back().node;
+  partition_nodes({backup}, 10s);
+  run_for(70s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_record().is_fully_replicated()), "is_fully_replicated");
 }
 
 TEST_F(DiskPlacementScenario, StopIsUnsafeWithTheLastWorkingDisk) {

@@ -639,6 +639,21 @@ TEST_F(LogSpaceScenario, CheckpointsKeepUpWithOverwritesOfAFullNode) {
   expect_values_after_power_loss();
 }
 
+// A known issue: the results of all writes since the oldest pending one of their node are part of each checkpoint, but
+// count neither in memory.replicas nor in the room that the log reserves.
+TEST_F(PersistenceScenario, ResultsBehindAPendingWriteExceedTheSizeOfTheLog) {
+  config_.node.replica_bytes = 2000;
+  config_.node.persistence.segment_bytes = 1000;
+  start_cluster();
+  hold_matching_messages([](const RoutedMessage& routed) {
+    const auto* request = std::get_if<protocol::WriteRequest>(&routed.message);
+    return request != nullptr && !request->payload.is_present();
+  });
+  start_write(writer_, {.value_size = std::nullopt, .timeout = 1h});
+  for (int count = 0; count < 1000 && !cluster_->context.get_violation(); ++count) start_write(writer_);
+  expected_violation_kind_ = "oversized_disk_log";
+}
+
 // All keys are overwritten at once, which takes a log from below its soft limit to its hard limit.
 TEST_F(LogSpaceScenario, DurableWritesAtTheBudgetWaitInsteadOfFailingTheDisk) {
   start_full_cluster(kLiveBytes + kLiveBytes / 4);
