@@ -95,19 +95,6 @@ TEST_F(KnownOutageScenario, LateExpulsionsLeaveTwoVoters) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(min_voter_count, 3), "min_voter_count");
 }
 
-// An owner measures unanswered appends only for its complete backups.
-TEST_F(KnownOutageScenario, JoinerWithoutLargePacketsStopsWrites) {
-  constexpr ClientWrite kWrite{.value_size = 4000};
-  start_cluster();
-  write_key(writer_, kWrite);
-  for (HostIndex host = 0; host < config_.initial_host_count; ++host) {
-    cluster_->network.cut_data_connection(host, get_host(spares_[0]), 1h, 1500);
-    cluster_->network.cut_data_connection(get_host(spares_[0]), host, 1h, 1500);
-  }
-  change_members({owner_, first_backup_, spares_[0]});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_write_successful(writer_, kWrite)), "is_write_successful");
-}
-
 // A drain has a deadline for the writes of its workers, but none for those of its children.
 TEST_F(KnownOutageScenario, WriteOfAChildDelaysTheStopOfItsParent) {
   set_node_count(5);
@@ -126,23 +113,6 @@ TEST_F(KnownOutageScenario, WriteOfAChildDelaysTheStopOfItsParent) {
   start_drains({owner_});
   run_for(config_.node.drain_timeout + 10s);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_running(owner_)), "is_running");
-}
-
-// Two members commit the inherited entry, and the owner withholds its reply until the joiner has the whole shard.
-TEST_F(KnownOutageScenario, WriteInFlightAwaitsTheBackfillAfterATakeover) {
-  start_with_cached_value();
-  hold_messages<protocol::BackfillPage>(kAnyNode, kAnyNode);
-  MessageHold& appends = hold_messages<protocol::Append>(owner_, second_backup_);
-  const Future<WriteOutcome> write = start_write(writer_);
-  appends.wait_for_message();
-  MessageHold& spare_requests = hold_messages<protocol::SpareRequest>(kAnyNode, kAnyNode);
-  crash_node(owner_);
-  change_members({first_backup_, second_backup_});
-  run_for(500ms);
-  spare_requests.stop_holding();
-  change_members({first_backup_, second_backup_, spares_[0]});
-  write_key(reader_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write.wait_for_outcome().status, Status::kOk), "wait_for_outcome");
 }
 
 // The daemon at the new address neither succeeds the earlier one as a voter nor stores its removal.

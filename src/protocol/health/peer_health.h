@@ -39,6 +39,9 @@ class PeerHealth {
   void record_unanswered_append(NodeId peer, Duration age);
   // The same if peer has not refused a probe since, as it does while it pulls a large value.
   void record_ignored_append(NodeId peer, Duration age);
+  // The same for a large probe that has reached node neither directly nor through a third node that gets such probes.
+  // That one is the second witness.
+  void record_undelivered_probe(NodeId node, Duration age) { next_probe_ages_[node] = age; }
   // Only node itself, which may be this one, can tell that writes wait for its link or its rate limit. Its peers
   // report backlog for it, because its own reports may be late, and because a root needs two reporters.
   void record_link_backlog(NodeId node, Duration backlog);
@@ -129,6 +132,8 @@ class PeerHealth {
 
   const Time& now_;
   std::map<NodeId, Peer> peers_;
+  std::map<NodeId, Duration> next_probe_ages_;
+  std::map<NodeId, Duration> probe_ages_;  // As of the last tick.
   Duration round_trip_{};
   Duration mean_round_trip_{};
   Duration own_round_trip_{};  // The lower quartile of the peers, through update_typical_delay.

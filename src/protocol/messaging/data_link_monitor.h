@@ -11,8 +11,8 @@
 namespace coblob::protocol {
 
 // Finds the peers whose data connection has stalled while their heartbeats pass, and a forwarder for each. A backlog
-// on the link of either node delays the forwarded probes too, so it starts no detour.
-// See journal/stalled-data-connection.md.
+// on the link of either node delays the forwarded probes too, so it starts no detour. A peer that no path reaches is
+// reported as one for which writes wait. See journal/stalled-data-connection.md.
 class DataLinkMonitor {
  public:
   // forwarder is kNoNode for the direct connection.
@@ -33,15 +33,18 @@ class DataLinkMonitor {
   void run_timers();
 
  private:
-  // Lasts until a direct probe returns, or several forwarded ones do not.
+  // Lasts until a direct probe returns, or several forwarded ones do not and the fault may be this node's.
   struct Check {
+    Time start_time;
     Time probe_time;
     NodeId forwarder = kNoNode;  // Of the probe that was sent at probe_time.
     bool is_answered = false;    // That probe.
     // Of consecutive forwarded probes. One of them is zero.
     int answered_count = 0;
     int unanswered_count = 0;
+    bool has_witness = false;  // The last of those forwarders has answered a direct probe.
 
+    bool is_unreachable() const { return unanswered_count > kMaxUnansweredCount; }
     bool has_detour() const { return answered_count >= kAnswersBeforeDetour; }
   };
   // The check of a peer has started it, and that peer renews it.
