@@ -62,6 +62,47 @@ TEST_F(TwoMemberScenario, WriteIsAcknowledgedOnlyWhenThreeNodesHoldIt) {
   EXPECT_EQ(finish_write(write), published_version);
 }
 
+// Two members commit an inherited entry, and no backfill ends.
+class RetainedEntryScenario : public Scenario {
+ protected:
+  Future<WriteOutcome> commit_with_two_members(const ClientWrite& request) {
+    config_.node.max_inline_value_size = 1000;
+    start_with_cached_value();
+    hold_messages<protocol::BackfillPage>(kAnyNode, kAnyNode);
+    MessageHold& appends = hold_messages<protocol::Append>(owner_, second_backup_);
+    const Future<WriteOutcome> write = start_write(writer_, request);
+    appends.wait_for_message();
+    run_for(kStepDuration);
+    hold_messages<protocol::SpareRequest>(kAnyNode, kAnyNode);
+    crash_node(owner_);
+    change_members({first_backup_, second_backup_});
+    run_for(500ms);
+    EXPECT_FALSE(write.is_ready());
+    return write;
+  }
+
+  void expect_acknowledgement_with_joiner(const ClientWrite& request) {
+    const Future<WriteOutcome> write = commit_with_two_members(request);
+    MessageHold& appends = hold_messages<protocol::Append>(first_backup_, spares_[0]);
+    change_members({first_backup_, second_backup_, spares_[0]});
+    run_for(600ms);
+    EXPECT_FALSE(write.is_ready());
+    appends.stop_holding();
+    const Version version = finish_write(write);
+    run_for(100ms);
+    std::vector<Version> joiner_versions;
+    for (const protocol::ReplicaSource& source : get_daemon(spares_[0]).get_node().make_replica_sources())
+      source.visit_blobs([&](const protocol::SavedBlob& blob, bool) { joiner_versions.push_back(blob.version); });
+    EXPECT_EQ(joiner_versions, std::vector{version});
+  }
+};
+
+TEST_F(RetainedEntryScenario, WriteInFlightEndsOnceTheJoinerHoldsIt) { expect_acknowledgement_with_joiner({}); }
+
+TEST_F(RetainedEntryScenario, LargeWriteInFlightEndsOnceTheJoinerHoldsIt) {
+  expect_acknowledgement_with_joiner({.value_size = 5000});
+}
+
 TEST_F(TwoMemberScenario, RestartWithOneOfThreeVotersCutOffWaitsForThatVoter) {
   drain_nodes(spares_);
   start_uncommitted_write();

@@ -47,6 +47,11 @@ class Replicator {
   // commit, also for later owners.
   bool pin_inherited_entries();
 
+  // Keeps an entry that two members have committed after position, so that the next joiner gets it before its backfill.
+  void retain_entry(LogPosition position, const LogEntry& entry);
+  // False once three members have held all entries that were committed in this term.
+  bool has_retained_entries() const { return !retained_entries_.empty(); }
+
   void record_ownership_grant(NodeId backup, Time request_time, uint64_t write_allowance);
   // Reports that this node proposes the next record at time or later. A node that joins by it outwaits a whole
   // ownership lease if it takes over (LocalShard::create_replica), which counts as its first grant.
@@ -89,6 +94,7 @@ class Replicator {
   void limit_inherited_entries(uint64_t max_index);
   bool has_all_backups() const { return backups_.size() + 1 == kReplicaCount; }
   void send_entries(Backup& backup);
+  void prepend_retained_entries(Append& append) const;
   void record_answered_entries(Backup& backup);
   void record_unanswered_append(const Backup& backup, Duration wait) const;
   void release_windows();
@@ -101,6 +107,8 @@ class Replicator {
   // No later epoch before this term has a commit. kNoEpoch after a recovery or pin_inherited_entries.
   Epoch inherited_epoch_;
   std::vector<Backup> backups_;
+  LogPosition retained_base_;
+  std::vector<std::pair<LogEntry, Time>> retained_entries_;  // From retained_base_ to the commit, with their expiries.
   Time epoch_start_time_;
   uint64_t announced_index_ = 0;
   std::optional<Time> first_proposal_time_;  // In this epoch.
