@@ -192,6 +192,25 @@ TEST_F(LargeValueScenario, LatePullFindsTheOverwrittenValue) {
   EXPECT_EQ(read.wait_for_outcome().version, version);
 }
 
+TEST_F(LargeValueScenario, ReplyThatAwaitedARoundKeepsItsOverwrittenValue) {
+  start_cluster();
+  write_key(writer_);
+  for (const NodeId sharer : spares_) read_version(sharer);
+  // Four late sharers are too many for a revocation.
+  MessageHold& answers = hold_messages<protocol::InvalidationAnswer>(kAnyNode, owner_);
+  start_write(writer_, kLargeWrite);
+  run_for(50ms);
+  MessageHold& replies = hold_messages<protocol::FetchReply>(kAnyNode, reader_);
+  const auto read = start_read(reader_, {.is_linearizable = true});
+  hold_messages<protocol::FetchRequest>(reader_, kAnyNode);
+  start_write(writer_, kLargeWrite);
+  run_for(1500ms);
+  replies.stop_holding();
+  answers.release_messages();
+  EXPECT_LT(measure_completion(read), 0.1);
+  EXPECT_EQ(read.wait_for_outcome().status, Status::kOk);
+}
+
 TEST_F(LargeValueScenario, RepeatedReadContinuesThePullOfOneThatTimedOut) {
   start_limited_cluster();
   write_key(writer_, kLargeWrite);
