@@ -409,7 +409,8 @@ bool FaultInjector::has_declared_last_holder() const {
     const protocol::SavedState& file = cluster_.get_saved_file(daemon.get_host());
     return is_declared(node) || (!daemon.is_running() && std::ranges::count(file.incarnations, node) == 0);
   };
-  const auto has_no_other_holder = [&](const std::vector<NodeId>& nodes) {
+  const auto has_no_other_holder = [&](std::vector<NodeId> nodes) {
+    std::erase(nodes, kNoNode);
     return std::ranges::any_of(nodes, is_declared) && std::ranges::all_of(nodes, is_gone);
   };
   for (ShardId shard{}; shard < context_.config.node.cluster.shard_count; ++shard) {

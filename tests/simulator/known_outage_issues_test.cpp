@@ -30,24 +30,6 @@ class KnownOutageScenario : public EtcdErrorScenario {
   }
 };
 
-// Each restart appends a membership to the record, and only a complete backfill clears them.
-TEST_F(KnownOutageScenario, CrashLoopGrowsTheShardRecord) {
-  constexpr size_t kMaxRecordBytes = 1024;
-  set_node_count(5);
-  start_with_cached_value();
-  drain_nodes({writer_, reader_});
-  hold_messages<protocol::BackfillPage>(kAnyNode, kAnyNode);
-  NodeId node = second_backup_;
-  for (int count = 0; count < 100; ++count) {
-    crash_node(node);
-    node = start_successor(node);
-    ASSERT_TRUE(cluster_->context.run_until([&] { return get_record().has_member(node); }, 10s));
-    run_for(200ms);
-  }
-  const size_t record_bytes = protocol::encode_record(cluster_->get_assignment(kShard).update).value.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(record_bytes, kMaxRecordBytes), "record_bytes");
-}
-
 // A drained node waits only 1 s for etcd to store its stop, and then exits as a voter.
 TEST_F(KnownOutageScenario, ShortEtcdOutageInAScaleInEndsTheQuorum) {
   const std::vector<NodeId> nodes = start_seven_nodes();

@@ -88,7 +88,7 @@ void ClusterMap::set_revision(Revision revision) {
     for (const ShardMember& member : update.record.members) {
       if (!roster_.contains(member.node)) ended_nodes_.insert(member.node);
     }
-    for (const Membership& membership : update.record.history) ended_nodes_ |= NodeSet(membership.nodes) - roster_;
+    if (!update.record.history.empty()) ended_nodes_ |= NodeSet(update.record.get_data_holders()) - roster_;
     return true;
   });
 }

@@ -1,5 +1,6 @@
 #include "protocol/failover/record_proposer.h"
 
+#include "protocol/failover/history_compaction.h"
 #include "protocol/quorum/deletion_planner.h"
 
 namespace coblob::protocol {
@@ -19,6 +20,7 @@ Epoch get_settled_epoch(const RecordLog& log, ShardId shard) {
 void RecordProposer::propose_record(ShardId shard, const ShardRecord& record, Callback on_completion) {
   proposals_[shard] = {record, std::move(on_completion), context_.now,
                        std::max(context_.now - kMaxMajorityAge, context_.detector.get_last_refusal_time())};
+  compact_history(context_, proposals_[shard].record);
   advance_proposal(shard);
 }
 

@@ -19,7 +19,7 @@ std::vector<NodeId> ShardRecord::get_data_holders() const {
   std::vector<NodeId> holders = get_nodes();
   for (auto membership = history.rbegin(); membership != history.rend(); ++membership) {
     for (const NodeId node : membership->nodes) {
-      if (std::ranges::count(holders, node) == 0) holders.push_back(node);
+      if (node != kNoNode && std::ranges::count(holders, node) == 0) holders.push_back(node);
     }
   }
   return holders;

@@ -93,8 +93,8 @@ struct ShardMember {
 // A set of members that lasted from first_epoch until the next Membership began.
 struct Membership {
   Epoch first_epoch = kNoEpoch;
-  std::vector<NodeId> nodes;
-  bool is_fenced = false;  // None of the nodes is running. Only releases before 0.3.0 set this.
+  std::vector<NodeId> nodes;  // The owner is first. From cluster version 7, see compact_history for kNoNode.
+  bool is_fenced = false;     // None of the nodes is running. Only releases before 0.3.0 set this.
 };
 
 // successor has loaded the saved replicas of predecessor, so one failure destroys the copies of both.
