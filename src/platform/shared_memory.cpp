@@ -37,6 +37,12 @@ std::byte* map_pages(void* address, size_t size, int protection, int flags, int 
   return static_cast<std::byte*>(result);
 }
 
+// For a mapping with PROT_NONE. After mlockall(MCL_FUTURE), mmap would allocate every accessible page of a sparse file.
+void allow_unlocked_access(const Mapping& mapping, int protection) {
+  munlock(mapping.data(), mapping.size());
+  check_system_call(mprotect(mapping.data(), mapping.size(), protection), "mprotect");
+}
+
 std::byte* reserve_aligned_range(size_t size) {
   size = round_up(size, getpagesize());
   // The padding counts against RLIMIT_AS until it is unmapped.
@@ -114,10 +120,8 @@ Mapping::Mapping(int descriptor, size_t size, int protection, int flags, size_t 
     : address_(nullptr, Unmapper{size}) {
   if (size >= kHugePageSize) {
     address_.reset(reserve_aligned_range(size));
-    // After mlockall(MCL_FUTURE), mmap allocates every page that is accessible, also those of a sparse file.
     map_pages(data(), size, PROT_NONE, flags | MAP_FIXED, descriptor, offset);
-    munlock(data(), size);
-    check_system_call(mprotect(data(), size, protection), "mprotect");
+    allow_unlocked_access(*this, protection);
   } else if (size != 0) {
     address_.reset(map_pages(nullptr, size, protection, flags, descriptor, offset));
   }
@@ -132,8 +136,11 @@ Mapping Mapping::map_file_at(uintptr_t address, int descriptor, size_t size, Acc
     // Without MAP_FIXED, the kernel takes another range if this one is occupied. That range is not aligned.
     auto* hint = reinterpret_cast<std::byte*>(address);
     Mapping mapping;
-    mapping.address_ = {map_pages(hint, size, get_protection(access), MAP_SHARED, descriptor), Unmapper{size}};
-    if (mapping.data() == hint) return mapping;
+    mapping.address_ = {map_pages(hint, size, PROT_NONE, MAP_SHARED, descriptor), Unmapper{size}};
+    if (mapping.data() == hint) {
+      allow_unlocked_access(mapping, get_protection(access));
+      return mapping;
+    }
   }
   return map_file(descriptor, size, access);
 }
