@@ -39,6 +39,16 @@ Outcome make_outcome(ipc::Reply& reply) {
 
 }  // namespace
 
+size_t ValueLimit::apply_limit(View& view) {
+  const size_t size = view.size();
+  if (size <= remaining_bytes_) {
+    remaining_bytes_ -= size;
+  } else {
+    view = View();
+  }
+  return size;
+}
+
 size_t PendingRequest::get_value_size() const {
   if (staged_value) return staged_value->get_bytes().size();
   const auto* write = std::get_if<ipc::WriteRequest>(&body);
@@ -81,6 +91,10 @@ void PendingRequest::accept_reply(ipc::Reply reply, Time now) {
   // kUnavailable only says that the shard had not answered or accepted the request by its deadline.
   if (reply.status == Status::kUnavailable && !can_detect_outage) reply = {.id = reply.id, .status = Status::kTimeout};
   outcome = make_outcome(reply);
+  if (value_limit && reply.status == Status::kOk) {
+    limited_value_size = value_limit->apply_limit(view);
+    reply.payload = {};  // It can share the value.
+  }
   payload = std::move(reply.payload);
   retry_time = now + kRetryInterval;
   const bool is_refusal = reply.status == Status::kUnavailable || reply.status == Status::kTimeout;

@@ -25,6 +25,18 @@ inline constexpr const char* kClosedMessage = "the client is closed";
 // Identifies an unfinished asynchronous write in its CallScheduler.
 using WritePosition = std::list<std::shared_ptr<BackgroundCall>>::iterator;
 
+// Limits the total size of the values that several reads keep.
+class ValueLimit {
+ public:
+  explicit ValueLimit(size_t max_bytes) : remaining_bytes_(max_bytes) {}
+
+  // Closes view if it does not fit. Returns the size of its value in any case.
+  size_t apply_limit(View& view);
+
+ private:
+  size_t remaining_bytes_;
+};
+
 // One request with all its attempts. While a DaemonConnection runs it, the DaemonConnection's mutex guards it.
 //
 // An unfinished request is in a channel, or else no attempt so far can take effect and it may be sent again.
@@ -70,8 +82,9 @@ struct PendingRequest : boost::intrusive::list_base_hook<> {
   bool is_bulk_write = false;
   HistoryId history_id = 0;  // Of the daemon at its last reply.
   Client::WriteCallback callback;
-  WritePosition write_position;          // Only of a write that start_requests has admitted.
-  std::shared_ptr<BackgroundCall> call;  // If set, it takes the reply and enforces the deadline.
+  WritePosition write_position;             // Only of a write that start_requests has admitted.
+  std::shared_ptr<BackgroundCall> call;     // If set, it takes the reply and enforces the deadline.
+  std::shared_ptr<ValueLimit> value_limit;  // Optional, for a read.
 
   std::shared_ptr<Channel> channel;
   uint64_t request_id = 0;                          // 0 until the channel encodes the request.
@@ -86,6 +99,7 @@ struct PendingRequest : boost::intrusive::list_base_hook<> {
   bool is_finished = false;
   Outcome outcome;
   View view;
+  size_t limited_value_size = 0;  // The result of value_limit.
   ipc::Payload payload;
 };
 

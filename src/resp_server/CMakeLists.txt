@@ -10,7 +10,8 @@ target_link_libraries(coblob_resp_syntax PUBLIC coblob_base fmt::fmt)
 
 add_library(coblob_resp_server STATIC
   arguments.cpp blob_writer.cpp blocking_pool.cpp command_table.cpp connection.cpp credentials.cpp event_loop.cpp key_commands.cpp
-  key_locks.cpp key_scanner.cpp reply_buffer.cpp session.cpp session_commands.cpp socket_stream.cpp transaction.cpp)
+  key_locks.cpp key_scanner.cpp reply_buffer.cpp session.cpp session_commands.cpp snapshot_reader.cpp socket_stream.cpp
+  transaction.cpp)
 target_compile_definitions(coblob_resp_server PUBLIC COBLOB_VERSION="${PROJECT_VERSION}")
 target_link_libraries(coblob_resp_server
   PUBLIC coblob_static coblob_resp_syntax coblob_transport absl::strings OpenSSL::SSL spdlog::spdlog)

@@ -51,7 +51,9 @@ void run_getrange(const CommandCall& call) {
   if (first < 0) first = std::max<int64_t>(first + size, 0);
   if (last < 0) last = std::max<int64_t>(last + size, 0);
   last = std::min(last, size - 1);
-  call.replies.add_value({first > last ? "" : value.text.substr(first, last - first + 1), value.owner});
+  const std::string_view range = first > last ? "" : value.text.substr(first, last - first + 1);
+  // A short range is copied, because the limit on replies would not count the rest of its value.
+  call.replies.add_value({range, 2 * range.size() > value.text.size() ? value.owner : nullptr});
 }
 
 void run_strlen(const CommandCall& call) { call.replies.add_integer(static_cast<int64_t>(call.get_key().get_size())); }

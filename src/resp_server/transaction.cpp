@@ -1,6 +1,7 @@
 #include "resp_server/transaction.h"
 
 #include "resp_server/errors.h"
+#include "resp_server/snapshot_reader.h"
 
 namespace coblob::resp {
 namespace {
@@ -10,6 +11,9 @@ struct Conflict {};
 
 // With less than this part of the timeout left, a write would probably end as kOutcomeUnknown, so none starts.
 constexpr int kMinWriteTimeDivisor = 4;
+
+// A snapshot keeps values of this size in total. The commands read the others again if they need them.
+constexpr size_t kMaxSnapshotValueBytes = 16 << 20;
 
 bool has_passed(Expiry expiry) { return expiry && expiry->has_passed(); }
 
@@ -35,6 +39,9 @@ size_t KeyState::get_size() {
 const SharedBytes& KeyState::get_value() {
   if (!value_) {
     transaction_.lock_written_key();
+    // A reply keeps its values by itself.
+    if (KeyState* previous = std::exchange(transaction_.last_read_key_, this); previous != nullptr && previous != this)
+      previous->release_value();
     Result<View> view = transaction_.read_cached_value(key_);
     if (is_cache_miss(view)) {
       view = transaction_.get_blocking_client().get(
@@ -43,6 +50,12 @@ const SharedBytes& KeyState::get_value() {
     accept_view(std::move(view));
   }
   return value_.value();
+}
+
+void KeyState::release_value() {
+  if (change_ != Change::kNone || !value_ || value_->text.empty()) return;
+  stored_size_ = value_->text.size();
+  value_.reset();
 }
 
 Expiry KeyState::get_expiry() {
@@ -180,6 +193,7 @@ void Transaction::run_attempts(ServerState& server, const TransactionScope& scop
     }
     replies.truncate_replies(position);
     transaction.keys_.clear();
+    transaction.last_read_key_ = nullptr;
     if (transaction.get_remaining_time().count() == 0) {
       throw StoreError(Status::kTimeout, "the timeout expired while other clients kept changing the key");
     }
@@ -201,18 +215,23 @@ const Client& Transaction::get_blocking_client() const {
 
 void Transaction::load_snapshot() {
   if (scope_.may_block) {
-    auto views = server_.client.get_snapshot(scope_.keys, get_remaining_time());
-    if (!views) throw StoreError(views);
-    for (size_t index = 0; index < views->size(); ++index) {
-      get_key(scope_.keys[index]).accept_view(std::move((*views)[index]));
+    auto reading = read_snapshot(server_.client, scope_.keys, kMaxSnapshotValueBytes, get_remaining_time());
+    if (!reading) throw StoreError(reading);
+    for (size_t index = 0; index < scope_.keys.size(); ++index) {
+      KeyState& state = get_key(scope_.keys[index]);
+      Result<View>& view = reading->views[index];
+      state.stored_size_ = reading->sizes[index];
+      view && view->size() != state.stored_size_ ? state.accept_version(view) : state.accept_view(std::move(view));
     }
     return;
   }
-  // get_snapshot has no variant that never blocks. Two passes with equal versions prove a snapshot, as they do there.
+  // read_snapshot has no variant that never blocks. Two passes with equal versions prove a snapshot, as they do there.
   std::vector<uint64_t> versions;
+  size_t value_bytes = 0;
   for (const std::string_view key : scope_.keys) {
     Result<View> view = read_cached_value(key);
-    if (is_cache_miss(view)) throw WouldBlock();
+    if (view) value_bytes += view->size();
+    if (is_cache_miss(view) || value_bytes > kMaxSnapshotValueBytes) throw WouldBlock();
     versions.push_back(view.get_version());
     get_key(key).accept_view(std::move(view));
   }

@@ -37,6 +37,7 @@ class KeyState {
 
   bool is_present();
   size_t get_size();
+  // The result is valid until the call for another key.
   const SharedBytes& get_value();
   Expiry get_expiry();
   // Ignores the changes of the attempt. It is 0 for an absent key.
@@ -58,6 +59,7 @@ class KeyState {
 
   bool can_write_directly() const;
   void set_expiry(Expiry expiry);
+  void release_value();
   void load_presence();
   void load_info();
   void accept_view(Result<View> view);
@@ -103,6 +105,7 @@ class Transaction {
   const TransactionScope& scope_;
   std::optional<KeyLocks::Guard> key_lock_;
   std::map<std::string_view, KeyState> keys_;
+  KeyState* last_read_key_ = nullptr;  // Its value was read after the snapshot.
   uint64_t refused_version_ = 0;  // The owner had ordered the writes up to this one when it refused the last attempt.
 };
 

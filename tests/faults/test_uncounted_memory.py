@@ -67,21 +67,27 @@ def test_worker_with_mlockall_maps_only_what_it_reads(start_cluster):
     assert resident_mebibytes <= 160
 
 
-@expect_failure("a read of several keys copies all values that exceed the limit on views")
-def test_exists_of_many_keys_copies_no_values(start_cluster, tmp_path):
+def test_reads_of_many_keys_keep_few_values_in_the_gateway(start_cluster, tmp_path):
     keys = [f"weights/{index}" for index in range(24)]
     cluster = start_cluster(node_count=3, memory="256MiB", settings=SMALL_VIEW_LIMIT_SETTINGS)
     client = cluster.connect(timeout=60)
     for key in keys:
-        client.put(key, bytes(4 * MIB))
+        client.put(key, key.encode().ljust(4 * MIB))
     with (
         Gateway(cluster.get_socket(0), tmp_path / "gateway.log", "--timeout=60s") as gateway,
         gateway.connect(timeout=90) as connection,
     ):
         assert connection.run_request("EXISTS", *keys) == len(keys)
+        connection.run_request("MULTI")
+        for key in keys:
+            connection.run_request("STRLEN", key)
+            connection.run_request("GETRANGE", key, 0, len(key) - 1)
+        assert connection.run_request("EXEC") == [reply for key in keys for reply in (4 * MIB, key.encode())]
         sizes = parse_mebibytes(Path(f"/proc/{gateway.process.pid}/status").read_text())
+        values = connection.run_request("MGET", *keys, "absent")
+        assert [value and value.rstrip() for value in values] == [*map(str.encode, keys), None]
     peak_mebibytes = sizes["VmHWM"] - sizes["RssShmem"] - sizes["RssFile"]
-    check_promise(peak_mebibytes < 48, f"the gateway took {peak_mebibytes:.0f} MiB of private memory")
+    assert peak_mebibytes < 48
 
 
 @expect_failure("the budgets are compared with memory.total, of which the index and the hot zone take at least 8%")
