@@ -3,6 +3,7 @@
 #include "client/private_memory.h"
 #include "client/scope_exit.h"
 #include "client/view.h"
+#include "ipc/memory_file.h"
 
 namespace coblob::client {
 namespace {
@@ -200,12 +201,13 @@ void Channel::process_reply(ipc::Reply reply, Time now) {
   const auto* file_payload = std::get_if<ipc::FilePayload>(&reply.payload);
   FileDescriptor file = file_payload != nullptr ? stream_.take_descriptor() : FileDescriptor();
   if (file && file_payload->size > ipc::kMaxSealedFileSize)
-    return process_file_reply(reply, file_payload->size, std::move(file));
+    return process_file_reply(reply, *file_payload, std::move(file));
   if (sync_history_id_ == 0) sync_history_id_ = reply.history_id.value;
   auto entry = sent_attempts_.extract(reply.id);
   if (!entry) return;
 
   SentAttempt& attempt = entry.mapped();
+  if (attempt.destination) remove_copy(reply.id);
   if (attempt.request && (accepts_pinned_values_ || !std::holds_alternative<ipc::PinnedPayload>(reply.payload))) {
     try {
       load_value(attempt, reply, file);
@@ -218,11 +220,21 @@ void Channel::process_reply(ipc::Reply reply, Time now) {
   retire_attempt(attempt);
 }
 
-void Channel::process_file_reply(const ipc::Reply& reply, uint64_t size, FileDescriptor file) {
-  auto copy = std::make_shared<SteppedCopy>(std::move(file), size, reply.version);
+void Channel::process_file_reply(const ipc::Reply& reply, const ipc::FilePayload& payload, FileDescriptor file) {
   const auto entry = sent_attempts_.find(reply.id);
+  if (entry != sent_attempts_.end() && entry->second.request) {
+    SentAttempt& attempt = entry->second;
+    const uint64_t begin = payload.part_offset.value;
+    const uint64_t end = attempt.destination ? attempt.part_offset : payload.size;
+    if (begin >= end || begin % kCopiedBytesPerStep != 0) return fail_channel("the daemon sent a malformed reply");
+    if (!attempt.destination) attempt.destination = std::make_shared<MutableValue>();
+    attempt.part_offset = begin;
+    return file_copies_.push_back(
+        {reply.id, reply.version,
+         std::make_shared<SteppedCopy>(std::move(file), payload.size, reply.version, begin, end, attempt.destination)});
+  }
+  ipc::shrink_file(file.get(), 0);  // The daemon sends no further file until this one shrinks.
   if (entry == sent_attempts_.end()) return;
-  if (entry->second.request) return file_copies_.push_back({reply.id, reply.version, std::move(copy)});
   retire_attempt(entry->second);
   sent_attempts_.erase(entry);
 }
@@ -237,6 +249,10 @@ void Channel::run_copy_step(std::unique_lock<std::mutex>& lock) {
   try {
     const SteppedCopy::Progress progress = copy->run_step(lock);
     if (progress == SteppedCopy::Progress::kIncomplete) return;
+    if (progress == SteppedCopy::Progress::kComplete && !copy->is_last_part()) {
+      file_copies_.remove_if([&part = copy](const FileCopy& file_copy) { return file_copy.copy == part; });
+      return;
+    }
     if (progress == SteppedCopy::Progress::kComplete) result = copy->take_view();
   } catch (const std::exception&) {
     result = translate_exception();

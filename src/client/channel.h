@@ -80,6 +80,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
     bool is_read = false;
     size_t write_weight = 0;
     bool needs_cancellation = false;
+    SteppedCopy::Destination destination;  // Set by the first part of a file reply.
+    uint64_t part_offset = 0;              // Of the latest part.
   };
 
   struct FileCopy {
@@ -107,7 +109,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void process_frame_without_payload(ByteSpan frame, Time now);
   void process_reply(ipc::Reply reply, Time now);
   void process_shutdown_notice(uint64_t last_started_id);
-  void process_file_reply(const ipc::Reply& reply, uint64_t size, FileDescriptor file);
+  void process_file_reply(const ipc::Reply& reply, const ipc::FilePayload& payload, FileDescriptor file);
   // Returns false if the request has no copy.
   bool remove_copy(uint64_t request_id);
   void load_value(SentAttempt& attempt, const ipc::Reply& reply, const FileDescriptor& file);

@@ -15,9 +15,16 @@ inline constexpr size_t kCopiedBytesPerStep = size_t{1} << 20;
 class SteppedCopy {
  public:
   explicit SteppedCopy(View source) : size_(source.size()), version_(source.version()), view_(std::move(source)) {}
-  // file is that of an ipc::FilePayload above ipc::kMaxSealedFileSize.
-  SteppedCopy(FileDescriptor file, size_t size, Version version)
-      : size_(size), version_(version), file_(std::move(file)) {}
+  // The parts of one value share it. The first step allocates the value.
+  using Destination = std::shared_ptr<MutableValue>;
+  // file is that of an ipc::FilePayload above ipc::kMaxSealedFileSize, and has the bytes from begin up to end.
+  SteppedCopy(FileDescriptor file, size_t size, Version version, size_t begin, size_t end, Destination destination)
+      : size_(size),
+        version_(version),
+        file_(std::move(file)),
+        begin_(begin),
+        remaining_size_(end),
+        destination_(std::move(destination)) {}
   SteppedCopy(const SteppedCopy&) = delete;
   SteppedCopy& operator=(const SteppedCopy&) = delete;
   ~SteppedCopy();
@@ -27,7 +34,8 @@ class SteppedCopy {
   // Releases lock while it copies. Throws std::bad_alloc or std::system_error, with lock held again.
   Progress run_step(std::unique_lock<std::mutex>& lock);
   size_t get_size() const { return size_; }
-  // Call it after kComplete.
+  bool is_last_part() const { return begin_ == 0; }
+  // Call it after kComplete of the last part.
   View take_view();
   // For a forked child, which must leave the file to its parent.
   void release_source() {
@@ -43,8 +51,9 @@ class SteppedCopy {
   const Version version_;
   View view_;
   FileDescriptor file_;
-  size_t remaining_size_ = size_;
-  MutableValue destination_;
+  const size_t begin_ = 0;
+  size_t remaining_size_ = size_;  // The end of the bytes that are left.
+  const Destination destination_ = std::make_shared<MutableValue>();
 };
 
 }  // namespace coblob::client

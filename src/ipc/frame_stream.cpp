@@ -145,6 +145,14 @@ bool FrameStream::is_input_malformed() const {
   return peek_frame_size() > max_input_frame_size_ || input_descriptors_.size() > kMaxDescriptorCount;
 }
 
+void FrameStream::release_buffers(size_t max_capacity) {
+  if (output_.empty() && output_.capacity() > max_capacity) output_.shrink_to_fit();
+  if (has_input() || input_.capacity() <= std::max(max_capacity, kMinInputCapacity)) return;
+  input_.resize(kMinInputCapacity);
+  input_.shrink_to_fit();
+  input_begin_ = input_end_ = 0;
+}
+
 void FrameStream::discard_input() {
   input_begin_ = input_end_;
   input_descriptors_.clear();

@@ -89,6 +89,8 @@ class FrameStream {
   // True if the next frame is oversized or the peer has sent descriptors that no frame uses.
   bool is_input_malformed() const;
   void discard_input();
+  // Frees each empty buffer that exceeds max_capacity.
+  void release_buffers(size_t max_capacity);
 
  private:
   std::optional<size_t> peek_frame_size() const;

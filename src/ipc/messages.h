@@ -20,10 +20,12 @@ inline constexpr uint32_t kProtocolVersion = 7;
 inline constexpr uint32_t kMinProtocolVersion = 2;
 inline constexpr uint32_t kMinProtocolVersionWithLedger = 5;
 inline constexpr uint32_t kMinProtocolVersionWithRevocableFiles = 6;
+inline constexpr uint32_t kMinProtocolVersionWithFileParts = 7;
 
 // Larger values travel through a memory file.
 inline constexpr size_t kMaxInlineValueSize = size_t{32} << 10;
 inline constexpr size_t kMaxSealedFileSize = size_t{1} << 20;  // See FilePayload.
+inline constexpr size_t kFilePartSize = size_t{8} << 20;       // See FilePayload.
 inline constexpr size_t kMaxRequestSize = size_t{64} << 10;
 inline constexpr size_t kMaxReplySize = size_t{64} << 20;
 // With this many unanswered requests, the daemon stops reading a channel at its next write.
@@ -120,8 +122,12 @@ struct PinnedPayload {};  // The value is in the pin of the request.
 // The value is in the memory file that accompanies the frame. Above kMaxSealedFileSize, from
 // kMinProtocolVersionWithRevocableFiles on, the worker copies it from the end and truncates what it has copied. The
 // daemon truncates a file that stops shrinking, and the worker then repeats the read.
+//
+// From kMinProtocolVersionWithFileParts on, a value above kFilePartSize takes several replies, from its end to its
+// start. Each file has one part, at the offset that it has in the value. Any other reply abandons the parts.
 struct FilePayload {
   uint64_t size = 0;
+  Since<kMinProtocolVersionWithFileParts, uint64_t> part_offset;  // A multiple of kFilePartSize.
 };
 // Not an answer: the daemon is stopping and never starts a request whose ID is above Reply::id.
 struct ShutdownNotice {};

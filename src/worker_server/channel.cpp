@@ -24,9 +24,11 @@ constexpr size_t kMaxUnsentBytes = size_t{1} << 20;
 // The daemon's state for an unfinished request, apart from two copies of its key.
 constexpr uint64_t kRequestOverheadBytes = 1024;
 // A channel may have this many reads, this many writes and this much output without a reservation, so that other
-// channels cannot stop it. Its own waiting reads count against this limit.
+// channels cannot stop it. It may have as many further reads that need not wait, so that its own cannot either.
 constexpr size_t kMaxUnreservedRequestCount = 16;
 constexpr size_t kMaxUnreservedOutputBytes = 64 << 10;
+// The channels without a request share this for their buffers.
+constexpr size_t kIdleBufferBytes = 16 << 20;
 // Of the listings that one channel has started.
 constexpr uint64_t kMaxPageBytes = 8 << 20;
 
@@ -44,6 +46,10 @@ bool has_unread_bytes(int socket) {
 }
 
 }  // namespace
+
+ipc::Reply make_failure_reply(uint64_t id, const Outcome& failure) {
+  return {.id = id, .status = failure.get_status(), .payload = std::string(failure.get_message())};
+}
 
 Outcome make_descriptor_limit_failure() {
   return {Status::kResourceExhausted, "the daemon has reached its limit on open files (RLIMIT_NOFILE is " +
@@ -133,12 +139,26 @@ bool Channel::process_frame(ByteSpan frame) {
   last_request_id_ = request->id;
   ++pending_request_count_;
   if (!has_request_memory_ && is_repeatable(request->body)) {
-    --remaining_refusal_count_;
-    send_memory_refusal(*this, request->id);
+    start_unreserved_request(std::move(*request));
   } else {
     start_request(*this, std::move(*request), read_clock());
   }
   return true;
+}
+
+// A read with a min_version starts as a poll, which does not wait for it. Polls are repeated like refused requests, so
+// they are paced like those, and leave half of the slots to other reads.
+void Channel::start_unreserved_request(ipc::Request request) {
+  --remaining_refusal_count_;
+  std::erase_if(short_read_ids_, [this](uint64_t id) { return !waiting_reads_.contains(id); });
+  const auto* read = std::get_if<ipc::ReadRequest>(&request.body);
+  const bool is_poll = read != nullptr && read->operation.min_version != 0;
+  const bool may_wait = std::holds_alternative<ipc::WriteRequest>(request.body) ||
+                        (read != nullptr && !context_.service.is_shard_available(read->operation.key));
+  if (may_wait || short_read_ids_.size() >= kMaxUnreservedRequestCount / (is_poll ? 2 : 1))
+    return send_memory_refusal(*this, request.id);
+  short_read_ids_.push_back(request.id);
+  (is_poll ? start_version_poll : start_request)(*this, std::move(request), read_clock());
 }
 
 bool Channel::process_attach_request(ByteSpan frame) {
@@ -289,7 +309,8 @@ void Channel::add_waiting_listing(uint64_t id, size_t key_size, uint64_t page_by
   start_queued_listings();
 }
 
-// A channel without a page may start one listing, so it waits only for its own worker and its own listings.
+// A channel without a page may start one listing, whose page is as long as its memory permits. So it waits only for
+// its own worker and its own listings.
 bool Channel::reserve_next_page() {
   if (queued_listings_.empty() || has_failed_ || stream_.get_unsent_size() >= kMaxUnsentBytes) return false;
   const uint64_t page_bytes = queued_listings_.begin()->second.page_bytes;
@@ -301,27 +322,53 @@ void Channel::start_queued_listings() {
   while (reserve_next_page()) {
     const auto listing = queued_listings_.extract(queued_listings_.begin());
     WaitingRead& read = waiting_reads_.at(listing.key());
-    read.page_bytes = listing.mapped().page_bytes;
+    const uint64_t free_bytes = memory_.get_reserved_bytes() - std::min(memory_.get_reserved_bytes(), get_used_bytes());
+    read.page_bytes = std::min(listing.mapped().page_bytes, free_bytes + kMaxUnreservedOutputBytes);
     page_bytes_ += read.page_bytes;
-    listing.mapped().start_listing(read.stop_source.get_token());
+    listing.mapped().start_listing(read.stop_source.get_token(), read.page_bytes);
   }
 }
 
-bool Channel::reserve_file_bytes(uint64_t size) {
+bool Channel::has_unread_output() const {
+  int unread_size = 0;
+  return !file_replies_.empty() || stream_.get_unsent_size() != 0 ||
+         (ioctl(stream_.get_socket(), TIOCOUTQ, &unread_size) == 0 && unread_size != 0);
+}
+
+bool Channel::can_start_file() {
   constexpr uint64_t kMaxUnreadFileBytes = 1 << 20;
   const bool has_unstarted_file = revocable_files_.has_unstarted_file();
   if (has_unstarted_file || unread_file_bytes_ >= kMaxUnreadFileBytes) {
-    int unread_size = 0;
-    if (has_unstarted_file || !file_replies_.empty() || stream_.get_unsent_size() != 0 ||
-        (ioctl(stream_.get_socket(), TIOCOUTQ, &unread_size) == 0 && unread_size != 0)) {
+    if (has_unstarted_file || has_unread_output()) {
       file_wait_start_ = std::min(file_wait_start_, read_clock());
       return false;
     }
     unread_file_bytes_ = 0;
+    sealed_file_reservations_.clear();
+    revocable_files_.remove_empty_files();
   }
-  unread_file_bytes_ += size;
   file_wait_start_ = kDistantFuture;
   return true;
+}
+
+void Channel::track_file(uint64_t size, mirror::MemoryReservation reservation, FileDescriptor revocable_file) {
+  constexpr std::chrono::milliseconds kMinReleaseDelay{2};
+  if (revocable_file) {
+    revocable_files_.add_file(std::move(revocable_file), size, std::move(reservation));
+  } else {
+    sealed_file_reservations_.push_back(std::move(reservation));
+  }
+  release_read_files(kMinReleaseDelay);
+}
+
+void Channel::release_read_files(Duration delay) {
+  file_timer_.expires_after(delay);
+  file_timer_.async_wait(bind_to_channel(*this, [delay](Channel& channel, std::error_code error) {
+    if (error) return;
+    if (!channel.has_unread_output()) channel.sealed_file_reservations_.clear();
+    if (channel.revocable_files_.remove_empty_files() != 0 || !channel.sealed_file_reservations_.empty())
+      channel.release_read_files(std::min(delay + delay / 4, kResponseTimeout));
+  }));
 }
 
 void Channel::cancel_read(uint64_t id) {
@@ -346,7 +393,7 @@ void Channel::describe_local_failure(ipc::Reply& reply) const {
 }
 
 void Channel::send_reply(ipc::Reply reply, FileDescriptor file) {
-  --pending_request_count_;
+  if (!file || std::get<ipc::FilePayload>(reply.payload).part_offset.value == 0) --pending_request_count_;
   if (has_failed_) return;
   reply.history_id.value = context_.service.get_history_id();
   if (file) {
@@ -395,6 +442,7 @@ void Channel::flush() {
   }
   write_queue_.reserve_next_writes();
   memory_.release_excess(has_failed_ ? 0 : get_expected_bytes());
+  if (pending_request_count_ == 0) stream_.release_buffers(kIdleBufferBytes / context_.channels.size());
   if (reserve_next_page()) post_handler(&Channel::start_queued_listings);
   if (is_throttled_ && (has_failed_ || (is_within_limits() && check_memory()))) {
     is_throttled_ = false;

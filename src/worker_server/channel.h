@@ -49,8 +49,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   // A stop is requested once the worker cancels the read, or no reply can reach it.
   std::stop_token add_waiting_read(uint64_t id, size_t key_size = 0);
-  // The same for a listing. start_listing runs, in this call or in a later handler, once its page has room.
-  using StartListing = std::function<void(std::stop_token)>;
+  // The same for a listing. start_listing runs, in this call or in a later handler, once its page or a shorter one has
+  // room.
+  using StartListing = std::function<void(std::stop_token, uint64_t page_bytes)>;
   void add_waiting_listing(uint64_t id, size_t key_size, uint64_t page_bytes, StartListing start_listing);
   // Returns false if the read was cancelled, and so must not be answered again.
   bool remove_waiting_read(uint64_t id);
@@ -66,11 +67,16 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // Returns false if the output has no room for a value inside a reply.
   bool reserve_inline_value(size_t size);
   // A file reply is the daemon's memory until the worker has read it. Returns false while earlier ones are unread.
-  bool reserve_file_bytes(uint64_t size);
-  RevocableFiles& get_revocable_files() { return revocable_files_; }
-  // Since then, all calls of reserve_file_bytes have failed.
+  bool can_start_file();
+  void record_started_file(uint64_t size) { unread_file_bytes_ += size; }
+  // Keeps the reservation of a file reply until the worker has read it. revocable_file is invalid for a sealed file.
+  void track_file(uint64_t size, mirror::MemoryReservation reservation, FileDescriptor revocable_file);
+  bool has_revocable_files() const { return !revocable_files_.is_empty(); }
+  // Since then, all calls of can_start_file have failed.
   Time get_file_wait_start() const { return file_wait_start_; }
-  // Answers a started request. file accompanies a FilePayload.
+  // The reply whose parts are being sent. The worker holds one incomplete value at a time.
+  std::weak_ptr<const void>& get_partial_reply() { return partial_reply_; }
+  // Answers a started request, unless reply has a part that others follow. file accompanies a FilePayload.
   void send_reply(ipc::Reply reply, FileDescriptor file = {});
   // Gives reply the message of ServerOptions::describe_local_failure, if there is one.
   void describe_local_failure(ipc::Reply& reply) const;
@@ -101,6 +107,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void process_frames();
   void prefetch_reads();
   bool process_frame(ByteSpan frame);
+  // Starts or refuses a request for which the node's budget has no memory.
+  void start_unreserved_request(ipc::Request request);
   bool process_attach_request(ByteSpan frame);
   Outcome attach_worker(const ipc::AttachRequest& request);
   void send_change_notice(uint64_t key_hash);
@@ -115,6 +123,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool reserve_next_page();
   void start_queued_listings();
   void post_handler(void (Channel::*handle)());
+  bool has_unread_output() const;
+  // After delay, releases the memory of the file replies that the worker has read. It repeats that while others remain.
+  void release_read_files(Duration delay);
   bool send_output();
   void wait_for_socket(asio::posix::descriptor_base::wait_type type, bool& is_waiting, void (Channel::*handle)());
   void handle_hangup();
@@ -137,10 +148,14 @@ class Channel : public std::enable_shared_from_this<Channel> {
   asio::steady_timer memory_timer_{context_.io_context};
   Time memory_wait_start_ = kDistantFuture;  // Since then, no request has had memory.
   size_t remaining_refusal_count_ = 0;
-  bool has_request_memory_ = true;  // The result of the last reserve_next_request.
+  std::vector<uint64_t> short_read_ids_;  // From start_unreserved_request. Some may have ended.
+  bool has_request_memory_ = true;        // The result of the last reserve_next_request.
   bool is_waiting_for_memory_ = false;
 
   RevocableFiles revocable_files_{context_.io_context, context_.copy_pool};
+  std::vector<mirror::MemoryReservation> sealed_file_reservations_;
+  asio::steady_timer file_timer_{context_.io_context};
+  std::weak_ptr<const void> partial_reply_;
   uint64_t unread_file_bytes_ = 0;
   Time file_wait_start_ = kDistantFuture;
   uint64_t last_request_id_ = 0;
@@ -171,6 +186,7 @@ auto bind_to_channel(Channel& channel, Handler handle) {
   };
 }
 
+ipc::Reply make_failure_reply(uint64_t id, const Outcome& failure);
 // The refusal of a worker for which the daemon has no descriptors.
 Outcome make_descriptor_limit_failure();
 // True if descriptor is among the highest numbers below RLIMIT_NOFILE, which are kept for peers and etcd.

@@ -22,14 +22,14 @@ class ChannelMemory {
     return true;
   }
 
+  uint64_t get_reserved_bytes() const { return chunks_.size() * kChunkBytes; }
+
   void release_excess(uint64_t needed_bytes) {
     while (get_reserved_bytes() >= needed_bytes + kChunkBytes) chunks_.pop_back();
   }
 
  private:
   static constexpr uint64_t kChunkBytes = 64 << 10;
-
-  uint64_t get_reserved_bytes() const { return chunks_.size() * kChunkBytes; }
 
   ByteBudget& node_budget_;
   std::vector<ByteBudget::Handle> chunks_;

@@ -1,24 +1,19 @@
 #include "worker_server/requests.h"
 
 #include <absl/strings/escaping.h>
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <random>
 
 #include "ipc/memory_file.h"
 #include "platform/clock.h"
-#include "platform/shared_memory.h"
+#include "worker_server/file_replies.h"
 
 namespace coblob::worker_server {
 namespace {
 
 // A page of longer keys ends before its limit.
 constexpr uint64_t kPageBytesPerKey = 192;
-
-ipc::Reply make_failure_reply(uint64_t id, const Outcome& failure) {
-  return {.id = id, .status = failure.get_status(), .payload = std::string(failure.get_message())};
-}
 
 ipc::Reply describe_limiting_node(const Channel& channel, ipc::Reply reply, NodeId limiting_node,
                                   bool is_limited_by_disks = false) {
@@ -38,67 +33,6 @@ ipc::Reply make_reply(const Channel& channel, uint64_t id, const OperationOutcom
   return describe_limiting_node(channel, {id, outcome.status, outcome.version}, outcome.limiting_node);
 }
 
-Result<FileDescriptor> create_value_file(size_t size, bool is_revocable) {
-  try {
-    FileDescriptor file = (is_revocable ? create_shrinkable_memory_file : create_memory_file)("coblob-value", size);
-    if (is_reserved_descriptor(file.get())) return make_descriptor_limit_failure();
-    return file;
-  } catch (const std::system_error& error) {
-    return Outcome(Status::kResourceExhausted, std::string("the daemon cannot copy the value: ") + error.what());
-  }
-}
-
-std::optional<CopyPool::Copy> create_copy_to_worker(Channel& channel, const ipc::Reply& reply,
-                                                    const ReadOutcome& outcome) {
-  const Value& value = outcome.value;
-  const size_t size = value->size();
-  const bool is_revocable = size > ipc::kMaxSealedFileSize &&
-                            channel.get_worker().protocol_version >= ipc::kMinProtocolVersionWithRevocableFiles;
-  Result<FileDescriptor> created_file = create_value_file(size, is_revocable);
-  if (!created_file) {
-    channel.send_reply(make_failure_reply(reply.id, created_file));
-    return std::nullopt;
-  }
-  auto file = std::make_shared<FileDescriptor>(std::move(*created_file));
-  auto lock = std::make_shared<AddressLock>(channel.get_context().mirror.lock_for_copy(value));
-  auto copy_range = [file, lock](size_t offset, size_t range_size) {
-    return ipc::write_file_range(file->get(), offset, lock->get_value()->get_bytes().subspan(offset, range_size));
-  };
-  auto complete = [reply, file, size, is_revocable, reservation = outcome.reservation](Channel& channel,
-                                                                                       std::error_code error) {
-    if (error) {
-      const Outcome failure(Status::kOutOfMemory, "the daemon cannot copy the value: " + error.message());
-      return channel.send_reply(make_failure_reply(reply.id, failure));
-    }
-    if (is_revocable) {
-      FileDescriptor duplicate(fcntl(file->get(), F_DUPFD_CLOEXEC, 0));
-      if (!duplicate) return channel.send_reply(make_failure_reply(reply.id, make_descriptor_limit_failure()));
-      channel.get_revocable_files().add_file(std::move(duplicate), size);
-    }
-    channel.send_reply(reply, std::move(*file));
-  };
-  return CopyPool::Copy{size, copy_range, bind_to_channel(channel, complete)};
-}
-
-void send_file(Channel& channel, const ipc::Reply& reply, const ReadOutcome& outcome) {
-  auto create_copy = [reply, outcome](Channel& channel) -> std::optional<CopyPool::Copy> {
-    constexpr std::chrono::milliseconds kPollInterval{2};
-    if (channel.has_failed()) return std::nullopt;
-    if (channel.reserve_file_bytes(outcome.value->size())) return create_copy_to_worker(channel, reply, outcome);
-    // A paused worker must not keep the value or its part of the budget for reads. Its client repeats the request.
-    if (read_clock() > channel.get_file_wait_start() + kResponseTimeout) {
-      channel.send_reply({reply.id, Status::kTimeout});
-      return std::nullopt;
-    }
-    const auto timer = std::make_shared<asio::steady_timer>(channel.get_context().io_context, kPollInterval);
-    timer->async_wait(bind_to_channel(channel, [timer, reply, outcome](Channel& channel, std::error_code /*error*/) {
-      send_file(channel, reply, outcome);
-    }));
-    return std::nullopt;
-  };
-  channel.get_context().copy_pool.queue_copy(outcome.value->size(), bind_to_channel(channel, create_copy));
-}
-
 void send_value(Channel& channel, ipc::Reply reply, const ReadOutcome& outcome, std::optional<uint32_t> pin_index) {
   Context& context = channel.get_context();
   const Value& value = outcome.value;
@@ -111,16 +45,18 @@ void send_value(Channel& channel, ipc::Reply reply, const ReadOutcome& outcome, 
     reply.payload = value;
     channel.send_reply(reply);
   } else {
-    reply.payload = ipc::FilePayload{value->size()};
-    send_file(channel, reply, outcome);
+    send_file_reply(channel, std::move(reply), outcome);
   }
 }
 
-void start_body(Channel& channel, uint64_t id, ipc::ReadRequest& request, Time now) {
+void start_body(Channel& channel, uint64_t id, ipc::ReadRequest& request, Time now, Version polled_version = 0) {
   ++channel.get_context().counters.read_requests;
-  auto complete = [id, is_prefetch = request.is_prefetch, bypasses_cache = request.operation.bypasses_cache,
+  auto complete = [id, polled_version, is_prefetch = request.is_prefetch,
+                   bypasses_cache = request.operation.bypasses_cache,
                    pin_index = request.pin_index](Channel& channel, const ReadOutcome& outcome) {
     if (!channel.remove_waiting_read(id)) return;
+    const bool has_version = outcome.status == Status::kOk || outcome.status == Status::kNotFound;
+    if (has_version && outcome.version < polled_version) return send_memory_refusal(channel, id);
     ipc::Reply reply = make_reply(channel, id, outcome);
     if (is_prefetch) return channel.send_reply(reply);
     if (outcome.status == Status::kOk) {
@@ -339,14 +275,15 @@ void start_body(Channel& channel, uint64_t id, ipc::ListRequest& request, Time n
   const size_t key_size = operation.prefix.size() + operation.start_after.size();
   const bool has_page = !operation.is_exact && !operation.is_sync.value && !operation.lists_policies.value;
   const uint64_t page_bytes = kPageBytesPerKey * operation.limit;
-  auto start_listing = [&channel, complete, now,
-                        operation = std::move(request.operation)](std::stop_token stop_token) mutable {
+  auto start_listing = [&channel, complete, now, operation = std::move(request.operation)](
+                           std::stop_token stop_token, uint64_t granted_bytes) mutable {
+    operation.limit = granted_bytes / kPageBytesPerKey;
     const Time start_time = read_clock();
     operation.timeout = std::max(operation.timeout - (start_time - now), Duration::zero());
     channel.get_context().service.start_list(std::move(operation), start_time, bind_to_channel(channel, complete),
                                              std::move(stop_token));
   };
-  if (!has_page) return start_listing(channel.add_waiting_read(id, key_size));
+  if (!has_page) return start_listing(channel.add_waiting_read(id, key_size), page_bytes);
   channel.add_waiting_listing(id, key_size, page_bytes, std::move(start_listing));
 }
 
@@ -396,6 +333,14 @@ void start_request(Channel& channel, ipc::Request request, Time now) {
   const Outcome validation = ipc::validate_request(request.body);
   if (!validation) return channel.send_reply(make_failure_reply(request.id, validation));
   std::visit([&](auto& body) { start_body(channel, request.id, body, now); }, request.body);
+}
+
+void start_version_poll(Channel& channel, ipc::Request request, Time now) {
+  const Outcome validation = ipc::validate_request(request.body);
+  if (!validation) return channel.send_reply(make_failure_reply(request.id, validation));
+  auto& read = std::get<ipc::ReadRequest>(request.body);
+  const Version min_version = std::exchange(read.operation.min_version, 0);
+  start_body(channel, request.id, read, now, min_version);
 }
 
 }  // namespace coblob::worker_server

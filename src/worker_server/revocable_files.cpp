@@ -11,23 +11,23 @@ constexpr std::chrono::seconds kProgressTimeout{1};
 
 // The worker may still read the files, as after a shutdown.
 RevocableFiles::~RevocableFiles() {
-  if (!files_.empty()) copy_pool_.release_object(std::make_shared<std::vector<FileDescriptor>>(std::move(files_)));
+  if (!files_.empty()) copy_pool_.release_object(std::make_shared<std::vector<File>>(std::move(files_)));
 }
 
-void RevocableFiles::add_file(FileDescriptor file, uint64_t size) {
-  files_.push_back(std::move(file));
+void RevocableFiles::add_file(FileDescriptor file, uint64_t size, mirror::MemoryReservation reservation) {
+  files_.push_back({std::move(reservation), std::move(file)});
   last_file_size_ = size;
   start_timer();
 }
 
 bool RevocableFiles::has_unstarted_file() const {
-  return !files_.empty() && ipc::get_file_size(files_.back().get()) == last_file_size_;
+  return !files_.empty() && ipc::get_file_size(files_.back().descriptor.get()) == last_file_size_;
 }
 
 uint64_t RevocableFiles::remove_empty_files() {
   uint64_t total_size = 0;
-  std::erase_if(files_, [&total_size](const FileDescriptor& file) {
-    const uint64_t size = ipc::get_file_size(file.get());
+  std::erase_if(files_, [&total_size](const File& file) {
+    const uint64_t size = ipc::get_file_size(file.descriptor.get());
     total_size += size;
     return size == 0;
   });
@@ -44,12 +44,12 @@ void RevocableFiles::start_timer() {
 }
 
 void RevocableFiles::revoke_files() {
-  const auto truncate_and_close = [](FileDescriptor* file) {
-    ipc::shrink_file(file->get(), 0);
+  const auto truncate_and_close = [](File* file) {
+    ipc::shrink_file(file->descriptor.get(), 0);
     delete file;
   };
-  for (FileDescriptor& file : std::exchange(files_, {}))
-    copy_pool_.release_object(std::shared_ptr<FileDescriptor>(new FileDescriptor(std::move(file)), truncate_and_close));
+  for (File& file : std::exchange(files_, {}))
+    copy_pool_.release_object(std::shared_ptr<File>(new File(std::move(file)), truncate_and_close));
 }
 
 }  // namespace coblob::worker_server

@@ -30,8 +30,8 @@ class HoldingService final : public OperationService {
   void start_write(WriteOperation /*operation*/, Time /*now*/, WriteCallback callback) override {
     writes.push_back(std::move(callback));
   }
-  void start_list(ListOperation /*operation*/, Time /*now*/, ListCallback callback,
-                  std::stop_token /*token*/) override {
+  void start_list(ListOperation operation, Time /*now*/, ListCallback callback, std::stop_token /*token*/) override {
+    listed_key_count += operation.limit;
     listings.push_back(std::move(callback));
   }
   HistoryId get_history_id() const override { return 1; }
@@ -41,6 +41,7 @@ class HoldingService final : public OperationService {
   std::vector<ReadCallback> reads;
   std::vector<WriteCallback> writes;
   std::vector<ListCallback> listings;
+  size_t listed_key_count = 0;
 };
 
 class ChannelMemoryTest : public testing::Test {
@@ -180,6 +181,29 @@ TEST_F(ChannelMemoryTest, ListingsOfAPausedWorkerWaitUntilItReadsItsPages) {
       return worker->reply_counts[Status::kOk] == kListingCount;
     });
   }
+}
+
+TEST_F(ChannelMemoryTest, ListingsOfManyWorkersGetShorterPages) {
+  constexpr size_t kWorkerCount = 40;
+  constexpr size_t kBytesPerKey = 192;
+  for (size_t count = 0; count < kWorkerCount; ++count) queue_requests(attach_worker(), full_listing_, 1);
+  run_until([&] { return service_.listings.size() == kWorkerCount; });
+  EXPECT_LE(service_.listed_key_count * kBytesPerKey, kStagingBytes + kWorkerCount * (64 << 10));
+}
+
+TEST_F(ChannelMemoryTest, PollOfAVersionReturnsNoEarlierOne) {
+  TestWorker& stalled_worker = attach_worker();
+  queue_requests(stalled_worker, long_read_);
+  run_until([&] { return service_.reads.size() + stalled_worker.reply_counts[Status::kTimeout] == kRequestCount; });
+  TestWorker& worker = attach_worker();
+  service_.reads.clear();
+  const ipc::ReadRequest read{{.key = "key", .min_version = 2, .timeout = 1min}, /*is_prefetch=*/true};
+  queue_requests(worker, read, kUnreservedRequestCount + 2);
+  run_until([&] { return service_.reads.size() == kUnreservedRequestCount + 2; });
+  service_.reads.at(kUnreservedRequestCount)({.version = 1});
+  run_until([&] { return worker.reply_counts[Status::kTimeout] == 1; });
+  service_.reads.back()({.version = 2});
+  run_until([&] { return worker.reply_counts[Status::kOk] == 1; });
 }
 
 TEST_F(ChannelMemoryTest, CancelledListingsMakeRoomForTheNextOne) {

@@ -33,7 +33,9 @@ def count_unread_files(worker):
 
 
 def get_unread_file_size(worker):
-    """Return the size of the first file reply in the sockets of a paused worker, and leave it there."""
+    """Return the memory of the first file reply in the sockets of a paused worker, and leave it there."""
+    if not count_unread_files(worker):
+        return 0
     [path] = [
         path
         for path in Path(f"/proc/{worker.pid}/fdinfo").iterdir()
@@ -48,7 +50,7 @@ def get_unread_file_size(worker):
         _, [(_, _, data)], _, _ = worker_socket.recvmsg(1 << 20, socket.CMSG_LEN(4), socket.MSG_PEEK)
         file_descriptor = int.from_bytes(data, sys.byteorder)
         stack.callback(os.close, file_descriptor)
-        return os.fstat(file_descriptor).st_size
+        return os.fstat(file_descriptor).st_blocks * 512
 
 
 def is_sleeping(worker):
@@ -58,8 +60,9 @@ def is_sleeping(worker):
 
 
 @contextlib.contextmanager
-def pause_reading_workers(cluster, keys, worker_count):
-    """Yield stopped workers of node 0 with an unread file reply for keys. Their reads must succeed later."""
+def pause_reading_workers(cluster, keys, worker_count, file_count=None):
+    """Yield stopped workers of node 0 that read keys, once file_count of them, by default all, have an unread file
+    reply. Their reads must succeed later."""
     command = [sys.executable, "-c", WORKER_SCRIPT, str(cluster.get_socket(0)), *keys]
     with contextlib.ExitStack() as stack:
         workers = []
@@ -81,7 +84,10 @@ def pause_reading_workers(cluster, keys, worker_count):
                 pause_process(worker.pid)
         finally:
             cluster.resume_nodes(0)
-        wait_until(lambda: all(map(count_unread_files, workers)), "a file reply to each worker")
+        wait_until(
+            lambda: sum(count_unread_files(worker) > 0 for worker in workers) >= (file_count or worker_count),
+            "the file replies",
+        )
         yield workers
         for worker in workers:
             worker.send_signal(signal.SIGCONT)
