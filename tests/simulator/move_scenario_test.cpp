@@ -165,8 +165,8 @@ TEST_F(LargeShardMoveScenario, JoinerCopiesFromTheMemberThatIsNotWeak) {
     if (std::holds_alternative<protocol::BackfillRequest>(routed.message)) sources.insert(routed.destination);
     return false;
   });
-  change_members({owner_, first_backup_, spares_[0]});
-  wait_until([this] { return get_record().is_fully_replicated(); });
+  crash_node(second_backup_);
+  wait_until([&] { return !sources.empty() && get_record().is_fully_replicated(); });
   EXPECT_FALSE(sources.contains(first_backup_));
 }
 

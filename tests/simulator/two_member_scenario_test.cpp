@@ -99,6 +99,16 @@ class RetainedEntryScenario : public Scenario {
 
 TEST_F(RetainedEntryScenario, WriteInFlightEndsOnceTheJoinerHoldsIt) { expect_acknowledgement_with_joiner({}); }
 
+TEST_F(RetainedEntryScenario, CommitOfAnEarlierOwnerAwaitsTheBackfill) {
+  const Future<WriteOutcome> write = commit_with_two_members({});
+  change_members({second_backup_, first_backup_});
+  run_for(500ms);
+  change_members({second_backup_, first_backup_, spares_[0]});
+  write_key(reader_);
+  run_for(3s);
+  EXPECT_FALSE(write.is_ready());
+}
+
 TEST_F(RetainedEntryScenario, LargeWriteInFlightEndsOnceTheJoinerHoldsIt) {
   expect_acknowledgement_with_joiner({.value_size = 5000});
 }

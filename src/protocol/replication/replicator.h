@@ -49,8 +49,8 @@ class Replicator {
 
   // Keeps an entry that two members have committed after position, so that the next joiner gets it before its backfill.
   void retain_entry(LogPosition position, const LogEntry& entry);
-  // False once three members have held all entries that were committed in this term.
-  bool has_retained_entries() const { return !retained_entries_.empty(); }
+  // False if three members have held each committed entry, whatever the memberships of this term.
+  bool may_have_two_member_commits() const { return follows_two_members_ || !retained_entries_.empty(); }
 
   void record_ownership_grant(NodeId backup, Time request_time, uint64_t write_allowance);
   // Reports that this node proposes the next record at time or later. A node that joins by it outwaits a whole
@@ -107,6 +107,7 @@ class Replicator {
   // No later epoch before this term has a commit. kNoEpoch after a recovery or pin_inherited_entries.
   Epoch inherited_epoch_;
   std::vector<Backup> backups_;
+  bool follows_two_members_ = false;  // An earlier term since the last full replication may have had two members.
   LogPosition retained_base_;
   std::vector<std::pair<LogEntry, Time>> retained_entries_;  // From retained_base_ to the commit, with their expiries.
   Time epoch_start_time_;
