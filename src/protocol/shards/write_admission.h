@@ -148,6 +148,7 @@ class WriteAdmission {
   std::map<ShardId, std::deque<ReceivedAttempt>> queues_;
   std::deque<ShardId> queued_shards_;  // In the order of their turns.
   std::map<ShardId, StageQueue> stage_queues_;
+  StageWindows::Limits stage_limits_;
   QuotaAccounts quotas_{context_};
   std::deque<ReceivedAttempt> quota_waits_;
   bool has_staged_quota_waits_ = false;
