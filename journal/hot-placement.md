@@ -67,3 +67,17 @@ factor of three.
 The same series showed two costs. `coblob-peers` with a million keys had misses, because an entry is now charged 640 bytes and
 its cache no longer held them; it now has a larger one. The mean read of the intermediates, which is almost all misses, rose
 from 13-16 µs to 17-18 µs. That was not traced to one of the many changes since 77da84c.
+
+## Unread copies
+
+With 8,000 tables per node, the spare room of the last tier filled during the preload, with values that were then hardly read: that tier served 2.6% of the reads of `tables`.
+A value that is read a few times does not repay a copy, so it stayed in the arena, where 40 to 65% of the hits were slow. Now a value that is stored or read competes for the last two tiers by rank, without
+having to repay the copy. One of three nodes kept the old rule, in the setup of [reader-addresses.md](reader-addresses.md):
+
+| | Old node, two runs | The two new nodes |
+|---|---|---|
+| Slow hits on `tables`, % | 22.2; 18.2 | 19.7, 19.7; 15.5, 15.5 |
+| All slow hits, % | 2.87; 2.25 | 2.73, 2.81; 2.03, 2.09 |
+| Control thread's cores under a reduced `misses_local.toml`, three runs | 0.471; 0.426; 0.481 | 0.481, 0.477; 0.429, 0.421; 0.484, 0.482 |
+
+The other groups did not change. `HotZoneTest.ReplacesUnreadCopiesAfterOneRead` fails with the old rule.

@@ -45,3 +45,16 @@ would remove about an eighth, so they were not built. Reaching 2x also needs les
 
 With saturated cores the bare round trips fall to 40-50 µs, probably because their threads share one core and no idle
 core has to wake. The miss stays near 200 µs, 4 to 5 times that floor.
+
+## The worker's side under the reference load
+
+We suspected that 32 workers on four cores delay the daemon by spinning, or by needless wake-ups. One worker of `reference_node.toml` on saturated cores, traced for 4 s and timed for 5 s:
+
+| Thread | System calls per operation | Times scheduled per second | Cores per node, for 32 such workers |
+|---|---|---|---|
+| Reader, with the benchmark's checks | Hit: none. Miss: `sendmsg`, `ppoll`, `poll`, `recvmsg` | 1,024, of which 1,000 are the benchmark's ticks | 0.48 |
+| Writer, with the benchmark's values | `sendmsg`, and `pwrite` for a large value | 37 | 0.05 |
+| Background | Per reply: `ppoll`, `poll`, `recvmsg` | 43, of which 5 are maintenance | 0.05 |
+
+Nothing spun: polling needs waits below 400 µs. Each miss and each write has one wake-up, and writes and their replies take under a fifth of the workers' CPU time. Nothing was changed.
+The `poll` [keeps a received file off a closed standard stream](closed-standard-streams.md). We estimate that it and the maintenance cost 0.002 to 0.004 cores each.

@@ -1,7 +1,6 @@
 #include "mirror/hot_zone.h"
 
 #include <cstring>
-#include <ranges>
 
 namespace coblob::mirror {
 namespace {
@@ -190,7 +189,8 @@ bool HotZone::publish_copy(Entry& entry, Tier& tier, double rank) {
 // Most keys are read too rarely to repay a copy, but together they have many reads. In a cache that is under pressure,
 // the copies that have been read outrank a new entry, so a miss pays for no copy.
 bool HotZone::publish_spare_copy(Entry& entry) {
-  for (Tier& tier : spare_tiers_ | std::views::reverse) {
+  for (size_t index = spare_tiers_.size(); index-- > 0;) {
+    Tier& tier = spare_tiers_[index];
     const uint64_t size = tier.get_copy_size(entry);
     if (size == 0 || allowance_bytes_ <= 0) return false;
     apply_decay(entry.hot);

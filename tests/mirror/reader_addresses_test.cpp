@@ -1,6 +1,7 @@
 #include "mirror/reader_addresses.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include "test_mirror.h"
 
@@ -40,6 +41,7 @@ TEST(ReaderAddresses, AreUsedByTheFirstReaderOnly) {
   const MirrorConfig config;
   const ReaderAddresses addresses = choose_reader_addresses(read_address_space(), config.memory_bytes);
   if (addresses.mirror == 0) GTEST_SKIP() << "the gap below the stack of this process is too small";
+  if (msync(reinterpret_cast<void*>(addresses.region), 1, MS_ASYNC) == 0) GTEST_SKIP() << "mappings grow upward";
   TestMirror mirror(config);
   TestWorker second_worker(mirror.writer, 2);
   mirror.store_text("key", "value");
