@@ -387,6 +387,33 @@ TEST_F(PersistenceScenario, PlannedStopKeepsUnsalvagedCheckpoints) {
   EXPECT_NE(get_record().salvaged_write_time, WallTime::zero());
 }
 
+// The second load omits the blobs of the saved checkpoints, because the disk log has later ones.
+TEST_F(PersistenceScenario, SupersededCheckpointOfASavedFileLeavesTheNextFileReadable) {
+  start_cluster();
+  store_value(kDurablePut);
+  cut_power();
+  start_stopped_hosts(*cluster_);
+  run_for(15s);
+  stop_hosts(*cluster_, get_running_hosts(*cluster_));
+  std::vector<protocol::SavedState> files(config_.initial_host_count);
+  for (HostIndex host = 0; host < files.size(); ++host) files[host] = cluster_->get_saved_file(host);
+  start_stopped_hosts(*cluster_);
+  accept_loss();
+  run_for(10s);
+  const uint32_t put = store_value(kDurablePut);
+  cut_power();
+  for (HostIndex host = 0; host < files.size(); ++host) cluster_->set_saved_file(host, files[host]);
+  cluster_->context.rates.max_file_delay = 100ms;
+  // Without a quorum, the node cannot learn that the checkpoint is obsolete.
+  const HostIndex host = get_daemon(owner_).get_host();
+  cluster_->start_daemon(host);
+  run_for(5s);
+  stop_hosts(*cluster_, {host});
+  start_stopped_hosts(*cluster_);
+  accept_loss();
+  expect_value(put);
+}
+
 TEST_F(PersistenceScenario, RestartBeforeTheAcceptanceKeepsTheCheckpointsInTheLog) {
   start_cluster();
   const uint32_t put = store_value(kDurablePut);

@@ -23,6 +23,8 @@ std::vector<ReplicaSource> ShardTable::make_replica_sources() const {
   std::vector<ReplicaSource> sources;
   std::map<ShardId, std::vector<const Replica*>> earlier_replicas;
   const auto add_source = [&](ShardId id, const Replica& replica) {
+    // A checkpoint has no log, so nothing remains of it without its blobs, and no header could describe that.
+    if (replica.get_disk_origin() && replica.has_omitted_blobs()) return;
     sources.push_back(replica.make_source(id, earlier_replicas[id]));
     earlier_replicas[id].push_back(&replica);
   };
