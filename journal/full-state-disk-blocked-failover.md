@@ -19,9 +19,8 @@ Two slots in a second file would have needed a new format, a rule for the newer 
 
 **Cost.** 64 KiB on each disk, 32 KiB for each write, a synced write every 5 s on an idle node, and one byte in each row of memory in a lease cycle.
 
-**What remains.** A voter with a stalled or failed disk is not expelled, so it adds to later crashes (`FailedDiskAndOneCrashPreventAFailover`, an expected failure).
-Its expulsion would need a state in which it is not readmitted, and cannot help three voters. It was not attempted. A full disk counts as failed on a file system that
+**What remains.** A voter with a stalled or failed disk still added to later crashes, until it could [vote from memory](failed-state-disk-stopped-failovers.md). A full disk counts as failed on a file system that
 copies on write or cannot exchange two files.
 
-**Tests.** `test_node_with_a_full_state_directory_votes_for_a_failover_and_a_restart`, `test_idle_node_with_a_stalled_state_directory_counts_as_a_missing_voter`,
-`VoterWithAFailedDiskCountsAsMissing` and `TornSpareFileDoesNotAffectAnyValue`.
+**Tests.** `test_node_with_a_full_state_directory_votes_for_a_failover_and_a_restart`, `test_idle_node_with_a_stalled_state_directory_reports_it_and_still_votes`,
+`VoterWithAFailedDiskCountsAsMissingUntilItsRecordSaysSo` and `TornSpareFileDoesNotAffectAnyValue`.

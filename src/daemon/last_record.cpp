@@ -113,7 +113,7 @@ void LastRecordFile::check_disk() {
 void LastRecordFile::record_failure(const std::string& failure) {
   if (std::exchange(failure_, failure) == failure) return;
   if (failure.empty()) return spdlog::info("{} can be written again", path_.string());
-  spdlog::warn("{}; this node cannot store a vote, and counts as a missing voter", failure);
+  spdlog::warn("{}; this node cannot store its votes", failure);
 }
 
 void LastRecordFile::finish_last_write() {

@@ -124,6 +124,7 @@ void FaultInjector::inject_fault(FaultKind kind, Daemon& daemon, Duration durati
       }
       return;
     case FaultKind::kMetadataOutage:
+      if (!context_.config.keeps_disks && random_.draw_bool(0.3)) return fail_state_disk(daemon, duration);
       return start_metadata_outage(daemon.get_host(), duration);
     case FaultKind::kDrain:
       if (random_.draw_bool(0.3)) repeat_during_backfill(kind, daemon, duration / 2);
@@ -149,6 +150,14 @@ void FaultInjector::pause_daemon(Daemon& daemon, Duration duration) {
   } else {
     daemon.get_loop().pause_after_clock_read(duration, random_.draw_integer(1, 9));
   }
+}
+
+// A crash meanwhile loses the votes of daemon, as an empty disk does.
+void FaultInjector::fail_state_disk(Daemon& daemon, Duration duration) {
+  context_.write_trace("cluster: n{} cannot store its votes", daemon.get_id());
+  hosts_[daemon.get_host()].has_lost_disk = true;
+  daemon.is_disk_full = true;
+  context_.scheduler.schedule_action(duration, [&daemon] { daemon.is_disk_full = false; });
 }
 
 void FaultInjector::crash_daemon(Daemon& daemon, Duration downtime) {

@@ -57,6 +57,7 @@ class FaultInjector {
   bool has_any_quorum_lease();
   ShardId draw_shard() { return context_.get_shard(random_.draw_index(context_.get_key_count())); }
   void pause_daemon(Daemon& daemon, Duration duration);
+  void fail_state_disk(Daemon& daemon, Duration duration);
   void crash_daemon(Daemon& daemon, Duration downtime);
   void drain_daemon(Daemon& daemon, Duration downtime);
   void repeat_during_backfill(FaultKind kind, const Daemon& daemon, Duration duration);

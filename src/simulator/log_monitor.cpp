@@ -273,6 +273,7 @@ void LogMonitor::check_stored_votes(Daemon& daemon) {
     if (position == log.get_effective_position() ||
         protocol::get_effective_version(log) < protocol::kFirstVersionWithStoredVotes)
       continue;
+    if (protocol::permits_volatile_votes(log, node_context.config.name, position.index)) continue;
     const std::optional<protocol::LastRun> run =
         protocol::decode_last_run(cluster_.get_disk(daemon.get_host()).last_run);
     if (run && run->votes.value && run->votes.value->positions.back().index >= position.index) continue;

@@ -1,6 +1,7 @@
 """A full, slow or failing disk gives a clear error, loses nothing in memory, and can recover."""
 
 import os
+import time
 
 import pytest
 
@@ -171,17 +172,20 @@ def test_node_with_a_full_state_directory_votes_for_a_failover_and_a_restart(sta
     check_blobs(cluster.connect(3), blobs)
 
 
-def test_idle_node_with_a_stalled_state_directory_counts_as_a_missing_voter(start_cluster):
+def test_idle_node_with_a_stalled_state_directory_reports_it_and_still_votes(start_cluster):
     cluster = start_cluster(node_count=4)
     path = remove_idle_spare_file(cluster, 0)
     os.mkfifo(path)  # Opening it for writing blocks until it has a reader.
     cause = "last-record.bin: the disk has not finished a write"
     wait_until(lambda: cause in (cluster.get_status(0)["readiness_failure"] or ""), "node 0 to report the stall")
-    wait_until(lambda: cluster.get_status(3)["missing_voters"] == ["node0"], "node 3 to learn of the stall")
-    assert not cluster.get_status(3)["is_safe_to_stop"]
     assert cause in cluster.read_log(0)
+    time.sleep(1)  # The stall is then in the records, or else in the status.
+    wait_until(lambda: cluster.get_status(3)["is_safe_to_stop"], "node 0 to count as a voter")
+    cluster.kill_nodes(3)
+    store_blobs(cluster.connect(1, timeout=20))
+    cluster.restart_nodes(3)
 
     with open(path, "r+b", buffering=0):
         path.unlink()
-        wait_until(lambda: cluster.get_status(3)["is_safe_to_stop"], "node 3 to learn of the recovery")
+        wait_until(lambda: "can be written again" in cluster.read_log(0), "the end of the stall")
     cluster.wait_until_ready()

@@ -96,53 +96,5 @@ TEST_F(KnownIssueScenario, DrainKeepsThreeDiskCopiesInOneFailureDomain) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_second_domain), "has_second_domain");
 }
 
-class KnownLostVoteScenario : public LossScenario {
- protected:
-  void SetUp() override {
-    config_.initial_host_count = config_.max_host_count = config_.node.expected_node_count = 3;
-    cluster_ = std::make_unique<Cluster>(config_, TraceSink());
-  }
-
-  static const protocol::RecordLog& get_log(Daemon& daemon) { return daemon.get_node().get_context().log; }
-};
-
-// A daemon first writes last-record.bin after its registration, and a missing file counts as a lost disk.
-TEST_F(KnownLostVoteScenario, CreationWithTwoCrashedVotersNeedsAForcedDeclaration) {
-  for (const HostIndex host : {1, 2}) {
-    Daemon& daemon = cluster_->start_daemon(host);
-    wait_until([&] { return get_log(daemon).find_node(daemon.get_id()) != nullptr; });
-    cluster_->crash_daemon(daemon, CrashKind::kProcess);
-  }
-  Daemon& creator = cluster_->start_daemon(0);
-  wait_until([&] { return get_log(creator).get_cluster_id() != 0; });
-  start_stopped_hosts(*cluster_);
-  RecoveryChecks recovery(*cluster_);
-  const bool is_replicated = recovery.poll_full_replication(60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_replicated), "is_replicated");
-  EXPECT_EQ(ClusterOperator(*cluster_).declare_destroyed(0, {1, 2}, /*is_forced=*/true), Status::kOk);
-  wait_until([&] { return creator.get_status().quorum.has_quorum_lease; });
-}
-
-// A greeting says that its daemon has a saved log, but not that it has lost the votes of a predecessor.
-TEST_F(KnownLostVoteScenario, RepairWithoutAQuorumIsWrittenToEtcd) {
-  start_stopped_hosts(*cluster_);
-  RecoveryChecks(*cluster_).wait_for_full_replication();
-  run_for(6s);
-  crash_hosts(*cluster_, {1, 2}, CrashKind::kProcess);
-  for (const HostIndex host : {1, 2}) cluster_->get_disk(host) = {};
-  start_stopped_hosts(*cluster_);
-  run_for(6s);
-  stop_hosts(*cluster_, {1, 2});
-  cluster_->has_wrong_metadata = true;
-  cluster_->metadata.replace_data({});
-  start_stopped_hosts(*cluster_);
-  run_for(6s);
-  const protocol::RecordLog& log = get_log(*cluster_->find_running_daemon(0));
-  const uint64_t index_before_repair = log.get_newest_position().index;
-  ClusterOperator cluster_operator(*cluster_);
-  ASSERT_NE(cluster_operator.repair_etcd_from_longest_log(0), Status::kOk);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(log.get_newest_position().index, index_before_repair), "index_before_repair");
-}
-
 }  // namespace
 }  // namespace coblob::simulator

@@ -4,11 +4,11 @@
 
 #include <numeric>
 
+#include "loss_scenario.h"
 #include "protocol/metadata/etcd_log.h"
 #include "protocol/metadata/greeting.h"
 #include "protocol/quorum/operator_entries.h"
 #include "protocol/runtime/context.h"
-#include "scenario.h"
 #include "simulator/cluster_operator.h"
 #include "simulator/host_control.h"
 #include "simulator/record_forger.h"
@@ -96,8 +96,13 @@ class LifecycleScenario : public Scenario {
   }
   // h0 has stopped and misses an entry. h1 and h2 crash as soon as it has taken effect, and etcd is restored to before
   // it.
-  void restart_majority_on_a_snapshot(const std::function<void(HostIndex)>& change_disk) {
+  void restart_majority_on_a_snapshot(const std::function<void(HostIndex)>& change_disk,
+                                      const Hosts& failing_hosts = {}) {
     start_hosts(3);
+    for (const HostIndex host : failing_hosts) {
+      cluster_->find_running_daemon(host)->is_disk_full = true;
+      run_for(2s);
+    }
     stop_hosts(*cluster_, {0});
     run_for(3s);
     const EtcdData snapshot = cluster_->metadata.get_data();
@@ -695,23 +700,22 @@ TEST_F(LifecycleScenario, FullDisksOfAMajorityDelayOnlyChangesOfRecords) {
   EXPECT_TRUE(has_joined(3));
 }
 
-TEST_F(LifecycleScenario, VoterWithAFailedDiskCountsAsMissing) {
+TEST_F(LifecycleScenario, VoterWithAFailedDiskCountsAsMissingUntilItsRecordSaysSo) {
   start_hosts(4);
   ASSERT_TRUE(get_status(3).is_safe_to_stop);
+  for (const HostIndex host : all_hosts_) cluster_->metadata.set_outage(host, 2s);
   cluster_->find_running_daemon(0)->is_disk_full = true;
   run_for(1s);
   EXPECT_THAT(get_status(3).quorum.missing_voters, ElementsAre("h0"));
   EXPECT_FALSE(get_status(3).is_safe_to_stop);
   EXPECT_THAT(get_status(3).stop_consequence, HasSubstr("cannot write last-record.bin: h0"));
   EXPECT_TRUE(get_status(0).is_safe_to_stop);
-  cluster_->find_running_daemon(0)->is_disk_full = false;
-  run_for(1s);
+  run_for(5s);
   EXPECT_THAT(get_status(3).quorum.missing_voters, ElementsAre());
   EXPECT_TRUE(get_status(3).is_safe_to_stop);
 }
 
-// An open bug: a voter that cannot store a vote is not expelled, so it adds to later crashes.
-TEST_F(LifecycleScenario, FailedDiskAndOneCrashPreventAFailover) {
+TEST_F(LifecycleScenario, FailedDiskAndOneCrashPermitAFailover) {
   start_hosts(4);
   const HostIndex owner = get_member_hosts(*cluster_, kShard).front();
   Daemon& failing_daemon = *cluster_->find_running_daemon(owner == 0 ? 1 : 0);
@@ -723,11 +727,49 @@ TEST_F(LifecycleScenario, FailedDiskAndOneCrashPreventAFailover) {
   const auto has_failed_over = [&] {
     return get_status(observer).leased_shard_count == config_.node.cluster.shard_count;
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_failed_over()), "has_failed_over");
+  EXPECT_TRUE(has_failed_over());
   failing_daemon.is_disk_full = false;
   run_for(5s);
   EXPECT_TRUE(has_failed_over());
   expect_value(observer);
+}
+
+TEST_F(LifecycleScenario, FailedDiskAmongThreeVotersPermitsTheRestartOfAnother) {
+  start_hosts(3);
+  cluster_->find_running_daemon(0)->is_disk_full = true;
+  run_for(2s);
+  crash_daemons({1});
+  start_daemons({1});
+  expect_recovery();
+  expect_value(1);
+}
+
+// h1 has confirmed the entry that the snapshot lacks only from memory, and h2 has lost its disk.
+TEST_F(LifecycleScenario, SuccessorOfAVoterWithAFailedDiskConfirmsNoSnapshot) {
+  restart_majority_on_a_snapshot(
+      [this](HostIndex host) {
+        if (host == 2) cluster_->get_disk(host) = {};
+      },
+      /*failing_hosts=*/{1});
+  expect_no_service();
+  crash_daemons({1, 2});
+  start_daemons({1, 2});
+  run_for(10s);
+  expect_no_service();
+}
+
+TEST_F(LifecycleScenario, VotersWhoseDisksHaveRecoveredKeepTheirVotes) {
+  start_hosts(3);
+  for (const HostIndex host : all_hosts_) {
+    cluster_->find_running_daemon(host)->is_disk_full = true;
+    run_for(2s);
+  }
+  for (Daemon* daemon : cluster_->get_running_daemons()) daemon->is_disk_full = false;
+  run_for(5s);
+  crash_daemons({1, 2});
+  start_daemons({1, 2});
+  expect_recovery();
+  expect_value(1);
 }
 
 // A later repair continues above the epochs of each node that answers it.
@@ -796,6 +838,52 @@ TEST_F(LifecycleScenario, StartingNodeLeavesABranchThatPartsAtTheLastEntry) {
   run_for(15s);
   ASSERT_TRUE(has_joined(kNewHost));
   expect_value(kNewHost);
+}
+
+class LostVoteScenario : public LossScenario {
+ protected:
+  void SetUp() override {
+    config_.initial_host_count = config_.max_host_count = config_.node.expected_node_count = 3;
+    cluster_ = std::make_unique<Cluster>(config_, TraceSink());
+  }
+
+  static const protocol::RecordLog& get_log(Daemon& daemon) { return daemon.get_node().get_context().log; }
+};
+
+// An open bug: a daemon first writes last-record.bin after its registration.
+TEST_F(LostVoteScenario, CreationWithTwoCrashedVotersNeedsAForcedDeclaration) {
+  for (const HostIndex host : {1, 2}) {
+    Daemon& daemon = cluster_->start_daemon(host);
+    wait_until([&] { return get_log(daemon).find_node(daemon.get_id()) != nullptr; });
+    cluster_->crash_daemon(daemon, CrashKind::kProcess);
+  }
+  Daemon& creator = cluster_->start_daemon(0);
+  wait_until([&] { return get_log(creator).get_cluster_id() != 0; });
+  start_stopped_hosts(*cluster_);
+  RecoveryChecks recovery(*cluster_);
+  const bool is_replicated = recovery.poll_full_replication(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_replicated), "is_replicated");
+}
+
+// The greetings say only that their daemons have saved logs.
+TEST_F(LostVoteScenario, RepairIsRefusedIfAMajorityInheritsLostVotes) {
+  start_stopped_hosts(*cluster_);
+  RecoveryChecks(*cluster_).wait_for_full_replication();
+  run_for(6s);
+  crash_hosts(*cluster_, {1, 2}, CrashKind::kProcess);
+  for (const HostIndex host : {1, 2}) cluster_->get_disk(host) = {};
+  start_stopped_hosts(*cluster_);
+  run_for(6s);
+  stop_hosts(*cluster_, {1, 2});
+  cluster_->has_wrong_metadata = true;
+  cluster_->metadata.replace_data({});
+  start_stopped_hosts(*cluster_);
+  run_for(6s);
+  const protocol::RecordLog& log = get_log(*cluster_->find_running_daemon(0));
+  const uint64_t index_before_repair = log.get_newest_position().index;
+  ClusterOperator cluster_operator(*cluster_);
+  ASSERT_NE(cluster_operator.repair_etcd_from_longest_log(0), Status::kOk);
+  EXPECT_EQ(log.get_newest_position().index, index_before_repair);
 }
 
 }  // namespace

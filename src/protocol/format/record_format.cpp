@@ -79,9 +79,11 @@ struct StoredNodeWithCrashes {
   uint8_t max_cluster_version = 0;
 };
 
-// A record with NodeRecord::has_lost_votes, from cluster version 7 on.
-struct StoredNodeWithLostVotes {
+// A record with either flag, from cluster version 7 on.
+struct StoredNodeWithVoteFlags {
   StoredNodeWithCrashes node;
+  bool has_lost_votes = false;
+  bool has_volatile_votes = false;
 };
 
 template <typename Node>
@@ -180,7 +182,7 @@ template <>
 constexpr uint8_t kStoredVersion<StoredNodeWithCrashes> = 5;
 
 template <>
-constexpr uint8_t kStoredVersion<StoredNodeWithLostVotes> = 6;
+constexpr uint8_t kStoredVersion<StoredNodeWithVoteFlags> = 6;
 
 template <>
 constexpr uint8_t kStoredVersion<StoredShardWithTimes> = 4;
@@ -301,9 +303,11 @@ std::optional<Record> convert_record(const StoredNodeWithCrashes& stored, const 
   return from_stored(stored);
 }
 
-std::optional<Record> convert_record(const StoredNodeWithLostVotes& stored, const MetadataItem& item) {
+std::optional<Record> convert_record(const StoredNodeWithVoteFlags& stored, const MetadataItem& item) {
   std::optional<Record> record = convert_record(stored.node, item);
-  if (record) std::get<NodeRecord>(*record).has_lost_votes = true;
+  if (!record) return std::nullopt;
+  std::get<NodeRecord>(*record).has_lost_votes = stored.has_lost_votes;
+  std::get<NodeRecord>(*record).has_volatile_votes = stored.has_volatile_votes;
   return record;
 }
 
@@ -462,7 +466,9 @@ MetadataItem encode_record(const VersionRecord& version) {
 
 MetadataItem encode_record(const NodeRecord& node) {
   const std::string key = get_node_key(node.name);
-  if (node.has_lost_votes) return make_item(key, StoredNodeWithLostVotes{to_stored_with_crashes(node)});
+  if (node.has_lost_votes || node.has_volatile_votes)
+    return make_item(
+        key, StoredNodeWithVoteFlags{to_stored_with_crashes(node), node.has_lost_votes, node.has_volatile_votes});
   if (!node.crashed_predecessors.empty() || node.max_cluster_version != kFirstClusterVersion)
     return make_item(key, to_stored_with_crashes(node));
   if (node.has_unused_file) return make_item(key, StoredNodeWithUnusedFile{to_stored_with_token(node)});
@@ -515,7 +521,7 @@ Record decode_record(const MetadataItem& item) {
   if (item.key == kVersionKey) return decode_stored_record<StoredClusterVersion>(item);
   if (item.key.starts_with(kNodeKeyPrefix))
     return decode_either_version<StoredNode, StoredNodeWithToken, StoredNodeWithUnusedFile, StoredNodeWithCrashes,
-                                 StoredNodeWithLostVotes>(item);
+                                 StoredNodeWithVoteFlags>(item);
   if (item.key.starts_with(kRemovalKeyPrefix))
     return decode_either_version<StoredRemoval<StoredNode>, StoredRemoval<StoredNodeWithToken>,
                                  StoredRemoval<StoredNodeWithCrashes>>(item);

@@ -54,6 +54,8 @@ struct NodeRecord {
   ClusterVersion max_cluster_version = kFirstClusterVersion;  // Of its release.
   // Its disk does not show that its registration extends all entries that earlier daemons of its name have confirmed.
   bool has_lost_votes = false;
+  // It or an earlier daemon of its name may have confirmed entries without storing them, because the disk had failed.
+  bool has_volatile_votes = false;
 };
 
 // An incarnation that left the roster without stopping itself: a daemon took its name while it was silent or from

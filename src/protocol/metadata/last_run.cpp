@@ -88,14 +88,35 @@ bool has_complete_votes(const LastRun& run, const RecordLog& log) {
   return positions.back().index < log.get_first_index() || std::ranges::any_of(positions, is_replaced);
 }
 
+bool permits_volatile_votes(const RecordLog& log, const std::string& name, uint64_t last_index) {
+  const std::string key = get_node_key(name);
+  const auto has_flag = [&key](const std::string& value) {
+    const std::optional<NodeRecord> record = decode_node_record({key, value});
+    return record && record->has_volatile_votes;
+  };
+  for (uint64_t index = log.get_effective_position().index + 1; index <= last_index; ++index) {
+    for (const RecordChange& change : log.find_entry(index)->changes) {
+      if (change.key == key && !has_flag(change.value)) return false;
+    }
+  }
+  return has_flag(log.get_effective_value(key));
+}
+
 LastRunWriter::LastRunWriter(Context& context, const LastRun& stored_run)
     : context_(context), stored_run_(stored_run), used_file_id_(stored_run.used_file_id) {
-  const auto follow_log = [this] {
-    const RecordLog& log = context_.log;
-    needs_stored_votes_ = log.get_cluster_id() == 0 || get_newest_version(log) >= kFirstVersionWithStoredVotes;
-    if (!needs_stored_votes_) context_.stored_position = log.get_newest_position();
-  };
-  context.log.add_listener(follow_log);
+  context.log.add_listener([this] { follow_log(); });
+}
+
+void LastRunWriter::follow_log() {
+  const RecordLog& log = context_.log;
+  needs_stored_votes_ = log.get_cluster_id() == 0 || get_newest_version(log) >= kFirstVersionWithStoredVotes;
+  const bool is_volatile =
+      is_disk_failing_ && permits_volatile_votes(log, context_.config.name, log.get_newest_position().index);
+  if (!needs_stored_votes_ || is_volatile) context_.stored_position = log.get_newest_position();
+}
+
+void LastRunWriter::set_disk_failure(bool is_failing) {
+  if (std::exchange(is_disk_failing_, is_failing) != is_failing) follow_log();
 }
 
 bool LastRunWriter::has_unstored_votes(bool are_votes_complete) const {
@@ -116,6 +137,10 @@ void LastRunWriter::store_changes(bool is_urgent, bool are_votes_complete) {
   run.used_file_id = used_file_id_;
   run.votes.value =
       needs_stored_votes_ ? std::optional(make_stored_votes(context_.log, are_votes_complete)) : std::nullopt;
+  start_write(run);
+}
+
+void LastRunWriter::start_write(const LastRun& run) {
   context_.last_run_numbers.raise_to(run.numbers);
   is_write_in_flight_ = true;
   attempted_position_ = run.position;

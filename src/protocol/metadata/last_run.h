@@ -46,6 +46,10 @@ std::string find_last_run_fault(const LastRun& run, const RecordLog& log);
 // True if run shows that no daemon of this name has confirmed an entry that log lacks and that can have taken effect.
 bool has_complete_votes(const LastRun& run, const RecordLog& log);
 
+// True if the record of name has NodeRecord::has_volatile_votes at the effective position and at each later one up to
+// last_index. Any branch that a successor can find then has that flag, or lacks an entry that a majority has stored.
+bool permits_volatile_votes(const RecordLog& log, const std::string& name, uint64_t last_index);
+
 // Keeps the LastRun on the disk current. It is the only writer of Context::stored_position, the last entry that a
 // successor would know of, or that needs no stored vote.
 class LastRunWriter {
@@ -57,6 +61,8 @@ class LastRunWriter {
   void mark_file_as_used(uint64_t file_id) { used_file_id_ = file_id; }
   // True once the last call of mark_file_as_used is durable.
   bool is_mark_stored() const { return stored_run_.used_file_id == used_file_id_; }
+  // While is_failing is set, the node confirms entries from memory if permits_volatile_votes holds.
+  void set_disk_failure(bool is_failing);
   // Requires that the log has passed find_last_run_fault. Unless is_urgent, a new effective position can wait for a
   // later call. are_votes_complete is the value for StoredVotes::is_complete.
   void store_changes(bool is_urgent, bool are_votes_complete);
@@ -66,9 +72,12 @@ class LastRunWriter {
 
  private:
   bool has_unstored_votes(bool are_votes_complete) const;
+  void follow_log();
+  void start_write(const LastRun& run);
 
   Context& context_;
   bool needs_stored_votes_ = true;  // The newest cluster version requires them, or the cluster does not exist yet.
+  bool is_disk_failing_ = false;
   RecordPosition attempted_position_;
   LastRun stored_run_;
   uint64_t used_file_id_;

@@ -36,7 +36,9 @@ class Registration {
   void load_saved_log(const SavedState& saved_state);
   void advance_registration();
   // Returns NodeRecord::has_lost_votes for a registration after the newest position.
-  bool has_lost_votes() const;
+  bool has_lost_votes(const std::optional<NodeRecord>& name_holder) const;
+  // Sets NodeRecord::has_volatile_votes while the disk fails. Returns true if the log needs that change.
+  bool update_volatile_votes();
   bool may_have_unloaded_file(const NodeRecord& name_holder) const;
   void adopt_predecessors(const Admission::Result& admitted);
   // One of the last three voters keeps its vote and its log, even without replicas.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "protocol/format/record_format.h"
 #include "protocol/quorum/newest_records.h"
 
 namespace coblob::protocol {
@@ -19,6 +20,17 @@ struct Forecast {
   NodeSet diverged_voters;
 };
 
+// True if the daemon of greeting would register with NodeRecord::has_lost_votes, whatever its saved file holds.
+bool inherits_lost_votes(const RecordLog& log, const Greeting& greeting) {
+  const std::string key = get_node_key(greeting.node_name);
+  const std::optional<NodeRecord> newest = decode_node_record({key, log.get_newest_value(key)});
+  const std::optional<NodeRecord> effective = decode_node_record({key, log.get_effective_value(key)});
+  if (!newest) return false;
+  const bool may_have_taken_effect = (effective && effective->id == newest->id) ||
+                                     greeting.positions.effective.index > log.get_effective_position().index;
+  return newest->has_volatile_votes || (newest->has_lost_votes && !may_have_taken_effect);
+}
+
 Forecast make_forecast(const RecordLog& log, const std::vector<SurveyedDaemon>& daemons, const RepairOptions& options) {
   std::multimap<std::string, const SurveyedDaemon*> daemons_by_name;
   for (const SurveyedDaemon& daemon : daemons) daemons_by_name.emplace(daemon.greeting.node_name, &daemon);
@@ -31,11 +43,13 @@ Forecast make_forecast(const RecordLog& log, const std::vector<SurveyedDaemon>& 
       const auto& [address, greeting] = *next->second;
       const NodeRecord* record = log.find_node(greeting.node_id);
       const bool is_registered = record != nullptr && record->token == greeting.token;
+      const bool lacks_votes = is_registered ? is_successor(*record, voter) && record->has_lost_votes
+                                             : !greeting.is_blank && inherits_lost_votes(log, greeting);
       if (!can_follow(log, greeting, greeting.positions.newest)) {
         forecast.diverged_voters.insert(id);
       } else if (greeting.token == voter.token) {
         forecast.tally.by_voter.insert(id);
-      } else if (is_registered && is_successor(*record, voter) && record->has_lost_votes && !options.is_forced) {
+      } else if (lacks_votes && !options.is_forced) {
         forecast.tally.by_successor_without_votes.insert(id);
         forecast.blank_voters.insert(id);
       } else if (is_registered ? is_successor(*record, voter) : !greeting.is_blank) {
