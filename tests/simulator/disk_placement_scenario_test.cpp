@@ -166,6 +166,31 @@ TEST_F(DiskPlacementScenario, NodesWithoutPersistenceTakeNoDiskCopyInADrain) {
   EXPECT_EQ(count_members_with_persistence(), 3);
 }
 
+TEST_F(DiskPlacementScenario, DrainKeepsASecondFailureDomainThatOnlyANodeWithoutPersistenceOffers) {
+  config_.initial_host_count = config_.node.expected_node_count = 5;
+  config_.max_host_count = 6;
+  config_.failure_domain_count = 2;
+  config_.hosts_without_persistence = {5};
+  start_cluster();
+  start_redundancy_monitor(*cluster_);
+  write_key(writer_);
+  cluster_->start_daemon(5);
+  run_for(10s);
+  stop_hosts(*cluster_, {1});
+  run_for(10s);
+  EXPECT_THAT(cluster_->find_running_daemon(3)->get_status().stop_consequence, HasSubstr("second failure domain"));
+  stop_hosts(*cluster_, {3});
+  run_for(60s);
+  EXPECT_THAT(get_member_hosts(*cluster_, kShard), testing::Contains(5));
+  const Epoch epoch = get_record().epoch;
+  write_key(get_record().get_owner());
+  run_for(60s);
+  EXPECT_EQ(get_record().epoch, epoch);
+  cluster_->start_daemon(3);
+  wait_until([&] { return get_record().is_fully_replicated(); });
+  EXPECT_THAT(get_member_hosts(*cluster_, kShard), testing::Contains(3));
+}
+
 TEST_F(DiskPlacementScenario, OwnerWithoutPersistenceAwaitsTheCheckpointsOfTheJoiners) {
   start_filled_cluster();
   const NodeId owner = restart_with_persistence(owner_, false);

@@ -77,24 +77,5 @@ TEST_F(KnownIssueScenario, SilentBackupDelaysTheFirstLeaseOfANewNode) {
   wait_until([&] { return daemon.get_cache().has_lease(kShard); });
 }
 
-// A drain excludes the spares without persistence before it applies the rule for failure domains.
-TEST_F(KnownIssueScenario, DrainKeepsThreeDiskCopiesInOneFailureDomain) {
-  config_.initial_host_count = config_.node.expected_node_count = 5;
-  config_.max_host_count = 6;
-  config_.failure_domain_count = 2;
-  config_.node.persistence.is_enabled = true;
-  config_.hosts_without_persistence = {5};
-  start_cluster();
-  write_key(writer_);
-  cluster_->start_daemon(5);
-  run_for(10s);
-  stop_hosts(*cluster_, {1, 3});
-  run_for(60s);
-  ASSERT_TRUE(get_record().is_fully_replicated());
-  const bool has_second_domain =
-      std::ranges::any_of(get_member_hosts(*cluster_, kShard), [](HostIndex host) { return host % 2 == 1; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_second_domain), "has_second_domain");
-}
-
 }  // namespace
 }  // namespace coblob::simulator

@@ -107,6 +107,9 @@ std::string find_disk_shortage(const Context& context, ShardTable& table, const 
       return absl::StrCat("no other member of shard ", id, " has a working disk log");
     if (other_nodes.size() >= kReplicaCount && members.contains_all(target_nodes))
       return absl::StrCat("no other node with a working disk log can take shard ", id);
+    const NodeSet& domain_nodes = context.map.get_domain_nodes((members - self).to_vector().front());
+    if (domain_nodes.contains_all((members - self) | target_nodes) && !domain_nodes.contains_all(other_nodes))
+      return absl::StrCat("no node with a working disk log in a second failure domain can take shard ", id);
   }
   return "";
 }
