@@ -15,8 +15,10 @@ and with `to_thread`. Now each existing task also gets a mark in its context, wh
 A `flush` of a blocking client outside the event loop, as in `to_thread`, at first found none of that loop's tasks. The first write of each task now records its loop.
 A task that runs during that `flush` gets its mark at its next suspension, because an entered context cannot be changed from outside.
 
-**What remains.** A loop is still unknown if it has no asyncio client and all its writes start in other threads (`test_flush_outside_the_event_loop.py`). No public call lists the loops.
-asyncio's registry of tasks is private and differs between 3.11, 3.12 and 3.14, and a search of the heap would hold the GIL in each failing `flush`. Neither was built.
+That missed the tester's own case, whose writes start in `to_thread`. No public call lists the loops, so `flush` also reads asyncio's private set of tasks.
+A search of the heap would hold the GIL in each failing `flush`, and the frames of other threads are unsafe to read on free-threaded Python. Neither was built.
+
+**What remains.** Python 3.14 keeps no such set. There, a loop is unknown if it has no asyncio client and all its writes start in other threads.
 
 **Cost.** With 100 handlers that write in child tasks, one failed write makes all 100 flushes raise. That was the reason to drop the prototype,
 but a needless error can be retried, and a false success loses a write. A handler that calls `put_async` itself and flushes first is not affected.

@@ -53,16 +53,24 @@ def record_writer_loop() -> None:
 
 
 def list_caller_ids() -> list[int]:
-    """Return the IDs of the other threads, and of the tasks of each loop that runs here, writes or has a client."""
+    """Return the IDs of the other threads, and of the tasks of all event loops."""
     ids = [_get_id(thread) for thread in threading.enumerate() if thread is not threading.current_thread()]
-    client_module = sys.modules.get("coblob.asyncio")
-    # Unlike an iteration, valuerefs is atomic.
-    writer_loops = [reference() for reference in _writer_loops.valuerefs()]
-    for loop in {_get_running_loop(), *writer_loops, *(client_module._list_loops() if client_module else [])} - {None}:
+    for loop in _find_loops():
         for task in sys.modules["asyncio"].all_tasks(loop):
             ids += [_get_id(task), _get_id(task) + 1]
             _mark_context(task)
     return ids
+
+
+def _find_loops() -> set[Any]:
+    loops = {_get_running_loop(), *(reference() for reference in _writer_loops.valuerefs())}
+    if client_module := sys.modules.get("coblob.asyncio"):
+        loops.update(client_module._list_loops())
+    # No public call lists the loops. Before Python 3.14, one of these sets has all tasks. Only its copy is atomic.
+    for name in ("_all_tasks", "_scheduled_tasks"):
+        references: set[Any] = getattr(getattr(sys.modules.get("asyncio.tasks"), name, None), "data", set()).copy()
+        loops.update(task.get_loop() for reference in references if (task := reference()) is not None)
+    return loops - {None}
 
 
 def _mark_context(task: Any) -> None:

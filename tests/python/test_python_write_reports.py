@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -102,13 +103,23 @@ def test_no_flush_hides_the_failure_of_a_child_task_from_its_creator(async_clien
     asyncio.run(run_handlers())
 
 
+@pytest.mark.parametrize("writes_in_thread", [False, True])
 @pytest.mark.parametrize("flushes_in_thread", [False, True])
-def test_flush_of_a_blocking_client_in_another_thread_hides_no_failure_from_a_task(client, flushes_in_thread):
+def test_flush_of_a_blocking_client_in_another_thread_hides_no_failure_from_a_task(
+    client, flushes_in_thread, writes_in_thread
+):
+    if writes_in_thread and sys.version_info >= (3, 14):
+        pytest.xfail("no loop is known whose writes all start in other threads")
+
     async def start_write():
         client.put_async("key", OVERSIZED_VALUE)
 
     async def run_handler():
-        await asyncio.gather(start_write())
+        await (
+            asyncio.to_thread(client.put_async, "key", OVERSIZED_VALUE)
+            if writes_in_thread
+            else asyncio.gather(start_write())
+        )
         with ThreadPoolExecutor(1) as other_handler, raises_for_key("key"):
             other_handler.submit(client.flush).result()
         await asyncio.sleep(0)
