@@ -325,6 +325,30 @@ TEST_F(ChildScenario, LargeWriteCausesNoMissOnTheChildOfAMember) {
   EXPECT_TRUE(keeps_hit_during_large_write());
 }
 
+// Each child's own limits admit these reads, but a parent serves up to 64 children.
+TEST_F(ChildScenario, WaitingReadsOfChildrenStayWithinTheBudgetOfTheirParent) {
+  config_.child_count = 12;
+  config_.node.staging_bytes = 8 << 20;
+  config_.keys = {std::string(kMaxKeySize, 'k'), "uncached"};
+  start_cluster();
+  const Version version = write_key(writer_);
+  const Version uncached_version = write_key(writer_, {.key = 1});
+  for (const HostIndex host : cluster_->get_child_hosts())
+    cluster_->start_child(host).forced_parent_host = get_daemon(reader_).get_host();
+  run_for(3s);
+  std::deque<Client> clients;
+  for (const HostIndex host : cluster_->get_child_hosts()) {
+    Client& client = clients.emplace_back(*cluster_, host);
+    for (int count = 0; count < 400; ++count)
+      client.read_key({.min_version = version + 100, .timeout = 5s}, [](const ReadOutcome&) {});
+  }
+  run_for(3s);
+  EXPECT_LE(get_daemon(reader_).get_status().pending_operation_count * 4 * kMaxKeySize, config_.node.staging_bytes);
+  const Future<ReadOutcome> read(cluster_->context);
+  clients.front().read_key({.key = 1}, read.get_callback());
+  EXPECT_EQ(read.wait_for_outcome().version, uncached_version);
+}
+
 TEST_F(ChildScenario, ChildrenThatAwaitTheirReadsKeepTheirParent) {
   constexpr KeyIndex kKeyCount = 64;
   config_.child_count = 12;

@@ -1,6 +1,15 @@
 #include "protocol/children/child_operations.h"
 
 namespace coblob::protocol {
+namespace {
+
+// The node's state for an unfinished request, apart from the copies of its key and its page.
+constexpr uint64_t kRequestOverheadBytes = 1024;
+constexpr uint64_t kPageBytesPerKey = 192;
+// Of a page that has no memory for all its keys, or would join a long backlog.
+constexpr uint32_t kShortPageLimit = 64;
+
+}  // namespace
 
 void ChildOperations::start_service(ChildIndex child) { services_[child] = {.start_id = context_.allocate_id()}; }
 
@@ -20,13 +29,27 @@ void ChildOperations::send_reply(StreamId stream, NodeId limiting_node, const Pa
   streams_.send_item(*child, reply);
 }
 
+ByteBudget::Handle ChildOperations::reserve_request(ChildIndex child, uint64_t variable_bytes, bool may_wait) {
+  const uint64_t byte_count = kRequestOverheadBytes + variable_bytes;
+  ByteBudget::Handle reservation = request_budget_.try_reserve_bytes(byte_count);
+  return reservation || may_wait ? reservation : services_.at(child).reserve_budget.try_reserve_bytes(byte_count);
+}
+
 bool ChildOperations::handle_item(ChildIndex child, ChildRead& read) {
   if (!is_valid_key(read.operation.key)) return false;
+  const ByteBudget::Handle reservation =
+      reserve_request(child, 3 * read.operation.key.size(), /*may_wait=*/read.operation.min_version != 0);
+  if (!reservation) {
+    // The child repeats the request after a delay.
+    send_reply(streams_.get_stream(child), context_.config.id,
+               ChildReadReply{read.id, Status::kTimeout, context_.config.id});
+    return true;
+  }
   const Service& service = services_.at(child);
   const bool needs_fetch = !directory_.has_fetched_since(read.operation.key, service.start_id);
   const uint64_t fetch_id = needs_fetch ? context_.allocate_id() : 0;
   const std::stop_token stop_token = service.stop_source.get_token();
-  auto send_outcome = [this, child, read, fetch_id, stop_token](const ReadOutcome& outcome) {
+  auto send_outcome = [this, child, read, fetch_id, stop_token, reservation](const ReadOutcome& outcome) {
     if (stop_token.stop_requested()) return;
     ChildReadReply reply{read.id, outcome.status, outcome.limiting_node, outcome.version};
     if (outcome.status == Status::kOk && outcome.version != read.known_version)
@@ -82,6 +105,8 @@ bool ChildOperations::handle_item(ChildIndex child, ChildWrite& write) {
     status = check_write_budget();
   }
   const StreamId stream = streams_.get_stream(child);
+  const ByteBudget::Handle reservation = reserve_request(child, 2 * operation.key.size(), /*may_wait=*/false);
+  if (status == Status::kOk && !reservation) status = Status::kResourceExhausted;
   if (status != Status::kOk) {
     send_reply(stream, context_.config.id, ChildWriteReply{write.id, {status, 0, context_.config.id}});
     return true;
@@ -91,7 +116,7 @@ bool ChildOperations::handle_item(ChildIndex child, ChildWrite& write) {
   ++pending_write_count_;
   pending_write_bytes_ += size;
   node_.start_write(std::move(operation), context_.now,
-                    [this, stream, id = write.id, size](const WriteOutcome& outcome) {
+                    [this, stream, id = write.id, size, reservation](const WriteOutcome& outcome) {
                       --pending_write_count_;
                       pending_write_bytes_ -= size;
                       send_reply(stream, outcome.limiting_node, ChildWriteReply{id, outcome});
@@ -100,11 +125,27 @@ bool ChildOperations::handle_item(ChildIndex child, ChildWrite& write) {
 }
 
 bool ChildOperations::handle_item(ChildIndex child, ChildList& list) {
-  const auto send_outcome = [this, stream = streams_.get_stream(child), id = list.id](const LocalListOutcome& outcome) {
+  ListOperation& operation = list.operation;
+  const bool has_page = !operation.is_exact && !operation.is_sync.value && !operation.lists_policies.value;
+  const auto reserve_listing = [&](bool may_wait) {
+    const uint64_t page_bytes = has_page ? kPageBytesPerKey * operation.limit : 0;
+    return reserve_request(child, 2 * (operation.prefix.size() + operation.start_after.size()) + page_bytes, may_wait);
+  };
+  ByteBudget::Handle reservation = streams_.is_congested(child) ? nullptr : reserve_listing(/*may_wait=*/true);
+  if (!reservation) {
+    if (has_page) operation.limit = std::min(operation.limit, kShortPageLimit);
+    reservation = reserve_listing(/*may_wait=*/false);
+  }
+  const auto send_outcome = [this, stream = streams_.get_stream(child), id = list.id,
+                             reservation](const LocalListOutcome& outcome) {
     send_reply(stream, outcome.limiting_node,
                ChildListReply{id, outcome.limiting_node, static_cast<const ListOutcome&>(outcome)});
   };
-  node_.start_list(std::move(list.operation), context_.now, send_outcome, services_.at(child).stop_source.get_token());
+  if (reservation) {
+    node_.start_list(std::move(operation), context_.now, send_outcome, services_.at(child).stop_source.get_token());
+  } else {
+    send_outcome({{Status::kTimeout}, context_.config.id});
+  }
   return true;
 }
 

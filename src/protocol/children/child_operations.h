@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/byte_budget.h"
 #include "protocol/children/child_directory.h"
 #include "protocol/coherence/sharer.h"
 
@@ -19,7 +20,8 @@ class ChildOperations {
         values_(values),
         allocator_(allocator),
         sharer_(sharer),
-        node_(node) {}
+        node_(node),
+        request_budget_(std::max(context.config.staging_bytes, kMinRequestBudgetBytes)) {}
 
   void start_service(ChildIndex child);
   // Ends the reads, listings and subscriptions of child. Its writes continue.
@@ -44,6 +46,8 @@ class ChildOperations {
   void handle_registration_reply(NodeId owner, const PrefixRegistrationReply& reply);
 
  private:
+  static constexpr uint64_t kMinRequestBudgetBytes = 8 << 20;
+
   struct Subscription {
     std::string prefix;
     SubscriptionId id = 0;
@@ -61,12 +65,16 @@ class ChildOperations {
     std::map<uint64_t, Subscription> subscriptions;
     absl::btree_map<NodeId, uint64_t> min_rounds;  // By owner: the rounds that started after the service.
     std::optional<Upload> upload;
+    // For requests that need not wait, once request_budget_ is exhausted. They use only its quarter for small sizes.
+    ByteBudget reserve_budget{1 << 20};
     bool has_omitted_events = false;
   };
 
   void send_reply(StreamId stream, NodeId limiting_node, const ParentItem& reply);
   void forward_event(ChildIndex child, uint64_t id, const ChangeEvent& event);
   Status check_write_budget() const;
+  // Returns null if the request must be refused. A request that may wait gets nothing of the child's own reserve.
+  ByteBudget::Handle reserve_request(ChildIndex child, uint64_t variable_bytes, bool may_wait);
 
   Context& context_;
   ChildStreams& streams_;
@@ -75,6 +83,7 @@ class ChildOperations {
   ValueAllocator& allocator_;
   Sharer& sharer_;
   OperationService& node_;
+  ByteBudget request_budget_;  // For the unfinished requests of all children, without their values.
   std::map<ChildIndex, Service> services_;
   size_t pending_write_count_ = 0;
   uint64_t pending_write_bytes_ = 0;
