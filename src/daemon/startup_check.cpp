@@ -78,6 +78,7 @@ class MachineCheck {
       : config_(config), is_running_(is_file_locked(config.socket_path + ".lock")) {
     check_addresses();
     check_memory();
+    check_budgets();
     check_resource_limits();
     if (config.role == NodeRole::kStorage) {
       check_directory("node.state_directory", config.state_directory);
@@ -125,6 +126,18 @@ class MachineCheck {
     problems.errors.push_back(
         fmt::format("memory.total is {} bytes and the daemon needs {} more, but only {} bytes are available",
                     config_.mirror.memory_bytes, mirror::kProcessOverheadBytes, limit));
+  }
+
+  // The default shares can exceed the capacity by a few percent, which is not worth a warning.
+  void check_budgets() {
+    const mirror::MirrorConfig& sizes = config_.mirror;
+    const uint64_t budget_bytes = sizes.replica_bytes + sizes.cache_bytes;
+    const uint64_t capacity = mirror::compute_value_capacity(sizes);
+    if (budget_bytes <= std::max(capacity, sizes.memory_bytes / 10 * 9)) return;
+    problems.warnings.push_back(fmt::format(
+        "memory.replicas and memory.cache sum to {} bytes, but memory.total holds {} bytes of values; beside full "
+        "replicas, the cache gets {} bytes",
+        budget_bytes, capacity, capacity - std::min(capacity, sizes.replica_bytes)));
   }
 
   // The mirror is a file, so both limits apply to it.

@@ -25,6 +25,9 @@ struct MirrorConfig {
 // The daemon's memory beyond memory_bytes: its code, its buffers, and the growth between two measurements.
 inline constexpr uint64_t kProcessOverheadBytes = 64 << 20;
 
+// Returns how many bytes of values the mirror holds beside its index and its hot zone.
+uint64_t compute_value_capacity(const MirrorConfig& config);
+
 // Returns how much memory the views of earlier daemons may keep when a daemon starts.
 constexpr uint64_t get_max_inherited_bytes(uint64_t memory_bytes, uint64_t replica_bytes) {
   return memory_bytes - std::min(memory_bytes, std::max(replica_bytes, memory_bytes / 8));

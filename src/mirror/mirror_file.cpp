@@ -75,6 +75,11 @@ uint64_t compute_max_bucket_count(const MirrorConfig& config) {
 
 }  // namespace
 
+uint64_t compute_value_capacity(const MirrorConfig& config) {
+  return get_usable_arena_bytes(config.memory_bytes - compute_small_tiers_end(config) -
+                                compute_large_tier_size(config) - compute_max_bucket_count(config) * sizeof(IndexSlot));
+}
+
 MirrorFile::MirrorFile(const MirrorConfig& config)
     : file_(create_mirror_file(config, is_preallocated_)),
       mapping_(Mapping::map_file(file_.get(), get_sealed_file_size(file_.get()), Mapping::Access::kReadWrite)),

@@ -9,7 +9,6 @@ import coblob
 from support.commands import BINARY_DIRECTORY, run_command
 from support.daemon_process import copy_config, write_extra_config
 from support.gateway import Gateway
-from support.known_issues import check_promise, expect_failure
 from support.memory_cgroup import MIB, MemoryCgroup
 from support.paused_workers import SMALL_VIEW_LIMIT_SETTINGS
 
@@ -90,10 +89,9 @@ def test_reads_of_many_keys_keep_few_values_in_the_gateway(start_cluster, tmp_pa
     assert peak_mebibytes < 48
 
 
-@expect_failure("the budgets are compared with memory.total, of which the index and the hot zone take at least 8%")
 def test_check_reports_budgets_that_exceed_the_arena(shared_cluster):
     sizes = {"total": 256, "replicas": 170, "cache": 84, "staging": 1, "pins": 1}
     config_path = copy_config(shared_cluster, 0, {f"memory.{name}": f"{size}MiB" for name, size in sizes.items()})
     result = run_command(BINARY_DIRECTORY / "coblobd", "--config", config_path, "--check", check=False, text=True)
-    assert result.returncode == 0 or "memory." in result.stderr, result.stderr
-    check_promise("memory." in result.stderr, f"--check accepts the budgets {sizes} in MiB")
+    assert result.returncode == 0
+    assert re.search(r"memory.replicas and memory.cache sum to .* the cache gets \d+ bytes", result.stderr)
