@@ -1,6 +1,4 @@
 // A start or a recovery keeps no second copy of all blobs.
-#include <gtest/gtest-spi.h>
-
 #include "loss_scenario.h"
 #include "protocol/format/replica_format.h"
 #include "simulator/durability_checks.h"
@@ -152,16 +150,29 @@ TEST_F(ReplicaLoadScenario, NodeWithoutFreeMemoryCopiesOneLoadedReplicaAtATime) 
     EXPECT_EQ(protocol::decode_replica_header(source.header).value().base.index, 0U);
 }
 
-// A known issue. The loaded replica must remain a source until its copy is complete.
-TEST_F(ReplicaLoadScenario, CopyOfTheOnlyShardDoublesTheIndex) {
+// The loaded replica must remain a source until its copy is complete, so the node keeps room for a second index.
+TEST_F(ReplicaLoadScenario, CopyOfTheOnlyShardFitsInTheTotal) {
+  constexpr uint32_t kValueSize = 16;
+  constexpr uint64_t kBlobBytes = 320 + 4 + kValueSize;
+  constexpr uint64_t kIndexBytesPerBlob = 135;  // As measured on a real node.
+  config_.node.persistence.is_enabled = false;
+  config_.node.replica_bytes = kKeyCount * kBlobBytes;
+  config_.node.total_bytes = config_.node.replica_bytes * 5 / 4;
   config_.node.backfill_bytes_per_second = 100;
-  start_with_all_keys();
+  start_cluster();
+  KeyIndex blob_count = 0;
+  while (blob_count < kKeyCount &&
+         start_write(writer_, {.key = blob_count, .value_size = kValueSize}).wait_for_outcome().status == Status::kOk)
+    ++blob_count;
+  EXPECT_GT(blob_count, kKeyCount * 2 / 3);
+  write_key(writer_, {.key = 0, .value_size = kValueSize});
   stop_all_hosts();
   start_stopped_hosts(*cluster_);
   uint64_t max_blob_count = 0;
-  for (const TrueTime end = get_time() + 20s; get_time() < end; run_for(50ms))
+  for (const TrueTime end = get_time() + 30s; get_time() < end; run_for(50ms))
     max_blob_count = std::max(max_blob_count, find_max_blob_count());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_blob_count, kKeyCount * 5 / 4), "max_blob_count");
+  EXPECT_GT(max_blob_count, blob_count);
+  EXPECT_LE(blob_count * kBlobBytes + (max_blob_count - blob_count) * kIndexBytesPerBlob, config_.node.total_bytes);
 }
 
 }  // namespace

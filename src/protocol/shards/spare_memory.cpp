@@ -229,6 +229,11 @@ void SpareMemory::retry_reservation(ShardId id, Reservation& reservation, uint64
 
 void SpareMemory::run_timers() {
   shard_scan_.reset();
+  context_.max_blob_count = 0;
+  for (const auto& [id, shard] : table_.get_shards()) {
+    if (const Replica* replica = shard.get_replica())
+      context_.max_blob_count = std::max<uint64_t>(context_.max_blob_count, replica->get_blob_count());
+  }
   std::erase_if(excess_tombstone_shards_, [this](ShardId id) {
     const LocalShard* shard = table_.find_shard(id);
     return shard == nullptr || shard->get_replica() == nullptr || shard->get_replica()->get_tombstone_bytes() == 0;
