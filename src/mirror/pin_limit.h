@@ -78,6 +78,11 @@ class PinLimit {
   bool is_claimed(uint64_t size) const {
     return size <= get_free_bytes() && get_ledger().claimed_bytes + size > get_ledger().max_claimed_bytes;
   }
+  // True if the claims since the last scan have taken half of what it found free. Their views may have closed.
+  bool has_many_claims() const {
+    const uint64_t claimed_bytes = get_ledger().claimed_bytes - claimed_bytes_at_start_;
+    return claimed_bytes > std::max(scanned_free_bytes_ / 2, reserve_bytes_);
+  }
   // Until the next scan, the daemon may pin this much for each worker.
   uint64_t get_share(uint64_t worker_count) const { return scanned_free_bytes_ / (2 * worker_count); }
   // Returns the size from which a thread's first pin needs a claim, or 0 if any value fits. Small values never need

@@ -34,6 +34,10 @@ class Reclaimer {
   void request_scan(uint64_t min_bytes);
   // Requests a scan if any bytes are retired, or if is_forced. After a long scan, it ignores some calls.
   void request_periodic_scan(bool is_forced);
+  // Forces a scan between two periodic ones, unless the pins are too many for one step.
+  void request_short_scan() {
+    if (scan_debt_ <= kMaxCountPerStep && !is_scanning_) force_scan();
+  }
   // Requests a scan even if nothing is retired, which updates the WorkerRegistry's statistics.
   void force_scan() { is_scan_requested_ = true; }
   // Frees up to max_count extents, and scans a proportional number of pins. Returns true if more steps must follow.

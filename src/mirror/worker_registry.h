@@ -44,6 +44,7 @@ class WorkerRegistry {
   }
   int get_ledger_descriptor() const { return pin_limit_.get_ledger_descriptor(); }
   bool is_pin_limit_active() const { return is_pin_limit_active_; }
+  bool has_many_claims() const { return is_pin_limit_active_ && pin_limit_.has_many_claims(); }
   // True if the figures of the last scan are too old to decide on a new pin of size bytes.
   bool needs_scan(uint64_t worker_id, uint64_t size) const;
   bool write_reserved_pin(uint64_t worker_id, uint32_t pin_index, Location location);

@@ -11,6 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPeriodicWorkInterval = 50ms;
+// Each check takes the ledger's cache line from the workers that claim.
+constexpr Duration kClaimCheckInterval = 2ms;
 // Sizes that are no longer written must not fill the extent cache.
 constexpr uint64_t kPeriodsPerExtentFlush = 32;
 constexpr Duration kMaxMaintenanceTime = 500us;
@@ -115,6 +117,10 @@ struct MirrorWriter::Components {
       if (has_excess_views() && get_available_bytes() < file->get_size() / 8) request_overlays();
       reclaimer.request_periodic_scan(workers.is_pin_limit_active());
     }
+    if (now >= next_claim_check_time) {
+      next_claim_check_time = now + kClaimCheckInterval;
+      if (workers.has_many_claims()) reclaimer.request_short_scan();
+    }
     if (!run_maintenance_step(now)) return false;
     for (const Time deadline = read_clock() + kMaxMaintenanceTime; read_clock() < deadline;) {
       if (!run_maintenance_step(now)) return false;
@@ -150,6 +156,7 @@ struct MirrorWriter::Components {
   bool is_compaction_paused = false;
   std::function<uint64_t()> read_replica_bytes;
   Time next_periodic_work_time;
+  Time next_claim_check_time;
   uint64_t period_count = 0;
   uint64_t inherited_bytes = 0;
   Time next_immediate_scan_time;

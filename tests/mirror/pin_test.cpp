@@ -215,7 +215,8 @@ TEST_F(PinLimitTest, ClosedViewsLeaveTheLimitToOtherWorkers) {
 }
 
 // Returns how many hits are refused while 8 workers in turn open and close 16 MiB of views, under a limit of 64 MiB.
-size_t count_refusals_after_closed_views(uint64_t value_size) {
+// The daemon runs its maintenance after each worker, unless turn_time is 0.
+size_t count_refusals_after_closed_views(uint64_t value_size, Duration turn_time = {}) {
   TestMirror mirror({.memory_bytes = 256 * kMiB, .cache_bytes = 60 * kMiB, .pin_bytes = 4 * kMiB});
   std::vector<Value> replicas;
   while (replicas.size() < 128 * kMiB / value_size) {
@@ -242,8 +243,14 @@ size_t count_refusals_after_closed_views(uint64_t value_size) {
       refusal_count += result == LookupResult::kPinRefused ? 1 : 0;
     }
     std::ranges::for_each(pins, release_pin);
+    mirror.now += turn_time;
+    while (turn_time != Duration::zero() && mirror.writer.run_maintenance(mirror.now)) continue;
   }
   return refusal_count;
+}
+
+TEST(Pin, ManyClaimsStartAScanBeforeThePeriodicOne) {
+  EXPECT_EQ(count_refusals_after_closed_views(kMiB, std::chrono::milliseconds(3)), 0U);
 }
 
 TEST(Pin, ClosedViewsOfLargeValuesRefuseNoHit) { EXPECT_EQ(count_refusals_after_closed_views(8 * kMiB), 0U); }
