@@ -1,4 +1,5 @@
 // Large writes that wait for a slow member, and those to the shards without it.
+#include "protocol/runtime/context.h"
 #include "scenario.h"
 
 namespace coblob::simulator {
@@ -24,6 +25,13 @@ class LargeWriteQueueScenario : public Scenario {
   void change_other_members(const std::vector<NodeId>& members) {
     cluster_->store_record(kOtherShard, cluster_->get_assignment(kOtherShard).update.record.make_successor(members));
     run_for(2s);
+  }
+
+  // The shards then have only second_backup_ in common.
+  void separate_owners() {
+    const std::vector<NodeId> members = cluster_->get_assignment(kOtherShard).members;
+    change_other_members({members[1], members[2], owner_});
+    change_other_members({members[1], members[2], second_backup_});
   }
 
   void set_values_per_second(NodeId node, uint64_t value_count) {
@@ -109,9 +117,7 @@ TEST_F(LargeWriteQueueScenario, BackupWithABacklogOfLargeWritesIsReplacedBeforeT
   config_.initial_host_count = config_.max_host_count = config_.failure_domain_count = 24;
   config_.node.expected_node_count = 24;
   start_with_two_shards();
-  const std::vector<NodeId> members = cluster_->get_assignment(kOtherShard).members;
-  change_other_members({members[1], members[2], owner_});
-  change_other_members({members[1], members[2], second_backup_});
+  separate_owners();
   for (const Daemon* daemon : cluster_->get_running_daemons()) set_values_per_second(daemon->get_id(), 120);
   set_values_per_second(second_backup_, 40);
   std::vector<Future<WriteOutcome>> writes;
@@ -122,6 +128,46 @@ TEST_F(LargeWriteQueueScenario, BackupWithABacklogOfLargeWritesIsReplacedBeforeT
   }
   const auto has_failed = [](const auto& write) { return write.wait_for_outcome().status != Status::kOk; };
   EXPECT_EQ(std::ranges::count_if(writes, has_failed), 0);
+}
+
+// The values of other owners leave the backup room for only eight.
+TEST_F(LargeWriteQueueScenario, BackupWithoutStagingRoomRefusesFewWrites) {
+  start_with_two_shards();
+  set_values_per_second(second_backup_, 40);
+  std::set<ValueId> pulled_ids;
+  size_t refusal_count = 0;
+  MessageHold& requests = hold_matching_messages([&](const RoutedMessage& routed) {
+    const auto* request = std::get_if<protocol::StageRequest>(&routed.message);
+    if (request == nullptr || routed.destination != second_backup_) return false;
+    std::erase_if(pulled_ids,
+                  [this](ValueId id) { return get_daemon(second_backup_).find_shared_value(id) != nullptr; });
+    if (pulled_ids.size() < 8) pulled_ids.insert(request->payload.id);
+    if (pulled_ids.contains(request->payload.id)) return false;
+    ++refusal_count;
+    const protocol::StageReply refusal{request->payload.id, Status::kResourceExhausted};
+    cluster_->context.scheduler.schedule_action(1ms, [=, this] {
+      deliver_message(*cluster_, {second_backup_, owner_, refusal});
+    });
+    return true;
+  });
+  for (const auto& write : start_large_writes(spares_, 120)) finish_write(write);
+  requests.stop_holding();
+  EXPECT_LT(refusal_count, 40);
+}
+
+TEST_F(LargeWriteQueueScenario, NoValueIsStagedWhileABackupIsBehindTheLog) {
+  start_cluster();
+  MessageHold& appends = hold_messages<protocol::Append>(owner_, second_backup_);
+  set_etcd_reachable(false);
+  const auto first_write = start_write(writer_, {.value_size = kValueSize});
+  run_for(1200ms);
+  const auto second_write = start_write(writer_, {.value_size = kValueSize});
+  run_for(500ms);
+  EXPECT_EQ(get_daemon(second_backup_).get_transfer_totals().received_bytes, kValueSize);
+  appends.release_messages();
+  set_etcd_reachable(true);
+  finish_write(first_write);
+  finish_write(second_write);
 }
 
 TEST_F(LargeWriteQueueScenario, WeakBackupPassesNoValueOn) {

@@ -20,19 +20,20 @@ void StageWindows::add_stage(const std::vector<NodeId>& chain, NodeId blocking_m
   if (blocking_member == owner_) ++owner_stage_count_;
   const uint64_t cost = std::max(value_size, staging_bytes_ / 4 / kBackupStageCount);
   for (const NodeId backup : chain) {
-    if (backup == owner_ || (blocking_member != owner_ && blocking_member != backup)) continue;
+    if (backup == owner_ || blocking_member == kNoNode) continue;
     auto* window = std::ranges::find(windows_, backup, &Window::backup);
     if (window == windows_.end()) window = &windows_.emplace_back(Window{backup});
+    ++window->stage_count;
+    if (blocking_member != owner_ && blocking_member != backup) continue;
     if (blocking_member == backup) window->blocked_cost += cost;
     window->total_cost += cost;
     window->total_bytes += value_size;
-    ++window->total_count;
   }
 }
 
 size_t StageWindows::find_reduced_limit(NodeId backup) const {
   const auto* window = std::ranges::find(windows_, backup, &Window::backup);
-  return window != windows_.end() && window->blocked_cost != 0 ? window->total_count : 0;
+  return window != windows_.end() && window->blocked_cost != 0 ? window->stage_count : 0;
 }
 
 void StageWindows::raise_limit(Limits& limits, NodeId backup) {
@@ -45,7 +46,7 @@ NodeId StageWindows::find_full_member(const ShardRecord& record) const {
   for (const Window& window : windows_) {
     if (!record.has_member(window.backup)) continue;
     const auto limit = limits_.find(window.backup);
-    if (limit != limits_.end() && window.total_count >= static_cast<size_t>(limit->second)) return window.backup;
+    if (limit != limits_.end() && window.stage_count >= static_cast<size_t>(limit->second)) return window.backup;
     // The stages of slow writers alone must not fill the window of a backup.
     if (8 * window.blocked_cost >= staging_bytes_ && 4 * window.total_cost >= staging_bytes_) return window.backup;
     // If the backup turns out to be slow, a quarter of the memory remains for the shards without it.

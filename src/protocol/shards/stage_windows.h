@@ -35,7 +35,7 @@ class StageWindows {
     uint64_t blocked_cost = 0;  // Of the stages that the backup blocks.
     uint64_t total_cost = 0;    // Also of those that the owner blocks, which will reach the backup next.
     uint64_t total_bytes = 0;
-    size_t total_count = 0;
+    size_t stage_count = 0;  // Whichever member blocks them.
   };
 
   NodeId owner_;

@@ -55,7 +55,7 @@ class WriteAdmission {
   // The large writes of one shard that wait for room to copy their values.
   struct StageQueue {
     std::multimap<Time, ReceivedAttempt> attempts;  // The oldest write is first. See queue_large_attempt.
-    NodeId full_member = kNoNode;                   // In each tick since full_time.
+    NodeId full_member = kNoNode;                   // Since full_time.
     Time full_time;
     bool has_overflowed = false;  // It has refused a write since then.
     Duration stage_duration{};    // Of the shard's last stage.
@@ -118,6 +118,8 @@ class WriteAdmission {
   void start_next_stage();
   // Refuses the writes of queue that its shard cannot take, or not in time.
   void refuse_large_attempts(ShardId shard, StageQueue& queue);
+  // Requires that no further stage can start, because each window has room for a moment when a stage ends.
+  void record_full_members(const StageWindows& windows);
   void record_stage_waits();
   void shorten_sharer_waits();
   void order_or_stage(ShardOwner& owner, ReceivedAttempt attempt);
