@@ -15,4 +15,7 @@ are replaced on a full node, writes wait for the overlays, or fail if the worker
 were copies, and p99 was 1.3 ms. Returning a claim when its view closes was not built: applications
 inline that release, and it would write a cache line that all workers share.
 
-**Tests.** `Pin.ClosedViewsOfLargeValuesRefuseNoHit`; `Pin.ClosedViewsOfSmallValuesRefuseHits` expects the failure.
+The daemon now scans within 2 ms of its next event once half of the free bytes are claimed, if a scan takes one step. With 32 workers on three cores, batches of 16 blobs of 1 MiB and sleeps of 10 to 50 ms,
+two runs made 66 and 36 copies in 102,000 reads before, and four runs made none after. Claims between two events of the daemon still add up.
+
+**Tests.** `Pin.ManyClaimsStartAScanBeforeThePeriodicOne`; `Pin.ClosedViewsOfLargeValuesRefuseNoHit`; `Pin.ClosedViewsOfSmallValuesRefuseHits` expects the failure.

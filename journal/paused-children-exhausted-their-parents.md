@@ -10,6 +10,7 @@ become one gap, which is sent when the congestion ends. Drops and replies cannot
 **A tester broke the first fix.** Twelve healthy children that each awaited 2 MiB of replies over a link of 1 Gbit/s exceeded the budget, and lost their parent.
 Only a child with over 4 MiB, twice its read window, is now disconnected for the shared budget, so the streams can hold 4 MiB for each child.
 
-**Not fixed here.** The longest stream can still hold 64 MiB of replies, since one page of a listing can exceed the budget. That needs a listing to keep its reservation until the child has it.
+**Requests.** Each child limits its own requests in bytes, but a parent serves 64 of them. They now share one more `memory.staging`, and each has 256 KiB for requests that need not wait. A refused request is repeated by the child.
+A listing without memory, or of a congested child, gets a page of 64 keys. `WaitingReadsOfChildrenStayWithinTheBudgetOfTheirParent` shows it.
 
 **Test.** `test_paused_children_take_bounded_memory_of_their_parents_and_get_gaps` and `ChildrenThatAwaitTheirReadsKeepTheirParent`.
