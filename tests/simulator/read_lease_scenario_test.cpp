@@ -40,6 +40,21 @@ class ReadLeaseScenario : public Scenario {
   }
 };
 
+// The isolation is too short for a failover, and ends between two resends of the round.
+TEST_F(ReadLeaseScenario, BrieflyIsolatedOwnerRevokesNoReadLease) {
+  for (const Duration isolation : {350ms, 450ms, 550ms, 600ms}) {
+    MessageHold& invalidations = hold_messages<Invalidation>(owner_, kAnyNode);
+    const auto write = start_write(writer_);
+    invalidations.stop_holding();
+    partition_nodes({owner_}, isolation);
+    EXPECT_FALSE(cluster_->context.run_until([this] { return !can_read(1); }, 3s)) << isolation / 1ms;
+    finish_write(write);
+    ASSERT_EQ(get_record().get_owner(), owner_);
+    run_for(5s);
+    read_version(reader_);
+  }
+}
+
 TEST_F(ReadLeaseScenario, PausedSharerDelaysOneWriteByItsReadLease) {
   hold_messages<LapseQuery>(kAnyNode, kAnyNode);
   // Each pause begins in another phase of the heartbeats and of the lease cycles.
