@@ -2,15 +2,32 @@
 
 Seeds 0 to 99,999 ran on 69053024, and 13 failed. None reported a stale read. A protocol change shifts the histories, so replay them on that commit.
 
-| Check | Seeds | State |
+| Check | Seeds | Cause |
 |---|---|---|
-| `data_lost` | 95292 | Not traced. Three shards count as lost while two voters wait for a quorum, one of them without its votes. |
-| `disk_copy_dropped` | 59026, 95152 | Not traced. A shard went from three members with persistence to two. |
-| `quota_overshoot` | 51250 | Not traced. 1,042 bytes under a quota of 1,024. |
-| `oversized_disk_log` | 94025 | Not traced. |
-| `no_recovery` | 91772 | Not traced. One shard stays under-replicated. |
-| `no_progress` | 83456 | Not traced. A declaration waits for a quorum. |
-| `no_repair` | 59535 | Not traced. A daemon of version 6 refuses the forced repair of a finalized cluster. |
-| `unbounded_delay` | 36226 | Not traced. An operation of a healthy node took 2.3 s. |
-| `healthy_lease_expired` | 24214, 81812 | Not traced. `SilentBackupDelaysTheFirstLeaseOfANewNode` fails this check too. |
+| `data_lost` | 95292 | Fixed: [lost votes outlived their registration](lost-votes-outlived-their-registration.md). No write was lost. |
+| `disk_copy_dropped` | 59026, 95152 | Fixed: [an unheard member counted as one without a disk](unheard-member-counted-without-a-disk.md). |
+| `quota_overshoot` | 51250 | Fixed: [a delayed usage report](delayed-usage-report.md). |
+| `unbounded_delay` | 36226 | Fixed: [a held reply outlived its value](held-reply-outlived-its-value.md). |
+| `healthy_lease_expired` | 24214, 81812 | Fixed: [a briefly isolated owner revoked a healthy reader](brief-isolation-revoked-a-healthy-reader.md). |
+| `no_progress` | 83456 | The simulated operator. A forced declaration let a readmission take effect, and then named that host as a missing voter. The operator now starts it. |
+| `no_repair` | 59535 | The simulated operator. The repair asked for the later release on its node. The operator now installs it. |
+| `oversized_disk_log`, `no_recovery` | 94025, 91772 | Open; see below. |
 | `no_recovery`, `single_failure_domain` | 13147, 7533 | [Known issues](seeds-after-stored-votes.md). |
+
+No check was changed. 27,000 later seeds, on three commits up to 79370f2f, had six failures:
+
+| Check | Seeds | Cause |
+|---|---|---|
+| `process_crash` | 100238 | Fixed: [a saved file with an empty checkpoint](saved-file-with-an-empty-checkpoint.md). |
+| `no_progress` | 215846 | The simulated operator. After a power loss it declared a destroyed host, but not the two that had lost their disks. |
+| `single_failure_domain` | 105359, 201345, 204164 | The known conflict between disks and domains; the first two have mixed settings, and were not traced further. In 204164 all nodes have persistence, and a drain passed over the spares whose disks had just failed a write. |
+| `stale_read`, in a salvage | 201085 | Open. A backup stopped just after it had acknowledged a compare-and-swap. The other two members then lost their disks while etcd was restored, which needs `repair-etcd --force`. The salvage dropped that entry, because no remaining node knew of its commit. An accepted loss may do that, but the check expects all writes whenever the record log is complete. |
+
+## Open bugs
+
+Neither undoes a write. Each has a test that expects the failure, and the checks still report them.
+
+| Test | Cause | Why it is open |
+|---|---|---|
+| `ResultsBehindAPendingWriteExceedTheSizeOfTheLog` (94025) | A replica keeps the results of all writes of a node to its shard since that node's oldest pending one, about 54 bytes each in a checkpoint. Neither `memory.replicas` nor the log's reserve counts them. In the seed, a put waited for memory while hundreds of deletes and failed conditions passed. Their 19 KB were twelve times `memory.replicas`. | Counting them in the reserve would make the log refuse all writes once they fill half of it, and only a later write drops results, so that would last. They need a limit at the writer. |
+| `ShardStaysUnderReplicatedBetweenADiskCopyAndAFailureDomain` (91772) | A repair took the only spare of another failure domain, which had no persistence. The owner wants a third disk copy, but placement keeps that member for its domain, so the history is never cleared. | It is the conflict of seed 7533: the shard can have three disk copies or two domains. Either choice fails one of two checks. Equal persistence settings end it. |

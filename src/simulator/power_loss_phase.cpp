@@ -76,7 +76,7 @@ void PowerLossPhase::recover_cluster() {
     injector_.start_missing_voters();
     context_.run_for(10s);
     injector_.declare_lost_disks();
-    recovery_.declare_destroyed(injector_.get_destroyed_hosts());
+    recovery_.declare_destroyed(injector_.find_hosts_to_declare(), [this] { return injector_.start_missing_voters(); });
   }
   // A shard counts as lost only until its next owner or member.
   TrueTime known_time = context_.get_time();
