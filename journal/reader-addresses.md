@@ -70,7 +70,11 @@ Whole runs of 12 s with 2,000 tables alternated with release 0.5.0, and `read_fl
 
 So `read_floor` is no lower bound on shared cores: it has no hint, and maps its file far from the C library.
 
-**Huge pages.** After 30 s of the load on 11.8 GiB, a worker mapped all 12,353,536 KiB of its mirror with huge pages.
+**On 400 machines** with 1.5 TB, all workers switched between the two addresses in periods of 6 s, among other changes. A regression gave **0.73 ± 0.17 points more reads within 1 µs**,
+which is about a seventh of the served reads that were slow, and less than on one machine. The hits on `tables` remain the slowest: 78.0% of their reads were within 1 µs, over all periods.
+
+**Huge pages.** After 30 s of the load on 11.8 GiB, a worker mapped all 12,353,536 KiB of its mirror with huge pages. On the 400 machines, with a median of
+17.9 GB, `coblob_mirror_huge_page_bytes` equaled the used total memory in every sample of 240 s. The workers' mappings were not recorded there.
 
 Warm hits, alternating within one process, six processes: 38.1-51.1 ns against 38.1-50.1 ns, a mean of 0.3 ns more.
 
