@@ -155,6 +155,18 @@ TEST_F(LargeShardMoveScenario, RecoveredHolderReplacesAJoinerThatIsCopying) {
   EXPECT_TRUE(get_record().has_member(second_backup_));
 }
 
+TEST_F(LargeShardMoveScenario, OnlyOneJoinerCopiesFromAWeakOwner) {
+  set_etcd_reachable(false);
+  get_daemon(owner_).cpu_loss = 0.6;
+  run_for(4s);
+  change_members({owner_, first_backup_, spares_[0]});
+  change_members({owner_, spares_[0], spares_[1]});
+  run_for(8s);
+  requesters_ = {};
+  run_for(2s);
+  EXPECT_EQ(requesters_.to_vector(), std::vector{spares_[0]});
+}
+
 TEST_F(LargeShardMoveScenario, JoinerCopiesFromTheMemberThatIsNotWeak) {
   get_daemon(first_backup_).cpu_loss = 0.6;
   run_for(4s);

@@ -95,7 +95,7 @@ void Reconfigurator::reconfigure_shard(ShardId id, LocalShard& shard) {
 
 void Reconfigurator::update_slow_holders(ShardId id) {
   const std::vector<Membership>& history = context_.map.get_record(id).history;
-  if (!history.empty() && slow_holders_.contains(id) && slow_holders_[id].first_epoch != history.front().first_epoch)
+  if (slow_holders_.contains(id) && (history.empty() || slow_holders_[id].first_epoch != history.front().first_epoch))
     slow_holders_.erase(id);
   if (history.empty()) return;
   NodeSet nodes = context_.health.get_slow_nodes();

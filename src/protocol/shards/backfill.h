@@ -39,7 +39,7 @@ class Backfill {
     uint64_t source_base_index = 0;
     bool is_awaiting_page = false;
     size_t source_change_count = 0;  // Since the last page.
-    bool is_stalled = false;         // No responsive source has sent a page, so the transfer takes no slot.
+    bool is_stalled = false;         // No source has sent a page, or it awaits another joiner. It takes no slot.
     uint32_t retry_count = 0;
     Time retry_time = kDistantPast;
     // The large value for which the page waits, the bytes of those before it, and the highest sum of both so far.
@@ -62,6 +62,8 @@ class Backfill {
   void defer_grown_blobs(const LocalShard& shard, Transfer& transfer, BackfillPage& page) const;
   void record_awaited_value(Transfer& transfer, const BackfillPage& page);
   void find_waiting_shards();
+  // True if the only complete member is weak, and an earlier joiner has the memory to copy from it.
+  bool awaits_earlier_joiner(ShardId id) const;
   void prioritize_releasing_transfers();
   void report_progress();
   void start_transfers();
