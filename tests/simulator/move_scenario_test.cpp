@@ -167,6 +167,22 @@ TEST_F(LargeShardMoveScenario, OnlyOneJoinerCopiesFromAWeakOwner) {
   EXPECT_EQ(requesters_.to_vector(), std::vector{spares_[0]});
 }
 
+TEST_F(LargeShardMoveScenario, JoinerLeavesASourceThatBecomesWeak) {
+  NodeId last_source = kNoNode;
+  cluster_->set_frame_interceptor([&](NodeId sender, NodeId receiver, const std::string& frame) {
+    const RoutedMessage routed = decode_frame(sender, receiver, frame);
+    if (std::holds_alternative<protocol::BackfillRequest>(routed.message)) last_source = routed.destination;
+    return false;
+  });
+  set_delay(spares_[0], 40ms);
+  change_members({owner_, first_backup_, spares_[0]});
+  run_for(500ms);
+  ASSERT_EQ(last_source, first_backup_);
+  get_daemon(first_backup_).cpu_loss = 0.6;
+  ASSERT_TRUE(cluster_->context.run_until([this] { return get_record().is_fully_replicated(); }, 20s));
+  EXPECT_EQ(last_source, owner_);
+}
+
 TEST_F(LargeShardMoveScenario, JoinerCopiesFromTheMemberThatIsNotWeak) {
   get_daemon(first_backup_).cpu_loss = 0.6;
   run_for(4s);

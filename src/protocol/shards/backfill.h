@@ -49,6 +49,7 @@ class Backfill {
     std::optional<Time> memory_wait_start;  // Set while awaited_value does not fit.
     bool is_releasing = false;
     bool has_deferred_blobs = false;
+    bool has_left_weak_source = false;
   };
 
   void record_refusal(ShardId id, Transfer& transfer, NodeId source) const;
@@ -68,6 +69,7 @@ class Backfill {
   void report_progress();
   void start_transfers();
   void request_page(ShardId id, Transfer& transfer);
+  void leave_weak_source(ShardId id, Transfer& transfer);
   void choose_next_source(ShardId id, Transfer& transfer);
 
   Context& context_;
