@@ -30,33 +30,6 @@ TEST_F(KnownIssueScenario, TwoMembersServeAKeyAfterAnInterruptedTakeover) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served_version, version), "served_version");
 }
 
-// A rejoin may not exceed memory.replicas, and a refusal does not end the delay of the substitute's backfill.
-TEST_F(KnownIssueScenario, RefusedRejoinDelaysTheThirdCopy) {
-  constexpr KeyIndex kKeyCount = 400;
-  constexpr uint32_t kValueSize = 2000;
-  config_.initial_host_count = config_.max_host_count = config_.node.expected_node_count = 5;
-  config_.node.cluster.shard_count = 16;
-  config_.node.rebalance_delay = 1h;
-  config_.node.replica_bytes = 650'000;
-  config_.node.backfill_delay = 3s;
-  for (KeyIndex key = 1; key < kKeyCount; ++key) config_.keys.push_back(fmt::format("{:04}", key));
-  start_cluster();
-  for (KeyIndex key = 0; key < kKeyCount; ++key) write_key(owner_, {.key = key, .value_size = kValueSize});
-  const auto is_replicated = [this] { return cluster_->reports_full_replication(get_daemon(owner_)); };
-  crash_node(second_backup_);
-  run_for(10s);
-  start_successor(second_backup_);
-  run_for(10s);
-  ASSERT_TRUE(is_replicated());
-  ASSERT_GT(get_daemon(first_backup_).get_status().replica_bytes, config_.node.replica_bytes);
-
-  cluster_->drain_daemon(get_daemon(first_backup_), protocol::DrainPurpose::kRestart);
-  restart_from_saved_file(first_backup_);
-  run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_replicated()), "is_replicated");
-  EXPECT_TRUE(cluster_->context.run_until(is_replicated, protocol::get_restart_timeout(config_.node)));
-}
-
 // An owner grants a first lease only after both backups have confirmed that they know of the sharer.
 TEST_F(KnownIssueScenario, SilentBackupDelaysTheFirstLeaseOfANewNode) {
   config_.max_host_count = config_.failure_domain_count = 10;

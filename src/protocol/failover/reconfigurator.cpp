@@ -194,7 +194,9 @@ MemberRequest Reconfigurator::make_member_request(ShardId id, PendingChange& cha
   if ((request.shard_bytes == 0 || context_.now - change.start_time >= context_.config.drain_timeout / 2) &&
       !(members & context_.map.get_draining_nodes()).empty())
     change.uses_repair_memory = true;
-  if (lacks_member(record) || change.member_without_memory != kNoNode || change.uses_repair_memory) {
+  if (search.is_for_holder) {
+    request.alternatives = {};
+  } else if (lacks_member(record) || change.member_without_memory != kNoNode || change.uses_repair_memory) {
     request.alternatives -= members;
   } else {
     // To keep the member is an alternative to a move.

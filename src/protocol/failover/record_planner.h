@@ -59,6 +59,7 @@ struct SpareSearch {
   bool accepts_two_members = false;
   bool is_for_substitute = false;  // The spare stands in for a restarting member, and reserves no memory.
   NodeSet excluded_nodes;          // They are no candidates, and no reason to pass one over.
+  bool is_for_holder = false;      // The candidates have kept a replica, so they need no free memory.
 };
 
 struct RecordPlan {
