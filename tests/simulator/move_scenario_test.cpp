@@ -168,6 +168,18 @@ TEST_F(LargeShardMoveScenario, BackfillDelayOutlastsAHandover) {
   EXPECT_TRUE(requesters_.empty());
 }
 
+// A root proposes this move for a heavy shard.
+TEST_F(LargeShardMoveScenario, BackfillDelayForAWeakMemberOutlastsAHandover) {
+  get_daemon(second_backup_).cpu_loss = 0.6;
+  run_for(4s);
+  deliver_message(*cluster_, {reader_, owner_, protocol::MoveProposal{kShard, get_record().epoch, second_backup_}});
+  run_for(1s);
+  ASSERT_FALSE(get_record().has_member(second_backup_));
+  change_members({first_backup_, owner_, get_record().get_nodes().back()});
+  run_for(5s);
+  EXPECT_TRUE(requesters_.empty());
+}
+
 TEST_F(LargeShardMoveScenario, BackfillDelayOutlastsTheReplacementOfTheJoiner) {
   remove_slow_member(second_backup_);
   remove_slow_member(get_record().get_nodes().back());

@@ -103,6 +103,9 @@ void Reconfigurator::update_slow_holders(ShardId id) {
   if (const auto change = changes_.find(id);
       table_.is_owner(id) && change != changes_.end() && change->second.move && change->second.move->to == kNoNode)
     nodes.insert(change->second.move->from);
+  // A backup knows of such a proposal only from the delay.
+  if (!table_.is_owner(id) && table_.find_shard(id)->get_repair_state().is_backfill_delayed)
+    nodes |= context_.health.get_weak_nodes() - NodeSet(context_.map.get_record(id).get_nodes());
   nodes &= NodeSet(history.front().nodes);
   if (nodes.empty()) return;
   slow_holders_.try_emplace(id, SlowHolders{history.front().first_epoch, {}, context_.now}).first->second.nodes |=
