@@ -47,4 +47,17 @@ pace batches on long round trips", then a 16th of it and at most 1 ms). It showe
 | Simulator, 128 nodes, 30 s, always paced by an eighth of the round trip up to 2 ms: reads served, calm; busy | 98.8; 78.8% | 98.4; 75.9% |
 
 The emulated cluster already batches, and the simulator charges the delay but has no cost for a wake-up. So neither says what real machines
-would gain, whose 68 µs per message look unbatched. Pacing is now the setting `scheduling.batch_interval_microseconds`, off by default.
+would gain, whose 68 µs per message look unbatched. So pacing became the setting `scheduling.batch_interval_microseconds`, off by default.
+
+### On real machines
+
+[400 machines](weak-machines-run.md) then ran with an interval of 1.5 ms in a quarter of the periods. It saved 13% of the daemons' CPU time and 10% of the packets, and served 0.34 ± 0.12 points more.
+An interval of 0.5 ms saved nothing on 80 machines, and polling for 1 ms under `SCHED_FIFO` doubled the time of a miss on five.
+
+| Stolen CPU time | Under 5% | 5-10% | 10-20% | 20-35% | Over 35% |
+|---|---|---|---|---|---|
+| Reads served, points | +0.03 ± 0.03 | +0.04 ± 0.07 | +0.03 ± 0.15 | +0.9 ± 0.5 | +2.9 ± 1.2 |
+| Time of a miss, % | +6 ± 3 | +3 ± 3 | +1 ± 3 | -2 ± 4 | -7 ± 4 |
+
+Healthy machines only pay. So a storage node now paces itself while it loses a fifth of its CPU time, and only if its round trip is at least two intervals, which keeps the cost for a lone caller on a fast network at zero.
+The run paced all nodes together, so it does not prove that a starved machine's gain comes from its own pacing. Cache-only nodes were not measured, and do not pace themselves.

@@ -6,10 +6,22 @@
 
 namespace coblob::congestion {
 
+// Returns the interval that a daemon needs if it loses the fraction cpu_loss of its CPU time, and has round_trip to its
+// median peer. Fewer wake-ups shorten the misses of a starved machine, and lengthen those of any other. See
+// journal/polling-and-pacing.md.
+inline Duration get_batch_interval(double cpu_loss, Duration round_trip) {
+  constexpr double kMinCpuLoss = 0.2;
+  constexpr Duration kInterval = std::chrono::microseconds(1500);
+  return cpu_loss >= kMinCpuLoss && round_trip >= 2 * kInterval ? kInterval : Duration::zero();
+}
+
 // Spaces the batches of a busy control thread. Its events then share a wake-up, and its frames to one peer a packet.
 class BatchPacer {
  public:
-  explicit BatchPacer(Duration interval) : interval_(interval) {}
+  explicit BatchPacer(Duration min_interval) : min_interval_(min_interval) {}
+
+  // An interval below min_interval has no effect.
+  void set_interval(Duration interval) { interval_ = std::max(interval, min_interval_); }
 
   // Returns the delay from end to the next batch. It is at most the interval, even if the clock has stepped backward
   // since start: a sleeping thread would not receive the heartbeats that reveal a rollback.
@@ -29,7 +41,8 @@ class BatchPacer {
   // An interval with fewer events saves no more wake-ups than its timer adds.
   static constexpr int kMinEventsPerBatch = 2;
 
-  Duration interval_;
+  Duration min_interval_;
+  Duration interval_ = min_interval_;
   Time period_start_{};
   uint64_t event_count_ = 0;
   Duration event_interval_ = Duration::max();  // The mean of the last period.

@@ -33,6 +33,7 @@ void ControlLoop::run_batches(const SchedulingConfig& scheduling, const FinishBa
       yield_time = read_clock();
     }
     update_phase(*next, batch_start, now);
+    pacer.set_interval(next->interval);
     const Duration delay = pacer.record_batch(batch_start, now, std::exchange(event_count_, 0));
     if (!has_backlog && next->deadline > now) {
       if (delay > Duration::zero()) std::this_thread::sleep_for(std::min(delay, next->deadline - now));

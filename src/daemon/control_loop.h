@@ -19,6 +19,7 @@ class ControlLoop {
     Time deadline = Time::max();  // Its time if no event comes first.
     bool is_reply_due = false;    // A worker or a write waits for another node.
     bool is_flush_due = false;    // An operation waits for a disk log.
+    Duration interval{};          // From the start of the last batch, if events are frequent.
   };
   // Returns nullopt to end the loop.
   using FinishBatch = std::function<std::optional<NextBatch>(Time now)>;

@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "congestion/batch_pacer.h"
 #include "daemon/disk_log_files.h"
 #include "daemon/metrics.h"
 #include "platform/clock.h"
@@ -237,7 +238,8 @@ std::optional<ControlLoop::NextBatch> Daemon::finish_batch(Time now) {
   deadline = std::min(deadline, advance_shutdown(now));
   sort_freed_chunks();
   if (mirror_.run_maintenance(now)) deadline = now;
-  return ControlLoop::NextBatch{deadline, node_->is_reply_due(), node_->is_flush_due()};
+  return ControlLoop::NextBatch{deadline, node_->is_reply_due(), node_->is_flush_due(),
+                                congestion::get_batch_interval(environment_.get_cpu_loss(), node_->get_round_trip())};
 }
 
 void Daemon::keep_lost_blobs() {

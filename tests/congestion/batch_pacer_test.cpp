@@ -41,5 +41,20 @@ TEST(BatchPacerTest, DelayIsTheRestOfTheIntervalAndIgnoresABackwardClockStep) {
   }
 }
 
+TEST(BatchPacerTest, PacesByItselfOnlyWithCpuLossAndALongRoundTrip) {
+  const std::tuple<double, Duration, Duration> cases[] = {
+      {0.5, 10ms, 1500us}, {0.1, 100ms, 0us}, {0.2, 3ms, 1500us}, {0.9, 1ms, 0us}};
+  BatchPacer pacer(0us);
+  BatchPacer configured_pacer(1ms);
+  Time now;
+  for (const auto& [cpu_loss, round_trip, expected_interval] : cases) {
+    pacer.set_interval(get_batch_interval(cpu_loss, round_trip));
+    configured_pacer.set_interval(get_batch_interval(cpu_loss, round_trip));
+    EXPECT_EQ(find_batch_interval(pacer, now, 100us), expected_interval) << cpu_loss;
+    EXPECT_EQ(find_batch_interval(configured_pacer, now, 100us), std::max<Duration>(expected_interval, 1ms))
+        << cpu_loss;
+  }
+}
+
 }  // namespace
 }  // namespace coblob::congestion
