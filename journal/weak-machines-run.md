@@ -7,3 +7,95 @@
 2. What does each change gain with all 1.5 TB on 400 machines, where a node has 399 peers and a move copies 470 MB, and where does the time go then?
 
 Six machines rehearse the scripts first.
+
+## Method
+
+A build that was not committed switched each change by one bit, which all machines derived from the wall clock every 6 s. Reads count from the third second of a period, and writes if they were due in its first four.
+A change's *own effect* is its coefficient in a least-squares fit over all periods, with a constant for each machine and terms for the stolen CPU time; ± is one standard error.
+Both runs had TLS and the configs of `coblob init`. Neither had a fault, a violation or a failed write during the measurement.
+
+**The baseline is that build with all bits off, not 0.5.0.** It includes the changes that cannot alternate: the moves, the queues of large writes, the hot zone, and all fixes since 0.5.0.
+
+## 80 machines
+
+Four cores, 500 tables per node, 180 s, at the commit "Count the compactor's copy, the workers and inherited views". The hosts withheld 6%, 21% and 44% of the CPU time of the median, the 90th-percentile and the worst machine.
+99.8% of the reads were served, and 95.35% within 1 µs, against 94.8% for `read_floor`. So only the machines with over 25% stolen say anything about reads.
+
+| Own effect | Packets there | Time of a miss there | Hot write p50 | Decision |
+|---|---|---|---|---|
+| Four write intervals for weak nodes and relayed rounds | -18% | -11 ± 5% | **+47%** | Split, and shortened |
+| Aggregators, with that | -26% | -8 ± 5% | -14% | On to 400 machines |
+| Batches 1.5 ms apart | -4% | -2 ± 4% | -6% | On to 400 machines: the daemons needed 16% less CPU time |
+| Batches 0.5 ms apart; CUBIC instead of BBR; a least retransmission timeout of 200 ms | No gain | No gain | No gain | Dropped |
+
+**A host's delay does follow its traffic, but less than the simulator assumes:** a quarter fewer packets shortened a miss by under a tenth, where its model gives an eighth. Bytes weigh as much in the tunnel.
+
+## 400 machines with 1.5 TB
+
+Five cores and 20 GiB each, 270 s, at the commit "Stage no large value while a backup is behind the log", with the limit on the stages of a full backup. As in [the last such run](where-the-time-goes.md), each table had one reader
+instead of two, because two would need six cores' memory on each machine, and the budgets were 13 GiB of replicas and 4,300 MiB of cache. The hosts withheld 8%, 22% and 55% of the CPU time, **less than the 12%, 38% and 65% of that run**, so
+the two runs' figures show no gain by themselves. 10.6 billion reads were checked, and 17.7 million blobs read back.
+
+| | Baseline, 11 periods | All changes but pacing, 12 periods | Target | The whole run | 0.5.0, on other hosts |
+|---|---|---|---|---|---|
+| Stolen CPU time, mean | 11.2% | 10.6% | | 11.0% | 16% |
+| Reads served | 97.9% | **98.6%** | 97% | 98.4% | 94.6% |
+| The worst and the best period | 96.5, 99.1% | 97.2, 99.6% | | | |
+| Within 1 µs | 92.5% | **94.1%** | | 93.5% | 90.1% |
+| Points below `read_floor`, 94.2% | 1.7 | **0.15** | At most 2 | 0.8 | 4.7 |
+| Hot write, p50 / p99 | 333 / 1,131 ms | 257 / 960 ms: **0.85, missed** | p99 at most 0.7 | 281 / 1,020 ms | 470 / 1,410 ms |
+| Other writes, p50 / p99 | 31 / 411 ms | 35 / 369 ms: 1.13 | p50 at most 1.4 | All writes: 34 / 449 ms | 55 / 789 ms |
+| Failed writes | 0 | 0 | Under 0.001% | 0 of 40.5 million | 0.005%, with faults |
+
+`read_floor` ran on the idle machines before the load, and its mean includes the weak machines, whose reads the store partly skips. It is a reference, not a strict bound.
+
+| Own effect | Reads served, points | The same with over 25% stolen | Within 1 µs, points | Packets; on those machines | Hot write p50; p99, ± 10% | Other writes' p50, ± 3.5% |
+|---|---|---|---|---|---|---|
+| Aggregators | **+0.36 ± 0.15** | +3.3 ± 0.9 | +0.30 ± 0.16 | -2%; -24% | -27%; -12% | +13% |
+| A weak node hedges fewer misses | **+0.38 ± 0.14** | +3.2 ± 1.0 | +0.36 ± 0.17 | -1%; -4% | -9%; -7% | +1% |
+| Batches 1.5 ms apart | **+0.34 ± 0.12** | +2.3 ± 0.9 | +0.36 ± 0.15 | -10%; -10% | -15%; -7% | +4% |
+| The mirror's address beside the C library | -0.21 ± 0.15 | -1.0 ± 1.0 | **+0.73 ± 0.17** | +1%; 0% | +19%; 0% | +2% |
+| A rate limit that allows for stolen time | -0.02 ± 0.14 | +0.3 ± 0.9 | -0.03 ± 0.15 | -1%; +2% | -10%; -6% | -1% |
+| A long write interval for weak nodes | -0.02 ± 0.15 | -0.2 ± 1.0 | -0.06 ± 0.18 | -3%; -15% | +14%; -9% | +2% |
+| The same for relayed rounds | +0.05 ± 0.13 | +0.6 ± 0.8 | +0.16 ± 0.17 | 0%; -2% | -7%; +8% | -1% |
+| Delayed acknowledgements on idle connections | -0.06 ± 0.13 | -0.9 ± 0.8 | -0.17 ± 0.16 | -6%; -3% | +4%; +16% | -3% |
+| One burst for the deferrable frames of all peers | +0.14 ± 0.11 | +0.5 ± 0.7 | +0.07 ± 0.16 | -1%; +1% | +11%; +2% | +4% |
+
+With 54 coefficients, two or three are two standard errors from zero by chance. The mirror's address cannot change a write, so its +19% shows the noise of the hot writes.
+
+**Wrong guess:** that the long write interval would give most of the gain, as in the simulator. It removed a seventh of a weak machine's packets, and served no more reads.
+
+### Where the time went
+
+| | Load 1.5 TB | Preload the caches | The job, 270 s | Read back |
+|---|---|---|---|---|
+| Result; 0.5.0 | **108 s**; 185 s | 62 s; 57 s | 93.5% within 1 µs; 90.1% | 62 s; 98 s, with two destroyed machines |
+| Limit | 72 s | At most 21 s | 94.2% | At most 26 s |
+| Half, 90% and all machines done | 101, 103, 108 s | 21, 27, 62 s | They missed at most 0.2%, 4.2% and 32% of their reads | 26, 31, 62 s |
+| Long tail | 5 s | 34 s | | 31 s |
+| Of five cores: daemon | 0.98 | 1.19 | 0.55, and 0.66 for the workers | 0.85 |
+| Sending: the tunnel; MB/s | 0.49; 118 | 0.55; 157 | 0.48; 46 | 0.59; 130 |
+| The machine's own agents and kernel threads | 0.77 | 0.77 | At least 0.56 | 0.82 |
+| On disk | 0.04 | 0.01 | 0.02 | 0.01 |
+| Stolen; idle | 0.55; 2.07 | 0.39; 1.96 | 0.55; 1.99 | 0.42; 2.13 |
+| Waiting for | Staging 45%, the owner's queue 41%, backups 14% | Large values 72%, small ones 28% | New keys 12.6% of the workers' time, leases 0.13%, all else 0.09% | Large values 57%, small ones 43% |
+| The last machines | Lost 36-41% of their CPU time | Lost 54-62% | Lost 33-55% | Lost 54-59% |
+
+The rows of cores are means up to the time at which 90% had finished. The limit of the load is 11.25 GB per machine at the 157 MB/s of the preload, and those of the two reading phases are the median machine's time.
+
+| Single requests | p50 | p99 | Limit |
+|---|---|---|---|
+| Read | 371 ns | 2.4 µs | 94.2% within 1 µs |
+| Read of `intermediates`, of which 11% miss | 751 ns | 19 ms | One round trip; the idle one is 2 ms |
+| Hot write | 281 ms | 1.02 s | The slowest of 400 machines must answer |
+| Any write | 34 ms | 449 ms | The writer, the owner and two backups |
+
+| Stolen CPU time, with all changes but pacing | Under 10% | 10-25% | 25-45% | Over 45% |
+|---|---|---|---|---|
+| Share of the machines' time | 66% | 22% | 8% | 4% |
+| Reads served; baseline | 99.8; 99.8% | 99.2; 99.1% | 94.8; 92.4% | 82.7; 71.0% |
+| Mean time of a miss on the median machine, ms; baseline | 4.8; 5.3 | 6.6; 7.1 | 9.2; 11.4 | 16; 24 |
+| MB/s received; sent | 48; 55 | 46; 40 | 41; 18 | 30; 8 |
+
+Per node and second, the job sent 8,350 messages in 6,340 socket writes, and 11 writes waited for backups and 8.5 for sharers. A mean of 150 of the 3,200 shards lacked a complete third replica, and at most 260.
+There were 10,878 record changes, among them 5,801 handovers and 1,379 backup replacements. One read of a weight timed out, and the longest write took 9.3 s. The load retried about 15,000 writes that had failed with `resource_exhausted`.
