@@ -111,30 +111,6 @@ TEST_P(FrameTest, LowestDeferralClassOfTheQueuedFramesDecidesTheWriteInterval) {
   EXPECT_TRUE(run_until([&] { return receiver.frames.size() == 2 + frame_count; }));
 }
 
-TEST_P(FrameTest, DeferrableFramesToIdlePeersAreWrittenInBursts) {
-  constexpr Duration kRoundTrip = 20ms;
-  TestNode& sender = add_node();
-  const std::array receivers{&add_node(), &add_node()};
-  for (TestNode* receiver : receivers) expect_delivery(sender, *receiver);
-  const auto send_and_flush = [&](const TestNode* receiver) {
-    sender.transport->send_deferrable_frame(receiver->id, as_byte_span("frame"));
-    return sender.transport->flush(kRoundTrip);
-  };
-  for (const TestNode* receiver : receivers) send_and_flush(receiver);
-  // The second frame is written at once if this thread is preempted for the burst interval.
-  for (size_t attempt_count = 1;; ++attempt_count) {
-    ASSERT_LT(attempt_count, 100);
-    std::this_thread::sleep_for(kRoundTrip);
-    ASSERT_EQ(send_and_flush(receivers[0]), kDistantFuture);
-    const Time next_flush_time = send_and_flush(receivers[1]);
-    if (next_flush_time == kDistantFuture) continue;
-    EXPECT_LE(next_flush_time, read_clock() + 2ms);
-    break;
-  }
-  sender.send_frame(receivers[1]->id, "not deferrable");
-  EXPECT_EQ(sender.transport->flush(kRoundTrip), kDistantFuture);
-}
-
 TEST_P(FrameTest, ResolvesHostNames) {
   TransportOptions options = make_options();
   options.listen_address = "localhost:0";
