@@ -7,7 +7,6 @@
 #include <memory>
 #include <vector>
 
-#include "transport/acknowledgement_delayer.h"
 #include "transport/connection_error.h"
 #include "transport/options.h"
 #include "transport/peer_path.h"
@@ -39,7 +38,6 @@ struct TransportContext {
   absl::flat_hash_map<NodeId, std::shared_ptr<PeerPath>> paths;
   Time next_warning_time{};
   std::vector<std::string> batch_buffers;
-  AcknowledgementDelayer acknowledgement_delayer;
   std::unique_ptr<ReadBuffer> read_buffer = std::make_unique_for_overwrite<ReadBuffer>();  // For all connections.
 };
 

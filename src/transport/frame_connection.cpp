@@ -19,7 +19,6 @@ FrameConnection::FrameConnection(TransportContext& context, Owner& owner, NodeId
       parser_(context.options.max_frame_size),
       progress_timer_(context.io_context) {
   ++context_.statistics.control_connection_count;
-  socket_->descriptor = stream_->get_descriptor();
 }
 
 void FrameConnection::start() { bind_step (&FrameConnection::configure_socket)(); }
@@ -35,7 +34,6 @@ void FrameConnection::close() {
   --context_.statistics.control_connection_count;
   progress_timer_.cancel();
   watcher_.reset();
-  socket_.reset();
   stream_.reset();
 }
 
@@ -64,11 +62,7 @@ void FrameConnection::configure_socket() {
 void FrameConnection::read_frames() {
   const std::span<std::byte> buffer = *context_.read_buffer;
   const size_t size = stream_->read_some(buffer);
-  if (size > 0) {
-    const Time now = read_clock();
-    path_->record_input(now);
-    context_.acknowledgement_delayer.record_input(socket_, now);
-  }
+  if (size > 0) path_->record_input(read_clock());
   parser_.parse_input(buffer.first(size), [this](ByteSpan frame) {
     if (!stream_) return;  // The handler of an earlier frame closed the connection.
     ++context_.statistics.received_frame_count;

@@ -68,7 +68,6 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   NodeId peer_;
   std::shared_ptr<PeerPath> path_;
   StreamPointer stream_;  // Null once closed.
-  std::shared_ptr<AcknowledgementDelayer::Socket> socket_ = std::make_shared<AcknowledgementDelayer::Socket>();
   std::optional<EdgeWatcher> watcher_;
   FrameParser parser_;
   std::function<bool(ByteSpan)> receive_frame_;

@@ -24,9 +24,6 @@ bool has_unacknowledged_bytes(int descriptor);
 // Lets a lost segment be retransmitted earlier than by default. The kernel may not support all of it.
 void shorten_retransmission_timeouts(int descriptor);
 
-// Lets acknowledgements wait for outgoing bytes, until the next one times out.
-void delay_acknowledgements(int descriptor);
-
 // Raises the limit of the receive buffer at once. On a long path, the kernel's own tuning can stay at two segments when
 // the receiver also sends.
 void enlarge_receive_buffer(int descriptor);

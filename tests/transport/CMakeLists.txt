@@ -8,8 +8,8 @@ target_include_directories(coblob_test_credentials INTERFACE ${CMAKE_CURRENT_SOU
 target_link_libraries(coblob_test_credentials INTERFACE coblob_cluster)
 
 coblob_add_test(transport_test
-  SOURCES acknowledgement_test.cpp connect_test.cpp frame_test.cpp handshake_test.cpp loss_detector_test.cpp
-    overload_test.cpp peer_path_test.cpp pull_test.cpp tls_test.cpp
+  SOURCES connect_test.cpp frame_test.cpp handshake_test.cpp loss_detector_test.cpp overload_test.cpp
+    peer_path_test.cpp pull_test.cpp tls_test.cpp
   LIBRARIES coblob_transport coblob_test_credentials OpenSSL::SSL)
 target_compile_definitions(transport_test PRIVATE ASIO_HAS_CO_AWAIT=1 ASIO_HAS_STD_COROUTINE=1)
 
