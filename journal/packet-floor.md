@@ -26,7 +26,7 @@ On 80 machines, the variation within each machine gives the marginal cost of the
 A machine that lost half of its CPU time still received 20 MB/s of refills and 15 MB/s of appends, and its control thread ran for two thirds of the remaining time.
 A profile of that thread with long batches is flat: 32% in the kernel, 11% in encryption, and no function of the daemon above 1.3%.
 
-[Delayed acknowledgements](delayed-acknowledgements.md), [write bursts](write-bursts.md) and [fewer hedges on weak nodes](weak-node-hedging.md) were built and measured on machines.
+On 400 machines, [fewer hedges on weak nodes](weak-node-hedging.md) gained. [Delayed acknowledgements](delayed-acknowledgements.md) and [write bursts](write-bursts.md) did not, and were reverted.
 
 ## Not kept or not built
 
@@ -41,3 +41,15 @@ A profile of that thread with long batches is flat: 32% in the kernel, 11% in en
 | No value in a repeated answer of a backup | Computed: at most 1 MB/s, and no packet. |
 | CUBIC or Reno on the control connections | On 10 daemons with recorded delays, under 0.2% of 29,000 samples of a connection had unsent bytes, with BBR or Reno. |
 | No link probe for a weak sharer before its round is resent | Simulated, 64 nodes, one run: 54 instead of 65 probe packets among the 1,770 of a weak node. |
+
+## What stands in the way
+
+These figures are from the run on 400 machines, in samples of 4 s.
+
+- **A saturated control thread.** Workers spent 0.13% of their time without a lease. 96% of that was on machines whose stolen share and control thread together exceeded 85% of a core.
+  The two machines that served only 68% and 84% at a mean of 38% and 33% of stolen time lost those reads in episodes of 40-70%. The changes did not reduce this wait.
+- **Probes of a weak node.** With all changes, a machine with over 40% of stolen time makes 1,300 socket writes per second. About 150 are link and data probes or their answers, and 215 are heartbeats.
+  Without a lease it sends 430 probes per second, because all nodes await it. They also open urgent connections: one daemon gained 300 connections in 10 s, and used 1.4 cores meanwhile.
+  Probing a weak node later or less often is the next thing to try. It would delay the detour around a broken link, and only machines can show its gain.
+- **The one read that timed out** was in that episode. The node was slow and had lost its copy of a large value. Revalidation took about 8 s, its inbound traffic was 10-40 MB/s, and the pulls ended 3 s after the
+  timeout. The recording does not show what the pull waited for.
