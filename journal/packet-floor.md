@@ -49,7 +49,7 @@ These figures are from the run on 400 machines, in samples of 4 s.
 - **A saturated control thread.** Workers spent 0.13% of their time without a lease. 96% of that was on machines whose stolen share and control thread together exceeded 85% of a core.
   The two machines that served only 68% and 84% at a mean of 38% and 33% of stolen time lost those reads in episodes of 40-70%. The changes did not reduce this wait.
 - **Probes of a weak node.** With all changes, a machine with over 40% of stolen time makes 1,300 socket writes per second. About 150 are link and data probes or their answers, and 215 are heartbeats.
-  Without a lease it sends 430 probes per second, because all nodes await it. They also open urgent connections: one daemon gained 300 connections in 10 s, and used 1.4 cores meanwhile.
+  Without a lease it sends 430 probes per second, because all nodes await it. They probably also open urgent connections: one daemon gained 300 connections in 10 s, and used up to 1.4 cores meanwhile.
   Probing a weak node later or less often is the next thing to try. It would delay the detour around a broken link, and only machines can show its gain.
-- **The one read that timed out** was in that episode. The node was slow and had lost its copy of a large value. Revalidation took about 8 s, its inbound traffic was 10-40 MB/s, and the pulls ended 3 s after the
+- **The one read that timed out** was in that episode. The node was slow and had lost its copy of a large value. Revalidation took about 10 s, its inbound traffic was 10-40 MB/s, and the pulls ended 3 s after the
   timeout. The recording does not show what the pull waited for.
