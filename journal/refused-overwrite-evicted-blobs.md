@@ -12,8 +12,7 @@ omits the replaced blob from the bytes that it can evict (`StagedValues::subtrac
 **Elsewhere.** A put also seemed to fit while other owners had not reported unevictable blobs within their credit. The coordinator now
 evicts for a demand only if it fits beside all credit that has not come back.
 
-**Open.** Each member starts its evictions before the others have answered, so a put that one member refuses can evict on another.
-That needs a second round for each reservation that waits, and was not built. `PutThatAnotherMemberRefusesEvictsNothing` expects the failure.
+A put that [only one member refuses](refused-put-evicted-on-another-member.md) needed a second round.
 
 `OverwriteThatCannotFitEvictsNothing`, `OverwriteThatCannotFitTheMemoryEvictsNothing` and
 `PutThatCannotFitBesideUnreportedBlobsEvictsNothing` show the bugs.

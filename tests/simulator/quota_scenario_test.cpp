@@ -305,7 +305,6 @@ TEST_F(QuotaScenario, SmallOldBlobsDoNotMakeEachShardEvictALargeOne) {
   EXPECT_EQ(count_blobs(8, 23), 15);
 }
 
-// A known issue: each member starts its evictions before the others have answered.
 TEST_F(QuotaScenario, PutThatAnotherMemberRefusesEvictsNothing) {
   config_.node.replica_bytes = 10'000;
   start_cluster();
@@ -321,7 +320,7 @@ TEST_F(QuotaScenario, PutThatAnotherMemberRefusesEvictsNothing) {
   ASSERT_TRUE(is_present(evictable_key));
   ASSERT_EQ(put_blob(0, 8000), Status::kOutOfMemory);
   run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_present(evictable_key)), "is_present");
+  EXPECT_TRUE(is_present(evictable_key));
 }
 
 // Each delay is just beyond a timeout of the reports, of the coordinator or of a lease.

@@ -69,6 +69,17 @@ struct StageRequest {
   uint64_t peer_bytes_per_second = 0;  // If not 0, the other members have received the value at least this fast.
   std::string blob_key;                // For the children of the receiver that cache it.
   bool frees_memory = false;           // See WriteAttributes.
+  Since<7, bool> defers_evictions;     // Another member may still refuse the write.
+};
+
+// Answers a StageRequest with defers_evictions that the member does not refuse, if no StageReply follows at once.
+struct StageAcceptance {
+  static constexpr uint8_t kTypeId = 54;
+  static constexpr ClusterVersion kFirstVersion = 7;
+  static constexpr TrafficClass kTrafficClass = TrafficClass::kData;
+
+  ValueId id;
+  bool needs_evictions = false;  // The member does nothing until a request permits them.
 };
 
 // Tells a sharer to pull a large value that is about to replace its copy. The answer is a StageReply.

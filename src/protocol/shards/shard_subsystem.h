@@ -35,6 +35,7 @@ struct ShardSubsystem {
     staged_values.handle_request(sender, std::move(message));
   }
   void handle_message(NodeId sender, StageReply& message) { admission.handle_stage_reply(sender, message); }
+  void handle_message(NodeId sender, StageAcceptance& message) { admission.handle_stage_acceptance(sender, message); }
   void handle_message(NodeId sender, LogRequest& message) { recovery.handle_request(sender, message); }
   void handle_message(NodeId sender, BackupReadRequest& message) { backup_reader.handle_request(sender, message); }
   void handle_message(NodeId sender, RemovalNotice& message) { backup_reader.handle_removal(sender, message); }

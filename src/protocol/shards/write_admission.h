@@ -26,6 +26,7 @@ class WriteAdmission {
 
   void handle_request(WriteRequest request);
   void handle_stage_reply(NodeId sender, const StageReply& reply);
+  void handle_stage_acceptance(NodeId sender, const StageAcceptance& acceptance);
   // Orders the waiting writes that the windows now permit.
   void order_queued_writes();
   void run_timers();
@@ -80,6 +81,9 @@ class WriteAdmission {
     bool is_blob_evictable = false;
     NodeSet complete_members;
     NodeSet awaited_members;
+    bool defers_evictions = false;  // Until no member can refuse the write.
+    bool needs_evictions = false;
+    NodeSet accepting_members;
     NodeTimes consent_times;  // Of the last answer of each member.
     NodeSet sharers;          // Those that preload the value.
     NodeSet awaited_sharers;
