@@ -15,6 +15,13 @@ inline Duration get_batch_interval(double cpu_loss, Duration round_trip) {
   return cpu_loss >= kMinCpuLoss && round_trip >= 2 * kInterval ? kInterval : Duration::zero();
 }
 
+// Returns the least time between two partial packets to one peer. Busy cores alone cause round trips of a few
+// milliseconds, and the wait saves no packets there. See journal/fewer-packets.md.
+inline Duration get_write_interval(Duration round_trip) {
+  using std::chrono::milliseconds;
+  return round_trip < milliseconds(6) ? Duration::zero() : std::min<Duration>(round_trip, milliseconds(20)) / 2;
+}
+
 // Spaces the batches of a busy control thread. Its events then share a wake-up, and its frames to one peer a packet.
 class BatchPacer {
  public:

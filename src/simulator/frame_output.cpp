@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "congestion/batch_pacer.h"
+
 namespace coblob::simulator {
 
 void FrameOutput::flush_due_frames(Duration round_trip) {
@@ -33,11 +35,7 @@ void FrameOutput::flush_all_frames() {
 
 void FrameOutput::hold_frame(OutgoingFrame frame) {
   DataConnection& connection = connections_[frame.receiver];
-  if (!frame.deferral_class) {
-    connection.flush_time = TrueTime::min();
-  } else if (connection.held_frames.empty() || *frame.deferral_class < connection.deferral_class) {
-    connection.deferral_class = *frame.deferral_class;
-  }
+  if (!frame.is_deferrable) connection.flush_time = TrueTime::min();
   changed_peers_.push_back(frame.receiver);
   connection.held_frames.push_back(std::move(frame));
 }
@@ -45,7 +43,7 @@ void FrameOutput::hold_frame(OutgoingFrame frame) {
 void FrameOutput::schedule_flush(NodeId peer, Duration round_trip) {
   DataConnection& connection = connections_.at(peer);
   if (connection.held_frames.empty()) return;
-  const TrueTime due_time = connection.flush_time + get_write_interval(connection.deferral_class, round_trip);
+  const TrueTime due_time = connection.flush_time + congestion::get_write_interval(round_trip);
   if (due_time <= context_.get_time()) return flush_connection(peer);
   if (due_time >= connection.next_flush_time) return;
   connection.next_flush_time = due_time;

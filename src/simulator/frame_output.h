@@ -1,6 +1,5 @@
 #pragma once
 
-#include "congestion/write_interval.h"
 #include "simulator/event_loop.h"
 
 namespace coblob::simulator {
@@ -10,8 +9,8 @@ struct OutgoingFrame {
   std::string bytes;
   bool is_urgent = false;
   bool is_optional = false;
-  std::optional<congestion::DeferralClass> deferral_class;  // Set if the frame is deferrable.
-  bool starts_packet = false;                               // FrameOutput sets it for the first frame of a write.
+  bool is_deferrable = false;
+  bool starts_packet = false;  // FrameOutput sets it for the first frame of a write.
 };
 
 // The model of a daemon's FrameRouters. It holds deferrable frames for their write interval, so urgent frames and those
@@ -30,8 +29,7 @@ class FrameOutput {
  private:
   struct DataConnection {
     std::vector<OutgoingFrame> held_frames;
-    congestion::DeferralClass deferral_class{};  // The lowest of held_frames.
-    TrueTime flush_time = TrueTime::min();       // Of the last flush, unless a frame that is not deferrable followed.
+    TrueTime flush_time = TrueTime::min();  // Of the last flush, unless a frame that is not deferrable followed.
     TrueTime next_flush_time = TrueTime::max();
   };
 

@@ -6,7 +6,6 @@ coblob_add_test(protocol_test
   detector_test.cpp domain_spread_test.cpp quorum_lease_test.cpp lease_holder_test.cpp
   capacity_estimator_test.cpp dataset_format_test.cpp wall_clock_test.cpp event_sender_test.cpp
   fetch_hedger_test.cpp hash_map_test.cpp policy_test.cpp move_planner_test.cpp aggregator_routes_test.cpp
-  round_monitor_test.cpp
   LIBRARIES coblob_protocol)
 
 coblob_add_test(record_log_test

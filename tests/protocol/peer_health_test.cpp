@@ -88,17 +88,13 @@ TEST(PeerHealthTest, FullQueueNeedsALongRoundTripAndAnOvertakenAppend) {
     std::optional<Duration> round_trip;
     Duration append_age;
     uint32_t expected_count;
-    Numbers weak_nodes = {};
   } cases[] = {{"saturated link", 70ms, 300ms, 1},
-               {"saturated link of a weak node", 70ms, 300ms, 1, {2}},
-               {"write intervals of a weak node", 70ms, 175ms, 0, {2}},
                {"late node", 300ms, 300ms, 0},
                {"one retransmission", 8ms, 300ms, 0},
                {"silent node", std::nullopt, 300ms, 0}};
   for (const auto& row : cases) {
     PeerHealthHarness harness;
     harness.run_heartbeats({row.round_trip, 8ms, 8ms, 8ms}, 1s);
-    harness.health.record_cluster_health(NodeId{3}, {.levels = make_levels(row.weak_nodes, CapacityLevel::kWeak)});
     harness.health.record_unanswered_append(NodeId{2}, row.append_age);
     harness.health.record_write_wait(NodeId{2}, row.append_age);
     harness.health.run_timers();

@@ -196,35 +196,5 @@ TEST(RouterTest, ForgetsTheAddressOfARegistrationOnAnAbandonedBranch) {
   EXPECT_FALSE(context.detector.has_exited(peer));
 }
 
-TEST(RouterTest, FramesToAWeakPeerWaitLongerUnlessItsRoundTripIsShort) {
-  using congestion::DeferralClass;
-  struct RecordingEnvironment : NullEnvironment {
-    void send_deferrable_frame(NodeId, ByteSpan, DeferralClass deferral_class) override { last_class = deferral_class; }
-
-    std::optional<DeferralClass> last_class;
-  } environment;
-  const NodeId peer{2};
-  Context context({.id = NodeId{1}, .cluster = {.shard_count = 1}}, environment, Time(1h));
-  HeapAllocator allocator;
-  Router router(context, allocator);
-  const auto get_class = [&](Message message) {
-    environment.last_class.reset();
-    router.send_message(peer, std::move(message));
-    return environment.last_class;
-  };
-  const auto receive_round_trip = [&](uint16_t milliseconds) {
-    const Message answer = InvalidationAnswer{.round_trips = {{peer, milliseconds}}};
-    ASSERT_TRUE(router.receive_frame(peer, as_byte_span(encode_object(answer))));
-  };
-  EXPECT_EQ(get_class(Append()), DeferralClass::kDefault);
-  context.health.record_cluster_health(NodeId{3}, {.levels = make_levels({peer}, CapacityLevel::kWeak)});
-  EXPECT_EQ(get_class(Append()), DeferralClass::kWeakNode);
-  EXPECT_EQ(get_class(FetchReply()), std::nullopt);
-  receive_round_trip(2);
-  EXPECT_EQ(get_class(Append()), DeferralClass::kDefault);
-  receive_round_trip(30);
-  EXPECT_EQ(get_class(Append()), DeferralClass::kWeakNode);
-}
-
 }  // namespace
 }  // namespace coblob::protocol

@@ -7,7 +7,6 @@
 namespace coblob::simulator {
 namespace {
 
-using congestion::DeferralClass;
 using testing::ElementsAre;
 
 class FrameOutputTest : public testing::Test {
@@ -23,8 +22,8 @@ class FrameOutputTest : public testing::Test {
     output_.queue_frame(std::move(frame));
     output_.flush_due_frames(kRoundTrip);
   }
-  void send_deferrable_frame(std::string bytes, DeferralClass deferral_class = DeferralClass::kDefault) {
-    send_frame({.receiver = kPeer, .bytes = std::move(bytes), .deferral_class = deferral_class});
+  void send_deferrable_frame(std::string bytes) {
+    send_frame({.receiver = kPeer, .bytes = std::move(bytes), .is_deferrable = true});
   }
 
   Context context_{{.write_interval_scale = 1}, {}};
@@ -51,14 +50,6 @@ TEST_F(FrameOutputTest, PlainFrameFlushesOnlyItsConnection) {
   send_frame({NodeId{3}, "other"});
   send_frame({kPeer, "b"});
   EXPECT_THAT(packets_, ElementsAre("first", "other", "ab"));
-}
-
-TEST_F(FrameOutputTest, LowestDeferralClassApplies) {
-  send_deferrable_frame("a", DeferralClass::kRelayedRound);
-  context_.run_for(kInterval);
-  EXPECT_THAT(packets_, ElementsAre("first"));
-  send_deferrable_frame("b");
-  EXPECT_THAT(packets_, ElementsAre("first", "ab"));
 }
 
 TEST_F(FrameOutputTest, PauseDelaysHeldFramesAndACrashLosesThem) {

@@ -13,10 +13,10 @@ class RoundMonitor {
   explicit RoundMonitor(Context& context) : context_(context) {}
 
   void record_round(const std::string& key, size_t target_count);
-  void record_latency(Duration latency, size_t sharer_count);
+  void record_latency(Duration latency);
   void record_late_sharer(NodeId sharer, Duration delay);
   // Follows the latency of recent rounds, which includes that of their relays.
-  Duration get_resend_timeout(size_t sharer_count) const;
+  Duration get_resend_timeout() const;
   // Returns the sharer that has caused nearly all recent write delays, or kNoNode.
   NodeId get_sole_late_sharer() const { return sole_late_sharer_; }
   Duration get_write_delay(NodeId sharer) const;
@@ -28,7 +28,6 @@ class RoundMonitor {
  private:
   Context& context_;
   Duration mean_latency_{};
-  Duration mean_wide_latency_{};  // Of the rounds with enough sharers for relays.
 
   std::map<NodeId, Duration> write_delays_;
   NodeId sole_late_sharer_ = kNoNode;

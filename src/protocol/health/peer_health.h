@@ -119,7 +119,7 @@ class PeerHealth {
   bool is_answering(const Peer& peer) const { return now_ - peer.sample_time <= kResponseTimeout; }
   // True if the path to peer shows both signs of a saturated link: a round trip of twice the median, and an append that
   // a later heartbeat has overtaken. A node that is only late answers both in order.
-  bool has_full_queue(NodeId node, const Peer& peer) const;
+  bool has_full_queue(const Peer& peer) const;
   Duration discount_queue(Duration append_age) const;
   Duration get_write_wait(NodeId node) const;
   // Returns the wait that two peers that are not weak have in common, which is probably this node's own.

@@ -7,6 +7,13 @@ constexpr size_t kAggregatorCount = 2;
 // A route without replies is tried again after this long.
 constexpr Duration kRouteLifetime = 8s;
 
+bool is_relayed_round(const Message& message) {
+  if (const auto* invalidation = std::get_if<Invalidation>(&message))
+    return invalidation->relay_timeout != Duration::zero();
+  const auto* answer = std::get_if<InvalidationAnswer>(&message);
+  return answer != nullptr && !answer->round_trips.empty();
+}
+
 bool is_aggregatable_request(const Message& message) {
   return std::holds_alternative<WriteRequest>(message) ||
          (std::holds_alternative<Invalidation>(message) && !is_relayed_round(message));
@@ -18,13 +25,6 @@ bool is_aggregatable_reply(const Message& message) {
 }
 
 }  // namespace
-
-bool is_relayed_round(const Message& message) {
-  if (const auto* invalidation = std::get_if<Invalidation>(&message))
-    return invalidation->relay_timeout != Duration::zero();
-  const auto* answer = std::get_if<InvalidationAnswer>(&message);
-  return answer != nullptr && !answer->round_trips.empty();
-}
 
 AggregatorRoutes::Choice AggregatorRoutes::route_message(NodeId peer, const Message& message, bool is_retry) {
   if (is_aggregatable_request(message)) return {is_retry ? kNoNode : route_request(peer)};

@@ -7,9 +7,6 @@
 
 namespace coblob::protocol {
 
-// True for the messages of a round that passes through relays.
-bool is_relayed_round(const Message& message);
-
 // Routes the write requests and direct invalidations from and to a weak node through its aggregators: two healthy nodes
 // that forward them. The weak node then uses two connections for them instead of one per node, so they share packets.
 // See journal/weak-node-aggregators.md.
