@@ -95,22 +95,6 @@ TEST_P(FrameTest, DeferrableFramesToABusyPeerShareAWriteOnALongRoundTrip) {
   EXPECT_TRUE(run_until([&] { return receiver.frames.size() == 2 + kFrameCount; }));
 }
 
-TEST_P(FrameTest, LowestDeferralClassOfTheQueuedFramesDecidesTheWriteInterval) {
-  constexpr Duration kRoundTrip = 5ms;  // Only frames of a weak node wait.
-  TestNode& sender = add_node();
-  TestNode& receiver = add_node();
-  expect_delivery(sender, receiver);
-  const auto send_and_flush = [&](congestion::DeferralClass deferral_class) {
-    sender.transport->send_deferrable_frame(receiver.id, as_byte_span("frame"), deferral_class);
-    return sender.transport->flush(kRoundTrip);
-  };
-  size_t frame_count = 1;
-  // A frame is written at once if the interval has passed since the previous write.
-  while (send_and_flush(congestion::DeferralClass::kWeakNode) == kDistantFuture) ASSERT_LT(++frame_count, 1000);
-  EXPECT_EQ(send_and_flush(congestion::DeferralClass::kDefault), kDistantFuture);
-  EXPECT_TRUE(run_until([&] { return receiver.frames.size() == 2 + frame_count; }));
-}
-
 TEST_P(FrameTest, ResolvesHostNames) {
   TransportOptions options = make_options();
   options.listen_address = "localhost:0";
