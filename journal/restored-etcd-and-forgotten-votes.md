@@ -48,6 +48,10 @@ entries that the grantor has confirmed, and it keeps a stalled disk from ending 
 | Disks from a backup and an etcd snapshot of the same time (`MajorityWithDisksFromABackupConfirmsASnapshot`, an expected failure) | Those nodes crashed at that time. Every byte on their disks and in etcd is equal, so a rule that refuses this refuses each restart after a crash. |
 | `--force` on a restored etcd | The disks were lost, and etcd is current. |
 
+Two daemons that crash between their first registration and their first write of the file, just before the creation, also count as lost disks (`CreationWithTwoCrashedVotersNeedsAForcedDeclaration`).
+A write of the daemon's token before that registration fixed it. It was left out, because the shifted history made `BackupWithABacklogOfLargeWritesIsReplacedBeforeTheyFail` fail: a backup whose pulls
+end in bursts is then found slow only after 21 s instead of 8 s, and 719 writes fail. That defect is in the detection of a backlog, and one attempt at it changed nothing.
+
 A snapshot from before the finalization of version 7 keeps the old rules (`MajorityWithEmptyDisksConfirmsASnapshotOfTheEarlierClusterVersion`, an expected failure),
 because release 0.5.0 must be able to read its records and files.
 

@@ -23,6 +23,7 @@ Java's signed versions are negative, so a clock that is years ahead cannot use t
 |---|---|
 | One epoch for each second of age | Not built. A backup of 97 days would use all positive versions. |
 | Epochs from the absolute time | Not built. It orders all repairs, but decades in 23 bits give one epoch in minutes, and two attempts within that time would repeat versions for certain. |
+| The age of the cluster instead of the file | Not built. It orders repairs from any two files, but a cluster of 194 days would reach the limit of a quarter in its first repair, and no release has stored that age. A factor low enough for ten years needs up to an hour between two attempts. |
 | The versions that workers and cache-only nodes have seen | Not built. They need not outlast the cluster, and a version can be stored anywhere. |
 
 **Cost.** Epochs: 55 forced repairs from files of one day fit below 2^23, instead of about 450.

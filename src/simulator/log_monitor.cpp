@@ -273,7 +273,16 @@ void LogMonitor::check_stored_votes(Daemon& daemon) {
     if (position == log.get_effective_position() ||
         protocol::get_effective_version(log) < protocol::kFirstVersionWithStoredVotes)
       continue;
-    if (protocol::permits_volatile_votes(log, node_context.config.name, position.index)) continue;
+    const std::string key = protocol::get_node_key(node_context.config.name);
+    const auto is_marked = [&key](const std::string& value) {
+      return protocol::decode_node_record({key, value}).value_or(protocol::NodeRecord()).has_volatile_votes;
+    };
+    bool may_be_volatile = is_marked(log.get_effective_value(key));
+    for (uint64_t index = log.get_effective_position().index + 1; index <= position.index; ++index) {
+      for (const protocol::RecordChange& change : log.find_entry(index)->changes)
+        may_be_volatile = may_be_volatile && (change.key != key || is_marked(change.value));
+    }
+    if (may_be_volatile) continue;
     const std::optional<protocol::LastRun> run =
         protocol::decode_last_run(cluster_.get_disk(daemon.get_host()).last_run);
     if (run && run->votes.value && run->votes.value->positions.back().index >= position.index) continue;

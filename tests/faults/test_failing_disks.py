@@ -1,13 +1,13 @@
 """A full, slow or failing disk gives a clear error, loses nothing in memory, and can recover."""
 
 import os
-import time
 
 import pytest
 
 import coblob
 from support.commands import run_command
 from support.daemon import check_blobs, get_saved_file, remove_idle_spare_file, store_blobs
+from support.etcd import Etcd
 from support.persistence import SETTINGS, confirm_new_log, get_log_directory, kill_and_recover, wait_for_checkpoints
 from support.polling import wait_until
 
@@ -174,12 +174,16 @@ def test_node_with_a_full_state_directory_votes_for_a_failover_and_a_restart(sta
 
 def test_idle_node_with_a_stalled_state_directory_reports_it_and_still_votes(start_cluster):
     cluster = start_cluster(node_count=4)
+    etcd = Etcd(cluster)
+    record = etcd.read_record("nodes/node0")
     path = remove_idle_spare_file(cluster, 0)
     os.mkfifo(path)  # Opening it for writing blocks until it has a reader.
     cause = "last-record.bin: the disk has not finished a write"
     wait_until(lambda: cause in (cluster.get_status(0)["readiness_failure"] or ""), "node 0 to report the stall")
     assert cause in cluster.read_log(0)
-    time.sleep(1)  # The stall is then in the records, or else in the status.
+    wait_until(lambda: etcd.read_record("nodes/node0") != record, "node 0 to mark its record")
+    marked_index = etcd.read_items("log_head")["log_head"].version
+    wait_until(lambda: cluster.get_status(0)["quorum"]["effective_index"] >= marked_index, "the mark to take effect")
     wait_until(lambda: cluster.get_status(3)["is_safe_to_stop"], "node 0 to count as a voter")
     cluster.kill_nodes(3)
     store_blobs(cluster.connect(1, timeout=20))

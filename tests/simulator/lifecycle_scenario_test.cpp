@@ -863,6 +863,8 @@ TEST_F(LostVoteScenario, CreationWithTwoCrashedVotersNeedsAForcedDeclaration) {
   RecoveryChecks recovery(*cluster_);
   const bool is_replicated = recovery.poll_full_replication(60s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_replicated), "is_replicated");
+  EXPECT_EQ(ClusterOperator(*cluster_).declare_destroyed(0, {1, 2}, /*is_forced=*/true), Status::kOk);
+  wait_until([&] { return creator.get_status().quorum.has_quorum_lease; });
 }
 
 // The greetings say only that their daemons have saved logs.
